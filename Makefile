@@ -1,0 +1,18 @@
+.PHONY: test lint generate
+
+test:
+	go test ./...
+
+lint:
+	test -z "$$(gofmt -l .)"
+	go vet ./...
+	go tool staticcheck ./...
+
+# Needs protoc (Debian's protobuf-compiler).
+generate:
+	protoc --plugin=protoc-gen-go="$$(go tool -n protoc-gen-go)" \
+		--plugin=protoc-gen-go-grpc="$$(go tool -n protoc-gen-go-grpc)" \
+		--plugin=protoc-gen-go-vtproto="$$(go tool -n protoc-gen-go-vtproto)" \
+		--go_out=paths=source_relative:. --go-grpc_out=paths=source_relative:. \
+		--go-vtproto_out=paths=source_relative,features=marshal+unmarshal+size:. \
+		$$(find internal -name '*.proto' | sort)

@@ -1,0 +1,21 @@
+package msg
+
+import "strings"
+
+// Word is the state's name in the API and in logs, such as "on_board".
+func (s State) Word() string { return strings.ToLower(s.String()) }
+
+// Ended reports whether nothing more will happen to an order in this state.
+func (s State) Ended() bool { return s >= State_EXECUTED }
+
+// Claims reports whether an order in this state uses up quota.
+func (s State) Claims() bool { return s >= State_HELD && s <= State_EXECUTED }
+
+// Word is the reason's name in the API and in logs, such as "no_energy", or
+// empty if there is none.
+func (r Reason) Word() string {
+	if r == Reason_NO_REASON {
+		return ""
+	}
+	return strings.ToLower(r.String())
+}

@@ -1,0 +1,69 @@
+// Package msg holds the records that Boreal signs, stores and sends, and the
+// one way in which they are signed.
+//
+// A signature covers a record's exact bytes, its kind and the charter, so it
+// can't be passed off as another kind of record or in another Accord.
+package msg
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+)
+
+// ErrForged means that a record was not signed by whom it names.
+var ErrForged = errors.New("the signature does not match")
+
+// A Record is any message of this package.
+type Record interface {
+	proto.Message
+	MarshalVT() ([]byte, error)
+	UnmarshalVT([]byte) error
+}
+
+// An Accord is a charter's fingerprint.
+type Accord [32]byte
+
+// Encode returns a record's bytes.
+func Encode(r Record) []byte {
+	b, err := r.MarshalVT()
+	if err != nil {
+		panic(err) // no record has a field that can fail to encode
+	}
+	return b
+}
+
+// Sign encodes and signs a record.
+func (a Accord) Sign(key ed25519.PrivateKey, r Record) *Signed {
+	body := Encode(r)
+	return &Signed{Body: body, Signature: ed25519.Sign(key, a.digest(r, body))}
+}
+
+// Open decodes s into r, then asks signer whose key it should bear and checks
+// it. The signer reads r, and must treat it as hostile. So must the caller,
+// unless Open returns nil.
+func (a Accord) Open(s *Signed, r Record, signer func() (ed25519.PublicKey, error)) error {
+	if err := r.UnmarshalVT(s.GetBody()); err != nil {
+		return fmt.Errorf("malformed %s: %w", r.ProtoReflect().Descriptor().Name(), err)
+	}
+	key, err := signer()
+	if err != nil {
+		return err
+	}
+	if len(key) != ed25519.PublicKeySize || !ed25519.Verify(key, a.digest(r, s.GetBody()), s.GetSignature()) {
+		return ErrForged
+	}
+	return nil
+}
+
+func (a Accord) digest(r Record, body []byte) []byte {
+	h := sha256.New()
+	h.Write(a[:])
+	h.Write([]byte(r.ProtoReflect().Descriptor().FullName()))
+	h.Write([]byte{0})
+	h.Write(body)
+	return h.Sum(nil)
+}
