@@ -1,0 +1,159 @@
+package charter
+
+import (
+	"cmp"
+	"iter"
+	"math/bits"
+	"slices"
+	"sort"
+)
+
+// A Block is the seconds [Start, End) of a satellite, dealt to one nation.
+type Block struct {
+	Start, End int64
+	Nation     int
+}
+
+// Share is a nation's part of a satellite's budget for each hour. It is
+// rounded down, so the shares never sum to more than the budget.
+func (c *Charter) Share(satellite, nation int) Budget {
+	budget := c.Satellites[satellite].Budget
+	share, total := c.Nations[nation].Share, c.dealt().totalShares
+	return Budget{budget.EnergyJ * share / total, budget.StorageMB * share / total}
+}
+
+// Deal yields, in order, the blocks that cover [from, to), clipped to it.
+// Neighbouring blocks belong to different nations.
+func (c *Charter) Deal(satellite int, from, to int64) iter.Seq[Block] {
+	return func(yield func(Block) bool) { c.walk(satellite, everyNation, from, to, yield) }
+}
+
+// Dealt yields those of Deal's blocks that are one nation's. It doesn't
+// allocate, and doesn't step over other nations' blocks.
+func (c *Charter) Dealt(satellite, nation int, from, to int64) iter.Seq[Block] {
+	return func(yield func(Block) bool) { c.walk(satellite, nation, from, to, yield) }
+}
+
+const everyNation = -1
+
+func (c *Charter) walk(satellite, nation int, from, to int64, yield func(Block) bool) {
+	if from >= to {
+		return
+	}
+	if len(c.Nations) == 1 {
+		yield(Block{Start: from, End: to})
+		return
+	}
+	round := &c.dealt().rounds[c.Satellites[satellite].Kind]
+	blocks := round.blocks
+	if nation != everyNation {
+		blocks = round.byNation[nation]
+	}
+	into := ((from-round.phase(satellite))%round.lengthS + round.lengthS) % round.lengthS
+	next := sort.Search(len(blocks), func(i int) bool { return blocks[i].End > into })
+	for origin := from - into; ; origin, next = origin+round.lengthS, 0 {
+		for _, block := range blocks[next:] {
+			start, end := origin+block.Start, origin+block.End
+			if start >= to || !yield(Block{max(start, from), min(end, to), block.Nation}) {
+				return
+			}
+		}
+	}
+}
+
+// deal is what the shares come to, for each kind of satellite.
+type deal struct {
+	totalShares int64
+	rounds      [2]round
+}
+
+func (c *Charter) dealt() *deal {
+	if d := c.deal.Load(); d != nil {
+		return d
+	}
+	d := &deal{}
+	shares := make([]int64, len(c.Nations))
+	for i, nation := range c.Nations {
+		shares[i] = nation.Share
+		d.totalShares += nation.Share
+	}
+	d.rounds[Imaging] = newRound(shares, 20, 10)
+	d.rounds[Relay] = newRound(shares, 120, 60)
+	c.deal.Store(d)
+	return d
+}
+
+// A round is the pattern of blocks that repeats for ever. Each nation's seconds
+// in it are exactly in proportion to its share.
+type round struct {
+	lengthS  int64
+	blocks   []Block // from second 0 of the round
+	byNation [][]Block
+}
+
+// newRound aims at blocks of usualS. Beyond seven nations they shrink, so that
+// a turn comes as often as with seven, but none is ever shorter than leastS.
+//
+// A large share gets more blocks rather than longer ones. Longer ones would
+// keep every other nation waiting through whole overflights.
+func newRound(shares []int64, usualS, leastS int64) round {
+	nations := int64(len(shares))
+	blockS := max(leastS, min(usualS, usualS*7/nations))
+
+	var unit, units int64
+	for _, share := range shares {
+		unit = gcd(unit, share)
+	}
+	for _, share := range shares {
+		units += share / unit
+	}
+	unitS := max(ceilDiv(leastS, slices.Min(shares)/unit), ceilDiv(blockS*nations, units))
+
+	// A nation's turn i of n is due (i + 1/2) / n of the way through the round.
+	type turn struct {
+		nation        int
+		i, n, lengthS int64
+	}
+	var turns []turn
+	for nation, share := range shares {
+		seconds := share / unit * unitS
+		n := max(1, seconds/blockS)
+		for i := range n {
+			turns = append(turns, turn{nation, i, n, seconds*(i+1)/n - seconds*i/n})
+		}
+	}
+	slices.SortStableFunc(turns, func(a, b turn) int { return cmp.Compare((2*a.i+1)*b.n, (2*b.i+1)*a.n) })
+
+	// Begin at a change of nation, so that no block straddles two rounds.
+	last := turns[len(turns)-1].nation
+	first := max(0, slices.IndexFunc(turns, func(t turn) bool { return t.nation != last }))
+
+	r := round{byNation: make([][]Block, nations)}
+	for _, t := range slices.Concat(turns[first:], turns[:first]) {
+		if len(r.blocks) == 0 || r.blocks[len(r.blocks)-1].Nation != t.nation {
+			r.blocks = append(r.blocks, Block{Start: r.lengthS, Nation: t.nation})
+		}
+		r.lengthS += t.lengthS
+		r.blocks[len(r.blocks)-1].End = r.lengthS
+	}
+	for _, block := range r.blocks {
+		r.byNation[block.Nation] = append(r.byNation[block.Nation], block)
+	}
+	return r
+}
+
+// phase spreads satellites over the round by the golden ratio, so that at any
+// moment each nation holds about its share of any run of satellites.
+func (r *round) phase(satellite int) int64 {
+	phase, _ := bits.Mul64(uint64(satellite)*0x9E3779B97F4A7C15, uint64(r.lengthS))
+	return int64(phase)
+}
+
+func gcd(a, b int64) int64 {
+	for b != 0 {
+		a, b = b, a%b
+	}
+	return a
+}
+
+func ceilDiv(a, b int64) int64 { return (a + b - 1) / b }

@@ -1,0 +1,70 @@
+// Package orbit says where a low satellite is, which stations it passes and
+// when it can image a point.
+//
+// It propagates with near-Earth SGP4 and refuses orbits that need the
+// deep-space model. Times are Unix seconds, distances kilometres, and places
+// geodetic degrees on the WGS 84 ellipsoid. Every answer is a function of its
+// arguments alone.
+package orbit
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"time"
+)
+
+// Elements are SGP4 mean elements, as a TLE or an OMM carries them.
+type Elements struct {
+	Epoch          time.Time
+	InclinationDeg float64
+	NodeDeg        float64 // right ascension of the ascending node
+	Eccentricity   float64
+	PerigeeDeg     float64 // argument of perigee
+	AnomalyDeg     float64 // mean anomaly
+	MotionRevDay   float64 // Kozai mean motion
+	Drag           float64 // B*, in inverse Earth radii
+}
+
+// ErrDeepSpace refuses an orbit on which the Sun and Moon matter.
+var ErrDeepSpace = errors.New("the period is 225 minutes or more, and only near-Earth orbits are supported")
+
+// Validate reports why SGP4 can't fly these elements, if it can't.
+func (e Elements) Validate() error {
+	if year := e.Epoch.UTC().Year(); year < 1957 || year > 2200 {
+		return fmt.Errorf("the epoch is in the year %d; it must be from 1957 to 2200", year)
+	}
+	for _, field := range []struct {
+		name             string
+		value, low, high float64
+	}{
+		{"inclination", e.InclinationDeg, 0, 180},
+		{"ascending node", e.NodeDeg, 0, 360},
+		{"eccentricity", e.Eccentricity, 0, 0.9999999},
+		{"argument of perigee", e.PerigeeDeg, 0, 360},
+		{"mean anomaly", e.AnomalyDeg, 0, 360},
+		{"mean motion", e.MotionRevDay, 0.01, 17},
+		{"drag term", e.Drag, -1, 1},
+	} {
+		if !(field.value >= field.low && field.value <= field.high) { // so written to catch NaN
+			return fmt.Errorf("the %s is %v; it must be from %v to %v", field.name, field.value, field.low, field.high)
+		}
+	}
+	if 1440/e.MotionRevDay >= 225 {
+		return ErrDeepSpace
+	}
+	return nil
+}
+
+// MotionAt is the mean motion, in revolutions a day, of a circular orbit at a
+// height above the equator.
+func MotionAt(altitudeKm float64) float64 {
+	axisKm := 6378.135 + altitudeKm
+	return math.Sqrt(398600.8/(axisKm*axisKm*axisKm)) * 86400 / (2 * math.Pi)
+}
+
+// SiderealDeg is the right ascension of the Greenwich meridian at a time.
+func SiderealDeg(t int64) float64 {
+	days := float64(t-946728000) / 86400
+	return math.Mod(math.Mod(280.46061837+360.98564736629*days, 360)+360, 360)
+}
