@@ -1,0 +1,46 @@
+// Boreal is the ground control plane of the Boreal Accord: the control nodes,
+// the simulated stations and satellites, the client, and the lab that runs
+// them all on one machine.
+//
+// This package is wiring only. Each file adds its own commands to root.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+var root = &cobra.Command{
+	Use:   "boreal",
+	Short: "Task a fleet of satellites that several nations own together",
+	Long: `Boreal lets independent nations task the same satellites, each able to act
+while the others are out of reach. Start with "boreal up".`,
+	SilenceUsage:  true,
+	SilenceErrors: true,
+}
+
+func main() {
+	os.Exit(run())
+}
+
+func run() int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	// The first signal asks for an orderly stop. A second one ends the process.
+	context.AfterFunc(ctx, stop)
+
+	root.SetOut(os.Stdout)
+	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
+		return fmt.Errorf("%w (see %q)", err, cmd.CommandPath()+" --help")
+	})
+	if err := root.ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "boreal:", err)
+		return 1
+	}
+	return 0
+}
