@@ -1,0 +1,146 @@
+// Package wire connects the Accord's processes: gRPC over mutual TLS, in which
+// the charter's keys are the only identities. There is no certificate authority
+// and no certificate expires, so a wrong clock can't lock anyone out.
+//
+// It promises that a connection to a process reaches only the holder of that
+// process's key, that a server hears only from members of the charter and knows
+// which, and that a connection which falls silent is closed within seconds.
+package wire
+
+import (
+	"crypto/ed25519"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"syscall"
+	"time"
+
+	"golang.org/x/net/netutil"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/keepalive"
+
+	"accord.example/boreal/internal/charter"
+)
+
+// MaxMessageBytes bounds a message in either direction.
+const MaxMessageBytes = 16 << 20
+
+const (
+	maxConnections          = 4096
+	maxConnectionsPerCaller = 256 // so that one partner can't take them all
+	maxStreamsPerConnection = 512
+
+	// A stream fills 100 Mbit/s at a round trip of 300 ms.
+	streamWindowBytes     = 4 << 20
+	connectionWindowBytes = 16 << 20
+
+	handshakeTimeout = 5 * time.Second
+)
+
+// An Endpoint is one process's identity, with which it serves and dials.
+type Endpoint struct {
+	charter     *charter.Charter
+	self        member
+	certificate tls.Certificate
+	proxy       string
+}
+
+// NewEndpoint checks that key is the one that the charter lists for self. If
+// proxy isn't empty, it is the HTTP CONNECT proxy through which other nations'
+// replicas and stations are reached.
+func NewEndpoint(c *charter.Charter, self Identity, key ed25519.PrivateKey, proxy string) (*Endpoint, error) {
+	me, err := lookUp(c, self)
+	if err != nil {
+		return nil, err
+	}
+	if len(key) != ed25519.PrivateKeySize || !me.key.Equal(key.Public()) {
+		return nil, fmt.Errorf("this isn't the key that the charter lists for %v", self)
+	}
+	hosts := []string{me.address}
+	if self.Role == Replica {
+		hosts = append(hosts, c.Nations[self.Nation].Replicas[self.Index].API)
+	}
+	certificate, err := selfSigned(key, me.String(), hosts)
+	if err != nil {
+		return nil, err
+	}
+	return &Endpoint{charter: c, self: me, certificate: certificate, proxy: proxy}, nil
+}
+
+// Self returns who this process is.
+func (e *Endpoint) Self() Identity { return e.self.Identity }
+
+// Listen opens the address for a server from NewServer. An empty address means
+// the one in the charter.
+func (e *Endpoint) Listen(address string) (net.Listener, error) {
+	if address == "" {
+		address = e.self.address
+	}
+	if address == "" {
+		return nil, fmt.Errorf("the charter gives %v no address; add one, or pass --listen", e.self)
+	}
+	listener, err := net.Listen("tcp", address)
+	if errors.Is(err, syscall.EADDRINUSE) {
+		return nil, fmt.Errorf("%v can't listen on %s: %w; stop what holds the port, or choose another", e.self, address, syscall.EADDRINUSE)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%v can't listen: %w", e.self, err)
+	}
+	return netutil.LimitListener(listener, maxConnections), nil
+}
+
+// NewServer returns a server that admits every member of the charter. Handlers
+// learn who is calling from Caller.
+func (e *Endpoint) NewServer(options ...grpc.ServerOption) *grpc.Server {
+	return grpc.NewServer(append([]grpc.ServerOption{
+		grpc.Creds(newAdmission(e.charter, e.certificate)),
+		grpc.ForceServerCodecV2(codec{}),
+		grpc.ConnectionTimeout(handshakeTimeout),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: deadAfter - probeAfter, Timeout: deadAfter - probeAfter}),
+		grpc.MaxRecvMsgSize(MaxMessageBytes),
+		grpc.MaxHeaderListSize(16 << 10),
+		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
+		grpc.StaticStreamWindowSize(streamWindowBytes),
+		grpc.StaticConnWindowSize(connectionWindowBytes),
+	}, options...)...)
+}
+
+// Dial returns a connection of its own to one process, which the caller must
+// close. It connects at first use, and again whenever it has to.
+func (e *Endpoint) Dial(to Identity) (*grpc.ClientConn, error) {
+	peer, err := lookUp(e.charter, to)
+	if err != nil {
+		return nil, err
+	}
+	if peer.address == "" {
+		return nil, fmt.Errorf("the charter gives %v no address", to)
+	}
+	line := new(line)
+	if peer.Role != Satellite && peer.Nation != e.self.Nation {
+		line.proxy = e.proxy
+	}
+	line.channel, err = grpc.NewClient("passthrough:///"+peer.address,
+		grpc.WithContextDialer(line.dial),
+		grpc.WithTransportCredentials(pinned(e.certificate, peer)),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			// Partners must see each other soon after a long cut heals, so
+			// the wait between attempts stays short for ever.
+			Backoff:           backoff.Config{BaseDelay: 25 * time.Millisecond, Multiplier: 2, Jitter: 0.2, MaxDelay: 250 * time.Millisecond},
+			MinConnectTimeout: handshakeTimeout,
+		}),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(MaxMessageBytes)),
+		grpc.WithMaxHeaderListSize(16<<10),
+		grpc.WithStaticStreamWindowSize(streamWindowBytes),
+		grpc.WithStaticConnWindowSize(connectionWindowBytes),
+		grpc.WithDisableServiceConfig(),
+	)
+	return line.channel, err
+}
+
+// APITLS returns the settings with which a replica serves clients off loopback.
+// Its certificate holds the replica's key, which clients pin from the charter.
+func (e *Endpoint) APITLS() *tls.Config {
+	return &tls.Config{Certificates: []tls.Certificate{e.certificate}, MinVersion: tls.VersionTLS13}
+}

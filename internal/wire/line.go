@@ -1,0 +1,113 @@
+package wire
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"time"
+
+	"google.golang.org/grpc"
+)
+
+// A cut cable sends no reset, and TCP backs off for minutes. gRPC's clients
+// won't ping more often than every ten seconds, which is all the time that
+// partners have to catch up, so a line watches for silence itself.
+const (
+	probeAfter = 2 * time.Second
+	deadAfter  = 5 * time.Second
+)
+
+// A line makes the TCP connections under one gRPC channel.
+type line struct {
+	proxy   string
+	channel *grpc.ClientConn
+}
+
+func (l *line) dial(ctx context.Context, address string) (net.Conn, error) {
+	var conn net.Conn
+	var err error
+	if l.proxy == "" {
+		conn, err = new(net.Dialer).DialContext(ctx, "tcp", address)
+	} else {
+		conn, err = tunnel(ctx, l.proxy, address)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &watched{Conn: conn, probe: l.probe}, nil
+}
+
+// probe makes the peer say something. No server has this method, and its
+// refusal is all the answer that is needed.
+func (l *line) probe() {
+	ctx, cancel := context.WithTimeout(context.Background(), deadAfter-probeAfter)
+	defer cancel()
+	_ = l.channel.Invoke(ctx, "/boreal.wire.Line/Probe", new(TimeRequest), new(TimeRequest))
+}
+
+// A watched connection fails a read that hears nothing for deadAfter. gRPC
+// always has a read under way, and ends a connection by closing it.
+type watched struct {
+	net.Conn
+	probe func()
+}
+
+func (c *watched) Read(p []byte) (int, error) {
+	n, err := c.readWithin(probeAfter, p)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		go c.probe()
+		n, err = c.readWithin(deadAfter-probeAfter, p)
+	}
+	return n, err
+}
+
+func (c *watched) readWithin(limit time.Duration, p []byte) (int, error) {
+	if err := c.SetReadDeadline(time.Now().Add(limit)); err != nil {
+		return 0, err
+	}
+	return c.Conn.Read(p)
+}
+
+// tunnel connects to address through an HTTP CONNECT proxy.
+func tunnel(ctx context.Context, proxy, address string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", proxy)
+	if err != nil {
+		return nil, err
+	}
+	stop := context.AfterFunc(ctx, func() { conn.Close() })
+	if _, err = fmt.Fprintf(conn, "CONNECT %s HTTP/1.1\r\nHost: %[1]s\r\n\r\n", address); err == nil {
+		err = readTunnelAnswer(conn)
+	}
+	if !stop() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		conn.Close()
+		return nil, fmt.Errorf("reaching %s through %s: %w", address, proxy, err)
+	}
+	return conn, nil
+}
+
+// readTunnelAnswer can't read too far, since a TLS server never speaks first.
+func readTunnelAnswer(conn io.Reader) error {
+	answer := make([]byte, 0, 1024)
+	for !bytes.Contains(answer, []byte("\r\n\r\n")) {
+		if len(answer) == cap(answer) {
+			return errors.New("the proxy's answer is too long")
+		}
+		n, err := conn.Read(answer[len(answer):cap(answer)])
+		if err != nil {
+			return err
+		}
+		answer = answer[:len(answer)+n]
+	}
+	status, _, _ := bytes.Cut(answer, []byte("\r\n"))
+	if words := bytes.Fields(status); len(words) < 2 || string(words[1]) != "200" {
+		return fmt.Errorf("the proxy answered %q", status)
+	}
+	return nil
+}

@@ -1,0 +1,127 @@
+package wire
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"errors"
+	"fmt"
+	"math/big"
+	"net"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/credentials"
+
+	"accord.example/boreal/internal/charter"
+)
+
+// selfSigned wraps a key in the certificate that TLS needs. Peers look only at
+// the key; the names are for tools such as curl.
+func selfSigned(key ed25519.PrivateKey, name string, addresses []string) (tls.Certificate, error) {
+	template := &x509.Certificate{
+		SerialNumber: big.NewInt(1),
+		Subject:      pkix.Name{CommonName: name},
+		NotBefore:    time.Unix(0, 0),
+		NotAfter:     time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC), // RFC 5280's "never"
+	}
+	for _, address := range addresses {
+		host, _, _ := net.SplitHostPort(address)
+		if ip := net.ParseIP(host); ip != nil {
+			template.IPAddresses = append(template.IPAddresses, ip)
+		} else if host != "" {
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}, err
+}
+
+// provenKey returns the key whose private half signs the peer's side of the
+// handshake, or nil. Only the first certificate counts: anyone can append more.
+func provenKey(state tls.ConnectionState) ed25519.PublicKey {
+	if len(state.PeerCertificates) == 0 {
+		return nil
+	}
+	key, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+	return key
+}
+
+// pinned returns a client's credentials, which accept one peer only.
+func pinned(own tls.Certificate, peer member) credentials.TransportCredentials {
+	return credentials.NewTLS(&tls.Config{
+		Certificates:       []tls.Certificate{own},
+		MinVersion:         tls.VersionTLS13,
+		InsecureSkipVerify: true, // there is no chain; VerifyConnection checks the key
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if key := provenKey(state); key == nil || !peer.key.Equal(key) {
+				return fmt.Errorf("%s answers without the key of %v", peer.address, peer)
+			}
+			return nil
+		},
+	})
+}
+
+// admission is a server's credentials. It names each caller once, at the
+// handshake, and counts the connections that each holds.
+type admission struct {
+	credentials.TransportCredentials
+	charter *charter.Charter
+
+	mu   sync.Mutex
+	open map[Identity]int // guarded by mu
+}
+
+type callerInfo struct {
+	credentials.TLSInfo
+	caller Identity
+}
+
+var errStranger = errors.New("the caller's key is not in the charter")
+
+func newAdmission(c *charter.Charter, own tls.Certificate) *admission {
+	return &admission{charter: c, open: map[Identity]int{}, TransportCredentials: credentials.NewTLS(&tls.Config{
+		Certificates:           []tls.Certificate{own},
+		MinVersion:             tls.VersionTLS13,
+		ClientAuth:             tls.RequireAnyClientCert,
+		SessionTicketsDisabled: true,
+	})}
+}
+
+func (a *admission) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	conn, auth, err := a.TransportCredentials.ServerHandshake(raw)
+	if err != nil {
+		return nil, nil, err
+	}
+	info := auth.(credentials.TLSInfo)
+	key := provenKey(info.State)
+	caller, known := holderOf(a.charter, key)
+	if key == nil || !known {
+		return nil, nil, errors.Join(errStranger, conn.Close())
+	}
+	release := sync.OnceFunc(func() { a.count(caller, -1) })
+	if a.count(caller, +1) > maxConnectionsPerCaller {
+		release()
+		return nil, nil, errors.Join(fmt.Errorf("%v has too many connections open", caller), conn.Close())
+	}
+	return admitted{conn, release}, callerInfo{info, caller}, nil
+}
+
+func (a *admission) count(caller Identity, change int) int {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.open[caller] += change
+	return a.open[caller]
+}
+
+type admitted struct {
+	net.Conn
+	release func()
+}
+
+func (c admitted) Close() error {
+	c.release()
+	return c.Conn.Close()
+}
