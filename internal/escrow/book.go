@@ -1,0 +1,232 @@
+// Package escrow works out who holds which of a satellite's seconds, energy
+// and storage, from the charter's deal, the deeds and the rulings. Ground and
+// satellite use it alike.
+//
+// It promises that in one Book every second has at most one holder, and that
+// balances never add up to more than the satellite's budget, whatever deeds it
+// is shown in whatever order. Books that are shown the same honest deeds and
+// rulings agree. It has no clock, socket or goroutine.
+package escrow
+
+import (
+	"errors"
+	"iter"
+	"maps"
+	"slices"
+
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/msg"
+)
+
+// Nobody holds the seconds of a fallen deed.
+const Nobody = -1
+
+// MaxDeeds bounds the deeds of one mandate for one hour of one satellite.
+const MaxDeeds = 256
+
+var (
+	// ErrNotYet means that a deed rests on one that has not come. The Book keeps
+	// it, and applies it when that one does.
+	ErrNotYet = errors.New("the deed rests on one that has not come yet")
+	// ErrDoubleDealing means that a giver has signed two deeds for one place in
+	// its sequence. The first is kept; the pair is proof.
+	ErrDoubleDealing = errors.New("the giver has signed another deed in its place")
+	// ErrUnfunded means that a deed gives what its giver does not hold.
+	ErrUnfunded = errors.New("the giver does not hold what the deed gives")
+	// ErrTooManyDeeds means that the giver has used up MaxDeeds.
+	ErrTooManyDeeds = errors.New("the giver has too many deeds for that hour")
+	// ErrStaleEpoch means that a second has moved on since a command was written.
+	ErrStaleEpoch = errors.New("stale epoch")
+	// ErrNotHolder means that a second is not, or not yet, the nation's.
+	ErrNotHolder = errors.New("the nation does not hold that second")
+)
+
+// A Tenure is a run of seconds with one holder and one epoch.
+type Tenure struct {
+	Run
+	Holder int
+	Epoch  uint32
+	via    *Deed // the deed that brought it; nil for the charter's deal
+}
+
+// A Slot is one hour of one satellite: the unit that deeds are kept by.
+type Slot struct {
+	Satellite int
+	Hour      int64
+}
+
+// A Book holds deeds, and answers who holds what. A slot without deeds costs
+// nothing, since the charter's deal is a function of time.
+type Book struct {
+	charter  *charter.Charter
+	mandates *Mandates
+	pages    map[Slot]*page
+	keeper   int
+}
+
+// NewBook returns an empty book that judges deeds by the given mandates.
+func NewBook(c *charter.Charter, mandates *Mandates) *Book {
+	return &Book{charter: c, mandates: mandates, pages: map[Slot]*page{}, keeper: Nobody}
+}
+
+// KeepFor makes this a nation's own book, in which its own debits always stand.
+// A receiver that was cut off may have granted orders on them.
+func (b *Book) KeepFor(nation int) { b.keeper = nation }
+
+// Add takes in a deed. It returns the deeds that this lets it apply: none for a
+// repeat, and several if others were waiting for this one.
+func (b *Book) Add(d *Deed) (applied []*Deed, err error) {
+	slot := Slot{d.Satellite, d.Hour}
+	p := b.pages[slot]
+	if p == nil {
+		p = newPage(b, slot)
+	}
+	applied, err = p.add(d)
+	if len(p.byID) > 0 {
+		b.pages[slot] = p
+	}
+	return applied, err
+}
+
+// Reconsider judges every deed again, after a new ruling. It returns the slots
+// in which something changed, in order.
+func (b *Book) Reconsider() (changed []Slot) {
+	for _, slot := range b.Slots() {
+		if b.pages[slot].replay() {
+			changed = append(changed, slot)
+		}
+	}
+	return changed
+}
+
+// Forget drops the deeds of hours before the given one.
+func (b *Book) Forget(beforeHour int64) {
+	maps.DeleteFunc(b.pages, func(slot Slot, _ *page) bool { return slot.Hour < beforeHour })
+}
+
+// Slots returns those that have deeds, by hour and then satellite.
+func (b *Book) Slots() []Slot {
+	return slices.SortedFunc(maps.Keys(b.pages), Slot.Compare)
+}
+
+// Compare orders slots by hour and then satellite.
+func (s Slot) Compare(other Slot) int {
+	if s.Hour != other.Hour {
+		return int(s.Hour - other.Hour)
+	}
+	return s.Satellite - other.Satellite
+}
+
+// Deeds returns a slot's deeds, waiting ones last. Added in this order to an
+// empty book, they give the same holdings.
+func (b *Book) Deeds(satellite int, hour int64) []*Deed {
+	if p := b.pages[Slot{satellite, hour}]; p != nil {
+		return slices.Concat(p.applied, p.waiting)
+	}
+	return nil
+}
+
+// Balance is a nation's energy and storage for an hour, claimed or not. It is
+// negative if the nation has passed on what a fallen deed brought it.
+func (b *Book) Balance(satellite int, hour int64, nation int) charter.Budget {
+	share := b.charter.Share(satellite, nation)
+	if p := b.pages[Slot{satellite, hour}]; p != nil {
+		account := &p.accounts[nation]
+		return Minus(Plus(share, account.credits), account.debits)
+	}
+	return share
+}
+
+// Held returns a nation's seconds in an hour, claimed or not.
+func (b *Book) Held(satellite int, hour int64, nation int) (held Runs) {
+	if p := b.pages[Slot{satellite, hour}]; p != nil {
+		for _, t := range p.timeline {
+			if t.Holder == nation {
+				held.Add(t.Run)
+			}
+		}
+		return held
+	}
+	bounds := Hour(hour)
+	for block := range b.charter.Dealt(satellite, nation, bounds.Start, bounds.End) {
+		held.Add(Run{block.Start, block.End})
+	}
+	return held
+}
+
+// Tenures yields who holds each second of a run, in order.
+func (b *Book) Tenures(satellite int, run Run) iter.Seq[Tenure] {
+	return func(yield func(Tenure) bool) {
+		for hour := run.Start / HourS; hour*HourS < run.End; hour++ {
+			part := run.Clip(Hour(hour))
+			if p := b.pages[Slot{satellite, hour}]; p != nil {
+				for _, t := range p.overlapping(part) {
+					if t.Run = t.Clip(part); !yield(t) {
+						return
+					}
+				}
+				continue
+			}
+			for block := range b.charter.Deal(satellite, part.Start, part.End) {
+				if !yield(Tenure{Run: Run{block.Start, block.End}, Holder: block.Nation}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Epochs returns the fencing token for a window, as a command carries it.
+func (b *Book) Epochs(satellite int, window Run) (epochs []*msg.Stretch) {
+	if !b.moved(satellite, window) {
+		return nil
+	}
+	for t := range b.Tenures(satellite, window) {
+		if n := len(epochs); n > 0 && epochs[n-1].Epoch == t.Epoch {
+			epochs[n-1].LengthS += t.Len()
+		} else {
+			epochs = append(epochs, &msg.Stretch{LengthS: t.Len(), Epoch: t.Epoch})
+		}
+	}
+	if len(epochs) == 1 && epochs[0].Epoch == 0 {
+		return nil
+	}
+	return epochs
+}
+
+func (b *Book) moved(satellite int, window Run) bool {
+	for hour := window.Start / HourS; hour*HourS < window.End; hour++ {
+		if b.pages[Slot{satellite, hour}] != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// Check is the fence: it returns nil only if the nation holds every second of
+// the window, at just the epochs given. The caller bounds the window.
+func (b *Book) Check(satellite, nation int, start, durationS int64, epochs []*msg.Stretch) error {
+	if len(epochs) == 0 {
+		epochs = []*msg.Stretch{{LengthS: durationS}}
+	}
+	var verdict error
+	rest := Run{start, start + durationS}
+	for _, stretch := range epochs {
+		if stretch.GetLengthS() <= 0 || stretch.LengthS > rest.Len() {
+			return ErrMalformed
+		}
+		for t := range b.Tenures(satellite, Run{rest.Start, rest.Start + stretch.LengthS}) {
+			if t.Epoch > stretch.Epoch {
+				return ErrStaleEpoch
+			}
+			if t.Epoch < stretch.Epoch || t.Holder != nation {
+				verdict = ErrNotHolder
+			}
+		}
+		rest.Start += stretch.LengthS
+	}
+	if rest.Len() > 0 {
+		return ErrMalformed
+	}
+	return verdict
+}

@@ -1,0 +1,147 @@
+package escrow
+
+import (
+	"crypto/ed25519"
+	"fmt"
+
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/msg"
+)
+
+// A DeedID names a deed. The zero value names none.
+type DeedID struct {
+	Giver   int
+	Mandate uint32
+	Number  uint64
+}
+
+func (id DeedID) String() string { return fmt.Sprintf("%d/%d/%d", id.Giver, id.Mandate, id.Number) }
+
+func (id DeedID) record() *msg.DeedID {
+	return &msg.DeedID{Giver: int32(id.Giver), Mandate: id.Mandate, Number: id.Number}
+}
+
+func deedID(id *msg.DeedID) DeedID {
+	return DeedID{int(id.GetGiver()), id.GetMandate(), id.GetNumber()}
+}
+
+// Standing is what a deed does, given the rulings known.
+type Standing int
+
+const (
+	// Waiting: it rests on a deed that has not come yet.
+	Waiting Standing = iota
+	// Honoured: it debits its giver and credits its receiver.
+	Honoured
+	// Fallen: it came after a revocation's cut, or rests on a deed that did. It
+	// debits its giver and credits no one.
+	Fallen
+	// Void: its giver's next mandate disowned it. It does nothing.
+	Void
+)
+
+func (s Standing) String() string { return [...]string{"waiting", "honoured", "fallen", "void"}[s] }
+
+// A Deed is a msg.Deed whose form has been checked.
+type Deed struct {
+	ID        DeedID
+	Receiver  int
+	Satellite int
+	Hour      int64
+	Time      []Tenure // as the receiver would hold it
+	Budget    charter.Budget
+	After     DeedID
+	FundedBy  []DeedID
+	Signed    *msg.Signed
+	// Standing is set by the Book that holds the deed.
+	Standing Standing
+}
+
+// Seconds is how much time the deed moves.
+func (d *Deed) Seconds() (total int64) {
+	for _, t := range d.Time {
+		total += t.Len()
+	}
+	return total
+}
+
+// lastHour keeps hostile hours far from overflow. It falls in the year 9999.
+const lastHour = 70_389_000
+
+// Open checks a deed's signature and form.
+func (b *Book) Open(signed *msg.Signed) (*Deed, error) {
+	var deed *Deed
+	record := new(msg.Deed)
+	err := b.mandates.accord.Open(signed, record, func() (key ed25519.PublicKey, err error) {
+		if deed, err = b.parse(record, signed); err != nil {
+			return nil, err
+		}
+		return b.mandates.Key(deed.ID.Giver, deed.Satellite, deed.ID.Mandate)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return deed, nil
+}
+
+// Parse is Open without the signature, for deeds from one's own disk or hand.
+func (b *Book) Parse(signed *msg.Signed) (*Deed, error) {
+	record := new(msg.Deed)
+	if err := record.UnmarshalVT(signed.GetBody()); err != nil {
+		return nil, fmt.Errorf("%w deed: %w", ErrMalformed, err)
+	}
+	return b.parse(record, signed)
+}
+
+func (b *Book) parse(r *msg.Deed, signed *msg.Signed) (*Deed, error) {
+	malformed := func(why string) (*Deed, error) { return nil, fmt.Errorf("%w deed: %s", ErrMalformed, why) }
+	nations := len(b.charter.Nations)
+	switch {
+	case r.GetId().GetNumber() == 0 || r.Id.Mandate < FirstMandate:
+		return malformed("it has no number or no mandate")
+	case !within(r.Id.Giver, nations) || !within(r.Receiver, nations) || r.Id.Giver == r.Receiver:
+		return malformed("it needs two nations of the charter")
+	case !within(r.Satellite, len(b.charter.Satellites)) || r.Hour < 0 || r.Hour > lastHour:
+		return malformed("no such satellite or hour")
+	case r.After != nil && (r.After.Giver != r.Id.Giver || r.After.Number == 0 || r.After.Number >= r.Id.Number):
+		return malformed("it must come after an earlier deed of its giver")
+	case len(r.FundedBy) > MaxDeeds*nations:
+		return malformed("it rests on more deeds than an hour can have")
+	}
+	d := &Deed{
+		ID: deedID(r.Id), Receiver: int(r.Receiver), Satellite: int(r.Satellite), Hour: r.Hour,
+		Budget: charter.Budget{EnergyJ: r.EnergyJ, StorageMB: r.StorageMb}, After: deedID(r.After), Signed: signed,
+	}
+	if !Covers(d.Budget, charter.Budget{}) || !Covers(b.charter.Satellites[d.Satellite].Budget, d.Budget) {
+		return malformed("its amounts are negative, or more than the satellite has")
+	}
+	for _, id := range r.FundedBy {
+		d.FundedBy = append(d.FundedBy, deedID(id))
+	}
+	rest := Hour(d.Hour)
+	for _, s := range r.Time {
+		start := d.Hour*HourS + int64(s.GetOffsetS())
+		run := Run{start, start + int64(s.GetLengthS())}
+		if run.Len() == 0 || run.Clip(rest) != run || s.Epoch == 0 {
+			return malformed("its seconds must rise, lie inside its hour and have an epoch")
+		}
+		rest.Start = run.End
+		d.Time = append(d.Time, Tenure{Run: run, Holder: d.Receiver, Epoch: s.Epoch, via: d})
+	}
+	return d, nil
+}
+
+// Plus adds two budgets.
+func Plus(a, b charter.Budget) charter.Budget {
+	return charter.Budget{EnergyJ: a.EnergyJ + b.EnergyJ, StorageMB: a.StorageMB + b.StorageMB}
+}
+
+// Minus takes b from a. The result may be negative.
+func Minus(a, b charter.Budget) charter.Budget {
+	return charter.Budget{EnergyJ: a.EnergyJ - b.EnergyJ, StorageMB: a.StorageMB - b.StorageMB}
+}
+
+// Covers reports whether there is enough of both energy and storage.
+func Covers(have, need charter.Budget) bool {
+	return have.EnergyJ >= need.EnergyJ && have.StorageMB >= need.StorageMB
+}

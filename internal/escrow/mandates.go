@@ -1,0 +1,230 @@
+package escrow
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/msg"
+)
+
+// FirstMandate is the one that the charter gives each nation, with its charter key.
+const FirstMandate = 1
+
+// MaxReasonBytes bounds the words of a motion, which ride on every uplink that
+// carries its certificate.
+const MaxReasonBytes = 200
+
+var (
+	// ErrUnknownMandate means that no certificate seen so far grants the mandate.
+	ErrUnknownMandate = errors.New("no known certificate grants that mandate")
+	// ErrNoMajority means that a certificate lacks votes.
+	ErrNoMajority = errors.New("fewer than a majority of nations voted for it")
+	// ErrMalformed means that a record makes no sense under the charter.
+	ErrMalformed = errors.New("malformed")
+)
+
+// A Ruling is a motion that a majority has voted for.
+type Ruling struct {
+	// ID is the same for all certificates that say the same.
+	ID     uint64
+	Motion *msg.Motion
+	// Cut is the last deed of the ended mandates that is honoured.
+	Cut         uint64
+	Certificate *msg.Certificate
+}
+
+// Covers reports whether the ruling applies on a satellite.
+func (r *Ruling) Covers(satellite int) bool {
+	_, named := slices.BinarySearch(r.Motion.Satellites, int32(satellite))
+	return named || len(r.Motion.Satellites) == 0
+}
+
+// floor is the lowest mandate that the ruling leaves standing.
+func (r *Ruling) floor() uint32 {
+	if r.Motion.Kind == msg.Motion_REVOKE {
+		return r.Motion.Mandate + 1
+	}
+	return r.Motion.Mandate
+}
+
+// Mandates knows under which mandate each nation may command each satellite.
+// Rulings only ever raise a floor or lower a cut, so they can be added in any
+// order, any number of times, with the same result.
+type Mandates struct {
+	charter *charter.Charter
+	accord  msg.Accord
+	rulings [][]*Ruling // by the nation that they concern
+}
+
+// NewMandates starts with every nation on its first mandate.
+func NewMandates(c *charter.Charter) *Mandates {
+	return &Mandates{charter: c, accord: c.Fingerprint(), rulings: make([][]*Ruling, len(c.Nations))}
+}
+
+// Add checks a certificate and takes it in. The ruling is nil if it says
+// nothing new; otherwise each Book that uses m must Reconsider.
+func (m *Mandates) Add(certificate *msg.Certificate) (*Ruling, error) {
+	ruling, err := m.rule(certificate)
+	if err != nil {
+		return nil, err
+	}
+	known := m.rulings[ruling.Motion.Nation]
+	id := MotionID(ruling.Motion)
+	i := slices.IndexFunc(known, func(r *Ruling) bool { return MotionID(r.Motion) == id })
+	switch {
+	case i < 0:
+		m.rulings[ruling.Motion.Nation] = append(known, ruling)
+	case ruling.Cut < known[i].Cut:
+		known[i] = ruling
+	default:
+		return nil, nil
+	}
+	return ruling, nil
+}
+
+func (m *Mandates) rule(certificate *msg.Certificate) (*Ruling, error) {
+	votes := certificate.GetVotes()
+	if len(votes) > len(m.charter.Nations) {
+		return nil, fmt.Errorf("%w certificate: more votes than nations", ErrMalformed)
+	}
+	ruling := &Ruling{Certificate: certificate}
+	voters := map[int32]bool{}
+	for _, signed := range votes {
+		vote, err := m.OpenVote(signed)
+		if err != nil {
+			return nil, err
+		}
+		if ruling.Motion != nil && MotionID(vote.Motion) != MotionID(ruling.Motion) {
+			return nil, fmt.Errorf("%w certificate: its votes are for different motions", ErrMalformed)
+		}
+		voters[vote.Voter] = true
+		ruling.Motion, ruling.Cut = vote.Motion, max(ruling.Cut, vote.LastDeedSeen)
+	}
+	if len(voters) < m.charter.Majority() {
+		return nil, ErrNoMajority
+	}
+	ruling.ID = fingerprint(binary.BigEndian.AppendUint64(msg.Encode(ruling.Motion), ruling.Cut))
+	return ruling, nil
+}
+
+// OpenVote checks a vote's signature and its motion.
+func (m *Mandates) OpenVote(signed *msg.Signed) (*msg.Vote, error) {
+	vote := new(msg.Vote)
+	err := m.accord.Open(signed, vote, func() (ed25519.PublicKey, error) {
+		if !within(vote.Voter, len(m.charter.Nations)) {
+			return nil, fmt.Errorf("%w vote: no nation %d", ErrMalformed, vote.Voter)
+		}
+		return m.charter.Nations[vote.Voter].Key, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return vote, m.CheckMotion(vote.Motion)
+}
+
+// CheckMotion says what is wrong with a motion's form, if anything.
+func (m *Mandates) CheckMotion(motion *msg.Motion) error {
+	malformed := func(why string) error { return fmt.Errorf("%w motion: %s", ErrMalformed, why) }
+	switch grant := motion.GetKind() == msg.Motion_GRANT; {
+	case motion == nil || !grant && motion.Kind != msg.Motion_REVOKE:
+		return malformed("it neither revokes nor grants")
+	case !within(motion.Nation, len(m.charter.Nations)):
+		return malformed("no such nation")
+	case motion.Mandate < FirstMandate || motion.Mandate >= 1<<31 || grant && motion.Mandate == FirstMandate:
+		return malformed("no such mandate")
+	case grant && len(motion.Key) != ed25519.PublicKeySize, !grant && len(motion.Key) != 0:
+		return malformed("a grant needs an Ed25519 public key, and a revocation takes none")
+	case len(motion.Reason) > MaxReasonBytes:
+		return malformed(fmt.Sprintf("its reason is longer than %d bytes", MaxReasonBytes))
+	}
+	for i, satellite := range motion.Satellites {
+		if !within(satellite, len(m.charter.Satellites)) || i > 0 && satellite <= motion.Satellites[i-1] {
+			return malformed("its satellites must exist, in rising order")
+		}
+	}
+	return nil
+}
+
+// MotionID names a motion by its contents.
+func MotionID(motion *msg.Motion) uint64 { return fingerprint(msg.Encode(motion)) }
+
+func fingerprint(b []byte) uint64 {
+	sum := sha256.Sum256(b)
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+// Current returns the newest mandate that a nation was granted on a satellite,
+// and whether it still stands.
+func (m *Mandates) Current(nation, satellite int) (mandate uint32, live bool) {
+	mandate, floor := uint32(FirstMandate), uint32(FirstMandate)
+	for _, r := range m.rulings[nation] {
+		if !r.Covers(satellite) {
+			continue
+		}
+		floor = max(floor, r.floor())
+		if r.Motion.Kind == msg.Motion_GRANT {
+			mandate = max(mandate, r.Motion.Mandate)
+		}
+	}
+	return mandate, mandate >= floor
+}
+
+// Key returns the key of a mandate, revoked or not.
+func (m *Mandates) Key(nation, satellite int, mandate uint32) (ed25519.PublicKey, error) {
+	if mandate == FirstMandate {
+		return m.charter.Nations[nation].Key, nil
+	}
+	var key []byte
+	for _, r := range m.rulings[nation] {
+		grants := r.Motion.Kind == msg.Motion_GRANT && r.Motion.Mandate == mandate && r.Covers(satellite)
+		// Should majorities grant one mandate twice, all must still pick the same key.
+		if grants && (key == nil || bytes.Compare(r.Motion.Key, key) < 0) {
+			key = r.Motion.Key
+		}
+	}
+	if key == nil {
+		return nil, ErrUnknownMandate
+	}
+	return key, nil
+}
+
+// Rulings returns all that apply on a satellite.
+func (m *Mandates) Rulings(satellite int) (rulings []*Ruling) {
+	for _, known := range m.rulings {
+		for _, r := range known {
+			if r.Covers(satellite) {
+				rulings = append(rulings, r)
+			}
+		}
+	}
+	return rulings
+}
+
+// Concerning returns all rulings on a nation, in the order in which they came.
+func (m *Mandates) Concerning(nation int) []*Ruling { return m.rulings[nation] }
+
+// standing is what the rulings on its giver make of a deed, whatever it rests on.
+func (m *Mandates) standing(id DeedID, satellite int) Standing {
+	late, disowned := false, false
+	for _, r := range m.rulings[id.Giver] {
+		if r.Covers(satellite) && id.Mandate < r.floor() {
+			late = late || id.Number > r.Cut
+			disowned = disowned || r.Motion.Kind == msg.Motion_GRANT && id.Number > r.Motion.DebitsStandTo
+		}
+	}
+	switch {
+	case late && disowned:
+		return Void
+	case late:
+		return Fallen
+	}
+	return Honoured
+}
+
+func within(index int32, count int) bool { return index >= 0 && int(index) < count }

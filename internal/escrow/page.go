@@ -1,0 +1,210 @@
+package escrow
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+
+	"accord.example/boreal/internal/charter"
+)
+
+// A page is the deeds of one slot, and the holdings that follow from them.
+// Nothing moves between slots, so each page is judged, replayed and forgotten
+// by itself.
+type page struct {
+	book *Book
+	slot Slot
+
+	byID    map[DeedID]*Deed
+	applied []*Deed // each after those that it rests on
+	waiting []*Deed
+
+	timeline []Tenure  // the whole hour
+	accounts []account // by nation
+}
+
+type account struct {
+	credits, debits charter.Budget
+	last            DeedID // the nation's newest deed on this page
+}
+
+func newPage(b *Book, slot Slot) *page {
+	p := &page{book: b, slot: slot, byID: map[DeedID]*Deed{}}
+	p.deal()
+	return p
+}
+
+// deal sets the holdings to the charter's.
+func (p *page) deal() {
+	p.accounts = make([]account, len(p.book.charter.Nations))
+	p.timeline = p.timeline[:0]
+	hour := Hour(p.slot.Hour)
+	for block := range p.book.charter.Deal(p.slot.Satellite, hour.Start, hour.End) {
+		p.timeline = append(p.timeline, Tenure{Run: Run{block.Start, block.End}, Holder: block.Nation})
+	}
+}
+
+func (p *page) add(d *Deed) (applied []*Deed, err error) {
+	switch known := p.byID[d.ID]; {
+	case known == nil:
+	case !bytes.Equal(known.Signed.Body, d.Signed.Body):
+		return nil, ErrDoubleDealing
+	case known.Standing == Waiting:
+		return nil, ErrNotYet
+	default:
+		return nil, nil
+	}
+	if p.count(d.ID.Giver, d.ID.Mandate) >= MaxDeeds {
+		return nil, ErrTooManyDeeds
+	}
+	if !p.ready(d) {
+		d.Standing = Waiting
+		p.byID[d.ID], p.waiting = d, append(p.waiting, d)
+		return nil, ErrNotYet
+	}
+	before := len(p.applied)
+	if err := p.admit(d); err != nil {
+		return nil, err
+	}
+	for i := slices.IndexFunc(p.waiting, p.ready); i >= 0; i = slices.IndexFunc(p.waiting, p.ready) {
+		next := p.waiting[i]
+		p.waiting = slices.Delete(p.waiting, i, i+1)
+		if p.admit(next) != nil {
+			delete(p.byID, next.ID)
+		}
+	}
+	return slices.Clone(p.applied[before:]), nil
+}
+
+func (p *page) count(giver int, mandate uint32) (n int) {
+	for id := range p.byID {
+		if id.Giver == giver && id.Mandate == mandate {
+			n++
+		}
+	}
+	return n
+}
+
+// ready reports whether all that d rests on has been applied.
+func (p *page) ready(d *Deed) bool {
+	missing := func(id DeedID) bool { return p.byID[id] == nil || p.byID[id].Standing == Waiting }
+	return (d.After == DeedID{} || !missing(d.After)) && !slices.ContainsFunc(d.FundedBy, missing)
+}
+
+func (p *page) admit(d *Deed) error {
+	standing, err := p.judge(d)
+	if err != nil {
+		return err
+	}
+	p.byID[d.ID], p.applied = d, append(p.applied, d)
+	p.apply(d, standing)
+	return nil
+}
+
+// replay works the holdings out afresh, and reports whether any deed changed
+// its standing.
+func (p *page) replay() (changed bool) {
+	p.deal()
+	for _, d := range p.applied {
+		standing, _ := p.judge(d)
+		changed = changed || standing != d.Standing
+		p.apply(d, standing)
+	}
+	return changed
+}
+
+// judge gives a ready deed its standing. Only a deed that would credit someone
+// needs checking: any other can harm none but its giver.
+func (p *page) judge(d *Deed) (Standing, error) {
+	standing := p.book.mandates.standing(d.ID, d.Satellite)
+	if standing == Void && d.ID.Giver == p.book.keeper {
+		return Fallen, nil
+	}
+	if standing != Honoured {
+		return standing, nil
+	}
+
+	// The giver's funds count only the credits that the deed names, so that the
+	// verdict can't depend on which other deeds happen to have come.
+	giver := &p.accounts[d.ID.Giver]
+	funds := Minus(p.book.charter.Share(d.Satellite, d.ID.Giver), giver.debits)
+	named := map[DeedID]bool{}
+	for _, id := range d.FundedBy {
+		credit := p.byID[id]
+		if credit.Receiver != d.ID.Giver || named[id] {
+			return Fallen, ErrUnfunded
+		}
+		if credit.Standing != Honoured {
+			return Fallen, nil
+		}
+		named[id], funds = true, Plus(funds, credit.Budget)
+	}
+
+	if giver.last.Mandate == d.ID.Mandate && giver.last != d.After {
+		return Fallen, ErrDoubleDealing
+	}
+	if !Covers(notNegative(funds), d.Budget) {
+		return Fallen, ErrUnfunded
+	}
+	for _, given := range d.Time {
+		for _, held := range p.overlapping(given.Run) {
+			if !d.draws(given, held) {
+				return Fallen, ErrUnfunded
+			}
+		}
+	}
+	return Honoured, nil
+}
+
+// draws reports whether held is the very tenure that the deed says it gives.
+func (d *Deed) draws(given, held Tenure) bool {
+	return held.Holder == d.ID.Giver && held.Epoch == given.Epoch-1 &&
+		(held.via == nil || slices.Contains(d.FundedBy, held.via.ID))
+}
+
+func (p *page) apply(d *Deed, standing Standing) {
+	d.Standing = standing
+	if standing == Void {
+		return
+	}
+	giver := &p.accounts[d.ID.Giver]
+	giver.debits = Plus(giver.debits, d.Budget)
+	if d.ID.Mandate >= giver.last.Mandate {
+		giver.last = d.ID
+	}
+	holder := Nobody
+	if standing == Honoured {
+		holder = d.Receiver
+		p.accounts[holder].credits = Plus(p.accounts[holder].credits, d.Budget)
+	}
+	for _, given := range d.Time {
+		p.split(given.Start)
+		p.split(given.End)
+		held := p.overlapping(given.Run)
+		for i := range held {
+			if d.draws(given, held[i]) {
+				held[i].Holder, held[i].Epoch, held[i].via = holder, given.Epoch, d
+			}
+		}
+	}
+}
+
+// overlapping returns the part of the timeline that has seconds of run, unclipped.
+func (p *page) overlapping(run Run) []Tenure {
+	first := sort.Search(len(p.timeline), func(i int) bool { return p.timeline[i].End > run.Start })
+	last := sort.Search(len(p.timeline), func(i int) bool { return p.timeline[i].Start >= run.End })
+	return p.timeline[first:max(first, last)]
+}
+
+// split makes a tenure begin at t.
+func (p *page) split(t int64) {
+	i := sort.Search(len(p.timeline), func(i int) bool { return p.timeline[i].End > t })
+	if i < len(p.timeline) && p.timeline[i].Start < t {
+		p.timeline = slices.Insert(p.timeline, i, p.timeline[i])
+		p.timeline[i].End, p.timeline[i+1].Start = t, t
+	}
+}
+
+func notNegative(b charter.Budget) charter.Budget {
+	return charter.Budget{EnergyJ: max(b.EnergyJ, 0), StorageMB: max(b.StorageMB, 0)}
+}
