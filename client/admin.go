@@ -1,0 +1,76 @@
+package client
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"time"
+)
+
+// A Role is what a token may do. Each may do all that the one before may.
+type Role string
+
+const (
+	Read       Role = "read"       // see everything of the nation's, but for tokens and backups
+	Task       Role = "task"       // submit and cancel orders
+	Administer Role = "administer" // lend, vote, make tokens and take backups
+)
+
+// A TokenRequest asks for a new token.
+type TokenRequest struct {
+	Name string `json:"name" doc:"Whom the audit trail will name. It is never used again, even after revocation"`
+	Role Role   `json:"role" enum:"read,task,administer"`
+}
+
+// A Token lets its bearer act for one nation.
+type Token struct {
+	Name    string    `json:"name"`
+	Role    Role      `json:"role"`
+	Created time.Time `json:"created,omitzero" required:"false"`
+	Revoked bool      `json:"revoked,omitempty"`
+	Secret  string    `json:"secret,omitempty" doc:"Shown once, when the token is made. The node keeps only its hash"`
+}
+
+// An Act is one line of the audit trail.
+type Act struct {
+	Number uint64    `json:"number"`
+	At     time.Time `json:"at"`
+	By     string    `json:"by"`
+	Action string    `json:"action"`
+	Detail string    `json:"detail,omitempty"`
+}
+
+// CreateToken makes a token, and returns it with its secret.
+func (c *Client) CreateToken(ctx context.Context, name string, role Role) (Token, error) {
+	return fetch[Token](ctx, c, call{method: http.MethodPost, path: "/v1/tokens", body: TokenRequest{name, role}, once: true})
+}
+
+// Tokens lists the nation's tokens, without their secrets.
+func (c *Client) Tokens(ctx context.Context) ([]Token, error) {
+	return list[Token](ctx, c, "/v1/tokens")
+}
+
+// RevokeToken ends a token for good.
+func (c *Client) RevokeToken(ctx context.Context, name string) (Token, error) {
+	return fetch[Token](ctx, c, call{method: http.MethodDelete, path: pathOf("tokens", name)})
+}
+
+// Whoami describes the client's own token.
+func (c *Client) Whoami(ctx context.Context) (Token, error) {
+	return get[Token](ctx, c, "/v1/whoami", nil)
+}
+
+// Audit returns one page of who ordered, cancelled, lent and voted, newest first.
+func (c *Client) Audit(ctx context.Context, paging Paging) (Page[Act], error) {
+	return page[Act](ctx, c, "/v1/audit", query{}, paging)
+}
+
+// Backup copies a consistent snapshot of the nation's ledger to w.
+func (c *Client) Backup(ctx context.Context, w io.Writer) (written int64, err error) {
+	body, err := c.stream(ctx, "/v1/backup")
+	if err != nil {
+		return 0, err
+	}
+	defer body.Close()
+	return io.Copy(w, body)
+}

@@ -1,0 +1,150 @@
+// Package client speaks to one nation's control node, and defines the JSON of
+// its HTTP API.
+//
+// A call keeps trying the nation's replicas until it has an answer or its
+// context ends, so give the context a deadline. It moves on at once from a
+// replica that is dead, and within a fraction of a second from one that has
+// gone silent. Repeats are harmless: an order is known by its id, and the few
+// calls that are not safe to repeat are sent once only.
+//
+// All times are mission time, unless they say otherwise.
+package client
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+// LeaderHeader is where a replica that does not lead gives the leader's
+// address. Going there saves a hop.
+const LeaderHeader = "Boreal-Leader"
+
+// Config says where a nation's replicas are, and how to treat them.
+type Config struct {
+	// Endpoints are URLs, or host:port, which means HTTP on loopback and HTTPS elsewhere.
+	Endpoints []string
+	Token     string
+	// Keys are the replicas' keys from the charter. An HTTPS endpoint must prove
+	// one of them. With none, it needs a certificate that the system trusts.
+	Keys []ed25519.PublicKey
+
+	// HedgeAfter is how long a replica may be silent before a request also goes
+	// to the next one. The default is 150 ms.
+	HedgeAfter time.Duration
+	// Spread sends requests to every live replica in turn, not to the leader.
+	Spread bool
+	// MaxConnections bounds the requests in flight to one replica; others wait
+	// their turn. The default is 4,096.
+	MaxConnections int
+	// Observe sees every attempt, with its call's context, from many goroutines
+	// at once. An attempt that lost a race may come after its call has returned.
+	Observe func(context.Context, Attempt)
+}
+
+// An Attempt is one request to one replica, and what came of it.
+type Attempt struct {
+	Endpoint       int // an index into Config.Endpoints
+	Method, Path   string
+	Request        []byte
+	Sent, Finished time.Time // wall time
+	Status         int       // 0 without an answer; the request may still have taken effect
+	Response       []byte
+	Err            error // why there was no answer
+}
+
+// A Client is safe for concurrent use, and is meant to be shared.
+type Client struct {
+	config        Config
+	authorization []string
+	transport     *http.Transport
+	replicas      []*replica
+	turn          atomic.Uint64 // whom to try first, modulo the number of replicas
+}
+
+// New checks config. It connects to nothing yet.
+func New(config Config) (*Client, error) {
+	if len(config.Endpoints) == 0 {
+		return nil, errors.New("no endpoints: name at least one of the nation's replicas")
+	}
+	if config.HedgeAfter <= 0 {
+		config.HedgeAfter = 150 * time.Millisecond
+	}
+	if config.MaxConnections <= 0 {
+		config.MaxConnections = 4096
+	}
+	c := &Client{
+		config:        config,
+		authorization: []string{"Bearer " + config.Token},
+		transport: &http.Transport{
+			DialContext:         (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
+			TLSClientConfig:     pinned(config.Keys),
+			TLSHandshakeTimeout: 5 * time.Second,
+			MaxConnsPerHost:     config.MaxConnections,
+			MaxIdleConnsPerHost: config.MaxConnections,
+			IdleConnTimeout:     30 * time.Second,
+			DisableCompression:  true,
+		},
+	}
+	for i, endpoint := range config.Endpoints {
+		base, err := parseEndpoint(endpoint)
+		if err != nil {
+			return nil, err
+		}
+		c.replicas = append(c.replicas, &replica{index: i, host: base.Host, base: base.Scheme + "://" + base.Host})
+	}
+	return c, nil
+}
+
+// Close drops the idle connections.
+func (c *Client) Close() { c.transport.CloseIdleConnections() }
+
+func parseEndpoint(endpoint string) (*url.URL, error) {
+	full, bare := endpoint, !strings.Contains(endpoint, "://")
+	if bare {
+		full = "https://" + endpoint
+	}
+	base, err := url.Parse(full)
+	if err != nil || base.Host == "" || strings.Trim(base.Path, "/") != "" || base.Scheme != "http" && base.Scheme != "https" {
+		return nil, fmt.Errorf("endpoint %q: write host:port or https://host:port", endpoint)
+	}
+	address, _ := netip.ParseAddr(base.Hostname())
+	switch loopback := address.IsLoopback() || base.Hostname() == "localhost"; {
+	case loopback && bare:
+		base.Scheme = "http"
+	case !loopback && base.Scheme == "http":
+		return nil, fmt.Errorf("endpoint %q would send the token in the clear: use https off loopback", endpoint)
+	}
+	return base, nil
+}
+
+// ErrWrongKey means that whoever answered is none of the nation's replicas.
+var ErrWrongKey = errors.New("the server's key is not one of this nation's replica keys in the charter")
+
+// pinned trusts exactly the given keys. The handshake proves that the server
+// has the key of its certificate, so the rest of the certificate is of no interest.
+func pinned(keys []ed25519.PublicKey) *tls.Config {
+	config := &tls.Config{MinVersion: tls.VersionTLS13}
+	if len(keys) == 0 {
+		return config
+	}
+	config.InsecureSkipVerify = true
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		shown := state.PeerCertificates[0].PublicKey
+		if !slices.ContainsFunc(keys, func(key ed25519.PublicKey) bool { return key.Equal(shown) }) {
+			return ErrWrongKey
+		}
+		return nil
+	}
+	return config
+}

@@ -1,0 +1,297 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/go-json-experiment/json"
+)
+
+const (
+	// shunFor is how long a replica that failed is tried last.
+	shunFor = time.Second
+	// attemptTimeout frees a replica for another try when its answer got lost.
+	attemptTimeout = time.Minute
+	// retryPause is the mean wait before trying again a replica that just failed.
+	retryPause = 50 * time.Millisecond
+	// maxAnswerBytes is room for the largest page of orders with their histories.
+	maxAnswerBytes = 256 << 20
+)
+
+// began anchors the replicas' times on the monotonic clock.
+var began = time.Now()
+
+// A replica is what all calls know of one endpoint.
+type replica struct {
+	index      int
+	host, base string
+	heard      atomic.Int64 // when it last gave anyone an answer, since began
+	shunned    atomic.Int64 // until when it is tried last, since began
+}
+
+func (r *replica) shun()                  { r.shunned.Store(int64(time.Since(began) + shunFor)) }
+func (r *replica) isShunned() bool        { return time.Since(began) < time.Duration(r.shunned.Load()) }
+func (r *replica) silence() time.Duration { return time.Since(began) - time.Duration(r.heard.Load()) }
+
+// A call is a request that any replica may answer.
+type call struct {
+	method, path string
+	body         any
+	bulk         bool // takes a while even when all is well
+	once         bool // must not take effect twice
+}
+
+// An outcome is how one attempt ended.
+type outcome struct {
+	from       *replica
+	body       []byte
+	err        error
+	final      bool // another attempt would do no better
+	retryAfter time.Duration
+}
+
+func fetch[T any](ctx context.Context, c *Client, call call) (T, error) {
+	var answer T
+	var payload []byte
+	if call.body != nil {
+		var err error
+		if payload, err = json.Marshal(call.body); err != nil {
+			return answer, err
+		}
+	}
+	send := c.race
+	if call.once {
+		send = c.sendOnce
+	}
+	result := send(ctx, call, payload)
+	if result.err != nil {
+		return answer, result.err
+	}
+	if err := json.Unmarshal(result.body, &answer); err != nil {
+		return answer, fmt.Errorf("the answer from %s makes no sense: %w", result.from.host, err)
+	}
+	return answer, nil
+}
+
+// race tries replicas, at most one attempt at each at a time, until one gives a
+// final answer.
+//
+// It hedges on silence, not on slowness. A replica that is answering other
+// calls is only busy, and sending every slow request twice would double the
+// load just when there is too much.
+func (c *Client) race(ctx context.Context, call call, payload []byte) outcome {
+	ctx, abandon := context.WithCancel(ctx)
+	defer abandon()
+	patience := c.config.HedgeAfter
+	if call.bulk {
+		patience *= 5
+	}
+	var (
+		outcomes = make(chan outcome, len(c.replicas))
+		tries    = make([]try, len(c.replicas))
+		newest   *replica // of the last attempt, while it runs
+		failure  error
+		timer    = time.NewTimer(patience)
+	)
+	defer timer.Stop()
+	for {
+		wait := patience
+		if newest != nil {
+			waited, silence := time.Since(tries[newest.index].sent), newest.silence()
+			if quiet := min(waited, silence); quiet >= patience {
+				newest.shun()
+				newest = nil
+			} else if waited >= 8*patience {
+				newest = nil
+			} else {
+				wait = patience - quiet
+			}
+		}
+		if newest == nil {
+			if newest, wait = c.choose(tries, patience); newest != nil {
+				tries[newest.index] = try{running: true, sent: time.Now()}
+				go func(to *replica) { outcomes <- c.attempt(ctx, to, call, payload) }(newest)
+			}
+		}
+		timer.Reset(wait)
+		select {
+		case <-timer.C:
+		case <-ctx.Done():
+			return outcome{err: gaveUp(ctx, failure)}
+		case result := <-outcomes:
+			if result.final {
+				return result
+			}
+			if ctx.Err() == nil {
+				failure = result.err
+			}
+			// The random part keeps calls that failed together from returning together.
+			pause := result.retryAfter + retryPause/2 + rand.N(retryPause)
+			tries[result.from.index] = try{notBefore: time.Now().Add(pause)}
+			if result.from == newest {
+				newest = nil
+			}
+		}
+	}
+}
+
+// A try is what one call has done about one replica.
+type try struct {
+	running         bool
+	sent, notBefore time.Time
+}
+
+// choose returns the replica to try now, if there is one, and how long to wait
+// before looking again.
+func (c *Client) choose(tries []try, patience time.Duration) (*replica, time.Duration) {
+	first := c.turn.Load()
+	if c.config.Spread {
+		first = c.turn.Add(1)
+	}
+	var lastResort *replica
+	wait := patience
+	for i := range uint64(len(c.replicas)) {
+		r := c.replicas[(first+i)%uint64(len(c.replicas))]
+		switch pause := time.Until(tries[r.index].notBefore); {
+		case tries[r.index].running:
+		case pause > 0:
+			wait = min(wait, pause)
+		case !r.isShunned():
+			return r, patience
+		case lastResort == nil:
+			lastResort = r
+		}
+	}
+	if lastResort != nil {
+		return lastResort, patience
+	}
+	return nil, wait
+}
+
+// gaveUp names the last failure without wrapping it: an earlier attempt may
+// have taken effect, so the caller must not take it for a final Problem.
+func gaveUp(ctx context.Context, failure error) error {
+	if failure == nil {
+		return fmt.Errorf("no replica answered: %w", ctx.Err())
+	}
+	return fmt.Errorf("no replica could answer (%v): %w", failure, ctx.Err())
+}
+
+// findReady returns a replica that has just said that it is ready.
+func (c *Client) findReady(ctx context.Context) (*replica, error) {
+	probe := c.race(ctx, call{method: http.MethodGet, path: "/readyz"}, nil)
+	return probe.from, probe.err
+}
+
+// sendOnce fails over before sending, since it can't afterwards.
+func (c *Client) sendOnce(ctx context.Context, call call, payload []byte) outcome {
+	to, err := c.findReady(ctx)
+	if err != nil {
+		return outcome{err: err}
+	}
+	result := c.attempt(ctx, to, call, payload)
+	if !result.final {
+		result.err = fmt.Errorf("this may or may not have taken effect, so look before trying again: %w", result.err)
+	}
+	return result
+}
+
+func (c *Client) attempt(ctx context.Context, to *replica, call call, payload []byte) outcome {
+	record := Attempt{Endpoint: to.index, Method: call.method, Path: call.path, Request: payload, Sent: time.Now()}
+	limited, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	response, err := c.roundTrip(limited, to, call.method, call.path, payload)
+	if err == nil {
+		record.Response, err = readAnswer(response)
+	}
+	if record.Err = err; err == nil {
+		record.Status = response.StatusCode
+	}
+	if c.config.Observe != nil {
+		record.Finished = time.Now()
+		c.config.Observe(ctx, record)
+	}
+	if err != nil {
+		if ctx.Err() == nil {
+			to.shun()
+		}
+		return outcome{from: to, err: fmt.Errorf("%s: %w", to.host, err), final: errors.Is(err, ErrWrongKey) && len(c.replicas) == 1}
+	}
+
+	result := outcome{from: to, body: record.Response, err: problemIn(response, record.Response)}
+	if result.final = response.StatusCode < 500 && response.StatusCode != http.StatusTooManyRequests; result.final {
+		to.heard.Store(int64(time.Since(began)))
+		c.follow(to, response.Header.Get(LeaderHeader))
+		return result
+	}
+	to.shun()
+	if seconds, err := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16); err == nil {
+		result.retryAfter = time.Duration(seconds) * time.Second
+	}
+	return result
+}
+
+// follow makes the next call start with the leader, or else with the replica
+// that has just answered.
+func (c *Client) follow(answered *replica, leader string) {
+	if c.config.Spread {
+		return
+	}
+	best := answered
+	for _, r := range c.replicas {
+		if r.host == leader && !r.isShunned() {
+			best = r
+		}
+	}
+	if c.turn.Load() != uint64(best.index) {
+		c.turn.Store(uint64(best.index))
+	}
+}
+
+var jsonContent = []string{"application/json"}
+
+func (c *Client) roundTrip(ctx context.Context, to *replica, method, path string, payload []byte) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, to.base+path, bytes.NewReader(payload))
+	if err != nil {
+		return nil, err
+	}
+	request.Header["Authorization"] = c.authorization
+	request.Header["User-Agent"] = nil
+	if payload != nil {
+		request.Header["Content-Type"] = jsonContent
+	}
+	return c.transport.RoundTrip(request)
+}
+
+func readAnswer(response *http.Response) ([]byte, error) {
+	defer response.Body.Close()
+	if size := response.ContentLength; size >= 0 && size <= maxAnswerBytes {
+		body := make([]byte, size)
+		_, err := io.ReadFull(response.Body, body)
+		return body, err
+	}
+	return io.ReadAll(io.LimitReader(response.Body, maxAnswerBytes))
+}
+
+// problemIn returns the error that a response carries. A 409 that is no
+// problem document is a refused order, which is an answer like any other.
+func problemIn(response *http.Response, body []byte) error {
+	isProblem := strings.HasPrefix(response.Header.Get("Content-Type"), "application/problem+json")
+	if response.StatusCode < 300 || response.StatusCode == http.StatusConflict && !isProblem {
+		return nil
+	}
+	problem := new(Problem)
+	if !isProblem || json.Unmarshal(body, problem) != nil {
+		return &Problem{Status: response.StatusCode, Detail: fmt.Sprintf("%s: %.200s", response.Status, bytes.TrimSpace(body))}
+	}
+	return problem
+}

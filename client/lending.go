@@ -1,0 +1,82 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"net/http"
+	"time"
+)
+
+// A Deed moves quota within one hour of one satellite.
+type Deed struct {
+	Giver     int       `json:"giver"`
+	Mandate   uint32    `json:"mandate"`
+	Number    uint64    `json:"number" doc:"Counts the giver's deeds, from 1"`
+	Receiver  int       `json:"receiver"`
+	Satellite int       `json:"satellite"`
+	Hour      time.Time `json:"hour"`
+	Runs      []Run     `json:"runs,omitempty" doc:"The seconds that move, with the epochs that they rise to"`
+	Seconds   int64     `json:"seconds"`
+	EnergyJ   int64     `json:"energy_j"`
+	StorageMB int64     `json:"storage_mb"`
+	InTransit bool      `json:"in_transit,omitempty" doc:"Debited, and the receiver is not known to have it yet"`
+	Fallen    bool      `json:"fallen,omitempty" doc:"A revocation did not honour it, so it credits nobody"`
+}
+
+// A DeedFilter narrows a list of deeds, which is sorted by giver and number.
+// Its zero value matches all.
+type DeedFilter struct {
+	Giver, Receiver, Satellite *int
+	InTransit                  bool
+	Paging
+}
+
+// A Gift is quota given by hand: all of it moves, or none.
+type Gift struct {
+	Receiver  int       `json:"receiver"`
+	Satellite int       `json:"satellite"`
+	Hour      time.Time `json:"hour" doc:"Any time in the hour"`
+	Windows   []Window  `json:"windows,omitempty" doc:"Exactly these seconds"`
+	Seconds   int64     `json:"seconds,omitempty" doc:"Or this many, of the node's choice"`
+	EnergyJ   int64     `json:"energy_j,omitempty"`
+	StorageMB int64     `json:"storage_mb,omitempty"`
+}
+
+// Policy limits what a nation lends when nobody is there to decide.
+type Policy struct {
+	ReservePercent   int   `json:"reserve_percent" doc:"The part of its charter share that it never lends"`
+	BarredPartners   []int `json:"barred_partners" required:"false"`
+	BarredSatellites []int `json:"barred_satellites" required:"false"`
+}
+
+// Deeds returns one page of the deeds that the nation knows of, between any partners.
+func (c *Client) Deeds(ctx context.Context, filter DeedFilter) (Page[Deed], error) {
+	q := query{}.number("giver", filter.Giver).number("receiver", filter.Receiver).
+		number("satellite", filter.Satellite).flag("in_transit", filter.InTransit)
+	return page[Deed](ctx, c, "/v1/deeds", q, filter.Paging)
+}
+
+// AllDeeds goes through every page.
+func (c *Client) AllDeeds(ctx context.Context, filter DeedFilter) iter.Seq2[Deed, error] {
+	return All(filter.Paging, func(paging Paging) (Page[Deed], error) {
+		filter.Paging = paging
+		return c.Deeds(ctx, filter)
+	})
+}
+
+// Give hands quota to a partner. It is sent once only, since a repeat would
+// give again: after an error, look at Deeds before trying anew.
+func (c *Client) Give(ctx context.Context, gift Gift) (Deed, error) {
+	return fetch[Deed](ctx, c, call{method: http.MethodPost, path: "/v1/deeds", body: gift, once: true})
+}
+
+// Policy returns the nation's lending policy.
+func (c *Client) Policy(ctx context.Context) (Policy, error) {
+	return get[Policy](ctx, c, "/v1/policy", nil)
+}
+
+// SetPolicy replaces the nation's lending policy. It is sent once only, lest a
+// late copy undo a newer policy.
+func (c *Client) SetPolicy(ctx context.Context, policy Policy) (Policy, error) {
+	return fetch[Policy](ctx, c, call{method: http.MethodPut, path: "/v1/policy", body: policy, once: true})
+}

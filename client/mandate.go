@@ -1,0 +1,69 @@
+package client
+
+import (
+	"context"
+	"net/http"
+)
+
+// The kinds of motion.
+const (
+	Revoke = "revoke"
+	Grant  = "grant"
+)
+
+// A Proposal is a motion as one nation puts it. Nations that propose the same
+// thing have voted for the same motion.
+type Proposal struct {
+	Kind          string  `json:"kind" enum:"revoke,grant"`
+	Nation        int     `json:"nation" doc:"Whose mandate"`
+	Mandate       *uint32 `json:"mandate,omitempty" doc:"Left out: revoke the present one, or grant the next"`
+	Satellites    []int   `json:"satellites,omitempty" doc:"Left out: all"`
+	Key           []byte  `json:"key,omitempty" doc:"For grant: the new mandate's Ed25519 public key. Left out: the charter's"`
+	DebitsStandTo *uint64 `json:"debits_stand_to,omitempty" doc:"For grant: the last old deed whose debit stands. Left out: the last one seen here"`
+	Reason        string  `json:"reason,omitempty"`
+}
+
+// A Motion revokes a mandate or grants one, once a majority has voted for it.
+type Motion struct {
+	ID            string `json:"id" doc:"The same at every nation"`
+	Kind          string `json:"kind" enum:"revoke,grant"`
+	Nation        int    `json:"nation"`
+	Mandate       uint32 `json:"mandate"`
+	Satellites    []int  `json:"satellites,omitempty" doc:"Left out: all"`
+	Key           []byte `json:"key,omitempty"`
+	DebitsStandTo uint64 `json:"debits_stand_to,omitempty"`
+	Reason        string `json:"reason,omitempty"`
+	Voters        []int  `json:"voters"`
+	Needed        int    `json:"needed"`
+	Carried       bool   `json:"carried"`
+}
+
+// A Mandate is a nation's right to command some satellites.
+type Mandate struct {
+	Nation     int    `json:"nation"`
+	Mandate    uint32 `json:"mandate"`
+	Revoked    bool   `json:"revoked"`
+	Satellites []int  `json:"satellites,omitempty" doc:"Left out: all"`
+	Key        []byte `json:"key,omitempty"`
+}
+
+// Propose puts a motion to the partners, with this nation's vote for it.
+func (c *Client) Propose(ctx context.Context, proposal Proposal) (Motion, error) {
+	return fetch[Motion](ctx, c, call{method: http.MethodPost, path: "/v1/motions", body: proposal, once: true})
+}
+
+// Vote gives this nation's yes to a motion that has reached it. There is no
+// vote against, and a vote can't be taken back.
+func (c *Client) Vote(ctx context.Context, motionID string) (Motion, error) {
+	return fetch[Motion](ctx, c, call{method: http.MethodPost, path: pathOf("motions", motionID, "votes")})
+}
+
+// Motions lists the motions that the nation knows of, open and carried.
+func (c *Client) Motions(ctx context.Context) ([]Motion, error) {
+	return list[Motion](ctx, c, "/v1/motions")
+}
+
+// Mandates lists each nation's newest mandates.
+func (c *Client) Mandates(ctx context.Context) ([]Mandate, error) {
+	return list[Mandate](ctx, c, "/v1/mandates")
+}

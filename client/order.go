@@ -1,0 +1,186 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+// A Request asks for some seconds in a row on one satellite.
+type Request struct {
+	ID          string      `json:"id" doc:"The idempotency key, unique within the nation: 1 to 128 letters, digits and - _ . : starting with a letter or digit"`
+	Satellite   *int        `json:"satellite,omitempty" doc:"The satellite to use. Give this or target"`
+	Target      *Point      `json:"target,omitempty" doc:"[longitude, latitude] in degrees; the node chooses an imager that sees it"`
+	NotBefore   time.Time   `json:"not_before,omitzero" required:"false" doc:"The earliest start, in whole seconds of mission time. Left out: as soon as possible"`
+	NotAfter    time.Time   `json:"not_after" doc:"The latest end, at most 72 hours ahead"`
+	DurationS   int64       `json:"duration_s"`
+	EnergyJ     int64       `json:"energy_j" required:"false"`
+	StorageMB   int64       `json:"storage_mb" required:"false"`
+	Acknowledge Acknowledge `json:"acknowledge,omitempty" enum:"now,in_turn" doc:"Left out: now, unless the order can't start within six hours"`
+	IfShort     IfShort     `json:"if_short,omitempty" enum:"refuse,queue" doc:"What to do if quota can't be had. Left out: refuse"`
+	Note        string      `json:"note,omitempty" doc:"Free text of at most 1,024 bytes, which never leaves the nation"`
+}
+
+// A Point is a longitude and a latitude, in degrees.
+type Point [2]float64
+
+// Acknowledge says when an order takes its place in the lane.
+type Acknowledge string
+
+const (
+	Now    Acknowledge = "now"     // at once, behind all that the lane holds
+	InTurn Acknowledge = "in_turn" // when its window's turn comes; it is held until then
+)
+
+// IfShort says what becomes of an order for which there is no quota.
+type IfShort string
+
+const (
+	Refuse IfShort = "refuse"
+	Queue  IfShort = "queue"
+)
+
+// State is where an order stands.
+type State string
+
+const (
+	Queued    State = "queued"
+	Held      State = "held"
+	Accepted  State = "accepted"
+	Sealed    State = "sealed"
+	OnBoard   State = "on_board"
+	Executed  State = "executed"
+	Expired   State = "expired"
+	Cancelled State = "cancelled"
+	Refused   State = "refused"
+)
+
+// Ended reports whether nothing more will happen to an order in this state.
+func (s State) Ended() bool {
+	return s == Executed || s == Expired || s == Cancelled || s == Refused
+}
+
+// An Order is a saved Request and what has become of it.
+type Order struct {
+	ID     string `json:"id"`
+	Nation int    `json:"nation"`
+	Serial uint64 `json:"serial" doc:"The number by which partners and satellites know the order"`
+	State  State  `json:"state" enum:"queued,held,accepted,sealed,on_board,executed,expired,cancelled,refused"`
+	Reason string `json:"reason,omitempty" doc:"Why it was refused, is queued or expired, such as no_time or revoked"`
+	Advice string `json:"advice,omitempty" doc:"The reason as a sentence, with what would work"`
+
+	Satellite   *int        `json:"satellite,omitempty" doc:"The one named, or the one chosen for the target"`
+	Target      *Point      `json:"target,omitempty"`
+	NotBefore   time.Time   `json:"not_before,omitzero" required:"false"`
+	NotAfter    time.Time   `json:"not_after"`
+	DurationS   int64       `json:"duration_s"`
+	EnergyJ     int64       `json:"energy_j"`
+	StorageMB   int64       `json:"storage_mb"`
+	Acknowledge Acknowledge `json:"acknowledge,omitempty"`
+	IfShort     IfShort     `json:"if_short,omitempty"`
+	Note        string      `json:"note,omitempty"`
+
+	Window     *Window   `json:"window,omitempty" doc:"Present if the order was ever granted"`
+	LaneNumber uint64    `json:"lane_number,omitempty" doc:"Its place in the nation's lane on the satellite, once acknowledged"`
+	Mandate    uint32    `json:"mandate"`
+	Epochs     []Stretch `json:"epochs,omitempty" doc:"The epochs of the window's seconds. Left out: 0 throughout"`
+	Borrowed   bool      `json:"borrowed,omitempty" doc:"The nation's charter share alone would not have covered it"`
+	Cancelling bool      `json:"cancelling,omitempty" doc:"A cancellation waits for the satellite's word"`
+	Overdue    bool      `json:"overdue,omitempty" doc:"Its window has passed and the satellite has not reported yet"`
+	History    []Event   `json:"history,omitempty" doc:"Given for a single order, and in lists that ask for it"`
+}
+
+// A Window is the seconds from Start up to, but without, End.
+type Window struct {
+	Start time.Time `json:"start"`
+	End   time.Time `json:"end"`
+}
+
+// A Stretch is some seconds in a row that have one epoch.
+type Stretch struct {
+	LengthS int64  `json:"length_s"`
+	Epoch   uint32 `json:"epoch"`
+}
+
+// An Event is one step in an order's history.
+type Event struct {
+	At    time.Time `json:"at"`
+	State State     `json:"state"`
+	By    string    `json:"by,omitempty" doc:"A token's name, the ledger or the satellite"`
+	Why   string    `json:"why,omitempty"`
+	Pass  *PassRef  `json:"pass,omitempty"`
+}
+
+// A PassRef names one of a satellite's contacts.
+type PassRef struct {
+	Station int       `json:"station"`
+	Start   time.Time `json:"start"`
+}
+
+// A Batch is up to 1,000 requests. Each is decided by itself, in turn.
+type Batch struct {
+	Orders []Request `json:"orders"`
+}
+
+// Results answers a Batch, in the same order.
+type Results struct {
+	Results []Result `json:"results"`
+}
+
+// A Result is what one request would have got by itself.
+type Result struct {
+	Status  int      `json:"status"`
+	Order   *Order   `json:"order,omitempty"`
+	Problem *Problem `json:"problem,omitempty"`
+}
+
+// An OrderFilter narrows a list of the nation's own orders. Its zero value matches all.
+type OrderFilter struct {
+	Satellite *int
+	States    []State
+	From, To  time.Time // the window, or without one the range asked for, touches this span
+	Newest    bool      // newest first, instead of by rising serial
+	History   bool
+	Paging
+}
+
+// Submit sends an order and returns its answer. A refusal is an answer, not an
+// error: look at the order's State. Unless an error is a *Problem, the order
+// may have been saved, and sending the same request again finds out.
+func (c *Client) Submit(ctx context.Context, request Request) (Order, error) {
+	return fetch[Order](ctx, c, call{method: http.MethodPost, path: "/v1/orders", body: &request})
+}
+
+// SubmitBatch sends several orders in one request.
+func (c *Client) SubmitBatch(ctx context.Context, requests []Request) ([]Result, error) {
+	answer, err := fetch[Results](ctx, c, call{method: http.MethodPost, path: "/v1/batches", body: Batch{requests}, bulk: true})
+	return answer.Results, err
+}
+
+// Order returns one order with its history.
+func (c *Client) Order(ctx context.Context, id string) (Order, error) {
+	return get[Order](ctx, c, "/v1/orders/"+url.PathEscape(id), nil)
+}
+
+// Cancel ends an order at once if it is not sealed. A sealed one comes back
+// Cancelling, and may still run. One that has ended comes back as it is.
+func (c *Client) Cancel(ctx context.Context, id string) (Order, error) {
+	return fetch[Order](ctx, c, call{method: http.MethodPost, path: "/v1/orders/" + url.PathEscape(id) + "/cancel"})
+}
+
+// Orders returns one page of the nation's orders.
+func (c *Client) Orders(ctx context.Context, filter OrderFilter) (Page[Order], error) {
+	q := query{}.number("satellite", filter.Satellite).states(filter.States).span(filter.From, filter.To).
+		flag("newest", filter.Newest).flag("history", filter.History)
+	return page[Order](ctx, c, "/v1/orders", q, filter.Paging)
+}
+
+// AllOrders goes through every page.
+func (c *Client) AllOrders(ctx context.Context, filter OrderFilter) iter.Seq2[Order, error] {
+	return All(filter.Paging, func(paging Paging) (Page[Order], error) {
+		filter.Paging = paging
+		return c.Orders(ctx, filter)
+	})
+}

@@ -1,0 +1,114 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"time"
+)
+
+// Status is the Accord as one replica sees it. It needs no quorum, so it can
+// be had when nothing else can, and it may lag the leader.
+type Status struct {
+	Nation      int       `json:"nation"`
+	Name        string    `json:"name,omitempty"`
+	MissionTime time.Time `json:"mission_time"`
+	Speed       float64   `json:"speed" doc:"Mission seconds to a wall second"`
+	Ready       bool      `json:"ready"`
+	Waiting     string    `json:"waiting,omitempty" doc:"Why the replica is not ready"`
+	Halted      string    `json:"halted,omitempty" doc:"Why the nation has stopped granting"`
+	RevokedOn   int       `json:"revoked_on,omitempty" doc:"On how many satellites the nation's mandate is revoked"`
+
+	Raft      Raft       `json:"raft"`
+	Feeds     Feeds      `json:"feeds" doc:"What this nation has published"`
+	Partners  []Partner  `json:"partners"`
+	AsksSent  uint64     `json:"asks_sent" doc:"By this replica since it started, one for each partner asked"`
+	Incidents []Incident `json:"incidents,omitempty"`
+	LabURL    string     `json:"lab_url,omitempty" doc:"Where the lab's controls are, under boreal up"`
+}
+
+// Raft is one replica's view of its nation's group.
+type Raft struct {
+	Replica   int    `json:"replica"`
+	Replicas  int    `json:"replicas"`
+	Leader    int    `json:"leader" doc:"-1 if none is known"`
+	Term      uint64 `json:"term"`
+	Committed uint64 `json:"committed"`
+	Applied   uint64 `json:"applied"`
+}
+
+// Feeds says how far a nation's two logs reach. A mirror has caught up when its
+// positions are those that the owner shows.
+type Feeds struct {
+	Authority uint64 `json:"authority"`
+	Claims    uint64 `json:"claims"`
+	Orders    uint64 `json:"orders" doc:"How many different orders the claims are about"`
+}
+
+// A Partner is another nation, as this replica sees it.
+type Partner struct {
+	Nation int    `json:"nation"`
+	Name   string `json:"name,omitempty"`
+	Link   string `json:"link" enum:"direct,relayed,none"`
+	AgeMs  int64  `json:"age_ms" doc:"Wall time since the partner last vouched that this view was complete; -1 if it never has"`
+	Feeds  Feeds  `json:"feeds" doc:"What is mirrored here"`
+}
+
+// An Incident is a partner's misbehaviour.
+type Incident struct {
+	Nation int       `json:"nation"`
+	At     time.Time `json:"at"`
+	What   string    `json:"what"`
+}
+
+// Readiness is the body of /healthz and /readyz.
+type Readiness struct {
+	Ready   bool   `json:"ready"`
+	Leader  bool   `json:"leader" doc:"Whether this replica leads its nation"`
+	Waiting string `json:"waiting" doc:"Why it is not ready"`
+}
+
+// A Claim is what a nation may know of a partner's order. It has no target.
+type Claim struct {
+	Nation    int       `json:"nation"`
+	Serial    uint64    `json:"serial"`
+	State     State     `json:"state"`
+	Satellite int       `json:"satellite"`
+	Start     time.Time `json:"start"`
+	DurationS int64     `json:"duration_s"`
+	EnergyJ   int64     `json:"energy_j"`
+	StorageMB int64     `json:"storage_mb"`
+}
+
+// A ClaimFilter narrows a list of partners' orders, which is sorted by nation
+// and serial. Its zero value matches all.
+type ClaimFilter struct {
+	Nation, Satellite *int
+	States            []State
+	From, To          time.Time // the window touches this span
+	Paging
+}
+
+// Status returns the view of whichever replica answers first.
+func (c *Client) Status(ctx context.Context) (Status, error) {
+	return get[Status](ctx, c, "/v1/status", nil)
+}
+
+// Claims returns one page of partners' orders from a replica's mirror.
+func (c *Client) Claims(ctx context.Context, filter ClaimFilter) (Page[Claim], error) {
+	q := query{}.number("nation", filter.Nation).number("satellite", filter.Satellite).
+		states(filter.States).span(filter.From, filter.To)
+	return page[Claim](ctx, c, "/v1/claims", q, filter.Paging)
+}
+
+// AllClaims goes through every page.
+func (c *Client) AllClaims(ctx context.Context, filter ClaimFilter) iter.Seq2[Claim, error] {
+	return All(filter.Paging, func(paging Paging) (Page[Claim], error) {
+		filter.Paging = paging
+		return c.Claims(ctx, filter)
+	})
+}
+
+// Claim returns one order of a partner's.
+func (c *Client) Claim(ctx context.Context, nation int, serial uint64) (Claim, error) {
+	return get[Claim](ctx, c, pathOf("claims", nation, serial), nil)
+}
