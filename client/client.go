@@ -44,6 +44,9 @@ type Config struct {
 	HedgeAfter time.Duration
 	// Spread sends requests to every live replica in turn, not to the leader.
 	Spread bool
+	// NoRetry gives each call one attempt at each replica at most. With one
+	// endpoint, that shows just what this replica says.
+	NoRetry bool
 	// MaxConnections bounds the requests in flight to one replica; others wait
 	// their turn. The default is 4,096.
 	MaxConnections int

@@ -100,6 +100,7 @@ func (c *Client) race(ctx context.Context, call call, payload []byte) outcome {
 		tries    = make([]try, len(c.replicas))
 		newest   *replica // of the last attempt, while it runs
 		failure  error
+		failures int
 		timer    = time.NewTimer(patience)
 	)
 	defer timer.Stop()
@@ -118,7 +119,7 @@ func (c *Client) race(ctx context.Context, call call, payload []byte) outcome {
 		}
 		if newest == nil {
 			if newest, wait = c.choose(tries, patience); newest != nil {
-				tries[newest.index] = try{running: true, sent: time.Now()}
+				tries[newest.index] = try{busy: true, sent: time.Now()}
 				go func(to *replica) { outcomes <- c.attempt(ctx, to, call, payload) }(newest)
 			}
 		}
@@ -128,7 +129,7 @@ func (c *Client) race(ctx context.Context, call call, payload []byte) outcome {
 		case <-ctx.Done():
 			return outcome{err: gaveUp(ctx, failure)}
 		case result := <-outcomes:
-			if result.final {
+			if failures++; result.final || c.config.NoRetry && failures == len(c.replicas) {
 				return result
 			}
 			if ctx.Err() == nil {
@@ -136,7 +137,7 @@ func (c *Client) race(ctx context.Context, call call, payload []byte) outcome {
 			}
 			// The random part keeps calls that failed together from returning together.
 			pause := result.retryAfter + retryPause/2 + rand.N(retryPause)
-			tries[result.from.index] = try{notBefore: time.Now().Add(pause)}
+			tries[result.from.index] = try{busy: c.config.NoRetry, notBefore: time.Now().Add(pause)}
 			if result.from == newest {
 				newest = nil
 			}
@@ -146,7 +147,7 @@ func (c *Client) race(ctx context.Context, call call, payload []byte) outcome {
 
 // A try is what one call has done about one replica.
 type try struct {
-	running         bool
+	busy            bool // an attempt runs, or no other is allowed
 	sent, notBefore time.Time
 }
 
@@ -162,7 +163,7 @@ func (c *Client) choose(tries []try, patience time.Duration) (*replica, time.Dur
 	for i := range uint64(len(c.replicas)) {
 		r := c.replicas[(first+i)%uint64(len(c.replicas))]
 		switch pause := time.Until(tries[r.index].notBefore); {
-		case tries[r.index].running:
+		case tries[r.index].busy:
 		case pause > 0:
 			wait = min(wait, pause)
 		case !r.isShunned():

@@ -19,8 +19,17 @@ type Deed struct {
 	Seconds   int64     `json:"seconds"`
 	EnergyJ   int64     `json:"energy_j"`
 	StorageMB int64     `json:"storage_mb"`
+	After     *DeedID   `json:"after,omitempty" doc:"The giver's last deed for this hour"`
+	FundedBy  []DeedID  `json:"funded_by,omitempty" doc:"The credits that the giver needed"`
 	InTransit bool      `json:"in_transit,omitempty" doc:"Debited, and the receiver is not known to have it yet"`
 	Fallen    bool      `json:"fallen,omitempty" doc:"A revocation did not honour it, so it credits nobody"`
+}
+
+// A DeedID names a deed for good.
+type DeedID struct {
+	Giver   int    `json:"giver"`
+	Mandate uint32 `json:"mandate"`
+	Number  uint64 `json:"number"`
 }
 
 // A DeedFilter narrows a list of deeds, which is sorted by giver and number.

@@ -36,6 +36,7 @@ type Motion struct {
 	Voters        []int  `json:"voters"`
 	Needed        int    `json:"needed"`
 	Carried       bool   `json:"carried"`
+	HonoursTo     uint64 `json:"honours_to,omitempty" doc:"For a carried revocation: the nation's last deed that still credits its receiver"`
 }
 
 // A Mandate is a nation's right to command some satellites.
