@@ -1137,12 +1137,15 @@ func (x *Claims) GetClaims() []*Claim {
 // A Head vouches for a log up to an entry. It is signed with the nation's
 // charter key.
 type Head struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nation        int32                  `protobuf:"varint,1,opt,name=nation,proto3" json:"nation,omitempty"`
-	Log           Log                    `protobuf:"varint,2,opt,name=log,proto3,enum=boreal.Log" json:"log,omitempty"`
-	Position      uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`           // entries count from 1
-	Hash          []byte                 `protobuf:"bytes,4,opt,name=hash,proto3" json:"hash,omitempty"`                    // of the chain up to position
-	WallMs        int64                  `protobuf:"varint,5,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"` // when this was the log's end; 0 if it never was, for the signer
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Nation   int32                  `protobuf:"varint,1,opt,name=nation,proto3" json:"nation,omitempty"`
+	Log      Log                    `protobuf:"varint,2,opt,name=log,proto3,enum=boreal.Log" json:"log,omitempty"`
+	Position uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`           // entries count from 1
+	Hash     []byte                 `protobuf:"bytes,4,opt,name=hash,proto3" json:"hash,omitempty"`                    // of the chain up to position
+	WallMs   int64                  `protobuf:"varint,5,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"` // when this was the log's end; 0 if it never was, for the signer
+	// If set, this is a checkpoint: the owner has dropped the log up to position,
+	// all of it written by this mission time, and a reader may start here.
+	TrimmedAt     int64 `protobuf:"varint,6,opt,name=trimmed_at,json=trimmedAt,proto3" json:"trimmed_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1212,12 +1215,22 @@ func (x *Head) GetWallMs() int64 {
 	return 0
 }
 
+func (x *Head) GetTrimmedAt() int64 {
+	if x != nil {
+		return x.TrimmedAt
+	}
+	return 0
+}
+
 // A Chunk is a stretch of a log, from whoever has it.
 type Chunk struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"` // the position before the first entry
-	Entries       [][]byte               `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
-	Head          *Signed                `protobuf:"bytes,3,opt,name=head,proto3" json:"head,omitempty"` // a Head at the last entry, or at after if there are none
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	After   uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"` // the position before the first entry
+	Entries [][]byte               `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	Head    *Signed                `protobuf:"bytes,3,opt,name=head,proto3" json:"head,omitempty"` // a Head at the last entry, or at after if there are none
+	// The chain's hash at after. It tells a chunk that its sender tampered with
+	// from a log that its owner forked.
+	Previous      []byte `protobuf:"bytes,4,opt,name=previous,proto3" json:"previous,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1269,6 +1282,13 @@ func (x *Chunk) GetEntries() [][]byte {
 func (x *Chunk) GetHead() *Signed {
 	if x != nil {
 		return x.Head
+	}
+	return nil
+}
+
+func (x *Chunk) GetPrevious() []byte {
+	if x != nil {
+		return x.Previous
 	}
 	return nil
 }
@@ -1542,17 +1562,20 @@ const file_internal_msg_authority_proto_rawDesc = "" +
 	"\x05state\x18\a \x01(\x0e2\r.boreal.StateR\x05state\x12\x1f\n" +
 	"\x03was\x18\b \x01(\x0e2\r.boreal.StateR\x03was\"/\n" +
 	"\x06Claims\x12%\n" +
-	"\x06claims\x18\x01 \x03(\v2\r.boreal.ClaimR\x06claims\"\x86\x01\n" +
+	"\x06claims\x18\x01 \x03(\v2\r.boreal.ClaimR\x06claims\"\xa5\x01\n" +
 	"\x04Head\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x1d\n" +
 	"\x03log\x18\x02 \x01(\x0e2\v.boreal.LogR\x03log\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04hash\x18\x04 \x01(\fR\x04hash\x12\x17\n" +
-	"\awall_ms\x18\x05 \x01(\x03R\x06wallMs\"[\n" +
+	"\awall_ms\x18\x05 \x01(\x03R\x06wallMs\x12\x1d\n" +
+	"\n" +
+	"trimmed_at\x18\x06 \x01(\x03R\ttrimmedAt\"w\n" +
 	"\x05Chunk\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x18\n" +
 	"\aentries\x18\x02 \x03(\fR\aentries\x12\"\n" +
-	"\x04head\x18\x03 \x01(\v2\x0e.boreal.SignedR\x04head\")\n" +
+	"\x04head\x18\x03 \x01(\v2\x0e.boreal.SignedR\x04head\x12\x1a\n" +
+	"\bprevious\x18\x04 \x01(\fR\bprevious\")\n" +
 	"\x03Ask\x12\"\n" +
 	"\x05wants\x18\x01 \x03(\v2\f.boreal.WantR\x05wants\"\xcf\x01\n" +
 	"\x04Want\x12\x1c\n" +

@@ -1,0 +1,148 @@
+package chain
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/store"
+)
+
+// Why a chunk is refused. ErrMalformed and msg.ErrForged are the fault of
+// whoever sent it.
+var (
+	// ErrGap is nobody's fault: the entries before the chunk must come first.
+	ErrGap = errors.New("the chunk starts after the end of our copy")
+	// ErrForked is the owner's fault, whoever sent the chunk.
+	ErrForked    = errors.New("the log's owner has signed two histories")
+	ErrMalformed = errors.New("the chunk is malformed")
+)
+
+// maxPosition keeps sums of positions from overflowing.
+const maxPosition = 1 << 62
+
+// An Extension is a chunk that has been checked against our copy of its log.
+type Extension struct {
+	Head  *msg.Head
+	Fresh [][]byte // the entries that our copy lacks
+	// Skips says that the chunk is a checkpoint past the end of our copy. The
+	// entries in between are gone for good.
+	Skips bool
+
+	log      Log
+	from, to link
+	signed   *msg.Signed
+}
+
+// Grows reports whether saving the extension would change our copy.
+func (e *Extension) Grows() bool { return e.Skips || len(e.Fresh) > 0 }
+
+// Accept checks a chunk of a partner's log, stores what is new in it, and
+// returns those entries. It changes nothing if it returns an error.
+func (l Log) Accept(s store.Store, c *charter.Charter, chunk *msg.Chunk) (fresh [][]byte, err error) {
+	e, err := l.Check(s, c, chunk)
+	if err != nil {
+		return nil, err
+	}
+	e.Save(s)
+	return e.Fresh, nil
+}
+
+// Check is the half of Accept that only reads.
+func (l Log) Check(r store.Reader, c *charter.Charter, chunk *msg.Chunk) (*Extension, error) {
+	head, err := l.open(c, chunk.GetHead())
+	if err != nil {
+		return nil, err
+	}
+	switch {
+	case len(chunk.Previous) != sha256.Size, chunk.After > head.Position,
+		head.Position-chunk.After != uint64(len(chunk.Entries)):
+		return nil, fmt.Errorf("%w: it does not end at its head", ErrMalformed)
+	case !l.fits(len(chunk.Entries), size(chunk.Entries)):
+		return nil, fmt.Errorf("%w: it is too large", ErrMalformed)
+	}
+
+	end := l.end(r)
+	known := min(max(end.position, chunk.After), head.Position) - chunk.After
+	from := before(chunk).then(chunk.Entries[:known]...)
+	e := &Extension{Head: head, Fresh: chunk.Entries[known:], log: l, from: from, signed: chunk.Head}
+	e.to = from.then(e.Fresh...)
+	if !bytes.Equal(e.to.hash[:], head.Hash) {
+		return nil, fmt.Errorf("the entries are not those that the head vouches for: %w", msg.ErrForged)
+	}
+	if from.position > end.position {
+		if head.TrimmedAt == 0 || len(chunk.Entries) > 0 {
+			return nil, ErrGap
+		}
+		e.Skips = true
+	} else if ours, ok := l.at(r, from.position); ok && ours != from {
+		return nil, fmt.Errorf("%w: they differ by entry %d", ErrForked, from.position)
+	}
+	return e, nil
+}
+
+// Save is the other half of Accept. The log must not have changed since Check.
+func (e *Extension) Save(s store.Store) {
+	if !e.Grows() {
+		return
+	}
+	l := e.log
+	// Rebuilt, so that fields unknown to us are not stored and passed on.
+	head := &msg.Signed{Body: e.signed.Body, Signature: e.signed.Signature}
+	stretch := msg.Encode(&msg.Chunk{After: e.from.position, Previous: e.from.hash[:], Entries: e.Fresh, Head: head})
+	if e.Skips {
+		s.DeleteRange(l.key(partStretch), l.key(partStretch+1))
+		s.Set(l.key(partStart), stretch)
+	} else {
+		s.Set(l.keyAt(partStretch, e.to.position), stretch)
+	}
+	s.Set(l.key(partHead), msg.Encode(head))
+	l.setEnd(s, e.to)
+}
+
+// Head returns the owner's signed word for the end of our copy of a partner's
+// log, or nil if that is empty.
+func (l Log) Head(r store.Reader) *msg.Signed {
+	value, ok := r.Get(l.key(partHead))
+	if !ok {
+		return nil
+	}
+	return decode(value, new(msg.Signed))
+}
+
+// Lost reports whether head is one that we signed, for entries that our own
+// log lacks. That is proof of loss only if r holds all that is committed.
+func (l Log) Lost(r store.Reader, c *charter.Charter, head *msg.Signed) bool {
+	h, err := l.open(c, head)
+	if err != nil {
+		return false
+	}
+	if h.Position > l.end(r).position {
+		return true
+	}
+	ours, ok := l.at(r, h.Position)
+	return ok && !bytes.Equal(ours.hash[:], h.Hash)
+}
+
+func (l Log) open(c *charter.Charter, signed *msg.Signed) (*msg.Head, error) {
+	if l.Nation < 0 || l.Nation >= len(c.Nations) || len(signed.GetBody()) > 256 {
+		return nil, fmt.Errorf("%w: no such nation, or an oversized head", ErrMalformed)
+	}
+	head := new(msg.Head)
+	err := msg.Accord(c.Fingerprint()).Open(signed, head, func() (ed25519.PublicKey, error) {
+		return ed25519.PublicKey(c.Nations[l.Nation].Key), nil
+	})
+	switch {
+	case errors.Is(err, msg.ErrForged):
+		return nil, err
+	case err != nil:
+		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
+	case int(head.Nation) != l.Nation || head.Log != l.Kind || head.Position > maxPosition:
+		return nil, fmt.Errorf("%w: its head is not of this log", ErrMalformed)
+	}
+	return head, nil
+}

@@ -1,0 +1,105 @@
+package chain
+
+import (
+	"crypto/ed25519"
+	"errors"
+
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/store"
+)
+
+// ErrTrimmed means that our copy of a partner's log no longer reaches so far
+// back, and that only its owner can sign a checkpoint.
+var ErrTrimmed = errors.New("that part of the log is no longer kept here")
+
+const (
+	chunkBytes = 256 << 10
+	// An authority chunk is one Raft entry, and each deed in it costs a
+	// signature check while live orders wait.
+	authorityChunkEntries = 64
+	claimsChunkEntries    = 16384
+)
+
+func (l Log) fits(entries, bytes int) bool {
+	switch {
+	case entries <= 1:
+		return bytes <= MaxEntryBytes
+	case l.Kind == msg.Log_AUTHORITY:
+		return entries <= authorityChunkEntries && bytes <= chunkBytes
+	default:
+		return entries <= claimsChunkEntries && bytes <= chunkBytes
+	}
+}
+
+func size(entries [][]byte) (bytes int) {
+	for _, entry := range entries {
+		bytes += len(entry)
+	}
+	return bytes
+}
+
+// Publish signs the next chunk of our own log for a reader who has it up to
+// after. With nothing to add, the chunk is empty and stands at the log's end;
+// for a reader further behind than the log reaches, it is a checkpoint. The
+// head bears wallMs only if the chunk reaches the end.
+//
+// The reader r must hold only what is committed, and must not change meanwhile.
+func (l Log) Publish(r store.Reader, c *charter.Charter, key ed25519.PrivateKey, after uint64, wallMs int64) *msg.Chunk {
+	end := l.end(r)
+	head := &msg.Head{Nation: int32(l.Nation), Log: l.Kind}
+	chunk := &msg.Chunk{After: end.position, Previous: end.hash[:]}
+	if after < end.position {
+		if chunk = l.read(r, after); chunk == nil {
+			chunk = l.start(r)
+			head.TrimmedAt = l.trimmedAt(r)
+		}
+	}
+	last := before(chunk).then(chunk.Entries...)
+	head.Position, head.Hash = last.position, last.hash[:]
+	if last == end {
+		head.WallMs = wallMs
+	}
+	chunk.Head = msg.Accord(c.Fingerprint()).Sign(key, head)
+	return chunk
+}
+
+// Relay returns the next chunk of our copy of a partner's log, under a head
+// that the partner signed, or nil if there is nothing after the position.
+func (l Log) Relay(r store.Reader, after uint64) (*msg.Chunk, error) {
+	if after >= l.end(r).position {
+		return nil, nil
+	}
+	if chunk := l.read(r, after); chunk != nil {
+		return chunk, nil
+	}
+	if start := l.start(r); start.Head != nil {
+		return start, nil
+	}
+	return nil, ErrTrimmed
+}
+
+// read joins as many stretches as fit in a chunk. It returns nil if the entry
+// after the position is trimmed.
+func (l Log) read(r store.Reader, after uint64) *msg.Chunk {
+	var chunk *msg.Chunk
+	bytes := 0
+	for stretch := range l.stretches(r, after) {
+		if chunk == nil {
+			if stretch.After > after {
+				return nil
+			}
+			known := after - stretch.After
+			from := before(stretch).then(stretch.Entries[:known]...)
+			chunk = &msg.Chunk{After: after, Previous: from.hash[:]}
+			stretch.Entries = stretch.Entries[known:]
+		}
+		bytes += size(stretch.Entries)
+		if !l.fits(len(chunk.Entries)+len(stretch.Entries), bytes) {
+			break
+		}
+		chunk.Entries = append(chunk.Entries, stretch.Entries...)
+		chunk.Head = stretch.Head
+	}
+	return chunk
+}
