@@ -182,9 +182,9 @@ func (c *Client) choose(tries []try, patience time.Duration) (*replica, time.Dur
 // have taken effect, so the caller must not take it for a final Problem.
 func gaveUp(ctx context.Context, failure error) error {
 	if failure == nil {
-		return fmt.Errorf("no replica answered: %w", ctx.Err())
+		return fmt.Errorf("no replica answered: %w", context.Cause(ctx))
 	}
-	return fmt.Errorf("no replica could answer (%v): %w", failure, ctx.Err())
+	return fmt.Errorf("no replica could answer (%v): %w", failure, context.Cause(ctx))
 }
 
 // findReady returns a replica that has just said that it is ready.

@@ -119,7 +119,10 @@ type PassRef struct {
 	Start   time.Time `json:"start"`
 }
 
-// A Batch is up to 1,000 requests. Each is decided by itself, in turn.
+// MaxBatch is the most requests that a Batch may hold.
+const MaxBatch = 1000
+
+// A Batch is several requests. Each is decided by itself, in turn.
 type Batch struct {
 	Orders []Request `json:"orders"`
 }

@@ -1,0 +1,223 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"accord.example/boreal/client"
+	"accord.example/boreal/internal/charter"
+)
+
+// A desk is what a client command works with: one nation's API, and a place to
+// show the answer.
+type desk struct {
+	*client.Client
+	out    io.Writer
+	asJSON bool
+	// patience bounds a command that ends by itself. Those that follow or
+	// download stop it once they are connected.
+	patience *time.Timer
+	status   *client.Status // fetched on first use
+}
+
+type deskFlags struct {
+	profile, nation, token, charter string
+	endpoints                       []string
+	timeout                         time.Duration
+	asJSON                          bool
+}
+
+// atDesk makes cmd a client command.
+func atDesk(cmd *cobra.Command, run func(ctx context.Context, d *desk, args []string) error) *cobra.Command {
+	var f deskFlags
+	flags := cmd.Flags()
+	flags.StringVar(&f.profile, "profile", "", "the `file` with endpoints and tokens ($BOREAL_PROFILE; default "+client.DefaultProfilePath+")")
+	flags.StringVarP(&f.nation, "nation", "n", "", "act as this `nation`, by name or number ($BOREAL_NATION; default the profile's first)")
+	flags.StringVar(&f.charter, "charter", "", "take endpoints and their keys from this charter `file` ($BOREAL_CHARTER)")
+	flags.StringSliceVar(&f.endpoints, "endpoint", nil, "the replicas' `host:port`s ($BOREAL_ENDPOINT)")
+	flags.StringVar(&f.token, "token", "", "the token; $BOREAL_TOKEN keeps it out of the process list")
+	flags.DurationVar(&f.timeout, "timeout", 15*time.Second, "how long to keep trying the replicas")
+	flags.BoolVar(&f.asJSON, "json", false, "print JSON, one value a line")
+	if cmd.Args == nil {
+		cmd.Args = cobra.NoArgs
+	}
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		access, err := f.access()
+		if err != nil {
+			return err
+		}
+		c, err := client.New(access.Config())
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		ctx, giveUp := context.WithCancelCause(cmd.Context())
+		defer giveUp(nil)
+		patience := time.AfterFunc(f.timeout, func() { giveUp(fmt.Errorf("gave up after %v", f.timeout)) })
+		defer patience.Stop()
+		return run(ctx, &desk{Client: c, out: cmd.OutOrStdout(), asJSON: f.asJSON, patience: patience}, args)
+	}
+	return cmd
+}
+
+// access prefers flags to the environment, and that to the charter or profile.
+func (f deskFlags) access() (access client.Access, err error) {
+	nation := cmp.Or(f.nation, os.Getenv("BOREAL_NATION"))
+	token := cmp.Or(f.token, os.Getenv("BOREAL_TOKEN"))
+	profile := cmp.Or(f.profile, os.Getenv("BOREAL_PROFILE"))
+	endpoints := f.endpoints
+	if list := os.Getenv("BOREAL_ENDPOINT"); len(endpoints) == 0 && list != "" {
+		endpoints = strings.Split(list, ",")
+	}
+	if path := cmp.Or(f.charter, os.Getenv("BOREAL_CHARTER")); path != "" {
+		access, err = accessByCharter(path, nation)
+	} else if profile != "" || len(endpoints) == 0 {
+		// The default profile's token is never sent to endpoints that it doesn't name.
+		access, err = accessByProfile(cmp.Or(profile, client.DefaultProfilePath), nation)
+	}
+	if err != nil {
+		return access, err
+	}
+	if len(endpoints) > 0 {
+		access.Endpoints = endpoints
+	}
+	if access.Token = cmp.Or(token, access.Token); access.Token == "" {
+		return access, errors.New("no token: set BOREAL_TOKEN, or name a --profile that has one")
+	}
+	return access, nil
+}
+
+func accessByProfile(path, nation string) (client.Access, error) {
+	profile, err := client.LoadProfile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return client.Access{}, fmt.Errorf(`there is no profile at %s: run "boreal up" in this folder, or give --profile, --charter or --endpoint`, path)
+	} else if err != nil {
+		return client.Access{}, err
+	}
+	i := slices.IndexFunc(profile.Nations, func(a client.Access) bool { return nation == "" || isNamed(nation, a.Name, a.Nation) })
+	if i < 0 {
+		return client.Access{}, fmt.Errorf("the profile %s has no nation %q", path, nation)
+	}
+	return profile.Nations[i], nil
+}
+
+func accessByCharter(path, nation string) (access client.Access, err error) {
+	if nation == "" {
+		return access, errors.New("--charter needs --nation")
+	}
+	c, err := charter.Load(path)
+	if err != nil {
+		return access, err
+	}
+	if access.Nation, err = c.FindNation(nation); err != nil {
+		return access, err
+	}
+	for _, replica := range c.Nations[access.Nation].Replicas {
+		access.Endpoints = append(access.Endpoints, replica.API)
+		access.Keys = append(access.Keys, replica.Key)
+	}
+	return access, nil
+}
+
+func isNamed(given, name string, number int) bool {
+	return strings.EqualFold(given, name) || given == strconv.Itoa(number)
+}
+
+// accord returns the status, for its mission time and its nations' names.
+func (d *desk) accord(ctx context.Context) (*client.Status, error) {
+	if d.status == nil {
+		status, err := d.Status(ctx)
+		if err != nil {
+			return nil, err
+		}
+		d.status = &status
+	}
+	return d.status, nil
+}
+
+// nationNames returns the nations' names by number.
+func (d *desk) nationNames(ctx context.Context) ([]string, error) {
+	status, err := d.accord(ctx)
+	if err != nil {
+		return nil, err
+	}
+	names := make([]string, len(status.Partners)+1)
+	names[status.Nation] = status.Name
+	for _, partner := range status.Partners {
+		names[partner.Nation] = partner.Name
+	}
+	return names, nil
+}
+
+// needNation takes a name or a number.
+func (d *desk) needNation(ctx context.Context, given string) (int, error) {
+	names, err := d.nationNames(ctx)
+	if err != nil {
+		return 0, err
+	}
+	for nation, name := range names {
+		if isNamed(given, name, nation) {
+			return nation, nil
+		}
+	}
+	return 0, fmt.Errorf("there is no nation %q: the Accord has %s", given, strings.Join(names, ", "))
+}
+
+// findNation is needNation for a flag that may be left out.
+func (d *desk) findNation(ctx context.Context, given string) (*int, error) {
+	if given == "" {
+		return nil, nil
+	}
+	nation, err := d.needNation(ctx, given)
+	return &nation, err
+}
+
+// An optionalNumber is a flag for which 0 and "not given" differ.
+type optionalNumber struct{ value *int }
+
+func (o *optionalNumber) Type() string { return "number" }
+
+func (o *optionalNumber) String() string {
+	if o.value == nil {
+		return ""
+	}
+	return strconv.Itoa(*o.value)
+}
+
+func (o *optionalNumber) Set(text string) error {
+	n, err := strconv.Atoi(text)
+	if err != nil {
+		return errors.New("want a whole number")
+	}
+	o.value = &n
+	return nil
+}
+
+// offerWords gives a flag its shell completions.
+func offerWords(cmd *cobra.Command, flag string, words ...string) {
+	cobra.CheckErr(cmd.RegisterFlagCompletionFunc(flag, cobra.FixedCompletions(words, cobra.ShellCompDirectiveNoFileComp)))
+}
+
+func needFlags(cmd *cobra.Command, names ...string) {
+	for _, name := range names {
+		cobra.CheckErr(cmd.MarkFlagRequired(name))
+	}
+}
+
+// commandGroup is a command that only holds others.
+func commandGroup(use, short string, members ...*cobra.Command) *cobra.Command {
+	cmd := &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() }}
+	cmd.AddCommand(members...)
+	return cmd
+}

@@ -1,0 +1,78 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+)
+
+const timeHelp = `Times are mission time, in UTC: "now", an offset from now such as 90m or -2h,
+a time of day such as 14:30 (the next one), or 2027-01-01T14:30:00Z.`
+
+// parseWhen reads a time as timeHelp describes it.
+func parseWhen(text string, now time.Time) (time.Time, error) {
+	now = now.UTC().Truncate(time.Second)
+	if text == "now" {
+		return now, nil
+	}
+	if offset, err := time.ParseDuration(text); err == nil {
+		return now.Add(offset).Truncate(time.Second), nil
+	}
+	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05", "2006-01-02T15:04", time.DateTime, time.DateOnly} {
+		if t, err := time.Parse(layout, text); err == nil {
+			return t.UTC(), nil
+		}
+	}
+	for _, layout := range []string{time.TimeOnly, "15:04"} {
+		if clock, err := time.Parse(layout, text); err == nil {
+			t := time.Date(now.Year(), now.Month(), now.Day(), clock.Hour(), clock.Minute(), clock.Second(), 0, time.UTC)
+			if t.Before(now) {
+				t = t.AddDate(0, 0, 1)
+			}
+			return t, nil
+		}
+	}
+	return time.Time{}, fmt.Errorf("%q is not a time. %s", text, strings.ReplaceAll(timeHelp, "\n", " "))
+}
+
+// when reads a time flag. One that was not given is the zero time.
+func (d *desk) when(ctx context.Context, text string) (time.Time, error) {
+	if text == "" {
+		return time.Time{}, nil
+	}
+	status, err := d.accord(ctx)
+	if err != nil {
+		return time.Time{}, err
+	}
+	return parseWhen(text, status.MissionTime)
+}
+
+// spanFlags are a pair of times.
+type spanFlags struct{ from, to string }
+
+func (s *spanFlags) addTo(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&s.from, "from", "", "only from this `time`")
+	cmd.Flags().StringVar(&s.to, "until", "", "only up to this `time`")
+	cmd.Long = cmd.Short + ".\n\n" + timeHelp
+}
+
+func (d *desk) span(ctx context.Context, s spanFlags) (from, to time.Time, err error) {
+	if from, err = d.when(ctx, s.from); err == nil {
+		to, err = d.when(ctx, s.to)
+	}
+	return from, to, err
+}
+
+func showTime(t time.Time) string { return t.UTC().Format(time.DateTime) }
+
+// showOffset says how far t is from now, such as "in 12m30s".
+func showOffset(t, now time.Time) string {
+	offset := t.Sub(now).Truncate(time.Second)
+	if offset < 0 {
+		return (-offset).String() + " ago"
+	}
+	return "in " + offset.String()
+}

@@ -1,0 +1,153 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"accord.example/boreal/client"
+)
+
+func init() { root.AddCommand(lendCommand(), deedsCommand(), policyCommand()) }
+
+func lendCommand() *cobra.Command {
+	var gift client.Gift
+	cmd := &cobra.Command{
+		Use:     "lend --to PARTNER --satellite N --hour TIME",
+		Short:   "Give a partner some of one hour's quota, by hand",
+		Long:    "Give a partner some of one hour's quota, by hand. It comes back only if the partner gives it back.\n\n" + timeHelp,
+		Example: "  boreal lend --to 2 --satellite 17 --hour 3h --seconds 40 --energy 8000 --storage 4000",
+	}
+	to := cmd.Flags().String("to", "", "the `partner`, by name or number")
+	hour := cmd.Flags().String("hour", "", "any `time` in the hour")
+	cmd.Flags().IntVar(&gift.Satellite, "satellite", 0, "the satellite")
+	cmd.Flags().Int64Var(&gift.Seconds, "seconds", 0, "how many of the hour's free seconds")
+	cmd.Flags().Int64Var(&gift.EnergyJ, "energy", 0, "how many `joules`")
+	cmd.Flags().Int64Var(&gift.StorageMB, "storage", 0, "how many `megabytes`")
+	needFlags(cmd, "to", "satellite", "hour")
+	cmd.MarkFlagsOneRequired("seconds", "energy", "storage")
+	return atDesk(cmd, func(ctx context.Context, d *desk, _ []string) (err error) {
+		if gift.Receiver, err = d.needNation(ctx, *to); err != nil {
+			return err
+		}
+		if gift.Hour, err = d.when(ctx, *hour); err != nil {
+			return err
+		}
+		names, err := d.nationNames(ctx)
+		if err != nil {
+			return err
+		}
+		deed, err := d.Give(ctx, gift)
+		if err != nil {
+			return err
+		}
+		return showRows(d, deedColumns, deedCells(names), deed)
+	})
+}
+
+const deedColumns = "GIVER|NUMBER|RECEIVER|SATELLITE|HOUR|SECONDS|JOULES|MB|STANDING"
+
+func deedCells(names []string) func(client.Deed) []any {
+	return func(deed client.Deed) []any {
+		standing := cmp.Or(wordIf(deed.Fallen, "fallen"), wordIf(deed.InTransit, "in transit"), "arrived")
+		return []any{names[deed.Giver], deed.Number, names[deed.Receiver], deed.Satellite, showTime(deed.Hour),
+			deed.Seconds, deed.EnergyJ, deed.StorageMB, standing}
+	}
+}
+
+func deedsCommand() *cobra.Command {
+	var (
+		filter    client.DeedFilter
+		satellite optionalNumber
+		limit     rowLimit
+	)
+	cmd := &cobra.Command{Use: "deeds", Short: "List who has lent what to whom"}
+	giver := cmd.Flags().String("giver", "", "only from this `nation`")
+	receiver := cmd.Flags().String("receiver", "", "only to this `nation`")
+	cmd.Flags().Var(&satellite, "satellite", "only on this satellite")
+	cmd.Flags().BoolVar(&filter.InTransit, "in-transit", false, "only those that have not arrived yet")
+	limit.addTo(cmd)
+	return atDesk(cmd, func(ctx context.Context, d *desk, _ []string) (err error) {
+		filter.Satellite, filter.Paging = satellite.value, limit.paging()
+		if filter.Giver, err = d.findNation(ctx, *giver); err != nil {
+			return err
+		}
+		if filter.Receiver, err = d.findNation(ctx, *receiver); err != nil {
+			return err
+		}
+		names, err := d.nationNames(ctx)
+		if err != nil {
+			return err
+		}
+		return showList(d, deedColumns, deedCells(names), limit, d.AllDeeds(ctx, filter))
+	})
+}
+
+func policyCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "policy",
+		Short:   "Show the lending policy, or change the parts that are given",
+		Example: "  boreal policy --reserve 40 --bar-partners 3 --bar-satellites 0-11\n  boreal policy --bar-partners ''",
+	}
+	flags := cmd.Flags()
+	reserve := flags.Int("reserve", 0, "the `percent` of our charter share that we never lend")
+	partners := flags.StringSlice("bar-partners", nil, "lend nothing to these `partners`")
+	satellites := flags.String("bar-satellites", "", "lend nothing on these satellites, as a `list` such as 0-11,40")
+	return atDesk(cmd, func(ctx context.Context, d *desk, _ []string) error {
+		policy, err := d.Policy(ctx)
+		if err != nil {
+			return err
+		}
+		if flags.Changed("reserve") {
+			policy.ReservePercent = *reserve
+		}
+		if flags.Changed("bar-partners") {
+			policy.BarredPartners = make([]int, len(*partners))
+			for i, name := range *partners {
+				if policy.BarredPartners[i], err = d.needNation(ctx, name); err != nil {
+					return err
+				}
+			}
+		}
+		if flags.Changed("bar-satellites") {
+			if policy.BarredSatellites, err = parseNumberList(*satellites); err != nil {
+				return err
+			}
+		}
+		if flags.Changed("reserve") || flags.Changed("bar-partners") || flags.Changed("bar-satellites") {
+			if policy, err = d.SetPolicy(ctx, policy); err != nil {
+				return err
+			}
+		}
+		names, err := d.nationNames(ctx)
+		if err != nil {
+			return err
+		}
+		return showRows(d, "RESERVE|BARRED PARTNERS|BARRED SATELLITES", func(p client.Policy) []any {
+			return []any{fmt.Sprintf("%d%%", p.ReservePercent), showNations(p.BarredPartners, names), showNumbers(p.BarredSatellites, "")}
+		}, policy)
+	})
+}
+
+// parseNumberList undoes showNumbers.
+func parseNumberList(text string) (numbers []int, err error) {
+	for part := range strings.FieldsFuncSeq(text, func(r rune) bool { return r == ',' }) {
+		firstText, lastText, isRun := strings.Cut(part, "-")
+		if !isRun {
+			lastText = firstText
+		}
+		first, firstErr := strconv.ParseUint(firstText, 10, 16)
+		last, lastErr := strconv.ParseUint(lastText, 10, 16)
+		if firstErr != nil || lastErr != nil || last < first {
+			return nil, fmt.Errorf("%q is not a list of numbers: write one such as 0-11,40", text)
+		}
+		for n := first; n <= last; n++ {
+			numbers = append(numbers, int(n))
+		}
+	}
+	return numbers, nil
+}

@@ -1,0 +1,89 @@
+package main
+
+import (
+	"context"
+	"encoding/base64"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"accord.example/boreal/client"
+)
+
+func init() {
+	list := atDesk(&cobra.Command{Use: "list", Short: "List the motions, open and carried"}, func(ctx context.Context, d *desk, _ []string) error {
+		motions, err := d.Motions(ctx)
+		if err != nil {
+			return err
+		}
+		return d.showMotions(ctx, motions...)
+	})
+	vote := atDesk(&cobra.Command{Use: "vote MOTION", Short: "Vote for a motion; this can't be taken back", Args: cobra.ExactArgs(1)},
+		func(ctx context.Context, d *desk, args []string) error {
+			motion, err := d.Vote(ctx, args[0])
+			if err != nil {
+				return err
+			}
+			return d.showMotions(ctx, motion)
+		})
+	root.AddCommand(vote, mandatesCommand(), commandGroup("motion", "Propose to revoke a nation's mandate, or to grant it the next", list,
+		proposeCommand(client.Revoke, "Propose, and vote, to revoke a nation's mandate"),
+		proposeCommand(client.Grant, "Propose, and vote, to grant a nation its next mandate")))
+}
+
+func proposeCommand(kind, short string) *cobra.Command {
+	proposal := client.Proposal{Kind: kind}
+	cmd := &cobra.Command{Use: kind + " NATION", Short: short, Args: cobra.ExactArgs(1)}
+	satellites := cmd.Flags().String("satellites", "", "only on these, as a `list` such as 0-11,40 (default all)")
+	cmd.Flags().StringVar(&proposal.Reason, "reason", "", "why, for the partners to read")
+	if kind == client.Grant {
+		cmd.Flags().BytesBase64Var(&proposal.Key, "key", nil, "the new mandate's public key (default the nation's charter key)")
+	}
+	return atDesk(cmd, func(ctx context.Context, d *desk, args []string) (err error) {
+		if proposal.Nation, err = d.needNation(ctx, args[0]); err != nil {
+			return err
+		}
+		if proposal.Satellites, err = parseNumberList(*satellites); err != nil {
+			return err
+		}
+		motion, err := d.Propose(ctx, proposal)
+		if err != nil {
+			return err
+		}
+		return d.showMotions(ctx, motion)
+	})
+}
+
+// showMotions shows a grant's key too, since that is what a voter must check.
+func (d *desk) showMotions(ctx context.Context, motions ...client.Motion) error {
+	names, err := d.nationNames(ctx)
+	if err != nil {
+		return err
+	}
+	return showRows(d, "MOTION|TO|NATION|MANDATE|SATELLITES|VOTES|VOTERS|REASON|KEY", func(m client.Motion) []any {
+		votes := fmt.Sprintf("%d of %d needed", len(m.Voters), m.Needed)
+		if m.Carried {
+			votes = "carried"
+		}
+		return []any{m.ID, m.Kind, names[m.Nation], m.Mandate, showNumbers(m.Satellites, "all"), votes,
+			showNations(m.Voters, names), m.Reason, base64.StdEncoding.EncodeToString(m.Key)}
+	}, motions...)
+}
+
+func mandatesCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "mandates", Short: "Show under which mandate each nation commands the fleet"}
+	return atDesk(cmd, func(ctx context.Context, d *desk, _ []string) error {
+		mandates, err := d.Mandates(ctx)
+		if err != nil {
+			return err
+		}
+		names, err := d.nationNames(ctx)
+		if err != nil {
+			return err
+		}
+		standings := map[bool]string{false: "in force", true: "revoked"}
+		return showRows(d, "NATION|MANDATE|SATELLITES|STANDING|KEY", func(m client.Mandate) []any {
+			return []any{names[m.Nation], m.Mandate, showNumbers(m.Satellites, "all"), standings[m.Revoked], base64.StdEncoding.EncodeToString(m.Key)}
+		}, mandates...)
+	})
+}

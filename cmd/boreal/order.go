@@ -1,0 +1,201 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"accord.example/boreal/client"
+)
+
+func init() {
+	root.AddCommand(commandGroup("order", "Submit, follow and cancel the nation's orders",
+		orderSubmitCommand(), orderGetCommand(), orderListCommand(), orderWatchCommand(), orderCancelCommand(), orderHistoryCommand()))
+}
+
+func orderGetCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "get ID", Short: "Show one order", Args: cobra.ExactArgs(1)}
+	return atDesk(cmd, func(ctx context.Context, d *desk, args []string) error {
+		order, err := d.Order(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		return d.showOrder(ctx, order)
+	})
+}
+
+func orderCancelCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "cancel ID", Short: "Cancel an order; one that is already sealed may still run", Args: cobra.ExactArgs(1)}
+	return atDesk(cmd, func(ctx context.Context, d *desk, args []string) error {
+		order, err := d.Cancel(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		if err := d.showOrder(ctx, order); err != nil {
+			return err
+		}
+		if order.State == client.Executed {
+			return fmt.Errorf("too late: order %s has run", order.ID)
+		}
+		return nil
+	})
+}
+
+func orderHistoryCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "history ID", Short: "Show who did what to an order, when, why and through which pass", Args: cobra.ExactArgs(1)}
+	return atDesk(cmd, func(ctx context.Context, d *desk, args []string) error {
+		order, err := d.Order(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		return showRows(d, "WHEN|STATE|BY|PASS|WHY", func(e client.Event) []any {
+			return []any{showTime(e.At), e.State, e.By, showPass(e.Pass), e.Why}
+		}, order.History...)
+	})
+}
+
+func orderListCommand() *cobra.Command {
+	var (
+		satellite optionalNumber
+		span      spanFlags
+		limit     rowLimit
+	)
+	cmd := &cobra.Command{Use: "list", Short: "List orders, newest first"}
+	cmd.Flags().Var(&satellite, "satellite", "only on this satellite")
+	states := stateFlag(cmd)
+	span.addTo(cmd)
+	limit.addTo(cmd)
+	return atDesk(cmd, func(ctx context.Context, d *desk, _ []string) error {
+		from, to, err := d.span(ctx, span)
+		if err != nil {
+			return err
+		}
+		filter := client.OrderFilter{Satellite: satellite.value, States: states(), From: from, To: to, Newest: true, Paging: limit.paging()}
+		return showList(d, "ID|SERIAL|SATELLITE|START|SECONDS|JOULES|MB|LANE|STATE", func(o client.Order) []any {
+			return []any{o.ID, o.Serial, &optionalNumber{o.Satellite}, showStart(o), o.DurationS, o.EnergyJ, o.StorageMB,
+				wordIf(o.LaneNumber > 0, fmt.Sprint(o.LaneNumber)), describeState(o)}
+		}, limit, d.AllOrders(ctx, filter))
+	})
+}
+
+func stateFlag(cmd *cobra.Command) func() []client.State {
+	words := cmd.Flags().StringSlice("state", nil, "only in these `states`")
+	offerWords(cmd, "state", "queued", "held", "accepted", "sealed", "on_board", "executed", "expired", "cancelled", "refused")
+	return func() (states []client.State) {
+		for _, word := range *words {
+			states = append(states, client.State(word))
+		}
+		return states
+	}
+}
+
+func orderWatchCommand() *cobra.Command {
+	var satellite optionalNumber
+	cmd := &cobra.Command{Use: "watch [ID]", Short: "Follow one order until it ends, or all of them as they change", Args: cobra.MaximumNArgs(1)}
+	cmd.Flags().Var(&satellite, "satellite", "only on this satellite")
+	return atDesk(cmd, func(ctx context.Context, d *desk, args []string) error {
+		// A watch never gives up, so a wrong address must show before it starts.
+		if _, err := d.accord(ctx); err != nil {
+			return err
+		}
+		if len(args) == 1 {
+			_, err := d.followOrder(ctx, client.Order{ID: args[0]})
+			return err
+		}
+		d.patience.Stop()
+		for order, err := range d.Watch(ctx, client.WatchFilter{Satellite: satellite.value}) {
+			if err == nil {
+				err = d.showChange(order)
+			}
+			if err != nil && ctx.Err() == nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// followOrder prints each change to an order, and returns it as it ended.
+func (d *desk) followOrder(ctx context.Context, last client.Order) (client.Order, error) {
+	d.patience.Stop()
+	for order, err := range d.Watch(ctx, client.WatchFilter{ID: last.ID}) {
+		if err == nil && describeState(order) != describeState(last) {
+			err = d.showChange(order)
+		}
+		if ctx.Err() != nil {
+			return last, fmt.Errorf("stopped following order %s, which goes on", last.ID)
+		}
+		if last = order; err != nil || order.State.Ended() {
+			return order, err
+		}
+	}
+	return last, nil
+}
+
+func (d *desk) showChange(order client.Order) error {
+	if d.asJSON {
+		return d.printJSON(order)
+	}
+	line := order.ID + "  " + describeState(order)
+	if n := len(order.History); n > 0 {
+		last := order.History[n-1]
+		line = showTime(last.At) + "  " + line + wordIf(last.Pass != nil, "  via "+showPass(last.Pass))
+	}
+	_, err := fmt.Fprintln(d.out, printable(line))
+	return err
+}
+
+func (d *desk) showOrder(ctx context.Context, o client.Order) error {
+	if d.asJSON {
+		return d.printJSON(o)
+	}
+	status, err := d.accord(ctx)
+	if err != nil {
+		return err
+	}
+	s := d.sheet()
+	s.row("order", fmt.Sprintf("%s (serial %d of %s)", o.ID, o.Serial, status.Name))
+	s.row("state", describeState(o))
+	if o.Advice != "" {
+		s.row("why", o.Advice)
+	}
+	if o.Satellite != nil {
+		s.row("satellite", *o.Satellite)
+	}
+	if o.Target != nil {
+		s.row("target", fmt.Sprintf("%g,%g", o.Target[0], o.Target[1]))
+	}
+	if o.Window != nil {
+		s.row("window", showStart(o)+", "+showOffset(o.Window.Start, status.MissionTime))
+	}
+	s.row("needs", fmt.Sprintf("%d s, %d J, %d MB%s", o.DurationS, o.EnergyJ, o.StorageMB, wordIf(o.Borrowed, ", on borrowed quota")))
+	if o.LaneNumber > 0 {
+		s.row("lane", fmt.Sprintf("number %d, under mandate %d", o.LaneNumber, o.Mandate))
+	}
+	if o.Note != "" {
+		s.row("note", o.Note)
+	}
+	return s.Flush()
+}
+
+// describeState is the state with whatever qualifies it, as in "expired (revoked)".
+func describeState(o client.Order) string {
+	remarks := strings.Fields(o.Reason + wordIf(o.Cancelling, " cancelling") + wordIf(o.Overdue, " overdue"))
+	return string(o.State) + wordIf(len(remarks) > 0, " ("+strings.Join(remarks, ", ")+")")
+}
+
+func showStart(o client.Order) string {
+	if o.Window == nil {
+		return ""
+	}
+	return showTime(o.Window.Start)
+}
+
+func showPass(pass *client.PassRef) string {
+	if pass == nil {
+		return ""
+	}
+	return fmt.Sprintf("station %d at %s", pass.Station, showTime(pass.Start))
+}

@@ -1,0 +1,210 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"accord.example/boreal/client"
+)
+
+type submitFlags struct {
+	request             client.Request
+	satellite           optionalNumber
+	target, file        string
+	notBefore, notAfter string
+	duration            time.Duration
+	wait                bool
+}
+
+func orderSubmitCommand() *cobra.Command {
+	var f submitFlags
+	cmd := &cobra.Command{
+		Use:   "submit (--satellite N | --target LON,LAT | --file FILE)",
+		Short: "Send an order, and get a window or a firm no",
+		Long:  "Send an order, and get a window or a firm no. A refusal exits with 1.\n\n" + timeHelp,
+		Example: `  boreal order submit --satellite 17 --wait
+  boreal order submit --target 18.9,69.6 --not-before 2h --not-after 8h --acknowledge in_turn
+  boreal order submit --file orders.jsonl`,
+	}
+	flags := cmd.Flags()
+	flags.Var(&f.satellite, "satellite", "the satellite to use")
+	flags.StringVar(&f.target, "target", "", "a point as `lon,lat`; the node chooses an imager that sees it")
+	flags.StringVar(&f.file, "file", "", "send the orders in this `file`, one JSON object each (- is standard input)")
+	flags.StringVar(&f.request.ID, "id", "", "the order's name; the same again is a retry (default random)")
+	flags.StringVar(&f.notBefore, "not-before", "", "the earliest `time` to start (default as soon as possible)")
+	flags.StringVar(&f.notAfter, "not-after", "", "the latest `time` to end (default six hours after the earliest)")
+	flags.DurationVar(&f.duration, "duration", 4*time.Second, "how long it runs, in whole seconds")
+	flags.Int64Var(&f.request.EnergyJ, "energy", 0, "`joules` (default 200 a second on an imager, 50 on a relay)")
+	flags.Int64Var(&f.request.StorageMB, "storage", 0, "`megabytes` (default 100 a second on an imager, 5 on a relay)")
+	flags.StringVar((*string)(&f.request.Acknowledge), "acknowledge", "", "now, or in_turn to hold the window without closing the lane before it")
+	flags.StringVar((*string)(&f.request.IfShort), "if-short", "", "refuse or queue, if quota can't be had (default refuse)")
+	flags.StringVar(&f.request.Note, "note", "", "free text, which stays within the nation")
+	flags.BoolVar(&f.wait, "wait", false, "follow the order until it ends, and exit with 0 only if it ran")
+	cmd.MarkFlagsOneRequired("satellite", "target", "file")
+	cmd.MarkFlagsMutuallyExclusive("satellite", "target", "file")
+	cmd.MarkFlagsMutuallyExclusive("file", "wait")
+	offerWords(cmd, "acknowledge", "now", "in_turn")
+	offerWords(cmd, "if-short", "refuse", "queue")
+
+	return atDesk(cmd, func(ctx context.Context, d *desk, _ []string) error {
+		if f.file != "" {
+			return d.submitFile(ctx, f.file)
+		}
+		request, err := f.build(ctx, d, flags.Changed)
+		if err != nil {
+			return err
+		}
+		order, err := d.Submit(ctx, request)
+		if err != nil && client.CodeOf(err) == "" {
+			return fmt.Errorf("%w; it may have been saved, so look with: boreal order get %s", err, request.ID)
+		} else if err != nil {
+			return err
+		}
+		if err := d.showOrder(ctx, order); err != nil {
+			return err
+		}
+		switch {
+		case order.State == client.Refused:
+			return fmt.Errorf("order %s was refused (%s)", order.ID, order.Reason)
+		case f.wait:
+			return d.awaitExecution(ctx, order)
+		}
+		return nil
+	})
+}
+
+// build fills in what the flags leave out.
+func (f submitFlags) build(ctx context.Context, d *desk, given func(flag string) bool) (client.Request, error) {
+	request := f.request
+	request.ID = cmp.Or(request.ID, strings.ToLower(rand.Text()[:10]))
+	request.Satellite = f.satellite.value
+	if f.target != "" {
+		point, err := parseLonLat(f.target)
+		if err != nil {
+			return request, err
+		}
+		request.Target = &point
+	}
+	if f.duration%time.Second != 0 {
+		return request, errors.New("--duration must be whole seconds")
+	}
+	request.DurationS = int64(f.duration / time.Second)
+
+	status, err := d.accord(ctx)
+	if err != nil {
+		return request, err
+	}
+	if request.NotBefore, request.NotAfter, err = d.span(ctx, spanFlags{f.notBefore, f.notAfter}); err != nil {
+		return request, err
+	}
+	if f.notAfter == "" {
+		request.NotAfter = cmp.Or(request.NotBefore, status.MissionTime).Add(6 * time.Hour).Truncate(time.Second)
+	}
+
+	fleet, err := d.Satellites(ctx)
+	if err != nil {
+		return request, err
+	}
+	watts, megabytesPerS := int64(200), int64(100)
+	if n := request.Satellite; n != nil && *n >= 0 && *n < len(fleet) && fleet[*n].Kind == "relay" {
+		watts, megabytesPerS = 50, 5
+	}
+	if !given("energy") {
+		request.EnergyJ = watts * request.DurationS
+	}
+	if !given("storage") {
+		request.StorageMB = megabytesPerS * request.DurationS
+	}
+	return request, nil
+}
+
+func parseLonLat(text string) (client.Point, error) {
+	lonText, latText, _ := strings.Cut(text, ",")
+	lon, lonErr := strconv.ParseFloat(strings.TrimSpace(lonText), 64)
+	lat, latErr := strconv.ParseFloat(strings.TrimSpace(latText), 64)
+	if lonErr != nil || latErr != nil {
+		return client.Point{}, fmt.Errorf("%q is not a point: write longitude,latitude in degrees, such as 18.9,69.6", text)
+	}
+	return client.Point{lon, lat}, nil
+}
+
+func (d *desk) awaitExecution(ctx context.Context, order client.Order) error {
+	if speed := d.status.Speed; !d.asJSON && order.Window != nil && !order.State.Ended() && speed > 0 {
+		wall := time.Duration(float64(order.Window.Start.Sub(d.status.MissionTime)) / speed)
+		fmt.Fprintf(d.out, "\nAt %g times real speed the window opens in %v. The receipt comes down at the pass after that.\n", speed, wall.Round(time.Second))
+	}
+	order, err := d.followOrder(ctx, order)
+	if err == nil && order.State != client.Executed {
+		return fmt.Errorf("order %s did not run: it is %s", order.ID, describeState(order))
+	}
+	return err
+}
+
+func (d *desk) submitFile(ctx context.Context, path string) error {
+	in := os.Stdin
+	if path != "-" {
+		var err error
+		if in, err = os.Open(path); err != nil {
+			return err
+		}
+		defer in.Close()
+	}
+	requests, err := readRequests(in)
+	if err != nil {
+		return fmt.Errorf("%s: %w; nothing was sent", path, err)
+	}
+	type answered struct {
+		ID string `json:"id"`
+		client.Result
+	}
+	var answers []answered
+	var failed int
+	for batch := range slices.Chunk(requests, client.MaxBatch) {
+		results, err := d.SubmitBatch(ctx, batch)
+		if err != nil {
+			return fmt.Errorf("after %d orders: %w; it is safe to send the whole file again", len(answers), err)
+		}
+		for i, result := range results {
+			answers = append(answers, answered{batch[i].ID, result})
+			if result.Status >= 300 {
+				failed++
+			}
+		}
+	}
+	err = showRows(d, "ID|STATE|START|WHY", func(a answered) []any {
+		if a.Order == nil {
+			return []any{a.ID, a.Problem.Code, "", a.Problem.Detail}
+		}
+		return []any{a.ID, describeState(*a.Order), showStart(*a.Order), a.Order.Advice}
+	}, answers...)
+	if err == nil && failed > 0 {
+		return fmt.Errorf("%d of %d orders were not granted or queued", failed, len(answers))
+	}
+	return err
+}
+
+func readRequests(in io.Reader) (requests []client.Request, err error) {
+	decoder := json.NewDecoder(in)
+	decoder.DisallowUnknownFields()
+	for {
+		var request client.Request
+		if err := decoder.Decode(&request); errors.Is(err, io.EOF) {
+			return requests, nil
+		} else if err != nil {
+			return nil, fmt.Errorf("order %d: %w", len(requests)+1, err)
+		}
+		requests = append(requests, request)
+	}
+}

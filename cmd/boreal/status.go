@@ -1,0 +1,118 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"accord.example/boreal/client"
+)
+
+func init() {
+	partners := atDesk(&cobra.Command{Use: "partners", Short: "Show who is reachable, and how fresh our view of each is"},
+		func(ctx context.Context, d *desk, _ []string) error {
+			status, err := d.accord(ctx)
+			if err != nil {
+				return err
+			}
+			return d.showPartners(status.Partners)
+		})
+	partners.AddCommand(partnerOrdersCommand())
+	root.AddCommand(partners, atDesk(&cobra.Command{Use: "status", Short: "Show the whole picture, as this nation sees it"}, showStatus))
+}
+
+func showStatus(ctx context.Context, d *desk, _ []string) error {
+	status, err := d.accord(ctx)
+	if err != nil {
+		return err
+	}
+	if d.asJSON {
+		return d.printJSON(status)
+	}
+	names, err := d.nationNames(ctx)
+	if err != nil {
+		return err
+	}
+	for _, warning := range statusWarnings(status) {
+		fmt.Fprintf(d.out, "%s\n\n", printable(warning))
+	}
+	raft := status.Raft
+	leader := fmt.Sprintf("replica %d leads", raft.Leader)
+	if raft.Leader < 0 {
+		leader = "none leads"
+	}
+	s := d.sheet()
+	s.row("nation", fmt.Sprintf("%s (%d)", status.Name, status.Nation))
+	s.row("mission time", fmt.Sprintf("%s, at %g times real speed", showTime(status.MissionTime), status.Speed))
+	s.row("replicas", fmt.Sprintf("%d; %s in term %d; replica %d answered, having applied %d of %d",
+		raft.Replicas, leader, raft.Term, raft.Replica, raft.Applied, raft.Committed))
+	s.row("orders granted", status.Feeds.Orders)
+	s.row("asks sent", status.AsksSent)
+	for _, incident := range status.Incidents {
+		s.row("incident", fmt.Sprintf("%s, %s: %s", showTime(incident.At), names[incident.Nation], incident.What))
+	}
+	if err := s.Flush(); err != nil || len(status.Partners) == 0 {
+		return err
+	}
+	fmt.Fprintln(d.out)
+	return d.showPartners(status.Partners)
+}
+
+func statusWarnings(status *client.Status) (warnings []string) {
+	if !status.Ready {
+		warnings = append(warnings, "NOT READY: "+status.Waiting)
+	}
+	if status.Halted != "" {
+		warnings = append(warnings, "HALTED: "+status.Halted)
+	}
+	if status.RevokedOn > 0 {
+		warnings = append(warnings, fmt.Sprintf(`REVOKED on %d satellites: orders there are refused until the partners grant a new mandate. See "boreal mandates".`, status.RevokedOn))
+	}
+	alone := len(status.Partners) > 0
+	for _, partner := range status.Partners {
+		alone = alone && partner.Link == "none"
+	}
+	if alone {
+		warnings = append(warnings, "CUT OFF: no partner is reachable. Orders within our own quota are still granted, and go up through our own stations.")
+	}
+	return warnings
+}
+
+func (d *desk) showPartners(partners []client.Partner) error {
+	return showRows(d, "NATION|PARTNER|LINK|VIEW IS OLD BY|ORDERS SEEN", func(p client.Partner) []any {
+		age := wordIf(p.AgeMs >= 0, (time.Duration(p.AgeMs) * time.Millisecond).Round(100*time.Millisecond).String())
+		return []any{p.Nation, p.Name, p.Link, age, p.Feeds.Orders}
+	}, partners...)
+}
+
+func partnerOrdersCommand() *cobra.Command {
+	var (
+		satellite optionalNumber
+		span      spanFlags
+		limit     rowLimit
+	)
+	cmd := &cobra.Command{Use: "orders", Short: "List partners' orders, which never show their targets"}
+	partner := cmd.Flags().String("of", "", "only this `partner`'s")
+	cmd.Flags().Var(&satellite, "satellite", "only on this satellite")
+	states := stateFlag(cmd)
+	span.addTo(cmd)
+	limit.addTo(cmd)
+	return atDesk(cmd, func(ctx context.Context, d *desk, _ []string) (err error) {
+		filter := client.ClaimFilter{Satellite: satellite.value, States: states(), Paging: limit.paging()}
+		if filter.Nation, err = d.findNation(ctx, *partner); err != nil {
+			return err
+		}
+		if filter.From, filter.To, err = d.span(ctx, span); err != nil {
+			return err
+		}
+		names, err := d.nationNames(ctx)
+		if err != nil {
+			return err
+		}
+		return showList(d, "PARTNER|SERIAL|SATELLITE|START|SECONDS|JOULES|MB|STATE", func(c client.Claim) []any {
+			return []any{names[c.Nation], c.Serial, c.Satellite, showTime(c.Start), c.DurationS, c.EnergyJ, c.StorageMB, c.State}
+		}, limit, d.AllClaims(ctx, filter))
+	})
+}
