@@ -122,6 +122,19 @@ func ParseKind(name string) (Kind, error) {
 // Majority is the least number of nations that is more than half of them.
 func (c *Charter) Majority() int { return len(c.Nations)/2 + 1 }
 
+// NewSky flies the charter's fleet. A Sky caches, so make one and share it.
+func (c *Charter) NewSky() *orbit.Sky {
+	var fleet []orbit.Elements
+	var imagers []int
+	for i, satellite := range c.Satellites {
+		fleet = append(fleet, satellite.Orbit)
+		if satellite.Kind == Imaging {
+			imagers = append(imagers, i)
+		}
+	}
+	return orbit.NewSky(fleet, imagers)
+}
+
 // FindNation looks a nation up by its name, in any case, or by its number.
 func (c *Charter) FindNation(name string) (int, error) {
 	return find("nation", name, len(c.Nations), func(i int) string { return c.Nations[i].Name })

@@ -31,6 +31,11 @@ var ErrDeepSpace = errors.New("the period is 225 minutes or more, and only near-
 
 // Validate reports why SGP4 can't fly these elements, if it can't.
 func (e Elements) Validate() error {
+	_, _, err := NewPropagator(e).inertial(0)
+	return err
+}
+
+func (e Elements) checkRanges() error {
 	if year := e.Epoch.UTC().Year(); year < 1957 || year > 2200 {
 		return fmt.Errorf("the epoch is in the year %d; it must be from 1957 to 2200", year)
 	}
@@ -50,21 +55,12 @@ func (e Elements) Validate() error {
 			return fmt.Errorf("the %s is %v; it must be from %v to %v", field.name, field.value, field.low, field.high)
 		}
 	}
-	if 1440/e.MotionRevDay >= 225 {
-		return ErrDeepSpace
-	}
 	return nil
 }
 
 // MotionAt is the mean motion, in revolutions a day, of a circular orbit at a
 // height above the equator.
 func MotionAt(altitudeKm float64) float64 {
-	axisKm := 6378.135 + altitudeKm
-	return math.Sqrt(398600.8/(axisKm*axisKm*axisKm)) * 86400 / (2 * math.Pi)
-}
-
-// SiderealDeg is the right ascension of the Greenwich meridian at a time.
-func SiderealDeg(t int64) float64 {
-	days := float64(t-946728000) / 86400
-	return math.Mod(math.Mod(280.46061837+360.98564736629*days, 360)+360, 360)
+	axisKm := modelRadiusKm + altitudeKm
+	return math.Sqrt(gravityKm3S2/(axisKm*axisKm*axisKm)) * 86400 / (2 * math.Pi)
 }
