@@ -1,0 +1,313 @@
+// Package launch runs a whole Accord on one machine: every replica, station and
+// satellite a real process with its own sockets and data folder, and the links
+// between nations slowed to order. It breaks them on request, too.
+//
+// It promises that no process outlives the launcher, however the launcher ends;
+// that mission time stands still while the Accord is down and never goes back;
+// and that faults nest, so that a process or link recovers only when the last
+// fault on it is undone.
+package launch
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/lab/links"
+	"accord.example/boreal/internal/wire"
+)
+
+// Config says what to run and where. Only Dir is required.
+type Config struct {
+	Dir    string // an Accord that is already there is resumed
+	Binary string // the boreal program; by default, the one that is running
+
+	// These are fixed when the Accord is founded. To resume, leave them zero or
+	// give them again.
+	Size                 charter.Size
+	SatellitesPerProcess int   // default 1
+	Alone                []int // satellites that get a process of their own anyway, as faults need
+
+	Speed    float64          // of the mission clock; default 60
+	Links    links.Conditions // between any two nations
+	BasePort int              // the first of a run of ports; 0 finds free ones
+
+	ElectionTimeout time.Duration // by default it suits how crowded the machine is
+	LabURL          string        // where the nodes' consoles find the lab's controls
+
+	// Both may be nil. They are called from several goroutines.
+	OnProgress func(Progress)
+	OnCrash    func(Crash)
+}
+
+// Progress counts what Start has done of one stage.
+type Progress struct {
+	Stage       string // "processes listening", then "replicas ready"
+	Done, Total int
+}
+
+// A Crash is a process that ended though nobody told it to. It is started again.
+type Crash struct {
+	Process wire.Identity `json:"process"`
+	Wall    time.Time     `json:"wall"`
+	Status  string        `json:"status"`
+	Log     string        `json:"log"`  // the path of its log
+	Tail    string        `json:"tail"` // the last of what it wrote there
+}
+
+func (c Crash) Error() string {
+	return fmt.Sprintf("%v ended by itself (%s). From %s:\n%s", c.Process, c.Status, c.Log, c.Tail)
+}
+
+// An Accord is a set of running processes. Its methods are safe for concurrent
+// use.
+type Accord struct {
+	Charter *charter.Charter
+	Resumed bool // false if this start founded it
+
+	config    Config
+	folder    *folder
+	network   *links.Network
+	clock     *clock.Clock
+	processes []*process
+	hosts     map[wire.Identity]*process
+	ports     *ports
+	stopping  chan struct{}
+	stop      func() error
+
+	peakReplicaKiB atomic.Int64
+
+	mu         sync.Mutex // guards all below, and the folder's record
+	crashes    []Crash    // the last maxCrashes
+	abortStart context.CancelCauseFunc
+}
+
+const maxCrashes = 100
+
+// Start founds or resumes an Accord, and returns when every replica is ready
+// for orders. Its clock stands still until Run. The caller must call Stop; ctx
+// bounds only the start.
+func Start(ctx context.Context, config Config) (*Accord, error) {
+	if err := config.complete(); err != nil {
+		return nil, err
+	}
+	folder, err := openFolder(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	a := &Accord{
+		Charter: folder.charter, Resumed: folder.Founded,
+		config: config, folder: folder, clock: clock.Fixed(folder.Clock),
+		stopping: make(chan struct{}), abortStart: abort,
+	}
+	a.stop = sync.OnceValue(a.shutDown)
+	if err := a.bringUp(ctx); err != nil {
+		return nil, errors.Join(err, a.Stop())
+	}
+	return a, nil
+}
+
+func (c *Config) complete() (err error) {
+	c.Speed = cmp.Or(c.Speed, 60)
+	switch {
+	case c.Dir == "":
+		return errors.New("an Accord needs a folder")
+	case !(c.Speed > 0 && c.Speed <= clock.MaxSpeed):
+		return fmt.Errorf("the speed is %v; it must be above 0 and at most %d", c.Speed, clock.MaxSpeed)
+	case c.SatellitesPerProcess < 0:
+		return errors.New("the number of satellites in a process can't be negative")
+	}
+	if c.OnProgress == nil {
+		c.OnProgress = func(Progress) {}
+	}
+	if c.Binary == "" {
+		if c.Binary, err = os.Executable(); err != nil {
+			return err
+		}
+	}
+	c.Dir, err = filepath.Abs(c.Dir)
+	return err
+}
+
+func (a *Accord) bringUp(ctx context.Context) (err error) {
+	if a.ports, err = assignPorts(a.Charter, a.config.BasePort); err != nil {
+		return err
+	}
+	if err := a.Charter.Save(a.CharterPath()); err != nil {
+		return err
+	}
+	if a.network, err = links.Start(a.Charter, a.config.Links); err != nil {
+		return err
+	}
+	a.layOut()
+	if err := a.startAll(ctx); err != nil {
+		return err
+	}
+	if err := a.awaitReady(ctx); err != nil {
+		return err
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.folder.Founded = true
+	return a.folder.save()
+}
+
+// Run sets the mission clock going in every process. It returns at the wall
+// time of the setting, which is when the clock leaves where it stood.
+func (a *Accord) Run() (clock.Setting, error) {
+	// A start a little ahead lets every process hear of it in time.
+	lead := 100*time.Millisecond + time.Duration(len(a.processes))*time.Millisecond
+	a.mu.Lock()
+	setting := a.folder.Clock
+	if setting.Speed != 0 {
+		a.mu.Unlock()
+		return setting, nil
+	}
+	setting.Wall, setting.Speed = time.Now().Add(lead).Round(0), a.config.Speed
+	a.folder.Clock = setting
+	err := a.folder.save()
+	a.mu.Unlock()
+	if err != nil {
+		return clock.Setting{}, err
+	}
+	go a.folder.keepAlive(a.stopping)
+	a.clock.Set(setting)
+	for _, p := range a.processes {
+		err = errors.Join(err, p.change(p.retime))
+	}
+	time.Sleep(time.Until(setting.Wall))
+	return setting, err
+}
+
+// Stop ends every process and stops the clock. The folder stays, to be resumed.
+// It may be called more than once.
+func (a *Accord) Stop() error { return a.stop() }
+
+func (a *Accord) shutDown() error {
+	close(a.stopping)
+	var ending sync.WaitGroup
+	for _, p := range a.processes {
+		ending.Go(p.retire)
+	}
+	ending.Wait()
+	// Read only now, the clock is no earlier than anything that a process saw.
+	stopped := clock.Setting{Mission: a.clock.Setting().At(time.Now())}
+	a.clock.Set(stopped)
+	if a.network != nil {
+		a.network.Close()
+	}
+	a.ports.release()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.folder.Clock = stopped
+	return errors.Join(a.folder.save(), a.folder.close())
+}
+
+// Clock returns the true mission clock, which no fault skews.
+func (a *Accord) Clock() *clock.Clock { return a.clock }
+
+// APIs returns the base URL of each of a nation's replicas.
+func (a *Accord) APIs(nation int) []string {
+	var urls []string
+	for _, replica := range a.Charter.Nations[nation].Replicas {
+		urls = append(urls, "http://"+replica.API)
+	}
+	return urls
+}
+
+// Token returns a nation's bootstrap token, which has the administer role.
+func (a *Accord) Token(nation int) string { return a.folder.tokens[nation] }
+
+// Dir returns the Accord's folder.
+func (a *Accord) Dir() string { return a.config.Dir }
+
+// CharterPath returns where the signed charter is.
+func (a *Accord) CharterPath() string { return a.folder.path(charterFile) }
+
+// NationKeyPath returns where a nation's private key is.
+func (a *Accord) NationKeyPath(nation int) string { return a.folder.nationKey(nation) }
+
+// MandateKeysDir returns where a nation's replicas look for the keys of later
+// mandates.
+func (a *Accord) MandateKeysDir(nation int) string { return a.folder.mandateKeys(nation) }
+
+// LogDir returns the folder of every process's output, and of the satellites'
+// and stations' own records. No fault touches it.
+func (a *Accord) LogDir() string { return a.folder.path(logsDir) }
+
+// SatelliteLog returns the path of a satellite's own record, in JSON Lines.
+func (a *Accord) SatelliteLog(satellite int) string {
+	return filepath.Join(a.LogDir(), fmt.Sprintf("satellite-%d.jsonl", satellite))
+}
+
+// StationLog returns the path of a station's own record, in JSON Lines.
+func (a *Accord) StationLog(station int) string {
+	return filepath.Join(a.LogDir(), fmt.Sprintf("station-%d.jsonl", station))
+}
+
+// Crashes returns the latest processes to have ended by themselves.
+func (a *Accord) Crashes() []Crash {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return slices.Clone(a.crashes)
+}
+
+func (a *Accord) noteCrash(crash Crash) {
+	a.mu.Lock()
+	a.crashes = append(a.crashes[max(0, len(a.crashes)+1-maxCrashes):], crash)
+	a.abortStart(crash)
+	started := a.folder.Founded
+	a.mu.Unlock()
+	if started && a.config.OnCrash != nil {
+		a.config.OnCrash(crash)
+	}
+}
+
+// ProcessStatus is how one process stands.
+type ProcessStatus struct {
+	Process wire.Identity // the first, if it hosts several satellites
+	PID     int           // 0 while it is down
+	Paused  bool
+	SkewS   float64
+	DataDir string
+	Log     string
+}
+
+// Processes lists the replicas, then the stations, then the satellites' hosts.
+func (a *Accord) Processes() []ProcessStatus {
+	statuses := make([]ProcessStatus, len(a.processes))
+	for i, p := range a.processes {
+		statuses[i] = p.status()
+	}
+	return statuses
+}
+
+// PeakReplicaMiB returns the most memory that any replica has had resident,
+// counting those since killed or stopped.
+func (a *Accord) PeakReplicaMiB() float64 {
+	for _, status := range a.Processes() {
+		a.notePeak(status.Process, status.PID)
+	}
+	return float64(a.peakReplicaKiB.Load()) / 1024
+}
+
+func (a *Accord) notePeak(id wire.Identity, pid int) {
+	if id.Role != wire.Replica || pid == 0 {
+		return
+	}
+	kib := peakResidentKiB(pid)
+	for old := a.peakReplicaKiB.Load(); kib > old && !a.peakReplicaKiB.CompareAndSwap(old, kib); {
+		old = a.peakReplicaKiB.Load()
+	}
+}

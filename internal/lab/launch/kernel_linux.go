@@ -1,0 +1,37 @@
+package launch
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// boundToParent has the kernel kill a child, even a paused one, when the
+// launcher dies. A group of its own keeps the terminal's Ctrl-C from reaching
+// it before the launcher is ready for it to go.
+func boundToParent() *syscall.SysProcAttr {
+	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
+}
+
+// hasStopped reports whether no thread of a process can run any more.
+func hasStopped(pid int) bool {
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", pid))
+	for _, path := range threads {
+		stat, _ := os.ReadFile(path)
+		// The state follows the program's name, which is in brackets.
+		if i := bytes.LastIndexByte(stat, ')') + 2; i > 1 && i < len(stat) && !bytes.ContainsAny(stat[i:i+1], "TtZX") {
+			return false
+		}
+	}
+	return true
+}
+
+// peakResidentKiB returns 0 for a process that is gone.
+func peakResidentKiB(pid int) (kib int64) {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	_, rest, _ := bytes.Cut(status, []byte("VmHWM:"))
+	_, _ = fmt.Sscan(string(rest), &kib)
+	return kib
+}

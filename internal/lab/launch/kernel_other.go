@@ -1,0 +1,15 @@
+//go:build !linux
+
+package launch
+
+import "syscall"
+
+// Only Linux can kill a child with its parent and show what another process is
+// doing. Elsewhere an Accord runs, but a launcher that is killed leaves its
+// processes behind, a snapshot may be torn, and memory isn't measured.
+
+func boundToParent() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
+
+func hasStopped(int) bool { return true }
+
+func peakResidentKiB(int) int64 { return 0 }

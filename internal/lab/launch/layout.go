@@ -1,0 +1,117 @@
+package launch
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"accord.example/boreal/internal/wire"
+)
+
+// layOut works out every process's command line.
+func (a *Accord) layOut() {
+	c, f := a.Charter, a.folder
+	a.hosts = map[wire.Identity]*process{}
+	cores := runtime.GOMAXPROCS(0)
+
+	// Hundreds of runtimes that each believe they have the whole machine
+	// spend it looking for work, so each gets only the threads that it can use.
+	add := func(name string, threads int, hosted []wire.Identity, addresses []string, args ...string) {
+		p := &process{
+			accord: a, hosted: hosted, addresses: addresses, threads: threads, unfounded: !a.Resumed,
+			dataDir: f.path(dataDir, name), clockPath: f.path(clocksDir, name+".json"), logPath: f.path(logsDir, name+".log"),
+		}
+		p.args = append(args, "--charter", a.CharterPath(), "--data", p.dataDir, "--clock", p.clockPath)
+		a.processes = append(a.processes, p)
+		for _, id := range hosted {
+			a.hosts[id] = p
+		}
+	}
+	for n, nation := range c.Nations {
+		for r, replica := range nation.Replicas {
+			add(fmt.Sprintf("nation-%d-replica-%d", n, r), min(max(cores, 2), 8), []wire.Identity{Replica(n, r).identity()},
+				[]string{replica.Address}, a.nodeArgs(n, r, cores)...)
+		}
+	}
+	for i, station := range c.Stations {
+		add(fmt.Sprintf("station-%d", i), 1, []wire.Identity{Station(i).identity()}, []string{station.Address},
+			"station", "--station", strconv.Itoa(i), "--key", f.stationKey(i), "--log-dir", a.LogDir())
+	}
+	for _, satellites := range f.Hosts {
+		var hosted []wire.Identity
+		var addresses, numbers []string
+		for _, i := range satellites {
+			hosted = append(hosted, Satellite(i).identity())
+			addresses = append(addresses, c.Satellites[i].Address)
+			numbers = append(numbers, strconv.Itoa(i))
+		}
+		add("satellite-"+numbers[0], min(len(satellites), 2), hosted, addresses,
+			"satellite", "--satellite", strings.Join(numbers, ","), "--keys", f.satelliteKeys(), "--log-dir", a.LogDir())
+	}
+}
+
+func (a *Accord) nodeArgs(nation, replica, cores int) []string {
+	f := a.folder
+	args := []string{
+		"node", "--nation", strconv.Itoa(nation), "--replica", strconv.Itoa(replica),
+		"--key", f.replicaKey(nation, replica), "--nation-key", f.nationKey(nation), "--mandate-keys", f.mandateKeys(nation),
+		"--admin-token-file", f.token(nation), "--proxy", a.network.Proxy(nation),
+	}
+	timeout := a.config.ElectionTimeout
+	// With this many processes to a core, a healthy leader can wait a second
+	// for its turn, and an election would only add to the crowd.
+	const crowded = 40
+	if timeout == 0 && (len(a.Charter.Stations)+len(f.Hosts))/cores > crowded {
+		timeout = 3 * time.Second
+	}
+	if timeout != 0 {
+		args = append(args, "--election-timeout", timeout.String())
+	}
+	if a.config.LabURL != "" {
+		args = append(args, "--lab", a.config.LabURL)
+	}
+	return args
+}
+
+// startAll starts a few processes at a time, which leaves the machine usable.
+// Replicas come last, so that they find their stations listening and hold their
+// first election in peace.
+func (a *Accord) startAll(ctx context.Context) error {
+	starting, ctx := errgroup.WithContext(ctx)
+	starting.SetLimit(max(8, 2*runtime.GOMAXPROCS(0)))
+	var done atomic.Int64
+	for i := len(a.processes) - 1; i >= 0 && ctx.Err() == nil; i-- {
+		starting.Go(func() error {
+			if err := a.processes[i].startAndAwait(ctx); err != nil {
+				return err
+			}
+			a.config.OnProgress(Progress{"processes listening", int(done.Add(1)), len(a.processes)})
+			return nil
+		})
+	}
+	if err := starting.Wait(); err != nil {
+		return err
+	}
+	if int(done.Load()) < len(a.processes) {
+		return context.Cause(ctx)
+	}
+	return nil
+}
+
+// poll returns once done reports true, or with the reason why ctx ended.
+func poll(ctx context.Context, done func() bool) error {
+	for wait := time.Millisecond; !done(); wait = min(2*wait, 50*time.Millisecond) {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(wait):
+		}
+	}
+	return nil
+}

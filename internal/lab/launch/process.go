@@ -1,0 +1,280 @@
+package launch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"accord.example/boreal/internal/wire"
+)
+
+const (
+	stopGrace    = 5 * time.Second // from SIGTERM to SIGKILL
+	restartAfter = time.Second     // a crash
+)
+
+// ErrStopped is the answer to a fault, or the undoing of one, after Stop.
+var ErrStopped = errors.New("the Accord has been stopped")
+
+// A process is one place in the Accord, and whichever child fills it now.
+// Faults only count themselves here, and settle makes the child match the
+// counts, which is why they nest in any order.
+type process struct {
+	accord                      *Accord
+	hosted                      []wire.Identity
+	addresses                   []string
+	args                        []string
+	threads                     int
+	dataDir, clockPath, logPath string
+
+	mu            sync.Mutex // guards all below
+	child         *child     // nil while it is down
+	kills, pauses int
+	skewS         float64
+	unfounded     bool // its next start is its first ever
+	retired       bool
+}
+
+// A child is one life of a process.
+type child struct {
+	*os.Process
+	paused    bool
+	listening chan struct{}   // closes once it accepts connections
+	alive     context.Context // ends once it has been reaped
+}
+
+func (p *process) id() wire.Identity { return p.hosted[0] }
+
+func (p *process) status() ProcessStatus {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	status := ProcessStatus{Process: p.id(), SkewS: p.skewS, DataDir: p.dataDir, Log: p.logPath}
+	if p.child != nil {
+		status.PID, status.Paused = p.child.Pid, p.child.paused
+	}
+	return status
+}
+
+// change runs edit with mu held, and then settles.
+func (p *process) change(edit func() error) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.retired {
+		return ErrStopped
+	}
+	if err := errors.Join(edit(), p.settle()); err != nil {
+		return fmt.Errorf("%v: %w", p.id(), err)
+	}
+	return nil
+}
+
+func (p *process) settle() error {
+	if p.kills > 0 {
+		p.end(0)
+		return nil
+	}
+	if p.child == nil {
+		if err := p.spawn(); err != nil {
+			return err
+		}
+	}
+	// A signal fails only if the child has died, which watch deals with.
+	switch c := p.child; {
+	case p.pauses > 0 && !c.paused:
+		_ = c.Signal(syscall.SIGSTOP)
+		c.paused = true
+		// The signal is only on its way. Wait, so that nothing moves once we
+		// have said "paused".
+		_ = poll(c.alive, func() bool { return hasStopped(c.Pid) })
+	case p.pauses == 0 && c.paused:
+		_ = c.Signal(syscall.SIGCONT)
+		c.paused = false
+	}
+	return nil
+}
+
+func (p *process) startAndAwait(ctx context.Context) error {
+	p.mu.Lock()
+	err := p.settle()
+	c := p.child
+	p.mu.Unlock()
+	if err != nil {
+		return fmt.Errorf("starting %v: %w", p.id(), err)
+	}
+	select {
+	case <-c.listening:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-time.After(patience):
+		return fmt.Errorf("%v is still not listening; see %s", p.id(), p.logPath)
+	}
+}
+
+func (p *process) spawn() error {
+	if err := errors.Join(p.saveClock(), os.MkdirAll(p.dataDir, 0o700)); err != nil {
+		return err
+	}
+	log, err := os.OpenFile(p.logPath, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	logStart, err := log.Seek(0, io.SeekEnd)
+	if err != nil {
+		return err
+	}
+	args := p.args
+	if p.unfounded && p.id().Role != wire.Station {
+		args = append(slices.Clip(args), "--found")
+	}
+	cmd := exec.Command(p.accord.config.Binary, args...)
+	cmd.Stdout, cmd.Stderr = log, log
+	cmd.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(p.threads))
+	cmd.ExtraFiles = []*os.File{p.accord.folder.lock}
+	cmd.SysProcAttr = boundToParent()
+
+	alive, reaped := context.WithCancel(context.Background())
+	c := &child{listening: make(chan struct{}), alive: alive}
+	started := make(chan error)
+	go func() {
+		// The kernel kills the child when the thread that forked it ends, so
+		// keep that thread for as long as the child lives.
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		err := cmd.Start()
+		c.Process = cmd.Process
+		started <- err
+		if err == nil {
+			_ = cmd.Wait() // ProcessState says how it ended
+		}
+		reaped()
+		p.mourn(c, cmd.ProcessState.String(), logStart)
+	}()
+	if err := <-started; err != nil {
+		return err
+	}
+	p.child, p.unfounded = c, false
+	go p.awaitListening(c)
+	return nil
+}
+
+func (p *process) awaitListening(c *child) {
+	for _, address := range p.addresses {
+		if poll(c.alive, func() bool {
+			conn, err := net.DialTimeout("tcp", address, time.Second)
+			return err == nil && conn.Close() == nil
+		}) != nil {
+			return
+		}
+	}
+	close(c.listening)
+}
+
+// mourn reports and replaces a child that ended by itself.
+func (p *process) mourn(c *child, status string, logStart int64) {
+	p.mu.Lock()
+	unbidden := p.child == c
+	if unbidden {
+		p.child = nil
+	}
+	p.mu.Unlock()
+	if !unbidden {
+		return
+	}
+	p.accord.noteCrash(Crash{Process: p.id(), Wall: time.Now(), Status: status, Log: p.logPath, Tail: lastWords(p.logPath, logStart)})
+	for {
+		select {
+		case <-p.accord.stopping:
+			return
+		case <-time.After(restartAfter):
+		}
+		if p.change(func() error { return nil }) == nil {
+			return
+		}
+	}
+}
+
+// lastWords returns the few lines after offset that best say why a process
+// ended: the start of a panic if there is one, and otherwise the last.
+func lastWords(path string, offset int64) string {
+	const mostBytes, mostLines = 1 << 20, 12
+	file, err := os.Open(path)
+	if err != nil {
+		return ""
+	}
+	defer file.Close()
+	size, _ := file.Seek(0, io.SeekEnd)
+	text, _ := io.ReadAll(io.NewSectionReader(file, max(offset, size-mostBytes), mostBytes))
+	lines := strings.Split(strings.TrimSpace(string(text)), "\n")
+	first := slices.IndexFunc(lines, func(line string) bool {
+		return strings.HasPrefix(line, "panic: ") || strings.HasPrefix(line, "fatal error: ")
+	})
+	if first < 0 {
+		first = max(0, len(lines)-mostLines)
+	}
+	return strings.Join(lines[first:min(len(lines), first+mostLines)], "\n")
+}
+
+// end returns once the child is gone. With no grace it is killed outright.
+func (p *process) end(grace time.Duration) {
+	c := p.child
+	if c == nil || c.alive.Err() != nil {
+		return // if it has just crashed, mourn is waiting for mu to say so
+	}
+	p.child = nil
+	p.accord.notePeak(p.id(), c.Pid)
+	if grace > 0 && !c.paused {
+		_ = c.Signal(syscall.SIGTERM)
+		select {
+		case <-c.alive.Done():
+		case <-time.After(grace):
+		}
+	}
+	_ = c.Kill()
+	<-c.alive.Done()
+}
+
+func (p *process) retire() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.retired = true
+	p.end(stopGrace)
+}
+
+func (p *process) saveClock() error {
+	setting := p.accord.clock.Setting()
+	setting.SkewS = p.skewS
+	return setting.Save(p.clockPath)
+}
+
+// retime tells the child that its clock has changed. The caller holds mu.
+func (p *process) retime() error {
+	c := p.child
+	if c == nil {
+		return nil
+	}
+	if err := p.saveClock(); err != nil {
+		return err
+	}
+	// A process opens its clock before it listens. Until then, SIGHUP would kill it.
+	go func() {
+		select {
+		case <-c.listening:
+			_ = c.Signal(syscall.SIGHUP)
+		case <-c.alive.Done():
+		}
+	}()
+	return nil
+}
