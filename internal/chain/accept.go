@@ -32,6 +32,8 @@ type Extension struct {
 	// Skips says that the chunk is a checkpoint past the end of our copy. The
 	// entries in between are gone for good.
 	Skips bool
+	// Repeats says that the chunk has entries that our copy has too.
+	Repeats bool
 
 	log      Log
 	from, to link
@@ -69,7 +71,7 @@ func (l Log) Check(r store.Reader, c *charter.Charter, chunk *msg.Chunk) (*Exten
 	end := l.end(r)
 	known := min(max(end.position, chunk.After), head.Position) - chunk.After
 	from := before(chunk).then(chunk.Entries[:known]...)
-	e := &Extension{Head: head, Fresh: chunk.Entries[known:], log: l, from: from, signed: chunk.Head}
+	e := &Extension{Head: head, Fresh: chunk.Entries[known:], Repeats: known > 0, log: l, from: from, signed: chunk.Head}
 	e.to = from.then(e.Fresh...)
 	if !bytes.Equal(e.to.hash[:], head.Hash) {
 		return nil, fmt.Errorf("the entries are not those that the head vouches for: %w", msg.ErrForged)
@@ -85,22 +87,27 @@ func (l Log) Check(r store.Reader, c *charter.Charter, chunk *msg.Chunk) (*Exten
 	return e, nil
 }
 
+// Chunk returns just what is new, without whatever else its sender put in.
+func (e *Extension) Chunk() *msg.Chunk {
+	head := &msg.Signed{Body: e.signed.Body, Signature: e.signed.Signature}
+	return &msg.Chunk{After: e.from.position, Previous: e.from.hash[:], Entries: e.Fresh, Head: head}
+}
+
 // Save is the other half of Accept. The log must not have changed since Check.
 func (e *Extension) Save(s store.Store) {
 	if !e.Grows() {
 		return
 	}
 	l := e.log
-	// Rebuilt, so that fields unknown to us are not stored and passed on.
-	head := &msg.Signed{Body: e.signed.Body, Signature: e.signed.Signature}
-	stretch := msg.Encode(&msg.Chunk{After: e.from.position, Previous: e.from.hash[:], Entries: e.Fresh, Head: head})
+	chunk := e.Chunk()
+	stretch := msg.Encode(chunk)
 	if e.Skips {
 		s.DeleteRange(l.key(partStretch), l.key(partStretch+1))
 		s.Set(l.key(partStart), stretch)
 	} else {
 		s.Set(l.keyAt(partStretch, e.to.position), stretch)
 	}
-	s.Set(l.key(partHead), msg.Encode(head))
+	s.Set(l.key(partHead), msg.Encode(chunk.Head))
 	l.setEnd(s, e.to)
 }
 

@@ -1,0 +1,154 @@
+package mirror
+
+import (
+	"encoding/binary"
+	"iter"
+	"maps"
+	"slices"
+
+	"accord.example/boreal/internal/chain"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/store"
+)
+
+// Layout is the version of the keys and values below. A mirror with another is
+// thrown away and fetched again.
+const Layout = 1
+
+// A nation's keys are 'm', its number, a part, and what the part says.
+type nation int
+
+const (
+	partClaim   = 'c' // serial: the claim as last published
+	partHour    = 'h' // hour: the serials of its claims
+	partUse     = 'i' // hour, satellite: a Use
+	partIndex   = 's' // satellite, serial: nothing
+	partSummary = 'z'
+)
+
+type summary struct {
+	floorHour int64 // claims that start earlier are not kept
+	counts    Counts
+}
+
+type hour struct {
+	serials serials
+	uses    map[int32]Use // by satellite
+}
+
+// serials are those from first up to, but without, end. Serials rise with time
+// and orders reach only so far ahead, so those of one hour lie close together.
+type serials struct{ first, end uint64 }
+
+func (s serials) with(other serials) serials {
+	if s.end == 0 {
+		return other
+	}
+	return serials{min(s.first, other.first), max(s.end, other.end)}
+}
+
+func (n nation) log() chain.Log { return chain.Log{Nation: int(n), Kind: msg.Log_CLAIMS} }
+
+func (n nation) prefix() []byte { return append(make([]byte, 0, 20), 'm', byte(n>>8), byte(n)) }
+
+func (n nation) key(part byte, numbers ...uint64) []byte {
+	key := append(n.prefix(), part)
+	for _, number := range numbers {
+		key = binary.BigEndian.AppendUint64(key, number)
+	}
+	return key
+}
+
+func lastNumber(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-8:]) }
+
+func (n nation) claimKey(serial uint64) []byte { return n.key(partClaim, serial) }
+
+func (n nation) indexKey(satellite int32, serial uint64) []byte {
+	return n.key(partIndex, uint64(satellite), serial)
+}
+
+func (n nation) setClaim(s store.Store, c *msg.Claim) {
+	s.Set(n.claimKey(c.Order), pack(int64(c.Satellite), c.Start, c.DurationS, c.EnergyJ, c.StorageMb, int64(c.State)))
+}
+
+func unpackClaim(serial uint64, value []byte) *msg.Claim {
+	c := &msg.Claim{Order: serial}
+	var satellite, state int64
+	unpack(value, &satellite, &c.Start, &c.DurationS, &c.EnergyJ, &c.StorageMb, &state)
+	c.Satellite, c.State = int32(satellite), msg.State(state)
+	return c
+}
+
+func (n nation) claims(r store.Reader, within serials) iter.Seq[*msg.Claim] {
+	return func(yield func(*msg.Claim) bool) {
+		for key, value := range r.Scan(n.claimKey(within.first), n.claimKey(within.end)) {
+			if !yield(unpackClaim(lastNumber(key), value)) {
+				return
+			}
+		}
+	}
+}
+
+func (n nation) setHour(s store.Store, number int64, h *hour) {
+	s.Set(n.key(partHour, uint64(number)), pack(int64(h.serials.first), int64(h.serials.end)))
+	for _, satellite := range slices.Sorted(maps.Keys(h.uses)) {
+		u := h.uses[satellite]
+		s.Set(n.key(partUse, uint64(number), uint64(satellite)), pack(u.Seconds, u.EnergyJ, u.StorageMB))
+	}
+}
+
+func (n nation) hour(r store.Reader, number int64) *hour {
+	h := &hour{serials: n.serials(r, number, number+1), uses: map[int32]Use{}}
+	for key, value := range r.Scan(n.key(partUse, uint64(number)), n.key(partUse, uint64(number+1))) {
+		var u Use
+		unpack(value, &u.Seconds, &u.EnergyJ, &u.StorageMB)
+		h.uses[int32(lastNumber(key))] = u
+	}
+	return h
+}
+
+// serials covers every claim that touches the hours [fromHour, toHour).
+func (n nation) serials(r store.Reader, fromHour, toHour int64) (all serials) {
+	for _, value := range r.Scan(n.key(partHour, uint64(fromHour)), n.key(partHour, uint64(toHour))) {
+		var first, end int64
+		unpack(value, &first, &end)
+		all = all.with(serials{uint64(first), uint64(end)})
+	}
+	return all
+}
+
+func (n nation) deleteHours(s store.Store, beforeHour int64) {
+	s.DeleteRange(n.key(partHour), n.key(partHour, uint64(beforeHour)))
+	s.DeleteRange(n.key(partUse), n.key(partUse, uint64(beforeHour)))
+}
+
+func (n nation) setSummary(s store.Store, sum summary) {
+	s.Set(n.key(partSummary), pack(append([]int64{sum.floorHour}, sum.counts[:]...)...))
+}
+
+func (n nation) summary(r store.Reader) (sum summary) {
+	value, _ := r.Get(n.key(partSummary))
+	fields := []*int64{&sum.floorHour}
+	for state := range sum.counts {
+		fields = append(fields, &sum.counts[state])
+	}
+	unpack(value, fields...)
+	return sum
+}
+
+func pack(numbers ...int64) []byte {
+	value := make([]byte, 0, 32)
+	for _, number := range numbers {
+		value = binary.AppendVarint(value, number)
+	}
+	return value
+}
+
+// unpack undoes pack. An empty value gives zeros.
+func unpack(value []byte, numbers ...*int64) {
+	for _, number := range numbers {
+		var size int
+		*number, size = binary.Varint(value)
+		value = value[size:]
+	}
+}

@@ -1,0 +1,229 @@
+// Package mirror keeps a replica's copy of its partners' claims.
+//
+// The copy of each nation is always what some prefix of that nation's signed
+// claims log says. It is only news: no grant rests on it, and it can be lost
+// and fetched again. A partner that lies can spoil the picture of itself, and
+// of nobody else. Memory holds only sums for the hours in use, so it does not
+// grow with history, and there is nothing to load at a start.
+//
+// The package has no clock, socket or goroutine. A Mirror is safe for
+// concurrent use.
+package mirror
+
+import (
+	"sync"
+
+	"accord.example/boreal/internal/chain"
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/store"
+)
+
+const hourS = 3600
+
+// A Mirror holds the claims of every partner.
+type Mirror struct {
+	charter *charter.Charter
+	saved   store.Reader
+	save    func(func(store.Store))
+	shelves []*shelf // by nation
+}
+
+// A shelf is what is in memory of one nation's claims.
+type shelf struct {
+	nation  nation
+	writing sync.Mutex // held from reading the saved state until it is replaced
+
+	mu      sync.Mutex // never held while saving, since orders wait for it
+	summary summary
+	hours   map[int64]*hour // a cache, which only a writer may empty
+}
+
+// Use is what a nation has claimed of one hour of one satellite. Energy and
+// storage count in the hour in which a window starts.
+type Use struct{ Seconds, EnergyJ, StorageMB int64 }
+
+func (u Use) plus(v Use) Use {
+	return Use{u.Seconds + v.Seconds, u.EnergyJ + v.EnergyJ, u.StorageMB + v.StorageMB}
+}
+
+// Counts is how many claims are in each msg.State.
+type Counts [msg.State_CANCELLED + 1]int64
+
+// Total is the number of claims in any state.
+func (c Counts) Total() (total int64) {
+	for _, n := range c {
+		total += n
+	}
+	return total
+}
+
+// New returns the mirror that saved holds. The function save must apply its
+// argument's writes all or not at all; it is never asked to read.
+func New(c *charter.Charter, saved store.Reader, save func(func(store.Store))) *Mirror {
+	m := &Mirror{charter: c, saved: saved, save: save}
+	for n := range nation(len(c.Nations)) {
+		m.shelves = append(m.shelves, &shelf{nation: n, summary: n.summary(saved), hours: map[int64]*hour{}})
+	}
+	return m
+}
+
+// Accept takes in a chunk of a nation's claims log. If err is set, nothing has
+// changed. A claim that makes no sense is left out, since refusing its chunk
+// would hide all that follows; refused then says what was wrong with the first.
+func (m *Mirror) Accept(nation int, chunk *msg.Chunk) (e *chain.Extension, refused, err error) {
+	sh := m.shelves[nation]
+	sh.writing.Lock()
+	defer sh.writing.Unlock()
+	e, err = sh.nation.log().Check(m.saved, m.charter, chunk)
+	if err != nil || !e.Grows() {
+		return e, nil, err
+	}
+	if e.Skips {
+		m.restart(sh, e)
+		return e, nil, nil
+	}
+
+	news := digest(m.charter, sh.summary.floorHour, e.Fresh)
+	m.count(sh, news)
+	m.save(func(s store.Store) {
+		e.Save(s)
+		news.save(s, sh.nation, sh.summary)
+	})
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	if len(sh.hours) > int(2*m.charter.HorizonS/hourS)+24 {
+		clear(sh.hours)
+	}
+	return e, news.refused, nil
+}
+
+// count adds the news to the sums in memory, and turns its changes into the
+// totals to be saved.
+func (m *Mirror) count(sh *shelf, news *news) {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	for state, n := range news.counts {
+		sh.summary.counts[state] += n
+	}
+	for number, change := range news.hours {
+		h := m.hour(sh, number)
+		h.serials = h.serials.with(change.serials)
+		change.serials = h.serials
+		for satellite, use := range change.uses {
+			use = use.plus(h.uses[satellite])
+			h.uses[satellite], change.uses[satellite] = use, use
+		}
+	}
+}
+
+// restart begins again at a checkpoint. An order that was granted before it may
+// start up to a horizon later, so only the hours after that can be known whole.
+func (m *Mirror) restart(sh *shelf, e *chain.Extension) {
+	fresh := summary{floorHour: (min(e.Head.TrimmedAt, lastSecond)+m.charter.HorizonS)/hourS + 1}
+	m.save(func(s store.Store) {
+		s.DeleteRange(sh.nation.prefix(), store.PrefixEnd(sh.nation.prefix()))
+		sh.nation.setSummary(s, fresh)
+		e.Save(s)
+	})
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	sh.summary = fresh
+	clear(sh.hours)
+}
+
+// hour needs sh.mu.
+func (m *Mirror) hour(sh *shelf, number int64) *hour {
+	h := sh.hours[number]
+	if h == nil {
+		h = sh.nation.hour(m.saved, number)
+		sh.hours[number] = h
+	}
+	return h
+}
+
+// Used returns what a nation has claimed of one hour of one satellite. It reads
+// the store only the first time that it is asked about that nation and hour.
+func (m *Mirror) Used(nation, satellite int, hour int64) Use {
+	sh := m.shelves[nation]
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	u := m.hour(sh, hour).uses[int32(satellite)]
+	return Use{max(u.Seconds, 0), max(u.EnergyJ, 0), max(u.StorageMB, 0)}
+}
+
+// Counts returns how many of a nation's claims the mirror has.
+func (m *Mirror) Counts(nation int) Counts {
+	sh := m.shelves[nation]
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	counts := sh.summary.counts
+	for state := range counts {
+		counts[state] = max(counts[state], 0)
+	}
+	return counts
+}
+
+// Retain forgets for good the claims whose windows started more than keepS
+// before now, and the log entries of that age. Call it about once a mission
+// hour, with a time that no single clock can have made up.
+func (m *Mirror) Retain(now, keepS int64) {
+	for _, sh := range m.shelves {
+		sh.writing.Lock()
+		m.forget(sh, (now-keepS)/hourS)
+		m.save(func(s store.Store) { sh.nation.log().Retain(readingFrom{m.saved, s}, now, keepS) })
+		sh.writing.Unlock()
+	}
+}
+
+// forget works in bounded steps. The hours' records go last, so that work which
+// a crash cuts short is found again.
+func (m *Mirror) forget(sh *shelf, beforeHour int64) {
+	const step = 10_000
+	if beforeHour < max(sh.summary.floorHour, 1) {
+		return
+	}
+	var old []*msg.Claim
+	flush := func() {
+		sh.mu.Lock()
+		sh.summary.floorHour = beforeHour
+		for _, claim := range old {
+			sh.summary.counts[claim.State]--
+		}
+		sh.mu.Unlock()
+		m.save(func(s store.Store) {
+			for _, claim := range old {
+				s.Delete(sh.nation.claimKey(claim.Order))
+				s.Delete(sh.nation.indexKey(claim.Satellite, claim.Order))
+			}
+			sh.nation.setSummary(s, sh.summary)
+		})
+		old = old[:0]
+	}
+	for claim := range sh.nation.claims(m.saved, sh.nation.serials(m.saved, 0, beforeHour)) {
+		if claim.Start/hourS < beforeHour {
+			if old = append(old, claim); len(old) == step {
+				flush()
+			}
+		}
+	}
+	flush()
+	m.save(func(s store.Store) { sh.nation.deleteHours(s, beforeHour) })
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	for number := range sh.hours {
+		if number < beforeHour {
+			delete(sh.hours, number)
+		}
+	}
+}
+
+// readingFrom lends reads to a store that can only be written.
+type readingFrom struct {
+	store.Reader
+	writes store.Store
+}
+
+func (r readingFrom) Set(key, value []byte)       { r.writes.Set(key, value) }
+func (r readingFrom) Delete(key []byte)           { r.writes.Delete(key) }
+func (r readingFrom) DeleteRange(from, to []byte) { r.writes.DeleteRange(from, to) }

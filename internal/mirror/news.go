@@ -1,0 +1,126 @@
+package mirror
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/store"
+)
+
+// ErrBadClaim means that a nation has signed a claim that no order can have.
+var ErrBadClaim = errors.New("a claim makes no sense")
+
+// These keep hostile numbers far from overflow.
+const (
+	lastSecond = 1 << 38
+	lastSerial = 1 << 62
+)
+
+// news is what some log entries do to the mirror. Each claim says what state
+// it was in, so working this out needs no read.
+type news struct {
+	latest  map[uint64]*msg.Claim // by serial
+	first   []*msg.Claim          // those never published before
+	hours   map[int64]*hour
+	counts  Counts
+	refused error
+}
+
+func digest(c *charter.Charter, floorHour int64, entries [][]byte) *news {
+	n := &news{latest: make(map[uint64]*msg.Claim, len(entries)), hours: map[int64]*hour{}}
+	var batch msg.Claims
+	for _, entry := range entries {
+		batch.Claims = batch.Claims[:0]
+		if err := batch.UnmarshalVT(entry); err != nil {
+			n.refused = cmp.Or(n.refused, fmt.Errorf("%w: %w", ErrBadClaim, err))
+			continue
+		}
+		for _, claim := range batch.Claims {
+			if why := fault(c, claim); why == "" {
+				n.add(claim, floorHour)
+			} else if n.refused == nil {
+				n.refused = fmt.Errorf("%w: order %d %s", ErrBadClaim, claim.Order, why)
+			}
+		}
+	}
+	return n
+}
+
+func fault(c *charter.Charter, claim *msg.Claim) string {
+	published := func(s msg.State) bool { return s >= msg.State_HELD && s <= msg.State_CANCELLED }
+	if claim.Satellite < 0 || int(claim.Satellite) >= len(c.Satellites) {
+		return "is for no satellite of the charter"
+	}
+	switch budget := c.Satellites[claim.Satellite].Budget; {
+	case claim.Order > lastSerial:
+		return "has an impossible serial"
+	case !published(claim.State), claim.Was != msg.State_STATE_UNKNOWN && !published(claim.Was):
+		return "is in no state that a granted order can have"
+	case claim.Start < 0 || claim.Start > lastSecond || claim.DurationS < 1 || claim.DurationS > hourS:
+		return "has an impossible window"
+	case claim.EnergyJ < 0 || claim.EnergyJ > budget.EnergyJ || claim.StorageMb < 0 || claim.StorageMb > budget.StorageMB:
+		return "claims less than nothing, or more than the satellite has"
+	}
+	return ""
+}
+
+func (n *news) add(claim *msg.Claim, floorHour int64) {
+	if claim.Start/hourS < floorHour {
+		return
+	}
+	n.latest[claim.Order] = claim
+	n.counts[claim.State]++
+	first := claim.Was == msg.State_STATE_UNKNOWN
+	if first {
+		n.first = append(n.first, claim)
+	} else {
+		n.counts[claim.Was]--
+	}
+
+	var sign int64
+	if claim.State.Claims() {
+		sign++
+	}
+	if claim.Was.Claims() {
+		sign--
+	}
+	if sign == 0 && !first {
+		return
+	}
+	use := Use{EnergyJ: sign * claim.EnergyJ, StorageMB: sign * claim.StorageMb}
+	for start, end := claim.Start, claim.Start+claim.DurationS; start < end; use = (Use{}) {
+		number := start / hourS
+		next := min(end, (number+1)*hourS)
+		h := n.hours[number]
+		if h == nil {
+			h = &hour{uses: map[int32]Use{}}
+			n.hours[number] = h
+		}
+		use.Seconds = sign * (next - start)
+		h.uses[claim.Satellite] = h.uses[claim.Satellite].plus(use)
+		h.serials = h.serials.with(serials{claim.Order, claim.Order + 1})
+		start = next
+	}
+}
+
+// save writes in the order of the keys, which a store takes fastest.
+func (n *news) save(s store.Store, of nation, totals summary) {
+	for _, serial := range slices.Sorted(maps.Keys(n.latest)) {
+		of.setClaim(s, n.latest[serial])
+	}
+	for _, number := range slices.Sorted(maps.Keys(n.hours)) {
+		of.setHour(s, number, n.hours[number])
+	}
+	slices.SortFunc(n.first, func(a, b *msg.Claim) int {
+		return cmp.Or(cmp.Compare(a.Satellite, b.Satellite), cmp.Compare(a.Order, b.Order))
+	})
+	for _, claim := range n.first {
+		s.Set(of.indexKey(claim.Satellite, claim.Order), nil)
+	}
+	of.setSummary(s, totals)
+}
