@@ -1,0 +1,85 @@
+package feed
+
+import (
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/mirror"
+	"accord.example/boreal/internal/store"
+	"accord.example/boreal/internal/store/disk"
+)
+
+// lockMirror keeps a second process from taking a mirror in use for a damaged one.
+func lockMirror(dir string) (io.Closer, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	lock, err := vfs.Default.Lock(filepath.Join(dir, "lock"))
+	if err != nil {
+		return nil, fmt.Errorf("the mirror in %s is in use: %w", dir, err)
+	}
+	return lock, nil
+}
+
+// openMirror opens the mirror's database. All in it can be fetched again, so
+// one that is damaged, or of another layout or Accord, is replaced by an empty one.
+func openMirror(dir string, c *charter.Charter, log *slog.Logger) (*pebble.DB, error) {
+	// Damage that only a later read finds stops the process. Taking the label off
+	// first keeps it from stopping again after a restart.
+	labelPath, dbPath := filepath.Join(dir, "label"), filepath.Join(dir, "claims")
+	label := fmt.Sprintf("mirror layout %d of Accord %x\n", mirror.Layout, c.Fingerprint())
+	open := func() (*pebble.DB, error) {
+		return pebble.Open(dbPath, &pebble.Options{
+			CacheSize:             16 << 20,
+			MemTableSize:          16 << 20,
+			L0StopWritesThreshold: 64,
+			FormatMajorVersion:    pebble.FormatNewest,
+			Logger:                pebbleLog{log},
+			EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
+				log.Error("the mirror is damaged, and will be fetched again after a restart",
+					"file", info.Path, "unlabelling", os.Remove(labelPath))
+			}},
+		})
+	}
+
+	if found, _ := os.ReadFile(labelPath); string(found) == label {
+		db, err := open()
+		if err == nil {
+			return db, nil
+		}
+		log.Warn("the mirror can't be opened, and will be fetched again", "error", err)
+	}
+	if err := os.RemoveAll(dbPath); err != nil {
+		return nil, err
+	}
+	if err := os.WriteFile(labelPath, []byte(label), 0o600); err != nil {
+		return nil, err
+	}
+	return open()
+}
+
+// saver never waits for the disk. A power cut loses the newest chunks, each as
+// a whole, and they are fetched again.
+func saver(db *pebble.DB) func(func(store.Store)) {
+	return func(write func(store.Store)) {
+		batch := db.NewBatch()
+		defer batch.Close()
+		write(disk.Batch(batch))
+		if err := batch.Commit(pebble.NoSync); err != nil {
+			panic(fmt.Errorf("the mirror's disk failed: %w", err))
+		}
+	}
+}
+
+type pebbleLog struct{ log *slog.Logger }
+
+func (l pebbleLog) Infof(format string, args ...any)  { l.log.Debug(fmt.Sprintf(format, args...)) }
+func (l pebbleLog) Errorf(format string, args ...any) { l.log.Error(fmt.Sprintf(format, args...)) }
+func (l pebbleLog) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }

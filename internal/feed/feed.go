@@ -1,0 +1,241 @@
+// Package feed carries nations' logs between control nodes.
+//
+// It serves a nation's own two logs and relays its partners'. It follows every
+// partner's: directly from any replica that is in touch with its own group, or
+// through a third nation while none is heard. Authority goes into Raft, on
+// connections of its own. Claims go into a mirror on this replica's disk.
+//
+// It promises that nothing is taken in unless its owner signed it, in its
+// order; that a view counts as fresh only on its owner's signed word; and that
+// whatever a partner sends is at worst refused and reported.
+package feed
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"io"
+	"log/slog"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/grpc"
+
+	"accord.example/boreal/internal/chain"
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/mirror"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/store"
+	"accord.example/boreal/internal/store/disk"
+	"accord.example/boreal/internal/wire"
+)
+
+// claimsEvery gathers the claims of a busy ledger into a few chunks, each with
+// one signature.
+const claimsEvery = 50 * time.Millisecond
+
+// Config is what a Feed needs from its replica.
+type Config struct {
+	Charter  *charter.Charter
+	Endpoint *wire.Endpoint
+	Key      ed25519.PrivateKey // the nation's
+	Dir      string             // for the mirror alone; what is in it may be deleted
+
+	// View lends the Raft state, as committed and unchanging, for one short read.
+	// It need not call read while there is no state to lend.
+	View func(read func(store.Reader))
+	// Current reports whether this replica is in touch with its group and has
+	// applied what the group has committed. It is called often.
+	Current func() bool
+	// Suspect is given a head of ours, shown by a partner, that this replica's
+	// log lacks. The replica may just be behind, so only Log.Lost, run through
+	// Raft, can say. It is called again every second or so, and must not block.
+	Suspect func(chain.Log, *msg.Signed)
+
+	Log *slog.Logger
+}
+
+// A Feed is one replica's end of all logs.
+type Feed struct {
+	config Config
+	self   wire.Identity
+	lock   io.Closer
+	db     *pebble.DB
+	mirror *mirror.Mirror
+
+	tracks    [][2]track              // by nation and kind of log
+	lines     [2][][]*grpc.ClientConn // by kind of log, nation and replica
+	callers   [][2]*allowance         // by nation and kind of log
+	incidents incidents
+
+	applied chan struct{}
+	bulk    chan struct{} // a slot for each chunk of claims being worked on
+}
+
+// Open opens the mirror. Nothing is followed until Run and Lead.
+func Open(config Config) (*Feed, error) {
+	if config.Log == nil {
+		config.Log = slog.Default()
+	}
+	lock, err := lockMirror(config.Dir)
+	if err != nil {
+		return nil, err
+	}
+	db, err := openMirror(config.Dir, config.Charter, config.Log)
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	nations := config.Charter.Nations
+	f := &Feed{
+		config: config, self: config.Endpoint.Self(), lock: lock, db: db,
+		mirror:  mirror.New(config.Charter, disk.Reader(db), saver(db)),
+		tracks:  make([][2]track, len(nations)),
+		applied: make(chan struct{}, 1),
+		// Catching up leaves half of the processors to live orders.
+		bulk: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
+	}
+	for _, nation := range nations {
+		streams := 2 * len(nations) * len(nation.Replicas)
+		f.callers = append(f.callers, [2]*allowance{newAllowance(streams), newAllowance(streams)})
+	}
+	for kind := range f.lines {
+		f.lines[kind] = make([][]*grpc.ClientConn, len(nations))
+		for _, nation := range f.partners() {
+			for replica := range nations[nation].Replicas {
+				line, err := config.Endpoint.Dial(wire.Identity{Role: wire.Replica, Nation: nation, Index: replica})
+				if err != nil {
+					return nil, errors.Join(err, f.Close())
+				}
+				f.lines[kind][nation] = append(f.lines[kind][nation], line)
+			}
+		}
+	}
+	return f, nil
+}
+
+// Close must come after Run, Lead and every Follow have returned.
+func (f *Feed) Close() error {
+	f.eachLine(func(line *grpc.ClientConn) { line.Close() })
+	return errors.Join(f.db.Close(), f.lock.Close())
+}
+
+func (f *Feed) eachLine(do func(*grpc.ClientConn)) {
+	for _, nations := range f.lines {
+		for _, replicas := range nations {
+			for _, line := range replicas {
+				do(line)
+			}
+		}
+	}
+}
+
+// partners returns the other nations, starting after our own, so that not all
+// nations lean on the same relay.
+func (f *Feed) partners() (partners []int) {
+	for step := 1; step < len(f.tracks); step++ {
+		partners = append(partners, (f.self.Nation+step)%len(f.tracks))
+	}
+	return partners
+}
+
+func (f *Feed) track(log chain.Log) *track { return &f.tracks[log.Nation][log.Kind] }
+
+// Mirror returns this replica's copy of the partners' claims.
+func (f *Feed) Mirror() *mirror.Mirror { return f.mirror }
+
+// view lends the store that a log is in.
+func (f *Feed) view(log chain.Log, read func(store.Reader)) {
+	if log.Kind == msg.Log_AUTHORITY || log.Nation == f.self.Nation {
+		f.config.View(read)
+		return
+	}
+	snapshot := f.db.NewSnapshot()
+	defer snapshot.Close()
+	read(disk.Reader(snapshot))
+}
+
+func (f *Feed) end(log chain.Log) (position uint64) {
+	f.view(log, func(r store.Reader) { position, _ = log.End(r) })
+	return position
+}
+
+// Notify says that the Raft state has changed. It never blocks.
+func (f *Feed) Notify() {
+	select {
+	case f.applied <- struct{}{}:
+	default:
+	}
+}
+
+// Run mirrors the partners' claims, and wakes the streams of our own logs, until
+// ctx ends. Every replica runs it.
+func (f *Feed) Run(ctx context.Context) {
+	var followers sync.WaitGroup
+	defer followers.Wait()
+	for _, nation := range f.partners() {
+		followers.Go(func() { f.follow(ctx, chain.Log{Nation: nation, Kind: msg.Log_CLAIMS}, f.takeClaims) })
+	}
+
+	var ends [2]uint64
+	look := func(kind msg.Log) {
+		log := chain.Log{Nation: f.self.Nation, Kind: kind}
+		if end := f.end(log); end != ends[kind] {
+			ends[kind] = end
+			f.track(log).wake()
+		}
+	}
+	claims, warm := time.Tick(claimsEvery), time.Tick(time.Second)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-f.applied:
+			look(msg.Log_AUTHORITY)
+		case <-claims:
+			look(msg.Log_CLAIMS)
+		case <-warm:
+			// Turning to another replica then costs one round trip, not four.
+			f.eachLine((*grpc.ClientConn).Connect)
+		}
+	}
+}
+
+func (f *Feed) takeClaims(ctx context.Context, log chain.Log, chunk *msg.Chunk) (*chain.Extension, error) {
+	if len(chunk.Entries) > 0 {
+		select {
+		case f.bulk <- struct{}{}:
+			defer func() { <-f.bulk }()
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	e, refused, err := f.mirror.Accept(log.Nation, chunk)
+	if refused != nil {
+		f.report(log.Nation, refused, nil)
+	}
+	return e, err
+}
+
+// Lead follows the partners' authority logs until ctx ends. Only the leader runs
+// it. Each chunk that would add to a log is checked and then given to commit,
+// which returns once View shows it. Heartbeats and bad chunks never reach Raft.
+func (f *Feed) Lead(ctx context.Context, commit func(ctx context.Context, nation int, chunk *msg.Chunk) error) {
+	take := func(ctx context.Context, log chain.Log, chunk *msg.Chunk) (e *chain.Extension, err error) {
+		err = errNoState
+		f.view(log, func(r store.Reader) { e, err = log.Check(r, f.config.Charter, chunk) })
+		if err != nil || !e.Grows() {
+			return e, err
+		}
+		return e, commit(ctx, log.Nation, e.Chunk())
+	}
+	var followers sync.WaitGroup
+	for _, nation := range f.partners() {
+		followers.Go(func() { f.follow(ctx, chain.Log{Nation: nation, Kind: msg.Log_AUTHORITY}, take) })
+	}
+	<-ctx.Done()
+	followers.Wait()
+}
+
+var errNoState = errors.New("the replica has no state to read yet")

@@ -1,0 +1,171 @@
+package feed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
+
+	"accord.example/boreal/internal/chain"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/store"
+	"accord.example/boreal/internal/wire"
+)
+
+const (
+	// detourAfter gives the owner's other replicas their turn before any relay.
+	detourAfter = 400 * time.Millisecond
+	// A relay whose heartbeats are older than this may be replaying them. Should
+	// the clocks be that far apart instead, relays merely take turns.
+	maxRelayLag = 5 * time.Second
+
+	maxChunkMessageBytes = chain.MaxEntryBytes + 4<<10
+)
+
+var errSilent = errors.New("the source has fallen silent")
+
+// A taker checks a chunk and saves what is new in it.
+type taker func(context.Context, chain.Log, *msg.Chunk) (*chain.Extension, error)
+
+// A follower keeps our copy of one log up to date. It never stops trying the
+// log's owner, and tries relays as well for as long as that fails.
+type follower struct {
+	feed  *Feed
+	log   chain.Log
+	track *track
+
+	taking sync.Mutex
+	take   taker
+}
+
+func (f *Feed) follow(ctx context.Context, log chain.Log, take taker) {
+	fo := &follower{feed: f, log: log, track: f.track(log), take: take}
+	direct := &route{rest: 100 * time.Millisecond, patience: silence}
+	relays := &route{rest: 500 * time.Millisecond, patience: silence}
+	for _, nation := range f.partners() {
+		replicas := len(f.config.Charter.Nations[nation].Replicas)
+		first := stop{source{nation, (f.self.Nation + f.self.Index) % replicas}, replicas}
+		if nation == log.Nation {
+			direct.nations = append(direct.nations, first)
+		} else {
+			relays.nations = append(relays.nations, first)
+		}
+	}
+	var detours sync.WaitGroup
+	if len(relays.nations) > 0 {
+		detours.Go(func() { fo.detour(ctx, relays) })
+	}
+	fo.walk(ctx, direct)
+	detours.Wait()
+}
+
+// detour walks the relays whenever the owner is not heard.
+func (fo *follower) detour(ctx context.Context, relays *route) {
+	// waitUntil returns once the owner is heard, or is not, or ctx has ended.
+	waitUntil := func(heard bool) {
+		for await(ctx, nil, 100*time.Millisecond) == nil && fo.track.direct(time.Now()) != heard {
+		}
+	}
+	for await(ctx, nil, silence) == nil {
+		waitUntil(false)
+		walking, stop := context.WithCancel(ctx)
+		var walker sync.WaitGroup
+		walker.Go(func() { fo.walk(walking, relays) })
+		waitUntil(true)
+		stop()
+		walker.Wait()
+	}
+}
+
+func (fo *follower) walk(ctx context.Context, r *route) {
+	for ctx.Err() == nil {
+		from := r.source()
+		began := time.Now()
+		chunk, err := fo.stream(ctx, r)
+		how := refused
+		switch {
+		case errors.Is(err, errSilent):
+			how = silent
+		case errors.Is(err, chain.ErrForked):
+			how = lied
+			fo.feed.report(fo.log.Nation, err, []*msg.Signed{fo.cursor().Head, chunk.GetHead()})
+		case errors.Is(err, msg.ErrForged), errors.Is(err, chain.ErrMalformed):
+			how = lied
+			fo.feed.report(from.nation, fmt.Errorf("in the %v log of nation %d: %w", fo.log.Kind, fo.log.Nation, err), nil)
+		}
+		fo.feed.config.Log.Debug("a feed ended", "nation", fo.log.Nation, "log", fo.log.Kind,
+			"via", from.nation, "replica", from.replica, "error", err)
+		// The floor keeps a source that delivers once and hangs up from spinning us.
+		_ = await(ctx, nil, max(r.failed(how), 10*time.Millisecond-time.Since(began)))
+	}
+}
+
+func (fo *follower) cursor() *wire.Cursor {
+	cursor := &wire.Cursor{Nation: int32(fo.log.Nation), Log: fo.log.Kind}
+	fo.feed.view(fo.log, func(r store.Reader) {
+		cursor.After, _ = fo.log.End(r)
+		cursor.Head = fo.log.Head(r)
+	})
+	return cursor
+}
+
+// stream reads from the route's source for as long as that is of use. It returns
+// why it stopped, and the chunk if one was refused.
+func (fo *follower) stream(ctx context.Context, r *route) (*msg.Chunk, error) {
+	from := r.source()
+	call, hangUp := context.WithCancelCause(ctx)
+	defer hangUp(nil)
+	watchdog := time.AfterFunc(r.patience, func() { hangUp(errSilent) })
+	defer watchdog.Stop()
+
+	began := time.Now()
+	partner := wire.NewPartnerClient(fo.feed.lines[fo.log.Kind][from.nation][from.replica])
+	stream, err := partner.Follow(call, fo.cursor(), grpc.MaxCallRecvMsgSize(maxChunkMessageBytes))
+	if err != nil {
+		return nil, explain(call, err)
+	}
+	if header, _ := stream.Header(); header != nil {
+		r.answered(time.Since(began))
+	}
+	for deadline := time.Now().Add(backlogSilence); ; {
+		watchdog.Reset(time.Until(deadline))
+		chunk, err := stream.Recv()
+		if err != nil {
+			return nil, explain(call, err)
+		}
+		watchdog.Stop() // the time that we take is not the source's silence
+		fo.taking.Lock()
+		e, err := fo.take(ctx, fo.log, chunk)
+		fo.taking.Unlock()
+		if err != nil {
+			return chunk, err
+		}
+		now := time.Now()
+		if lease := fo.track.heard(now, e, from.nation, from.nation == fo.log.Nation); lease > 0 {
+			r.delivered()
+			deadline = now.Add(max(lease, r.patience))
+		} else if now.After(deadline) {
+			return nil, errSilent
+		}
+	}
+}
+
+// explain tells silence and garbage from a stream that merely broke. gRPC has
+// no code of its own for a message that it could not read.
+func explain(call context.Context, err error) error {
+	if call.Err() != nil {
+		return context.Cause(call)
+	}
+	text := status.Convert(err).Message()
+	for _, sign := range []string{"failed to unmarshal", "decompress", "larger than max"} {
+		if strings.Contains(text, sign) {
+			return fmt.Errorf("%w: %.200s", chain.ErrMalformed, text)
+		}
+	}
+	return err
+}

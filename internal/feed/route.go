@@ -1,0 +1,75 @@
+package feed
+
+import "time"
+
+const (
+	// silence is how long a source may say nothing: three heartbeats.
+	silence = 3 * heartbeatEvery
+	// backlogSilence is allowed instead while large chunks are on their way.
+	backlogSilence = 3 * time.Second
+)
+
+// A source is a replica that may have a log.
+type source struct{ nation, replica int }
+
+// An ending is why a stream was given up.
+type ending int
+
+const (
+	refused ending = iota // it broke, or the source had nothing fresh
+	silent
+	lied
+)
+
+// A route decides which source to try next, and when. It goes round some
+// nations' replicas for ever, and has no clock or socket.
+type route struct {
+	nations  []stop
+	rest     time.Duration // between rounds that found nothing
+	patience time.Duration // for a source's first word
+
+	at, tried int  // the nation, and how many of its replicas have failed
+	passed    int  // nations that have failed in this round
+	timedOut  bool // whether any source was silent in this round
+}
+
+type stop struct {
+	source
+	replicas int
+}
+
+func (r *route) source() source { return r.nations[r.at].source }
+
+// delivered notes that the current source is of use.
+func (r *route) delivered() { r.tried, r.passed, r.timedOut = 0, 0, false }
+
+// failed moves to the next source, and returns how long to wait before trying it.
+func (r *route) failed(how ending) (wait time.Duration) {
+	if how == lied {
+		wait = heartbeatEvery
+	}
+	here := &r.nations[r.at]
+	here.replica = (here.replica + 1) % here.replicas
+	r.tried++
+	r.timedOut = r.timedOut || how == silent
+	// Silence and lies are likely the whole nation's, so others come first.
+	if r.tried < here.replicas && (how == refused || len(r.nations) == 1) {
+		return wait
+	}
+	r.at, r.tried = (r.at+1)%len(r.nations), 0
+	if r.passed++; r.passed < len(r.nations) {
+		return wait
+	}
+	// The links may be slow rather than cut.
+	if r.timedOut {
+		r.patience = min(2*r.patience, backlogSilence)
+	}
+	r.delivered()
+	return max(wait, r.rest)
+}
+
+// answered notes how long a source took over its first word, so that a link
+// which is slow stays in use, and one that has recovered is watched closely.
+func (r *route) answered(took time.Duration) {
+	r.patience = min(max(silence, 2*took), backlogSilence)
+}

@@ -1,0 +1,166 @@
+package feed
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"accord.example/boreal/internal/chain"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/store"
+	"accord.example/boreal/internal/wire"
+)
+
+const heartbeatEvery = 200 * time.Millisecond
+
+var (
+	errNotCurrent = status.Error(codes.Unavailable, "this replica is out of touch with its group")
+	errNoSource   = status.Error(codes.Unavailable, "this replica does not hear that log either")
+)
+
+// An allowance is how much one partner may make us read and sign.
+type allowance struct {
+	streams chan struct{}
+	bytes   *rate.Limiter
+}
+
+// chunkCostBytes is charged on top of a chunk's size, for its signature.
+const chunkCostBytes = 8 << 10
+
+func newAllowance(streams int) *allowance {
+	return &allowance{make(chan struct{}, streams), rate.NewLimiter(64<<20, 16<<20)}
+}
+
+// An outlet is one stream to a partner.
+type outlet struct {
+	stream    grpc.ServerStreamingServer[msg.Chunk]
+	allowance *allowance
+	at        uint64 // how far the partner has the log
+}
+
+func (o *outlet) send(chunk *msg.Chunk) error {
+	if err := o.allowance.bytes.WaitN(o.stream.Context(), chunk.SizeVT()+chunkCostBytes); err != nil {
+		return err
+	}
+	o.at = max(o.at, chunk.After+uint64(len(chunk.Entries)))
+	return o.stream.Send(chunk)
+}
+
+// Follow serves wire.Partner's method of that name. A stream ends when this
+// replica has nothing fresh to offer, so that the caller looks elsewhere.
+func (f *Feed) Follow(cursor *wire.Cursor, stream grpc.ServerStreamingServer[msg.Chunk]) error {
+	ctx := stream.Context()
+	caller, ok := wire.Caller(ctx)
+	if !ok || caller.Role != wire.Replica {
+		return status.Error(codes.PermissionDenied, "only control nodes may follow a log")
+	}
+	log := chain.Log{Nation: int(cursor.Nation), Kind: cursor.Log}
+	if log.Nation < 0 || log.Nation >= len(f.tracks) || log.Kind != msg.Log_AUTHORITY && log.Kind != msg.Log_CLAIMS {
+		return status.Error(codes.InvalidArgument, "there is no such log")
+	}
+
+	out := &outlet{stream: stream, allowance: f.callers[caller.Nation][log.Kind], at: cursor.After}
+	select {
+	case out.allowance.streams <- struct{}{}:
+		defer func() { <-out.allowance.streams }()
+	default:
+		return status.Error(codes.ResourceExhausted, "your nation has too many streams open here")
+	}
+	if log.Kind == msg.Log_CLAIMS {
+		// It fails only for a caller that can't unpack, who then gets plain bytes.
+		_ = grpc.SetSendCompressor(ctx, packingName)
+	}
+	// The header tells the caller that we are alive, while a large first chunk
+	// crosses a slow link.
+	if err := stream.SendHeader(nil); err != nil {
+		return err
+	}
+	if log.Nation == f.self.Nation {
+		return f.publish(ctx, log, cursor.Head, out)
+	}
+	return f.relay(ctx, log, out)
+}
+
+// publish streams one of our own logs. A replica that is not current still
+// hands over what it has, since that is committed, but vouches for no time.
+func (f *Feed) publish(ctx context.Context, log chain.Log, shown *msg.Signed, out *outlet) error {
+	for {
+		grown := f.track(log).next()
+		// Read first, so that a pause can only make the stamp older than the truth.
+		wallMs := time.Now().UnixMilli()
+		current := f.config.Current()
+		if !current {
+			wallMs = 0
+		}
+		var chunk *msg.Chunk
+		var end uint64
+		f.view(log, func(r store.Reader) {
+			if shown != nil && !log.Lost(r, f.config.Charter, shown) {
+				shown = nil
+			}
+			chunk = log.Publish(r, f.config.Charter, f.config.Key, out.at, wallMs)
+			end, _ = log.End(r)
+		})
+		if chunk == nil {
+			return errNotCurrent
+		}
+		if shown != nil && f.track(log).suspicionDue(time.Now()) {
+			f.config.Suspect(log, shown)
+		}
+		if err := out.send(chunk); err != nil {
+			return err
+		}
+		if out.at < end {
+			continue
+		}
+		if !current {
+			return errNotCurrent
+		}
+		if err := await(ctx, grown, heartbeatEvery); err != nil {
+			return err
+		}
+	}
+}
+
+// relay streams our copy of a partner's log, and that partner's heartbeats as
+// they come.
+func (f *Feed) relay(ctx context.Context, log chain.Log, out *outlet) error {
+	track := f.track(log)
+	var sent *msg.Chunk
+	for {
+		grown := track.next()
+		heartbeat, reachable := track.heartbeat(time.Now())
+		var chunk *msg.Chunk
+		var err error
+		f.view(log, func(r store.Reader) { chunk, err = log.Relay(r, out.at) })
+		switch {
+		case err != nil:
+			return status.Error(codes.OutOfRange, err.Error())
+		case chunk != nil:
+			err = out.send(chunk)
+		case !reachable:
+			return errNoSource
+		case heartbeat != sent:
+			sent, err = heartbeat, out.send(heartbeat)
+		default:
+			err = await(ctx, grown, heartbeatEvery)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// await waits for a signal, but no longer than the limit.
+func await(ctx context.Context, signal <-chan struct{}, limit time.Duration) error {
+	select {
+	case <-signal:
+	case <-time.After(limit):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,145 @@
+package feed
+
+import (
+	"sync"
+	"time"
+
+	"accord.example/boreal/internal/chain"
+	"accord.example/boreal/internal/msg"
+)
+
+// Progress is how this replica stands with one of a partner's logs.
+type Progress struct {
+	Position uint64
+	// AsOf is when, by its owner's clock, the log had nothing that we lack. It is
+	// zero until the owner has said so to this process.
+	AsOf time.Time
+	// Reachable says that news is coming in. Direct says that it comes from the
+	// owner itself; otherwise Via is the nation that relays it.
+	Reachable, Direct bool
+	Via               int
+}
+
+// A Partner is what this replica hears of another nation. Only the leader hears
+// Authority; on other replicas just its Position moves.
+type Partner struct{ Authority, Claims Progress }
+
+// Partner says how fresh our view of a nation is. For our own nation it gives
+// only the positions.
+func (f *Feed) Partner(nation int) Partner {
+	progress := func(kind msg.Log) Progress {
+		log := chain.Log{Nation: nation, Kind: kind}
+		p := f.track(log).progress(time.Now())
+		p.Position = f.end(log)
+		return p
+	}
+	return Partner{progress(msg.Log_AUTHORITY), progress(msg.Log_CLAIMS)}
+}
+
+// Direct reports whether one of a partner's own replicas is being heard, so
+// that a request to it may well arrive. It reads no store.
+func (f *Feed) Direct(nation int) bool {
+	now := time.Now()
+	return f.tracks[nation][msg.Log_AUTHORITY].direct(now) || f.tracks[nation][msg.Log_CLAIMS].direct(now)
+}
+
+// unreachableAfter leaves time to find a relay before anyone is told of a cut.
+const unreachableAfter = 1500 * time.Millisecond
+
+// A track is what this process has heard of one log, and wakes those who pass
+// it on. Its methods are told the time.
+type track struct {
+	mu      sync.Mutex
+	changed chan struct{}
+
+	stamp  *msg.Chunk // the newest heartbeat
+	wallMs int64      // its time
+	via    int
+	// By when more is due from the owner itself, and from anyone.
+	directUntil, until time.Time
+
+	suspected time.Time
+}
+
+// next returns a channel that is closed at the next change.
+func (t *track) next() <-chan struct{} {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.changed == nil {
+		t.changed = make(chan struct{})
+	}
+	return t.changed
+}
+
+func (t *track) wake() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.changed != nil {
+		close(t.changed)
+		t.changed = nil
+	}
+}
+
+// heard notes a chunk that has been taken in, and returns for how much longer
+// it earns its source our attention: not at all, if it shows no sign of life.
+//
+// The owner's connection proves that its heartbeat is live, whatever its clock
+// says. A relay's proves nothing, so its heartbeat must be newer than the last.
+func (t *track) heard(now time.Time, e *chain.Extension, via int, direct bool) (lease time.Duration) {
+	defer t.wake()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	stamped := e.Head.WallMs > 0 && (direct || e.Head.WallMs > t.wallMs)
+	if stamped {
+		t.wallMs = e.Head.WallMs
+		t.stamp = &msg.Chunk{After: e.Head.Position, Previous: e.Head.Hash, Head: e.Chunk().Head}
+	}
+	switch {
+	case direct && stamped:
+		lease = silence
+	case direct && (e.Grows() || e.Repeats):
+		lease = backlogSilence
+	case stamped && now.Sub(time.UnixMilli(t.wallMs)) < maxRelayLag:
+		lease = unreachableAfter // the relay may have to turn to another replica
+	default:
+		return 0
+	}
+	t.until, t.via = now.Add(lease), via
+	if direct {
+		t.directUntil = t.until
+	}
+	return lease
+}
+
+func (t *track) direct(now time.Time) bool { return t.progress(now).Direct }
+
+func (t *track) progress(now time.Time) Progress {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p := Progress{
+		Reachable: now.Before(t.until.Add(unreachableAfter)),
+		Direct:    now.Before(t.directUntil.Add(detourAfter)),
+		Via:       t.via,
+	}
+	if t.wallMs > 0 {
+		p.AsOf = time.UnixMilli(min(t.wallMs, now.UnixMilli()))
+	}
+	return p
+}
+
+// heartbeat returns the newest, if any, and whether more can be expected.
+func (t *track) heartbeat(now time.Time) (stamp *msg.Chunk, reachable bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.stamp, now.Before(t.until.Add(detourAfter))
+}
+
+func (t *track) suspicionDue(now time.Time) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if now.Sub(t.suspected) < time.Second {
+		return false
+	}
+	t.suspected = now
+	return true
+}
