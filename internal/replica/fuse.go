@@ -1,0 +1,143 @@
+package replica
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A fuse holds the first error that a replica can't carry on from.
+type fuse struct {
+	blown chan struct{}
+	once  sync.Once
+	cause error
+}
+
+func newFuse() *fuse { return &fuse{blown: make(chan struct{})} }
+
+func (f *fuse) blow(err error) {
+	f.once.Do(func() {
+		f.cause = err
+		close(f.blown)
+	})
+}
+
+func (f *fuse) err() error {
+	select {
+	case <-f.blown:
+		return f.cause
+	default:
+		return nil
+	}
+}
+
+// write runs an operation that changes the disk, unless the fuse has blown, and says whether it was done.
+func (f *fuse) write(operation func() error) bool {
+	if f.err() != nil {
+		return false
+	}
+	err := operation()
+	if err != nil {
+		f.blow(fmt.Errorf("the disk is full or failing: %w", err))
+	}
+	return err == nil
+}
+
+// A fusedFS keeps write errors from Pebble, which would panic with its locks held or retry for ever. The first one
+// blows the fuse instead, and from then on the disk stays as a crash would have left it, while Pebble writes to nowhere
+// until it is closed. So a write counts only if the fuse is whole after it.
+type fusedFS struct {
+	vfs.FS
+	fuse    *fuse
+	scratch *vfs.MemFS // files made after the fuse blew, which Pebble may read back
+}
+
+func newFusedFS(fs vfs.FS, fuse *fuse) fusedFS { return fusedFS{fs, fuse, vfs.NewMem()} }
+
+func (fs fusedFS) Unwrap() vfs.FS { return fs.FS }
+
+func (fs fusedFS) create(name string, create func() (vfs.File, error)) (vfs.File, error) {
+	var file vfs.File
+	if fs.fuse.write(func() (err error) { file, err = create(); return err }) {
+		return fusedFile{file, fs.fuse}, nil
+	}
+	if err := fs.scratch.MkdirAll(fs.PathDir(name), 0o700); err != nil {
+		return nil, err
+	}
+	return fs.scratch.Create(name, vfs.WriteCategoryUnspecified)
+}
+
+func (fs fusedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return fs.create(name, func() (vfs.File, error) { return fs.FS.Create(name, category) })
+}
+
+func (fs fusedFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return fs.create(name, func() (vfs.File, error) { return fs.FS.ReuseForWrite(old, name, category) })
+}
+
+func (fs fusedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if file, err := fs.scratch.Open(name); err == nil {
+		return file, nil
+	}
+	return fs.FS.Open(name, options...)
+}
+
+func (fs fusedFS) OpenDir(name string) (vfs.File, error) {
+	dir, err := fs.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return fusedFile{dir, fs.fuse}, nil
+}
+
+func (fs fusedFS) Rename(old, name string) error {
+	fs.fuse.write(func() error { return fs.FS.Rename(old, name) })
+	return nil
+}
+
+func (fs fusedFS) Remove(name string) error {
+	if fs.fuse.err() != nil {
+		return nil
+	}
+	return fs.FS.Remove(name)
+}
+
+func (fs fusedFS) RemoveAll(name string) error {
+	if fs.fuse.err() != nil {
+		return nil
+	}
+	return fs.FS.RemoveAll(name)
+}
+
+type fusedFile struct {
+	vfs.File
+	fuse *fuse
+}
+
+func (f fusedFile) Write(p []byte) (int, error) {
+	f.fuse.write(func() error { _, err := f.File.Write(p); return err })
+	return len(p), nil
+}
+
+func (f fusedFile) Sync() error {
+	f.fuse.write(f.File.Sync)
+	return nil
+}
+
+func (f fusedFile) SyncData() error {
+	f.fuse.write(f.File.SyncData)
+	return nil
+}
+
+func (f fusedFile) SyncTo(length int64) (full bool, _ error) {
+	f.fuse.write(func() (err error) { full, err = f.File.SyncTo(length); return err })
+	return full, nil
+}
+
+func (f fusedFile) Close() error {
+	if err := f.File.Close(); err != nil {
+		f.fuse.write(func() error { return err })
+	}
+	return nil
+}

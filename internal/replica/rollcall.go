@@ -1,0 +1,205 @@
+package replica
+
+// Raft assumes that a disk remembers every vote and every entry that it acknowledged. An old disk looks just like a
+// good one, so every start is treated as if the disk had forgotten some. Before it says anything, the replica calls
+// the roll:
+//
+//   - It needs answers from all the others, or else from a majority of the group who have themselves caught up since
+//     they started. Either way, every quorum that it was ever in has a member among them who remembers.
+//   - It treats the highest term that it hears as voted in.
+//   - The best log that it hears of is its floor. Until its own log is that good it doesn't campaign, and it votes only
+//     for logs that are.
+//
+// fence.go deals with what it said before it started. spec/rejoin.pml is the model.
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"accord.example/boreal/internal/replica/replicapb"
+)
+
+type rejoin struct {
+	unheard      string // why the roll call isn't over
+	vouched      bool   // by an operator, until the group has served
+	floor        position
+	appliedFloor uint64 // the replica isn't ready while it has applied less than another had
+	settled      bool   // the log has reached the floor
+}
+
+// answerRollCall says what this replica knows. It reports the log that is on disk, not the one in memory: no more has
+// been acknowledged, and a floor that a crash could erase might never be reached.
+func (l *loop) answerRollCall(from *peer, call *replicapb.RollCall) *replicapb.Answer {
+	if from.nonce != call.Nonce {
+		from.nonce = call.Nonce
+		l.witnessStart()
+		l.suspect(from.member)
+	}
+	answer := l.ownAnswer()
+	answer.Nonce = call.Nonce
+	return answer
+}
+
+func (l *loop) ownAnswer() *replicapb.Answer {
+	head := l.disk.log.currentHead()
+	term := head.Term
+	if l.node != nil {
+		term = l.node.BasicStatus().GetTerm()
+	}
+	last := l.disk.log.last()
+	return &replicapb.Answer{
+		Term: term, LastTerm: last.term, LastIndex: last.index,
+		Applied: l.applied.index, Settled: l.settled, Vouched: l.vouched || head.Seed,
+	}
+}
+
+// A verdict is what a roll call has shown.
+type verdict struct {
+	unheard string // why the answers aren't enough; empty if they are
+	term    uint64
+	floor   position
+	applied uint64
+}
+
+// judge weighs the answers, by member, with nil for the silent and the asker's own among them.
+func judge(answers []*replicapb.Answer, vouch bool) verdict {
+	var v verdict
+	var silent []int
+	var settled, empty int
+	var vouched bool
+	for member, answer := range answers {
+		if answer == nil {
+			silent = append(silent, member)
+			continue
+		}
+		v.term, v.applied = max(v.term, answer.Term), max(v.applied, answer.Applied)
+		if last := (position{answer.LastTerm, answer.LastIndex}); v.floor.before(last) {
+			v.floor = last
+		}
+		if answer.Settled {
+			settled++
+		}
+		if answer.LastIndex == 0 {
+			empty++
+		}
+		vouched = vouched || answer.Vouched
+	}
+	majority := len(answers)/2 + 1
+	switch {
+	case len(silent) > 0 && settled < majority && !vouch:
+		v.unheard = fmt.Sprintf("it can't tell whether its disk is current until it hears from replicas %v: "+
+			"start them, with empty disks if need be, or vouch for this disk", silent)
+	case v.floor.index == 0:
+		v.unheard = "no replica has any data: found the group, or restore a backup"
+	case empty >= majority && !vouched:
+		v.unheard = "most replicas have lost their disks, so saved data may be gone: " +
+			"put a disk back, or vouch for the best one that is left"
+	}
+	return v
+}
+
+// callRoll asks until the replica has caught up. Each complete roll call replaces the floor, because the last one's
+// best log may have ended in entries that were never committed and have since been lost.
+func (l *loop) callRoll(ctx context.Context) {
+	for pause := l.tickEvery(); ; pause = min(2*pause, l.config.ElectionTimeout) {
+		answers := l.gatherAnswers(ctx)
+		settled, err := ask(ctx, l.Replica, func() bool {
+			if !l.settled {
+				answers[l.config.Self] = l.ownAnswer()
+				l.heed(judge(answers, l.config.Vouch))
+			}
+			return l.settled
+		})
+		if settled || err != nil {
+			return
+		}
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// gatherAnswers returns when everybody has answered, or a majority that has caught up, or after a while.
+func (l *loop) gatherAnswers(ctx context.Context) []*replicapb.Answer {
+	ctx, cancel := context.WithTimeout(ctx, 3*l.config.ElectionTimeout)
+	defer cancel()
+	answers := make([]*replicapb.Answer, l.config.Members)
+	call := &replicapb.RollCall{Nonce: l.nonce, Members: uint32(l.config.Members)}
+	var asking sync.WaitGroup
+	var mu sync.Mutex // guards settled
+	settled := 0
+	for _, p := range l.peers {
+		asking.Go(func() {
+			answer := l.askPeer(ctx, p, call)
+			answers[p.member] = answer
+			mu.Lock()
+			defer mu.Unlock()
+			if answer.GetSettled() {
+				settled++
+			}
+			if settled > l.config.Members/2 {
+				cancel()
+			}
+		})
+	}
+	asking.Wait()
+	return answers
+}
+
+func (l *loop) askPeer(ctx context.Context, p *peer, call *replicapb.RollCall) *replicapb.Answer {
+	for {
+		answer, err := p.client.CallRoll(ctx, call)
+		if err == nil && answer.Nonce == call.Nonce {
+			return answer
+		}
+		if !l.awaitRetry(ctx, p, err) {
+			return nil
+		}
+	}
+}
+
+func (l *loop) heed(v verdict) {
+	if v.unheard != "" {
+		if l.node == nil && v.unheard != l.unheard {
+			l.config.Log.Warn("this replica is waiting", "why", v.unheard)
+		}
+		l.unheard = v.unheard
+		return
+	}
+	l.floor, l.appliedFloor = v.floor, v.applied
+	if l.node == nil {
+		// A vote for itself is one that no other candidate can claim.
+		vote := &raftpb.Message{Term: new(v.term), Vote: new(raftID(l.config.Self))}
+		if err := l.disk.log.save(vote); err != nil {
+			l.disk.fuse.blow(err)
+			return
+		}
+		l.config.Log.Info("the roll call is answered", "term", v.term, "best_log", v.floor.index, "own_log", l.disk.log.last().index)
+		l.startRaft()
+	}
+	l.checkCaughtUp()
+}
+
+func (l *loop) checkCaughtUp() {
+	l.settled = l.settled || !l.disk.log.last().before(l.floor)
+}
+
+// mayHear keeps a replica that is behind its floor out of elections, except to vote for a log that isn't.
+func (l *loop) mayHear(m *raftpb.Message) bool {
+	if l.settled {
+		return true
+	}
+	switch m.GetType() {
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		return !position{m.GetLogTerm(), m.GetIndex()}.before(l.floor)
+	case raftpb.MsgTimeoutNow:
+		return false
+	}
+	return true
+}

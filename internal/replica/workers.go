@@ -1,0 +1,193 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// An appendJob is something to save, and what may be said once it is saved.
+type appendJob struct {
+	message   *raftpb.Message
+	responses []stamped
+}
+
+func (l *loop) startAppend(m *raftpb.Message) {
+	changed := len(m.Entries) > 0 || m.Snapshot != nil || changesVote(l.disk.log.currentHead(), m)
+	if !changed && len(m.Responses) == 0 {
+		return // only the commit index moved, and that is learnt again after a restart
+	}
+	job := appendJob{message: m}
+	for _, response := range m.Responses {
+		job.responses = append(job.responses, l.stamp(response))
+	}
+	if m.Snapshot != nil {
+		l.installed = string(m.Snapshot.Data)
+	}
+	l.appendsOwing++
+	select {
+	case l.appends <- job:
+	case <-l.disk.fuse.blown:
+	}
+}
+
+// appendAll saves the log. Everything that gathers during one fsync shares the next.
+func (l *loop) appendAll(ctx context.Context) {
+	for {
+		var jobs []appendJob
+		select {
+		case job := <-l.appends:
+			jobs = append(jobs, job)
+		case <-ctx.Done():
+			return
+		}
+		for range len(l.appends) {
+			jobs = append(jobs, <-l.appends)
+		}
+		messages := make([]*raftpb.Message, len(jobs))
+		for i, job := range jobs {
+			messages[i] = job.message
+		}
+		if err := l.disk.log.save(messages...); err != nil {
+			l.disk.fuse.blow(err)
+			return
+		}
+		l.finished.put(func() { l.finishAppends(jobs) })
+	}
+}
+
+func (l *loop) finishAppends(jobs []appendJob) {
+	l.appendsOwing -= len(jobs)
+	l.appendedAt = l.now
+	for _, job := range jobs {
+		if snapshot := job.message.Snapshot; snapshot != nil {
+			l.applies.put(applyJob{state: string(snapshot.Data)})
+		}
+		for _, response := range job.responses {
+			l.dispatch(response)
+		}
+	}
+}
+
+// An applyJob is committed entries, or else the folder of a state that replaces the present one.
+type applyJob struct {
+	message *raftpb.Message
+	state   string
+}
+
+// applyAll drives the machine. Everything that gathers during one Apply shares the next.
+func (l *loop) applyAll(ctx context.Context) {
+	for {
+		select {
+		case <-l.applies.filled:
+		case <-ctx.Done():
+			return
+		}
+		for jobs := l.applies.take(); len(jobs) > 0; {
+			n := 0
+			for n < len(jobs) && jobs[n].message != nil {
+				n++
+			}
+			var err error
+			if n > 0 {
+				err = l.apply(jobs[:n])
+			} else {
+				n, err = 1, l.replaceState(jobs[0].state)
+			}
+			if err != nil {
+				l.disk.fuse.blow(err)
+				return
+			}
+			jobs = jobs[n:]
+		}
+	}
+}
+
+func (l *loop) apply(jobs []applyJob) error {
+	var ids []entryID
+	var proposals [][]byte
+	var last position
+	for _, job := range jobs {
+		for _, entry := range job.message.Entries {
+			last = position{entry.GetTerm(), entry.GetIndex()}
+			if len(entry.Data) >= len(entryID{}) { // a new leader's first entry is empty
+				ids = append(ids, entryID(entry.Data))
+				proposals = append(proposals, entry.Data[len(entryID{}):])
+			}
+		}
+	}
+	batch := l.disk.state.db.NewIndexedBatch()
+	defer batch.Close()
+	err := batch.Set(appliedKey, last.encode(), nil)
+	if err != nil {
+		return err
+	}
+	var results []any
+	if len(proposals) == 0 {
+		err = batch.Commit(pebble.NoSync)
+	} else {
+		results, err = l.config.Machine.Apply(batch, proposals)
+	}
+	if err != nil {
+		return fmt.Errorf("apply the log up to entry %d: %w", last.index, err)
+	}
+	if len(results) != len(proposals) {
+		return fmt.Errorf("the machine gave %d results for %d proposals", len(results), len(proposals))
+	}
+	if err := l.disk.fuse.err(); err != nil {
+		return err // the machine may have taken a failed read for a missing key
+	}
+	l.finished.put(func() {
+		for _, job := range jobs {
+			for _, response := range job.message.Responses {
+				_ = l.node.Step(response) // only proposals can fail
+			}
+		}
+		l.resolveProposals(ids, results, last.term)
+		l.applied = last
+	})
+	return nil
+}
+
+func (l *loop) replaceState(name string) error {
+	if err := l.disk.replaceState(name); err != nil {
+		return fmt.Errorf("load a snapshot: %w", err)
+	}
+	opened := l.disk.state.opened
+	l.config.Log.Info("caught up from a snapshot", "index", opened.index)
+	l.finished.put(func() {
+		l.applied = opened
+		l.abandonProposals()
+	})
+	return nil
+}
+
+// compactAll drops the oldest entries. The state is written without fsync, so it is synced first.
+func (l *loop) compactAll(ctx context.Context) {
+	for {
+		select {
+		case applied := <-l.compactions:
+			if err := l.compact(applied); err != nil {
+				l.disk.fuse.blow(fmt.Errorf("compact the log: %w", err))
+				return
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (l *loop) compact(applied uint64) error {
+	index := l.disk.log.surplus(applied, l.config.KeepLogBytes)
+	if index == 0 {
+		return nil
+	}
+	state := l.disk.borrowState()
+	defer state.release()
+	if err := state.db.LogData(nil, pebble.Sync); err != nil {
+		return err
+	}
+	return l.disk.log.compact(index)
+}
