@@ -33,7 +33,6 @@ type Token struct {
 
 // An Act is one line of the audit trail.
 type Act struct {
-	Number uint64    `json:"number"`
 	At     time.Time `json:"at"`
 	By     string    `json:"by"`
 	Action string    `json:"action"`

@@ -104,7 +104,7 @@ func New(config Config) (*Client, error) {
 		if err != nil {
 			return nil, err
 		}
-		c.replicas = append(c.replicas, &replica{index: i, host: base.Host, base: base.Scheme + "://" + base.Host})
+		c.replicas = append(c.replicas, &replica{index: i, host: base.Host, base: base.Scheme + "://" + base.Host, began: time.Now()})
 	}
 	return c, nil
 }

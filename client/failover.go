@@ -27,20 +27,18 @@ const (
 	maxAnswerBytes = 256 << 20
 )
 
-// began anchors the replicas' times on the monotonic clock.
-var began = time.Now()
-
 // A replica is what all calls know of one endpoint.
 type replica struct {
 	index      int
 	host, base string
-	heard      atomic.Int64 // when it last gave anyone an answer, since began
-	shunned    atomic.Int64 // until when it is tried last, since began
+	began      time.Time    // anchors the two times below on the monotonic clock
+	heard      atomic.Int64 // when it last gave anyone an answer
+	shunned    atomic.Int64 // until when it is tried last
 }
 
-func (r *replica) shun()                  { r.shunned.Store(int64(time.Since(began) + shunFor)) }
-func (r *replica) isShunned() bool        { return time.Since(began) < time.Duration(r.shunned.Load()) }
-func (r *replica) silence() time.Duration { return time.Since(began) - time.Duration(r.heard.Load()) }
+func (r *replica) shun()                  { r.shunned.Store(int64(time.Since(r.began) + shunFor)) }
+func (r *replica) isShunned() bool        { return time.Since(r.began) < time.Duration(r.shunned.Load()) }
+func (r *replica) silence() time.Duration { return time.Since(r.began) - time.Duration(r.heard.Load()) }
 
 // A call is a request that any replica may answer.
 type call struct {
@@ -230,7 +228,7 @@ func (c *Client) attempt(ctx context.Context, to *replica, call call, payload []
 
 	result := outcome{from: to, body: record.Response, err: problemIn(response, record.Response)}
 	if result.final = response.StatusCode < 500 && response.StatusCode != http.StatusTooManyRequests; result.final {
-		to.heard.Store(int64(time.Since(began)))
+		to.heard.Store(int64(time.Since(to.began)))
 		c.follow(to, response.Header.Get(LeaderHeader))
 		return result
 	}

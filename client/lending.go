@@ -42,6 +42,7 @@ type DeedFilter struct {
 
 // A Gift is quota given by hand: all of it moves, or none.
 type Gift struct {
+	ID        string    `json:"id" doc:"The idempotency key: the same gift again gets the same deed"`
 	Receiver  int       `json:"receiver"`
 	Satellite int       `json:"satellite"`
 	Hour      time.Time `json:"hour" doc:"Any time in the hour"`
@@ -56,6 +57,7 @@ type Policy struct {
 	ReservePercent   int   `json:"reserve_percent" doc:"The part of its charter share that it never lends"`
 	BarredPartners   []int `json:"barred_partners" required:"false"`
 	BarredSatellites []int `json:"barred_satellites" required:"false"`
+	RetentionS       int64 `json:"retention_s,omitempty" doc:"How long ended orders and deeds are kept, and so how long an id stays a retry. Left out: unchanged"`
 }
 
 // Deeds returns one page of the deeds that the nation knows of, between any partners.
@@ -73,10 +75,9 @@ func (c *Client) AllDeeds(ctx context.Context, filter DeedFilter) iter.Seq2[Deed
 	})
 }
 
-// Give hands quota to a partner. It is sent once only, since a repeat would
-// give again: after an error, look at Deeds before trying anew.
+// Give hands quota to a partner, once however often the gift's ID is sent.
 func (c *Client) Give(ctx context.Context, gift Gift) (Deed, error) {
-	return fetch[Deed](ctx, c, call{method: http.MethodPost, path: "/v1/deeds", body: gift, once: true})
+	return fetch[Deed](ctx, c, call{method: http.MethodPost, path: "/v1/deeds", body: gift})
 }
 
 // Policy returns the nation's lending policy.

@@ -14,7 +14,7 @@ type Request struct {
 	Satellite   *int        `json:"satellite,omitempty" doc:"The satellite to use. Give this or target"`
 	Target      *Point      `json:"target,omitempty" doc:"[longitude, latitude] in degrees; the node chooses an imager that sees it"`
 	NotBefore   time.Time   `json:"not_before,omitzero" required:"false" doc:"The earliest start, in whole seconds of mission time. Left out: as soon as possible"`
-	NotAfter    time.Time   `json:"not_after" doc:"The latest end, at most 72 hours ahead"`
+	NotAfter    time.Time   `json:"not_after,omitzero" required:"false" doc:"The latest end, at most 72 hours ahead. Left out: that far"`
 	DurationS   int64       `json:"duration_s"`
 	EnergyJ     int64       `json:"energy_j" required:"false"`
 	StorageMB   int64       `json:"storage_mb" required:"false"`
@@ -74,7 +74,7 @@ type Order struct {
 	Satellite   *int        `json:"satellite,omitempty" doc:"The one named, or the one chosen for the target"`
 	Target      *Point      `json:"target,omitempty"`
 	NotBefore   time.Time   `json:"not_before,omitzero" required:"false"`
-	NotAfter    time.Time   `json:"not_after"`
+	NotAfter    time.Time   `json:"not_after,omitzero" required:"false"`
 	DurationS   int64       `json:"duration_s"`
 	EnergyJ     int64       `json:"energy_j"`
 	StorageMB   int64       `json:"storage_mb"`

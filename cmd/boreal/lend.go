@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -22,6 +24,7 @@ func lendCommand() *cobra.Command {
 		Long:    "Give a partner some of one hour's quota, by hand. It comes back only if the partner gives it back.\n\n" + timeHelp,
 		Example: "  boreal lend --to 2 --satellite 17 --hour 3h --seconds 40 --energy 8000 --storage 4000",
 	}
+	cmd.Flags().StringVar(&gift.ID, "id", "", "the gift's name; the same again is a retry (default random)")
 	to := cmd.Flags().String("to", "", "the `partner`, by name or number")
 	hour := cmd.Flags().String("hour", "", "any `time` in the hour")
 	cmd.Flags().IntVar(&gift.Satellite, "satellite", 0, "the satellite")
@@ -41,8 +44,11 @@ func lendCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		gift.ID = cmp.Or(gift.ID, freshID())
 		deed, err := d.Give(ctx, gift)
-		if err != nil {
+		if err != nil && client.CodeOf(err) == "" {
+			return fmt.Errorf("%w; it may have been given, so retry with --id %s --hour %s", err, gift.ID, gift.Hour.Format(time.RFC3339))
+		} else if err != nil {
 			return err
 		}
 		return showRows(d, deedColumns, deedCells(names), deed)
@@ -97,6 +103,7 @@ func policyCommand() *cobra.Command {
 	reserve := flags.Int("reserve", 0, "the `percent` of our charter share that we never lend")
 	partners := flags.StringSlice("bar-partners", nil, "lend nothing to these `partners`")
 	satellites := flags.String("bar-satellites", "", "lend nothing on these satellites, as a `list` such as 0-11,40")
+	retention := flags.Duration("retention", 0, "keep ended orders and deeds for this long")
 	return atDesk(cmd, func(ctx context.Context, d *desk, _ []string) error {
 		policy, err := d.Policy(ctx)
 		if err != nil {
@@ -118,7 +125,8 @@ func policyCommand() *cobra.Command {
 				return err
 			}
 		}
-		if flags.Changed("reserve") || flags.Changed("bar-partners") || flags.Changed("bar-satellites") {
+		if slices.ContainsFunc([]string{"reserve", "bar-partners", "bar-satellites", "retention"}, flags.Changed) {
+			policy.RetentionS = int64(*retention / time.Second)
 			if policy, err = d.SetPolicy(ctx, policy); err != nil {
 				return err
 			}
@@ -127,8 +135,9 @@ func policyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return showRows(d, "RESERVE|BARRED PARTNERS|BARRED SATELLITES", func(p client.Policy) []any {
-			return []any{fmt.Sprintf("%d%%", p.ReservePercent), showNations(p.BarredPartners, names), showNumbers(p.BarredSatellites, "")}
+		return showRows(d, "RESERVE|BARRED PARTNERS|BARRED SATELLITES|RETENTION", func(p client.Policy) []any {
+			return []any{fmt.Sprintf("%d%%", p.ReservePercent), showNations(p.BarredPartners, names), showNumbers(p.BarredSatellites, ""),
+				time.Duration(p.RetentionS) * time.Second}
 		}, policy)
 	})
 }

@@ -88,7 +88,7 @@ func orderSubmitCommand() *cobra.Command {
 // build fills in what the flags leave out.
 func (f submitFlags) build(ctx context.Context, d *desk, given func(flag string) bool) (client.Request, error) {
 	request := f.request
-	request.ID = cmp.Or(request.ID, strings.ToLower(rand.Text()[:10]))
+	request.ID = cmp.Or(request.ID, freshID())
 	request.Satellite = f.satellite.value
 	if f.target != "" {
 		point, err := parseLonLat(f.target)
@@ -129,6 +129,8 @@ func (f submitFlags) build(ctx context.Context, d *desk, given func(flag string)
 	}
 	return request, nil
 }
+
+func freshID() string { return strings.ToLower(rand.Text()[:10]) }
 
 func parseLonLat(text string) (client.Point, error) {
 	lonText, latText, _ := strings.Cut(text, ",")

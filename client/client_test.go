@@ -1,0 +1,179 @@
+package client
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"math/big"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestEndpoints(t *testing.T) {
+	for endpoint, want := range map[string]string{
+		"127.0.0.1:80":         "http",
+		"localhost:80":         "http",
+		"[::1]:80":             "http",
+		"https://127.0.0.1:80": "https",
+		"10.0.0.1:80":          "https",
+		"node.example:80":      "https",
+		"http://10.0.0.1:80":   "refused",
+		"ftp://127.0.0.1":      "refused",
+		"127.0.0.1:80/v1":      "refused",
+		"":                     "refused",
+	} {
+		got := "refused"
+		if base, err := parseEndpoint(endpoint); err == nil {
+			got = base.Scheme
+		}
+		if got != want {
+			t.Errorf("%q: got %s, want %s", endpoint, got, want)
+		}
+	}
+}
+
+func TestOnlyACharterKeyIsGivenTheToken(t *testing.T) {
+	public, private, _ := ed25519.GenerateKey(nil)
+	other, _, _ := ed25519.GenerateKey(nil)
+	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, public, private)
+	if err != nil {
+		t.Fatal(err)
+	}
+	asked := 0
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { asked++; grant(w, r) }))
+	server.TLS = &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: private}}}
+	server.Config.ErrorLog = log.New(io.Discard, "", 0)
+	server.StartTLS()
+	defer server.Close()
+
+	impostor := connect(t, Config{Keys: []ed25519.PublicKey{other}}, server.URL)
+	if _, err := impostor.Submit(soon(t), Request{}); !errors.Is(err, ErrWrongKey) || asked != 0 {
+		t.Fatalf("with another key pinned: %v, after %d requests", err, asked)
+	}
+	if _, err := connect(t, Config{Keys: []ed25519.PublicKey{other, public}}, server.URL).Submit(soon(t), Request{}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestARefusalIsAnAnswerAndAReusedIDIsNot(t *testing.T) {
+	order, err := connect(t, Config{}, serve(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(http.StatusConflict)
+		io.WriteString(w, `{"state":"refused","reason":"no_time"}`)
+	})).Submit(soon(t), Request{})
+	if err != nil || order.State != Refused {
+		t.Errorf("got %+v, %v", order, err)
+	}
+	_, err = connect(t, Config{}, serve(t, fail(http.StatusUnprocessableEntity, CodeIDReused))).Submit(soon(t), Request{})
+	if CodeOf(err) != CodeIDReused {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAllGoesOnPastAnEmptyPage(t *testing.T) {
+	pages := map[string]string{"": `{"items":[{"id":"a"}],"next":"1"}`, "1": `{"items":[],"next":"2"}`, "2": `{"items":[{"id":"b"}]}`}
+	c := connect(t, Config{}, serve(t, func(w http.ResponseWriter, r *http.Request) { io.WriteString(w, pages[r.FormValue("cursor")]) }))
+	ids := ""
+	for order, err := range c.AllOrders(soon(t), OrderFilter{}) {
+		if err != nil {
+			t.Fatal(err)
+		}
+		ids += order.ID
+	}
+	if ids != "ab" {
+		t.Errorf("got %q", ids)
+	}
+}
+
+func TestAWatchOutlivesItsConnection(t *testing.T) {
+	states := make(chan State, 2)
+	states <- Sealed
+	states <- Executed
+	c := connect(t, Config{}, serve(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/watch" {
+			fmt.Fprintf(w, ": alive\n\nevent: order\ndata: {\"state\":%q}\n\n", <-states)
+		}
+	}))
+	var seen []State
+	for order, err := range c.Watch(soon(t), WatchFilter{ID: "a"}) {
+		if seen = append(seen, order.State); err != nil || order.State.Ended() {
+			break
+		}
+	}
+	if !reflect.DeepEqual(seen, []State{Sealed, Executed}) {
+		t.Errorf("saw %v", seen)
+	}
+}
+
+func TestAProfileIsPrivateAndReadsBack(t *testing.T) {
+	key, _, _ := ed25519.GenerateKey(nil)
+	want := Profile{Nations: []Access{{Nation: 2, Endpoints: []string{"127.0.0.1:1"}, Token: "secret", Keys: []ed25519.PublicKey{key}}}}
+	path := filepath.Join(t.TempDir(), "profile.json")
+	if err := want.Save(path); err != nil {
+		t.Fatal(err)
+	}
+	if info, _ := os.Stat(path); info.Mode().Perm() != 0o600 {
+		t.Errorf("its mode is %v", info.Mode())
+	}
+	if got, err := LoadProfile(path); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
+func FuzzProfile(f *testing.F) {
+	f.Add(`{"nations":[{"endpoints":["127.0.0.1:1"],"token":"t","keys":["` + strings.Repeat("A", 43) + `="]}]}`)
+	f.Add(`{"nations":[{"endpoints":["http://[::"],"keys":["AA=="]}]}`)
+	f.Fuzz(func(t *testing.T, text string) {
+		if profile, err := parseProfile([]byte(text)); err == nil {
+			New(profile.Nations[0].Config())
+		}
+	})
+}
+
+func connect(t *testing.T, config Config, endpoints ...string) *Client {
+	config.Endpoints = endpoints
+	c, err := New(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(c.Close)
+	return c
+}
+
+func serve(t *testing.T, handler http.HandlerFunc) string {
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	return server.Listener.Addr().String()
+}
+
+// soon ends early enough to tell a hang from a slow machine.
+func soon(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+func grant(w http.ResponseWriter, _ *http.Request) {
+	w.WriteHeader(http.StatusCreated)
+	io.WriteString(w, `{"state":"accepted"}`)
+}
+
+func fail(status int, code string) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "application/problem+json")
+		w.WriteHeader(status)
+		fmt.Fprintf(w, `{"status":%d,"code":%q,"detail":%[2]q}`, status, code)
+	}
+}
