@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -84,7 +85,7 @@ func (f deskFlags) access() (access client.Access, err error) {
 		access, err = accessByCharter(path, nation)
 	} else if profile != "" || len(endpoints) == 0 {
 		// The default profile's token is never sent to endpoints that it doesn't name.
-		access, err = accessByProfile(cmp.Or(profile, client.DefaultProfilePath), nation)
+		access, err = accessByProfile(cmp.Or(profile, defaultProfile()), nation)
 	}
 	if err != nil {
 		return access, err
@@ -96,6 +97,14 @@ func (f deskFlags) access() (access client.Access, err error) {
 		return access, errors.New("no token: set BOREAL_TOKEN, or name a --profile that has one")
 	}
 	return access, nil
+}
+
+// defaultProfile is the one that `boreal up` writes.
+func defaultProfile() string {
+	if dir := os.Getenv("BOREAL_DIR"); dir != "" {
+		return filepath.Join(dir, filepath.Base(client.DefaultProfilePath))
+	}
+	return client.DefaultProfilePath
 }
 
 func accessByProfile(path, nation string) (client.Access, error) {
