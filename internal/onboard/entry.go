@@ -14,7 +14,7 @@ const (
 	Cancelled      Event = "cancelled"       // Command will never run
 	Expired        Event = "expired"         // Command was waiting and will never run, for Reason
 	Executed       Event = "executed"        // Command ran
-	Rejected       Event = "rejected"        // a whole segment was forged or malformed; Detail says how
+	Rejected       Event = "rejected"        // a whole segment was forged or malformed, as Detail says; Nation is -1
 )
 
 // An Entry is one line of a satellite's own log, which is JSON Lines. What a
@@ -33,6 +33,7 @@ type Entry struct {
 
 	Command *LoggedCommand `json:"command,omitempty"`
 	Deed    *LoggedDeed    `json:"deed,omitempty"`
+	Cut     uint64         `json:"cut,omitempty"`    // the last deed that a certificate honours
 	Reason  string         `json:"reason,omitempty"` // a msg.Reason's word
 	Disk    string         `json:"disk,omitempty"`   // "launch", "kept" (though it may be old) or "empty"
 	Detail  string         `json:"detail,omitempty"`

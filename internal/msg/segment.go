@@ -1,0 +1,78 @@
+package msg
+
+import (
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// Limits on one segment. Each signature in it costs the satellite time, and an
+// empty record of two bytes decodes to more than a hundred.
+const (
+	MaxSegmentBytes        = 2 << 20
+	MaxSegmentCertificates = 256
+	MaxSegmentDeeds        = 8192
+	MaxSegmentCommands     = 32768
+
+	maxSegmentNested = 4 * MaxSegmentCommands
+)
+
+// ErrSegmentTooLarge means that a segment is beyond one of its limits.
+var ErrSegmentTooLarge = errors.New("the segment is too large")
+
+// WireBytes is what a signed record costs on an uplink.
+func (s *Signed) WireBytes() int { return len(s.GetBody()) + len(s.GetSignature()) }
+
+// DecodeSegment decodes a hostile segment in bounded memory. It does not check
+// the signature.
+func DecodeSegment(signed *Signed) (*Segment, error) {
+	if signed.WireBytes() > MaxSegmentBytes {
+		return nil, fmt.Errorf("%w: more than %d bytes", ErrSegmentTooLarge, MaxSegmentBytes)
+	}
+	const certificates, deeds, commands = 8, 9, 10 // Segment's field numbers
+	var counts [commands + 1]int
+	nested := 0
+	countNested := func(protowire.Number, []byte) error { nested++; return nil }
+	err := eachRecord(signed.GetBody(), func(field protowire.Number, record []byte) error {
+		if field < certificates || field > commands {
+			return nil
+		}
+		counts[field]++
+		return eachRecord(record, countNested)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("malformed Segment: %w", err)
+	}
+	if counts[certificates] > MaxSegmentCertificates || counts[deeds] > MaxSegmentDeeds ||
+		counts[commands] > MaxSegmentCommands || nested > maxSegmentNested {
+		return nil, fmt.Errorf("%w: too many records", ErrSegmentTooLarge)
+	}
+	segment := new(Segment)
+	if err := segment.UnmarshalVT(signed.GetBody()); err != nil {
+		return nil, fmt.Errorf("malformed Segment: %w", err)
+	}
+	return segment, nil
+}
+
+// eachRecord visits the length-delimited fields of an encoded message.
+func eachRecord(b []byte, visit func(protowire.Number, []byte) error) error {
+	for len(b) > 0 {
+		field, kind, tagBytes := protowire.ConsumeTag(b)
+		if tagBytes < 0 {
+			return protowire.ParseError(tagBytes)
+		}
+		valueBytes := protowire.ConsumeFieldValue(field, kind, b[tagBytes:])
+		if valueBytes < 0 {
+			return protowire.ParseError(valueBytes)
+		}
+		if kind == protowire.BytesType {
+			record, _ := protowire.ConsumeBytes(b[tagBytes:])
+			if err := visit(field, record); err != nil {
+				return err
+			}
+		}
+		b = b[tagBytes+valueBytes:]
+	}
+	return nil
+}

@@ -1,0 +1,135 @@
+package onboard
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/msg"
+)
+
+// maxDeedBytes bounds what is kept of one mandate's deeds for one hour.
+const maxDeedBytes = 256 << 10
+
+var errTooManyDeedBytes = errors.New("the giver's deeds for that hour take too much room")
+
+func (c *Computer) takeCertificates(certificates []*msg.Certificate) {
+	news := false
+	for _, certificate := range certificates {
+		// No signature covers the wrappers, so a carrier could have padded them.
+		bare := new(msg.Certificate)
+		for _, vote := range certificate.Votes {
+			bare.Votes = append(bare.Votes, &msg.Signed{Body: vote.Body, Signature: vote.Signature})
+		}
+		ruling, err := c.mandates.Add(bare)
+		if err != nil || ruling == nil || !ruling.Covers(c.config.Satellite) {
+			continue
+		}
+		news = true
+		c.save(fmt.Sprintf("%s%016x", certificatePrefix, escrow.MotionID(ruling.Motion)), msg.Encode(bare))
+
+		nation, event := int(ruling.Motion.Nation), MandateRevoked
+		c.owners[nation].knowsRulings = false
+		if ruling.Motion.Kind == msg.Motion_GRANT {
+			event = MandateGranted
+			if c.live(nation, ruling.Motion.Mandate) {
+				c.owners[nation].generation = 0 // a stolen key may have raised it out of reach
+			}
+		}
+		c.log(Entry{Event: event, Nation: nation, Mandate: ruling.Motion.Mandate, Cut: ruling.Cut})
+	}
+	if news {
+		c.book.Reconsider()
+		c.fence()
+	}
+}
+
+// takeDeeds reports whether some deed had to be left for want of another record.
+func (c *Computer) takeDeeds(deeds []*msg.Signed) (incomplete bool) {
+	news := false
+	for _, signed := range deeds {
+		applied, err := c.takeDeed(&msg.Signed{Body: signed.Body, Signature: signed.Signature})
+		news = news || applied
+		incomplete = incomplete || errors.Is(err, escrow.ErrNotYet) || errors.Is(err, escrow.ErrUnknownMandate)
+	}
+	if news {
+		c.fence()
+	}
+	return incomplete
+}
+
+func (c *Computer) takeDeed(signed *msg.Signed) (applied bool, err error) {
+	if signed.WireBytes() > maxDeedBytes {
+		return false, errTooManyDeedBytes
+	}
+	d, err := c.book.Open(signed)
+	switch {
+	case err != nil:
+		return false, err
+	case d.Satellite != c.config.Satellite || d.Hour < c.now/escrow.HourS:
+		return false, nil
+	case d.Hour > c.horizon()/escrow.HourS:
+		return false, escrow.ErrNotYet
+	}
+	held := c.book.Deeds(d.Satellite, d.Hour)
+	if slices.ContainsFunc(held, func(other *escrow.Deed) bool { return other.ID == d.ID }) {
+		return false, nil // a repeat, or a fork of which the first is kept
+	}
+	if err := c.vet(d, held); err != nil {
+		return false, err
+	}
+	if _, err := c.book.Add(d); err != nil {
+		return false, err
+	}
+	c.saveDeed(d)
+
+	logged := &LoggedDeed{
+		Number: d.ID.Number, Receiver: d.Receiver, Hour: d.Hour, EnergyJ: d.Budget.EnergyJ, StorageMB: d.Budget.StorageMB,
+	}
+	for _, t := range d.Time {
+		logged.Time = append(logged.Time, LoggedSeconds{Start: t.Start, LengthS: t.Len(), Epoch: t.Epoch})
+	}
+	c.log(Entry{Event: DeedApplied, Nation: d.ID.Giver, Mandate: d.ID.Mandate, Deed: logged})
+	return true, nil
+}
+
+// vet makes the checks on a new deed that only a satellite needs. It keeps no
+// deed waiting, since every segment brings all that its commands rest on.
+func (c *Computer) vet(d *escrow.Deed, held []*escrow.Deed) error {
+	standing := map[escrow.DeedID]escrow.Standing{} // Waiting for a deed that has not come
+	bytes := d.Signed.WireBytes()
+	for _, other := range held {
+		standing[other.ID] = other.Standing
+		if other.ID.Giver == d.ID.Giver && other.ID.Mandate == d.ID.Mandate {
+			bytes += other.Signed.WireBytes()
+		}
+	}
+	missing := func(id escrow.DeedID) bool { return standing[id] == escrow.Waiting }
+	fell := func(id escrow.DeedID) bool { return standing[id] != escrow.Honoured }
+	switch {
+	case bytes > maxDeedBytes:
+		return errTooManyDeedBytes
+	case d.After != escrow.DeedID{} && missing(d.After) || slices.ContainsFunc(d.FundedBy, missing):
+		return escrow.ErrNotYet
+	case slices.ContainsFunc(d.FundedBy, fell):
+		return nil // it credits no one
+	}
+	// Two nations could otherwise spend one share in turn, and drain the battery
+	// that a third is counting on.
+	left := escrow.Minus(c.book.Balance(d.Satellite, d.Hour, d.ID.Giver), c.used(d.ID.Giver, d.Hour).spent)
+	if d.Budget.EnergyJ > max(left.EnergyJ, 0) || d.Budget.StorageMB > max(left.StorageMB, 0) {
+		return escrow.ErrUnfunded
+	}
+	return nil
+}
+
+// fence expires the waiting commands that have lost their authority. It can't
+// be left until their windows, because they stand in the new holder's way.
+func (c *Computer) fence() {
+	for _, o := range c.waiting.Values() {
+		if reason := c.checkAuthority(o); reason != msg.Reason_NO_REASON {
+			c.expire(o, reason)
+		}
+	}
+}

@@ -1,0 +1,287 @@
+package onboard
+
+import (
+	"errors"
+
+	"github.com/tidwall/btree"
+
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/msg"
+)
+
+// maxOrders bounds the commands and outcomes kept for one mandate of one owner.
+// Beyond it, new commands go unanswered until old outcomes can be dropped.
+const maxOrders = 100_000
+
+// An order is a command that waits on board, or its outcome. Once it has ended,
+// the exported fields are saved.
+type order struct {
+	Nation     int
+	Mandate    uint32
+	Serial     uint64
+	LaneNumber uint64
+	Start      int64
+	DurationS  int64
+	Budget     charter.Budget
+
+	State     msg.State
+	Reason    msg.Reason
+	At        int64 // when it took this state
+	Confirmed bool  // its owner has saved the receipt for this state
+
+	epochs []*msg.Stretch
+	target *[2]float64
+}
+
+// A lane is what is known of one mandate of one owner.
+type lane struct {
+	orders   map[uint64]*order        // by serial
+	numbered btree.Map[int64, *order] // waiting and executed, with a lane number, by start
+
+	// A segment that names this boot was written after it began, so no earlier
+	// boot can have run a command that starts after firstWritten.
+	heard        bool
+	firstWritten int64
+	forgottenTo  int64 // the latest start whose outcome was dropped
+}
+
+// An account is one nation's part of one hour.
+type account struct {
+	nation int
+	hour   int64
+}
+
+type usage struct {
+	claimed charter.Budget // by waiting and executed commands
+	spent   charter.Budget // by executed commands
+}
+
+func (c *Computer) used(nation int, hour int64) usage {
+	if u := c.usage[account{nation, hour}]; u != nil {
+		return *u
+	}
+	return usage{}
+}
+
+func (o *order) hour() int64 { return o.Start / escrow.HourS }
+
+func (c *Computer) laneOf(o *order) *lane { return c.owners[o.Nation].lane(o.Mandate) }
+
+// horizon is the latest start that is answered. A later one may only show that
+// this clock is behind, so it is left for another time.
+func (c *Computer) horizon() int64 { return c.now + c.config.Charter.HorizonS + escrow.HourS }
+
+func (c *Computer) takeCommands(s *msg.Segment, targets map[uint64]*[2]float64, incomplete bool) {
+	owner := &c.owners[s.Nation]
+	if len(owner.lane(s.Mandate).orders)+len(s.Commands) > maxOrders {
+		c.forgetOutcomes(owner.lane(s.Mandate), keepWhenFullS)
+	}
+	// Cancellations go first, since they make room for the rest.
+	for _, cancel := range [...]bool{true, false} {
+		for _, command := range s.Commands {
+			if command.Cancel != cancel {
+				continue
+			}
+			lane := owner.lane(command.Mandate)
+			if known := lane.orders[command.Order]; known != nil {
+				c.takeRepeat(known, command)
+			} else if len(lane.orders) < maxOrders && command.Start <= c.horizon() {
+				c.takeNew(s, command, targets[command.Order], incomplete)
+			}
+		}
+	}
+}
+
+func (c *Computer) takeRepeat(o *order, command *msg.Command) {
+	waiting := o.State == msg.State_ON_BOARD
+	switch {
+	case waiting && command.Cancel:
+		c.release(o)
+		c.end(o, Cancelled, msg.State_CANCELLED, msg.Reason_NO_REASON)
+		return
+	case waiting && o.LaneNumber == 0 && command.LaneNumber != 0:
+		if o.LaneNumber = command.LaneNumber; !c.inLaneOrder(o) {
+			c.expire(o, msg.Reason_OUT_OF_ORDER)
+			return
+		}
+		c.laneOf(o).numbered.Set(o.Start, o)
+	}
+	if o.Confirmed { // or else its receipt is still in the queue
+		c.issueReceipt(o)
+	}
+}
+
+func (c *Computer) takeNew(s *msg.Segment, command *msg.Command, target *[2]float64, incomplete bool) {
+	o := &order{
+		Nation: int(s.Nation), Mandate: command.Mandate, Serial: command.Order, LaneNumber: command.LaneNumber,
+		Start: command.Start, DurationS: command.DurationS,
+		Budget: charter.Budget{EnergyJ: command.EnergyJ, StorageMB: command.StorageMb},
+		epochs: command.Epochs, target: target,
+	}
+	var reason msg.Reason
+	switch {
+	case !c.wellFormed(o):
+		reason, o.epochs = msg.Reason_MALFORMED, nil
+	case c.mayHaveRun(o, c.owners[s.Nation].lane(s.Mandate)):
+		if o.Start > c.now {
+			return // the owner's clock is ahead, and its next segment may know better
+		}
+		reason = msg.Reason_NO_RECORD
+	case command.Cancel:
+		c.keep(o)
+		c.end(o, Cancelled, msg.State_CANCELLED, msg.Reason_NO_REASON)
+		return
+	default:
+		reason = c.checkArrival(o)
+	}
+	if incomplete && (reason == msg.Reason_NOT_HOLDER || reason == msg.Reason_OVER_BUDGET) {
+		return // not yet, which is not no
+	}
+	c.keep(o)
+	if reason != msg.Reason_NO_REASON {
+		c.end(o, Refused, msg.State_EXPIRED, reason)
+		return
+	}
+	for i, stretch := range o.epochs { // without any padding that the owner gave them
+		o.epochs[i] = &msg.Stretch{LengthS: stretch.LengthS, Epoch: stretch.Epoch}
+	}
+	o.State, o.At = msg.State_ON_BOARD, c.now
+	c.claim(o)
+	c.waiting.Set(o.Start, o)
+	c.logOrder(Loaded, o)
+	c.issueReceipt(o)
+}
+
+func (c *Computer) wellFormed(o *order) bool {
+	return o.Start > 0 && o.DurationS > 0 && o.DurationS <= c.config.Charter.HorizonS &&
+		escrow.Covers(o.Budget, charter.Budget{}) && int64(len(o.epochs)) <= o.DurationS
+}
+
+// mayHaveRun reports whether an outcome of this command could have been lost.
+// The owner's clock is asked too, in case ours came back wrong with the disk.
+func (c *Computer) mayHaveRun(o *order, sender *lane) bool {
+	return o.Start <= c.laneOf(o).forgottenTo || c.boot != Launch && o.Start <= max(c.bootedAt, sender.firstWritten)
+}
+
+func (c *Computer) checkArrival(o *order) msg.Reason {
+	if c.live(o.Nation, o.Mandate) && o.Start <= c.now {
+		return msg.Reason_MISSED
+	}
+	if reason := c.checkAuthority(o); reason != msg.Reason_NO_REASON {
+		return reason
+	}
+	switch {
+	case c.overlaps(o):
+		return msg.Reason_OVERLAP
+	case !c.inLaneOrder(o):
+		return msg.Reason_OUT_OF_ORDER
+	case !c.affords(o, c.used(o.Nation, o.hour()).claimed):
+		return msg.Reason_OVER_BUDGET
+	}
+	return msg.Reason_NO_REASON
+}
+
+// checkAuthority is the fence: the mandate, and the holder and epoch of every second.
+func (c *Computer) checkAuthority(o *order) msg.Reason {
+	if !c.live(o.Nation, o.Mandate) {
+		return msg.Reason_REVOKED
+	}
+	switch err := c.book.Check(c.config.Satellite, o.Nation, o.Start, o.DurationS, o.epochs); {
+	case err == nil:
+		return msg.Reason_NO_REASON
+	case errors.Is(err, escrow.ErrStaleEpoch):
+		return msg.Reason_STALE_EPOCH
+	case errors.Is(err, escrow.ErrNotHolder):
+		return msg.Reason_NOT_HOLDER
+	}
+	return msg.Reason_MALFORMED
+}
+
+// affords reports whether the owner's balance covers o on top of what is used.
+func (c *Computer) affords(o *order, used charter.Budget) bool {
+	left := escrow.Minus(c.book.Balance(c.config.Satellite, o.hour(), o.Nation), used)
+	return escrow.Covers(charter.Budget{EnergyJ: max(left.EnergyJ, 0), StorageMB: max(left.StorageMB, 0)}, o.Budget)
+}
+
+func (c *Computer) overlaps(o *order) bool {
+	before, after := neighbours(&c.timeline, o.Start)
+	return before != nil && before.Start+before.DurationS > o.Start || after != nil && after.Start < o.Start+o.DurationS
+}
+
+// inLaneOrder reports whether windows would still rise with lane numbers. A
+// held order has no number yet.
+func (c *Computer) inLaneOrder(o *order) bool {
+	before, after := neighbours(&c.laneOf(o).numbered, o.Start)
+	return o.LaneNumber == 0 ||
+		(before == nil || before.LaneNumber < o.LaneNumber) && (after == nil || o.LaneNumber < after.LaneNumber)
+}
+
+// neighbours returns the last order that starts before start, and the first that doesn't.
+func neighbours(orders *btree.Map[int64, *order], start int64) (before, after *order) {
+	orders.Descend(start-1, func(_ int64, o *order) bool { before = o; return false })
+	orders.Ascend(start, func(_ int64, o *order) bool { after = o; return false })
+	return before, after
+}
+
+// keep files a new order under its name, for good.
+func (c *Computer) keep(o *order) {
+	c.laneOf(o).orders[o.Serial] = o
+	highest := &c.owners[o.Nation].highest
+	if c.live(o.Nation, o.Mandate) && (o.Mandate > highest.Mandate || o.Serial > highest.Serial) {
+		*highest = highestOrder{Nation: o.Nation, Mandate: o.Mandate, Serial: o.Serial}
+		c.saveJSON(highest.key(), highest)
+	}
+}
+
+// claim sets aside an order's window and amounts.
+func (c *Computer) claim(o *order) {
+	c.timeline.Set(o.Start, o)
+	if o.LaneNumber != 0 {
+		c.laneOf(o).numbered.Set(o.Start, o)
+	}
+	key := account{o.Nation, o.hour()}
+	if c.usage[key] == nil {
+		c.usage[key] = new(usage)
+	}
+	c.usage[key].claimed = escrow.Plus(c.usage[key].claimed, o.Budget)
+}
+
+// release undoes the claim of a waiting order.
+func (c *Computer) release(o *order) {
+	c.waiting.Delete(o.Start)
+	c.timeline.Delete(o.Start)
+	c.laneOf(o).numbered.Delete(o.Start)
+	u := c.usage[account{o.Nation, o.hour()}]
+	u.claimed = escrow.Minus(u.claimed, o.Budget)
+}
+
+func (c *Computer) expire(o *order, reason msg.Reason) {
+	c.release(o)
+	c.end(o, Expired, msg.State_EXPIRED, reason)
+}
+
+// end gives an order its one outcome.
+func (c *Computer) end(o *order, event Event, state msg.State, reason msg.Reason) {
+	o.State, o.Reason, o.At = state, reason, c.now
+	c.logOrder(event, o)
+	o.epochs, o.target = nil, nil
+	c.issueReceipt(o)
+	c.saveJSON(o.key(), o)
+}
+
+func (c *Computer) logOrder(event Event, o *order) {
+	logged := &LoggedCommand{
+		Order: o.Serial, LaneNumber: o.LaneNumber, Start: o.Start, DurationS: o.DurationS,
+		EnergyJ: o.Budget.EnergyJ, StorageMB: o.Budget.StorageMB,
+	}
+	start := o.Start
+	for _, stretch := range o.epochs {
+		logged.Epochs = append(logged.Epochs, LoggedSeconds{Start: start, LengthS: stretch.LengthS, Epoch: stretch.Epoch})
+		start += stretch.LengthS
+	}
+	if event == Executed {
+		logged.Target = o.target
+	}
+	c.log(Entry{Event: event, Nation: o.Nation, Mandate: o.Mandate, Command: logged, Reason: o.Reason.Word()})
+}

@@ -1,0 +1,202 @@
+package onboard
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/msg"
+)
+
+// DiskFormat names the layout of a Disk's keys and values.
+const DiskFormat = "satellite 1"
+
+// A Disk is what a satellite keeps across boots. Values are never changed in
+// place, so a shallow copy is a snapshot.
+type Disk map[string][]byte
+
+// Apply writes an Output's Save.
+func (d Disk) Apply(save Disk) {
+	for key, value := range save {
+		if value == nil {
+			delete(d, key)
+		} else {
+			d[key] = value
+		}
+	}
+}
+
+// Keys sort in the order in which they must be restored.
+const (
+	certificatePrefix = "certificate/"
+	deedPrefix        = "deed/"
+	hardwareKey       = "hardware"
+	highestPrefix     = "highest/"
+	outcomePrefix     = "outcome/"
+)
+
+// How long a confirmed outcome is kept after its window, for an owner that
+// asks again. After that the answer is no_record.
+const (
+	keepS         = 48 * escrow.HourS
+	keepWhenFullS = 2 * escrow.HourS
+)
+
+func (o *order) key() string {
+	return fmt.Sprintf("%s%d/%d/%016x", outcomePrefix, o.Nation, o.Mandate, o.Serial)
+}
+
+func (h *highestOrder) key() string { return fmt.Sprintf("%s%d", highestPrefix, h.Nation) }
+
+func (c *Computer) save(key string, value []byte) {
+	if c.out.Save == nil {
+		c.out.Save = Disk{}
+	}
+	c.out.Save[key] = value
+}
+
+func (c *Computer) saveJSON(key string, value any) {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		panic(err) // they hold only whole numbers
+	}
+	c.save(key, encoded)
+}
+
+func (c *Computer) saveDeed(d *escrow.Deed) {
+	key := fmt.Sprintf("%s%08d/%08d", deedPrefix, d.Hour, len(c.deedKeys[d.Hour]))
+	c.deedKeys[d.Hour] = append(c.deedKeys[d.Hour], key)
+	c.save(key, msg.Encode(d.Signed))
+}
+
+func (c *Computer) restore(disk Disk) error {
+	for _, key := range slices.Sorted(maps.Keys(disk)) {
+		var err error
+		switch value := disk[key]; {
+		case strings.HasPrefix(key, certificatePrefix):
+			err = c.restoreCertificate(value)
+		case strings.HasPrefix(key, deedPrefix):
+			err = c.restoreDeed(key, value)
+		case key == hardwareKey:
+			err = json.Unmarshal(value, &c.hardware)
+		case strings.HasPrefix(key, highestPrefix):
+			err = c.restoreHighest(value)
+		case strings.HasPrefix(key, outcomePrefix):
+			err = c.restoreOutcome(key, value)
+		default:
+			err = errors.New("no such key")
+		}
+		if err != nil {
+			return fmt.Errorf("restoring %q: %w", key, err)
+		}
+	}
+	return nil
+}
+
+func (c *Computer) restoreCertificate(value []byte) error {
+	certificate := new(msg.Certificate)
+	if err := certificate.UnmarshalVT(value); err != nil {
+		return err
+	}
+	_, err := c.mandates.Add(certificate)
+	return err
+}
+
+func (c *Computer) restoreDeed(key string, value []byte) error {
+	signed := new(msg.Signed)
+	if err := signed.UnmarshalVT(value); err != nil {
+		return err
+	}
+	d, err := c.book.Parse(signed)
+	if err != nil {
+		return err
+	}
+	c.deedKeys[d.Hour] = append(c.deedKeys[d.Hour], key)
+	// A later ruling may have left the deed unfunded. It then credits no one,
+	// in the book or out of it.
+	_, _ = c.book.Add(d)
+	return nil
+}
+
+func (c *Computer) restoreHighest(value []byte) error {
+	var highest highestOrder
+	if err := json.Unmarshal(value, &highest); err != nil {
+		return err
+	}
+	if highest.Nation < 0 || highest.Nation >= len(c.owners) {
+		return fmt.Errorf("the charter has no nation %d", highest.Nation)
+	}
+	c.owners[highest.Nation].highest = highest
+	return nil
+}
+
+func (c *Computer) restoreOutcome(key string, value []byte) error {
+	o := new(order)
+	if err := json.Unmarshal(value, o); err != nil {
+		return err
+	}
+	if o.Nation < 0 || o.Nation >= len(c.owners) || !o.State.Ended() || o.key() != key {
+		return errors.New("it is not that order's outcome")
+	}
+	c.laneOf(o).orders[o.Serial] = o
+	if o.State == msg.State_EXECUTED {
+		c.claim(o)
+		c.spend(o)
+		c.now = max(c.now, o.Start) // or a clock set back would run a lane out of order
+	}
+	if !o.Confirmed {
+		c.issueReceipt(o)
+	}
+	return nil
+}
+
+// past is a time that has passed by an owner's clock as well as ours, so that
+// one clock that leaps ahead can't make the satellite forget.
+func (c *Computer) past() int64 { return min(c.now, c.lastWritten) }
+
+// compact drops, once an hour, what can no longer decide anything.
+func (c *Computer) compact() {
+	hour := c.past() / escrow.HourS
+	if hour <= c.compactedHour {
+		return
+	}
+	c.compactedHour = hour
+	c.book.Forget(hour)
+	for deedHour, keys := range c.deedKeys {
+		if deedHour < hour {
+			for _, key := range keys {
+				c.save(key, nil)
+			}
+			delete(c.deedKeys, deedHour)
+		}
+	}
+	maps.DeleteFunc(c.usage, func(a account, _ *usage) bool { return a.hour < hour })
+	for i := range c.owners {
+		for _, lane := range c.owners[i].lanes {
+			c.forgetOutcomes(lane, keepS)
+		}
+	}
+}
+
+func (c *Computer) forgetOutcomes(lane *lane, ageS int64) {
+	before := c.past() - ageS
+	for serial, o := range lane.orders {
+		if !o.State.Ended() || !o.Confirmed || max(o.Start, o.At) >= before {
+			continue
+		}
+		if o.State == msg.State_EXECUTED {
+			if o.Start+o.DurationS >= before {
+				continue
+			}
+			c.timeline.Delete(o.Start)
+			lane.numbered.Delete(o.Start)
+		}
+		lane.forgottenTo = max(lane.forgottenTo, o.Start)
+		delete(lane.orders, serial)
+		c.save(o.key(), nil)
+	}
+}

@@ -1,0 +1,99 @@
+package onboard
+
+import (
+	"slices"
+
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/msg"
+)
+
+func (c *Computer) advance(m Moment) {
+	c.now = max(c.now, m.Now)
+	for start, o, ok := c.waiting.Min(); ok && start <= c.now; start, o, ok = c.waiting.Min() {
+		if reason := c.checkExecution(o, m.GraceS); reason != msg.Reason_NO_REASON {
+			c.expire(o, reason)
+			continue
+		}
+		c.waiting.Delete(start)
+		c.spend(o)
+		c.hardware.run(c.model(), o)
+		c.saveJSON(hardwareKey, &c.hardware)
+		c.end(o, Executed, msg.State_EXECUTED, msg.Reason_NO_REASON)
+	}
+	c.compact()
+}
+
+// checkExecution repeats the checks whose answers can have changed since the
+// command came. Overlap and lane order can't: it has held its place since.
+func (c *Computer) checkExecution(o *order, graceS int64) msg.Reason {
+	if c.safeMode || c.now-o.Start > graceS {
+		return msg.Reason_MISSED
+	}
+	if reason := c.checkAuthority(o); reason != msg.Reason_NO_REASON {
+		return reason
+	}
+	if !c.affords(o, c.used(o.Nation, o.hour()).spent) {
+		return msg.Reason_OVER_BUDGET
+	}
+	return c.hardware.check(c.model(), o)
+}
+
+func (c *Computer) spend(o *order) {
+	u := c.usage[account{o.Nation, o.hour()}]
+	u.spent = escrow.Plus(u.spent, o.Budget)
+}
+
+// hardware is the battery and the recorder. An order takes all that it needs as
+// its window opens, which is the worst case. A valid charter's budgets fit the
+// hardware, so these limits bite only if something else has gone wrong.
+type hardware struct {
+	BatteryJ  int64
+	ChargedTo int64
+	Recorder  []recording // oldest first
+}
+
+// A recording is the data that is due to be erased in one step.
+type recording struct{ Until, MB int64 }
+
+const erasureStepS = 600
+
+// check brings the hardware up to an order's start, and says if it can't run.
+func (h *hardware) check(model *charter.Satellite, o *order) msg.Reason {
+	if elapsedS := o.Start - h.ChargedTo; elapsedS > 0 && model.ChargeW > 0 {
+		untilFullS := (model.BatteryJ-h.BatteryJ)/model.ChargeW + 1
+		h.BatteryJ = min(model.BatteryJ, h.BatteryJ+model.ChargeW*min(elapsedS, untilFullS))
+		h.ChargedTo = o.Start
+	}
+	h.Recorder = slices.DeleteFunc(h.Recorder, func(r recording) bool { return r.Until <= o.Start })
+	freeMB := model.RecorderMB
+	for _, r := range h.Recorder {
+		freeMB -= r.MB
+	}
+	switch {
+	case o.Budget.EnergyJ > h.BatteryJ:
+		return msg.Reason_BATTERY_LOW
+	case o.Budget.StorageMB > freeMB:
+		return msg.Reason_RECORDER_FULL
+	}
+	return msg.Reason_NO_REASON
+}
+
+func (h *hardware) run(model *charter.Satellite, o *order) {
+	h.BatteryJ -= o.Budget.EnergyJ
+	until := (o.Start + model.RetentionS) / erasureStepS * erasureStepS
+	if n := len(h.Recorder); n == 0 || h.Recorder[n-1].Until != until {
+		h.Recorder = append(h.Recorder, recording{Until: until})
+	}
+	h.Recorder[len(h.Recorder)-1].MB += o.Budget.StorageMB
+}
+
+func (h *hardware) downlink(mb int64) {
+	for len(h.Recorder) > 0 && mb > 0 {
+		sent := min(mb, h.Recorder[0].MB)
+		mb -= sent
+		if h.Recorder[0].MB -= sent; h.Recorder[0].MB == 0 {
+			h.Recorder = h.Recorder[1:]
+		}
+	}
+}

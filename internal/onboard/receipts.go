@@ -1,0 +1,86 @@
+package onboard
+
+import (
+	"slices"
+
+	"accord.example/boreal/internal/msg"
+)
+
+// maxReportReceipts keeps a report to a few hundred kilobytes.
+const maxReportReceipts = 16384
+
+// An owner is what the satellite knows of one nation.
+type owner struct {
+	lanes        map[uint32]*lane // by mandate
+	highest      highestOrder
+	generation   uint64
+	knowsRulings bool // its last segment was under its live mandate, and came after the last ruling on it
+
+	// Unconfirmed receipts, oldest first; the first has number confirmed+1. An
+	// order has at most two here: that it is on board, and how it ended.
+	receipts  []*msg.Receipt
+	confirmed uint64
+}
+
+// highestOrder shows a ledger whether it has gone back in time.
+type highestOrder struct {
+	Nation  int
+	Mandate uint32
+	Serial  uint64
+}
+
+func (o *owner) lane(mandate uint32) *lane {
+	if o.lanes == nil {
+		o.lanes = map[uint32]*lane{}
+	}
+	if o.lanes[mandate] == nil {
+		o.lanes[mandate] = &lane{orders: map[uint64]*order{}}
+	}
+	return o.lanes[mandate]
+}
+
+func (c *Computer) issueReceipt(o *order) {
+	o.Confirmed = false
+	owner := &c.owners[o.Nation]
+	owner.receipts = append(owner.receipts,
+		&msg.Receipt{Order: o.Serial, Mandate: o.Mandate, State: o.State, Reason: o.Reason, At: o.At})
+}
+
+// confirm drops the receipts that their owner has saved.
+func (c *Computer) confirm(owner *owner, mandate uint32, through uint64) {
+	if through <= owner.confirmed || through-owner.confirmed > uint64(len(owner.receipts)) {
+		return // old news, or receipts that were never issued
+	}
+	dropped := 0
+	for _, receipt := range owner.receipts[:through-owner.confirmed] {
+		if receipt.Mandate > mandate {
+			break
+		}
+		dropped++
+		if o := owner.lane(receipt.Mandate).orders[receipt.Order]; o.State == receipt.State {
+			if o.Confirmed = true; o.State.Ended() {
+				c.saveJSON(o.key(), o)
+			}
+		}
+	}
+	owner.receipts = slices.Delete(owner.receipts, 0, dropped)
+	owner.confirmed += uint64(dropped)
+}
+
+func (c *Computer) report(nation int) {
+	owner := &c.owners[nation]
+	receipts := owner.receipts[:min(len(owner.receipts), maxReportReceipts)]
+	report := &msg.Report{
+		Satellite: int32(c.config.Satellite), Nation: int32(nation),
+		Boot: c.boot, Generation: owner.generation, Heard: c.heard(nation),
+		Receipts: receipts, ReceiptsThrough: owner.confirmed + uint64(len(receipts)),
+		HighestOrder: owner.highest.Serial, HighestOrderMandate: owner.highest.Mandate,
+	}
+	for _, ruling := range c.mandates.Rulings(c.config.Satellite) {
+		report.CertificatesHeld = append(report.CertificatesHeld, ruling.ID)
+		if int(ruling.Motion.Nation) == nation && !owner.knowsRulings {
+			report.Certificates = append(report.Certificates, ruling.Certificate)
+		}
+	}
+	c.out.Reports = append(c.out.Reports, Report{nation, c.accord.Sign(c.config.Key, report)})
+}

@@ -1,0 +1,148 @@
+package onboard
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/msg"
+)
+
+// maxTargetBytes bounds the sealed targets, for each command and once more for
+// the encryption.
+const maxTargetBytes = 64
+
+// Receive takes a segment from a station. It is safe to call with anything at
+// all, and with the same segment any number of times.
+func (c *Computer) Receive(m Moment, signed *msg.Signed) Output {
+	c.advance(m)
+	if err := c.receive(signed); err != nil {
+		c.log(Entry{Event: Rejected, Nation: escrow.Nobody, Detail: err.Error()})
+	}
+	return c.flush()
+}
+
+func (c *Computer) receive(signed *msg.Signed) error {
+	s, err := msg.DecodeSegment(signed)
+	if err != nil {
+		return err
+	}
+	nation := int(s.Nation)
+	if nation < 0 || nation >= len(c.owners) {
+		return fmt.Errorf("the charter has no nation %d", nation)
+	}
+	if int(s.Satellite) != c.config.Satellite {
+		return fmt.Errorf("the segment is for satellite %d", s.Satellite)
+	}
+
+	// Certificates speak for themselves, and one may hold the segment's key.
+	c.takeCertificates(s.Certificates)
+	err = c.accord.Open(signed, new(msg.Segment), func() (ed25519.PublicKey, error) {
+		return c.mandates.Key(nation, c.config.Satellite, s.Mandate)
+	})
+	if errors.Is(err, escrow.ErrUnknownMandate) {
+		c.report(nation) // which shows the owner what certificates are missing
+	}
+	if err != nil {
+		return fmt.Errorf("in the name of nation %d, mandate %d: %w", nation, s.Mandate, err)
+	}
+	targets, err := c.targets(s)
+	if err != nil {
+		return fmt.Errorf("from nation %d: %w", nation, err)
+	}
+
+	incomplete := c.takeDeeds(s.Deeds)
+	c.listen(s)
+	if s.Boot == c.boot {
+		c.takeCommands(s, targets, incomplete)
+	}
+	if len(c.owners[nation].receipts) > 0 || s.Boot != c.boot || !c.live(nation, s.Mandate) || len(s.Certificates) > 0 {
+		c.report(nation)
+	}
+	return nil
+}
+
+// targets checks that the commands are the segment's to give, and decrypts
+// where they point.
+func (c *Computer) targets(s *msg.Segment) (map[uint64]*[2]float64, error) {
+	for _, command := range s.Commands {
+		if command.Mandate < escrow.FirstMandate || command.Mandate > s.Mandate {
+			return nil, fmt.Errorf("a segment under mandate %d can't speak for mandate %d", s.Mandate, command.Mandate)
+		}
+	}
+	if len(s.Targets) > (len(s.Commands)+1)*maxTargetBytes {
+		return nil, errors.New("the segment has more targets than commands")
+	}
+	opened, err := msg.OpenTargets(c.sealKey, s.Targets)
+	if err != nil {
+		return nil, err
+	}
+	targets := map[uint64]*[2]float64{}
+	for _, t := range opened.Targets {
+		lon, lat := t.Point.GetLonDeg(), t.Point.GetLatDeg()
+		if !(-360 <= lon && lon <= 360 && -90 <= lat && lat <= 90) {
+			return nil, fmt.Errorf("the target of order %d is not on Earth", t.Order)
+		}
+		targets[t.Order] = &[2]float64{lon, lat}
+	}
+	return targets, nil
+}
+
+// listen takes in what a segment says of its owner, apart from its commands.
+func (c *Computer) listen(s *msg.Segment) {
+	nation := int(s.Nation)
+	owner := &c.owners[nation]
+	current, live := c.mandates.Current(nation, c.config.Satellite)
+	superseded := live && s.Mandate != current // its key may be in a thief's hands
+
+	if !superseded {
+		owner.generation = max(owner.generation, s.Generation)
+	}
+	if owner.knowsRulings = live && !superseded; owner.knowsRulings {
+		c.lastWritten = max(c.lastWritten, s.Written)
+	}
+	if s.Boot != c.boot {
+		return
+	}
+	if !superseded {
+		c.confirm(owner, s.Mandate, s.ReceiptsThrough)
+	}
+	lane := owner.lane(s.Mandate)
+	if lane.heard {
+		lane.firstWritten = min(lane.firstWritten, s.Written)
+		return
+	}
+	lane.heard, lane.firstWritten = true, s.Written
+	if c.boot != Launch && c.live(nation, s.Mandate) {
+		c.resume(nation)
+	}
+}
+
+// heard reports whether an owner has shown that it knows of this boot.
+func (c *Computer) heard(nation int) bool {
+	current, _ := c.mandates.Current(nation, c.config.Satellite)
+	return c.boot == Launch || c.owners[nation].lane(current).heard
+}
+
+// resume ends safe mode once a majority has been heard. Any majority has a
+// voter of every certificate in it, so a lost revocation is back on board.
+func (c *Computer) resume(newcomer int) {
+	resumed := []int{newcomer}
+	if c.safeMode {
+		resumed = nil
+		for nation := range c.owners {
+			if _, live := c.mandates.Current(nation, c.config.Satellite); live && c.heard(nation) {
+				resumed = append(resumed, nation)
+			}
+		}
+		if len(resumed) < c.config.Charter.Majority() {
+			return
+		}
+		c.safeMode = false
+	}
+	for _, nation := range resumed {
+		mandate, _ := c.mandates.Current(nation, c.config.Satellite)
+		c.log(Entry{Event: OwnerResumed, Nation: nation, Mandate: mandate})
+	}
+}
