@@ -42,6 +42,7 @@ type Feeds struct {
 	Authority uint64 `json:"authority"`
 	Claims    uint64 `json:"claims"`
 	Orders    uint64 `json:"orders" doc:"How many different orders the claims are about"`
+	Deeds     uint64 `json:"deeds" doc:"The number of the last deed that the nation has given"`
 }
 
 // A Partner is another nation, as this replica sees it.
