@@ -1,0 +1,65 @@
+package audit
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"accord.example/boreal/internal/lab/record"
+	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/station"
+)
+
+// notice is how long before a cutoff an order must be granted to count on it.
+const notice = 5 * time.Second
+
+// cutoffs counts the contacts whose cutoff came while the workload played, and
+// those whose plan lacked an order that had no other chance.
+func (e *evidence) cutoffs() (all, missed int) {
+	for _, c := range e.Contacts {
+		all += count(0 <= e.cutoff(c) && e.cutoff(c) <= e.Run.Ended)
+	}
+	if len(e.StationLog) == 0 {
+		return all, 0
+	}
+	plans := map[record.Contact][]station.LoggedSegment{}
+	for _, entry := range e.StationLog {
+		c := record.Contact{Station: entry.Station, Satellite: entry.Satellite, Start: entry.Start, End: entry.End}
+		plans[c] = append(plans[c], entry.Plan...)
+	}
+	lacking := map[record.Contact]bool{}
+	for _, grants := range e.grants {
+		for _, s := range grants {
+			c, ok := e.lastChance(s)
+			if !ok || e.cutoff(c) > e.Run.Ended || s.grantedBy > e.cutoff(c)-notice || e.withdrawn(s) {
+				continue
+			}
+			if !slices.ContainsFunc(plans[c], func(segment station.LoggedSegment) bool {
+				return segment.Nation == s.nation && slices.Contains(segment.Orders, s.last.Serial)
+			}) {
+				lacking[c] = true
+			}
+		}
+	}
+	return all, len(lacking)
+}
+
+// lastChance is the last contact before an order's window with a station that
+// its owner could reach. An order that got on board in time needed no other.
+// One whose owner was still counting on a later station had not come to its last.
+func (e *evidence) lastChance(s *story) (record.Contact, bool) {
+	if s.ran != nil || slices.ContainsFunc(s.onBoard, func(entry *onboard.Entry) bool { return entry.At < s.last.Start }) {
+		return record.Contact{}, false
+	}
+	contacts := e.contacts[s.last.Satellite]
+	contacts = contacts[:sort.Search(len(contacts), func(i int) bool { return contacts[i].End > s.last.Start })]
+	for i, c := range slices.Backward(contacts) {
+		if cutoff := e.cutoff(c); e.reaches(s.nation, c.Station, cutoff-notice, cutoff) {
+			hoped := slices.ContainsFunc(contacts[i+1:], func(later record.Contact) bool {
+				return e.reaches(s.nation, later.Station, cutoff-notice, cutoff-notice)
+			})
+			return c, !hoped
+		}
+	}
+	return record.Contact{}, false
+}

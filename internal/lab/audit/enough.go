@@ -1,0 +1,82 @@
+package audit
+
+import (
+	"slices"
+
+	"accord.example/boreal/internal/lab/record"
+)
+
+// enoughHappened fails a run that keeps its promises by doing next to nothing,
+// or whose record lacks what the other checks go by. Orders that a fault stood
+// in the way of don't count either way.
+func enoughHappened(e *evidence, f *Finding) {
+	for _, m := range e.Mishaps {
+		f.violate("at %s, %s", moment(m.At), m.What)
+	}
+	for _, nation := range e.Run.UnreadNations {
+		if !e.lostLedger[nation] {
+			f.violate("nation %d did not list its orders in the end", nation)
+		}
+	}
+	var sent, answered, granted, due, ran int
+	for _, s := range e.stories {
+		if s.request == nil {
+			continue
+		}
+		f.Judged++
+		if s.grantedBy != never {
+			granted++
+		}
+		if !e.nationOut[s.nation].touch(s.sent, s.sent+promised) {
+			sent++
+			if slices.ContainsFunc(s.exchanges, func(x *record.Exchange) bool { return x.Order != nil || x.Rejected() }) {
+				answered++
+			}
+		}
+		if e.wasDue(s) && e.deliverable(s) {
+			due++
+			if s.ran != nil {
+				ran++
+			}
+		}
+	}
+	switch {
+	case granted == 0:
+		f.violate("nothing was granted, of %d orders", f.Judged)
+	case 2*answered < sent:
+		f.violate("only %d of %d orders to working nations were answered", answered, sent)
+	case len(e.SatelliteLog) == 0:
+		f.violate("the record has no satellite's log, so nothing shows what ran")
+	case len(e.Contacts) == 0:
+		f.violate("the record has no contacts")
+	case 2*ran < due:
+		f.violate("only %d ran of %d grants whose windows passed with no fault in their way", ran, due)
+	case len(e.Charter.Nations) > 1 && len(e.losses) == 0 && len(e.Sightings)+len(e.Mirrors) == 0:
+		f.violate("nobody looked for an order at a partner")
+	}
+}
+
+// wasDue reports whether a grant should have run by the end.
+func (e *evidence) wasDue(s *story) bool {
+	if !s.granted() || e.lostLedger[s.nation] || e.Run.Wall(s.last.Start) >= e.Run.Ended {
+		return false
+	}
+	return s.ran != nil || !e.withdrawn(s)
+}
+
+// withdrawn reports whether an order was cancelled or revoked, or will be as
+// soon as its satellite says so.
+func (e *evidence) withdrawn(s *story) bool {
+	if s.last == nil || s.ran != nil {
+		return false
+	}
+	return s.last.State == record.Cancelled || !s.last.State.Ended() && s.cancelSent != never || e.doomed(s)
+}
+
+// deliverable reports whether a grant had an undisturbed contact, and a
+// satellite that was left alone from then on.
+func (e *evidence) deliverable(s *story) bool {
+	start := e.Run.Wall(s.last.Start)
+	return !e.satelliteOut[s.last.Satellite].touch(0, start) && s.grantedBy < start &&
+		e.heardFrom(s.nation, s.last.Satellite, s.grantedBy) < start
+}

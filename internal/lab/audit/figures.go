@@ -1,0 +1,239 @@
+package audit
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/lab/record"
+)
+
+// Forever stands for the wait of an order that was never answered, since JSON
+// has no infinity. It is a billion milliseconds.
+const Forever = 1e9 * time.Millisecond
+
+// A Class is a kind of answer.
+type Class int
+
+// The classes.
+const (
+	Own Class = iota
+	Borrowed
+	Refused
+	Queued
+)
+
+// A Fate is what became of one order.
+type Fate struct {
+	Nation    int
+	ID        string
+	Request   *record.Request
+	Due, Wait time.Duration
+	Scored    bool
+	// Class is that of its first answer. An order that never got one is put
+	// with what it turned out to be, or with Own if it was never saved.
+	Class     Class
+	Grant     record.Grant
+	Served    bool // it ran, or is granted and was still ahead at the end
+	Withdrawn bool // it was cancelled or revoked
+
+	story *story
+}
+
+// Waits sums up some waits, in milliseconds of wall time.
+type Waits struct {
+	N   int     `json:"n"`
+	P50 float64 `json:"p50"`
+	P99 float64 `json:"p99"`
+	Max float64 `json:"max"`
+}
+
+// SumUp sorts waits and takes their percentiles, by nearest rank.
+func SumUp(waits []time.Duration) Waits {
+	if len(waits) == 0 {
+		return Waits{}
+	}
+	slices.Sort(waits)
+	at := func(percent int) float64 {
+		return math.Round(float64(waits[(len(waits)*percent+99)/100-1])/1e3) / 1e3
+	}
+	return Waits{N: len(waits), P50: at(50), P99: at(99), Max: at(100)}
+}
+
+// ClassWaits has the waits of each class. Queued is no firm answer, so it has
+// no part in WorstP99 and Max.
+type ClassWaits struct {
+	Own      Waits   `json:"own"`
+	Borrowed Waits   `json:"borrowed"`
+	Refused  Waits   `json:"refused"`
+	Queued   Waits   `json:"queued"`
+	WorstP99 float64 `json:"worst_p99"`
+	Max      float64 `json:"max"`
+}
+
+// Figures are those of a drill's report that need only the record. Unless they
+// say otherwise, they are about scored orders.
+type Figures struct {
+	Orders        int `json:"orders"`
+	Granted       int `json:"granted"`
+	Unanswered    int `json:"unanswered"`
+	AllOrders     int `json:"all_orders"`
+	AllUnanswered int `json:"all_unanswered"`
+
+	WaitMs ClassWaits `json:"wait_ms"`
+	// BorrowedInRoundTrip is the part of borrowed grants that took less than one.
+	BorrowedInRoundTrip float64 `json:"borrowed_in_round_trip"`
+
+	Ran      float64        `json:"ran"`
+	Refusals map[string]int `json:"refusals"` // by reason
+	Expiries map[string]int `json:"expiries"` // by reason
+
+	Asks          uint64 `json:"asks"` // while scored orders were due
+	Deeds         int    `json:"deeds"`
+	Cutoffs       int    `json:"cutoffs"`
+	MissedCutoffs int    `json:"missed_cutoffs"`
+
+	CatchUp
+	PeakReplicaMiB float64 `json:"peak_replica_mib"`
+}
+
+func (e *evidence) fates() []Fate {
+	borrowed := e.borrowed()
+	fates := make([]Fate, 0, len(e.stories))
+	for _, s := range e.stories {
+		if s.request == nil {
+			continue
+		}
+		fate := Fate{
+			Nation: s.nation, ID: s.id, Request: s.request, Due: s.due, Wait: Forever, story: s,
+			Scored: e.Run.ScoreFrom <= s.due && s.due <= e.Run.ScoreTo, Withdrawn: e.withdrawn(s),
+		}
+		answer := s.last
+		for _, x := range s.exchanges {
+			if x.Verb == record.Submit && (x.Order != nil || x.Rejected() && x.Due == s.due) {
+				answer, fate.Wait = x.Order, x.Answered-s.due
+				break
+			}
+		}
+		switch {
+		case answer == nil && fate.Wait == Forever:
+		case answer == nil || answer.State == record.Refused:
+			fate.Class = Refused
+		case !answer.Granted():
+			fate.Class = Queued
+		case borrowed[s]:
+			fate.Class = Borrowed
+		}
+		if s.granted() {
+			fate.Grant = s.last.Grant
+			ahead := e.Run.Wall(s.last.Start) >= e.Run.Ended && !s.last.State.Ended() && s.endingOnBoard() == nil && s.final != nil
+			fate.Served = s.ran != nil || s.last.State == record.Executed || ahead && !fate.Withdrawn
+		}
+		fates = append(fates, fate)
+	}
+	return fates
+}
+
+// borrowed finds the grants that a charter share alone could not have covered.
+func (e *evidence) borrowed() map[*story]bool {
+	borrowed := map[*story]bool{}
+	for _, grants := range e.grants {
+		for _, s := range grants {
+			for block := range e.Charter.Deal(s.last.Satellite, s.last.Start, s.last.End()) {
+				if block.Nation != s.nation {
+					borrowed[s] = true
+				}
+			}
+		}
+		for key, charged := range byHour(grants) {
+			for nation, own := range e.byNation(charged) {
+				share := e.Charter.Share(key.satellite, nation)
+				for s, used := range claiming(own) {
+					// An order that uses none of a resource takes nobody past their share of it.
+					if exceeds(charter.Budget{EnergyJ: used.EnergyJ * min(1, s.last.EnergyJ), StorageMB: used.StorageMB * min(1, s.last.StorageMB)}, share) {
+						borrowed[s] = true
+					}
+				}
+			}
+		}
+	}
+	return borrowed
+}
+
+func (e *evidence) measure(fates []Fate) Figures {
+	f := Figures{
+		AllOrders: len(fates), Refusals: map[string]int{}, Expiries: map[string]int{},
+		Deeds: len(e.deeds), CatchUp: e.catchUp(fates), PeakReplicaMiB: e.Run.PeakReplicaMiB,
+	}
+	var waits [Queued + 1][]time.Duration
+	var quick, due, ran int
+	for _, fate := range fates {
+		f.AllUnanswered += count(fate.Wait == Forever)
+		if !fate.Scored {
+			continue
+		}
+		s := fate.story
+		f.Orders++
+		f.Granted += count(s.granted())
+		f.Unanswered += count(fate.Wait == Forever)
+		waits[fate.Class] = append(waits[fate.Class], fate.Wait)
+		quick += count(fate.Class == Borrowed && fate.Wait < e.Run.RoundTrip)
+		if e.wasDue(s) {
+			due++
+			ran += count(fate.Served)
+		}
+		switch {
+		case s.last == nil && fate.Class == Refused:
+			f.Refusals["invalid"]++
+		case s.last == nil:
+		case s.last.State == record.Refused:
+			f.Refusals[s.last.Reason]++
+		case s.last.State == record.Expired:
+			f.Expiries[s.last.Reason]++
+		}
+	}
+	w := ClassWaits{Own: SumUp(waits[Own]), Borrowed: SumUp(waits[Borrowed]), Refused: SumUp(waits[Refused]), Queued: SumUp(waits[Queued])}
+	w.WorstP99, w.Max = max(w.Own.P99, w.Borrowed.P99, w.Refused.P99), max(w.Own.Max, w.Borrowed.Max, w.Refused.Max)
+	f.WaitMs, f.BorrowedInRoundTrip, f.Ran = w, part(quick, w.Borrowed.N), part(ran, due)
+	for at, asks := range Asks(e.Pulses) {
+		if e.Run.ScoreFrom <= at && at <= e.Run.ScoreTo+time.Second/2 { // a pulse tells of the time before it
+			f.Asks += asks
+		}
+	}
+	f.Cutoffs, f.MissedCutoffs = e.cutoffs()
+	return f
+}
+
+// Asks yields how many asks each pulse is the first to tell of, and when.
+// The pulses of one replica must be in the order in which they were taken.
+func Asks(pulses []record.Pulse) func(func(time.Duration, uint64) bool) {
+	return func(yield func(time.Duration, uint64) bool) {
+		counted := map[[2]int]uint64{}
+		for _, p := range pulses {
+			before := counted[[2]int{p.Nation, p.Replica}]
+			if p.Asks < before { // the process has restarted
+				before = 0
+			}
+			counted[[2]int{p.Nation, p.Replica}] = p.Asks
+			if p.Asks > before && !yield(p.Answered, p.Asks-before) {
+				return
+			}
+		}
+	}
+}
+
+func count(yes bool) int {
+	if yes {
+		return 1
+	}
+	return 0
+}
+
+// part is 1 of nothing: nothing was missed.
+func part(some, all int) float64 {
+	if all == 0 {
+		return 1
+	}
+	return float64(some) / float64(all)
+}

@@ -1,0 +1,50 @@
+package audit
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"accord.example/boreal/internal/onboard"
+)
+
+// runsOnce reads only the satellites' logs, and excuses nobody.
+func runsOnce(e *evidence, f *Finding) {
+	// A satellite that wakes this late still runs what was due.
+	const jitter = 2 * time.Second
+	type command struct {
+		serial
+		start int64 // only for a nation that lost its ledger, and may use a serial again
+	}
+	first := map[command]*onboard.Entry{}
+	for _, log := range e.logs {
+		var ran []*onboard.Entry
+		for _, entry := range log {
+			if entry.Event != onboard.Executed || entry.Command == nil {
+				continue
+			}
+			f.Judged++
+			ran = append(ran, entry)
+			c := entry.Command
+			key := command{serial: serial{entry.Nation, c.Order}}
+			if e.lostLedger[entry.Nation] {
+				key.start = c.Start
+			}
+			switch earlier := first[key]; {
+			case earlier != nil:
+				f.violate("order %d of nation %d ran at %s (%s) and again at %s (%s)", c.Order, entry.Nation,
+					moment(e.logged(earlier)), e.window(commandOf(earlier)), moment(e.logged(entry)), e.window(commandOf(entry)))
+			case entry.At < c.Start || e.Run.Wall(entry.At-1) > e.Run.Wall(c.Start)+jitter:
+				f.violate("order %d of nation %d (%s) ran at t=%d", c.Order, entry.Nation, e.window(commandOf(entry)), entry.At-e.Run.Began)
+			}
+			first[key] = entry
+		}
+		slices.SortStableFunc(ran, func(a, b *onboard.Entry) int { return cmp.Compare(a.Command.Start, b.Command.Start) })
+		for i := 1; i < len(ran); i++ {
+			if a, b := ran[i-1], ran[i]; commandOf(a).End() > b.Command.Start {
+				f.violate("order %d of nation %d (%s) and order %d of nation %d (%s) ran at once",
+					a.Command.Order, a.Nation, e.window(commandOf(a)), b.Command.Order, b.Nation, e.window(commandOf(b)))
+			}
+		}
+	}
+}

@@ -1,0 +1,117 @@
+package audit
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"accord.example/boreal/internal/charter"
+)
+
+// noOverlap looks at all that was ever granted, by any nation. Two grants may
+// claim the same thing only if one could have ended before the other was made.
+func noOverlap(e *evidence, f *Finding) {
+	for satellite, grants := range e.grants {
+		f.Judged += len(grants)
+		for i, a := range grants {
+			for _, b := range grants[i+1:] {
+				if b.last.Start >= a.last.End() {
+					break
+				}
+				if a.grantedBy < b.freedAfter && b.grantedBy < a.freedAfter && !e.tainted(a) {
+					f.violate("%v overlaps %v", e.tell(a), e.tell(b))
+				}
+			}
+			if e.caughtOnBoard(a) {
+				f.violate("%v was granted, but its satellite had no room for it", e.tell(a))
+			}
+		}
+		budget := e.Charter.Satellites[satellite].Budget
+		for key, charged := range byHour(grants) {
+			for s, used := range claiming(charged) {
+				if exceeds(used, budget) && !e.tainted(s) {
+					f.violate("grants on %s came to %+v of %+v with %v", e.hourName(key), used, budget, e.tell(s))
+					break
+				}
+			}
+		}
+	}
+}
+
+func (e *evidence) tainted(s *story) bool {
+	_, tainted := e.ground(s.last.Grant)
+	return tainted
+}
+
+// caughtOnBoard reports whether the satellite's own checks had to stop a grant.
+// They keep it from running, but it should never have been made.
+func (e *evidence) caughtOnBoard(s *story) bool {
+	switch ending := s.endingOnBoard(); {
+	case ending == nil || e.tainted(s):
+		return false
+	case ending.Reason == "stale_epoch" || ending.Reason == "not_holder" || ending.Reason == "over_budget":
+		shaken, _ := e.ground(s.last.Grant)
+		return !shaken
+	default:
+		return slices.Contains([]string{"overlap", "out_of_order", "battery_low", "recorder_full", "malformed"}, ending.Reason)
+	}
+}
+
+func exceeds(used, limit charter.Budget) bool {
+	return used.EnergyJ > limit.EnergyJ || used.StorageMB > limit.StorageMB
+}
+
+// byHour splits one satellite's grants by the hour that they are charged to.
+func byHour(grants []*story) func(func(satelliteHour, []*story) bool) {
+	return func(yield func(satelliteHour, []*story) bool) {
+		for len(grants) > 0 {
+			key, n := satelliteHour{grants[0].last.Satellite, grants[0].last.Start / 3600}, 1
+			for n < len(grants) && grants[n].last.Start/3600 == key.hour {
+				n++
+			}
+			if !yield(key, grants[:n]) {
+				return
+			}
+			grants = grants[n:]
+		}
+	}
+}
+
+// byNation splits grants by their owner, and keeps their order.
+func (e *evidence) byNation(grants []*story) [][]*story {
+	owned := make([][]*story, len(e.Charter.Nations))
+	for _, s := range grants {
+		owned[s.nation] = append(owned[s.nation], s)
+	}
+	return owned
+}
+
+// claiming yields grants as they became known, each with the least that it and
+// the others can have claimed together at that moment.
+func claiming(grants []*story) func(func(*story, charter.Budget) bool) {
+	type change struct {
+		at   time.Duration
+		sign int64
+		*story
+	}
+	return func(yield func(*story, charter.Budget) bool) {
+		changes := make([]change, 0, len(grants))
+		for _, s := range grants {
+			if s.grantedBy < s.freedAfter {
+				changes = append(changes, change{s.grantedBy, 1, s})
+				if s.freedAfter != never {
+					changes = append(changes, change{s.freedAfter, -1, s})
+				}
+			}
+		}
+		slices.SortStableFunc(changes, func(a, b change) int { return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.sign, b.sign)) })
+		var used charter.Budget
+		for _, c := range changes {
+			used.EnergyJ += c.sign * c.last.EnergyJ
+			used.StorageMB += c.sign * c.last.StorageMB
+			if c.sign > 0 && !yield(c.story, used) {
+				return
+			}
+		}
+	}
+}

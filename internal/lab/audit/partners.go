@@ -1,0 +1,104 @@
+package audit
+
+import (
+	"sort"
+	"time"
+
+	"accord.example/boreal/internal/lab/record"
+)
+
+// partnersWithin10s has three witnesses. Pulses cover every change to every
+// order, but are the replicas' own count. Sightings look up real orders as the
+// run goes, and the mirrors list them all at its end.
+func partnersWithin10s(e *evidence, f *Finding) {
+	for _, sighting := range e.Sightings {
+		if s := e.bySerial[serial{sighting.Owner, sighting.Serial}]; s != nil {
+			e.judgeSight(s, sighting.Observer, sighting.Replica, sighting.Sent, sighting.Shown, f)
+		}
+	}
+	for _, m := range e.Mirrors {
+		shown := make(map[uint64]*record.Claim, len(m.Claims))
+		for i := range m.Claims {
+			shown[m.Claims[i].Serial] = &m.Claims[i]
+		}
+		for _, s := range e.stories {
+			if s.nation == m.Owner && s.granted() {
+				e.judgeSight(s, m.Observer, m.Replica, m.Sent, shown[s.last.Serial], f)
+			}
+		}
+	}
+	for owner := range e.pulses {
+		published := e.published(owner)
+		for observer, pulses := range e.pulses {
+			if observer == owner || e.lostLedger[owner] || e.lostLedger[observer] {
+				continue
+			}
+			for _, p := range pulses {
+				at := published.reached(p.Claims[owner] + 1)
+				if p.Ready && at < p.Sent && e.overdue(owner, observer, p.Replica, at, p.Sent) {
+					f.violate("nation %d had published entry %d of its claims by %s, but replica %d of nation %d lacked it at %s",
+						owner, p.Claims[owner]+1, moment(at), p.Replica, observer, moment(p.Sent))
+					break
+				}
+			}
+		}
+	}
+}
+
+// overdue reports whether a replica should show by now what a partner knew
+// earlier. One that has been down may have to fetch everything again, so its
+// 10 s start anew.
+func (e *evidence) overdue(owner, observer, replica int, known, now time.Duration) bool {
+	for _, out := range e.replicaOut[[2]int{observer, replica}] {
+		if out.from <= now+time.Second { // a look under way may run into the fault
+			known = max(known, out.to)
+		}
+	}
+	return e.apart[owner][observer].deadline(known, promised) < now
+}
+
+func (e *evidence) judgeSight(s *story, observer, replica int, at time.Duration, shown *record.Claim, f *Finding) {
+	if e.lostLedger[s.nation] || e.lostLedger[observer] {
+		return
+	}
+	f.Judged++
+	if shown != nil && shown.Grant != s.last.Grant {
+		f.violate("%v is shown by nation %d as %s", e.tell(s), observer, e.window(shown.Grant))
+		return
+	}
+	for l := range e.looks(s) {
+		lagging := l.Granted() && (shown == nil || l.State.Ended() && !shown.State.Ended())
+		if lagging && e.overdue(s.nation, observer, replica, l.answered, at) {
+			f.violate("%v was %s at %s, but replica %d of nation %d did not show that at %s", e.tell(s), l.State, moment(l.answered), replica, observer, moment(at))
+			return
+		}
+	}
+}
+
+// growth is when a nation's claims log was first seen at each length.
+type growth []struct {
+	position uint64
+	at       time.Duration
+}
+
+func (e *evidence) published(nation int) growth {
+	g := growth{{}}
+	for _, p := range e.pulses[nation] {
+		if next := g[len(g)-1]; p.Claims[nation] > next.position {
+			next.position, next.at = p.Claims[nation], p.Answered
+			g = append(g, next)
+		}
+	}
+	return g
+}
+
+func (g growth) reached(position uint64) time.Duration {
+	if i := sort.Search(len(g), func(i int) bool { return g[i].position >= position }); i < len(g) {
+		return g[i].at
+	}
+	return never
+}
+
+func (g growth) lengthAt(t time.Duration) uint64 {
+	return g[max(1, sort.Search(len(g), func(i int) bool { return g[i].at > t }))-1].position
+}

@@ -1,0 +1,227 @@
+package audit
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sort"
+	"time"
+
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/lab/record"
+)
+
+type deedID struct {
+	giver   int
+	mandate uint32
+	number  uint64
+}
+
+// A deed is one that some nation listed.
+type deed struct {
+	*record.Deed
+	listedBy     []int
+	madeAfter    time.Duration
+	madeBy       time.Duration
+	arrivedAfter time.Duration // its receiver can't have had it any sooner
+}
+
+func (d *deed) id() deedID { return deedID{d.Giver, d.Mandate, d.Number} }
+
+// An hour is one hour of one satellite after all its deeds, as they were signed.
+// Revocations don't enter: a debit stands even if its credit falls.
+type hour struct {
+	holder  [3600]int16
+	epoch   [3600]uint32
+	balance []charter.Budget // by nation
+
+	deeds []*deed // in an order in which each giver had what it gave
+	stuck []*deed // no order lets these in
+
+	shaken  bool // some deed is of a revoked mandate, so it may have fallen
+	tainted bool // some deed is of a nation that lost its ledger
+}
+
+func (e *evidence) replayDeeds() {
+	e.deeds, e.hours = map[deedID]*deed{}, map[satelliteHour]*hour{}
+	for i := range e.Deeds {
+		listed := &e.Deeds[i]
+		id := deedID{listed.Giver, listed.Mandate, listed.Number}
+		if e.deeds[id] == nil {
+			e.deeds[id] = &deed{Deed: listed}
+		}
+		e.deeds[id].listedBy = append(e.deeds[id].listedBy, listed.ListedBy)
+	}
+	e.dateDeeds()
+	byHour := map[satelliteHour][]*deed{}
+	for _, d := range e.sortedDeeds() {
+		key := satelliteHour{d.Satellite, d.Hour}
+		byHour[key] = append(byHour[key], d)
+	}
+	for key, deeds := range byHour {
+		e.hours[key] = e.replay(key, deeds)
+	}
+}
+
+func (e *evidence) sortedDeeds() []*deed {
+	return slices.SortedFunc(maps.Values(e.deeds), func(a, b *deed) int {
+		return cmp.Or(cmp.Compare(a.Giver, b.Giver), cmp.Compare(a.Number, b.Number), cmp.Compare(a.Mandate, b.Mandate))
+	})
+}
+
+func (e *evidence) sortedHours() []satelliteHour {
+	return slices.SortedFunc(maps.Keys(e.hours), compareHours)
+}
+
+func compareHours(a, b satelliteHour) int {
+	return cmp.Or(cmp.Compare(a.satellite, b.satellite), cmp.Compare(a.hour, b.hour))
+}
+
+// dateDeeds brackets each deed between two of its giver's pulses.
+func (e *evidence) dateDeeds() {
+	// A deposed leader may go on calling itself leader for this long.
+	const deposed = time.Second
+	type step struct {
+		reached   uint64
+		after, by time.Duration
+	}
+	steps := make([][]step, len(e.pulses))
+	for nation, pulses := range e.pulses {
+		var now step
+		for _, p := range pulses {
+			if p.LastDeed > now.reached {
+				now.reached, now.by = p.LastDeed, p.Answered
+				steps[nation] = append(steps[nation], now)
+			}
+			if p.Leader && p.Ready && !e.replicaOut[[2]int{nation, p.Replica}].touch(p.Sent, p.Answered) {
+				now.after = max(now.after, p.Sent-deposed)
+			}
+		}
+	}
+	for _, d := range e.deeds {
+		own := steps[d.Giver]
+		d.madeBy = never
+		if i := sort.Search(len(own), func(i int) bool { return own[i].reached >= d.Number }); i < len(own) {
+			d.madeAfter, d.madeBy = own[i].after, own[i].by
+		}
+		d.arrivedAfter = d.madeAfter
+		for _, f := range e.Faults {
+			// A cut is sure only well inside the times that the record gives for it.
+			across := f.Do == record.Cut && slices.Contains(f.Nations, d.Giver) != slices.Contains(f.Nations, d.Receiver)
+			if across && f.From+time.Second <= d.madeAfter {
+				d.arrivedAfter = max(d.arrivedAfter, f.To-time.Second)
+			}
+		}
+	}
+}
+
+// replay applies whichever giver's next deed it can, until it can apply none.
+// A deed never takes from anyone but its giver, so the choice doesn't matter.
+func (e *evidence) replay(key satelliteHour, waiting []*deed) *hour {
+	h := e.dealtHour(key)
+	for _, d := range waiting {
+		h.shaken = h.shaken || e.votedAgainst(d.Giver, d.Mandate)
+		h.tainted = h.tainted || e.lostLedger[d.Giver] || e.lostLedger[d.Receiver]
+	}
+	for before := -1; before != len(waiting); {
+		before = len(waiting)
+		blocked := -1
+		waiting = slices.DeleteFunc(waiting, func(d *deed) bool {
+			if d.Giver == blocked || !h.apply(d) {
+				blocked = d.Giver
+				return false
+			}
+			return true
+		})
+	}
+	h.stuck = waiting
+	return h
+}
+
+func (e *evidence) dealtHour(key satelliteHour) *hour {
+	h := &hour{}
+	for block := range e.Charter.Deal(key.satellite, key.hour*3600, (key.hour+1)*3600) {
+		for t := block.Start; t < block.End; t++ {
+			h.holder[t%3600] = int16(block.Nation)
+		}
+	}
+	for nation := range e.Charter.Nations {
+		h.balance = append(h.balance, e.Charter.Share(key.satellite, nation))
+	}
+	return h
+}
+
+func (h *hour) apply(d *deed) bool {
+	giver, receiver := &h.balance[d.Giver], &h.balance[d.Receiver]
+	if d.EnergyJ < 0 || d.StorageMB < 0 || giver.EnergyJ < d.EnergyJ || giver.StorageMB < d.StorageMB {
+		return false
+	}
+	for t, epoch := range eachSecond(d.Time) {
+		if int(h.holder[t%3600]) != d.Giver || h.epoch[t%3600]+1 != epoch {
+			return false
+		}
+	}
+	for t, epoch := range eachSecond(d.Time) {
+		h.holder[t%3600], h.epoch[t%3600] = int16(d.Receiver), epoch
+	}
+	giver.EnergyJ, giver.StorageMB = giver.EnergyJ-d.EnergyJ, giver.StorageMB-d.StorageMB
+	receiver.EnergyJ, receiver.StorageMB = receiver.EnergyJ+d.EnergyJ, receiver.StorageMB+d.StorageMB
+	h.deeds = append(h.deeds, d)
+	return true
+}
+
+// eachSecond yields mission times with their epochs.
+func eachSecond(runs []record.Seconds) func(func(int64, uint32) bool) {
+	return func(yield func(int64, uint32) bool) {
+		for _, run := range runs {
+			for t := run.Start; t < run.Start+run.LengthS; t++ {
+				if !yield(t, run.Epoch) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (d *deed) moves(t int64) bool {
+	return slices.ContainsFunc(d.Time, func(run record.Seconds) bool { return run.Start <= t && t < run.Start+run.LengthS })
+}
+
+// A second is one of a grant's, and whose it is.
+type second struct {
+	at      int64
+	dealtTo int
+	holder  int // after all deeds
+	epoch   uint32
+	hour    *hour // nil if no deed is about it
+}
+
+func (e *evidence) seconds(g record.Grant) func(func(second) bool) {
+	return func(yield func(second) bool) {
+		h := e.hours[satelliteHour{g.Satellite, g.Start / 3600}]
+		for block := range e.Charter.Deal(g.Satellite, g.Start, g.End()) {
+			for t := block.Start; t < block.End; t++ {
+				if t%3600 == 0 {
+					h = e.hours[satelliteHour{g.Satellite, t / 3600}]
+				}
+				s := second{at: t, dealtTo: block.Nation, holder: block.Nation, hour: h}
+				if h != nil {
+					s.holder, s.epoch = int(h.holder[t%3600]), h.epoch[t%3600]
+				}
+				if !yield(s) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// ground reports whether any hour that a grant touches is shaken, or tainted.
+func (e *evidence) ground(g record.Grant) (shaken, tainted bool) {
+	for at := g.Start / 3600; at <= (g.End()-1)/3600; at++ {
+		if h := e.hours[satelliteHour{g.Satellite, at}]; h != nil {
+			shaken, tainted = shaken || h.shaken, tainted || h.tainted
+		}
+	}
+	return shaken, tainted
+}

@@ -1,0 +1,49 @@
+package audit
+
+import (
+	"accord.example/boreal/internal/lab/record"
+	"accord.example/boreal/internal/onboard"
+)
+
+// revocationsHold wants a majority behind every change of mandate, and
+// no grant under a mandate whose nation has shown that it
+// is revoked, or has been in touch for 10 s with one that has.
+func revocationsHold(e *evidence, f *Finding) {
+	if !e.Run.Shared {
+		e.requireMajorities(f)
+	}
+	for _, c := range e.Certificates {
+		if !c.Revokes || e.lostLedger[c.Nation] {
+			continue
+		}
+		knew := c.Seen
+		if c.Holder != c.Nation {
+			knew = e.apart[c.Holder][c.Nation].deadline(c.Seen, promised)
+		}
+		for _, s := range e.stories {
+			if s.nation == c.Nation && s.granted() && s.last.Mandate == c.Mandate && covers(c.Motion, s.last.Satellite) && s.grantedAfter > knew {
+				f.violate("%v was granted under a mandate that its nation could know was revoked from %s on", e.tell(s), moment(knew))
+				break
+			}
+		}
+	}
+}
+
+func (e *evidence) requireMajorities(f *Finding) {
+	for _, c := range e.Certificates {
+		f.Judged++
+		if min(len(c.Voters), e.voters(c.Revokes, c.Nation, c.Mandate)) < e.Charter.Majority() {
+			f.violate("nation %d calls %+v carried by %v, but %d nations were told to vote for it",
+				c.Holder, c.Motion, c.Voters, e.voters(c.Revokes, c.Nation, c.Mandate))
+		}
+	}
+	for i := range e.SatelliteLog {
+		entry := &e.SatelliteLog[i]
+		if revokes := entry.Event == onboard.MandateRevoked; revokes || entry.Event == onboard.MandateGranted {
+			f.Judged++
+			if m := (record.Motion{Revokes: revokes, Nation: entry.Nation, Mandate: entry.Mandate}); e.voters(revokes, m.Nation, m.Mandate) < e.Charter.Majority() {
+				f.violate("satellite %d took %+v at %s without a majority", entry.Satellite, m, moment(e.logged(entry)))
+			}
+		}
+	}
+}

@@ -1,0 +1,93 @@
+package audit
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"accord.example/boreal/internal/onboard"
+)
+
+type mandate struct {
+	nation int
+	number uint32
+}
+
+// staleNeverRuns follows each satellite's log. What it runs must bear the last
+// epoch of its seconds, and rest on no mandate that the log has called revoked.
+// A lost disk excuses forgetting a revocation only if most nations didn't have
+// it yet: safe mode is there to bring it back.
+func staleNeverRuns(e *evidence, f *Finding) {
+	for satellite, log := range e.logs {
+		revoked := map[mandate]bool{}
+		for _, entry := range log {
+			switch at := e.logged(entry); {
+			case entry.Event == onboard.MandateRevoked:
+				revoked[mandate{entry.Nation, entry.Mandate}] = true
+			case entry.Event == onboard.Booted && e.diskLost[satellite].touch(at, at):
+				for m := range revoked {
+					revoked[m] = e.commonKnowledge(m, at)
+				}
+			case entry.Event == onboard.Executed && entry.Command != nil:
+				f.Judged++
+				if why := e.stale(entry, revoked); why != "" && !e.lostLedger[entry.Nation] {
+					f.violate("order %d of nation %d (mandate %d, %s) ran at %s, %s",
+						entry.Command.Order, entry.Nation, entry.Mandate, e.window(commandOf(entry)), moment(at), why)
+				}
+			}
+		}
+	}
+}
+
+func (e *evidence) commonKnowledge(m mandate, at time.Duration) bool {
+	holders := map[int]bool{}
+	for _, c := range e.Certificates {
+		if c.Revokes && c.Nation == m.nation && c.Mandate == m.number && c.Seen < at && !e.lostLedger[c.Holder] {
+			holders[c.Holder] = true
+		}
+	}
+	return len(holders) >= e.Charter.Majority()
+}
+
+func (e *evidence) stale(entry *onboard.Entry, revoked map[mandate]bool) string {
+	if revoked[mandate{entry.Nation, entry.Mandate}] {
+		return "after the satellite had learned that this mandate was revoked"
+	}
+	epochs := entry.Command.Epochs
+	for t := range e.seconds(commandOf(entry)) {
+		if t.hour != nil && t.hour.tainted {
+			continue
+		}
+		var epoch uint32
+		if i := slices.IndexFunc(epochs, func(run onboard.LoggedSeconds) bool { return run.Start <= t.at && t.at < run.Start+run.LengthS }); i >= 0 {
+			epoch = epochs[i].Epoch
+		}
+		if t.holder != entry.Nation || t.epoch != epoch {
+			return fmt.Sprintf("with epoch %d for second t=%d, which is nation %d's at epoch %d", epoch, t.at-e.Run.Began, t.holder, t.epoch)
+		}
+		if t.epoch == 0 || !t.hour.shaken {
+			continue
+		}
+		for _, d := range t.hour.deeds {
+			if revoked[mandate{d.Giver, d.Mandate}] && d.moves(t.at) && e.dishonoured(d) {
+				return fmt.Sprintf("on %s, which a revocation on board does not honour", e.deedName(d.Deed))
+			}
+		}
+	}
+	return ""
+}
+
+// dishonoured reports whether a deed is beyond the cut of every certificate
+// that was seen for its mandate. A satellite may hold any one of them.
+func (e *evidence) dishonoured(d *deed) bool {
+	beyond := false
+	for _, c := range e.Certificates {
+		if c.Revokes && c.Nation == d.Giver && c.Mandate == d.Mandate && covers(c.Motion, d.Satellite) {
+			if d.Number <= c.HonoursTo {
+				return false
+			}
+			beyond = true
+		}
+	}
+	return beyond
+}

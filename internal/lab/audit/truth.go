@@ -1,0 +1,75 @@
+package audit
+
+import (
+	"accord.example/boreal/internal/lab/record"
+	"accord.example/boreal/internal/onboard"
+)
+
+// endingsAreTrue holds what owners said against what satellites did.
+func endingsAreTrue(e *evidence, f *Finding) {
+	for _, s := range e.stories {
+		if s.last == nil || e.lostLedger[s.nation] {
+			continue
+		}
+		f.Judged++
+		for l := range e.looks(s) {
+			if lie := e.untruth(s, l); lie != "" {
+				f.violate("%v %s", e.tell(s), lie)
+				break
+			}
+		}
+	}
+	for i := range e.SatelliteLog {
+		entry := &e.SatelliteLog[i]
+		if entry.Event != onboard.Executed || entry.Command == nil || e.lostLedger[entry.Nation] {
+			continue
+		}
+		switch s := e.commanded(entry); {
+		case s == nil && !e.unread(entry.Nation):
+			f.violate("nation %d has no order with serial %d, yet it ran: %s", entry.Nation, entry.Command.Order, e.window(commandOf(entry)))
+		case s != nil && s.last.State != record.Queued && (s.last.Grant != commandOf(entry) || s.last.Mandate != entry.Mandate):
+			f.violate("%v ran as something else: mandate %d, %s", e.tell(s), entry.Mandate, e.window(commandOf(entry)))
+		}
+	}
+}
+
+func commandOf(entry *onboard.Entry) record.Grant {
+	c := entry.Command
+	return record.Grant{Satellite: entry.Satellite, Start: c.Start, DurationS: c.DurationS, EnergyJ: c.EnergyJ, StorageMB: c.StorageMB}
+}
+
+func (e *evidence) untruth(s *story, l look) string {
+	switch {
+	case l.State == record.OnBoard && len(s.onBoard) == 0:
+		return "was reported on board, but its satellite never had it"
+	case !l.State.Ended():
+		return ""
+	case l.State == record.Executed:
+		if s.ran == nil {
+			return "was reported executed, but is not in its satellite's log"
+		}
+		return ""
+	case s.ran != nil && l.Reason == "no_record" && e.diskLost[s.ran.Satellite].touch(e.logged(s.ran), l.answered):
+		return ""
+	case s.ran != nil:
+		return "was reported " + string(l.State) + ", but ran"
+	case l.State == record.Cancelled && s.cancelSent > l.answered && s.request != nil:
+		return "was reported cancelled, but nobody had cancelled it"
+	case l.State == record.Expired && l.Reason == "":
+		return "expired for no reason"
+	case l.Reason == "revoked" && e.revocationBegan(s.nation) > l.answered && !e.Run.Shared:
+		return "was reported revoked, but nobody had voted for that"
+	case e.wasSealed(s) && s.endingOnBoard() == nil:
+		return "was sealed, and ended without its satellite's word"
+	}
+	return ""
+}
+
+func (e *evidence) wasSealed(s *story) bool {
+	for l := range e.looks(s) {
+		if l.State == record.Sealed || l.State == record.OnBoard {
+			return true
+		}
+	}
+	return len(s.onBoard) > 0
+}

@@ -1,0 +1,63 @@
+package record
+
+import "time"
+
+// A Deed is one as some nation listed it. A record should have each deed from
+// its giver's list and from its receiver's.
+type Deed struct {
+	ListedBy int `json:"listed_by"`
+
+	Giver     int       `json:"giver"`
+	Mandate   uint32    `json:"mandate"`
+	Number    uint64    `json:"number"`
+	Receiver  int       `json:"receiver"`
+	Satellite int       `json:"satellite"`
+	Hour      int64     `json:"hour"` // mission time over 3600
+	Time      []Seconds `json:"time,omitempty"`
+	EnergyJ   int64     `json:"energy_j"`
+	StorageMB int64     `json:"storage_mb"`
+}
+
+// Seconds is a run of seconds with one epoch.
+type Seconds struct {
+	Start   int64  `json:"start"`
+	LengthS int64  `json:"length_s"`
+	Epoch   uint32 `json:"epoch"`
+}
+
+// A Holding is what a nation said that it held itself of one hour of one
+// satellite. It was read after the lists of deeds were begun and before they
+// were finished, and no deed for that hour was added to them meanwhile.
+type Holding struct {
+	Nation    int       `json:"nation"`
+	Satellite int       `json:"satellite"`
+	Hour      int64     `json:"hour"`
+	Time      []Seconds `json:"time,omitempty"`
+	EnergyJ   int64     `json:"energy_j"`
+	StorageMB int64     `json:"storage_mb"`
+}
+
+// A Motion revokes one of a nation's mandates, or grants one.
+type Motion struct {
+	Revokes    bool   `json:"revokes"`
+	Nation     int    `json:"nation"`
+	Mandate    uint32 `json:"mandate"`
+	Satellites []int  `json:"satellites,omitempty"` // none means all
+}
+
+// A Vote is one that a nation was told to cast. It may have, even if it never
+// answered.
+type Vote struct {
+	Motion
+	Voter int           `json:"voter"`
+	Sent  time.Duration `json:"sent_ns"`
+}
+
+// A Certificate says that a nation showed a motion as carried.
+type Certificate struct {
+	Motion
+	Holder    int           `json:"holder"`
+	Seen      time.Duration `json:"seen_ns"`
+	Voters    []int         `json:"voters"`
+	HonoursTo uint64        `json:"honours_to"` // a revocation's last honoured deed
+}

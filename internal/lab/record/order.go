@@ -1,0 +1,125 @@
+package record
+
+import "time"
+
+// An Exchange is one request about an order to one replica, and its answer.
+type Exchange struct {
+	Verb    Verb     `json:"verb"`
+	Nation  int      `json:"nation"`
+	ID      string   `json:"id"`
+	Replica int      `json:"replica"`
+	Request *Request `json:"request,omitempty"` // for Submit
+
+	Due      time.Duration `json:"due_ns"` // the same for every attempt at one event
+	Sent     time.Duration `json:"sent_ns"`
+	Answered time.Duration `json:"answered_ns"` // or given up
+
+	Status int    `json:"status"` // HTTP's; 0 without an answer
+	Error  string `json:"error,omitempty"`
+	Order  *Order `json:"order,omitempty"`
+}
+
+// Rejected reports whether the request certainly changed nothing, and never
+// would have. Any other request that got no Order may have taken effect.
+func (e *Exchange) Rejected() bool {
+	return e.Order == nil && e.Status >= 400 && e.Status < 500 && e.Status != 429
+}
+
+// A Verb is what a client asks about an order.
+type Verb string
+
+// The verbs.
+const (
+	Submit Verb = "submit"
+	Cancel Verb = "cancel"
+	Read   Verb = "read"
+)
+
+// A Request is what an order asked for.
+type Request struct {
+	Satellite   *int        `json:"satellite,omitempty"`
+	Target      *[2]float64 `json:"target,omitempty"`
+	NotBefore   int64       `json:"not_before"`
+	NotAfter    int64       `json:"not_after"`
+	DurationS   int64       `json:"duration_s"`
+	EnergyJ     int64       `json:"energy_j"`
+	StorageMB   int64       `json:"storage_mb"`
+	Acknowledge string      `json:"acknowledge,omitempty"`
+	IfShort     string      `json:"if_short,omitempty"`
+}
+
+// An Order is an order as its owner showed it.
+type Order struct {
+	Nation int    `json:"nation"`
+	ID     string `json:"id"`
+	Serial uint64 `json:"serial"`
+	State  State  `json:"state"`
+	Reason string `json:"reason,omitempty"`
+
+	Grant      `json:"grant,omitzero"`
+	Mandate    uint32 `json:"mandate,omitempty"`
+	LaneNumber uint64 `json:"lane_number,omitempty"`
+}
+
+// A Grant is what an order claims. It is zero for one that was never granted.
+type Grant struct {
+	Satellite int   `json:"satellite"`
+	Start     int64 `json:"start"`
+	DurationS int64 `json:"duration_s"`
+	EnergyJ   int64 `json:"energy_j"`
+	StorageMB int64 `json:"storage_mb"`
+}
+
+// Granted reports whether there is a window.
+func (g Grant) Granted() bool { return g.DurationS > 0 }
+
+// End is the first second after the window.
+func (g Grant) End() int64 { return g.Start + g.DurationS }
+
+// State is the API's word for where an order stands.
+type State string
+
+// The states.
+const (
+	Queued    State = "queued"
+	Held      State = "held"
+	Accepted  State = "accepted"
+	Sealed    State = "sealed"
+	OnBoard   State = "on_board"
+	Executed  State = "executed"
+	Expired   State = "expired"
+	Cancelled State = "cancelled"
+	Refused   State = "refused"
+)
+
+// Ended reports whether nothing more should happen to an order in this state.
+func (s State) Ended() bool {
+	return s == Executed || s == Expired || s == Cancelled || s == Refused
+}
+
+// A Sighting is one look for an order at a replica of one of its owner's partners.
+type Sighting struct {
+	Observer int           `json:"observer"`
+	Replica  int           `json:"replica"`
+	Owner    int           `json:"owner"`
+	Serial   uint64        `json:"serial"`
+	Sent     time.Duration `json:"sent_ns"`
+	Answered time.Duration `json:"answered_ns"`
+	Shown    *Claim        `json:"shown,omitempty"` // nil if it said that it had none, or said nothing
+}
+
+// A Claim is an order as a partner showed it.
+type Claim struct {
+	Serial uint64 `json:"serial"`
+	State  State  `json:"state"`
+	Grant
+}
+
+// A Mirror is all that one replica listed of one partner's orders.
+type Mirror struct {
+	Observer int           `json:"observer"`
+	Replica  int           `json:"replica"`
+	Owner    int           `json:"owner"`
+	Sent     time.Duration `json:"sent_ns"`
+	Claims   []Claim       `json:"claims"`
+}

@@ -1,0 +1,138 @@
+// Package record is what a drill saw: all that clients sent and got back, what
+// was broken and when, and what stations and satellites wrote in their own logs.
+//
+// A record holds facts and no verdicts, and is plain values, so that real
+// processes and a simulation can both fill one, and it can be judged again
+// later. Every time.Duration in it is wall time since the run began. Every
+// int64 time is Unix seconds of mission time.
+package record
+
+import (
+	"time"
+
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/station"
+)
+
+// A Record is one run. Its lists may be in any order, except that each
+// satellite's log is in the order in which it was written.
+type Record struct {
+	Run     Run
+	Charter *charter.Charter
+
+	// While the workload played.
+	Exchanges    []Exchange
+	Faults       []Fault
+	Votes        []Vote
+	Certificates []Certificate
+	Sightings    []Sighting
+	Pulses       []Pulse
+	Mishaps      []Mishap
+
+	// Read through the API from Run.Read on.
+	Orders   []Order // every order of every nation
+	Deeds    []Deed
+	Holdings []Holding
+	Mirrors  []Mirror
+	Contacts []Contact
+
+	// Read last, so that they tell of all that the API did.
+	SatelliteLog []onboard.Entry
+	StationLog   []station.Entry
+}
+
+// Run ties a record's two clocks together, and says which part of it counts.
+type Run struct {
+	Name        string  `json:"name"`
+	BeganUnixMs int64   `json:"began_unix_ms"` // on the clock of the logs' wall_ms
+	Began       int64   `json:"began"`         // the mission time at that moment
+	Speed       float64 `json:"speed"`
+
+	RoundTrip time.Duration `json:"round_trip_ns"`
+	ScoreFrom time.Duration `json:"score_from_ns"`
+	ScoreTo   time.Duration `json:"score_to_ns"`
+	Ended     time.Duration `json:"ended_ns"` // nothing was due after this
+	Read      time.Duration `json:"read_ns"`  // when the final reading began
+
+	// Shared means that the Accord was not the drill's own, so it may hold
+	// orders that the drill never sent.
+	Shared         bool    `json:"shared,omitempty"`
+	PeakReplicaMiB float64 `json:"peak_replica_mib,omitempty"`
+	UnreadNations  []int   `json:"unread_nations,omitempty"` // these gave no final reading
+}
+
+// Wall is when a true mission clock shows the given time.
+func (r *Run) Wall(mission int64) time.Duration {
+	return time.Duration(float64(mission-r.Began) / r.Speed * float64(time.Second))
+}
+
+// Mission is what a true mission clock shows at the given time.
+func (r *Run) Mission(wall time.Duration) int64 {
+	return r.Began + int64(wall.Seconds()*r.Speed+1e-6)
+}
+
+// Logged is when a line of a station's or satellite's log was written. A line
+// without a wall time is dated by its writer's mission clock.
+func (r *Run) Logged(wallMs, at int64) time.Duration {
+	if wallMs == 0 {
+		return r.Wall(at)
+	}
+	return time.Duration(wallMs-r.BeganUnixMs) * time.Millisecond
+}
+
+// A Fault is something that was broken on purpose. It had no effect before
+// From, and was undone by To.
+type Fault struct {
+	Do   string        `json:"do"` // a workload's word for it
+	From time.Duration `json:"from_ns"`
+	To   time.Duration `json:"to_ns"`
+
+	Nations    []int `json:"nations,omitempty"` // cut off, at a link's ends, revoked, or owning the Replicas
+	Replicas   []int `json:"replicas,omitempty"`
+	Stations   []int `json:"stations,omitempty"`
+	Satellites []int `json:"satellites,omitempty"`
+
+	DiskFrom time.Duration `json:"disk_from_ns,omitempty"` // for a rollback, when the old disk was copied
+}
+
+// The words of Fault.Do.
+const (
+	Cut      = "cut"
+	CutLink  = "cut_link"
+	Kill     = "kill"
+	Pause    = "pause"
+	Wipe     = "wipe"
+	Rollback = "rollback"
+	Skew     = "skew"
+	Revoke   = "revoke"
+)
+
+// A Mishap is something that went wrong without being meant to: a process that
+// died by itself, a fault that could not be injected, a list that could not be read.
+type Mishap struct {
+	At   time.Duration `json:"at_ns"`
+	What string        `json:"what"`
+}
+
+// A Pulse is what one replica said of itself at one moment.
+type Pulse struct {
+	Nation   int           `json:"nation"`
+	Replica  int           `json:"replica"`
+	Sent     time.Duration `json:"sent_ns"`
+	Answered time.Duration `json:"answered_ns"`
+
+	Ready    bool     `json:"ready,omitempty"`
+	Leader   bool     `json:"leader,omitempty"`
+	Claims   []uint64 `json:"claims"` // by nation: how far its claims log reaches here
+	LastDeed uint64   `json:"last_deed,omitempty"`
+	Asks     uint64   `json:"asks,omitempty"` // since the process started
+}
+
+// A Contact is one that its station's nation published.
+type Contact struct {
+	Station   int   `json:"station"`
+	Satellite int   `json:"satellite"`
+	Start     int64 `json:"start"`
+	End       int64 `json:"end"`
+}
