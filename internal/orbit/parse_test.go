@@ -1,0 +1,105 @@
+package orbit
+
+import (
+	"strings"
+	"testing"
+	"time"
+)
+
+// One invented orbit, in every form.
+const (
+	tleFirst  = "1 90001U 27001A   27032.50000000  .00000100  00000-0 -12345-4 0  9990"
+	tleSecond = "2 90001  98.2000 120.5000 0012000  90.0000 270.2500 14.57000000   105"
+	keywords  = `CCSDS_OMM_VERS = 2.0
+COMMENT made up = for a test
+OBJECT_NAME = TERN 1
+MEAN_ELEMENT_THEORY = SGP/SGP4
+EPOCH = 2027-032T12:00:00.000
+MEAN_MOTION = 14.57 [rev/day]
+ECCENTRICITY = .0012
+INCLINATION = 98.2 [deg]
+RA_OF_ASC_NODE = 120.5
+ARG_OF_PERICENTER = 90
+MEAN_ANOMALY = 270.25
+BSTAR = -.12345E-4
+`
+	jsonObject = `{"OBJECT_NAME": "TERN 1", "EPOCH": "2027-02-01T12:00:00Z", "MEAN_MOTION": "14.57", "ECCENTRICITY": 0.0012,
+ "INCLINATION": 98.2, "RA_OF_ASC_NODE": 120.5, "ARG_OF_PERICENTER": 90, "MEAN_ANOMALY": 270.25, "BSTAR": -1.2345e-5, "REF_FRAME": null}`
+	xmlMessage = `<omm><body><OBJECT_NAME>TERN 1</OBJECT_NAME><EPOCH>2027-02-01T12:00:00</EPOCH>
+<MEAN_MOTION units="rev/day">14.57</MEAN_MOTION><ECCENTRICITY>.0012</ECCENTRICITY><INCLINATION>98.2</INCLINATION>
+<RA_OF_ASC_NODE>120.5</RA_OF_ASC_NODE><ARG_OF_PERICENTER>90</ARG_OF_PERICENTER><MEAN_ANOMALY>270.25</MEAN_ANOMALY>
+<BSTAR>-1.2345E-5</BSTAR></body></omm>`
+	csvHeader = "OBJECT_NAME,EPOCH,MEAN_MOTION,ECCENTRICITY,INCLINATION,RA_OF_ASC_NODE,ARG_OF_PERICENTER,MEAN_ANOMALY,BSTAR\n"
+	csvRow    = "TERN 1,2027-02-01T12:00:00.000000,14.57,.0012,98.2,120.5,90,270.25,-.12345E-4\n"
+)
+
+var tern = Elements{time.Date(2027, 2, 1, 12, 0, 0, 0, time.UTC), 98.2, 120.5, 0.0012, 90, 270.25, 14.57, -1.2345e-5}
+
+var forms = []struct {
+	text, name string
+	count      int
+}{
+	{tleFirst + "\n" + tleSecond, "norad-90001", 1},
+	{strings.Repeat("0 TERN 1  \r\n"+tleFirst+"\r\n"+tleSecond+"\r\n", 2), "TERN 1", 2},
+	{keywords + keywords, "TERN 1", 2},
+	{jsonObject, "TERN 1", 1},
+	{"[" + jsonObject + "," + jsonObject + "]", "TERN 1", 2},
+	{`<?xml version="1.0"?><ndm>` + xmlMessage + xmlMessage + "</ndm>", "TERN 1", 2},
+	{"\uFEFF" + csvHeader + csvRow + csvRow, "TERN 1", 2},
+}
+
+func TestEveryFormGivesTheSameElements(t *testing.T) {
+	for _, form := range forms {
+		entries, err := Parse([]byte(form.text))
+		if err != nil || len(entries) != form.count {
+			t.Fatalf("%d entries and error %v from\n%s", len(entries), err, form.text)
+		}
+		for _, entry := range entries {
+			if entry != (Entry{form.name, tern}) {
+				t.Errorf("got %v from\n%s", entry, form.text)
+			}
+		}
+	}
+}
+
+func TestBadFilesSayWhatIsWrong(t *testing.T) {
+	for _, bad := range []struct{ text, want string }{
+		{"", "no TLE or OMM"},
+		{"some\nprose\n", "line 2: expected the first line"},
+		{tleFirst, "ends in the middle"},
+		{tleFirst + "\n" + tleSecond[:60], "69 columns"},
+		{tleFirst + "\n" + strings.Replace(tleSecond, "98.2", "98.3", 1), "checksum"},
+		{tleFirst + "\n" + strings.Replace(tleSecond, "90001", "90010", 1), "different satellites"},
+		{tleFirst + "\n" + strings.Replace(tleSecond, "98.2000", "98.2x00", 1), "the inclination must be a number"},
+		{strings.Replace(keywords, "14.57", "2.005", 1), "only near-Earth"},
+		{strings.Replace(keywords, "14.57", "NaN", 1), "the mean motion is NaN"},
+		{strings.Replace(keywords, "SGP/SGP4", "DSST", 1), "only SGP4"},
+		{strings.Replace(keywords, "BSTAR", "BTERM", 1), "BSTAR must be a number"},
+		{strings.Replace(keywords, "2027-032", "soon", 1), "EPOCH must be a time"},
+		{"[1]", "not an OMM"},
+		{"<omm>", "not an OMM"},
+		{csvHeader + "a,b\n", "not an OMM"},
+	} {
+		if _, err := Parse([]byte(bad.text)); err == nil || !strings.Contains(err.Error(), bad.want) {
+			t.Errorf("want %q, got %v from\n%s", bad.want, err, bad.text)
+		}
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	for _, form := range forms {
+		f.Add([]byte(form.text))
+	}
+	f.Fuzz(func(t *testing.T, text []byte) {
+		entries, _ := Parse(text)
+		for _, entry := range entries {
+			// Whatever is accepted can be searched, even years from its epoch.
+			from := entry.Elements.Epoch.Unix() + 100_000_000
+			for _, pass := range NewPropagator(entry.Elements).Passes([]Site{{10, 50, 0}}, from, from+7200) {
+				if pass.Start < from || pass.End < pass.Start {
+					t.Errorf("a pass from %d to %d", pass.Start, pass.End)
+				}
+			}
+		}
+	})
+}

@@ -1,0 +1,109 @@
+package orbit
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+)
+
+const tleColumns = 69
+
+func parseTLEs(text []byte) ([]Entry, error) {
+	var entries []Entry
+	var name, first string
+	number := 0
+	for line := range strings.Lines(string(text)) {
+		number++
+		line = strings.TrimSpace(line)
+		switch {
+		case line == "" || line[0] == '#':
+		case first != "":
+			elements, err := parseTLE(first, line)
+			if err != nil {
+				return nil, fmt.Errorf("the TLE that ends on line %d: %w", number, err)
+			}
+			if name == "" {
+				name = catalogueName(first[2:7])
+			}
+			entries = append(entries, Entry{name, elements})
+			name, first = "", ""
+		case strings.HasPrefix(line, "1 ") && len(line) > 24: // a name has at most 24 characters
+			first = line
+		case name == "":
+			name = strings.TrimPrefix(line, "0 ")
+		default:
+			return nil, fmt.Errorf("line %d: expected the first line of a TLE, which starts with 1", number)
+		}
+	}
+	if name != "" || first != "" {
+		return nil, errors.New("the file ends in the middle of a TLE")
+	}
+	return entries, nil
+}
+
+func catalogueName(number string) string { return "norad-" + strings.TrimLeft(number, " 0") }
+
+func parseTLE(first, second string) (Elements, error) {
+	if err := errors.Join(checkLine('1', first), checkLine('2', second)); err != nil {
+		return Elements{}, err
+	}
+	if first[2:7] != second[2:7] {
+		return Elements{}, fmt.Errorf("its lines are for different satellites, %q and %q", first[2:7], second[2:7])
+	}
+	var numbers numberReader
+	year, day := numbers.read("the epoch's year", first[18:20]), numbers.read("the epoch's day", first[20:32])
+	elements := Elements{
+		InclinationDeg: numbers.read("the inclination", second[8:16]),
+		NodeDeg:        numbers.read("the ascending node", second[17:25]),
+		Eccentricity:   numbers.read("the eccentricity", "."+strings.ReplaceAll(second[26:33], " ", "0")),
+		PerigeeDeg:     numbers.read("the argument of perigee", second[34:42]),
+		AnomalyDeg:     numbers.read("the mean anomaly", second[43:51]),
+		MotionRevDay:   numbers.read("the mean motion", second[52:63]),
+		// A sign, five digits after an implied point, and a power of ten.
+		Drag: numbers.read("the drag term", first[53:54]+"."+first[54:59]+"e"+strings.TrimSpace(first[59:61])),
+	}
+	if numbers.err != nil {
+		return Elements{}, numbers.err
+	}
+	if !(year >= 0 && day >= 1 && day < 367) {
+		return Elements{}, fmt.Errorf("the epoch %q is not a year and a day of that year", first[18:32])
+	}
+	if year < 57 { // two digits stand for 1957 to 2056
+		year += 100
+	}
+	sinceNewYear := time.Duration(math.Round((day-1)*86400e6)) * time.Microsecond
+	elements.Epoch = time.Date(1900+int(year), 1, 1, 0, 0, 0, 0, time.UTC).Add(sinceNewYear)
+	return elements, nil
+}
+
+func checkLine(number byte, line string) error {
+	if len(line) < tleColumns || line[0] != number {
+		return fmt.Errorf("its line %c must start with %[1]c and have %d columns", number, tleColumns)
+	}
+	sum := 0
+	for _, c := range []byte(line[:tleColumns-1]) {
+		if c >= '0' && c <= '9' {
+			sum += int(c - '0')
+		} else if c == '-' {
+			sum++
+		}
+	}
+	if line[tleColumns-1] != byte('0'+sum%10) {
+		return fmt.Errorf("its line %c fails its checksum; copy it again", number)
+	}
+	return nil
+}
+
+// A numberReader reads many fields and keeps the first error.
+type numberReader struct{ err error }
+
+func (r *numberReader) read(name, text string) float64 {
+	value, err := strconv.ParseFloat(strings.TrimSpace(text), 64)
+	if err != nil && r.err == nil {
+		r.err = fmt.Errorf("%s must be a number, and is %.40q", name, text)
+	}
+	return value
+}
