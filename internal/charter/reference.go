@@ -124,7 +124,7 @@ func referenceStation(i, nations, stations int) Station {
 // number of satellites evenly. Imagers are about sun-synchronous.
 func referenceOrbit(i int, kind Kind, start time.Time) orbit.Elements {
 	stride := func(step float64) float64 { return math.Mod(float64(i)*step, 1) }
-	altitudeKm := 660 + 130*stride(math.Sqrt2)
+	altitudeKm := 645 + 135*stride(math.Sqrt2) // the flattened Earth is some 11 km further off, on average
 	inclinationDeg := 86.4
 	if kind == Imaging {
 		inclinationDeg = 98 + (altitudeKm-650)/250

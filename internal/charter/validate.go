@@ -9,6 +9,8 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"accord.example/boreal/internal/orbit"
 )
 
 // The limits keep every product of a budget, a share and a count of hours far
@@ -25,8 +27,12 @@ const (
 
 // Validate reports what would stop an Accord from running on this charter. It
 // doesn't look at signatures, and lets addresses be empty.
-func (c *Charter) Validate() error {
-	var p problems
+func (c *Charter) Validate() error { return c.validate(&problems{}) }
+
+// ValidateDraft is Validate for a charter that may still lack keys.
+func (c *Charter) ValidateDraft() error { return c.validate(&problems{draft: true}) }
+
+func (c *Charter) validate(p *problems) error {
 	const where = "the charter"
 	if c.Version != Version {
 		return versionError(c.Version)
@@ -49,7 +55,7 @@ func (c *Charter) Validate() error {
 		p.station(fmt.Sprintf("station %d (%s)", i, station.Name), station, len(c.Nations))
 	}
 	for i, satellite := range c.Satellites {
-		p.satellite(fmt.Sprintf("satellite %d (%s)", i, satellite.Name), satellite)
+		p.satellite(fmt.Sprintf("satellite %d (%s)", i, satellite.Name), satellite, c.Start.Unix())
 	}
 	return p.err()
 }
@@ -60,6 +66,7 @@ func versionError(version int) error {
 
 // problems gathers what is wrong, so that one run shows much of it.
 type problems struct {
+	draft bool
 	first []error
 	more  int
 	taken map[[2]string]string // who has each name and key
@@ -110,13 +117,15 @@ func (p *problems) station(where string, s Station, nations int) {
 	p.key(where, s.Key)
 }
 
-func (p *problems) satellite(where string, s Satellite) {
+func (p *problems) satellite(where string, s Satellite, startS int64) {
 	p.name(where, "satellite", s.Name)
 	if s.Kind != Imaging && s.Kind != Relay {
 		p.add(where, "%v is neither imaging nor relay", s.Kind)
 	}
 	if err := s.Orbit.Validate(); err != nil {
 		p.add(where, "orbit: %w", err)
+	} else if _, err := orbit.NewPropagator(s.Orbit).Position(startS); err != nil {
+		p.add(where, "orbit: by the charter's start %w; use newer elements", err)
 	}
 	p.address(where, s.Address)
 	p.key(where, s.Key)
@@ -172,7 +181,9 @@ func (p *problems) name(where, noun, name string) {
 func (p *problems) key(where string, key ed25519.PublicKey) {
 	switch len(key) {
 	case 0:
-		p.add(where, "there is no key; its owner adds one with `boreal keys new --charter`")
+		if !p.draft {
+			p.add(where, "there is no key; its owner adds one with `boreal keys new --charter`")
+		}
 	case ed25519.PublicKeySize:
 		p.unique(where, "key", string(key))
 	default:
