@@ -10,7 +10,7 @@ lint:
 
 # Needs protoc (Debian's protobuf-compiler).
 generate:
-	protoc --plugin=protoc-gen-go="$$(go tool -n protoc-gen-go)" \
+	@protoc --plugin=protoc-gen-go="$$(go tool -n protoc-gen-go)" \
 		--plugin=protoc-gen-go-grpc="$$(go tool -n protoc-gen-go-grpc)" \
 		--plugin=protoc-gen-go-vtproto="$$(go tool -n protoc-gen-go-vtproto)" \
 		--go_out=paths=source_relative:. --go-grpc_out=paths=source_relative:. \

@@ -145,3 +145,13 @@ func Minus(a, b charter.Budget) charter.Budget {
 func Covers(have, need charter.Budget) bool {
 	return have.EnergyJ >= need.EnergyJ && have.StorageMB >= need.StorageMB
 }
+
+// NotNegative raises negative amounts to zero.
+func NotNegative(b charter.Budget) charter.Budget {
+	return charter.Budget{EnergyJ: max(b.EnergyJ, 0), StorageMB: max(b.StorageMB, 0)}
+}
+
+// Least returns the smaller energy and the smaller storage.
+func Least(a, b charter.Budget) charter.Budget {
+	return charter.Budget{EnergyJ: min(a.EnergyJ, b.EnergyJ), StorageMB: min(a.StorageMB, b.StorageMB)}
+}

@@ -143,7 +143,7 @@ func (p *page) judge(d *Deed) (Standing, error) {
 	if giver.last.Mandate == d.ID.Mandate && giver.last != d.After {
 		return Fallen, ErrDoubleDealing
 	}
-	if !Covers(notNegative(funds), d.Budget) {
+	if !Covers(NotNegative(funds), d.Budget) {
 		return Fallen, ErrUnfunded
 	}
 	for _, given := range d.Time {
@@ -203,8 +203,4 @@ func (p *page) split(t int64) {
 		p.timeline = slices.Insert(p.timeline, i, p.timeline[i])
 		p.timeline[i].End, p.timeline[i+1].Start = t, t
 	}
-}
-
-func notNegative(b charter.Budget) charter.Budget {
-	return charter.Budget{EnergyJ: max(b.EnergyJ, 0), StorageMB: max(b.StorageMB, 0)}
 }

@@ -856,6 +856,67 @@ func (x *Heard) GetDeed() uint64 {
 	return 0
 }
 
+// Terms say what a nation will not lend, so that nobody waits for it in vain.
+type Terms struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	ReservePercent    int64                  `protobuf:"varint,1,opt,name=reserve_percent,json=reservePercent,proto3" json:"reserve_percent,omitempty"` // of its charter share
+	RefusedPartners   []int32                `protobuf:"varint,2,rep,packed,name=refused_partners,json=refusedPartners,proto3" json:"refused_partners,omitempty"`
+	RefusedSatellites []int32                `protobuf:"varint,3,rep,packed,name=refused_satellites,json=refusedSatellites,proto3" json:"refused_satellites,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *Terms) Reset() {
+	*x = Terms{}
+	mi := &file_internal_msg_authority_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Terms) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Terms) ProtoMessage() {}
+
+func (x *Terms) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_msg_authority_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Terms.ProtoReflect.Descriptor instead.
+func (*Terms) Descriptor() ([]byte, []int) {
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Terms) GetReservePercent() int64 {
+	if x != nil {
+		return x.ReservePercent
+	}
+	return 0
+}
+
+func (x *Terms) GetRefusedPartners() []int32 {
+	if x != nil {
+		return x.RefusedPartners
+	}
+	return nil
+}
+
+func (x *Terms) GetRefusedSatellites() []int32 {
+	if x != nil {
+		return x.RefusedSatellites
+	}
+	return nil
+}
+
 // A Notice is one entry of a nation's authority log.
 type Notice struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -866,6 +927,7 @@ type Notice struct {
 	//	*Notice_Certificate
 	//	*Notice_Timetable
 	//	*Notice_Heard
+	//	*Notice_Terms
 	About         isNotice_About `protobuf_oneof:"about"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -873,7 +935,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_internal_msg_authority_proto_msgTypes[10]
+	mi := &file_internal_msg_authority_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +947,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[10]
+	mi := &file_internal_msg_authority_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +960,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{10}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Notice) GetAbout() isNotice_About {
@@ -953,6 +1015,15 @@ func (x *Notice) GetHeard() *Heard {
 	return nil
 }
 
+func (x *Notice) GetTerms() *Terms {
+	if x != nil {
+		if x, ok := x.About.(*Notice_Terms); ok {
+			return x.Terms
+		}
+	}
+	return nil
+}
+
 type isNotice_About interface {
 	isNotice_About()
 }
@@ -977,6 +1048,10 @@ type Notice_Heard struct {
 	Heard *Heard `protobuf:"bytes,5,opt,name=heard,proto3,oneof"`
 }
 
+type Notice_Terms struct {
+	Terms *Terms `protobuf:"bytes,6,opt,name=terms,proto3,oneof"`
+}
+
 func (*Notice_Deed) isNotice_About() {}
 
 func (*Notice_Vote) isNotice_About() {}
@@ -986,6 +1061,8 @@ func (*Notice_Certificate) isNotice_About() {}
 func (*Notice_Timetable) isNotice_About() {}
 
 func (*Notice_Heard) isNotice_About() {}
+
+func (*Notice_Terms) isNotice_About() {}
 
 // A Claim is what partners may know of a granted order. It is published whole
 // when the order is granted and whenever its state changes.
@@ -1005,7 +1082,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_internal_msg_authority_proto_msgTypes[11]
+	mi := &file_internal_msg_authority_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1094,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[11]
+	mi := &file_internal_msg_authority_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1107,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{11}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Claim) GetOrder() uint64 {
@@ -1099,7 +1176,7 @@ type Claims struct {
 
 func (x *Claims) Reset() {
 	*x = Claims{}
-	mi := &file_internal_msg_authority_proto_msgTypes[12]
+	mi := &file_internal_msg_authority_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1188,7 @@ func (x *Claims) String() string {
 func (*Claims) ProtoMessage() {}
 
 func (x *Claims) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[12]
+	mi := &file_internal_msg_authority_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1201,7 @@ func (x *Claims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claims.ProtoReflect.Descriptor instead.
 func (*Claims) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{12}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Claims) GetClaims() []*Claim {
@@ -1152,7 +1229,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_internal_msg_authority_proto_msgTypes[13]
+	mi := &file_internal_msg_authority_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1241,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[13]
+	mi := &file_internal_msg_authority_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1254,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{13}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Head) GetNation() int32 {
@@ -1237,7 +1314,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_msg_authority_proto_msgTypes[14]
+	mi := &file_internal_msg_authority_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1326,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[14]
+	mi := &file_internal_msg_authority_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1339,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{14}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Chunk) GetAfter() uint64 {
@@ -1293,7 +1370,7 @@ func (x *Chunk) GetPrevious() []byte {
 	return nil
 }
 
-// An Ask tells a partner what a nation wants. Each replaces the last.
+// An Ask is all that a nation wants of one partner for orders that are waiting.
 type Ask struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Wants         []*Want                `protobuf:"bytes,1,rep,name=wants,proto3" json:"wants,omitempty"`
@@ -1303,7 +1380,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_internal_msg_authority_proto_msgTypes[15]
+	mi := &file_internal_msg_authority_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1392,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[15]
+	mi := &file_internal_msg_authority_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1405,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{15}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Ask) GetWants() []*Want {
@@ -1338,23 +1415,21 @@ func (x *Ask) GetWants() []*Want {
 	return nil
 }
 
-// A Want is a nation's unmet or expected demand on one hour of one satellite.
+// A Want is quota that is lacking in one hour of one satellite.
 type Want struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Satellite     int32                  `protobuf:"varint,1,opt,name=satellite,proto3" json:"satellite,omitempty"`
 	Hour          int64                  `protobuf:"varint,2,opt,name=hour,proto3" json:"hour,omitempty"`
-	Within        []*Span                `protobuf:"bytes,3,rep,name=within,proto3" json:"within,omitempty"`                      // where seconds would be of use
-	LongestS      int64                  `protobuf:"varint,4,opt,name=longest_s,json=longestS,proto3" json:"longest_s,omitempty"` // the longest single order
-	Seconds       int64                  `protobuf:"varint,5,opt,name=seconds,proto3" json:"seconds,omitempty"`
-	EnergyJ       int64                  `protobuf:"varint,6,opt,name=energy_j,json=energyJ,proto3" json:"energy_j,omitempty"`
-	StorageMb     int64                  `protobuf:"varint,7,opt,name=storage_mb,json=storageMb,proto3" json:"storage_mb,omitempty"`
+	Time          []*Span                `protobuf:"bytes,3,rep,name=time,proto3" json:"time,omitempty"`
+	EnergyJ       int64                  `protobuf:"varint,4,opt,name=energy_j,json=energyJ,proto3" json:"energy_j,omitempty"`
+	StorageMb     int64                  `protobuf:"varint,5,opt,name=storage_mb,json=storageMb,proto3" json:"storage_mb,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Want) Reset() {
 	*x = Want{}
-	mi := &file_internal_msg_authority_proto_msgTypes[16]
+	mi := &file_internal_msg_authority_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1441,7 @@ func (x *Want) String() string {
 func (*Want) ProtoMessage() {}
 
 func (x *Want) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[16]
+	mi := &file_internal_msg_authority_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1454,7 @@ func (x *Want) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Want.ProtoReflect.Descriptor instead.
 func (*Want) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{16}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Want) GetSatellite() int32 {
@@ -1396,25 +1471,11 @@ func (x *Want) GetHour() int64 {
 	return 0
 }
 
-func (x *Want) GetWithin() []*Span {
+func (x *Want) GetTime() []*Span {
 	if x != nil {
-		return x.Within
+		return x.Time
 	}
 	return nil
-}
-
-func (x *Want) GetLongestS() int64 {
-	if x != nil {
-		return x.LongestS
-	}
-	return 0
-}
-
-func (x *Want) GetSeconds() int64 {
-	if x != nil {
-		return x.Seconds
-	}
-	return 0
 }
 
 func (x *Want) GetEnergyJ() int64 {
@@ -1442,7 +1503,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_internal_msg_authority_proto_msgTypes[17]
+	mi := &file_internal_msg_authority_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1454,7 +1515,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[17]
+	mi := &file_internal_msg_authority_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1467,7 +1528,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{17}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Span) GetStart() int64 {
@@ -1542,13 +1603,18 @@ const file_internal_msg_authority_proto_rawDesc = "" +
 	"\bcontacts\x18\x02 \x03(\v2\x0f.boreal.ContactR\bcontacts\"1\n" +
 	"\x05Heard\x12\x14\n" +
 	"\x05giver\x18\x01 \x01(\x05R\x05giver\x12\x12\n" +
-	"\x04deed\x18\x02 \x01(\x04R\x04deed\"\xf0\x01\n" +
+	"\x04deed\x18\x02 \x01(\x04R\x04deed\"\x8a\x01\n" +
+	"\x05Terms\x12'\n" +
+	"\x0freserve_percent\x18\x01 \x01(\x03R\x0ereservePercent\x12)\n" +
+	"\x10refused_partners\x18\x02 \x03(\x05R\x0frefusedPartners\x12-\n" +
+	"\x12refused_satellites\x18\x03 \x03(\x05R\x11refusedSatellites\"\x97\x02\n" +
 	"\x06Notice\x12$\n" +
 	"\x04deed\x18\x01 \x01(\v2\x0e.boreal.SignedH\x00R\x04deed\x12$\n" +
 	"\x04vote\x18\x02 \x01(\v2\x0e.boreal.SignedH\x00R\x04vote\x127\n" +
 	"\vcertificate\x18\x03 \x01(\v2\x13.boreal.CertificateH\x00R\vcertificate\x121\n" +
 	"\ttimetable\x18\x04 \x01(\v2\x11.boreal.TimetableH\x00R\ttimetable\x12%\n" +
-	"\x05heard\x18\x05 \x01(\v2\r.boreal.HeardH\x00R\x05heardB\a\n" +
+	"\x05heard\x18\x05 \x01(\v2\r.boreal.HeardH\x00R\x05heard\x12%\n" +
+	"\x05terms\x18\x06 \x01(\v2\r.boreal.TermsH\x00R\x05termsB\a\n" +
 	"\x05about\"\xf0\x01\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x1c\n" +
@@ -1577,16 +1643,14 @@ const file_internal_msg_authority_proto_rawDesc = "" +
 	"\x04head\x18\x03 \x01(\v2\x0e.boreal.SignedR\x04head\x12\x1a\n" +
 	"\bprevious\x18\x04 \x01(\fR\bprevious\")\n" +
 	"\x03Ask\x12\"\n" +
-	"\x05wants\x18\x01 \x03(\v2\f.boreal.WantR\x05wants\"\xcf\x01\n" +
+	"\x05wants\x18\x01 \x03(\v2\f.boreal.WantR\x05wants\"\x94\x01\n" +
 	"\x04Want\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x12\n" +
-	"\x04hour\x18\x02 \x01(\x03R\x04hour\x12$\n" +
-	"\x06within\x18\x03 \x03(\v2\f.boreal.SpanR\x06within\x12\x1b\n" +
-	"\tlongest_s\x18\x04 \x01(\x03R\blongestS\x12\x18\n" +
-	"\aseconds\x18\x05 \x01(\x03R\aseconds\x12\x19\n" +
-	"\benergy_j\x18\x06 \x01(\x03R\aenergyJ\x12\x1d\n" +
+	"\x04hour\x18\x02 \x01(\x03R\x04hour\x12 \n" +
+	"\x04time\x18\x03 \x03(\v2\f.boreal.SpanR\x04time\x12\x19\n" +
+	"\benergy_j\x18\x04 \x01(\x03R\aenergyJ\x12\x1d\n" +
 	"\n" +
-	"storage_mb\x18\a \x01(\x03R\tstorageMb\".\n" +
+	"storage_mb\x18\x05 \x01(\x03R\tstorageMb\".\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end*\x8f\x01\n" +
@@ -1621,7 +1685,7 @@ func file_internal_msg_authority_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_msg_authority_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_msg_authority_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_msg_authority_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_msg_authority_proto_goTypes = []any{
 	(State)(0),          // 0: boreal.State
 	(Log)(0),            // 1: boreal.Log
@@ -1636,14 +1700,15 @@ var file_internal_msg_authority_proto_goTypes = []any{
 	(*Contact)(nil),     // 10: boreal.Contact
 	(*Timetable)(nil),   // 11: boreal.Timetable
 	(*Heard)(nil),       // 12: boreal.Heard
-	(*Notice)(nil),      // 13: boreal.Notice
-	(*Claim)(nil),       // 14: boreal.Claim
-	(*Claims)(nil),      // 15: boreal.Claims
-	(*Head)(nil),        // 16: boreal.Head
-	(*Chunk)(nil),       // 17: boreal.Chunk
-	(*Ask)(nil),         // 18: boreal.Ask
-	(*Want)(nil),        // 19: boreal.Want
-	(*Span)(nil),        // 20: boreal.Span
+	(*Terms)(nil),       // 13: boreal.Terms
+	(*Notice)(nil),      // 14: boreal.Notice
+	(*Claim)(nil),       // 15: boreal.Claim
+	(*Claims)(nil),      // 16: boreal.Claims
+	(*Head)(nil),        // 17: boreal.Head
+	(*Chunk)(nil),       // 18: boreal.Chunk
+	(*Ask)(nil),         // 19: boreal.Ask
+	(*Want)(nil),        // 20: boreal.Want
+	(*Span)(nil),        // 21: boreal.Span
 }
 var file_internal_msg_authority_proto_depIdxs = []int32{
 	5,  // 0: boreal.Deed.id:type_name -> boreal.DeedID
@@ -1659,18 +1724,19 @@ var file_internal_msg_authority_proto_depIdxs = []int32{
 	9,  // 10: boreal.Notice.certificate:type_name -> boreal.Certificate
 	11, // 11: boreal.Notice.timetable:type_name -> boreal.Timetable
 	12, // 12: boreal.Notice.heard:type_name -> boreal.Heard
-	0,  // 13: boreal.Claim.state:type_name -> boreal.State
-	0,  // 14: boreal.Claim.was:type_name -> boreal.State
-	14, // 15: boreal.Claims.claims:type_name -> boreal.Claim
-	1,  // 16: boreal.Head.log:type_name -> boreal.Log
-	3,  // 17: boreal.Chunk.head:type_name -> boreal.Signed
-	19, // 18: boreal.Ask.wants:type_name -> boreal.Want
-	20, // 19: boreal.Want.within:type_name -> boreal.Span
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	13, // 13: boreal.Notice.terms:type_name -> boreal.Terms
+	0,  // 14: boreal.Claim.state:type_name -> boreal.State
+	0,  // 15: boreal.Claim.was:type_name -> boreal.State
+	15, // 16: boreal.Claims.claims:type_name -> boreal.Claim
+	1,  // 17: boreal.Head.log:type_name -> boreal.Log
+	3,  // 18: boreal.Chunk.head:type_name -> boreal.Signed
+	20, // 19: boreal.Ask.wants:type_name -> boreal.Want
+	21, // 20: boreal.Want.time:type_name -> boreal.Span
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_msg_authority_proto_init() }
@@ -1678,12 +1744,13 @@ func file_internal_msg_authority_proto_init() {
 	if File_internal_msg_authority_proto != nil {
 		return
 	}
-	file_internal_msg_authority_proto_msgTypes[10].OneofWrappers = []any{
+	file_internal_msg_authority_proto_msgTypes[11].OneofWrappers = []any{
 		(*Notice_Deed)(nil),
 		(*Notice_Vote)(nil),
 		(*Notice_Certificate)(nil),
 		(*Notice_Timetable)(nil),
 		(*Notice_Heard)(nil),
+		(*Notice_Terms)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1691,7 +1758,7 @@ func file_internal_msg_authority_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_msg_authority_proto_rawDesc), len(file_internal_msg_authority_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -109,6 +109,11 @@ func (m *Taken) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastDeed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastDeed))
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.Leader != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Leader))
 		i--
@@ -803,6 +808,9 @@ func (m *Taken) SizeVT() (n int) {
 	if m.Leader != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Leader))
 	}
+	if m.LastDeed != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastDeed))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1273,6 +1281,25 @@ func (m *Taken) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Leader |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastDeed", wireType)
+			}
+			m.LastDeed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastDeed |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,0 +1,132 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"iter"
+	"math"
+
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/store"
+)
+
+// An Archive answers from the store alone, so a long listing holds up no order.
+type Archive struct{ Reader store.Reader }
+
+// Find returns the order with an id, or nil.
+func (a Archive) Find(id string) *Order {
+	value, ok := a.Reader.Get(nameKey(idPrefix, id))
+	if !ok {
+		return nil
+	}
+	serial, _ := binary.Uvarint(value)
+	return a.Order(serial)
+}
+
+// Order returns the order with a serial, or nil.
+func (a Archive) Order(serial uint64) *Order {
+	for _, prefix := range []byte{livePrefix, endedPrefix} {
+		if value, ok := a.Reader.Get(key(prefix, serial)); ok {
+			return decode(value, new(Order))
+		}
+	}
+	return nil
+}
+
+// A Listing says which orders to go through.
+type Listing struct {
+	// From is the first serial. 0 is the oldest, or with Backward the newest.
+	From     uint64
+	Backward bool
+	// SkipEnded and SkipOpen save reading what the caller would drop anyway. Some
+	// ended orders may still come with SkipEnded.
+	SkipEnded, SkipOpen bool
+}
+
+// Orders yields orders by serial.
+func (a Archive) Orders(list Listing) iter.Seq[*Order] {
+	live, ended := a.under(livePrefix, list), a.under(endedPrefix, list)
+	switch {
+	case list.SkipEnded:
+		return live
+	case list.SkipOpen:
+		return ended
+	}
+	return func(yield func(*Order) bool) {
+		nextLive, stop := iter.Pull(live)
+		defer stop()
+		waiting, _ := nextLive()
+		for o := range ended {
+			for ; waiting != nil && (waiting.Serial == o.Serial || waiting.Serial < o.Serial != list.Backward); waiting, _ = nextLive() {
+				if waiting.Serial != o.Serial && !yield(waiting) {
+					return
+				}
+			}
+			if !yield(o) {
+				return
+			}
+		}
+		for waiting != nil && yield(waiting) {
+			waiting, _ = nextLive()
+		}
+	}
+}
+
+func (a Archive) under(prefix byte, list Listing) iter.Seq[*Order] {
+	return records[Order](a.numbered(prefix, list.From, list.Backward))
+}
+
+// Acts yields the audit trail, newest first, from an entry's number or from 0
+// for the newest.
+func (a Archive) Acts(from uint64) iter.Seq[*Act] {
+	return records[Act](a.numbered(actPrefix, from, true))
+}
+
+// A DeedPlace is where a deed stands in the archive. The zero place is the first.
+type DeedPlace struct {
+	Hour      int64
+	Satellite int
+	Record    uint64
+}
+
+// Deeds yields every nation's deeds from a place on: by hour, satellite and
+// arrival. escrow.Book.Parse reads them.
+func (a Archive) Deeds(from DeedPlace) iter.Seq2[DeedPlace, *msg.Signed] {
+	return func(yield func(DeedPlace, *msg.Signed) bool) {
+		for k, value := range scan(a.Reader, deedPrefix, uint64(from.Hour), uint64(from.Satellite), from.Record) {
+			if !yield(DeedPlace{int64(keyNumber(k, 0)), int(keyNumber(k, 1)), keyNumber(k, 2)}, decode(value, new(msg.Signed))) {
+				return
+			}
+		}
+	}
+}
+
+// Timetable returns a nation's contacts that start in an hour, or nil.
+func (a Archive) Timetable(nation int, hour int64) *msg.Timetable {
+	if value, ok := a.Reader.Get(key(timetablePrefix, uint64(hour), uint64(nation))); ok {
+		return decode(value, new(msg.Timetable))
+	}
+	return nil
+}
+
+func (a Archive) numbered(prefix byte, from uint64, backward bool) iter.Seq2[[]byte, []byte] {
+	switch {
+	case !backward:
+		return scan(a.Reader, prefix, from)
+	case from == 0 || from == math.MaxUint64:
+		return a.Reader.ScanBack(key(prefix), key(prefix+1))
+	}
+	return a.Reader.ScanBack(key(prefix), key(prefix, from+1))
+}
+
+func records[T any, R interface {
+	*T
+	msg.Record
+}](values iter.Seq2[[]byte, []byte]) iter.Seq[R] {
+	return func(yield func(R) bool) {
+		for _, value := range values {
+			if !yield(decode(value, R(new(T)))) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,178 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"iter"
+	"math"
+	"slices"
+
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/store"
+)
+
+const (
+	// ScheduleHours is how far ahead a nation publishes its contacts.
+	ScheduleHours = 48
+	// commandBytes is what a command is allowed on the uplink, with its target,
+	// its epochs and its part of the deeds that go with it.
+	commandBytes = 80
+)
+
+// A Contact is a satellite's pass over a station that has an antenna for it.
+type Contact struct {
+	Station    int
+	Start, End int64
+}
+
+// schedule takes in and publishes the nation's own contacts for an hour.
+func (l *Ledger) schedule(t *msg.Timetable) error {
+	if t.Hour < l.totals.ScheduledTo {
+		return nil
+	}
+	if err := l.addTimetable(l.self, t); err != nil {
+		return err
+	}
+	l.totals.ScheduledTo = t.Hour + 1
+	l.publish(&msg.Notice{About: &msg.Notice_Timetable{Timetable: t}})
+	return nil
+}
+
+func (l *Ledger) addTimetable(nation int, t *msg.Timetable) error {
+	if t.Hour < l.hour()-1 {
+		return nil
+	}
+	if err := l.checkTimetable(nation, t); err != nil {
+		return err
+	}
+	k := key(timetablePrefix, uint64(t.Hour), uint64(nation))
+	if _, known := l.store.Get(k); known {
+		return errors.New("a second timetable for one hour")
+	}
+	l.store.Set(k, msg.Encode(t))
+	l.indexTimetable(t)
+	return nil
+}
+
+func (l *Ledger) checkTimetable(nation int, t *msg.Timetable) error {
+	if t.Hour > l.hour()+2*ScheduleHours {
+		return errors.New("a timetable for an hour that is too far ahead")
+	}
+	const mostPerAntenna = 60
+	counts := map[int32]int{}
+	for _, c := range t.Contacts {
+		counts[c.Station]++
+		switch stations := l.charter.Stations; {
+		case c.Station < 0 || int(c.Station) >= len(stations) || stations[c.Station].Nation != nation:
+			return errors.New("a contact at a station that is not its nation's")
+		case c.Satellite < 0 || int(c.Satellite) >= len(l.lanes):
+			return errors.New("a contact with no satellite of the charter")
+		case c.Start < 0 || c.Start/escrow.HourS != t.Hour || c.End <= c.Start || c.End > c.Start+escrow.HourS:
+			return errors.New("a contact outside its timetable's hour")
+		case counts[c.Station] > mostPerAntenna*stations[c.Station].Antennas:
+			return errors.New("more contacts than a station has antennas for")
+		}
+	}
+	return nil
+}
+
+func (l *Ledger) indexTimetable(t *msg.Timetable) {
+	for _, c := range t.Contacts {
+		ln, contact := &l.lanes[c.Satellite], Contact{int(c.Station), c.Start, c.End}
+		i, _ := slices.BinarySearchFunc(ln.contacts, contact, func(a, b Contact) int {
+			return cmp.Or(cmp.Compare(a.Start, b.Start), a.Station-b.Station, cmp.Compare(a.End, b.End))
+		})
+		ln.contacts = slices.Insert(ln.contacts, i, contact)
+	}
+}
+
+func (l *Ledger) loadContacts(r store.Reader) {
+	for _, value := range scan(r, timetablePrefix, uint64(max(l.hour()-1, 0))) {
+		l.indexTimetable(decode(value, new(msg.Timetable)))
+	}
+}
+
+// survey notes which stations the leader can't reach.
+func (l *Ledger) survey(unreachable []int32) {
+	l.totals.Unreachable, l.unreachable = unreachable, make([]bool, len(l.charter.Stations))
+	for _, station := range unreachable {
+		l.unreachable[station] = true
+	}
+}
+
+// Reachable reports whether the nation's leader could reach a station, last it said.
+func (l *Ledger) Reachable(station int) bool { return !l.unreachable[station] }
+
+// ScheduledTo is the first hour for which the nation has no timetable of its own.
+func (l *Ledger) ScheduledTo() int64 { return l.totals.ScheduledTo }
+
+// Contacts returns every nation's contacts with a satellite, by start, from the
+// last hour on. The slice is the ledger's own.
+func (l *Ledger) Contacts(satellite int) []Contact { return l.lanes[satellite].contacts }
+
+// usable yields, by start, the contacts that a new command could still make.
+func (l *Ledger) usable(ln *lane) iter.Seq[Contact] {
+	return func(yield func(Contact) bool) {
+		soonest := l.Now() + l.totals.NoticeS + l.charter.CutoffS
+		for _, c := range ln.contacts {
+			if c.Start >= soonest && !l.unreachable[c.Station] && !yield(c) {
+				return
+			}
+		}
+	}
+}
+
+// Earliest is the first second at which a new order could run on a satellite:
+// the end of a contact that it can still make. Allowing the whole contact, not
+// just its first seconds, leaves time to try again if the link drops.
+func (l *Ledger) Earliest(satellite int) int64 {
+	earliest := int64(maxTime)
+	for c := range l.usable(&l.lanes[satellite]) {
+		if c.Start >= earliest {
+			break
+		}
+		earliest = min(earliest, c.End)
+	}
+	return earliest
+}
+
+func (l *Ledger) owns(c Contact) bool { return l.charter.Stations[c.Station].Nation == l.self }
+
+// roomBytes is the nation's share of what a contact can carry.
+func (l *Ledger) roomBytes(c Contact) int {
+	var shares int64
+	for _, nation := range l.charter.Nations {
+		shares += nation.Share
+	}
+	whole := float64((c.End - c.Start) * l.charter.UplinkBitS / 8)
+	return int(min(whole*float64(l.charter.Nations[l.self].Share)/float64(shares), msg.MaxSegmentBytes))
+}
+
+// uplinkFull reports whether the last contact before a window already has all
+// the commands that it can carry, and if so when the next one ends. Earlier
+// contacts are not counted on: they are the slack.
+func (l *Ledger) uplinkFull(ln *lane, start int64) (full bool, until int64) {
+	var last Contact
+	until = maxTime
+	for c := range l.usable(ln) {
+		switch {
+		case c.Start >= until:
+			return l.crowded(ln, last, until), until
+		case c.End > start:
+			until = min(until, c.End)
+		case c.End > last.End:
+			last = c
+		}
+	}
+	// Past the last timetable there will be contacts that nobody has published yet.
+	return start < l.totals.ScheduledTo*escrow.HourS && l.crowded(ln, last, until), until
+}
+
+func (l *Ledger) crowded(ln *lane, c Contact, until int64) bool {
+	room := l.roomBytes(c) / commandBytes
+	if ln.unconfirmed < room || until-c.End < int64(room) {
+		return false
+	}
+	return len(ln.serials(escrow.Run{Start: c.End, End: until}, math.MaxInt, booking.unconfirmed)) >= room
+}

@@ -1,0 +1,57 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"fmt"
+	"iter"
+
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/store"
+)
+
+// The layout of the store. A key is a prefix and big-endian numbers, or a
+// prefix and a name. Package chain has the prefix 'f'.
+const (
+	actPrefix       = 'a' // number: Act
+	rulingPrefix    = 'c' // record: Certificate
+	deedPrefix      = 'd' // hour, satellite, record: Signed deed
+	endedPrefix     = 'e' // serial: Order
+	giftPrefix      = 'g' // id: Gift
+	heardPrefix     = 'h' // receiver, giver: Heard
+	idPrefix        = 'i' // id: serial
+	tokenPrefix     = 'k' // name: Token
+	lanePrefix      = 'l' // satellite: LaneState
+	livePrefix      = 'o' // serial: Order, while it is queued or uses quota
+	termsPrefix     = 'p' // nation: Terms
+	timetablePrefix = 't' // hour, nation: Timetable
+	unsignedPrefix  = 'u' // number: the key of an own deed that is not published yet
+	votePrefix      = 'v' // motion, voter: Signed vote
+)
+
+var totalsKey = []byte{'T'}
+
+func key(prefix byte, numbers ...uint64) []byte {
+	k := append(make([]byte, 0, 1+8*len(numbers)), prefix)
+	for _, n := range numbers {
+		k = binary.BigEndian.AppendUint64(k, n)
+	}
+	return k
+}
+
+func nameKey(prefix byte, name string) []byte { return append([]byte{prefix}, name...) }
+
+// keyNumber returns one of the numbers that a key was made of.
+func keyNumber(k []byte, i int) uint64 { return binary.BigEndian.Uint64(k[1+8*i:]) }
+
+// scan yields the records of a prefix, from the given numbers on.
+func scan(r store.Reader, prefix byte, from ...uint64) iter.Seq2[[]byte, []byte] {
+	return r.Scan(key(prefix, from...), key(prefix+1))
+}
+
+// decode reads what the ledger itself has stored.
+func decode[R msg.Record](value []byte, into R) R {
+	if err := into.UnmarshalVT(value); err != nil {
+		panic(fmt.Errorf("the ledger's store is damaged: %w", err))
+	}
+	return into
+}

@@ -1,0 +1,248 @@
+package ledger
+
+import (
+	"iter"
+
+	"github.com/tidwall/btree"
+
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/msg"
+)
+
+// A lane is all that the nation has on one satellite.
+//
+// Its acknowledged bookings come first, with rising numbers; all the held ones
+// lie after end. Apart from LaneState it is worked out from the stored orders.
+type lane struct {
+	*LaneState
+	satellite int
+
+	bookings *btree.BTreeG[booking] // by start
+	end      int64                  // of the last acknowledged booking
+	uses     map[int64]*use         // by hour
+	queued   []uint64               // rising serials; some may have left the queue
+	contacts []Contact              // every nation's, by start
+
+	unconfirmed int // bookings that are not on board yet
+	// Bounds that save walking all bookings. They need not be tight.
+	unsealedFrom, sealedTo int64
+	// revision is the ledger's version when the lane's segment last changed.
+	revision uint64
+}
+
+// A booking is what deciding needs of an order that uses quota. It has no
+// pointers, so that a million of them cost the garbage collector nothing.
+type booking struct {
+	escrow.Run
+	serial, number uint64
+	budget         charter.Budget
+	lonDeg, latDeg float64
+	mandate        uint32
+	state          msg.State
+	aimed          bool // it has a target
+	cancelling     bool
+}
+
+func (b booking) unsealed() bool { return b.state == msg.State_HELD || b.state == msg.State_ACCEPTED }
+
+func (b booking) unconfirmed() bool { return b.unsealed() || b.state == msg.State_SEALED }
+
+// use is what the bookings take of one hour.
+type use struct {
+	budget charter.Budget
+	// free is the nation's unclaimed seconds, if freeKnown.
+	free      escrow.Runs
+	freeKnown bool
+}
+
+func newLanes(satellites int) []lane {
+	lanes := make([]lane, satellites)
+	for i := range lanes {
+		lanes[i] = lane{
+			LaneState: new(LaneState), satellite: i, uses: map[int64]*use{}, unsealedFrom: maxTime,
+			bookings: btree.NewBTreeGOptions(
+				func(a, b booking) bool { return a.Start < b.Start }, btree.Options{NoLocks: true, Degree: 16}),
+		}
+	}
+	return lanes
+}
+
+func at(start int64) booking { return booking{Run: escrow.Run{Start: start}} }
+
+// from yields the bookings that start at t or later. The lane must not change meanwhile.
+func (ln *lane) from(t int64) iter.Seq[booking] {
+	return func(yield func(booking) bool) { ln.bookings.Ascend(at(t), yield) }
+}
+
+// before yields the bookings that start before t, latest first.
+func (ln *lane) before(t int64) iter.Seq[booking] {
+	return func(yield func(booking) bool) { ln.bookings.Descend(at(t-1), yield) }
+}
+
+// serials returns the orders that start within a run and pass a test, up to a limit.
+func (ln *lane) serials(within escrow.Run, limit int, wanted func(booking) bool) (serials []uint64) {
+	for b := range ln.from(within.Start) {
+		if b.Start >= within.End || len(serials) >= limit {
+			break
+		}
+		if wanted(b) {
+			serials = append(serials, b.serial)
+		}
+	}
+	return serials
+}
+
+// put books an order's window, or brings its booking up to date.
+func (ln *lane) put(o *Order) {
+	b := booking{
+		Run: o.Window(), serial: o.Serial, number: o.LaneNumber, budget: o.Request.Budget(),
+		mandate: o.Mandate, state: o.State, cancelling: o.Cancelling,
+	}
+	if target := o.Request.Target; target != nil {
+		b.aimed, b.lonDeg, b.latDeg = true, target.LonDeg, target.LatDeg
+	}
+	was, existed := ln.bookings.Set(b)
+	switch {
+	case !existed:
+		ln.charge(b)
+	case was.serial != b.serial:
+		panic("two orders were granted the same second")
+	case was.unconfirmed():
+		ln.unconfirmed--
+	}
+	if b.unconfirmed() {
+		ln.unconfirmed++
+	}
+	if b.number != 0 {
+		ln.end = max(ln.end, b.End)
+	}
+	if b.unsealed() {
+		ln.unsealedFrom = min(ln.unsealedFrom, b.Start)
+	} else {
+		ln.sealedTo = max(ln.sealedTo, b.End)
+	}
+}
+
+func (ln *lane) charge(b booking) {
+	first := ln.use(b.Start / escrow.HourS)
+	first.budget = escrow.Plus(first.budget, b.budget)
+	first.free.Remove(b.Run)
+	if last := ln.uses[(b.End-1)/escrow.HourS]; last != nil && last != first {
+		last.free.Remove(b.Run)
+	}
+}
+
+// drop frees an order's booking, if it has one.
+func (ln *lane) drop(serial uint64, start int64) {
+	b, ok := ln.bookings.Get(at(start))
+	if !ok || b.serial != serial {
+		return
+	}
+	ln.bookings.Delete(b)
+	if b.unconfirmed() {
+		ln.unconfirmed--
+	}
+	if first := ln.uses[b.Start/escrow.HourS]; first != nil {
+		first.budget = escrow.Minus(first.budget, b.budget)
+	}
+	ln.forgetFree(b.Start / escrow.HourS)
+	ln.forgetFree((b.End - 1) / escrow.HourS)
+	if b.End == ln.end {
+		ln.end = ln.last().End
+	}
+}
+
+// last returns the newest acknowledged booking, or the zero one.
+func (ln *lane) last() booking {
+	for b := range ln.before(ln.end) {
+		return b
+	}
+	return booking{}
+}
+
+func (ln *lane) use(hour int64) *use {
+	if ln.uses[hour] == nil {
+		ln.uses[hour] = new(use)
+	}
+	return ln.uses[hour]
+}
+
+// used is the energy and storage that the bookings take of an hour.
+func (ln *lane) used(hour int64) charter.Budget {
+	if u := ln.uses[hour]; u != nil {
+		return u.budget
+	}
+	return charter.Budget{}
+}
+
+// claimed is the seconds that the bookings take of an hour.
+func (ln *lane) claimed(hour int64) (claimed escrow.Runs) {
+	bounds := escrow.Hour(hour)
+	for b := range ln.before(bounds.Start) {
+		claimed.Add(b.Clip(bounds))
+		break
+	}
+	for b := range ln.from(bounds.Start) {
+		if b.Start >= bounds.End {
+			break
+		}
+		claimed.Add(b.Clip(bounds))
+	}
+	return claimed
+}
+
+func (ln *lane) forgetFree(hour int64) {
+	if u := ln.uses[hour]; u != nil {
+		u.free, u.freeKnown = nil, false
+	}
+}
+
+// touch notes that a lane's segment has changed.
+func (l *Ledger) touch(ln *lane) { ln.revision = l.totals.Batches }
+
+func (l *Ledger) touchAll() {
+	for i := range l.lanes {
+		l.touch(&l.lanes[i])
+	}
+}
+
+func (l *Ledger) saveLane(ln *lane) {
+	l.store.Set(key(lanePrefix, uint64(ln.satellite)), msg.Encode(ln.LaneState))
+}
+
+// LaneEnd is the end of the nation's last acknowledged window on a satellite.
+func (l *Ledger) LaneEnd(satellite int) int64 { return l.lanes[satellite].end }
+
+// Claimed returns what the nation's orders take of one hour of a satellite.
+func (l *Ledger) Claimed(satellite int, hour int64) escrow.Bundle {
+	ln := &l.lanes[satellite]
+	return escrow.Bundle{Time: ln.claimed(hour), Budget: ln.used(hour)}
+}
+
+// Free returns what the nation holds of one hour of a satellite, and its orders
+// have not claimed. Seconds that have passed are left out.
+func (l *Ledger) Free(satellite int, hour int64) escrow.Bundle {
+	ln := &l.lanes[satellite]
+	return escrow.Bundle{
+		Time:   l.freeTime(ln, hour).Within(escrow.Run{Start: l.Now(), End: maxTime}),
+		Budget: escrow.NotNegative(l.freeBudget(ln, hour)),
+	}
+}
+
+func (l *Ledger) freeBudget(ln *lane, hour int64) charter.Budget {
+	return escrow.Minus(l.book.Balance(ln.satellite, hour, l.self), ln.used(hour))
+}
+
+// freeTime returns runs that last only until the lane next changes.
+func (l *Ledger) freeTime(ln *lane, hour int64) escrow.Runs {
+	if u := ln.uses[hour]; u != nil && u.freeKnown {
+		return u.free
+	}
+	free := l.book.Held(ln.satellite, hour, l.self).Minus(ln.claimed(hour))
+	if applying := l.store != nil; applying {
+		u := ln.use(hour)
+		u.free, u.freeKnown = free, true
+	}
+	return free
+}

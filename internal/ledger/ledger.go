@@ -1,0 +1,259 @@
+// Package ledger is one nation's record of its orders and quota, and the rules
+// by which both change.
+//
+// It promises that no two of its orders claim the same second, that an hour's
+// orders fit the nation's energy and storage, that windows in a lane rise with
+// acknowledgments, that a debit is never refunded, and that only the satellite's
+// word ends a sealed order.
+//
+// It is a deterministic machine: the same batches give the same store on every
+// replica, whether or not it was loaded again in between. It has no clock,
+// socket or goroutine. Apply needs the ledger to itself; all other methods only
+// read.
+//
+// An order's way through the files: request.go checks it, place.go finds its
+// window, orders.go records it, tick.go seals it, segment.go sends it and
+// receipts.go ends it.
+package ledger
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tidwall/btree"
+
+	"accord.example/boreal/internal/chain"
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/store"
+)
+
+// version is that of the records in the store, and of the rules that write them.
+const version = 1
+
+var (
+	// ErrHalted means that the ledger has lost entries that it had published, and
+	// so can't know what is free.
+	ErrHalted = errors.New("this nation has stopped granting")
+	// ErrNotReady means that a new nation has not scheduled its first contacts.
+	ErrNotReady = errors.New("this nation has not scheduled its contacts yet")
+	// ErrNotFound means that there is no order or token of that name.
+	ErrNotFound = errors.New("not found")
+	// ErrTokenRevoked means that a command was overtaken by its token's revocation.
+	ErrTokenRevoked = errors.New("the token has been revoked")
+	// ErrConflict means that an id or name was used before, for something else.
+	ErrConflict = errors.New("that id is taken by something else")
+)
+
+// A Ledger is the part of a nation's state that deciding needs. The rest, such
+// as the orders' histories, is only in the store; see Archive.
+type Ledger struct {
+	charter *charter.Charter
+	self    int
+	totals  *Totals
+
+	lanes       []lane // by satellite
+	queue       btree.Map[uint64, *Order]
+	unreachable []bool // by station
+
+	mandates *escrow.Mandates
+	book     *escrow.Book
+	unsigned []*escrow.Deed // debited, and not yet published
+	heard    [][]uint64     // by receiver and giver: the last deed taken in
+	terms    []*msg.Terms   // by nation
+	motions  map[uint64]*Motion
+	tokens   Tokens
+	revoked  map[string]bool // by token name
+
+	// Only while a batch is applied:
+	store   store.Store
+	outcome *Outcome
+	claims  []*msg.Claim
+	stirred []int // satellites where quota came free
+}
+
+// An Outcome is what a batch did.
+type Outcome struct {
+	Results []Result // one for each command
+	Changed []*Order
+	Demand  []Demand
+	// Credited is where deeds brought this nation quota.
+	Credited []escrow.Slot
+	// Incidents is what partners did wrong.
+	Incidents []Incident
+}
+
+// A Result answers one command. If Err is set, the command changed nothing.
+type Result struct {
+	Err   error
+	Order *Order       // for Submit and Cancel
+	Short bool         // for a patient Submit: quota is short, and nothing was saved
+	Deed  *escrow.Deed // for Give
+	Reply bool         // for Downlink: the satellite is in safe mode, and waits for a segment
+	More  bool         // for Tick: it left work undone
+}
+
+// Load reads a nation's ledger from its store, which may be empty.
+func Load(c *charter.Charter, nation int, r store.Reader) (*Ledger, error) {
+	fingerprint := c.Fingerprint()
+	totals := &Totals{
+		Version: version, Charter: fingerprint[:], Nation: int32(nation),
+		Policy: DefaultPolicy(), LastDeed: make([]uint64, len(c.Nations)),
+	}
+	if value, ok := r.Get(totalsKey); ok {
+		totals = decode(value, new(Totals))
+	}
+	switch {
+	case totals.Version != version:
+		return nil, fmt.Errorf("the ledger is of version %d, and this program knows only %d", totals.Version, version)
+	case !bytes.Equal(totals.Charter, fingerprint[:]) || int(totals.Nation) != nation:
+		return nil, errors.New("the ledger belongs to another nation or charter; check the data folder")
+	}
+
+	l := &Ledger{charter: c, self: nation, totals: totals, lanes: newLanes(len(c.Satellites))}
+	l.survey(totals.Unreachable)
+	l.loadMotions(r)
+	l.loadDeeds(r)
+	l.loadContacts(r)
+	l.loadTerms(r)
+	l.loadTokens(r)
+	for key, value := range scan(r, lanePrefix) {
+		l.lanes[keyNumber(key, 0)].LaneState = decode(value, new(LaneState))
+	}
+	for _, value := range scan(r, livePrefix) {
+		l.index(decode(value, new(Order)))
+	}
+	l.touchAll()
+	return l, nil
+}
+
+// Apply carries out a batch, and writes all that changed to s.
+func (l *Ledger) Apply(s store.Store, batch *Batch) *Outcome {
+	outcome := &Outcome{Results: make([]Result, len(batch.Commands))}
+	l.store, l.outcome = s, outcome
+	l.totals.Batches++
+	l.advance(batch.Now)
+	for i, command := range batch.Commands {
+		outcome.Results[i] = l.do(command)
+	}
+	l.serveQueues()
+	l.log(l.self, msg.Log_CLAIMS).AppendClaims(s, l.claims)
+	s.Set(totalsKey, msg.Encode(l.totals))
+	l.store, l.outcome, l.claims = nil, nil, nil
+	return outcome
+}
+
+func (l *Ledger) do(c *Command) Result {
+	if l.revoked[c.By] {
+		return Result{Err: ErrTokenRevoked}
+	}
+	switch does := c.Does.(type) {
+	case *Command_Submit:
+		return l.submit(does.Submit, c.By)
+	case *Command_Cancel:
+		return l.cancel(does.Cancel, c.By)
+	case *Command_Tick:
+		return Result{More: l.tick(does.Tick)}
+	case *Command_Downlink:
+		return Result{Reply: l.downlink(does.Downlink)}
+	case *Command_Timetable:
+		return Result{Err: l.schedule(does.Timetable)}
+	case *Command_Hear:
+		return Result{Err: l.hear(int(does.Hear.Nation), does.Hear.Chunk)}
+	case *Command_Give:
+		deed, err := l.give(does.Give, c.By)
+		return Result{Deed: deed, Err: err}
+	case *Command_Publish:
+		l.publishDeeds(does.Publish)
+	case *Command_Vote:
+		return Result{Err: l.vote(does.Vote, c.By)}
+	case *Command_OwnHead:
+		l.checkOwnHead(does.OwnHead)
+	case *Command_Policy:
+		return Result{Err: l.setPolicy(does.Policy, c.By)}
+	case *Command_AddToken:
+		return Result{Err: l.addToken(does.AddToken, c.By)}
+	case *Command_RevokeToken:
+		return Result{Err: l.revokeToken(does.RevokeToken, c.By)}
+	default:
+		panic("the log has a command that this program does not know; upgrade it")
+	}
+	return Result{}
+}
+
+// advance moves the ledger's time, which never goes back.
+func (l *Ledger) advance(now int64) {
+	was := l.hour()
+	l.totals.Now = max(l.totals.Now, now)
+	if l.hour() > was {
+		l.turnHour(was)
+	}
+}
+
+// Nation is whose ledger this is.
+func (l *Ledger) Nation() int { return l.self }
+
+// Charter is the Accord's.
+func (l *Ledger) Charter() *charter.Charter { return l.charter }
+
+// Now is the mission time of the newest batch.
+func (l *Ledger) Now() int64 { return l.totals.Now }
+
+// Version rises with every batch, and is the same on every replica.
+func (l *Ledger) Version() uint64 { return l.totals.Batches }
+
+// Counts returns how many orders were ever saved, how many of them were
+// granted, and how many are queued now.
+func (l *Ledger) Counts() (saved, granted uint64, queued int) {
+	return l.totals.Orders, l.totals.Granted, l.queue.Len()
+}
+
+// Book is who holds what, as far as this nation has heard. It is for reading.
+func (l *Ledger) Book() *escrow.Book { return l.book }
+
+// Mandates is who may command what. It is for reading.
+func (l *Ledger) Mandates() *escrow.Mandates { return l.mandates }
+
+// Halted says why the nation has stopped granting, or is empty.
+func (l *Ledger) Halted() string { return l.totals.Halted }
+
+// Ready returns nil if the ledger takes new orders, and otherwise why not.
+func (l *Ledger) Ready() error {
+	switch {
+	case l.totals.Halted != "":
+		return fmt.Errorf("%w: %s", ErrHalted, l.totals.Halted)
+	case l.totals.ScheduledTo <= l.hour()+1:
+		return ErrNotReady
+	}
+	return nil
+}
+
+func (l *Ledger) halt(why string) {
+	if l.totals.Halted == "" {
+		l.totals.Halted = why
+		l.note("", "halt", "%s", why)
+	}
+}
+
+func (l *Ledger) hour() int64 { return l.totals.Now / escrow.HourS }
+
+// horizon is the first second that no order reaches yet.
+func (l *Ledger) horizon() int64 { return l.totals.Now + l.charter.HorizonS }
+
+func (l *Ledger) log(nation int, kind msg.Log) chain.Log {
+	return chain.Log{Nation: nation, Kind: kind}
+}
+
+func (l *Ledger) publish(notice *msg.Notice) {
+	l.log(l.self, msg.Log_AUTHORITY).Append(l.store, msg.Encode(notice))
+}
+
+// stir notes that quota has come free on a satellite.
+func (l *Ledger) stir(satellite int) {
+	if len(l.lanes[satellite].queued) > 0 && !slices.Contains(l.stirred, satellite) {
+		l.stirred = append(l.stirred, satellite)
+	}
+}

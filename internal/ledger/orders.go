@@ -1,0 +1,223 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/msg"
+)
+
+const (
+	// An order that doesn't say when to acknowledge it is held if it starts later
+	// than this, so that it doesn't close its lane by accident.
+	holdBeyondS = 6 * escrow.HourS
+	// maxHistory bounds an order's record, however often its satellite restarts.
+	maxHistory = 32
+)
+
+// Demand is an order as the lending forecast sees it, granted or not.
+type Demand struct {
+	Placement
+	DurationS int64
+	Budget    charter.Budget
+}
+
+func (l *Ledger) submit(s *Submit, by string) Result {
+	r := s.GetRequest()
+	if err := r.Check(l.charter); err != nil {
+		return Result{Err: err}
+	}
+	if earlier := l.archive().Find(r.Id); earlier != nil {
+		if !bytes.Equal(msg.Encode(earlier.Request), msg.Encode(r)) {
+			return Result{Err: fmt.Errorf("order %q: %w", r.Id, ErrConflict)}
+		}
+		return Result{Order: earlier}
+	}
+	if err := l.Ready(); err != nil {
+		return Result{Err: err}
+	}
+	if err := l.checkTimely(r); err != nil && !s.Again {
+		return Result{Err: err}
+	}
+
+	p := l.Place(r, s.Sightings)
+	if granted := p.Reason == msg.Reason_NO_REASON; (granted || p.Short()) && !s.Again {
+		l.outcome.Demand = append(l.outcome.Demand, Demand{p, r.DurationS, r.Budget()})
+	}
+	if p.Short() && s.Patient {
+		return Result{Short: true}
+	}
+
+	l.totals.Orders++
+	o := &Order{Serial: l.totals.Orders, Request: r, Satellite: int32(p.Satellite), Reason: p.Reason}
+	l.store.Set(nameKey(idPrefix, r.Id), binary.AppendUvarint(nil, o.Serial))
+	switch {
+	case p.Reason == msg.Reason_NO_REASON:
+		l.grant(o, p, by)
+	case p.Short() && r.Queue && l.queue.Len() < maxQueued:
+		o.Advice, o.Sightings = l.advise(r, p), s.Sightings
+		l.move(o, msg.State_QUEUED, &Event{By: by})
+	default:
+		o.Advice = l.advise(r, p)
+		l.move(o, msg.State_REFUSED, &Event{By: by})
+	}
+	return Result{Order: o}
+}
+
+func (l *Ledger) grant(o *Order, p Placement, by string) {
+	o.Satellite, o.Start, o.Reason = int32(p.Satellite), p.Start, msg.Reason_NO_REASON
+	o.Advice, o.Sightings = nil, nil
+	o.Mandate, _ = l.mandates.Current(l.self, p.Satellite)
+	o.Epochs = l.book.Epochs(p.Satellite, o.Window())
+	o.Borrowed = l.borrows(o)
+	l.totals.Granted++
+
+	asked := o.Request.Acknowledge
+	if asked == Request_IN_TURN || asked == Request_UNSTATED && o.Start > l.Now()+holdBeyondS {
+		l.move(o, msg.State_HELD, &Event{By: by})
+		return
+	}
+	l.number(o)
+	l.move(o, msg.State_ACCEPTED, &Event{By: by})
+}
+
+// number gives an order its lane's next number. The held orders before it get
+// theirs first, so that numbers rise with windows.
+func (l *Ledger) number(o *Order) {
+	ln := &l.lanes[o.Satellite]
+	l.acknowledgeHeld(ln, o.Start, math.MaxInt)
+	ln.LastNumber++
+	o.LaneNumber = ln.LastNumber
+	l.saveLane(ln)
+}
+
+// acknowledgeHeld acknowledges the held orders that start before a time, and
+// returns how many there were.
+func (l *Ledger) acknowledgeHeld(ln *lane, before int64, limit int) int {
+	held := ln.serials(escrow.Run{Start: ln.end, End: before}, limit, func(booking) bool { return true })
+	for _, serial := range held {
+		o := l.order(serial)
+		ln.LastNumber++
+		o.LaneNumber = ln.LastNumber
+		if o.State == msg.State_HELD {
+			l.move(o, msg.State_ACCEPTED, new(Event))
+		} else {
+			l.move(o, o.State, &Event{Kind: Event_ACKNOWLEDGED})
+		}
+	}
+	if len(held) > 0 {
+		l.saveLane(ln)
+	}
+	return len(held)
+}
+
+func (l *Ledger) cancel(id, by string) Result {
+	o := l.archive().Find(id)
+	switch {
+	case o == nil:
+		return Result{Err: fmt.Errorf("order %q: %w", id, ErrNotFound)}
+	case o.State.Ended() || o.Cancelling:
+		return Result{Order: o}
+	case o.sealed():
+		o.Cancelling = true
+		l.move(o, o.State, &Event{Kind: Event_CANCEL_ASKED, By: by})
+	default:
+		o.Reason = msg.Reason_NO_REASON
+		l.move(o, msg.State_CANCELLED, &Event{By: by})
+	}
+	l.note(by, "cancel", "order %s", id)
+	return Result{Order: o}
+}
+
+// expire ends an order that no satellite has been sent.
+func (l *Ledger) expire(o *Order, why msg.Reason) {
+	if o.sealed() {
+		panic("only the satellite may end a sealed order")
+	}
+	o.Reason = why
+	l.move(o, msg.State_EXPIRED, new(Event))
+}
+
+func (o *Order) sealed() bool { return o.State == msg.State_SEALED || o.State == msg.State_ON_BOARD }
+
+// move is the one way in which an order changes: it records the step, saves the
+// order, brings its lane up to date and tells the partners.
+func (l *Ledger) move(o *Order, to msg.State, event *Event) {
+	was := o.State
+	o.State, event.State, event.At = to, to, l.Now()
+	if len(o.History) == maxHistory {
+		o.History = slices.Delete(o.History, maxHistory/2, maxHistory/2+1)
+	}
+	o.History = append(o.History, event)
+
+	record := msg.Encode(o)
+	if to.Ended() {
+		l.store.Set(key(endedPrefix, o.Serial), record)
+	}
+	if was == msg.State_QUEUED {
+		l.queue.Delete(o.Serial)
+	}
+	switch {
+	case l.live(o):
+		l.store.Set(key(livePrefix, o.Serial), record)
+		l.index(o)
+	case was != msg.State_STATE_UNKNOWN:
+		l.store.Delete(key(livePrefix, o.Serial))
+		if o.Start != 0 {
+			l.lanes[o.Satellite].drop(o.Serial, o.Start)
+			l.stir(int(o.Satellite))
+		}
+	}
+
+	if was >= msg.State_SEALED || o.sealed() {
+		l.touch(&l.lanes[o.Satellite])
+	}
+	if o.Start != 0 && to != was {
+		l.claim(o, was)
+	}
+	l.outcome.Changed = append(l.outcome.Changed, o)
+}
+
+// live reports whether deciding still needs an order. One that ran, or may
+// have, keeps its quota until its hour is over.
+func (l *Ledger) live(o *Order) bool {
+	if o.State == msg.State_EXECUTED || o.Reason == msg.Reason_NO_RECORD {
+		return o.Window().End > l.hour()*escrow.HourS
+	}
+	return !o.State.Ended()
+}
+
+// index puts a live order into memory.
+func (l *Ledger) index(o *Order) {
+	if o.State == msg.State_QUEUED {
+		l.enqueue(o)
+	} else {
+		l.lanes[o.Satellite].put(o)
+	}
+}
+
+func (l *Ledger) claim(o *Order, was msg.State) {
+	if was == msg.State_QUEUED {
+		was = msg.State_STATE_UNKNOWN
+	}
+	l.claims = append(l.claims, &msg.Claim{
+		Order: o.Serial, Satellite: o.Satellite, Start: o.Start, DurationS: o.Request.DurationS,
+		EnergyJ: o.Request.EnergyJ, StorageMb: o.Request.StorageMb, State: o.State, Was: was,
+	})
+}
+
+func (l *Ledger) archive() Archive { return Archive{l.store} }
+
+// order reads an order that must exist, for changing.
+func (l *Ledger) order(serial uint64) *Order {
+	o := l.archive().Order(serial)
+	if o == nil {
+		panic(fmt.Sprintf("order %d is in memory but not in the store", serial))
+	}
+	return o
+}

@@ -1,0 +1,94 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+
+	"accord.example/boreal/internal/msg"
+)
+
+// An Incident is something in a partner's own signed log that no honest nation
+// would have published. It is left out, and the rest of the log still counts.
+type Incident struct {
+	Nation int
+	Err    error
+}
+
+// hear takes in a stretch of a partner's authority log. The log's chain makes
+// each notice count once and in order, however often and by whom it is brought.
+func (l *Ledger) hear(nation int, chunk *msg.Chunk) error {
+	if nation == l.self {
+		return errors.New("a nation does not follow its own log")
+	}
+	entries, err := l.log(nation, msg.Log_AUTHORITY).Accept(l.store, l.charter, chunk)
+	if err != nil {
+		return err
+	}
+	var faults []error
+	credited := false
+	for _, entry := range entries {
+		forUs, err := l.take(nation, entry)
+		if err != nil {
+			faults = append(faults, err)
+		}
+		credited = credited || forUs
+	}
+	if credited {
+		heard := &msg.Heard{Giver: int32(nation), Deed: l.totals.LastDeed[nation]}
+		l.noteHeard(l.self, heard)
+		l.publish(&msg.Notice{About: &msg.Notice_Heard{Heard: heard}})
+	}
+	if len(faults) > 0 {
+		l.outcome.Incidents = append(l.outcome.Incidents, Incident{nation, faults[0]})
+		l.note("", "incident", "%s published %d bad notices, the first of them: %v", l.charter.Nations[nation].Name, len(faults), faults[0])
+	}
+	return nil
+}
+
+// take acts on one notice, and says whether it was a deed to this nation.
+func (l *Ledger) take(nation int, entry []byte) (forUs bool, err error) {
+	notice := new(msg.Notice)
+	if err := notice.UnmarshalVT(entry); err != nil {
+		return false, fmt.Errorf("a malformed notice: %w", err)
+	}
+	switch about := notice.About.(type) {
+	case *msg.Notice_Deed:
+		d, err := l.takeDeed(nation, about.Deed)
+		return err == nil && d.Receiver == l.self, err
+	case *msg.Notice_Vote:
+		_, err := l.tally(nation, about.Vote)
+		return false, err
+	case *msg.Notice_Certificate:
+		return false, l.rule(about.Certificate)
+	case *msg.Notice_Timetable:
+		return false, l.addTimetable(nation, about.Timetable)
+	case *msg.Notice_Terms:
+		if err := l.checkTerms(about.Terms); err != nil {
+			return false, err
+		}
+		l.setTerms(nation, about.Terms)
+	case *msg.Notice_Heard:
+		if giver := about.Heard.GetGiver(); giver < 0 || int(giver) >= len(l.charter.Nations) {
+			return false, errors.New("it has heard from no nation of the charter")
+		}
+		l.noteHeard(nation, about.Heard)
+	}
+	return false, nil // a kind from a later version is no fault
+}
+
+func (l *Ledger) noteHeard(receiver int, heard *msg.Heard) {
+	if heard.Deed > l.heard[receiver][heard.Giver] {
+		l.heard[receiver][heard.Giver] = heard.Deed
+		l.store.Set(key(heardPrefix, uint64(receiver), uint64(heard.Giver)), msg.Encode(&msg.Heard{Deed: heard.Deed}))
+	}
+}
+
+// checkOwnHead halts the nation if a partner holds its signature on entries that
+// it no longer has. Whatever was signed was committed before this command.
+func (l *Ledger) checkOwnHead(head *msg.Signed) {
+	for _, kind := range []msg.Log{msg.Log_AUTHORITY, msg.Log_CLAIMS} {
+		if l.log(l.self, kind).Lost(l.store, l.charter, head) {
+			l.halt("a partner holds entries of this nation's log that its ledger lacks: it is an old copy, or its key is stolen")
+		}
+	}
+}

@@ -1,0 +1,156 @@
+package ledger
+
+import (
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/msg"
+)
+
+// A Placement is the first window that a request could have, or why it has none.
+type Placement struct {
+	Satellite int // -1 if no imager sees the target
+	// Range is where on that satellite the order could run, if quota allowed.
+	Range  escrow.Run
+	Start  int64
+	Reason msg.Reason // NO_REASON if it has a window
+}
+
+// Short reports whether more quota is all that it lacks.
+func (p Placement) Short() bool {
+	return p.Reason == msg.Reason_NO_TIME || p.Reason == msg.Reason_NO_ENERGY || p.Reason == msg.Reason_NO_STORAGE
+}
+
+// beats prefers an earlier window, and among refusals the one nearest to a grant.
+func (p Placement) beats(other Placement) bool {
+	if p.Reason == msg.Reason_NO_REASON && other.Reason == msg.Reason_NO_REASON {
+		return p.Start < other.Start
+	}
+	return p.nearness() > other.nearness()
+}
+
+func (p Placement) nearness() int {
+	switch {
+	case p.Reason == msg.Reason_NO_REASON:
+		return 5
+	case p.Short():
+		return 4
+	case p.Reason == msg.Reason_BEHIND_LANE:
+		return 3
+	case p.Reason == msg.Reason_NO_PASS:
+		return 2
+	case p.Reason == msg.Reason_REVOKED:
+		return 1
+	}
+	return 0
+}
+
+// Place finds the earliest window for a request that has passed its Check: on
+// its satellite, or during one of the sightings of its target.
+func (l *Ledger) Place(r *Request, sightings []*Sighting) Placement {
+	allowed := r.Range(l.Now(), l.charter.HorizonS)
+	if r.Target == nil {
+		return l.placeOn(&l.lanes[r.Satellite], r, allowed)
+	}
+	best := Placement{Satellite: -1, Reason: msg.Reason_NOT_VISIBLE}
+	for _, s := range sightings {
+		if best.Reason == msg.Reason_NO_REASON && s.Start >= best.Start {
+			continue
+		}
+		if seen := allowed.Clip(escrow.Run{Start: s.Start, End: s.End}); seen.Len() >= r.DurationS {
+			if p := l.placeOn(&l.lanes[s.Satellite], r, seen); p.beats(best) {
+				best = p
+			}
+		}
+	}
+	return best
+}
+
+func (l *Ledger) placeOn(ln *lane, r *Request, allowed escrow.Run) Placement {
+	p := Placement{Satellite: ln.satellite, Range: allowed}
+	if _, live := l.mandates.Current(l.self, ln.satellite); !live {
+		p.Reason = msg.Reason_REVOKED
+		return p
+	}
+	if p.Range.Start = max(p.Range.Start, l.Earliest(ln.satellite)); p.Range.Len() < r.DurationS {
+		p.Reason = msg.Reason_NO_PASS
+		return p
+	}
+	if p.Range.Start = max(p.Range.Start, ln.end); p.Range.Len() < r.DurationS {
+		p.Reason = msg.Reason_BEHIND_LANE
+		return p
+	}
+	for rest := p.Range; rest.Len() >= r.DurationS; {
+		if p.Start, p.Reason = l.firstFit(ln, r, rest); p.Reason != msg.Reason_NO_REASON {
+			return p
+		}
+		full, until := l.uplinkFull(ln, p.Start)
+		if !full {
+			return p
+		}
+		rest.Start = until
+	}
+	p.Start, p.Reason = 0, msg.Reason_NO_PASS
+	return p
+}
+
+// firstFit finds the first free seconds in an hour that has the budget.
+func (l *Ledger) firstFit(ln *lane, r *Request, within escrow.Run) (start int64, lack msg.Reason) {
+	for hour := within.Start / escrow.HourS; hour*escrow.HourS+r.DurationS <= within.End; hour++ {
+		free, bounds := l.freeBudget(ln, hour), escrow.Hour(hour)
+		if !escrow.Covers(free, r.Budget()) {
+			if lack == msg.Reason_NO_REASON {
+				lack = msg.Reason_NO_STORAGE
+				if free.EnergyJ < r.EnergyJ {
+					lack = msg.Reason_NO_ENERGY
+				}
+			}
+			continue
+		}
+		lack = msg.Reason_NO_TIME
+		for _, run := range l.freeTime(ln, hour) {
+			if run.End == bounds.End && run.Clip(within).Len() < r.DurationS {
+				if next := l.freeTime(ln, hour+1); len(next) > 0 && next[0].Start == bounds.End {
+					run.End = next[0].End
+				}
+			}
+			if run = run.Clip(within); run.Len() >= r.DurationS {
+				return run.Start, msg.Reason_NO_REASON
+			}
+		}
+	}
+	return 0, lack
+}
+
+// advise works out what would have helped an order that has no window.
+func (l *Ledger) advise(r *Request, p Placement) *Advice {
+	advice := new(Advice)
+	if p.Satellite < 0 {
+		return advice
+	}
+	ln := &l.lanes[p.Satellite]
+	if p.Reason == msg.Reason_BEHIND_LANE {
+		advice.BehindOrder = l.order(ln.last().serial).Request.Id
+	}
+	if r.Target == nil {
+		advice.CouldStart = l.placeOn(ln, r, escrow.Run{Start: p.Range.Start, End: l.horizon()}).Start
+	}
+	return advice
+}
+
+// borrows reports whether the nation's charter share alone would not cover an
+// order that is about to be booked.
+func (l *Ledger) borrows(o *Order) bool {
+	satellite, window := int(o.Satellite), o.Window()
+	needed := escrow.Plus(l.lanes[satellite].used(o.Start/escrow.HourS), o.Request.Budget())
+	if !escrow.Covers(l.charter.Share(satellite, l.self), needed) {
+		return true
+	}
+	if len(o.Epochs) == 0 {
+		return false
+	}
+	for block := range l.charter.Deal(satellite, window.Start, window.End) {
+		if block.Nation != l.self {
+			return true
+		}
+	}
+	return false
+}

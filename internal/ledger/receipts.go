@@ -1,0 +1,84 @@
+package ledger
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/msg"
+)
+
+// downlink takes in a satellite's report, and says whether it needs an answer
+// before the contact ends.
+//
+// A satellite may have lost any amount of its disk at a restart. So a word that
+// an order will not run is believed only from the boot that the order is now
+// being sent to: an older boot's refusal says nothing about what the new one does.
+func (l *Ledger) downlink(d *Downlink) (reply bool) {
+	report := d.Report
+	ln := &l.lanes[report.Satellite]
+	for _, certificate := range report.Certificates {
+		_ = l.rule(certificate) // the satellite has checked it too
+	}
+	if mandate, live := l.mandates.Current(l.self, ln.satellite); live &&
+		report.HighestOrderMandate == mandate && report.HighestOrder > l.totals.Orders {
+		l.halt(fmt.Sprintf("satellite %d has seen order %d, but this ledger ends at %d: it is an old copy, or its key is stolen",
+			ln.satellite, report.HighestOrder, l.totals.Orders))
+	}
+
+	// Boot ids are random. An echo of our generation shows that this boot was alive
+	// after we took up the last one, and so is the later of the two.
+	if report.Boot != ln.Boot && report.Generation == ln.Generation {
+		l.restart(ln, report.Boot)
+	}
+	current := report.Boot == ln.Boot
+	for _, receipt := range report.Receipts {
+		if current || receipt.State == msg.State_EXECUTED {
+			l.receive(ln, receipt, d.Pass)
+		}
+	}
+	if current {
+		ln.ReceiptsThrough = max(ln.ReceiptsThrough, report.ReceiptsThrough)
+		ln.CertificatesHeld = slices.Clone(report.CertificatesHeld)
+		l.saveLane(ln)
+		l.touch(ln)
+	}
+	return !current || !report.Heard
+}
+
+// restart voids what a satellite confirmed under its last boot.
+func (l *Ledger) restart(ln *lane, boot uint64) {
+	ln.Boot, ln.ReceiptsThrough = boot, 0
+	ln.Generation++
+	onBoard := func(b booking) bool { return b.state == msg.State_ON_BOARD }
+	for _, serial := range ln.serials(escrow.Run{End: ln.sealedTo}, math.MaxInt, onBoard) {
+		l.move(l.order(serial), msg.State_SEALED, &Event{Kind: Event_RESTARTED})
+	}
+}
+
+func (l *Ledger) receive(ln *lane, receipt *msg.Receipt, pass *Pass) {
+	o := l.archive().Order(receipt.Order)
+	if o == nil || int(o.Satellite) != ln.satellite || o.Mandate != receipt.Mandate || o.State == receipt.State {
+		return
+	}
+	corrects := o.Reason == msg.Reason_NO_RECORD && receipt.State == msg.State_EXECUTED
+	if !o.sealed() && !corrects {
+		return
+	}
+	switch receipt.State {
+	case msg.State_ON_BOARD, msg.State_CANCELLED:
+	case msg.State_EXECUTED:
+		o.Reason = msg.Reason_NO_REASON
+	case msg.State_EXPIRED:
+		o.Reason = receipt.Reason
+	default:
+		return
+	}
+	// A held order can run while its nation is down. Its turn has then come and gone.
+	if mayHaveRun := receipt.State == msg.State_EXECUTED || o.Reason == msg.Reason_NO_RECORD; mayHaveRun && o.LaneNumber == 0 {
+		l.number(o)
+	}
+	o.Cancelling = o.Cancelling && !receipt.State.Ended()
+	l.move(o, receipt.State, &Event{Pass: pass})
+}

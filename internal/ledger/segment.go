@@ -1,0 +1,163 @@
+package ledger
+
+import (
+	"crypto/ed25519"
+	"maps"
+	"slices"
+
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/msg"
+)
+
+// enquireAfterS is how long after its window an order on board is sent again,
+// in case its receipt was confirmed but never saved.
+const enquireAfterS = escrow.HourS
+
+// A Draft is a segment before its targets are encrypted and it is signed. It
+// holds only what is committed.
+type Draft struct {
+	Segment *msg.Segment
+	Targets *msg.Targets
+	// Key is that of the segment's mandate.
+	Key ed25519.PublicKey
+	// Whole says that nothing was left out for lack of room.
+	Whole bool
+}
+
+// Revision changes whenever a satellite's segment does.
+func (l *Ledger) Revision(satellite int) uint64 { return l.lanes[satellite].revision }
+
+// Open returns the contacts that should have the nation's segment by now: the
+// next one over its own stations, the next two over any, and all that are close.
+// It includes those under way, for a station that has lost what it was sent.
+func (l *Ledger) Open(satellite int) (open []Contact) {
+	cutoffAhead := l.Now() + l.charter.CutoffS
+	near := cutoffAhead + 3*l.totals.NoticeS
+	far, own := 0, false
+	for _, c := range l.lanes[satellite].contacts {
+		switch {
+		case c.End <= l.Now() || l.unreachable[c.Station]:
+		case c.Start <= near:
+			open = append(open, c)
+		case far < 2 || !own && l.owns(c):
+			open, far, own = append(open, c), far+1, own || l.owns(c)
+		case own:
+			return open
+		}
+	}
+	return open
+}
+
+// Draft writes the nation's segment for a contact.
+func (l *Ledger) Draft(satellite int, c Contact) Draft {
+	return l.draft(&l.lanes[satellite], c, l.lanes[satellite].CertificatesHeld)
+}
+
+// Answer writes the segment that a report calls for at once. A satellite with an
+// empty disk may need its certificates before it can even check our signature.
+func (l *Ledger) Answer(report *msg.Report, c Contact) Draft {
+	return l.draft(&l.lanes[report.Satellite], c, report.CertificatesHeld)
+}
+
+// Fits reports whether a draft for one contact will do for another.
+func (l *Ledger) Fits(d Draft, c Contact) bool {
+	return d.Whole && d.Segment.SizeVT()+d.Targets.SizeVT()+envelopeBytes <= l.roomBytes(c)
+}
+
+// envelopeBytes covers a segment's signature and the encryption of its targets.
+const envelopeBytes = 160
+
+func (l *Ledger) draft(ln *lane, c Contact, certificatesHeld []uint64) Draft {
+	mandate, _ := l.mandates.Current(l.self, ln.satellite)
+	key, _ := l.mandates.Key(l.self, ln.satellite, mandate)
+	header := func() *msg.Segment {
+		s := &msg.Segment{
+			Nation: int32(l.self), Mandate: mandate, Satellite: int32(ln.satellite), Written: l.Now(),
+			Boot: ln.Boot, Generation: ln.Generation, ReceiptsThrough: ln.ReceiptsThrough,
+		}
+		for _, ruling := range l.mandates.Rulings(ln.satellite) {
+			if !slices.Contains(certificatesHeld, ruling.ID) {
+				s.Certificates = append(s.Certificates, ruling.Certificate)
+			}
+		}
+		return s
+	}
+
+	unsent := l.unsent(ln)
+	for load := unsent; ; load = urgent(unsent, c, len(load)*3/4) {
+		d := Draft{Segment: header(), Targets: new(msg.Targets), Key: key, Whole: true}
+		l.fill(&d, ln, load)
+		if fits := l.Fits(d, c); fits || len(load) == 0 {
+			d.Whole = fits && len(load) == len(unsent)
+			return d
+		}
+	}
+}
+
+// unsent returns the bookings that the satellite has yet to answer for.
+func (l *Ledger) unsent(ln *lane) (unsent []booking) {
+	if l.totals.Halted != "" {
+		return nil // they may have been cancelled in the entries that were lost
+	}
+	for b := range ln.from(0) {
+		if b.Start >= ln.sealedTo || len(unsent) == maxSegmentCommands {
+			break
+		}
+		overdue := b.End+enquireAfterS < l.Now()
+		if b.state == msg.State_SEALED || b.state == msg.State_ON_BOARD && (b.cancelling || overdue) {
+			unsent = append(unsent, b)
+		}
+	}
+	return unsent
+}
+
+const maxSegmentCommands = 30_000
+
+// urgent picks n bookings: those that a contact can still help, soonest first,
+// and then the latest of those that need only an answer.
+func urgent(unsent []booking, c Contact, n int) []booking {
+	first, _ := slices.BinarySearchFunc(unsent, c.End, func(b booking, t int64) int { return int(b.Start - t) })
+	last := min(first+n, len(unsent))
+	return unsent[last-n : last]
+}
+
+// fill adds commands to a draft, with their targets and the deeds that they rest on.
+func (l *Ledger) fill(d *Draft, ln *lane, load []booking) {
+	claimed := map[int64]escrow.Runs{} // by hour
+	for _, b := range load {
+		d.Segment.Commands = append(d.Segment.Commands, &msg.Command{
+			Order: b.serial, Mandate: b.mandate, LaneNumber: b.number, Start: b.Start, DurationS: b.Len(),
+			EnergyJ: b.budget.EnergyJ, StorageMb: b.budget.StorageMB, Cancel: b.cancelling,
+			Epochs: l.book.Epochs(ln.satellite, b.Run),
+		})
+		if b.cancelling || b.Start <= l.Now() {
+			continue
+		}
+		if b.aimed {
+			point := &msg.Point{LonDeg: b.lonDeg, LatDeg: b.latDeg}
+			d.Targets.Targets = append(d.Targets.Targets, &msg.Target{Order: b.serial, Point: point})
+		}
+		for hour := b.Start / escrow.HourS; hour*escrow.HourS < b.End; hour++ {
+			runs := claimed[hour]
+			runs.Add(b.Clip(escrow.Hour(hour)))
+			claimed[hour] = runs
+		}
+	}
+	for _, hour := range slices.Sorted(maps.Keys(claimed)) {
+		held := escrow.Bundle{Time: claimed[hour], Budget: ln.used(hour)}
+		for _, deed := range l.book.Proof(l.self, escrow.Slot{Satellite: ln.satellite, Hour: hour}, held) {
+			d.Segment.Deeds = append(d.Segment.Deeds, deed.Signed)
+		}
+	}
+}
+
+// Sign encrypts a draft's targets to its satellite and signs it, with the
+// private half of its Key.
+func (d Draft) Sign(accord msg.Accord, sealKey []byte, key ed25519.PrivateKey) (*msg.Signed, error) {
+	var err error
+	if d.Segment.Targets, err = msg.SealTargets(sealKey, d.Targets); err != nil {
+		return nil, err
+	}
+	defer func() { d.Segment.Targets = nil }()
+	return accord.Sign(key, d.Segment), nil
+}

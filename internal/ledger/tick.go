@@ -1,0 +1,161 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/msg"
+)
+
+const (
+	// tickOrders bounds the orders that one tick changes, since new orders wait
+	// behind it.
+	tickOrders = 512
+	// ownChances is how many of its own contacts a nation gives each command. Own
+	// stations are the ones that a cut can't take away; the second is for when the
+	// first is down.
+	ownChances = 2
+	// feedRetentionS is how long the logs keep their entries.
+	feedRetentionS = 7 * 24 * escrow.HourS
+)
+
+// tick does what time calls for, and reports whether it left some of it undone.
+func (l *Ledger) tick(t *Tick) (more bool) {
+	l.totals.NoticeS = t.NoticeS
+	if t.Surveyed && !slices.Equal(t.Unreachable, l.totals.Unreachable) {
+		l.survey(t.Unreachable)
+	}
+	l.tendQueue()
+	work := tickOrders
+	for range l.lanes {
+		if ln := &l.lanes[l.totals.NextLane]; ln.bookings.Len() > 0 {
+			work -= l.seal(ln, work)
+			work -= l.acknowledgeDue(ln, work)
+			work -= l.retire(ln, work)
+		}
+		l.totals.NextLane = (l.totals.NextLane + 1) % int32(len(l.lanes))
+		if work == 0 {
+			return true
+		}
+	}
+	return l.sweep(work) == work
+}
+
+// seal commits the nation to the orders within reach, so that they may be sent.
+// It expires any whose window has come without that.
+func (l *Ledger) seal(ln *lane, limit int) int {
+	reach := l.Now() + 1
+	if ln.unsealedFrom < maxTime && l.totals.Halted == "" {
+		reach = l.reach(ln)
+	}
+	if ln.unsealedFrom >= reach {
+		return 0
+	}
+	due := ln.serials(escrow.Run{Start: ln.unsealedFrom, End: reach}, limit, booking.unsealed)
+	var first *Pass
+	for c := range l.usable(ln) {
+		first = &Pass{Station: int32(c.Station), Start: c.Start}
+		break
+	}
+	for _, serial := range due {
+		if o := l.order(serial); o.Start <= l.Now() {
+			l.expire(o, msg.Reason_NO_PASS)
+		} else {
+			l.move(o, msg.State_SEALED, &Event{Pass: first})
+		}
+	}
+	from := ln.unsealedFrom
+	ln.unsealedFrom = maxTime
+	for b := range ln.from(from) {
+		if b.unsealed() {
+			ln.unsealedFrom = b.Start
+			break
+		}
+	}
+	return len(due)
+}
+
+// reach is the time before which windows must be sealed now, for each to have
+// its chances over the nation's own stations.
+func (l *Ledger) reach(ln *lane) int64 {
+	own := 0
+	for c := range l.usable(ln) {
+		if l.owns(c) {
+			if own++; own > ownChances {
+				return c.End
+			}
+		}
+	}
+	return l.Now() + holdBeyondS
+}
+
+// acknowledgeDue acknowledges the held orders whose last cutoff has come. No new
+// order could go before them any more, so this closes nothing.
+func (l *Ledger) acknowledgeDue(ln *lane, limit int) int {
+	return l.acknowledgeHeld(ln, min(l.Earliest(ln.satellite), l.Now()+escrow.HourS), limit)
+}
+
+// retire drops the bookings that have ended, and whose hour is over.
+func (l *Ledger) retire(ln *lane, limit int) int {
+	var over []booking
+	for b := range ln.from(0) {
+		if b.End > l.hour()*escrow.HourS || len(over) == limit {
+			break
+		}
+		if b.state.Ended() {
+			over = append(over, b)
+		}
+	}
+	for _, b := range over {
+		l.store.Delete(key(livePrefix, b.serial))
+		ln.drop(b.serial, b.Start)
+	}
+	return len(over)
+}
+
+// sweep deletes the ended orders that are past retention, oldest first.
+func (l *Ledger) sweep(limit int) (swept int) {
+	if l.Now() < l.totals.SweepAfter {
+		return 0
+	}
+	l.totals.SweepAfter = l.Now() + escrow.HourS/60
+	for _, value := range scan(l.store, endedPrefix, l.totals.SweptThrough+1) {
+		o := decode(value, new(Order))
+		if o.History[0].At+l.charter.HorizonS+l.totals.Policy.RetentionS > l.Now() {
+			break
+		}
+		l.store.Delete(key(endedPrefix, o.Serial))
+		l.store.Delete(nameKey(idPrefix, o.Request.Id))
+		l.totals.SweptThrough = o.Serial
+		if swept++; swept == limit {
+			l.totals.SweepAfter = 0
+			break
+		}
+	}
+	return swept
+}
+
+// turnHour forgets what the new hour has made useless.
+func (l *Ledger) turnHour(was int64) {
+	oldest := l.hour() - 1
+	l.book.Forget(oldest)
+	for i := range l.lanes {
+		ln := &l.lanes[i]
+		maps.DeleteFunc(ln.uses, func(hour int64, _ *use) bool { return hour < oldest })
+		ln.contacts = slices.DeleteFunc(ln.contacts, func(c Contact) bool { return c.Start/escrow.HourS < oldest })
+		l.prune(ln)
+	}
+	l.touchAll() // a segment asks after orders that are long overdue
+
+	kept := uint64(max(l.Now()-l.totals.Policy.RetentionS, 0) / escrow.HourS)
+	l.store.DeleteRange(key(deedPrefix), key(deedPrefix, kept))
+	l.store.DeleteRange(key(timetablePrefix), key(timetablePrefix, kept))
+	l.log(l.self, msg.Log_CLAIMS).Retain(l.store, l.Now(), feedRetentionS)
+	for nation := range l.charter.Nations {
+		l.log(nation, msg.Log_AUTHORITY).Retain(l.store, l.Now(), feedRetentionS)
+	}
+	if was/24 != l.hour()/24 {
+		l.republishMotions()
+	}
+}
