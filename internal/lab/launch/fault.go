@@ -130,7 +130,7 @@ func (a *Accord) strike(ctx context.Context, t Target, count func(p *process, by
 		errs := make([]error, len(targets))
 		var striking sync.WaitGroup
 		for i, t := range targets {
-			p := a.hosts[t.identity()]
+			p := a.hosts[t.Identity()]
 			striking.Go(func() { errs[i] = p.change(func() error { return count(p, by) }) })
 		}
 		striking.Wait()
@@ -138,7 +138,7 @@ func (a *Accord) strike(ctx context.Context, t Target, count func(p *process, by
 	}
 	fault := &Fault{undo: sync.OnceValue(func() error { return apply(-1) })}
 	for _, t := range targets {
-		fault.Processes = append(fault.Processes, t.identity())
+		fault.Processes = append(fault.Processes, t.Identity())
 	}
 	if err := apply(+1); err != nil {
 		_ = fault.Undo() // the first error is the one to report

@@ -35,19 +35,19 @@ func (a *Accord) layOut() {
 	}
 	for n, nation := range c.Nations {
 		for r, replica := range nation.Replicas {
-			add(fmt.Sprintf("nation-%d-replica-%d", n, r), min(max(cores, 2), 8), []wire.Identity{Replica(n, r).identity()},
+			add(fmt.Sprintf("nation-%d-replica-%d", n, r), min(max(cores, 2), 8), []wire.Identity{Replica(n, r).Identity()},
 				[]string{replica.Address}, a.nodeArgs(n, r, cores)...)
 		}
 	}
 	for i, station := range c.Stations {
-		add(fmt.Sprintf("station-%d", i), 1, []wire.Identity{Station(i).identity()}, []string{station.Address},
+		add(fmt.Sprintf("station-%d", i), 1, []wire.Identity{Station(i).Identity()}, []string{station.Address},
 			"station", "--station", strconv.Itoa(i), "--key", f.stationKey(i), "--log-dir", a.LogDir())
 	}
 	for _, satellites := range f.Hosts {
 		var hosted []wire.Identity
 		var addresses, numbers []string
 		for _, i := range satellites {
-			hosted = append(hosted, Satellite(i).identity())
+			hosted = append(hosted, Satellite(i).Identity())
 			addresses = append(addresses, c.Satellites[i].Address)
 			numbers = append(numbers, strconv.Itoa(i))
 		}

@@ -31,7 +31,7 @@ func (a *Accord) Readiness(ctx context.Context, nation int) []Readiness {
 	answers := make([]Readiness, len(urls))
 	var asking sync.WaitGroup
 	for replica, url := range urls {
-		switch status := a.hosts[Replica(nation, replica).identity()].status(); {
+		switch status := a.hosts[Replica(nation, replica).Identity()].status(); {
 		case status.PID == 0:
 			answers[replica].Waiting = "down"
 		case status.Paused:
@@ -73,7 +73,7 @@ func (a *Accord) awaitReady(ctx context.Context) error {
 			})
 			cancel()
 			if errors.Is(err, context.DeadlineExceeded) {
-				p := a.hosts[Replica(nation, replica).identity()]
+				p := a.hosts[Replica(nation, replica).Identity()]
 				return fmt.Errorf("%v is still not ready (%s); see %s", p.id(), answer.Waiting, p.logPath)
 			}
 			if err != nil {
@@ -101,7 +101,7 @@ func (a *Accord) LeaderOf(ctx context.Context, nation int) (int, error) {
 			if answer.Leader && (leader < 0 || answer.Ready) {
 				leader = replica
 			}
-			if status := a.hosts[Replica(nation, replica).identity()].status(); status.PID != 0 && !status.Paused {
+			if status := a.hosts[Replica(nation, replica).Identity()].status(); status.PID != 0 && !status.Paused {
 				running++
 			}
 		}

@@ -37,21 +37,25 @@ func Station(station int) Target { return Target{wire.Station, 0, station, byInd
 // Satellite picks a satellite, which must have a process to itself.
 func Satellite(satellite int) Target { return Target{wire.Satellite, 0, satellite, byIndex} }
 
-func (t Target) identity() wire.Identity {
+// Identity names the process, for a target that picks one by its number.
+func (t Target) Identity() wire.Identity {
 	return wire.Identity{Role: t.role, Nation: t.nation, Index: t.index}
 }
 
 // Resolve returns the processes that a target picks now.
 func (a *Accord) Resolve(ctx context.Context, t Target) ([]Target, error) {
-	host, ok := a.hosts[t.identity()]
+	host, ok := a.hosts[t.Identity()]
 	switch {
 	case !ok:
-		return nil, fmt.Errorf("the Accord has no %v", t.identity())
+		return nil, fmt.Errorf("the Accord has no %v", t.Identity())
 	case len(host.hosted) > 1:
-		return nil, fmt.Errorf("%v shares its process with others, and a fault would strike them all", t.identity())
+		return nil, fmt.Errorf("%v shares its process with others, and a fault would strike them all", t.Identity())
 	case t.pick == theLeader:
 		leader, err := a.LeaderOf(ctx, t.nation)
-		return []Target{Replica(t.nation, leader)}, err
+		if err != nil {
+			return nil, err
+		}
+		return []Target{Replica(t.nation, leader)}, nil
 	case t.pick == everyReplica:
 		var all []Target
 		for replica := range a.Charter.Nations[t.nation].Replicas {
@@ -60,4 +64,15 @@ func (a *Accord) Resolve(ctx context.Context, t Target) ([]Target, error) {
 		return all, nil
 	}
 	return []Target{t}, nil
+}
+
+// Describe names one of the Accord's processes as people know it.
+func (a *Accord) Describe(id wire.Identity) string {
+	switch id.Role {
+	case wire.Replica:
+		return fmt.Sprintf("replica %d of %s", id.Index, a.Charter.Nations[id.Nation].Name)
+	case wire.Station:
+		return fmt.Sprintf("%v (%s)", id, a.Charter.Stations[id.Index].Name)
+	}
+	return id.String()
 }
