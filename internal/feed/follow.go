@@ -148,7 +148,7 @@ func (fo *follower) stream(ctx context.Context, r *route) (*msg.Chunk, error) {
 		now := time.Now()
 		if lease := fo.track.heard(now, e, from.nation, from.nation == fo.log.Nation); lease > 0 {
 			r.delivered()
-			deadline = now.Add(max(lease, r.patience))
+			deadline = now.Add(lease)
 		} else if now.After(deadline) {
 			return nil, errSilent
 		}

@@ -69,7 +69,7 @@ func (r *route) failed(how ending) (wait time.Duration) {
 }
 
 // answered notes how long a source took over its first word, so that a link
-// which is slow stays in use, and one that has recovered is watched closely.
+// which is slow can be used, and one that has recovered is not waited for long.
 func (r *route) answered(took time.Duration) {
 	r.patience = min(max(silence, 2*took), backlogSilence)
 }

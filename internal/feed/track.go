@@ -94,20 +94,19 @@ func (t *track) heard(now time.Time, e *chain.Extension, via int, direct bool) (
 		t.wallMs = e.Head.WallMs
 		t.stamp = &msg.Chunk{After: e.Head.Position, Previous: e.Head.Hash, Head: e.Chunk().Head}
 	}
-	switch {
+	switch written := time.UnixMilli(min(t.wallMs, now.UnixMilli())); {
 	case direct && stamped:
-		lease = silence
+		lease, t.directUntil, t.until = silence, now.Add(silence), now.Add(silence)
 	case direct && (e.Grows() || e.Repeats):
-		lease = backlogSilence
-	case stamped && now.Sub(time.UnixMilli(t.wallMs)) < maxRelayLag:
-		lease = unreachableAfter // the relay may have to turn to another replica
+		lease, t.directUntil, t.until = backlogSilence, now.Add(backlogSilence), now.Add(backlogSilence)
+	case stamped && now.Sub(written) < maxRelayLag:
+		// The relay gets time to turn to another replica. The owner, though, was
+		// last alive when it wrote this, however late it reaches us.
+		lease, t.until = unreachableAfter, written.Add(silence)
 	default:
 		return 0
 	}
-	t.until, t.via = now.Add(lease), via
-	if direct {
-		t.directUntil = t.until
-	}
+	t.via = via
 	return lease
 }
 

@@ -1,0 +1,241 @@
+package mirror_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"accord.example/boreal/internal/chain"
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/mirror"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/store"
+)
+
+const hourS = 3600
+
+var accord = sync.OnceValues(func() (*charter.Charter, *charter.Keyring) {
+	c, keys, err := charter.Reference(charter.Size{Nations: 3, Stations: 3, Satellites: 6})
+	if err != nil {
+		panic(err)
+	}
+	return c, keys
+})
+
+// A rig is the nations' own logs and one mirror of them.
+type rig struct {
+	owners, saved *store.Memory
+	*mirror.Mirror
+}
+
+func newRig() *rig {
+	r := &rig{owners: store.NewMemory(), saved: store.NewMemory()}
+	r.restart()
+	return r
+}
+
+func (r *rig) restart() {
+	c, _ := accord()
+	r.Mirror = mirror.New(c, r.saved, func(write func(store.Store)) { write(r.saved) })
+}
+
+func logOf(nation int) chain.Log { return chain.Log{Nation: nation, Kind: msg.Log_CLAIMS} }
+
+// catchUp returns the last refusal or error.
+func (r *rig) catchUp(nation int) (problem error) {
+	c, keys := accord()
+	for {
+		at, _ := logOf(nation).End(r.saved)
+		e, refused, err := r.Accept(nation, logOf(nation).Publish(r.owners, c, keys.Nations[nation], at, 1))
+		if problem = errors.Join(problem, refused, err); err != nil || !e.Grows() {
+			return problem
+		}
+	}
+}
+
+func (r *rig) all(q mirror.Query) (claims []string) {
+	for next := new(mirror.Place); next != nil; {
+		var page []mirror.Claim
+		q.Start = *next
+		page, next = r.Page(q)
+		for _, claim := range page {
+			claims = append(claims, describe(claim))
+		}
+	}
+	return claims
+}
+
+func describe(c mirror.Claim) string {
+	return fmt.Sprint(c.Nation, c.Order, c.Satellite, c.Start, c.DurationS, c.EnergyJ, c.StorageMb, c.State)
+}
+
+func TestTheMirrorAgreesWithAPlainList(t *testing.T) {
+	const hours = 6
+	states := rapid.Custom(func(t *rapid.T) msg.State {
+		return msg.State(rapid.Int32Range(int32(msg.State_HELD), int32(msg.State_CANCELLED)).Draw(t, "state"))
+	})
+	nations, satellites, times := rapid.IntRange(0, 1), rapid.IntRange(0, 2), rapid.Int64Range(0, hours*hourS)
+	rapid.Check(t, func(t *rapid.T) {
+		r := newRig()
+		var list []mirror.Claim
+		var floor int64
+		t.Repeat(map[string]func(*rapid.T){
+			"grant": func(t *rapid.T) {
+				claim := mirror.Claim{Nation: nations.Draw(t, "nation"), Claim: &msg.Claim{
+					Order: uint64(len(list) + 1), Satellite: int32(satellites.Draw(t, "satellite")), Start: times.Draw(t, "start"),
+					DurationS: rapid.Int64Range(1, hourS).Draw(t, "duration"), EnergyJ: 7, StorageMb: 3, State: states.Draw(t, "state"),
+				}}
+				list = append(list, claim)
+				logOf(claim.Nation).AppendClaims(r.owners, []*msg.Claim{claim.Claim})
+			},
+			"change": func(t *rapid.T) {
+				if len(list) == 0 {
+					t.Skip()
+				}
+				claim := rapid.SampledFrom(list).Draw(t, "claim")
+				claim.Was, claim.State = claim.State, states.Draw(t, "state")
+				logOf(claim.Nation).AppendClaims(r.owners, []*msg.Claim{claim.Claim})
+			},
+			"restart": func(*rapid.T) { r.restart() },
+			"forget": func(t *rapid.T) {
+				now := times.Draw(t, "now")
+				r.Retain(now, 3*hourS)
+				floor = max(floor, (now/hourS-3)*hourS)
+			},
+			"compare": func(t *rapid.T) {
+				if err := errors.Join(r.catchUp(0), r.catchUp(1)); err != nil {
+					t.Fatal(err)
+				}
+				kept := slices.DeleteFunc(slices.Clone(list), func(c mirror.Claim) bool { return c.Start < floor })
+				slices.SortStableFunc(kept, func(a, b mirror.Claim) int { return a.Nation - b.Nation })
+				comparePages(t, r, kept, mirror.Query{
+					Nation: rapid.Ptr(nations, true).Draw(t, "nation"), Satellite: rapid.Ptr(satellites, true).Draw(t, "satellite"),
+					States: rapid.SliceOfN(states, 0, 3).Draw(t, "states"), From: times.Draw(t, "from"), To: times.Draw(t, "to"), Limit: 2,
+				})
+				comparePages(t, r, kept, mirror.Query{Limit: 3})
+				// A forgotten claim may reach into the first hour kept.
+				compareSums(t, r, kept, nations.Draw(t, "nation"), satellites.Draw(t, "satellite"), (floor+times.Draw(t, "hour"))/hourS+min(floor, 1))
+			},
+		})
+	})
+}
+
+func comparePages(t *rapid.T, r *rig, list []mirror.Claim, q mirror.Query) {
+	if q.To != 0 && q.To <= q.From {
+		q.To = 0
+	}
+	var want []string
+	for _, c := range list {
+		switch {
+		case q.Nation != nil && *q.Nation != c.Nation, q.Satellite != nil && *q.Satellite != int(c.Satellite):
+		case len(q.States) > 0 && !slices.Contains(q.States, c.State):
+		case c.Start+c.DurationS <= q.From, q.To != 0 && c.Start >= q.To:
+		default:
+			want = append(want, describe(c))
+		}
+	}
+	if got := r.all(q); !slices.Equal(got, want) {
+		t.Fatalf("%+v gives %q, want %q", q, got, want)
+	}
+}
+
+func compareSums(t *rapid.T, r *rig, list []mirror.Claim, nation, satellite int, hour int64) {
+	var use mirror.Use
+	var counts mirror.Counts
+	for _, c := range list {
+		if c.Nation != nation {
+			continue
+		}
+		counts[c.State]++
+		if int(c.Satellite) == satellite && c.State.Claims() {
+			use.Seconds += max(0, min(c.Start+c.DurationS, (hour+1)*hourS)-max(c.Start, hour*hourS))
+			if c.Start/hourS == hour {
+				use.EnergyJ, use.StorageMB = use.EnergyJ+c.EnergyJ, use.StorageMB+c.StorageMb
+			}
+		}
+	}
+	if got := r.Used(nation, satellite, hour); got != use {
+		t.Fatalf("used is %v, want %v", got, use)
+	}
+	if got := r.Counts(nation); got != counts {
+		t.Fatalf("the counts are %v, want %v", got, counts)
+	}
+}
+
+func TestABadClaimIsLeftOutAndHidesNoOther(t *testing.T) {
+	for name, spoil := range map[string]func(*msg.Claim){
+		"satellite": func(c *msg.Claim) { c.Satellite = 6 },
+		"state":     func(c *msg.Claim) { c.State = 99 },
+		"was":       func(c *msg.Claim) { c.Was = -1 },
+		"start":     func(c *msg.Claim) { c.Start = 1<<63 - 1 },
+		"duration":  func(c *msg.Claim) { c.DurationS = 1 << 40 },
+		"energy":    func(c *msg.Claim) { c.EnergyJ = -1 },
+		"storage":   func(c *msg.Claim) { c.StorageMb = 1 << 60 },
+	} {
+		r := newRig()
+		bad := &msg.Claim{Order: 1, DurationS: 5, State: msg.State_HELD}
+		spoil(bad)
+		logOf(1).AppendClaims(r.owners, []*msg.Claim{bad, {Order: 2, DurationS: 5, State: msg.State_HELD}})
+		if err := r.catchUp(1); !errors.Is(err, mirror.ErrBadClaim) || len(r.all(mirror.Query{})) != 1 || r.Used(1, 0, 0).Seconds != 5 {
+			t.Errorf("a bad %s gives %v and %q", name, err, r.all(mirror.Query{}))
+		}
+	}
+}
+
+func TestAfterACheckpointTheHoursKeptAreWhole(t *testing.T) {
+	const keepS, lastHour = 100 * hourS, 300
+	c, _ := accord()
+	r := newRig()
+	claim := func(hour int64, was, state msg.State) *msg.Claim {
+		return &msg.Claim{Order: uint64(hour + 1), Start: hour*hourS + c.HorizonS, DurationS: 5, Was: was, State: state}
+	}
+	for hour := range int64(lastHour + 1) {
+		claims := []*msg.Claim{claim(hour, msg.State_STATE_UNKNOWN, msg.State_HELD)}
+		if hour >= 50 {
+			claims = append(claims, claim(hour-50, msg.State_HELD, msg.State_ACCEPTED))
+		}
+		logOf(1).AppendClaims(r.owners, claims)
+		logOf(1).Retain(r.owners, hour*hourS, keepS)
+		if hour == 10 || hour == lastHour {
+			if err := r.catchUp(1); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	if got, want := r.Counts(1), (mirror.Counts{msg.State_HELD: 50, msg.State_ACCEPTED: 50}); got != want || len(r.all(mirror.Query{})) != 100 {
+		t.Errorf("the counts are %v, want %v", got, want)
+	}
+	for hour := int64(lastHour); hour <= lastHour+c.HorizonS/hourS; hour++ {
+		if use := r.Used(1, 0, hour); use.Seconds != 5 {
+			t.Errorf("hour %d has %v", hour, use)
+		}
+	}
+}
+
+// The entries are validly signed, as a hostile partner's would be.
+func FuzzEntries(f *testing.F) {
+	good := &msg.Claim{Order: 1, Start: 3599, DurationS: 5, EnergyJ: 1, State: msg.State_HELD}
+	f.Add(msg.Encode(&msg.Claims{Claims: []*msg.Claim{good}}), []byte{0x0a, 0xff})
+	f.Fuzz(func(t *testing.T, first, second []byte) {
+		if len(first)+len(second) > chain.MaxEntryBytes {
+			return
+		}
+		r := newRig()
+		logOf(0).AppendClaims(r.owners, []*msg.Claim{good})
+		logOf(1).Append(r.owners, first)
+		logOf(1).Append(r.owners, second)
+		if err := errors.Join(r.catchUp(0), r.catchUp(1)); err != nil && !errors.Is(err, mirror.ErrBadClaim) {
+			t.Fatal(err)
+		}
+		r.restart()
+		r.all(mirror.Query{From: 1, Satellite: new(0), Limit: 100})
+		if r.Counts(0).Total() != 1 || r.Used(0, 0, 1).Seconds != 4 {
+			t.Fatal("one nation's entries changed the picture of another")
+		}
+		r.Retain(1<<39, 0)
+	})
+}
