@@ -97,7 +97,7 @@ func (s *scheduler) revoke(nation int) {
 		}
 	}
 	for _, w := range slices.Concat(s.queues...) {
-		if w.order.Nation == nation {
+		if w.order.Nation == nation && !s.lapsed(w.order) {
 			s.plan.Outcomes[w.order.Key()] = Outcome{Withdrawn: true}
 		}
 	}

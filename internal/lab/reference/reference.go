@@ -206,7 +206,11 @@ func (s *scheduler) serveQueues(from, to int) {
 	}
 	for queue := from; queue < to; queue++ {
 		s.queues[queue] = slices.DeleteFunc(s.queues[queue], func(w waiter) bool {
-			return s.plan.Outcomes[w.order.Key()] != Outcome{} || s.charter.Start.Unix()+w.order.NotAfter <= s.now
+			return s.plan.Outcomes[w.order.Key()] != Outcome{} || s.lapsed(w.order)
 		})
 	}
+}
+
+func (s *scheduler) lapsed(order *workload.Order) bool {
+	return s.charter.Start.Unix()+order.NotAfter <= s.now
 }

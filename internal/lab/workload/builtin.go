@@ -32,10 +32,10 @@ func Builtins() []Builtin {
 		{"crisis-many", "a crisis with three hungry nations at once", crisis{hungry: 3}.script},
 		{"crisis-turn", "a crisis in which the lenders turn hungry for the same satellites", crisis{lendersTurn: true}.script},
 		{"crisis-unequal", "a crisis among unequal shares: the smallest is hungry, then the largest", crisis{shares: []int{1, 1, 2, 2, 3, 5, 8}}.script},
-		{"crisis-narrow", "a crisis in which only a few minutes of each orbit will do", crisis{overflights: true}.script},
+		{"crisis-narrow", "a crisis in which only a few minutes of each orbit will do", crisis{perHour: accordPerHour / 8, overflights: true}.script},
 		{"crisis-long", "a crisis of orders so long that each needs several lenders", crisis{perHour: accordPerHour / 8, image: size{30, 90, 200, 100}}.script},
-		{"crisis-energy", "a crisis in which energy runs out first", crisis{image: size{2, 8, 500, 20}}.script},
-		{"crisis-storage", "a crisis in which storage runs out first", crisis{image: size{2, 8, 40, 250}}.script},
+		{"crisis-energy", "a crisis in which energy runs out first", crisis{perHour: accordPerHour / 4, image: size{2, 8, 500, 20}}.script},
+		{"crisis-storage", "a crisis in which storage runs out first", crisis{perHour: accordPerHour / 4, image: size{2, 8, 40, 250}}.script},
 	}
 }
 
@@ -73,7 +73,7 @@ func smoke(seed uint64) *script {
 	routine.queuePart = 0.05
 	s.send(routine)
 	s.send(stream{
-		to: s.lastSend(), perHour: 400, habits: urgentHabits,
+		to: s.lastSend(), perHour: 900, habits: urgentHabits,
 		nations: only(3, 0), satellites: only(6, 0, 1),
 	})
 	s.fault(20*minute, Fault{Do: Cut, Nations: []int{2}, For: 20 * minute})
@@ -121,7 +121,7 @@ func comeBack(seed uint64) *script {
 	nations := s.random.Perm(s.Header.Nations)
 	away, hungry := nations[0], nations[1:2]
 
-	alone := s.routine(1150)
+	alone := s.routine(1000)
 	alone.nations = only(s.Header.Nations, away)
 	s.send(alone)
 

@@ -7,13 +7,13 @@ import (
 )
 
 const (
-	hotPart      = 0.8 // of a crisis's orders, the part for the hot satellites
-	hungryPart   = 0.9 // of those, the part that the hungry nations send
+	hotPart      = 0.8  // of a crisis's orders, the part for the hot satellites
+	hungryPart   = 0.98 // of those, the part that the hungry nations send
 	crisisBegins = 10 * minute
 
 	// tightPerHour makes the demand on the hot satellites about what the
 	// reference scheduler can grant on them when it is swamped.
-	tightPerHour = 7_500
+	tightPerHour = 8_500
 )
 
 // A crisis turns most orders on the 5% of satellites that serve one region, and
