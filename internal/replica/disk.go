@@ -73,6 +73,12 @@ func openDisk(config Config) (*disk, error) {
 		return nil, err
 	}
 	d, err := loadDisk(config)
+	if err == nil && config.Found && d.log.last().index == 0 { // an earlier start left a disk with nothing on it
+		d.closeStores()
+		if err = config.FS.RemoveAll(d.dir); err == nil {
+			d, err = loadDisk(config)
+		}
+	}
 	// The only replica's disk stays where it is, since nothing can replace it.
 	if errors.Is(err, ErrCorrupt) && config.Members > 1 {
 		aside := config.FS.PathJoin(config.Dir, diskFolder+".corrupt-"+time.Now().UTC().Format("20060102T150405.000"))
@@ -91,6 +97,7 @@ func openDisk(config Config) (*disk, error) {
 
 func loadDisk(config Config) (*disk, error) {
 	d := &disk{stores: newStores(config.FS, config.FS.PathJoin(config.Dir, diskFolder), config.Log), config: config}
+	d.fuse.onBlow = d.markCorrupt
 	if _, err := d.fs.Stat(d.dir); errors.Is(err, fs.ErrNotExist) {
 		if err := createEmptyDisk(config); err != nil {
 			return nil, err
@@ -298,13 +305,18 @@ func (d *disk) closeStores() {
 func (d *disk) close() {
 	d.receiving.Lock() // for good
 	d.closeStores()
-	if cause := d.fuse.err(); errors.Is(cause, ErrCorrupt) && d.config.Members > 1 {
-		err := errors.Join(writeFile(d.config.FS, d.path(corruptFile), cause.Error()+"\n"), syncDir(d.config.FS, d.dir))
-		if err != nil {
-			d.logger.Error("the disk couldn't be marked as corrupt; empty it by hand", "error", err)
-		}
-	}
 	if err := d.lock.Close(); err != nil {
 		d.logger.Warn("the disk's lock wasn't released", "error", err)
+	}
+}
+
+// markCorrupt runs as the fuse blows, before the failed read returns to a machine that may panic over it.
+func (d *disk) markCorrupt(cause error) {
+	if !errors.Is(cause, ErrCorrupt) || d.config.Members == 1 {
+		return
+	}
+	err := errors.Join(writeFile(d.config.FS, d.path(corruptFile), cause.Error()+"\n"), syncDir(d.config.FS, d.dir))
+	if err != nil {
+		d.logger.Error("the disk couldn't be marked as corrupt; empty it by hand", "error", err)
 	}
 }

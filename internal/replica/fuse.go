@@ -9,16 +9,18 @@ import (
 
 // A fuse holds the first error that a replica can't carry on from.
 type fuse struct {
-	blown chan struct{}
-	once  sync.Once
-	cause error
+	blown  chan struct{}
+	once   sync.Once
+	cause  error
+	onBlow func(cause error)
 }
 
-func newFuse() *fuse { return &fuse{blown: make(chan struct{})} }
+func newFuse() *fuse { return &fuse{blown: make(chan struct{}), onBlow: func(error) {}} }
 
 func (f *fuse) blow(err error) {
 	f.once.Do(func() {
 		f.cause = err
+		f.onBlow(err)
 		close(f.blown)
 	})
 }

@@ -1,0 +1,228 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"accord.example/boreal/internal/replica/replicapb"
+)
+
+func TestAnyReplicaProposesAndReads(t *testing.T) {
+	for _, members := range []int{1, 3, 5} {
+		t.Run(fmt.Sprint(members), func(t *testing.T) {
+			withGroup(t, members, func(g *group) {
+				for member := range members {
+					if got, err := g.at(member).add("orders"); got != member+1 || err != nil {
+						g.Fatalf("replica %d: got %d, %v", member, got, err)
+					}
+					g.expect("orders", member+1, g.all()...)
+				}
+			})
+		})
+	}
+}
+
+func TestPowerLossEverywhereLosesNothing(t *testing.T) {
+	for _, members := range []int{1, 3, 5} {
+		t.Run(fmt.Sprint(members), func(t *testing.T) {
+			withGroup(t, members, func(g *group) {
+				for round := 1; round <= 3; round++ {
+					g.add(0, "orders", 100)
+					pass(time.Second) // the log is compacted
+					g.add(0, "orders", 1)
+					for member := range members {
+						g.crash(member)
+					}
+					for member := range members {
+						g.start(member)
+					}
+					g.expect("orders", 101*round, g.all()...)
+				}
+				if base := g.at(0).disk.log.currentHead().BaseIndex; base < 100 {
+					g.Errorf("the log still starts at %d", base)
+				}
+			})
+		})
+	}
+}
+
+// load proposes at replicas without pause. finish returns how many were acknowledged and the longest wait.
+func (g *group) load(proposal string, members ...int) (finish func() (int, time.Duration)) {
+	var clients sync.WaitGroup
+	var mu sync.Mutex
+	var count int
+	var longest time.Duration
+	ctx, cancel := context.WithCancel(g.Context())
+	for _, member := range members {
+		l := g.at(member)
+		clients.Go(func() {
+			for ; ctx.Err() == nil; pass(2 * time.Millisecond) {
+				began := time.Now()
+				if _, err := l.add(proposal); err != nil {
+					g.Errorf("propose at replica %d: %v", member, err)
+					return
+				}
+				mu.Lock()
+				count, longest = count+1, max(longest, time.Since(began))
+				mu.Unlock()
+			}
+		})
+	}
+	pass(100 * time.Millisecond)
+	return func() (int, time.Duration) {
+		cancel()
+		clients.Wait()
+		return count, longest
+	}
+}
+
+func TestCallersRideOutALeadersEnd(t *testing.T) {
+	for name, c := range map[string]struct {
+		end   func(*group, int)
+		limit time.Duration
+	}{
+		"stopped": {(*group).stop, 50 * time.Millisecond},
+		"killed":  {(*group).crash, 200 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withGroup(t, 3, func(g *group) {
+				leader, others := g.cast()
+				finish := g.load("orders", others...)
+				c.end(g, leader)
+				pass(500 * time.Millisecond)
+				count, longest := finish()
+				g.Logf("the longest wait was %v", longest)
+				if longest > c.limit {
+					g.Errorf("that is more than %v", c.limit)
+				}
+				g.expect("orders", count, others...)
+			})
+		})
+	}
+}
+
+func TestCutOffLeaderStopsLeading(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		leader, others := g.cast()
+		leading, err := g.at(leader).Lead(g.Context())
+		if err != nil {
+			g.Fatal(err)
+		}
+		g.network.cut(leader, others...)
+		began := time.Now()
+		if _, err := g.at(leader).add("orders"); !errors.Is(err, ErrUnknownOutcome) || time.Since(began) > time.Second {
+			g.Errorf("got %v after %v", err, time.Since(began))
+		}
+		if leading.Err() == nil {
+			g.Error("it still leads")
+		}
+		if _, err := g.at(leader).add("orders"); !errors.Is(err, ErrNoLeader) {
+			g.Errorf("got %v", err)
+		}
+		g.awaitReady(others...)
+		g.add(others[0], "orders", 1)
+		g.network.heal()
+		g.expect("orders", 1, g.all()...)
+	})
+}
+
+func TestPausedLeaderGivesNoStaleRead(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		leader, others := g.cast()
+		resume := g.pause(leader)
+		g.network.cut(leader, others...)
+		g.awaitReady(others...)
+		g.add(others[0], "orders", 1)
+		if status := g.at(leader).Status(); status.Role != Leader {
+			g.Errorf("the paused leader knows better: %+v", status)
+		}
+		resume()
+		if got, err := g.at(leader).read("orders"); !errors.Is(err, ErrNoLeader) {
+			g.Errorf("it read %d, %v", got, err)
+		}
+	})
+}
+
+func TestSnapshotCatchesUpUnderLoad(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		leader, others := g.cast()
+		late := others[0]
+		g.crash(late)
+		for i := range 40 {
+			g.add(leader, fmt.Sprintf("bulk%d %s", i, strings.Repeat("x", 100<<10)), 1)
+		}
+		finish := g.load("orders", leader, others[1])
+		pass(time.Second)
+		g.start(late)
+		g.awaitReady(late)
+		count, longest := finish()
+		if longest > 50*time.Millisecond {
+			g.Errorf("a live proposal waited %v", longest)
+		}
+		if loads := g.at(late).machine.loads; loads != 2 {
+			g.Errorf("the machine was loaded %d times; want once at start and once from a snapshot", loads)
+		}
+		g.crash(late)
+		g.start(late)
+		g.expect("orders", count, late)
+		g.expect("bulk39", 1, late)
+	})
+}
+
+func TestOverloadIsTurnedAway(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		leader, _ := g.cast()
+		r, data := g.at(leader), []byte("orders "+strings.Repeat("x", MaxProposalBytes-len("orders ")))
+		if _, err := r.Propose(g.Context(), append(data, 'x')); !errors.Is(err, ErrTooLarge) {
+			g.Errorf("got %v", err)
+		}
+		resume := g.pause(leader)
+		const fit = maxWaitingBytes / MaxProposalBytes
+		var waiting sync.WaitGroup
+		for range fit {
+			waiting.Go(func() {
+				if _, err := r.Propose(g.Context(), data); err != nil {
+					g.Error(err)
+				}
+			})
+		}
+		synctest.Wait()
+		if _, err := r.Propose(g.Context(), data); !errors.Is(err, ErrBusy) {
+			g.Errorf("got %v", err)
+		}
+		resume()
+		waiting.Wait()
+		g.add(leader, string(data), 1)
+		g.expect("orders", fit+1, g.all()...)
+	})
+}
+
+func TestStrangersAreRefused(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		g.crash(0)
+		g.start(0, func(c *Config) {
+			c.Authorize = func(context.Context) (int, error) { return 0, errors.New("not one of ours") }
+		})
+		client := g.at(1).loop.peers[0].client
+		pass(time.Second)
+		_, rollErr := client.CallRoll(g.Context(), &replicapb.RollCall{Members: 3})
+		send, _ := client.Send(g.Context())
+		_, sendErr := send.CloseAndRecv()
+		install, _ := client.Install(g.Context())
+		_, installErr := install.CloseAndRecv()
+		for _, err := range []error{rollErr, sendErr, installErr} {
+			if status.Code(err) != codes.PermissionDenied {
+				g.Errorf("got %v", err)
+			}
+		}
+	})
+}
