@@ -12,6 +12,7 @@ import (
 	_ "github.com/planetscale/vtprotobuf/protohelpers"
 	_ "github.com/prometheus/client_golang/prometheus/promhttp"
 	_ "github.com/rogpeppe/go-internal/testscript"
+	_ "github.com/santhosh-tekuri/jsonschema/v6"
 	_ "github.com/spf13/cobra"
 	_ "github.com/tidwall/btree"
 	_ "go.etcd.io/bbolt"
