@@ -1,0 +1,147 @@
+package clock
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+)
+
+// A Steered clock keeps mission time for a process whose own clock may be
+// wrong. It is safe for use by many goroutines.
+//
+// Time doesn't jump, so when the process's clock does, a Steered clock carries
+// on at the old pace. It moves only on the word of witnesses: a quorum of them,
+// or one that agrees with the process's clock. So neither that clock nor a
+// minority of liars can move it alone.
+type Steered struct {
+	own *Clock
+
+	mu      sync.Mutex
+	setting Setting       // of own, at the last reading
+	readAt  time.Time     // of the last reading
+	carryMs int64         // added to own
+	leadsMs map[int]int64 // how far ahead each witness last was
+	moved   chan struct{} // closed, and replaced, when witnesses move it
+}
+
+// Steer returns a clock that starts out agreeing with own.
+func Steer(own *Clock) *Steered {
+	return &Steered{own: own, setting: own.Setting(), readAt: time.Now(), leadsMs: map[int]int64{}, moved: make(chan struct{})}
+}
+
+// Now returns mission time in Unix seconds.
+func (s *Steered) Now() int64 { return s.NowMilli() / 1000 }
+
+// NowMilli returns mission time in Unix milliseconds.
+func (s *Steered) NowMilli() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	ownMs := s.read()
+	return ownMs + s.carryMs
+}
+
+// Seconds returns how much mission time passes in a span of wall time.
+func (s *Steered) Seconds(wall time.Duration) int64 { return int64(wall.Seconds() * s.own.Speed()) }
+
+// read returns the process's own clock, and takes any jump in it into carryMs.
+// A change of speed is an operator's doing, and is followed.
+func (s *Steered) read() (ownMs int64) {
+	setting, now := s.own.Setting(), time.Now()
+	ownMs = setting.At(now.Round(0)).UnixMilli()
+	steadyMs := s.setting.At(s.readAt.Round(0).Add(now.Sub(s.readAt))).UnixMilli()
+	if setting.Speed > 0 && setting.Speed == s.setting.Speed && apartMs(ownMs, steadyMs) > 1000 {
+		s.carryMs += steadyMs - ownMs
+	}
+	s.setting, s.readAt = setting, now
+	return ownMs
+}
+
+// Hear takes a witness's reading, and reports whether that moved the clock.
+func (s *Steered) Hear(witness int, missionMs int64, quorum int) (moved bool) {
+	const lastMs = 1 << 50 // far from overflow
+	if missionMs <= 0 || missionMs > lastMs {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	ownMs := s.read()
+	// A reading is old by the time that it comes, and a fast clock magnifies that.
+	toleranceMs := max(5000, int64(500*s.setting.Speed))
+	leadMs := missionMs - (ownMs + s.carryMs)
+	s.leadsMs[witness] = leadMs
+
+	var shiftMs int64
+	switch {
+	case apartMs(leadMs, 0) <= toleranceMs:
+	case apartMs(missionMs, ownMs) <= toleranceMs:
+		shiftMs = -s.carryMs
+	default:
+		shiftMs = s.agreedLeadMs(quorum, toleranceMs)
+	}
+	if shiftMs == 0 {
+		return false
+	}
+	s.carryMs += shiftMs
+	for w := range s.leadsMs {
+		s.leadsMs[w] -= shiftMs
+	}
+	close(s.moved)
+	s.moved = make(chan struct{})
+	return true
+}
+
+// agreedLeadMs is the largest error that a whole quorum sees. For a bare
+// majority of the witnesses, that is their median.
+func (s *Steered) agreedLeadMs(quorum int, toleranceMs int64) int64 {
+	var leadsMs []int64
+	for _, leadMs := range s.leadsMs {
+		leadsMs = append(leadsMs, leadMs)
+	}
+	slices.Sort(leadsMs)
+	switch n := len(leadsMs); {
+	case n < quorum:
+	case leadsMs[n-quorum] > toleranceMs:
+		return leadsMs[n-quorum]
+	case leadsMs[quorum-1] < -toleranceMs:
+		return leadsMs[quorum-1]
+	}
+	return 0
+}
+
+// Dismiss forgets what a witness said.
+func (s *Steered) Dismiss(witness int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.leadsMs, witness)
+}
+
+// SleepUntil returns true once NowMilli is at least missionMs, or false if ctx
+// ends or wake is ready first.
+func (s *Steered) SleepUntil(ctx context.Context, missionMs int64, wake <-chan struct{}) bool {
+	for {
+		changed := s.own.Changed()
+		s.mu.Lock()
+		ownMs := s.read()
+		setting, untilMs, moved := s.setting, missionMs-s.carryMs, s.moved
+		s.mu.Unlock()
+		if ownMs >= untilMs {
+			return true
+		}
+		var due <-chan time.Time
+		if setting.Speed > 0 {
+			due = time.After(max(time.Microsecond, time.Until(setting.When(time.UnixMilli(untilMs)))))
+		}
+		select {
+		case <-ctx.Done():
+			return false
+		case <-wake:
+			return false
+		case <-changed:
+		case <-moved:
+		case <-due:
+		}
+	}
+}
+
+func apartMs(a, b int64) int64 { return max(a-b, b-a) }
