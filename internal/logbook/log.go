@@ -1,0 +1,85 @@
+package logbook
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+)
+
+// Lines encodes entries as JSON Lines, for Commit.
+func Lines[Entry any](entries []Entry) ([]byte, error) {
+	var lines bytes.Buffer
+	encoder := json.NewEncoder(&lines)
+	for i := range entries {
+		if err := encoder.Encode(&entries[i]); err != nil {
+			return nil, err
+		}
+	}
+	return lines.Bytes(), nil
+}
+
+// A logFile holds only whole lines, once it is open.
+type logFile struct {
+	file *os.File
+	size int64
+}
+
+func openLog(path string) (*logFile, error) {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	l := &logFile{file: file}
+	if err := l.dropTornLine(); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return l, nil
+}
+
+func (l *logFile) dropTornLine() (err error) {
+	if l.size, err = l.file.Seek(0, io.SeekEnd); err != nil {
+		return err
+	}
+	for block := make([]byte, 4096); l.size > 0; {
+		block = block[:min(l.size, int64(len(block)))]
+		l.size -= int64(len(block))
+		if _, err := l.file.ReadAt(block, l.size); err != nil {
+			return err
+		}
+		if i := bytes.LastIndexByte(block, '\n'); i >= 0 {
+			l.size += int64(i) + 1
+			break
+		}
+	}
+	return l.file.Truncate(l.size)
+}
+
+func (l *logFile) append(lines []byte) error {
+	n, err := l.file.Write(lines)
+	l.size += int64(n)
+	return err
+}
+
+// complete appends what the log lacks of lines that were bound for an offset.
+// If an earlier start completed them already, they may have landed elsewhere.
+func (l *logFile) complete(offset int64, lines []byte) error {
+	there, err := io.ReadAll(io.NewSectionReader(l.file, offset, int64(len(lines))))
+	if err != nil || bytes.Equal(there, lines) {
+		return err
+	}
+	if offset+int64(len(there)) == l.size && bytes.HasPrefix(lines, there) {
+		return l.append(lines[len(there):])
+	}
+	const nearBytes = 16 << 20
+	near, err := io.ReadAll(io.NewSectionReader(l.file, max(0, min(offset, l.size)-nearBytes), 2*nearBytes))
+	if err != nil || bytes.Contains(near, lines) {
+		return err
+	}
+	return l.append(lines)
+}
