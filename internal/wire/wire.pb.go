@@ -605,6 +605,7 @@ type Uplink struct {
 	//	*Uplink_Contact
 	//	*Uplink_Segment
 	About         isUplink_About `protobuf_oneof:"about"`
+	MissionMs     int64          `protobuf:"varint,3,opt,name=mission_ms,json=missionMs,proto3" json:"mission_ms,omitempty"` // with the contact: the station's mission time
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -662,6 +663,13 @@ func (x *Uplink) GetSegment() *msg.Signed {
 		}
 	}
 	return nil
+}
+
+func (x *Uplink) GetMissionMs() int64 {
+	if x != nil {
+		return x.MissionMs
+	}
+	return 0
 }
 
 type isUplink_About interface {
@@ -862,10 +870,12 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x04Plan\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12#\n" +
 	"\rcontact_start\x18\x02 \x01(\x03R\fcontactStart\x12\x18\n" +
-	"\anations\x18\x03 \x03(\x05R\anations\"j\n" +
+	"\anations\x18\x03 \x03(\x05R\anations\"\x89\x01\n" +
 	"\x06Uplink\x12+\n" +
 	"\acontact\x18\x01 \x01(\v2\x0f.boreal.ContactH\x00R\acontact\x12*\n" +
-	"\asegment\x18\x02 \x01(\v2\x0e.boreal.SignedH\x00R\asegmentB\a\n" +
+	"\asegment\x18\x02 \x01(\v2\x0e.boreal.SignedH\x00R\asegment\x12\x1d\n" +
+	"\n" +
+	"mission_ms\x18\x03 \x01(\x03R\tmissionMsB\a\n" +
 	"\x05about\"J\n" +
 	"\bDownlink\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12&\n" +

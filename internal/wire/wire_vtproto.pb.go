@@ -602,6 +602,11 @@ func (m *Uplink) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.MissionMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MissionMs))
+		i--
+		dAtA[i] = 0x18
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -1017,6 +1022,9 @@ func (m *Uplink) SizeVT() (n int) {
 	_ = l
 	if vtmsg, ok := m.About.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.MissionMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MissionMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2305,6 +2313,25 @@ func (m *Uplink) UnmarshalVT(dAtA []byte) error {
 				m.About = &Uplink_Segment{Segment: v}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissionMs", wireType)
+			}
+			m.MissionMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MissionMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
