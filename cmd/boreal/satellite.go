@@ -1,0 +1,87 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/satellite"
+)
+
+func init() { root.AddCommand(satelliteCommand()) }
+
+func satelliteCommand() *cobra.Command {
+	var shared satellite.Config
+	var names []string
+	var charterPath, keyPath, keysDir, clockPath string
+	cmd := &cobra.Command{
+		Use:   "satellite",
+		Short: "Run one or more simulated satellites",
+		Long: `A satellite checks every command on board, runs it once, and reports to its owner.
+
+After any restart it is in safe mode, and runs nothing until a majority of
+nations have spoken to it. Pass --found at its first start ever, which needs no
+safe mode, and never again: on a disk that was lost, it could run a command twice.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if keyPath != "" && len(names) > 1 {
+				return errors.New("--key is for one satellite; for several, use --keys")
+			}
+			if shared.Clock, err = clock.Open(cmd.Context(), clockPath); err != nil {
+				return err
+			}
+			if shared.Charter, err = charter.Load(charterPath); err != nil {
+				return err
+			}
+			fleet, ctx := errgroup.WithContext(cmd.Context())
+			for _, name := range names {
+				fleet.Go(func() error { return runSatellite(ctx, shared, name, keyPath, keysDir) })
+			}
+			return fleet.Wait()
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&charterPath, "charter", "", "the signed charter `file`")
+	flags.StringSliceVar(&names, "satellite", nil, "the satellites' `numbers` or names, with commas between")
+	flags.StringVar(&keyPath, "key", "", "the satellite's private key `file`")
+	flags.StringVar(&keysDir, "keys", "", "a `folder` with NUMBER.key for each satellite")
+	flags.StringVar(&shared.DataDir, "data", "", "the `folder` for their state")
+	flags.StringVar(&shared.LogDir, "log-dir", "", "a `folder` outside --data for their logs of what ran")
+	flags.StringVar(&clockPath, "clock", "", "a trial's clock `file` (default UTC)")
+	flags.BoolVar(&shared.Found, "found", false, "this is their first start ever")
+	for _, flag := range []string{"charter", "satellite", "data"} {
+		cobra.CheckErr(cmd.MarkFlagRequired(flag))
+	}
+	cmd.MarkFlagsOneRequired("key", "keys")
+	cmd.MarkFlagsMutuallyExclusive("key", "keys")
+	return cmd
+}
+
+func runSatellite(ctx context.Context, config satellite.Config, name, keyPath, keysDir string) (err error) {
+	if config.Satellite, err = config.Charter.FindSatellite(name); err != nil {
+		return err
+	}
+	if keyPath == "" {
+		keyPath = filepath.Join(keysDir, fmt.Sprintf("%d.key", config.Satellite))
+	}
+	if config.Key, err = charter.LoadKey(keyPath); err != nil {
+		return err
+	}
+	s, err := satellite.Open(config)
+	if err != nil {
+		return err
+	}
+	listener, err := s.Listen()
+	if err != nil {
+		return err
+	}
+	slog.Info("the satellite is up", "satellite", config.Satellite, "address", listener.Addr())
+	return s.Run(ctx, listener)
+}

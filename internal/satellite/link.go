@@ -1,0 +1,190 @@
+package satellite
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/orbit"
+	"accord.example/boreal/internal/wire"
+)
+
+const (
+	// longestPassS is more than any near-Earth orbit stays in view.
+	longestPassS = 2 * 3600
+	// leastFrameBytes is what even an empty segment costs, so that a flood of
+	// them is held to the bit rate too.
+	leastFrameBytes = 128
+	// margin is for a station whose clock is a little ahead, and for the last
+	// reports to land before the station hangs up.
+	margin       = 500 * time.Millisecond
+	leastMarginS = 5
+)
+
+// A link is one station's radio link. Each station has one at a time.
+type link struct {
+	stream  wire.Satellite_PassServer
+	uplinks chan *wire.Uplink // closed if the stream fails
+	hangUp  context.CancelFunc
+}
+
+// Pass serves a station for one contact.
+func (s *Satellite) Pass(stream wire.Satellite_PassServer) error {
+	caller, _ := wire.Caller(stream.Context())
+	if caller.Role != wire.Station {
+		return status.Error(codes.PermissionDenied, "a satellite speaks only to stations")
+	}
+	ctx, hangUp := context.WithCancel(stream.Context())
+	defer hangUp()
+	l := &link{stream: stream, uplinks: make(chan *wire.Uplink), hangUp: hangUp}
+	defer s.register(caller.Index, l)()
+
+	// Both may block in the stream, which only returning from here ends.
+	served := make(chan error, 1)
+	go l.listen(ctx)
+	go func() { served <- s.serve(ctx, caller, l) }()
+	select {
+	case err := <-served:
+		return err
+	case <-ctx.Done():
+		return status.Error(codes.Aborted, "the station hung up, or has a newer link")
+	}
+}
+
+func (s *Satellite) serve(ctx context.Context, caller wire.Identity, l *link) error {
+	first, ok := <-l.uplinks
+	if !ok {
+		return status.Error(codes.Aborted, "the link ended before it named a contact")
+	}
+	contact := first.GetContact()
+	if err := s.checkInView(caller.Index, contact); err != nil {
+		return status.Error(codes.InvalidArgument, err.Error())
+	}
+	// A nation has one voice, however many stations it has.
+	if s.clock.Hear(caller.Nation, first.MissionMs, s.config.Charter.Majority()) {
+		slog.Warn("the satellite has set its clock by the stations'", "satellite", s.config.Satellite)
+	}
+	marginS := max(leastMarginS, s.clock.Seconds(margin))
+	if now := s.clock.Now(); now < contact.Start-marginS || now >= contact.End {
+		return status.Errorf(codes.FailedPrecondition, "the contact is from %d to %d, and it is %d on board", contact.Start, contact.End, now)
+	}
+	if !s.clock.SleepUntil(ctx, contact.Start*1000, nil) {
+		return ctx.Err()
+	}
+	if err := s.talk(ctx, l, contact.End-min(marginS, (contact.End-contact.Start)/8)); err != nil {
+		return status.Error(codes.Unavailable, err.Error())
+	}
+	return nil
+}
+
+func (s *Satellite) register(station int, l *link) (unregister func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if old := s.links[station]; old != nil {
+		old.hangUp()
+	}
+	s.links[station] = l
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.links[station] == l {
+			delete(s.links, station)
+		}
+	}
+}
+
+func (l *link) listen(ctx context.Context) {
+	defer close(l.uplinks)
+	for {
+		uplink, err := l.stream.Recv()
+		if err != nil {
+			return
+		}
+		select {
+		case l.uplinks <- uplink:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// checkInView stands in for physics: no station can reach a satellite that is
+// below its horizon, whatever it claims.
+func (s *Satellite) checkInView(station int, contact *msg.Contact) error {
+	const lastStart = 1 << 38 // far from overflow
+	if contact == nil || int(contact.Station) != station || int(contact.Satellite) != s.config.Satellite ||
+		contact.Start < 0 || contact.Start > lastStart || contact.End <= contact.Start {
+		return errors.New("a link must begin with a contact between this station and this satellite")
+	}
+	site := &s.config.Charter.Stations[station]
+	sites := []orbit.Site{{LonDeg: site.LonDeg, LatDeg: site.LatDeg, MaskDeg: site.MaskDeg}}
+	for _, pass := range s.flight.Passes(sites, contact.Start-longestPassS, contact.Start+leastMarginS) {
+		if contact.End <= pass.End+leastMarginS {
+			return nil
+		}
+	}
+	return fmt.Errorf("station %d can't see this satellite from %d to %d", station, contact.Start, contact.End)
+}
+
+// talk takes segments and answers them until it is time to sign off.
+func (s *Satellite) talk(ctx context.Context, l *link, signOff int64) error {
+	opened := s.clock.NowMilli()
+	if err := l.stream.SendHeader(nil); err != nil {
+		return err
+	}
+	if err := s.answer(l, (*onboard.Computer).Hail); err != nil {
+		return err
+	}
+	open, closeLink := context.WithCancel(ctx)
+	defer closeLink()
+	go func() {
+		s.clock.SleepUntil(open, signOff*1000, nil)
+		closeLink()
+	}()
+
+	for bits := int64(0); open.Err() == nil; {
+		select {
+		case <-open.Done():
+		case uplink, ok := <-l.uplinks:
+			if !ok {
+				return errors.New("the station hung up")
+			}
+			segment := uplink.GetSegment()
+			bits += 8 * int64(max(segment.WireBytes(), leastFrameBytes))
+			if !s.clock.SleepUntil(open, opened+bits*1000/s.config.Charter.UplinkBitS, nil) {
+				break
+			}
+			receive := func(c *onboard.Computer, m onboard.Moment) onboard.Output { return c.Receive(m, segment) }
+			if err := s.answer(l, receive); err != nil {
+				return err
+			}
+		}
+	}
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return s.answer(l, func(c *onboard.Computer, m onboard.Moment) onboard.Output {
+		c.Downlink(signOff - opened/1000)
+		return c.Hail(m)
+	})
+}
+
+func (s *Satellite) answer(l *link, event func(*onboard.Computer, onboard.Moment) onboard.Output) error {
+	reports, err := s.step(event)
+	if err != nil {
+		return err
+	}
+	for _, report := range reports {
+		if err := l.stream.Send(&wire.Downlink{Nation: int32(report.Nation), Report: report.Signed}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,215 @@
+// Package satellite is a simulated satellite's process: the rules of package
+// onboard, given a disk, a clock and a radio.
+//
+// It promises that no report leaves before all that it says is durable, that it
+// speaks only to a station of the charter that can see it, at the uplink's bit
+// rate, and that between contacts and windows it does nothing at all. When its
+// disk fails it falls silent, and boots again once the disk works.
+package satellite
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/logbook"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/orbit"
+	"accord.example/boreal/internal/wire"
+)
+
+const (
+	// grace is how late the host may wake a satellite for a window.
+	grace = 2 * time.Second
+	// rebootAfter is how long a failed disk is left alone.
+	rebootAfter = time.Second
+	// envelopeBytes is room for what wraps a segment on the wire.
+	envelopeBytes = 1 << 10
+)
+
+var errDiskFailed = errors.New("the satellite's disk has failed")
+
+// Config says which satellite to run, and where.
+type Config struct {
+	Charter   *charter.Charter
+	Satellite int
+	Key       ed25519.PrivateKey
+	Clock     *clock.Clock
+	DataDir   string // may be shared with other satellites
+	LogDir    string // likewise; empty for no log
+	// Found says that this satellite has never run, so needs no safe mode. It
+	// is ignored if the disk shows otherwise.
+	Found bool
+}
+
+// LogPath returns where a satellite's own log is, in onboard.Entry lines.
+func LogPath(logDir string, satellite int) string {
+	return filepath.Join(logDir, fmt.Sprintf("satellite-%d.jsonl", satellite))
+}
+
+// A Satellite is one of however many that a process hosts.
+type Satellite struct {
+	wire.UnimplementedSatelliteServer
+	config   Config
+	endpoint *wire.Endpoint
+	clock    *clock.Steered
+	flight   *orbit.Propagator
+	wake     chan struct{} // the next window may have changed
+
+	mu       sync.Mutex
+	computer *onboard.Computer // nil while the disk has failed
+	disk     *logbook.Logbook
+	links    map[int]*link // by station
+}
+
+// Open boots a satellite from its disk.
+func Open(config Config) (*Satellite, error) {
+	endpoint, err := wire.NewEndpoint(config.Charter, wire.Identity{Role: wire.Satellite, Index: config.Satellite}, config.Key, "")
+	if err != nil {
+		return nil, err
+	}
+	s := &Satellite{
+		config: config, endpoint: endpoint, clock: clock.Steer(config.Clock),
+		flight: orbit.NewPropagator(config.Charter.Satellites[config.Satellite].Orbit),
+		wake:   make(chan struct{}, 1), links: map[int]*link{},
+	}
+	return s, s.boot(config.Found)
+}
+
+// Listen opens the satellite's address in the charter.
+func (s *Satellite) Listen() (net.Listener, error) { return s.endpoint.Listen("") }
+
+// Run flies until ctx ends, and then closes the listener and the disk.
+func (s *Satellite) Run(ctx context.Context, listener net.Listener) error {
+	server := s.endpoint.NewServer(grpc.MaxRecvMsgSize(msg.MaxSegmentBytes+envelopeBytes))
+	wire.RegisterSatelliteServer(server, s)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		if err := server.Serve(listener); !errors.Is(err, grpc.ErrServerStopped) {
+			return err
+		}
+		return nil
+	})
+	s.fly(ctx)
+	server.Stop()
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.computer = nil // for any link that is still winding down
+	return errors.Join(group.Wait(), s.disk.Close())
+}
+
+// fly sleeps from one window to the next.
+func (s *Satellite) fly(ctx context.Context) {
+	const never = 1 << 40
+	for ctx.Err() == nil {
+		s.mu.Lock()
+		next, failed := int64(never), s.computer == nil
+		if !failed {
+			if start, ok := s.computer.Next(); ok {
+				next = start
+			}
+		}
+		s.mu.Unlock()
+		if failed {
+			s.reboot(ctx)
+		} else if s.clock.SleepUntil(ctx, next*1000, s.wake) {
+			_, _ = s.step((*onboard.Computer).Advance) // a failure shows at the top of the loop
+		}
+	}
+}
+
+func (s *Satellite) reboot(ctx context.Context) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(rebootAfter):
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if err := s.boot(false); err != nil {
+			slog.Error("the satellite can't boot", "satellite", s.config.Satellite, "error", err)
+		}
+	}
+}
+
+func (s *Satellite) boot(found bool) error {
+	where := logbook.Config{
+		StatePath: filepath.Join(s.config.DataDir, fmt.Sprintf("satellite-%d.db", s.config.Satellite)),
+		Format:    onboard.DiskFormat,
+	}
+	if s.config.LogDir != "" {
+		where.LogPath = LogPath(s.config.LogDir, s.config.Satellite)
+	}
+	disk, saved, err := logbook.Open(where)
+	if err != nil {
+		return err
+	}
+	boot := uint64(onboard.Launch)
+	if !found || len(saved) > 0 {
+		boot = newBootID()
+	}
+	config := onboard.Config{Charter: s.config.Charter, Satellite: s.config.Satellite, Key: s.config.Key}
+	computer, out, err := onboard.Boot(config, boot, s.clock.Now(), saved)
+	if err != nil {
+		if err := disk.SetAside(err); err != nil {
+			return err
+		}
+		return s.boot(false)
+	}
+	s.computer, s.disk = computer, disk
+	return s.commit(out)
+}
+
+func newBootID() uint64 {
+	var random [8]byte
+	rand.Read(random[:])
+	return binary.BigEndian.Uint64(random[:]) | 1 // never Launch
+}
+
+// step gives the rules one event, and returns its reports once they may be sent.
+func (s *Satellite) step(event func(*onboard.Computer, onboard.Moment) onboard.Output) ([]onboard.Report, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.computer == nil {
+		return nil, errDiskFailed
+	}
+	out := event(s.computer, onboard.Moment{Now: s.clock.Now(), GraceS: s.clock.Seconds(grace)})
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+	if err := s.commit(out); err != nil {
+		slog.Error("the satellite falls silent until its disk works", "satellite", s.config.Satellite, "error", err)
+		return nil, errDiskFailed
+	}
+	return out.Reports, nil
+}
+
+// commit drops the computer if it fails, since that now believes what the disk may not.
+func (s *Satellite) commit(out onboard.Output) error {
+	for i, wallMs := 0, time.Now().UnixMilli(); i < len(out.Log); i++ {
+		out.Log[i].WallMs = wallMs
+	}
+	lines, err := logbook.Lines(out.Log)
+	if err == nil {
+		err = s.disk.Commit(out.Save, lines)
+	}
+	if err != nil {
+		s.computer = nil
+		return errors.Join(err, s.disk.Close())
+	}
+	return nil
+}
