@@ -1,0 +1,205 @@
+package station
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"accord.example/boreal/internal/wire"
+)
+
+const (
+	// What one owner may ask of the station in a wall second. Each message
+	// counts for at least leastMessageBytes.
+	ownerBytesS       = 32 << 20
+	leastMessageBytes = 4 << 10
+	// maxUntold is what may wait for an owner that doesn't read.
+	maxUntold = 256
+)
+
+var (
+	errReplaced   = errors.New("the owner has a newer line")
+	errSilent     = errors.New("the line fell silent")
+	errClockMoved = errors.New("the station's clock was wrong; send everything again")
+)
+
+// A line is one owner's stream.
+type line struct {
+	nation  int
+	untold  chan *wire.FromStation
+	hangUp  context.CancelCauseFunc
+	heardAt time.Time // guarded by the station's mu
+}
+
+// Attach serves one owner until its line fails or is replaced.
+func (s *Station) Attach(stream wire.Station_AttachServer) error {
+	caller, _ := wire.Caller(stream.Context())
+	if caller.Role != wire.Replica {
+		return status.Error(codes.PermissionDenied, "only a control node may attach to a station")
+	}
+	ctx, hangUp := context.WithCancelCause(stream.Context())
+	defer hangUp(nil)
+	l := &line{nation: caller.Nation, untold: make(chan *wire.FromStation, maxUntold), hangUp: hangUp, heardAt: time.Now()}
+
+	s.mu.Lock()
+	if old := s.lines[l.nation]; old != nil {
+		old.hangUp(errReplaced)
+	}
+	s.lines[l.nation] = l
+	s.tell(l.nation, s.heartbeat())
+	s.mu.Unlock()
+
+	// Both may block in the stream, which only returning from here ends.
+	go func() { hangUp(s.listen(ctx, l, stream)) }()
+	go func() { hangUp(l.speak(ctx, stream)) }()
+	<-ctx.Done()
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.lines[l.nation] == l {
+		delete(s.lines, l.nation)
+		s.clock.Dismiss(l.nation)
+	}
+	return status.Error(codes.Aborted, context.Cause(ctx).Error())
+}
+
+func (l *line) speak(ctx context.Context, stream wire.Station_AttachServer) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case message := <-l.untold:
+			if err := stream.Send(message); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (s *Station) listen(ctx context.Context, l *line, stream wire.Station_AttachServer) error {
+	warned := false
+	for {
+		message, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		if err := s.limits[l.nation].WaitN(ctx, max(message.SizeVT(), leastMessageBytes)); err != nil {
+			return err
+		}
+		// One bad message mustn't cost the owner the good ones behind it, and
+		// being too late is an everyday thing.
+		err = s.take(l, message)
+		if !warned && (errors.Is(err, ErrMalformed) || errors.Is(err, ErrNoRoom)) {
+			slog.Warn("the station turned an owner's message down", "nation", l.nation, "error", err)
+			warned = true
+		}
+	}
+}
+
+func (s *Station) take(l *line, message *wire.ToStation) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.lines[l.nation] != l {
+		return errReplaced
+	}
+	l.heardAt = time.Now()
+	now := s.clock.Now()
+	switch about := message.About.(type) {
+	case *wire.ToStation_Heartbeat:
+		s.steer(l.nation, about.Heartbeat)
+	case *wire.ToStation_Timetable:
+		if l.nation != s.endpoint.Self().Nation {
+			return fmt.Errorf("%w timetable: only a station's own nation schedules it", ErrMalformed)
+		}
+		defer nudge(s.wake)
+		return s.planner.Timetable(now, about.Timetable)
+	case *wire.ToStation_Booking:
+		if about.Booking.ContactStart <= now+s.config.Charter.CutoffS {
+			defer nudge(s.wake)
+		}
+		return s.planner.Book(now, l.nation, about.Booking)
+	case *wire.ToStation_Reply:
+		return s.reply(now, l.nation, about.Reply)
+	}
+	return nil
+}
+
+func (s *Station) reply(now int64, nation int, reply *wire.Reply) error {
+	for key, p := range s.passes {
+		if key.satellite != reply.Satellite {
+			continue
+		}
+		err := s.planner.Reply(now, p.plan.Contact, nation, reply.Segment)
+		if err == nil {
+			p.replies = append(p.replies, bare(reply.Segment))
+			nudge(p.more)
+		}
+		if !errors.Is(err, ErrNoContact) {
+			return err
+		}
+	}
+	return ErrNoContact
+}
+
+// steer lets most of the attached owners overrule the station's clock. Its own
+// nation may do so alone, when no other can be heard; a partner may not.
+func (s *Station) steer(nation int, mission int64) {
+	quorum := len(s.lines)/2 + 1
+	if s.lines[s.endpoint.Self().Nation] == nil {
+		quorum = max(quorum, 2)
+	}
+	before := s.clock.Now()
+	if !s.clock.Hear(nation, mission*1000, quorum) {
+		return
+	}
+	slog.Warn("the station has set its clock by the owners'", "by_s", s.clock.Now()-before)
+	s.excuse()
+	if s.clock.Now() < before { // it may have dropped contacts that are still to come
+		for _, l := range s.lines {
+			l.hangUp(errClockMoved)
+		}
+	}
+}
+
+// beat keeps all lines alive in one wakeup, and ends the silent ones.
+func (s *Station) beat(ctx context.Context) {
+	ticks := time.NewTicker(heartbeatEvery)
+	defer ticks.Stop()
+	for last := time.Now(); ; last = time.Now() {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks.C:
+		}
+		s.mu.Lock()
+		if time.Since(last) > 2*heartbeatEvery { // the process was paused
+			s.excuse()
+		}
+		for nation, l := range s.lines {
+			if time.Since(l.heardAt) > silenceEnds {
+				l.hangUp(errSilent)
+			}
+			s.tell(nation, s.heartbeat())
+		}
+		s.mu.Unlock()
+	}
+}
+
+func (s *Station) heartbeat() *wire.FromStation {
+	return &wire.FromStation{About: &wire.FromStation_Heartbeat{Heartbeat: s.clock.Now()}}
+}
+
+// tell drops what an owner isn't there to take. Satellites repeat their reports.
+func (s *Station) tell(nation int, message *wire.FromStation) {
+	if l := s.lines[nation]; l != nil {
+		select {
+		case l.untold <- message:
+		default:
+		}
+	}
+}

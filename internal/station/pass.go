@@ -1,0 +1,153 @@
+package station
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/wire"
+)
+
+// redialAfter is the pause before calling a satellite that dropped or refused.
+const redialAfter = 100 * time.Millisecond
+
+// A pass is a sealed contact. The station's mu guards plan and replies.
+type pass struct {
+	plan    *Plan
+	replies []*msg.Signed
+	more    chan struct{} // plan or replies have grown
+}
+
+func newPass(plan *Plan) *pass { return &pass{plan: plan, more: make(chan struct{}, 1)} }
+
+func (p *pass) revise(plan *Plan) {
+	p.plan = plan
+	nudge(p.more)
+}
+
+// next returns a segment of the plan that isn't among sent, or else a reply, or nil.
+func (p *pass) next(sent map[*msg.Signed]bool) *msg.Signed {
+	for _, b := range p.plan.In {
+		if !sent[b.Segment] {
+			sent[b.Segment] = true
+			return b.Segment
+		}
+	}
+	if len(p.replies) == 0 {
+		return nil
+	}
+	reply := p.replies[0]
+	p.replies = p.replies[1:]
+	return reply
+}
+
+// fly keeps a link to the satellite for as long as the contact lasts.
+func (s *Station) fly(ctx context.Context, key slotKey, p *pass) {
+	s.mu.Lock()
+	contact := p.plan.Contact
+	s.mu.Unlock()
+	defer func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.passes, key)
+	}()
+	if !s.clock.SleepUntil(ctx, contact.Start*1000, nil) {
+		return
+	}
+	inView, set := context.WithCancel(ctx)
+	defer set()
+	go func() {
+		s.clock.SleepUntil(inView, contact.End*1000, nil)
+		set()
+	}()
+
+	result := new(PassResult)
+	if err := s.call(inView, contact, p, result); err != nil {
+		result.Error = err.Error()
+	}
+	entry := s.entry(Passed, contact)
+	entry.Pass = result
+	s.log(func() Entry { return entry })
+}
+
+// call starts the plan over on each new link, since the satellite may have
+// restarted and drops repeats if it hasn't.
+func (s *Station) call(ctx context.Context, contact *msg.Contact, p *pass, result *PassResult) error {
+	conn, err := s.endpoint.Dial(wire.Identity{Role: wire.Satellite, Index: int(contact.Satellite)})
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	for {
+		err := s.link(ctx, wire.NewSatelliteClient(conn), contact, p, result)
+		if err == nil {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return err
+		case <-time.After(redialAfter):
+		}
+	}
+}
+
+// link returns nil if the satellite signed off.
+func (s *Station) link(ctx context.Context, satellite wire.SatelliteClient, contact *msg.Contact, p *pass, result *PassResult) error {
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	stream, err := satellite.Pass(ctx, grpc.WaitForReady(true))
+	if err != nil {
+		return err
+	}
+	// If this fails, or the satellite refuses, Recv says why.
+	_ = stream.Send(&wire.Uplink{About: &wire.Uplink_Contact{Contact: contact}, MissionMs: s.clock.NowMilli()})
+	if answer, _ := stream.Header(); answer != nil {
+		result.Links++
+		sent := make(chan int)
+		go func() { sent <- s.uplink(ctx, stream, p) }()
+		defer func() {
+			hangUp()
+			result.BytesUp += <-sent
+		}()
+	}
+	for {
+		down, err := stream.Recv()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		result.Reports++
+		s.mu.Lock()
+		s.tell(int(down.Nation), &wire.FromStation{About: &wire.FromStation_Downlinked{
+			Downlinked: &wire.Downlinked{ContactStart: contact.Start, Report: down.Report},
+		}})
+		s.mu.Unlock()
+	}
+}
+
+// uplink hands each segment over when its last bit would have left the antenna.
+func (s *Station) uplink(ctx context.Context, stream wire.Satellite_PassClient, p *pass) (bytes int) {
+	for sent := map[*msg.Signed]bool{}; ; {
+		s.mu.Lock()
+		segment := p.next(sent)
+		s.mu.Unlock()
+		if segment == nil {
+			select {
+			case <-ctx.Done():
+				return bytes
+			case <-p.more:
+				continue
+			}
+		}
+		lastBitMs := s.clock.NowMilli() + int64(segment.WireBytes())*8000/s.config.Charter.UplinkBitS
+		if !s.clock.SleepUntil(ctx, lastBitMs, nil) || stream.Send(&wire.Uplink{About: &wire.Uplink_Segment{Segment: segment}}) != nil {
+			return bytes
+		}
+		bytes += segment.WireBytes()
+	}
+}

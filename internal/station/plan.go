@@ -1,0 +1,87 @@
+package station
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/wire"
+)
+
+// A Plan is what goes up in one contact. It doesn't change once it is made.
+type Plan struct {
+	Contact *msg.Contact
+	In      []Booked // in the order of sending
+	Out     []Booked // there was no room
+	Late    bool     // it was sealed, or sealed again, after the cutoff
+
+	spareBytes int64
+}
+
+// Booked is an owner's booking.
+type Booked struct {
+	Nation int
+	*wire.Booking
+}
+
+func (b Booked) bytes() int64 { return int64(b.Segment.WireBytes()) }
+
+// deal is the sealing rule. A segment that fits its owner's share of the
+// contact always goes up. Larger ones take what is left, the least greedy first,
+// but never the last quarter of the contact: a satellite in safe mode needs
+// that for every owner's replies.
+func deal(c *charter.Charter, contact *msg.Contact, bookings map[int]*wire.Booking) *Plan {
+	capacity := (contact.End - contact.Start) * c.UplinkBitS / 8
+	plan := &Plan{Contact: contact, spareBytes: capacity}
+	var greedy []Booked
+	for _, nation := range slices.Sorted(maps.Keys(bookings)) {
+		if b := (Booked{nation, bookings[nation]}); b.bytes() <= share(c, nation, capacity) {
+			plan.In = append(plan.In, b)
+			plan.spareBytes -= b.bytes()
+		} else {
+			greedy = append(greedy, b)
+		}
+	}
+	// Short ones first, so that a contact that is cut short serves the most owners.
+	slices.SortStableFunc(plan.In, func(a, b Booked) int { return cmp.Compare(a.bytes(), b.bytes()) })
+	slices.SortStableFunc(greedy, func(a, b Booked) int {
+		return cmp.Compare(a.bytes()*c.Nations[b.Nation].Share, b.bytes()*c.Nations[a.Nation].Share)
+	})
+	for _, b := range greedy {
+		if plan.spareBytes-b.bytes() < capacity/4 {
+			plan.Out = append(plan.Out, b)
+			continue
+		}
+		plan.In = append(plan.In, b)
+		plan.spareBytes -= b.bytes()
+	}
+	return plan
+}
+
+func share(c *charter.Charter, nation int, bytes int64) int64 {
+	var total int64
+	for i := range c.Nations {
+		total += c.Nations[i].Share
+	}
+	return bytes * c.Nations[nation].Share / total
+}
+
+// describe lists bookings for the log. A station doesn't know the mandates, so
+// it can't tell whether a segment is genuine, only what it says.
+func describe(bookings []Booked) (logged []LoggedSegment) {
+	for _, b := range bookings {
+		entry := LoggedSegment{Nation: b.Nation, Version: b.Version, Bytes: b.Segment.WireBytes()}
+		segment, _ := msg.DecodeSegment(b.Segment) // one that makes no sense has no orders
+		for _, command := range segment.GetCommands() {
+			if command.Cancel {
+				entry.Cancels = append(entry.Cancels, command.Order)
+			} else {
+				entry.Orders = append(entry.Orders, command.Order)
+			}
+		}
+		logged = append(logged, entry)
+	}
+	return logged
+}
