@@ -44,7 +44,7 @@ between. The size is fixed at founding; delete the folder to start afresh.`,
 	}
 	flags := cmd.Flags()
 	flags.SortFlags = false
-	flags.StringVar(&config.Dir, "dir", filepath.Dir(client.DefaultProfilePath), "the `folder` for keys, data and logs")
+	flags.StringVar(&config.Dir, "dir", cmp.Or(os.Getenv("BOREAL_DIR"), filepath.Dir(client.DefaultProfilePath)), "the `folder` for keys, data and logs ($BOREAL_DIR)")
 	flags.IntVar(&config.Size.Nations, "nations", 0, "how many nations (default 7)")
 	flags.IntVar(&config.Size.Replicas, "replicas", 0, "replicas a nation: 1, 3 or 5 (default 3)")
 	flags.IntVar(&config.Size.Stations, "stations", 0, "how many ground stations (default 60)")
