@@ -1,0 +1,284 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"net/http"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"accord.example/boreal/bench/postgres"
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/lab/links"
+	"accord.example/boreal/internal/lab/workload"
+	"accord.example/boreal/internal/orbit"
+)
+
+const (
+	// A connection carries one order a round trip, and a hungry desk has about
+	// a hundred in flight at its busiest.
+	connectionsInAll = 1120
+	chancesATarget   = 64
+	// lastAnswers is how long after the end the orders in flight are waited for.
+	lastAnswers = 2 * time.Second
+)
+
+func crisisCommand() *cobra.Command {
+	var seed uint64
+	var ends float64
+	command := &cobra.Command{
+		Use:   "crisis [FILE|NAME]",
+		Short: "Play a workload against one central PostgreSQL, over the same links and cuts as a drill",
+		Args:  cobra.MaximumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			name := append(args, "crisis")[0]
+			w, err := workload.Generate(name, seed)
+			if errors.Is(err, workload.ErrUnknown) {
+				w, err = workload.ReadFile(name)
+			}
+			if err != nil {
+				return err
+			}
+			if ends > 0 {
+				w.Header.Ends = ends
+			}
+			if w.Header.Ends == 0 {
+				return errors.New("the workload doesn't say when it ends: give --ends")
+			}
+			return playCentrally(cmd.Context(), w, cmd.OutOrStdout())
+		},
+	}
+	command.Flags().Uint64Var(&seed, "seed", 1, "of a built-in workload")
+	command.Flags().Float64Var(&ends, "ends", 0, "stop at this mission second, instead of when the workload says")
+	return command
+}
+
+// A centre is the server on neutral ground, one link away from every nation.
+type centre struct {
+	workload *workload.Workload
+	charter  *charter.Charter
+	sky      *orbit.Sky
+	server   *postgres.Server
+	network  *links.Network
+	idle     []chan *postgres.Session // by nation
+	began    time.Time
+
+	cutMu  sync.Mutex
+	cutOff []int // once for each cut in force; guarded by cutMu, as is the server
+
+	mu      sync.Mutex
+	answers map[workload.Key]*answer // guarded by mu
+}
+
+// An answer is what a desk knows of one order.
+type answer struct {
+	at        float64
+	wait      time.Duration // from its first sending to its first answer
+	grant     *grant
+	cancelled bool // or may have been, since a cancellation is unanswered
+}
+
+func playCentrally(ctx context.Context, w *workload.Workload, out io.Writer) error {
+	h := w.Header
+	size := charter.Size{Nations: h.Nations, Stations: h.Stations, Satellites: h.Satellites, Antennas: h.Antennas}
+	for _, share := range h.Shares {
+		size.Shares = append(size.Shares, int64(share))
+	}
+	fleet, err := charter.Draft(size)
+	if err != nil {
+		return err
+	}
+	c := &centre{workload: w, charter: fleet, sky: fleet.NewSky(), answers: map[workload.Key]*answer{}}
+	if c.server, err = postgres.Start(ctx, cores(0, runtime.NumCPU()), fleet, int64(math.Ceil(h.Ends/3600))); err != nil {
+		return err
+	}
+	defer c.server.Stop()
+
+	// To the links, the centre is one more nation, whose only replica is the server.
+	places := &charter.Charter{Nations: make([]charter.Nation, h.Nations+1)}
+	places.Nations[h.Nations].Replicas = []charter.Replica{{Address: c.server.Address}}
+	conditions := links.Conditions{RTT: time.Duration(h.RTTMs * float64(time.Millisecond)), MbitS: h.MbitS}
+	if c.network, err = links.Start(places, conditions); err != nil {
+		return err
+	}
+	defer c.network.Close()
+	if err := c.connect(ctx); err != nil {
+		return err
+	}
+	fmt.Fprintf(out, "playing for %.0f s, with %v to the server\n", h.Ends/h.Speed, conditions.RTT)
+	if err := c.play(ctx); err != nil {
+		return err
+	}
+	return c.report(ctx, out)
+}
+
+// connect opens every connection beforehand, so that no order pays for one.
+func (c *centre) connect(ctx context.Context) error {
+	nations := c.workload.Header.Nations
+	var connecting errgroup.Group
+	connecting.SetLimit(64)
+	for nation := range nations {
+		idle := make(chan *postgres.Session, connectionsInAll/nations)
+		c.idle = append(c.idle, idle)
+		for range cap(idle) {
+			connecting.Go(func() error {
+				session, err := c.server.Connect(ctx, through(c.network.Proxy(nation)))
+				idle <- session
+				return err
+			})
+		}
+	}
+	return connecting.Wait()
+}
+
+// through dials by way of an HTTP CONNECT proxy. PostgreSQL never speaks first,
+// so nothing of the server's can be lost in the reader's buffer.
+func through(proxy string) pgconn.DialFunc {
+	return func(ctx context.Context, _, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", proxy)
+		if err != nil {
+			return nil, err
+		}
+		fmt.Fprintf(conn, "CONNECT %s HTTP/1.1\r\nHost: %[1]s\r\n\r\n", address)
+		response, err := http.ReadResponse(bufio.NewReader(conn), &http.Request{Method: http.MethodConnect})
+		if err == nil && response.StatusCode != http.StatusOK {
+			err = fmt.Errorf("the link says %s", response.Status)
+		}
+		if err != nil {
+			conn.Close()
+			return nil, err
+		}
+		return conn, nil
+	}
+}
+
+func (c *centre) wall(at float64) time.Time {
+	return c.began.Add(time.Duration(at / c.workload.Header.Speed * float64(time.Second)))
+}
+
+func sleepUntil(ctx context.Context, wall time.Time) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(time.Until(wall)):
+		return true
+	}
+}
+
+// play sends each event when it is due, whether or not earlier ones are answered.
+// Of the faults only cuts apply: the server has no replicas, stations or mandates.
+func (c *centre) play(outer context.Context) error {
+	c.began = time.Now().Add(time.Second)
+	if err := c.server.SetClock(outer, c.charter.Start, c.began, c.workload.Header.Speed); err != nil {
+		return err
+	}
+	running, stop := context.WithDeadline(outer, c.wall(c.workload.Header.Ends).Add(lastAnswers))
+	defer stop()
+	sending, ctx := errgroup.WithContext(running)
+	for _, event := range c.workload.Events {
+		if event.At > c.workload.Header.Ends || !sleepUntil(ctx, c.wall(event.At)) {
+			break
+		}
+		switch {
+		case event.Order != nil:
+			a := c.expect(event)
+			sending.Go(func() error { return c.book(ctx, event.Order, a) })
+		case event.Cancel != nil:
+			sending.Go(func() error { return c.cancel(ctx, event.Cancel.Key()) })
+		case event.Fault.Do == workload.Cut:
+			sending.Go(func() error { return c.cut(ctx, event) })
+		}
+	}
+	if err := sending.Wait(); err != nil && running.Err() == nil {
+		return err
+	}
+	return outer.Err()
+}
+
+func (c *centre) expect(event workload.Event) *answer {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	key := event.Order.Key()
+	if c.answers[key] == nil {
+		c.answers[key] = &answer{at: event.At, wait: forever}
+	}
+	return c.answers[key]
+}
+
+func (c *centre) withSession(ctx context.Context, nation int, call func(*postgres.Session) error) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case session := <-c.idle[nation]:
+		defer func() { c.idle[nation] <- session }()
+		return call(session)
+	}
+}
+
+func (c *centre) book(ctx context.Context, order *workload.Order, a *answer) error {
+	origin := c.charter.Start.Unix()
+	from, to := origin+order.NotBefore, origin+order.NotAfter
+	var chances []orbit.Opportunity
+	if order.Target != nil {
+		chances = c.sky.Opportunities(order.Target[0], order.Target[1], from, to, chancesATarget)
+	} else {
+		chances = []orbit.Opportunity{{Satellite: *order.Satellite, Start: from, End: to}}
+	}
+	return c.withSession(ctx, order.Nation, func(session *postgres.Session) error {
+		granted, err := session.Book(ctx, order, chances)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if err == nil && a.wait == forever {
+			a.wait, a.grant = time.Since(c.wall(a.at)), granted
+		}
+		return err
+	})
+}
+
+func (c *centre) cancel(ctx context.Context, key workload.Key) error {
+	return c.withSession(ctx, key.Nation, func(session *postgres.Session) error {
+		cancelled, err := session.Cancel(ctx, key)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if a := c.answers[key]; a != nil && (cancelled || err != nil) {
+			a.cancelled = true
+		}
+		return err
+	})
+}
+
+func (c *centre) cut(ctx context.Context, event workload.Event) error {
+	nations := event.Fault.Nations
+	undo, err := c.network.Cut(links.Around(nations, c.workload.Header.Nations+1), links.Silent)
+	if err != nil {
+		return err
+	}
+	if err := c.changeCutOff(ctx, nations, nil); err != nil || !sleepUntil(ctx, c.wall(event.At+event.Fault.For)) {
+		return err
+	}
+	defer undo()
+	return c.changeCutOff(ctx, nil, nations)
+}
+
+// changeCutOff tells the server at once whose stations it has lost or regained.
+func (c *centre) changeCutOff(ctx context.Context, lost, regained []int) error {
+	c.cutMu.Lock()
+	defer c.cutMu.Unlock()
+	c.cutOff = append(c.cutOff, lost...)
+	for _, nation := range regained {
+		i := slices.Index(c.cutOff, nation)
+		c.cutOff = slices.Delete(c.cutOff, i, i+1)
+	}
+	return c.server.SetCutOff(context.WithoutCancel(ctx), c.cutOff)
+}

@@ -1,0 +1,192 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"runtime"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"accord.example/boreal/internal/charter"
+)
+
+const (
+	// The system under test has the first cores. The load, and Boreal's stations
+	// and satellites, have the rest.
+	serverCores    = 12
+	leastLoadCores = 4
+
+	fleetSize     = 240
+	hotSatellites = 12
+	hotPart       = 0.8
+	missionSpeed  = 60
+)
+
+// Every order asks for one second anywhere in the first 71 hours.
+var (
+	missionStart = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+	notAfter     = missionStart.Add(71 * time.Hour)
+	oneNation    = charter.Size{Nations: 1, Replicas: 3, Satellites: fleetSize, Start: missionStart}
+)
+
+// A target is a system that is running, ready to be sent orders.
+type target struct {
+	connections int // that suit it
+	connect     func(context.Context) (sender, error)
+	begin       func(context.Context) error            // starts its mission clock; may be nil
+	saved       func(context.Context) ([]grant, error) // nil if it saves nothing
+	stop        func()
+}
+
+// A sender sends one order on its own connection and waits for the answer.
+type sender func(ctx context.Context, id string, satellite int) (grant, error)
+
+// These answers are right, but aren't grants.
+var (
+	errRefused    = errors.New("refused")
+	errTurnedAway = errors.New("turned away")
+)
+
+var targets = map[string]func(context.Context) (*target, error){
+	"postgres": startPostgres, "echo": startEcho, "boreal": startBoreal,
+}
+
+func flatOutCommand() *cobra.Command {
+	var duration time.Duration
+	var connections int
+	command := &cobra.Command{
+		Use:       "flat-out postgres|echo|boreal",
+		Short:     "Send tiny orders as fast as they are answered, one a request, 80% for 12 satellites",
+		ValidArgs: []string{"postgres", "echo", "boreal"},
+		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := pinLoad(); err != nil {
+				return err
+			}
+			t, err := targets[args[0]](cmd.Context())
+			if err != nil {
+				return err
+			}
+			defer t.stop()
+			return flatOut(cmd.Context(), t, cmp.Or(connections, t.connections), duration, cmd.OutOrStdout())
+		},
+	}
+	command.Flags().DurationVar(&duration, "for", 20*time.Second, "how long to send")
+	command.Flags().IntVar(&connections, "connections", 0, "orders in flight (default: what suits the target)")
+	return command
+}
+
+// cores is [from, to) in taskset's notation.
+func cores(from, to int) string { return fmt.Sprintf("%d-%d", from, to-1) }
+
+// pinLoad keeps this process, and all that it starts unpinned, off the server's cores.
+func pinLoad() error {
+	if runtime.NumCPU() < serverCores+leastLoadCores {
+		return fmt.Errorf("this needs %d cores, and there are %d", serverCores+leastLoadCores, runtime.NumCPU())
+	}
+	runtime.GOMAXPROCS(runtime.NumCPU() - serverCores)
+	output, err := exec.Command("taskset", "-a", "-c", "-p", cores(serverCores, runtime.NumCPU()), strconv.Itoa(os.Getpid())).CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("taskset: %w: %s", err, output)
+	}
+	return nil
+}
+
+// A tally is what one connection got back.
+type tally struct {
+	grants              []grant
+	waits               waits // of the grants that came in time to count
+	refused, turnedAway int
+}
+
+func flatOut(ctx context.Context, t *target, connections int, duration time.Duration, out io.Writer) error {
+	senders := make([]sender, connections)
+	for i := range senders {
+		var err error
+		if senders[i], err = t.connect(ctx); err != nil {
+			return err
+		}
+	}
+	if t.begin != nil {
+		if err := t.begin(ctx); err != nil {
+			return err
+		}
+	}
+	tallies := make([]tally, connections)
+	deadline := time.Now().Add(duration)
+	sending, sendingCtx := errgroup.WithContext(ctx)
+	for i, send := range senders {
+		sending.Go(func() error { return tallies[i].drive(sendingCtx, send, i, deadline) })
+	}
+	if err := sending.Wait(); err != nil {
+		return err
+	}
+
+	var sum tally
+	for _, one := range tallies {
+		sum.grants, sum.waits = append(sum.grants, one.grants...), append(sum.waits, one.waits...)
+		sum.refused, sum.turnedAway = sum.refused+one.refused, sum.turnedAway+one.turnedAway
+	}
+	fmt.Fprintf(out, "%d connections for %v: refused %d, turned away %d\nwaits: %v\n", connections, duration, sum.refused, sum.turnedAway, sum.waits)
+	unit := "answers"
+	if t.saved != nil {
+		saved, err := t.saved(ctx)
+		if err != nil {
+			return fmt.Errorf("reading the grants back: %w", err)
+		}
+		if i := slices.IndexFunc(sum.grants, outOfRange); i >= 0 {
+			return fmt.Errorf("%+v is not the window that was asked for", sum.grants[i])
+		}
+		if err := verify(sum.grants, saved); err != nil {
+			return err
+		}
+		fmt.Fprintf(out, "read back %d grants: all as answered, none overlapping\n", len(saved))
+		unit = "grants"
+	}
+	fmt.Fprintf(out, "%.0f %s/s\n", float64(len(sum.waits))/duration.Seconds(), unit)
+	return nil
+}
+
+func outOfRange(g grant) bool {
+	return g.End != g.Start+1 || g.Start < missionStart.Unix() || g.End > notAfter.Unix()
+}
+
+func (t *tally) drive(ctx context.Context, send sender, connection int, deadline time.Time) error {
+	random := rand.New(rand.NewPCG(uint64(connection), 0))
+	prefix := "c" + strconv.Itoa(connection) + "-"
+	for n, sent := 0, time.Now(); sent.Before(deadline) && ctx.Err() == nil; n++ {
+		id, satellite := prefix+strconv.Itoa(n), random.IntN(hotSatellites)
+		if random.Float64() >= hotPart {
+			satellite = hotSatellites + random.IntN(fleetSize-hotSatellites)
+		}
+		g, err := send(ctx, id, satellite)
+		answered := time.Now()
+		switch {
+		case errors.Is(err, errRefused):
+			t.refused++
+		case errors.Is(err, errTurnedAway):
+			t.turnedAway++
+		case err != nil:
+			return fmt.Errorf("order %s: %w", id, err)
+		case g.ID != id || g.Satellite != satellite:
+			return fmt.Errorf("order %s for satellite %d was answered with %+v", id, satellite, g)
+		default:
+			t.grants = append(t.grants, g)
+			if answered.Before(deadline) {
+				t.waits = append(t.waits, answered.Sub(sent))
+			}
+		}
+		sent = answered
+	}
+	return ctx.Err()
+}

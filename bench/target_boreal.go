@@ -1,0 +1,111 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+
+	"accord.example/boreal/client"
+	"accord.example/boreal/internal/lab/launch"
+)
+
+// pinScript stands in for the program, so that a replica is pinned before its
+// runtime counts its cores.
+const pinScript = `#!/bin/sh
+program=$(dirname "$0")/boreal
+[ "$1" = node ] || exec "$program" "$@"
+for argument; do
+	[ "$previous" = --replica ] && first=$((argument * %[1]d))
+	previous=$argument
+done
+unset GOMAXPROCS
+exec taskset -c "$first-$((first + %[1]d - 1))" "$program" "$@"
+`
+
+// startBoreal runs a whole one-nation Accord, so its leader also seals and
+// sends what it grants.
+func startBoreal(ctx context.Context) (t *target, err error) {
+	folder, err := os.MkdirTemp("", "bench-boreal-")
+	if err != nil {
+		return nil, err
+	}
+	var accord *launch.Accord
+	stop := func() {
+		if accord != nil {
+			accord.Stop()
+		}
+		os.RemoveAll(folder)
+	}
+	defer func() {
+		if err != nil {
+			stop()
+		}
+	}()
+	pinned, err := buildPinned(ctx, folder)
+	if err != nil {
+		return nil, err
+	}
+	accord, err = launch.Start(ctx, launch.Config{
+		Dir: filepath.Join(folder, "accord"), Binary: pinned, Size: oneNation, SatellitesPerProcess: 20, Speed: missionSpeed,
+		OnCrash: func(crash launch.Crash) { fmt.Fprintln(os.Stderr, crash) },
+	})
+	if err != nil {
+		return nil, err
+	}
+	leader, err := accord.LeaderOf(ctx, 0)
+	if err != nil {
+		return nil, err
+	}
+	address := strings.TrimPrefix(accord.APIs(0)[leader], "http://")
+	return &target{
+		connections: 1024, stop: stop,
+		connect: func(ctx context.Context) (sender, error) { return httpSender(ctx, address, accord.Token(0)) },
+		saved:   func(ctx context.Context) ([]grant, error) { return savedByBoreal(ctx, accord) },
+		begin: func(context.Context) error {
+			_, err := accord.Run()
+			return err
+		},
+	}, nil
+}
+
+// buildPinned builds the checkout that this benchmark is in, as its own go.mod says.
+func buildPinned(ctx context.Context, folder string) (script string, err error) {
+	checkout, err := exec.CommandContext(ctx, "go", "list", "-m", "-f", "{{.Dir}}", "accord.example/boreal").Output()
+	if err != nil {
+		return "", fmt.Errorf("finding Boreal's source (run this from inside its checkout): %w", err)
+	}
+	build := exec.CommandContext(ctx, "go", "build", "-o", filepath.Join(folder, "boreal"), "./cmd/boreal")
+	build.Dir, build.Stderr = strings.TrimSpace(string(checkout)), os.Stderr
+	if err := build.Run(); err != nil {
+		return "", fmt.Errorf("building Boreal: %w", err)
+	}
+	script = filepath.Join(folder, "pinned")
+	return script, os.WriteFile(script, fmt.Appendf(nil, pinScript, replicaCores), 0o700)
+}
+
+func savedByBoreal(ctx context.Context, accord *launch.Accord) ([]grant, error) {
+	if crashes := accord.Crashes(); len(crashes) > 0 {
+		return nil, crashes[0]
+	}
+	desk, err := client.New(client.Config{Endpoints: accord.APIs(0), Token: accord.Token(0)})
+	if err != nil {
+		return nil, err
+	}
+	defer desk.Close()
+	var grants []grant
+	for order, err := range desk.AllOrders(ctx, client.OrderFilter{Paging: client.Paging{Limit: 10_000}}) {
+		if err != nil {
+			return nil, err
+		}
+		if order.State == client.Expired {
+			return nil, fmt.Errorf("order %s expired (%s), though nothing was broken", order.ID, order.Reason)
+		}
+		if order.Window != nil {
+			grants = append(grants, grant{ID: order.ID, Satellite: *order.Satellite, Start: order.Window.Start.Unix(), End: order.Window.End.Unix()})
+		}
+	}
+	return grants, nil
+}
