@@ -32,7 +32,7 @@ func startPostgres(ctx context.Context) (*target, error) {
 		}, err
 	}
 	return &target{
-		connections: 48, connect: connect, saved: server.Grants, stop: server.Stop,
+		connections: 96, connect: connect, saved: server.Grants, stop: server.Stop,
 		begin: func(ctx context.Context) error { return server.SetClock(ctx, missionStart, time.Now(), missionSpeed) },
 	}, nil
 }

@@ -40,7 +40,7 @@ CREATE TABLE orders (
     EXCLUDE USING gist (satellite WITH =, during WITH &&) WHERE (during IS NOT NULL)
 );
 
--- The benchmark replaces this with a running clock.
+-- SetClock replaces this with a running clock.
 CREATE FUNCTION mission_now() RETURNS bigint LANGUAGE sql STABLE RETURN 0;
 
 -- place books the earliest window on one satellite, and returns its start or null.
@@ -100,23 +100,28 @@ END $$;
 
 -- book tries an order's chances in turn. A named satellite is a single chance.
 -- A refusal is saved too, so that a retry gets the same answer.
-CREATE FUNCTION book(owner int, key text, sats int[], not_befores bigint[], not_afters bigint[],
-                     duration bigint, energy bigint, storage bigint, acknowledge bool,
-                     OUT sat int, OUT start bigint)
+CREATE PROCEDURE book(owner int, key text, sats int[], not_befores bigint[], not_afters bigint[],
+                      duration bigint, energy bigint, storage bigint, acknowledge bool,
+                      OUT sat int, OUT start bigint)
 LANGUAGE plpgsql AS $$
 BEGIN
     SELECT satellite, lower(during) INTO sat, start FROM orders WHERE nation = owner AND id = key;
-    IF FOUND THEN
-        RETURN;
-    END IF;
-    FOR i IN 1 .. cardinality(sats) LOOP
-        sat := sats[i];
-        start := place(owner, key, sat, not_befores[i], not_afters[i], duration, energy, storage, acknowledge);
-        IF start IS NOT NULL THEN
-            RETURN;
+    IF NOT FOUND THEN
+        FOR i IN 1 .. cardinality(sats) LOOP
+            sat := sats[i];
+            start := place(owner, key, sat, not_befores[i], not_afters[i], duration, energy, storage, acknowledge);
+            EXIT WHEN start IS NOT NULL;
+        END LOOP;
+        IF start IS NULL THEN
+            INSERT INTO orders VALUES (owner, key, NULL, NULL, energy, storage);
         END IF;
-    END LOOP;
-    INSERT INTO orders VALUES (owner, key, NULL, NULL, energy, storage);
+    END IF;
+    -- Holding a hot satellite's row through the flush would allow it one order a
+    -- flush. So commit without waiting, and then wait on an empty commit behind
+    -- it. The log reaches the disk in order, so the answer is still durable.
+    SET LOCAL synchronous_commit = off;
+    COMMIT;
+    PERFORM pg_logical_emit_message(true, '', '');
 END $$;
 
 -- cancel frees an order's window and budget, if a contact is left to tell its satellite.

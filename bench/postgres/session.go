@@ -28,7 +28,7 @@ func (s *Server) Connect(ctx context.Context, dial pgconn.DialFunc) (*Session, e
 	if err != nil {
 		return nil, err
 	}
-	if _, err = conn.Prepare(ctx, "book", "SELECT * FROM book($1, $2, $3, $4, $5, $6, $7, $8, $9)"); err == nil {
+	if _, err = conn.Prepare(ctx, "book", "CALL book($1, $2, $3, $4, $5, $6, $7, $8, $9, NULL, NULL)"); err == nil {
 		_, err = conn.Prepare(ctx, "cancel", "SELECT cancel($1, $2)")
 	}
 	return &Session{conn}, err
