@@ -108,6 +108,14 @@ func (a Archive) Timetable(nation int, hour int64) *msg.Timetable {
 	return nil
 }
 
+// Sealing returns what a station said that it sealed for a contact, or nil.
+func (a Archive) Sealing(c *msg.Contact) *Sealing {
+	if value, ok := a.Reader.Get(key(sealingPrefix, uint64(c.Start), uint64(c.Satellite), uint64(c.Station))); ok {
+		return decode(value, new(Sealing))
+	}
+	return nil
+}
+
 func (a Archive) numbered(prefix byte, from uint64, backward bool) iter.Seq2[[]byte, []byte] {
 	switch {
 	case !backward:

@@ -23,6 +23,7 @@ const (
 	lanePrefix      = 'l' // satellite: LaneState
 	livePrefix      = 'o' // serial: Order, while it is queued or uses quota
 	termsPrefix     = 'p' // nation: Terms
+	sealingPrefix   = 's' // start, satellite, station: Sealing
 	timetablePrefix = 't' // hour, nation: Timetable
 	unsignedPrefix  = 'u' // number: the key of an own deed that is not published yet
 	votePrefix      = 'v' // motion, voter: Signed vote

@@ -226,8 +226,13 @@ func (l *Ledger) Free(satellite int, hour int64) escrow.Bundle {
 	ln := &l.lanes[satellite]
 	return escrow.Bundle{
 		Time:   l.freeTime(ln, hour).Within(escrow.Run{Start: l.Now(), End: maxTime}),
-		Budget: escrow.NotNegative(l.freeBudget(ln, hour)),
+		Budget: l.FreeBudget(satellite, hour),
 	}
+}
+
+// FreeBudget is Free without the seconds, and much cheaper.
+func (l *Ledger) FreeBudget(satellite int, hour int64) charter.Budget {
+	return escrow.NotNegative(l.freeBudget(&l.lanes[satellite], hour))
 }
 
 func (l *Ledger) freeBudget(ln *lane, hour int64) charter.Budget {

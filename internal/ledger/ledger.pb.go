@@ -172,7 +172,7 @@ func (x Token_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Token_Role.Descriptor instead.
 func (Token_Role) EnumDescriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{16, 0}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{17, 0}
 }
 
 // A Batch is one entry of the Raft log.
@@ -1091,6 +1091,7 @@ type Tick struct {
 	NoticeS       int64                  `protobuf:"varint,1,opt,name=notice_s,json=noticeS,proto3" json:"notice_s,omitempty"` // how long a segment may need to reach a station
 	Surveyed      bool                   `protobuf:"varint,2,opt,name=surveyed,proto3" json:"surveyed,omitempty"`              // whether unreachable is known
 	Unreachable   []int32                `protobuf:"varint,3,rep,packed,name=unreachable,proto3" json:"unreachable,omitempty"`
+	Sealings      []*Sealing             `protobuf:"bytes,4,rep,name=sealings,proto3" json:"sealings,omitempty"` // since the last tick
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1146,6 +1147,82 @@ func (x *Tick) GetUnreachable() []int32 {
 	return nil
 }
 
+func (x *Tick) GetSealings() []*Sealing {
+	if x != nil {
+		return x.Sealings
+	}
+	return nil
+}
+
+// A Sealing is a station's word on whose segments made a contact's cutoff.
+type Sealing struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Station       int32                  `protobuf:"varint,1,opt,name=station,proto3" json:"station,omitempty"`
+	Satellite     int32                  `protobuf:"varint,2,opt,name=satellite,proto3" json:"satellite,omitempty"`
+	Start         int64                  `protobuf:"varint,3,opt,name=start,proto3" json:"start,omitempty"`
+	Nations       []int32                `protobuf:"varint,4,rep,packed,name=nations,proto3" json:"nations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sealing) Reset() {
+	*x = Sealing{}
+	mi := &file_internal_ledger_ledger_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sealing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sealing) ProtoMessage() {}
+
+func (x *Sealing) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_ledger_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sealing.ProtoReflect.Descriptor instead.
+func (*Sealing) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Sealing) GetStation() int32 {
+	if x != nil {
+		return x.Station
+	}
+	return 0
+}
+
+func (x *Sealing) GetSatellite() int32 {
+	if x != nil {
+		return x.Satellite
+	}
+	return 0
+}
+
+func (x *Sealing) GetStart() int64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *Sealing) GetNations() []int32 {
+	if x != nil {
+		return x.Nations
+	}
+	return nil
+}
+
 // A Downlink is a report whose signature the proposer has checked.
 type Downlink struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1157,7 +1234,7 @@ type Downlink struct {
 
 func (x *Downlink) Reset() {
 	*x = Downlink{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[10]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1246,7 @@ func (x *Downlink) String() string {
 func (*Downlink) ProtoMessage() {}
 
 func (x *Downlink) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[10]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1259,7 @@ func (x *Downlink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Downlink.ProtoReflect.Descriptor instead.
 func (*Downlink) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{10}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Downlink) GetReport() *msg.Report {
@@ -1210,7 +1287,7 @@ type Hear struct {
 
 func (x *Hear) Reset() {
 	*x = Hear{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[11]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1299,7 @@ func (x *Hear) String() string {
 func (*Hear) ProtoMessage() {}
 
 func (x *Hear) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[11]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1312,7 @@ func (x *Hear) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hear.ProtoReflect.Descriptor instead.
 func (*Hear) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{11}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Hear) GetNation() int32 {
@@ -1270,7 +1347,7 @@ type Give struct {
 
 func (x *Give) Reset() {
 	*x = Give{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[12]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1359,7 @@ func (x *Give) String() string {
 func (*Give) ProtoMessage() {}
 
 func (x *Give) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[12]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1372,7 @@ func (x *Give) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Give.ProtoReflect.Descriptor instead.
 func (*Give) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{12}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Give) GetId() string {
@@ -1364,7 +1441,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[13]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1453,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[13]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1466,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{13}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Publish) GetSignatures() []*Signature {
@@ -1409,7 +1486,7 @@ type Signature struct {
 
 func (x *Signature) Reset() {
 	*x = Signature{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[14]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1421,7 +1498,7 @@ func (x *Signature) String() string {
 func (*Signature) ProtoMessage() {}
 
 func (x *Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[14]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1434,7 +1511,7 @@ func (x *Signature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signature.ProtoReflect.Descriptor instead.
 func (*Signature) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{14}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Signature) GetDeed() uint64 {
@@ -1466,7 +1543,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[15]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1478,7 +1555,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[15]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1491,7 +1568,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{15}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Policy) GetReservePercent() int64 {
@@ -1535,7 +1612,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[16]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1624,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[16]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1637,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{16}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Token) GetName() string {
@@ -1613,7 +1690,7 @@ type Act struct {
 
 func (x *Act) Reset() {
 	*x = Act{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[17]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1625,7 +1702,7 @@ func (x *Act) String() string {
 func (*Act) ProtoMessage() {}
 
 func (x *Act) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[17]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1638,7 +1715,7 @@ func (x *Act) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Act.ProtoReflect.Descriptor instead.
 func (*Act) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{17}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Act) GetNumber() uint64 {
@@ -1711,7 +1788,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[18]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1723,7 +1800,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[18]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1736,7 +1813,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{18}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Totals) GetVersion() uint32 {
@@ -1886,7 +1963,7 @@ type LaneState struct {
 
 func (x *LaneState) Reset() {
 	*x = LaneState{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[19]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1898,7 +1975,7 @@ func (x *LaneState) String() string {
 func (*LaneState) ProtoMessage() {}
 
 func (x *LaneState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[19]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1911,7 +1988,7 @@ func (x *LaneState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneState.ProtoReflect.Descriptor instead.
 func (*LaneState) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{19}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LaneState) GetLastNumber() uint64 {
@@ -1960,7 +2037,7 @@ type Gift struct {
 
 func (x *Gift) Reset() {
 	*x = Gift{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[20]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1972,7 +2049,7 @@ func (x *Gift) String() string {
 func (*Gift) ProtoMessage() {}
 
 func (x *Gift) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[20]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1985,7 +2062,7 @@ func (x *Gift) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gift.ProtoReflect.Descriptor instead.
 func (*Gift) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{20}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Gift) GetGive() *Give {
@@ -2092,11 +2169,17 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\tRESTARTED\x10\x03\"6\n" +
 	"\x04Pass\x12\x18\n" +
 	"\astation\x18\x01 \x01(\x05R\astation\x12\x14\n" +
-	"\x05start\x18\x02 \x01(\x03R\x05start\"_\n" +
+	"\x05start\x18\x02 \x01(\x03R\x05start\"\x93\x01\n" +
 	"\x04Tick\x12\x19\n" +
 	"\bnotice_s\x18\x01 \x01(\x03R\anoticeS\x12\x1a\n" +
 	"\bsurveyed\x18\x02 \x01(\bR\bsurveyed\x12 \n" +
-	"\vunreachable\x18\x03 \x03(\x05R\vunreachable\"[\n" +
+	"\vunreachable\x18\x03 \x03(\x05R\vunreachable\x122\n" +
+	"\bsealings\x18\x04 \x03(\v2\x16.boreal.ledger.SealingR\bsealings\"q\n" +
+	"\aSealing\x12\x18\n" +
+	"\astation\x18\x01 \x01(\x05R\astation\x12\x1c\n" +
+	"\tsatellite\x18\x02 \x01(\x05R\tsatellite\x12\x14\n" +
+	"\x05start\x18\x03 \x01(\x03R\x05start\x12\x18\n" +
+	"\anations\x18\x04 \x03(\x05R\anations\"[\n" +
 	"\bDownlink\x12&\n" +
 	"\x06report\x18\x01 \x01(\v2\x0e.boreal.ReportR\x06report\x12'\n" +
 	"\x04pass\x18\x02 \x01(\v2\x13.boreal.ledger.PassR\x04pass\"C\n" +
@@ -2194,7 +2277,7 @@ func file_internal_ledger_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ledger_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_ledger_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_ledger_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_ledger_ledger_proto_goTypes = []any{
 	(Request_Acknowledge)(0), // 0: boreal.ledger.Request.Acknowledge
 	(Event_Kind)(0),          // 1: boreal.ledger.Event.Kind
@@ -2209,68 +2292,70 @@ var file_internal_ledger_ledger_proto_goTypes = []any{
 	(*Event)(nil),            // 10: boreal.ledger.Event
 	(*Pass)(nil),             // 11: boreal.ledger.Pass
 	(*Tick)(nil),             // 12: boreal.ledger.Tick
-	(*Downlink)(nil),         // 13: boreal.ledger.Downlink
-	(*Hear)(nil),             // 14: boreal.ledger.Hear
-	(*Give)(nil),             // 15: boreal.ledger.Give
-	(*Publish)(nil),          // 16: boreal.ledger.Publish
-	(*Signature)(nil),        // 17: boreal.ledger.Signature
-	(*Policy)(nil),           // 18: boreal.ledger.Policy
-	(*Token)(nil),            // 19: boreal.ledger.Token
-	(*Act)(nil),              // 20: boreal.ledger.Act
-	(*Totals)(nil),           // 21: boreal.ledger.Totals
-	(*LaneState)(nil),        // 22: boreal.ledger.LaneState
-	(*Gift)(nil),             // 23: boreal.ledger.Gift
-	(*msg.Timetable)(nil),    // 24: boreal.Timetable
-	(*msg.Signed)(nil),       // 25: boreal.Signed
-	(*msg.Point)(nil),        // 26: boreal.Point
-	(msg.State)(0),           // 27: boreal.State
-	(msg.Reason)(0),          // 28: boreal.Reason
-	(*msg.Stretch)(nil),      // 29: boreal.Stretch
-	(*msg.Report)(nil),       // 30: boreal.Report
-	(*msg.Chunk)(nil),        // 31: boreal.Chunk
-	(*msg.Span)(nil),         // 32: boreal.Span
+	(*Sealing)(nil),          // 13: boreal.ledger.Sealing
+	(*Downlink)(nil),         // 14: boreal.ledger.Downlink
+	(*Hear)(nil),             // 15: boreal.ledger.Hear
+	(*Give)(nil),             // 16: boreal.ledger.Give
+	(*Publish)(nil),          // 17: boreal.ledger.Publish
+	(*Signature)(nil),        // 18: boreal.ledger.Signature
+	(*Policy)(nil),           // 19: boreal.ledger.Policy
+	(*Token)(nil),            // 20: boreal.ledger.Token
+	(*Act)(nil),              // 21: boreal.ledger.Act
+	(*Totals)(nil),           // 22: boreal.ledger.Totals
+	(*LaneState)(nil),        // 23: boreal.ledger.LaneState
+	(*Gift)(nil),             // 24: boreal.ledger.Gift
+	(*msg.Timetable)(nil),    // 25: boreal.Timetable
+	(*msg.Signed)(nil),       // 26: boreal.Signed
+	(*msg.Point)(nil),        // 27: boreal.Point
+	(msg.State)(0),           // 28: boreal.State
+	(msg.Reason)(0),          // 29: boreal.Reason
+	(*msg.Stretch)(nil),      // 30: boreal.Stretch
+	(*msg.Report)(nil),       // 31: boreal.Report
+	(*msg.Chunk)(nil),        // 32: boreal.Chunk
+	(*msg.Span)(nil),         // 33: boreal.Span
 }
 var file_internal_ledger_ledger_proto_depIdxs = []int32{
 	4,  // 0: boreal.ledger.Batch.commands:type_name -> boreal.ledger.Command
 	6,  // 1: boreal.ledger.Command.submit:type_name -> boreal.ledger.Submit
 	12, // 2: boreal.ledger.Command.tick:type_name -> boreal.ledger.Tick
-	13, // 3: boreal.ledger.Command.downlink:type_name -> boreal.ledger.Downlink
-	24, // 4: boreal.ledger.Command.timetable:type_name -> boreal.Timetable
-	14, // 5: boreal.ledger.Command.hear:type_name -> boreal.ledger.Hear
-	15, // 6: boreal.ledger.Command.give:type_name -> boreal.ledger.Give
-	16, // 7: boreal.ledger.Command.publish:type_name -> boreal.ledger.Publish
-	25, // 8: boreal.ledger.Command.vote:type_name -> boreal.Signed
-	25, // 9: boreal.ledger.Command.own_head:type_name -> boreal.Signed
-	18, // 10: boreal.ledger.Command.policy:type_name -> boreal.ledger.Policy
-	19, // 11: boreal.ledger.Command.add_token:type_name -> boreal.ledger.Token
-	26, // 12: boreal.ledger.Request.target:type_name -> boreal.Point
+	14, // 3: boreal.ledger.Command.downlink:type_name -> boreal.ledger.Downlink
+	25, // 4: boreal.ledger.Command.timetable:type_name -> boreal.Timetable
+	15, // 5: boreal.ledger.Command.hear:type_name -> boreal.ledger.Hear
+	16, // 6: boreal.ledger.Command.give:type_name -> boreal.ledger.Give
+	17, // 7: boreal.ledger.Command.publish:type_name -> boreal.ledger.Publish
+	26, // 8: boreal.ledger.Command.vote:type_name -> boreal.Signed
+	26, // 9: boreal.ledger.Command.own_head:type_name -> boreal.Signed
+	19, // 10: boreal.ledger.Command.policy:type_name -> boreal.ledger.Policy
+	20, // 11: boreal.ledger.Command.add_token:type_name -> boreal.ledger.Token
+	27, // 12: boreal.ledger.Request.target:type_name -> boreal.Point
 	0,  // 13: boreal.ledger.Request.acknowledge:type_name -> boreal.ledger.Request.Acknowledge
 	5,  // 14: boreal.ledger.Submit.request:type_name -> boreal.ledger.Request
 	7,  // 15: boreal.ledger.Submit.sightings:type_name -> boreal.ledger.Sighting
 	5,  // 16: boreal.ledger.Order.request:type_name -> boreal.ledger.Request
-	27, // 17: boreal.ledger.Order.state:type_name -> boreal.State
-	28, // 18: boreal.ledger.Order.reason:type_name -> boreal.Reason
-	29, // 19: boreal.ledger.Order.epochs:type_name -> boreal.Stretch
+	28, // 17: boreal.ledger.Order.state:type_name -> boreal.State
+	29, // 18: boreal.ledger.Order.reason:type_name -> boreal.Reason
+	30, // 19: boreal.ledger.Order.epochs:type_name -> boreal.Stretch
 	10, // 20: boreal.ledger.Order.history:type_name -> boreal.ledger.Event
 	9,  // 21: boreal.ledger.Order.advice:type_name -> boreal.ledger.Advice
 	7,  // 22: boreal.ledger.Order.sightings:type_name -> boreal.ledger.Sighting
 	1,  // 23: boreal.ledger.Event.kind:type_name -> boreal.ledger.Event.Kind
-	27, // 24: boreal.ledger.Event.state:type_name -> boreal.State
+	28, // 24: boreal.ledger.Event.state:type_name -> boreal.State
 	11, // 25: boreal.ledger.Event.pass:type_name -> boreal.ledger.Pass
-	30, // 26: boreal.ledger.Downlink.report:type_name -> boreal.Report
-	11, // 27: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
-	31, // 28: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
-	32, // 29: boreal.ledger.Give.time:type_name -> boreal.Span
-	17, // 30: boreal.ledger.Publish.signatures:type_name -> boreal.ledger.Signature
-	2,  // 31: boreal.ledger.Token.role:type_name -> boreal.ledger.Token.Role
-	18, // 32: boreal.ledger.Totals.policy:type_name -> boreal.ledger.Policy
-	15, // 33: boreal.ledger.Gift.give:type_name -> boreal.ledger.Give
-	25, // 34: boreal.ledger.Gift.deed:type_name -> boreal.Signed
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	13, // 26: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
+	31, // 27: boreal.ledger.Downlink.report:type_name -> boreal.Report
+	11, // 28: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
+	32, // 29: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
+	33, // 30: boreal.ledger.Give.time:type_name -> boreal.Span
+	18, // 31: boreal.ledger.Publish.signatures:type_name -> boreal.ledger.Signature
+	2,  // 32: boreal.ledger.Token.role:type_name -> boreal.ledger.Token.Role
+	19, // 33: boreal.ledger.Totals.policy:type_name -> boreal.ledger.Policy
+	16, // 34: boreal.ledger.Gift.give:type_name -> boreal.ledger.Give
+	26, // 35: boreal.ledger.Gift.deed:type_name -> boreal.Signed
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_ledger_proto_init() }
@@ -2299,7 +2384,7 @@ func file_internal_ledger_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ledger_ledger_proto_rawDesc), len(file_internal_ledger_ledger_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

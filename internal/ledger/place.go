@@ -64,6 +64,20 @@ func (l *Ledger) Place(r *Request, sightings []*Sighting) Placement {
 	return best
 }
 
+// Shortfalls returns each place where a request could run if the nation had
+// more quota, in the order of the sightings.
+func (l *Ledger) Shortfalls(r *Request, sightings []*Sighting) (shortfalls []Demand) {
+	if r.Target == nil {
+		sightings = []*Sighting{nil}
+	}
+	for i := range sightings {
+		if p := l.Place(r, sightings[i:i+1]); p.Short() {
+			shortfalls = append(shortfalls, Demand{p, r.DurationS, r.Budget()})
+		}
+	}
+	return shortfalls
+}
+
 func (l *Ledger) placeOn(ln *lane, r *Request, allowed escrow.Run) Placement {
 	p := Placement{Satellite: ln.satellite, Range: allowed}
 	if _, live := l.mandates.Current(l.self, ln.satellite); !live {

@@ -86,12 +86,11 @@ func (l *Ledger) retry(serial uint64) {
 	}
 }
 
-// Queued yields what the queued orders lack, oldest first.
-func (l *Ledger) Queued() iter.Seq[Demand] {
-	return func(yield func(Demand) bool) {
+// Queued yields the Shortfalls of the queued orders, oldest first.
+func (l *Ledger) Queued() iter.Seq[[]Demand] {
+	return func(yield func([]Demand) bool) {
 		l.queue.Scan(func(_ uint64, o *Order) bool {
-			p := l.Place(o.Request, o.Sightings)
-			return !p.Short() || yield(Demand{p, o.Request.DurationS, o.Request.Budget()})
+			return yield(l.Shortfalls(o.Request, o.Sightings))
 		})
 	}
 }

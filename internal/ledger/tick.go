@@ -26,6 +26,9 @@ func (l *Ledger) tick(t *Tick) (more bool) {
 	if t.Surveyed && !slices.Equal(t.Unreachable, l.totals.Unreachable) {
 		l.survey(t.Unreachable)
 	}
+	for _, s := range t.Sealings {
+		l.store.Set(key(sealingPrefix, uint64(s.Start), uint64(s.Satellite), uint64(s.Station)), msg.Encode(s))
+	}
 	l.tendQueue()
 	work := tickOrders
 	for range l.lanes {
@@ -151,6 +154,7 @@ func (l *Ledger) turnHour(was int64) {
 	kept := uint64(max(l.Now()-l.totals.Policy.RetentionS, 0) / escrow.HourS)
 	l.store.DeleteRange(key(deedPrefix), key(deedPrefix, kept))
 	l.store.DeleteRange(key(timetablePrefix), key(timetablePrefix, kept))
+	l.store.DeleteRange(key(sealingPrefix), key(sealingPrefix, kept*escrow.HourS))
 	l.log(l.self, msg.Log_CLAIMS).Retain(l.store, l.Now(), feedRetentionS)
 	for nation := range l.charter.Nations {
 		l.log(nation, msg.Log_AUTHORITY).Retain(l.store, l.Now(), feedRetentionS)

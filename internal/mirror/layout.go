@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"accord.example/boreal/internal/chain"
+	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/store"
 )
@@ -21,7 +22,7 @@ type nation int
 const (
 	partClaim   = 'c' // serial: the claim as last published
 	partHour    = 'h' // hour: the serials of its claims
-	partUse     = 'i' // hour, satellite: a Use
+	partUse     = 'i' // hour, satellite: a Use, then the claimed runs
 	partIndex   = 's' // satellite, serial: nothing
 	partSummary = 'z'
 )
@@ -33,8 +34,11 @@ type summary struct {
 
 type hour struct {
 	serials serials
-	uses    map[int32]Use // by satellite
+	uses    map[int32]Use         // by satellite
+	claimed map[int32]escrow.Runs // by satellite
 }
+
+func newHour() *hour { return &hour{uses: map[int32]Use{}, claimed: map[int32]escrow.Runs{}} }
 
 // serials are those from first up to, but without, end. Serials rise with time
 // and orders reach only so far ahead, so those of one hour lie close together.
@@ -93,16 +97,27 @@ func (n nation) setHour(s store.Store, number int64, h *hour) {
 	s.Set(n.key(partHour, uint64(number)), pack(int64(h.serials.first), int64(h.serials.end)))
 	for _, satellite := range slices.Sorted(maps.Keys(h.uses)) {
 		u := h.uses[satellite]
-		s.Set(n.key(partUse, uint64(number), uint64(satellite)), pack(u.Seconds, u.EnergyJ, u.StorageMB))
+		numbers := []int64{u.Seconds, u.EnergyJ, u.StorageMB}
+		for _, run := range h.claimed[satellite] {
+			numbers = append(numbers, run.Start-number*hourS, run.Len())
+		}
+		s.Set(n.key(partUse, uint64(number), uint64(satellite)), pack(numbers...))
 	}
 }
 
 func (n nation) hour(r store.Reader, number int64) *hour {
-	h := &hour{serials: n.serials(r, number, number+1), uses: map[int32]Use{}}
+	h := newHour()
+	h.serials = n.serials(r, number, number+1)
 	for key, value := range r.Scan(n.key(partUse, uint64(number)), n.key(partUse, uint64(number+1))) {
 		var u Use
-		unpack(value, &u.Seconds, &u.EnergyJ, &u.StorageMB)
-		h.uses[int32(lastNumber(key))] = u
+		var claimed escrow.Runs
+		for value = unpack(value, &u.Seconds, &u.EnergyJ, &u.StorageMB); len(value) > 0; {
+			var offsetS, lengthS int64
+			value = unpack(value, &offsetS, &lengthS)
+			claimed.Add(escrow.Run{Start: number*hourS + offsetS, End: number*hourS + offsetS + lengthS})
+		}
+		satellite := int32(lastNumber(key))
+		h.uses[satellite], h.claimed[satellite] = u, claimed
 	}
 	return h
 }
@@ -144,11 +159,12 @@ func pack(numbers ...int64) []byte {
 	return value
 }
 
-// unpack undoes pack. An empty value gives zeros.
-func unpack(value []byte, numbers ...*int64) {
+// unpack undoes pack, and returns what is left. An empty value gives zeros.
+func unpack(value []byte, numbers ...*int64) []byte {
 	for _, number := range numbers {
 		var size int
 		*number, size = binary.Varint(value)
 		value = value[size:]
 	}
+	return value
 }

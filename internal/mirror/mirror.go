@@ -3,7 +3,7 @@
 // The copy of each nation is always what some prefix of that nation's signed
 // claims log says. It is only news: no grant rests on it, and it can be lost
 // and fetched again. A partner that lies can spoil the picture of itself, and
-// of nobody else. Memory holds only sums for the hours in use, so it does not
+// of nobody else. Memory holds only totals for the hours in use, so it does not
 // grow with history, and there is nothing to load at a start.
 //
 // The package has no clock, socket or goroutine. A Mirror is safe for
@@ -11,15 +11,22 @@
 package mirror
 
 import (
+	"slices"
 	"sync"
 
 	"accord.example/boreal/internal/chain"
 	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/store"
 )
 
-const hourS = 3600
+const (
+	hourS = 3600
+	// The log itself is kept only for relaying. It is several times the size of
+	// the claims, and whoever is further behind can ask the log's owner.
+	relayKeepS = 24 * hourS
+)
 
 // A Mirror holds the claims of every partner.
 type Mirror struct {
@@ -106,6 +113,16 @@ func (m *Mirror) count(sh *shelf, news *news) {
 	for state, n := range news.counts {
 		sh.summary.counts[state] += n
 	}
+	for _, e := range news.edits {
+		h := m.hour(sh, e.run.Start/hourS)
+		claimed := h.claimed[e.satellite]
+		if e.claims {
+			claimed.Add(e.run)
+		} else {
+			claimed.Remove(e.run)
+		}
+		h.claimed[e.satellite] = claimed
+	}
 	for number, change := range news.hours {
 		h := m.hour(sh, number)
 		h.serials = h.serials.with(change.serials)
@@ -113,6 +130,7 @@ func (m *Mirror) count(sh *shelf, news *news) {
 		for satellite, use := range change.uses {
 			use = use.plus(h.uses[satellite])
 			h.uses[satellite], change.uses[satellite] = use, use
+			change.claimed[satellite] = h.claimed[satellite]
 		}
 	}
 }
@@ -152,6 +170,14 @@ func (m *Mirror) Used(nation, satellite int, hour int64) Use {
 	return Use{max(u.Seconds, 0), max(u.EnergyJ, 0), max(u.StorageMB, 0)}
 }
 
+// Claimed returns which seconds of one hour of one satellite a nation has claimed.
+func (m *Mirror) Claimed(nation, satellite int, hour int64) escrow.Runs {
+	sh := m.shelves[nation]
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	return slices.Clone(m.hour(sh, hour).claimed[int32(satellite)])
+}
+
 // Counts returns how many of a nation's claims the mirror has.
 func (m *Mirror) Counts(nation int) Counts {
 	sh := m.shelves[nation]
@@ -165,13 +191,13 @@ func (m *Mirror) Counts(nation int) Counts {
 }
 
 // Retain forgets for good the claims whose windows started more than keepS
-// before now, and the log entries of that age. Call it about once a mission
-// hour, with a time that no single clock can have made up.
+// before now, and the log entries older than a day. Call it about once a
+// mission hour, with a time that no single clock can have made up.
 func (m *Mirror) Retain(now, keepS int64) {
 	for _, sh := range m.shelves {
 		sh.writing.Lock()
 		m.forget(sh, (now-keepS)/hourS)
-		m.save(func(s store.Store) { sh.nation.log().Retain(readingFrom{m.saved, s}, now, keepS) })
+		m.save(func(s store.Store) { sh.nation.log().Retain(readingFrom{m.saved, s}, now, relayKeepS) })
 		sh.writing.Unlock()
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/store"
 )
@@ -27,8 +28,16 @@ type news struct {
 	latest  map[uint64]*msg.Claim // by serial
 	first   []*msg.Claim          // those never published before
 	hours   map[int64]*hour
+	edits   []edit // in the order of the log
 	counts  Counts
 	refused error
+}
+
+// An edit claims or frees seconds within one hour.
+type edit struct {
+	satellite int32
+	run       escrow.Run
+	claims    bool
 }
 
 func digest(c *charter.Charter, floorHour int64, entries [][]byte) *news {
@@ -98,12 +107,15 @@ func (n *news) add(claim *msg.Claim, floorHour int64) {
 		next := min(end, (number+1)*hourS)
 		h := n.hours[number]
 		if h == nil {
-			h = &hour{uses: map[int32]Use{}}
+			h = newHour()
 			n.hours[number] = h
 		}
 		use.Seconds = sign * (next - start)
 		h.uses[claim.Satellite] = h.uses[claim.Satellite].plus(use)
 		h.serials = h.serials.with(serials{claim.Order, claim.Order + 1})
+		if sign != 0 {
+			n.edits = append(n.edits, edit{claim.Satellite, escrow.Run{Start: start, End: next}, sign > 0})
+		}
 		start = next
 	}
 }

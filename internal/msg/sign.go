@@ -38,8 +38,12 @@ func Encode(r Record) []byte {
 
 // Sign encodes and signs a record.
 func (a Accord) Sign(key ed25519.PrivateKey, r Record) *Signed {
-	body := Encode(r)
-	return &Signed{Body: body, Signature: ed25519.Sign(key, a.digest(r, body))}
+	return a.SignBody(key, r, Encode(r))
+}
+
+// SignBody signs a record that is already encoded. It uses only the type of kind.
+func (a Accord) SignBody(key ed25519.PrivateKey, kind Record, body []byte) *Signed {
+	return &Signed{Body: body, Signature: ed25519.Sign(key, a.digest(kind, body))}
 }
 
 // Open decodes s into r, then asks signer whose key it should bear and checks

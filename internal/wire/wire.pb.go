@@ -96,10 +96,9 @@ func (x *Cursor) GetHead() *msg.Signed {
 }
 
 type Taken struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Leader int32                  `protobuf:"varint,1,opt,name=leader,proto3" json:"leader,omitempty"` // which replica to ask next time
+	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last deed that the ask led to, if any. Nothing more is coming for it.
-	LastDeed      uint64 `protobuf:"varint,2,opt,name=last_deed,json=lastDeed,proto3" json:"last_deed,omitempty"`
+	LastDeed      uint64 `protobuf:"varint,1,opt,name=last_deed,json=lastDeed,proto3" json:"last_deed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -132,13 +131,6 @@ func (x *Taken) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Taken.ProtoReflect.Descriptor instead.
 func (*Taken) Descriptor() ([]byte, []int) {
 	return file_internal_wire_wire_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *Taken) GetLeader() int32 {
-	if x != nil {
-		return x.Leader
-	}
-	return 0
 }
 
 func (x *Taken) GetLastDeed() uint64 {
@@ -838,10 +830,9 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x1d\n" +
 	"\x03log\x18\x02 \x01(\x0e2\v.boreal.LogR\x03log\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12\"\n" +
-	"\x04head\x18\x04 \x01(\v2\x0e.boreal.SignedR\x04head\"<\n" +
-	"\x05Taken\x12\x16\n" +
-	"\x06leader\x18\x01 \x01(\x05R\x06leader\x12\x1b\n" +
-	"\tlast_deed\x18\x02 \x01(\x04R\blastDeed\"\xc5\x01\n" +
+	"\x04head\x18\x04 \x01(\v2\x0e.boreal.SignedR\x04head\"$\n" +
+	"\x05Taken\x12\x1b\n" +
+	"\tlast_deed\x18\x01 \x01(\x04R\blastDeed\"\xc5\x01\n" +
 	"\tToStation\x121\n" +
 	"\ttimetable\x18\x01 \x01(\v2\x11.boreal.TimetableH\x00R\ttimetable\x120\n" +
 	"\abooking\x18\x02 \x01(\v2\x14.boreal.wire.BookingH\x00R\abooking\x12*\n" +

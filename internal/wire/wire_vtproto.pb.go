@@ -112,11 +112,6 @@ func (m *Taken) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.LastDeed != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastDeed))
 		i--
-		dAtA[i] = 0x10
-	}
-	if m.Leader != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Leader))
-		i--
 		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
@@ -810,9 +805,6 @@ func (m *Taken) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Leader != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Leader))
-	}
 	if m.LastDeed != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastDeed))
 	}
@@ -1275,25 +1267,6 @@ func (m *Taken) UnmarshalVT(dAtA []byte) error {
 		}
 		switch fieldNum {
 		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Leader", wireType)
-			}
-			m.Leader = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Leader |= int32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 2:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LastDeed", wireType)
 			}

@@ -1,0 +1,150 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/wire"
+)
+
+// refreshBytesPerSecond paces the resending of a segment that keeps changing
+// while its cutoff is far. A small one still goes at every tick.
+const refreshBytesPerSecond = 10_000
+
+// A courier keeps every station supplied with the nation's segments, for one
+// term of leadership. It remembers nothing that the next leader can't work out.
+type courier struct {
+	node  *Node
+	lines []*line // by station
+	began time.Time
+	awake chan struct{}
+
+	mu       sync.Mutex
+	sealings []*ledger.Sealing
+
+	// Only run's goroutine uses these.
+	letters  []letter // by satellite
+	warnedAt time.Time
+}
+
+// A letter is a signed segment, kept while it does for further contacts.
+type letter struct {
+	revision, version uint64
+	draft             ledger.Draft
+	signed            *msg.Signed
+}
+
+func newCourier(n *Node) *courier {
+	c := &courier{node: n, began: time.Now(), awake: make(chan struct{}, 1), letters: make([]letter, len(n.charter.Satellites))}
+	for station := range n.charter.Stations {
+		c.lines = append(c.lines, newLine(c, station))
+	}
+	return c
+}
+
+func (c *courier) wake() { signal(c.awake) }
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+func (c *courier) run(ctx context.Context) {
+	var lines sync.WaitGroup
+	defer lines.Wait()
+	for _, line := range c.lines {
+		lines.Go(func() { line.run(ctx) })
+	}
+	for {
+		select {
+		case <-c.awake:
+		case <-ctx.Done():
+			return
+		}
+		for satellite := range c.letters {
+			c.supply(satellite)
+		}
+	}
+}
+
+// survey says what the stations have told us since the last time.
+func (c *courier) survey() *ledger.Tick {
+	tick := new(ledger.Tick)
+	for station, line := range c.lines {
+		if !line.heard() {
+			tick.Unreachable = append(tick.Unreachable, int32(station))
+		}
+	}
+	// A new leader has yet to call them all, and keeps its predecessor's view till then.
+	tick.Surveyed = len(tick.Unreachable) == 0 || time.Since(c.began) > 2*unreachableAfter
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	tick.Sealings, c.sealings = c.sealings, nil
+	return tick
+}
+
+func (c *courier) sealed(station int, plan *wire.Plan) {
+	const most = 4096
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.sealings) < most && len(plan.Nations) <= len(c.node.charter.Nations) {
+		c.sealings = append(c.sealings, &ledger.Sealing{
+			Station: int32(station), Satellite: plan.Satellite, Start: plan.ContactStart, Nations: plan.Nations,
+		})
+	}
+}
+
+// supply books the nation's newest segment on each of a satellite's open contacts.
+func (c *courier) supply(satellite int) {
+	n, kept := c.node, &c.letters[satellite]
+	type delivery struct {
+		ledger.Contact
+		*letter
+	}
+	var deliveries []delivery
+	n.look(func(l *ledger.Ledger) {
+		revision := l.Revision(satellite)
+		for _, contact := range l.Open(satellite) {
+			leftS := contact.Start - n.charter.CutoffS - l.Now()
+			if !c.lines[contact.Station].lacks(satellite, contact, revision, leftS, n.noticeS()) {
+				continue
+			}
+			if kept.revision != revision || kept.draft.Segment == nil || !l.Fits(kept.draft, contact) {
+				kept = &letter{revision: revision, version: l.Version(), draft: l.Draft(satellite, contact)}
+			}
+			deliveries = append(deliveries, delivery{contact, kept})
+		}
+	})
+	for _, d := range deliveries {
+		if d.signed == nil {
+			var err error
+			if d.signed, err = n.sign(d.draft); err != nil {
+				c.warn(err)
+				return
+			}
+		}
+		booking := &wire.Booking{Satellite: int32(satellite), ContactStart: d.Start, Version: d.version, Segment: d.signed}
+		c.lines[d.Station].book(booking, d.Contact, d.revision)
+	}
+	c.letters[satellite] = *kept
+}
+
+func (c *courier) warn(err error) {
+	if time.Since(c.warnedAt) > 10*time.Second {
+		c.warnedAt = time.Now()
+		c.node.log.Error("no segment can be sent", "error", err)
+	}
+}
+
+func (n *Node) sign(draft ledger.Draft) (*msg.Signed, error) {
+	key, err := n.keys.find(draft.Key)
+	if err != nil {
+		return nil, err
+	}
+	return draft.Sign(n.accord, n.charter.Satellites[draft.Segment.Satellite].SealKey, key)
+}

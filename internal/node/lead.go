@@ -1,0 +1,134 @@
+package node
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"accord.example/boreal/internal/antenna"
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/msg"
+)
+
+const (
+	tickInterval = 100 * time.Millisecond
+	// notice is the wall time allowed from a grant until its segment is at the
+	// station: a tick, a trip abroad, and enough slack for a change of leader.
+	notice = time.Second
+	// leastNoticeS holds when the mission clock is slow or stands still.
+	leastNoticeS = 5
+)
+
+// leadWhenElected does the leader's duties for each term that this replica leads.
+func (n *Node) leadWhenElected(ctx context.Context) {
+	for {
+		term, err := n.replica.Lead(ctx)
+		if err != nil {
+			return
+		}
+		n.log.Info("leading")
+		courier := newCourier(n)
+		var duties sync.WaitGroup
+		duties.Go(func() { courier.run(term) })
+		duties.Go(func() { every(term, tickInterval, func() { n.tick(term, courier) }) })
+		duties.Go(func() { n.schedule(term) })
+		duties.Go(func() { n.signDeeds(term) })
+		duties.Go(func() { n.feed.Lead(term, n.hear) })
+		duties.Go(func() { every(term, time.Second, n.borrower.borrowForQueue) })
+		duties.Wait()
+	}
+}
+
+// tick goes on, in short steps that let orders in between, until nothing is due.
+func (n *Node) tick(ctx context.Context, courier *courier) {
+	for more := true; more; {
+		tick := courier.survey()
+		tick.NoticeS = n.noticeS()
+		results, err := n.propose(ctx, &ledger.Command{Does: &ledger.Command_Tick{Tick: tick}})
+		more = err == nil && results[0].More
+		courier.wake()
+	}
+}
+
+func (n *Node) noticeS() int64 {
+	return max(int64(math.Ceil(notice.Seconds()*n.config.Clock.Speed())), leastNoticeS)
+}
+
+func (n *Node) hear(ctx context.Context, nation int, chunk *msg.Chunk) error {
+	hear := &ledger.Hear{Nation: int32(nation), Chunk: chunk}
+	return n.duties.do(ctx, &ledger.Command{Does: &ledger.Command_Hear{Hear: hear}}).Err
+}
+
+// schedule keeps the nation's timetables published two days ahead. The next
+// hours come at once, and the rest at a pace that leaves the processor free.
+func (n *Node) schedule(ctx context.Context) {
+	const urgentHours = 8
+	planner := antenna.NewPlanner(n.charter, n.Nation())
+	every(ctx, 250*time.Millisecond, func() {
+		for {
+			var now, hour int64
+			n.look(func(l *ledger.Ledger) { now, hour = l.Now()/escrow.HourS, l.ScheduledTo() })
+			if hour = max(hour, now); now == 0 || hour > now+ledger.ScheduleHours {
+				return
+			}
+			if err := n.scheduleHour(ctx, planner, hour); err != nil || hour >= now+urgentHours {
+				return
+			}
+		}
+	})
+}
+
+func (n *Node) scheduleHour(ctx context.Context, planner *antenna.Planner, hour int64) error {
+	var earlier []antenna.Contact
+	err := n.Browse(ctx, func(a ledger.Archive) error {
+		for before := hour - planner.MemoryHours(); before < hour; before++ {
+			for _, c := range a.Timetable(n.Nation(), before).GetContacts() {
+				earlier = append(earlier, antenna.Contact{
+					Station: int(c.Station), Antenna: int(c.Antenna), Satellite: int(c.Satellite), Start: c.Start, End: c.End,
+				})
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	timetable := &msg.Timetable{Hour: hour}
+	for _, c := range planner.Hour(hour, earlier) {
+		timetable.Contacts = append(timetable.Contacts, &msg.Contact{
+			Station: int32(c.Station), Antenna: int32(c.Antenna), Satellite: int32(c.Satellite), Start: c.Start, End: c.End,
+		})
+	}
+	return n.duties.do(ctx, &ledger.Command{Does: &ledger.Command_Timetable{Timetable: timetable}}).Err
+}
+
+// signDeeds publishes each deed as soon as its debit is committed.
+func (n *Node) signDeeds(ctx context.Context) {
+	var unsigned []ledger.Unsigned
+	due := func(l *ledger.Ledger) bool { unsigned = l.Unsigned(); return len(unsigned) > 0 }
+	for n.machine.await(ctx, due) == nil {
+		if err := n.publish(ctx, unsigned); err != nil && ctx.Err() == nil {
+			n.log.Warn("deeds wait to be published", "error", err)
+			select {
+			case <-time.After(time.Second):
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+func (n *Node) publish(ctx context.Context, unsigned []ledger.Unsigned) error {
+	publish := new(ledger.Publish)
+	for _, deed := range unsigned {
+		key, err := n.keys.find(deed.Key)
+		if err != nil {
+			return err
+		}
+		signature := n.accord.SignBody(key, new(msg.Deed), deed.Body).Signature
+		publish.Signatures = append(publish.Signatures, &ledger.Signature{Deed: deed.Number, Signature: signature})
+	}
+	_, err := n.propose(ctx, &ledger.Command{Does: &ledger.Command_Publish{Publish: publish}})
+	return err
+}

@@ -1,0 +1,228 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc"
+
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/store"
+	"accord.example/boreal/internal/wire"
+)
+
+const (
+	heartbeatEvery = 500 * time.Millisecond
+	// No order is granted on the strength of a station that has been silent for
+	// unreachableAfter. After hangUpAfter we call it anew.
+	unreachableAfter = 1200 * time.Millisecond
+	hangUpAfter      = 2500 * time.Millisecond
+	redialAfter      = 100 * time.Millisecond
+	// timetableHours is how far ahead the nation's own stations are told their contacts.
+	timetableHours = 6
+	// messagesPerSecond is far above what a station has to say to one owner.
+	messagesPerSecond = 500
+)
+
+// A line is the leader's stream to one station.
+type line struct {
+	courier *courier
+	station int
+	awake   chan struct{}
+	replies chan *wire.Reply
+	reports chan *wire.Downlinked
+
+	mu        sync.Mutex
+	lastHeard time.Time
+	booked    map[bookingKey]booked // on the present stream; nil while there is none
+	unsent    map[bookingKey]*wire.Booking
+}
+
+type bookingKey struct {
+	satellite int
+	start     int64
+}
+
+type booked struct {
+	revision  uint64
+	refreshAt time.Time
+	end       int64
+}
+
+func newLine(c *courier, station int) *line {
+	return &line{
+		courier: c, station: station, awake: make(chan struct{}, 1),
+		replies: make(chan *wire.Reply, 64), reports: make(chan *wire.Downlinked, 64),
+	}
+}
+
+func (ln *line) silence() time.Duration {
+	ln.mu.Lock()
+	defer ln.mu.Unlock()
+	return time.Since(ln.lastHeard)
+}
+
+func (ln *line) heard() bool { return ln.silence() < unreachableAfter }
+
+// lacks reports whether a contact should be sent a segment now. One whose cutoff
+// has passed needs it only if the station may have lost it.
+func (ln *line) lacks(satellite int, c ledger.Contact, revision uint64, leftS, noticeS int64) bool {
+	ln.mu.Lock()
+	defer ln.mu.Unlock()
+	was, ever := ln.booked[bookingKey{satellite, c.Start}]
+	if !ever {
+		return ln.booked != nil
+	}
+	return was.revision != revision && leftS >= 0 && (leftS <= 2*noticeS || time.Now().After(was.refreshAt))
+}
+
+func (ln *line) book(b *wire.Booking, c ledger.Contact, revision uint64) {
+	ln.mu.Lock()
+	defer ln.mu.Unlock()
+	if ln.booked == nil {
+		return
+	}
+	key, rest := bookingKey{int(b.Satellite), c.Start}, time.Duration(len(b.Segment.Body))*time.Second/refreshBytesPerSecond
+	ln.booked[key], ln.unsent[key] = booked{revision, time.Now().Add(rest), c.End}, b
+	signal(ln.awake)
+}
+
+func (ln *line) run(ctx context.Context) {
+	n := ln.courier.node
+	conn, err := n.endpoint.Dial(wire.Identity{Role: wire.Station, Index: ln.station})
+	if err != nil {
+		n.log.Error("a station cannot be called", "station", ln.station, "error", err)
+		return
+	}
+	defer conn.Close()
+	var downlinking sync.WaitGroup
+	defer downlinking.Wait()
+	downlinking.Go(func() { ln.downlink(ctx) })
+	every(ctx, redialAfter, func() {
+		err := ln.attach(ctx, wire.NewStationClient(conn))
+		n.log.Debug("the line to a station ended", "station", ln.station, "error", err)
+	})
+}
+
+var errSilent = errors.New("the station has gone silent")
+
+// attach runs one stream until it breaks.
+func (ln *line) attach(ctx context.Context, station wire.StationClient) error {
+	both, ctx := errgroup.WithContext(ctx)
+	stream, err := station.Attach(ctx, grpc.WaitForReady(true))
+	if err != nil {
+		return err
+	}
+	ln.reset(map[bookingKey]booked{})
+	defer ln.reset(nil)
+	both.Go(func() error { return ln.send(ctx, stream) })
+	both.Go(func() error { return ln.receive(ctx, stream) })
+	both.Go(func() error {
+		for wait := hangUpAfter; wait > 0; wait = hangUpAfter - ln.silence() {
+			select {
+			case <-time.After(wait):
+			case <-ctx.Done():
+				return nil
+			}
+		}
+		return errSilent
+	})
+	return both.Wait()
+}
+
+func (ln *line) reset(to map[bookingKey]booked) {
+	ln.mu.Lock()
+	defer ln.mu.Unlock()
+	ln.booked, ln.unsent = to, map[bookingKey]*wire.Booking{}
+}
+
+func (ln *line) send(ctx context.Context, stream wire.Station_AttachClient) error {
+	heartbeat := time.NewTicker(heartbeatEvery)
+	defer heartbeat.Stop()
+	var toldTo int64
+	for outgoing := ln.beat(&toldTo); ; {
+		for _, message := range outgoing {
+			if err := stream.Send(message); err != nil {
+				return err
+			}
+		}
+		select {
+		case <-heartbeat.C:
+			outgoing = ln.beat(&toldTo)
+		case <-ln.awake:
+			outgoing = ln.bookings()
+		case reply := <-ln.replies:
+			outgoing = []*wire.ToStation{{About: &wire.ToStation_Reply{Reply: reply}}}
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// bookings takes those that wait to be sent, the nearest cutoff first.
+func (ln *line) bookings() (outgoing []*wire.ToStation) {
+	ln.mu.Lock()
+	defer ln.mu.Unlock()
+	for _, b := range slices.SortedFunc(maps.Values(ln.unsent), func(a, b *wire.Booking) int { return int(a.ContactStart - b.ContactStart) }) {
+		outgoing = append(outgoing, &wire.ToStation{About: &wire.ToStation_Booking{Booking: b}})
+	}
+	clear(ln.unsent)
+	return outgoing
+}
+
+// beat returns a heartbeat and, for one of the nation's own stations, its part
+// of the timetables from an hour on.
+func (ln *line) beat(toldTo *int64) (outgoing []*wire.ToStation) {
+	n := ln.courier.node
+	now := n.Now()
+	ln.mu.Lock()
+	maps.DeleteFunc(ln.booked, func(_ bookingKey, b booked) bool { return b.end+escrow.HourS < now })
+	ln.mu.Unlock()
+
+	outgoing = append(outgoing, &wire.ToStation{About: &wire.ToStation_Heartbeat{Heartbeat: now}})
+	hour := now / escrow.HourS
+	if n.charter.Stations[ln.station].Nation != n.Nation() || *toldTo > hour+timetableHours {
+		return outgoing
+	}
+	n.machine.view(func(r store.Reader) {
+		for next := max(*toldTo, hour-1); next <= hour+timetableHours; next++ {
+			if timetable := (ledger.Archive{Reader: r}).Timetable(n.Nation(), next); timetable != nil {
+				timetable.Contacts = slices.DeleteFunc(timetable.Contacts, func(c *msg.Contact) bool { return int(c.Station) != ln.station })
+				outgoing = append(outgoing, &wire.ToStation{About: &wire.ToStation_Timetable{Timetable: timetable}})
+				*toldTo = next + 1
+			}
+		}
+	})
+	return outgoing
+}
+
+func (ln *line) receive(ctx context.Context, stream wire.Station_AttachClient) error {
+	limiter := rate.NewLimiter(messagesPerSecond, messagesPerSecond)
+	for limiter.Wait(ctx) == nil {
+		message, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		ln.mu.Lock()
+		ln.lastHeard = time.Now()
+		ln.mu.Unlock()
+		switch about := message.About.(type) {
+		case *wire.FromStation_Plan:
+			ln.courier.sealed(ln.station, about.Plan)
+		case *wire.FromStation_Downlinked:
+			select {
+			case ln.reports <- about.Downlinked:
+			default: // the satellite will say it again
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,141 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/store"
+	"accord.example/boreal/internal/store/disk"
+)
+
+// A machine is the ledger as Raft sees it, and lends it to readers.
+type machine struct {
+	charter *charter.Charter
+	nation  int
+	applied func(*ledger.Outcome)
+
+	// open is held by those who read only the disk, so that they never delay
+	// Apply. It is taken before mu.
+	open sync.RWMutex
+	db   *pebble.DB
+
+	mu      sync.RWMutex
+	ledger  *ledger.Ledger // nil while a snapshot replaces it
+	changed chan struct{}  // closed and replaced at each change
+
+	tokens   atomic.Pointer[ledger.Tokens]
+	watchers watchers
+}
+
+func newMachine(c *charter.Charter, nation int, applied func(*ledger.Outcome)) *machine {
+	m := &machine{charter: c, nation: nation, applied: applied, changed: make(chan struct{})}
+	m.tokens.Store(new(ledger.Tokens))
+	return m
+}
+
+func (m *machine) Load(db *pebble.DB) error {
+	l, err := ledger.Load(m.charter, m.nation, disk.Reader(db))
+	if err != nil {
+		return err
+	}
+	m.replace(db, l)
+	return nil
+}
+
+func (m *machine) Unload() {
+	m.replace(nil, nil)
+	m.watchers.dropAll() // they would miss what the snapshot skips
+}
+
+func (m *machine) replace(db *pebble.DB, l *ledger.Ledger) {
+	m.open.Lock()
+	defer m.open.Unlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.db, m.ledger = db, l
+	m.announce()
+}
+
+// announce needs mu.
+func (m *machine) announce() {
+	if m.ledger != nil {
+		tokens := m.ledger.Tokens()
+		m.tokens.Store(&tokens)
+	}
+	close(m.changed)
+	m.changed = make(chan struct{})
+}
+
+func (m *machine) Apply(b *pebble.Batch, proposals [][]byte) ([]any, error) {
+	batches := make([]*ledger.Batch, len(proposals))
+	for i, proposal := range proposals {
+		batches[i] = new(ledger.Batch)
+		if err := batches[i].UnmarshalVT(proposal); err != nil {
+			return nil, fmt.Errorf("a committed entry is damaged: %w", err)
+		}
+	}
+	outcomes, err := m.apply(b, batches)
+	if err != nil {
+		return nil, err
+	}
+	results := make([]any, len(outcomes))
+	for i, outcome := range outcomes {
+		results[i] = outcome.Results
+		m.watchers.tell(outcome.Changed)
+		m.applied(outcome)
+	}
+	return results, nil
+}
+
+func (m *machine) apply(b *pebble.Batch, batches []*ledger.Batch) (outcomes []*ledger.Outcome, err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, batch := range batches {
+		outcomes = append(outcomes, m.ledger.Apply(disk.Batch(b), batch))
+	}
+	defer m.announce()
+	return outcomes, b.Commit(pebble.NoSync) // the Raft log has it, synced
+}
+
+// peek lends the ledger, and returns a channel that closes when it next changes.
+func (m *machine) peek(read func(*ledger.Ledger) error) (changed <-chan struct{}, err error) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	if m.ledger == nil {
+		return m.changed, fmt.Errorf("%w: it is catching up", ErrUnavailable)
+	}
+	return m.changed, read(m.ledger)
+}
+
+// await returns once a condition holds on this replica's copy.
+func (m *machine) await(ctx context.Context, holds func(*ledger.Ledger) bool) error {
+	for {
+		done := false
+		changed, _ := m.peek(func(l *ledger.Ledger) error { done = holds(l); return nil })
+		if done {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// view lends the disk as it is at one moment, unless it is being replaced.
+func (m *machine) view(read func(store.Reader)) {
+	m.open.RLock()
+	defer m.open.RUnlock()
+	if m.db != nil {
+		snapshot := m.db.NewSnapshot()
+		defer snapshot.Close()
+		read(disk.Reader(snapshot))
+	}
+}

@@ -1,0 +1,216 @@
+// Package node is one replica of a nation's control node: it gives the pure
+// ledger its clock, disk and sockets.
+//
+// Any replica takes commands, proposes them through Raft and answers from its
+// own copy once they are applied, so nothing is said before it is committed.
+// The leader also has duties that must be done once: it ticks, schedules the
+// antennas, follows the partners' authority, signs deeds and talks to the
+// stations. All of these act through Raft too, so a leader that has been
+// deposed without knowing it can change nothing.
+package node
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/feed"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/lending"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/orbit"
+	"accord.example/boreal/internal/replica"
+	"accord.example/boreal/internal/wire"
+)
+
+var (
+	// ErrUnavailable means that this replica can't answer now. A command may or
+	// may not have been applied; send it again, to any replica.
+	ErrUnavailable = errors.New("this replica cannot reach its nation's majority")
+	// ErrOverloaded means that a command was turned away unread.
+	ErrOverloaded = errors.New("this replica has too much to do")
+)
+
+// Config is what a replica needs to start.
+type Config struct {
+	Charter         *charter.Charter
+	Nation, Replica int
+	Key             ed25519.PrivateKey // the replica's own
+	NationKey       ed25519.PrivateKey
+	MandateKeys     string // a folder of keys for later mandates, if any
+	Dir             string
+	Listen          string // empty for the charter's address
+	Proxy           string // for reaching other nations, if any
+	Found, Vouch    bool   // see replica.Config
+	ElectionTimeout time.Duration
+	Clock           *clock.Clock
+	Log             *slog.Logger
+}
+
+// A Node is one running replica.
+type Node struct {
+	config   Config
+	charter  *charter.Charter
+	accord   msg.Accord
+	log      *slog.Logger
+	endpoint *wire.Endpoint
+	listener net.Listener
+	sky      *orbit.Sky
+
+	machine  *machine
+	replica  *replica.Replica
+	feed     *feed.Feed
+	time     *timekeeper
+	keys     *keyring
+	borrower *borrower
+	metrics  *metrics
+
+	// Desks' commands and the node's own queue apart, so that no flood of orders
+	// can hold up a receipt or a deed.
+	desks, duties *proposer
+}
+
+// Open reads the replica's disk and takes its address. Nothing happens until Run.
+func Open(config Config) (_ *Node, err error) {
+	c := config.Charter
+	n := &Node{config: config, charter: c, accord: c.Fingerprint(), log: config.Log, sky: c.NewSky()}
+	self := wire.Identity{Role: wire.Replica, Nation: config.Nation, Index: config.Replica}
+	if n.endpoint, err = wire.NewEndpoint(c, self, config.Key, config.Proxy); err != nil {
+		return nil, err
+	}
+	if !ed25519.PublicKey(c.Nations[config.Nation].Key).Equal(config.NationKey.Public()) {
+		return nil, fmt.Errorf("the nation key is not the one that the charter lists for %s", c.Nations[config.Nation].Name)
+	}
+	if n.listener, err = n.endpoint.Listen(config.Listen); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			n.listener.Close()
+		}
+	}()
+
+	n.keys = newKeyring(config.NationKey, config.MandateKeys)
+	n.time = newTimekeeper(config.Clock, config.Replica, len(c.Nations[config.Nation].Replicas))
+	n.machine = newMachine(c, config.Nation, n.applied)
+	n.desks, n.duties = newProposer(n.propose), newProposer(n.propose)
+	n.borrower = newBorrower(n)
+	n.metrics = newMetrics(n)
+
+	n.feed, err = feed.Open(feed.Config{
+		Charter: c, Endpoint: n.endpoint, Key: config.NationKey, Dir: filepath.Join(config.Dir, "mirror"),
+		View: n.machine.view, Current: n.current, Suspect: n.suspect, Log: n.log,
+	})
+	if err != nil {
+		return nil, err
+	}
+	n.replica, err = replica.Open(replica.Config{
+		Dir: config.Dir, Self: config.Replica, Members: len(c.Nations[config.Nation].Replicas),
+		Found: config.Found, Vouch: config.Vouch, ElectionTimeout: config.ElectionTimeout,
+		Dial: n.dialSibling, Authorize: n.sibling, Machine: n.machine, Log: n.log,
+	})
+	if err != nil {
+		return nil, errors.Join(err, n.feed.Close())
+	}
+	return n, nil
+}
+
+// Run serves until ctx ends or the disk fails, and then releases everything.
+func (n *Node) Run(ctx context.Context) error {
+	server := n.endpoint.NewServer(grpc.WaitForHandlers(true))
+	n.replica.Register(server)
+	wire.RegisterPartnerServer(server, newPartnerService(n))
+	wire.RegisterSiblingServer(server, siblingService{node: n})
+
+	all, ctx := errgroup.WithContext(ctx)
+	all.Go(func() error { return ignore(server.Serve(n.listener), grpc.ErrServerStopped) })
+	all.Go(func() error {
+		defer server.Stop() // only now, since a leader hands over as it stops
+		return n.replica.Run(ctx)
+	})
+	all.Go(func() error { return n.time.run(ctx, n.dialSibling) })
+	all.Go(func() error { return n.borrower.run(ctx) })
+	for _, task := range []func(context.Context){n.feed.Run, n.desks.run, n.duties.run, n.leadWhenElected, n.tidyMirror} {
+		all.Go(func() error { task(ctx); return nil })
+	}
+	return errors.Join(ignore(all.Wait(), context.Canceled), n.feed.Close())
+}
+
+func ignore(err, expected error) error {
+	if errors.Is(err, expected) {
+		return nil
+	}
+	return err
+}
+
+// applied is told of every batch, on every replica, and must not block.
+func (n *Node) applied(outcome *ledger.Outcome) {
+	n.feed.Notify()
+	for _, incident := range outcome.Incidents {
+		n.feed.Report(incident.Nation, incident.Err)
+	}
+	n.metrics.observe(outcome)
+}
+
+func (n *Node) dialSibling(member int) (*grpc.ClientConn, error) {
+	return n.endpoint.Dial(wire.Identity{Role: wire.Replica, Nation: n.config.Nation, Index: member})
+}
+
+func (n *Node) sibling(ctx context.Context) (member int, err error) {
+	if caller, ok := wire.Caller(ctx); ok && caller.Role == wire.Replica && caller.Nation == n.config.Nation {
+		return caller.Index, nil
+	}
+	return 0, errors.New("only this nation's own replicas may call that")
+}
+
+// current reports whether the replica is in touch with its group.
+func (n *Node) current() bool {
+	status := n.replica.Status()
+	return status.Ready && status.Leader >= 0
+}
+
+// Lending returns what the lending rules need, for a ledger lent by Read or Peek.
+func (n *Node) Lending(l *ledger.Ledger) lending.View {
+	return lending.View{Ledger: l, Mirror: n.feed.Mirror(), Reachable: n.feed.Direct}
+}
+
+// Charter is the Accord's.
+func (n *Node) Charter() *charter.Charter { return n.charter }
+
+// Nation is whose replica this is.
+func (n *Node) Nation() int { return n.config.Nation }
+
+// Endpoint is the replica's identity.
+func (n *Node) Endpoint() *wire.Endpoint { return n.endpoint }
+
+// Sky says where satellites are, and what they see.
+func (n *Node) Sky() *orbit.Sky { return n.sky }
+
+// Feed is the replica's end of the logs, with its mirror of partners' claims.
+func (n *Node) Feed() *feed.Feed { return n.feed }
+
+// Replica is the Raft member, for its status and backups.
+func (n *Node) Replica() *replica.Replica { return n.replica }
+
+// every calls do at once and then at each interval, until ctx ends.
+func every(ctx context.Context, interval time.Duration, do func()) {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		do()
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+		}
+	}
+}

@@ -1,0 +1,96 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"accord.example/boreal/internal/chain"
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/wire"
+)
+
+// wantsPerSecond is how much one partner may make a replica work, since each
+// want may become a deed. An honest one stays well below it.
+const wantsPerSecond = 1000
+
+// A partnerService is what other nations may call.
+type partnerService struct {
+	wire.UnimplementedPartnerServer
+	node   *Node
+	limits []*rate.Limiter // by nation
+}
+
+func newPartnerService(n *Node) *partnerService {
+	s := &partnerService{node: n}
+	for range n.charter.Nations {
+		s.limits = append(s.limits, rate.NewLimiter(wantsPerSecond, 2*wantsPerSecond))
+	}
+	return s
+}
+
+func (s *partnerService) Follow(cursor *wire.Cursor, stream grpc.ServerStreamingServer[msg.Chunk]) error {
+	return s.node.feed.Follow(cursor, stream)
+}
+
+func (s *partnerService) Borrow(ctx context.Context, ask *msg.Ask) (*wire.Taken, error) {
+	n := s.node
+	caller, ok := wire.Caller(ctx)
+	if !ok || caller.Role != wire.Replica || caller.Nation == n.Nation() {
+		return nil, status.Error(codes.PermissionDenied, "only a partner's replica may borrow")
+	}
+	const overhead = 10 // an ask costs about as much as this many wants
+	if !s.limits[caller.Nation].AllowN(time.Now(), overhead+len(ask.Wants)) {
+		return nil, status.Error(codes.ResourceExhausted, "too many asks")
+	}
+	var gifts []*ledger.Give
+	n.look(func(l *ledger.Ledger) { gifts = n.Lending(l).Answer(caller.Nation, ask) })
+	last, err := n.give(ctx, gifts)
+	if err != nil {
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	return &wire.Taken{LastDeed: last}, nil
+}
+
+// give commits gifts, and returns the number of the last deed that they came to.
+// It tries only once: giving twice would be safe, but wasteful.
+func (n *Node) give(ctx context.Context, gifts []*ledger.Give) (last uint64, err error) {
+	if len(gifts) == 0 {
+		return 0, nil
+	}
+	commands := make([]*ledger.Command, len(gifts))
+	for i, gift := range gifts {
+		commands[i] = &ledger.Command{Does: &ledger.Command_Give{Give: gift}}
+	}
+	results, err := n.propose(ctx, commands...)
+	for _, result := range results {
+		if result.Deed != nil {
+			last = result.Deed.ID.Number
+		}
+	}
+	return last, err
+}
+
+// suspect has the ledger judge a head of ours that this replica's log lacks.
+func (n *Node) suspect(_ chain.Log, head *msg.Signed) {
+	n.duties.start(&ledger.Command{Does: &ledger.Command_OwnHead{OwnHead: head}})
+}
+
+// tidyMirror drops partners' claims by the nation's own retention.
+func (n *Node) tidyMirror(ctx context.Context) {
+	var tidied int64
+	every(ctx, 10*time.Second, func() {
+		var now, keepS int64
+		n.look(func(l *ledger.Ledger) { now, keepS = l.Now(), l.Policy().RetentionS+n.charter.HorizonS })
+		if now >= tidied+escrow.HourS {
+			n.feed.Mirror().Retain(now, keepS)
+			tidied = now
+		}
+	})
+}

@@ -1,0 +1,147 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/replica"
+)
+
+const (
+	// batchesInFlight lets one batch be applied while the next is on its way.
+	// More would only make them smaller.
+	batchesInFlight = 2
+	batchCommands   = 512
+	batchBytes      = 1 << 20
+	// maxWaiting is some tenths of a second of work. Beyond it, a quick no is
+	// kinder than a slow yes.
+	maxWaiting = 16_384
+	// proposeTries is how often a batch is sent to a new leader.
+	proposeTries = 3
+)
+
+// A proposer gathers the commands that arrive while a batch is on its way into
+// the next one. It never waits for more, so a lone command goes at once.
+type proposer struct {
+	propose func(context.Context, ...*ledger.Command) ([]ledger.Result, error)
+	waiting chan *call
+	stopped chan struct{}
+}
+
+type call struct {
+	command *ledger.Command
+	result  ledger.Result
+	done    chan struct{}
+}
+
+func newProposer(propose func(context.Context, ...*ledger.Command) ([]ledger.Result, error)) *proposer {
+	return &proposer{propose: propose, waiting: make(chan *call, maxWaiting), stopped: make(chan struct{})}
+}
+
+// do returns the ledger's answer to a command that is safe to repeat.
+func (p *proposer) do(ctx context.Context, command *ledger.Command) ledger.Result {
+	return p.wait(ctx, p.start(command))
+}
+
+func (p *proposer) start(command *ledger.Command) *call {
+	c := &call{command: command, done: make(chan struct{})}
+	select {
+	case p.waiting <- c:
+	default:
+		c.result.Err = ErrOverloaded
+		close(c.done)
+	}
+	return c
+}
+
+func (p *proposer) wait(ctx context.Context, c *call) ledger.Result {
+	select {
+	case <-c.done:
+		return c.result
+	case <-p.stopped:
+		return ledger.Result{Err: ErrUnavailable}
+	case <-ctx.Done():
+		return ledger.Result{Err: ctx.Err()}
+	}
+}
+
+func (p *proposer) run(ctx context.Context) {
+	defer close(p.stopped)
+	var senders sync.WaitGroup
+	var gathering sync.Mutex // one at a time, or they would split a batch between them
+	for range batchesInFlight {
+		senders.Go(func() {
+			for ctx.Err() == nil {
+				gathering.Lock()
+				calls := p.gather(ctx)
+				gathering.Unlock()
+				p.send(ctx, calls)
+			}
+		})
+	}
+	senders.Wait()
+}
+
+func (p *proposer) gather(ctx context.Context) (calls []*call) {
+	for size := 0; len(calls) == 0 || len(p.waiting) > 0 && len(calls) < batchCommands && size < batchBytes; {
+		select {
+		case c := <-p.waiting:
+			calls, size = append(calls, c), size+c.command.SizeVT()
+		case <-ctx.Done():
+			return calls
+		}
+	}
+	return calls
+}
+
+func (p *proposer) send(ctx context.Context, calls []*call) {
+	commands := make([]*ledger.Command, len(calls))
+	for i, c := range calls {
+		commands[i] = c.command
+	}
+	results, err := p.propose(ctx, commands...)
+	for try := 1; errors.Is(err, replica.ErrUnknownOutcome) && try < proposeTries; try++ {
+		results, err = p.propose(ctx, commands...)
+	}
+	if ctx.Err() != nil {
+		return
+	}
+	for i, c := range calls {
+		if c.result.Err = err; err == nil {
+			c.result = results[i]
+		}
+		close(c.done)
+	}
+}
+
+// propose commits commands as one batch, trying once.
+func (n *Node) propose(ctx context.Context, commands ...*ledger.Command) ([]ledger.Result, error) {
+	results, err := n.replica.Propose(ctx, msg.Encode(&ledger.Batch{Now: n.time.agreed(), Commands: commands}))
+	if err != nil {
+		return nil, translate(err)
+	}
+	return results.([]ledger.Result), nil
+}
+
+// Do commits a desk's command other than an order, and returns the ledger's answer.
+func (n *Node) Do(ctx context.Context, command *ledger.Command) (ledger.Result, error) {
+	result := n.desks.do(ctx, command)
+	return result, result.Err
+}
+
+// Vote signs and commits the nation's yes to a motion.
+func (n *Node) Vote(ctx context.Context, motion *msg.Motion, by string) error {
+	var vote *msg.Vote
+	err := n.Read(ctx, func(l *ledger.Ledger) (err error) {
+		vote, err = l.Ballot(motion)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	_, err = n.Do(ctx, &ledger.Command{By: by, Does: &ledger.Command_Vote{Vote: n.accord.Sign(n.config.NationKey, vote)}})
+	return err
+}

@@ -1,0 +1,145 @@
+package node
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"sync"
+
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/replica"
+	"accord.example/boreal/internal/store"
+)
+
+// Barrier returns once this replica has all that was committed before the call.
+func (n *Node) Barrier(ctx context.Context) error { return translate(n.replica.Barrier(ctx)) }
+
+// Read lends the ledger with all that was committed before the call. Orders
+// wait meanwhile, so read must be brief, and must keep nothing that it is lent.
+func (n *Node) Read(ctx context.Context, read func(*ledger.Ledger) error) error {
+	if err := n.Barrier(ctx); err != nil {
+		return err
+	}
+	return n.Peek(read)
+}
+
+// Peek is Read without asking the others, so the ledger may be behind.
+func (n *Node) Peek(read func(*ledger.Ledger) error) error {
+	_, err := n.machine.peek(read)
+	return err
+}
+
+// look is Peek for the node's own routine work, which just waits for its next
+// turn if the ledger is not there.
+func (n *Node) look(read func(*ledger.Ledger)) {
+	_ = n.Peek(func(l *ledger.Ledger) error { read(l); return nil })
+}
+
+// Browse is Read for what is on disk. It holds up no order, and so may take long.
+func (n *Node) Browse(ctx context.Context, read func(ledger.Archive) error) error {
+	err := n.Barrier(ctx)
+	if err == nil {
+		err = fmt.Errorf("%w: it is catching up", ErrUnavailable)
+		n.machine.view(func(r store.Reader) { err = read(ledger.Archive{Reader: r}) })
+	}
+	return err
+}
+
+// Token returns the token with a secret, revoked or not, or nil. It takes no
+// lock, and may be behind until the next Barrier.
+func (n *Node) Token(secret string) *ledger.Token {
+	return (*n.machine.tokens.Load())[sha256.Sum256([]byte(secret))]
+}
+
+// A Status is whether a replica can serve.
+type Status struct {
+	replica.Status
+	Halted   string
+	AsksSent uint64
+}
+
+// Status never waits for other replicas.
+func (n *Node) Status() Status {
+	s := Status{Status: n.replica.Status(), AsksSent: n.borrower.asksSent.Load()}
+	err := n.Peek(func(l *ledger.Ledger) error {
+		s.Halted = l.Halted()
+		return ignore(l.Ready(), ledger.ErrHalted)
+	})
+	if err != nil && s.Ready {
+		s.Ready, s.Waiting = false, err.Error()
+	}
+	return s
+}
+
+// translate turns Raft's errors into this package's.
+func translate(err error) error {
+	switch {
+	case errors.Is(err, replica.ErrBusy):
+		return ErrOverloaded
+	case errors.Is(err, replica.ErrNoLeader), errors.Is(err, replica.ErrUnknownOutcome):
+		return fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	return err
+}
+
+// Watch returns the orders as they change, for reading only. The channel closes
+// when ctx ends, or as soon as a change would be missed.
+func (n *Node) Watch(ctx context.Context) <-chan []*ledger.Order {
+	return n.machine.watchers.add(ctx)
+}
+
+// watchBacklog is how many batches a watcher may fall behind.
+const watchBacklog = 1024
+
+type watchers struct {
+	mu  sync.Mutex
+	all map[chan []*ledger.Order]struct{}
+}
+
+func (w *watchers) add(ctx context.Context) <-chan []*ledger.Order {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.all == nil {
+		w.all = map[chan []*ledger.Order]struct{}{}
+	}
+	watcher := make(chan []*ledger.Order, watchBacklog)
+	w.all[watcher] = struct{}{}
+	context.AfterFunc(ctx, func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.drop(watcher)
+	})
+	return watcher
+}
+
+// drop needs mu.
+func (w *watchers) drop(watcher chan []*ledger.Order) {
+	if _, ok := w.all[watcher]; ok {
+		delete(w.all, watcher)
+		close(watcher)
+	}
+}
+
+func (w *watchers) dropAll() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for watcher := range w.all {
+		w.drop(watcher)
+	}
+}
+
+func (w *watchers) tell(changed []*ledger.Order) {
+	if len(changed) == 0 {
+		return
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for watcher := range w.all {
+		select {
+		case watcher <- changed:
+		default:
+			w.drop(watcher)
+		}
+	}
+}
