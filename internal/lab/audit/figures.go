@@ -94,6 +94,9 @@ type Figures struct {
 	Cutoffs       int    `json:"cutoffs"`
 	MissedCutoffs int    `json:"missed_cutoffs"`
 
+	// SentLateMs is how long after it was due each order was first sent.
+	SentLateMs Waits `json:"sent_late_ms"`
+
 	CatchUp
 	PeakReplicaMiB float64 `json:"peak_replica_mib"`
 }
@@ -167,6 +170,7 @@ func (e *evidence) measure(fates []Fate) Figures {
 		Deeds: len(e.deeds), CatchUp: e.catchUp(fates), PeakReplicaMiB: e.Run.PeakReplicaMiB,
 	}
 	var waits [Queued + 1][]time.Duration
+	var late []time.Duration
 	var quick, due, ran int
 	for _, fate := range fates {
 		f.AllUnanswered += count(fate.Wait == Forever)
@@ -175,6 +179,7 @@ func (e *evidence) measure(fates []Fate) Figures {
 		}
 		s := fate.story
 		f.Orders++
+		late = append(late, s.sent-s.due)
 		f.Granted += count(s.granted())
 		f.Unanswered += count(fate.Wait == Forever)
 		waits[fate.Class] = append(waits[fate.Class], fate.Wait)
@@ -201,6 +206,7 @@ func (e *evidence) measure(fates []Fate) Figures {
 			f.Asks += asks
 		}
 	}
+	f.SentLateMs = SumUp(late)
 	f.Cutoffs, f.MissedCutoffs = e.cutoffs()
 	return f
 }

@@ -21,6 +21,7 @@ type deedID struct {
 type deed struct {
 	*record.Deed
 	listedBy     []int
+	late         bool
 	madeAfter    time.Duration
 	madeBy       time.Duration
 	arrivedAfter time.Duration // its receiver can't have had it any sooner
@@ -51,6 +52,7 @@ func (e *evidence) replayDeeds() {
 			e.deeds[id] = &deed{Deed: listed}
 		}
 		e.deeds[id].listedBy = append(e.deeds[id].listedBy, listed.ListedBy)
+		e.deeds[id].late = e.deeds[id].late || listed.Late
 	}
 	e.dateDeeds()
 	byHour := map[satelliteHour][]*deed{}

@@ -33,8 +33,9 @@ func transfersAreWhole(e *evidence, f *Finding) {
 		}
 	}
 	for _, key := range e.sortedHours() {
-		if h := e.hours[key]; len(h.stuck) > 0 && !h.tainted {
-			f.violate("%s gives what its giver did not hold, or at the wrong epoch", e.deedName(h.stuck[0].Deed))
+		h := e.hours[key]
+		if i := slices.IndexFunc(h.stuck, func(d *deed) bool { return !d.late }); i >= 0 && !h.tainted {
+			f.violate("%s gives what its giver did not hold, or at the wrong epoch", e.deedName(h.stuck[i].Deed))
 		}
 	}
 	for _, holding := range e.Holdings {
@@ -79,7 +80,7 @@ func (e *evidence) excess(holding record.Holding) string {
 	if h == nil {
 		h = e.dealtHour(key)
 	}
-	if h.tainted || e.lostLedger[holding.Nation] {
+	if h.tainted || e.lostLedger[holding.Nation] || slices.ContainsFunc(slices.Concat(h.deeds, h.stuck), func(d *deed) bool { return d.late }) {
 		return ""
 	}
 	exact := !h.shaken && !slices.ContainsFunc(h.deeds, func(d *deed) bool { return !slices.Contains(d.listedBy, d.Receiver) })

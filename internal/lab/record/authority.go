@@ -6,6 +6,9 @@ import "time"
 // its giver's list and from its receiver's.
 type Deed struct {
 	ListedBy int `json:"listed_by"`
+	// Late means that it was made while the lists were being read, so it may
+	// rest on deeds that they lack.
+	Late bool `json:"late,omitempty"`
 
 	Giver     int       `json:"giver"`
 	Mandate   uint32    `json:"mandate"`
@@ -26,8 +29,8 @@ type Seconds struct {
 }
 
 // A Holding is what a nation said that it held itself of one hour of one
-// satellite. It was read after the lists of deeds were begun and before they
-// were finished, and no deed for that hour was added to them meanwhile.
+// satellite. It was read after the receivers' lists of deeds, and the record has
+// every deed for that hour that was made before.
 type Holding struct {
 	Nation    int       `json:"nation"`
 	Satellite int       `json:"satellite"`

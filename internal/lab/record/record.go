@@ -48,6 +48,7 @@ type Run struct {
 	BeganUnixMs int64   `json:"began_unix_ms"` // on the clock of the logs' wall_ms
 	Began       int64   `json:"began"`         // the mission time at that moment
 	Speed       float64 `json:"speed"`
+	IDPrefix    string  `json:"id_prefix,omitempty"` // put before the workload's ids
 
 	RoundTrip time.Duration `json:"round_trip_ns"`
 	ScoreFrom time.Duration `json:"score_from_ns"`

@@ -1,0 +1,213 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"accord.example/boreal/client"
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/lab/drill"
+	"accord.example/boreal/internal/lab/workload"
+)
+
+func init() { root.AddCommand(drillCommand()) }
+
+type drillFlags struct {
+	options          drill.Options
+	seed             uint64
+	ends, speed      float64
+	score            []float64
+	out, logs        string
+	profile, charter string
+	json, again      bool
+}
+
+func drillCommand() *cobra.Command {
+	var f drillFlags
+	command := &cobra.Command{
+		Use:   "drill FILE|NAME",
+		Short: "Play a workload against an Accord, and audit every promise",
+		Long: `Start a fresh Accord of real processes, play a workload through the public API,
+break what the workload says to break, and audit the record. The exit code is 0
+only if every promise held. "boreal workload --help" lists the built-in names.`,
+		Example: `  boreal drill smoke
+  boreal drill crisis --seed 7 --out crisis-7
+  boreal drill mine.jsonl --ends 7200 --score 600,7200 --json
+  boreal drill calm --profile profile.json --charter charter.yaml --out trial
+  boreal drill --audit trial --logs collected-logs`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if f.again {
+				return f.audit(cmd, args[0])
+			}
+			return f.play(cmd, args[0])
+		},
+	}
+	flags := command.Flags()
+	flags.Uint64Var(&f.seed, "seed", 1, "the seed of a built-in workload")
+	flags.Float64Var(&f.ends, "ends", 0, "stop at this mission second, whatever the workload says")
+	flags.Float64SliceVar(&f.score, "score", nil, "score only orders sent in these mission seconds: `FROM,TO`")
+	flags.Float64Var(&f.speed, "speed", 0, "run the mission clock this many times as fast as the wall clock")
+	flags.BoolVar(&f.json, "json", false, "print only the report, as JSON")
+	flags.StringVar(&f.out, "out", "", "keep the record, the page of plots and every process's output in `DIR`")
+	flags.StringVar(&f.options.DataDir, "data", "", "put the Accord's disks under `DIR` while it runs (default: the temporary folder)")
+	flags.StringVar(&f.profile, "profile", "", "drive the running Accord that this profile `FILE` leads to")
+	flags.StringVar(&f.charter, "charter", "", "the charter `FILE` of the running Accord")
+	flags.StringVar(&f.options.FaultCommand, "fault-command", "", "a shell `COMMAND` that breaks and mends the running Accord")
+	flags.StringVar(&f.logs, "logs", "", "take the running Accord's satellite and station logs from under `DIR`")
+	flags.BoolVar(&f.again, "audit", false, "play nothing: audit again the record in the folder that is given")
+	command.MarkFlagsRequiredTogether("profile", "charter")
+	command.MarkFlagsMutuallyExclusive("profile", "speed")
+	for _, name := range []string{"seed", "ends", "score", "speed", "out", "profile"} {
+		command.MarkFlagsMutuallyExclusive("audit", name)
+	}
+	return command
+}
+
+// workload reads a file or makes a built-in, with the flags' overrides.
+func (f *drillFlags) workload(cmd *cobra.Command, name string) (*workload.Workload, error) {
+	var w *workload.Workload
+	info, err := os.Stat(name)
+	switch builtin := slices.Contains(workload.Names(), name); {
+	case builtin && (err != nil || info.IsDir()):
+		w, err = workload.Generate(name, f.seed)
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, fmt.Errorf("%q is neither a file nor a built-in workload (see \"boreal workload --help\")", name)
+	default:
+		w, err = workload.ReadFile(name)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if cmd.Flags().Changed("ends") {
+		if w.Header.Ends = f.ends; !(f.ends > 0) || math.IsInf(f.ends, 0) {
+			return nil, errors.New("--ends must be a number of seconds above 0")
+		}
+	}
+	if cmd.Flags().Changed("speed") {
+		if w.Header.Speed = f.speed; !(f.speed > 0 && f.speed <= clock.MaxSpeed) {
+			return nil, fmt.Errorf("--speed must be above 0, and at most %d", clock.MaxSpeed)
+		}
+	}
+	if cmd.Flags().Changed("score") {
+		if w.Header.Score = f.score; len(f.score) != 2 || !(0 <= f.score[0] && f.score[0] <= f.score[1]) || math.IsInf(f.score[1], 0) {
+			return nil, errors.New("--score must be FROM,TO in mission seconds, with FROM no later than TO")
+		}
+	}
+	return w, nil
+}
+
+func (f *drillFlags) play(cmd *cobra.Command, name string) error {
+	w, err := f.workload(cmd, name)
+	if err != nil {
+		return err
+	}
+	if f.options.Name = filepath.Base(name); !f.json {
+		f.options.Progress = os.Stderr
+	}
+	if f.out != "" {
+		f.options.LogDir = filepath.Join(f.out, "logs")
+		if err := os.MkdirAll(f.out, 0o755); err != nil {
+			return err
+		}
+	}
+	debug.SetGCPercent(400) // the record only grows, and collecting it delays orders
+	result, err := f.run(cmd, w)
+	if err != nil {
+		return err
+	}
+	debug.SetGCPercent(100)
+	if f.out != "" {
+		if err := result.Save(f.out); err != nil {
+			return err
+		}
+	}
+	return f.report(cmd, result)
+}
+
+func (f *drillFlags) run(cmd *cobra.Command, w *workload.Workload) (*drill.Result, error) {
+	if f.profile == "" {
+		return drill.Fresh(cmd.Context(), w, f.options)
+	}
+	profile, err := client.LoadProfile(f.profile)
+	if err != nil {
+		return nil, err
+	}
+	c, err := charter.Load(f.charter)
+	if err != nil {
+		return nil, err
+	}
+	if f.out == "" && f.logs == "" {
+		return nil, errors.New("the audit needs the satellites' logs: give --logs, or --out to add them afterwards")
+	}
+	result, err := drill.Running(cmd.Context(), w, c, profile, f.options)
+	if err == nil && f.logs != "" {
+		err = result.Record.ReadLogs(f.logs)
+	}
+	return result, err
+}
+
+func (f *drillFlags) audit(cmd *cobra.Command, dir string) error {
+	result, err := drill.Load(dir)
+	if err == nil && f.logs != "" {
+		if err = result.Record.ReadLogs(f.logs); err == nil {
+			err = result.Save(dir)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	f.out = dir
+	return f.report(cmd, result)
+}
+
+func (f *drillFlags) report(cmd *cobra.Command, result *drill.Result) error {
+	report, err := result.Judge()
+	if err != nil {
+		return err
+	}
+	if f.json {
+		err = json.NewEncoder(cmd.OutOrStdout()).Encode(report)
+	} else {
+		err = report.WriteText(cmd.OutOrStdout())
+	}
+	if err == nil && (f.out != "" || !f.json) {
+		err = f.leavePage(cmd, result, report)
+	}
+	if err == nil && report.Violations > 0 {
+		err = fmt.Errorf("the drill found %d violations", report.Violations)
+	}
+	return err
+}
+
+// leavePage saves the plots. Without --out they go to a temporary folder, and
+// so does the record if there is something in it to look into.
+func (f *drillFlags) leavePage(cmd *cobra.Command, result *drill.Result, report *drill.Report) (err error) {
+	dir := f.out
+	if dir == "" {
+		if dir, err = os.MkdirTemp("", "boreal-drill-"); err == nil && report.Violations > 0 {
+			err = result.Save(dir)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	path := filepath.Join(dir, "report.html")
+	if err := report.SavePage(path); err != nil {
+		return err
+	}
+	if !f.json {
+		cmd.Println("plots:", path)
+	}
+	return nil
+}

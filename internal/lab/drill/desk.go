@@ -1,0 +1,134 @@
+package drill
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"accord.example/boreal/client"
+	"accord.example/boreal/internal/lab/record"
+)
+
+// A desk is one nation's clients.
+type desk struct {
+	nation   int
+	client   *client.Client   // goes to the leader, and fails over
+	replicas []*client.Client // each makes one attempt at one replica
+
+	pulses     []atomic.Pointer[record.Pulse] // the latest, by replica
+	working    atomic.Int64                   // when a replica last said that it takes orders
+	answerer   atomic.Int32                   // the replica that last answered a request
+	newestSeen atomic.Uint64                  // the serial of the latest grant
+}
+
+func (d *drill) newDesk(access client.Access) (*desk, error) {
+	k := &desk{nation: access.Nation, pulses: make([]atomic.Pointer[record.Pulse], len(access.Endpoints))}
+	config := access.Config()
+	config.Observe = func(ctx context.Context, a client.Attempt) { d.observe(ctx, k, a.Endpoint, a) }
+	var err error
+	if k.client, err = client.New(config); err != nil {
+		return nil, err
+	}
+	for i, endpoint := range access.Endpoints {
+		config.Endpoints, config.NoRetry = []string{endpoint}, true
+		config.Observe = func(ctx context.Context, a client.Attempt) { d.observe(ctx, k, i, a) }
+		replica, err := client.New(config)
+		if err != nil {
+			return nil, err
+		}
+		k.replicas = append(k.replicas, replica)
+	}
+	return k, nil
+}
+
+// purpose is the context key under which a call carries the start of its
+// Exchanges. Calls without one stay out of the record.
+type purpose struct{}
+
+func (d *drill) observe(ctx context.Context, k *desk, replica int, a client.Attempt) {
+	begun, ok := ctx.Value(purpose{}).(*record.Exchange)
+	if !ok {
+		return
+	}
+	x := *begun
+	x.Replica, x.Sent, x.Answered, x.Status = replica, a.Sent.Sub(d.began), a.Finished.Sub(d.began), a.Status
+	var order client.Order
+	var problem client.Problem
+	switch {
+	case a.Err != nil:
+		x.Error = a.Err.Error()
+	case (a.Status < 300 || a.Status == http.StatusConflict) && json.Unmarshal(a.Response, &order) == nil && order.State != "":
+		x.Order = new(recordedOrder(&order))
+		if x.Verb != record.Read {
+			k.answerer.Store(int32(replica))
+		}
+	case json.Unmarshal(a.Response, &problem) == nil && problem.Code != "":
+		x.Error = problem.Code + ": " + problem.Detail
+	default:
+		x.Error = "an answer that is neither an order nor a problem"
+	}
+	d.note(func(r *record.Record) { r.Exchanges = append(r.Exchanges, x) })
+}
+
+func recordedOrder(o *client.Order) record.Order {
+	order := record.Order{
+		Nation: o.Nation, ID: o.ID, Serial: o.Serial, State: record.State(o.State), Reason: o.Reason,
+		Mandate: o.Mandate, LaneNumber: o.LaneNumber,
+	}
+	if o.Window != nil && o.Satellite != nil {
+		order.Grant = record.Grant{
+			Satellite: *o.Satellite, Start: o.Window.Start.Unix(), DurationS: o.Window.End.Unix() - o.Window.Start.Unix(),
+			EnergyJ: o.EnergyJ, StorageMB: o.StorageMB,
+		}
+	}
+	return order
+}
+
+// insist repeats a call until it has an answer or ctx ends. The client retries
+// every 50 ms, which for the thousands of orders that pile up at a dead nation
+// would swamp the machine; so those try briefly, and then wait for its pulse.
+func (d *drill) insist(ctx context.Context, k *desk, begun record.Exchange, call func(context.Context) (client.Order, error)) (client.Order, error) {
+	ctx = context.WithValue(ctx, purpose{}, &begun)
+	for patience := 3 * time.Second; ; patience = min(2*patience, time.Minute) {
+		limit := patience
+		if d.down(k) {
+			limit = time.Second / 2
+		}
+		round, cancel := context.WithTimeout(ctx, limit)
+		order, err := call(round)
+		cancel()
+		if _, final := errors.AsType[*client.Problem](err); err == nil || final || ctx.Err() != nil {
+			return order, err
+		}
+		for waiting := true; waiting; waiting = d.down(k) {
+			if !pause(ctx, 50*time.Millisecond+rand.N(200*time.Millisecond)) {
+				return order, ctx.Err()
+			}
+		}
+	}
+}
+
+// down reports whether no replica of a nation has lately said that it takes orders.
+func (d *drill) down(k *desk) bool { return d.now()-time.Duration(k.working.Load()) > 2*time.Second }
+
+// caughtUp reports whether every replica has been ready since a given time,
+// with each nation's claims up to a position.
+func (k *desk) caughtUp(since time.Duration, published []uint64) bool {
+	for i := range k.pulses {
+		p := k.pulses[i].Load()
+		if p == nil || p.Sent < since || !p.Ready {
+			return false
+		}
+		for nation, position := range published {
+			if p.Claims[nation] < position {
+				return false
+			}
+		}
+	}
+	return true
+}

@@ -1,0 +1,173 @@
+// Package drill plays a workload against an Accord of real processes, through
+// the public API alone, and keeps a record of all that it sees.
+//
+// It promises to send each order when it is due, whatever became of earlier
+// ones, and to count its wait from then, so that a slow Accord can't slow its
+// own test. It judges nothing itself: package audit does, from the record.
+package drill
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/lab/record"
+	"accord.example/boreal/internal/lab/workload"
+)
+
+// recovery is how long the drill waits for a nation that no fault holds down:
+// enough for a restart, and then for the 10 s that partners are promised.
+const recovery = 15 * time.Second
+
+// A drill is one playing of a workload.
+type drill struct {
+	workload *workload.Workload
+	charter  *charter.Charter
+	run      record.Run // as it was at the start
+	began    time.Time
+	desks    []*desk // by nation
+	breaker  breaker
+	progress io.Writer
+
+	revoking []revocation // by nation
+	tally    tally
+
+	mu     sync.Mutex
+	record *record.Record // nil once it is handed over
+}
+
+// note adds to the record.
+func (d *drill) note(add func(*record.Record)) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.record != nil {
+		add(d.record)
+	}
+}
+
+func (d *drill) mishap(format string, args ...any) {
+	m := record.Mishap{At: d.now(), What: fmt.Sprintf(format, args...)}
+	d.note(func(r *record.Record) { r.Mishaps = append(r.Mishaps, m) })
+	d.say("%s", m.What)
+}
+
+func (d *drill) say(format string, args ...any) {
+	fmt.Fprintf(d.progress, "%6.1fs  %s\n", d.now().Seconds(), fmt.Sprintf(format, args...))
+}
+
+func (d *drill) now() time.Duration { return time.Since(d.began) }
+
+// wall is when a time of the workload's comes.
+func (d *drill) wall(at float64) time.Duration {
+	const farS = 1e9 // well inside the range of a Duration
+	return time.Duration(min(farS, at/d.run.Speed) * float64(time.Second))
+}
+
+// pause reports whether it lasted its whole length.
+func pause(ctx context.Context, length time.Duration) bool {
+	if length <= 0 {
+		return ctx.Err() == nil
+	}
+	timer := time.NewTimer(length)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (d *drill) sleepUntil(ctx context.Context, t time.Duration) bool { return pause(ctx, t-d.now()) }
+
+// await polls until done says so, or for at most the given time.
+func await(ctx context.Context, limit, every time.Duration, done func() bool) bool {
+	for deadline := time.Now().Add(limit); !done(); {
+		if time.Now().After(deadline) || !pause(ctx, every) {
+			return false
+		}
+	}
+	return true
+}
+
+// play returns the record without the satellites' and stations' logs.
+func (d *drill) play(ctx context.Context) (*record.Record, error) {
+	var watchers, faults, calls sync.WaitGroup
+	watching, stopWatching := context.WithCancel(ctx)
+	defer watchers.Wait()
+	defer stopWatching()
+	d.watch(watching, &watchers)
+
+	breaking, heal := context.WithCancel(ctx)
+	defer heal()
+	for _, event := range d.workload.Events {
+		if event.Fault != nil && d.played(event) {
+			faults.Go(func() { d.suffer(ctx, breaking, event.At, event.Fault) })
+		}
+	}
+	calling, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	d.send(calling, &calls)
+
+	ended := d.wall(d.workload.Header.Ends)
+	if ended > 0 {
+		d.sleepUntil(ctx, ended)
+		heal()
+		faults.Wait()
+	} else {
+		faults.Wait()
+		d.awaitEndings(ctx)
+		ended = d.now()
+	}
+	d.settle(ctx)
+	hangUp()
+	calls.Wait()
+
+	read := d.now()
+	d.say("reading the final state")
+	d.read(ctx)
+	stopWatching()
+	watchers.Wait()
+
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	r := d.record
+	d.record = nil
+	r.Run.Ended, r.Run.Read, r.Run.ScoreTo = ended, read, ended
+	if score := d.workload.Header.Score; score != nil {
+		r.Run.ScoreFrom, r.Run.ScoreTo = d.wall(score[0]), min(ended, d.wall(score[1]))
+	}
+	return r, ctx.Err()
+}
+
+func (d *drill) played(event workload.Event) bool {
+	return d.workload.Header.Ends == 0 || event.At <= d.workload.Header.Ends
+}
+
+// settle waits for the last answers and for the partners to catch up, but only
+// a little longer than they are promised to take. It doesn't wait for receipts:
+// they need later contacts, and the satellites' logs tell what ran.
+func (d *drill) settle(ctx context.Context) {
+	const every = 20 * time.Millisecond
+	began := d.now()
+	await(ctx, recovery, every, func() bool { return d.tally.waiting.Load() == 0 })
+	published := make([]uint64, len(d.desks))
+	for nation, desk := range d.desks {
+		for i := range desk.pulses {
+			if p := desk.pulses[i].Load(); p != nil {
+				published[nation] = max(published[nation], p.Claims[nation])
+			}
+		}
+	}
+	await(ctx, began+recovery-d.now(), every, func() bool {
+		for _, desk := range d.desks {
+			if !desk.caughtUp(began, published) {
+				return false
+			}
+		}
+		return true
+	})
+}

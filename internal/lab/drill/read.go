@@ -1,0 +1,203 @@
+package drill
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"accord.example/boreal/client"
+	"accord.example/boreal/internal/lab/record"
+)
+
+// readLimit bounds the final reading of an Accord that has stopped answering.
+const readLimit = 5 * time.Minute
+
+// read takes the final state from every nation that is there to give it.
+func (d *drill) read(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, readLimit)
+	defer cancel()
+	var up []*desk
+	for _, k := range d.desks {
+		if d.down(k) {
+			d.note(func(r *record.Record) { r.Run.UnreadNations = append(r.Run.UnreadNations, k.nation) })
+		} else {
+			up = append(up, k)
+		}
+	}
+	if len(up) == 0 {
+		return
+	}
+	d.each(up, "orders", func(k *desk) error {
+		orders, err := collect(k.client.AllOrders(ctx, client.OrderFilter{}), func(o client.Order) record.Order { return recordedOrder(&o) })
+		d.note(func(r *record.Record) { r.Orders = append(r.Orders, orders...) })
+		return err
+	})
+	d.readQuota(ctx, up)
+	d.each(up, "view of a partner", func(k *desk) error { return d.readMirrors(ctx, k) })
+	d.each(up[:1], "contacts", func(k *desk) error { return d.readContacts(ctx, k) })
+}
+
+// each reads from several nations at once.
+func (d *drill) each(desks []*desk, what string, read func(*desk) error) {
+	var readers sync.WaitGroup
+	for _, k := range desks {
+		readers.Go(func() {
+			if err := read(k); err != nil {
+				d.mishap("could not read nation %d's %s: %v", k.nation, what, err)
+			}
+		})
+	}
+	readers.Wait()
+}
+
+func collect[From, To any](items iter.Seq2[From, error], convert func(From) To) (all []To, _ error) {
+	for item, err := range items {
+		if err != nil {
+			return all, err
+		}
+		all = append(all, convert(item))
+	}
+	return all, nil
+}
+
+// readQuota reads lists that are still growing. The givers' are read before and
+// after all the rest: then they hold whatever the rest tells of, and show
+// which deeds were made meanwhile.
+func (d *drill) readQuota(ctx context.Context, up []*desk) {
+	list := func(given bool) []record.Deed {
+		lists := make([][]record.Deed, len(d.desks))
+		d.each(up, "deeds", func(k *desk) (err error) {
+			filter := client.DeedFilter{Receiver: &k.nation}
+			if given {
+				filter = client.DeedFilter{Giver: &k.nation}
+			}
+			lists[k.nation], err = collect(k.client.AllDeeds(ctx, filter), func(deed client.Deed) record.Deed {
+				return record.Deed{
+					ListedBy: k.nation, Giver: deed.Giver, Mandate: deed.Mandate, Number: deed.Number, Receiver: deed.Receiver,
+					Satellite: deed.Satellite, Hour: deed.Hour.Unix() / 3600, Time: recordedSeconds(deed.Runs), EnergyJ: deed.EnergyJ, StorageMB: deed.StorageMB,
+				}
+			})
+			return err
+		})
+		return slices.Concat(lists...)
+	}
+	lastBefore, deedsOn := map[int]uint64{}, map[int]int{0: 0}
+	for _, deed := range list(true) {
+		lastBefore[deed.Giver] = max(lastBefore[deed.Giver], deed.Number)
+		deedsOn[deed.Satellite]++
+	}
+	received := list(false)
+	busiest := slices.SortedFunc(maps.Keys(deedsOn), func(a, b int) int { return cmp.Compare(deedsOn[b], deedsOn[a]) })
+	d.each(up, "quota", func(k *desk) error { return d.readHoldings(ctx, k, busiest[:min(len(busiest), 32)]) })
+	given := list(true)
+	for i := range given {
+		given[i].Late = given[i].Number > lastBefore[given[i].Giver]
+	}
+	d.note(func(r *record.Record) { r.Deeds = append(given, received...) })
+}
+
+func recordedSeconds(runs []client.Run) (seconds []record.Seconds) {
+	for _, run := range runs {
+		seconds = append(seconds, record.Seconds{Start: run.Start.Unix(), LengthS: run.LengthS, Epoch: run.Epoch})
+	}
+	return seconds
+}
+
+func (d *drill) readHoldings(ctx context.Context, k *desk, satellites []int) error {
+	const hours = 4
+	for _, satellite := range satellites {
+		quota, err := k.client.Quota(ctx, satellite, time.Time{}, hours)
+		if err != nil {
+			return err
+		}
+		for _, hour := range quota.Hours {
+			for _, h := range hour.Nations {
+				if h.Nation == k.nation {
+					holding := record.Holding{
+						Nation: k.nation, Satellite: satellite, Hour: hour.Hour.Unix() / 3600,
+						Time: recordedSeconds(h.Runs), EnergyJ: h.Held.EnergyJ, StorageMB: h.Held.StorageMB,
+					}
+					d.note(func(r *record.Record) { r.Holdings = append(r.Holdings, holding) })
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// readMirrors lists a nation's view of the next nation, so that every order is
+// looked for somewhere. In an Accord of ordinary size it also lists its view of
+// each nation that it was cut off from.
+func (d *drill) readMirrors(ctx context.Context, k *desk) error {
+	owners := map[int]bool{(k.nation + 1) % len(d.desks): true}
+	for _, e := range d.workload.Events {
+		if f := e.Fault; f != nil && len(d.desks) <= 8 {
+			for owner := range d.desks {
+				owners[owner] = owners[owner] || slices.Contains(f.Nations, owner) != slices.Contains(f.Nations, k.nation)
+			}
+		}
+	}
+	for owner, wanted := range owners {
+		if !wanted || owner == k.nation {
+			continue
+		}
+		m := record.Mirror{Observer: k.nation, Replica: rand.IntN(len(k.replicas)), Owner: owner, Sent: d.now()}
+		var err error
+		if m.Claims, err = collect(k.replicas[m.Replica].AllClaims(ctx, client.ClaimFilter{Nation: &owner}), recordedClaim); err != nil {
+			return err
+		}
+		d.note(func(r *record.Record) { r.Mirrors = append(r.Mirrors, m) })
+	}
+	return nil
+}
+
+func (d *drill) readContacts(ctx context.Context, k *desk) error {
+	filter := client.PassFilter{From: time.Unix(d.run.Began, 0), To: time.Unix(d.run.Mission(d.now())+2*3600, 0)}
+	passes := client.All(client.Paging{}, func(paging client.Paging) (client.Page[client.Pass], error) {
+		filter.Paging = paging
+		return k.client.Passes(ctx, filter)
+	})
+	contacts, err := collect(passes, func(p client.Pass) record.Contact {
+		return record.Contact{Station: p.Station, Satellite: p.Satellite, Start: p.Start.Unix(), End: p.End.Unix()}
+	})
+	d.note(func(r *record.Record) { r.Contacts = contacts })
+	return err
+}
+
+// awaitEndings waits until no nation has an order left that hasn't ended. It
+// gives up when the last has had many contacts to end in; the audit will say so.
+func (d *drill) awaitEndings(ctx context.Context) {
+	const graceS = 8 * 3600
+	var last float64
+	for _, e := range d.workload.Events {
+		if last = max(last, e.At); e.Order != nil {
+			last = max(last, min(float64(e.Order.NotAfter), e.At+float64(d.charter.HorizonS)))
+		}
+	}
+	live := client.OrderFilter{
+		States: []client.State{client.Queued, client.Held, client.Accepted, client.Sealed, client.OnBoard},
+		Newest: true, Paging: client.Paging{Limit: 100},
+	}
+	busy := func(k *desk) bool {
+		if d.now()-time.Duration(k.working.Load()) > recovery {
+			return false // every fault is undone, so it is not coming back
+		}
+		ctx, cancel := context.WithTimeout(ctx, recovery)
+		defer cancel()
+		for order, err := range k.client.AllOrders(ctx, live) {
+			if err != nil || strings.HasPrefix(order.ID, d.run.IDPrefix) {
+				return true
+			}
+		}
+		return false
+	}
+	// A nation that was restarted just now has yet to show its pulse.
+	d.settle(ctx)
+	await(ctx, max(d.wall(last+graceS)-d.now(), 0)+recovery, time.Second/2, func() bool { return !slices.ContainsFunc(d.desks, busy) })
+}

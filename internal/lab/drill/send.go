@@ -1,0 +1,140 @@
+package drill
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"math/rand/v2"
+	"regexp"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"accord.example/boreal/client"
+	"accord.example/boreal/internal/lab/record"
+	"accord.example/boreal/internal/lab/workload"
+)
+
+// tally is for the lines of progress.
+type tally struct {
+	sent, granted, refused atomic.Int64
+	waiting                atomic.Int64 // orders and cancellations without an answer
+}
+
+// readBackEvery limits how many answers are checked at another replica, so that
+// checking doesn't become a load of its own.
+const readBackEvery = 10 * time.Millisecond
+
+// send starts every order and cancellation when it is due, and returns after the last.
+func (d *drill) send(ctx context.Context, calls *sync.WaitGroup) {
+	cancelled := map[workload.Key]chan struct{}{} // closed once the order has been answered
+	for _, event := range d.workload.Events {
+		if event.Cancel != nil {
+			cancelled[event.Cancel.Key()] = nil
+		}
+	}
+	readBack := -readBackEvery
+	for _, event := range d.workload.Events {
+		due := d.wall(event.At)
+		if event.Fault != nil {
+			continue
+		}
+		if !d.played(event) || !d.sleepUntil(ctx, due) {
+			return
+		}
+		d.tally.waiting.Add(1)
+		if c := event.Cancel; c != nil {
+			answered := cancelled[c.Key()]
+			calls.Go(func() { d.cancel(ctx, due, c, answered) })
+			continue
+		}
+		var answered chan struct{}
+		if earlier, ok := cancelled[event.Order.Key()]; ok && earlier == nil {
+			answered = make(chan struct{})
+			cancelled[event.Order.Key()] = answered
+		}
+		check := due >= readBack+readBackEvery
+		if check {
+			readBack = due
+		}
+		calls.Go(func() {
+			saved := d.submit(ctx, due, event.Order)
+			if answered != nil {
+				close(answered)
+			}
+			if saved && check {
+				d.readBack(ctx, event.Order.Key())
+			}
+		})
+	}
+}
+
+var plainID = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.:-]{0,99}$`)
+
+// apiID is the id under which a workload's order is sent. A workload may use
+// any text as an id, and the API doesn't take any.
+func apiID(prefix, id string) string {
+	if !plainID.MatchString(id) {
+		sum := sha256.Sum256([]byte(id))
+		id = "sha256:" + hex.EncodeToString(sum[:16])
+	}
+	return prefix + id
+}
+
+func (d *drill) submit(ctx context.Context, due time.Duration, o *workload.Order) (saved bool) {
+	defer d.tally.waiting.Add(-1)
+	d.tally.sent.Add(1)
+	k := d.desks[o.Nation]
+	asked := &record.Request{
+		Satellite: o.Satellite, Target: o.Target, NotBefore: d.run.Began + o.NotBefore, NotAfter: d.run.Began + o.NotAfter,
+		DurationS: o.DurationS, EnergyJ: o.EnergyJ, StorageMB: o.StorageMB, Acknowledge: o.Acknowledge, IfShort: o.IfShort,
+	}
+	request := client.Request{
+		ID: apiID(d.run.IDPrefix, o.ID), Satellite: o.Satellite, Target: (*client.Point)(o.Target),
+		NotBefore: time.Unix(asked.NotBefore, 0).UTC(), NotAfter: time.Unix(asked.NotAfter, 0).UTC(),
+		DurationS: o.DurationS, EnergyJ: o.EnergyJ, StorageMB: o.StorageMB,
+		Acknowledge: client.Acknowledge(o.Acknowledge), IfShort: client.IfShort(o.IfShort),
+	}
+	order, err := d.insist(ctx, k, record.Exchange{Verb: record.Submit, Nation: o.Nation, ID: request.ID, Request: asked, Due: due},
+		func(ctx context.Context) (client.Order, error) { return k.client.Submit(ctx, request) })
+	switch {
+	case order.Window != nil:
+		d.tally.granted.Add(1)
+		k.newestSeen.Store(order.Serial)
+	case order.State == client.Refused:
+		d.tally.refused.Add(1)
+	}
+	return err == nil
+}
+
+// cancel tries again if it overtook its own order, as a desk would.
+func (d *drill) cancel(ctx context.Context, due time.Duration, c *workload.Cancel, answered <-chan struct{}) {
+	k, id := d.desks[c.Nation], apiID(d.run.IDPrefix, c.ID)
+	try := func() error {
+		_, err := d.insist(ctx, k, record.Exchange{Verb: record.Cancel, Nation: c.Nation, ID: id, Due: due},
+			func(ctx context.Context) (client.Order, error) { return k.client.Cancel(ctx, id) })
+		return err
+	}
+	err := try()
+	if client.CodeOf(err) == client.CodeNotFound && answered != nil {
+		<-answered
+		err = try()
+	}
+	d.tally.waiting.Add(-1)
+	if err == nil {
+		d.readBack(ctx, c.Key())
+	}
+}
+
+// readBack asks a replica other than the one that has just answered.
+func (d *drill) readBack(ctx context.Context, key workload.Key) {
+	k, id := d.desks[key.Nation], apiID(d.run.IDPrefix, key.ID)
+	other := int(k.answerer.Load())
+	if others := len(k.replicas) - 1; others > 0 {
+		other = (other + 1 + rand.IntN(others)) % len(k.replicas)
+	}
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	ctx = context.WithValue(ctx, purpose{}, &record.Exchange{Verb: record.Read, Nation: key.Nation, ID: id, Due: d.now()})
+	_, _ = k.replicas[other].Order(ctx, id) // what matters is in the record
+}

@@ -1,0 +1,119 @@
+package drill
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"accord.example/boreal/internal/lab/audit"
+)
+
+// A line is one figure of the report, as the text and the page both show it.
+type line struct{ Name, Value string }
+
+// A waitRow is one class of answers.
+type waitRow struct {
+	Name          string
+	N             int
+	P50, P99, Max string
+}
+
+func (r *Report) verdict() string {
+	if r.Violations == 0 {
+		return "every promise held"
+	}
+	return fmt.Sprintf("FAILED with %d violations", r.Violations)
+}
+
+func (r *Report) waitRows() []waitRow {
+	row := func(name string, w audit.Waits) waitRow {
+		if w.N == 0 {
+			return waitRow{name, 0, "-", "-", "-"}
+		}
+		return waitRow{name, w.N, milliseconds(w.P50), milliseconds(w.P99), milliseconds(w.Max)}
+	}
+	w := r.WaitMs
+	return []waitRow{row("own", w.Own), row("borrowed", w.Borrowed), row("refused", w.Refused), row("queued", w.Queued)}
+}
+
+func (r *Report) lines() []line {
+	lines := []line{
+		{"orders", fmt.Sprintf("%d scored of %d sent: %d granted, %d unanswered", r.Orders, r.AllOrders, r.Granted, r.Unanswered)},
+		{"worst p99", milliseconds(r.WaitMs.WorstP99)},
+		{"fill", fmt.Sprintf("%.1f%% overall, %.1f%% on the hot satellites, %.1f%% for the worst nation", 100*r.Fill.Overall, 100*r.Fill.Hot, 100*r.Fill.WorstNation)},
+		{"ran", fmt.Sprintf("%.2f%% of the grants that were due; the median starts %.0f s after the reference's", 100*r.Ran, r.LaterS)},
+		{"refusals", byReason(r.Refusals)},
+		{"expiries", byReason(r.Expiries)},
+		{"lending", fmt.Sprintf("%d asks for %d hot orders; %d deeds", r.Asks, r.HotOrders, r.Deeds)},
+		{"cutoffs", fmt.Sprintf("%d, of which %d missed", r.Cutoffs, r.MissedCutoffs)},
+	}
+	if r.WaitMs.Borrowed.N > 0 {
+		lines = append(lines, line{"borrowed", fmt.Sprintf("%.1f%% answered within a round trip", 100*r.BorrowedInRoundTrip)})
+	}
+	if r.CatchUpS > 0 {
+		lines = append(lines, line{"catch-up", fmt.Sprintf("%.1f s; p99 was %s before and %s meanwhile", r.CatchUpS, milliseconds(r.BeforeP99Ms), milliseconds(r.DuringP99Ms))})
+	}
+	if r.PeakReplicaMiB > 0 {
+		lines = append(lines, line{"memory", fmt.Sprintf("%.0f MiB in the largest replica", r.PeakReplicaMiB)})
+	}
+	if r.GeneratorBehind {
+		lines = append(lines, line{"warning", fmt.Sprintf("the load generator fell behind: it sent 1%% of orders %s late or more, and the waits include that", milliseconds(r.SentLateMs.P99))})
+	}
+	return lines
+}
+
+func milliseconds(ms float64) string {
+	if ms >= float64(audit.Forever.Milliseconds()) {
+		return "for ever"
+	}
+	return fmt.Sprintf("%.1f ms", ms)
+}
+
+func byReason(counts map[string]int) string {
+	var parts []string
+	for _, reason := range slices.SortedFunc(maps.Keys(counts), func(a, b string) int { return cmp.Or(counts[b]-counts[a], cmp.Compare(a, b)) }) {
+		parts = append(parts, fmt.Sprintf("%d %s", counts[reason], reason))
+	}
+	return cmp.Or(strings.Join(parts, ", "), "none")
+}
+
+// WriteText writes the report for a terminal.
+func (r *Report) WriteText(to io.Writer) error {
+	w := tabwriter.NewWriter(to, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(w, "\nwait\tn\tp50\tp99\tmax\n")
+	for _, row := range r.waitRows() {
+		fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%s\n", row.Name, row.N, row.P50, row.P99, row.Max)
+	}
+	fmt.Fprintln(w)
+	for _, l := range r.lines() {
+		fmt.Fprintf(w, "%s\t%s\n", l.Name, l.Value)
+	}
+	fmt.Fprintln(w)
+	for _, f := range r.Checks {
+		fmt.Fprintf(w, "%s\t%s\t%d judged\n", outcome(f), f.Check, f.Judged)
+	}
+	for _, f := range r.Checks {
+		if f.Violations > 0 {
+			fmt.Fprintf(w, "\n%s: %s\n", f.Check, f.Promise)
+		}
+		for _, example := range f.Examples {
+			fmt.Fprintf(w, "  - %s\n", strings.ReplaceAll(example, "\t", " "))
+		}
+	}
+	fmt.Fprintf(w, "\n%s: %s\n", r.Name, r.verdict())
+	return w.Flush()
+}
+
+func outcome(f audit.Finding) string {
+	switch {
+	case f.Violations > 0:
+		return fmt.Sprintf("%d BROKEN", f.Violations)
+	case f.Judged == 0:
+		return "untried"
+	}
+	return "held"
+}
