@@ -73,7 +73,7 @@ type Pass struct {
 	Start     time.Time `json:"start"`
 	End       time.Time `json:"end"`
 	Reachable bool      `json:"reachable" doc:"Whether this nation can reach the station now"`
-	Segments  []int     `json:"segments,omitempty" doc:"The nations whose segments the station is known to have"`
+	Segments  []int     `json:"segments,omitempty" doc:"Once the station has sealed: the nations whose segments are in"`
 }
 
 // A PassFilter narrows a list of passes, which is sorted by start.

@@ -32,7 +32,7 @@ type DeedID struct {
 	Number  uint64 `json:"number"`
 }
 
-// A DeedFilter narrows a list of deeds, which is sorted by giver and number.
+// A DeedFilter narrows a list of deeds, which is sorted by hour and satellite.
 // Its zero value matches all.
 type DeedFilter struct {
 	Giver, Receiver, Satellite *int

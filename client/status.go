@@ -54,11 +54,13 @@ type Partner struct {
 	Feeds  Feeds  `json:"feeds" doc:"What is mirrored here"`
 }
 
-// An Incident is a partner's misbehaviour.
+// An Incident is one kind of misconduct by one partner, however often it was seen.
 type Incident struct {
 	Nation int       `json:"nation"`
-	At     time.Time `json:"at"`
-	What   string    `json:"what"`
+	Kind   string    `json:"kind" doc:"Such as forged, forked or malformed"`
+	Detail string    `json:"detail" doc:"Of the latest case"`
+	Count  int       `json:"count"`
+	Last   time.Time `json:"last" doc:"Wall time"`
 }
 
 // Readiness is the body of /healthz and /readyz.

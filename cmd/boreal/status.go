@@ -51,7 +51,7 @@ func showStatus(ctx context.Context, d *desk, _ []string) error {
 	s.row("orders granted", status.Feeds.Orders)
 	s.row("asks sent", status.AsksSent)
 	for _, incident := range status.Incidents {
-		s.row("incident", fmt.Sprintf("%s, %s: %s", showTime(incident.At), names[incident.Nation], incident.What))
+		s.row("incident", fmt.Sprintf("%s, %d times %s: %s", names[incident.Nation], incident.Count, incident.Kind, incident.Detail))
 	}
 	if err := s.Flush(); err != nil || len(status.Partners) == 0 {
 		return err

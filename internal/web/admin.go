@@ -1,0 +1,161 @@
+package web
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"iter"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"accord.example/boreal/client"
+	"accord.example/boreal/internal/ledger"
+)
+
+func (s *server) mountAdministration(r *router) {
+	serve(r, route{pattern: "GET /v1/whoami", id: "whoami", role: client.Read, tag: "administration",
+		summary: "Describe the caller's token"},
+		func(ctx context.Context, _ *struct{}) (client.Token, error) {
+			return viewToken(callerOf(ctx).Token), s.catchUp(ctx)
+		})
+	serve(r, route{pattern: "GET /v1/tokens", id: "list-tokens", role: client.Administer, tag: "administration",
+		summary: "List the tokens"}, s.listTokens)
+	serve(r, route{pattern: "POST /v1/tokens", id: "create-token", role: client.Administer, tag: "administration", status: http.StatusCreated,
+		summary: "Make a token", more: "Its secret is in the answer, and nowhere else."}, s.createToken)
+	serve(r, route{pattern: "DELETE /v1/tokens/{name}", id: "revoke-token", role: client.Administer, tag: "administration",
+		summary: "Revoke a token"}, s.revokeToken)
+	serve(r, route{pattern: "GET /v1/audit", id: "audit", role: client.Read, gate: s.listGate, tag: "administration",
+		summary: "List who ordered, cancelled, lent and voted", more: "Newest first."}, s.audit)
+	r.serveRaw(route{pattern: "GET /v1/backup", id: "backup", role: client.Administer, gate: s.backupGate, tag: "administration",
+		summary: "Download a backup", more: "It holds every write that was answered before the request, with the orders' targets."},
+		shape{answers: map[int]answer{http.StatusOK: {meaning: "The backup", contentType: "application/octet-stream"}}}, s.backup)
+}
+
+func viewToken(t *ledger.Token) client.Token {
+	return client.Token{Name: t.Name, Role: roles[t.Role], Created: moment(t.Created), Revoked: t.Revoked}
+}
+
+func (s *server) listTokens(ctx context.Context, _ *struct{}) (page client.Page[client.Token], err error) {
+	err = s.read(ctx, func(l *ledger.Ledger) {
+		for _, token := range l.Tokens() {
+			page.Items = append(page.Items, viewToken(token))
+		}
+	})
+	slices.SortFunc(page.Items, func(a, b client.Token) int { return strings.Compare(a.Name, b.Name) })
+	return page, err
+}
+
+func (s *server) createToken(ctx context.Context, in *struct{ Body client.TokenRequest }) (client.Token, error) {
+	name := in.Body.Name
+	if wrong := checkName("name", name); wrong != nil {
+		return client.Token{}, wrong
+	}
+	// The secret has 130 random bits, so a slow hash would add nothing.
+	secret := "boreal_" + rand.Text()
+	hash := sha256.Sum256([]byte(secret))
+	err := ledger.ErrConflict
+	if name != bootstrapName {
+		token := &ledger.Token{Name: name, Role: rank(in.Body.Role), Hash: hash[:]}
+		_, err = s.do(ctx, &ledger.Command{Does: &ledger.Command_AddToken{AddToken: token}})
+	}
+	if errors.Is(err, ledger.ErrConflict) {
+		return client.Token{}, conflict.about("name", "there is or was a token called %s; choose another name", name)
+	} else if err != nil {
+		return client.Token{}, err
+	}
+	view := viewToken(s.node.Token(secret))
+	view.Secret = secret
+	return view, nil
+}
+
+func (s *server) revokeToken(ctx context.Context, in *struct {
+	Name string `path:"name"`
+}) (client.Token, error) {
+	if in.Name == bootstrapName {
+		return client.Token{}, conflict.say("the bootstrap token is not in the ledger: restart the replicas without --admin-token-file, or with another")
+	}
+	if wrong := checkName("name", in.Name); wrong != nil {
+		return client.Token{}, wrong
+	}
+	if _, err := s.do(ctx, &ledger.Command{Does: &ledger.Command_RevokeToken{RevokeToken: in.Name}}); err != nil {
+		return client.Token{}, err
+	}
+	var view client.Token
+	err := s.peek(func(l *ledger.Ledger) {
+		for _, token := range l.Tokens() {
+			if token.Name == in.Name {
+				view = viewToken(token)
+			}
+		}
+	})
+	return view, err
+}
+
+// audit merges two lists, since an order's record already says who sent it.
+// The cursor has, for each, a number above all that are still to come.
+func (s *server) audit(ctx context.Context, q *PageQuery) (page client.Page[client.Act], err error) {
+	var actAfter, orderAfter uint64
+	if wrong := q.place(&actAfter, &orderAfter); wrong != nil {
+		return page, wrong
+	}
+	err = s.browse(ctx, func(archive ledger.Archive) error {
+		nextAct, stopActs := iter.Pull(archive.Acts(actAfter))
+		defer stopActs()
+		nextOrder, stopOrders := iter.Pull(archive.Orders(ledger.Listing{From: orderAfter, Backward: true}))
+		defer stopOrders()
+		act, _ := nextAct()
+		order, _ := nextOrder()
+		if act != nil && act.Number == actAfter {
+			act, _ = nextAct()
+		}
+		if order != nil && order.Serial == orderAfter {
+			order, _ = nextOrder()
+		}
+		for act != nil || order != nil {
+			switch {
+			case len(page.Items) == q.Limit:
+				page.Next = cursorAt(act.GetNumber()+1, order.GetSerial()+1)
+				return nil
+			case act != nil && act.AfterOrder >= order.GetSerial():
+				page.Items = append(page.Items, client.Act{At: moment(act.At), By: act.By, Action: act.Kind, Detail: act.What})
+				act, _ = nextAct()
+			default:
+				first := order.History[0]
+				detail := fmt.Sprintf("order %s, %s", order.Request.Id, first.State.Word())
+				page.Items = append(page.Items, client.Act{At: moment(first.At), By: first.By, Action: "order", Detail: detail})
+				order, _ = nextOrder()
+			}
+		}
+		return nil
+	})
+	return page, err
+}
+
+func (s *server) backup(w http.ResponseWriter, r *http.Request) {
+	ctx, cancel := context.WithTimeout(r.Context(), answerWithin)
+	defer cancel()
+	if err := s.catchUp(ctx); err != nil {
+		writeProblem(w, explain(err))
+		return
+	}
+	w.Header().Set("Content-Type", "application/octet-stream")
+	if err := s.node.Replica().Backup(r.Context(), stream{w}); err != nil {
+		s.log.Warn("a backup broke off", "error", err)
+		panic(http.ErrAbortHandler) // so that the client can't take half of one for a whole
+	}
+	s.log.Info("a backup was taken", "by", callerOf(ctx).Name)
+}
+
+// A stream is an answer of any length, to a client that keeps reading.
+type stream struct{ http.ResponseWriter }
+
+func (s stream) Write(data []byte) (int, error) {
+	if err := http.NewResponseController(s.ResponseWriter).SetWriteDeadline(time.Now().Add(writeWithin)); err != nil {
+		return 0, err
+	}
+	return s.ResponseWriter.Write(data)
+}

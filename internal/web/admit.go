@@ -1,0 +1,152 @@
+package web
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"crypto/subtle"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"accord.example/boreal/client"
+	"accord.example/boreal/internal/ledger"
+)
+
+// A gate bounds how many requests of one sort are in flight. It turns the rest
+// away instead of queueing them: a queue would only make every answer late.
+type gate struct {
+	limit int64
+	// lasting is set for requests that may go on for as long as the client reads.
+	lasting  bool
+	inFlight atomic.Int64
+}
+
+func (g *gate) enter() bool {
+	if g.inFlight.Add(1) > g.limit {
+		g.leave()
+		return false
+	}
+	return true
+}
+
+func (g *gate) leave() { g.inFlight.Add(-1) }
+
+// Each sort has its own gate, so that readers can't crowd out orders, nor
+// strangers anyone.
+type gates struct {
+	orderGate, batchGate, plainGate, listGate, watchGate, backupGate, strangerGate *gate
+}
+
+func newGates() gates {
+	return gates{
+		orderGate: &gate{limit: 8192}, batchGate: &gate{limit: 32}, plainGate: &gate{limit: 2048}, listGate: &gate{limit: 16},
+		watchGate: &gate{limit: 256, lasting: true}, backupGate: &gate{limit: 1, lasting: true}, strangerGate: &gate{limit: 64},
+	}
+}
+
+var errOverloaded = overloaded.say("too many requests like this are in flight here; try again in a second, or at another replica")
+
+// admit lets a request through to its handler, before its body is read.
+func (s *server) admit(to route, handle http.HandlerFunc) http.HandlerFunc {
+	if to.role == "" {
+		return handle
+	}
+	through, needed := cmp.Or(to.gate, s.plainGate), rank(to.role)
+	return func(w http.ResponseWriter, r *http.Request) {
+		who, wrong := s.authenticate(r)
+		switch {
+		case wrong != nil:
+		case who.Role < needed:
+			wrong = forbidden.say("this needs the role %s, and the token %s has only %s", to.role, who.Name, roles[who.Role])
+		case !through.enter():
+			wrong = errOverloaded
+		}
+		if wrong != nil {
+			writeProblem(w, wrong)
+			return
+		}
+		defer through.leave()
+
+		if leader := s.node.Replica().Status().Leader; leader >= 0 && s.leaderHints[leader] != nil {
+			w.Header()[client.LeaderHeader] = s.leaderHints[leader]
+		}
+		ctx := context.WithValue(r.Context(), callerKey{}, who)
+		if !through.lasting {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, answerWithin)
+			defer cancel()
+		}
+		handle(w, r.WithContext(ctx))
+	}
+}
+
+// A caller is the token that a request was admitted with.
+type caller struct {
+	*ledger.Token
+	secret string
+}
+
+type callerKey struct{}
+
+func callerOf(ctx context.Context) caller { return ctx.Value(callerKey{}).(caller) }
+
+var roles = []client.Role{ledger.Token_READ: client.Read, ledger.Token_TASK: client.Task, ledger.Token_ADMINISTER: client.Administer}
+
+func rank(role client.Role) ledger.Token_Role { return ledger.Token_Role(slices.Index(roles, role)) }
+
+// bootstrapName is what the audit trail calls the token that is not in the ledger.
+const bootstrapName = "bootstrap"
+
+func bootstrapToken(secret string) *ledger.Token {
+	if secret = strings.TrimSpace(secret); secret == "" {
+		return nil
+	}
+	hash := sha256.Sum256([]byte(secret))
+	return &ledger.Token{Name: bootstrapName, Role: ledger.Token_ADMINISTER, Hash: hash[:]}
+}
+
+// authenticate goes by what this replica knows, which costs no round trip. A
+// revocation that it has not heard of yet is caught later: by the ledger for a
+// write, and after the barrier for a read.
+func (s *server) authenticate(r *http.Request) (caller, *problem) {
+	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") || secret == "" {
+		return caller{}, unauthorized.say(`send a token of this nation's, as "Authorization: Bearer TOKEN"`)
+	}
+	if hash := sha256.Sum256([]byte(secret)); subtle.ConstantTimeCompare(hash[:], s.bootstrap.GetHash()) == 1 {
+		return caller{s.bootstrap, secret}, nil
+	}
+	token := s.node.Token(secret)
+	if token == nil {
+		// It may have been made a moment ago, at another replica.
+		if !s.strangerGate.enter() {
+			return caller{}, errOverloaded
+		}
+		defer s.strangerGate.leave()
+		ctx, cancel := context.WithTimeout(r.Context(), answerWithin)
+		defer cancel()
+		if err := s.node.Barrier(ctx); err != nil {
+			return caller{}, explain(err)
+		}
+		token = s.node.Token(secret)
+	}
+	switch {
+	case token == nil:
+		return caller{}, unauthorized.say("that is not a token of %s's: each nation has its own", s.charter.Nations[s.nation].Name)
+	case token.Revoked:
+		return caller{}, errRevokedToken
+	}
+	return caller{token, secret}, nil
+}
+
+var errRevokedToken = unauthorized.say("that token is revoked: ask an administrator for a new one")
+
+// stillLive checks a request's token again, against what the replica knows by now.
+func (s *server) stillLive(ctx context.Context) error {
+	if s.node.Token(callerOf(ctx).secret).GetRevoked() {
+		return errRevokedToken
+	}
+	return nil
+}

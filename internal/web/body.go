@@ -1,0 +1,114 @@
+package web
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+	"reflect"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"accord.example/boreal/client"
+)
+
+const (
+	maxOrderBytes = 16 << 10
+	maxBodyBytes  = 2 << 20
+)
+
+var (
+	jsonHeader    = []string{"application/json"}
+	problemHeader = []string{problemContent}
+
+	// A misspelt field must not quietly become its default.
+	strictly = json.RejectUnknownMembers(true)
+	// Problems quote what clients sent, which need not be UTF-8.
+	leniently = jsontext.AllowInvalidUTF8(true)
+
+	jsonFormat = huma.Format{
+		Marshal:   func(w io.Writer, value any) error { return json.MarshalWrite(w, value, leniently) },
+		Unmarshal: func(body []byte, into any) error { return json.Unmarshal(body, into) },
+	}
+
+	buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+)
+
+func release(buffer *bytes.Buffer) {
+	if buffer.Cap() <= maxOrderBytes {
+		buffer.Reset()
+		buffers.Put(buffer)
+	}
+}
+
+// readJSON decodes a request's body in one pass.
+func readJSON(w http.ResponseWriter, r *http.Request, limitBytes int64, into any) *problem {
+	buffer := buffers.Get().(*bytes.Buffer)
+	defer release(buffer)
+	if _, err := buffer.ReadFrom(http.MaxBytesReader(w, r.Body, limitBytes)); err != nil {
+		if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
+			return tooLarge.say("the body may have at most %d bytes", limitBytes)
+		}
+		return malformed.say("the body broke off: send it again")
+	}
+	return decode(buffer.Bytes(), into)
+}
+
+func decode(body []byte, into any) *problem {
+	err := json.Unmarshal(body, into, strictly)
+	if err == nil {
+		return nil
+	}
+	wrong, ok := errors.AsType[*json.SemanticError](err)
+	if !ok {
+		return malformed.say("the body is not valid JSON (%.200s)", strings.TrimPrefix(err.Error(), "jsontext: "))
+	}
+	field, _, _ := strings.Cut(strings.TrimPrefix(string(wrong.JSONPointer), "/"), "/")
+	field = field[:min(len(field), 100)]
+	switch {
+	case errors.Is(err, json.ErrUnknownName):
+		return invalid.about(field, "there is no such field; /docs lists them")
+	case wrong.JSONPointer == "":
+		return malformed.say("the body must be a JSON object")
+	default:
+		return invalid.about(field, "give %s", formOf(wrong.GoType))
+	}
+}
+
+// formOf says how JSON writes a Go type.
+func formOf(t reflect.Type) string {
+	switch {
+	case t == reflect.TypeFor[time.Time]():
+		return "an RFC 3339 time, such as 2027-01-01T12:00:00Z"
+	case t == reflect.TypeFor[client.Point]() || t == reflect.TypeFor[float64]():
+		return "[longitude, latitude], two numbers in degrees"
+	case t.Kind() == reflect.Int || t.Kind() == reflect.Int64:
+		return "a whole number that fits 64 bits"
+	case t.Kind() == reflect.Slice:
+		return "an array"
+	default:
+		return "a " + t.Kind().String()
+	}
+}
+
+func writeJSON(w http.ResponseWriter, status int, contentType []string, value any) {
+	buffer := buffers.Get().(*bytes.Buffer)
+	defer release(buffer)
+	if err := json.MarshalWrite(buffer, value, leniently); err != nil {
+		writeProblem(w, internal.say("the answer can't be written: %v", err))
+		return
+	}
+	buffer.WriteByte('\n')
+	w.Header()["Content-Type"] = contentType
+	if buffer.Len() >= 2048 { // net/http counts shorter ones itself
+		w.Header().Set("Content-Length", strconv.Itoa(buffer.Len()))
+	}
+	w.WriteHeader(status)
+	w.Write(buffer.Bytes()) // a client that has gone will ask again
+}

@@ -1,0 +1,159 @@
+package web
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"accord.example/boreal/client"
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/msg"
+)
+
+func (s *server) mountMandates(r *router) {
+	serve(r, route{pattern: "GET /v1/motions", id: "list-motions", role: client.Read, tag: "mandates",
+		summary: "List the motions, open and carried"}, s.listMotions)
+	serve(r, route{pattern: "POST /v1/motions", id: "propose", role: client.Administer, tag: "mandates",
+		summary: "Propose to revoke or grant a mandate, and vote for it",
+		more:    "Nations that propose exactly the same, reason included, have voted for the same motion."}, s.propose)
+	serve(r, route{pattern: "POST /v1/motions/{id}/votes", id: "vote", role: client.Administer, tag: "mandates",
+		summary: "Vote for a motion", more: "There is no vote against, and a vote can't be taken back."}, s.vote)
+	serve(r, route{pattern: "GET /v1/mandates", id: "list-mandates", role: client.Read, tag: "mandates",
+		summary: "List each nation's newest mandates"}, s.listMandates)
+}
+
+// copyMotions returns motions that may be kept after the ledger has moved on.
+func copyMotions(l *ledger.Ledger) (copies []ledger.Motion) {
+	for _, m := range l.Motions() {
+		copies = append(copies, ledger.Motion{ID: m.ID, Motion: m.Motion, Votes: slices.Clone(m.Votes), Ruling: m.Ruling})
+	}
+	return copies
+}
+
+func motionName(id uint64) string { return fmt.Sprintf("%016x", id) }
+
+func (s *server) viewMotion(m ledger.Motion) client.Motion {
+	view := client.Motion{
+		ID: motionName(m.ID), Kind: client.Revoke, Nation: int(m.Motion.Nation), Mandate: m.Motion.Mandate,
+		Satellites: ints(m.Motion.Satellites), Key: m.Motion.Key, DebitsStandTo: m.Motion.DebitsStandTo, Reason: m.Motion.Reason,
+		Needed: s.charter.Majority(), Carried: m.Ruling != nil,
+	}
+	if m.Motion.Kind == msg.Motion_GRANT {
+		view.Kind = client.Grant
+	}
+	if m.Ruling != nil {
+		view.HonoursTo = m.Ruling.Cut
+	}
+	for voter, vote := range m.Votes {
+		if vote != nil {
+			view.Voters = append(view.Voters, voter)
+		}
+	}
+	return view
+}
+
+func (s *server) listMotions(ctx context.Context, _ *struct{}) (page client.Page[client.Motion], err error) {
+	err = s.read(ctx, func(l *ledger.Ledger) {
+		for _, m := range l.Motions() {
+			page.Items = append(page.Items, s.viewMotion(*m))
+		}
+	})
+	return page, err
+}
+
+func (s *server) findMotion(ctx context.Context, name string) (ledger.Motion, error) {
+	var motions []ledger.Motion
+	if err := s.read(ctx, func(l *ledger.Ledger) { motions = copyMotions(l) }); err != nil {
+		return ledger.Motion{}, err
+	}
+	i := slices.IndexFunc(motions, func(m ledger.Motion) bool { return motionName(m.ID) == name })
+	if i < 0 {
+		return ledger.Motion{}, notFound.say("no motion %.40q has reached this nation: list the motions, or propose it here too", name)
+	}
+	return motions[i], nil
+}
+
+func (s *server) vote(ctx context.Context, in *struct {
+	ID string `path:"id"`
+}) (client.Motion, error) {
+	m, err := s.findMotion(ctx, in.ID)
+	if err != nil {
+		return client.Motion{}, err
+	}
+	return s.voteFor(ctx, m.Motion)
+}
+
+func (s *server) voteFor(ctx context.Context, motion *msg.Motion) (client.Motion, error) {
+	if err := s.node.Vote(ctx, motion, callerOf(ctx).Name); err != nil {
+		return client.Motion{}, err
+	}
+	m, err := s.findMotion(ctx, motionName(escrow.MotionID(motion)))
+	if err != nil {
+		return client.Motion{}, err
+	}
+	return s.viewMotion(m), nil
+}
+
+func (s *server) propose(ctx context.Context, in *struct{ Body client.Proposal }) (client.Motion, error) {
+	p := in.Body
+	satellites, wrong := checkIndexes("satellites", p.Satellites, len(s.charter.Satellites))
+	if wrong := cmp.Or(wrong, checkIndex("nation", p.Nation, len(s.charter.Nations))); wrong != nil {
+		return client.Motion{}, wrong
+	}
+	motion := &msg.Motion{Nation: int32(p.Nation), Satellites: satellites, Key: p.Key, Reason: p.Reason}
+	err := s.read(ctx, func(l *ledger.Ledger) {
+		for satellite := range s.charter.Satellites {
+			if _, named := slices.BinarySearch(satellites, int32(satellite)); named || satellites == nil {
+				mandate, _ := l.Mandates().Current(p.Nation, satellite)
+				motion.Mandate = max(motion.Mandate, mandate)
+			}
+		}
+		if p.Kind == client.Grant {
+			motion.Kind, motion.DebitsStandTo = msg.Motion_GRANT, l.LastDeed(p.Nation)
+			motion.Mandate++
+			if len(p.Key) == 0 {
+				motion.Key = s.charter.Nations[p.Nation].Key
+			}
+		}
+	})
+	if err != nil {
+		return client.Motion{}, err
+	}
+	if p.Mandate != nil {
+		motion.Mandate = *p.Mandate
+	}
+	if p.DebitsStandTo != nil {
+		motion.DebitsStandTo = *p.DebitsStandTo
+	}
+	return s.voteFor(ctx, motion)
+}
+
+func (s *server) listMandates(ctx context.Context, _ *struct{}) (page client.Page[client.Mandate], err error) {
+	err = s.read(ctx, func(l *ledger.Ledger) {
+		for nation := range s.charter.Nations {
+			page.Items = append(page.Items, s.mandatesOf(l.Mandates(), nation)...)
+		}
+	})
+	return page, err
+}
+
+// mandatesOf groups the satellites on which a nation stands alike.
+func (s *server) mandatesOf(mandates *escrow.Mandates, nation int) (groups []client.Mandate) {
+	for satellite := range s.charter.Satellites {
+		number, live := mandates.Current(nation, satellite)
+		key, _ := mandates.Key(nation, satellite, number) // a current mandate has one
+		i := slices.IndexFunc(groups, func(g client.Mandate) bool {
+			return g.Mandate == number && g.Revoked != live && slices.Equal(g.Key, key)
+		})
+		if i < 0 {
+			i, groups = len(groups), append(groups, client.Mandate{Nation: nation, Mandate: number, Revoked: !live, Key: key})
+		}
+		groups[i].Satellites = append(groups[i].Satellites, satellite)
+	}
+	if len(groups) == 1 {
+		groups[0].Satellites = nil
+	}
+	return groups
+}

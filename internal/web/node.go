@@ -1,0 +1,81 @@
+package web
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/node"
+)
+
+// do commits a command in the caller's name.
+func (s *server) do(ctx context.Context, command *ledger.Command) (ledger.Result, error) {
+	command.By = callerOf(ctx).Name
+	return s.node.Do(ctx, command)
+}
+
+// read, browse and catchUp see every write that was answered before them, and
+// that includes the revocation of the caller's own token.
+func (s *server) read(ctx context.Context, read func(*ledger.Ledger)) error {
+	if err := s.catchUp(ctx); err != nil {
+		return err
+	}
+	return s.peek(read)
+}
+
+func (s *server) browse(ctx context.Context, read func(ledger.Archive) error) error {
+	return s.node.Browse(ctx, func(archive ledger.Archive) error {
+		if err := s.stillLive(ctx); err != nil {
+			return err
+		}
+		return read(archive)
+	})
+}
+
+func (s *server) catchUp(ctx context.Context) error {
+	if err := s.node.Barrier(ctx); err != nil {
+		return err
+	}
+	return s.stillLive(ctx)
+}
+
+// peek reads this replica's copy as it is. Orders wait meanwhile.
+func (s *server) peek(read func(*ledger.Ledger)) error {
+	return s.node.Peek(func(l *ledger.Ledger) error { read(l); return nil })
+}
+
+// fieldNames has the API's name for each field that the ledger calls otherwise.
+var fieldNames = map[string]string{"to": "receiver", "time": "windows", "retention": "retention_s"}
+
+// explain turns any error into what the client should hear.
+func explain(err error) *problem {
+	if p, ok := errors.AsType[*problem](err); ok {
+		return p
+	}
+	if wrong, ok := errors.AsType[*ledger.InvalidError](err); ok {
+		return invalid.about(cmp.Or(fieldNames[wrong.Field], wrong.Field), "%s", wrong.Why)
+	}
+	is := func(targets ...error) bool {
+		return slices.ContainsFunc(targets, func(target error) bool { return errors.Is(err, target) })
+	}
+	switch {
+	case is(ledger.ErrTokenRevoked):
+		return errRevokedToken
+	case is(ledger.ErrNotFound):
+		return notFound.say("%v", err)
+	case is(ledger.ErrConflict, ledger.ErrNotFree, ledger.ErrRevoked, escrow.ErrTooManyDeeds):
+		return conflict.say("%v", err)
+	case is(ledger.ErrHalted):
+		return halted.say("%v", err)
+	case is(node.ErrOverloaded):
+		return errOverloaded
+	case is(node.ErrUnavailable, ledger.ErrNotReady):
+		return unavailable.say("%v; send the same request again, to any replica", err)
+	case is(context.DeadlineExceeded, context.Canceled):
+		return unavailable.say("this replica had no answer in time; send the same request again, to any replica")
+	}
+	return internal.say("%v", err)
+}

@@ -1,0 +1,77 @@
+package web
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"accord.example/boreal/client"
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/lending"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/orbit"
+)
+
+// maxOpportunities is more than a point has in 72 hours under 5,000 satellites.
+const maxOpportunities = 100_000
+
+type opportunityQuery struct {
+	Lon float64 `query:"lon" required:"true" minimum:"-180" maximum:"180"`
+	Lat float64 `query:"lat" required:"true" minimum:"-90" maximum:"90"`
+	SpanQuery
+	DurationS int64 `query:"duration_s" default:"4"`
+	EnergyJ   int64 `query:"energy_j"`
+	StorageMB int64 `query:"storage_mb"`
+	PageQuery
+}
+
+func (s *server) listOpportunities(ctx context.Context, q *opportunityQuery) (page client.Page[client.Opportunity], err error) {
+	var start, satellite uint64
+	now := s.node.Now()
+	from, to, wrong := q.span(now, 6*escrow.HourS)
+	if wrong := cmp.Or(wrong, q.place(&start, &satellite)); wrong != nil {
+		return page, wrong
+	}
+	request := &ledger.Request{
+		Id: "trial", Target: &msg.Point{LonDeg: q.Lon, LatDeg: q.Lat}, DurationS: q.DurationS, EnergyJ: q.EnergyJ, StorageMb: q.StorageMB,
+	}
+	if err := cmp.Or(request.Check(s.charter), s.catchUp(ctx)); err != nil {
+		return page, err
+	}
+
+	// A search clips to its range. Starting a second early makes what an earlier page had start before the cursor.
+	seen := s.node.Sky().Opportunities(q.Lon, q.Lat, max(from, now, int64(start)-1), min(to, now+s.charter.HorizonS), maxOpportunities)
+	order := func(a, b orbit.Opportunity) int {
+		return cmp.Or(cmp.Compare(a.Start, b.Start), a.Satellite-b.Satellite)
+	}
+	slices.SortFunc(seen, order)
+	for _, o := range seen {
+		if o.End-o.Start < q.DurationS || order(o, orbit.Opportunity{Start: int64(start), Satellite: int(satellite)}) < 0 {
+			continue
+		}
+		if len(page.Items) == min(q.Limit, 1000) {
+			page.Next = cursorAt(uint64(o.Start), uint64(o.Satellite))
+			break
+		}
+		if err := s.peek(func(l *ledger.Ledger) { page.Items = append(page.Items, s.weigh(l, request, o)) }); err != nil {
+			return page, err
+		}
+	}
+	return page, nil
+}
+
+// weigh says what an order would get if this were its only opportunity. That
+// it could borrow is a forecast: the lenders have the last word.
+func (s *server) weigh(l *ledger.Ledger, request *ledger.Request, o orbit.Opportunity) client.Opportunity {
+	sightings := []*ledger.Sighting{{Satellite: int32(o.Satellite), Start: o.Start, End: o.End}}
+	p := l.Place(request, sightings)
+	view := client.Opportunity{Satellite: o.Satellite, Start: moment(o.Start), End: moment(o.End), Availability: "none", Reason: p.Reason.Word()}
+	switch {
+	case p.Reason == msg.Reason_NO_REASON:
+		view.Availability = "own"
+	case p.Short() && lending.NewRound(s.node.Lending(l)).Add(l.Shortfalls(request, sightings)):
+		view.Availability = "borrow"
+	}
+	return view
+}

@@ -1,0 +1,137 @@
+package web
+
+import (
+	"fmt"
+	"net/http"
+	"time"
+
+	"accord.example/boreal/client"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/msg"
+)
+
+var stateWords = [...]client.State{
+	msg.State_QUEUED: client.Queued, msg.State_HELD: client.Held, msg.State_ACCEPTED: client.Accepted,
+	msg.State_SEALED: client.Sealed, msg.State_ON_BOARD: client.OnBoard, msg.State_EXECUTED: client.Executed,
+	msg.State_EXPIRED: client.Expired, msg.State_CANCELLED: client.Cancelled, msg.State_REFUSED: client.Refused,
+}
+
+var acknowledgmentWords = [...]client.Acknowledge{ledger.Request_NOW: client.Now, ledger.Request_IN_TURN: client.InTurn}
+
+// statusOf is the HTTP status that answers a submission, the first or a repeat.
+// An order that has no lane number was never acknowledged, whatever its state.
+func statusOf(o *ledger.Order) int {
+	switch {
+	case o.State == msg.State_REFUSED:
+		return http.StatusConflict
+	case o.LaneNumber == 0:
+		return http.StatusAccepted
+	}
+	return http.StatusCreated
+}
+
+// viewOrder shows an order to its own nation, without its history.
+func viewOrder(o *ledger.Order, nation int, now int64) client.Order {
+	r := o.Request
+	view := client.Order{
+		ID: r.Id, Nation: nation, Serial: o.Serial, State: stateWords[o.State], Reason: o.Reason.Word(), Advice: advise(o),
+		NotBefore: moment(r.NotBefore), NotAfter: moment(r.NotAfter), DurationS: r.DurationS, EnergyJ: r.EnergyJ, StorageMB: r.StorageMb,
+		Acknowledge: acknowledgmentWords[r.Acknowledge], IfShort: client.Refuse, Note: r.Note,
+		LaneNumber: o.LaneNumber, Mandate: o.Mandate, Borrowed: o.Borrowed, Cancelling: o.Cancelling,
+	}
+	if r.Queue {
+		view.IfShort = client.Queue
+	}
+	if r.Target != nil {
+		view.Target = &client.Point{r.Target.LonDeg, r.Target.LatDeg}
+	}
+	if o.Satellite >= 0 {
+		view.Satellite = new(int(o.Satellite))
+	}
+	if o.Start != 0 {
+		window := o.Window()
+		view.Window = &client.Window{Start: moment(window.Start), End: moment(window.End)}
+		view.Overdue = !o.State.Ended() && now > window.End+overdueAfterS
+	}
+	for _, stretch := range o.Epochs {
+		view.Epochs = append(view.Epochs, client.Stretch{LengthS: stretch.LengthS, Epoch: stretch.Epoch})
+	}
+	return view
+}
+
+// overdueAfterS is a little over one orbit. A receipt can't come down before
+// the next pass, so until then it is not late.
+const overdueAfterS = 2 * 3600
+
+func viewOrderWithHistory(o *ledger.Order, nation int, now int64) client.Order {
+	view := viewOrder(o, nation, now)
+	for i, e := range o.History {
+		event := client.Event{At: moment(e.At), State: stateWords[e.State], By: e.By, Why: eventWhys[e.Kind]}
+		if e.Pass != nil {
+			event.Pass = &client.PassRef{Station: int(e.Pass.Station), Start: moment(e.Pass.Start)}
+		}
+		switch {
+		case e.By != "":
+		case e.Pass != nil && e.State >= msg.State_ON_BOARD:
+			event.By = "the satellite"
+		default:
+			event.By = "the ledger"
+		}
+		if i == len(o.History)-1 && e.Kind == ledger.Event_CHANGED {
+			event.Why = view.Advice
+		}
+		view.History = append(view.History, event)
+	}
+	return view
+}
+
+var eventWhys = map[ledger.Event_Kind]string{
+	ledger.Event_ACKNOWLEDGED: "Its turn came, and it got its lane number.",
+	ledger.Event_CANCEL_ASKED: "A cancellation was asked for. The satellite has the last word.",
+	ledger.Event_RESTARTED:    "The satellite restarted, so the order is being sent again.",
+}
+
+// A sentence explains a reason: what went wrong, and what a new order could do about it.
+type sentence struct{ what, remedy string }
+
+var sentences = map[msg.Reason]sentence{
+	msg.Reason_NO_TIME:     {"There are not that many free seconds in a row in that range.", "Allow a wider range or a shorter duration, or set if_short to queue."},
+	msg.Reason_NO_ENERGY:   {"No hour in that range has that much energy free.", "Allow a wider range or use less energy, or set if_short to queue."},
+	msg.Reason_NO_STORAGE:  {"No hour in that range has that much storage free.", "Allow a wider range or use less storage, or set if_short to queue."},
+	msg.Reason_NO_PASS:     {"No reachable station can send it up before its window.", "Allow a later end."},
+	msg.Reason_BEHIND_LANE: {"It would run before an order that is already acknowledged on that satellite.", "Allow a later end or another satellite, and send far-off orders with acknowledge set to in_turn."},
+	msg.Reason_NOT_VISIBLE: {"No imager sees the target for that long in that range.", "The list of opportunities shows when one does."},
+	msg.Reason_REVOKED:     {"The partners have revoked the nation's mandate on that satellite.", "Use another, or ask them to grant the next mandate."},
+
+	msg.Reason_QUOTA_FELL:    {what: "It stood on quota from a partner whose deed a revocation did not honour."},
+	msg.Reason_STALE_EPOCH:   {what: "The satellite knew of a later deed for its seconds."},
+	msg.Reason_NOT_HOLDER:    {what: "The satellite did not take the nation for the holder of its seconds."},
+	msg.Reason_OVER_BUDGET:   {what: "The satellite found it beyond the nation's energy or storage for that hour."},
+	msg.Reason_OUT_OF_ORDER:  {what: "The satellite found it out of order in its lane."},
+	msg.Reason_OVERLAP:       {what: "The satellite already had another order in its window."},
+	msg.Reason_BATTERY_LOW:   {what: "The satellite's battery was too low."},
+	msg.Reason_RECORDER_FULL: {what: "The satellite's recorder was full."},
+	msg.Reason_MISSED:        {what: "Its window passed before the satellite could run it. It did not run."},
+	msg.Reason_NO_RECORD:     {what: "The satellite restarted and has no record of it. If its disk was lost the order may have run, and its data is gone."},
+	msg.Reason_MALFORMED:     {what: "The satellite could not make sense of its command."},
+}
+
+// advise puts an order's reason into words, with what would work if it was refused.
+func advise(o *ledger.Order) string {
+	if o.Reason == msg.Reason_NO_REASON {
+		return ""
+	}
+	s := sentences[o.Reason]
+	if behind := o.Advice.GetBehindOrder(); behind != "" {
+		s.what = fmt.Sprintf("It would run before order %s, which is already acknowledged on that satellite.", behind)
+	}
+	switch start := o.Advice.GetCouldStart(); {
+	case o.State == msg.State_QUEUED:
+		return s.what + " It is granted if quota comes in time."
+	case o.State != msg.State_REFUSED:
+		return s.what
+	case start != 0:
+		return fmt.Sprintf("%s It would fit with not_after at %s or later, under a new id.", s.what, moment(start+o.Request.DurationS).Format(time.RFC3339))
+	}
+	return s.what + " " + s.remedy
+}

@@ -1,0 +1,194 @@
+package web
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"accord.example/boreal/client"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/msg"
+)
+
+func (s *server) mountOrders(r *router) {
+	r.serveRaw(route{pattern: "POST /v1/orders", id: "submit-order", role: client.Task, gate: s.orderGate, tag: "orders",
+		summary: "Submit an order", more: "The same id with the same contents gets the same order, as it now stands."},
+		shape{body: client.Request{}, answers: map[int]answer{
+			http.StatusCreated:  {meaning: "Acknowledged: saved, with a window and a lane number", body: client.Order{}},
+			http.StatusAccepted: {meaning: "Saved: held with a window, or queued without one", body: client.Order{}},
+			http.StatusConflict: {meaning: "Refused for good, with the reason and what would work", body: client.Order{}},
+		}}, s.submit)
+	r.serveRaw(route{pattern: "POST /v1/batches", id: "submit-batch", role: client.Task, gate: s.batchGate, tag: "orders",
+		summary: "Submit up to 1,000 orders", more: "They are decided in turn, each by itself. After an error, send the whole batch again."},
+		shape{body: client.Batch{}, answers: map[int]answer{
+			http.StatusOK: {meaning: "One result for each order", body: client.Results{}},
+		}}, s.submitBatch)
+	serve(r, route{pattern: "GET /v1/orders", id: "list-orders", role: client.Read, gate: s.listGate, tag: "orders",
+		summary: "List the nation's orders", more: "By serial. The span applies to the window, or without one to the range asked for."}, s.listOrders)
+	serve(r, route{pattern: "GET /v1/orders/{id}", id: "get-order", role: client.Read, tag: "orders",
+		summary: "Get an order, with its history"}, s.getOrder)
+	serve(r, route{pattern: "POST /v1/orders/{id}/cancel", id: "cancel-order", role: client.Task, gate: s.orderGate, tag: "orders",
+		summary: "Cancel an order", more: "One that is sealed comes back cancelling, and may still run. One that has ended comes back as it is."}, s.cancelOrder)
+}
+
+// submit is the hot path. It decodes once, straight into the request, where
+// huma would decode twice and walk a schema.
+func (s *server) submit(w http.ResponseWriter, r *http.Request) {
+	var in client.Request
+	if wrong := readJSON(w, r, maxOrderBytes, &in); wrong != nil {
+		writeProblem(w, wrong)
+		return
+	}
+	request, wrong := checkRequest(s.charter, &in)
+	if wrong != nil {
+		writeProblem(w, wrong)
+		return
+	}
+	order, err := s.node.Submit(r.Context(), request, callerOf(r.Context()).Name)
+	if err != nil {
+		writeProblem(w, explainID(err, in.ID))
+		return
+	}
+	writeJSON(w, statusOf(order), jsonHeader, new(viewOrder(order, s.nation, s.node.Now())))
+}
+
+func (s *server) submitBatch(w http.ResponseWriter, r *http.Request) {
+	var batch struct {
+		Orders []jsontext.Value `json:"orders"`
+	}
+	wrong := readJSON(w, r, maxBodyBytes, &batch)
+	if wrong == nil && len(batch.Orders) > client.MaxBatch {
+		wrong = tooLarge.about("orders", "give at most %d in one batch", client.MaxBatch)
+	}
+	if wrong != nil {
+		writeProblem(w, wrong)
+		return
+	}
+	results := make([]client.Result, len(batch.Orders))
+	var requests []*ledger.Request
+	var places []int // of each of requests in results
+	for i, text := range batch.Orders {
+		if request, wrong := s.parseRequest(text); wrong != nil {
+			results[i] = wrong.result()
+		} else {
+			requests, places = append(requests, request), append(places, i)
+		}
+	}
+	orders, errs := s.node.SubmitAll(r.Context(), requests, callerOf(r.Context()).Name)
+	now := s.node.Now()
+	for i, order := range orders {
+		if errs[i] == nil {
+			results[places[i]] = client.Result{Status: statusOf(order), Order: new(viewOrder(order, s.nation, now))}
+			continue
+		}
+		wrong := explainID(errs[i], requests[i].Id)
+		if wrong.Status >= http.StatusTooManyRequests {
+			// Every result in an answer is final, so that a client has one thing to retry.
+			writeProblem(w, unavailable.say("%s; some of the batch may be saved, so send all of it again", wrong.Detail))
+			return
+		}
+		results[places[i]] = wrong.result()
+	}
+	writeJSON(w, http.StatusOK, jsonHeader, client.Results{Results: results})
+}
+
+func (s *server) parseRequest(text []byte) (*ledger.Request, *problem) {
+	var in client.Request
+	if wrong := decode(text, &in); wrong != nil {
+		return nil, wrong
+	}
+	return checkRequest(s.charter, &in)
+}
+
+func (p *problem) result() client.Result {
+	return client.Result{Status: p.Status, Problem: (*client.Problem)(p)}
+}
+
+// explainID is explain for a write that has an idempotency key.
+func explainID(err error, id string) *problem {
+	if errors.Is(err, ledger.ErrConflict) {
+		return idReused.about("id", "%s was used before with other contents; send those again, or choose a new id", id)
+	}
+	return explain(err)
+}
+
+type orderPath struct {
+	ID string `path:"id" maxLength:"128"`
+}
+
+func (s *server) noSuchOrder(id string) *problem {
+	return notFound.say("%s has no order %.128q: check the id and the nation", s.charter.Nations[s.nation].Name, id)
+}
+
+func (s *server) getOrder(ctx context.Context, in *orderPath) (view client.Order, err error) {
+	err = s.browse(ctx, func(archive ledger.Archive) error {
+		order := archive.Find(in.ID)
+		if order == nil {
+			return s.noSuchOrder(in.ID)
+		}
+		view = viewOrderWithHistory(order, s.nation, s.node.Now())
+		return nil
+	})
+	return view, err
+}
+
+func (s *server) cancelOrder(ctx context.Context, in *orderPath) (client.Order, error) {
+	if checkName("id", in.ID) != nil {
+		return client.Order{}, s.noSuchOrder(in.ID)
+	}
+	result, err := s.do(ctx, &ledger.Command{Does: &ledger.Command_Cancel{Cancel: in.ID}})
+	if errors.Is(err, ledger.ErrNotFound) {
+		return client.Order{}, s.noSuchOrder(in.ID)
+	} else if err != nil {
+		return client.Order{}, err
+	}
+	return viewOrderWithHistory(result.Order, s.nation, s.node.Now()), nil
+}
+
+type orderQuery struct {
+	Satellite pick `query:"satellite"`
+	StateQuery
+	SpanQuery
+	Newest  bool `query:"newest" doc:"Newest first"`
+	History bool `query:"history" doc:"With each order's history"`
+	PageQuery
+}
+
+func (s *server) listOrders(ctx context.Context, q *orderQuery) (page client.Page[client.Order], err error) {
+	states := q.states()
+	listing := ledger.Listing{
+		Backward:  q.Newest,
+		SkipEnded: states != nil && !slices.ContainsFunc(states, msg.State.Ended),
+		SkipOpen:  states != nil && slices.Min(states).Ended(),
+	}
+	from, to, wrong := q.span(0, endOfTime)
+	if wrong := cmp.Or(wrong, q.Satellite.check("satellite", len(s.charter.Satellites)), q.place(&listing.From)); wrong != nil {
+		return page, wrong
+	}
+	view := viewOrder
+	if q.History {
+		view = viewOrderWithHistory
+	}
+	err = s.browse(ctx, func(archive ledger.Archive) error {
+		looks, now := 0, s.node.Now()
+		for o := range archive.Orders(listing) {
+			if looks++; looks > maxLooks || len(page.Items) == q.Limit {
+				page.Next = cursorAt(o.Serial)
+				break
+			}
+			span := o.Window()
+			if o.Start == 0 {
+				span = o.Request.Range(o.History[0].At, s.charter.HorizonS)
+			}
+			if q.Satellite.matches(int(o.Satellite)) && (states == nil || slices.Contains(states, o.State)) && span.End > from && span.Start < to {
+				page.Items = append(page.Items, view(o, s.nation, now))
+			}
+		}
+		return nil
+	})
+	return page, err
+}

@@ -1,0 +1,105 @@
+package web
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"strings"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"accord.example/boreal/client"
+)
+
+const problemContent = "application/problem+json"
+
+// A problem is a client.Problem that huma knows how to send.
+type problem client.Problem
+
+func (p *problem) Error() string             { return p.Detail }
+func (p *problem) GetStatus() int            { return p.Status }
+func (p *problem) ContentType(string) string { return problemContent }
+
+// A kind is a sort of problem, with what the documentation says of it.
+type kind struct {
+	Code    string
+	Status  int
+	Meaning string
+}
+
+var (
+	malformed    = kind{client.CodeMalformed, 400, "The request is not what this operation reads."}
+	unauthorized = kind{client.CodeUnauthorized, 401, "There is no token, or it is not a live one of this nation's."}
+	forbidden    = kind{client.CodeForbidden, 403, "The token's role does not allow this."}
+	notFound     = kind{client.CodeNotFound, 404, "There is no such thing here."}
+	conflict     = kind{client.CodeConflict, 409, "The ledger's state does not allow this."}
+	tooLarge     = kind{client.CodeTooLarge, 413, "The body or the batch is over the limit."}
+	invalid      = kind{client.CodeInvalid, 422, "A value is missing or out of range."}
+	idReused     = kind{client.CodeIDReused, 422, "The id was used before, with other contents."}
+	overloaded   = kind{client.CodeOverloaded, 429, "Too much is in flight. Come back after Retry-After, or try another replica."}
+	internal     = kind{client.CodeInternal, 500, "A fault in the node. A write may have taken effect."}
+	unavailable  = kind{client.CodeUnavailable, 503, "This replica is not in touch with a quorum. A write may yet take effect; send it again."}
+	halted       = kind{client.CodeHalted, 503, "The nation has stopped granting, and needs an operator."}
+
+	kinds = []kind{malformed, unauthorized, forbidden, notFound, conflict, tooLarge, invalid, idReused, overloaded, internal, unavailable, halted}
+)
+
+func (k kind) say(format string, args ...any) *problem {
+	return &problem{
+		Type: "/docs#" + k.Code, Title: http.StatusText(k.Status), Status: k.Status, Code: k.Code,
+		Detail: fmt.Sprintf(format, args...),
+	}
+}
+
+// about is say for a problem with one field, whose name starts the sentence.
+func (k kind) about(field, format string, args ...any) *problem {
+	p := k.say("%s: %s", field, fmt.Sprintf(format, args...))
+	p.Field = field
+	return p
+}
+
+// Huma's own complaints take the same form as ours.
+func init() {
+	huma.DefaultArrayNullable = false
+	huma.NewError = humaProblem
+}
+
+func humaProblem(status int, message string, causes ...error) huma.StatusError {
+	k := malformed
+	for _, known := range []kind{tooLarge, invalid, internal} {
+		if known.Status == status {
+			k = known
+		}
+	}
+	p := k.say("%s", message)
+	if len(causes) > 0 {
+		if cause, ok := errors.AsType[*huma.ErrorDetail](causes[0]); ok {
+			where := cause.Location
+			_, field, _ := strings.Cut(where, ".")
+			p = k.say("%.100s: %.200s; /docs describes the request", where, cause.Message)
+			p.Field = fmt.Sprintf("%.100s", field)
+		}
+	}
+	if status != 0 {
+		p.Status, p.Title = status, http.StatusText(status)
+	}
+	return p
+}
+
+// headers has no Retry-After for an unavailable replica. The least that it can
+// say is a second, and an election is over sooner.
+func (p *problem) headers() http.Header {
+	switch p.Code {
+	case client.CodeUnauthorized:
+		return http.Header{"Www-Authenticate": {"Bearer"}}
+	case client.CodeOverloaded, client.CodeHalted:
+		return http.Header{"Retry-After": {"1"}}
+	}
+	return nil
+}
+
+func writeProblem(w http.ResponseWriter, p *problem) {
+	maps.Copy(w.Header(), p.headers())
+	writeJSON(w, p.Status, problemHeader, p)
+}

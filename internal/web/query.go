@@ -1,0 +1,108 @@
+package web
+
+import (
+	"cmp"
+	"reflect"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"accord.example/boreal/internal/msg"
+)
+
+// maxLooks bounds the records that one page goes through, however few match.
+const maxLooks = 250_000
+
+// The parameters that lists share. Huma sees only exported embedded structs.
+type (
+	// PageQuery picks a page.
+	PageQuery struct {
+		Limit  int    `query:"limit" minimum:"1" maximum:"50000" default:"100"`
+		Cursor string `query:"cursor" maxLength:"100" doc:"The next of the page before"`
+	}
+	// SpanQuery narrows a list to what touches a span of time.
+	SpanQuery struct {
+		From time.Time `query:"from"`
+		To   time.Time `query:"to"`
+	}
+	// StateQuery narrows a list of orders.
+	StateQuery struct {
+		States []string `query:"state" enum:"queued,held,accepted,sealed,on_board,executed,expired,cancelled,refused" doc:"Separated by commas"`
+	}
+)
+
+// place reads the cursor, which is the numbers of the first record to look at.
+// They stay as they are if there is none.
+func (q PageQuery) place(numbers ...*uint64) *problem {
+	if q.Cursor == "" {
+		return nil
+	}
+	parts := strings.Split(q.Cursor, ".")
+	fit := len(parts) == len(numbers)
+	for i := 0; fit && i < len(parts); i++ {
+		var err error
+		*numbers[i], err = strconv.ParseUint(parts[i], 10, 48)
+		fit = err == nil
+	}
+	if !fit {
+		return invalid.about("cursor", "give the next of this list's page before, unchanged")
+	}
+	return nil
+}
+
+func cursorAt(numbers ...uint64) string {
+	parts := make([]string, len(numbers))
+	for i, n := range numbers {
+		parts[i] = strconv.FormatUint(n, 10)
+	}
+	return strings.Join(parts, ".")
+}
+
+// span fills in what is left out: from, and then a length after it.
+func (q SpanQuery) span(defaultFrom, defaultLengthS int64) (from, to int64, wrong *problem) {
+	if wrong := cmp.Or(checkTime("from", q.From.Truncate(time.Second)), checkTime("to", q.To.Truncate(time.Second))); wrong != nil {
+		return 0, 0, wrong
+	}
+	from = cmp.Or(seconds(q.From), defaultFrom)
+	to = cmp.Or(seconds(q.To), from+defaultLengthS)
+	if to < from {
+		return 0, 0, invalid.about("to", "give a time after %s", moment(from).Format(time.RFC3339))
+	}
+	return from, to, nil
+}
+
+func (q StateQuery) states() (states []msg.State) {
+	for _, word := range q.States {
+		states = append(states, msg.State(msg.State_value[strings.ToUpper(word)]))
+	}
+	return states
+}
+
+// A pick is a parameter that names one satellite, station or nation, or by its
+// absence all of them.
+type pick struct {
+	index int
+	given bool
+}
+
+func (pick) Schema(huma.Registry) *huma.Schema { return &huma.Schema{Type: huma.TypeInteger} }
+func (p *pick) Receiver() reflect.Value        { return reflect.ValueOf(&p.index).Elem() }
+func (p *pick) OnParamSet(given bool, _ any)   { p.given = given }
+
+func (p pick) matches(index int) bool { return !p.given || p.index == index }
+
+func (p pick) check(field string, count int) *problem {
+	if !p.given {
+		return nil
+	}
+	return checkIndex(field, p.index, count)
+}
+
+func (p pick) pointer() *int {
+	if !p.given {
+		return nil
+	}
+	return &p.index
+}

@@ -1,0 +1,157 @@
+package web
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"net/http"
+	"reflect"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+
+	"accord.example/boreal/client"
+)
+
+// A route is an operation, who may use it, and which gate it goes through.
+type route struct {
+	pattern string // as for http.ServeMux
+	id      string
+	role    client.Role // empty: anyone
+	gate    *gate       // by default the one for ordinary requests
+	tag     string
+	summary string
+	more    string
+	status  int // of success; by default 200
+}
+
+// A router is where operations are served and described.
+type router struct {
+	mux    *http.ServeMux
+	api    huma.API
+	routes map[string]route // by pattern
+	admit  func(route, http.HandlerFunc) http.HandlerFunc
+}
+
+func newRouter(admit func(route, http.HandlerFunc) http.HandlerFunc) *router {
+	r := &router{mux: http.NewServeMux(), routes: map[string]route{}, admit: admit}
+	schemas := huma.NewMapRegistry("#/components/schemas/", func(t reflect.Type, hint string) string {
+		name := huma.DefaultSchemaNamer(t, hint)
+		if item, ok := strings.CutPrefix(name, "Page"); ok {
+			return item + "Page"
+		}
+		return name
+	})
+	r.api = humago.New(r, huma.Config{
+		Formats: map[string]huma.Format{"application/json": jsonFormat, "json": jsonFormat}, DefaultFormat: "application/json",
+		RejectUnknownQueryParameters: true,
+		OpenAPI: &huma.OpenAPI{
+			Info: &huma.Info{Title: "Boreal control node", Version: "1",
+				Description: "One nation's door to the fleet. Any replica answers. Times are mission time. Send a token as \"Authorization: Bearer ...\"."},
+			Tags: []*huma.Tag{{Name: "orders"}, {Name: "fleet"}, {Name: "partners"}, {Name: "lending"}, {Name: "mandates"}, {Name: "administration"}},
+			Components: &huma.Components{Schemas: schemas,
+				SecuritySchemes: map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer"}}},
+		},
+	})
+	return r
+}
+
+// HandleFunc is how huma mounts a handler. Coming through here, none can miss
+// the check of its route.
+func (r *router) HandleFunc(pattern string, handler func(http.ResponseWriter, *http.Request)) {
+	to, ok := r.routes[pattern]
+	if !ok {
+		panic("no route says who may " + pattern)
+	}
+	r.mux.HandleFunc(pattern, r.admit(to, handler))
+}
+
+func (r *router) ServeHTTP(w http.ResponseWriter, request *http.Request) { r.mux.ServeHTTP(w, request) }
+
+func (r *router) operation(to route) huma.Operation {
+	r.routes[to.pattern] = to
+	method, path, _ := strings.Cut(to.pattern, " ")
+	op := huma.Operation{
+		Method: method, Path: path, OperationID: to.id, Tags: []string{to.tag}, Summary: to.summary, Description: to.more,
+		DefaultStatus: to.status, MaxBodyBytes: maxBodyBytes,
+	}
+	if to.role != "" {
+		op.Security = []map[string][]string{{"token": {}}}
+		op.Description = strings.TrimSpace(fmt.Sprintf("%s Needs the role %s.", to.more, to.role))
+	}
+	return op
+}
+
+// serve adds an operation whose input huma reads and checks against its schema.
+func serve[In, Out any](r *router, to route, handle func(context.Context, *In) (Out, error)) {
+	type answer struct{ Body Out }
+	huma.Register(r.api, r.operation(to), func(ctx context.Context, in *In) (*answer, error) {
+		out, err := handle(ctx, in)
+		if err != nil {
+			p := explain(err)
+			return nil, huma.ErrorWithHeaders(p, p.headers())
+		}
+		return &answer{out}, nil
+	})
+}
+
+// A shape describes an operation that reads and writes for itself.
+type shape struct {
+	body       any
+	parameters []*huma.Param
+	answers    map[int]answer
+}
+
+type answer struct {
+	meaning, contentType string // by default JSON
+	body                 any
+}
+
+// serveRaw adds an operation that streams, or can't afford huma's checks.
+func (r *router) serveRaw(to route, form shape, handle http.HandlerFunc) {
+	content := func(contentType string, body any) map[string]*huma.MediaType {
+		media := &huma.MediaType{}
+		if body != nil {
+			media.Schema = r.api.OpenAPI().Components.Schemas.Schema(reflect.TypeOf(body), true, "")
+		}
+		if contentType == "" {
+			contentType = "application/json"
+		}
+		return map[string]*huma.MediaType{contentType: media}
+	}
+	op := r.operation(to)
+	op.Parameters = form.parameters
+	if form.body != nil {
+		op.RequestBody = &huma.RequestBody{Required: true, Content: content("", form.body)}
+	}
+	op.Responses = map[string]*huma.Response{"default": {Description: "Error", Content: content(problemContent, problem{})}}
+	for _, status := range slices.Sorted(maps.Keys(form.answers)) {
+		a := form.answers[status]
+		op.Responses[strconv.Itoa(status)] = &huma.Response{Description: a.meaning, Content: content(a.contentType, a.body)}
+	}
+	r.api.OpenAPI().AddOperation(&op)
+	r.HandleFunc(to.pattern, handle)
+}
+
+// unknown answers what no route does.
+func (r *router) unknown(w http.ResponseWriter, request *http.Request) {
+	var allowed []string
+	for _, method := range []string{http.MethodGet, http.MethodPost, http.MethodPut, http.MethodDelete} {
+		other := *request
+		other.Method = method
+		if _, pattern := r.mux.Handler(&other); pattern != "/" {
+			allowed = append(allowed, method)
+		}
+	}
+	if allowed == nil {
+		writeProblem(w, notFound.say("there is nothing at %.100q: /docs lists the operations", request.URL.Path))
+		return
+	}
+	p := malformed.say("use %s here, not %.20s", strings.Join(allowed, " or "), request.Method)
+	p.Status, p.Title = http.StatusMethodNotAllowed, http.StatusText(http.StatusMethodNotAllowed)
+	w.Header().Set("Allow", strings.Join(allowed, ", "))
+	writeProblem(w, p)
+}

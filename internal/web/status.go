@@ -1,0 +1,161 @@
+package web
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"accord.example/boreal/client"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/mirror"
+	"accord.example/boreal/internal/replica"
+)
+
+func (s *server) mountHealth(r *router) {
+	r.serveRaw(route{pattern: "GET /healthz", id: "health", tag: "administration", summary: "Say that the process is alive"},
+		shape{answers: map[int]answer{http.StatusOK: {meaning: "Alive, ready or not", body: client.Readiness{}}}},
+		func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, http.StatusOK, jsonHeader, s.readiness()) })
+	r.serveRaw(route{pattern: "GET /readyz", id: "readiness", tag: "administration", summary: "Say whether this replica can answer",
+		more: "A nation that has halted is ready, since it can still be read."},
+		shape{answers: map[int]answer{
+			http.StatusOK:                 {meaning: "Ready", body: client.Readiness{}},
+			http.StatusServiceUnavailable: {meaning: "Not ready, and why", body: client.Readiness{}},
+		}}, s.sayIfReady)
+
+	metrics := route{pattern: "GET /metrics", id: "metrics", tag: "administration", summary: "Give metrics to Prometheus"}
+	if !s.loopback {
+		metrics.role = client.Read
+	}
+	r.serveRaw(metrics, shape{answers: map[int]answer{http.StatusOK: {meaning: "The metrics", contentType: "text/plain"}}},
+		promhttp.HandlerFor(s.node.Metrics(), promhttp.HandlerOpts{MaxRequestsInFlight: 4}).ServeHTTP)
+}
+
+func (s *server) readiness() client.Readiness {
+	status := s.node.Status()
+	return client.Readiness{Ready: status.Ready, Leader: status.Role == replica.Leader, Waiting: status.Waiting}
+}
+
+func (s *server) sayIfReady(w http.ResponseWriter, _ *http.Request) {
+	readiness, status := s.readiness(), http.StatusOK
+	if !readiness.Ready {
+		status = http.StatusServiceUnavailable
+	}
+	writeJSON(w, status, jsonHeader, readiness)
+}
+
+func (s *server) mountPartners(r *router) {
+	serve(r, route{pattern: "GET /v1/status", id: "status", role: client.Read, tag: "partners",
+		summary: "Show the Accord as this replica sees it", more: "It needs no majority, and may lag the leader."}, s.status)
+	serve(r, route{pattern: "GET /v1/claims", id: "list-claims", role: client.Read, gate: s.listGate, tag: "partners",
+		summary: "List partners' orders", more: "By nation and serial, from this replica's mirror. The status says how fresh that is."}, s.listClaims)
+	serve(r, route{pattern: "GET /v1/claims/{nation}/{serial}", id: "get-claim", role: client.Read, tag: "partners",
+		summary: "Get one order of a partner's"}, s.getClaim)
+}
+
+func (s *server) status(ctx context.Context, _ *struct{}) (client.Status, error) {
+	now, own := s.node.Status(), s.node.Feed().Partner(s.nation)
+	status := client.Status{
+		Nation: s.nation, Name: s.charter.Nations[s.nation].Name, MissionTime: moment(s.node.Now()), Speed: s.node.Speed(),
+		Ready: now.Ready, Waiting: now.Waiting, Halted: now.Halted, AsksSent: now.AsksSent,
+		Raft: client.Raft{
+			Replica: s.node.Endpoint().Self().Index, Replicas: len(s.leaderHints), Leader: now.Leader,
+			Term: now.Term, Committed: now.Commit, Applied: now.Applied,
+		},
+		Feeds: client.Feeds{Authority: own.Authority.Position, Claims: own.Claims.Position},
+	}
+	if callerOf(ctx).Role == ledger.Token_ADMINISTER {
+		status.LabURL = s.labURL
+	}
+	for nation := range s.charter.Nations {
+		if nation != s.nation {
+			status.Partners = append(status.Partners, s.viewPartner(nation))
+		}
+	}
+	for _, i := range s.node.Feed().Incidents() {
+		status.Incidents = append(status.Incidents, client.Incident{Nation: i.Nation, Kind: i.Kind, Detail: i.Detail, Count: i.Count, Last: i.Last.UTC()})
+	}
+	// Without a ledger the replica is not ready, and has said so above.
+	_ = s.peek(func(l *ledger.Ledger) {
+		_, status.Feeds.Orders, _ = l.Counts()
+		status.Feeds.Deeds = l.LastDeed(s.nation)
+		for i, partner := range status.Partners {
+			status.Partners[i].Feeds.Deeds = l.LastDeed(partner.Nation)
+		}
+		for satellite := range s.charter.Satellites {
+			if _, live := l.Mandates().Current(s.nation, satellite); !live {
+				status.RevokedOn++
+			}
+		}
+	})
+	return status, nil
+}
+
+func (s *server) viewPartner(nation int) client.Partner {
+	heard := s.node.Feed().Partner(nation)
+	partner := client.Partner{
+		Nation: nation, Name: s.charter.Nations[nation].Name, Link: "none", AgeMs: -1,
+		Feeds: client.Feeds{
+			Authority: heard.Authority.Position, Claims: heard.Claims.Position,
+			Orders: uint64(s.node.Feed().Mirror().Counts(nation).Total()),
+		},
+	}
+	if heard.Claims.Direct {
+		partner.Link = "direct"
+	} else if heard.Claims.Reachable {
+		partner.Link = "relayed"
+	}
+	if !heard.Claims.AsOf.IsZero() {
+		partner.AgeMs = max(time.Since(heard.Claims.AsOf).Milliseconds(), 0)
+	}
+	return partner
+}
+
+type claimQuery struct {
+	Nation    pick `query:"nation"`
+	Satellite pick `query:"satellite"`
+	StateQuery
+	SpanQuery
+	PageQuery
+}
+
+func (s *server) listClaims(_ context.Context, q *claimQuery) (page client.Page[client.Claim], _ error) {
+	var nation, serial uint64
+	_, _, wrong := q.span(0, endOfTime)
+	if wrong := cmp.Or(wrong, q.Nation.check("nation", len(s.charter.Nations)), q.Satellite.check("satellite", len(s.charter.Satellites)),
+		q.place(&nation, &serial)); wrong != nil {
+		return page, wrong
+	}
+	claims, next := s.node.Feed().Mirror().Page(mirror.Query{
+		Nation: q.Nation.pointer(), Satellite: q.Satellite.pointer(), States: q.states(), From: seconds(q.From), To: seconds(q.To),
+		Start: mirror.Place{Nation: int(nation), Serial: serial}, Limit: q.Limit,
+	})
+	page.Items = make([]client.Claim, len(claims))
+	for i, claim := range claims {
+		page.Items[i] = viewClaim(claim)
+	}
+	if next != nil {
+		page.Next = cursorAt(uint64(next.Nation), next.Serial)
+	}
+	return page, nil
+}
+
+func (s *server) getClaim(_ context.Context, in *struct {
+	Nation int    `path:"nation"`
+	Serial uint64 `path:"serial"`
+}) (client.Claim, error) {
+	claim, ok := s.node.Feed().Mirror().Claim(in.Nation, in.Serial)
+	if !ok {
+		return client.Claim{}, notFound.say("this replica has seen no order %d of a partner %d; only those that were granted are published", in.Serial, in.Nation)
+	}
+	return viewClaim(mirror.Claim{Nation: in.Nation, Claim: claim}), nil
+}
+
+func viewClaim(c mirror.Claim) client.Claim {
+	return client.Claim{
+		Nation: c.Nation, Serial: c.Order, State: stateWords[c.State], Satellite: int(c.Satellite),
+		Start: moment(c.Start), DurationS: c.DurationS, EnergyJ: c.EnergyJ, StorageMB: c.StorageMb,
+	}
+}

@@ -1,0 +1,117 @@
+package web
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/go-json-experiment/json"
+
+	"accord.example/boreal/client"
+	"accord.example/boreal/internal/ledger"
+)
+
+// heartbeat lets a client tell a quiet nation from a dead replica.
+const heartbeat = 500 * time.Millisecond
+
+func (s *server) mountWatch(r *router) {
+	r.serveRaw(route{pattern: "GET /v1/watch", id: "watch", role: client.Read, gate: s.watchGate, tag: "orders",
+		summary: "Follow orders as they change", more: "The stream ends rather than skip a change. Nothing is replayed."},
+		shape{
+			parameters: []*huma.Param{
+				{Name: "id", In: "query", Schema: &huma.Schema{Type: huma.TypeString}, Description: "Only this order, starting with how it stands"},
+				{Name: "satellite", In: "query", Schema: &huma.Schema{Type: huma.TypeInteger}},
+			},
+			answers: map[int]answer{http.StatusOK: {meaning: "Server-sent events called order", contentType: "text/event-stream", body: client.Order{}}},
+		}, s.watch)
+}
+
+type watchFilter struct {
+	id        string
+	satellite pick
+}
+
+func (f watchFilter) matches(o *ledger.Order) bool {
+	return (f.id == "" || f.id == o.Request.Id) && f.satellite.matches(int(o.Satellite))
+}
+
+func (s *server) parseWatchFilter(query url.Values) (f watchFilter, _ *problem) {
+	for name, values := range query {
+		switch name {
+		case "id":
+			f.id = values[0]
+		case "satellite":
+			index, err := strconv.Atoi(values[0])
+			if err != nil {
+				return f, invalid.about(name, "give a whole number")
+			}
+			f.satellite = pick{index, true}
+		default:
+			return f, invalid.say("there is no parameter %.40q; give id or satellite", name)
+		}
+	}
+	return f, f.satellite.check("satellite", len(s.charter.Satellites))
+}
+
+func (s *server) watch(w http.ResponseWriter, r *http.Request) {
+	filter, wrong := s.parseWatchFilter(r.URL.Query())
+	if wrong != nil {
+		writeProblem(w, wrong)
+		return
+	}
+	changes := s.node.Watch(r.Context()) // before the read, so that nothing falls between the two
+	orders, err := s.watchFrom(r.Context(), filter)
+	if err != nil {
+		writeProblem(w, explain(err))
+		return
+	}
+	w.Header().Set("Content-Type", "text/event-stream")
+	w.Header().Set("Cache-Control", "no-store")
+	out := stream{w}
+	beat := time.NewTicker(heartbeat)
+	defer beat.Stop()
+	// Changes from just before the read may still come. They must not take the order back.
+	var steps int
+	for open := true; open; {
+		for _, o := range orders {
+			if !filter.matches(o) || len(o.History) < steps {
+				continue
+			}
+			if filter.id != "" {
+				steps = len(o.History)
+			}
+			data, _ := json.Marshal(viewOrderWithHistory(o, s.nation, s.node.Now()), leniently)
+			fmt.Fprintf(out, "event: order\ndata: %s\n\n", data)
+		}
+		if http.NewResponseController(w).Flush() != nil {
+			return
+		}
+		select {
+		case orders, open = <-changes:
+		case <-beat.C:
+			// A replica that has lost touch would show a nation in which nothing happens.
+			orders, open = nil, s.stillLive(r.Context()) == nil && s.node.Replica().Status().Ready
+			fmt.Fprint(out, ": alive\n\n")
+		}
+	}
+}
+
+// watchFrom returns what a stream starts with.
+func (s *server) watchFrom(ctx context.Context, filter watchFilter) (orders []*ledger.Order, err error) {
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	err = s.browse(ctx, func(archive ledger.Archive) error {
+		if filter.id == "" {
+			return nil
+		}
+		if orders = append(orders, archive.Find(filter.id)); orders[0] == nil {
+			return s.noSuchOrder(filter.id)
+		}
+		return nil
+	})
+	return orders, err
+}

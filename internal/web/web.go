@@ -1,0 +1,118 @@
+// Package web is a control node's public face: the HTTP API and its
+// documentation. The JSON is defined in package client.
+//
+// It promises that a token acts only for its own nation and within its role,
+// that a request answered with a 4xx problem has changed nothing, and that what
+// clients can make a replica hold is bounded, so none can starve its sealing.
+//
+// Every operation is a route, and comes in through admit. Another door to the
+// same ledger is one more mount method in newHandler: serve or serveRaw for what
+// needs a token, and the router's mux for what needs none.
+package web
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"golang.org/x/net/netutil"
+
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/node"
+)
+
+const (
+	// answerWithin outlasts an election. After it the client is told to try again.
+	answerWithin = 5 * time.Second
+	readWithin   = 10 * time.Second
+	writeWithin  = 30 * time.Second
+
+	maxConnections = 16_384
+)
+
+// Config is what the API needs besides its node.
+type Config struct {
+	Listen     string // host:port; by default the charter's
+	AdminToken string // the bootstrap token, if there is one
+	LabURL     string // shown to administrators, under `boreal up`
+	Log        *slog.Logger
+}
+
+type server struct {
+	node    *node.Node
+	charter *charter.Charter
+	nation  int
+	log     *slog.Logger
+	labURL  string
+
+	bootstrap *ledger.Token // nil if there is none
+	loopback  bool
+	// leaderHints holds the value of client.LeaderHeader for each replica.
+	leaderHints [][]string
+	gates
+}
+
+// Serve answers clients until ctx ends. Off loopback it speaks only TLS.
+func Serve(ctx context.Context, n *node.Node, config Config) error {
+	self := n.Endpoint().Self()
+	replicas := n.Charter().Nations[self.Nation].Replicas
+	address := cmp.Or(config.Listen, replicas[self.Index].API)
+	if address == "" {
+		return errors.New("the charter gives this replica no API address; add one, or pass --api-listen")
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return fmt.Errorf("the API can't listen: %w; stop what holds the port, or choose another", err)
+	}
+	defer listener.Close()
+
+	s := &server{
+		node: n, charter: n.Charter(), nation: self.Nation, log: config.Log, labURL: config.LabURL,
+		bootstrap: bootstrapToken(config.AdminToken), loopback: listener.Addr().(*net.TCPAddr).IP.IsLoopback(),
+		leaderHints: make([][]string, len(replicas)), gates: newGates(),
+	}
+	for i, replica := range replicas {
+		if i != self.Index && replica.API != "" {
+			s.leaderHints[i] = []string{replica.API}
+		}
+	}
+	handler, err := s.newHandler()
+	if err != nil {
+		return err
+	}
+	listener = netutil.LimitListener(listener, maxConnections)
+	if !s.loopback {
+		listener = tls.NewListener(listener, n.Endpoint().APITLS())
+	}
+	door := &http.Server{
+		Handler: handler, ReadTimeout: readWithin, WriteTimeout: writeWithin, IdleTimeout: time.Minute, MaxHeaderBytes: 16 << 10,
+		ErrorLog: slog.NewLogLogger(config.Log.Handler(), slog.LevelWarn),
+	}
+	// Clients take a broken connection to another replica at once, so there is nothing to drain.
+	defer context.AfterFunc(ctx, func() { door.Close() })()
+	if err := door.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+func (s *server) newHandler() (http.Handler, error) {
+	r := newRouter(s.admit)
+	s.mountOrders(r)
+	s.mountWatch(r)
+	s.mountFleet(r)
+	s.mountPartners(r)
+	s.mountLending(r)
+	s.mountMandates(r)
+	s.mountAdministration(r)
+	s.mountHealth(r)
+	r.mux.HandleFunc("/", r.unknown)
+	return r, serveDocs(r.mux, r.api.OpenAPI())
+}
