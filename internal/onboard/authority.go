@@ -118,7 +118,7 @@ func (c *Computer) vet(d *escrow.Deed, held []*escrow.Deed) error {
 	// Two nations could otherwise spend one share in turn, and drain the battery
 	// that a third is counting on.
 	left := escrow.Minus(c.book.Balance(d.Satellite, d.Hour, d.ID.Giver), c.used(d.ID.Giver, d.Hour).spent)
-	if d.Budget.EnergyJ > max(left.EnergyJ, 0) || d.Budget.StorageMB > max(left.StorageMB, 0) {
+	if !escrow.Covers(escrow.NotNegative(left), d.Budget) {
 		return escrow.ErrUnfunded
 	}
 	return nil

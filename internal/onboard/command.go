@@ -201,7 +201,7 @@ func (c *Computer) checkAuthority(o *order) msg.Reason {
 // affords reports whether the owner's balance covers o on top of what is used.
 func (c *Computer) affords(o *order, used charter.Budget) bool {
 	left := escrow.Minus(c.book.Balance(c.config.Satellite, o.hour(), o.Nation), used)
-	return escrow.Covers(charter.Budget{EnergyJ: max(left.EnergyJ, 0), StorageMB: max(left.StorageMB, 0)}, o.Budget)
+	return escrow.Covers(escrow.NotNegative(left), o.Budget)
 }
 
 func (c *Computer) overlaps(o *order) bool {
