@@ -150,6 +150,9 @@ func (l *Logbook) label(tx *bbolt.Tx) error {
 // then appends lines to the log. After an error the commit may or may not have
 // happened: close the logbook and open it again.
 func (l *Logbook) Commit(changes map[string][]byte, lines []byte) error {
+	if l.db == nil {
+		return fs.ErrClosed
+	}
 	if l.log == nil {
 		lines = nil
 	}
