@@ -95,7 +95,7 @@ func (s *Satellite) Listen() (net.Listener, error) { return s.endpoint.Listen(""
 
 // Run flies until ctx ends, and then closes the listener and the disk.
 func (s *Satellite) Run(ctx context.Context, listener net.Listener) error {
-	server := s.endpoint.NewServer(grpc.MaxRecvMsgSize(msg.MaxSegmentBytes+envelopeBytes))
+	server := s.endpoint.NewServer(grpc.MaxRecvMsgSize(msg.MaxSegmentBytes + envelopeBytes))
 	wire.RegisterSatelliteServer(server, s)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {

@@ -1,0 +1,91 @@
+package satellite
+
+import (
+	"context"
+	"errors"
+	"net"
+	"testing"
+	"time"
+
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/onboard"
+)
+
+// The tests of a satellite's radio are in package station, where it has someone to talk to.
+
+func launch(t *testing.T) (*Satellite, *charter.Keyring) {
+	c, keys, err := charter.Reference(charter.Size{Nations: 3, Stations: 3, Satellites: 6})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s, err := Open(Config{
+		Charter: c, Key: keys.Satellites[0], Clock: clock.Fixed(clock.Setting{Mission: c.Start}),
+		DataDir: t.TempDir(), LogDir: t.TempDir(), Found: true,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s, keys
+}
+
+// expectSafeMode checks that all three nations are hailed, as only a new boot does.
+func expectSafeMode(t *testing.T, reports []onboard.Report) {
+	t.Helper()
+	if len(reports) != 3 {
+		t.Fatalf("%d nations were hailed", len(reports))
+	}
+	for _, signed := range reports {
+		report := new(msg.Report)
+		if err := report.UnmarshalVT(signed.Signed.Body); err != nil || report.Boot == onboard.Launch || len(report.Receipts) > 0 {
+			t.Errorf("the satellite says %v (%v)", report, err)
+		}
+	}
+}
+
+func TestAFailingDiskConfirmsNothingAndThenReboots(t *testing.T) {
+	s, keys := launch(t)
+	if err := s.disk.Close(); err != nil {
+		t.Fatal(err)
+	}
+	tombstone := msg.Accord(s.config.Charter.Fingerprint()).Sign(keys.Nations[0], &msg.Segment{
+		Mandate: 1, Commands: []*msg.Command{{Order: 1, Mandate: 1, Start: s.clock.Now() + 600, DurationS: 1, Cancel: true}},
+	})
+	for range 2 {
+		reports, err := s.step(func(c *onboard.Computer, m onboard.Moment) onboard.Output { return c.Receive(m, tombstone) })
+		if len(reports) > 0 || !errors.Is(err, errDiskFailed) {
+			t.Fatalf("it sent %d reports, with error %v", len(reports), err)
+		}
+	}
+
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, stop := context.WithTimeout(t.Context(), 20*time.Second)
+	ended := make(chan error)
+	go func() { ended <- s.Run(ctx, listener) }()
+	var reports []onboard.Report
+	for polls := time.Tick(10 * time.Millisecond); reports == nil && ctx.Err() == nil; <-polls {
+		reports, _ = s.step((*onboard.Computer).Hail)
+	}
+	if stop(); <-ended != nil {
+		t.Error("the satellite didn't stop cleanly")
+	}
+	expectSafeMode(t, reports)
+}
+
+func TestFoundIsIgnoredOnADiskThatHasFlown(t *testing.T) {
+	first, _ := launch(t)
+	if err := first.disk.Close(); err != nil {
+		t.Fatal(err)
+	}
+	again, err := Open(first.config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer again.disk.Close()
+	reports, _ := again.step((*onboard.Computer).Hail)
+	expectSafeMode(t, reports)
+}

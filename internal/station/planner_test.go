@@ -1,0 +1,181 @@
+package station
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/wire"
+)
+
+// The contact carries 400,000 bytes: 200,000 for nation 0, and 100,000 each for the others.
+const start, cutoff, end = 3000, 2910, 3100
+
+var timetable = &msg.Timetable{Contacts: []*msg.Contact{{Start: start, End: end}}}
+
+func draftCharter(t testing.TB) *charter.Charter {
+	c, err := charter.Draft(charter.Size{Nations: 3, Stations: 3, Satellites: 6, Shares: []int64{2, 1, 1}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return c
+}
+
+func scheduled(t *testing.T) *Planner {
+	p := NewPlanner(draftCharter(t), 0, 0, nil)
+	expect(t, p.Timetable(0, timetable), nil)
+	return p
+}
+
+func booking(version uint64, bytes int) *wire.Booking {
+	return &wire.Booking{ContactStart: start, Version: version, Segment: &msg.Signed{Body: make([]byte, bytes)}}
+}
+
+func expect(t *testing.T, got, want error) {
+	t.Helper()
+	if !errors.Is(got, want) {
+		t.Fatalf("got %v, want %v", got, want)
+	}
+}
+
+// expectSealed takes each plan as nation/version for what is in it, then "late" if it is.
+func expectSealed(t *testing.T, p *Planner, now int64, want string) {
+	t.Helper()
+	var got [][]string
+	for _, plan := range p.Seal(now) {
+		var words []string
+		for _, b := range plan.In {
+			words = append(words, fmt.Sprintf("%d/%d", b.Nation, b.Version))
+		}
+		if plan.Late {
+			words = append(words, "late")
+		}
+		got = append(got, words)
+	}
+	if fmt.Sprint(got) != want {
+		t.Fatalf("at %d it sealed %v, want %s", now, got, want)
+	}
+}
+
+func TestTheCutoffSealsTheNewestVersionsAndWaitsForNobody(t *testing.T) {
+	p := NewPlanner(draftCharter(t), 0, 0, nil)
+	expect(t, p.Book(0, 1, booking(2, 100)), nil)
+	expect(t, p.Timetable(0, timetable), nil)
+	expect(t, p.Book(0, 1, booking(1, 100)), nil)
+	expect(t, p.Book(0, 0, booking(1, 100)), nil)
+	expect(t, p.Book(0, 0, booking(7, 200)), nil)
+	if next, _ := p.Next(); next != cutoff {
+		t.Fatalf("the next cutoff is %d, want %d", next, cutoff)
+	}
+	expectSealed(t, p, cutoff-1, "[]")
+	expectSealed(t, p, cutoff, "[[1/2 0/7]]")
+	expect(t, p.Book(cutoff, 2, booking(1, 100)), ErrTooLate)
+	expect(t, p.Timetable(cutoff, timetable), nil)
+	expectSealed(t, p, start, "[]")
+}
+
+func TestLeftoversGoToTheLeastGreedy(t *testing.T) {
+	p := scheduled(t)
+	expect(t, p.Book(0, 1, booking(1, 190_000)), nil)
+	expect(t, p.Book(0, 0, booking(1, 210_000)), nil)
+	expect(t, p.Book(0, 2, booking(1, 1000)), nil)
+	expectSealed(t, p, cutoff, "[[2/1 0/1]]")
+
+	// Each may reply with its share of the 189,000 bytes that are left.
+	reply := func(now int64, nation, bytes int) error {
+		return p.Reply(now, timetable.Contacts[0], nation, booking(0, bytes).Segment)
+	}
+	expect(t, reply(start-1, 1, 1), ErrNoContact)
+	expect(t, reply(start, 1, 47_250), nil)
+	expect(t, reply(start, 1, 1), ErrNoRoom)
+	expect(t, reply(start, 2, 47_250), nil)
+}
+
+func TestAShareIsSafeFromOtherOwners(t *testing.T) {
+	c := draftCharter(t)
+	rapid.Check(t, func(t *rapid.T) {
+		bookings := map[int]*wire.Booking{}
+		for nation := range 3 {
+			bookings[nation] = booking(1, 1000*rapid.IntRange(1, 450).Draw(t, "kilobytes"))
+		}
+		plan := deal(c, timetable.Contacts[0], bookings)
+		var total int64
+		for _, b := range plan.In {
+			total += b.bytes()
+		}
+		fitsShare := func(b Booked) bool { return b.bytes() <= 100_000*c.Nations[b.Nation].Share }
+		if total > 400_000 || len(plan.In)+len(plan.Out) != 3 || slices.ContainsFunc(plan.Out, fitsShare) {
+			t.Fatalf("%d bytes go up in %d segments, and %d are left out", total, len(plan.In), len(plan.Out))
+		}
+	})
+}
+
+func TestAFloodOfBookingsFillsOnlyItsOwnersRoom(t *testing.T) {
+	p := scheduled(t)
+	for i := range int64(maxBookings + 1) {
+		b := booking(1, 1)
+		b.ContactStart = end + i
+		if err := p.Book(0, 1, b); (i == maxBookings) != errors.Is(err, ErrNoRoom) {
+			t.Fatalf("booking %d: %v", i, err)
+		}
+	}
+	expect(t, p.Book(0, 2, booking(1, 100)), nil)
+	expectSealed(t, p, cutoff, "[[2/1]]")
+	if p.Seal(24 * hourS); len(p.slots) != 0 || p.waiting[1] != (load{}) {
+		t.Errorf("a day later it still has %d slots, and nation 1 has %v", len(p.slots), p.waiting[1])
+	}
+}
+
+func TestAStationThatWasDownSealsLate(t *testing.T) {
+	before := scheduled(t)
+	expect(t, before.Book(0, 1, booking(1, 100)), nil)
+	disk := before.Unsaved()
+
+	kept := NewPlanner(before.charter, 0, start, disk)
+	kept.Excuse(start)
+	expectSealed(t, kept, start, "[[1/1 late]]")
+	expect(t, kept.Book(start, 2, booking(1, 200)), nil)
+	expectSealed(t, kept, start, "[[1/1 2/1 late]]")
+
+	empty := NewPlanner(before.charter, 0, start, nil)
+	expect(t, empty.Timetable(start, timetable), nil)
+	expectSealed(t, empty, start, "[[late]]")
+	expect(t, empty.Book(start, 1, booking(1, 100)), nil)
+	expectSealed(t, empty, start, "[[1/1 late]]")
+
+	old := NewPlanner(before.charter, 0, 24*hourS, disk)
+	maps.Copy(disk, old.Unsaved())
+	if maps.DeleteFunc(disk, func(_ string, value []byte) bool { return value == nil }); len(disk) != 0 {
+		t.Errorf("%d records that are of no use stay on the disk", len(disk))
+	}
+}
+
+// FuzzOwner checks that nothing which nation 1 sends, or the disk holds in its
+// name, keeps nation 2 out of a plan.
+func FuzzOwner(f *testing.F) {
+	c := draftCharter(f)
+	f.Add(msg.Encode(booking(1, 10)), msg.Encode(timetable))
+	f.Add(msg.Encode(&wire.Booking{Satellite: -1, ContactStart: -1 << 63}), msg.Encode(&msg.Contact{Start: -1 << 63, End: 1<<63 - 1}))
+	f.Fuzz(func(t *testing.T, first, second []byte) {
+		p := NewPlanner(c, 0, 0, map[string][]byte{bookingPrefix + "1/": first, "contact/": second})
+		b, other := new(wire.Booking), new(msg.Timetable)
+		if b.UnmarshalVT(first) == nil {
+			_ = p.Book(0, 1, b)
+		}
+		if other.UnmarshalVT(second) == nil {
+			_ = p.Timetable(0, other)
+		}
+		expect(t, p.Timetable(0, timetable), nil)
+		expect(t, p.Book(0, 2, booking(1, 100_000)), nil)
+		plans := p.Seal(cutoff)
+		if len(plans) != 1 || !slices.ContainsFunc(describe(plans[0].In), func(s LoggedSegment) bool { return s.Nation == 2 }) {
+			t.Fatalf("nation 2 is not in %v", plans)
+		}
+	})
+}

@@ -1,0 +1,225 @@
+package station_test
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/station"
+	"accord.example/boreal/internal/wire"
+)
+
+func (r *rig) expectToRun(command *msg.Command) onboard.Entry {
+	r.t.Helper()
+	r.setTime(command.Start)
+	r.await("the order to run", false, func() bool { return len(r.onBoard(onboard.Executed)) > 0 })
+	ran := r.onBoard(onboard.Executed)
+	if len(ran) != 1 || ran[0].Command.Order != command.Order || ran[0].At != command.Start {
+		r.t.Fatalf("the satellite ran %+v", ran)
+	}
+	return ran[0]
+}
+
+func TestABurstGoesUpAtTheBitRateWithItsTargetsHidden(t *testing.T) {
+	r := newRig(t)
+	r.startStation(r.clock)
+	r.startSatellite(true)
+	o := r.attach(0, r.commands(0, 1000))
+	segment := r.segment(0, onboard.Launch, o.commands)
+	point := &msg.Point{LonDeg: 25.123456, LatDeg: 71.654321}
+	segment.Targets = must(msg.SealTargets(r.charter.Satellites[r.contact.Satellite].SealKey,
+		&msg.Targets{Targets: []*msg.Target{{Order: 1, Point: point}}}))
+	o.schedule()
+	o.book(segment)
+	if bytes.Contains(r.stationDisk(), binary.LittleEndian.AppendUint64(nil, math.Float64bits(point.LonDeg))) {
+		t.Error("the station can read the target")
+	}
+
+	r.setTime(r.contact.Start - r.charter.CutoffS)
+	r.await("the plan", false, func() bool { return len(r.atStation(station.Sealed)) > 0 })
+	if sealed := r.atStation(station.Sealed)[0]; sealed.Late || len(sealed.Plan) != 1 || len(sealed.Plan[0].Orders) != 1000 {
+		t.Fatalf("the station sealed %+v", sealed)
+	}
+	r.setTime(r.contact.Start)
+	r.await("the receipts", true, func() bool { return o.told(msg.State_ON_BOARD, 1000) })
+	if tookS, leastS := r.onBoard(onboard.Loaded)[0].At-r.contact.Start, int64(segment.SizeVT())*8/r.charter.UplinkBitS; tookS < leastS {
+		t.Errorf("the segment went up in %d s, and needs %d", tookS, leastS)
+	}
+
+	r.setTime(r.contact.End - 1)
+	r.await("the end of the pass", false, func() bool { return len(r.atStation(station.Passed)) > 0 })
+	if pass := r.atStation(station.Passed)[0].Pass; pass.Links != 1 || pass.Reports != 2 || pass.Error != "" {
+		t.Errorf("the pass went %+v", pass)
+	}
+	if ran := r.expectToRun(o.commands[0]); *ran.Command.Target != [2]float64{point.LonDeg, point.LatDeg} {
+		t.Errorf("the satellite pointed at %v", ran.Command.Target)
+	}
+}
+
+func TestAStationThatRestartsKeepsAnAbsentOwnersBooking(t *testing.T) {
+	r := newRig(t)
+	stop := r.startStation(r.clock)
+	r.startSatellite(true)
+	host, guest := r.attach(0, nil), r.attach(1, r.commands(1, 1))
+	host.schedule()
+	host.book(r.segment(0, onboard.Launch, nil))
+	guest.book(r.segment(1, onboard.Launch, guest.commands))
+	stop()
+
+	r.setTime(r.contact.Start + 30)
+	r.startStation(r.clock)
+	r.await("the order to load", true, func() bool { return len(r.onBoard(onboard.Loaded)) > 0 })
+	r.expectToRun(guest.commands[0])
+}
+
+func TestSafeModeEndsWithinTheContactInWhichTheSatelliteRestarts(t *testing.T) {
+	for name, damage := range map[string]func(path string) error{
+		"kept disk":    func(string) error { return nil },
+		"empty disk":   os.Remove,
+		"corrupt disk": func(path string) error { return os.WriteFile(path, bytes.Repeat([]byte("garbage!"), 4096), 0o600) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.startStation(r.clock)
+			stop := r.startSatellite(true)
+			o := r.attach(0, r.commands(0, 1))
+			r.attach(2, nil)
+			o.schedule()
+			o.book(r.segment(0, onboard.Launch, o.commands))
+			r.setTime(r.contact.Start)
+			r.await("the receipt", true, func() bool { return o.told(msg.State_ON_BOARD, 1) })
+
+			stop()
+			if err := damage(must(filepath.Glob(filepath.Join(r.satelliteDir(), "*.db")))[0]); err != nil {
+				t.Fatal(err)
+			}
+			r.startSatellite(false)
+			r.await("safe mode to end", true, func() bool { return len(r.onBoard(onboard.OwnerResumed)) == 2 })
+			if ran := r.expectToRun(o.commands[0]); ran.Boot == onboard.Launch {
+				t.Error("the satellite took no new boot id")
+			}
+		})
+	}
+}
+
+func TestAStationWithAWrongClockGoesByTheOwners(t *testing.T) {
+	r := newRig(t)
+	wrong := r.clock.Setting()
+	wrong.SkewS = -3600
+	r.startStation(clock.Fixed(wrong))
+	o := r.attach(1, nil)
+	r.attach(2, nil)
+	r.await("the station to set its clock", false, func() bool {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		return o.stationTime == r.clock.Now()
+	})
+}
+
+func TestOnlyItsOwnNationSchedulesAStation(t *testing.T) {
+	r := newRig(t)
+	r.startStation(r.clock)
+	guest := r.attach(1, nil)
+	guest.schedule()
+	guest.book(r.segment(1, onboard.Launch, nil))
+	if bytes.Contains(r.stationDisk(), []byte("contact/")) {
+		t.Error("the station took a partner's timetable")
+	}
+
+	conn := r.dial(wire.Identity{Role: wire.Station, Index: 1}, r.keys.Stations[1], wire.Identity{Role: wire.Station})
+	if _, err := must(wire.NewStationClient(conn).Attach(t.Context())).Recv(); status.Code(err) != codes.PermissionDenied {
+		t.Errorf("a station that posed as its nation got %v", err)
+	}
+}
+
+// link plays a dishonest station 0, or whoever holds the key.
+func (r *rig) link(from wire.Identity, key []byte, contact *msg.Contact) wire.Satellite_PassClient {
+	stream := must(wire.NewSatelliteClient(r.dial(from, key, r.satelliteID())).Pass(r.t.Context()))
+	_ = stream.Send(&wire.Uplink{About: &wire.Uplink_Contact{Contact: contact}, MissionMs: contact.Start * 1000})
+	return stream
+}
+
+func TestASatelliteSpeaksOnlyToAStationInContact(t *testing.T) {
+	r := newRig(t)
+	r.startSatellite(false) // in safe mode it has something to say
+	station0, now := wire.Identity{Role: wire.Station}, r.clock.Now()
+	for name, test := range map[string]struct {
+		from    wire.Identity
+		key     []byte
+		contact *msg.Contact
+		want    codes.Code
+	}{
+		"a control node":  {wire.Identity{Role: wire.Replica}, r.keys.Replicas[0][0], r.contact, codes.PermissionDenied},
+		"another station": {wire.Identity{Role: wire.Station, Index: 1}, r.keys.Stations[1], r.contact, codes.InvalidArgument},
+		"out of view":     {station0, r.keys.Stations[0], &msg.Contact{Satellite: r.contact.Satellite, Start: now, End: r.contact.End}, codes.InvalidArgument},
+		"too early":       {station0, r.keys.Stations[0], r.contact, codes.FailedPrecondition},
+	} {
+		if _, err := r.link(test.from, test.key, test.contact).Recv(); status.Code(err) != test.want {
+			t.Errorf("%s: got %v, want %v", name, err, test.want)
+		}
+	}
+	r.setTime(r.contact.Start)
+	if _, err := r.link(station0, r.keys.Stations[0], r.contact).Recv(); err != nil {
+		t.Errorf("in contact: %v", err)
+	}
+}
+
+func TestAStationCanNeitherForgeNorHurry(t *testing.T) {
+	r := newRig(t)
+	r.startSatellite(true)
+	r.setTime(r.contact.Start)
+	segment := r.segment(0, onboard.Launch, r.commands(0, 1000))
+	genuine := r.accord.Sign(r.keys.Nations[0], segment)
+	segment.Commands[0].Cancel = true
+	altered := &msg.Signed{Body: msg.Encode(segment), Signature: genuine.Signature}
+
+	stream := r.link(wire.Identity{Role: wire.Station}, r.keys.Stations[0], r.contact)
+	segments := []*msg.Signed{altered, r.accord.Sign(r.keys.Stations[0], segment), genuine}
+	for _, s := range segments {
+		if err := stream.Send(&wire.Uplink{About: &wire.Uplink_Segment{Segment: s}}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	r.await("the genuine segment", true, func() bool { return len(r.onBoard(onboard.Loaded)) == 1000 })
+	if rejected := r.onBoard(onboard.Rejected); len(rejected) != 2 || len(r.onBoard(onboard.Cancelled)) != 0 {
+		t.Errorf("the satellite rejected %+v", rejected)
+	}
+	leastS := int64(len(segments)*genuine.WireBytes()) * 8 / r.charter.UplinkBitS
+	if tookS := r.onBoard(onboard.Loaded)[0].At - r.contact.Start; tookS < leastS {
+		t.Errorf("the segments went up in %d s, and need %d", tookS, leastS)
+	}
+}
+
+func TestASatelliteRunsOnTimeThroughAJumpInItsClock(t *testing.T) {
+	r := newRig(t)
+	r.startSatellite(true)
+	r.setTime(r.contact.Start)
+	commands := r.commands(0, 300)[299:]
+	stream := r.link(wire.Identity{Role: wire.Station}, r.keys.Stations[0], r.contact)
+	_ = stream.Send(&wire.Uplink{About: &wire.Uplink_Segment{Segment: r.accord.Sign(r.keys.Nations[0], r.segment(0, onboard.Launch, commands))}})
+	r.await("the order to load", true, func() bool { return len(r.onBoard(onboard.Loaded)) > 0 })
+
+	running := clock.Setting{Mission: time.Unix(r.clock.Now(), 0), Wall: time.Now(), Speed: 600}
+	r.clock.Set(running)
+	for err := error(nil); err == nil; { // it has taken up the new speed by the time that it signs off
+		_, err = stream.Recv()
+	}
+	skewed := running
+	skewed.SkewS = 24 * 3600
+	r.clock.Set(skewed)
+	r.await("the window", false, func() bool { return len(slices.Concat(r.onBoard(onboard.Executed), r.onBoard(onboard.Expired))) > 0 })
+	if ran := r.onBoard(onboard.Executed); len(ran) != 1 || running.At(time.UnixMilli(ran[0].WallMs+1)).Unix() < commands[0].Start {
+		t.Errorf("the order ran early or not at all: %+v", ran)
+	}
+}
