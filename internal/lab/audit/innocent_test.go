@@ -1,0 +1,85 @@
+package audit
+
+import (
+	"net/http"
+	"testing"
+
+	"accord.example/boreal/internal/lab/record"
+	"accord.example/boreal/internal/onboard"
+)
+
+// Each of these looks like a violation, and is none.
+var innocent = map[string]func(*scene){
+	"nothing more":                         func(*scene) {},
+	"an order is still ahead":              func(sc *scene) { sc.own(9000, sec) },
+	"a request that timed out took effect": func(sc *scene) { sc.own(2000, sec).fails(0).run() },
+	"a request that timed out did not":     func(sc *scene) { sc.own(2000, sec).fails(http.StatusServiceUnavailable).vanishes() },
+	"a receipt has had no contact yet":     func(sc *scene) { sc.own(5500, sec).run().becomes(record.OnBoard, "") },
+	"a receipt waits for a dead satellite": func(sc *scene) {
+		sc.own(2000, sec).run().becomes(record.OnBoard, "")
+		sc.fault(record.Fault{Do: record.Kill, Satellites: []int{0}, From: 40 * sec, To: 100 * sec})
+	},
+	"a cancellation comes too late": func(sc *scene) { sc.own(2000, sec).exchange(record.Cancel, 30*sec).run() },
+	"a cancelled order's quota and place in the lane are used again": func(sc *scene) {
+		sc.draft(0, 0, sc.dealt(0, 0, 9000)).with(energy(84_000)).submit(sec).cancel(5 * sec)
+		sc.own(8000, 5*sec)
+		sc.own(9000, 6*sec)
+	},
+	"a cancelled order's seconds are lent": func(sc *scene) { sc.lend(0, 1, sc.own(9000, sec).cancel(2*sec).Start, 1, 0) },
+	"a wiped satellite has no record of what ran": func(sc *scene) {
+		sc.own(2000, sec).run().logs(onboard.Expired, "no_record", 50*sec).becomes(record.Expired, "no_record")
+		sc.fault(record.Fault{Do: record.Wipe, Satellites: []int{0}, From: 40 * sec, To: 41 * sec})
+	},
+	"a late receipt corrects no_record": func(sc *scene) {
+		sc.own(2000, sec).run().becomes(record.Expired, "no_record").exchange(record.Read, 50*sec).becomes(record.Executed, "")
+		sc.fault(record.Fault{Do: record.Wipe, Satellites: []int{0}, From: 40 * sec, To: 41 * sec})
+	},
+	"borrowed seconds run": func(sc *scene) { sc.borrow(sec).run() },
+	"energy is lent on by a nation that comes earlier in the lists": func(sc *scene) {
+		sc.lend(2, 0, sc.dealt(0, 2, 9000), 1, 84_000)
+		sc.lend(0, 1, sc.dealt(0, 2, 9000), 2, 168_000)
+		sc.draft(1, 0, sc.dealt(0, 2, 9000)).with(energy(252_000)).submit(sec)
+	},
+	"orders sent together are acknowledged either way": func(sc *scene) {
+		first, second := sc.draft(0, 0, sc.dealt(0, 0, 9000)), sc.draft(0, 0, sc.dealt(0, 0, 9500))
+		second.submit(sec)
+		first.submit(sec + 5e6)
+	},
+	"a cut-off nation grants and runs under a revoked mandate": func(sc *scene) {
+		sc.cut(0, 5*sec, 60*sec)
+		sc.revoke(0, 10*sec)
+		sc.own(3000, 30*sec).run()
+		sc.own(9000, 65*sec).becomes(record.Expired, "revoked")
+	},
+	"a cut-off nation refuses what it has lent, or what is behind its lane": func(sc *scene) {
+		sc.cut(0, 5*sec, 60*sec)
+		sc.lend(0, 1, sc.dealt(0, 0, 20000), 1, 84_000)
+		sc.draft(0, 0, sc.dealt(0, 0, 20000)).refuse(10 * sec)
+		sc.own(9000, 11*sec)
+		sc.draft(0, 0, sc.dealt(0, 0, 8000)).refuse(12 * sec)
+	},
+	"news takes 9 s from a link's return": func(sc *scene) {
+		sc.cut(0, 5*sec, 50*sec)
+		sc.sight(sc.own(9000, 6*sec), 1, 59*sec, false)
+		sc.mirroring(5*sec, 59*sec)
+	},
+	"a nation that lost its ledger lost orders, and granted for a moment": func(sc *scene) {
+		lostLedger(sc)
+		sc.own(9000, 10*sec).vanishes()
+		sc.own(9000, 24*sec)
+	},
+}
+
+func TestTheInnocentGoFree(t *testing.T) {
+	for name, play := range innocent {
+		t.Run(name, func(t *testing.T) {
+			sc := newScene(t)
+			play(sc)
+			for _, f := range sc.audit(t).Findings {
+				for _, example := range f.Examples {
+					t.Errorf("%s: %s", f.Check, example)
+				}
+			}
+		})
+	}
+}

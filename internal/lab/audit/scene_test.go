@@ -1,0 +1,235 @@
+package audit
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/lab/record"
+	"accord.example/boreal/internal/onboard"
+)
+
+const sec = time.Second
+
+// A scene is a record made by hand. It starts as a blameless run of three
+// nations that lasts 100 wall seconds, or 6,000 s of mission time. Each
+// satellite passes over each nation's station every 1,200 s.
+type scene struct {
+	*record.Record
+	serials, lanes, deeds [3]uint64
+}
+
+func newScene(t testing.TB) *scene {
+	t.Helper()
+	c, keys, err := charter.Reference(charter.Size{Nations: 3, Stations: 3, Satellites: 6})
+	if err == nil {
+		err = keys.SignAll(c)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	began := c.Start.Unix()
+	sc := &scene{Record: &record.Record{Charter: c, Run: record.Run{
+		BeganUnixMs: 1e12, Began: began, Speed: 60, RoundTrip: 80 * time.Millisecond, ScoreTo: 100 * sec, Ended: 100 * sec, Read: 101 * sec,
+	}}}
+	for satellite := range c.Satellites {
+		sc.log(satellite, 0, onboard.Entry{Event: onboard.Booted, Disk: "launch"})
+		for i := range int64(18) {
+			start := began + 500 + 400*i
+			sc.Contacts = append(sc.Contacts, record.Contact{Station: int(i % 3), Satellite: satellite, Start: start, End: start + 300})
+		}
+	}
+	for nation := range 3 {
+		o := sc.order(nation, 5, sc.dealt(5, nation, 2000), 1*sec).run()
+		sc.sight(o, (nation+1)%3, 2*sec, true)
+	}
+	return sc
+}
+
+// dealt is the start of the first whole block of a nation's from a time on.
+func (sc *scene) dealt(satellite, nation int, from int64) int64 {
+	from += sc.Run.Began
+	for block := range sc.Charter.Dealt(satellite, nation, from, from+3600) {
+		if block.Start > from {
+			return block.Start
+		}
+	}
+	panic("the nation has no block in a whole hour")
+}
+
+func (sc *scene) log(satellite int, at time.Duration, entry onboard.Entry) *onboard.Entry {
+	entry.Satellite, entry.At, entry.WallMs = satellite, sc.Run.Mission(at), sc.Run.BeganUnixMs+at.Milliseconds()
+	sc.SatelliteLog = append(sc.SatelliteLog, entry)
+	return &sc.SatelliteLog[len(sc.SatelliteLog)-1]
+}
+
+func (sc *scene) fault(f record.Fault) { sc.Faults = append(sc.Faults, f) }
+
+func (sc *scene) cut(nation int, from, to time.Duration) {
+	sc.fault(record.Fault{Do: record.Cut, Nations: []int{nation}, From: from, To: to})
+}
+
+// An actor is an order in a scene, as it stands now.
+type actor struct {
+	sc *scene
+	record.Order
+	request *record.Request
+	final   int // its place in the final list
+	epoch   uint32
+}
+
+// draft is an order of 4 s that has not been sent yet.
+func (sc *scene) draft(nation, satellite int, start int64) *actor {
+	sc.serials[nation]++
+	sc.lanes[nation]++
+	return &actor{sc: sc, final: -1, Order: record.Order{
+		Nation: nation, ID: fmt.Sprint("o", sc.serials[nation]), Serial: sc.serials[nation], State: record.Accepted, LaneNumber: sc.lanes[nation],
+		Grant: record.Grant{Satellite: satellite, Start: start, DurationS: 4, EnergyJ: 800, StorageMB: 400},
+	}}
+}
+
+func (sc *scene) order(nation, satellite int, start int64, at time.Duration) *actor {
+	return sc.draft(nation, satellite, start).submit(at)
+}
+
+// own sends an order of nation 0 for its own seconds on satellite 0.
+func (sc *scene) own(from int64, at time.Duration) *actor {
+	return sc.order(0, 0, sc.dealt(0, 0, from), at)
+}
+
+func (a *actor) with(change func(*actor)) *actor {
+	change(a)
+	return a
+}
+
+func (a *actor) submit(at time.Duration) *actor {
+	if a.request == nil {
+		a.request = &record.Request{
+			Satellite: new(a.Satellite), NotBefore: a.Start - 100, NotAfter: a.Start + 100,
+			DurationS: a.DurationS, EnergyJ: a.EnergyJ, StorageMB: a.StorageMB,
+		}
+	}
+	return a.exchange(record.Submit, at)
+}
+
+// refuse sends the order, and has it refused.
+func (a *actor) refuse(at time.Duration) *actor {
+	a.submit(at)
+	a.Grant, a.LaneNumber = record.Grant{}, 0
+	*a.answer().Order = a.becomes(record.Refused, "no_time").Order
+	return a
+}
+
+// exchange is answered after 10 ms with the order as it stands.
+func (a *actor) exchange(verb record.Verb, at time.Duration) *actor {
+	x := record.Exchange{Verb: verb, Nation: a.Nation, ID: a.ID, Due: at, Sent: at, Answered: at + 10*time.Millisecond, Status: http.StatusOK, Order: new(a.Order)}
+	if verb == record.Submit {
+		x.Request = a.request
+	}
+	a.sc.Exchanges = append(a.sc.Exchanges, x)
+	return a.becomes(a.State, a.Reason)
+}
+
+func (a *actor) answer() *record.Exchange { return &a.sc.Exchanges[len(a.sc.Exchanges)-1] }
+
+// fails makes the last exchange end with a status and no order.
+func (a *actor) fails(status int) *actor {
+	a.answer().Status, a.answer().Order = status, nil
+	return a
+}
+
+func (a *actor) becomes(state record.State, reason string) *actor {
+	a.State, a.Reason = state, reason
+	if a.final < 0 {
+		a.final = len(a.sc.Orders)
+		a.sc.Orders = append(a.sc.Orders, a.Order)
+	}
+	a.sc.Orders[a.final] = a.Order
+	return a
+}
+
+func (a *actor) vanishes() { a.sc.Orders = slices.Delete(a.sc.Orders, a.final, a.final+1) }
+
+func (a *actor) cancel(at time.Duration) *actor {
+	return a.becomes(record.Cancelled, "").exchange(record.Cancel, at)
+}
+
+func (a *actor) logs(event onboard.Event, reason string, at time.Duration) *actor {
+	command := &onboard.LoggedCommand{Order: a.Serial, LaneNumber: a.LaneNumber, Start: a.Start, DurationS: a.DurationS, EnergyJ: a.EnergyJ, StorageMB: a.StorageMB}
+	if a.epoch > 0 {
+		command.Epochs = []onboard.LoggedSeconds{{Start: a.Start, LengthS: a.DurationS, Epoch: a.epoch}}
+	}
+	a.sc.log(a.Satellite, at, onboard.Entry{Event: event, Nation: a.Nation, Mandate: a.Mandate, Command: command, Reason: reason})
+	return a
+}
+
+func (a *actor) run() *actor {
+	return a.logs(onboard.Executed, "", a.sc.Run.Wall(a.Start)).becomes(record.Executed, "")
+}
+
+func (sc *scene) sight(a *actor, observer int, at time.Duration, shown bool) {
+	sighting := record.Sighting{Observer: observer, Owner: a.Nation, Serial: a.Serial, Sent: at, Answered: at + time.Millisecond}
+	if shown {
+		sighting.Shown = &record.Claim{Serial: a.Serial, State: a.State, Grant: a.Grant}
+	}
+	sc.Sightings = append(sc.Sightings, sighting)
+}
+
+// lend moves 4 s of satellite 0 and some energy, and has both ends list the deed.
+func (sc *scene) lend(giver, receiver int, start int64, epoch uint32, energyJ int64) {
+	sc.deeds[giver]++
+	for _, by := range []int{giver, receiver} {
+		sc.Deeds = append(sc.Deeds, record.Deed{
+			ListedBy: by, Giver: giver, Number: sc.deeds[giver], Receiver: receiver, Hour: start / 3600,
+			Time: []record.Seconds{{Start: start, LengthS: 4, Epoch: epoch}}, EnergyJ: energyJ,
+		})
+	}
+}
+
+// borrow has nation 1 lend seconds to nation 0, which grants them.
+func (sc *scene) borrow(at time.Duration) *actor {
+	start := sc.dealt(0, 1, 3000)
+	sc.lend(1, 0, start, 1, 0)
+	return sc.order(0, 0, start, at).with(func(a *actor) { a.epoch = 1 })
+}
+
+// revoke has both partners vote against a nation and see the motion carried.
+func (sc *scene) revoke(nation int, at time.Duration) {
+	motion, voters := record.Motion{Revokes: true, Nation: nation}, []int{(nation + 1) % 3, (nation + 2) % 3}
+	for _, voter := range voters {
+		sc.Votes = append(sc.Votes, record.Vote{Motion: motion, Voter: voter, Sent: at})
+		sc.Certificates = append(sc.Certificates, record.Certificate{Motion: motion, Holder: voter, Seen: at + sec, Voters: voters})
+	}
+}
+
+// pulses adds one a second of a nation's replica 0, which leads.
+func (sc *scene) pulses(nation int, fill func(at time.Duration, p *record.Pulse)) {
+	for at := time.Duration(0); at <= sc.Run.Read; at += sec {
+		p := record.Pulse{Nation: nation, Sent: at, Answered: at, Ready: true, Leader: true, Claims: make([]uint64, 3)}
+		fill(at, &p)
+		sc.Pulses = append(sc.Pulses, p)
+	}
+}
+
+// mirroring has nation 0 publish an entry a second, which nation 1 has at once
+// except between two times.
+func (sc *scene) mirroring(stallsFrom, stallsTo time.Duration) {
+	sc.pulses(0, func(at time.Duration, p *record.Pulse) { p.Claims[0] = uint64(at / sec) })
+	sc.pulses(1, func(at time.Duration, p *record.Pulse) {
+		if p.Claims[0] = uint64(at / sec); stallsFrom < at && at < stallsTo {
+			p.Claims[0] = uint64(stallsFrom / sec)
+		}
+	})
+}
+
+func (sc *scene) audit(t testing.TB) *Verdict {
+	t.Helper()
+	v, err := Audit(sc.Record)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return v
+}
