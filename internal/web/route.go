@@ -45,6 +45,7 @@ func newRouter(admit func(route, http.HandlerFunc) http.HandlerFunc) *router {
 		}
 		return name
 	})
+	schemas.RegisterTypeAlias(reflect.TypeFor[problem](), reflect.TypeFor[client.Problem]())
 	r.api = humago.New(r, huma.Config{
 		Formats: map[string]huma.Format{"application/json": jsonFormat, "json": jsonFormat}, DefaultFormat: "application/json",
 		RejectUnknownQueryParameters: true,
