@@ -162,6 +162,7 @@ func createDisk(files vfs.FS, dir string, logger *slog.Logger, fill func(*pebble
 func (s stores) createState(fill func(*pebble.DB) (position, error)) (name string, at position, err error) {
 	name, options := newStateName(), s.stateOptions()
 	options.DisableWAL, options.CacheSize = true, 8<<20
+	options.EventListener.WriteStallBegin = nil // a copy is meant to go as fast as the disk lets it
 	err = s.create(name, options, func(db *pebble.DB) (err error) {
 		at, err = fill(db)
 		return err

@@ -118,6 +118,19 @@ func TestOnlyReplicaWithAFullDiskStops(t *testing.T) {
 	})
 }
 
+// The fuse hides a failed write from Pebble. It must not hide it from the log's caller.
+func TestLogReportsAFailedWrite(t *testing.T) {
+	withGroup(t, 1, func(g *group) {
+		resume := g.pause(0)
+		g.at(0).full.Store(true)
+		if err := g.at(0).disk.log.save(&raftpb.Message{Term: new(uint64(9))}); !errors.Is(err, syscall.ENOSPC) {
+			g.Errorf("got %v", err)
+		}
+		resume()
+		_ = g.awaitFailure(0)
+	})
+}
+
 func TestOpenRefusesWhatItCannotMend(t *testing.T) {
 	withGroup(t, 1, func(g *group) {
 		refused := func(want string, options ...func(*Config)) {

@@ -53,7 +53,7 @@ func (l *loop) forgetTallies() {
 	}
 	switch l.node.BasicStatus().RaftState {
 	case raft.StateCandidate:
-		_ = l.node.Campaign() // never fails
+		_ = l.node.Campaign() // starts over; never fails
 	case raft.StateLeader:
 		// Raft has no call that lowers what a follower is known to hold, but it knows nothing of a member that was just
 		// added. Between the two changes nothing new can commit: a majority of the rest is a majority of all.

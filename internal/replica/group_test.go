@@ -29,6 +29,7 @@ type counters struct {
 	mu    sync.RWMutex
 	db    *pebble.DB
 	loads int
+	slow  atomic.Bool
 }
 
 func (c *counters) Load(db *pebble.DB) error {
@@ -46,6 +47,9 @@ func (c *counters) Unload() {
 }
 
 func (c *counters) Apply(b *pebble.Batch, proposals [][]byte) ([]any, error) {
+	if c.slow.Load() {
+		pass(2 * time.Second)
+	}
 	results := make([]any, len(proposals))
 	for i, proposal := range proposals {
 		name, padding, _ := bytes.Cut(proposal, []byte(" "))
@@ -270,7 +274,7 @@ func (g *group) pause(member int) (resume func()) {
 }
 
 // pass lets virtual time go by.
-func pass(d time.Duration) { <-time.After(d) }
+func pass(d time.Duration) { time.Sleep(d) }
 
 func (g *group) await(what string, holds func() bool) {
 	g.Helper()

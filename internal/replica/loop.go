@@ -43,6 +43,7 @@ type loop struct {
 	ready     bool
 	abdicate  context.CancelFunc // nil unless leading
 	leaving   bool               // Run's context has ended
+	copying   bool               // a snapshot is arriving
 	installed string             // the last state folder that Raft took as a snapshot
 
 	now          int
@@ -212,7 +213,8 @@ func (l *loop) observe() {
 		l.doubtProposals()
 	}
 	l.checkCaughtUp()
-	l.ready = l.settled && !l.leaving && l.view.Lead != raft.None &&
+	farBehind := l.copying && l.view.RaftState != raft.StateLeader
+	l.ready = l.settled && !l.leaving && !farBehind && l.view.Lead != raft.None &&
 		l.applied.term == l.view.GetTerm() && l.applied.index >= l.appliedFloor
 	if l.ready {
 		l.readyAt, l.vouched = l.now, false
@@ -274,6 +276,8 @@ func (l *loop) publish() {
 		status.Waiting = "it is shutting down"
 	case l.node == nil:
 		status.Waiting = l.unheard
+	case l.copying:
+		status.Waiting = "it is copying a snapshot from the leader"
 	case l.view.Lead == raft.None && !l.settled:
 		status.Waiting = "its disk is behind, and it can't reach a leader that has what is missing"
 	case l.view.Lead == raft.None:

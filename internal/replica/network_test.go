@@ -107,6 +107,7 @@ func (n *network) carry(from, to int, source io.Reader, sink io.WriteCloser) {
 			}
 			n.mu.Unlock()
 			_, _ = sink.Write(p.data) // a dead receiver just loses it
+			pass(time.Microsecond)    // a backlog arrives packet by packet
 		}
 	}()
 }

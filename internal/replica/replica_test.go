@@ -152,6 +152,51 @@ func TestPausedLeaderGivesNoStaleRead(t *testing.T) {
 	})
 }
 
+func TestSlowMachineDelaysOnlyItsOwnReads(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		leader, others := g.cast()
+		term := g.at(leader).Status().Term
+		g.at(leader).machine.slow.Store(true)
+		began := time.Now()
+		g.add(others[0], "orders", 1)
+		g.expect("orders", 1, others...)
+		if waited := time.Since(began); waited > 50*time.Millisecond {
+			g.Errorf("the others waited %v", waited)
+		}
+		g.expect("orders", 1, leader)
+		if now := g.at(leader).Status().Term; now != term {
+			g.Errorf("the term went from %d to %d", term, now)
+		}
+	})
+}
+
+// A proposal is held up on its way to the leader, is sent again to the next, and then finds the first leading again.
+func TestProposalThatWasSentTwiceIsAppliedOnce(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		a, others := g.cast()
+		b, c := others[0], others[1]
+		transfer := func(from, to int) {
+			l := g.at(from).loop
+			_ = l.post(g.Context(), func() { l.node.TransferLeader(raftID(to)) })
+			g.await("the lead has passed", func() bool { return g.at(to).Status().Role == Leader })
+		}
+		g.network.set(c, a, true)
+		var proposing sync.WaitGroup
+		proposing.Go(func() {
+			if got, err := g.at(c).add("orders"); got != 1 || err != nil {
+				g.Errorf("got %d, %v", got, err)
+			}
+		})
+		synctest.Wait()
+		transfer(a, b)
+		proposing.Wait()
+		transfer(b, a)
+		g.network.heal()
+		pass(time.Second)
+		g.expect("orders", 1, a, b, c)
+	})
+}
+
 func TestSnapshotCatchesUpUnderLoad(t *testing.T) {
 	withGroup(t, 3, func(g *group) {
 		leader, others := g.cast()

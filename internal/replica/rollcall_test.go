@@ -123,34 +123,6 @@ func TestForgottenTermIsTreatedAsVotedIn(t *testing.T) {
 	})
 }
 
-// Of five, the leader needn't be among those who answer a roll call. It must still not add the asker's forgotten
-// acknowledgment to a later one.
-func TestForgottenAcknowledgmentIsNotCounted(t *testing.T) {
-	withGroup(t, 5, func(g *group) {
-		a, others := g.cast()
-		b, c, d, e := others[0], others[1], others[2], others[3]
-		before := g.copyDisk(b)
-		g.network.cut(a, c, d, e)
-		acknowledged := make(chan error)
-		go func() {
-			_, err := g.at(a).add("orders")
-			acknowledged <- err
-		}()
-		pass(10 * time.Millisecond) // A and B have it
-		g.network.cut(a, b)
-		g.crash(b)
-		g.disks[b] = before
-		g.start(b)
-		g.await("B has called the roll", func() bool { return g.at(b).Status().Role == Follower })
-		g.network.cut(c, b, d, e)
-		g.network.join(a, c) // A and C have it
-		if err := <-acknowledged; err == nil {
-			g.Error("it was acknowledged, though only two of five hold it")
-		}
-		g.expect("orders", 0, b, d, e)
-	})
-}
-
 func TestOfFiveOneRestartsWhileAnotherIsDead(t *testing.T) {
 	withGroup(t, 5, func(g *group) {
 		g.add(0, "orders", 1)

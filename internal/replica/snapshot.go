@@ -101,6 +101,14 @@ func (s service) Install(stream replicapb.Replica_InstallServer) error {
 		return status.Error(codes.Unavailable, "another snapshot is arriving, or the replica has stopped")
 	}
 	defer d.receiving.Unlock()
+	wanted, err := ask(ctx, s.r, func() bool { return s.r.loop.beginSnapshot(first.Term) })
+	if err != nil {
+		return err
+	}
+	if !wanted {
+		return status.Error(codes.Unavailable, "the replica is still calling the roll, or knows of a later leader")
+	}
+	defer s.r.post(context.Background(), func() { s.r.loop.copying = false }) // moot if it has stopped
 
 	// Recv can't be interrupted, but a pipe can.
 	reader, writer := io.Pipe()
@@ -145,11 +153,14 @@ func (s service) copyChunks(to *io.PipeWriter, stream replicapb.Replica_InstallS
 	}
 }
 
+// beginSnapshot says whether a snapshot from the leader of a term is worth copying.
+func (l *loop) beginSnapshot(term uint64) bool {
+	l.copying = l.node != nil && term >= l.view.GetTerm()
+	return l.copying
+}
+
 // offerSnapshot says whether Raft took a snapshot that has arrived.
 func (l *loop) offerSnapshot(offer *raftpb.Message) bool {
-	if l.node == nil {
-		return false
-	}
 	_ = l.node.Step(offer) // only proposals can fail
 	l.flush()
 	return l.installed == string(offer.Snapshot.Data)
