@@ -27,8 +27,6 @@ type deed struct {
 	arrivedAfter time.Duration // its receiver can't have had it any sooner
 }
 
-func (d *deed) id() deedID { return deedID{d.Giver, d.Mandate, d.Number} }
-
 // An hour is one hour of one satellite after all its deeds, as they were signed.
 // Revocations don't enter: a debit stands even if its credit falls.
 type hour struct {
