@@ -1,0 +1,96 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/node"
+	"accord.example/boreal/internal/web"
+)
+
+func init() { root.AddCommand(nodeCommand()) }
+
+// nodeFiles are the flags of a replica that name something to be read first.
+type nodeFiles struct{ charter, nation, key, nationKey, clock, adminToken string }
+
+func nodeCommand() *cobra.Command {
+	var config node.Config
+	var api web.Config
+	var files nodeFiles
+	cmd := &cobra.Command{
+		Use:   "node",
+		Short: "Run one replica of a nation's control node",
+		Long: `A control node takes a nation's orders, keeps its quota and sends its commands to
+the stations. Run each of the charter's replicas on a machine of its own, with
+--found the very first time and never again. A replica with an empty or old disk
+catches up from the others by itself.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if config.Clock, err = clock.Open(cmd.Context(), files.clock); err != nil {
+				return err
+			}
+			if err := files.read(&config, &api); err != nil {
+				return err
+			}
+			config.Log = slog.With("nation", config.Nation, "replica", config.Replica)
+			api.Log = config.Log
+			n, err := node.Open(config)
+			if err != nil {
+				return err
+			}
+			both, ctx := errgroup.WithContext(cmd.Context())
+			both.Go(func() error { return n.Run(ctx) })
+			both.Go(func() error { return web.Serve(ctx, n, api) })
+			return both.Wait()
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&files.charter, "charter", "", "the signed charter `file`")
+	flags.StringVar(&files.nation, "nation", "", "this nation's `number` or name")
+	flags.IntVar(&config.Replica, "replica", 0, "which of the nation's replicas this is, from 0")
+	flags.StringVar(&files.key, "key", "", "this replica's private key `file`")
+	flags.StringVar(&files.nationKey, "nation-key", "", "the nation's private key `file`")
+	flags.StringVar(&config.MandateKeys, "mandate-keys", "", "a `folder` of *.key files, for mandates that were granted with a new key")
+	flags.StringVar(&config.Dir, "data", "", "the `folder` for its state")
+	flags.StringVar(&files.adminToken, "admin-token-file", "", "a `file` with a first token, with which to make the others")
+	flags.BoolVar(&config.Found, "found", false, "found the nation's ledger: only at the very first start")
+	flags.BoolVar(&config.Vouch, "vouch", false, "start without hearing from every other replica, on your word that this disk is current")
+	flags.DurationVar(&config.ElectionTimeout, "election-timeout", 0, "the silence after which a leader is replaced (default 300ms)")
+	flags.StringVar(&config.Listen, "listen", "", "the `host:port` for other processes (default the charter's)")
+	flags.StringVar(&api.Listen, "api-listen", "", "the `host:port` for clients (default the charter's)")
+	flags.StringVar(&config.Proxy, "proxy", "", "an HTTP CONNECT proxy's `host:port`, through which to reach other nations")
+	flags.StringVar(&files.clock, "clock", "", "a trial's clock `file` (default UTC)")
+	flags.StringVar(&api.LabURL, "lab", "", "the `URL` of a trial's controls, for the console")
+	for _, flag := range []string{"charter", "nation", "key", "nation-key", "data"} {
+		cobra.CheckErr(cmd.MarkFlagRequired(flag))
+	}
+	return cmd
+}
+
+func (f nodeFiles) read(config *node.Config, api *web.Config) (err error) {
+	if config.Charter, err = charter.Load(f.charter); err != nil {
+		return err
+	}
+	if config.Nation, err = config.Charter.FindNation(f.nation); err != nil {
+		return err
+	}
+	if config.Key, err = charter.LoadKey(f.key); err != nil {
+		return err
+	}
+	if config.NationKey, err = charter.LoadKey(f.nationKey); err != nil || f.adminToken == "" {
+		return err
+	}
+	token, err := os.ReadFile(f.adminToken)
+	if err != nil {
+		return fmt.Errorf("reading the first token: %w", err)
+	}
+	api.AdminToken = strings.TrimSpace(string(token))
+	return nil
+}
