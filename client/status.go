@@ -23,7 +23,6 @@ type Status struct {
 	Partners  []Partner  `json:"partners"`
 	AsksSent  uint64     `json:"asks_sent" doc:"By this replica since it started, one for each partner asked"`
 	Incidents []Incident `json:"incidents,omitempty"`
-	LabURL    string     `json:"lab_url,omitempty" doc:"Where the lab's controls are, under boreal up"`
 }
 
 // Raft is one replica's view of its nation's group.

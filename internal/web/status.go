@@ -55,7 +55,7 @@ func (s *server) mountPartners(r *router) {
 		summary: "Get one order of a partner's"}, s.getClaim)
 }
 
-func (s *server) status(ctx context.Context, _ *struct{}) (client.Status, error) {
+func (s *server) status(context.Context, *struct{}) (client.Status, error) {
 	now, own := s.node.Status(), s.node.Feed().Partner(s.nation)
 	status := client.Status{
 		Nation: s.nation, Name: s.charter.Nations[s.nation].Name, MissionTime: moment(s.node.Now()), Speed: s.node.Speed(),
@@ -65,9 +65,6 @@ func (s *server) status(ctx context.Context, _ *struct{}) (client.Status, error)
 			Term: now.Term, Committed: now.Commit, Applied: now.Applied,
 		},
 		Feeds: client.Feeds{Authority: own.Authority.Position, Claims: own.Claims.Position},
-	}
-	if callerOf(ctx).Role == ledger.Token_ADMINISTER {
-		status.LabURL = s.labURL
 	}
 	for nation := range s.charter.Nations {
 		if nation != s.nation {

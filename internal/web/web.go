@@ -41,7 +41,7 @@ const (
 type Config struct {
 	Listen     string // host:port; by default the charter's
 	AdminToken string // the bootstrap token, if there is one
-	LabURL     string // shown to administrators, under `boreal up`
+	LabURL     string // under `boreal up`: where the console's controls go
 	Log        *slog.Logger
 }
 
@@ -61,9 +61,7 @@ type server struct {
 
 // Serve answers clients until ctx ends. Off loopback it speaks only TLS.
 func Serve(ctx context.Context, n *node.Node, config Config) error {
-	self := n.Endpoint().Self()
-	replicas := n.Charter().Nations[self.Nation].Replicas
-	address := cmp.Or(config.Listen, replicas[self.Index].API)
+	address := cmp.Or(config.Listen, n.Charter().Nations[n.Nation()].Replicas[n.Endpoint().Self().Index].API)
 	if address == "" {
 		return errors.New("the charter gives this replica no API address; add one, or pass --api-listen")
 	}
@@ -73,16 +71,7 @@ func Serve(ctx context.Context, n *node.Node, config Config) error {
 	}
 	defer listener.Close()
 
-	s := &server{
-		node: n, charter: n.Charter(), nation: self.Nation, log: config.Log, labURL: config.LabURL,
-		bootstrap: bootstrapToken(config.AdminToken), loopback: listener.Addr().(*net.TCPAddr).IP.IsLoopback(),
-		leaderHints: make([][]string, len(replicas)), gates: newGates(),
-	}
-	for i, replica := range replicas {
-		if i != self.Index && replica.API != "" {
-			s.leaderHints[i] = []string{replica.API}
-		}
-	}
+	s := newServer(n, config, listener.Addr().(*net.TCPAddr).IP.IsLoopback())
 	handler, err := s.newHandler()
 	if err != nil {
 		return err
@@ -103,6 +92,21 @@ func Serve(ctx context.Context, n *node.Node, config Config) error {
 	return nil
 }
 
+func newServer(n *node.Node, config Config, loopback bool) *server {
+	s := &server{
+		node: n, charter: n.Charter(), nation: n.Nation(), log: config.Log, labURL: config.LabURL,
+		bootstrap: bootstrapToken(config.AdminToken), loopback: loopback, gates: newGates(),
+	}
+	for i, replica := range s.charter.Nations[s.nation].Replicas {
+		var hint []string
+		if i != n.Endpoint().Self().Index && replica.API != "" {
+			hint = []string{replica.API}
+		}
+		s.leaderHints = append(s.leaderHints, hint)
+	}
+	return s
+}
+
 func (s *server) newHandler() (http.Handler, error) {
 	r := newRouter(s.admit)
 	s.mountOrders(r)
@@ -113,6 +117,8 @@ func (s *server) newHandler() (http.Handler, error) {
 	s.mountMandates(r)
 	s.mountAdministration(r)
 	s.mountHealth(r)
+	s.mountConsole(r)
+	s.mountSTAPI(r)
 	r.mux.HandleFunc("/", r.unknown)
 	return r, serveDocs(r.mux, r.api.OpenAPI())
 }

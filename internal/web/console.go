@@ -1,0 +1,107 @@
+package web
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"maps"
+	"math"
+	"net/http"
+	"slices"
+
+	"accord.example/boreal/client"
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/web/console"
+)
+
+const (
+	// Four minutes are 15 degrees of an orbit. Between points that close, a
+	// great circle is off by less than a pixel.
+	trackStepS  = 240
+	trackPoints = 26
+
+	maxLoanDeeds = 20_000
+)
+
+// mountConsole adds the console, the two summaries that spare it long lists,
+// and as much of the lab as it shows.
+func (s *server) mountConsole(r *router) {
+	r.mux.HandleFunc("GET "+console.Path, console.Handler)
+	serve(r, route{pattern: "GET /v1/tracks", id: "get-tracks", role: client.Read, gate: s.listGate, tag: "fleet",
+		summary: "Give the fleet's ground tracks for the next 100 minutes"}, s.getTracks)
+	serve(r, route{pattern: "GET /v1/loans", id: "get-loans", role: client.Read, gate: s.listGate, tag: "lending",
+		summary: "Sum up who has lent what to whom, for this hour and later", more: "Deeds that a revocation did not honour are left out."}, s.getLoans)
+	if s.labURL == "" {
+		return
+	}
+	for control, method := range map[string]string{"status": "GET", "cut": "POST", "heal": "POST", "crisis": "POST"} {
+		r.mux.HandleFunc(method+" /v1/lab/"+control, s.admit(route{role: client.Administer, gate: s.listGate}, s.askLab(control)))
+	}
+}
+
+func (s *server) getTracks(context.Context, *struct{}) (client.Tracks, error) {
+	// Starting a step early serves a page whose clock is a little behind ours.
+	from := s.node.Now() - trackStepS
+	tracks := client.Tracks{From: moment(from), StepS: trackStepS, Satellites: make([][]client.Point, len(s.charter.Satellites))}
+	for satellite := range tracks.Satellites {
+		for step := range int64(trackPoints + 1) {
+			at, err := s.node.Sky().Position(satellite, from+step*trackStepS)
+			if err != nil {
+				break // its orbit has decayed
+			}
+			tracks.Satellites[satellite] = append(tracks.Satellites[satellite], client.Point{math.Round(at.LonDeg*100) / 100, math.Round(at.LatDeg*100) / 100})
+		}
+	}
+	return tracks, nil
+}
+
+func (s *server) getLoans(ctx context.Context, _ *struct{}) (view client.Loans, err error) {
+	page, err := s.listDeeds(ctx, &deedQuery{PageQuery: PageQuery{Limit: maxLoanDeeds, Cursor: cursorAt(uint64(s.node.Now()/escrow.HourS), 0, 0)}})
+	loans := map[[2]int]client.Loan{}
+	for _, d := range page.Items {
+		if d.Fallen {
+			continue
+		}
+		loan := loans[[2]int{d.Giver, d.Receiver}]
+		loan.Giver, loan.Receiver = d.Giver, d.Receiver
+		loan.Deeds++
+		loan.Seconds += d.Seconds
+		loan.EnergyJ += d.EnergyJ
+		loan.StorageMB += d.StorageMB
+		if d.InTransit {
+			loan.InTransit++
+		}
+		loans[[2]int{d.Giver, d.Receiver}] = loan
+	}
+	view.Loans = slices.SortedFunc(maps.Values(loans), func(a, b client.Loan) int { return cmp.Or(a.Giver-b.Giver, a.Receiver-b.Receiver) })
+	view.Partial = page.Next != ""
+	return view, err
+}
+
+// askLab passes a request on to the lab. Its URL can also kill processes, so
+// the browser never learns it.
+func (s *server) askLab(control string) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		request, err := http.NewRequestWithContext(r.Context(), r.Method, s.labURL+"/"+control, http.MaxBytesReader(w, r.Body, maxOrderBytes))
+		var response *http.Response
+		if err == nil {
+			request.ContentLength = r.ContentLength
+			response, err = http.DefaultClient.Do(request)
+		}
+		if err != nil {
+			writeProblem(w, unavailable.say("the lab does not answer")) // err quotes the URL
+			return
+		}
+		defer response.Body.Close()
+		body, _ := io.ReadAll(io.LimitReader(response.Body, maxBodyBytes)) // if it is cut short, it won't parse
+		var answer map[string]any
+		switch wrong := decode(body, &answer); {
+		case wrong != nil:
+			writeProblem(w, unavailable.say("the lab's answer makes no sense"))
+		case response.StatusCode != http.StatusOK:
+			writeProblem(w, conflict.say("%v", answer["error"]))
+		default:
+			writeJSON(w, http.StatusOK, jsonHeader, answer)
+		}
+	}
+}

@@ -1,0 +1,98 @@
+// The Accord: who is reachable and how fresh, who has lent what, mandates and votes.
+
+import { get, list, poll, post } from './api.js';
+import { field, form, h, panel, select, show, svg, table } from './dom.js';
+import { linkTo, live, mayAdminister, nations, partner, tick } from './live.js';
+import { badge, count, energy, length, nationName, nationTag, plural, sentence, storage, time, tint, together } from './words.js';
+
+export const title = 'Accord';
+
+export function open(root, _, signal) {
+  const [partners, lending, votes, trail] = [1, 2, 3, 4].map(() => h('div.scroll'));
+  const group = h('span.readout'), lent = h('span.readout'), complaint = h('p.wrong', { role: 'alert' });
+  let mandates = [];
+
+  const hurry = poll(signal, 2000, async () => {
+    const [motions, acts, fresh] = await Promise.all([list('motions'), list('audit', { limit: 30 }), list('mandates')]);
+    mandates = fresh;
+    show(votes, motionList(motions, motion => cast(`motions/${motion.id}/votes`, {}, `Vote to ${purpose(motion)}?`)));
+    show(trail, trailTable(acts));
+  });
+  poll(signal, 3000, async () => {
+    const { loans, partial } = await get('loans');
+    const sum = name => count(loans.reduce((total, loan) => total + loan[name], 0));
+    show(lending, loanTable(loans));
+    show(lent, `${partial ? 'the first ' : ''}${sum('deeds')} deeds for this hour and later, ${sum('in_transit')} in transit`);
+  });
+
+  async function cast(path, body, question) {
+    if (!confirm(`${question} A vote can’t be taken back.`)) return;
+    show(complaint, await post(path, body).then(() => '', problem => sentence(problem.message)));
+    hurry();
+  }
+  const proposal = mayAdminister() && form('tools', ({ kind, nation, reason }) =>
+    cast('motions', { kind, nation: +nation, reason }, `Propose to ${kind} a mandate of ${nationName(+nation)}’s on every satellite, and vote for it?`),
+  field('Motion', select({ name: 'kind' }, [['revoke', 'revoke'], ['grant', 'grant next']])),
+  field('for', select({ name: 'nation', required: true }, [['', 'nation…'], ...nations().map(n => [n, nationName(n)])])),
+  h('input', { name: 'reason', placeholder: 'Reason', 'aria-label': 'Reason', maxlength: 128, autocomplete: 'off' }), h('button', 'Propose'));
+
+  root.append(panel('partners', 'Nations', partners, group), panel('votes', 'Motions', [votes, complaint, proposal]),
+    panel('lending', 'Who has lent what', lending, lent), panel('trail', 'Audit trail', trail));
+  tick(signal, 500, () => {
+    const { replica, replicas, leader, term } = live.status.raft;
+    show(group, `seen from replica ${replica} of ${replicas}; ${leader < 0 ? 'no leader' : `replica ${leader} leads`} in term ${term}; ${plural(live.status.asks_sent, 'ask')} sent`);
+    show(partners, nationTable(mandates));
+  });
+}
+
+function nationTable(mandates) {
+  const links = { self: badge('self', 'this nation'), direct: badge('own', 'direct'), relayed: badge('borrow', 'relayed'), none: badge('lost', 'out of reach') };
+  const peak = Math.max(5, ...live.rates.flat());
+  return table(['Nation', 'Link', '#Last heard', '#Stations', 'Mandate', '#Deeds given', '#Orders', 'New orders, last minute'], nations().map(nation => {
+    const { feeds, age_ms: ageMs } = partner(nation) ?? live.status;
+    const stations = live.stations.filter(station => station.nation === nation), reachable = stations.filter(station => station.reachable).length;
+    const age = ageMs == null ? '–' : ageMs < 0 ? 'never' : ageMs < 10000 ? `${(ageMs / 1000).toFixed(1)} s ago` : `${length(ageMs / 1000)} ago`;
+    return h('tr', h('td', nationTag(nation)), h('td', links[linkTo(nation)].cloneNode(true)),
+      h('td.number.age', { class: linkTo(nation) === 'none' && 'wrong' }, age),
+      h('td.number', { class: reachable < stations.length && 'wrong' }, `${reachable} / ${stations.length}`),
+      h('td', mandates.filter(mandate => mandate.nation === nation).map(({ mandate, revoked, satellites }) =>
+        badge(revoked ? 'lost' : 'self', `${mandate} ${revoked ? 'revoked' : 'in force'}${satellites ? ` on ${satellites.length}` : ''}`))),
+      h('td.number', count(feeds.deeds)), h('td.number', count(feeds.orders)), h('td', spark(nation, peak)));
+  }), '');
+}
+
+function spark(nation, peak) {
+  const rates = live.rates[nation] ?? [], left = 180 - 3 * (rates.length - 1);
+  const line = rates.map((rate, i) => `L${left + 3 * i} ${(23 - 22 * rate / peak).toFixed(1)}`).join('');
+  return h('span.spark', svg('svg', { width: 180, height: 24, style: tint(nation), 'aria-hidden': 'true' }, svg('path', { d: `M0 23H${Math.min(left, 180)}${line}V23z` })),
+    `${Math.round(rates.at(-1) ?? 0)} / s`);
+}
+
+function loanTable(loans) {
+  const most = Math.max(1, ...loans.map(loan => loan.energy_j));
+  return table(['From ↓ to →', ...nations().map(nationName)], nations().map(giver => h('tr', h('td', nationTag(giver)), nations().map(receiver => {
+    const loan = loans.find(l => l.giver === giver && l.receiver === receiver);
+    if (!loan) return h('td.dim', giver === receiver ? '' : '·');
+    return h('td.loan', { style: { ...tint(giver), '--weight': `${Math.round(8 + 30 * loan.energy_j / most)}%` }, title: `${plural(loan.deeds, 'deed')}, ${loan.in_transit} in transit` },
+      h('b', length(loan.seconds)), h('small', `${energy(loan.energy_j)} · ${storage(loan.storage_mb)}`));
+  }))), '');
+}
+
+const purpose = ({ kind, nation, mandate, satellites }) =>
+  `${kind} ${nationName(nation)}’s mandate ${mandate} on ${satellites ? plural(satellites.length, 'satellite') : 'every satellite'}`;
+
+function motionList(motions, vote) {
+  if (!motions.length) return h('p.empty', 'There is no motion. It takes a majority of nations to revoke a mandate, or to grant the next.');
+  return motions.toSorted((a, b) => a.carried - b.carried).map(motion => h('article', { 'data-key': motion.id },
+    h('p', motion.carried ? badge('self', 'carried') : badge('borrow', 'open'), h('b', sentence(purpose(motion)))),
+    motion.reason && h('p', h('bdi', `“${motion.reason}”`)),
+    h('p.dim', `${plural(motion.voters.length, 'vote')}, ${motion.needed} needed: ${together(motion.voters.map(nationName))}.`),
+    !motion.carried && mayAdminister() && !motion.voters.includes(live.status.nation) && h('button', { onclick: () => vote(motion) }, 'Vote for it')));
+}
+
+function trailTable(acts) {
+  const incidents = (live.status.incidents ?? []).slice(-5).map(({ nation, detail }) =>
+    h('tr', h('td', badge('lost', 'incident')), h('td', nationTag(nation)), h('td.rest', { title: detail }, detail)));
+  return table(['When', 'Who', 'What'], [...incidents, ...acts.map(({ at, by, action, detail = '' }) =>
+    h('tr', h('td.time', time(at)), h('td', by), h('td.rest', { title: detail }, h('b', action), ` ${detail}`)))], 'Nobody has done anything yet.');
+}

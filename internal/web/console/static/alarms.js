@@ -1,0 +1,55 @@
+// What nobody in the room may miss, each with what still works.
+
+import { failures } from './api.js';
+import { isCutOff, live, silentForMs } from './live.js';
+import { nationName, plural, sentence, together } from './words.js';
+
+const staleAfterMs = 6000;
+
+export function alarms() {
+  const { status, satellites, stations } = live;
+  const us = nationName(status.nation);
+  if (silentForMs() > staleAfterMs) {
+    return [{
+      level: 'grave', title: 'Not live', what: 'This replica has stopped answering, so all that is shown is out of date.',
+      works: 'the nation’s other replicas, if they are up. Each serves this console.',
+    }];
+  }
+  const raised = [];
+  if (status.halted) {
+    raised.push({
+      level: 'grave', title: 'Halted', what: `${us} has stopped granting. ${sentence(status.halted)}`,
+      works: 'reading, and commands that are already on board. The runbook says what to do.',
+    });
+  } else if (!status.ready) {
+    raised.push({
+      level: 'warning', title: 'Not ready', what: sentence(status.waiting ?? 'this replica is not in touch with its majority'),
+      works: 'commands that are on board. No saved order is lost.',
+    });
+  } else if (failures.size) {
+    raised.push({ level: 'warning', title: 'Partly stale', what: sentence([...failures.values()][0]) });
+  }
+  if (status.revoked_on) {
+    const rest = satellites.length - status.revoked_on;
+    raised.push({
+      level: 'grave', title: 'Mandate revoked',
+      what: `The partners have revoked ${us}’s mandate on ${rest ? plural(status.revoked_on, 'satellite') : 'every satellite'}. Orders there are refused, and those that were waiting expire.`,
+      works: `${rest ? `orders on the other ${plural(rest, 'satellite')}, ` : ''}receipts, voting, and carrying partners’ commands. The quota is frozen, not lost, until a majority grants the next mandate.`,
+    });
+  }
+  const lost = status.partners.filter(p => p.link === 'none').map(p => nationName(p.nation));
+  if (isCutOff()) {
+    const reachable = plural(stations.filter(s => s.reachable).length, 'station');
+    raised.push({
+      level: 'grave', title: 'Cut off', what: `${us} can reach none of its partners. It can’t borrow, and its view of their orders and votes is frozen.`,
+      works: status.revoked_on === satellites.length ? `receipts, through ${reachable}.`
+        : `orders within its own quota are granted, sent up through ${reachable}, and run. The rest catches up when a link returns.`,
+    });
+  } else if (lost.length) {
+    raised.push({
+      level: 'warning', title: 'Out of reach', what: `${together(lost)} can’t be reached, so nothing can be borrowed or sent up there.`,
+      works: 'our own quota, and lending with everyone else.',
+    });
+  }
+  return raised;
+}

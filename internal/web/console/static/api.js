@@ -1,0 +1,75 @@
+// Talking to the node, gently.
+
+// The token lives in this tab only. No cookie means no request that the browser
+// would sign for another site.
+export const token = {
+  get: () => sessionStorage.getItem('token'),
+  set: secret => sessionStorage.setItem('token', secret),
+  clear: () => sessionStorage.removeItem('token'),
+};
+
+export class Problem extends Error {
+  constructor(status, detail) {
+    super(detail);
+    this.status = status; // 0 without an answer
+  }
+
+  get final() { return this.status >= 400 && this.status < 500 && this.status !== 429; }
+}
+
+async function call(path, options) {
+  let response, body;
+  try {
+    response = await fetch(`/v1/${path}`, {
+      ...options, cache: 'no-store', credentials: 'omit', signal: AbortSignal.timeout(8000),
+      headers: { 'Authorization': `Bearer ${token.get()}`, 'Content-Type': 'application/json' },
+    });
+    body = await response.json();
+  } catch {
+    throw new Problem(0, 'this replica does not answer');
+  }
+  if (response.status === 401) dispatchEvent(new Event('unauthorized'));
+  if (response.ok || body.state === 'refused') return body; // a refusal is an answer
+  throw new Problem(response.status, body.detail);
+}
+
+export const query = parameters => new URLSearchParams(Object.entries(parameters).filter(([, value]) => value != null && value !== ''));
+export const get = (path, parameters = {}) => call(`${path}?${query(parameters)}`);
+export const list = async (path, parameters) => (await get(path, parameters)).items;
+export const post = (path, body = {}) => call(path, { method: 'POST', body: JSON.stringify(body) });
+
+export const pause = ms => new Promise(resolve => setTimeout(resolve, ms));
+
+// What is failing just now: a message for each poll.
+export const failures = new Map();
+
+// poll repeats work until signal aborts, and returns a function that hurries
+// the next round. It rests while the tab is hidden, and for ten times as long
+// as a round took, so that a busy node is asked less.
+export function poll(signal, everyMs, work) {
+  let hurried, wake;
+  const hurry = () => {
+    hurried = true;
+    wake?.();
+  };
+  document.addEventListener('visibilitychange', hurry, { signal });
+  (async () => {
+    await null; // work may use what poll returns
+    while (!signal.aborted) {
+      const began = performance.now();
+      hurried = false;
+      try {
+        if (!document.hidden) await work();
+        failures.delete(work);
+      } catch (error) {
+        if (!(error instanceof Problem)) reportError(error);
+        failures.set(work, error.message);
+      }
+      const restMs = Math.max(everyMs, Math.min(10 * (performance.now() - began), 5 * everyMs));
+      if (!hurried) await new Promise(resolve => setTimeout(wake = resolve, restMs));
+    }
+    failures.delete(work);
+  })();
+  signal.addEventListener('abort', hurry);
+  return hurry;
+}

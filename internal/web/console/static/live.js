@@ -1,0 +1,71 @@
+// What every page needs to know: who we are, the fleet, and the mission clock.
+
+import { get, list, poll, query } from './api.js';
+
+const historyLength = 60;
+
+export const live = {
+  me: null, status: null, satellites: [], stations: [],
+  rates: [], // for each nation, its orders a wall second, at each of the last polls
+  lab: null, // under `boreal up`, for administrators
+};
+
+let heardAtMs = 0;
+let clock = { missionS: 0, atMs: 0, speed: 0 };
+
+export async function connect() {
+  live.me = await get('whoami');
+  [live.satellites, live.stations] = await Promise.all([list('satellites'), list('stations'), readStatus()]);
+}
+
+export function follow(signal) {
+  poll(signal, 1000, readStatus);
+  poll(signal, 2000, async () => { live.stations = await list('stations'); });
+}
+
+async function readStatus() {
+  const status = await get('status');
+  const atMs = performance.now();
+  if (live.status) {
+    const before = orderCounts(live.status);
+    orderCounts(status).forEach((count, nation) => {
+      const rate = Math.max(0, count - before[nation]) * 1000 / (atMs - heardAtMs);
+      live.rates[nation] = [...live.rates[nation] ?? [], rate].slice(-historyLength);
+    });
+  }
+  // Small differences are the network's, and following them would jolt the map.
+  const missionS = seconds(status.mission_time);
+  if (status.speed !== clock.speed || Math.abs(missionS - now()) > 1 + status.speed / 4) clock = { missionS, atMs, speed: status.speed };
+  live.status = status;
+  heardAtMs = atMs;
+}
+
+function orderCounts(status) {
+  const counts = [];
+  for (const { nation, feeds } of [status, ...status.partners]) counts[nation] = feeds.orders;
+  return counts;
+}
+
+export const now = () => clock.missionS + (performance.now() - clock.atMs) / 1000 * clock.speed;
+export const silentForMs = () => performance.now() - heardAtMs;
+export const seconds = text => Date.parse(text) / 1000;
+export const stamp = missionS => new Date(Math.floor(missionS) * 1000).toISOString().replace('.000', '');
+
+export const nations = () => Array.from({ length: live.status.partners.length + 1 }, (_, nation) => nation);
+export const partner = nation => live.status.partners.find(p => p.nation === nation);
+export const linkTo = nation => partner(nation)?.link ?? 'self';
+export const isCutOff = () => live.status.partners.length > 0 && live.status.partners.every(p => p.link === 'none');
+export const mayTask = () => live.me.role !== 'read';
+export const mayAdminister = () => live.me.role === 'administer';
+
+export const address = (page, parameters = {}) => `#${page}?${query(parameters)}`;
+
+// remember keeps a page's choices in its address, for reloads and bookmarks.
+export const remember = (page, parameters) => history.replaceState(null, '', address(page, parameters));
+
+// tick calls draw now and then, for what changes with the clock alone.
+export function tick(signal, everyMs, draw) {
+  const timer = setInterval(() => document.hidden || draw(), everyMs);
+  signal.addEventListener('abort', () => clearInterval(timer));
+  draw();
+}

@@ -1,0 +1,88 @@
+// One order, as it stands and how it got there.
+
+import { get, poll, post } from './api.js';
+import { h, show } from './dom.js';
+import { address, mayTask } from './live.js';
+import { badge, energy, place, satelliteLink, sentence, spaced, stationName, storage, time, until } from './words.js';
+
+export const endings = ['executed', 'expired', 'cancelled', 'refused'];
+const stages = [['accepted', 'Granted'], ['sealed', 'Sealed'], ['on_board', 'On board'], ['executed', 'Executed']];
+const meanings = {
+  queued: 'Saved, without quota so far.',
+  held: 'Saved, with its window. It is acknowledged in its turn.',
+  accepted: 'Saved and acknowledged. It waits to be sealed for a pass.',
+  sealed: 'In a signed segment for a pass. Only the satellite can end it now.',
+  on_board: 'The satellite has it. The receipt comes down at the first pass after its window.',
+  executed: 'The satellite’s signed receipt says that it ran.',
+  cancelled: 'It did not run, and never will.',
+};
+
+export const orderLink = order => h('a', { href: address('orders', { order: order.id }), title: order.id }, order.id);
+
+export const stateOf = order => [
+  badge(order.state), order.borrowed && badge('borrow', 'borrowed'), order.cancelling && !endings.includes(order.state) && badge('cancelling'), order.overdue && badge('overdue'),
+];
+
+// followOrder keeps root showing an order. It returns the function that says
+// which, or none, with a complaint to show above it if there is one.
+export function followOrder(root, signal, onChange) {
+  let id, order, complaint;
+
+  const hurry = poll(signal, 1000, async () => {
+    const wanted = id;
+    if (!wanted) return;
+    try {
+      const fresh = await get(`orders/${encodeURIComponent(wanted)}`);
+      if (wanted !== id || signal.aborted) return;
+      if (!order) complaint = null;
+      onChange(order = fresh);
+    } catch (problem) {
+      if (!problem.final) throw problem;
+      if (wanted === id) complaint ??= sentence(problem.message);
+    }
+    draw();
+  });
+
+  async function cancel() {
+    if (!confirm(`Cancel order ${id}?`)) return;
+    complaint = await post(`orders/${encodeURIComponent(id)}/cancel`).then(() => null, problem => sentence(problem.message));
+    hurry();
+  }
+
+  function draw() {
+    root.hidden = !id && !complaint;
+    show(root,
+      h('header', h('h2', 'Order'), h('span.readout.id', id),
+        order && mayTask() && !endings.includes(order.state) && !order.cancelling && h('button', { 'data-key': id, onclick: cancel }, 'Cancel order'),
+        h('button', { onclick: () => watch(null), 'aria-label': 'Close' }, '×')),
+      h('div.scroll', complaint && h('p.wrong', { role: 'alert' }, complaint), order && describe(order)));
+  }
+
+  function watch(next, why) {
+    [id, order, complaint] = [next, null, why];
+    if (!next) onChange(null);
+    draw();
+    hurry();
+  }
+  return watch;
+}
+
+function describe(order) {
+  const history = order.history ?? [];
+  const reached = stages.findLastIndex(([stage]) => history.some(({ state }) => (state === 'held' ? 'accepted' : state) === stage));
+  const fact = (name, ...value) => [h('dt', name), h('dd', value)];
+  return [
+    h('p.verdict', { role: 'status', 'data-state': order.state }, stateOf(order), order.advice ?? meanings[order.state]),
+    order.window && h('ol.stages', stages.map(([, name], i) => h('li', { class: i <= reached && 'reached' }, name))),
+    h('dl.facts',
+      order.window ? fact('Window', `${time(order.window.start)} for ${order.duration_s} s, ${until(order.window.start)}`)
+        : fact('Asked for', `${order.duration_s} s, from ${order.not_before ? time(order.not_before) : 'now'}`, order.not_after && ` to ${time(order.not_after)}`),
+      fact('Satellite', satelliteLink(order.satellite), order.lane_number && `, number ${order.lane_number} in the lane`),
+      order.target && fact('Target', place(order.target)),
+      fact('Needs', `${energy(order.energy_j)}, ${storage(order.storage_mb)}`),
+      order.window && fact('Fencing', `mandate ${order.mandate}, epoch ${order.epochs?.map(stretch => stretch.epoch).join(', ') ?? 0}`),
+      order.note && fact('Note', h('bdi.note', order.note))),
+    h('ol.history', history.map(event => h('li', h('time', time(event.at)), h('b', spaced(event.state)),
+      h('span', `by ${event.by}`, event.pass && `, pass over ${stationName(event.pass.station)}`, event.why !== order.advice && event.why && `. ${event.why}`)))),
+  ];
+}

@@ -1,0 +1,49 @@
+// How things are written and coloured, the same on every page.
+
+import { h } from './dom.js';
+import { address, live, now, partner, seconds, stamp } from './live.js';
+
+const palette = ['#5ab8f5', '#f0a35c', '#b79bf7', '#74d69a', '#f287b7', '#dcd66b', '#5fd9d4'];
+
+export const colour = nation => palette[nation] ?? `hsl(${nation * 137.5 % 360} 65% 70%)`;
+export const tint = nation => ({ '--nation': colour(nation) });
+export const nationName = nation => (partner(nation) ?? live.status).name ?? `Nation ${nation}`;
+export const satelliteName = satellite => live.satellites[satellite]?.name ?? `satellite ${satellite}`;
+export const stationName = station => live.stations[station]?.name ?? `station ${station}`;
+
+export const nationTag = (nation, text = nationName(nation)) => h('span.nation', { style: tint(nation) }, text);
+export const satelliteLink = satellite => satellite == null ? '–' : h('a', { href: address('satellite', { satellite }) }, satelliteName(satellite));
+export const spaced = word => word.replaceAll('_', ' ');
+export const badge = (kind, text = spaced(kind)) => h('span.badge', { class: kind }, text);
+
+export const count = number => number.toLocaleString('en');
+export const plural = (number, noun) => `${count(number)} ${noun}${number === 1 ? '' : 's'}`;
+export const together = names => new Intl.ListFormat('en-GB').format(names);
+export const sentence = text => text.charAt(0).toUpperCase() + text.slice(1).replace(/[^.]$/, '$&.');
+
+const scaled = (amount, units) => {
+  const step = amount < 1e3 ? 0 : amount < 1e6 ? 1 : 2;
+  return `${+(amount / 1000 ** step).toPrecision(3)} ${units[step]}`;
+};
+export const energy = energyJ => scaled(energyJ, ['J', 'kJ', 'MJ']);
+export const storage = storageMB => scaled(storageMB, ['MB', 'GB', 'TB']);
+
+// time leaves the date out if it is today's.
+export function time(text) {
+  const today = stamp(now()).slice(0, 10);
+  return (text.startsWith(today) ? '' : `${text.slice(5, 10)} `) + text.slice(11, 19);
+}
+
+export function length(spanS) {
+  const s = Math.floor(Math.abs(spanS));
+  const two = number => `${Math.floor(number)}`.padStart(2, '0');
+  if (s < 60) return `${s} s`;
+  return s < 3600 ? `${Math.floor(s / 60)} m ${two(s % 60)} s` : `${Math.floor(s / 3600)} h ${two(s / 60 % 60)} m`;
+}
+
+export const until = text => seconds(text) >= now() ? `in ${length(seconds(text) - now())}` : `${length(seconds(text) - now())} ago`;
+export const place = ([lon, lat]) => `${Math.abs(lat).toFixed(2)}° ${lat < 0 ? 'S' : 'N'}, ${Math.abs(lon).toFixed(2)}° ${lon < 0 ? 'W' : 'E'}`;
+
+export function meter(part, whole, attributes = {}) {
+  return h('span.meter', attributes, h('span', { style: { width: `${Math.max(0, Math.min(100, 100 * part / whole || 0)).toFixed(1)}%` } }));
+}

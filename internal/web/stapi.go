@@ -1,0 +1,229 @@
+package web
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"accord.example/boreal/client"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/web/console"
+	"accord.example/boreal/internal/web/stapi"
+)
+
+const (
+	stapiPath = "/stapi"
+	// A search weighs opportunities in rounds until its page is full.
+	searchRound, maxSearchRounds = 100, 30
+)
+
+// A stapiCall is a request at STAPI's door.
+type stapiCall struct {
+	*http.Request
+	site  stapi.Site
+	reply http.Header
+}
+
+type stapiHandler func(stapiCall) (stapi.Document, error)
+
+func (s *server) mountSTAPI(r *router) {
+	mount := func(method, path string, to route, mediaType string, handle stapiHandler) {
+		r.mux.HandleFunc(method+" "+path, s.admit(to, answerSTAPI(cmp.Or(to.status, http.StatusOK), mediaType, handle)))
+	}
+	fixed := func(document func() stapi.Document) stapiHandler {
+		return func(stapiCall) (stapi.Document, error) { return document(), nil }
+	}
+	read, list := route{role: client.Read}, route{role: client.Read, gate: s.listGate}
+	product := stapiPath + "/products/" + stapi.Product
+
+	// Some clients look for these two at the root of the host, whatever URL they are given.
+	landing := answerSTAPI(http.StatusOK, stapi.JSON, func(c stapiCall) (stapi.Document, error) {
+		return c.site.Landing(s.charter.Nations[s.nation].Name, moment(s.node.Now())), nil
+	})
+	r.mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) {
+		if strings.Contains(r.Header.Get("Accept"), "text/html") {
+			http.Redirect(w, r, console.Path, http.StatusFound)
+			return
+		}
+		landing(w, r)
+	})
+	mount("GET", "/conformance", route{}, stapi.JSON, fixed(stapi.Conformance))
+
+	r.mux.HandleFunc("GET "+stapiPath, landing)
+	r.mux.HandleFunc("GET "+stapiPath+"/{$}", landing)
+	mount("GET", stapiPath+"/conformance", route{}, stapi.JSON, fixed(stapi.Conformance))
+	mount("GET", stapiPath+"/products", read, stapi.JSON, func(c stapiCall) (stapi.Document, error) { return c.site.Products(), nil })
+	mount("GET", product, read, stapi.JSON, func(c stapiCall) (stapi.Document, error) { return c.site.Product(), nil })
+	mount("GET", product+"/conformance", read, stapi.JSON, fixed(stapi.ProductConformance))
+	mount("GET", product+"/queryables", read, stapi.JSON, fixed(stapi.Queryables))
+	mount("GET", product+"/order-parameters", read, stapi.JSON, fixed(stapi.OrderParameters))
+	mount("POST", product+"/opportunities", list, stapi.GeoJSON, s.searchSTAPI)
+	mount("POST", product+"/orders", route{role: client.Task, gate: s.orderGate, status: http.StatusCreated}, stapi.GeoJSON, s.submitSTAPI)
+	mount("GET", product+"/orders", list, stapi.GeoJSON, s.listSTAPI)
+	mount("GET", stapiPath+"/orders", list, stapi.GeoJSON, s.listSTAPI)
+	mount("GET", stapiPath+"/orders/{id}", read, stapi.GeoJSON, func(c stapiCall) (stapi.Document, error) {
+		order, err := s.findSTAPI(c)
+		if err != nil {
+			return nil, err
+		}
+		return c.site.Order(order, s.horizon()), nil
+	})
+	mount("GET", stapiPath+"/orders/{id}/statuses", read, stapi.JSON, func(c stapiCall) (stapi.Document, error) {
+		page, wrong := c.page()
+		order, err := s.findSTAPI(c)
+		if err := cmp.Or(wrong, err); err != nil {
+			return nil, err
+		}
+		return c.site.Statuses(order, page.Cursor, page.Limit)
+	})
+}
+
+// answerSTAPI gives a 422 the form that STAPI lays down. It is silent on other
+// errors, so they are the same as under /v1.
+func answerSTAPI(status int, mediaType string, handle stapiHandler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		scheme, in := "http://", "query"
+		if r.TLS != nil {
+			scheme = "https://"
+		}
+		if r.Method == http.MethodPost {
+			in = "body"
+		}
+		document, err := handle(stapiCall{r, stapi.Site(scheme + r.Host + stapiPath), w.Header()})
+		if err == nil {
+			writeJSON(w, status, []string{mediaType}, document)
+			return
+		}
+		if wrong, ok := errors.AsType[*stapi.InvalidError](err); ok {
+			err = invalid.about(wrong.Field, "%s", wrong.Why)
+		}
+		if p := explain(err); p.Status == http.StatusUnprocessableEntity {
+			writeJSON(w, p.Status, jsonHeader, stapi.Invalid(in, p.Field, p.Detail))
+		} else {
+			writeProblem(w, p)
+		}
+	}
+}
+
+func (c stapiCall) body() ([]byte, error) {
+	body, err := io.ReadAll(io.LimitReader(c.Body, maxOrderBytes+1))
+	switch {
+	case err != nil:
+		return nil, malformed.say("the body broke off: send it again")
+	case len(body) > maxOrderBytes:
+		return nil, tooLarge.say("the body may have at most %d bytes", maxOrderBytes)
+	}
+	return body, nil
+}
+
+func (c stapiCall) page() (PageQuery, error) {
+	query := c.URL.Query()
+	asked, err := strconv.Atoi(cmp.Or(query.Get("limit"), "0"))
+	if err != nil {
+		asked = -1
+	}
+	limit, err := stapi.Limit(asked)
+	return PageQuery{Limit: limit, Cursor: query.Get("next")}, err
+}
+
+func (s *server) horizon() time.Duration { return time.Duration(s.charter.HorizonS) * time.Second }
+
+func (s *server) searchSTAPI(c stapiCall) (stapi.Document, error) {
+	body, err := c.body()
+	if err != nil {
+		return nil, err
+	}
+	search, err := stapi.ParseSearch(body)
+	if err != nil {
+		return nil, err
+	}
+	r := search.Request
+	query := opportunityQuery{
+		Lon: r.Target[0], Lat: r.Target[1], DurationS: r.DurationS, EnergyJ: r.EnergyJ, StorageMB: r.StorageMB,
+		SpanQuery: SpanQuery{From: cmp.Or(r.NotBefore, s.charter.Start), To: cmp.Or(r.NotAfter, moment(endOfTime-1))},
+	}
+	query.Limit = searchRound
+	found := client.Page[client.Opportunity]{Next: search.Next}
+	for range maxSearchRounds {
+		query.Cursor = found.Next
+		round, err := s.listOpportunities(c.Context(), &query)
+		if err != nil {
+			return nil, err
+		}
+		for _, o := range round.Items {
+			if !search.Wants(o) {
+				continue
+			}
+			if len(found.Items) == search.Limit {
+				found.Next = cursorAt(uint64(o.Start.Unix()), uint64(o.Satellite))
+				return c.site.Opportunities(search, found), nil
+			}
+			found.Items = append(found.Items, o)
+		}
+		if found.Next = round.Next; found.Next == "" {
+			break
+		}
+	}
+	return c.site.Opportunities(search, found), nil
+}
+
+// submitSTAPI answers 201 for a refusal too: it is saved, and STAPI calls it rejected.
+func (s *server) submitSTAPI(c stapiCall) (stapi.Document, error) {
+	body, err := c.body()
+	if err != nil {
+		return nil, err
+	}
+	in, err := stapi.ParseOrder(body, c.Header.Get("Idempotency-Key"))
+	if err != nil {
+		return nil, err
+	}
+	request, wrong := checkRequest(s.charter, &in)
+	if wrong != nil {
+		return nil, wrong
+	}
+	order, err := s.node.Submit(c.Context(), request, callerOf(c.Context()).Name)
+	if err != nil {
+		return nil, explainID(err, in.ID)
+	}
+	c.reply.Set("Location", c.site.OrderURL(in.ID))
+	return c.site.Order(viewOrderWithHistory(order, s.nation, s.node.Now()), s.horizon()), nil
+}
+
+func (s *server) findSTAPI(c stapiCall) (client.Order, error) {
+	order, err := s.getOrder(c.Context(), &orderPath{ID: c.PathValue("id")})
+	if err == nil && order.Target == nil {
+		err = notFound.say("that order names a satellite, and STAPI knows only orders for a place; it is under /v1/orders")
+	}
+	return order, err
+}
+
+// listSTAPI lists the orders that have a target, newest first.
+func (s *server) listSTAPI(c stapiCall) (stapi.Document, error) {
+	query, err := c.page()
+	if err != nil {
+		return nil, err
+	}
+	listing := ledger.Listing{Backward: true}
+	if wrong := query.place(&listing.From); wrong != nil {
+		return nil, wrong
+	}
+	var page client.Page[client.Order]
+	err = s.browse(c.Context(), func(archive ledger.Archive) error {
+		looks := 0
+		for o := range archive.Orders(listing) {
+			if looks++; looks > maxLooks || o.Request.Target != nil && len(page.Items) == query.Limit {
+				page.Next = cursorAt(o.Serial)
+				break
+			}
+			if o.Request.Target != nil {
+				page.Items = append(page.Items, viewOrderWithHistory(o, s.nation, s.node.Now()))
+			}
+		}
+		return nil
+	})
+	return c.site.Orders(page, query.Limit, s.horizon()), err
+}

@@ -1,0 +1,123 @@
+// Package stapi translates between Boreal's own API and the Sensor Tasking API,
+// version 0.1.0. It keeps nothing and decides nothing: a STAPI order is an
+// ordinary order with a target, and package web serves both.
+package stapi
+
+import "time"
+
+const (
+	version = "0.1.0"
+	classes = "https://stapi.example.com/v" + version + "/"
+
+	// Product is the id of the only product: an image of a point.
+	Product = "imaging"
+
+	// The media types of documents.
+	JSON    = "application/json"
+	GeoJSON = "application/geo+json"
+)
+
+// A Document is a JSON object on its way out.
+type Document map[string]any
+
+// A Site is the URL of the landing page, without a final slash. STAPI's links
+// are absolute, so every document needs it.
+type Site string
+
+// A Link leads from one document to another.
+type Link struct {
+	Rel    string `json:"rel"`
+	Href   string `json:"href"`
+	Type   string `json:"type"`
+	Method string `json:"method,omitempty"`
+	Body   any    `json:"body,omitempty"`
+}
+
+const productPath = "/products/" + Product
+
+func (s Site) get(rel, path, mediaType string) Link {
+	return Link{Rel: rel, Href: string(s) + path, Type: mediaType}
+}
+
+func (s Site) post(rel, path string, body any) Link {
+	return Link{Rel: rel, Href: string(s) + path, Type: JSON, Method: "POST", Body: body}
+}
+
+// Conformance lists the parts of STAPI that are served.
+func Conformance() Document {
+	return Document{"conformsTo": []string{classes + "core", classes + "order-statuses"}}
+}
+
+// ProductConformance lists what can be done with the product.
+func ProductConformance() Document {
+	return Document{"conformsTo": []string{classes + "opportunities", "https://geojson.org/schema/Point.json"}}
+}
+
+// Landing is the first page. It gives the mission time, which in a trial is not
+// the client's own.
+func (s Site) Landing(nation string, now time.Time) Document {
+	return Document{
+		"id": "boreal", "title": nation + " on Boreal", "conformsTo": Conformance()["conformsTo"], "mission_time": now,
+		"description": "Tasking of the Accord's imagers, on this nation's quota. All times are mission time.",
+		"links": []Link{
+			s.get("self", "/", JSON), s.get("conformance", "/conformance", JSON),
+			s.get("products", "/products", JSON), s.get("orders", "/orders", GeoJSON),
+		},
+	}
+}
+
+// Products lists the one product.
+func (s Site) Products() Document {
+	return Document{"products": []Document{s.Product()}, "links": []Link{s.get("self", "/products", JSON)}}
+}
+
+// Product describes the product.
+func (s Site) Product() Document {
+	return Document{
+		"type": "Collection", "stapi_type": "Product", "stapi_version": version,
+		"id": Product, "title": "An image of a point", "license": "proprietary", "keywords": []string{"imaging"},
+		"description": "Some seconds on the first imager that sees a point, and on which the nation has or can borrow quota.",
+		"conformsTo":  ProductConformance()["conformsTo"],
+		"links": []Link{
+			s.get("self", productPath, JSON), s.get("conformance", productPath+"/conformance", JSON),
+			s.get("queryables", productPath+"/queryables", JSON), s.get("order-parameters", productPath+"/order-parameters", JSON),
+			s.get("orders", productPath+"/orders", GeoJSON),
+			s.post("opportunities", productPath+"/opportunities", nil), s.post("create-order", productPath+"/orders", nil),
+		},
+	}
+}
+
+// Queryables is the JSON Schema of what a search's filter may name.
+func Queryables() Document {
+	return schema("Queryables", Document{
+		"satellite":    whole(0, "The imager's number"),
+		"availability": choice("On the nation's own quota, or in need of borrowing", "own", "borrow"),
+	})
+}
+
+// OrderParameters is the JSON Schema of an order's order_parameters.
+func OrderParameters() Document {
+	return schema("OrderParameters", Document{
+		"duration_s":  whole(1, "Seconds of imaging. Left out: 4"),
+		"energy_j":    whole(0, "Left out: 200 for each second"),
+		"storage_mb":  whole(0, "Left out: 100 for each second"),
+		"acknowledge": choice("When it takes its place in the nation's lane. Left out: in_turn", "in_turn", "now"),
+		"if_short":    choice("What to do if quota can't be had. Left out: refuse", "refuse", "queue"),
+		"note":        Document{"type": "string", "description": "Free text, which never leaves the nation"},
+	})
+}
+
+func schema(title string, properties Document) Document {
+	return Document{
+		"$schema": "https://json-schema.org/draft/2020-12/schema", "title": title,
+		"type": "object", "properties": properties, "additionalProperties": false,
+	}
+}
+
+func whole(minimum int, description string) Document {
+	return Document{"type": "integer", "minimum": minimum, "description": description}
+}
+
+func choice(description string, words ...string) Document {
+	return Document{"type": "string", "enum": words, "description": description}
+}

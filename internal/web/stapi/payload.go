@@ -1,0 +1,176 @@
+package stapi
+
+import (
+	"cmp"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"accord.example/boreal/client"
+)
+
+const (
+	defaultDurationS = 4
+	// What an imager draws and records, for a client that doesn't say.
+	imagerW, imagerMBS = 200, 100
+
+	defaultLimit = 10
+	maxLimit     = 1000
+)
+
+// An InvalidError says which part of a request is wrong.
+type InvalidError struct{ Field, Why string }
+
+func (e *InvalidError) Error() string { return e.Field + " " + e.Why }
+
+// Invalid is STAPI's answer with the status 422.
+func Invalid(in, field, why string) Document {
+	location := []string{in}
+	switch field {
+	case "":
+	case "id":
+		location = []string{"header", "Idempotency-Key"}
+	case "not_before", "not_after", "from", "to":
+		location = append(location, "datetime")
+	case "target":
+		location = append(location, "geometry")
+	case "cursor":
+		location = append(location, "next")
+	case "duration_s", "energy_j", "storage_mb", "acknowledge", "if_short", "note":
+		location = append(location, "order_parameters", field)
+	default:
+		location = append(location, field)
+	}
+	return Document{"detail": []Document{{"loc": location, "msg": why, "type": "value_error"}}}
+}
+
+// A payload is the body of a search or of an order.
+type payload struct {
+	Datetime   any            `json:"datetime"`
+	Geometry   point          `json:"geometry"`
+	Filter     map[string]any `json:"filter,omitempty"`
+	Parameters jsontext.Value `json:"order_parameters,omitzero"`
+	Limit      int            `json:"limit,omitzero"`
+	Next       string         `json:"next,omitzero"`
+}
+
+type point struct {
+	Type        string    `json:"type"`
+	Coordinates []float64 `json:"coordinates"`
+}
+
+func pointAt(p client.Point) point { return point{"Point", p[:]} }
+
+type parameters struct {
+	DurationS   *int64             `json:"duration_s"`
+	EnergyJ     *int64             `json:"energy_j"`
+	StorageMB   *int64             `json:"storage_mb"`
+	Acknowledge client.Acknowledge `json:"acknowledge"`
+	IfShort     client.IfShort     `json:"if_short"`
+	Note        string             `json:"note,omitempty"`
+}
+
+func parametersOf(r client.Request) parameters {
+	return parameters{&r.DurationS, &r.EnergyJ, &r.StorageMB, r.Acknowledge, r.IfShort, r.Note}
+}
+
+const needsPoint = "must be a GeoJSON Point, with a longitude within ±180 and a latitude within ±90"
+
+// parse ignores members that it doesn't know, as STAPI allows, but not among
+// the order's parameters, where a misspelt one would quietly become its default.
+func parse(body []byte) (p payload, r client.Request, err error) {
+	if err := json.Unmarshal(body, &p); err != nil {
+		wrong, ok := errors.AsType[*json.SemanticError](err)
+		if !ok || wrong.JSONPointer == "" {
+			return p, r, &InvalidError{"body", "must be a JSON object"}
+		}
+		field, _, _ := strings.Cut(string(wrong.JSONPointer[1:]), "/")
+		if field == "geometry" {
+			return p, r, &InvalidError{field, needsPoint}
+		}
+		return p, r, &InvalidError{field, "has the wrong type"}
+	}
+	at := p.Geometry.Coordinates
+	if p.Geometry.Type != "Point" || len(at) < 2 || len(at) > 3 || max(at[0], -at[0]) > 180 || max(at[1], -at[1]) > 90 {
+		return p, r, &InvalidError{"geometry", needsPoint}
+	}
+	var given parameters
+	if len(p.Parameters) > 0 && json.Unmarshal(p.Parameters, &given, json.RejectUnknownMembers(true)) != nil {
+		return p, r, &InvalidError{"order_parameters", "must fit the product's order-parameters schema"}
+	}
+	durationS := *cmp.Or(given.DurationS, new(int64(defaultDurationS)))
+	r = client.Request{
+		Target: &client.Point{at[0], at[1]}, DurationS: durationS,
+		EnergyJ: *cmp.Or(given.EnergyJ, new(durationS*imagerW)), StorageMB: *cmp.Or(given.StorageMB, new(durationS*imagerMBS)),
+		Acknowledge: cmp.Or(given.Acknowledge, client.InTurn), IfShort: cmp.Or(given.IfShort, client.Refuse), Note: given.Note,
+	}
+	r.NotBefore, r.NotAfter, err = parseInterval(p.Datetime)
+	return p, r, err
+}
+
+// parseInterval takes "start/end", which clients send, and the pair that the
+// specification's schema describes. It rounds inwards to whole seconds.
+func parseInterval(value any) (from, to time.Time, _ error) {
+	wrong := &InvalidError{"datetime", `must be two RFC 3339 times, "start/end", in that order; ".." leaves an end open`}
+	ends, _ := value.([]any)
+	if text, ok := value.(string); ok {
+		for end := range strings.SplitSeq(text, "/") {
+			ends = append(ends, end)
+		}
+	}
+	if len(ends) != 2 {
+		return from, to, wrong
+	}
+	for i, into := range []*time.Time{&from, &to} {
+		if ends[i] == nil || ends[i] == "" || ends[i] == ".." {
+			continue
+		}
+		text, _ := ends[i].(string)
+		if into.UnmarshalText([]byte(text)) != nil {
+			return from, to, wrong
+		}
+	}
+	if !to.IsZero() && to.Before(from) {
+		return from, to, wrong
+	}
+	return from.Add(time.Second - 1).Truncate(time.Second).UTC(), to.Truncate(time.Second).UTC(), nil
+}
+
+func interval(from, to time.Time) string {
+	return from.Format(time.RFC3339) + "/" + to.Format(time.RFC3339)
+}
+
+var fitForID = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.:-]{0,127}$`)
+
+// ParseOrder reads the body that creates an order. The idempotency key, which
+// may be empty, decides its id.
+func ParseOrder(body []byte, key string) (client.Request, error) {
+	p, r, err := parse(body)
+	if err == nil && len(p.Filter) > 0 {
+		err = &InvalidError{"filter", "works only in a search; order an opportunity by its datetime"}
+	}
+	switch key = strings.Trim(key, `"`); {
+	case key == "":
+		r.ID = "stapi-" + strings.ToLower(rand.Text())
+	case fitForID.MatchString(key):
+		r.ID = key
+	default:
+		r.ID = fmt.Sprintf("stapi-%.16x", sha256.Sum256([]byte(key)))
+	}
+	return r, err
+}
+
+// Limit is how long a page may be, given what the client asked for, or 0.
+func Limit(asked int) (int, error) {
+	if asked < 0 {
+		return 0, &InvalidError{"limit", "must be a whole number above 0"}
+	}
+	return min(cmp.Or(asked, defaultLimit), maxLimit), nil
+}
