@@ -27,15 +27,14 @@ func cutOffKeepsGranting(e *evidence, f *Finding) {
 	}
 	lanes := map[[2]int]*laneUse{}
 	for _, s := range e.stories {
-		if s.request == nil || !cutOff[s.nation].touch(s.sent, s.sent) || e.lostLedger[s.nation] ||
-			e.nationUpset[s.nation].touch(s.sent, s.sent+promised) {
+		if s.request == nil || !cutOff[s.nation].touch(s.due, s.due) || e.lostLedger[s.nation] || e.nationUpset[s.nation].touch(s.due, s.sent+promised) {
 			continue
 		}
 		f.Judged++
 		first := slices.IndexFunc(s.exchanges, func(x *record.Exchange) bool {
 			return x.Verb == record.Submit && (x.Order != nil || x.Rejected())
 		})
-		if first < 0 || s.exchanges[first].Answered > s.sent+promised {
+		if first < 0 || s.exchanges[first].Answered > s.due+s.late+promised {
 			f.violate("%v had no answer within %v", e.tell(s), promised)
 			continue
 		}

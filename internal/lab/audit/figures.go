@@ -94,7 +94,7 @@ type Figures struct {
 	Cutoffs       int    `json:"cutoffs"`
 	MissedCutoffs int    `json:"missed_cutoffs"`
 
-	// SentLateMs is how long after it was due each order was first sent.
+	// SentLateMs is how long after it was due the load generator got round to each order.
 	SentLateMs Waits `json:"sent_late_ms"`
 
 	CatchUp
@@ -179,7 +179,7 @@ func (e *evidence) measure(fates []Fate) Figures {
 		}
 		s := fate.story
 		f.Orders++
-		late = append(late, s.sent-s.due)
+		late = append(late, s.late)
 		f.Granted += count(s.granted())
 		f.Unanswered += count(fate.Wait == Forever)
 		waits[fate.Class] = append(waits[fate.Class], fate.Wait)

@@ -125,7 +125,7 @@ func (a *actor) refuse(at time.Duration) *actor {
 
 // exchange is answered after 10 ms with the order as it stands.
 func (a *actor) exchange(verb record.Verb, at time.Duration) *actor {
-	x := record.Exchange{Verb: verb, Nation: a.Nation, ID: a.ID, Due: at, Sent: at, Answered: at + 10*time.Millisecond, Status: http.StatusOK, Order: new(a.Order)}
+	x := record.Exchange{Verb: verb, Nation: a.Nation, ID: a.ID, Due: at, Ready: at, Sent: at, Answered: at + 10*time.Millisecond, Status: http.StatusOK, Order: new(a.Order)}
 	if verb == record.Submit {
 		x.Request = a.request
 	}

@@ -25,6 +25,7 @@ type story struct {
 
 	request      *record.Request // the first that was sent
 	due, sent    time.Duration   // of that request; never for an order that nobody sent
+	late         time.Duration   // how far behind the load generator was with it
 	cancelSent   time.Duration
 	grantedAfter time.Duration // it had no window yet
 	grantedBy    time.Duration // it had one
@@ -118,7 +119,7 @@ func (e *evidence) readExchanges(s *story) {
 		case record.Submit:
 			s.sent = min(s.sent, x.Sent)
 			if x.Due < s.due {
-				s.due, s.request = x.Due, x.Request
+				s.due, s.late, s.request = x.Due, max(0, x.Ready-x.Due), x.Request
 			}
 		case record.Cancel:
 			s.cancelSent = min(s.cancelSent, x.Sent)

@@ -3,7 +3,6 @@ package drill
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -19,6 +18,7 @@ type desk struct {
 	nation   int
 	client   *client.Client   // goes to the leader, and fails over
 	replicas []*client.Client // each makes one attempt at one replica
+	lines    chan struct{}    // holds a token for each request under way
 
 	pulses     []atomic.Pointer[record.Pulse] // the latest, by replica
 	working    atomic.Int64                   // when a replica last said that it takes orders
@@ -89,32 +89,62 @@ func recordedOrder(o *client.Order) record.Order {
 	return order
 }
 
-// insist repeats a call until it has an answer or ctx ends. The client retries
-// every 50 ms, which for the thousands of orders that pile up at a dead nation
-// would swamp the machine; so those try briefly, and then wait for its pulse.
+// insist makes a call until it has an answer or ctx ends. The client retries
+// every 50 ms, which for the orders that pile up at a dead nation would swamp
+// the machine; so those give up, and wait for its pulse. A nation that is
+// merely slow is never hung up on, since dialling again would slow it more.
 func (d *drill) insist(ctx context.Context, k *desk, begun record.Exchange, call func(context.Context) (client.Order, error)) (client.Order, error) {
-	ctx = context.WithValue(ctx, purpose{}, &begun)
-	for patience := 3 * time.Second; ; patience = min(2*patience, time.Minute) {
-		limit := patience
-		if d.down(k) {
-			limit = time.Second / 2
-		}
-		round, cancel := context.WithTimeout(ctx, limit)
+	begun.Ready = d.now()
+	select {
+	case k.lines <- struct{}{}:
+		defer func() { <-k.lines }()
+	case <-ctx.Done():
+		begun.Sent, begun.Answered, begun.Error = d.now(), d.now(), "never sent: the nation had too many others unanswered"
+		d.note(func(r *record.Record) { r.Exchanges = append(r.Exchanges, begun) })
+		return client.Order{}, ctx.Err()
+	}
+	const look = time.Second / 2
+	for ctx = context.WithValue(ctx, purpose{}, &begun); ; {
+		round, giveUp := context.WithCancel(ctx)
+		watchdog := time.AfterFunc(look, func() {
+			await(round, time.Hour, look, func() bool { return d.down(k) })
+			giveUp()
+		})
 		order, err := call(round)
-		cancel()
-		if _, final := errors.AsType[*client.Problem](err); err == nil || final || ctx.Err() != nil {
+		watchdog.Stop()
+		giveUp()
+		if _, final := errors.AsType[*client.Problem](err); err == nil || final {
 			return order, err
 		}
-		for waiting := true; waiting; waiting = d.down(k) {
-			if !pause(ctx, 50*time.Millisecond+rand.N(200*time.Millisecond)) {
-				return order, ctx.Err()
-			}
+		if await(ctx, time.Hour, look/5, func() bool { return !d.down(k) }); ctx.Err() != nil {
+			return order, err
 		}
 	}
 }
 
+// linesFor is how many requests a nation may have unanswered before others wait
+// their turn: as many as it is sent in its busiest wall second. Without a limit,
+// an Accord that falls behind is buried under connections and never recovers.
+func (d *drill) linesFor(nation int) int {
+	const least, most = 256, 4096
+	busiest, sent, second := least, 0, time.Duration(0)
+	for _, event := range d.workload.Events {
+		if event.Order == nil || event.Order.Nation != nation {
+			continue
+		}
+		if now := d.wall(event.At).Truncate(time.Second); now != second {
+			second, sent = now, 0
+		}
+		sent++
+		busiest = max(busiest, sent)
+	}
+	return min(busiest, most)
+}
+
 // down reports whether no replica of a nation has lately said that it takes orders.
-func (d *drill) down(k *desk) bool { return d.now()-time.Duration(k.working.Load()) > 2*time.Second }
+func (d *drill) down(k *desk) bool { return d.silence(k) > glance+time.Second }
+
+func (d *drill) silence(k *desk) time.Duration { return d.now() - time.Duration(k.working.Load()) }
 
 // caughtUp reports whether every replica has been ready since a given time,
 // with each nation's claims up to a position.

@@ -24,7 +24,7 @@ func (d *drill) read(ctx context.Context) {
 	defer cancel()
 	var up []*desk
 	for _, k := range d.desks {
-		if d.down(k) {
+		if d.silence(k) > recovery/2 {
 			d.note(func(r *record.Record) { r.Run.UnreadNations = append(r.Run.UnreadNations, k.nation) })
 		} else {
 			up = append(up, k)
@@ -185,7 +185,7 @@ func (d *drill) awaitEndings(ctx context.Context) {
 		Newest: true, Paging: client.Paging{Limit: 100},
 	}
 	busy := func(k *desk) bool {
-		if d.now()-time.Duration(k.working.Load()) > recovery {
+		if d.silence(k) > recovery {
 			return false // every fault is undone, so it is not coming back
 		}
 		ctx, cancel := context.WithTimeout(ctx, recovery)

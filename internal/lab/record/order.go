@@ -10,7 +10,8 @@ type Exchange struct {
 	Replica int      `json:"replica"`
 	Request *Request `json:"request,omitempty"` // for Submit
 
-	Due      time.Duration `json:"due_ns"` // the same for every attempt at one event
+	Due      time.Duration `json:"due_ns"`   // the same for every attempt at one event
+	Ready    time.Duration `json:"ready_ns"` // when the load generator got round to the event
 	Sent     time.Duration `json:"sent_ns"`
 	Answered time.Duration `json:"answered_ns"` // or given up
 
