@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
+	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/lab/record"
 	"accord.example/boreal/internal/lab/workload"
 )
@@ -22,9 +23,6 @@ type revocation struct {
 	voted   []int // for revoking that mandate; votes can't be taken back
 }
 
-// firstMandate is the one that the charter gives.
-const firstMandate = 1
-
 func (d *drill) revoke(ctx context.Context, at float64, f *workload.Fault) (undo func() error) {
 	nation := *f.Nation
 	r := &d.revoking[nation]
@@ -33,7 +31,7 @@ func (d *drill) revoke(ctx context.Context, at float64, f *workload.Fault) (undo
 	r.depth++
 	voters := slices.DeleteFunc(d.reachablePartners(nation, at), func(voter int) bool { return slices.Contains(r.voted, voter) })
 	if len(voters) > 0 && len(r.voted) < d.charter.Majority() {
-		r.mandate = max(r.mandate, firstMandate, d.mandateOf(ctx, voters[0], nation))
+		r.mandate = max(r.mandate, escrow.FirstMandate, d.mandateOf(ctx, voters[0], nation))
 		voted, err := d.vote(ctx, voters, client.Proposal{Kind: client.Revoke, Nation: nation, Mandate: new(r.mandate), Reason: "drill"})
 		if r.voted = append(r.voted, voted...); len(r.voted) < d.charter.Majority() && err != nil {
 			d.mishap("too few could vote to revoke nation %d: %v", nation, err)
