@@ -2,10 +2,13 @@ package client
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"net/http"
 	"net/url"
 	"time"
+
+	"github.com/go-json-experiment/json"
 )
 
 // A Request asks for some seconds in a row on one satellite.
@@ -25,6 +28,16 @@ type Request struct {
 
 // A Point is a longitude and a latitude, in degrees.
 type Point [2]float64
+
+// UnmarshalJSON refuses a null, which would otherwise aim at the equator or at Greenwich.
+func (p *Point) UnmarshalJSON(data []byte) error {
+	var degrees [2]*float64
+	if json.Unmarshal(data, &degrees) != nil || degrees[0] == nil || degrees[1] == nil {
+		return errors.New("a point is [longitude, latitude]")
+	}
+	*p = Point{*degrees[0], *degrees[1]}
+	return nil
+}
 
 // Acknowledge says when an order takes its place in the lane.
 type Acknowledge string

@@ -86,7 +86,7 @@ func formOf(t reflect.Type) string {
 	switch {
 	case t == reflect.TypeFor[time.Time]():
 		return "an RFC 3339 time, such as 2027-01-01T12:00:00Z"
-	case t == reflect.TypeFor[client.Point]() || t == reflect.TypeFor[float64]():
+	case t == reflect.TypeFor[client.Point]():
 		return "[longitude, latitude], two numbers in degrees"
 	case t.Kind() == reflect.Int || t.Kind() == reflect.Int64:
 		return "a whole number that fits 64 bits"

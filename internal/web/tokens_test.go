@@ -1,0 +1,89 @@
+package web_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"accord.example/boreal/client"
+	"accord.example/boreal/internal/lab/launch/launchtest"
+)
+
+// leastRole is written from the rule, not from the routes: looking needs read,
+// orders need task, and every other change, like tokens and backups, needs administer.
+func leastRole(method, path string) client.Role {
+	switch {
+	case strings.HasPrefix(path, "/v1/tokens") || path == "/v1/backup":
+		return client.Administer
+	case method == "GET":
+		return client.Read
+	case strings.HasPrefix(path, "/v1/orders") || path == "/v1/batches":
+		return client.Task
+	}
+	return client.Administer
+}
+
+func (a accord) testTokens(t *testing.T) {
+	ctx, admin := within(t, 30*time.Second), launchtest.Client(t, a.Accord, 0)
+	roles := []client.Role{client.Read, client.Task, client.Administer}
+	var secrets []string
+	for _, role := range roles {
+		secrets = append(secrets, must(admin.CreateToken(ctx, string(role)+"-desk", role))(t).Secret)
+	}
+	foreign := must(launchtest.Client(t, a.Accord, 1).CreateToken(ctx, "administer-desk", client.Administer))(t).Secret
+
+	// The operations come from the OpenAPI document, so that a new one is tested too.
+	var document struct{ Paths map[string]map[string]any }
+	if err := json.Unmarshal([]byte(send(t, a.APIs(0)[0], "", "GET /openapi.json", "").body), &document); err != nil || len(document.Paths) < 20 {
+		t.Fatalf("the document has %d paths: %v", len(document.Paths), err)
+	}
+	for path, operations := range document.Paths {
+		for method := range operations {
+			if method = strings.ToUpper(method); !strings.HasPrefix(path, "/v1/") {
+				continue
+			}
+			// The unknown parameter ends those that are let in, and would otherwise stream.
+			request := method + " " + regexp.MustCompile(`\{\w+\}`).ReplaceAllString(path, "0") + "?probe"
+			for _, stranger := range []string{"", "guess", foreign, a.Token(1)} {
+				if r := send(t, a.APIs(0)[2], stranger, request, ""); r.status != 401 {
+					t.Errorf("%s with the token %q got %d", request, stranger, r.status)
+				}
+			}
+			for i, role := range roles {
+				r := send(t, a.APIs(0)[2], secrets[i], request, "")
+				if allowed := i >= slices.Index(roles, leastRole(method, path)); r.status == 401 || allowed == (r.status == 403) {
+					t.Errorf("%s with the role %s got %d", request, role, r.status)
+				}
+			}
+		}
+	}
+
+	var backup bytes.Buffer
+	must(admin.Backup(ctx, &backup))(t)
+	if !bytes.Contains(backup.Bytes(), []byte("task-desk")) || bytes.Contains(backup.Bytes(), []byte(secrets[1])) {
+		t.Error("a backup must have a token's name, and not its secret")
+	}
+
+	// A token works at every replica once it is made, and at none once it is revoked.
+	for i := range 18 {
+		name := fmt.Sprint("brief-", i)
+		keeper := a.only(t, 0, i%3, a.Token(0))
+		user := a.only(t, 0, i/3%3, must(keeper.CreateToken(ctx, name, client.Task))(t).Secret)
+		must(user.Whoami(ctx))(t)
+		must(keeper.RevokeToken(ctx, name))(t)
+		var err error
+		if i < 9 {
+			_, err = user.Submit(ctx, small(name, 0))
+		} else {
+			_, err = user.Orders(ctx, client.OrderFilter{})
+		}
+		if client.CodeOf(err) != client.CodeUnauthorized {
+			t.Errorf("a revoked token got %v", err)
+		}
+	}
+}

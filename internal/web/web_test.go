@@ -1,0 +1,252 @@
+package web
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"accord.example/boreal/client"
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/lab/launch/launchtest"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/node"
+)
+
+const testToken = "secret"
+
+// startNode runs a nation of one replica in this process, so that tests can
+// reach into its server.
+func startNode(t testing.TB) *node.Node {
+	c, keys, err := charter.Reference(charter.Size{Nations: 1, Replicas: 1, Stations: 8, Satellites: 24})
+	if err == nil {
+		err = keys.SignAll(c)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	n, err := node.Open(node.Config{
+		Charter: c, Key: keys.Replicas[0][0], NationKey: keys.Nations[0], Dir: t.TempDir(), Listen: "127.0.0.1:0", Found: true,
+		Clock: clock.Fixed(clock.Setting{Mission: c.Start, Wall: time.Now()}), Log: slog.New(slog.DiscardHandler),
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	runUntilEnd(t, n.Run)
+	launchtest.Await(t, 20*time.Second, func(context.Context) error {
+		if status := n.Status(); !status.Ready {
+			return fmt.Errorf("not ready: %s", status.Waiting)
+		}
+		return nil
+	})
+	return n
+}
+
+func runUntilEnd(t testing.TB, run func(context.Context) error) {
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	ctx := t.Context()
+	running.Go(func() {
+		if err := run(ctx); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func startHandler(t testing.TB) (*server, http.Handler) {
+	s := newServer(startNode(t), Config{AdminToken: testToken, Log: slog.New(slog.DiscardHandler)}, true)
+	handler, err := s.newHandler()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s, handler
+}
+
+func ask(ctx context.Context, handler http.Handler, method, target, body string) *httptest.ResponseRecorder {
+	r, err := http.NewRequestWithContext(ctx, method, "http://localhost"+target, strings.NewReader(body))
+	if err != nil {
+		return httptest.NewRecorder()
+	}
+	r.Header.Set("Authorization", "Bearer "+testToken)
+	w := httptest.NewRecorder()
+	handler.ServeHTTP(w, r)
+	return w
+}
+
+func TestOffLoopbackThereIsOnlyTLS(t *testing.T) {
+	n := startNode(t)
+	probe, err := net.Listen("tcp", ":0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	port := fmt.Sprint(":", probe.Addr().(*net.TCPAddr).Port)
+	probe.Close()
+	runUntilEnd(t, func(ctx context.Context) error {
+		return Serve(ctx, n, Config{Listen: "0.0.0.0" + port, AdminToken: testToken, Log: slog.New(slog.DiscardHandler)})
+	})
+	whoami := func(scheme string) error {
+		c, err := client.New(client.Config{
+			Endpoints: []string{scheme + "://127.0.0.1" + port}, Token: testToken, Keys: []ed25519.PublicKey{n.Charter().Nations[0].Replicas[0].Key},
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer c.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		_, err = c.Whoami(ctx)
+		return err
+	}
+	if err := whoami("https"); err != nil {
+		t.Error(err)
+	}
+	if err := whoami("http"); err == nil {
+		t.Error("it answered in the clear")
+	}
+}
+
+func TestOverloadIsTurnedAwayUnreadAndSparesTheOtherSorts(t *testing.T) {
+	s, handler := startHandler(t)
+	s.orderGate.limit = 1
+	const order = `{"id":"a","satellite":0,"duration_s":1}`
+
+	// The first order's body stalls, which keeps it in flight.
+	body, rest := io.Pipe()
+	slow := httptest.NewRequest(http.MethodPost, "/v1/orders", body)
+	slow.Header.Set("Authorization", "Bearer "+testToken)
+	var first sync.WaitGroup
+	first.Go(func() { handler.ServeHTTP(httptest.NewRecorder(), slow) })
+	io.WriteString(rest, "{")
+
+	if w := ask(t.Context(), handler, "POST", "/v1/orders", order); w.Code != 429 || w.Header().Get("Retry-After") != "1" {
+		t.Errorf("the second order got %d, %v", w.Code, w.Header())
+	}
+	if w := ask(t.Context(), handler, "GET", "/v1/orders/a", ""); w.Code != 404 {
+		t.Errorf("looking for it got %d %s", w.Code, w.Body)
+	}
+	rest.Close()
+	first.Wait()
+	ask(t.Context(), handler, "POST", "/v1/orders", order)
+	if w := ask(t.Context(), handler, "GET", "/v1/orders/a", ""); w.Code != 200 {
+		t.Errorf("after the gate emptied: %d %s", w.Code, w.Body)
+	}
+}
+
+func TestEveryReasonHasASentence(t *testing.T) {
+	for number, name := range msg.Reason_name {
+		if reason := msg.Reason(number); reason != msg.Reason_NO_REASON && sentences[reason].what == "" {
+			t.Errorf("%s has none", name)
+		}
+	}
+}
+
+// FuzzRequest checks that whatever is taken for an order can be saved, and shown again.
+func FuzzRequest(f *testing.F) {
+	c, err := charter.Draft(charter.Size{})
+	if err != nil {
+		f.Fatal(err)
+	}
+	s := &server{charter: c}
+	f.Add(`{"id":"a","satellite":17,"not_before":"2027-01-01T01:00:00Z","not_after":"2027-01-01T02:00:00+01:00","duration_s":4,"energy_j":800}`)
+	f.Add(`{"id":"b","target":[18.9,-69.6],"duration_s":4,"storage_mb":400,"acknowledge":"in_turn","if_short":"queue","note":"<é>"}`)
+	f.Fuzz(func(t *testing.T, body string) {
+		request, wrong := s.parseRequest([]byte(body))
+		if wrong != nil {
+			if wrong.Status/100 != 4 {
+				t.Fatal(wrong)
+			}
+			return
+		}
+		if _, err := json.Marshal(viewOrder(&ledger.Order{Request: request}, 0, 0)); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
+
+// FuzzAPI sends any request to a real node, which must neither fail nor panic.
+func FuzzAPI(f *testing.F) {
+	_, handler := startHandler(f)
+	for _, seed := range [][3]string{
+		{"POST", "/v1/orders", `{"id":"a","target":[20,70],"duration_s":4,"not_after":"2027-01-01T09:00:00Z"}`},
+		{"POST", "/v1/batches", `{"orders":[{"id":"b","satellite":1,"duration_s":4},7]}`},
+		{"POST", "/v1/orders/b/cancel", ""},
+		{"GET", "/v1/orders?state=held,refused&newest=true&cursor=5&from=2027-01-01T00:00:00Z", ""},
+		{"GET", "/v1/claims?nation=0&satellite=1&cursor=0.1&to=2027-01-02T00:00:00Z", ""},
+		{"GET", "/v1/claims/0/18446744073709551615", ""},
+		{"GET", "/v1/passes?cursor=1798761600.0.0&from=1999-01-01T00:00:00Z&to=8000-01-01T00:00:00Z", ""},
+		{"GET", "/v1/satellites/1/quota?from=8000-01-01T00:00:00Z&hours=3", ""},
+		{"GET", "/v1/opportunities?lon=20&lat=70&energy_j=999999&cursor=1798761600.3", ""},
+		{"GET", "/v1/deeds?cursor=1.2.3&in_transit=true", ""},
+		{"GET", "/v1/audit?cursor=3.3", ""},
+		{"POST", "/v1/deeds", `{"id":"g","receiver":0,"satellite":1,"hour":"2027-01-01T03:00:00Z","windows":[{"start":"2027-01-01T03:00:00Z","end":"2027-01-01T03:00:09Z"}]}`},
+		{"PUT", "/v1/policy", `{"reserve_percent":5,"barred_satellites":[3,1],"retention_s":86400}`},
+		{"POST", "/v1/motions", `{"kind":"revoke","nation":0,"satellites":[23],"mandate":1,"reason":"x"}`},
+		{"POST", "/v1/motions", `{"kind":"grant","nation":0,"satellites":[23],"debits_stand_to":0}`},
+		{"POST", "/v1/tokens", `{"name":"desk","role":"task"}`},
+		{"DELETE", "/v1/tokens/desk", ""},
+	} {
+		f.Add(seed[0], seed[1], seed[2])
+	}
+	f.Fuzz(func(t *testing.T, method, target, body string) {
+		if strings.Contains(target, "watch") || strings.Contains(target, "backup") {
+			t.Skip("a stream needs a real connection")
+		}
+		if w := ask(t.Context(), handler, method, target, body); w.Code >= 500 {
+			t.Fatalf("%d %s", w.Code, w.Body)
+		}
+	})
+}
+
+// BenchmarkSubmit sends one order a request over loopback, through the client.
+// The time includes the client's, and for the node its ledger's and fsync.
+func BenchmarkSubmit(b *testing.B) {
+	echo := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var in client.Request
+		readJSON(w, r, maxOrderBytes, &in)
+		writeJSON(w, http.StatusCreated, jsonHeader, &in)
+	})
+	b.Run("echo", func(b *testing.B) { benchmarkSubmit(b, echo) })
+	b.Run("node", func(b *testing.B) {
+		_, handler := startHandler(b)
+		benchmarkSubmit(b, handler)
+	})
+}
+
+func benchmarkSubmit(b *testing.B, handler http.Handler) {
+	door := httptest.NewServer(handler)
+	defer door.Close()
+	c, err := client.New(client.Config{Endpoints: []string{door.URL}, Token: testToken})
+	if err != nil {
+		b.Fatal(err)
+	}
+	defer c.Close()
+	var sent, refused atomic.Int64
+	b.SetParallelism(128)
+	b.ReportAllocs()
+	b.ResetTimer()
+	b.RunParallel(func(pb *testing.PB) {
+		for pb.Next() {
+			i := int(sent.Add(1))
+			order, err := c.Submit(b.Context(), client.Request{ID: fmt.Sprint("o", i), Satellite: new(i % 24), DurationS: 1, EnergyJ: 1, StorageMB: 1})
+			if err != nil {
+				b.Error(err)
+			} else if order.State == client.Refused {
+				refused.Add(1)
+			}
+		}
+	})
+	b.ReportMetric(float64(refused.Load())/float64(b.N), "refused/op")
+}
