@@ -26,11 +26,17 @@ type orders struct {
 }
 
 func (o *orders) Apply(b *pebble.Batch, proposals [][]byte) ([]any, error) {
+	// Unlike Get, an iterator can use the last level's bloom filters, and is set up once.
+	iter, err := o.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	if err != nil {
+		return nil, err
+	}
+	defer iter.Close()
 	for _, proposal := range proposals {
 		for order := range slices.Chunk(proposal, orderBytes) {
 			id := append([]byte("i"), order[:16]...)
-			if _, _, err := b.Get(id); !errors.Is(err, pebble.ErrNotFound) {
-				return nil, errors.Join(errors.New("a random id was found"), err)
+			if iter.SeekPrefixGE(id) {
+				return nil, errors.New("a random id was found")
 			}
 			o.serial++
 			serial := binary.BigEndian.AppendUint64([]byte("o"), o.serial)
@@ -40,7 +46,7 @@ func (o *orders) Apply(b *pebble.Batch, proposals [][]byte) ([]any, error) {
 			}
 		}
 	}
-	return make([]any, len(proposals)), b.Commit(pebble.NoSync)
+	return make([]any, len(proposals)), errors.Join(iter.Error(), b.Commit(pebble.NoSync))
 }
 
 // loopbackGroup starts three replicas on real sockets and the real disk.

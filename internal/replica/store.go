@@ -58,8 +58,8 @@ func (s stores) logOptions() *pebble.Options {
 // stateOptions suit small keys in random order, and lookups that mostly miss. The cache's size counts the memtables.
 func (s stores) stateOptions() *pebble.Options {
 	options := s.options()
-	options.MemTableSize = 32 << 20
-	options.CacheSize = 256 << 20
+	options.MemTableSize = 16 << 20 // a restart replays up to four
+	options.CacheSize = 160 << 20
 	options.WALBytesPerSync = 1 << 20 // or the log's next fsync may queue behind a whole memtable's worth
 	options.LBaseMaxBytes = 256 << 20
 	options.TargetFileSizes[0] = 8 << 20
