@@ -246,6 +246,8 @@ func (l *loop) dispatch(m stamped) {
 	switch {
 	case m.GetTo() == raftID(l.config.Self):
 		_ = l.node.Step(m.Message) // only proposals can fail
+	case m.GetFrom() != raftID(l.config.Self):
+		// Raft is passing on a read that reached a former leader. A replica speaks only for itself; the asker retries.
 	case m.GetType() == raftpb.MsgSnap:
 		l.peers[memberOf(m.GetTo())].wantsSnapshot = true
 	case m.GetType() == raftpb.MsgPreVote && (!l.settled || l.leaving):

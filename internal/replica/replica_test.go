@@ -170,16 +170,34 @@ func TestSlowMachineDelaysOnlyItsOwnReads(t *testing.T) {
 	})
 }
 
+func (g *group) transfer(from, to int) {
+	l := g.at(from).loop
+	_ = l.post(g.Context(), func() { l.node.TransferLeader(raftID(to)) })
+	g.await("the lead has passed", func() bool { return g.at(to).Status().Role == Leader })
+}
+
+// Raft passes such a read on in the asker's name, which the new leader would take for an impostor's and hang up on.
+func TestReadThatReachesAFormerLeaderHarmsNobody(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		a, others := g.cast()
+		b, c := others[0], others[1]
+		g.network.set(c, a, true)
+		var reading sync.WaitGroup
+		reading.Go(func() { _, _ = g.at(c).read("orders") })
+		synctest.Wait()
+		g.transfer(a, b)
+		reading.Wait()
+		g.network.heal()
+		pass(10 * time.Millisecond)
+		g.add(a, "orders", 1)
+	})
+}
+
 // A proposal is held up on its way to the leader, is sent again to the next, and then finds the first leading again.
 func TestProposalThatWasSentTwiceIsAppliedOnce(t *testing.T) {
 	withGroup(t, 3, func(g *group) {
 		a, others := g.cast()
 		b, c := others[0], others[1]
-		transfer := func(from, to int) {
-			l := g.at(from).loop
-			_ = l.post(g.Context(), func() { l.node.TransferLeader(raftID(to)) })
-			g.await("the lead has passed", func() bool { return g.at(to).Status().Role == Leader })
-		}
 		g.network.set(c, a, true)
 		var proposing sync.WaitGroup
 		proposing.Go(func() {
@@ -188,9 +206,9 @@ func TestProposalThatWasSentTwiceIsAppliedOnce(t *testing.T) {
 			}
 		})
 		synctest.Wait()
-		transfer(a, b)
+		g.transfer(a, b)
 		proposing.Wait()
-		transfer(b, a)
+		g.transfer(b, a)
 		g.network.heal()
 		pass(time.Second)
 		g.expect("orders", 1, a, b, c)
