@@ -2,11 +2,14 @@ package logbook
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 )
 
 // Lines encodes entries as JSON Lines, for Commit.
@@ -27,7 +30,8 @@ type logFile struct {
 	size int64
 }
 
-func openLog(path string) (*logFile, error) {
+// openLog opens the log, and makes sure that it has all of the state's tail.
+func openLog(path string, tail map[string][]byte) (*logFile, error) {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return nil, err
 	}
@@ -36,7 +40,16 @@ func openLog(path string) (*logFile, error) {
 		return nil, err
 	}
 	l := &logFile{file: file}
-	if err := l.dropTornLine(); err != nil {
+	err = l.dropTornLine()
+	for _, offset := range slices.Sorted(maps.Keys(tail)) {
+		if err == nil {
+			err = l.complete(int64(binary.BigEndian.Uint64([]byte(offset))), tail[offset])
+		}
+	}
+	if err == nil {
+		err = file.Sync()
+	}
+	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return l, nil

@@ -53,7 +53,7 @@ func must(t testing.TB, err error) {
 	}
 }
 
-func read(t testing.TB, path string) []byte {
+func contents(t testing.TB, path string) []byte {
 	t.Helper()
 	text, err := os.ReadFile(path)
 	must(t, err)
@@ -70,7 +70,7 @@ func inStep(t *testing.T, config Config) int {
 	for n := range len(state) {
 		want = fmt.Appendln(want, n)
 	}
-	if got := read(t, config.LogPath); !bytes.Equal(got, want) {
+	if got := contents(t, config.LogPath); !bytes.Equal(got, want) {
 		t.Fatalf("the state has %d numbers, and the log %v", len(state), strings.Fields(string(got)))
 	}
 	return len(state)
@@ -99,8 +99,9 @@ func TestStateAndLogAgreeAfterSIGKILL(t *testing.T) {
 func TestALogCutAnywhereSinceItsLastSyncIsCompleted(t *testing.T) {
 	config := in(t.TempDir())
 	must(t, count(config, maxTail+5, io.Discard))
-	whole := read(t, config.LogPath)
+	whole, state := contents(t, config.LogPath), contents(t, config.StatePath)
 	for lost := range 5*len("20\n") + 1 {
+		must(t, os.WriteFile(config.StatePath, state, 0o600))
 		must(t, os.WriteFile(config.LogPath, whole[:len(whole)-lost], 0o600))
 		inStep(t, config)
 	}
@@ -109,12 +110,12 @@ func TestALogCutAnywhereSinceItsLastSyncIsCompleted(t *testing.T) {
 func TestAnOldStateRepeatsNoLine(t *testing.T) {
 	config := in(t.TempDir())
 	must(t, count(config, 3, io.Discard))
-	old := read(t, config.StatePath)
+	old := contents(t, config.StatePath)
 	must(t, count(config, 3, io.Discard))
-	before := read(t, config.LogPath)
+	before := contents(t, config.LogPath)
 	must(t, os.WriteFile(config.StatePath, old, 0o600))
 	must(t, count(config, 0, io.Discard))
-	if after := read(t, config.LogPath); !bytes.Equal(before, after) {
+	if after := contents(t, config.LogPath); !bytes.Equal(before, after) {
 		t.Errorf("the log went from %q to %q", before, after)
 	}
 }
@@ -132,14 +133,24 @@ func TestAnotherFormatIsRefusedAndLeftAlone(t *testing.T) {
 	}
 }
 
+func TestASecondProcessIsKeptOut(t *testing.T) {
+	config := in(t.TempDir())
+	l, _, err := Open(config)
+	must(t, err)
+	defer l.Close()
+	if _, _, err := Open(config); err == nil {
+		t.Error("the state is open twice")
+	}
+}
+
 func TestAFlippedBitSetsTheStateAside(t *testing.T) {
 	config := in(t.TempDir())
 	l, _, err := Open(config)
 	must(t, err)
 	must(t, errors.Join(l.Commit(map[string][]byte{"order": []byte("executed")}, nil), l.Close()))
-	damaged := bytes.ReplaceAll(read(t, config.StatePath), []byte("executed"), []byte("exectted"))
+	damaged := bytes.ReplaceAll(contents(t, config.StatePath), []byte("executed"), []byte("exectted"))
 	must(t, os.WriteFile(config.StatePath, damaged, 0o600))
-	if n := inStep(t, config); n != 0 || !bytes.Equal(read(t, config.StatePath+".corrupt"), damaged) {
+	if n := inStep(t, config); n != 0 || !bytes.Equal(contents(t, config.StatePath+".corrupt"), damaged) {
 		t.Errorf("%d records came from a corrupt state, or it wasn't kept", n)
 	}
 }
@@ -149,7 +160,7 @@ func TestAFlippedBitSetsTheStateAside(t *testing.T) {
 func FuzzDamage(f *testing.F) {
 	source := in(f.TempDir())
 	must(f, count(source, 200, io.Discard))
-	good := read(f, source.StatePath)
+	good := contents(f, source.StatePath)
 	for offset := 0; offset < min(len(good), 12<<12); offset += 1 << 12 {
 		f.Add(uint(offset+8), bytes.Repeat([]byte{0xff}, 40))
 		f.Add(uint(offset), []byte{})
