@@ -17,17 +17,26 @@ import (
 type Steered struct {
 	own *Clock
 
-	mu      sync.Mutex
-	setting Setting       // of own, at the last reading
-	readAt  time.Time     // of the last reading
-	carryMs int64         // added to own
-	leadsMs map[int]int64 // how far ahead each witness last was
-	moved   chan struct{} // closed, and replaced, when witnesses move it
+	mu        sync.Mutex
+	setting   Setting   // of own, at the last reading
+	readAt    time.Time // of the last reading
+	carryMs   int64     // added to own
+	witnesses map[int]*witness
+	moved     chan struct{} // closed, and replaced, when witnesses move it
 }
+
+type witness struct {
+	leadMs      int64     // how far ahead it last was
+	behindSince time.Time // zero unless its last reading was behind
+}
+
+// confirmBehind is how long a witness must go on reading behind to be believed.
+// A reading that was only held up on its way looks just the same.
+const confirmBehind = time.Second
 
 // Steer returns a clock that starts out agreeing with own.
 func Steer(own *Clock) *Steered {
-	return &Steered{own: own, setting: own.Setting(), readAt: time.Now(), leadsMs: map[int]int64{}, moved: make(chan struct{})}
+	return &Steered{own: own, setting: own.Setting(), readAt: time.Now(), witnesses: map[int]*witness{}, moved: make(chan struct{})}
 }
 
 // Now returns mission time in Unix seconds.
@@ -58,7 +67,7 @@ func (s *Steered) read() (ownMs int64) {
 }
 
 // Hear takes a witness's reading, and reports whether that moved the clock.
-func (s *Steered) Hear(witness int, missionMs int64, quorum int) (moved bool) {
+func (s *Steered) Hear(from int, missionMs int64, quorum int) (moved bool) {
 	const lastMs = 1 << 50 // far from overflow
 	if missionMs <= 0 || missionMs > lastMs {
 		return false
@@ -69,7 +78,10 @@ func (s *Steered) Hear(witness int, missionMs int64, quorum int) (moved bool) {
 	// A reading is old by the time that it comes, and a fast clock magnifies that.
 	toleranceMs := max(5000, int64(500*s.setting.Speed))
 	leadMs := missionMs - (ownMs + s.carryMs)
-	s.leadsMs[witness] = leadMs
+	if s.witnesses[from] == nil {
+		s.witnesses[from] = new(witness)
+	}
+	s.witnesses[from].note(leadMs, toleranceMs, s.readAt)
 
 	var shiftMs int64
 	switch {
@@ -83,20 +95,29 @@ func (s *Steered) Hear(witness int, missionMs int64, quorum int) (moved bool) {
 		return false
 	}
 	s.carryMs += shiftMs
-	for w := range s.leadsMs {
-		s.leadsMs[w] -= shiftMs
-	}
+	clear(s.witnesses) // they were measured against the old time
 	close(s.moved)
 	s.moved = make(chan struct{})
 	return true
+}
+
+func (w *witness) note(leadMs, toleranceMs int64, now time.Time) {
+	switch {
+	case leadMs >= -toleranceMs:
+		*w = witness{leadMs: leadMs}
+	case w.behindSince.IsZero():
+		*w = witness{behindSince: now}
+	case now.Sub(w.behindSince) >= confirmBehind:
+		w.leadMs = leadMs
+	}
 }
 
 // agreedLeadMs is the largest error that a whole quorum sees. For a bare
 // majority of the witnesses, that is their median.
 func (s *Steered) agreedLeadMs(quorum int, toleranceMs int64) int64 {
 	var leadsMs []int64
-	for _, leadMs := range s.leadsMs {
-		leadsMs = append(leadsMs, leadMs)
+	for _, w := range s.witnesses {
+		leadsMs = append(leadsMs, w.leadMs)
 	}
 	slices.Sort(leadsMs)
 	switch n := len(leadsMs); {
@@ -113,7 +134,7 @@ func (s *Steered) agreedLeadMs(quorum int, toleranceMs int64) int64 {
 func (s *Steered) Dismiss(witness int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	delete(s.leadsMs, witness)
+	delete(s.witnesses, witness)
 }
 
 // SleepUntil returns true once NowMilli is at least missionMs, or false if ctx

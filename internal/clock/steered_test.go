@@ -62,6 +62,20 @@ func TestSteeredFollowsOnlyAQuorum(t *testing.T) {
 	})
 }
 
+func TestSteeredGoesBackOnlyForReadingsThatStayBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTrio(0)
+		for heldUpMs := int64(600_000); heldUpMs >= 0; heldUpMs -= 30_000 { // as after a pause
+			c.Hear(0, c.truth.NowMilli()-heldUpMs, 1)
+			c.expect(t, 0)
+		}
+		c.Hear(0, c.truth.NowMilli()-900_000, 1)
+		c.SleepUntil(t.Context(), c.NowMilli()+60_000, nil)
+		c.Hear(0, c.truth.NowMilli()-900_000, 1)
+		c.expect(t, -900)
+	})
+}
+
 func TestSteeredTakesACorrectionThatAWitnessConfirms(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTrio(900)
