@@ -26,12 +26,14 @@ type Steered struct {
 }
 
 type witness struct {
-	leadMs      int64     // how far ahead it last was
-	behindSince time.Time // zero unless its last reading was behind
+	leadMs int64 // how far ahead it is believed to be
+	// Its readings have been about this far behind since then.
+	behindMs    int64
+	behindSince time.Time
 }
 
-// confirmBehind is how long a witness must go on reading behind to be believed.
-// A reading that was only held up on its way looks just the same.
+// confirmBehind is how long a witness must read steadily behind to be believed.
+// A reading that was held up on its way looks the same, but hold-ups vary.
 const confirmBehind = time.Second
 
 // Steer returns a clock that starts out agreeing with own.
@@ -105,8 +107,8 @@ func (w *witness) note(leadMs, toleranceMs int64, now time.Time) {
 	switch {
 	case leadMs >= -toleranceMs:
 		*w = witness{leadMs: leadMs}
-	case w.behindSince.IsZero():
-		*w = witness{behindSince: now}
+	case apartMs(-leadMs, w.behindMs) > toleranceMs/4:
+		*w = witness{behindMs: -leadMs, behindSince: now}
 	case now.Sub(w.behindSince) >= confirmBehind:
 		w.leadMs = leadMs
 	}

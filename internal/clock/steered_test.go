@@ -69,6 +69,11 @@ func TestSteeredGoesBackOnlyForReadingsThatStayBehind(t *testing.T) {
 			c.Hear(0, c.truth.NowMilli()-heldUpMs, 1)
 			c.expect(t, 0)
 		}
+		for _, heldUpMs := range []int64{90_000, 150_000, 60_000, 200_000} { // as on a starved machine
+			c.Hear(0, c.truth.NowMilli()-heldUpMs, 1)
+			c.SleepUntil(t.Context(), c.NowMilli()+60_000, nil)
+			c.expect(t, 0)
+		}
 		c.Hear(0, c.truth.NowMilli()-900_000, 1)
 		c.SleepUntil(t.Context(), c.NowMilli()+60_000, nil)
 		c.Hear(0, c.truth.NowMilli()-900_000, 1)

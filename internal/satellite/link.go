@@ -59,7 +59,13 @@ func (s *Satellite) Pass(stream wire.Satellite_PassServer) error {
 }
 
 func (s *Satellite) serve(ctx context.Context, caller wire.Identity, l *link) error {
+	// The station reads its clock once it has the header, which bounds that reading's age.
+	asked := time.Now()
+	if err := l.stream.SendHeader(nil); err != nil {
+		return err
+	}
 	first, ok := <-l.uplinks
+	fresh := time.Since(asked) < margin/2
 	if !ok {
 		return status.Error(codes.Aborted, "the link ended before it named a contact")
 	}
@@ -68,7 +74,7 @@ func (s *Satellite) serve(ctx context.Context, caller wire.Identity, l *link) er
 		return status.Error(codes.InvalidArgument, err.Error())
 	}
 	// A nation has one voice, however many stations it has.
-	if s.clock.Hear(caller.Nation, first.MissionMs, s.config.Charter.Majority()) {
+	if fresh && s.clock.Hear(caller.Nation, first.MissionMs, s.config.Charter.Majority()) {
 		slog.Warn("the satellite has set its clock by the stations'", "satellite", s.config.Satellite)
 	}
 	marginS := max(leastMarginS, s.clock.Seconds(margin))
@@ -136,7 +142,7 @@ func (s *Satellite) checkInView(station int, contact *msg.Contact) error {
 // talk takes segments and answers them until it is time to sign off.
 func (s *Satellite) talk(ctx context.Context, l *link, signOff int64) error {
 	opened := s.clock.NowMilli()
-	if err := l.stream.SendHeader(nil); err != nil {
+	if err := l.stream.Send(new(wire.Downlink)); err != nil {
 		return err
 	}
 	if err := s.answer(l, (*onboard.Computer).Hail); err != nil {

@@ -103,17 +103,19 @@ func (s *Station) link(ctx context.Context, satellite wire.SatelliteClient, cont
 	if err != nil {
 		return err
 	}
-	// If this fails, or the satellite refuses, Recv says why.
+	// If either of these fails, or the satellite refuses, Recv says why.
+	_, _ = stream.Header()
 	_ = stream.Send(&wire.Uplink{About: &wire.Uplink_Contact{Contact: contact}, MissionMs: s.clock.NowMilli()})
-	if answer, _ := stream.Header(); answer != nil {
-		result.Links++
-		sent := make(chan int)
-		go func() { sent <- s.uplink(ctx, stream, p) }()
-		defer func() {
-			hangUp()
-			result.BytesUp += <-sent
-		}()
+	if _, err := stream.Recv(); err != nil {
+		return err
 	}
+	result.Links++
+	sent := make(chan int)
+	go func() { sent <- s.uplink(ctx, stream, p) }()
+	defer func() {
+		hangUp()
+		result.BytesUp += <-sent
+	}()
 	for {
 		down, err := stream.Recv()
 		if errors.Is(err, io.EOF) {

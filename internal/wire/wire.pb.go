@@ -597,7 +597,7 @@ type Uplink struct {
 	//	*Uplink_Contact
 	//	*Uplink_Segment
 	About         isUplink_About `protobuf_oneof:"about"`
-	MissionMs     int64          `protobuf:"varint,3,opt,name=mission_ms,json=missionMs,proto3" json:"mission_ms,omitempty"` // with the contact: the station's mission time
+	MissionMs     int64          `protobuf:"varint,3,opt,name=mission_ms,json=missionMs,proto3" json:"mission_ms,omitempty"` // with the contact: the station's time, read after the satellite's header came
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -680,6 +680,7 @@ func (*Uplink_Contact) isUplink_About() {}
 
 func (*Uplink_Segment) isUplink_About() {}
 
+// The first Downlink is empty, and says that the link is open.
 type Downlink struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Nation        int32                  `protobuf:"varint,1,opt,name=nation,proto3" json:"nation,omitempty"`
