@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"errors"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -8,11 +9,14 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/links"
 	"accord.example/boreal/internal/mirror"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/store"
+	"accord.example/boreal/internal/wire"
 )
 
 const ordersPerHour = 40_000 / 6 // for each of six partners
@@ -69,6 +73,10 @@ func benchmarkReturn(b *testing.B, conditions links.Conditions) {
 			r.cut(n, other, links.Silent)
 		}
 	}
+	// Else the partners would fetch each other's logs through nation 0.
+	for _, rep := range r.nations[0].replicas {
+		rep.lie.Store(new(func(*wire.Cursor, chunkStream) error { return errNoSource }))
+	}
 	r.startAll()
 	runtime.GC()
 	began, spent := time.Now(), processorTime()
@@ -116,19 +124,20 @@ func BenchmarkMonth(b *testing.B) {
 	const hours = 25_000_000 / 6 / ordersPerHour
 	r := newRig(b, charter.Size{Nations: 7, Replicas: 1, Satellites: 240}, links.Conditions{})
 	f := r.open(0, 0)
-	done := make(chan error)
+	var filling errgroup.Group
 	for n := 1; n < 7; n++ {
-		go func() {
+		filling.Go(func() (err error) {
 			var batch []*msg.Claim
-			var err error
 			owner := store.NewMemory()
 			flush := func() {
 				after, _ := claims(n).End(owner)
 				claims(n).AppendClaims(owner, batch)
-				if _, _, failed := f.Mirror().Accept(n, claims(n).Publish(owner, r.charter, r.keys.Nations[n], after, 1)); failed != nil {
-					err = failed
-				}
+				_, refused, failed := f.Mirror().Accept(n, claims(n).Publish(owner, r.charter, r.keys.Nations[n], after, 1))
+				err = errors.Join(err, refused, failed)
 				claims(n).Retain(owner, int64(after), 0)
+				if n == 1 && after%64 == 0 {
+					f.Mirror().Retain(r.charter.Start.Unix()+int64(batch[0].Order)*3600/ordersPerHour, (hours+1)*3600)
+				}
 				batch = batch[:0]
 			}
 			history(r.charter, n, hours*ordersPerHour, func(claim *msg.Claim) {
@@ -137,12 +146,10 @@ func BenchmarkMonth(b *testing.B) {
 				}
 			})
 			flush()
-			done <- err
-		}()
+			return err
+		})
 	}
-	for range 6 {
-		check(b, <-done)
-	}
+	check(b, filling.Wait())
 	b.ReportMetric(float64(f.db.Metrics().DiskSpaceUsage()>>20), "disk-MiB")
 	check(b, f.Close())
 

@@ -84,7 +84,11 @@ func TestAForkIsBlamedOnItsOwnerEvenThroughARelay(t *testing.T) {
 	r.write(1, func(store.Store) { r.nations[1].state = store.NewMemory() })
 	r.announce(1, "another")
 	r.announce(1, "and more of it")
+	// The relay must get the other history from its owner, not the first from nation 0.
+	heal := r.cut(0, 2, links.Reset)
 	r.start(2, 0)
+	r.until("the relay has the other history", func() bool { return len(r.notices(2, 1)) == 2 })
+	heal()
 	r.blames(0, 1, "forked")
 	if got := r.notices(0, 1); !slices.Equal(got, []string{"one history"}) {
 		t.Errorf("it took in %q", got)

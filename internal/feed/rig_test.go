@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"flag"
 	"log/slog"
 	"net"
 	"sync"
@@ -18,6 +19,12 @@ import (
 	"accord.example/boreal/internal/store"
 	"accord.example/boreal/internal/wire"
 )
+
+// These tests mostly wait for timeouts, so even two cores can run several at once.
+func TestMain(m *testing.M) {
+	_ = flag.Set("test.parallel", "6")
+	m.Run()
+}
 
 // A rig is an Accord of feeds on real sockets, TLS and slow links. A store that
 // a nation's replicas share stands in for Raft.

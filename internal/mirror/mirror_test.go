@@ -11,6 +11,7 @@ import (
 
 	"accord.example/boreal/internal/chain"
 	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/mirror"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/store"
@@ -163,6 +164,23 @@ func compareSums(t *rapid.T, r *rig, list []mirror.Claim, nation, satellite int,
 	}
 	if got := r.Counts(nation); got != counts {
 		t.Fatalf("the counts are %v, want %v", got, counts)
+	}
+}
+
+func TestClaimedSecondsFollowTheLogAndOutliveARestart(t *testing.T) {
+	r := newRig()
+	for _, claims := range [][]*msg.Claim{
+		{{Order: 1, Start: 3590, DurationS: 30, State: msg.State_HELD}, {Order: 2, Start: 3700, DurationS: 10, State: msg.State_HELD}},
+		{{Order: 2, Start: 3700, DurationS: 10, Was: msg.State_HELD, State: msg.State_CANCELLED}, {Order: 3, Start: 3705, DurationS: 10, State: msg.State_HELD}},
+	} {
+		logOf(1).AppendClaims(r.owners, claims)
+		if err := r.catchUp(1); err != nil {
+			t.Fatal(err)
+		}
+		r.restart()
+	}
+	if got, want := r.Claimed(1, 0, 1), (escrow.Runs{{Start: 3600, End: 3620}, {Start: 3705, End: 3715}}); !slices.Equal(got, want) {
+		t.Errorf("claimed are %v, want %v", got, want)
 	}
 }
 
