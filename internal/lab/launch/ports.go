@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"strconv"
 	"syscall"
 
@@ -18,8 +19,18 @@ import (
 const (
 	lowestFreePort = 10240
 	portsPerBlock  = 32
-	freeBlocks     = (32768 - lowestFreePort) / portsPerBlock
 )
+
+func freeBlocks() int {
+	outgoingFrom := 32768
+	if text, err := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range"); err == nil {
+		var from int
+		if _, err := fmt.Sscan(string(text), &from); err == nil && from > lowestFreePort+4096 {
+			outgoingFrom = min(from, outgoingFrom)
+		}
+	}
+	return (outgoingFrom - lowestFreePort) / portsPerBlock
+}
 
 type ports struct{ claims []net.Listener }
 
@@ -76,7 +87,7 @@ func runFrom(base, count int) ([]int, error) {
 
 func (p *ports) findFree(count int) ([]int, error) {
 	var numbers []int
-	for _, block := range rand.Perm(freeBlocks) {
+	for _, block := range rand.Perm(freeBlocks()) {
 		first := lowestFreePort + block*portsPerBlock
 		claim, err := net.Listen("tcp", loopback(first))
 		if err != nil {
