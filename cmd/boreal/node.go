@@ -41,6 +41,11 @@ catches up from the others by itself.`,
 			}
 			config.Log = slog.With("nation", config.Nation, "replica", config.Replica)
 			api.Log = config.Log
+			stopProfile, err := profile(fmt.Sprintf("node-%d-%d", config.Nation, config.Replica))
+			if err != nil {
+				return err
+			}
+			defer stopProfile()
 			n, err := node.Open(config)
 			if err != nil {
 				return err
