@@ -189,7 +189,11 @@ func TestReadThatReachesAFormerLeaderHarmsNobody(t *testing.T) {
 		reading.Wait()
 		g.network.heal()
 		pass(10 * time.Millisecond)
+		began := time.Now()
 		g.add(a, "orders", 1)
+		if waited := time.Since(began); waited > 50*time.Millisecond {
+			g.Errorf("a proposal at the former leader waited %v", waited)
+		}
 	})
 }
 
