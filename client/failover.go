@@ -21,6 +21,9 @@ const (
 	shunFor = time.Second
 	// attemptTimeout frees a replica for another try when its answer got lost.
 	attemptTimeout = time.Minute
+	// lingerFor is how long an attempt that lost a race may go on. Ending it closes
+	// its connection, and dialling anew is work for a replica that may only be slow.
+	lingerFor = 2 * time.Second
 	// retryPause is the mean wait before trying again a replica that just failed.
 	retryPause = 50 * time.Millisecond
 	// maxAnswerBytes is room for the largest page of orders with their histories.
@@ -87,21 +90,27 @@ func fetch[T any](ctx context.Context, c *Client, call call) (T, error) {
 // calls is only busy, and sending every slow request twice would double the
 // load just when there is too much.
 func (c *Client) race(ctx context.Context, call call, payload []byte) outcome {
-	ctx, abandon := context.WithCancel(ctx)
-	defer abandon()
 	patience := c.config.HedgeAfter
 	if call.bulk {
 		patience *= 5
 	}
 	var (
-		outcomes = make(chan outcome, len(c.replicas))
-		tries    = make([]try, len(c.replicas))
-		newest   *replica // of the last attempt, while it runs
-		failure  error
-		failures int
-		timer    = time.NewTimer(patience)
+		outcomes          = make(chan outcome, len(c.replicas))
+		tries             = make([]try, len(c.replicas))
+		newest            *replica // of the last attempt, while it runs
+		failure           error
+		failures, running int
+		timer             = time.NewTimer(patience)
 	)
 	defer timer.Stop()
+	attempts, abandon := context.WithCancel(context.WithoutCancel(ctx))
+	defer func() {
+		if running > 0 && ctx.Err() == nil {
+			time.AfterFunc(lingerFor, abandon)
+		} else {
+			abandon()
+		}
+	}()
 	for {
 		wait := patience
 		if newest != nil {
@@ -118,7 +127,8 @@ func (c *Client) race(ctx context.Context, call call, payload []byte) outcome {
 		if newest == nil {
 			if newest, wait = c.choose(tries, patience); newest != nil {
 				tries[newest.index] = try{busy: true, sent: time.Now()}
-				go func(to *replica) { outcomes <- c.attempt(ctx, to, call, payload) }(newest)
+				running++
+				go func(to *replica) { outcomes <- c.attempt(attempts, to, call, payload) }(newest)
 			}
 		}
 		timer.Reset(wait)
@@ -127,12 +137,11 @@ func (c *Client) race(ctx context.Context, call call, payload []byte) outcome {
 		case <-ctx.Done():
 			return outcome{err: gaveUp(ctx, failure)}
 		case result := <-outcomes:
+			running--
 			if failures++; result.final || c.config.NoRetry && failures == len(c.replicas) {
 				return result
 			}
-			if ctx.Err() == nil {
-				failure = result.err
-			}
+			failure = result.err
 			// The random part keeps calls that failed together from returning together.
 			pause := result.retryAfter + retryPause/2 + rand.N(retryPause)
 			tries[result.from.index] = try{busy: c.config.NoRetry, notBefore: time.Now().Add(pause)}

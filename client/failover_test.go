@@ -43,6 +43,7 @@ func form(t *testing.T, config Config, handlers ...http.HandlerFunc) (*Client, *
 	}
 	c, g := connect(t, config, endpoints...), &group{handlers: handlers}
 	c.transport.RegisterProtocol("http", g)
+	t.Cleanup(func() { <-time.After(lingerFor) })
 	return c, g
 }
 
@@ -163,6 +164,22 @@ func TestNoRetry(t *testing.T) {
 		c, g := form(t, Config{NoRetry: true}, nil, fail(http.StatusServiceUnavailable, CodeUnavailable))
 		if _, err := c.Status(soon(t)); CodeOf(err) != CodeUnavailable || len(g.asked) != 2 {
 			t.Errorf("%v after asking %v", err, g.asked)
+		}
+	})
+}
+
+func TestASlowReplicaThatLostTheRaceIsNotHungUpOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hungUp := make(chan error)
+		c, _ := form(t, Config{}, func(w http.ResponseWriter, r *http.Request) {
+			<-time.After(time.Second)
+			hungUp <- r.Context().Err()
+		}, grant)
+		ctx, cancel := context.WithCancel(t.Context())
+		_, err := c.Submit(ctx, Request{})
+		cancel()
+		if err := errors.Join(err, <-hungUp); err != nil {
+			t.Error(err)
 		}
 	})
 }
