@@ -11,7 +11,6 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -210,43 +209,28 @@ func FuzzAPI(f *testing.F) {
 	})
 }
 
-// BenchmarkSubmit sends one order a request over loopback, through the client.
-// The time includes the client's, and for the node its ledger's and fsync.
-func BenchmarkSubmit(b *testing.B) {
-	echo := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+// BenchmarkReadingAnOrder is why submit is not an ordinary huma operation. Both
+// ways only echo the request.
+func BenchmarkReadingAnOrder(b *testing.B) {
+	r := newRouter(func(_ route, handle http.HandlerFunc) http.HandlerFunc { return handle })
+	serve(r, route{pattern: "POST /huma", id: "huma"},
+		func(_ context.Context, in *struct{ Body client.Request }) (client.Request, error) {
+			return in.Body, nil
+		})
+	r.serveRaw(route{pattern: "POST /raw", id: "raw"}, shape{}, func(w http.ResponseWriter, r *http.Request) {
 		var in client.Request
 		readJSON(w, r, maxOrderBytes, &in)
-		writeJSON(w, http.StatusCreated, jsonHeader, &in)
+		writeJSON(w, http.StatusOK, jsonHeader, &in)
 	})
-	b.Run("echo", func(b *testing.B) { benchmarkSubmit(b, echo) })
-	b.Run("node", func(b *testing.B) {
-		_, handler := startHandler(b)
-		benchmarkSubmit(b, handler)
-	})
-}
-
-func benchmarkSubmit(b *testing.B, handler http.Handler) {
-	door := httptest.NewServer(handler)
-	defer door.Close()
-	c, err := client.New(client.Config{Endpoints: []string{door.URL}, Token: testToken})
-	if err != nil {
-		b.Fatal(err)
-	}
-	defer c.Close()
-	var sent, refused atomic.Int64
-	b.SetParallelism(128)
-	b.ReportAllocs()
-	b.ResetTimer()
-	b.RunParallel(func(pb *testing.PB) {
-		for pb.Next() {
-			i := int(sent.Add(1))
-			order, err := c.Submit(b.Context(), client.Request{ID: fmt.Sprint("o", i), Satellite: new(i % 24), DurationS: 1, EnergyJ: 1, StorageMB: 1})
-			if err != nil {
-				b.Error(err)
-			} else if order.State == client.Refused {
-				refused.Add(1)
+	const order = `{"id":"a1","satellite":17,"not_before":"2027-01-01T01:00:00Z","not_after":"2027-01-01T03:00:00Z","duration_s":4,"energy_j":800,"storage_mb":400,"acknowledge":"now"}`
+	for _, way := range []string{"huma", "raw"} {
+		b.Run(way, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				if w := ask(b.Context(), r, "POST", "/"+way, order); w.Code != http.StatusOK {
+					b.Fatal(w.Body)
+				}
 			}
-		}
-	})
-	b.ReportMetric(float64(refused.Load())/float64(b.N), "refused/op")
+		})
+	}
 }
