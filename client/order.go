@@ -101,7 +101,7 @@ type Order struct {
 	Epochs     []Stretch `json:"epochs,omitempty" doc:"The epochs of the window's seconds. Left out: 0 throughout"`
 	Borrowed   bool      `json:"borrowed,omitempty" doc:"The nation's charter share alone would not have covered it"`
 	Cancelling bool      `json:"cancelling,omitempty" doc:"A cancellation waits for the satellite's word"`
-	Overdue    bool      `json:"overdue,omitempty" doc:"Its window has passed and the satellite has not reported yet"`
+	Overdue    bool      `json:"overdue,omitempty" doc:"Its window passed over two hours ago, and the satellite has not reported yet"`
 	History    []Event   `json:"history,omitempty" doc:"Given for a single order, and in lists that ask for it"`
 }
 

@@ -17,15 +17,17 @@ import (
 // A gate bounds how many requests of one sort are in flight. It turns the rest
 // away instead of queueing them: a queue would only make every answer late.
 type gate struct {
+	sort  string
 	limit int64
 	// lasting is set for requests that may go on for as long as the client reads.
-	lasting  bool
-	inFlight atomic.Int64
+	lasting              bool
+	inFlight, turnedAway atomic.Int64
 }
 
 func (g *gate) enter() bool {
 	if g.inFlight.Add(1) > g.limit {
 		g.leave()
+		g.turnedAway.Add(1)
 		return false
 	}
 	return true
@@ -37,13 +39,19 @@ func (g *gate) leave() { g.inFlight.Add(-1) }
 // strangers anyone.
 type gates struct {
 	orderGate, batchGate, plainGate, listGate, watchGate, backupGate, strangerGate *gate
+
+	all []*gate
 }
 
-func newGates() gates {
-	return gates{
-		orderGate: &gate{limit: 8192}, batchGate: &gate{limit: 32}, plainGate: &gate{limit: 2048}, listGate: &gate{limit: 16},
-		watchGate: &gate{limit: 256, lasting: true}, backupGate: &gate{limit: 1, lasting: true}, strangerGate: &gate{limit: 64},
+func newGates() (g gates) {
+	add := func(sort string, limit int64) *gate {
+		g.all = append(g.all, &gate{sort: sort, limit: limit})
+		return g.all[len(g.all)-1]
 	}
+	g.orderGate, g.batchGate, g.plainGate, g.listGate = add("order", 8192), add("batch", 32), add("plain", 2048), add("list", 16)
+	g.watchGate, g.backupGate, g.strangerGate = add("watch", 256), add("backup", 1), add("stranger", 64)
+	g.watchGate.lasting, g.backupGate.lasting = true, true
+	return g
 }
 
 var errOverloaded = overloaded.say("too many requests like this are in flight here; try again in a second, or at another replica")

@@ -313,6 +313,9 @@ func (a accord) testPartners(t *testing.T) {
 	if after[1].Held.Seconds != before[1].Held.Seconds+30 || after[0].Free.EnergyJ != before[0].Free.EnergyJ-500 {
 		t.Errorf("quota went from %+v to %+v", before, after)
 	}
+	if metrics := send(t, a.APIs(1)[0], "", "GET /metrics", "").body; !strings.Contains(metrics, `boreal_feed_lag_seconds{partner="Aldmark"}`) {
+		t.Errorf("the metrics are %s", metrics)
+	}
 	claims := send(t, a.APIs(1)[0], a.Token(1), "GET /v1/claims?limit=1000", "").body
 	if strings.Contains(claims, "secret") || strings.Contains(claims, "12.34") || !strings.Contains(claims, `"serial"`) {
 		t.Errorf("a partner sees %s", claims)

@@ -6,8 +6,6 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus/promhttp"
-
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/mirror"
@@ -30,7 +28,7 @@ func (s *server) mountHealth(r *router) {
 		metrics.role = client.Read
 	}
 	r.serveRaw(metrics, shape{answers: map[int]answer{http.StatusOK: {meaning: "The metrics", contentType: "text/plain"}}},
-		promhttp.HandlerFor(s.node.Metrics(), promhttp.HandlerOpts{MaxRequestsInFlight: 4}).ServeHTTP)
+		s.metricsHandler().ServeHTTP)
 }
 
 func (s *server) readiness() client.Readiness {
@@ -48,14 +46,15 @@ func (s *server) sayIfReady(w http.ResponseWriter, _ *http.Request) {
 
 func (s *server) mountPartners(r *router) {
 	serve(r, route{pattern: "GET /v1/status", id: "status", role: client.Read, tag: "partners",
-		summary: "Show the Accord as this replica sees it", more: "It needs no majority, and may lag the leader."}, s.status)
+		summary: "Show the Accord as this replica sees it", more: "It needs no majority, and may lag the leader."},
+		func(context.Context, *struct{}) (client.Status, error) { return s.viewStatus(), nil })
 	serve(r, route{pattern: "GET /v1/claims", id: "list-claims", role: client.Read, gate: s.listGate, tag: "partners",
 		summary: "List partners' orders", more: "By nation and serial, from this replica's mirror. The status says how fresh that is."}, s.listClaims)
 	serve(r, route{pattern: "GET /v1/claims/{nation}/{serial}", id: "get-claim", role: client.Read, tag: "partners",
 		summary: "Get one order of a partner's"}, s.getClaim)
 }
 
-func (s *server) status(context.Context, *struct{}) (client.Status, error) {
+func (s *server) viewStatus() client.Status {
 	now, own := s.node.Status(), s.node.Feed().Partner(s.nation)
 	status := client.Status{
 		Nation: s.nation, Name: s.charter.Nations[s.nation].Name, MissionTime: moment(s.node.Now()), Speed: s.node.Speed(),
@@ -87,7 +86,7 @@ func (s *server) status(context.Context, *struct{}) (client.Status, error) {
 			}
 		}
 	})
-	return status, nil
+	return status
 }
 
 func (s *server) viewPartner(nation int) client.Partner {

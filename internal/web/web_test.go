@@ -136,6 +136,9 @@ func TestOverloadIsTurnedAwayUnreadAndSparesTheOtherSorts(t *testing.T) {
 	if w := ask(t.Context(), handler, "GET", "/v1/orders/a", ""); w.Code != 404 {
 		t.Errorf("looking for it got %d %s", w.Code, w.Body)
 	}
+	if w := ask(t.Context(), handler, "GET", "/metrics", ""); !strings.Contains(w.Body.String(), `boreal_api_turned_away_total{sort="order"} 1`) {
+		t.Errorf("the metrics are %s", w.Body)
+	}
 	rest.Close()
 	first.Wait()
 	ask(t.Context(), handler, "POST", "/v1/orders", order)

@@ -1,0 +1,55 @@
+package web
+
+import (
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+)
+
+// metricsHandler serves the node's own metrics, with the status and the gates
+// as they are at each scrape.
+func (s *server) metricsHandler() http.Handler {
+	own := prometheus.NewRegistry()
+	own.MustRegister(statusCollector{s})
+	return promhttp.HandlerFor(prometheus.Gatherers{s.node.Metrics(), own}, promhttp.HandlerOpts{MaxRequestsInFlight: 4})
+}
+
+type statusCollector struct{ *server }
+
+func (statusCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c statusCollector) Collect(out chan<- prometheus.Metric) {
+	emit := func(kind prometheus.ValueType, name, help string, value float64, labels prometheus.Labels) {
+		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("boreal_"+name, help, nil, labels), kind, value)
+	}
+	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
+	one := map[bool]float64{true: 1}
+
+	status := c.viewStatus()
+	raft := status.Raft
+	emit(gauge, "ready", "Whether this replica can answer.", one[status.Ready], nil)
+	emit(gauge, "halted", "Whether the nation has stopped granting.", one[status.Halted != ""], nil)
+	emit(gauge, "revoked_satellites", "On how many satellites the nation's mandate is revoked.", float64(status.RevokedOn), nil)
+	emit(gauge, "raft_leader", "Whether this replica leads.", one[raft.Leader == raft.Replica], nil)
+	emit(gauge, "raft_term", "The term, which rises at each election.", float64(raft.Term), nil)
+	emit(gauge, "raft_unapplied_entries", "What is committed and not yet applied here.", float64(raft.Committed)-float64(raft.Applied), nil)
+
+	incidents := map[int]int{}
+	for _, incident := range status.Incidents {
+		incidents[incident.Nation] += incident.Count
+	}
+	for _, partner := range status.Partners {
+		labels := prometheus.Labels{"partner": partner.Name}
+		emit(gauge, "partner_reachable", "Whether a partner's news comes in, directly or relayed.", one[partner.Link != "none"], labels)
+		emit(counter, "partner_incidents_total", "How often a partner has misbehaved.", float64(incidents[partner.Nation]), labels)
+		if partner.AgeMs >= 0 {
+			emit(gauge, "feed_lag_seconds", "How old the view of a partner's orders is.", float64(partner.AgeMs)/1000, labels)
+		}
+	}
+	for _, g := range c.gates.all {
+		labels := prometheus.Labels{"sort": g.sort}
+		emit(gauge, "api_requests_in_flight", "Clients' requests that are being answered.", float64(g.inFlight.Load()), labels)
+		emit(counter, "api_turned_away_total", "Clients' requests that found their gate full.", float64(g.turnedAway.Load()), labels)
+	}
+}
