@@ -34,11 +34,11 @@ func welcome(ctx context.Context, accord *launch.Accord, labURL, program string,
 			return err
 		}
 	}
+	satellite := soonestSatellite(ctx, accord, profile.Nations[0])
 	setting, err := accord.Run()
 	if err != nil {
 		return err
 	}
-	satellite := soonestSatellite(ctx, accord, profile.Nations[0])
 
 	c := accord.Charter
 	var text strings.Builder
@@ -131,7 +131,7 @@ func soonestSatellite(ctx context.Context, accord *launch.Accord, access client.
 	defer c.Close()
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
-	sent := accord.Clock().Now() + int64(min(30*accord.Clock().Speed(), 1800))
+	sent := accord.Clock().Now() + int64(min(30*accord.Speed(), 1800))
 	read := func(paging client.Paging) (client.Page[client.Pass], error) {
 		return c.Passes(ctx, client.PassFilter{Paging: paging})
 	}

@@ -176,8 +176,13 @@ func (a *Accord) Run() (clock.Setting, error) {
 	}
 	setting.Wall, setting.Speed = time.Now().Add(lead).Round(0), a.config.Speed
 	a.folder.Clock = setting
+	// The record comes first: no process may see a time that a resumed Accord
+	// would not know of.
 	err := a.folder.save()
 	a.mu.Unlock()
+	if err == nil {
+		err = setting.Save(a.folder.path(clocksDir, trueClockFile))
+	}
 	if err != nil {
 		return clock.Setting{}, err
 	}
@@ -213,6 +218,9 @@ func (a *Accord) shutDown() error {
 	a.folder.Clock = stopped
 	return errors.Join(a.folder.save(), a.folder.close())
 }
+
+// Speed returns how fast the mission clock goes once it runs.
+func (a *Accord) Speed() float64 { return a.config.Speed }
 
 // Clock returns the true mission clock, which no fault skews.
 func (a *Accord) Clock() *clock.Clock { return a.clock }

@@ -31,6 +31,8 @@ const (
 	logsDir      = "logs"
 	clocksDir    = "clocks"
 	snapshotsDir = "snapshots"
+
+	trueClockFile = "true.json" // in clocksDir
 )
 
 const recordVersion = 1
@@ -94,7 +96,11 @@ func openFolder(ctx context.Context, config Config) (*folder, error) {
 		err = f.found(config)
 	}
 	if err == nil {
-		err = errors.Join(os.MkdirAll(f.path(logsDir), 0o700), os.MkdirAll(f.path(clocksDir), 0o700), os.RemoveAll(f.path(snapshotsDir)))
+		err = errors.Join(
+			os.RemoveAll(f.path(snapshotsDir)), os.RemoveAll(f.path(clocksDir)),
+			os.MkdirAll(f.path(logsDir), 0o700), os.Mkdir(f.path(clocksDir), 0o700),
+			f.Clock.Save(f.path(clocksDir, trueClockFile)),
+		)
 	}
 	if err != nil {
 		return nil, errors.Join(err, f.lock.Close())

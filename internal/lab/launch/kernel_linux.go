@@ -15,6 +15,18 @@ func boundToParent() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 }
 
+// makeThreadPatient is for a thread about to fork, whose child inherits both
+// changes. Timers that may be a few milliseconds late share their wake-ups. A
+// lower priority lets the launcher, which carries every link, and the user's own
+// commands go first. Either is only a saving, so a refusal doesn't matter.
+func makeThreadPatient() {
+	const slackNs, niceness = 5_000_000, 5
+	_, _, _ = syscall.RawSyscall(syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, slackNs, 0)
+	if raw, err := syscall.Getpriority(syscall.PRIO_PROCESS, 0); err == nil {
+		_ = syscall.Setpriority(syscall.PRIO_PROCESS, 0, 20-raw+niceness) // the kernel reports 20 less the niceness
+	}
+}
+
 // hasStopped reports whether no thread of a process can run any more.
 func hasStopped(pid int) bool {
 	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", pid))

@@ -10,6 +10,8 @@ import "syscall"
 
 func boundToParent() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
 
+func makeThreadPatient() {}
+
 func hasStopped(int) bool { return true }
 
 func peakResidentKiB(int) int64 { return 0 }

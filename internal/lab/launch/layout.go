@@ -18,10 +18,13 @@ import (
 func (a *Accord) layOut() {
 	c, f := a.Charter, a.folder
 	a.hosts = map[wire.Identity]*process{}
-	cores := runtime.GOMAXPROCS(0)
 
 	// Hundreds of runtimes that each believe they have the whole machine
 	// spend it looking for work, so each gets only the threads that it can use.
+	replicaThreads := min(runtime.GOMAXPROCS(0), 8)
+	if a.crowded() {
+		replicaThreads = 1
+	}
 	add := func(name string, threads int, hosted []wire.Identity, addresses []string, args ...string) {
 		p := &process{
 			accord: a, hosted: hosted, addresses: addresses, threads: threads, unfounded: !a.Resumed,
@@ -35,8 +38,8 @@ func (a *Accord) layOut() {
 	}
 	for n, nation := range c.Nations {
 		for r, replica := range nation.Replicas {
-			add(fmt.Sprintf("nation-%d-replica-%d", n, r), min(max(cores, 2), 8), []wire.Identity{Replica(n, r).Identity()},
-				[]string{replica.Address}, a.nodeArgs(n, r, cores)...)
+			add(fmt.Sprintf("nation-%d-replica-%d", n, r), replicaThreads, []wire.Identity{Replica(n, r).Identity()},
+				[]string{replica.Address}, a.nodeArgs(n, r)...)
 		}
 	}
 	for i, station := range c.Stations {
@@ -56,7 +59,13 @@ func (a *Accord) layOut() {
 	}
 }
 
-func (a *Accord) nodeArgs(nation, replica, cores int) []string {
+// crowded reports whether merely waking the processes takes much of the machine.
+func (a *Accord) crowded() bool {
+	const processesPerCore = 40
+	return len(a.Charter.Stations)+len(a.folder.Hosts) > processesPerCore*runtime.GOMAXPROCS(0)
+}
+
+func (a *Accord) nodeArgs(nation, replica int) []string {
 	f := a.folder
 	args := []string{
 		"node", "--nation", strconv.Itoa(nation), "--replica", strconv.Itoa(replica),
@@ -64,10 +73,9 @@ func (a *Accord) nodeArgs(nation, replica, cores int) []string {
 		"--admin-token-file", f.token(nation), "--proxy", a.network.Proxy(nation),
 	}
 	timeout := a.config.ElectionTimeout
-	// With this many processes to a core, a healthy leader can wait a second
-	// for its turn, and an election would only add to the crowd.
-	const crowded = 40
-	if timeout == 0 && (len(a.Charter.Stations)+len(f.Hosts))/cores > crowded {
+	if timeout == 0 && a.crowded() {
+		// A healthy leader can wait a second for its turn on a core, and an
+		// election would only add to the crowd.
 		timeout = 3 * time.Second
 	}
 	if timeout != 0 {

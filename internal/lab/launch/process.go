@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	stopGrace    = 5 * time.Second // from SIGTERM to SIGKILL
+	stopGrace    = 3 * time.Second // from SIGTERM to SIGKILL
 	restartAfter = time.Second     // a crash
 )
 
@@ -150,9 +150,11 @@ func (p *process) spawn() error {
 	started := make(chan error)
 	go func() {
 		// The kernel kills the child when the thread that forked it ends, so
-		// keep that thread for as long as the child lives.
+		// keep that thread for as long as the child lives. It ends with us.
 		runtime.LockOSThread()
-		defer runtime.UnlockOSThread()
+		if p.accord.crowded() {
+			makeThreadPatient()
+		}
 		err := cmd.Start()
 		c.Process = cmd.Process
 		started <- err
@@ -253,10 +255,21 @@ func (p *process) retire() {
 	p.end(stopGrace)
 }
 
+// saveClock gives the process a file of its own only while it is skewed.
+// Otherwise it has a link to the true clock, so that one write sets them all.
 func (p *process) saveClock() error {
-	setting := p.accord.clock.Setting()
-	setting.SkewS = p.skewS
-	return setting.Save(p.clockPath)
+	if p.skewS != 0 {
+		setting := p.accord.clock.Setting()
+		setting.SkewS = p.skewS
+		return setting.Save(p.clockPath)
+	}
+	if _, err := os.Readlink(p.clockPath); err == nil {
+		return nil
+	}
+	if err := os.Symlink(trueClockFile, p.clockPath+".new"); err != nil {
+		return err
+	}
+	return os.Rename(p.clockPath+".new", p.clockPath)
 }
 
 // retime tells the child that its clock has changed. The caller holds mu.
