@@ -49,7 +49,7 @@ func (l *Ledger) loadMotions(r store.Reader) {
 	}
 	for _, value := range scan(r, rulingPrefix) {
 		if ruling, _ := l.mandates.Add(decode(value, new(msg.Certificate))); ruling != nil {
-			l.motion(ruling.Motion).Ruling = ruling
+			l.carry(ruling)
 		}
 	}
 }
@@ -60,6 +60,17 @@ func (l *Ledger) motion(m *msg.Motion) *Motion {
 		l.motions[id] = &Motion{ID: id, Motion: m, Votes: make([]*msg.Signed, len(l.charter.Nations))}
 	}
 	return l.motions[id]
+}
+
+// carry closes a motion. Its certificate may have overtaken the votes themselves.
+func (l *Ledger) carry(ruling *escrow.Ruling) {
+	m := l.motion(ruling.Motion)
+	m.Ruling = ruling
+	for _, signed := range ruling.Certificate.Votes {
+		if voter := decode(signed.Body, new(msg.Vote)).Voter; m.Votes[voter] == nil {
+			m.Votes[voter] = signed
+		}
+	}
 }
 
 // vote records and publishes the nation's own vote.
@@ -114,7 +125,7 @@ func (l *Ledger) rule(certificate *msg.Certificate) error {
 	l.totals.Records++
 	l.store.Set(key(rulingPrefix, l.totals.Records), msg.Encode(ruling.Certificate))
 	l.publish(&msg.Notice{About: &msg.Notice_Certificate{Certificate: ruling.Certificate}})
-	l.motion(ruling.Motion).Ruling = ruling
+	l.carry(ruling)
 	l.note("", "ruling", "a majority voted to %s", l.describe(ruling.Motion))
 
 	l.loadDeeds(l.store)
