@@ -1,0 +1,41 @@
+# What a satellite keeps, and how its log stays true
+
+## The problem
+A satellite must run an order once and report it truthfully, though it can be killed at any instant and its disk can
+come back old, empty or corrupt. Auditors need its own log as ground truth, so the log must agree with its receipts.
+
+## Waiting commands are not saved
+Every restart voids them anyway, since an old disk looks like a good one. So the disk holds only outcomes, deeds,
+certificates, the battery and the recorder. A segment of 1,000 commands is 21,812 bytes, loads in 3.7 ms, and saves
+one small record.
+
+## The log
+Writing the line first can log a run that never became durable. Writing it after can miss one. So a commit also saves
+its lines, with the offset that they are bound for, and the next start writes whatever is missing. An old disk finds its
+lines already there and adds nothing. This also means that the log needs a sync only once in 16 commits. A test kills
+a writer 25 times and compares the two.
+
+## A wrong guess about corruption
+We put a checksum on every value, caught bbolt's panics and faults, and thought that a file which read cleanly was
+safe to write. The fuzzer needed 3 s to show otherwise. It damaged the list of free pages, every record still read
+well, and the next commit failed with "file too large". A less wild page number would have overwritten live data.
+Now each start reads the old file, writes a new one and renames it. That also compacts it.
+
+## Holes found in the pass protocol
+We found these by argument, before the code ran.
+- One boot refuses an order, the report is held up, the disk is wiped, and the next boot runs the order. An owner
+  must take a refusal only from the boot that it is now sending to.
+- An empty satellite can't check a later mandate's signature, so never echoes the generation that would make its owner
+  believe in the new boot. A reply must carry every certificate that the report doesn't list.
+- A stolen key can confirm receipts that the owner never saw, and raise the generation out of reach. Owners ask again
+  after an hour, and a new mandate resets the generation.
+- A nation can spend its hour's energy and then deed it to a friend, who spends it again. Each balance looks right, and
+  the battery is drained under a third nation. The satellite refuses a deed for what its giver has already spent.
+- If a stale command were expired only at its window, it would make the new holder's command fail as an overlap. So
+  every new deed or certificate sweeps the waiting commands.
+- An empty command is 2 bytes on the wire and over 100 in memory. Records are counted before a segment is decoded.
+
+## What is left
+A boot's refusal for budget, holder or overlap can be lost, and a later boot can run the order. If that boot's
+receipt is lost too, and the first boot's disk then comes back, the old refusal is reported. It takes two lost disks,
+two lost reports, and a refusal that honest owners don't cause.
