@@ -69,6 +69,16 @@ func (a accord) testTokens(t *testing.T) {
 		t.Error("a backup must have a token's name, and not its secret")
 	}
 
+	// A stream that is already open ends with its token.
+	must(admin.Submit(ctx, client.Request{ID: "watched", Satellite: new(0), DurationS: 1, NotBefore: a.at(40 * time.Hour)}))(t)
+	for _, err := range a.only(t, 0, 1, secrets[0]).Watch(within(t, 10*time.Second), client.WatchFilter{ID: "watched"}) {
+		if err == nil {
+			must(admin.RevokeToken(ctx, "read-desk"))(t)
+		} else if client.CodeOf(err) != client.CodeUnauthorized {
+			t.Errorf("the watch ended with %v", err)
+		}
+	}
+
 	// A token works at every replica once it is made, and at none once it is revoked.
 	for i := range 18 {
 		name := fmt.Sprint("brief-", i)
