@@ -3,7 +3,7 @@
 import { get, list, poll, post } from './api.js';
 import { field, form, h, panel, select, show, svg, table } from './dom.js';
 import { linkTo, live, mayAdminister, nations, partner, tick } from './live.js';
-import { badge, count, energy, length, nationName, nationTag, plural, sentence, storage, time, tint, together } from './words.js';
+import { badge, count, energy, length, nationName, nationTag, plural, satelliteName, sentence, storage, time, tint, together } from './words.js';
 
 export const title = 'Accord';
 
@@ -31,7 +31,8 @@ export function open(root, _, signal) {
     hurry();
   }
   const proposal = mayAdminister() && form('tools', ({ kind, nation, reason }) =>
-    cast('motions', { kind, nation: +nation, reason }, `Propose to ${kind} a mandate of ${nationName(+nation)}’s on every satellite, and vote for it?`),
+    cast('motions', { kind, nation: +nation, reason }, kind === 'revoke' ? `Vote to revoke ${nationName(+nation)}’s mandate on every satellite?`
+      : `Vote to grant ${nationName(+nation)} its next mandate, with the key in the charter? If that key was stolen, use “boreal motion grant” with a new one.`),
   field('Motion', select({ name: 'kind' }, [['revoke', 'revoke'], ['grant', 'grant next']])),
   field('for', select({ name: 'nation', required: true }, [['', 'nation…'], ...nations().map(n => [n, nationName(n)])])),
   h('input', { name: 'reason', placeholder: 'Reason', 'aria-label': 'Reason', maxlength: 128, autocomplete: 'off' }), h('button', 'Propose'));
@@ -48,7 +49,7 @@ export function open(root, _, signal) {
 function nationTable(mandates) {
   const links = { self: badge('self', 'this nation'), direct: badge('own', 'direct'), relayed: badge('borrow', 'relayed'), none: badge('lost', 'out of reach') };
   const peak = Math.max(5, ...live.rates.flat());
-  return table(['Nation', 'Link', '#Last heard', '#Stations', 'Mandate', '#Deeds given', '#Orders', 'New orders, last minute'], nations().map(nation => {
+  return table(['Nation', 'Link', '#Last heard', '#Stations', 'Mandate', '#Deeds given', '#Granted', 'Grants, last minute'], nations().map(nation => {
     const { feeds, age_ms: ageMs } = partner(nation) ?? live.status;
     const stations = live.stations.filter(station => station.nation === nation), reachable = stations.filter(station => station.reachable).length;
     const age = ageMs == null ? '–' : ageMs < 0 ? 'never' : ageMs < 10000 ? `${(ageMs / 1000).toFixed(1)} s ago` : `${length(ageMs / 1000)} ago`;
@@ -56,7 +57,7 @@ function nationTable(mandates) {
       h('td.number.age', { class: linkTo(nation) === 'none' && 'wrong' }, age),
       h('td.number', { class: reachable < stations.length && 'wrong' }, `${reachable} / ${stations.length}`),
       h('td', mandates.filter(mandate => mandate.nation === nation).map(({ mandate, revoked, satellites }) =>
-        badge(revoked ? 'lost' : 'self', `${mandate} ${revoked ? 'revoked' : 'in force'}${satellites ? ` on ${satellites.length}` : ''}`))),
+        badge(revoked ? 'lost' : 'self', `no. ${mandate}, ${revoked ? 'revoked' : 'in force'}${satellites ? ` on ${satellites.length}` : ''}`))),
       h('td.number', count(feeds.deeds)), h('td.number', count(feeds.orders)), h('td', spark(nation, peak)));
   }), '');
 }
@@ -74,7 +75,7 @@ function loanTable(loans) {
     const loan = loans.find(l => l.giver === giver && l.receiver === receiver);
     if (!loan) return h('td.dim', giver === receiver ? '' : '·');
     return h('td.loan', { style: { ...tint(giver), '--weight': `${Math.round(8 + 30 * loan.energy_j / most)}%` }, title: `${plural(loan.deeds, 'deed')}, ${loan.in_transit} in transit` },
-      h('b', length(loan.seconds)), h('small', `${energy(loan.energy_j)} · ${storage(loan.storage_mb)}`));
+      h('b', length(loan.seconds)), loan.energy_j + loan.storage_mb > 0 && h('small', `${energy(loan.energy_j)} · ${storage(loan.storage_mb)}`));
   }))), '');
 }
 
@@ -86,6 +87,8 @@ function motionList(motions, vote) {
   return motions.toSorted((a, b) => a.carried - b.carried).map(motion => h('article', { 'data-key': motion.id },
     h('p', motion.carried ? badge('self', 'carried') : badge('borrow', 'open'), h('b', sentence(purpose(motion)))),
     motion.reason && h('p', h('bdi', `“${motion.reason}”`)),
+    motion.key && h('p.dim', 'With the key ', h('code', motion.key)),
+    motion.satellites && h('p.dim', motion.satellites.map(satelliteName).join(', ')),
     h('p.dim', `${plural(motion.voters.length, 'vote')}, ${motion.needed} needed: ${together(motion.voters.map(nationName))}.`),
     !motion.carried && mayAdminister() && !motion.voters.includes(live.status.nation) && h('button', { onclick: () => vote(motion) }, 'Vote for it')));
 }
@@ -94,5 +97,5 @@ function trailTable(acts) {
   const incidents = (live.status.incidents ?? []).slice(-5).map(({ nation, detail }) =>
     h('tr', h('td', badge('lost', 'incident')), h('td', nationTag(nation)), h('td.rest', { title: detail }, detail)));
   return table(['When', 'Who', 'What'], [...incidents, ...acts.map(({ at, by, action, detail = '' }) =>
-    h('tr', h('td.time', time(at)), h('td', by), h('td.rest', { title: detail }, h('b', action), ` ${detail}`)))], 'Nobody has done anything yet.');
+    h('tr', h('td.time', time(at)), h('td', by), h('td.rest', { title: detail }, h('b', action), ` ${detail.replace(`${action} `, '')}`)))], 'Nobody has done anything yet.');
 }

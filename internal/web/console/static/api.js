@@ -18,17 +18,18 @@ export class Problem extends Error {
 }
 
 async function call(path, options) {
+  const secret = token.get();
   let response, body;
   try {
     response = await fetch(`/v1/${path}`, {
       ...options, cache: 'no-store', credentials: 'omit', signal: AbortSignal.timeout(8000),
-      headers: { 'Authorization': `Bearer ${token.get()}`, 'Content-Type': 'application/json' },
+      headers: { 'Authorization': `Bearer ${secret}`, 'Content-Type': 'application/json' },
     });
     body = await response.json();
   } catch {
     throw new Problem(0, 'this replica does not answer');
   }
-  if (response.status === 401) dispatchEvent(new Event('unauthorized'));
+  if (response.status === 401 && secret === token.get()) dispatchEvent(new Event('unauthorized'));
   if (response.ok || body.state === 'refused') return body; // a refusal is an answer
   throw new Problem(response.status, body.detail);
 }
@@ -44,8 +45,8 @@ export const pause = ms => new Promise(resolve => setTimeout(resolve, ms));
 export const failures = new Map();
 
 // poll repeats work until signal aborts, and returns a function that hurries
-// the next round. It rests while the tab is hidden, and for ten times as long
-// as a round took, so that a busy node is asked less.
+// the next round. It rests while the tab is hidden, and for longer after a slow
+// round, so that a busy node is asked less.
 export function poll(signal, everyMs, work) {
   let hurried, wake;
   const hurry = () => {
@@ -65,7 +66,7 @@ export function poll(signal, everyMs, work) {
         if (!(error instanceof Problem)) reportError(error);
         failures.set(work, error.message);
       }
-      const restMs = Math.max(everyMs, Math.min(10 * (performance.now() - began), 5 * everyMs));
+      const restMs = Math.max(everyMs, Math.min(10 * (performance.now() - began), 4 * everyMs));
       if (!hurried) await new Promise(resolve => setTimeout(wake = resolve, restMs));
     }
     failures.delete(work);

@@ -7,6 +7,7 @@ import { followOrder } from './order.js';
 import { badge, place, satelliteLink, sentence, time } from './words.js';
 
 const searchS = 12 * 3600;
+const soonestS = 300; // nothing sooner leaves time for a cutoff and a pass
 const availabilities = { own: 'our quota', borrow: 'would borrow', none: 'can’t be had' };
 const lacks = {
   no_time: 'no seconds', no_energy: 'no energy', no_storage: 'no storage', no_pass: 'no pass in time',
@@ -38,7 +39,7 @@ export function openDesk(root, parameters, scene, signal) {
     const { target } = scene;
     if (!target || !request.checkValidity()) return;
     // Rows must not slide from under a hand that is about to order.
-    if (!from || !found.matches(':hover, :focus-within')) from = now();
+    if (!from || !found.matches(':hover, :focus-within')) from = now() + soonestS;
     const opportunities = await list('opportunities', { lon: target[0], lat: target[1], from: stamp(from), to: stamp(from + searchS), limit: 40, ...amounts() });
     if (target !== scene.target) return;
     const first = opportunities.findIndex(o => o.reason !== 'no_pass');

@@ -4,8 +4,8 @@ import { live, now, seconds } from './live.js';
 import { colour, satelliteName, stationName } from './words.js';
 
 const radians = Math.PI / 180;
-const ink = { sea: '#091521', land: '#1c3144', coast: '#34526c', grid: '#ffffff10', label: '#7f95ab', night: '#00040c58', idle: '#93a9bf', lost: '#ff6b6b', hot: '#ffb454', pick: '#ffffff' };
-const polarEdgeDeg = 48; // a station at 72° sees about this far
+const ink = { sea: '#091521', land: '#24405a', grid: '#ffffff10', label: '#7f95ab', night: '#00040c50', idle: '#93a9bf', lost: '#ff6b6b', hot: '#ffb454', pick: '#ffffff' };
+const polarEdgeDeg = 52; // a station at 72° sees about this far
 
 // A projection gives a place's position as fractions of the canvas.
 export const flat = {
@@ -117,11 +117,8 @@ export class Globe {
     pen.fillRect(0, 0, this.#width, this.#height);
     pen.beginPath();
     for (const ring of this.#rings) this.#trace(pen, ring);
-    [pen.fillStyle, pen.strokeStyle] = [ink.land, ink.coast];
-    pen.lineWidth = 1.5;
-    pen.stroke(); // first, so that the land hides the seams in its own outline
+    pen.fillStyle = ink.land;
     pen.fill();
-    pen.lineWidth = 1;
     for (const lon of range(-180, 150, 30)) this.#stroke(pen, [[lon, -90], [lon, 90]], ink.grid);
     for (const lat of range(-60, 60, 30)) {
       this.#stroke(pen, range(-180, 180, 5).map(lon => [lon, lat]), ink.grid);
@@ -162,7 +159,7 @@ export class Globe {
       if (!to || !this.projection.shows(from)) continue;
       speaking.add(satellite);
       // A nation's own contacts stand out, and those it can't use recede.
-      pen.globalAlpha = nation === live.status.nation ? 0.95 : live.stations[station].reachable ? 0.3 : 0.08;
+      pen.globalAlpha = nation === live.status.nation ? 0.95 : live.stations[station].reachable ? 0.24 : 0.06;
       const line = [from];
       for (const part of this.projection === flat ? range(0.125, 1, 0.125) : [1]) line.push(near(between(from, to, part), line.at(-1)));
       this.#stroke(pen, line, colour(nation));

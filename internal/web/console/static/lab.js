@@ -44,7 +44,7 @@ function describe({ faults, crisis, running, processes }) {
   return [
     faults.map(fault => h('span.wrong', sentence(fault))),
     crisis && h('span', h('b', { class: crisis.running && 'hot' }, crisis.running ? 'Crisis' : 'Last crisis'),
-      ` for ${nationName(crisis.nation)}: ${count(crisis.granted)} granted, ${count(crisis.borrowed)} of them on borrowed quota, ${count(crisis.refused)} refused`,
+      ` for ${nationName(crisis.nation)}. In all nations, ${count(crisis.granted)} granted, ${count(crisis.borrowed)} of them on borrowed quota, ${count(crisis.refused)} refused`,
       crisis.unanswered > 0 && `, ${count(crisis.unanswered)} unanswered`, '. See ', satelliteLink(crisis.satellites[0]), '.'),
   ];
 }

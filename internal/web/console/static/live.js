@@ -14,8 +14,7 @@ let heardAtMs = 0;
 let clock = { missionS: 0, atMs: 0, speed: 0 };
 
 export async function connect() {
-  live.me = await get('whoami');
-  [live.satellites, live.stations] = await Promise.all([list('satellites'), list('stations'), readStatus()]);
+  [live.me, live.satellites, live.stations] = await Promise.all([get('whoami'), list('satellites'), list('stations'), readStatus()]);
 }
 
 export function follow(signal) {
@@ -55,10 +54,10 @@ export const nations = () => Array.from({ length: live.status.partners.length + 
 export const partner = nation => live.status.partners.find(p => p.nation === nation);
 export const linkTo = nation => partner(nation)?.link ?? 'self';
 export const isCutOff = () => live.status.partners.length > 0 && live.status.partners.every(p => p.link === 'none');
-export const mayTask = () => live.me.role !== 'read';
-export const mayAdminister = () => live.me.role === 'administer';
+export const mayTask = () => live.me?.role === 'task' || mayAdminister();
+export const mayAdminister = () => live.me?.role === 'administer';
 
-export const address = (page, parameters = {}) => `#${page}?${query(parameters)}`;
+export const address = (page, parameters = {}) => `#${page}?${query(parameters)}`.replace(/\?$/, '');
 
 // remember keeps a page's choices in its address, for reloads and bookmarks.
 export const remember = (page, parameters) => history.replaceState(null, '', address(page, parameters));

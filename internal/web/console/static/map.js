@@ -6,7 +6,7 @@ import { h, panel, show, table } from './dom.js';
 import { Globe, flat, polar, position } from './globe.js';
 import { address, live, now, seconds, stamp, tick } from './live.js';
 import { orderLink, stateOf } from './order.js';
-import { count, place, satelliteLink, time, tint } from './words.js';
+import { count, place, satelliteLink, spaced, time, tint } from './words.js';
 
 export const title = 'Map';
 
@@ -38,9 +38,9 @@ export function open(root, parameters, signal) {
   });
   poll(signal, 2000, async () => {
     scene.orders = await list('orders', { newest: true, limit: 200 });
-    show(latest, table(['Order', 'State', 'Satellite', 'Window'], scene.orders.slice(0, 12).map(order =>
+    show(latest, table(['Order', 'State', 'Satellite', 'When, or why not'], scene.orders.slice(0, 12).map(order =>
       h('tr', { 'data-key': order.id }, h('td.id', orderLink(order)), h('td', stateOf(order)), h('td', satelliteLink(order.satellite)),
-        h('td.time', order.window ? time(order.window.start) : '–'))), 'No orders yet.'));
+        order.window ? h('td.time', time(order.window.start)) : h('td.dim', spaced(order.reason ?? '–')))), 'No orders yet.'));
   });
 
   // At real speed a satellite moves a fifth of a pixel a second.
@@ -60,7 +60,8 @@ export function open(root, parameters, signal) {
 function legend() {
   const key = (kind, text) => h('span', h('i', { class: kind }), text);
   return h('div.legend', { style: tint(live.status.nation) }, key('imager', 'imager'), key('relay', 'relay'), key('station', 'station'),
-    key('contact', 'our contact'), key('granted', 'target granted'), key('denied', 'not granted'));
+    key('contact', 'contact'),
+    key('busy', 'wanted in the lab’s crisis'), key('granted', 'target granted'), key('denied', 'not granted'));
 }
 
 function summary({ contacts }) {

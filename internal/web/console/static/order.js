@@ -77,7 +77,7 @@ function describe(order) {
     h('dl.facts',
       order.window ? fact('Window', `${time(order.window.start)} for ${order.duration_s} s, ${until(order.window.start)}`)
         : fact('Asked for', `${order.duration_s} s, from ${order.not_before ? time(order.not_before) : 'now'}`, order.not_after && ` to ${time(order.not_after)}`),
-      fact('Satellite', satelliteLink(order.satellite), order.lane_number && `, number ${order.lane_number} in the lane`),
+      fact('Satellite', satelliteLink(order.satellite), order.lane_number > 0 && `, number ${order.lane_number} in the lane`),
       order.target && fact('Target', place(order.target)),
       fact('Needs', `${energy(order.energy_j)}, ${storage(order.storage_mb)}`),
       order.window && fact('Fencing', `mandate ${order.mandate}, epoch ${order.epochs?.map(stretch => stretch.epoch).join(', ') ?? 0}`),

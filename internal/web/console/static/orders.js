@@ -55,7 +55,7 @@ export function open(root, parameters, signal) {
     h('td.number.dim', count(order.serial)),
     h('td.id', h('button.link', { onclick: () => watch(order.id), title: order.id }, order.id)),
     h('td', stateOf(order)), h('td', satelliteLink(order.satellite)), h('td.time', order.window ? time(order.window.start) : '–'),
-    h('td.number', `${order.duration_s} s`), h('td.number', energy(order.energy_j)), h('td.number', storage(order.storage_mb)), h('td.number', order.lane_number ?? '–'),
+    h('td.number', `${order.duration_s} s`), h('td.number', energy(order.energy_j)), h('td.number', storage(order.storage_mb)), h('td.number', order.lane_number || '–'),
     h('td.rest', order.reason ? spaced(order.reason) : order.note ?? (order.target && place(order.target))));
 
   filters.addEventListener('change', event => event.target.name === 'id' || turnTo(null));

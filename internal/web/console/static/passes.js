@@ -53,7 +53,7 @@ export function open(root, parameters, signal) {
 
 const row = (pass, ...timing) => h('tr', { 'data-key': `${pass.station} ${pass.satellite} ${pass.start}` }, timing,
   h('td', satelliteLink(pass.satellite)), h('td', nationTag(pass.nation, stationName(pass.station))),
-  h('td', pass.segments ? segments(pass.segments) : pass.reachable ? seconds(pass.cutoff) <= now() && segments([]) : badge('lost', 'out of reach')));
+  h('td', pass.segments ? segments(pass.segments) : pass.reachable ? seconds(pass.cutoff) <= now() && h('span.dim', 'none reported') : badge('lost', 'out of reach')));
 
 const segments = present => h('span.segments', { role: 'img', 'aria-label': present.map(nationName).join(', ') || 'none' },
   nations().map(n => h('i', { class: present.includes(n) && 'in', style: tint(n), title: nationName(n) }, nationName(n)[0])));

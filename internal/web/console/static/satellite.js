@@ -8,8 +8,8 @@ import { badge, count, energy, length, meter, nationName, nationTag, spaced, sta
 
 export const title = 'Satellite';
 
-const spans = [[600, '10 minutes'], [1800, '30 minutes'], [3600, '1 hour'], [7200, '2 hours'], [21600, '6 hours']];
-const claiming = 'held,accepted,sealed,on_board,executed';
+const spans = [[600, '10 minutes'], [1800, '30 minutes'], [3600, '1 hour'], [7200, '2 hours'], [14400, '4 hours']];
+const waiting = 'held,accepted,sealed,on_board';
 const budgetHours = 4;
 const labelsPx = 104, axisPx = 26, passPx = 17, rowPx = 36;
 
@@ -29,13 +29,14 @@ export function open(root, parameters, signal) {
   // Following the clock, it moves in steps, since a chart that slides can't be read.
   const startS = () => fixedS ?? Math.floor(now() / (span.value / 4)) * (span.value / 4);
 
+  const ownOrders = orderReader();
   const hurry = poll(signal, 2000, async () => {
     const number = +satellite.value, fromS = startS(), toS = fromS + +span.value;
     const within = { satellite: number, from: stamp(fromS), to: stamp(toS), limit: 5000 };
     const hours = Math.max(budgetHours, Math.ceil(toS / 3600) - Math.floor(fromS / 3600));
     const [quota, passes, orders, claims] = await Promise.all([
       get(`satellites/${number}/quota`, { from: stamp(fromS), hours }), list('passes', within),
-      list('orders', { ...within, state: claiming, newest: true }), list('claims', { ...within, state: claiming }),
+      ownOrders(within), list('claims', { ...within, state: `${waiting},executed` }),
     ]);
     view = { fromS, toS, hours: quota.hours, passes, claims: [...claims, ...orders.map(order => ({ ...order, start: order.window.start }))] };
     const { kind, energy_j, storage_mb, altitude_km } = live.satellites[number];
@@ -56,6 +57,20 @@ export function open(root, parameters, signal) {
   tick(signal, 200, () => view && chart.querySelector('.now')?.setAttribute('transform', `translate(${scale(view, chart.clientWidth)(now())})`));
 }
 
+// The node goes through all its history to find executed orders, so ask for them
+// only when the chart has moved, or one that was waiting has ended.
+function orderReader() {
+  let last = { waits: [] };
+  return async within => {
+    const range = JSON.stringify(within);
+    const waits = await list('orders', { ...within, state: waiting, newest: true });
+    const ids = new Set(waits.map(order => order.id));
+    const isSame = range === last.range && last.waits.every(order => ids.has(order.id));
+    last = { range, waits, ran: isSame ? last.ran : await list('orders', { ...within, state: 'executed', newest: true }) };
+    return [...last.ran, ...waits];
+  };
+}
+
 function legend() {
   const key = (kind, text) => h('span', h('i', { class: kind }), text);
   return h('div.legend.end', { style: tint(live.status.nation) }, key('dealt', 'held by charter'), key('moved', 'came by deed'), key('claim', 'order'), key('ran', 'executed'), key('cutoff', 'cutoff'));
@@ -67,7 +82,7 @@ function timeline(view, widthPx) {
   const x = scale(view, widthPx);
   const tiers = stack(view.passes, view, widthPx);
   const rowsTop = axisPx + Math.max(5, tiers.length) * passPx + 10, heightPx = rowsTop + nations().length * rowPx + 6;
-  const stepS = [60, 120, 300, 600, 1800].find(step => (view.toS - view.fromS) / step <= 15);
+  const stepS = [60, 120, 300, 600, 1200].find(step => (view.toS - view.fromS) / step <= 15);
   const marks = [];
   for (let atS = Math.ceil(view.fromS / stepS) * stepS; atS < view.toS; atS += stepS) marks.push(atS);
   return svg('svg', { width: widthPx, height: heightPx, role: 'group', 'aria-label': 'Passes, and each nation’s seconds and orders' },
@@ -122,10 +137,11 @@ function nationRow(nation, { fromS, toS, hours, claims }, x, top) {
 }
 
 function budgetTable(hours) {
-  const most = resource => Math.max(1, ...hours.flatMap(hour => hour.nations.map(holding => holding.held[resource])));
+  const held = hours.flatMap(hour => hour.nations.map(holding => holding.held));
+  const most = { energy_j: Math.max(1, ...held.map(a => a.energy_j)), storage_mb: Math.max(1, ...held.map(a => a.storage_mb)) };
   const gauge = ({ held, claimed, nation }, resource, write) => h('div.gauge',
-    h('span', meter(claimed[resource], held[resource], { style: { ...tint(nation), width: `${(100 * held[resource] / most(resource)).toFixed(1)}%` } })),
-    h('span', claimed[resource] ? write(claimed[resource]) : '0', h('span.dim', ` / ${write(held[resource])}`)));
+    h('span', claimed[resource] ? write(claimed[resource]) : '0', h('span.dim', ` / ${write(held[resource])}`)),
+    h('span', meter(claimed[resource], held[resource], { style: { ...tint(nation), width: `${(100 * held[resource] / most[resource]).toFixed(1)}%` } })));
   return table(['Nation', ...hours.map(({ hour }) => `${time(hour).slice(0, -3)} to ${stamp(seconds(hour) + 3600).slice(11, 16)}`)], nations().map(nation => {
     const holdings = hours.map(hour => hour.nations.find(holding => holding.nation === nation));
     return h('tr', h('td', nationTag(nation), holdings.some(holding => holding?.frozen) && badge('lost', 'frozen')),
