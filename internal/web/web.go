@@ -26,6 +26,7 @@ import (
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/node"
+	"accord.example/boreal/internal/web/console"
 )
 
 const (
@@ -78,7 +79,12 @@ func Serve(ctx context.Context, n *node.Node, config Config) error {
 	}
 	listener = netutil.LimitListener(listener, maxConnections)
 	if !s.loopback {
-		listener = tls.NewListener(listener, n.Endpoint().APITLS())
+		secure, fingerprint, err := console.ForBrowsers(n.Endpoint().APITLS())
+		if err != nil {
+			return err
+		}
+		config.Log.Info("browsers are shown a self-signed certificate", "sha256", fingerprint)
+		listener = tls.NewListener(listener, secure)
 	}
 	door := &http.Server{
 		Handler: handler, ReadTimeout: readWithin, WriteTimeout: writeWithin, IdleTimeout: time.Minute, MaxHeaderBytes: 16 << 10,
