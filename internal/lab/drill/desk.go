@@ -46,6 +46,8 @@ func (d *drill) newDesk(access client.Access) (*desk, error) {
 	return k, nil
 }
 
+const abandoned = "still unanswered when the drill ended"
+
 // purpose is the context key under which a call carries the start of its
 // Exchanges. Calls without one stay out of the record.
 type purpose struct{}
@@ -60,6 +62,8 @@ func (d *drill) observe(ctx context.Context, k *desk, replica int, a client.Atte
 	var order client.Order
 	var problem client.Problem
 	switch {
+	case d.reading.Load(): // it could be newer than the final lists, which would then seem to have lost it
+		x.Status, x.Error = 0, abandoned
 	case a.Err != nil:
 		x.Error = a.Err.Error()
 	case (a.Status < 300 || a.Status == http.StatusConflict) && json.Unmarshal(a.Response, &order) == nil && order.State != "":
@@ -95,15 +99,21 @@ func recordedOrder(o *client.Order) record.Order {
 // merely slow is never hung up on, since dialling again would slow it more.
 func (d *drill) insist(ctx context.Context, k *desk, begun record.Exchange, call func(context.Context) (client.Order, error)) (client.Order, error) {
 	begun.Ready = d.now()
+	// The attempts themselves may outlive the record.
+	abandon := func(sent time.Duration) (client.Order, error) {
+		x := begun
+		x.Replica, x.Sent, x.Answered, x.Error = -1, sent, d.now(), abandoned
+		d.note(func(r *record.Record) { r.Exchanges = append(r.Exchanges, x) })
+		return client.Order{}, ctx.Err()
+	}
 	select {
 	case k.lines <- struct{}{}:
 		defer func() { <-k.lines }()
 	case <-ctx.Done():
-		begun.Sent, begun.Answered, begun.Error = d.now(), d.now(), "never sent: the nation had too many others unanswered"
-		d.note(func(r *record.Record) { r.Exchanges = append(r.Exchanges, begun) })
-		return client.Order{}, ctx.Err()
+		return abandon(d.now())
 	}
 	const look = time.Second / 2
+	sent := d.now()
 	for ctx = context.WithValue(ctx, purpose{}, &begun); ; {
 		round, giveUp := context.WithCancel(ctx)
 		watchdog := time.AfterFunc(look, func() {
@@ -117,7 +127,7 @@ func (d *drill) insist(ctx context.Context, k *desk, begun record.Exchange, call
 			return order, err
 		}
 		if await(ctx, time.Hour, look/5, func() bool { return !d.down(k) }); ctx.Err() != nil {
-			return order, err
+			return abandon(sent)
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"accord.example/boreal/internal/charter"
@@ -34,6 +35,7 @@ type drill struct {
 
 	revoking []revocation // by nation
 	tally    tally
+	reading  atomic.Bool // the final reading has begun
 
 	mu     sync.Mutex
 	record *record.Record // nil once it is handed over
@@ -126,6 +128,7 @@ func (d *drill) play(ctx context.Context) (*record.Record, error) {
 	hangUp()
 	calls.Wait()
 
+	d.reading.Store(true)
 	read := d.now()
 	d.say("reading the final state")
 	d.read(ctx)

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/launch/launchtest"
+	"accord.example/boreal/internal/lab/record"
 	"accord.example/boreal/internal/lab/workload"
 )
 
@@ -52,6 +54,15 @@ func TestSmoke(t *testing.T) {
 	if report.WaitMs.Borrowed.N == 0 || report.CatchUpS == 0 || len(result.Record.Faults) != 2 {
 		t.Errorf("the drill should have borrowed, cut and killed; it had %d borrowed grants, a catch-up of %v s and faults %+v",
 			report.WaitMs.Borrowed.N, report.CatchUpS, result.Record.Faults)
+	}
+	for _, check := range report.Checks {
+		if check.Judged == 0 && check.Check != "revocations_hold" && check.Check != "lost_ledger_halts" {
+			t.Errorf("%s had nothing to judge", check.Check)
+		}
+	}
+	// The audit dates deeds and news by these, and would pass anything if they stayed at zero.
+	if !slices.ContainsFunc(result.Record.Pulses, func(p record.Pulse) bool { return p.LastDeed > 0 && slices.Min(p.Claims) > 0 }) {
+		t.Error("no pulse tells of a deed and of every nation's claims")
 	}
 
 	dir := t.TempDir()
