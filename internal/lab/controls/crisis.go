@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -17,6 +18,10 @@ import (
 const (
 	crisisLasts = 2 * time.Minute // of wall time
 	maxInFlight = 512             // orders of one nation
+
+	// A crisis is to be watched, so it must leave a small machine responsive.
+	// On two cores this is still many times the hungry nation's share.
+	ordersPerCoreS = 40
 )
 
 // CrisisStatus is how a crisis has gone so far. It is for show; drills measure.
@@ -54,7 +59,7 @@ func (p *Panel) startCrisis(_ context.Context, r Request) (string, error) {
 	w, hot := workload.Rush(workload.Header{
 		Nations: len(a.Charter.Nations), Stations: len(a.Charter.Stations), Satellites: len(a.Charter.Satellites),
 		Speed: speed, Ends: crisisLasts.Seconds() * speed,
-	}, hungry, rand.Uint64())
+	}, hungry, float64(ordersPerCoreS*min(16, runtime.GOMAXPROCS(0))), rand.Uint64())
 	slices.Sort(hot)
 
 	var desks []*client.Client
