@@ -73,3 +73,15 @@ func (c *Client) Backup(ctx context.Context, w io.Writer) (written int64, err er
 	defer body.Close()
 	return io.Copy(w, body)
 }
+
+// An Overruling ends a halt.
+type Overruling struct {
+	Reason string `json:"reason" doc:"For the audit trail: 1 to 128 bytes"`
+}
+
+// Overrule lets a halted nation grant again, and keeps it from halting for a
+// mission day. It is only for a halt that a thief of the nation's key has caused:
+// a ledger that really is old would grant the same quota twice.
+func (c *Client) Overrule(ctx context.Context, reason string) (Status, error) {
+	return fetch[Status](ctx, c, call{method: http.MethodPost, path: "/v1/overrule", body: Overruling{reason}, once: true})
+}

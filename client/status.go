@@ -18,6 +18,9 @@ type Status struct {
 	Halted      string    `json:"halted,omitempty" doc:"Why the nation has stopped granting"`
 	RevokedOn   int       `json:"revoked_on,omitempty" doc:"On how many satellites the nation's mandate is revoked"`
 
+	KeyMissingOn   int       `json:"key_missing_on,omitzero" required:"false" doc:"On how many satellites the nation grants nothing, because its leader lacks the mandate's private key"`
+	OverruledUntil time.Time `json:"overruled_until,omitzero" required:"false" doc:"An administrator has overruled a halt, and nothing halts the nation until then"`
+
 	Raft      Raft       `json:"raft"`
 	Feeds     Feeds      `json:"feeds" doc:"What this nation has published"`
 	Partners  []Partner  `json:"partners"`

@@ -16,5 +16,20 @@ old number, and it is honoured. The variant `BACKDATED` shows this. When we trie
 away a nation's whole share of energy 10,000 hours ahead, after the next mandate had been granted. No quota is doubled, but
 the revocation does not stop a thief who can get a deed on board.
 
+**What we did about it.** Each vote now names the last hour that a deed could reach when it was cast, and the ruling takes
+the median. An ended mandate's deed for a later hour is void. So a thief can still backdate, but for 72 hours, not for ever.
+The price: if the votes are days apart, an honest deed from between them can be void too. Its receiver's orders then expire.
+
+Reading the book as an attacker gave five more holes. None doubled any quota. Each now has a test.
+- One voter could claim to have seen deed 2^63, and so have every late deed honoured. A nation now leaves out votes above
+  what it has seen itself, counts again when it sees more, and betters a certificate that someone else made with one.
+- Unknown fields let one voter make a certificate of 524 KB, too large for any uplink. Deeds and votes must now be exactly
+  what we would encode, and their wrappers are rebuilt.
+- 256 unasked gifts of 1 J came first in a proof. The largest credits now do.
+- A deed for a far hour cost a page of memory. Ground and satellite already refused those, but a ledger that did not know the
+  time yet refused honest ones too, for good. It now waits for the time before it reads a partner's log.
+- The first mandate's key also signs the feeds, so its thief can sign a head that halts the nation. An administrator can now
+  overrule a halt for a day. The thief can still fork the feed, and only a new charter ends that.
+
 **A wrong guess.** We first asserted that all deeds, taken together, always apply. That fails in a correct run, since a
 deed under the second mandate needs that mandate's certificate too.

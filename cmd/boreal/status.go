@@ -67,6 +67,12 @@ func statusWarnings(status *client.Status) (warnings []string) {
 	if status.Halted != "" {
 		warnings = append(warnings, "HALTED: "+status.Halted)
 	}
+	if !status.OverruledUntil.IsZero() {
+		warnings = append(warnings, "OVERRULED: nothing halts this nation until "+showTime(status.OverruledUntil))
+	}
+	if status.KeyMissingOn > 0 {
+		warnings = append(warnings, fmt.Sprintf("NO KEY on %d satellites: orders there are refused until the mandate's private key is in every replica's --mandate-keys folder.", status.KeyMissingOn))
+	}
 	if status.RevokedOn > 0 {
 		warnings = append(warnings, fmt.Sprintf(`REVOKED on %d satellites: orders there are refused until the partners grant a new mandate. See "boreal mandates".`, status.RevokedOn))
 	}

@@ -36,7 +36,8 @@ const (
 	// Fallen: it came after a revocation's cut, or rests on a deed that did. It
 	// debits its giver and credits no one.
 	Fallen
-	// Void: its giver's next mandate disowned it. It does nothing.
+	// Void: its giver's next mandate disowned it, or it is for an hour that its own
+	// mandate never reached. It does nothing.
 	Void
 )
 
@@ -73,13 +74,16 @@ func (b *Book) Open(signed *msg.Signed) (*Deed, error) {
 	var deed *Deed
 	record := new(msg.Deed)
 	err := b.mandates.accord.Open(signed, record, func() (key ed25519.PublicKey, err error) {
-		if deed, err = b.parse(record, signed); err != nil {
+		if deed, err = b.parse(record, signed.Bare()); err != nil {
 			return nil, err
 		}
 		return b.mandates.Key(deed.ID.Giver, deed.Satellite, deed.ID.Mandate)
 	})
 	if err != nil {
 		return nil, err
+	}
+	if !msg.Canonical(signed.Body, record) {
+		return nil, fmt.Errorf("%w deed: it is padded", ErrMalformed)
 	}
 	return deed, nil
 }

@@ -1,6 +1,7 @@
 package escrow
 
 import (
+	"cmp"
 	"slices"
 
 	"accord.example/boreal/internal/charter"
@@ -72,7 +73,8 @@ func (b *Book) Proof(nation int, slot Slot, held Bundle) (proof []*Deed) {
 }
 
 // funding picks credits that are enough for a nation to hold a bundle after all
-// its debits. It picks few, since whatever rests on a credit falls with it.
+// its debits. It picks the largest first: whatever rests on a credit falls
+// with it, and anyone can shower a nation with tiny gifts.
 func (p *page) funding(nation int, held Bundle) (credits []*Deed) {
 	lacking := Minus(Plus(held.Budget, p.accounts[nation].debits), p.book.charter.Share(p.slot.Satellite, nation))
 	pick := func(credit *Deed) {
@@ -87,10 +89,18 @@ func (p *page) funding(nation int, held Bundle) (credits []*Deed) {
 			}
 		}
 	}
-	for _, d := range p.applied {
-		helps := lacking.EnergyJ > 0 && d.Budget.EnergyJ > 0 || lacking.StorageMB > 0 && d.Budget.StorageMB > 0
-		if helps && d.Receiver == nation && d.Standing == Honoured {
-			pick(d)
+	energy := func(b charter.Budget) int64 { return b.EnergyJ }
+	storage := func(b charter.Budget) int64 { return b.StorageMB }
+	for _, amount := range []func(charter.Budget) int64{energy, storage} {
+		if amount(lacking) <= 0 {
+			continue
+		}
+		useful := slices.DeleteFunc(slices.Clone(p.applied), func(d *Deed) bool {
+			return d.Receiver != nation || d.Standing != Honoured || amount(d.Budget) == 0
+		})
+		slices.SortStableFunc(useful, func(a, b *Deed) int { return cmp.Compare(amount(b.Budget), amount(a.Budget)) })
+		for i := 0; i < len(useful) && amount(lacking) > 0; i++ {
+			pick(useful[i])
 		}
 	}
 	return credits

@@ -35,8 +35,24 @@ type Ruling struct {
 	ID     uint64
 	Motion *msg.Motion
 	// Cut is the last deed of the ended mandates that is honoured.
-	Cut         uint64
+	Cut uint64
+	// LastHour is the last hour for which a deed of the ended mandates counts at
+	// all. Their keys can still sign new deeds under old numbers, and without it
+	// could give the nation's quota away for ever.
+	LastHour    int64
 	Certificate *msg.Certificate
+}
+
+// Limits returns the Cut and LastHour that some votes come to. The cut is the
+// highest, since any voter may have granted orders on what it saw. The hour is the
+// median, and of two the later, so that one voter can't void honest deeds.
+func Limits(votes []*msg.Vote) (cut uint64, lastHour int64) {
+	hours := make([]int64, len(votes))
+	for i, vote := range votes {
+		cut, hours[i] = max(cut, vote.LastDeedSeen), vote.LastHour
+	}
+	slices.Sort(hours)
+	return cut, hours[len(hours)/2]
 }
 
 // Covers reports whether the ruling applies on a satellite.
@@ -80,7 +96,7 @@ func (m *Mandates) Add(certificate *msg.Certificate) (*Ruling, error) {
 	switch {
 	case i < 0:
 		m.rulings[ruling.Motion.Nation] = append(known, ruling)
-	case ruling.Cut < known[i].Cut:
+	case ruling.Cut < known[i].Cut, ruling.Cut == known[i].Cut && ruling.LastHour < known[i].LastHour:
 		known[i] = ruling
 	default:
 		return nil, nil
@@ -93,8 +109,8 @@ func (m *Mandates) rule(certificate *msg.Certificate) (*Ruling, error) {
 	if len(votes) > len(m.charter.Nations) {
 		return nil, fmt.Errorf("%w certificate: more votes than nations", ErrMalformed)
 	}
-	ruling := &Ruling{Certificate: certificate}
-	voters := map[int32]bool{}
+	ruling := &Ruling{Certificate: new(msg.Certificate)}
+	var opened []*msg.Vote
 	for _, signed := range votes {
 		vote, err := m.OpenVote(signed)
 		if err != nil {
@@ -103,13 +119,16 @@ func (m *Mandates) rule(certificate *msg.Certificate) (*Ruling, error) {
 		if ruling.Motion != nil && MotionID(vote.Motion) != MotionID(ruling.Motion) {
 			return nil, fmt.Errorf("%w certificate: its votes are for different motions", ErrMalformed)
 		}
-		voters[vote.Voter] = true
-		ruling.Motion, ruling.Cut = vote.Motion, max(ruling.Cut, vote.LastDeedSeen)
+		if !slices.ContainsFunc(opened, func(other *msg.Vote) bool { return other.Voter == vote.Voter }) {
+			ruling.Motion, opened = vote.Motion, append(opened, vote)
+			ruling.Certificate.Votes = append(ruling.Certificate.Votes, signed.Bare())
+		}
 	}
-	if len(voters) < m.charter.Majority() {
+	if len(opened) < m.charter.Majority() {
 		return nil, ErrNoMajority
 	}
-	ruling.ID = fingerprint(binary.BigEndian.AppendUint64(msg.Encode(ruling.Motion), ruling.Cut))
+	ruling.Cut, ruling.LastHour = Limits(opened)
+	ruling.ID = fingerprint(msg.Encode(&msg.Vote{Motion: ruling.Motion, LastDeedSeen: ruling.Cut, LastHour: ruling.LastHour}))
 	return ruling, nil
 }
 
@@ -124,6 +143,9 @@ func (m *Mandates) OpenVote(signed *msg.Signed) (*msg.Vote, error) {
 	})
 	if err != nil {
 		return nil, err
+	}
+	if !msg.Canonical(signed.Body, vote) {
+		return nil, fmt.Errorf("%w vote: it is padded", ErrMalformed)
 	}
 	return vote, m.CheckMotion(vote.Motion)
 }
@@ -210,10 +232,13 @@ func (m *Mandates) Rulings(satellite int) (rulings []*Ruling) {
 func (m *Mandates) Concerning(nation int) []*Ruling { return m.rulings[nation] }
 
 // standing is what the rulings on its giver make of a deed, whatever it rests on.
-func (m *Mandates) standing(id DeedID, satellite int) Standing {
-	late, disowned := false, false
+func (m *Mandates) standing(d *Deed) Standing {
+	id, late, disowned := d.ID, false, false
 	for _, r := range m.rulings[id.Giver] {
-		if r.Covers(satellite) && id.Mandate < r.floor() {
+		if r.Covers(d.Satellite) && id.Mandate < r.floor() {
+			if d.Hour > r.LastHour {
+				return Void
+			}
 			late = late || id.Number > r.Cut
 			disowned = disowned || r.Motion.Kind == msg.Motion_GRANT && id.Number > r.Motion.DebitsStandTo
 		}

@@ -116,7 +116,7 @@ func (p *page) replay() (changed bool) {
 // judge gives a ready deed its standing. Only a deed that would credit someone
 // needs checking: any other can harm none but its giver.
 func (p *page) judge(d *Deed) (Standing, error) {
-	standing := p.book.mandates.standing(d.ID, d.Satellite)
+	standing := p.book.mandates.standing(d)
 	if standing == Void && d.ID.Giver == p.book.keeper {
 		return Fallen, nil
 	}

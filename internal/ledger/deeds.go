@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -86,6 +87,9 @@ func (l *Ledger) give(g *Give, by string) (*escrow.Deed, error) {
 	mandate, live := l.mandates.Current(l.self, slot.Satellite)
 	if !live {
 		return nil, ErrRevoked
+	}
+	if l.LacksKey(slot.Satellite) {
+		return nil, ErrNoKey // its deed would hold up all later ones
 	}
 	gift, whole := l.spare(g)
 	if gift.Empty() || g.Id != "" && !whole {
@@ -196,18 +200,18 @@ func (l *Ledger) publishDeeds(p *Publish) {
 
 // takeDeed takes in a deed from its giver's log.
 func (l *Ledger) takeDeed(giver int, signed *msg.Signed) (*escrow.Deed, error) {
-	d, err := l.book.Open(&msg.Signed{Body: signed.GetBody(), Signature: signed.GetSignature()})
+	d, err := l.book.Open(signed)
 	switch {
 	case err != nil:
 		return nil, err
 	case d.ID.Giver != giver:
 		return nil, fmt.Errorf("deed %s is in the log of another nation", d.ID)
-	case d.ID.Number <= l.totals.LastDeed[giver] && d.ID.Mandate == escrow.FirstMandate:
-		return nil, fmt.Errorf("deed %s is out of sequence", d.ID)
 	case d.Hour > l.horizon()/escrow.HourS+24:
 		return nil, fmt.Errorf("deed %s is for an hour that is too far ahead", d.ID)
 	}
-	l.totals.LastDeed[giver] = max(l.totals.LastDeed[giver], d.ID.Number)
+	if !l.follow(d) {
+		return nil, fmt.Errorf("deed %s is out of sequence", d.ID)
+	}
 	if d.Hour < l.hour()-1 {
 		l.saveDeed(d) // only for the record
 		return d, nil
@@ -225,7 +229,32 @@ func (l *Ledger) takeDeed(giver int, signed *msg.Signed) (*escrow.Deed, error) {
 	return d, nil
 }
 
-// LastDeed is the highest number among a giver's deeds that the nation has seen.
+// follow moves on to a partner's next deed, unless its number does not rise.
+// Numbers are compared within a mandate, so that the thief of an old key can't
+// use them up for the next one.
+func (l *Ledger) follow(d *escrow.Deed) bool {
+	giver, last := uint64(d.ID.Giver), &l.totals.LastDeed[d.ID.Giver]
+	k := key(sequencePrefix, giver, uint64(d.ID.Mandate))
+	if value, ok := l.store.Get(k); ok && d.ID.Number <= binary.BigEndian.Uint64(value) {
+		return false
+	}
+	opensMandate := true
+	for range l.store.Scan(k, key(sequencePrefix, giver+1)) {
+		opensMandate = false
+		break
+	}
+	l.store.Set(k, binary.BigEndian.AppendUint64(nil, d.ID.Number))
+	switch newest, _ := l.mandates.Current(d.ID.Giver, d.Satellite); {
+	case opensMandate, d.ID.Number == *last+1:
+		*last = d.ID.Number
+	case d.ID.Mandate == newest:
+		*last = max(*last, d.ID.Number)
+	}
+	return true
+}
+
+// LastDeed is how far the nation has seen a giver's deeds. Of an honest giver's,
+// it is the highest number.
 func (l *Ledger) LastDeed(giver int) uint64 { return l.totals.LastDeed[giver] }
 
 // InTransit reports whether a deed's receiver has yet to say that it has it.

@@ -21,6 +21,7 @@ const (
 	idPrefix        = 'i' // id: serial
 	tokenPrefix     = 'k' // name: Token
 	lanePrefix      = 'l' // satellite: LaneState
+	sequencePrefix  = 'n' // giver, mandate: the number of its last deed
 	livePrefix      = 'o' // serial: Order, while it is queued or uses quota
 	termsPrefix     = 'p' // nation: Terms
 	sealingPrefix   = 's' // start, satellite, station: Sealing

@@ -71,6 +71,7 @@ type Ledger struct {
 	// Only while a batch is applied:
 	store   store.Store
 	outcome *Outcome
+	timed   bool // its proposer could tell the time
 	claims  []*msg.Claim
 	stirred []int // satellites where quota came free
 }
@@ -135,6 +136,7 @@ func (l *Ledger) Apply(s store.Store, batch *Batch) *Outcome {
 	outcome := &Outcome{Results: make([]Result, len(batch.Commands))}
 	l.store, l.outcome = s, outcome
 	l.totals.Batches++
+	l.timed = batch.Now != 0
 	l.advance(batch.Now)
 	for i, command := range batch.Commands {
 		outcome.Results[i] = l.do(command)
@@ -172,6 +174,8 @@ func (l *Ledger) do(c *Command) Result {
 		return Result{Err: l.vote(does.Vote, c.By)}
 	case *Command_OwnHead:
 		l.checkOwnHead(does.OwnHead)
+	case *Command_Overrule:
+		return Result{Err: l.overrule(does.Overrule, c.By)}
 	case *Command_Policy:
 		return Result{Err: l.setPolicy(does.Policy, c.By)}
 	case *Command_AddToken:
@@ -217,9 +221,6 @@ func (l *Ledger) Book() *escrow.Book { return l.book }
 // Mandates is who may command what. It is for reading.
 func (l *Ledger) Mandates() *escrow.Mandates { return l.mandates }
 
-// Halted says why the nation has stopped granting, or is empty.
-func (l *Ledger) Halted() string { return l.totals.Halted }
-
 // Ready returns nil if the ledger takes new orders, and otherwise why not.
 func (l *Ledger) Ready() error {
 	switch {
@@ -229,13 +230,6 @@ func (l *Ledger) Ready() error {
 		return ErrNotReady
 	}
 	return nil
-}
-
-func (l *Ledger) halt(why string) {
-	if l.totals.Halted == "" {
-		l.totals.Halted = why
-		l.note("", "halt", "%s", why)
-	}
 }
 
 func (l *Ledger) hour() int64 { return l.totals.Now / escrow.HourS }

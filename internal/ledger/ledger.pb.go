@@ -248,6 +248,7 @@ type Command struct {
 	//	*Command_Policy
 	//	*Command_AddToken
 	//	*Command_RevokeToken
+	//	*Command_Overrule
 	Does          isCommand_Does `protobuf_oneof:"does"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -414,6 +415,15 @@ func (x *Command) GetRevokeToken() string {
 	return ""
 }
 
+func (x *Command) GetOverrule() string {
+	if x != nil {
+		if x, ok := x.Does.(*Command_Overrule); ok {
+			return x.Overrule
+		}
+	}
+	return ""
+}
+
 type isCommand_Does interface {
 	isCommand_Does()
 }
@@ -472,6 +482,10 @@ type Command_RevokeToken struct {
 	RevokeToken string `protobuf:"bytes,14,opt,name=revoke_token,json=revokeToken,proto3,oneof"` // its name
 }
 
+type Command_Overrule struct {
+	Overrule string `protobuf:"bytes,15,opt,name=overrule,proto3,oneof"` // why an administrator ends the halt
+}
+
 func (*Command_Submit) isCommand_Does() {}
 
 func (*Command_Cancel) isCommand_Does() {}
@@ -497,6 +511,8 @@ func (*Command_Policy) isCommand_Does() {}
 func (*Command_AddToken) isCommand_Does() {}
 
 func (*Command_RevokeToken) isCommand_Does() {}
+
+func (*Command_Overrule) isCommand_Does() {}
 
 // A Request is an order as its desk wrote it.
 type Request struct {
@@ -1092,6 +1108,7 @@ type Tick struct {
 	Surveyed      bool                   `protobuf:"varint,2,opt,name=surveyed,proto3" json:"surveyed,omitempty"`              // whether unreachable is known
 	Unreachable   []int32                `protobuf:"varint,3,rep,packed,name=unreachable,proto3" json:"unreachable,omitempty"`
 	Sealings      []*Sealing             `protobuf:"bytes,4,rep,name=sealings,proto3" json:"sealings,omitempty"` // since the last tick
+	Keys          [][]byte               `protobuf:"bytes,5,rep,name=keys,proto3" json:"keys,omitempty"`         // the later mandates' public keys whose private halves the leader has
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1150,6 +1167,13 @@ func (x *Tick) GetUnreachable() []int32 {
 func (x *Tick) GetSealings() []*Sealing {
 	if x != nil {
 		return x.Sealings
+	}
+	return nil
+}
+
+func (x *Tick) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
 	}
 	return nil
 }
@@ -1681,7 +1705,7 @@ type Act struct {
 	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	At            int64                  `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
 	By            string                 `protobuf:"bytes,3,opt,name=by,proto3" json:"by,omitempty"`
-	Kind          string                 `protobuf:"bytes,4,opt,name=kind,proto3" json:"kind,omitempty"` // cancel, give, vote, ruling, policy, token, incident or halt
+	Kind          string                 `protobuf:"bytes,4,opt,name=kind,proto3" json:"kind,omitempty"` // cancel, give, vote, ruling, policy, token, incident, halt or overrule
 	What          string                 `protobuf:"bytes,5,opt,name=what,proto3" json:"what,omitempty"`
 	AfterOrder    uint64                 `protobuf:"varint,6,opt,name=after_order,json=afterOrder,proto3" json:"after_order,omitempty"` // the newest serial at the time, which places it among the orders
 	unknownFields protoimpl.UnknownFields
@@ -1762,28 +1786,30 @@ func (x *Act) GetAfterOrder() uint64 {
 
 // Totals is the ledger's state apart from its lanes, orders and deeds.
 type Totals struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Charter       []byte                 `protobuf:"bytes,2,opt,name=charter,proto3" json:"charter,omitempty"` // its fingerprint
-	Nation        int32                  `protobuf:"varint,3,opt,name=nation,proto3" json:"nation,omitempty"`
-	Now           int64                  `protobuf:"varint,4,opt,name=now,proto3" json:"now,omitempty"`
-	Batches       uint64                 `protobuf:"varint,5,opt,name=batches,proto3" json:"batches,omitempty"`
-	Orders        uint64                 `protobuf:"varint,6,opt,name=orders,proto3" json:"orders,omitempty"`
-	Granted       uint64                 `protobuf:"varint,7,opt,name=granted,proto3" json:"granted,omitempty"`
-	Acts          uint64                 `protobuf:"varint,8,opt,name=acts,proto3" json:"acts,omitempty"`
-	Records       uint64                 `protobuf:"varint,9,opt,name=records,proto3" json:"records,omitempty"` // deeds and certificates, which are saved in the order that they came
-	NoticeS       int64                  `protobuf:"varint,10,opt,name=notice_s,json=noticeS,proto3" json:"notice_s,omitempty"`
-	Unreachable   []int32                `protobuf:"varint,11,rep,packed,name=unreachable,proto3" json:"unreachable,omitempty"`
-	ScheduledTo   int64                  `protobuf:"varint,12,opt,name=scheduled_to,json=scheduledTo,proto3" json:"scheduled_to,omitempty"`    // the first hour without a timetable of the nation's own
-	SweptThrough  uint64                 `protobuf:"varint,13,opt,name=swept_through,json=sweptThrough,proto3" json:"swept_through,omitempty"` // orders up to this serial are past retention
-	SweepAfter    int64                  `protobuf:"varint,14,opt,name=sweep_after,json=sweepAfter,proto3" json:"sweep_after,omitempty"`
-	Halted        string                 `protobuf:"bytes,15,opt,name=halted,proto3" json:"halted,omitempty"` // why it has stopped granting, if it has
-	Policy        *Policy                `protobuf:"bytes,16,opt,name=policy,proto3" json:"policy,omitempty"`
-	LastDeed      []uint64               `protobuf:"varint,17,rep,packed,name=last_deed,json=lastDeed,proto3" json:"last_deed,omitempty"` // by giver: the highest number seen
-	NextLane      int32                  `protobuf:"varint,18,opt,name=next_lane,json=nextLane,proto3" json:"next_lane,omitempty"`        // where a tick that ran out of time goes on
-	NextQueued    uint64                 `protobuf:"varint,19,opt,name=next_queued,json=nextQueued,proto3" json:"next_queued,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Version        uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Charter        []byte                 `protobuf:"bytes,2,opt,name=charter,proto3" json:"charter,omitempty"` // its fingerprint
+	Nation         int32                  `protobuf:"varint,3,opt,name=nation,proto3" json:"nation,omitempty"`
+	Now            int64                  `protobuf:"varint,4,opt,name=now,proto3" json:"now,omitempty"`
+	Batches        uint64                 `protobuf:"varint,5,opt,name=batches,proto3" json:"batches,omitempty"`
+	Orders         uint64                 `protobuf:"varint,6,opt,name=orders,proto3" json:"orders,omitempty"`
+	Granted        uint64                 `protobuf:"varint,7,opt,name=granted,proto3" json:"granted,omitempty"`
+	Acts           uint64                 `protobuf:"varint,8,opt,name=acts,proto3" json:"acts,omitempty"`
+	Records        uint64                 `protobuf:"varint,9,opt,name=records,proto3" json:"records,omitempty"` // deeds and certificates, which are saved in the order that they came
+	NoticeS        int64                  `protobuf:"varint,10,opt,name=notice_s,json=noticeS,proto3" json:"notice_s,omitempty"`
+	Unreachable    []int32                `protobuf:"varint,11,rep,packed,name=unreachable,proto3" json:"unreachable,omitempty"`
+	ScheduledTo    int64                  `protobuf:"varint,12,opt,name=scheduled_to,json=scheduledTo,proto3" json:"scheduled_to,omitempty"`    // the first hour without a timetable of the nation's own
+	SweptThrough   uint64                 `protobuf:"varint,13,opt,name=swept_through,json=sweptThrough,proto3" json:"swept_through,omitempty"` // orders up to this serial are past retention
+	SweepAfter     int64                  `protobuf:"varint,14,opt,name=sweep_after,json=sweepAfter,proto3" json:"sweep_after,omitempty"`
+	Halted         string                 `protobuf:"bytes,15,opt,name=halted,proto3" json:"halted,omitempty"` // why it has stopped granting, if it has
+	Policy         *Policy                `protobuf:"bytes,16,opt,name=policy,proto3" json:"policy,omitempty"`
+	LastDeed       []uint64               `protobuf:"varint,17,rep,packed,name=last_deed,json=lastDeed,proto3" json:"last_deed,omitempty"` // by giver: see Ledger.LastDeed
+	NextLane       int32                  `protobuf:"varint,18,opt,name=next_lane,json=nextLane,proto3" json:"next_lane,omitempty"`        // where a tick that ran out of time goes on
+	NextQueued     uint64                 `protobuf:"varint,19,opt,name=next_queued,json=nextQueued,proto3" json:"next_queued,omitempty"`
+	OverruledUntil int64                  `protobuf:"varint,30,opt,name=overruled_until,json=overruledUntil,proto3" json:"overruled_until,omitempty"` // nothing halts the nation before then
+	Keys           [][]byte               `protobuf:"bytes,31,rep,name=keys,proto3" json:"keys,omitempty"`                                            // as in the last Tick
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Totals) Reset() {
@@ -1949,6 +1975,20 @@ func (x *Totals) GetNextQueued() uint64 {
 	return 0
 }
 
+func (x *Totals) GetOverruledUntil() int64 {
+	if x != nil {
+		return x.OverruledUntil
+	}
+	return 0
+}
+
+func (x *Totals) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 // LaneState is what the ledger knows of one satellite, apart from its orders.
 type LaneState struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -2086,7 +2126,7 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\x1cinternal/ledger/ledger.proto\x12\rboreal.ledger\x1a\x1cinternal/msg/authority.proto\x1a\x19internal/msg/uplink.proto\"M\n" +
 	"\x05Batch\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x122\n" +
-	"\bcommands\x18\x02 \x03(\v2\x16.boreal.ledger.CommandR\bcommands\"\xe9\x04\n" +
+	"\bcommands\x18\x02 \x03(\v2\x16.boreal.ledger.CommandR\bcommands\"\x87\x05\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12/\n" +
 	"\x06submit\x18\x02 \x01(\v2\x15.boreal.ledger.SubmitH\x00R\x06submit\x12\x18\n" +
@@ -2102,7 +2142,8 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\bown_head\x18\v \x01(\v2\x0e.boreal.SignedH\x00R\aownHead\x12/\n" +
 	"\x06policy\x18\f \x01(\v2\x15.boreal.ledger.PolicyH\x00R\x06policy\x123\n" +
 	"\tadd_token\x18\r \x01(\v2\x14.boreal.ledger.TokenH\x00R\baddToken\x12#\n" +
-	"\frevoke_token\x18\x0e \x01(\tH\x00R\vrevokeTokenB\x06\n" +
+	"\frevoke_token\x18\x0e \x01(\tH\x00R\vrevokeToken\x12\x1c\n" +
+	"\boverrule\x18\x0f \x01(\tH\x00R\boverruleB\x06\n" +
 	"\x04does\"\x96\x03\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
@@ -2169,12 +2210,13 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\tRESTARTED\x10\x03\"6\n" +
 	"\x04Pass\x12\x18\n" +
 	"\astation\x18\x01 \x01(\x05R\astation\x12\x14\n" +
-	"\x05start\x18\x02 \x01(\x03R\x05start\"\x93\x01\n" +
+	"\x05start\x18\x02 \x01(\x03R\x05start\"\xa7\x01\n" +
 	"\x04Tick\x12\x19\n" +
 	"\bnotice_s\x18\x01 \x01(\x03R\anoticeS\x12\x1a\n" +
 	"\bsurveyed\x18\x02 \x01(\bR\bsurveyed\x12 \n" +
 	"\vunreachable\x18\x03 \x03(\x05R\vunreachable\x122\n" +
-	"\bsealings\x18\x04 \x03(\v2\x16.boreal.ledger.SealingR\bsealings\"q\n" +
+	"\bsealings\x18\x04 \x03(\v2\x16.boreal.ledger.SealingR\bsealings\x12\x12\n" +
+	"\x04keys\x18\x05 \x03(\fR\x04keys\"q\n" +
 	"\aSealing\x12\x18\n" +
 	"\astation\x18\x01 \x01(\x05R\astation\x12\x1c\n" +
 	"\tsatellite\x18\x02 \x01(\x05R\tsatellite\x12\x14\n" +
@@ -2227,7 +2269,7 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\x04kind\x18\x04 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04what\x18\x05 \x01(\tR\x04what\x12\x1f\n" +
 	"\vafter_order\x18\x06 \x01(\x04R\n" +
-	"afterOrder\"\xa8\x04\n" +
+	"afterOrder\"\xe5\x04\n" +
 	"\x06Totals\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acharter\x18\x02 \x01(\fR\acharter\x12\x16\n" +
@@ -2250,7 +2292,9 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\tlast_deed\x18\x11 \x03(\x04R\blastDeed\x12\x1b\n" +
 	"\tnext_lane\x18\x12 \x01(\x05R\bnextLane\x12\x1f\n" +
 	"\vnext_queued\x18\x13 \x01(\x04R\n" +
-	"nextQueued\"\xb8\x01\n" +
+	"nextQueued\x12'\n" +
+	"\x0foverruled_until\x18\x1e \x01(\x03R\x0eoverruledUntil\x12\x12\n" +
+	"\x04keys\x18\x1f \x03(\fR\x04keys\"\xb8\x01\n" +
 	"\tLaneState\x12\x1f\n" +
 	"\vlast_number\x18\x01 \x01(\x04R\n" +
 	"lastNumber\x12\x12\n" +
@@ -2377,6 +2421,7 @@ func file_internal_ledger_ledger_proto_init() {
 		(*Command_Policy)(nil),
 		(*Command_AddToken)(nil),
 		(*Command_RevokeToken)(nil),
+		(*Command_Overrule)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

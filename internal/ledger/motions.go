@@ -37,7 +37,9 @@ func (l *Ledger) Ballot(motion *msg.Motion) (*msg.Vote, error) {
 	if err := l.mandates.CheckMotion(motion); err != nil {
 		return nil, invalid("motion", "%v", err)
 	}
-	return &msg.Vote{Motion: motion, Voter: int32(l.self), LastDeedSeen: l.totals.LastDeed[motion.Nation]}, nil
+	return &msg.Vote{
+		Motion: motion, Voter: int32(l.self), LastDeedSeen: l.totals.LastDeed[motion.Nation], LastHour: l.horizon() / escrow.HourS,
+	}, nil
 }
 
 func (l *Ledger) loadMotions(r store.Reader) {
@@ -79,12 +81,12 @@ func (l *Ledger) vote(signed *msg.Signed, by string) error {
 	if m != nil {
 		l.publish(&msg.Notice{About: &msg.Notice_Vote{Vote: signed}})
 		l.note(by, "vote", "to %s", l.describe(m.Motion))
+		l.count(m)
 	}
 	return err
 }
 
-// tally counts a vote, and returns its motion if the vote is new. Whoever sees a
-// majority makes the certificate: there is no returning officer to wait for.
+// tally saves a vote, and returns its motion if the vote is new.
 func (l *Ledger) tally(voter int, signed *msg.Signed) (*Motion, error) {
 	vote, err := l.mandates.OpenVote(signed)
 	if err != nil {
@@ -106,14 +108,39 @@ func (l *Ledger) tally(voter int, signed *msg.Signed) (*Motion, error) {
 	if m.Votes[voter] != nil {
 		return nil, nil
 	}
-	m.Votes[voter] = signed
-	l.store.Set(key(votePrefix, m.ID, uint64(voter)), msg.Encode(signed))
-
-	votes := slices.DeleteFunc(slices.Clone(m.Votes), func(v *msg.Signed) bool { return v == nil })
-	if m.Ruling == nil && len(votes) >= l.charter.Majority() {
-		return m, l.rule(&msg.Certificate{Votes: votes})
-	}
+	m.Votes[voter] = signed.Bare()
+	l.store.Set(key(votePrefix, m.ID, uint64(voter)), msg.Encode(m.Votes[voter]))
 	return m, nil
+}
+
+// count makes a motion's certificate if the votes allow. Whoever sees a majority
+// does so: there is no returning officer to wait for.
+//
+// One vote can raise the cut as high as it likes. So a vote that claims more than
+// this nation has seen is left out until it comes true, and a certificate that
+// someone made with such a vote is bettered as soon as the others suffice.
+func (l *Ledger) count(m *Motion) {
+	seen, reach := l.totals.LastDeed[m.Motion.Nation], l.horizon()/escrow.HourS+1 // clocks differ
+	certificate := new(msg.Certificate)
+	var credible []*msg.Vote
+	for _, signed := range m.Votes {
+		if vote := decode(signed.GetBody(), new(msg.Vote)); signed != nil && vote.LastDeedSeen <= seen && vote.LastHour <= reach {
+			certificate.Votes, credible = append(certificate.Votes, signed), append(credible, vote)
+		}
+	}
+	if len(credible) < l.charter.Majority() {
+		return
+	}
+	if cut, _ := escrow.Limits(credible); m.Ruling == nil || cut < m.Ruling.Cut || cut == m.Ruling.Cut && m.Ruling.LastHour > reach {
+		_ = l.rule(certificate) // each vote was checked when it came
+	}
+}
+
+// countAgain is for when there are new votes, or more of them may have come true.
+func (l *Ledger) countAgain() {
+	for _, m := range l.Motions() {
+		l.count(m)
+	}
 }
 
 // rule takes in a certificate, from wherever, and passes it on if it is news.

@@ -20,6 +20,10 @@ func (l *Ledger) hear(nation int, chunk *msg.Chunk) error {
 	if nation == l.self {
 		return errors.New("a nation does not follow its own log")
 	}
+	if !l.timed {
+		// A deed that seemed too far ahead would be left out, and never come again.
+		return errors.New("the replicas have not agreed on the time yet")
+	}
 	entries, err := l.log(nation, msg.Log_AUTHORITY).Accept(l.store, l.charter, chunk)
 	if err != nil {
 		return err
@@ -38,6 +42,7 @@ func (l *Ledger) hear(nation int, chunk *msg.Chunk) error {
 		l.noteHeard(l.self, heard)
 		l.publish(&msg.Notice{About: &msg.Notice_Heard{Heard: heard}})
 	}
+	l.countAgain()
 	if len(faults) > 0 {
 		l.outcome.Incidents = append(l.outcome.Incidents, Incident{nation, faults[0]})
 		l.note("", "incident", "%s published %d bad notices, the first of them: %v", l.charter.Nations[nation].Name, len(faults), faults[0])
@@ -80,15 +85,5 @@ func (l *Ledger) noteHeard(receiver int, heard *msg.Heard) {
 	if heard.Deed > l.heard[receiver][heard.Giver] {
 		l.heard[receiver][heard.Giver] = heard.Deed
 		l.store.Set(key(heardPrefix, uint64(receiver), uint64(heard.Giver)), msg.Encode(&msg.Heard{Deed: heard.Deed}))
-	}
-}
-
-// checkOwnHead halts the nation if a partner holds its signature on entries that
-// it no longer has. Whatever was signed was committed before this command.
-func (l *Ledger) checkOwnHead(head *msg.Signed) {
-	for _, kind := range []msg.Log{msg.Log_AUTHORITY, msg.Log_CLAIMS} {
-		if l.log(l.self, kind).Lost(l.store, l.charter, head) {
-			l.halt("a partner holds entries of this nation's log that its ledger lacks: it is an old copy, or its key is stolen")
-		}
 	}
 }

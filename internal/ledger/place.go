@@ -37,7 +37,7 @@ func (p Placement) nearness() int {
 		return 3
 	case p.Reason == msg.Reason_NO_PASS:
 		return 2
-	case p.Reason == msg.Reason_REVOKED:
+	case p.Reason == msg.Reason_REVOKED, p.Reason == msg.Reason_NO_KEY:
 		return 1
 	}
 	return 0
@@ -82,6 +82,10 @@ func (l *Ledger) placeOn(ln *lane, r *Request, allowed escrow.Run) Placement {
 	p := Placement{Satellite: ln.satellite, Range: allowed}
 	if _, live := l.mandates.Current(l.self, ln.satellite); !live {
 		p.Reason = msg.Reason_REVOKED
+		return p
+	}
+	if l.LacksKey(ln.satellite) {
+		p.Reason = msg.Reason_NO_KEY
 		return p
 	}
 	if p.Range.Start = max(p.Range.Start, l.Earliest(ln.satellite)); p.Range.Len() < r.DurationS {

@@ -22,7 +22,7 @@ const (
 
 // tick does what time calls for, and reports whether it left some of it undone.
 func (l *Ledger) tick(t *Tick) (more bool) {
-	l.totals.NoticeS = t.NoticeS
+	l.totals.NoticeS, l.totals.Keys = t.NoticeS, t.Keys
 	if t.Surveyed && !slices.Equal(t.Unreachable, l.totals.Unreachable) {
 		l.survey(t.Unreachable)
 	}
@@ -49,7 +49,7 @@ func (l *Ledger) tick(t *Tick) (more bool) {
 // It expires any whose window has come without that.
 func (l *Ledger) seal(ln *lane, limit int) int {
 	reach := l.Now() + 1
-	if ln.unsealedFrom < maxTime && l.totals.Halted == "" {
+	if ln.unsealedFrom < maxTime && l.totals.Halted == "" && !l.LacksKey(ln.satellite) {
 		reach = l.reach(ln)
 	}
 	if ln.unsealedFrom >= reach {
@@ -159,6 +159,7 @@ func (l *Ledger) turnHour(was int64) {
 	for nation := range l.charter.Nations {
 		l.log(nation, msg.Log_AUTHORITY).Retain(l.store, l.Now(), feedRetentionS)
 	}
+	l.countAgain()
 	if was/24 != l.hour()/24 {
 		l.republishMotions()
 	}

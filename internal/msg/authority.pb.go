@@ -572,6 +572,7 @@ type Vote struct {
 	Motion        *Motion                `protobuf:"bytes,1,opt,name=motion,proto3" json:"motion,omitempty"`
 	Voter         int32                  `protobuf:"varint,2,opt,name=voter,proto3" json:"voter,omitempty"`
 	LastDeedSeen  uint64                 `protobuf:"varint,3,opt,name=last_deed_seen,json=lastDeedSeen,proto3" json:"last_deed_seen,omitempty"` // of the motion's nation
+	LastHour      int64                  `protobuf:"varint,4,opt,name=last_hour,json=lastHour,proto3" json:"last_hour,omitempty"`               // the furthest that a deed could reach when the vote was cast
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -623,6 +624,13 @@ func (x *Vote) GetVoter() int32 {
 func (x *Vote) GetLastDeedSeen() uint64 {
 	if x != nil {
 		return x.LastDeedSeen
+	}
+	return 0
+}
+
+func (x *Vote) GetLastHour() int64 {
+	if x != nil {
+		return x.LastHour
 	}
 	return 0
 }
@@ -1585,11 +1593,12 @@ const file_internal_msg_authority_proto_rawDesc = "" +
 	"\x04Kind\x12\n" +
 	"\n" +
 	"\x06REVOKE\x10\x00\x12\t\n" +
-	"\x05GRANT\x10\x01\"j\n" +
+	"\x05GRANT\x10\x01\"\x87\x01\n" +
 	"\x04Vote\x12&\n" +
 	"\x06motion\x18\x01 \x01(\v2\x0e.boreal.MotionR\x06motion\x12\x14\n" +
 	"\x05voter\x18\x02 \x01(\x05R\x05voter\x12$\n" +
-	"\x0elast_deed_seen\x18\x03 \x01(\x04R\flastDeedSeen\"3\n" +
+	"\x0elast_deed_seen\x18\x03 \x01(\x04R\flastDeedSeen\x12\x1b\n" +
+	"\tlast_hour\x18\x04 \x01(\x03R\blastHour\"3\n" +
 	"\vCertificate\x12$\n" +
 	"\x05votes\x18\x01 \x03(\v2\x0e.boreal.SignedR\x05votes\"\x83\x01\n" +
 	"\aContact\x12\x18\n" +

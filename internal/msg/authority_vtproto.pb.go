@@ -381,6 +381,11 @@ func (m *Vote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastHour != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastHour))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.LastDeedSeen != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastDeedSeen))
 		i--
@@ -1413,6 +1418,9 @@ func (m *Vote) SizeVT() (n int) {
 	}
 	if m.LastDeedSeen != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastDeedSeen))
+	}
+	if m.LastHour != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastHour))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2773,6 +2781,25 @@ func (m *Vote) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastDeedSeen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastHour", wireType)
+			}
+			m.LastHour = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastHour |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -6,6 +6,7 @@
 package msg
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
@@ -35,6 +36,17 @@ func Encode(r Record) []byte {
 	}
 	return b
 }
+
+// Canonical reports whether body is just what Encode makes of the fields that a
+// kind of record has. A record that others must carry for its signer has to be,
+// or the signer could pad it until no uplink has room for it.
+func Canonical(body []byte, kind Record) bool {
+	known := kind.ProtoReflect().New().Interface().(Record)
+	return proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(body, known) == nil && bytes.Equal(Encode(known), body)
+}
+
+// Bare returns s without whatever its carriers added, which no signature covers.
+func (s *Signed) Bare() *Signed { return &Signed{Body: s.GetBody(), Signature: s.GetSignature()} }
 
 // Sign encodes and signs a record.
 func (a Accord) Sign(key ed25519.PrivateKey, r Record) *Signed {

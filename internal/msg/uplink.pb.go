@@ -32,10 +32,11 @@ const (
 	Reason_NO_TIME     Reason = 1
 	Reason_NO_ENERGY   Reason = 2
 	Reason_NO_STORAGE  Reason = 3
-	Reason_NO_PASS     Reason = 4 // no reachable station has a contact in time
-	Reason_BEHIND_LANE Reason = 5 // it would run before an order that is already acknowledged
-	Reason_NOT_VISIBLE Reason = 6 // no imager sees the target in that range
-	Reason_QUOTA_FELL  Reason = 7 // it stood on a deed that a revocation did not honour
+	Reason_NO_PASS     Reason = 4  // no reachable station has a contact in time
+	Reason_BEHIND_LANE Reason = 5  // it would run before an order that is already acknowledged
+	Reason_NOT_VISIBLE Reason = 6  // no imager sees the target in that range
+	Reason_QUOTA_FELL  Reason = 7  // it stood on a deed that a revocation did not honour
+	Reason_NO_KEY      Reason = 19 // the nation lacks the private key of its mandate
 	// From either.
 	Reason_REVOKED Reason = 8
 	// From the satellite.
@@ -62,6 +63,7 @@ var (
 		5:  "BEHIND_LANE",
 		6:  "NOT_VISIBLE",
 		7:  "QUOTA_FELL",
+		19: "NO_KEY",
 		8:  "REVOKED",
 		9:  "STALE_EPOCH",
 		10: "NOT_HOLDER",
@@ -83,6 +85,7 @@ var (
 		"BEHIND_LANE":   5,
 		"NOT_VISIBLE":   6,
 		"QUOTA_FELL":    7,
+		"NO_KEY":        19,
 		"REVOKED":       8,
 		"STALE_EPOCH":   9,
 		"NOT_HOLDER":    10,
@@ -836,7 +839,7 @@ const file_internal_msg_uplink_proto_rawDesc = "" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12#\n" +
 	"\x05state\x18\x03 \x01(\x0e2\r.boreal.StateR\x05state\x12&\n" +
 	"\x06reason\x18\x04 \x01(\x0e2\x0e.boreal.ReasonR\x06reason\x12\x0e\n" +
-	"\x02at\x18\x05 \x01(\x03R\x02at*\xae\x02\n" +
+	"\x02at\x18\x05 \x01(\x03R\x02at*\xba\x02\n" +
 	"\x06Reason\x12\r\n" +
 	"\tNO_REASON\x10\x00\x12\v\n" +
 	"\aNO_TIME\x10\x01\x12\r\n" +
@@ -847,7 +850,9 @@ const file_internal_msg_uplink_proto_rawDesc = "" +
 	"\vBEHIND_LANE\x10\x05\x12\x0f\n" +
 	"\vNOT_VISIBLE\x10\x06\x12\x0e\n" +
 	"\n" +
-	"QUOTA_FELL\x10\a\x12\v\n" +
+	"QUOTA_FELL\x10\a\x12\n" +
+	"\n" +
+	"\x06NO_KEY\x10\x13\x12\v\n" +
 	"\aREVOKED\x10\b\x12\x0f\n" +
 	"\vSTALE_EPOCH\x10\t\x12\x0e\n" +
 	"\n" +

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/msg"
 )
 
 // A keyring holds the keys of the nation's mandates. It reads its folder again
@@ -27,6 +29,25 @@ func newKeyring(nationKey ed25519.PrivateKey, dir string) *keyring {
 }
 
 func (k *keyring) add(key ed25519.PrivateKey) { k.keys[string(key.Public().(ed25519.PublicKey))] = key }
+
+// heldKeys returns the public halves of those keys of the nation's later mandates
+// that this replica has.
+func (n *Node) heldKeys() (held [][]byte) {
+	var needed []ed25519.PublicKey
+	n.look(func(l *ledger.Ledger) {
+		for _, ruling := range l.Mandates().Concerning(n.Nation()) {
+			if ruling.Motion.Kind == msg.Motion_GRANT {
+				needed = append(needed, ruling.Motion.Key)
+			}
+		}
+	})
+	for _, public := range needed {
+		if _, err := n.keys.find(public); err == nil {
+			held = append(held, public)
+		}
+	}
+	return held
+}
 
 func (k *keyring) find(public ed25519.PublicKey) (ed25519.PrivateKey, error) {
 	k.mu.Lock()

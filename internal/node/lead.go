@@ -45,7 +45,7 @@ func (n *Node) leadWhenElected(ctx context.Context) {
 func (n *Node) tick(ctx context.Context, courier *courier) {
 	for more := true; more; {
 		tick := courier.survey()
-		tick.NoticeS = n.noticeS()
+		tick.NoticeS, tick.Keys = n.noticeS(), n.heldKeys()
 		results, err := n.propose(ctx, &ledger.Command{Does: &ledger.Command_Tick{Tick: tick}})
 		more = err == nil && results[0].More
 		courier.wake()

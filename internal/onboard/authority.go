@@ -17,17 +17,12 @@ var errTooManyDeedBytes = errors.New("the giver's deeds for that hour take too m
 func (c *Computer) takeCertificates(certificates []*msg.Certificate) {
 	news := false
 	for _, certificate := range certificates {
-		// No signature covers the wrappers, so a carrier could have padded them.
-		bare := new(msg.Certificate)
-		for _, vote := range certificate.Votes {
-			bare.Votes = append(bare.Votes, &msg.Signed{Body: vote.Body, Signature: vote.Signature})
-		}
-		ruling, err := c.mandates.Add(bare)
+		ruling, err := c.mandates.Add(certificate)
 		if err != nil || ruling == nil || !ruling.Covers(c.config.Satellite) {
 			continue
 		}
 		news = true
-		c.save(fmt.Sprintf("%s%016x", certificatePrefix, escrow.MotionID(ruling.Motion)), msg.Encode(bare))
+		c.save(fmt.Sprintf("%s%016x", certificatePrefix, escrow.MotionID(ruling.Motion)), msg.Encode(ruling.Certificate))
 
 		nation, event := int(ruling.Motion.Nation), MandateRevoked
 		c.owners[nation].knowsRulings = false
@@ -49,7 +44,7 @@ func (c *Computer) takeCertificates(certificates []*msg.Certificate) {
 func (c *Computer) takeDeeds(deeds []*msg.Signed) (incomplete bool) {
 	news := false
 	for _, signed := range deeds {
-		applied, err := c.takeDeed(&msg.Signed{Body: signed.Body, Signature: signed.Signature})
+		applied, err := c.takeDeed(signed.Bare())
 		news = news || applied
 		incomplete = incomplete || errors.Is(err, escrow.ErrNotYet) || errors.Is(err, escrow.ErrUnknownMandate)
 	}

@@ -210,7 +210,7 @@ func (s *story) certificate(a args) *msg.Certificate {
 	a.ScanArgs(a.t, "voters", &voters)
 	certificate := new(msg.Certificate)
 	for _, voter := range voters {
-		vote := &msg.Vote{Motion: motion, Voter: int32(voter), LastDeedSeen: cut}
+		vote := &msg.Vote{Motion: motion, Voter: int32(voter), LastDeedSeen: cut, LastHour: s.start/escrow.HourS + 72}
 		certificate.Votes = append(certificate.Votes, s.accord.Sign(s.keys.Nations[voter], vote))
 	}
 	return certificate

@@ -30,9 +30,19 @@ func (s *server) mountAdministration(r *router) {
 		summary: "Revoke a token"}, s.revokeToken)
 	serve(r, route{pattern: "GET /v1/audit", id: "audit", role: client.Read, gate: s.listGate, tag: "administration",
 		summary: "List who ordered, cancelled, lent and voted", more: "Newest first."}, s.audit)
+	serve(r, route{pattern: "POST /v1/overrule", id: "overrule", role: client.Administer, tag: "administration",
+		summary: "Overrule a halt for a day",
+		more:    "Only for a halt that a thief of the nation's key has caused. A ledger that really is old would grant the same quota twice."}, s.overrule)
 	r.serveRaw(route{pattern: "GET /v1/backup", id: "backup", role: client.Administer, gate: s.backupGate, tag: "administration",
 		summary: "Download a backup", more: "It holds every write that was answered before the request, with the orders' targets."},
 		shape{answers: map[int]answer{http.StatusOK: {meaning: "The backup", contentType: "application/octet-stream"}}}, s.backup)
+}
+
+func (s *server) overrule(ctx context.Context, in *struct{ Body client.Overruling }) (client.Status, error) {
+	if _, err := s.do(ctx, &ledger.Command{Does: &ledger.Command_Overrule{Overrule: in.Body.Reason}}); err != nil {
+		return client.Status{}, err
+	}
+	return s.viewStatus(), nil
 }
 
 func viewToken(t *ledger.Token) client.Token {

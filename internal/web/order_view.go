@@ -102,6 +102,7 @@ var sentences = map[msg.Reason]sentence{
 	msg.Reason_BEHIND_LANE: {"It would run before an order that is already acknowledged on that satellite.", "Allow a later end or another satellite, and send far-off orders with acknowledge set to in_turn."},
 	msg.Reason_NOT_VISIBLE: {"No imager sees the target for that long in that range.", "The list of opportunities shows when one does."},
 	msg.Reason_REVOKED:     {"The partners have revoked the nation's mandate on that satellite.", "Use another, or ask them to grant the next mandate."},
+	msg.Reason_NO_KEY:      {"The nation lacks the private key of its mandate on that satellite.", "Have an operator put it in every replica's --mandate-keys folder."},
 
 	msg.Reason_QUOTA_FELL:    {what: "It stood on quota from a partner whose deed a revocation did not honour."},
 	msg.Reason_STALE_EPOCH:   {what: "The satellite knew of a later deed for its seconds."},

@@ -83,8 +83,11 @@ func (s *server) viewStatus() client.Status {
 		for satellite := range s.charter.Satellites {
 			if _, live := l.Mandates().Current(s.nation, satellite); !live {
 				status.RevokedOn++
+			} else if l.LacksKey(satellite) {
+				status.KeyMissingOn++
 			}
 		}
+		status.OverruledUntil = moment(l.OverruledUntil())
 	})
 	return status
 }

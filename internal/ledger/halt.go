@@ -1,0 +1,73 @@
+package ledger
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/msg"
+)
+
+var (
+	// ErrNotHalted means that there is no halt to overrule.
+	ErrNotHalted = errors.New("this nation has not halted")
+	// ErrNoKey means that the nation could not sign for its mandate.
+	ErrNoKey = errors.New("the nation lacks the private key of its mandate on that satellite")
+)
+
+// Halted says why the nation has stopped granting, or is empty.
+func (l *Ledger) Halted() string { return l.totals.Halted }
+
+// OverruledUntil is when an overruling ends, or 0 if none is in force.
+func (l *Ledger) OverruledUntil() int64 {
+	if l.totals.OverruledUntil <= l.Now() {
+		return 0
+	}
+	return l.totals.OverruledUntil
+}
+
+func (l *Ledger) halt(why string) {
+	if l.totals.Halted == "" && l.OverruledUntil() == 0 {
+		l.totals.Halted = why
+		l.note("", "halt", "%s", why)
+	}
+}
+
+// checkOwnHead halts the nation if a partner holds its signature on entries that
+// it no longer has. Whatever was signed was committed before this command.
+func (l *Ledger) checkOwnHead(head *msg.Signed) {
+	for _, kind := range []msg.Log{msg.Log_AUTHORITY, msg.Log_CLAIMS} {
+		if l.log(l.self, kind).Lost(l.store, l.charter, head) {
+			l.halt("a partner holds entries of this nation's log that its ledger lacks: it is an old copy, or its key is stolen")
+		}
+	}
+}
+
+// overrule ends a halt. A thief of the nation's key can forge the evidence for
+// one, and only a person can tell that from a ledger that is really old. It lasts
+// a day, so that a forgotten overruling doesn't hide a later loss.
+func (l *Ledger) overrule(why, by string) error {
+	if err := checkName("reason", why); err != nil {
+		return err
+	}
+	if l.totals.Halted == "" && l.OverruledUntil() == 0 {
+		return ErrNotHalted
+	}
+	l.totals.Halted, l.totals.OverruledUntil = "", l.Now()+dayS
+	l.touchAll()
+	l.note(by, "overrule", "no halt until %s: %s", stamp(l.totals.OverruledUntil), why)
+	return nil
+}
+
+// LacksKey reports whether the nation could not sign a segment for a satellite,
+// going by the keys that its leader last said it had. It then grants nothing there.
+func (l *Ledger) LacksKey(satellite int) bool {
+	mandate, _ := l.mandates.Current(l.self, satellite)
+	if mandate == escrow.FirstMandate {
+		return false
+	}
+	key, _ := l.mandates.Key(l.self, satellite, mandate)
+	return !key.Equal(l.charter.Nations[l.self].Key) &&
+		!slices.ContainsFunc(l.totals.Keys, func(held []byte) bool { return bytes.Equal(held, key) })
+}
