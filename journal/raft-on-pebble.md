@@ -41,4 +41,5 @@ out the timeout, and 5 ms when it hands over. A leader that just goes silent cos
   glibc keeping freed blocks in an arena for each thread. Writing the month's store peaked at 599 MB; with two arenas and
   large blocks mapped, at 118 MB.
 - We halved the memtables to speed up a restart. It took as long as before. Memtables of 8 MiB cost more processor time
-  than 32 MiB for about the same rate, so they stay at 16.
+  than 32 MiB for about the same rate, so they stay at 16. A profile shows compaction, not replay: Pebble's `Open`
+  waits for the compactions that its first flush sets off. Holding them back until it returns is still to do.
