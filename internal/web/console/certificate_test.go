@@ -3,6 +3,8 @@ package console_test
 import (
 	"crypto/ed25519"
 	"crypto/tls"
+	"io"
+	"log"
 	"net"
 	"net/http"
 	"testing"
@@ -25,7 +27,7 @@ func TestBrowsersCanConnectAndClientsStillSeeTheReplicasKey(t *testing.T) {
 	check(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
-	server := &http.Server{Handler: http.HandlerFunc(console.Handler)}
+	server := &http.Server{Handler: http.HandlerFunc(console.Handler), ErrorLog: log.New(io.Discard, "", 0)}
 	defer server.Close()
 	go server.Serve(tls.NewListener(listener, config))
 

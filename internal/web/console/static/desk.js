@@ -42,9 +42,10 @@ export function openDesk(root, parameters, scene, signal) {
     if (!from || !found.matches(':hover, :focus-within')) from = now() + soonestS;
     const opportunities = await list('opportunities', { lon: target[0], lat: target[1], from: stamp(from), to: stamp(from + searchS), limit: 40, ...amounts() });
     if (target !== scene.target) return;
-    const first = opportunities.findIndex(o => o.reason !== 'no_pass');
-    const skipped = Math.max(first - 1, 0); // one that is too soon shows why there is none sooner
-    show(found, table(['Starts', 'Satellite', 'Availability', ''], opportunities.slice(skipped).map(o => row(o, target)), 'No imager sees this place in the next 12 hours.'));
+    const isFirst = !found.querySelector('table');
+    show(found, table(['Starts', 'Satellite', 'Availability', ''], opportunities.map(o => row(o, target)), 'No imager sees this place in the next 12 hours.'));
+    // The soonest are often out of reach. Start just above the first that isn't.
+    if (isFirst) found.querySelector('tr.own, tr.borrow')?.previousElementSibling?.scrollIntoView({ container: 'nearest' });
   });
 
   function row(o, target) {
