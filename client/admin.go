@@ -26,8 +26,8 @@ type TokenRequest struct {
 type Token struct {
 	Name    string    `json:"name"`
 	Role    Role      `json:"role"`
-	Created time.Time `json:"created,omitzero" required:"false"`
-	Revoked bool      `json:"revoked,omitempty"`
+	Created time.Time `json:"created,omitzero"`
+	Revoked bool      `json:"revoked,omitzero"`
 	Secret  string    `json:"secret,omitempty" doc:"Shown once, when the token is made. The node keeps only its hash"`
 }
 

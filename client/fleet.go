@@ -42,7 +42,7 @@ type QuotaHour struct {
 // A Holding is one nation's quota in one hour of one satellite.
 type Holding struct {
 	Nation  int     `json:"nation"`
-	Frozen  bool    `json:"frozen,omitempty" doc:"Its mandate is revoked, so nobody can spend this"`
+	Frozen  bool    `json:"frozen,omitzero" doc:"Its mandate is revoked, so nobody can spend this"`
 	Runs    []Run   `json:"runs"`
 	Held    Amounts `json:"held"`
 	Claimed Amounts `json:"claimed"`

@@ -21,8 +21,8 @@ type Deed struct {
 	StorageMB int64     `json:"storage_mb"`
 	After     *DeedID   `json:"after,omitempty" doc:"The giver's last deed for this hour"`
 	FundedBy  []DeedID  `json:"funded_by,omitempty" doc:"The credits that the giver needed"`
-	InTransit bool      `json:"in_transit,omitempty" doc:"Debited, and the receiver is not known to have it yet"`
-	Fallen    bool      `json:"fallen,omitempty" doc:"A revocation did not honour it, so it credits nobody"`
+	InTransit bool      `json:"in_transit,omitzero" doc:"Debited, and the receiver is not known to have it yet"`
+	Fallen    bool      `json:"fallen,omitzero" doc:"A revocation did not honour it, so it credits nobody"`
 }
 
 // A DeedID names a deed for good.
@@ -47,9 +47,9 @@ type Gift struct {
 	Satellite int       `json:"satellite"`
 	Hour      time.Time `json:"hour" doc:"Any time in the hour"`
 	Windows   []Window  `json:"windows,omitempty" doc:"Exactly these seconds"`
-	Seconds   int64     `json:"seconds,omitempty" doc:"Or this many, of the node's choice"`
-	EnergyJ   int64     `json:"energy_j,omitempty"`
-	StorageMB int64     `json:"storage_mb,omitempty"`
+	Seconds   int64     `json:"seconds,omitzero" doc:"Or this many, of the node's choice"`
+	EnergyJ   int64     `json:"energy_j,omitzero"`
+	StorageMB int64     `json:"storage_mb,omitzero"`
 }
 
 // Policy limits what a nation lends when nobody is there to decide.
@@ -57,7 +57,7 @@ type Policy struct {
 	ReservePercent   int   `json:"reserve_percent" doc:"The part of its charter share that it never lends"`
 	BarredPartners   []int `json:"barred_partners" required:"false"`
 	BarredSatellites []int `json:"barred_satellites" required:"false"`
-	RetentionS       int64 `json:"retention_s,omitempty" doc:"How long ended orders and deeds are kept, and so how long an id stays a retry. Left out: unchanged"`
+	RetentionS       int64 `json:"retention_s,omitzero" doc:"How long ended orders and deeds are kept, and so how long an id stays a retry. Left out: unchanged"`
 }
 
 // Deeds returns one page of the deeds that the nation knows of, between any partners.

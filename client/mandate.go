@@ -31,12 +31,12 @@ type Motion struct {
 	Mandate       uint32 `json:"mandate"`
 	Satellites    []int  `json:"satellites,omitempty" doc:"Left out: all"`
 	Key           []byte `json:"key,omitempty"`
-	DebitsStandTo uint64 `json:"debits_stand_to,omitempty"`
+	DebitsStandTo uint64 `json:"debits_stand_to,omitzero"`
 	Reason        string `json:"reason,omitempty"`
 	Voters        []int  `json:"voters"`
 	Needed        int    `json:"needed"`
 	Carried       bool   `json:"carried"`
-	HonoursTo     uint64 `json:"honours_to,omitempty" doc:"For a carried revocation: the nation's last deed that still credits its receiver"`
+	HonoursTo     uint64 `json:"honours_to,omitzero" doc:"For a carried revocation: the nation's last deed that still credits its receiver"`
 }
 
 // A Mandate is a nation's right to command some satellites.

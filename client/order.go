@@ -16,8 +16,8 @@ type Request struct {
 	ID          string      `json:"id" doc:"The idempotency key, unique within the nation: 1 to 128 letters, digits and - _ . : starting with a letter or digit"`
 	Satellite   *int        `json:"satellite,omitempty" doc:"The satellite to use. Give this or target"`
 	Target      *Point      `json:"target,omitempty" doc:"[longitude, latitude] in degrees; the node chooses an imager that sees it"`
-	NotBefore   time.Time   `json:"not_before,omitzero" required:"false" doc:"The earliest start, in whole seconds of mission time. Left out: as soon as possible"`
-	NotAfter    time.Time   `json:"not_after,omitzero" required:"false" doc:"The latest end, at most 72 hours ahead. Left out: that far"`
+	NotBefore   time.Time   `json:"not_before,omitzero" doc:"The earliest start, in whole seconds of mission time. Left out: as soon as possible"`
+	NotAfter    time.Time   `json:"not_after,omitzero" doc:"The latest end, at most 72 hours ahead. Left out: that far"`
 	DurationS   int64       `json:"duration_s"`
 	EnergyJ     int64       `json:"energy_j" required:"false"`
 	StorageMB   int64       `json:"storage_mb" required:"false"`
@@ -86,8 +86,8 @@ type Order struct {
 
 	Satellite   *int        `json:"satellite,omitempty" doc:"The one named, or the one chosen for the target"`
 	Target      *Point      `json:"target,omitempty"`
-	NotBefore   time.Time   `json:"not_before,omitzero" required:"false"`
-	NotAfter    time.Time   `json:"not_after,omitzero" required:"false"`
+	NotBefore   time.Time   `json:"not_before,omitzero"`
+	NotAfter    time.Time   `json:"not_after,omitzero"`
 	DurationS   int64       `json:"duration_s"`
 	EnergyJ     int64       `json:"energy_j"`
 	StorageMB   int64       `json:"storage_mb"`
@@ -96,12 +96,12 @@ type Order struct {
 	Note        string      `json:"note,omitempty"`
 
 	Window     *Window   `json:"window,omitempty" doc:"Present if the order was ever granted"`
-	LaneNumber uint64    `json:"lane_number,omitempty" doc:"Its place in the nation's lane on the satellite, once acknowledged"`
+	LaneNumber uint64    `json:"lane_number,omitzero" doc:"Its place in the nation's lane on the satellite, once acknowledged"`
 	Mandate    uint32    `json:"mandate"`
 	Epochs     []Stretch `json:"epochs,omitempty" doc:"The epochs of the window's seconds. Left out: 0 throughout"`
-	Borrowed   bool      `json:"borrowed,omitempty" doc:"The nation's charter share alone would not have covered it"`
-	Cancelling bool      `json:"cancelling,omitempty" doc:"A cancellation waits for the satellite's word"`
-	Overdue    bool      `json:"overdue,omitempty" doc:"Its window passed over two hours ago, and the satellite has not reported yet"`
+	Borrowed   bool      `json:"borrowed,omitzero" doc:"The nation's charter share alone would not have covered it"`
+	Cancelling bool      `json:"cancelling,omitzero" doc:"A cancellation waits for the satellite's word"`
+	Overdue    bool      `json:"overdue,omitzero" doc:"Its window passed over two hours ago, and the satellite has not reported yet"`
 	History    []Event   `json:"history,omitempty" doc:"Given for a single order, and in lists that ask for it"`
 }
 

@@ -15,7 +15,7 @@ type Tracks struct {
 // Loans sums the deeds for the present hour and later ones.
 type Loans struct {
 	Loans   []Loan `json:"loans"`
-	Partial bool   `json:"partial,omitempty" doc:"There were too many deeds, and the furthest are left out"`
+	Partial bool   `json:"partial,omitzero" doc:"There were too many deeds, and the furthest are left out"`
 }
 
 // A Loan is all that one nation has given another. Quota that went back is a

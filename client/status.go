@@ -16,10 +16,10 @@ type Status struct {
 	Ready       bool      `json:"ready"`
 	Waiting     string    `json:"waiting,omitempty" doc:"Why the replica is not ready"`
 	Halted      string    `json:"halted,omitempty" doc:"Why the nation has stopped granting"`
-	RevokedOn   int       `json:"revoked_on,omitempty" doc:"On how many satellites the nation's mandate is revoked"`
+	RevokedOn   int       `json:"revoked_on,omitzero" doc:"On how many satellites the nation's mandate is revoked"`
 
-	KeyMissingOn   int       `json:"key_missing_on,omitzero" required:"false" doc:"On how many satellites the nation grants nothing, because its leader lacks the mandate's private key"`
-	OverruledUntil time.Time `json:"overruled_until,omitzero" required:"false" doc:"An administrator has overruled a halt, and nothing halts the nation until then"`
+	KeyMissingOn   int       `json:"key_missing_on,omitzero" doc:"On how many satellites the nation grants nothing, because its leader lacks the mandate's private key"`
+	OverruledUntil time.Time `json:"overruled_until,omitzero" doc:"An administrator has overruled a halt, and nothing halts the nation until then"`
 
 	Raft      Raft       `json:"raft"`
 	Feeds     Feeds      `json:"feeds" doc:"What this nation has published"`
