@@ -1,0 +1,77 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"accord.example/boreal/internal/lab/sim"
+)
+
+func init() { root.AddCommand(simulateCommand()) }
+
+func simulateCommand() *cobra.Command {
+	var first uint64
+	var seeds int
+	var story bool
+	command := &cobra.Command{
+		Use:   "simulate",
+		Short: "Run the rules of a small Accord through faults, from a seed",
+		Long: "Run the real ledger, lending, sealing and on-board rules of a small Accord on a simulated clock,\n" +
+			"network and disks. Each seed brings its own charter, orders and faults, and always the same ones.\n" +
+			"Then all is mended, and the record is audited. A failure prints the command that replays it.",
+		Example: "  boreal simulate --seeds 300\n  boreal simulate --seed 42 --story | less",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if seeds < 1 || story && seeds > 1 {
+				return errors.New("give --seeds of at least 1, and just 1 with --story")
+			}
+			if !cmd.Flags().Changed("seed") {
+				first = uint64(rand.Uint32())
+			}
+			out, results := cmd.OutOrStdout(), sim.RunMany(cmd.Context(), first, seeds)
+			if story {
+				results = slices.Values([]*sim.Result{sim.Run(first, out)})
+			}
+			played, failed, tally := 0, 0, map[string]int{}
+			for result := range results {
+				played++
+				for what, count := range result.Tally {
+					tally[what] += count
+				}
+				if len(result.Failures) > 0 {
+					failed++
+					printFailures(out, result, seeds == 1)
+				}
+			}
+			for _, what := range slices.Sorted(maps.Keys(tally)) {
+				fmt.Fprintf(out, "%10d %s\n", tally[what], what)
+			}
+			if failed > 0 {
+				return fmt.Errorf("%d of %d seeds failed", failed, played)
+			}
+			fmt.Fprintf(out, "%d of %d seeds passed, from %d on\n", played, seeds, first)
+			return cmd.Context().Err()
+		},
+	}
+	command.Flags().Uint64Var(&first, "seed", 0, "the first seed (default a random one)")
+	command.Flags().IntVar(&seeds, "seeds", 1, "how many seeds to run, counting up from the first")
+	command.Flags().BoolVar(&story, "story", false, "tell each step of the run")
+	return command
+}
+
+func printFailures(out io.Writer, result *sim.Result, all bool) {
+	failures := result.Failures
+	if !all {
+		failures = failures[:1]
+	}
+	for _, f := range failures {
+		fmt.Fprintf(out, "seed %d broke %s: %s\n", result.Seed, f.Check, f.What)
+	}
+	fmt.Fprintf(out, "  replay it with: %s\n", result.Replay())
+}

@@ -1,0 +1,75 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/lending"
+)
+
+const (
+	roundEvery = 200 * time.Millisecond
+	// roundTakes is how long orders wait for what a round asked for.
+	roundTakes = 600 * time.Millisecond
+)
+
+// borrowing is what waits for a nation's next round of asks.
+type borrowing struct {
+	shortfalls [][]ledger.Demand
+	waiting    []func()
+}
+
+func (n *nation) resetBorrowing() { n.borrowing = borrowing{} }
+
+func (n *nation) lending() lending.View {
+	reachable := func(partner int) bool { return n.connected(n.index, partner) && !n.nations[partner].down }
+	return lending.View{Ledger: n.ledger, Mirror: n.mirror, Reachable: reachable}
+}
+
+// borrow calls then once partners have had time to lend what an order lacks. It
+// returns false, and never calls it, if none of them could.
+func (n *nation) borrow(shortfalls []ledger.Demand, then func()) bool {
+	if !lending.NewRound(n.lending()).Add(shortfalls) {
+		return false
+	}
+	if len(n.borrowing.waiting) == 0 {
+		n.after(roundEvery, n.alive(n.round))
+	}
+	n.borrowing = borrowing{append(n.borrowing.shortfalls, shortfalls), append(n.borrowing.waiting, then)}
+	return true
+}
+
+func (n *nation) borrowForQueue() {
+	if n.now < n.closing {
+		for shortfalls := range n.ledger.Queued() {
+			n.borrow(shortfalls, func() {})
+		}
+	}
+}
+
+func (n *nation) round() {
+	round := lending.NewRound(n.lending())
+	for i, shortfalls := range n.borrowing.shortfalls {
+		round.Add(shortfalls)
+		n.after(roundTakes, n.alive(n.borrowing.waiting[i]))
+	}
+	n.borrowing = borrowing{}
+	asks := round.Asks()
+	for _, index := range slices.Sorted(maps.Keys(asks)) {
+		lender := n.nations[index]
+		n.send(n.index, index, lender.whileUp(func() {
+			for _, gift := range lender.lending().Answer(n.index, asks[index]) {
+				lender.give(gift)
+			}
+		}), nil)
+	}
+}
+
+// give makes no deed after closing, so that holdings can be read at rest.
+func (n *nation) give(gift *ledger.Give) {
+	if n.now < n.closing {
+		n.propose(&ledger.Command{Does: &ledger.Command_Give{Give: gift}}, nil)
+	}
+}

@@ -1,0 +1,216 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/lab/record"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/msg"
+)
+
+// A habit is how the desks of one run behave. Drawing it for each run, instead of
+// for each order, gives runs that are extreme in different ways.
+type habit struct {
+	greedy                       *nation
+	inTurn, queue, cancel, aimed float64
+	longestS                     int64
+	budgetPercent                int64 // the most of an hour's budget that an order takes
+}
+
+func (w *world) planDesks() {
+	h := habit{
+		greedy: pick(w, w.nations...), inTurn: pick(w, 0.2, 0.7, 0.95), queue: pick(w, 0, 0.2, 0.5),
+		cancel: pick(w, 0.05, 0.2, 0.5), aimed: pick(w, 0, 0.3), longestS: pick[int64](w, 20, 120, 600), budgetPercent: pick[int64](w, 3, 12, 30),
+	}
+	for i := range w.number(60, 200) {
+		n := pick(w, h.greedy, pick(w, w.nations...))
+		w.after(w.between(opening, w.closing), func() { n.order(fmt.Sprint("order-", i), h) })
+	}
+	for i := range pick(w, 0, 10, 40) {
+		w.after(w.between(opening, w.closing), func() { pick(w, w.nations...).giveByHand(fmt.Sprint("gift-", i)) })
+	}
+	for range pick(w, 0, 3) {
+		n, policy := pick(w, w.nations...), ledger.DefaultPolicy()
+		policy.ReservePercent = pick[int64](w, 0, 10, 50)
+		w.after(w.between(opening, w.closing), n.whileUp(func() {
+			n.propose(&ledger.Command{Does: &ledger.Command_Policy{Policy: policy}}, nil)
+		}))
+	}
+}
+
+// order sends one order, and later asks after it, repeats it or cancels it.
+func (n *nation) order(id string, h habit) {
+	r, sightings := n.drawRequest(id, h)
+	submit := record.Exchange{Verb: record.Submit, ID: id, Request: requestOf(r)}
+	serve := func(answer func(ledger.Result)) {
+		n.submit(&ledger.Submit{Request: r, Sightings: sightings, Patient: true}, answer)
+	}
+	n.call(submit, serve)
+
+	later := func(p float64, do func()) {
+		if wait := n.between(0, pick(n.world, time.Second, hour/4, 2*hour)); n.chance(p) && n.now+wait < n.closing {
+			n.after(wait, do)
+		}
+	}
+	later(0.15, func() { n.call(submit, serve) })
+	later(h.cancel, func() {
+		n.call(record.Exchange{Verb: record.Cancel, ID: id}, func(answer func(ledger.Result)) {
+			n.propose(&ledger.Command{Does: &ledger.Command_Cancel{Cancel: id}}, answer)
+		})
+	})
+	for range 3 {
+		later(0.7, func() {
+			n.call(record.Exchange{Verb: record.Read, ID: id}, func(answer func(ledger.Result)) {
+				answer(ledger.Result{Order: n.archive().Find(id)})
+			})
+		})
+	}
+}
+
+func (n *nation) drawRequest(id string, h habit) (*ledger.Request, []*ledger.Sighting) {
+	satellite := pick(n.world, 0, n.random.IntN(len(n.satellites)))
+	budget, reachS := n.charter.Satellites[satellite].Budget, n.charter.HorizonS-escrow.HourS/2
+	r := &ledger.Request{
+		Id: id, Satellite: int32(satellite), DurationS: n.number(1, pick(n.world, 15, h.longestS)), Queue: n.chance(h.queue),
+		EnergyJ: n.number(0, budget.EnergyJ*h.budgetPercent/100), StorageMb: n.number(0, budget.StorageMB*h.budgetPercent/100),
+		NotBefore: n.mission() + n.number(0, pick(n.world, escrow.HourS, escrow.HourS, reachS)), Acknowledge: ledger.Request_IN_TURN,
+	}
+	r.NotAfter = min(r.NotBefore+n.number(0, pick[int64](n.world, 300, escrow.HourS, 2*escrow.HourS)), n.mission()+reachS) + r.DurationS
+	if !n.chance(h.inTurn) {
+		r.Acknowledge = pick(n.world, ledger.Request_NOW, ledger.Request_UNSTATED)
+	}
+	if !n.chance(h.aimed) {
+		return r, nil
+	}
+	// The ledger takes the proposer's word for sightings, and so few imagers would
+	// seldom have a true one.
+	r.Satellite, r.Target = 0, &msg.Point{LonDeg: float64(n.number(-180, 180)), LatDeg: float64(n.number(-90, 90))}
+	var sightings []*ledger.Sighting
+	for start := r.NotBefore; start < r.NotAfter; start += n.number(300, 2400) {
+		if imager := n.random.IntN(len(n.satellites)); n.charter.Satellites[imager].Kind == charter.Imaging {
+			sightings = append(sightings, &ledger.Sighting{Satellite: int32(imager), Start: start, End: start + n.number(60, 600)})
+		}
+	}
+	return r, sightings
+}
+
+// submit tries an order patiently, and once more for good after borrowing.
+func (n *nation) submit(s *ledger.Submit, answer func(ledger.Result)) {
+	n.propose(&ledger.Command{Does: &ledger.Command_Submit{Submit: s}}, func(r ledger.Result) {
+		if !r.Short {
+			answer(r)
+			return
+		}
+		again := func(patient bool) {
+			n.submit(&ledger.Submit{Request: s.Request, Sightings: s.Sightings, Patient: patient, Again: true}, answer)
+		}
+		if !n.borrow(n.ledger.Shortfalls(s.Request, s.Sightings), func() { again(!s.Again) }) {
+			again(false)
+		}
+	})
+}
+
+// call is a desk's request, tried until it is answered. Each attempt goes on
+// the record. The first may be lost or late, or lose its answer.
+func (n *nation) call(x record.Exchange, serve func(answer func(ledger.Result))) {
+	const giveUpAfter = 3 * time.Second
+	x.Nation, x.Due, x.Ready = n.index, n.now, n.now
+	var try func(x record.Exchange, lossy bool)
+	try = func(x record.Exchange, lossy bool) {
+		x.Sent = n.now
+		over := false
+		end := func() {
+			over, x.Answered = true, n.now
+			n.record.Exchanges = append(n.record.Exchanges, x)
+		}
+		travel := func(arrive func()) {
+			if !lossy || !n.chance(0.1) {
+				n.after(n.between(time.Millisecond, 20*time.Millisecond), arrive)
+			} else if n.chance(0.5) {
+				n.after(n.between(0, 3*giveUpAfter), arrive)
+			}
+		}
+		travel(n.whileUp(func() {
+			serve(func(r ledger.Result) {
+				travel(func() {
+					if x.Status, x.Order = n.answerOf(r); !over && x.Status != 0 {
+						end()
+					}
+				})
+			})
+		}))
+		unanswered := x
+		n.after(giveUpAfter, func() {
+			if !over {
+				x = unanswered
+				end()
+				try(unanswered, false)
+			}
+		})
+	}
+	try(x, true)
+}
+
+func (n *nation) answerOf(r ledger.Result) (status int, order *record.Order) {
+	var invalid *ledger.InvalidError
+	switch {
+	case r.Order != nil:
+		return http.StatusOK, n.orderOf(r.Order)
+	case r.Err == nil || errors.Is(r.Err, ledger.ErrNotFound):
+		return http.StatusNotFound, nil
+	case errors.As(r.Err, &invalid):
+		return http.StatusUnprocessableEntity, nil
+	case !errors.Is(r.Err, ledger.ErrNotReady):
+		n.fail("honest_is_believed", "nation %d told its desk: %v", n.index, r.Err)
+	}
+	return 0, nil
+}
+
+// giveByHand is a person's gift, sent twice to see that it is made once.
+func (n *nation) giveByHand(id string) {
+	gift := &ledger.Give{
+		Id: id, Receiver: int32((n.index + 1 + n.random.IntN(len(n.nations)-1)) % len(n.nations)),
+		Satellite: int32(pick(n.world, 0, n.random.IntN(len(n.satellites)))), Hour: n.hour() + n.number(0, 2),
+	}
+	free := n.twin.Free(int(gift.Satellite), gift.Hour)
+	part := func(whole int64) int64 { return pick(n.world, 0, n.number(0, whole), whole) }
+	gift.Seconds, gift.EnergyJ, gift.StorageMb = part(free.Time.Len()), part(free.Budget.EnergyJ), part(free.Budget.StorageMB)
+	for range 2 {
+		n.after(n.between(0, 2*time.Second), n.whileUp(func() { n.give(gift) }))
+	}
+}
+
+func requestOf(r *ledger.Request) *record.Request {
+	request := &record.Request{
+		NotBefore: r.NotBefore, NotAfter: r.NotAfter, DurationS: r.DurationS, EnergyJ: r.EnergyJ, StorageMB: r.StorageMb,
+	}
+	if r.Target != nil {
+		request.Target = &[2]float64{r.Target.LonDeg, r.Target.LatDeg}
+	} else {
+		request.Satellite = new(int(r.Satellite))
+	}
+	if r.Acknowledge != ledger.Request_UNSTATED {
+		request.Acknowledge = strings.ToLower(r.Acknowledge.String())
+	}
+	if r.Queue {
+		request.IfShort = "queue"
+	}
+	return request
+}
+
+func (n *nation) orderOf(o *ledger.Order) *record.Order {
+	order := &record.Order{
+		Nation: n.index, ID: o.Request.Id, Serial: o.Serial, State: record.State(o.State.Word()), Reason: o.Reason.Word(),
+		Mandate: o.Mandate, LaneNumber: o.LaneNumber,
+	}
+	if r := o.Request; o.Start != 0 {
+		order.Grant = record.Grant{Satellite: int(o.Satellite), Start: o.Start, DurationS: r.DurationS, EnergyJ: r.EnergyJ, StorageMB: r.StorageMb}
+	}
+	return order
+}

@@ -1,0 +1,173 @@
+package sim
+
+import (
+	"maps"
+	"time"
+
+	"accord.example/boreal/internal/lab/record"
+	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/store"
+)
+
+// planFaults gives each run its own mix. With every kind in every run, some would
+// always be in the way of what others can lead to.
+func (w *world) planFaults() {
+	for _, strike := range []func(length time.Duration){
+		w.cutOff, w.cutOneWay, w.flap, w.roughen, w.jam, w.crashNation, w.crashStation, w.crashSatellite, w.skew,
+	} {
+		for range pick(w, 0, 0, 1, 3, 8) {
+			from := w.between(opening, w.closing-3*time.Second)
+			length := min(w.between(3*time.Second, pick(w, 5*time.Second, hour/3, 3*hour/2)), w.closing-from)
+			w.after(from, func() { strike(length) })
+		}
+	}
+	for _, victim := range w.random.Perm(len(w.nations))[:pick(w, 0, 1, 1, 2)] {
+		w.after(w.between(opening, w.closing*2/3), func() { w.revoke(w.nations[victim], 1, w.someSatellites()) })
+	}
+}
+
+// note puts a fault on the record, in the nearest of the auditor's words, and
+// arranges its end.
+func (w *world) note(what string, f record.Fault, length time.Duration, mend func()) {
+	f.From, f.To = w.now, w.now+length
+	w.record.Faults = append(w.record.Faults, f)
+	w.Tally[what]++
+	w.tell("%s until %.3fs: nations %v, stations %v, satellites %v", what, f.To.Seconds(), f.Nations, f.Stations, f.Satellites)
+	w.after(length, mend)
+}
+
+func (w *world) twoNations() (a, b int) {
+	order := w.random.Perm(len(w.nations))
+	return order[0], order[1]
+}
+
+// cutOff parts some nations from the rest.
+func (w *world) cutOff(length time.Duration) {
+	order := w.random.Perm(len(w.nations))
+	side := order[:w.number(1, int64(len(order)/2))]
+	change := func(by int) {
+		for _, a := range side {
+			for _, b := range order[len(side):] {
+				w.links[a][b].cut += by
+				w.links[b][a].cut += by
+			}
+		}
+	}
+	change(1)
+	w.note("cuts", record.Fault{Do: record.Cut, Nations: side}, length, func() { change(-1) })
+}
+
+func (w *world) cutOneWay(length time.Duration) {
+	a, b := w.twoNations()
+	w.links[a][b].cut++
+	w.note("one-way cuts", record.Fault{Do: record.CutLink, Nations: []int{a, b}}, length, func() { w.links[a][b].cut-- })
+}
+
+func (w *world) flap(length time.Duration) {
+	a, b := w.twoNations()
+	period := pick(w, 300*time.Millisecond, 2*time.Second, 8*time.Second)
+	for _, l := range []*link{&w.links[a][b], &w.links[b][a]} {
+		for at := time.Duration(0); at < length; at += w.between(0, period) {
+			w.after(at, func() { l.cut++ })
+			at = min(at+w.between(time.Millisecond, period), length)
+			w.after(at, func() { l.cut-- })
+		}
+	}
+	w.note("flapping links", record.Fault{Do: record.CutLink, Nations: []int{a, b}}, length, func() {})
+}
+
+func (w *world) roughen(length time.Duration) {
+	a, b := w.twoNations()
+	change := func(by int) {
+		w.links[a][b].rough += by
+		w.links[b][a].rough += by
+	}
+	change(1)
+	w.note("lossy links", record.Fault{Do: record.CutLink, Nations: []int{a, b}}, length, func() { change(-1) })
+}
+
+func (w *world) jam(length time.Duration) {
+	s := pick(w, w.stations...)
+	s.static++
+	w.note("lossy radios", record.Fault{Do: record.Pause, Stations: []int{s.index}}, length, func() { s.static-- })
+}
+
+// crashNation strikes at a batch if one comes soon, since that is where it hurts.
+// The ledger's disk is Raft's to keep. The mirror's may be lost.
+func (w *world) crashNation(length time.Duration) {
+	n := pick(w, w.nations...)
+	if n.down || n.atNextWork != nil {
+		return
+	}
+	length = min(length, hour/3)
+	n.atNextWork = n.crash
+	w.after(length*2/3, n.alive(n.crash))
+	w.note("nations crashed", record.Fault{Do: record.Kill, Nations: []int{n.index}, Replicas: []int{0}}, length, func() {
+		if w.chance(0.3) {
+			n.mirrorDisk = store.NewMemory()
+		}
+		n.compareWithTwin()
+		n.start()
+	})
+}
+
+func (w *world) crashStation(length time.Duration) {
+	s := pick(w, w.stations...)
+	w.crashWithDisk("stations", &s.process, &s.disk, record.Fault{Stations: []int{s.index}}, length, s.start)
+}
+
+func (w *world) crashSatellite(length time.Duration) {
+	s := pick(w, w.satellites[0], pick(w, w.satellites...))
+	w.crashWithDisk("satellites", &s.process, &s.disk, record.Fault{Satellites: []int{s.index}}, length, func() {
+		s.start(w.random.Uint64() | 1)
+	})
+}
+
+// crashWithDisk lets a process run on for most of the time, and then brings it
+// back with its disk as it is, as it was at first, or empty.
+func (w *world) crashWithDisk(kind string, p *process, disk *onboard.Disk, f record.Fault, length time.Duration, start func()) {
+	old, outage := maps.Clone(*disk), min(length, w.between(time.Second, pick(w, 2*time.Second, hour/3)))
+	f.DiskFrom = w.now
+	w.after(length-outage, p.whileUp(func() {
+		p.crash()
+		var what string
+		switch f.Do = pick(w, record.Kill, record.Rollback, record.Wipe); f.Do {
+		case record.Kill:
+			what = " back with a good disk"
+		case record.Rollback:
+			what, *disk = " back with an old disk", old
+		case record.Wipe:
+			what, *disk = " back with an empty disk", onboard.Disk{}
+		}
+		w.note(kind+what, f, outage, start)
+	}))
+}
+
+// skew sets one clock wrong at a time. A satellite's is never further ahead than
+// its quickest restart: one that runs an order early, loses its disk and is then
+// set right has no way of knowing that the order ran.
+func (w *world) skew(length time.Duration) {
+	if w.now <= w.skewedTo {
+		return
+	}
+	const mostS = 1200
+	f, byS := record.Fault{Do: record.Skew}, w.number(-mostS, mostS)
+	var p *process
+	switch w.random.IntN(3) {
+	case 0:
+		p = &pick(w, w.nations...).process
+		f.Nations, f.Replicas = []int{p.index}, []int{0}
+	case 1:
+		p = &pick(w, w.stations...).process
+		f.Stations = []int{p.index}
+	default:
+		p, byS = &pick(w, w.satellites...).process, min(byS, speed/2)
+		f.Satellites = []int{p.index}
+	}
+	// A ledger's time never goes back, so it stays ahead until the truth has caught up.
+	lingers := w.wall(max(byS, 0))
+	p.skewS, w.skewedTo = byS, w.now+length+lingers
+	w.after(length, func() { p.skewS = 0 })
+	w.note("wrong clocks", f, length+lingers, func() {})
+	w.tell("that clock is off by %d s", byS)
+}

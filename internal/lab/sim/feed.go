@@ -1,0 +1,90 @@
+package sim
+
+import (
+	"errors"
+	"time"
+
+	"accord.example/boreal/internal/chain"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/store"
+)
+
+// A feed is one log of one nation.
+type feed chain.Log
+
+// A fetch is the last time that a feed was sent, and how far it reached then.
+type fetch struct {
+	at  time.Duration
+	end uint64
+}
+
+// claimsPause makes mirrors lag, as they may, and saves most of the signatures.
+const claimsPause = 2 * time.Second
+
+// copyOf returns the store in which the nation has its own log, or a partner's.
+func (n *nation) copyOf(f feed) store.Reader {
+	if f.Kind == msg.Log_CLAIMS && f.Nation != n.index {
+		return n.mirrorDisk
+	}
+	return n.disk
+}
+
+func (n *nation) position(f feed) uint64 {
+	position, _ := chain.Log(f).End(n.copyOf(f))
+	return position
+}
+
+// follow has the nation sent what it lacks of a feed: by its owner, and also by
+// the others if the link to the owner is poor.
+func (n *nation) follow(f feed) {
+	if n.down || f.Nation == n.index {
+		return
+	}
+	owner, have, last := n.nations[f.Nation], n.position(f), n.fetched[f]
+	end := owner.position(f)
+	switch {
+	case have == end:
+		return
+	case f.Kind == msg.Log_CLAIMS && n.now < last.at+claimsPause:
+		return
+	case end == last.end && n.now < last.at+timeout:
+		return
+	}
+	n.fetched[f] = fetch{n.now, end}
+	if have > 0 && n.chance(0.1) {
+		have = n.random.Uint64N(have) // a cursor from long ago
+		delete(n.fetched, f)
+	}
+	if !owner.down && n.links[owner.index][n.index].cut == 0 {
+		n.fetch(f, owner, chain.Log(f).Publish(owner.disk, n.charter, owner.key, have, 0))
+	}
+	if !owner.down && n.links[owner.index][n.index] == (link{}) {
+		return
+	}
+	for _, relay := range n.nations {
+		if relay != n && relay != owner && !relay.down && relay.position(f) > n.position(f) {
+			chunk, err := chain.Log(f).Relay(relay.copyOf(f), have)
+			must(err)
+			n.Tally["chunks relayed"]++
+			n.fetch(f, relay, chunk)
+		}
+	}
+}
+
+func (n *nation) fetch(f feed, source *nation, chunk *msg.Chunk) {
+	check := func(err error) {
+		if err != nil && !errors.Is(err, chain.ErrGap) {
+			n.fail("honest_is_believed", "nation %d refused a chunk of nation %d's %v log: %v", n.index, f.Nation, f.Kind, err)
+		}
+	}
+	n.send(source.index, n.index, n.whileUp(func() {
+		if f.Kind == msg.Log_CLAIMS {
+			_, refused, err := n.mirror.Accept(f.Nation, chunk)
+			check(errors.Join(refused, err))
+			return
+		}
+		hear := &ledger.Hear{Nation: int32(f.Nation), Chunk: chunk}
+		n.propose(&ledger.Command{Does: &ledger.Command_Hear{Hear: hear}}, func(r ledger.Result) { check(r.Err) })
+	}), nil)
+}

@@ -1,0 +1,67 @@
+package sim
+
+import (
+	"crypto/ed25519"
+
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/lab/record"
+	"accord.example/boreal/internal/onboard"
+)
+
+// found draws a charter, and starts all that it names. The fleet is tiny so that
+// everyone's orders, deeds and faults meet on the same few satellites.
+func (w *world) found() {
+	nations := pick(w, 2, 3, 3, 3, 4, 5)
+	size := charter.Size{Nations: nations, Replicas: 1, Stations: nations + w.random.IntN(3), Satellites: pick(w, 2, 2, 3)}
+	for range nations {
+		size.Shares = append(size.Shares, pick[int64](w, 1, 1, 2, 3))
+	}
+	c, err := charter.Draft(size)
+	must(err)
+	c.HorizonS = pick[int64](w, 3, 3, 4, 4, 8) * escrow.HourS
+	c.UplinkBitS = pick[int64](w, 32_000, 32_000, 2_000, 600)
+
+	keys := new(charter.Keyring)
+	for i := range c.Nations {
+		keys.Nations = append(keys.Nations, w.newKey())
+		c.Nations[i].Key, c.Nations[i].Replicas[0].Key = public(keys.Nations[i]), public(w.newKey())
+	}
+	for i := range c.Stations {
+		c.Stations[i].Key = public(w.newKey())
+	}
+	for i := range c.Satellites {
+		key := w.newKey()
+		keys.Satellites = append(keys.Satellites, key)
+		c.Satellites[i].Key, c.Satellites[i].SealKey = public(key), charter.SealKey(key).PublicKey().Bytes()
+	}
+	must(keys.SignAll(c))
+
+	// Another part of the orbits gives other passes, and some runs cross midnight.
+	began := c.Start.Unix() + w.number(0, 48*escrow.HourS)
+	w.charter, w.accord = c, c.Fingerprint()
+	w.record = &record.Record{Charter: c, Run: record.Run{Name: "simulation", Began: began, BeganUnixMs: began * 1000, Speed: speed}}
+	w.tell("shares %v, %d stations, %d satellites, a horizon of %d h, %d bit/s up",
+		size.Shares, size.Stations, size.Satellites, c.HorizonS/escrow.HourS, c.UplinkBitS)
+
+	for i := range c.Satellites {
+		w.satellites = append(w.satellites, w.launch(onboard.Config{Charter: c, Satellite: i, Key: keys.Satellites[i]}))
+	}
+	for i := range c.Stations {
+		w.stations = append(w.stations, w.newStation(i))
+	}
+	for i := range c.Nations {
+		w.links = append(w.links, make([]link, nations))
+		w.nations = append(w.nations, w.newNation(i, keys.Nations[i]))
+	}
+}
+
+func (w *world) newKey() ed25519.PrivateKey {
+	seed := make([]byte, ed25519.SeedSize)
+	for i := range seed {
+		seed[i] = byte(w.random.Uint32())
+	}
+	return ed25519.NewKeyFromSeed(seed)
+}
+
+func public(key ed25519.PrivateKey) ed25519.PublicKey { return key.Public().(ed25519.PublicKey) }

@@ -1,0 +1,114 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"accord.example/boreal/internal/lab/record"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/msg"
+)
+
+// someSatellites returns those that a motion names. None means all.
+func (w *world) someSatellites() (satellites []int32) {
+	if w.chance(0.5) {
+		for i := range w.satellites {
+			if i == 0 || w.chance(0.3) {
+				satellites = append(satellites, int32(i))
+			}
+		}
+	}
+	return satellites
+}
+
+// revoke puts a mandate to the vote. The victim is often cut off just before,
+// with a friend, so that it makes deeds which the voters never see. Later it may
+// get the next mandate, and lose that one too.
+func (w *world) revoke(victim *nation, mandate uint32, satellites []int32) {
+	if friend := pick(w, w.nations...); w.chance(0.6) {
+		for _, n := range w.nations {
+			if n != victim && n != friend {
+				w.part(victim, n)
+				w.part(friend, n)
+			}
+		}
+	}
+	motion := &msg.Motion{Kind: msg.Motion_REVOKE, Nation: int32(victim.index), Mandate: mandate, Satellites: satellites}
+	if w.chance(0.1) {
+		w.canvass(motion, w.charter.Majority()-1)
+		return
+	}
+	w.canvass(motion, w.charter.Majority()+w.random.IntN(2))
+	w.soonMaybe(0.7, func() {
+		key := victim.key
+		if w.chance(0.7) {
+			key = w.newKey()
+			victim.keys[string(public(key))] = key
+		}
+		if w.chance(0.3) {
+			satellites = w.someSatellites()
+		}
+		w.canvass(&msg.Motion{
+			Kind: msg.Motion_GRANT, Nation: int32(victim.index), Mandate: mandate + 1, Satellites: satellites,
+			Key: public(key), DebitsStandTo: pick(w, w.nations...).twin.LastDeed(victim.index),
+		}, w.charter.Majority()+w.random.IntN(2))
+		w.soonMaybe(0.3, func() { w.revoke(victim, mandate+1, satellites) })
+	})
+}
+
+// part cuts the link between two nations for about an hour.
+func (w *world) part(a, b *nation) {
+	change := func(by int) {
+		w.links[a.index][b.index].cut += by
+		w.links[b.index][a.index].cut += by
+	}
+	change(1)
+	f := record.Fault{Do: record.CutLink, Nations: []int{a.index, b.index}}
+	w.note("cut links", f, min(w.between(hour/2, hour), w.closing-w.now), func() { change(-1) })
+}
+
+// longestVote is how long voters take to make up their minds.
+const longestVote = hour / 3
+
+func (w *world) soonMaybe(p float64, do func()) {
+	if wait := w.between(longestVote, hour); w.chance(p) && w.now+wait+longestVote < w.closing {
+		w.after(wait, do)
+	}
+}
+
+// canvass has some nations vote for a motion, its subject last of all.
+func (w *world) canvass(motion *msg.Motion, votes int) {
+	voters := slices.DeleteFunc(w.random.Perm(len(w.nations)), func(i int) bool { return i == int(motion.Nation) })
+	for _, voter := range append(voters, int(motion.Nation))[:min(votes, len(w.nations))] {
+		w.after(w.between(0, longestVote), func() {
+			w.record.Votes = append(w.record.Votes, record.Vote{Motion: motionOf(motion), Voter: voter, Sent: w.now})
+			w.nations[voter].vote(motion)
+		})
+	}
+}
+
+// vote tries until the vote is saved.
+func (n *nation) vote(motion *msg.Motion) {
+	saved := false
+	if !n.down {
+		ballot, err := n.ledger.Ballot(motion)
+		must(err)
+		n.propose(&ledger.Command{Does: &ledger.Command_Vote{Vote: n.accord.Sign(n.key, ballot)}}, func(r ledger.Result) {
+			must(r.Err)
+			saved = true
+		})
+	}
+	n.after(time.Second, func() {
+		if !saved {
+			n.vote(motion)
+		}
+	})
+}
+
+func motionOf(m *msg.Motion) record.Motion {
+	motion := record.Motion{Revokes: m.Kind == msg.Motion_REVOKE, Nation: int(m.Nation), Mandate: m.Mandate}
+	for _, satellite := range m.Satellites {
+		motion.Satellites = append(motion.Satellites, int(satellite))
+	}
+	return motion
+}

@@ -1,0 +1,195 @@
+package sim
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"iter"
+	"slices"
+	"time"
+
+	"accord.example/boreal/internal/antenna"
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/mirror"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/store"
+)
+
+// noticeS is a wall second, as in a real node.
+const noticeS = speed
+
+// A nation does what package node does, with one machine in place of a Raft group.
+type nation struct {
+	process
+	key  ed25519.PrivateKey
+	keys map[string]ed25519.PrivateKey // of its mandates, by public key
+
+	disk   *store.Memory
+	ledger *ledger.Ledger
+	// The twin is given the same batches, and is never loaded again.
+	twinDisk *store.Memory
+	twin     *ledger.Ledger
+
+	mirrorDisk *store.Memory
+	mirror     *mirror.Mirror
+	antennas   *antenna.Planner
+	contacts   []antenna.Contact
+
+	// A crash loses these.
+	proposals  []proposal
+	signing    bool
+	lines      []line // by station
+	letters    []letter
+	fetched    map[feed]fetch
+	borrowing  borrowing
+	atNextWork func() // a crash that waits for a batch with more than a tick in it
+
+	rulingsSeen map[uint64]bool
+	spareSerial []uint64 // of refused orders, which no true command bears
+}
+
+type proposal struct {
+	command *ledger.Command
+	then    func(ledger.Result)
+}
+
+func (w *world) newNation(index int, key ed25519.PrivateKey) *nation {
+	n := &nation{
+		process: process{world: w, index: index}, key: key, keys: map[string]ed25519.PrivateKey{string(public(key)): key},
+		disk: store.NewMemory(), twinDisk: store.NewMemory(), mirrorDisk: store.NewMemory(),
+		antennas: antenna.NewPlanner(w.charter, index), rulingsSeen: map[uint64]bool{},
+	}
+	n.twin = n.load(n.twinDisk)
+	n.start()
+	w.every(beat, n.whileUp(n.tick))
+	w.every(time.Second, n.whileUp(n.pulse))
+	w.every(time.Second, n.whileUp(n.borrowForQueue))
+	return n
+}
+
+func (n *nation) load(disk *store.Memory) *ledger.Ledger {
+	l, err := ledger.Load(n.charter, n.index, disk)
+	must(err)
+	return l
+}
+
+func (n *nation) start() {
+	n.ledger = n.load(n.disk)
+	n.mirror = mirror.New(n.charter, n.mirrorDisk, func(write func(store.Store)) { write(n.mirrorDisk) })
+	n.down, n.proposals, n.signing, n.atNextWork = false, nil, false, nil
+	n.lines, n.letters = make([]line, len(n.charter.Stations)), make([]letter, len(n.charter.Satellites))
+	n.fetched = map[feed]fetch{}
+	n.resetBorrowing()
+}
+
+func (n *nation) archive() ledger.Archive { return ledger.Archive{Reader: n.disk} }
+
+// propose commits a command with whatever else comes meanwhile. Then, if that
+// is not nil, gets the answer, unless a crash comes first.
+func (n *nation) propose(command *ledger.Command, then func(ledger.Result)) {
+	if n.proposals = append(n.proposals, proposal{command, then}); len(n.proposals) == 1 {
+		n.after(n.between(time.Millisecond, 60*time.Millisecond), n.alive(n.commit))
+	}
+}
+
+func (n *nation) commit() {
+	proposals, batch := n.proposals, &ledger.Batch{Now: n.clock()}
+	n.proposals = nil
+	for _, p := range proposals {
+		batch.Commands = append(batch.Commands, p.command)
+	}
+	var crash func()
+	if slices.ContainsFunc(batch.Commands, func(c *ledger.Command) bool { return c.GetTick() == nil }) {
+		crash = n.atNextWork
+	}
+	if crash != nil && n.chance(0.5) {
+		n.Tally["batches lost before commit"]++
+		crash()
+		return
+	}
+	outcome := n.apply(msg.Encode(batch))
+	if crash != nil {
+		n.Tally["answers lost after commit"]++
+		crash()
+		return
+	}
+	for i, p := range proposals {
+		if p.then != nil {
+			p.then(outcome.Results[i])
+		}
+	}
+	n.signDeeds()
+	for _, partner := range n.nations {
+		partner.follow(feed{n.index, msg.Log_AUTHORITY})
+	}
+}
+
+func (n *nation) apply(entry []byte) *ledger.Outcome {
+	decode := func() *ledger.Batch {
+		batch := new(ledger.Batch)
+		must(batch.UnmarshalVT(entry))
+		return batch
+	}
+	if n.chance(0.02) { // as when a replica that has restarted takes over unnoticed
+		n.Tally["ledgers loaded again"]++
+		n.ledger = n.load(n.disk)
+	}
+	outcome := n.ledger.Apply(n.disk, decode())
+	n.twin.Apply(n.twinDisk, decode())
+	n.witness(outcome)
+	return outcome
+}
+
+// compareWithTwin wants a ledger's restarts to have left no trace.
+func (n *nation) compareWithTwin() {
+	next, stop := iter.Pull2(n.twinDisk.Scan(nil, nil))
+	defer stop()
+	for key, value := range n.disk.Scan(nil, nil) {
+		if twinKey, twinValue, _ := next(); !bytes.Equal(key, twinKey) || !bytes.Equal(value, twinValue) {
+			n.fail("replicas_agree", "nation %d has %q = %x, where a replica that never restarted has %q = %x", n.index, key, value, twinKey, twinValue)
+			return
+		}
+	}
+	if key, _, more := next(); more {
+		n.fail("replicas_agree", "nation %d lacks %q, which a replica that never restarted has", n.index, key)
+	}
+}
+
+func (n *nation) tick() {
+	n.schedule()
+	tick := &ledger.Tick{NoticeS: noticeS, Surveyed: true, Unreachable: n.survey()}
+	n.propose(&ledger.Command{Does: &ledger.Command_Tick{Tick: tick}}, func(ledger.Result) { n.supply() })
+	for owner := range n.nations {
+		n.follow(feed{owner, msg.Log_CLAIMS})
+	}
+}
+
+// schedule publishes timetables only as far as this run's orders can need them.
+func (n *nation) schedule() {
+	now := n.clock() / escrow.HourS
+	for hour := max(n.ledger.ScheduledTo(), now); hour <= now+n.charter.HorizonS/escrow.HourS+3; hour++ {
+		n.contacts = slices.DeleteFunc(n.contacts, func(c antenna.Contact) bool { return c.Start/escrow.HourS >= hour })
+		timetable := &msg.Timetable{Hour: hour}
+		for _, c := range n.antennas.Hour(hour, n.contacts) {
+			n.contacts = append(n.contacts, c)
+			timetable.Contacts = append(timetable.Contacts, &msg.Contact{
+				Station: int32(c.Station), Antenna: int32(c.Antenna), Satellite: int32(c.Satellite), Start: c.Start, End: c.End,
+			})
+		}
+		n.propose(&ledger.Command{Does: &ledger.Command_Timetable{Timetable: timetable}}, nil)
+	}
+}
+
+func (n *nation) signDeeds() {
+	unsigned := n.ledger.Unsigned()
+	if n.signing || len(unsigned) == 0 {
+		return
+	}
+	publish := new(ledger.Publish)
+	for _, deed := range unsigned {
+		signature := n.accord.SignBody(n.keys[string(deed.Key)], new(msg.Deed), deed.Body).Signature
+		publish.Signatures = append(publish.Signatures, &ledger.Signature{Deed: deed.Number, Signature: signature})
+	}
+	n.signing = true
+	n.propose(&ledger.Command{Does: &ledger.Command_Publish{Publish: publish}}, func(ledger.Result) { n.signing = false })
+}

@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"encoding/json"
+	"maps"
+
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/onboard"
+)
+
+// graceS is two wall seconds, as in a real satellite's process.
+const graceS = 2 * speed
+
+// A satellite does what package satellite does around its Computer.
+type satellite struct {
+	process
+	config   onboard.Config
+	disk     onboard.Disk
+	boot     uint64
+	computer *onboard.Computer
+	resumed  map[int]uint32 // by nation: the mandate under which safe mode ended
+
+	// All that ever went over the air, for stations to replay.
+	segments []*msg.Signed
+	reports  []onboard.Report
+}
+
+func (w *world) launch(config onboard.Config) *satellite {
+	s := &satellite{process: process{world: w, index: config.Satellite}, config: config, disk: onboard.Disk{}}
+	s.start(onboard.Launch)
+	w.every(beat, s.whileUp(func() { s.carryOut(s.computer.Advance(s.moment())) }))
+	return s
+}
+
+func (s *satellite) start(boot uint64) {
+	computer, out, err := onboard.Boot(s.config, boot, s.clock(), maps.Clone(s.disk))
+	must(err)
+	s.down, s.boot, s.computer, s.resumed = false, boot, computer, map[int]uint32{}
+	s.carryOut(out)
+}
+
+func (s *satellite) moment() onboard.Moment { return onboard.Moment{Now: s.clock(), GraceS: graceS} }
+
+func (s *satellite) hail() []onboard.Report { return s.carryOut(s.computer.Hail(s.moment())) }
+
+func (s *satellite) receive(segment *msg.Signed) []onboard.Report {
+	out := s.computer.Receive(s.moment(), segment)
+	reports := s.carryOut(out)
+	for _, entry := range out.Log {
+		if entry.Event == onboard.DeedApplied && len(entry.Deed.Time) > 0 && s.chance(0.2) {
+			s.tryStaleCommand(entry)
+		}
+	}
+	return reports
+}
+
+func (s *satellite) carryOut(out onboard.Output) []onboard.Report {
+	s.disk.Apply(out.Save)
+	for _, entry := range out.Log {
+		entry.WallMs = s.record.Run.BeganUnixMs + s.now.Milliseconds()
+		s.record.SatelliteLog = append(s.record.SatelliteLog, entry)
+		if entry.Event == onboard.OwnerResumed {
+			s.resumed[entry.Nation] = entry.Mandate
+		}
+		if s.story != nil {
+			line, _ := json.Marshal(entry)
+			s.tell("%s", line)
+		}
+	}
+	s.reports = append(s.reports, out.Reports...)
+	return out.Reports
+}
+
+// tryStaleCommand has one party to a deed that has just come on board command
+// some of its seconds at the epoch before. No sound ledger would, so nothing else
+// tries the fence.
+func (s *satellite) tryStaleCommand(applied onboard.Entry) {
+	n, seconds := s.nations[pick(s.world, applied.Nation, applied.Deed.Receiver)], pick(s.world, applied.Deed.Time...)
+	mandate, _ := n.twin.Mandates().Current(n.index, s.index)
+	// In safe mode the segment would count as its owner's, without its certificates.
+	if len(n.spareSerial) == 0 || s.boot != onboard.Launch && s.resumed[n.index] != mandate {
+		return
+	}
+	key, err := n.twin.Mandates().Key(n.index, s.index, mandate)
+	must(err)
+	if n.index == applied.Nation && mandate != applied.Mandate {
+		return // its new mandate may have disowned the deed
+	}
+	command := &msg.Command{
+		Order: n.spareSerial[0], Mandate: mandate, Start: seconds.Start, DurationS: seconds.LengthS,
+		Epochs: []*msg.Stretch{{LengthS: seconds.LengthS, Epoch: seconds.Epoch - 1}},
+	}
+	n.spareSerial = n.spareSerial[1:]
+	s.Tally["stale commands tried"]++
+	s.receive(s.accord.Sign(n.keys[string(key)], &msg.Segment{
+		Nation: int32(n.index), Mandate: mandate, Satellite: int32(s.index), Boot: s.boot, Written: n.twin.Now(), Commands: []*msg.Command{command},
+	}))
+}

@@ -1,0 +1,52 @@
+package sim
+
+import (
+	"maps"
+	"math/rand/v2"
+	"os"
+	"reflect"
+	"testing"
+)
+
+func long() bool { return os.Getenv("BOREAL_LONG") == "1" }
+
+func play(t *testing.T, first uint64, count int) (tally map[string]int) {
+	tally = map[string]int{}
+	for result := range RunMany(t.Context(), first, count) {
+		for what, count := range result.Tally {
+			tally[what] += count
+		}
+		if len(result.Failures) > 0 {
+			t.Errorf("%s: %s\nreplay it with: %s", result.Failures[0].Check, result.Failures[0].What, result.Replay())
+		}
+	}
+	return tally
+}
+
+func TestAFewSeeds(t *testing.T) { play(t, 1, 12) }
+
+// TestNewSeeds also makes sure that the runs still reach what they are meant to try.
+func TestNewSeeds(t *testing.T) {
+	if !long() {
+		t.Skip("it takes minutes; set BOREAL_LONG=1")
+	}
+	tally := play(t, uint64(rand.Uint32()), 300)
+	for _, what := range []string{
+		"orders executed on borrowed quota", "orders cancelled", "orders expired no_record", "orders expired revoked",
+		"orders expired not_holder", "deeds fallen", "deeds void", "stale commands tried", "segments cut short", "chunks relayed",
+		"batches lost before commit", "answers lost after commit", "satellites back with an old disk", "stations back with an empty disk",
+	} {
+		if tally[what] == 0 {
+			t.Errorf("there were no %s", what)
+		}
+	}
+}
+
+func TestASeedAlwaysGivesTheSameRun(t *testing.T) {
+	for seed := range uint64(2) {
+		a, b := Run(seed, nil), Run(seed, nil)
+		if a.Digest != b.Digest || !maps.Equal(a.Tally, b.Tally) || !reflect.DeepEqual(a.Failures, b.Failures) {
+			t.Errorf("seed %d gave\n%v\nand then\n%v", seed, a, b)
+		}
+	}
+}

@@ -1,0 +1,137 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/station"
+	"accord.example/boreal/internal/wire"
+)
+
+// A groundStation does what package station does around its Planner. Like any
+// station it may also say again, at any time, what it has once carried.
+type groundStation struct {
+	process
+	nation  int
+	disk    onboard.Disk // the planner's has the same form
+	planner *station.Planner
+	passes  []*pass
+	static  int // faults on its radio
+}
+
+// A pass is a contact whose plan is sealed.
+type pass struct {
+	plan   *station.Plan
+	linked bool
+	life   int // of the satellite, when the link was made
+	sent   map[*msg.Signed]bool
+	freeAt time.Duration // when the antenna has sent all that it was given
+}
+
+func (w *world) newStation(index int) *groundStation {
+	s := &groundStation{process: process{world: w, index: index}, nation: w.charter.Stations[index].Nation, disk: onboard.Disk{}}
+	s.start()
+	w.every(beat, s.whileUp(s.tick))
+	return s
+}
+
+func (s *groundStation) start() {
+	s.down, s.passes = false, nil
+	s.planner = station.NewPlanner(s.charter, s.index, s.clock(), maps.Clone(s.disk))
+	s.planner.Excuse(s.clock() + 3*noticeS)
+}
+
+func (s *groundStation) tick() {
+	s.seal()
+	s.disk.Apply(s.planner.Unsaved())
+	s.passes = slices.DeleteFunc(s.passes, func(p *pass) bool { return p.plan.Contact.End <= s.mission() })
+	for _, p := range s.passes {
+		s.fly(p)
+	}
+}
+
+func (s *groundStation) seal() {
+	for _, plan := range s.planner.Seal(s.clock()) {
+		if p := s.pass(plan.Contact); p != nil {
+			p.plan = plan
+		} else {
+			s.passes = append(s.passes, &pass{plan: plan})
+		}
+	}
+}
+
+func (s *groundStation) pass(c *msg.Contact) *pass {
+	for _, p := range s.passes {
+		if p.plan.Contact.Satellite == c.Satellite && p.plan.Contact.Start == c.Start {
+			return p
+		}
+	}
+	return nil
+}
+
+func (s *groundStation) book(nation int, b *wire.Booking) {
+	s.seal()
+	if s.planner.Book(s.clock(), nation, b) != nil {
+		s.Tally["bookings turned down"]++
+	}
+}
+
+// fly does the next step of a pass. A new link starts the plan over.
+func (s *groundStation) fly(p *pass) {
+	contact := p.plan.Contact
+	sat := s.satellites[contact.Satellite]
+	if s.mission() < contact.Start || sat.down {
+		return
+	}
+	if !p.linked || p.life != sat.life {
+		p.linked, p.life, p.sent = true, sat.life, map[*msg.Signed]bool{}
+		s.downlink(contact, sat.hail())
+	} else if s.mission()+int64(speed*beat.Seconds()) >= contact.End {
+		s.downlink(contact, sat.hail())
+	}
+	for _, b := range p.plan.In {
+		if !p.sent[b.Segment] {
+			p.sent[b.Segment] = true
+			s.uplink(p, b.Segment)
+		}
+	}
+	if len(sat.segments) > 0 && s.chance(0.05) {
+		s.Tally["old segments replayed"]++
+		s.downlink(contact, sat.receive(pick(s.world, sat.segments...)))
+	}
+	if len(sat.reports) > 0 && s.chance(0.05) {
+		s.Tally["old reports replayed"]++
+		s.downlink(contact, []onboard.Report{pick(s.world, sat.reports...)})
+	}
+}
+
+func (s *groundStation) reply(contact *msg.Contact, nation int, segment *msg.Signed) {
+	if p := s.pass(contact); p != nil && s.planner.Reply(s.clock(), contact, nation, segment) == nil {
+		s.uplink(p, segment)
+	}
+}
+
+func (s *groundStation) uplink(p *pass, segment *msg.Signed) {
+	contact := p.plan.Contact
+	sat := s.satellites[contact.Satellite]
+	sat.segments = append(sat.segments, segment)
+	p.freeAt = max(p.freeAt, s.now) + s.wall(int64(segment.WireBytes())*8/s.charter.UplinkBitS)
+	s.after(p.freeAt-s.now, s.alive(sat.whileUp(func() {
+		if s.mission() < contact.End && !s.garbles() {
+			s.downlink(contact, sat.receive(segment))
+		}
+	})))
+}
+
+func (s *groundStation) downlink(contact *msg.Contact, reports []onboard.Report) {
+	for _, report := range reports {
+		if owner := s.nations[report.Nation]; !s.garbles() {
+			s.send(s.nation, owner.index, owner.whileUp(func() { owner.takeReport(s, contact, report.Signed) }), nil)
+		}
+	}
+}
+
+func (s *groundStation) garbles() bool { return s.static > 0 && s.chance(0.4) }
