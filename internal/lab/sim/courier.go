@@ -85,7 +85,9 @@ func (n *nation) supply() {
 			}
 			if kept.signed == nil || kept.revision != revision || !l.Fits(kept.draft, c) {
 				*kept = letter{revision: revision, version: l.Version(), draft: l.Draft(satellite, c)}
-				kept.signed = n.sign(kept.draft)
+				if kept.signed = n.sign(kept.draft); kept.signed == nil {
+					break
+				}
 			}
 			booked[key] = revision
 			s, b := n.stations[c.Station], &wire.Booking{Satellite: int32(satellite), ContactStart: c.Start, Version: kept.version, Segment: kept.signed}
@@ -101,11 +103,16 @@ func (n *nation) refreshes(c ledger.Contact, changed bool) bool {
 	return changed && leftS >= 0 && (leftS <= 2*noticeS || n.chance(0.1))
 }
 
+// sign returns nil if the nation has not been given its mandate's key yet.
 func (n *nation) sign(draft ledger.Draft) *msg.Signed {
+	key := n.keys[string(draft.Key)]
+	if key == nil {
+		return nil
+	}
 	if !draft.Whole {
 		n.Tally["segments cut short"]++
 	}
-	signed, err := draft.Sign(n.accord, n.charter.Satellites[draft.Segment.Satellite].SealKey, n.keys[string(draft.Key)])
+	signed, err := draft.Sign(n.accord, n.charter.Satellites[draft.Segment.Satellite].SealKey, key)
 	must(err)
 	return signed
 }
@@ -116,8 +123,10 @@ func (n *nation) takeReport(s *groundStation, contact *msg.Contact, signed *msg.
 	must(n.accord.Open(signed, report, func() (ed25519.PublicKey, error) { return n.charter.Satellites[report.Satellite].Key, nil }))
 	downlink := &ledger.Downlink{Report: report, Pass: &ledger.Pass{Station: contact.Station, Start: contact.Start}}
 	n.propose(&ledger.Command{Does: &ledger.Command_Downlink{Downlink: downlink}}, func(r ledger.Result) {
-		if r.Reply {
-			reply := n.sign(n.ledger.Answer(report, ledger.Contact{Station: s.index, Start: contact.Start, End: contact.End}))
+		if !r.Reply {
+			return
+		}
+		if reply := n.sign(n.ledger.Answer(report, ledger.Contact{Station: s.index, Start: contact.Start, End: contact.End})); reply != nil {
 			n.sendTo(s, func() { s.reply(contact, n.index, reply) })
 		}
 	})

@@ -24,16 +24,17 @@ type habit struct {
 }
 
 func (w *world) planDesks() {
-	h := habit{
+	w.habit = habit{
 		greedy: pick(w, w.nations...), inTurn: pick(w, 0.2, 0.7, 0.95), queue: pick(w, 0, 0.2, 0.5),
 		cancel: pick(w, 0.05, 0.2, 0.5), aimed: pick(w, 0, 0.3), longestS: pick[int64](w, 20, 120, 600), budgetPercent: pick[int64](w, 3, 12, 30),
 	}
-	for i := range w.number(60, 200) {
-		n := pick(w, h.greedy, pick(w, w.nations...))
-		w.after(w.between(opening, w.closing), func() { n.order(fmt.Sprint("order-", i), h) })
+	for range w.number(60, 200) {
+		n := pick(w, w.habit.greedy, pick(w, w.nations...))
+		w.after(w.between(opening, w.closing), n.order)
 	}
-	for i := range pick(w, 0, 10, 40) {
-		w.after(w.between(opening, w.closing), func() { pick(w, w.nations...).giveByHand(fmt.Sprint("gift-", i)) })
+	for range pick(w, 0, 10, 40) {
+		giver, receiver := w.twoNations()
+		w.after(w.between(opening, w.closing), func() { w.nations[giver].giveByHand(receiver) })
 	}
 	for range pick(w, 0, 3) {
 		n, policy := pick(w, w.nations...), ledger.DefaultPolicy()
@@ -44,9 +45,15 @@ func (w *world) planDesks() {
 	}
 }
 
+func (w *world) newID() string {
+	w.ids++
+	return fmt.Sprint("id-", w.ids)
+}
+
 // order sends one order, and later asks after it, repeats it or cancels it.
-func (n *nation) order(id string, h habit) {
-	r, sightings := n.drawRequest(id, h)
+func (n *nation) order() {
+	id := n.newID()
+	r, sightings := n.drawRequest(id, n.habit)
 	submit := record.Exchange{Verb: record.Submit, ID: id, Request: requestOf(r)}
 	serve := func(answer func(ledger.Result)) {
 		n.submit(&ledger.Submit{Request: r, Sightings: sightings, Patient: true}, answer)
@@ -59,7 +66,7 @@ func (n *nation) order(id string, h habit) {
 		}
 	}
 	later(0.15, func() { n.call(submit, serve) })
-	later(h.cancel, func() {
+	later(n.habit.cancel, func() {
 		n.call(record.Exchange{Verb: record.Cancel, ID: id}, func(answer func(ledger.Result)) {
 			n.propose(&ledger.Command{Does: &ledger.Command_Cancel{Cancel: id}}, answer)
 		})
@@ -79,12 +86,15 @@ func (n *nation) drawRequest(id string, h habit) (*ledger.Request, []*ledger.Sig
 	r := &ledger.Request{
 		Id: id, Satellite: int32(satellite), DurationS: n.number(1, pick(n.world, 15, h.longestS)), Queue: n.chance(h.queue),
 		EnergyJ: n.number(0, budget.EnergyJ*h.budgetPercent/100), StorageMb: n.number(0, budget.StorageMB*h.budgetPercent/100),
-		NotBefore: n.mission() + n.number(0, pick(n.world, escrow.HourS, escrow.HourS, reachS)), Acknowledge: ledger.Request_IN_TURN,
+		NotBefore: n.mission() + n.number(0, pick(n.world, escrow.HourS, reachS)), Acknowledge: ledger.Request_IN_TURN,
 	}
-	r.NotAfter = min(r.NotBefore+n.number(0, pick[int64](n.world, 300, escrow.HourS, 2*escrow.HourS)), n.mission()+reachS) + r.DurationS
 	if !n.chance(h.inTurn) {
 		r.Acknowledge = pick(n.world, ledger.Request_NOW, ledger.Request_UNSTATED)
+		if n.chance(0.9) { // a far one closes its lane for hours
+			r.NotBefore = n.mission()
+		}
 	}
+	r.NotAfter = min(r.NotBefore+n.number(0, pick(n.world, escrow.HourS/2, reachS, reachS, reachS)), n.mission()+reachS) + r.DurationS
 	if !n.chance(h.aimed) {
 		return r, nil
 	}
@@ -173,9 +183,9 @@ func (n *nation) answerOf(r ledger.Result) (status int, order *record.Order) {
 }
 
 // giveByHand is a person's gift, sent twice to see that it is made once.
-func (n *nation) giveByHand(id string) {
+func (n *nation) giveByHand(receiver int) {
 	gift := &ledger.Give{
-		Id: id, Receiver: int32((n.index + 1 + n.random.IntN(len(n.nations)-1)) % len(n.nations)),
+		Id: n.newID(), Receiver: int32(receiver),
 		Satellite: int32(pick(n.world, 0, n.random.IntN(len(n.satellites)))), Hour: n.hour() + n.number(0, 2),
 	}
 	free := n.twin.Free(int(gift.Satellite), gift.Hour)

@@ -87,9 +87,12 @@ func (w *world) roughen(length time.Duration) {
 }
 
 func (w *world) jam(length time.Duration) {
-	s := pick(w, w.stations...)
-	s.static++
-	w.note("lossy radios", record.Fault{Do: record.Pause, Stations: []int{s.index}}, length, func() { s.static-- })
+	for _, s := range w.stations {
+		if w.chance(0.6) {
+			s.static++
+			w.note("lossy radios", record.Fault{Do: record.Pause, Stations: []int{s.index}}, length, func() { s.static-- })
+		}
+	}
 }
 
 // crashNation strikes at a batch if one comes soon, since that is where it hurts.

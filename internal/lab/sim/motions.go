@@ -21,17 +21,11 @@ func (w *world) someSatellites() (satellites []int32) {
 	return satellites
 }
 
-// revoke puts a mandate to the vote. The victim is often cut off just before,
-// with a friend, so that it makes deeds which the voters never see. Later it may
-// get the next mandate, and lose that one too.
+// revoke puts a mandate to the vote. Later the victim may get the next one, and
+// lose that too.
 func (w *world) revoke(victim *nation, mandate uint32, satellites []int32) {
-	if friend := pick(w, w.nations...); w.chance(0.6) {
-		for _, n := range w.nations {
-			if n != victim && n != friend {
-				w.part(victim, n)
-				w.part(friend, n)
-			}
-		}
+	if friend := pick(w, w.nations...); friend != victim && w.chance(0.8) {
+		w.conspire(victim, friend)
 	}
 	motion := &msg.Motion{Kind: msg.Motion_REVOKE, Nation: int32(victim.index), Mandate: mandate, Satellites: satellites}
 	if w.chance(0.1) {
@@ -43,7 +37,7 @@ func (w *world) revoke(victim *nation, mandate uint32, satellites []int32) {
 		key := victim.key
 		if w.chance(0.7) {
 			key = w.newKey()
-			victim.keys[string(public(key))] = key
+			w.after(w.between(0, pick(w, 0, longestVote)), func() { victim.keys[string(public(key))] = key }) // it may be late
 		}
 		if w.chance(0.3) {
 			satellites = w.someSatellites()
@@ -54,6 +48,24 @@ func (w *world) revoke(victim *nation, mandate uint32, satellites []int32) {
 		}, w.charter.Majority()+w.random.IntN(2))
 		w.soonMaybe(0.3, func() { w.revoke(victim, mandate+1, satellites) })
 	})
+}
+
+// conspire hides a victim's deeds from the voters. Its friend takes them, orders
+// on them and passes them on.
+func (w *world) conspire(victim, friend *nation) {
+	for _, n := range w.nations {
+		if n != victim && n != friend {
+			w.part(victim, n)
+			w.part(friend, n)
+		}
+	}
+	for range 4 {
+		w.after(w.between(0, longestVote), func() { victim.giveByHand(friend.index) })
+		w.after(w.between(0, longestVote), func() { friend.giveByHand(pick(w, w.nations...).index) })
+	}
+	for range 15 {
+		w.after(w.between(0, longestVote), friend.order)
+	}
 }
 
 // part cuts the link between two nations for about an hour.

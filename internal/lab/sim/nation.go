@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"iter"
+	"maps"
 	"slices"
 	"time"
 
@@ -158,6 +159,9 @@ func (n *nation) compareWithTwin() {
 func (n *nation) tick() {
 	n.schedule()
 	tick := &ledger.Tick{NoticeS: noticeS, Surveyed: true, Unreachable: n.survey()}
+	for _, key := range slices.Sorted(maps.Keys(n.keys)) {
+		tick.Keys = append(tick.Keys, []byte(key))
+	}
 	n.propose(&ledger.Command{Does: &ledger.Command_Tick{Tick: tick}}, func(ledger.Result) { n.supply() })
 	for owner := range n.nations {
 		n.follow(feed{owner, msg.Log_CLAIMS})

@@ -1,9 +1,12 @@
 package sim
 
 import (
+	"bytes"
 	"encoding/json"
 	"maps"
+	"slices"
 
+	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/onboard"
 )
@@ -19,6 +22,8 @@ type satellite struct {
 	boot     uint64
 	computer *onboard.Computer
 	resumed  map[int]uint32 // by nation: the mandate under which safe mode ended
+
+	knownAtBoot [][]*escrow.Ruling // by nation
 
 	// All that ever went over the air, for stations to replay.
 	segments []*msg.Signed
@@ -36,6 +41,10 @@ func (s *satellite) start(boot uint64) {
 	computer, out, err := onboard.Boot(s.config, boot, s.clock(), maps.Clone(s.disk))
 	must(err)
 	s.down, s.boot, s.computer, s.resumed = false, boot, computer, map[int]uint32{}
+	s.knownAtBoot = nil
+	for _, n := range s.nations {
+		s.knownAtBoot = append(s.knownAtBoot, n.twin.Mandates().Rulings(s.index))
+	}
 	s.carryOut(out)
 }
 
@@ -61,6 +70,7 @@ func (s *satellite) carryOut(out onboard.Output) []onboard.Report {
 		s.record.SatelliteLog = append(s.record.SatelliteLog, entry)
 		if entry.Event == onboard.OwnerResumed {
 			s.resumed[entry.Nation] = entry.Mandate
+			s.checkRulingsAreBack(entry.Nation)
 		}
 		if s.story != nil {
 			line, _ := json.Marshal(entry)
@@ -69,6 +79,18 @@ func (s *satellite) carryOut(out onboard.Output) []onboard.Report {
 	}
 	s.reports = append(s.reports, out.Reports...)
 	return out.Reports
+}
+
+// checkRulingsAreBack holds safe mode to its purpose: by the time that an owner
+// counts as heard, the satellite has saved each ruling that the owner knew of.
+func (s *satellite) checkRulingsAreBack(nation int) {
+	saved := bytes.Join(slices.Collect(maps.Values(s.disk)), nil)
+	for _, ruling := range s.knownAtBoot[nation] {
+		if !bytes.Contains(saved, msg.Encode(ruling.Motion)) {
+			s.fail("safe_mode_restores_rulings", "at %v satellite %d counts nation %d as heard, but lacks its ruling %+v",
+				s.now, s.index, nation, motionOf(ruling.Motion))
+		}
+	}
 }
 
 // tryStaleCommand has one party to a deed that has just come on board command
@@ -83,8 +105,9 @@ func (s *satellite) tryStaleCommand(applied onboard.Entry) {
 	}
 	key, err := n.twin.Mandates().Key(n.index, s.index, mandate)
 	must(err)
-	if n.index == applied.Nation && mandate != applied.Mandate {
-		return // its new mandate may have disowned the deed
+	// A giver's new mandate may have disowned the deed.
+	if n.keys[string(key)] == nil || n.index == applied.Nation && mandate != applied.Mandate {
+		return
 	}
 	command := &msg.Command{
 		Order: n.spareSerial[0], Mandate: mandate, Start: seconds.Start, DurationS: seconds.LengthS,

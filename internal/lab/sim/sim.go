@@ -78,6 +78,8 @@ type world struct {
 	nations    []*nation
 	stations   []*groundStation
 	satellites []*satellite
+	habit      habit
+	ids        int
 	skewedTo   time.Duration
 
 	record *record.Record

@@ -98,13 +98,21 @@ func (s *groundStation) fly(p *pass) {
 			s.uplink(p, b.Segment)
 		}
 	}
-	if len(sat.segments) > 0 && s.chance(0.05) {
-		s.Tally["old segments replayed"]++
-		s.downlink(contact, sat.receive(pick(s.world, sat.segments...)))
+	if s.static > 0 && s.chance(0.5) || s.chance(0.05) {
+		s.replay(contact, sat)
 	}
-	if len(sat.reports) > 0 && s.chance(0.05) {
+}
+
+// replay says again what was said lately, or at any time.
+func (s *groundStation) replay(contact *msg.Contact, sat *satellite) {
+	const lately = 12
+	if old := sat.segments; len(old) > 0 {
+		s.Tally["old segments replayed"]++
+		s.downlink(contact, sat.receive(pick(s.world, old[pick(s.world, 0, max(len(old)-lately, 0)):]...)))
+	}
+	if old := sat.reports; len(old) > 0 {
 		s.Tally["old reports replayed"]++
-		s.downlink(contact, []onboard.Report{pick(s.world, sat.reports...)})
+		s.downlink(contact, []onboard.Report{pick(s.world, old[pick(s.world, 0, max(len(old)-lately, 0)):]...)})
 	}
 }
 
