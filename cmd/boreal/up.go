@@ -92,7 +92,8 @@ func up(ctx context.Context, config launch.Config, out io.Writer) error {
 		}
 		screen.say(fmt.Sprintf(`Stopped at mission time %s. The next "up" carries on from there.`, missionTime(accord)))
 	}
-	if ctx.Err() != nil && errors.Is(err, context.Cause(ctx)) {
+	// Ctrl-C also reaches a child that has only just been forked.
+	if _, crashed := errors.AsType[launch.Crash](err); ctx.Err() != nil && (crashed || errors.Is(err, context.Cause(ctx))) {
 		return nil
 	}
 	return err

@@ -86,9 +86,9 @@ type Accord struct {
 
 	peakReplicaKiB atomic.Int64
 
-	mu         sync.Mutex // guards all below, and the folder's record
-	crashes    []Crash    // the last maxCrashes
-	abortStart context.CancelCauseFunc
+	mu         sync.Mutex              // guards all below, and the folder's record
+	crashes    []Crash                 // the last maxCrashes
+	abortStart context.CancelCauseFunc // nil once Start has succeeded
 }
 
 const maxCrashes = 100
@@ -159,27 +159,28 @@ func (a *Accord) bringUp(ctx context.Context) (err error) {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.folder.Founded = true
+	a.folder.Founded, a.abortStart = true, nil
 	return a.folder.save()
 }
 
 // Run sets the mission clock going in every process. It returns at the wall
 // time of the setting, which is when the clock leaves where it stood.
 func (a *Accord) Run() (clock.Setting, error) {
-	// A start a little ahead lets every process hear of it in time.
-	lead := 100*time.Millisecond + time.Duration(len(a.processes))*time.Millisecond
 	a.mu.Lock()
 	setting := a.folder.Clock
 	if setting.Speed != 0 {
 		a.mu.Unlock()
-		return setting, nil
+		return a.clock.Setting(), nil
 	}
-	setting.Wall, setting.Speed = time.Now().Add(lead).Round(0), a.config.Speed
+	setting.Wall, setting.Speed = time.Now(), a.config.Speed
 	a.folder.Clock = setting
 	// The record comes first: no process may see a time that a resumed Accord
 	// would not know of.
 	err := a.folder.save()
 	a.mu.Unlock()
+	// A busy disk may have taken seconds over that, so the true start is chosen
+	// only now, and far enough ahead for every process to hear of it in time.
+	setting.Wall = time.Now().Add(100*time.Millisecond + time.Duration(len(a.processes))*time.Millisecond).Round(0)
 	if err == nil {
 		err = setting.Save(a.folder.path(clocksDir, trueClockFile))
 	}
@@ -274,10 +275,11 @@ func (a *Accord) Crashes() []Crash {
 func (a *Accord) noteCrash(crash Crash) {
 	a.mu.Lock()
 	a.crashes = append(a.crashes[max(0, len(a.crashes)+1-maxCrashes):], crash)
-	a.abortStart(crash)
-	started := a.folder.Founded
+	abortStart := a.abortStart
 	a.mu.Unlock()
-	if started && a.config.OnCrash != nil {
+	if abortStart != nil {
+		abortStart(crash)
+	} else if a.config.OnCrash != nil {
 		a.config.OnCrash(crash)
 	}
 }
