@@ -33,7 +33,7 @@ func enoughHappened(e *evidence, f *Finding) {
 				answered++
 			}
 		}
-		if e.wasDue(s) && e.deliverable(s) {
+		if e.wasDue(s) && e.deliverable(s) && !e.fell(s) {
 			due++
 			if s.ran != nil {
 				ran++
@@ -71,6 +71,13 @@ func (e *evidence) withdrawn(s *story) bool {
 		return false
 	}
 	return s.last.State == record.Cancelled || !s.last.State.Ended() && s.cancelSent != never || e.doomed(s)
+}
+
+// fell reports whether a grant ended for want of quota, in an hour with deeds
+// that a revocation may not have honoured.
+func (e *evidence) fell(s *story) bool {
+	shaken, _ := e.ground(s.last.Grant)
+	return shaken && slices.Contains([]string{"quota_fell", "not_holder", "stale_epoch", "over_budget"}, s.last.Reason)
 }
 
 // deliverable reports whether a grant had an undisturbed contact, and a
