@@ -153,7 +153,7 @@ func (w *world) skew(length time.Duration) {
 	if w.now <= w.skewedTo {
 		return
 	}
-	const mostS = 1200
+	mostS := pick[int64](w, 120, 3000, 3000)
 	f, byS := record.Fault{Do: record.Skew}, w.number(-mostS, mostS)
 	var p *process
 	switch w.random.IntN(3) {

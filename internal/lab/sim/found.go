@@ -9,6 +9,9 @@ import (
 	"accord.example/boreal/internal/onboard"
 )
 
+// ampleBitS is an uplink that has room for all that a run can send.
+const ampleBitS = 32_000
+
 // found draws a charter, and starts all that it names. The fleet is tiny so that
 // everyone's orders, deeds and faults meet on the same few satellites.
 func (w *world) found() {
@@ -20,7 +23,7 @@ func (w *world) found() {
 	c, err := charter.Draft(size)
 	must(err)
 	c.HorizonS = pick[int64](w, 3, 3, 4, 4, 8) * escrow.HourS
-	c.UplinkBitS = pick[int64](w, 32_000, 32_000, 2_000, 600)
+	c.UplinkBitS = pick[int64](w, ampleBitS, ampleBitS, 2_000, 600)
 
 	keys := new(charter.Keyring)
 	for i := range c.Nations {

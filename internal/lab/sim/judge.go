@@ -26,15 +26,17 @@ func (w *world) atRest() bool {
 // look inside it, and asks the auditor for the rest.
 func (w *world) judge() {
 	w.record.Run.Ended, w.record.Run.Read = w.now, w.now
+	for _, n := range w.nations {
+		for _, c := range n.contacts {
+			w.record.Contacts = append(w.record.Contacts, record.Contact{Station: c.Station, Satellite: c.Satellite, Start: c.Start, End: c.End})
+		}
+	}
 	digest := sha256.New()
 	for _, n := range w.nations {
 		n.compareWithTwin()
 		n.readOrders()
 		n.readDeeds()
 		n.readMirrors()
-		for _, c := range n.contacts {
-			w.record.Contacts = append(w.record.Contacts, record.Contact{Station: c.Station, Satellite: c.Satellite, Start: c.Start, End: c.End})
-		}
 		if why := n.ledger.Halted(); why != "" {
 			w.fail("honest_is_believed", "nation %d has halted: %s", n.index, why)
 		}
@@ -59,6 +61,7 @@ func (n *nation) readOrders() {
 	for o := range n.archive().Orders(ledger.Listing{}) {
 		n.record.Orders = append(n.record.Orders, *n.orderOf(o))
 		n.Tally[strings.TrimSpace("orders "+o.State.Word()+" "+o.Reason.Word())]++
+		n.checkDelivered(o)
 		if o.Borrowed && o.State == msg.State_EXECUTED {
 			n.Tally["orders executed on borrowed quota"]++
 		}

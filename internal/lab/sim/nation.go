@@ -46,7 +46,6 @@ type nation struct {
 	atNextWork func() // a crash that waits for a batch with more than a tick in it
 
 	rulingsSeen map[uint64]bool
-	spareSerial []uint64 // of refused orders, which no true command bears
 }
 
 type proposal struct {

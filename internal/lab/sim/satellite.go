@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"maps"
+	"math"
 	"slices"
 
 	"accord.example/boreal/internal/escrow"
@@ -21,8 +22,8 @@ type satellite struct {
 	disk     onboard.Disk
 	boot     uint64
 	computer *onboard.Computer
-	resumed  map[int]uint32 // by nation: the mandate under which safe mode ended
 
+	loaded      map[loading]bool
 	knownAtBoot [][]*escrow.Ruling // by nation
 
 	// All that ever went over the air, for stations to replay.
@@ -30,8 +31,14 @@ type satellite struct {
 	reports  []onboard.Report
 }
 
+type loading struct {
+	boot   uint64
+	nation int
+	serial uint64
+}
+
 func (w *world) launch(config onboard.Config) *satellite {
-	s := &satellite{process: process{world: w, index: config.Satellite}, config: config, disk: onboard.Disk{}}
+	s := &satellite{process: process{world: w, index: config.Satellite}, config: config, disk: onboard.Disk{}, loaded: map[loading]bool{}}
 	s.start(onboard.Launch)
 	w.every(beat, s.whileUp(func() { s.carryOut(s.computer.Advance(s.moment())) }))
 	return s
@@ -40,7 +47,7 @@ func (w *world) launch(config onboard.Config) *satellite {
 func (s *satellite) start(boot uint64) {
 	computer, out, err := onboard.Boot(s.config, boot, s.clock(), maps.Clone(s.disk))
 	must(err)
-	s.down, s.boot, s.computer, s.resumed = false, boot, computer, map[int]uint32{}
+	s.down, s.boot, s.computer = false, boot, computer
 	s.knownAtBoot = nil
 	for _, n := range s.nations {
 		s.knownAtBoot = append(s.knownAtBoot, n.twin.Mandates().Rulings(s.index))
@@ -68,8 +75,10 @@ func (s *satellite) carryOut(out onboard.Output) []onboard.Report {
 	for _, entry := range out.Log {
 		entry.WallMs = s.record.Run.BeganUnixMs + s.now.Milliseconds()
 		s.record.SatelliteLog = append(s.record.SatelliteLog, entry)
-		if entry.Event == onboard.OwnerResumed {
-			s.resumed[entry.Nation] = entry.Mandate
+		switch entry.Event {
+		case onboard.Loaded:
+			s.loaded[loading{s.boot, entry.Nation, entry.Command.Order}] = true
+		case onboard.OwnerResumed:
 			s.checkRulingsAreBack(entry.Nation)
 		}
 		if s.story != nil {
@@ -95,27 +104,30 @@ func (s *satellite) checkRulingsAreBack(nation int) {
 
 // tryStaleCommand has one party to a deed that has just come on board command
 // some of its seconds at the epoch before. No sound ledger would, so nothing else
-// tries the fence.
+// tries the fence. It goes to a copy of the satellite, since the true owner would
+// take the receipt for a sign that its key is stolen.
 func (s *satellite) tryStaleCommand(applied onboard.Entry) {
 	n, seconds := s.nations[pick(s.world, applied.Nation, applied.Deed.Receiver)], pick(s.world, applied.Deed.Time...)
 	mandate, _ := n.twin.Mandates().Current(n.index, s.index)
-	// In safe mode the segment would count as its owner's, without its certificates.
-	if len(n.spareSerial) == 0 || s.boot != onboard.Launch && s.resumed[n.index] != mandate {
-		return
-	}
 	key, err := n.twin.Mandates().Key(n.index, s.index, mandate)
 	must(err)
 	// A giver's new mandate may have disowned the deed.
 	if n.keys[string(key)] == nil || n.index == applied.Nation && mandate != applied.Mandate {
 		return
 	}
-	command := &msg.Command{
-		Order: n.spareSerial[0], Mandate: mandate, Start: seconds.Start, DurationS: seconds.LengthS,
-		Epochs: []*msg.Stretch{{LengthS: seconds.LengthS, Epoch: seconds.Epoch - 1}},
+	segment := s.accord.Sign(n.keys[string(key)], &msg.Segment{
+		Nation: int32(n.index), Mandate: mandate, Satellite: int32(s.index), Commands: []*msg.Command{{
+			Order: math.MaxUint32, Mandate: mandate, Start: seconds.Start, DurationS: seconds.LengthS,
+			Epochs: []*msg.Stretch{{LengthS: seconds.LengthS, Epoch: seconds.Epoch - 1}},
+		}},
+	})
+	double, _, err := onboard.Boot(s.config, onboard.Launch, s.clock(), maps.Clone(s.disk))
+	must(err)
+	for _, entry := range double.Receive(s.moment(), segment).Log {
+		if entry.Event == onboard.Loaded {
+			s.fail("stale_never_runs", "at %v satellite %d took nation %d's command for %+v at the epoch before", s.now, s.index, n.index, seconds)
+		} else if entry.Reason == msg.Reason_STALE_EPOCH.Word() {
+			s.Tally["stale commands refused"]++
+		}
 	}
-	n.spareSerial = n.spareSerial[1:]
-	s.Tally["stale commands tried"]++
-	s.receive(s.accord.Sign(n.keys[string(key)], &msg.Segment{
-		Nation: int32(n.index), Mandate: mandate, Satellite: int32(s.index), Boot: s.boot, Written: n.twin.Now(), Commands: []*msg.Command{command},
-	}))
 }

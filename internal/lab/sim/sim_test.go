@@ -8,6 +8,8 @@ import (
 	"testing"
 )
 
+const newSeeds = 300
+
 func long() bool { return os.Getenv("BOREAL_LONG") == "1" }
 
 func play(t *testing.T, first uint64, count int) (tally map[string]int) {
@@ -30,10 +32,10 @@ func TestNewSeeds(t *testing.T) {
 	if !long() {
 		t.Skip("it takes minutes; set BOREAL_LONG=1")
 	}
-	tally := play(t, uint64(rand.Uint32()), 300)
+	tally := play(t, uint64(rand.Uint32()), newSeeds)
 	for _, what := range []string{
 		"orders executed on borrowed quota", "orders cancelled", "orders expired no_record", "orders expired revoked",
-		"orders expired not_holder", "deeds fallen", "deeds void", "stale commands tried", "segments cut short", "chunks relayed",
+		"orders expired not_holder", "deeds fallen", "deeds void", "stale commands refused", "segments cut short", "chunks relayed",
 		"batches lost before commit", "answers lost after commit", "satellites back with an old disk", "stations back with an empty disk",
 	} {
 		if tally[what] == 0 {

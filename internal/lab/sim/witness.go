@@ -14,8 +14,8 @@ func (n *nation) witness(outcome *ledger.Outcome) {
 		n.fail("honest_is_believed", "nation %d blames nation %d: %v", n.index, incident.Nation, incident.Err)
 	}
 	for _, o := range outcome.Changed {
-		if o.State == msg.State_REFUSED {
-			n.spareSerial = append(n.spareSerial, o.Serial)
+		if o.State == msg.State_ON_BOARD {
+			n.checkBootsWord(o.Serial)
 		}
 		if n.story != nil {
 			n.tell("nation %d: order %d (%s) is %s %s #%d, satellite %d, t=%d+%d", n.index, o.Serial, o.Request.Id,
@@ -37,6 +37,17 @@ func (n *nation) witness(outcome *ledger.Outcome) {
 				n.rulingsSeen[ruling.ID] = true
 				n.noteRuling(ruling)
 			}
+		}
+	}
+}
+
+// checkBootsWord wants an order that is called on board to have been loaded by the
+// boot that its ledger is now talking to.
+func (n *nation) checkBootsWord(serial uint64) {
+	if o := n.archive().Order(serial); o != nil && o.State == msg.State_ON_BOARD { // its batch may have changed it again
+		boot := n.ledger.Draft(int(o.Satellite), ledger.Contact{End: escrow.HourS}).Segment.Boot
+		if !n.satellites[o.Satellite].loaded[loading{boot, n.index, serial}] {
+			n.fail("on_board_is_true", "at %v nation %d calls order %d on board, but boot %d never loaded it", n.now, n.index, serial, boot)
 		}
 	}
 }

@@ -1,0 +1,44 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"accord.example/boreal/internal/lab/record"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/msg"
+)
+
+// checkDelivered wants a reason for a grant that never got to run. No promise
+// forbids expiring every order, so without this a stuck uplink would pass. One
+// quiet contact must be enough, even to end safe mode.
+func (n *nation) checkDelivered(o *ledger.Order) {
+	sealed := slices.IndexFunc(o.History, func(e *ledger.Event) bool { return e.State == msg.State_SEALED })
+	if sealed < 0 || o.Reason != msg.Reason_MISSED && o.Reason != msg.Reason_NO_RECORD || n.charter.UplinkBitS < ampleBitS ||
+		len(n.record.Votes) > 0 { // a revoked nation doesn't count towards ending safe mode
+		return
+	}
+	const margin = 4 * time.Second
+	run, satellite := &n.record.Run, int(o.Satellite)
+	ended := run.Wall(o.History[len(o.History)-1].At)
+	for _, c := range n.record.Contacts {
+		from, to := run.Wall(c.Start-n.charter.CutoffS)-margin, run.Wall(c.End)
+		if c.Satellite != satellite || c.End > o.Start || from < run.Wall(o.History[sealed].At) {
+			continue
+		}
+		disturbs := func(f record.Fault) bool {
+			switch {
+			case f.To < from:
+				return false
+			case slices.Contains(f.Satellites, satellite), f.Do == record.Skew && slices.Contains(f.Nations, n.index):
+				return f.From <= max(ended, to) || f.Do == record.Skew
+			}
+			return f.From <= to && (len(f.Nations) > 0 || slices.Contains(f.Stations, c.Station))
+		}
+		if !slices.ContainsFunc(n.record.Faults, disturbs) {
+			n.fail("grants_run", "order %d of nation %d expired as %s, though nothing disturbed its contact over station %d at t=%d",
+				o.Serial, n.index, o.Reason.Word(), c.Station, c.Start-run.Began)
+			return
+		}
+	}
+}

@@ -1,0 +1,143 @@
+package sim
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// A bug is a change to a file of the real rules, and the checks of which one must
+// find it. It exists only in a build of its own, through the compiler's overlay.
+type bug struct {
+	name, file, old, new string
+	foundBy              []string
+}
+
+var bugs = []bug{{
+	name: "refund on timeout", file: "ledger/tick.go",
+	old: "l.book.Forget(oldest)",
+	new: `book := escrow.NewBook(l.charter, l.mandates)
+		book.KeepFor(l.self)
+		for _, slot := range l.book.Slots() {
+			for _, d := range l.book.Deeds(slot.Satellite, slot.Hour) {
+				if d.ID.Giver != l.self || !l.InTransit(d) {
+					book.Add(d)
+				}
+			}
+			l.lanes[slot.Satellite].forgetFree(slot.Hour)
+		}
+		l.book = book
+		l.book.Forget(oldest)`,
+	foundBy: []string{"quota_is_conserved", "no_overlap", "transfers_are_whole"},
+}, {
+	name: "no epoch check", file: "escrow/book.go",
+	old: "if t.Epoch > stretch.Epoch {", new: "if false {",
+	foundBy: []string{"stale_never_runs"},
+}, {
+	name: "answer before commit", file: "ledger/ledger.go",
+	old: "l.store, l.outcome = s, outcome",
+	// Each batch reaches the disk only when the next one comes.
+	new: `if ahead, ok := unsaved.Load(l); ok {
+			*s.(*store.Memory) = *ahead.(*store.Memory)
+		}
+		s = s.(*store.Memory).Clone()
+		unsaved.Store(l, s)
+		l.store, l.outcome = s, outcome`,
+	foundBy: []string{"saved_orders_survive"},
+}, {
+	name: "expire a sealed order locally", file: "ledger/tick.go",
+	old: "work -= l.retire(ln, work)",
+	new: `for _, serial := range ln.serials(escrow.Run{End: l.Now() - 600}, tickOrders, booking.unconfirmed) {
+			o := l.order(serial)
+			o.Reason = msg.Reason_NO_PASS
+			l.move(o, msg.State_EXPIRED, new(Event))
+		}
+		work -= l.retire(ln, work)`,
+	foundBy: []string{"endings_are_true"},
+}, {
+	name: "credit twice", file: "ledger/deeds.go",
+	old: "applied, err := l.book.Add(d)",
+	new: `applied, err := l.book.Add(d)
+		if again := *d; d.Receiver == l.self && d.ID.Number%5 == 0 {
+			again.ID.Mandate, again.After, again.Time = 99, escrow.DeedID{}, nil
+			l.book.Add(&again)
+		}`,
+	foundBy: []string{"quota_is_conserved", "within_quota", "transfers_are_whole"},
+}, {
+	name: "no safe mode", file: "onboard/command.go",
+	old: "c.boot != Launch && o.Start <= max(c.bootedAt, sender.firstWritten)", new: "false",
+	foundBy: []string{"endings_are_true", "runs_once"},
+}, {
+	name: "nothing is sent again after a boot", file: "ledger/receipts.go",
+	old: "return b.state == msg.State_ON_BOARD }", new: "return false }",
+	foundBy: []string{"grants_run"},
+}, {
+	name: "an old boot is believed", file: "ledger/receipts.go",
+	old: "if current || receipt.State == msg.State_EXECUTED {", new: "if true {",
+	foundBy: []string{"on_board_is_true"},
+}, {
+	name: "a restart forgets the lane's count", file: "ledger/ledger.go",
+	old: "l.touchAll()", new: "l.lanes[0].LastNumber = 0; l.touchAll()",
+	foundBy: []string{"replicas_agree"},
+}}
+
+func TestPlantedBugsAreFound(t *testing.T) {
+	if !long() {
+		t.Skip("each bug needs a build of its own; set BOREAL_LONG=1")
+	}
+	for _, b := range bugs {
+		t.Run(b.name, func(t *testing.T) {
+			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", b.plant(t), "-vet=off", "-count=1",
+				"-run", "^TestHunt$", "-args", "-hunt", strings.Join(b.foundBy, ",")).CombinedOutput()
+			found := regexp.MustCompile(`found by seed \d+: \w+`).Find(output)
+			if found == nil {
+				t.Fatalf("none of %v found it:\n%s", b.foundBy, output)
+			}
+			t.Logf("%s", found)
+		})
+	}
+}
+
+// plant writes the changed file, and returns the path of its overlay.
+func (b bug) plant(t *testing.T) string {
+	original, err := filepath.Abs(filepath.Join("..", "..", b.file))
+	must(err)
+	source, err := os.ReadFile(original)
+	must(err)
+	if strings.Count(string(source), b.old) != 1 {
+		t.Fatalf("%s no longer has %q just once; plant the bug anew", b.file, b.old)
+	}
+	text := strings.Replace(string(source), b.old, b.new, 1)
+	if strings.Contains(b.new, "unsaved.") {
+		text = strings.Replace(text, "import (", `import ("sync"`, 1) + "var unsaved sync.Map\n"
+	}
+	changed, overlay := filepath.Join(t.TempDir(), "changed.go"), filepath.Join(t.TempDir(), "overlay.json")
+	replace, err := json.Marshal(map[string]any{"Replace": map[string]string{original: changed}})
+	must(err)
+	must(os.WriteFile(changed, []byte(text), 0o600))
+	must(os.WriteFile(overlay, replace, 0o600))
+	return overlay
+}
+
+var hunt = flag.String("hunt", "", "run seeds until one of these checks, joined by commas, fails")
+
+// TestHunt is the half of TestPlantedBugsAreFound that runs with the bug in it.
+// It has as many seeds as TestNewSeeds.
+func TestHunt(t *testing.T) {
+	if *hunt == "" {
+		t.Skip("TestPlantedBugsAreFound runs it")
+	}
+	for result := range RunMany(t.Context(), 1, newSeeds) {
+		for _, f := range result.Failures {
+			if slices.Contains(strings.Split(*hunt, ","), f.Check) {
+				t.Fatalf("found by seed %d: %s: %s", result.Seed, f.Check, f.What)
+			}
+		}
+	}
+}
