@@ -53,6 +53,7 @@ type Deed struct {
 	Budget    charter.Budget
 	After     DeedID
 	FundedBy  []DeedID
+	Loan      bool
 	Signed    *msg.Signed
 	// Standing is set by the Book that holds the deed.
 	Standing Standing
@@ -114,7 +115,7 @@ func (b *Book) parse(r *msg.Deed, signed *msg.Signed) (*Deed, error) {
 	}
 	d := &Deed{
 		ID: deedID(r.Id), Receiver: int(r.Receiver), Satellite: int(r.Satellite), Hour: r.Hour,
-		Budget: charter.Budget{EnergyJ: r.EnergyJ, StorageMB: r.StorageMb}, After: deedID(r.After), Signed: signed,
+		Budget: charter.Budget{EnergyJ: r.EnergyJ, StorageMB: r.StorageMb}, After: deedID(r.After), Loan: r.Loan, Signed: signed,
 	}
 	if !Covers(d.Budget, charter.Budget{}) || !Covers(b.charter.Satellites[d.Satellite].Budget, d.Budget) {
 		return malformed("its amounts are negative, or more than the satellite has")

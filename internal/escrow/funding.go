@@ -20,9 +20,18 @@ func (b Bundle) Empty() bool { return len(b.Time) == 0 && b.Budget == charter.Bu
 // Draft writes the deed that gives a bundle away, unsigned and not yet added.
 // The giver must hold the bundle on top of what its orders have claimed.
 func (b *Book) Draft(id DeedID, receiver int, slot Slot, gift Bundle, claimed charter.Budget) (*Deed, error) {
+	return b.draft(id, receiver, slot, gift, claimed, false)
+}
+
+// DraftLoan is Draft for a deed that asks to have back what is not used.
+func (b *Book) DraftLoan(id DeedID, receiver int, slot Slot, gift Bundle, claimed charter.Budget) (*Deed, error) {
+	return b.draft(id, receiver, slot, gift, claimed, true)
+}
+
+func (b *Book) draft(id DeedID, receiver int, slot Slot, gift Bundle, claimed charter.Budget, loan bool) (*Deed, error) {
 	record := &msg.Deed{
 		Id: id.record(), Receiver: int32(receiver), Satellite: int32(slot.Satellite), Hour: slot.Hour,
-		EnergyJ: gift.Budget.EnergyJ, StorageMb: gift.Budget.StorageMB,
+		EnergyJ: gift.Budget.EnergyJ, StorageMb: gift.Budget.StorageMB, Loan: loan,
 	}
 	for _, run := range gift.Time {
 		for t := range b.Tenures(slot.Satellite, run) {

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/store"
@@ -18,13 +19,19 @@ const (
 )
 
 // DefaultPolicy is a new nation's.
-func DefaultPolicy() *Policy { return &Policy{ReservePercent: 2, RetentionS: 30 * dayS} }
+func DefaultPolicy() *Policy { return &Policy{ReservePercent: 4, RetentionS: 30 * dayS} }
 
 // Policy returns what the administrators have set. It is replaced, never changed.
 func (l *Ledger) Policy() *Policy { return l.totals.Policy }
 
 // Terms returns on what terms a nation lends, as it last published them.
 func (l *Ledger) Terms(nation int) *msg.Terms { return l.terms[nation] }
+
+// Reserve is the energy and storage that a nation keeps free in each hour.
+func (l *Ledger) Reserve(satellite, nation int) charter.Budget {
+	share, percent := l.charter.Share(satellite, nation), l.terms[nation].ReservePercent
+	return charter.Budget{EnergyJ: share.EnergyJ * percent / 100, StorageMB: share.StorageMB * percent / 100}
+}
 
 func (p *Policy) terms() *msg.Terms {
 	return &msg.Terms{ReservePercent: p.ReservePercent, RefusedPartners: p.RefusedPartners, RefusedSatellites: p.RefusedSatellites}

@@ -99,7 +99,11 @@ func (l *Ledger) give(g *Give, by string) (*escrow.Deed, error) {
 	}
 
 	id := escrow.DeedID{Giver: l.self, Mandate: mandate, Number: l.totals.LastDeed[l.self] + 1}
-	d, err := l.book.Draft(id, int(g.Receiver), slot, gift, ln.used(slot.Hour))
+	draft := l.book.Draft
+	if g.Id == "" {
+		draft = l.book.DraftLoan
+	}
+	d, err := draft(id, int(g.Receiver), slot, gift, ln.used(slot.Hour))
 	if err == nil {
 		_, err = l.book.Add(d)
 	}
@@ -161,6 +165,10 @@ func (l *Ledger) spare(g *Give) (gift escrow.Bundle, whole bool) {
 		run.Start = run.End - min(run.Len(), lackingS)
 		gift.Time.Add(run)
 		lackingS -= run.Len()
+	}
+	// Two asks that were answered at once must not each leave just the reserve.
+	if g.Id == "" && !g.Back {
+		free.Budget = escrow.NotNegative(escrow.Minus(free.Budget, l.Reserve(int(g.Satellite), l.self)))
 	}
 	asked := charter.Budget{EnergyJ: g.EnergyJ, StorageMB: g.StorageMb}
 	gift.Budget = escrow.Least(asked, free.Budget)

@@ -78,6 +78,7 @@ type Ledger struct {
 
 // An Outcome is what a batch did.
 type Outcome struct {
+	Now     int64
 	Results []Result // one for each command
 	Changed []*Order
 	Demand  []Demand
@@ -138,6 +139,7 @@ func (l *Ledger) Apply(s store.Store, batch *Batch) *Outcome {
 	l.totals.Batches++
 	l.timed = batch.Now != 0
 	l.advance(batch.Now)
+	outcome.Now = l.Now()
 	for i, command := range batch.Commands {
 		outcome.Results[i] = l.do(command)
 	}

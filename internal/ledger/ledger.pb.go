@@ -1354,7 +1354,8 @@ func (x *Hear) GetChunk() *msg.Chunk {
 }
 
 // Give debits unclaimed quota. With an id it is a person's gift, made whole or
-// not at all, and once. Without, it gives as much of this as is still free.
+// not at all, and once. Without, it gives as much of this as is still free,
+// as a loan.
 type Give struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1365,6 +1366,7 @@ type Give struct {
 	Seconds       int64                  `protobuf:"varint,6,opt,name=seconds,proto3" json:"seconds,omitempty"` // this many more, wherever the ledger can best spare them
 	EnergyJ       int64                  `protobuf:"varint,7,opt,name=energy_j,json=energyJ,proto3" json:"energy_j,omitempty"`
 	StorageMb     int64                  `protobuf:"varint,8,opt,name=storage_mb,json=storageMb,proto3" json:"storage_mb,omitempty"`
+	Back          bool                   `protobuf:"varint,9,opt,name=back,proto3" json:"back,omitempty"` // it returns a loan, which may take the nation below its reserve
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1453,6 +1455,13 @@ func (x *Give) GetStorageMb() int64 {
 		return x.StorageMb
 	}
 	return 0
+}
+
+func (x *Give) GetBack() bool {
+	if x != nil {
+		return x.Back
+	}
+	return false
 }
 
 // Publish brings the signatures of deeds whose debits are committed.
@@ -2227,7 +2236,7 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\x04pass\x18\x02 \x01(\v2\x13.boreal.ledger.PassR\x04pass\"C\n" +
 	"\x04Hear\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12#\n" +
-	"\x05chunk\x18\x02 \x01(\v2\r.boreal.ChunkR\x05chunk\"\xda\x01\n" +
+	"\x05chunk\x18\x02 \x01(\v2\r.boreal.ChunkR\x05chunk\"\xee\x01\n" +
 	"\x04Give\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\breceiver\x18\x02 \x01(\x05R\breceiver\x12\x1c\n" +
@@ -2237,7 +2246,8 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\aseconds\x18\x06 \x01(\x03R\aseconds\x12\x19\n" +
 	"\benergy_j\x18\a \x01(\x03R\aenergyJ\x12\x1d\n" +
 	"\n" +
-	"storage_mb\x18\b \x01(\x03R\tstorageMb\"C\n" +
+	"storage_mb\x18\b \x01(\x03R\tstorageMb\x12\x12\n" +
+	"\x04back\x18\t \x01(\bR\x04back\"C\n" +
 	"\aPublish\x128\n" +
 	"\n" +
 	"signatures\x18\x01 \x03(\v2\x18.boreal.ledger.SignatureR\n" +

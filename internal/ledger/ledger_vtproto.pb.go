@@ -1226,6 +1226,16 @@ func (m *Give) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Back {
+		i--
+		if m.Back {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.StorageMb != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StorageMb))
 		i--
@@ -2462,6 +2472,9 @@ func (m *Give) SizeVT() (n int) {
 	}
 	if m.StorageMb != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StorageMb))
+	}
+	if m.Back {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5644,6 +5657,26 @@ func (m *Give) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Back", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Back = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -19,25 +19,35 @@ const MaxWants = 256
 // who can lend, and never twice for the same quota.
 type Round struct {
 	view  View
+	ahead bool // its orders are only expected
 	pools map[escrow.Slot]*pool
 	wants map[int]map[escrow.Slot]*escrow.Bundle // by lender
+
+	// helped counts the orders that need a lender, and borrowing says whether the
+	// one in hand does.
+	helped    int
+	borrowing bool
 }
 
 // A pool is what is still to be had of one slot, by nation.
 type pool struct {
 	budgets []charter.Budget
-	times   []escrow.Runs // nil until someone needs them
-	all     escrow.Runs   // their union
+	// Seconds cost more to work out, and partners' are seldom needed.
+	times  []escrow.Runs
+	pooled bool        // whether times has the partners' yet
+	all    escrow.Runs // the union of times, once it has
 }
 
 // NewRound starts a round. The view must not change until it is over.
-func NewRound(v View) *Round {
-	return &Round{view: v, pools: map[escrow.Slot]*pool{}, wants: map[int]map[escrow.Slot]*escrow.Bundle{}}
-}
+func NewRound(v View) *Round { return &Round{view: v} }
 
 // Add finds lenders for one order, in the first of its shortfalls that can be
 // made up. It reports false if nobody reachable could help.
 func (r *Round) Add(shortfalls []ledger.Demand) bool {
+	if r.pools == nil {
+		r.pools, r.wants = map[escrow.Slot]*pool{}, map[int]map[escrow.Slot]*escrow.Bundle{}
+	}
+	r.borrowing = false
 	for _, d := range shortfalls {
 		for hour := d.Range.Start / escrow.HourS; hour*escrow.HourS+d.DurationS <= d.Range.End; hour++ {
 			slot := escrow.Slot{Satellite: d.Satellite, Hour: hour}
@@ -72,8 +82,18 @@ func (r *Round) Asks() map[int]*msg.Ask {
 	return asks
 }
 
-func (r *Round) willing(nation, satellite int) bool {
-	return r.view.Reachable(nation) && r.view.lends(nation, r.view.Ledger.Nation(), satellite)
+// willing reports whether a partner is worth asking. One that is borrowing itself,
+// or has said that it has no more, is troubled only for an order that waits, and
+// the latter only to have back what we lent.
+func (r *Round) willing(partner int, slot escrow.Slot) bool {
+	v, self := r.view, r.view.Ledger.Nation()
+	switch {
+	case !v.lends(partner, self, slot.Satellite) || !v.Reachable(partner):
+		return false
+	case v.Memory.isSpent(v.Ledger.Now(), partner, slot):
+		return !r.ahead && v.hasLent(self, slot)
+	}
+	return !r.ahead || !v.hasBorrowed(partner, slot)
 }
 
 func (r *Round) pool(slot escrow.Slot) *pool {
@@ -84,7 +104,7 @@ func (r *Round) pool(slot escrow.Slot) *pool {
 	for nation := range p.budgets {
 		if nation == r.view.Ledger.Nation() {
 			p.budgets[nation] = r.view.freeBudget(nation, slot)
-		} else if r.willing(nation, slot.Satellite) {
+		} else if r.willing(nation, slot) {
 			p.budgets[nation] = r.view.spareBudget(nation, slot)
 		}
 	}
@@ -99,38 +119,54 @@ func (p *pool) budget() (total charter.Budget) {
 	return total
 }
 
-// timed returns a slot's pool with its seconds worked out.
-func (r *Round) timed(slot escrow.Slot) *pool {
-	p := r.pool(slot)
-	if p.times != nil {
-		return p
+// own returns the nation's own free seconds of a slot.
+func (r *Round) own(slot escrow.Slot) *escrow.Runs {
+	p, self := r.pool(slot), r.view.Ledger.Nation()
+	if p.times == nil {
+		p.times = make([]escrow.Runs, len(p.budgets))
+		p.times[self] = r.view.freeTime(self, slot)
 	}
-	p.times = make([]escrow.Runs, len(p.budgets))
-	for nation := range p.times {
-		if nation == r.view.Ledger.Nation() {
-			p.times[nation] = r.view.freeTime(nation, slot)
-		} else if r.willing(nation, slot.Satellite) {
-			p.times[nation] = r.view.spareTime(nation, slot)
-		}
-		for _, run := range p.times[nation] {
-			p.all.Add(run)
+	return &p.times[self]
+}
+
+// anyones returns all the seconds of a slot that are to be had.
+func (r *Round) anyones(slot escrow.Slot) escrow.Runs {
+	own, p := r.own(slot), r.pool(slot)
+	if !p.pooled {
+		p.pooled, p.all = true, slices.Clone(*own)
+		for nation := range p.times {
+			if r.willing(nation, slot) {
+				p.times[nation] = r.view.spareTime(nation, slot)
+				for _, run := range p.times[nation] {
+					p.all.Add(run)
+				}
+			}
 		}
 	}
-	return p
+	return p.all
 }
 
 // window finds seconds for an order that starts in a slot: the nation's own if
 // they will do, and otherwise anyone's.
 func (r *Round) window(slot escrow.Slot, d ledger.Demand) (escrow.Run, bool) {
-	p, hour := r.timed(slot), escrow.Hour(slot.Hour)
-	for _, run := range slices.Concat(p.times[r.view.Ledger.Nation()], p.all) {
-		if run.End == hour.End && d.Range.End > hour.End && run.Clip(d.Range).Len() < d.DurationS {
-			if next := r.timed(escrow.Slot{Satellite: slot.Satellite, Hour: slot.Hour + 1}).all; len(next) > 0 && next[0].Start == hour.End {
+	fit := func(run escrow.Run) (escrow.Run, bool) {
+		run = run.Clip(d.Range)
+		return escrow.Run{Start: run.Start, End: run.Start + d.DurationS}, run.Len() >= d.DurationS
+	}
+	for _, run := range *r.own(slot) {
+		if window, ok := fit(run); ok {
+			return window, true
+		}
+	}
+	hour := escrow.Hour(slot.Hour)
+	for _, run := range r.anyones(slot) {
+		if _, ok := fit(run); !ok && run.End == hour.End && d.Range.End > hour.End {
+			if next := r.anyones(escrow.Slot{Satellite: slot.Satellite, Hour: slot.Hour + 1}); len(next) > 0 && next[0].Start == hour.End {
 				run.End = next[0].End
 			}
 		}
-		if run = run.Clip(d.Range); run.Len() >= d.DurationS {
-			return escrow.Run{Start: run.Start, End: run.Start + d.DurationS}, true
+		if window, ok := fit(run); ok {
+			return window, true
 		}
 	}
 	return escrow.Run{}, false
@@ -140,7 +176,7 @@ func (r *Round) takeTime(slot escrow.Slot, window escrow.Run) {
 	if window = window.Clip(escrow.Hour(slot.Hour)); window.Len() == 0 {
 		return
 	}
-	p := r.timed(slot)
+	p := r.pool(slot)
 	p.all.Remove(window)
 	for nation := range p.times {
 		if nation != r.view.Ledger.Nation() {
@@ -181,6 +217,9 @@ func (p *pool) richest(need charter.Budget) (richest int) {
 }
 
 func (r *Round) want(lender int, slot escrow.Slot) *escrow.Bundle {
+	if !r.borrowing {
+		r.borrowing, r.helped = true, r.helped+1
+	}
 	if r.wants[lender] == nil {
 		r.wants[lender] = map[escrow.Slot]*escrow.Bundle{}
 	}

@@ -7,42 +7,111 @@ import (
 	"accord.example/boreal/internal/msg"
 )
 
-// generosity is the part of its spare quota that a lender gives at the least.
-// The exact shortfall would bring the borrower back for its next order, and
-// everything would leave nothing for the next borrower.
-const generosity = 4
+const (
+	// keepS is for how long a lender keeps back what it expects to need itself.
+	keepS = 900
+	// A lender gives at least this part of its share, and this many seconds on
+	// either side of those asked for. The exact shortfall would bring the borrower
+	// back for its next order.
+	lotsPerShare = 4
+	marginS      = 60
+	// A loan goes back when no order could have used it for this long.
+	idleS = 1800
+)
 
-// Answer returns what to give for a partner's ask, which may be hostile.
-func (v View) Answer(borrower int, ask *msg.Ask) (gifts []*ledger.Give) {
+// Answer returns what to give for a partner's ask, which may be hostile, and the
+// indexes of the wants for which nothing more can then be spared.
+//
+// It is fair among borrowers because each asks only for its next half hour, and
+// because none can take what a lender expects to need, unless to have back what
+// it lent.
+func (v View) Answer(borrower int, ask *msg.Ask) (gifts []*ledger.Give, spent []int32) {
 	l := v.Ledger
 	self, c := l.Nation(), l.Charter()
-	for _, want := range ask.Wants[:min(len(ask.Wants), MaxWants)] {
-		slot := escrow.Slot{Satellite: int(want.Satellite), Hour: want.Hour}
+	for i, want := range ask.Wants[:min(len(ask.Wants), MaxWants)] {
+		slot := slotOf(want)
 		if slot.Satellite < 0 || slot.Satellite >= len(c.Satellites) || !v.lends(self, borrower, slot.Satellite) ||
 			slot.Hour < l.Now()/escrow.HourS || slot.Hour > (l.Now()+c.HorizonS)/escrow.HourS {
 			continue
 		}
-		var gift escrow.Bundle
-		if spare := v.spareBudget(self, slot); want.EnergyJ > 0 || want.StorageMb > 0 {
-			gift.Budget = escrow.Least(spare, charter.Budget{
-				EnergyJ:   max(want.EnergyJ, spare.EnergyJ/generosity),
-				StorageMB: max(want.StorageMb, spare.StorageMB/generosity),
-			})
-		}
-		spare := v.spareTime(self, slot)
-		for _, span := range want.Time[:min(len(want.Time), escrow.HourS)] {
-			for _, run := range spare.Within(escrow.Run{Start: span.GetStart(), End: span.GetEnd()}) {
-				gift.Time.Add(run)
+		gift := escrow.Bundle{Time: v.timeFor(slot, want.Time)}
+		if asked := escrow.NotNegative(charter.Budget{EnergyJ: want.EnergyJ, StorageMB: want.StorageMb}); asked != (charter.Budget{}) {
+			spare, share := v.spareBudget(self, slot), c.Share(slot.Satellite, self)
+			surplus := escrow.NotNegative(escrow.Minus(spare, v.ownNeed(slot)))
+			lot := charter.Budget{EnergyJ: share.EnergyJ / lotsPerShare, StorageMB: share.StorageMB / lotsPerShare}
+			gift.Budget = escrow.Least(surplus, most(asked, lot))
+			if !ask.Ahead && v.hasLent(borrower, slot) {
+				gift.Budget = most(gift.Budget, escrow.Least(spare, asked))
 			}
-		}
-		if len(gift.Time) > 0 {
-			later := spare.Within(escrow.Run{Start: gift.Time[0].Start, End: escrow.Hour(slot.Hour).End})
-			for _, run := range first(later, spare.Len()/generosity) {
-				gift.Time.Add(run)
+			if escrow.Covers(gift.Budget, surplus) {
+				spent = append(spent, int32(i))
 			}
 		}
 		if !gift.Empty() {
 			gifts = append(gifts, give(borrower, slot, gift))
+		}
+	}
+	return gifts, spent
+}
+
+// ownNeed is the budget of the nation's own expected orders that would try a slot first.
+func (v View) ownNeed(slot escrow.Slot) (need charter.Budget) {
+	for _, d := range v.Memory.expect(v.Ledger, slot.Satellite, keepS) {
+		if d.Range.Start/escrow.HourS == slot.Hour {
+			need = escrow.Plus(need, d.Budget)
+		}
+	}
+	return need
+}
+
+// timeFor returns the spare seconds among those asked for, and around them.
+func (v View) timeFor(slot escrow.Slot, asked []*msg.Span) (gift escrow.Runs) {
+	var wanted escrow.Runs
+	for _, span := range asked[:min(len(asked), escrow.HourS)] {
+		wanted.Add(escrow.Run{Start: span.GetStart(), End: span.GetEnd()}.Clip(escrow.Hour(slot.Hour)))
+	}
+	if len(wanted) == 0 {
+		return nil
+	}
+	for _, run := range v.spareTime(v.Ledger.Nation(), slot) {
+		if part := wanted.Within(run); len(part) > 0 {
+			gift.Add(run.Clip(escrow.Run{Start: part[0].Start - marginS, End: part[len(part)-1].End + marginS}))
+		}
+	}
+	return gift
+}
+
+// Returns gives back what is left of a slot's loans, once the nation has stopped
+// using it. A lender can then spend it again if it is cut off.
+func (v View) Returns(slot escrow.Slot) (gifts []*ledger.Give) {
+	l := v.Ledger
+	self := l.Nation()
+	if escrow.Hour(slot.Hour).End <= l.Earliest(slot.Satellite) || v.Memory.wanted(slot, l.Now()-idleS) {
+		return nil
+	}
+	owed := make([]escrow.Bundle, len(l.Charter().Nations))
+	for _, d := range l.Book().Deeds(slot.Satellite, slot.Hour) {
+		switch {
+		case !d.Loan || d.Standing != escrow.Honoured:
+		case d.ID.Giver == self:
+			owed[d.Receiver].Budget = escrow.Minus(owed[d.Receiver].Budget, d.Budget)
+		case d.Receiver == self:
+			owed[d.ID.Giver].Budget = escrow.Plus(owed[d.ID.Giver].Budget, d.Budget)
+			for _, t := range d.Time {
+				for block := range l.Charter().Deal(slot.Satellite, t.Start, t.End) {
+					owed[block.Nation].Time.Add(escrow.Run{Start: block.Start, End: block.End})
+				}
+			}
+		}
+	}
+	free := l.Free(slot.Satellite, slot.Hour)
+	for lender, debt := range owed {
+		gift := escrow.Bundle{Time: debt.Time.Intersect(free.Time), Budget: escrow.Least(escrow.NotNegative(debt.Budget), free.Budget)}
+		if !gift.Empty() && v.lends(self, lender, slot.Satellite) && v.Reachable(lender) {
+			free.Budget = escrow.Minus(free.Budget, gift.Budget)
+			back := give(lender, slot, gift)
+			back.Back = true
+			gifts = append(gifts, back)
 		}
 	}
 	return gifts
@@ -53,4 +122,12 @@ func give(receiver int, slot escrow.Slot, gift escrow.Bundle) *ledger.Give {
 		Receiver: int32(receiver), Satellite: int32(slot.Satellite), Hour: slot.Hour,
 		Time: spans(gift.Time), EnergyJ: gift.Budget.EnergyJ, StorageMb: gift.Budget.StorageMB,
 	}
+}
+
+func most(a, b charter.Budget) charter.Budget {
+	return charter.Budget{EnergyJ: max(a.EnergyJ, b.EnergyJ), StorageMB: max(a.StorageMB, b.StorageMB)}
+}
+
+func slotOf(want *msg.Want) escrow.Slot {
+	return escrow.Slot{Satellite: int(want.GetSatellite()), Hour: want.GetHour()}
 }

@@ -1,5 +1,10 @@
 // Package lending decides whom to ask for quota, and what to give when asked.
 //
+// Quota should be there before the order is, so a nation asks ahead for what its
+// forecast lacks (ahead.go). An order that is short all the same waits for one
+// round of asks, unless nobody could lend (ask.go). Lenders keep what they expect
+// to need, and have back what goes unused (give.go).
+//
 // Nothing here can break a promise: the ledger gives only what is free, whatever
 // this package says. A wrong guess costs a refusal or a wait. The package has no
 // clock, socket or goroutine.
@@ -19,6 +24,7 @@ import (
 type View struct {
 	Ledger *ledger.Ledger
 	Mirror *mirror.Mirror
+	Memory *Memory
 	// Reachable reports whether an ask would get to a partner.
 	Reachable func(nation int) bool
 }
@@ -30,6 +36,16 @@ func (v View) lends(lender, borrower, satellite int) bool {
 	terms := v.Ledger.Terms(lender)
 	return lender != borrower && mayGive && mayUse &&
 		!slices.Contains(terms.RefusedPartners, int32(borrower)) && !slices.Contains(terms.RefusedSatellites, int32(satellite))
+}
+
+// hasLent reports whether a nation holds less of a slot's budget than its share.
+func (v View) hasLent(nation int, slot escrow.Slot) bool {
+	return !escrow.Covers(v.Ledger.Book().Balance(slot.Satellite, slot.Hour, nation), v.Ledger.Charter().Share(slot.Satellite, nation))
+}
+
+// hasBorrowed reports whether it holds more.
+func (v View) hasBorrowed(nation int, slot escrow.Slot) bool {
+	return !escrow.Covers(v.Ledger.Charter().Share(slot.Satellite, nation), v.Ledger.Book().Balance(slot.Satellite, slot.Hour, nation))
 }
 
 // freeBudget is the energy and storage that a nation holds and has not claimed:
@@ -55,9 +71,7 @@ func (v View) freeTime(nation int, slot escrow.Slot) escrow.Runs {
 
 // spareBudget is what a nation has free above its reserve.
 func (v View) spareBudget(nation int, slot escrow.Slot) charter.Budget {
-	share, percent := v.Ledger.Charter().Share(slot.Satellite, nation), v.Ledger.Terms(nation).ReservePercent
-	reserve := charter.Budget{EnergyJ: share.EnergyJ * percent / 100, StorageMB: share.StorageMB * percent / 100}
-	return escrow.NotNegative(escrow.Minus(v.freeBudget(nation, slot), reserve))
+	return escrow.NotNegative(escrow.Minus(v.freeBudget(nation, slot), v.Ledger.Reserve(slot.Satellite, nation)))
 }
 
 // spareTime is a nation's free seconds but for its reserve, which is the last of

@@ -255,6 +255,7 @@ type Deed struct {
 	StorageMb     int64                  `protobuf:"varint,7,opt,name=storage_mb,json=storageMb,proto3" json:"storage_mb,omitempty"`
 	After         *DeedID                `protobuf:"bytes,8,opt,name=after,proto3" json:"after,omitempty"`                       // the giver's last deed for this hour, if any
 	FundedBy      []*DeedID              `protobuf:"bytes,9,rep,name=funded_by,json=fundedBy,proto3" json:"funded_by,omitempty"` // the credits that the giver needs to give this
+	Loan          bool                   `protobuf:"varint,10,opt,name=loan,proto3" json:"loan,omitempty"`                       // no person gave it, so what is not needed goes back
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -350,6 +351,13 @@ func (x *Deed) GetFundedBy() []*DeedID {
 		return x.FundedBy
 	}
 	return nil
+}
+
+func (x *Deed) GetLoan() bool {
+	if x != nil {
+		return x.Loan
+	}
+	return false
 }
 
 type DeedID struct {
@@ -1378,10 +1386,11 @@ func (x *Chunk) GetPrevious() []byte {
 	return nil
 }
 
-// An Ask is all that a nation wants of one partner for orders that are waiting.
+// An Ask is all that a nation wants of one partner just now.
 type Ask struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Wants         []*Want                `protobuf:"bytes,1,rep,name=wants,proto3" json:"wants,omitempty"`
+	Ahead         bool                   `protobuf:"varint,2,opt,name=ahead,proto3" json:"ahead,omitempty"` // it is for orders that are expected, and not for any that wait
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1421,6 +1430,13 @@ func (x *Ask) GetWants() []*Want {
 		return x.Wants
 	}
 	return nil
+}
+
+func (x *Ask) GetAhead() bool {
+	if x != nil {
+		return x.Ahead
+	}
+	return false
 }
 
 // A Want is quota that is lacking in one hour of one satellite.
@@ -1560,7 +1576,7 @@ const file_internal_msg_authority_proto_rawDesc = "" +
 	"\x1cinternal/msg/authority.proto\x12\x06boreal\":\n" +
 	"\x06Signed\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xa6\x02\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xba\x02\n" +
 	"\x04Deed\x12\x1e\n" +
 	"\x02id\x18\x01 \x01(\v2\x0e.boreal.DeedIDR\x02id\x12\x1a\n" +
 	"\breceiver\x18\x02 \x01(\x05R\breceiver\x12\x1c\n" +
@@ -1571,7 +1587,9 @@ const file_internal_msg_authority_proto_rawDesc = "" +
 	"\n" +
 	"storage_mb\x18\a \x01(\x03R\tstorageMb\x12$\n" +
 	"\x05after\x18\b \x01(\v2\x0e.boreal.DeedIDR\x05after\x12+\n" +
-	"\tfunded_by\x18\t \x03(\v2\x0e.boreal.DeedIDR\bfundedBy\"P\n" +
+	"\tfunded_by\x18\t \x03(\v2\x0e.boreal.DeedIDR\bfundedBy\x12\x12\n" +
+	"\x04loan\x18\n" +
+	" \x01(\bR\x04loan\"P\n" +
 	"\x06DeedID\x12\x14\n" +
 	"\x05giver\x18\x01 \x01(\x05R\x05giver\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12\x16\n" +
@@ -1650,9 +1668,10 @@ const file_internal_msg_authority_proto_rawDesc = "" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x18\n" +
 	"\aentries\x18\x02 \x03(\fR\aentries\x12\"\n" +
 	"\x04head\x18\x03 \x01(\v2\x0e.boreal.SignedR\x04head\x12\x1a\n" +
-	"\bprevious\x18\x04 \x01(\fR\bprevious\")\n" +
+	"\bprevious\x18\x04 \x01(\fR\bprevious\"?\n" +
 	"\x03Ask\x12\"\n" +
-	"\x05wants\x18\x01 \x03(\v2\f.boreal.WantR\x05wants\"\x94\x01\n" +
+	"\x05wants\x18\x01 \x03(\v2\f.boreal.WantR\x05wants\x12\x14\n" +
+	"\x05ahead\x18\x02 \x01(\bR\x05ahead\"\x94\x01\n" +
 	"\x04Want\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x12\n" +
 	"\x04hour\x18\x02 \x01(\x03R\x04hour\x12 \n" +

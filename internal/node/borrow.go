@@ -17,22 +17,29 @@ import (
 )
 
 const (
-	// roundsPerSecond caps a replica's asks of each partner, whatever the load.
-	roundsPerSecond = 5
+	// A replica's asks come out of one allowance, whatever the load: so many a second
+	// for each partner, and a store of them for the start of a crisis.
+	asksPerSecond = 0.5
+	asksInStore   = 25
+	leastPartners = 6
 	// roundOrders bounds the orders that one round works for.
 	roundOrders = 2048
+	// gatherFor lets orders that were sent together share a round.
+	gatherFor = time.Millisecond
 	// askTimeout is how long orders wait for a lender that has gone quiet.
-	askTimeout = 600 * time.Millisecond
+	askTimeout = time.Second
+	aheadEvery = 100 * time.Millisecond
 )
 
-// A borrower asks partners for what this replica's waiting orders lack. No
-// order sends a request of its own: all that wait share the next round.
+// A borrower asks partners for quota. No order sends a request of its own: all
+// that wait share the next round.
 type borrower struct {
-	node     *Node
-	limiter  *rate.Limiter
-	waiting  chan *waiter
-	partners []*partner // by nation
-	asksSent atomic.Uint64
+	node      *Node
+	memory    *lending.Memory
+	allowance *rate.Limiter
+	waiting   chan *waiter
+	partners  []*partner // by nation; nil for our own
+	asksSent  atomic.Uint64
 }
 
 type waiter struct {
@@ -46,13 +53,36 @@ type partner struct {
 	next     atomic.Uint32 // the first to try
 }
 
-func newBorrower(n *Node) *borrower {
-	return &borrower{node: n, limiter: rate.NewLimiter(roundsPerSecond, 1), waiting: make(chan *waiter, roundOrders)}
+func newBorrower(n *Node) (*borrower, error) {
+	partners := max(len(n.charter.Nations)-1, leastPartners)
+	b := &borrower{
+		node: n, memory: lending.NewMemory(n.charter), waiting: make(chan *waiter, roundOrders),
+		allowance: rate.NewLimiter(asksPerSecond*rate.Limit(partners), asksInStore*partners),
+		partners:  make([]*partner, len(n.charter.Nations)),
+	}
+	for nation := range b.partners {
+		if nation == n.Nation() {
+			continue
+		}
+		b.partners[nation] = new(partner)
+		b.partners[nation].next.Store(uint32(n.config.Replica))
+		for index := range n.charter.Nations[nation].Replicas {
+			conn, err := n.endpoint.Dial(wire.Identity{Role: wire.Replica, Nation: nation, Index: index})
+			if err != nil {
+				return nil, err
+			}
+			b.partners[nation].replicas = append(b.partners[nation].replicas, conn)
+		}
+	}
+	return b, nil
 }
 
+// observe runs on every replica, so that a new leader starts with a forecast.
+func (b *borrower) observe(outcome *ledger.Outcome) { b.memory.Observe(outcome.Now, outcome.Demand) }
+
 // borrow waits until partners have lent what they will for an order. It returns
-// false at once if nobody reachable has what the order lacks.
-func (b *borrower) borrow(ctx context.Context, s *submission) (waited bool) {
+// at once if nobody reachable has what the order lacks.
+func (b *borrower) borrow(ctx context.Context, s *submission) {
 	w := &waiter{done: make(chan struct{})}
 	lendable := false
 	b.node.look(func(l *ledger.Ledger) {
@@ -60,18 +90,43 @@ func (b *borrower) borrow(ctx context.Context, s *submission) (waited bool) {
 		lendable = lending.NewRound(b.node.Lending(l)).Add(w.shortfalls)
 	})
 	if !lendable {
-		return false
+		return
 	}
 	select {
 	case b.waiting <- w:
 	default:
-		return false
+		return
 	}
 	select {
 	case <-w.done:
 	case <-ctx.Done():
 	}
-	return true
+}
+
+// keepAhead asks for what the forecast lacks, while this replica leads. It leaves
+// some of the allowance for orders that are already waiting.
+func (b *borrower) keepAhead(ctx context.Context) {
+	n := b.node
+	every(ctx, aheadEvery, func() {
+		if b.allowance.Tokens() < float64(b.allowance.Burst())/10 {
+			return
+		}
+		short := false
+		for satellite := range b.memory.Stirred() {
+			if n.look(func(l *ledger.Ledger) { short = n.Lending(l).RunsShort(satellite) }); short {
+				break
+			}
+		}
+		if !short {
+			return
+		}
+		// The messages go anyway, so they may as well speak for every satellite.
+		asks := map[int]*msg.Ask{}
+		for satellite := range n.charter.Satellites {
+			n.look(func(l *ledger.Ledger) { n.Lending(l).AskAhead(satellite, asks) })
+		}
+		b.askAll(ctx, asks)
+	})
 }
 
 // borrowForQueue asks for what the oldest queued orders lack. The ledger grants
@@ -93,25 +148,8 @@ func (b *borrower) borrowForQueue() {
 	})
 }
 
-func (b *borrower) run(ctx context.Context) error {
-	n := b.node
-	b.partners = make([]*partner, len(n.charter.Nations))
-	for nation := range b.partners {
-		if nation == n.Nation() {
-			continue
-		}
-		b.partners[nation] = new(partner)
-		b.partners[nation].next.Store(uint32(n.config.Replica))
-		for index := range n.charter.Nations[nation].Replicas {
-			conn, err := n.endpoint.Dial(wire.Identity{Role: wire.Replica, Nation: nation, Index: index})
-			if err != nil {
-				return err
-			}
-			defer conn.Close()
-			b.partners[nation].replicas = append(b.partners[nation].replicas, conn)
-		}
-	}
-
+func (b *borrower) run(ctx context.Context) {
+	defer b.close()
 	var rounds sync.WaitGroup
 	defer rounds.Wait()
 	rounds.Go(func() { every(ctx, time.Second, b.keepConnected) })
@@ -121,13 +159,30 @@ func (b *borrower) run(ctx context.Context) error {
 		case w := <-b.waiting:
 			waiters = append(waiters, w)
 		case <-ctx.Done():
-			return nil
+			return
 		}
-		_ = b.limiter.Wait(ctx)
+		overdrawn := time.Duration(-b.allowance.Tokens() / float64(b.allowance.Limit()) * float64(time.Second))
+		time.Sleep(min(max(overdrawn, gatherFor), askTimeout))
 		for range len(b.waiting) {
 			waiters = append(waiters, <-b.waiting)
 		}
-		rounds.Go(func() { b.round(ctx, waiters) })
+		asks := b.plan(waiters)
+		rounds.Go(func() {
+			b.askAll(ctx, asks)
+			for _, w := range waiters {
+				close(w.done)
+			}
+		})
+	}
+}
+
+func (b *borrower) close() {
+	for _, p := range b.partners {
+		if p != nil {
+			for _, conn := range p.replicas {
+				conn.Close()
+			}
+		}
 	}
 }
 
@@ -140,8 +195,11 @@ func (b *borrower) keepConnected() {
 	}
 }
 
-func (b *borrower) round(ctx context.Context, waiters []*waiter) {
-	var asks map[int]*msg.Ask
+// plan returns the asks for some waiting orders: none if the allowance is spent.
+func (b *borrower) plan(waiters []*waiter) (asks map[int]*msg.Ask) {
+	if b.allowance.Tokens() <= -1 {
+		return nil
+	}
 	b.node.look(func(l *ledger.Ledger) {
 		round := lending.NewRound(b.node.Lending(l))
 		for _, w := range waiters {
@@ -149,6 +207,13 @@ func (b *borrower) round(ctx context.Context, waiters []*waiter) {
 		}
 		asks = round.Asks()
 	})
+	return asks
+}
+
+// askAll returns once all that the lenders gave is in our ledger.
+func (b *borrower) askAll(ctx context.Context, asks map[int]*msg.Ask) {
+	b.allowance.ReserveN(time.Now(), len(asks))
+	b.asksSent.Add(uint64(len(asks)))
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	var asking sync.WaitGroup
@@ -156,20 +221,16 @@ func (b *borrower) round(ctx context.Context, waiters []*waiter) {
 		asking.Go(func() { b.ask(ctx, lender, ask) })
 	}
 	asking.Wait()
-	for _, w := range waiters {
-		close(w.done)
-	}
 }
 
-// ask returns once all that a lender gave for an ask is in our ledger.
 func (b *borrower) ask(ctx context.Context, lender int, ask *msg.Ask) {
 	p := b.partners[lender]
-	b.asksSent.Add(1)
 	taken, err := wire.NewPartnerClient(p.pick()).Borrow(ctx, ask)
 	if err != nil {
 		p.next.Add(1)
 		return
 	}
+	b.memory.NoteSpent(b.node.Now(), lender, ask, taken.Spent)
 	_ = b.node.machine.await(ctx, func(l *ledger.Ledger) bool { return l.LastDeed(lender) >= taken.LastDeed })
 }
 

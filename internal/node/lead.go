@@ -37,6 +37,8 @@ func (n *Node) leadWhenElected(ctx context.Context) {
 		duties.Go(func() { n.signDeeds(term) })
 		duties.Go(func() { n.feed.Lead(term, n.hear) })
 		duties.Go(func() { every(term, time.Second, n.borrower.borrowForQueue) })
+		duties.Go(func() { n.borrower.keepAhead(term) })
+		duties.Go(func() { every(term, returnEvery, func() { n.returnLoans(term) }) })
 		duties.Wait()
 	}
 }

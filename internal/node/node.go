@@ -104,7 +104,9 @@ func Open(config Config) (_ *Node, err error) {
 	n.time = newTimekeeper(config.Clock, config.Replica, len(c.Nations[config.Nation].Replicas))
 	n.machine = newMachine(c, config.Nation, n.applied)
 	n.desks, n.duties = newProposer(n.propose), newProposer(n.propose)
-	n.borrower = newBorrower(n)
+	if n.borrower, err = newBorrower(n); err != nil {
+		return nil, err
+	}
 	n.metrics = newMetrics(n)
 
 	n.feed, err = feed.Open(feed.Config{
@@ -139,8 +141,7 @@ func (n *Node) Run(ctx context.Context) error {
 		return n.replica.Run(ctx)
 	})
 	all.Go(func() error { return n.time.run(ctx, n.dialSibling) })
-	all.Go(func() error { return n.borrower.run(ctx) })
-	for _, task := range []func(context.Context){n.feed.Run, n.desks.run, n.duties.run, n.leadWhenElected, n.tidyMirror} {
+	for _, task := range []func(context.Context){n.feed.Run, n.desks.run, n.duties.run, n.borrower.run, n.leadWhenElected, n.tidyMirror} {
 		all.Go(func() error { task(ctx); return nil })
 	}
 	return errors.Join(ignore(all.Wait(), context.Canceled), n.feed.Close())
@@ -159,6 +160,7 @@ func (n *Node) applied(outcome *ledger.Outcome) {
 	for _, incident := range outcome.Incidents {
 		n.feed.Report(incident.Nation, incident.Err)
 	}
+	n.borrower.observe(outcome)
 	n.metrics.observe(outcome)
 }
 
@@ -181,7 +183,7 @@ func (n *Node) current() bool {
 
 // Lending returns what the lending rules need, for a ledger lent by Read or Peek.
 func (n *Node) Lending(l *ledger.Ledger) lending.View {
-	return lending.View{Ledger: l, Mirror: n.feed.Mirror(), Reachable: n.feed.Direct}
+	return lending.View{Ledger: l, Mirror: n.feed.Mirror(), Memory: n.borrower.memory, Reachable: n.feed.Direct}
 }
 
 // Charter is the Accord's.

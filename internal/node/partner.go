@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -50,12 +51,13 @@ func (s *partnerService) Borrow(ctx context.Context, ask *msg.Ask) (*wire.Taken,
 		return nil, status.Error(codes.ResourceExhausted, "too many asks")
 	}
 	var gifts []*ledger.Give
-	n.look(func(l *ledger.Ledger) { gifts = n.Lending(l).Answer(caller.Nation, ask) })
-	last, err := n.give(ctx, gifts)
-	if err != nil {
+	var taken wire.Taken
+	n.look(func(l *ledger.Ledger) { gifts, taken.Spent = n.Lending(l).Answer(caller.Nation, ask) })
+	var err error
+	if taken.LastDeed, err = n.give(ctx, gifts); err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
-	return &wire.Taken{LastDeed: last}, nil
+	return &taken, nil
 }
 
 // give commits gifts, and returns the number of the last deed that they came to.
@@ -75,6 +77,28 @@ func (n *Node) give(ctx context.Context, gifts []*ledger.Give) (last uint64, err
 		}
 	}
 	return last, err
+}
+
+// returnEvery is how often the leader looks for loans that lie unused.
+const returnEvery = 5 * time.Second
+
+// returnLoans gives back a few at a time, so that the partners' orders don't
+// wait behind a heap of deeds.
+func (n *Node) returnLoans(ctx context.Context) {
+	const slotsAtOnce = 8
+	var slots []escrow.Slot
+	n.look(func(l *ledger.Ledger) { slots = l.Book().Slots() })
+	for some := range slices.Chunk(slots, slotsAtOnce) {
+		var gifts []*ledger.Give
+		n.look(func(l *ledger.Ledger) {
+			for _, slot := range some {
+				gifts = append(gifts, n.Lending(l).Returns(slot)...)
+			}
+		})
+		if _, err := n.give(ctx, gifts); err != nil {
+			return
+		}
+	}
 }
 
 // suspect has the ledger judge a head of ours that this replica's log lacks.

@@ -16,8 +16,6 @@ const (
 	// room in many more, which take milliseconds to find.
 	fewSightings  = 16
 	manySightings = 512
-	// borrowRounds is how often an order may wait for partners.
-	borrowRounds = 2
 )
 
 // Submit gives an order its firm answer, or queues it, borrowing if need be. A
@@ -38,7 +36,7 @@ func (n *Node) SubmitAll(ctx context.Context, requests []*ledger.Request, by str
 		for i, r := range requests[first:min(first+batchCommands/4, len(requests))] {
 			s := n.prepare(r, by)
 			if errs[first+i], submissions = s.result.Err, append(submissions, s); s.result.Err == nil {
-				commands = append(commands, s.command(true, false))
+				commands = append(commands, s.command(firstTry))
 			}
 		}
 		results, err := n.propose(ctx, commands...)
@@ -78,7 +76,7 @@ func (n *Node) prepare(r *ledger.Request, by string) *submission {
 func (n *Node) begin(r *ledger.Request, by string) *submission {
 	s := n.prepare(r, by)
 	if s.result.Err == nil {
-		s.first = n.desks.start(s.command(true, false))
+		s.first = n.desks.start(s.command(firstTry))
 	}
 	return s
 }
@@ -88,9 +86,9 @@ func (s *submission) finish(ctx context.Context) (*ledger.Order, error) {
 	if s.first != nil {
 		s.result = n.desks.wait(ctx, s.first)
 	}
-	for round := 1; s.result.Short; round++ {
-		waited := n.borrower.borrow(ctx, s)
-		s.result = n.desks.do(ctx, s.command(waited && round < borrowRounds, true))
+	if s.result.Short {
+		n.borrower.borrow(ctx, s)
+		s.result = n.desks.do(ctx, s.command(lastTry))
 	}
 	if s.result.Err == nil {
 		n.metrics.answered(s.result.Order, time.Since(s.began))
@@ -98,8 +96,14 @@ func (s *submission) finish(ctx context.Context) (*ledger.Order, error) {
 	return s.result.Order, s.result.Err
 }
 
-func (s *submission) command(patient, again bool) *ledger.Command {
-	submit := &ledger.Submit{Request: s.request, Sightings: s.sightings, Patient: patient, Again: again}
+// An order gets two tries. If the first finds it short, nothing is saved yet.
+const (
+	firstTry = true
+	lastTry  = false
+)
+
+func (s *submission) command(first bool) *ledger.Command {
+	submit := &ledger.Submit{Request: s.request, Sightings: s.sightings, Patient: first, Again: !first}
 	return &ledger.Command{By: s.by, Does: &ledger.Command_Submit{Submit: submit}}
 }
 

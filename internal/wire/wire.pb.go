@@ -98,7 +98,8 @@ func (x *Cursor) GetHead() *msg.Signed {
 type Taken struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last deed that the ask led to, if any. Nothing more is coming for it.
-	LastDeed      uint64 `protobuf:"varint,1,opt,name=last_deed,json=lastDeed,proto3" json:"last_deed,omitempty"`
+	LastDeed      uint64  `protobuf:"varint,1,opt,name=last_deed,json=lastDeed,proto3" json:"last_deed,omitempty"`
+	Spent         []int32 `protobuf:"varint,2,rep,packed,name=spent,proto3" json:"spent,omitempty"` // the wants, by index, for whose hours it has no more to spare
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -138,6 +139,13 @@ func (x *Taken) GetLastDeed() uint64 {
 		return x.LastDeed
 	}
 	return 0
+}
+
+func (x *Taken) GetSpent() []int32 {
+	if x != nil {
+		return x.Spent
+	}
+	return nil
 }
 
 type ToStation struct {
@@ -831,9 +839,10 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x1d\n" +
 	"\x03log\x18\x02 \x01(\x0e2\v.boreal.LogR\x03log\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12\"\n" +
-	"\x04head\x18\x04 \x01(\v2\x0e.boreal.SignedR\x04head\"$\n" +
+	"\x04head\x18\x04 \x01(\v2\x0e.boreal.SignedR\x04head\":\n" +
 	"\x05Taken\x12\x1b\n" +
-	"\tlast_deed\x18\x01 \x01(\x04R\blastDeed\"\xc5\x01\n" +
+	"\tlast_deed\x18\x01 \x01(\x04R\blastDeed\x12\x14\n" +
+	"\x05spent\x18\x02 \x03(\x05R\x05spent\"\xc5\x01\n" +
 	"\tToStation\x121\n" +
 	"\ttimetable\x18\x01 \x01(\v2\x11.boreal.TimetableH\x00R\ttimetable\x120\n" +
 	"\abooking\x18\x02 \x01(\v2\x14.boreal.wire.BookingH\x00R\abooking\x12*\n" +

@@ -7,6 +7,7 @@ import (
 
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/lending"
+	"accord.example/boreal/internal/msg"
 )
 
 const (
@@ -19,13 +20,14 @@ const (
 type borrowing struct {
 	shortfalls [][]ledger.Demand
 	waiting    []func()
+	memory     *lending.Memory
 }
 
-func (n *nation) resetBorrowing() { n.borrowing = borrowing{} }
+func (n *nation) resetBorrowing() { n.borrowing = borrowing{memory: lending.NewMemory(n.charter)} }
 
 func (n *nation) lending() lending.View {
 	reachable := func(partner int) bool { return n.connected(n.index, partner) && !n.nations[partner].down }
-	return lending.View{Ledger: n.ledger, Mirror: n.mirror, Reachable: reachable}
+	return lending.View{Ledger: n.ledger, Mirror: n.mirror, Memory: n.borrowing.memory, Reachable: reachable}
 }
 
 // borrow calls then once partners have had time to lend what an order lacks. It
@@ -37,7 +39,7 @@ func (n *nation) borrow(shortfalls []ledger.Demand, then func()) bool {
 	if len(n.borrowing.waiting) == 0 {
 		n.after(roundEvery, n.alive(n.round))
 	}
-	n.borrowing = borrowing{append(n.borrowing.shortfalls, shortfalls), append(n.borrowing.waiting, then)}
+	n.borrowing.shortfalls, n.borrowing.waiting = append(n.borrowing.shortfalls, shortfalls), append(n.borrowing.waiting, then)
 	return true
 }
 
@@ -55,12 +57,32 @@ func (n *nation) round() {
 		round.Add(shortfalls)
 		n.after(roundTakes, n.alive(n.borrowing.waiting[i]))
 	}
-	n.borrowing = borrowing{}
-	asks := round.Asks()
+	n.borrowing.shortfalls, n.borrowing.waiting = nil, nil
+	n.ask(round.Asks())
+}
+
+// lookAhead asks for what the forecast lacks, and gives back the loans that lie unused.
+func (n *nation) lookAhead() {
+	asks := map[int]*msg.Ask{}
+	for satellite := range n.charter.Satellites {
+		if n.lending().RunsShort(satellite) {
+			n.lending().AskAhead(satellite, asks)
+		}
+	}
+	n.ask(asks)
+	for _, slot := range n.ledger.Book().Slots() {
+		for _, gift := range n.lending().Returns(slot) {
+			n.give(gift)
+		}
+	}
+}
+
+func (n *nation) ask(asks map[int]*msg.Ask) {
 	for _, index := range slices.Sorted(maps.Keys(asks)) {
 		lender := n.nations[index]
 		n.send(n.index, index, lender.whileUp(func() {
-			for _, gift := range lender.lending().Answer(n.index, asks[index]) {
+			gifts, _ := lender.lending().Answer(n.index, asks[index])
+			for _, gift := range gifts {
 				lender.give(gift)
 			}
 		}), nil)

@@ -64,6 +64,7 @@ func (w *world) newNation(index int, key ed25519.PrivateKey) *nation {
 	w.every(beat, n.whileUp(n.tick))
 	w.every(time.Second, n.whileUp(n.pulse))
 	w.every(time.Second, n.whileUp(n.borrowForQueue))
+	w.every(time.Second, n.whileUp(n.lookAhead))
 	return n
 }
 
@@ -136,6 +137,7 @@ func (n *nation) apply(entry []byte) *ledger.Outcome {
 	}
 	outcome := n.ledger.Apply(n.disk, decode())
 	n.twin.Apply(n.twinDisk, decode())
+	n.borrowing.memory.Observe(outcome.Now, outcome.Demand)
 	n.witness(outcome)
 	return outcome
 }
