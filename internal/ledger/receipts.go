@@ -59,6 +59,13 @@ func (l *Ledger) restart(ln *lane, boot uint64) {
 
 func (l *Ledger) receive(ln *lane, receipt *msg.Receipt, pass *Pass) {
 	o := l.archive().Order(receipt.Order)
+	if o != nil && (int(o.Satellite) != ln.satellite || o.State < msg.State_SEALED || o.State == msg.State_REFUSED) {
+		// An old copy that has been granting may have caught up with the lost serials.
+		if mandate, live := l.mandates.Current(l.self, ln.satellite); live && receipt.Mandate == mandate {
+			l.halt(fmt.Sprintf("satellite %d has had order %d, which this ledger never sent it: it is an old copy, or its key is stolen",
+				ln.satellite, o.Serial))
+		}
+	}
 	if o == nil || int(o.Satellite) != ln.satellite || o.Mandate != receipt.Mandate || o.State == receipt.State {
 		return
 	}
