@@ -132,6 +132,8 @@ func (c *Computer) takeNew(s *msg.Segment, command *msg.Command, target *[2]floa
 		c.keep(o)
 		c.end(o, Cancelled, msg.State_CANCELLED, msg.Reason_NO_REASON)
 		return
+	case c.now < o.Start && o.Start <= s.Written:
+		return // its owner thinks it past, and has sent it without its deeds and target
 	default:
 		reason = c.checkArrival(o)
 	}
