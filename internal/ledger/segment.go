@@ -55,8 +55,13 @@ func (l *Ledger) Draft(satellite int, c Contact) Draft {
 
 // Answer writes the segment that a report calls for at once. A satellite with an
 // empty disk may need its certificates before it can even check our signature.
+//
+// The report may be of an older boot than the one whose safe mode the segment
+// helps to end, so only the certificates that both boots hold are left out.
 func (l *Ledger) Answer(report *msg.Report, c Contact) Draft {
-	return l.draft(&l.lanes[report.Satellite], c, report.CertificatesHeld)
+	ln := &l.lanes[report.Satellite]
+	held := slices.DeleteFunc(slices.Clone(report.CertificatesHeld), func(id uint64) bool { return !slices.Contains(ln.CertificatesHeld, id) })
+	return l.draft(ln, c, held)
 }
 
 // Fits reports whether a draft for one contact will do for another.
