@@ -1,0 +1,63 @@
+package trials
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"accord.example/boreal/client"
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/lab/launch"
+	"accord.example/boreal/internal/lab/launch/launchtest"
+)
+
+// A limit of zero on the size of files makes the kernel fail every write, as a full
+// disk does, and needs no privileges. A wrapper keeps it up across restarts.
+func TestAFullDiskAcknowledgesNothing(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	wrapper := filepath.Join(dir, "boreal")
+	script := fmt.Sprintf("#!/bin/sh\nif [ -e %q/\"full-$1-$3-$5\" ]; then ulimit -f 0; fi\nexec %q \"$@\"\n", dir, launchtest.Binary(t))
+	if err := os.WriteFile(wrapper, []byte(script), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	// Not launchtest.Start, since here a replica is right to stop.
+	accord, err := launch.Start(t.Context(), launch.Config{
+		Dir: t.TempDir(), Binary: wrapper, Size: charter.Size{Nations: 3, Stations: 3, Satellites: 1},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	tr := attend(t, accord)
+	t.Cleanup(func() { tr.must(accord.Stop()) })
+	_, err = accord.Run()
+	tr.must(err)
+	fill := func(replica int) (free func()) {
+		flag := filepath.Join(dir, fmt.Sprint("full-node-0-", replica))
+		tr.must(os.WriteFile(flag, nil, 0o600))
+		tr.must(unix.Prlimit(tr.process(launch.Replica(0, replica).Identity()).PID, unix.RLIMIT_FSIZE, new(unix.Rlimit), nil))
+		return func() { tr.must(os.Remove(flag)) }
+	}
+
+	hour, leader := tr.hour(10), tr.leader(0)
+	tr.granted(0, during("before", hour, 1))
+	freeOne := fill(leader)
+	tr.granted(0, during("one-full", hour, 1))
+	freeOther := fill((leader + 1) % 3)
+	if order, err := tr.desks[0].Submit(tr.within(3*time.Second), during("two-full", hour, 1)); !noAnswer(err) {
+		t.Fatalf("with two disks of three full, an order got %+v, %v", order, err)
+	}
+
+	freeOne()
+	freeOther()
+	tr.granted(0, during("two-full", hour, 1))
+	tr.awaitStatus(0, "that it is ready", func(s client.Status) bool { return s.Ready })
+	tr.kill(launch.Replica(0, (leader+2)%3))
+	tr.await(func(ctx context.Context) error { _, err := tr.desks[0].Order(ctx, "two-full"); return err })
+	tr.checkSaved()
+}

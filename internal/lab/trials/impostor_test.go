@@ -1,0 +1,138 @@
+package trials
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"accord.example/boreal/internal/chain"
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/lab/launch"
+	"accord.example/boreal/internal/lab/links"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/store"
+	"accord.example/boreal/internal/wire"
+)
+
+// An impostor stands at a nation's addresses with its real keys and its real
+// history, and publishes whatever a trial likes. It relays nobody else's logs.
+type impostor struct {
+	wire.UnimplementedPartnerServer
+	charter *charter.Charter
+	nation  int
+	key     ed25519.PrivateKey
+	// leave gives the nation its own replicas back.
+	leave func()
+
+	mu     sync.Mutex
+	logs   *store.Memory
+	tamper func(*msg.Chunk) // applied to all that it sends of the authority log
+	replay bool             // start each stream from the beginning, whatever was asked
+	sent   int              // chunks with entries
+}
+
+func (tr trial) key(name string, args ...any) ed25519.PrivateKey {
+	key, err := charter.LoadKey(filepath.Join(filepath.Dir(tr.accord.NationKeyPath(0)), fmt.Sprintf(name, args...)+".key"))
+	tr.must(err)
+	return key
+}
+
+// endpoint is a replica's identity, with no slow link or cut in its way.
+func (tr trial) endpoint(nation, replica int) *wire.Endpoint {
+	e, err := wire.NewEndpoint(tr.accord.Charter, launch.Replica(nation, replica).Identity(), tr.key("nation-%d-replica-%d", nation, replica), "")
+	tr.must(err)
+	return e
+}
+
+func (tr trial) impersonate(nation int, replay bool) *impostor {
+	im := &impostor{charter: tr.accord.Charter, nation: nation, key: tr.key("nation-%d", nation), logs: store.NewMemory(), replay: replay}
+	// Nobody may have more of the history than is copied, or it would be a fork.
+	heal := tr.fault(tr.accord.Cut([]int{nation}, links.Reset))
+	conn, err := tr.endpoint((nation+1)%len(tr.desks), 0).Dial(launch.Replica(nation, tr.leader(nation)).Identity())
+	tr.must(err)
+	defer conn.Close()
+	for _, kind := range []msg.Log{msg.Log_AUTHORITY, msg.Log_CLAIMS} {
+		stream, err := wire.NewPartnerClient(conn).Follow(tr.ctx(), &wire.Cursor{Nation: int32(nation), Log: kind}, grpc.WaitForReady(true))
+		tr.must(err)
+		for head := new(msg.Head); head.WallMs == 0; {
+			chunk, err := stream.Recv()
+			tr.must(err)
+			for _, entry := range chunk.Entries {
+				chain.Log{Nation: nation, Kind: kind}.Append(im.logs, entry)
+			}
+			tr.must(head.UnmarshalVT(chunk.Head.GetBody()))
+		}
+	}
+
+	restart := tr.kill(launch.AllReplicas(nation))
+	var servers []*grpc.Server
+	for replica := range im.charter.Nations[nation].Replicas {
+		endpoint := tr.endpoint(nation, replica)
+		listener, err := endpoint.Listen("")
+		tr.must(err)
+		server := endpoint.NewServer()
+		wire.RegisterPartnerServer(server, im)
+		go server.Serve(listener)
+		tr.Cleanup(server.Stop)
+		servers = append(servers, server)
+	}
+	heal()
+	im.leave = func() {
+		for _, server := range servers {
+			server.Stop()
+		}
+		restart()
+	}
+	return im
+}
+
+func (im *impostor) Follow(cursor *wire.Cursor, stream grpc.ServerStreamingServer[msg.Chunk]) error {
+	if int(cursor.Nation) != im.nation {
+		return status.Error(codes.Unavailable, "no relaying")
+	}
+	after := cursor.After
+	if im.replay {
+		after = 0
+	}
+	for pace := time.Tick(50 * time.Millisecond); ; <-pace {
+		im.mu.Lock()
+		chunk := chain.Log{Nation: im.nation, Kind: cursor.Log}.Publish(im.logs, im.charter, im.key, after, time.Now().UnixMilli())
+		after = chunk.After + uint64(len(chunk.Entries))
+		if im.tamper != nil && cursor.Log == msg.Log_AUTHORITY {
+			im.tamper(chunk)
+		}
+		im.sent += min(len(chunk.Entries), 1)
+		im.mu.Unlock()
+		if err := stream.Send(chunk); err != nil {
+			return err
+		}
+	}
+}
+
+func (im *impostor) change(change func()) {
+	im.mu.Lock()
+	defer im.mu.Unlock()
+	change()
+}
+
+func (im *impostor) publish(entries ...[]byte) {
+	im.change(func() {
+		for _, entry := range entries {
+			chain.Log{Nation: im.nation, Kind: msg.Log_AUTHORITY}.Append(im.logs, entry)
+		}
+	})
+}
+
+func (im *impostor) sign(record msg.Record) *msg.Signed {
+	return msg.Accord(im.charter.Fingerprint()).Sign(im.key, record)
+}
+
+func deedNotice(signed *msg.Signed) []byte {
+	return msg.Encode(&msg.Notice{About: &msg.Notice_Deed{Deed: signed}})
+}

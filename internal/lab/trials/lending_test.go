@@ -1,0 +1,91 @@
+package trials
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"accord.example/boreal/client"
+	"accord.example/boreal/internal/lab/launch"
+	"accord.example/boreal/internal/lab/links"
+)
+
+func (tr trial) awaitClaim(believer, owner int, serial uint64, state client.State) {
+	tr.Helper()
+	tr.await(func(ctx context.Context) error {
+		claim, err := tr.desks[believer].Claim(ctx, owner, serial)
+		return unless(claim.State == state, err, "nation %d sees order %d of nation %d as %s", believer, serial, owner, claim.State)
+	})
+}
+
+func (tr trial) setPolicy(nation int, policy client.Policy) {
+	tr.Helper()
+	_, err := tr.desks[nation].SetPolicy(tr.ctx(), policy)
+	tr.must(err)
+	tr.awaitPartners()
+}
+
+func TestPartnersLendAndPassOnNews(t *testing.T) {
+	tr := start(t, launch.Config{Links: links.Conditions{RTT: 80 * time.Millisecond}})
+	tr.awaitPartners()
+	first, shareJ := tr.hour(10), tr.shareJ()
+	hour := func(i time.Duration) time.Time { return first.Add(2 * i * time.Hour) }
+
+	tr.step("one order borrows time, energy and storage from both partners", func(tr trial) {
+		request := during("large", hour(0), shareJ*5/2)
+		request.DurationS, request.StorageMB = 600, tr.accord.Charter.Share(0, 0).StorageMB*5/2
+		if order := tr.granted(0, request); !order.Borrowed || len(order.Epochs) == 0 {
+			tr.Errorf("it does not show that it borrowed: %+v", order)
+		}
+		for _, lender := range []int{1, 2} {
+			if !slices.ContainsFunc(tr.deeds(0, hour(0)), func(d client.Deed) bool {
+				return d.Giver == lender && d.Seconds > 0 && d.EnergyJ > 0 && d.StorageMB > 0
+			}) {
+				tr.Errorf("nation %d did not lend all three: %+v", lender, tr.deeds(0, hour(0)))
+			}
+		}
+	})
+	tr.step("what is claimed is not lent, and what is not can be had back", func(tr trial) {
+		tr.awaitPartners()
+		tr.denied(1, during("too-soon", hour(0), shareJ), client.Refused, "no_energy")
+		_, err := tr.desks[0].Cancel(tr.ctx(), "large")
+		tr.must(err)
+		tr.awaitPartners()
+		tr.granted(1, during("back", hour(0), shareJ*3/2))
+	})
+	tr.step("policy bars a partner, bars a satellite and keeps a reserve", func(tr trial) {
+		tr.setPolicy(1, client.Policy{BarredPartners: []int{0}})
+		tr.setPolicy(2, client.Policy{BarredSatellites: []int{0}})
+		tr.denied(0, during("barred", hour(1), shareJ+1), client.Refused, "no_energy")
+		tr.setPolicy(2, client.Policy{ReservePercent: 75})
+		tr.denied(0, during("reserved", hour(1), shareJ*3/2), client.Refused, "no_energy")
+		tr.granted(0, during("spare", hour(1), shareJ*6/5))
+		if one, other := tr.held(1, 1, hour(1)).EnergyJ, tr.held(2, 2, hour(1)).EnergyJ; one != shareJ || other < shareJ*3/4 {
+			tr.Errorf("of %d J, the nation that bars kept %d and the one with a reserve %d", shareJ, one, other)
+		}
+	})
+	tr.step("a queued order is granted once a lender can be reached", func(tr trial) {
+		tr.setPolicy(1, client.Policy{})
+		heal := tr.fault(tr.accord.Cut([]int{0}, links.Silent))
+		request := during("queued", hour(2), shareJ*3/2)
+		request.IfShort = client.Queue
+		tr.denied(0, request, client.Queued, "no_energy")
+		heal()
+		tr.awaitOrder(0, "queued", client.Held, "")
+	})
+	tr.step("with one link down, news comes through the third nation", func(tr trial) {
+		tr.awaitPartners()
+		tr.fault(tr.accord.CutLink(0, 1, false, links.Silent))
+		began, had := time.Now(), tr.held(1, 1, hour(3))
+		gift := client.Gift{ID: "relayed", Receiver: 1, Hour: hour(3), EnergyJ: 7}
+		tr.give(0, gift)
+		tr.awaitClaim(1, 0, tr.granted(0, during("relayed", hour(3), 1)).Serial, client.Held)
+		tr.awaitHeld(1, 1, hour(3), plus(had, 1, gift))
+		if took := time.Since(began); took > 10*time.Second {
+			tr.Errorf("it took %v", took)
+		}
+		tr.awaitStatus(1, "the link as relayed", func(s client.Status) bool { return s.Partners[0].Link == "relayed" })
+	})
+	tr.checkSaved()
+}

@@ -1,0 +1,137 @@
+package trials
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"accord.example/boreal/client"
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/lab/launch"
+	"accord.example/boreal/internal/lab/launch/launchtest"
+	"accord.example/boreal/internal/lab/links"
+	"accord.example/boreal/internal/onboard"
+)
+
+// load has every nation send orders, each to run as soon as it can, until stop.
+func (tr trial) load() (stop func()) {
+	ctx, cancel := context.WithCancel(tr.Context())
+	var desks sync.WaitGroup
+	for nation, desk := range tr.desks {
+		desks.Go(func() {
+			for i, pace := 0, time.Tick(25*time.Millisecond); ctx.Err() == nil; i++ {
+				request := client.Request{
+					ID: fmt.Sprint("load-", i), Satellite: new(i % len(tr.accord.Charter.Satellites)), DurationS: 2, EnergyJ: 20, StorageMB: 1,
+				}
+				if order, err := desk.Submit(ctx, request); err == nil {
+					tr.remember(order)
+				} else if ctx.Err() == nil {
+					tr.Errorf("nation %d: %v", nation, err)
+				}
+				<-pace
+			}
+		})
+	}
+	stop = func() { cancel(); desks.Wait() }
+	tr.Cleanup(stop)
+	return stop
+}
+
+// awaitGrants waits until a nation has granted some more of the load.
+func (tr trial) awaitGrants(nation, more int) {
+	tr.Helper()
+	count := func() (n int) {
+		tr.told.mu.Lock()
+		defer tr.told.mu.Unlock()
+		for _, o := range tr.told.orders {
+			if o.Nation == nation && o.Window != nil {
+				n++
+			}
+		}
+		return n
+	}
+	want := count() + more
+	tr.await(func(context.Context) error { return unless(count() >= want, nil, "nation %d grants nothing", nation) })
+}
+
+func (tr trial) awaitLogged(satellite int, event onboard.Event, wanted func(onboard.Entry) bool) {
+	tr.Helper()
+	launchtest.Await(tr, passPatience, func(context.Context) error {
+		return unless(slices.ContainsFunc(tr.logged(satellite, event), wanted), nil, "satellite %d has not logged %s", satellite, event)
+	})
+}
+
+func anyEntry(onboard.Entry) bool { return true }
+
+func TestEveryOrderRunsOnceOrExpiresThroughKills(t *testing.T) {
+	tr := start(t, launch.Config{Speed: passSpeed, Size: charter.Size{Satellites: 3}})
+	stop := tr.load()
+	tr.awaitGrants(0, 30)
+	restartLeader, restartStation := tr.kill(launch.Leader(0)), tr.kill(launch.Station(1))
+	tr.awaitGrants(0, 30)
+	restartLeader()
+	restartStation()
+	tr.awaitLogged(0, onboard.Executed, anyEntry) // so that it has outcomes to keep, and commands to lose
+	tr.kill(launch.Satellite(0))()
+	tr.awaitGrants(0, 30)
+	stop()
+
+	granted, ran := tr.judge()
+	t.Logf("%d orders were granted, and %d ran", granted, ran)
+	if ran < granted/2 {
+		t.Errorf("only %d of %d ran", ran, granted)
+	}
+	if !slices.ContainsFunc(tr.logged(0, onboard.Executed), func(e onboard.Entry) bool { return e.Boot != onboard.Launch }) {
+		t.Error("the satellite ran nothing after its restart")
+	}
+}
+
+func TestACutOffNationRunsItsOwnQuotaAndNoMore(t *testing.T) {
+	long(t)
+	tr := start(t, launch.Config{Speed: passSpeed})
+	tr.awaitPartners()
+	heal := tr.fault(tr.accord.Cut([]int{0}, links.Silent))
+	hour := tr.hour(4)
+	tr.granted(0, during("own", hour, tr.shareJ()))
+	tr.denied(0, during("beyond", hour, 1), client.Refused, "no_energy")
+	queued := during("queued", hour, 1)
+	queued.IfShort = client.Queue
+	tr.denied(0, queued, client.Queued, "no_energy")
+	tr.awaitOrder(0, "own", client.Executed, "")
+	tr.awaitOrder(0, "queued", client.Expired, "no_energy")
+	heal()
+	tr.awaitClaim(1, 0, 1, client.Executed)
+	tr.judge()
+}
+
+// Only a nation that has lost its memory sends a command for a second that it lent.
+func TestTheFormerHoldersCommandIsStale(t *testing.T) {
+	long(t)
+	tr := start(t, launch.Config{Speed: passSpeed})
+	before, err := tr.accord.Snapshot(tr.ctx(), launch.AllReplicas(0))
+	tr.must(err)
+	hour := tr.hour(7)
+	holding, err := tr.holding(tr.ctx(), 0, 0, hour)
+	tr.must(err)
+	lent := client.Window{Start: holding.Runs[1].Start, End: holding.Runs[1].Start.Add(5 * time.Second)}
+	_, err = tr.desks[0].Give(tr.ctx(), client.Gift{ID: "gift", Receiver: 1, Hour: hour, Windows: []client.Window{lent}})
+	tr.must(err)
+	tr.awaitPartners()
+	exactly := client.Request{ID: "lent", Satellite: new(0), NotBefore: lent.Start, NotAfter: lent.End, DurationS: 5, Acknowledge: client.Now}
+	tr.granted(1, exactly)
+	tr.awaitOrder(1, "lent", client.OnBoard, "")
+
+	tr.fault(tr.accord.Cut([]int{0}, links.Silent))
+	tr.fault(tr.accord.Rollback(tr.ctx(), launch.AllReplicas(0), before))()
+	tr.granted(0, exactly)
+	exactly.ID, exactly.NotBefore, exactly.NotAfter = "next", lent.End, lent.End.Add(5*time.Second)
+	tr.granted(0, exactly)
+
+	tr.awaitOrder(0, "lent", client.Expired, "stale_epoch")
+	tr.awaitOrder(0, "next", client.Executed, "")
+	tr.awaitOrder(1, "lent", client.Executed, "")
+	tr.judge()
+}

@@ -1,0 +1,149 @@
+package trials
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http/httptrace"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"accord.example/boreal/client"
+	"accord.example/boreal/internal/lab/launch"
+	"accord.example/boreal/internal/lab/launch/launchtest"
+)
+
+// noAnswer reports whether an error leaves open what the truth is.
+func noAnswer(err error) bool {
+	return err != nil && (client.CodeOf(err) == "" || client.CodeOf(err) == client.CodeUnavailable)
+}
+
+func TestReplicasThatForgetOrOversleepGiveNoWrongAnswer(t *testing.T) {
+	tr := start(t, launch.Config{})
+	first := tr.hour(10)
+
+	tr.step("A and B commit, B rolls back, and A is gone", func(tr trial) {
+		a := tr.leader(0)
+		b, c := launch.Replica(0, (a+1)%3), launch.Replica(0, (a+2)%3)
+		old, err := tr.accord.Snapshot(tr.ctx(), b)
+		tr.must(err)
+		restartC := tr.kill(c)
+		tr.granted(0, during("whole-share", first, tr.shareJ()))
+		resumeA := tr.pause(launch.Replica(0, a))
+		tr.fault(tr.accord.Rollback(tr.ctx(), b, old))()
+		restartC()
+
+		// They are a majority, and have time for several elections.
+		desks := []*client.Client{tr.replica(0, (a+1)%3), tr.replica(0, (a+2)%3)}
+		for _, desk := range desks {
+			tr.await(func(ctx context.Context) error { _, err := desk.Status(ctx); return err })
+		}
+		for ctx, pace := tr.within(3*time.Second), time.Tick(50*time.Millisecond); ctx.Err() == nil; <-pace {
+			for _, desk := range desks {
+				if order, err := desk.Order(ctx, "whole-share"); !noAnswer(err) {
+					tr.Fatalf("without A, a read gave %+v, %v", order, err)
+				}
+			}
+		}
+		resumeA()
+		tr.awaitStatus(0, "that it is ready", func(s client.Status) bool { return s.Ready })
+		tr.kill(launch.Replica(0, a))() // B and C must really have it now
+		tr.checkSaved()
+	})
+	tr.step("all three restart at once, under load", func(tr trial) {
+		stop := tr.load()
+		tr.awaitGrants(0, 20)
+		tr.kill(launch.AllReplicas(0))()
+		tr.awaitGrants(0, 20)
+		stop()
+		tr.checkSaved()
+	})
+	tr.step("a leader wakes to reads that came while it was paused", func(tr trial) {
+		sleeper := tr.leader(1)
+		desk := tr.replica(1, sleeper)
+		tr.granted(1, during("before", first, 1))
+		resume := tr.pause(launch.Replica(1, sleeper))
+		tr.granted(1, during("meanwhile", first, 1))
+		cancelled, err := tr.desks[1].Cancel(tr.ctx(), "before")
+		tr.must(unless(cancelled.State == client.Cancelled, err, "the order is %s", cancelled.State))
+
+		var sent, answered sync.WaitGroup
+		for i := range 16 {
+			id, want := "before", client.Cancelled
+			if i%2 == 1 {
+				id, want = "meanwhile", client.Held
+			}
+			sent.Add(1)
+			wrote := sync.OnceFunc(sent.Done)
+			ctx := httptrace.WithClientTrace(tr.ctx(), &httptrace.ClientTrace{WroteRequest: func(httptrace.WroteRequestInfo) { wrote() }})
+			answered.Go(func() {
+				defer wrote()
+				if order, err := desk.Order(ctx, id); !noAnswer(err) && order.State != want {
+					tr.Errorf("it says that %s is %q (%v), want %s", id, order.State, err, want)
+				}
+			})
+		}
+		sent.Wait()
+		resume()
+		answered.Wait()
+	})
+}
+
+func TestALeadersWrongClockExpiresNothing(t *testing.T) {
+	long(t)
+	tr := start(t, launch.Config{Speed: passSpeed})
+	const weekS = 7 * 24 * 3600
+	for nation, byS := range []float64{weekS, -weekS} {
+		tr.granted(nation, during("before", tr.hour(4), 1))
+		tr.fault(tr.accord.Skew(tr.ctx(), launch.Leader(nation), byS))
+	}
+	for nation := range 2 {
+		tr.awaitOrder(nation, "before", client.OnBoard, "")
+		order, err := tr.replica(nation, tr.leader(nation)).Submit(tr.ctx(), during("after", tr.hour(4), 1))
+		tr.must(err)
+		tr.remember(order)
+	}
+	if granted, ran := tr.judge(); granted != 4 || ran != 4 {
+		t.Errorf("of 4 orders, %d were granted and %d ran", granted, ran)
+	}
+}
+
+func TestANationRestoredFromAnOldBackupHalts(t *testing.T) {
+	tr := start(t, launch.Config{})
+	hour := tr.hour(10)
+	tr.granted(0, during("kept", hour, 1))
+	backup, err := os.Create(filepath.Join(t.TempDir(), "backup"))
+	tr.must(err)
+	_, err = tr.desks[0].Backup(tr.ctx(), backup)
+	tr.must(errors.Join(err, backup.Close()))
+	tr.give(0, client.Gift{ID: "forgotten", Receiver: 1, Hour: hour, EnergyJ: tr.shareJ() - 1})
+	tr.awaitPartners()
+
+	restart := tr.fault(tr.accord.Wipe(tr.ctx(), launch.AllReplicas(0)))
+	for replica := range 3 {
+		dir := tr.process(launch.Replica(0, replica).Identity()).DataDir
+		if said, err := exec.Command(launchtest.Binary(t), "restore", backup.Name(), "--data", dir).CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, said)
+		}
+	}
+	restart()
+	tr.awaitStatus(0, "that it has halted", func(s client.Status) bool { return s.Halted != "" })
+	tr.checkSaved()
+	desk := tr.replica(0, tr.leader(0))
+	if order, err := desk.Submit(tr.ctx(), during("twice", hour, tr.shareJ()-1)); client.CodeOf(err) != client.CodeHalted {
+		t.Fatalf("an order for the quota that it gave away got %+v, %v", order, err)
+	}
+
+	// Only a person can say that it should go on all the same.
+	status, err := desk.Overrule(tr.ctx(), "a trial")
+	tr.must(unless(status.Halted == "" && status.OverruledUntil.After(tr.hour(23)), err, "after the overruling: %+v", status))
+	tr.granted(0, during("overruled", tr.hour(20), 1))
+	trail, err := desk.Audit(tr.ctx(), client.Paging{})
+	if got := fmt.Sprint(trail.Items[1].Action, " by ", trail.Items[1].By); err != nil || got != "overrule by bootstrap" {
+		t.Errorf("the audit trail has %+v, %v", trail.Items, err)
+	}
+}
