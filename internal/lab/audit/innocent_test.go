@@ -71,6 +71,13 @@ var innocent = map[string]func(*scene){
 		sc.sight(sc.own(9000, 6*sec), 1, 59*sec, false)
 		sc.mirroring(5*sec, 59*sec)
 	},
+	"a nation that lost its ledger uses a deed's number again": func(sc *scene) {
+		lostLedger(sc)
+		sc.lend(0, 2, sc.dealt(0, 0, 20000), 1, 0)
+		sc.deeds[0]--
+		sc.lend(0, 1, sc.dealt(0, 0, 9000), 1, 0)
+		sc.order(1, 0, sc.dealt(0, 0, 9000), sec)
+	},
 	"a nation that lost its ledger lost orders, and granted for a moment": func(sc *scene) {
 		lostLedger(sc)
 		sc.own(9000, 10*sec).vanishes()

@@ -15,6 +15,7 @@ type deedID struct {
 	giver   int
 	mandate uint32
 	number  uint64
+	about   satelliteHour // only for a nation that lost its ledger, and may use a number again
 }
 
 // A deed is one that some nation listed.
@@ -45,7 +46,10 @@ func (e *evidence) replayDeeds() {
 	e.deeds, e.hours = map[deedID]*deed{}, map[satelliteHour]*hour{}
 	for i := range e.Deeds {
 		listed := &e.Deeds[i]
-		id := deedID{listed.Giver, listed.Mandate, listed.Number}
+		id := deedID{giver: listed.Giver, mandate: listed.Mandate, number: listed.Number}
+		if e.lostLedger[listed.Giver] {
+			id.about = satelliteHour{listed.Satellite, listed.Hour}
+		}
 		if e.deeds[id] == nil {
 			e.deeds[id] = &deed{Deed: listed}
 		}

@@ -46,7 +46,7 @@ func transfersAreWhole(e *evidence, f *Finding) {
 }
 
 func (e *evidence) compareDeed(told *record.Deed, by string, f *Finding) {
-	d := e.deeds[deedID{told.Giver, told.Mandate, told.Number}]
+	d := e.deeds[deedID{giver: told.Giver, mandate: told.Mandate, number: told.Number}]
 	if d == nil || e.lostLedger[d.Giver] { // a satellite may have had one since the lists were read
 		return
 	}
