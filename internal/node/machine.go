@@ -96,9 +96,11 @@ func (m *machine) Apply(b *pebble.Batch, proposals [][]byte) ([]any, error) {
 func (m *machine) apply(b *pebble.Batch, batches []*ledger.Batch) (outcomes []*ledger.Outcome, err error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	buffer := disk.NewBuffer(b)
 	for _, batch := range batches {
-		outcomes = append(outcomes, m.ledger.Apply(disk.Batch(b), batch))
+		outcomes = append(outcomes, m.ledger.Apply(buffer, batch))
 	}
+	buffer.Flush()
 	defer m.announce()
 	return outcomes, b.Commit(pebble.NoSync) // the Raft log has it, synced
 }

@@ -17,6 +17,17 @@ import (
 
 // The simulator's findings hold for a real node only if the two stores agree.
 func TestMemoryAndPebbleAgree(t *testing.T) {
+	agreesWithMemory(t, func(b *pebble.Batch) (store.Store, func()) { return disk.Batch(b), func() {} })
+}
+
+func TestMemoryAndBufferedPebbleAgree(t *testing.T) {
+	agreesWithMemory(t, func(b *pebble.Batch) (store.Store, func()) {
+		buffer := disk.NewBuffer(b)
+		return buffer, buffer.Flush
+	})
+}
+
+func agreesWithMemory(t *testing.T, open func(*pebble.Batch) (s store.Store, flush func())) {
 	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
 	if err != nil {
 		t.Fatal(err)
@@ -26,16 +37,19 @@ func TestMemoryAndPebbleAgree(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		batch := db.NewIndexedBatch()
 		defer batch.Close()
+		onDisk, flush := open(batch)
+		defer flush()
 		memory := store.NewMemory()
 		untouched := memory.Clone()
 		agree := func(do func(store.Store) any) {
-			if a, b := fmt.Sprint(do(memory)), fmt.Sprint(do(disk.Batch(batch))); a != b {
+			if a, b := fmt.Sprint(do(memory)), fmt.Sprint(do(onDisk)); a != b {
 				t.Fatalf("memory gives %s, and Pebble %s", a, b)
 			}
 		}
 		for step := range 60 {
 			key, to := keys.Draw(t, "key"), keys.Draw(t, "to")
 			action := rapid.IntRange(0, 6).Draw(t, "action")
+			scans := rapid.Bool().Draw(t, "scans") // which empty a buffer
 			agree(func(s store.Store) any {
 				switch action {
 				case 0:
@@ -50,6 +64,9 @@ func TestMemoryAndPebbleAgree(t *testing.T) {
 					s.Set(key, []byte{byte(step)})
 				}
 				value, ok := s.Get(to)
+				if !scans {
+					return []any{value, ok}
+				}
 				return []any{value, ok, pairs(s.Scan(key, to)), pairs(s.ScanBack(key, to)),
 					pairs(s.Scan(key, store.PrefixEnd(key))), pairs(s.ScanBack(nil, nil))}
 			})
