@@ -58,16 +58,18 @@ var (
 )
 
 var targets = map[string]func(context.Context) (*target, error){
-	"postgres": startPostgres, "echo": startEcho, "boreal": startBoreal,
+	"postgres": startPostgres, "echo": startEcho,
+	"boreal":        func(ctx context.Context) (*target, error) { return startBoreal(ctx, true) },
+	"boreal-spread": func(ctx context.Context) (*target, error) { return startBoreal(ctx, false) },
 }
 
 func flatOutCommand() *cobra.Command {
 	var duration time.Duration
 	var connections int
 	command := &cobra.Command{
-		Use:       "flat-out postgres|echo|boreal",
+		Use:       "flat-out postgres|echo|boreal|boreal-spread",
 		Short:     "Send tiny orders as fast as they are answered, one a request, 80% for 12 satellites",
-		ValidArgs: []string{"postgres", "echo", "boreal"},
+		ValidArgs: []string{"postgres", "echo", "boreal", "boreal-spread"},
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if err := pinLoad(); err != nil {

@@ -26,8 +26,9 @@ exec taskset -c "$first-$((first + %[1]d - 1))" "$program" "$@"
 `
 
 // startBoreal runs a whole one-nation Accord, so its leader also seals and
-// sends what it grants.
-func startBoreal(ctx context.Context) (t *target, err error) {
+// sends what it grants. Any replica takes orders, so the connections go to each
+// in turn, as behind a load balancer, unless they are all for the leader.
+func startBoreal(ctx context.Context, leaderOnly bool) (t *target, err error) {
 	folder, err := os.MkdirTemp("", "bench-boreal-")
 	if err != nil {
 		return nil, err
@@ -59,11 +60,17 @@ func startBoreal(ctx context.Context) (t *target, err error) {
 	if err != nil {
 		return nil, err
 	}
-	address := strings.TrimPrefix(accord.APIs(0)[leader], "http://")
+	apis, connected := accord.APIs(0), 0
+	if leaderOnly {
+		apis = apis[leader : leader+1]
+	}
 	return &target{
 		connections: 1024, stop: stop,
-		connect: func(ctx context.Context) (sender, error) { return httpSender(ctx, address, accord.Token(0)) },
-		saved:   func(ctx context.Context) ([]grant, error) { return savedByBoreal(ctx, accord) },
+		connect: func(ctx context.Context) (sender, error) {
+			connected++
+			return httpSender(ctx, strings.TrimPrefix(apis[connected%len(apis)], "http://"), accord.Token(0))
+		},
+		saved: func(ctx context.Context) ([]grant, error) { return savedByBoreal(ctx, accord) },
 		begin: func(context.Context) error {
 			_, err := accord.Run()
 			return err
