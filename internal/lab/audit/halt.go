@@ -32,5 +32,5 @@ func lostLedgerHalts(e *evidence, f *Finding) {
 func (e *evidence) witnessed(l loss, partner int) bool {
 	// The pulses just after the disks were copied show at least what is on them.
 	kept := e.published(l.nation).lengthAt(l.keptTo + time.Second)
-	return slices.ContainsFunc(e.pulses[partner], func(p *record.Pulse) bool { return p.Answered < l.to && p.Claims[l.nation] > kept })
+	return slices.ContainsFunc(e.pulses[partner], func(p *record.Pulse) bool { return p.Answered <= l.backAt && p.Claims[l.nation] > kept })
 }

@@ -3,6 +3,7 @@ package audit
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	"accord.example/boreal/internal/lab/record"
 	"accord.example/boreal/internal/onboard"
@@ -77,6 +78,13 @@ var innocent = map[string]func(*scene){
 		sc.deeds[0]--
 		sc.lend(0, 1, sc.dealt(0, 0, 9000), 1, 0)
 		sc.order(1, 0, sc.dealt(0, 0, 9000), sec)
+	},
+	"a nation whose backup lacked nothing goes on granting": func(sc *scene) {
+		sc.fault(record.Fault{Do: record.Rollback, Nations: []int{0}, Replicas: []int{0, 1, 2}, DiskFrom: 5 * sec, From: 20 * sec, To: 22 * sec})
+		for nation := range 2 {
+			sc.pulses(nation, func(at time.Duration, p *record.Pulse) { p.Claims[0] = uint64(max(at-22*sec, 0) / sec) })
+		}
+		sc.own(9000, 60*sec)
 	},
 	"a nation that lost its ledger lost orders, and granted for a moment": func(sc *scene) {
 		lostLedger(sc)

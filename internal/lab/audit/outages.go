@@ -93,6 +93,7 @@ type loss struct {
 	nation int
 	span
 	keptTo time.Duration // no disk knows of anything after this
+	backAt time.Duration // the last of them was back by this, and may have published anew since
 }
 
 func newOutages(r *record.Record) *outages {
@@ -146,14 +147,15 @@ func (o *outages) weighNation(nation, replicas int, faults []record.Fault) {
 	slices.SortFunc(faults, func(a, b record.Fault) int { return cmp.Compare(a.From, b.From) })
 	for len(faults) > 0 {
 		struck, lost := map[int]bool{}, map[int]bool{}
-		out, keptTo := span{from: never, to: faults[0].To + restart}, time.Duration(0)
+		out := span{from: never, to: faults[0].To + restart}
+		var keptTo, backAt time.Duration
 		for ; len(faults) > 0 && faults[0].From <= out.to; faults = faults[1:] {
 			f := faults[0]
 			out.to = max(out.to, f.To+restart)
 			for _, i := range f.Replicas {
 				struck[i] = true
 				if losesDisk(f) {
-					lost[i], keptTo = true, max(keptTo, f.DiskFrom)
+					lost[i], keptTo, backAt = true, max(keptTo, f.DiskFrom), max(backAt, f.To)
 				}
 			}
 			if 2*len(struck) >= replicas {
@@ -162,7 +164,7 @@ func (o *outages) weighNation(nation, replicas int, faults []record.Fault) {
 		}
 		if len(lost) >= replicas {
 			o.lostLedger[nation] = true
-			o.losses = append(o.losses, loss{nation, out, keptTo})
+			o.losses = append(o.losses, loss{nation, out, keptTo, backAt})
 			out.to = never
 		}
 		if out.from != never {
