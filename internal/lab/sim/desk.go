@@ -176,6 +176,8 @@ func (n *nation) answerOf(r ledger.Result) (status int, order *record.Order) {
 		return http.StatusNotFound, nil
 	case errors.As(r.Err, &invalid):
 		return http.StatusUnprocessableEntity, nil
+	case errors.Is(r.Err, ledger.ErrHalted):
+		return http.StatusServiceUnavailable, nil
 	case !errors.Is(r.Err, ledger.ErrNotReady):
 		n.fail("honest_is_believed", "nation %d told its desk: %v", n.index, r.Err)
 	}

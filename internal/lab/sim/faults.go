@@ -21,6 +21,9 @@ func (w *world) planFaults() {
 			w.after(from, func() { strike(length) })
 		}
 	}
+	if w.chance(0.1) {
+		w.after(w.between(opening, w.closing/2), func() { w.restoreNation(w.between(5*time.Second, hour)) })
+	}
 	for _, victim := range w.random.Perm(len(w.nations))[:pick(w, 0, 1, 1, 2)] {
 		w.after(w.between(opening, w.closing*2/3), func() { w.revoke(w.nations[victim], 1, w.someSatellites()) })
 	}
@@ -116,23 +119,26 @@ func (w *world) crashNation(length time.Duration) {
 
 func (w *world) crashStation(length time.Duration) {
 	s := pick(w, w.stations...)
-	w.crashWithDisk("stations", &s.process, &s.disk, record.Fault{Stations: []int{s.index}}, length, s.start)
+	w.crashWithDisk("stations", &s.process, &s.disk, record.Fault{Stations: []int{s.index}}, length, s.crash, s.start)
 }
 
 func (w *world) crashSatellite(length time.Duration) {
 	s := pick(w, w.satellites[0], pick(w, w.satellites...))
-	w.crashWithDisk("satellites", &s.process, &s.disk, record.Fault{Satellites: []int{s.index}}, length, func() {
-		s.start(w.random.Uint64() | 1)
-	})
+	crash := func() {
+		s.advance() // a real one is punctual, and doesn't wait for a beat
+		s.crash()
+	}
+	start := func() { s.start(w.random.Uint64() | 1) }
+	w.crashWithDisk("satellites", &s.process, &s.disk, record.Fault{Satellites: []int{s.index}}, length, crash, start)
 }
 
 // crashWithDisk lets a process run on for most of the time, and then brings it
 // back with its disk as it is, as it was at first, or empty.
-func (w *world) crashWithDisk(kind string, p *process, disk *onboard.Disk, f record.Fault, length time.Duration, start func()) {
+func (w *world) crashWithDisk(kind string, p *process, disk *onboard.Disk, f record.Fault, length time.Duration, crash, start func()) {
 	old, outage := maps.Clone(*disk), min(length, w.between(time.Second, pick(w, 2*time.Second, hour/3)))
 	f.DiskFrom = w.now
 	w.after(length-outage, p.whileUp(func() {
-		p.crash()
+		crash()
 		var what string
 		switch f.Do = pick(w, record.Kill, record.Rollback, record.Wipe); f.Do {
 		case record.Kill:

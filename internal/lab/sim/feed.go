@@ -74,7 +74,7 @@ func (n *nation) follow(f feed) {
 
 func (n *nation) fetch(f feed, source *nation, chunk *msg.Chunk) {
 	check := func(err error) {
-		if err != nil && !errors.Is(err, chain.ErrGap) {
+		if err != nil && !errors.Is(err, chain.ErrGap) && n.whole(f.Nation) {
 			n.fail("honest_is_believed", "nation %d refused a chunk of nation %d's %v log: %v", n.index, f.Nation, f.Kind, err)
 		}
 	}

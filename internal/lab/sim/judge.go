@@ -14,7 +14,7 @@ import (
 func (w *world) atRest() bool {
 	for _, n := range w.nations {
 		for o := range n.archive().Orders(ledger.Listing{SkipEnded: true}) {
-			if !o.State.Ended() {
+			if !o.State.Ended() && w.whole(n.index) {
 				return false
 			}
 		}
@@ -37,8 +37,10 @@ func (w *world) judge() {
 		n.readOrders()
 		n.readDeeds()
 		n.readMirrors()
-		if why := n.ledger.Halted(); why != "" {
+		if why := n.ledger.Halted(); why != "" && w.whole(n.index) {
 			w.fail("honest_is_believed", "nation %d has halted: %s", n.index, why)
+		} else if why != "" {
+			w.Tally["restored nations halted"]++
 		}
 		for key, value := range n.disk.Scan(nil, nil) {
 			digest.Write(key)
@@ -61,10 +63,13 @@ func (n *nation) readOrders() {
 	for o := range n.archive().Orders(ledger.Listing{}) {
 		n.record.Orders = append(n.record.Orders, *n.orderOf(o))
 		n.Tally[strings.TrimSpace("orders "+o.State.Word()+" "+o.Reason.Word())]++
-		n.checkDelivered(o)
 		if o.Borrowed && o.State == msg.State_EXECUTED {
 			n.Tally["orders executed on borrowed quota"]++
 		}
+		if !n.whole(n.index) {
+			continue
+		}
+		n.checkDelivered(o)
 		if !o.State.Ended() {
 			n.fail("comes_to_rest", "order %d of nation %d is still %s, hours after all was mended", o.Serial, n.index, o.State.Word())
 		}
@@ -86,7 +91,7 @@ func (n *nation) readDeeds() {
 		if d.ID.Giver == n.index {
 			n.Tally["deeds"]++
 		}
-		if n.ledger.InTransit(d) {
+		if n.ledger.InTransit(d) && n.whole(d.ID.Giver, d.Receiver) {
 			n.fail("comes_to_rest", "nation %d still has deed %s in transit", n.index, d.ID)
 		}
 	}
@@ -113,7 +118,7 @@ func (n *nation) readMirrors() {
 // checkTargets wants each order that ran to have pointed where its desk said.
 func (w *world) checkTargets() {
 	for _, entry := range w.record.SatelliteLog {
-		if entry.Event != onboard.Executed {
+		if entry.Event != onboard.Executed || !w.whole(entry.Nation) {
 			continue
 		}
 		o := w.nations[entry.Nation].archive().Order(entry.Command.Order)

@@ -165,8 +165,10 @@ func (n *nation) tick() {
 	}
 	n.propose(&ledger.Command{Does: &ledger.Command_Tick{Tick: tick}}, func(ledger.Result) { n.supply() })
 	for owner := range n.nations {
+		n.follow(feed{owner, msg.Log_AUTHORITY})
 		n.follow(feed{owner, msg.Log_CLAIMS})
 	}
+	n.showHeads()
 }
 
 // schedule publishes timetables only as far as this run's orders can need them.

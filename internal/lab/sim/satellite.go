@@ -40,7 +40,7 @@ type loading struct {
 func (w *world) launch(config onboard.Config) *satellite {
 	s := &satellite{process: process{world: w, index: config.Satellite}, config: config, disk: onboard.Disk{}, loaded: map[loading]bool{}}
 	s.start(onboard.Launch)
-	w.every(beat, s.whileUp(func() { s.carryOut(s.computer.Advance(s.moment())) }))
+	w.every(beat, s.whileUp(s.advance))
 	return s
 }
 
@@ -56,6 +56,8 @@ func (s *satellite) start(boot uint64) {
 }
 
 func (s *satellite) moment() onboard.Moment { return onboard.Moment{Now: s.clock(), GraceS: graceS} }
+
+func (s *satellite) advance() { s.carryOut(s.computer.Advance(s.moment())) }
 
 func (s *satellite) hail() []onboard.Report { return s.carryOut(s.computer.Hail(s.moment())) }
 
@@ -95,7 +97,7 @@ func (s *satellite) carryOut(out onboard.Output) []onboard.Report {
 func (s *satellite) checkRulingsAreBack(nation int) {
 	saved := bytes.Join(slices.Collect(maps.Values(s.disk)), nil)
 	for _, ruling := range s.knownAtBoot[nation] {
-		if !bytes.Contains(saved, msg.Encode(ruling.Motion)) {
+		if !bytes.Contains(saved, msg.Encode(ruling.Motion)) && s.whole(nation) {
 			s.fail("safe_mode_restores_rulings", "at %v satellite %d counts nation %d as heard, but lacks its ruling %+v",
 				s.now, s.index, nation, motionOf(ruling.Motion))
 		}

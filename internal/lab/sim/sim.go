@@ -80,6 +80,7 @@ type world struct {
 	satellites []*satellite
 	habit      habit
 	ids        int
+	restored   *nation // from a backup, if any has been
 	skewedTo   time.Duration
 
 	record *record.Record

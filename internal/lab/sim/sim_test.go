@@ -36,7 +36,7 @@ func TestNewSeeds(t *testing.T) {
 	for _, what := range []string{
 		"orders executed on borrowed quota", "orders cancelled", "orders expired no_record", "orders expired revoked",
 		"orders expired not_holder", "deeds fallen", "deeds void", "stale commands refused", "segments cut short", "chunks relayed",
-		"batches lost before commit", "answers lost after commit", "satellites back with an old disk", "stations back with an empty disk",
+		"restored nations halted", "batches lost before commit", "answers lost after commit", "satellites back with an old disk", "stations back with an empty disk",
 	} {
 		if tally[what] == 0 {
 			t.Errorf("there were no %s", what)

@@ -11,10 +11,12 @@ import (
 // witness looks at each batch as it is applied, which no drill can.
 func (n *nation) witness(outcome *ledger.Outcome) {
 	for _, incident := range outcome.Incidents {
-		n.fail("honest_is_believed", "nation %d blames nation %d: %v", n.index, incident.Nation, incident.Err)
+		if n.whole(n.index, incident.Nation) {
+			n.fail("honest_is_believed", "nation %d blames nation %d: %v", n.index, incident.Nation, incident.Err)
+		}
 	}
 	for _, o := range outcome.Changed {
-		if o.State == msg.State_ON_BOARD {
+		if o.State == msg.State_ON_BOARD && n.whole(n.index) {
 			n.checkBootsWord(o.Serial)
 		}
 		if n.story != nil {
@@ -65,6 +67,9 @@ func (n *nation) noteRuling(ruling *escrow.Ruling) {
 
 // checkConserved adds up what each nation believes that it holds, at one instant.
 func (w *world) checkConserved(slot escrow.Slot) {
+	if w.restored != nil {
+		return // the auditor knows which hours that leaves sound
+	}
 	var total charter.Budget
 	var held escrow.Runs
 	for _, n := range w.nations {
