@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"math"
+	"slices"
 
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/store"
@@ -24,10 +25,15 @@ func (a Archive) Find(id string) *Order {
 
 // Order returns the order with a serial, or nil.
 func (a Archive) Order(serial uint64) *Order {
-	for _, prefix := range []byte{livePrefix, endedPrefix} {
-		if value, ok := a.Reader.Get(key(prefix, serial)); ok {
-			return decode(value, new(Order))
-		}
+	if o := a.stored(livePrefix, serial); o != nil {
+		return o
+	}
+	return a.stored(endedPrefix, serial)
+}
+
+func (a Archive) stored(prefix byte, serial uint64) *Order {
+	if value, ok := a.Reader.Get(key(prefix, serial)); ok {
+		return decode(value, new(Order))
 	}
 	return nil
 }
@@ -37,48 +43,28 @@ type Listing struct {
 	// From is the first serial. 0 is the oldest, or with Backward the newest.
 	From     uint64
 	Backward bool
-	// SkipEnded and SkipOpen save reading what the caller would drop anyway. Some
-	// ended orders may still come with SkipEnded.
-	SkipEnded, SkipOpen bool
+	// SkipEnded saves reading what the caller would drop anyway. Some ended orders
+	// may still come.
+	SkipEnded bool
 }
 
 // Orders yields orders by serial.
 func (a Archive) Orders(list Listing) iter.Seq[*Order] {
-	live, ended := a.under(livePrefix, list), a.under(endedPrefix, list)
-	switch {
-	case list.SkipEnded:
-		return live
-	case list.SkipOpen:
-		return ended
+	lists := []iter.Seq[*Order]{a.under(livePrefix, list)}
+	if !list.SkipEnded {
+		lists = append(lists, a.under(endedPrefix, list))
 	}
-	return func(yield func(*Order) bool) {
-		nextLive, stop := iter.Pull(live)
-		defer stop()
-		waiting, _ := nextLive()
-		for o := range ended {
-			for ; waiting != nil && (waiting.Serial == o.Serial || waiting.Serial < o.Serial != list.Backward); waiting, _ = nextLive() {
-				if waiting.Serial != o.Serial && !yield(waiting) {
-					return
-				}
-			}
-			if !yield(o) {
-				return
-			}
-		}
-		for waiting != nil && yield(waiting) {
-			waiting, _ = nextLive()
-		}
-	}
+	return merge(lists, list.Backward, (*Order).GetSerial)
 }
 
 func (a Archive) under(prefix byte, list Listing) iter.Seq[*Order] {
-	return records[Order](a.numbered(prefix, list.From, list.Backward))
+	return records[Order](a.numbered(key(prefix), list.From, list.Backward))
 }
 
 // Acts yields the audit trail, newest first, from an entry's number or from 0
 // for the newest.
 func (a Archive) Acts(from uint64) iter.Seq[*Act] {
-	return records[Act](a.numbered(actPrefix, from, true))
+	return records[Act](a.numbered(key(actPrefix), from, true))
 }
 
 // A DeedPlace is where a deed stands in the archive. The zero place is the first.
@@ -116,14 +102,16 @@ func (a Archive) Sealing(c *msg.Contact) *Sealing {
 	return nil
 }
 
-func (a Archive) numbered(prefix byte, from uint64, backward bool) iter.Seq2[[]byte, []byte] {
+// numbered goes through the keys that are a stem and one number.
+func (a Archive) numbered(stem []byte, from uint64, backward bool) iter.Seq2[[]byte, []byte] {
+	at := func(n uint64) []byte { return binary.BigEndian.AppendUint64(slices.Clip(stem), n) }
 	switch {
 	case !backward:
-		return scan(a.Reader, prefix, from)
+		return a.Reader.Scan(at(from), store.PrefixEnd(stem))
 	case from == 0 || from == math.MaxUint64:
-		return a.Reader.ScanBack(key(prefix), key(prefix+1))
+		return a.Reader.ScanBack(stem, store.PrefixEnd(stem))
 	}
-	return a.Reader.ScanBack(key(prefix), key(prefix, from+1))
+	return a.Reader.ScanBack(stem, at(from+1))
 }
 
 func records[T any, R interface {

@@ -28,6 +28,7 @@ const (
 	timetablePrefix = 't' // hour, nation: Timetable
 	unsignedPrefix  = 'u' // number: the key of an own deed that is not published yet
 	votePrefix      = 'v' // motion, voter: Signed vote
+	dayPrefix       = 'y' // day, serial: a glance at an ended order that touches the day
 )
 
 var totalsKey = []byte{'T'}

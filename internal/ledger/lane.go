@@ -82,6 +82,9 @@ func (ln *lane) before(t int64) iter.Seq[booking] {
 
 // serials returns the orders that start within a run and pass a test, up to a limit.
 func (ln *lane) serials(within escrow.Run, limit int, wanted func(booking) bool) (serials []uint64) {
+	if within.End <= within.Start {
+		return nil
+	}
 	for b := range ln.from(within.Start) {
 		if b.Start >= within.End || len(serials) >= limit {
 			break

@@ -158,6 +158,7 @@ func (l *Ledger) move(o *Order, to msg.State, event *Event) {
 	record := msg.Encode(o)
 	if to.Ended() {
 		l.store.Set(key(endedPrefix, o.Serial), record)
+		l.file(o)
 	}
 	if was == msg.State_QUEUED {
 		l.queue.Delete(o.Serial)

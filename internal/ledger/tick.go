@@ -18,6 +18,9 @@ const (
 	ownChances = 2
 	// feedRetentionS is how long the logs keep their entries.
 	feedRetentionS = 7 * 24 * escrow.HourS
+	// actRetentionS is the least time for which the audit trail is kept, so that an
+	// administrator can't erase it by shortening the retention.
+	actRetentionS = 366 * dayS
 )
 
 // tick does what time calls for, and reports whether it left some of it undone.
@@ -162,5 +165,28 @@ func (l *Ledger) turnHour(was int64) {
 	l.countAgain()
 	if was/24 != l.hour()/24 {
 		l.republishMotions()
+		l.forgetDays(int64(kept) * escrow.HourS)
+	}
+}
+
+// forgetDays deletes the lesser records that are past retention.
+func (l *Ledger) forgetDays(keptFrom int64) {
+	// An order touches no day before the one that it came on, and is swept a horizon
+	// and the retention after that.
+	l.store.DeleteRange(key(dayPrefix), key(dayPrefix, uint64(max((keptFrom-l.charter.HorizonS)/dayS-1, 0))))
+	for k, value := range scan(l.store, giftPrefix) {
+		if (decode(value, new(Gift)).Give.Hour+1)*escrow.HourS <= keptFrom {
+			l.store.Delete(k) // its hour has passed, so a late retry can't give again
+		}
+	}
+	var lastOld uint64
+	for act := range records[Act](scan(l.store, actPrefix)) {
+		if act.At >= min(keptFrom, l.Now()-actRetentionS) {
+			break
+		}
+		lastOld = act.Number
+	}
+	if lastOld > 0 {
+		l.store.DeleteRange(key(actPrefix), key(actPrefix, lastOld+1))
 	}
 }

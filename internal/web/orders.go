@@ -5,13 +5,12 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"slices"
 
 	"github.com/go-json-experiment/json/jsontext"
 
 	"accord.example/boreal/client"
+	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/msg"
 )
 
 func (s *server) mountOrders(r *router) {
@@ -159,15 +158,13 @@ type orderQuery struct {
 }
 
 func (s *server) listOrders(ctx context.Context, q *orderQuery) (page client.Page[client.Order], err error) {
-	states := q.states()
-	listing := ledger.Listing{
-		Backward:  q.Newest,
-		SkipEnded: states != nil && !slices.ContainsFunc(states, msg.State.Ended),
-		SkipOpen:  states != nil && slices.Min(states).Ended(),
-	}
+	search := ledger.Search{Backward: q.Newest, Satellite: q.Satellite.pointer(), States: q.states(), HorizonS: s.charter.HorizonS}
 	from, to, wrong := q.span(0, endOfTime)
-	if wrong := cmp.Or(wrong, q.Satellite.check("satellite", len(s.charter.Satellites)), q.place(&listing.From)); wrong != nil {
+	if wrong := cmp.Or(wrong, q.Satellite.check("satellite", len(s.charter.Satellites)), q.place(&search.From)); wrong != nil {
 		return page, wrong
+	}
+	if !q.From.IsZero() || !q.To.IsZero() {
+		search.During = &escrow.Run{Start: from, End: to}
 	}
 	view := viewOrder
 	if q.History {
@@ -175,16 +172,12 @@ func (s *server) listOrders(ctx context.Context, q *orderQuery) (page client.Pag
 	}
 	err = s.browse(ctx, func(archive ledger.Archive) error {
 		looks, now := 0, s.node.Now()
-		for o := range archive.Orders(listing) {
+		for serial, o := range archive.Search(search) {
 			if looks++; looks > maxLooks || len(page.Items) == q.Limit {
-				page.Next = cursorAt(o.Serial)
+				page.Next = cursorAt(serial)
 				break
 			}
-			span := o.Window()
-			if o.Start == 0 {
-				span = o.Request.Range(o.History[0].At, s.charter.HorizonS)
-			}
-			if q.Satellite.matches(int(o.Satellite)) && (states == nil || slices.Contains(states, o.State)) && span.End > from && span.Start < to {
+			if o != nil {
 				page.Items = append(page.Items, view(o, s.nation, now))
 			}
 		}

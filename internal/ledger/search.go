@@ -1,0 +1,157 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"iter"
+	"slices"
+
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/msg"
+)
+
+// A Search picks orders.
+type Search struct {
+	From      uint64 // as in a Listing
+	Backward  bool
+	Satellite *int
+	States    []msg.State // nil for all
+	// During, if it is set, must be touched by the order's window, or without one
+	// by the range that it asked for.
+	During   *escrow.Run
+	HorizonS int64 // the charter's
+}
+
+// A glance is what a search needs to know of an order.
+type glance struct {
+	serial    uint64
+	satellite int
+	state     msg.State
+	span      escrow.Run
+	order     *Order // nil if it has not been read
+}
+
+func glanceAt(o *Order, horizonS int64) glance {
+	span := o.Window()
+	if o.Start == 0 {
+		span = o.Request.Range(o.History[0].At, horizonS)
+	}
+	return glance{o.Serial, int(o.Satellite), o.State, span, o}
+}
+
+func (s Search) matches(g glance) bool {
+	return (s.Satellite == nil || *s.Satellite == g.satellite) &&
+		(s.States == nil || slices.Contains(s.States, g.state)) &&
+		(s.During == nil || g.span.End > s.During.Start && g.span.Start < s.During.End)
+}
+
+// file enters an ended order under each day that it touches. A search by time
+// then reads those days alone, however long the history is.
+func (l *Ledger) file(o *Order) {
+	g := glanceAt(o, l.charter.HorizonS)
+	entry := make([]byte, 0, 16)
+	for _, n := range [...]int64{int64(g.satellite), int64(g.state), g.span.Start, g.span.End - g.span.Start} {
+		entry = binary.AppendVarint(entry, n)
+	}
+	for day := g.span.Start / dayS; day <= max(g.span.Start, g.span.End-1)/dayS; day++ {
+		l.store.Set(key(dayPrefix, uint64(day), o.Serial), entry)
+	}
+}
+
+// Search yields the serial of each order that it looks at, in order, so that the
+// caller can bound the work. The order comes too if it matches, and otherwise nil.
+func (a Archive) Search(s Search) iter.Seq2[uint64, *Order] {
+	return func(yield func(uint64, *Order) bool) {
+		for g := range merge(a.sources(s), s.Backward, func(g glance) uint64 { return g.serial }) {
+			switch {
+			case !s.matches(g):
+				g.order = nil
+			case g.order == nil:
+				g.order = a.stored(endedPrefix, g.serial) // nil if it has been swept
+			}
+			if !yield(g.serial, g.order) {
+				return
+			}
+		}
+	}
+}
+
+// sources returns lists that between them hold every match.
+func (a Archive) sources(s Search) (sources []iter.Seq[glance]) {
+	whole := func(prefix byte) iter.Seq[glance] {
+		return func(yield func(glance) bool) {
+			for o := range a.under(prefix, Listing{From: s.From, Backward: s.Backward}) {
+				if !yield(glanceAt(o, s.HorizonS)) {
+					return
+				}
+			}
+		}
+	}
+	if s.States == nil || !slices.Min(s.States).Ended() {
+		sources = append(sources, whole(livePrefix))
+	}
+	switch {
+	case s.States != nil && !slices.ContainsFunc(s.States, msg.State.Ended):
+	case s.During == nil:
+		sources = append(sources, whole(endedPrefix))
+	default:
+		first, last := uint64(s.During.Start/dayS), uint64(s.During.End/dayS)
+		for day, ok := a.nextDay(first); ok && day <= last; day, ok = a.nextDay(day + 1) {
+			sources = append(sources, a.day(day, s))
+		}
+	}
+	return sources
+}
+
+// nextDay returns the first day from the given one that has any ended orders.
+func (a Archive) nextDay(from uint64) (day uint64, ok bool) {
+	for k := range scan(a.Reader, dayPrefix, from) {
+		return keyNumber(k, 0), true
+	}
+	return 0, false
+}
+
+func (a Archive) day(day uint64, s Search) iter.Seq[glance] {
+	return func(yield func(glance) bool) {
+		for k, entry := range a.numbered(key(dayPrefix, day), s.From, s.Backward) {
+			var n [4]int64
+			for i := range n {
+				var size int
+				n[i], size = binary.Varint(entry)
+				entry = entry[size:]
+			}
+			if !yield(glance{keyNumber(k, 1), int(n[0]), msg.State(n[1]), escrow.Run{Start: n[2], End: n[2] + n[3]}, nil}) {
+				return
+			}
+		}
+	}
+}
+
+// merge joins lists that are in the order of their serials, and yields each
+// serial once.
+func merge[T any](lists []iter.Seq[T], backward bool, serial func(T) uint64) iter.Seq[T] {
+	switch len(lists) {
+	case 0:
+		return func(func(T) bool) {}
+	case 1:
+		return lists[0]
+	}
+	left, right := merge(lists[:len(lists)/2], backward, serial), merge(lists[len(lists)/2:], backward, serial)
+	return func(yield func(T) bool) {
+		next, stop := iter.Pull(left)
+		defer stop()
+		waiting, waits := next()
+		for item := range right {
+			for ; waits && (serial(waiting) == serial(item) || serial(waiting) < serial(item) != backward); waiting, waits = next() {
+				if serial(waiting) != serial(item) && !yield(waiting) {
+					return
+				}
+			}
+			if !yield(item) {
+				return
+			}
+		}
+		for waits && yield(waiting) {
+			waiting, waits = next()
+		}
+	}
+}
