@@ -61,6 +61,7 @@ only if every promise held. "boreal workload --help" lists the built-in names.`,
 	flags.BoolVar(&f.json, "json", false, "print only the report, as JSON")
 	flags.StringVar(&f.out, "out", "", "keep the record, the page of plots and every process's output in `DIR`")
 	flags.StringVar(&f.options.DataDir, "data", "", "put the Accord's disks under `DIR` while it runs (default: the temporary folder)")
+	flags.IntVar(&f.options.PinCores, "pin", 0, "give each replica of the busiest nation `N` cores to itself (Linux only)")
 	flags.StringVar(&f.profile, "profile", "", "drive the running Accord that this profile `FILE` leads to")
 	flags.StringVar(&f.charter, "charter", "", "the charter `FILE` of the running Accord")
 	flags.StringVar(&f.options.FaultCommand, "fault-command", "", "a shell `COMMAND` that breaks and mends the running Accord")
@@ -68,6 +69,7 @@ only if every promise held. "boreal workload --help" lists the built-in names.`,
 	flags.BoolVar(&f.again, "audit", false, "play nothing: audit again the record in the folder that is given")
 	command.MarkFlagsRequiredTogether("profile", "charter")
 	command.MarkFlagsMutuallyExclusive("profile", "speed")
+	command.MarkFlagsMutuallyExclusive("profile", "pin")
 	for _, name := range []string{"seed", "ends", "score", "speed", "out", "profile"} {
 		command.MarkFlagsMutuallyExclusive("audit", name)
 	}

@@ -31,6 +31,9 @@ type Options struct {
 	Binary  string // the boreal program; by default, the one that is running
 	DataDir string // where the Accord's disks go, in a new folder that is removed afterwards
 	LogDir  string // gets a copy of every process's output
+	// PinCores, if set, gives each replica of the nation that sends the most orders
+	// this many cores to itself.
+	PinCores int
 
 	// For Running.
 	FaultCommand string // a shell command that injects and undoes faults
@@ -45,7 +48,11 @@ func Fresh(ctx context.Context, w *workload.Workload, options Options) (_ *Resul
 	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
 	h := w.Header
 	fmt.Fprintf(cmp.Or(options.Progress, io.Discard), "starting %d nations of %d replicas, %d stations and %d satellites\n", h.Nations, h.Replicas, h.Stations, h.Satellites)
-	accord, err := launch.Start(ctx, launchConfig(w, dir, options.Binary))
+	config := launchConfig(w, dir, options.Binary)
+	if options.PinCores != 0 {
+		config.Pin = &launch.Pin{Nation: busiestNation(w), CoresEach: options.PinCores}
+	}
+	accord, err := launch.Start(ctx, config)
 	if err != nil {
 		return nil, err
 	}
@@ -117,6 +124,16 @@ func launchConfig(w *workload.Workload, dir, binary string) launch.Config {
 		}
 	}
 	return config
+}
+
+func busiestNation(w *workload.Workload) int {
+	orders := make([]int, w.Header.Nations)
+	for _, event := range w.Events {
+		if event.Order != nil {
+			orders[event.Order.Nation]++
+		}
+	}
+	return slices.Index(orders, slices.Max(orders))
 }
 
 func roundTrip(h workload.Header) time.Duration {

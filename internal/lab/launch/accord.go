@@ -43,6 +43,9 @@ type Config struct {
 
 	ElectionTimeout time.Duration // by default it suits how crowded the machine is
 	LabURL          string        // where the nodes' consoles find the lab's controls
+	// Pin, if set, gives one nation's replicas cores that nothing else in the Accord
+	// uses, nor the launcher from then on.
+	Pin *Pin
 
 	// Both may be nil. They are called from several goroutines.
 	OnProgress func(Progress)
@@ -151,6 +154,9 @@ func (a *Accord) bringUp(ctx context.Context) (err error) {
 		return err
 	}
 	a.layOut()
+	if err := a.pin(); err != nil {
+		return err
+	}
 	if err := a.startAll(ctx); err != nil {
 		return err
 	}

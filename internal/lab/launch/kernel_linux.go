@@ -2,10 +2,14 @@ package launch
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // boundToParent has the kernel kill a child, even a paused one, when the
@@ -46,4 +50,45 @@ func peakResidentKiB(pid int) (kib int64) {
 	_, rest, _ := bytes.Cut(status, []byte("VmHWM:"))
 	_, _ = fmt.Sscan(string(rest), &kib)
 	return kib
+}
+
+// allowedCores returns those that the calling thread may run on.
+func allowedCores() (cores []int, err error) {
+	var set unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &set); err != nil {
+		return nil, err
+	}
+	for core := 0; len(cores) < set.Count(); core++ {
+		if set.IsSet(core) {
+			cores = append(cores, core)
+		}
+	}
+	return cores, nil
+}
+
+// confineThread keeps a thread, and all that it starts, on some cores. Thread 0
+// is the caller.
+func confineThread(thread int, cores []int) error {
+	var set unix.CPUSet
+	for _, core := range cores {
+		set.Set(core)
+	}
+	return unix.SchedSetaffinity(thread, &set)
+}
+
+// confineSelf is confineThread for every thread of this process.
+func confineSelf(cores []int) error {
+	for range 2 { // again, for any that began meanwhile
+		threads, err := os.ReadDir("/proc/self/task")
+		if err != nil {
+			return err
+		}
+		for _, entry := range threads {
+			thread, _ := strconv.Atoi(entry.Name())
+			if err := confineThread(thread, cores); err != nil && !errors.Is(err, unix.ESRCH) {
+				return err
+			}
+		}
+	}
+	return nil
 }

@@ -2,7 +2,10 @@
 
 package launch
 
-import "syscall"
+import (
+	"errors"
+	"syscall"
+)
 
 // Only Linux can kill a child with its parent and show what another process is
 // doing. Elsewhere an Accord runs, but a launcher that is killed leaves its
@@ -15,3 +18,9 @@ func makeThreadPatient() {}
 func hasStopped(int) bool { return true }
 
 func peakResidentKiB(int) int64 { return 0 }
+
+func allowedCores() ([]int, error) { return nil, errors.ErrUnsupported }
+
+func confineThread(int, []int) error { return errors.ErrUnsupported }
+
+func confineSelf([]int) error { return errors.ErrUnsupported }

@@ -36,6 +36,7 @@ type process struct {
 	addresses                   []string
 	args                        []string
 	threads                     int
+	cores                       []int // nil unless it is pinned
 	dataDir, clockPath, logPath string
 
 	mu            sync.Mutex // guards all below
@@ -155,7 +156,13 @@ func (p *process) spawn() error {
 		if p.accord.crowded() {
 			makeThreadPatient()
 		}
-		err := cmd.Start()
+		var err error
+		if p.cores != nil {
+			err = confineThread(0, p.cores)
+		}
+		if err == nil {
+			err = cmd.Start()
+		}
 		c.Process = cmd.Process
 		started <- err
 		if err == nil {

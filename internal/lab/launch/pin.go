@@ -1,0 +1,28 @@
+package launch
+
+import "fmt"
+
+// A Pin stands in for machines of a known size, for one nation's replicas.
+type Pin struct{ Nation, CoresEach int }
+
+// pin deals the first cores to the pinned replicas. Every other process inherits
+// the rest from the launcher.
+func (a *Accord) pin() error {
+	pin := a.config.Pin
+	if pin == nil {
+		return nil
+	}
+	cores, err := allowedCores()
+	if err != nil {
+		return fmt.Errorf("pinning replicas: %w", err)
+	}
+	replicas := len(a.Charter.Nations[pin.Nation].Replicas)
+	if pin.CoresEach < 1 || pin.CoresEach > (len(cores)-1)/replicas {
+		return fmt.Errorf("%d replicas can't have %d cores each and leave any over, of %d", replicas, pin.CoresEach, len(cores))
+	}
+	for replica := range replicas {
+		p := a.hosts[Replica(pin.Nation, replica).Identity()]
+		p.cores, p.threads, cores = cores[:pin.CoresEach], pin.CoresEach, cores[pin.CoresEach:]
+	}
+	return confineSelf(cores)
+}
