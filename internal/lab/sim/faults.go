@@ -128,7 +128,12 @@ func (w *world) crashSatellite(length time.Duration) {
 		s.advance() // a real one is punctual, and doesn't wait for a beat
 		s.crash()
 	}
-	start := func() { s.start(w.random.Uint64() | 1) }
+	start := func() {
+		s.start(w.random.Uint64() | 1)
+		if left := w.closing - w.now; w.chance(0.3) && left > 0 { // safe mode has most to lose from a bad station
+			w.jam(min(hour, left))
+		}
+	}
 	w.crashWithDisk("satellites", &s.process, &s.disk, record.Fault{Satellites: []int{s.index}}, length, crash, start)
 }
 

@@ -82,6 +82,10 @@ var bugs = []bug{{
 	old: "if current || receipt.State == msg.State_EXECUTED {", new: "if true {",
 	foundBy: []string{"on_board_is_true"},
 }, {
+	name: "an old boot's certificates are counted on", file: "ledger/segment.go",
+	old: "return l.draft(ln, c, held)", new: "return l.draft(ln, c, append(held, report.CertificatesHeld...))",
+	foundBy: []string{"safe_mode_restores_rulings"},
+}, {
 	name: "a restart forgets the lane's count", file: "ledger/ledger.go",
 	old: "l.touchAll()", new: "l.lanes[0].LastNumber = 0; l.touchAll()",
 	foundBy: []string{"replicas_agree"},

@@ -64,6 +64,7 @@ func (s *satellite) hail() []onboard.Report { return s.carryOut(s.computer.Hail(
 func (s *satellite) receive(segment *msg.Signed) []onboard.Report {
 	out := s.computer.Receive(s.moment(), segment)
 	reports := s.carryOut(out)
+	s.checkRulingsAreBack(segment)
 	for _, entry := range out.Log {
 		if entry.Event == onboard.DeedApplied && len(entry.Deed.Time) > 0 && s.chance(0.2) {
 			s.tryStaleCommand(entry)
@@ -77,11 +78,8 @@ func (s *satellite) carryOut(out onboard.Output) []onboard.Report {
 	for _, entry := range out.Log {
 		entry.WallMs = s.record.Run.BeganUnixMs + s.now.Milliseconds()
 		s.record.SatelliteLog = append(s.record.SatelliteLog, entry)
-		switch entry.Event {
-		case onboard.Loaded:
+		if entry.Event == onboard.Loaded {
 			s.loaded[loading{s.boot, entry.Nation, entry.Command.Order}] = true
-		case onboard.OwnerResumed:
-			s.checkRulingsAreBack(entry.Nation)
 		}
 		if s.story != nil {
 			line, _ := json.Marshal(entry)
@@ -92,9 +90,15 @@ func (s *satellite) carryOut(out onboard.Output) []onboard.Report {
 	return out.Reports
 }
 
-// checkRulingsAreBack holds safe mode to its purpose: by the time that an owner
-// counts as heard, the satellite has saved each ruling that the owner knew of.
-func (s *satellite) checkRulingsAreBack(nation int) {
+// checkRulingsAreBack holds safe mode to its purpose: once it has had an owner's
+// segment for this boot, the satellite has each ruling that the owner knew of.
+func (s *satellite) checkRulingsAreBack(signed *msg.Signed) {
+	segment, err := msg.DecodeSegment(signed)
+	must(err)
+	nation := int(segment.Nation)
+	if s.boot == onboard.Launch || segment.Boot != s.boot || len(s.knownAtBoot[nation]) == 0 {
+		return
+	}
 	saved := bytes.Join(slices.Collect(maps.Values(s.disk)), nil)
 	for _, ruling := range s.knownAtBoot[nation] {
 		if !bytes.Contains(saved, msg.Encode(ruling.Motion)) && s.whole(nation) {
@@ -102,6 +106,7 @@ func (s *satellite) checkRulingsAreBack(nation int) {
 				s.now, s.index, nation, motionOf(ruling.Motion))
 		}
 	}
+	s.knownAtBoot[nation] = nil
 }
 
 // tryStaleCommand has one party to a deed that has just come on board command

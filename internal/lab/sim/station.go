@@ -116,7 +116,14 @@ func (s *groundStation) replay(contact *msg.Contact, sat *satellite) {
 	}
 }
 
+// reply passes on an owner's answer to a report. A faulty station may keep it
+// back, and see what the owner has to say to an older report.
 func (s *groundStation) reply(contact *msg.Contact, nation int, segment *msg.Signed) {
+	if s.static > 0 && s.mission() < contact.End && s.chance(0.5) {
+		old := slices.DeleteFunc(slices.Clone(s.satellites[contact.Satellite].reports), func(r onboard.Report) bool { return r.Nation != nation })
+		s.downlink(contact, []onboard.Report{pick(s.world, old...)})
+		return
+	}
 	if p := s.pass(contact); p != nil && s.planner.Reply(s.clock(), contact, nation, segment) == nil {
 		s.uplink(p, segment)
 	}
