@@ -83,6 +83,16 @@ func NewMandates(c *charter.Charter) *Mandates {
 	return &Mandates{charter: c, accord: c.Fingerprint(), rulings: make([][]*Ruling, len(c.Nations))}
 }
 
+// Clone returns a copy that later rulings don't change.
+func (m *Mandates) Clone() *Mandates {
+	clone := *m
+	clone.rulings = slices.Clone(m.rulings)
+	for nation, known := range m.rulings {
+		clone.rulings[nation] = slices.Clone(known)
+	}
+	return &clone
+}
+
 // Add checks a certificate and takes it in. The ruling is nil if it says
 // nothing new; otherwise each Book that uses m must Reconsider.
 func (m *Mandates) Add(certificate *msg.Certificate) (*Ruling, error) {

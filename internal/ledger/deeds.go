@@ -207,8 +207,12 @@ func (l *Ledger) publishDeeds(p *Publish) {
 }
 
 // takeDeed takes in a deed from its giver's log.
-func (l *Ledger) takeDeed(giver int, signed *msg.Signed) (*escrow.Deed, error) {
-	d, err := l.book.Open(signed)
+func (l *Ledger) takeDeed(giver int, signed *msg.Signed, checked bool) (*escrow.Deed, error) {
+	open := l.book.Open
+	if checked {
+		open = l.book.Parse
+	}
+	d, err := open(signed.Bare())
 	switch {
 	case err != nil:
 		return nil, err

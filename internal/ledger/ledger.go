@@ -166,7 +166,7 @@ func (l *Ledger) do(c *Command) Result {
 	case *Command_Timetable:
 		return Result{Err: l.schedule(does.Timetable)}
 	case *Command_Hear:
-		return Result{Err: l.hear(int(does.Hear.Nation), does.Hear.Chunk)}
+		return Result{Err: l.hear(does.Hear)}
 	case *Command_Give:
 		deed, err := l.give(does.Give, c.By)
 		return Result{Deed: deed, Err: err}

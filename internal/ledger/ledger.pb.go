@@ -1302,9 +1302,12 @@ func (x *Downlink) GetPass() *Pass {
 
 // Hear takes in a stretch of a partner's authority log.
 type Hear struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nation        int32                  `protobuf:"varint,1,opt,name=nation,proto3" json:"nation,omitempty"`
-	Chunk         *msg.Chunk             `protobuf:"bytes,2,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Nation int32                  `protobuf:"varint,1,opt,name=nation,proto3" json:"nation,omitempty"`
+	Chunk  *msg.Chunk             `protobuf:"bytes,2,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	// The proposer has checked the signature of every deed in it. Orders would wait
+	// on all replicas while they did it again.
+	Checked       bool `protobuf:"varint,3,opt,name=checked,proto3" json:"checked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1351,6 +1354,13 @@ func (x *Hear) GetChunk() *msg.Chunk {
 		return x.Chunk
 	}
 	return nil
+}
+
+func (x *Hear) GetChecked() bool {
+	if x != nil {
+		return x.Checked
+	}
+	return false
 }
 
 // Give debits unclaimed quota. With an id it is a person's gift, made whole or
@@ -2233,10 +2243,11 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\anations\x18\x04 \x03(\x05R\anations\"[\n" +
 	"\bDownlink\x12&\n" +
 	"\x06report\x18\x01 \x01(\v2\x0e.boreal.ReportR\x06report\x12'\n" +
-	"\x04pass\x18\x02 \x01(\v2\x13.boreal.ledger.PassR\x04pass\"C\n" +
+	"\x04pass\x18\x02 \x01(\v2\x13.boreal.ledger.PassR\x04pass\"]\n" +
 	"\x04Hear\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12#\n" +
-	"\x05chunk\x18\x02 \x01(\v2\r.boreal.ChunkR\x05chunk\"\xee\x01\n" +
+	"\x05chunk\x18\x02 \x01(\v2\r.boreal.ChunkR\x05chunk\x12\x18\n" +
+	"\achecked\x18\x03 \x01(\bR\achecked\"\xee\x01\n" +
 	"\x04Give\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\breceiver\x18\x02 \x01(\x05R\breceiver\x12\x1c\n" +

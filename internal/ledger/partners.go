@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/msg"
 )
 
@@ -16,7 +18,8 @@ type Incident struct {
 
 // hear takes in a stretch of a partner's authority log. The log's chain makes
 // each notice count once and in order, however often and by whom it is brought.
-func (l *Ledger) hear(nation int, chunk *msg.Chunk) error {
+func (l *Ledger) hear(h *Hear) error {
+	nation := int(h.Nation)
 	if nation == l.self {
 		return errors.New("a nation does not follow its own log")
 	}
@@ -24,14 +27,14 @@ func (l *Ledger) hear(nation int, chunk *msg.Chunk) error {
 		// A deed that seemed too far ahead would be left out, and never come again.
 		return errors.New("the replicas have not agreed on the time yet")
 	}
-	entries, err := l.log(nation, msg.Log_AUTHORITY).Accept(l.store, l.charter, chunk)
+	entries, err := l.log(nation, msg.Log_AUTHORITY).Accept(l.store, l.charter, h.Chunk)
 	if err != nil {
 		return err
 	}
 	var faults []error
 	credited := false
 	for _, entry := range entries {
-		forUs, err := l.take(nation, entry)
+		forUs, err := l.take(nation, entry, h.Checked)
 		if err != nil {
 			faults = append(faults, err)
 		}
@@ -50,15 +53,29 @@ func (l *Ledger) hear(nation int, chunk *msg.Chunk) error {
 	return nil
 }
 
+// SignedDeeds reports whether every deed in a chunk passes escrow.Book.Open. It
+// needs no ledger, only a copy of its mandates.
+func SignedDeeds(c *charter.Charter, mandates *escrow.Mandates, chunk *msg.Chunk) bool {
+	book := escrow.NewBook(c, mandates)
+	for _, entry := range chunk.Entries {
+		if notice := new(msg.Notice); notice.UnmarshalVT(entry) == nil && notice.GetDeed() != nil {
+			if _, err := book.Open(notice.GetDeed()); err != nil {
+				return false
+			}
+		}
+	}
+	return true
+}
+
 // take acts on one notice, and says whether it was a deed to this nation.
-func (l *Ledger) take(nation int, entry []byte) (forUs bool, err error) {
+func (l *Ledger) take(nation int, entry []byte, checked bool) (forUs bool, err error) {
 	notice := new(msg.Notice)
 	if err := notice.UnmarshalVT(entry); err != nil {
 		return false, fmt.Errorf("a malformed notice: %w", err)
 	}
 	switch about := notice.About.(type) {
 	case *msg.Notice_Deed:
-		d, err := l.takeDeed(nation, about.Deed)
+		d, err := l.takeDeed(nation, about.Deed, checked)
 		return err == nil && d.Receiver == l.self, err
 	case *msg.Notice_Vote:
 		_, err := l.tally(nation, about.Vote)

@@ -59,7 +59,9 @@ func (n *Node) noticeS() int64 {
 }
 
 func (n *Node) hear(ctx context.Context, nation int, chunk *msg.Chunk) error {
-	hear := &ledger.Hear{Nation: int32(nation), Chunk: chunk}
+	var mandates *escrow.Mandates
+	n.look(func(l *ledger.Ledger) { mandates = l.Mandates().Clone() })
+	hear := &ledger.Hear{Nation: int32(nation), Chunk: chunk, Checked: mandates != nil && ledger.SignedDeeds(n.charter, mandates, chunk)}
 	return n.duties.do(ctx, &ledger.Command{Does: &ledger.Command_Hear{Hear: hear}}).Err
 }
 
