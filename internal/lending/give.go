@@ -34,24 +34,37 @@ func (v View) Answer(borrower int, ask *msg.Ask) (gifts []*ledger.Give, spent []
 			slot.Hour < l.Now()/escrow.HourS || slot.Hour > (l.Now()+c.HorizonS)/escrow.HourS {
 			continue
 		}
-		gift := escrow.Bundle{Time: v.timeFor(slot, want.Time)}
-		if asked := escrow.NotNegative(charter.Budget{EnergyJ: want.EnergyJ, StorageMB: want.StorageMb}); asked != (charter.Budget{}) {
-			spare, share := v.spareBudget(self, slot), c.Share(slot.Satellite, self)
-			surplus := escrow.NotNegative(escrow.Minus(spare, v.ownNeed(slot)))
-			lot := charter.Budget{EnergyJ: share.EnergyJ / lotsPerShare, StorageMB: share.StorageMB / lotsPerShare}
-			gift.Budget = escrow.Least(surplus, most(asked, lot))
-			if !ask.Ahead && v.hasLent(borrower, slot) {
-				gift.Budget = most(gift.Budget, escrow.Least(spare, asked))
-			}
-			if escrow.Covers(gift.Budget, surplus) {
-				spent = append(spent, int32(i))
-			}
+		budget, more := v.budgetFor(slot, want, !ask.Ahead && v.hasLent(borrower, slot))
+		if !more {
+			spent = append(spent, int32(i))
 		}
+		gift := escrow.Bundle{Time: v.timeFor(slot, want.Time), Budget: budget}
 		if !gift.Empty() {
 			gifts = append(gifts, give(borrower, slot, gift))
 		}
 	}
 	return gifts, spent
+}
+
+// budgetFor returns the energy and storage to give for a want, and whether there
+// is more where that came from. A lot has both, since orders need both.
+func (v View) budgetFor(slot escrow.Slot, want *msg.Want, owed bool) (gift charter.Budget, more bool) {
+	asked := escrow.NotNegative(charter.Budget{EnergyJ: want.EnergyJ, StorageMB: want.StorageMb})
+	if asked == (charter.Budget{}) {
+		return gift, true
+	}
+	self := v.Ledger.Nation()
+	spare, share := v.spareBudget(self, slot), v.Ledger.Charter().Share(slot.Satellite, self)
+	surplus := escrow.NotNegative(escrow.Minus(spare, v.ownNeed(slot)))
+	if escrow.Least(surplus, asked) != (charter.Budget{}) {
+		lot := charter.Budget{EnergyJ: share.EnergyJ / lotsPerShare, StorageMB: share.StorageMB / lotsPerShare}
+		gift = escrow.Least(surplus, most(asked, lot))
+	}
+	if owed {
+		gift = most(gift, escrow.Least(spare, asked))
+	}
+	left := escrow.Minus(surplus, gift)
+	return gift, (asked.EnergyJ == 0 || left.EnergyJ > 0) && (asked.StorageMB == 0 || left.StorageMB > 0)
 }
 
 // ownNeed is the budget of the nation's own expected orders that would try a slot first.

@@ -1,0 +1,174 @@
+package lending_test
+
+import (
+	"testing"
+
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/msg"
+)
+
+const (
+	shareJ   = 36_000
+	reserveJ = shareJ * 4 / 100
+)
+
+func TestAnOrderLongerThanABlockBorrowsFromSeveral(t *testing.T) {
+	a := newAccord(t)
+	r := a.request(70, 100_000)
+	asks := a.asksFor(0, r)
+	if len(asks) < 3 {
+		t.Fatalf("it asked %d lenders", len(asks))
+	}
+	if a.deliver(0, asks); !a.submit(0, r) {
+		t.Fatal("one round was not enough")
+	}
+}
+
+func TestManyOrdersShareOneAskAPartner(t *testing.T) {
+	a := newAccord(t)
+	a.submit(0, a.request(1, shareJ))
+	var requests []*ledger.Request
+	for range 150 {
+		requests = append(requests, a.request(5, 1000))
+	}
+	a.deliver(0, a.asksFor(0, requests...))
+	for i, r := range requests {
+		if !a.submit(0, r) {
+			t.Fatalf("order %d was refused", i)
+		}
+	}
+}
+
+func TestNobodyIsAskedWhoCannotLend(t *testing.T) {
+	a := newAccord(t)
+	a.submit(0, a.request(1, shareJ))
+	a.nations[1].away = true
+	a.submit(2, a.request(1, shareJ-reserveJ))
+	for lender, policy := range map[int]*ledger.Policy{3: {ReservePercent: 100}, 4: {RefusedPartners: []int32{0}}, 5: {RefusedSatellites: []int32{0}}} {
+		policy.RetentionS = ledger.DefaultPolicy().RetentionS
+		a.do(lender, &ledger.Command{Does: &ledger.Command_Policy{Policy: policy}})
+	}
+	if asks := a.asksFor(0, a.request(1, shareJ-reserveJ)); len(asks) != 1 || asks[6] == nil {
+		t.Errorf("it asked %v, and only nation 6 can lend", asks)
+	}
+	if asks := a.asksFor(0, a.request(1, shareJ-reserveJ+1)); asks != nil {
+		t.Errorf("it asked %v for more than anyone has", asks)
+	}
+
+	greedy := &msg.Ask{Wants: []*msg.Want{{Hour: a.slot.Hour, EnergyJ: 1 << 40}}}
+	for lender := 2; lender <= 5; lender++ {
+		if gifts, _ := a.nations[lender].Answer(0, greedy); gifts != nil {
+			t.Errorf("nation %d gave %v against its own terms", lender, gifts)
+		}
+	}
+}
+
+func TestQuotaComesAheadOfAHungryNation(t *testing.T) {
+	a := newAccord(t)
+	asks := 0
+	for order := range 240 { // all of the hour but the reserves
+		if !a.submit(0, a.request(5, 1000)) {
+			t.Fatalf("order %d found the nation short", order)
+		}
+		a.wait(2)
+		asks += a.lookAhead(0)
+	}
+	if asks > 24 {
+		t.Errorf("it took %d asks", asks)
+	}
+	for lender := 1; lender < len(a.nations); lender++ {
+		if a.freeJ(lender) < reserveJ {
+			t.Errorf("nation %d has only %d J left", lender, a.freeJ(lender))
+		}
+	}
+}
+
+func TestAQuietNationAsksForNothing(t *testing.T) {
+	a := newAccord(t)
+	for range 10 {
+		a.submit(0, a.request(5, 1000))
+		if a.wait(300); a.lookAhead(0) > 0 {
+			t.Fatal("it asked, with most of its share free")
+		}
+	}
+}
+
+func TestALenderKeepsWhatItExpectsToNeedAndIsThenLeftInPeace(t *testing.T) {
+	a := newAccord(t)
+	for range 10 { // one a minute, so fifteen more in the time that it keeps back for
+		a.submit(1, a.request(5, 1000))
+		a.wait(60)
+	}
+	for range 20 {
+		a.submit(0, a.request(5, 1000))
+	}
+	a.lookAhead(0)
+	if a.freeJ(1) < 15_000 || a.freeJ(2) >= reserveJ+1000 {
+		t.Errorf("the busy lender has %d J left, and an idle one %d", a.freeJ(1), a.freeJ(2))
+	}
+	if asks := a.lookAhead(0); asks > 0 {
+		t.Errorf("it asked %d more times for what was kept back", asks)
+	}
+}
+
+func TestALenderCanHaveItsQuotaBack(t *testing.T) {
+	a := newAccord(t)
+	for range 20 {
+		a.submit(0, a.request(5, 1000))
+	}
+	a.lookAhead(0)
+	r := a.request(5, 30_000)
+	if a.deliver(1, a.asksFor(1, r)); !a.submit(1, r) {
+		t.Error("the hungry nation kept it")
+	}
+}
+
+func TestUnusedLoansGoBackButGiftsDoNot(t *testing.T) {
+	a := newAccord(t)
+	a.give(1, []*ledger.Give{{Id: "by hand", Hour: a.slot.Hour, EnergyJ: 500}})
+	for range 20 {
+		a.submit(0, a.request(5, 0))
+	}
+	a.deliver(0, a.asksFor(0, a.request(70, 100_000)))
+	if gifts := a.nations[0].Returns(a.slot); gifts != nil {
+		t.Fatalf("it gave back %v while it was busy there", gifts)
+	}
+
+	a.wait(escrow.HourS)
+	for range 2 { // the second time must move nothing, either way
+		for i, n := range a.nations {
+			a.give(i, n.Returns(a.slot))
+		}
+	}
+	for i, wantJ := range []int64{shareJ + 500, shareJ - 500, shareJ, shareJ, shareJ, shareJ, shareJ} {
+		if a.freeJ(i) != wantJ {
+			t.Errorf("nation %d has %d J, want %d", i, a.freeJ(i), wantJ)
+		}
+	}
+	hour := escrow.Hour(a.slot.Hour)
+	for block := range a.charter.Deal(0, hour.Start, hour.End) {
+		if !a.nations[0].Ledger.Book().Held(0, a.slot.Hour, block.Nation).Covers(escrow.Run{Start: block.Start, End: block.End}) {
+			t.Errorf("%+v has not gone home", block)
+		}
+	}
+}
+
+func FuzzAnswer(f *testing.F) {
+	a := newAccord(f)
+	hour := escrow.Hour(a.slot.Hour)
+	f.Add(msg.Encode(&msg.Ask{Wants: []*msg.Want{{Hour: a.slot.Hour, EnergyJ: 1 << 62, Time: []*msg.Span{{Start: hour.Start, End: hour.End}}}}}))
+	f.Add(msg.Encode(&msg.Ask{Wants: []*msg.Want{{Satellite: -1}, {Hour: a.slot.Hour, StorageMb: -5, Time: []*msg.Span{{Start: 1 << 62, End: -1 << 62}}}}}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		ask := new(msg.Ask)
+		if ask.UnmarshalVT(data) != nil {
+			return
+		}
+		gifts, _ := a.nations[1].Answer(0, ask)
+		for _, gift := range gifts {
+			if gift.EnergyJ < 0 || gift.StorageMb < 0 || gift.EnergyJ > shareJ-reserveJ {
+				t.Errorf("it would give %v", gift)
+			}
+		}
+	})
+}
