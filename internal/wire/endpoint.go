@@ -44,6 +44,7 @@ type Endpoint struct {
 	charter     *charter.Charter
 	self        member
 	certificate tls.Certificate
+	versions    *versionCheck
 	proxy       string
 }
 
@@ -62,11 +63,12 @@ func NewEndpoint(c *charter.Charter, self Identity, key ed25519.PrivateKey, prox
 	if self.Role == Replica {
 		hosts = append(hosts, c.Nations[self.Nation].Replicas[self.Index].API)
 	}
-	certificate, err := selfSigned(key, me.String(), hosts)
+	certificate, err := selfSigned(key, me.String(), Version, hosts)
 	if err != nil {
 		return nil, err
 	}
-	return &Endpoint{charter: c, self: me, certificate: certificate, proxy: proxy}, nil
+	versions := &versionCheck{logged: map[Identity]time.Time{}}
+	return &Endpoint{charter: c, self: me, certificate: certificate, versions: versions, proxy: proxy}, nil
 }
 
 // Self returns who this process is.
@@ -95,7 +97,7 @@ func (e *Endpoint) Listen(address string) (net.Listener, error) {
 // learn who is calling from Caller.
 func (e *Endpoint) NewServer(options ...grpc.ServerOption) *grpc.Server {
 	return grpc.NewServer(append([]grpc.ServerOption{
-		grpc.Creds(newAdmission(e.charter, e.certificate)),
+		grpc.Creds(newAdmission(e.charter, e.certificate, e.versions)),
 		grpc.ForceServerCodecV2(codec{}),
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: deadAfter - probeAfter, Timeout: deadAfter - probeAfter}),
@@ -123,7 +125,7 @@ func (e *Endpoint) Dial(to Identity) (*grpc.ClientConn, error) {
 	}
 	line.channel, err = grpc.NewClient("passthrough:///"+peer.address,
 		grpc.WithContextDialer(line.dial),
-		grpc.WithTransportCredentials(pinned(e.certificate, peer)),
+		grpc.WithTransportCredentials(pinned(e.certificate, peer, e.versions)),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			// Partners must see each other soon after a long cut heals, so
 			// the wait between attempts stays short for ever.

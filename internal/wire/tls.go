@@ -19,11 +19,11 @@ import (
 )
 
 // selfSigned wraps a key in the certificate that TLS needs. Peers look only at
-// the key; the names are for tools such as curl.
-func selfSigned(key ed25519.PrivateKey, name string, addresses []string) (tls.Certificate, error) {
+// the key and the version; the names are for tools such as curl.
+func selfSigned(key ed25519.PrivateKey, name, version string, addresses []string) (tls.Certificate, error) {
 	template := &x509.Certificate{
 		SerialNumber: big.NewInt(1),
-		Subject:      pkix.Name{CommonName: name},
+		Subject:      pkix.Name{CommonName: name, OrganizationalUnit: []string{version}},
 		NotBefore:    time.Unix(0, 0),
 		NotAfter:     time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC), // RFC 5280's "never"
 	}
@@ -50,7 +50,7 @@ func provenKey(state tls.ConnectionState) ed25519.PublicKey {
 }
 
 // pinned returns a client's credentials, which accept one peer only.
-func pinned(own tls.Certificate, peer member) credentials.TransportCredentials {
+func pinned(own tls.Certificate, peer member, versions *versionCheck) credentials.TransportCredentials {
 	return credentials.NewTLS(&tls.Config{
 		Certificates:       []tls.Certificate{own},
 		MinVersion:         tls.VersionTLS13,
@@ -59,7 +59,7 @@ func pinned(own tls.Certificate, peer member) credentials.TransportCredentials {
 			if key := provenKey(state); key == nil || !peer.key.Equal(key) {
 				return fmt.Errorf("%s answers without the key of %v", peer.address, peer)
 			}
-			return nil
+			return versions.admit(peer.Identity, state)
 		},
 	})
 }
@@ -68,7 +68,8 @@ func pinned(own tls.Certificate, peer member) credentials.TransportCredentials {
 // handshake, and counts the connections that each holds.
 type admission struct {
 	credentials.TransportCredentials
-	charter *charter.Charter
+	charter  *charter.Charter
+	versions *versionCheck
 
 	mu   sync.Mutex
 	open map[Identity]int // guarded by mu
@@ -81,8 +82,8 @@ type callerInfo struct {
 
 var errStranger = errors.New("the caller's key is not in the charter")
 
-func newAdmission(c *charter.Charter, own tls.Certificate) *admission {
-	return &admission{charter: c, open: map[Identity]int{}, TransportCredentials: credentials.NewTLS(&tls.Config{
+func newAdmission(c *charter.Charter, own tls.Certificate, versions *versionCheck) *admission {
+	return &admission{charter: c, versions: versions, open: map[Identity]int{}, TransportCredentials: credentials.NewTLS(&tls.Config{
 		Certificates:           []tls.Certificate{own},
 		MinVersion:             tls.VersionTLS13,
 		ClientAuth:             tls.RequireAnyClientCert,
@@ -100,6 +101,9 @@ func (a *admission) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInf
 	caller, known := holderOf(a.charter, key)
 	if key == nil || !known {
 		return nil, nil, errors.Join(errStranger, conn.Close())
+	}
+	if err := a.versions.admit(caller, info.State); err != nil {
+		return nil, nil, errors.Join(err, conn.Close())
 	}
 	release := sync.OnceFunc(func() { a.count(caller, -1) })
 	if a.count(caller, +1) > maxConnectionsPerCaller {
