@@ -57,6 +57,10 @@ var planted = []struct {
 		sc.own(2000, sec).run().becomes(record.Expired, "no_record")
 		sc.fault(record.Fault{Do: record.Kill, Satellites: []int{0}, From: 40 * sec, To: 41 * sec})
 	}},
+	{"endings_are_true", "no record, but the disk was only full", "expired, but ran", func(sc *scene) {
+		sc.own(2000, sec).run().becomes(record.Expired, "no_record")
+		sc.fault(record.Fault{Do: record.BadDisk, Satellites: []int{0}, From: 40 * sec, To: 41 * sec})
+	}},
 	{"endings_are_true", "a sealed order is expired by its ledger", "without its satellite's word", func(sc *scene) {
 		sc.own(9000, sec).logs(onboard.Loaded, "", 20*sec).becomes(record.Expired, "missed")
 	}},
@@ -193,6 +197,10 @@ var planted = []struct {
 	}},
 
 	{"own_orders_at_once", "a replica lacks a saved order", "not found", func(sc *scene) { sc.own(9000, sec).exchange(record.Read, 2*sec).fails(http.StatusNotFound) }},
+	{"own_orders_at_once", "an isolated replica lacks a saved order", "not found", func(sc *scene) {
+		sc.fault(record.Fault{Do: record.Isolate, Nations: []int{0}, Replicas: []int{0, 1, 2}, To: 10 * sec})
+		sc.own(9000, sec).exchange(record.Read, 2*sec).fails(http.StatusNotFound)
+	}},
 	{"own_orders_at_once", "a replica lacks a cancellation", `after replica 0 had said "cancelled`, func(sc *scene) {
 		sc.own(9000, sec).cancel(2*sec).becomes(record.Accepted, "").exchange(record.Read, 3*sec).becomes(record.Cancelled, "")
 	}},

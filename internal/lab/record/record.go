@@ -61,6 +61,22 @@ type Run struct {
 	Shared         bool    `json:"shared,omitempty"`
 	PeakReplicaMiB float64 `json:"peak_replica_mib,omitempty"`
 	UnreadNations  []int   `json:"unread_nations,omitempty"` // these gave no final reading
+	Cost           *Cost   `json:"cost,omitempty"`           // only of an Accord that was spread over machines
+}
+
+// A Cost is what an Accord used from the run's beginning until Ended.
+type Cost struct {
+	// Processor seconds, of all the processes of each kind.
+	ReplicasS   float64 `json:"replicas_s"`
+	StationsS   float64 `json:"stations_s"`
+	SatellitesS float64 `json:"satellites_s"`
+	LinksS      float64 `json:"links_s"` // the lab's own, for delaying bytes
+
+	BusiestReplicaS float64 `json:"busiest_replica_s"`
+
+	// Across borders, with TLS but without TCP's headers.
+	PartnerBytes int64 `json:"partner_bytes"`
+	StationBytes int64 `json:"station_bytes"`
 }
 
 // Wall is when a true mission clock shows the given time.
@@ -85,7 +101,7 @@ func (r *Run) Logged(wallMs, at int64) time.Duration {
 // A Fault is something that was broken on purpose. It had no effect before
 // From, and was undone by To.
 type Fault struct {
-	Do   string        `json:"do"` // a workload's word for it
+	Do   string        `json:"do"` // one of the words below
 	From time.Duration `json:"from_ns"`
 	To   time.Duration `json:"to_ns"`
 
@@ -95,6 +111,7 @@ type Fault struct {
 	Satellites []int `json:"satellites,omitempty"`
 
 	DiskFrom time.Duration `json:"disk_from_ns,omitempty"` // for a rollback, when the old disk was copied
+	Told     bool          `json:"told,omitempty"`         // the drill did not inject it
 }
 
 // The words of Fault.Do.
@@ -107,6 +124,10 @@ const (
 	Rollback = "rollback"
 	Skew     = "skew"
 	Revoke   = "revoke"
+
+	// A workload has no words for these, so they can only be told.
+	Isolate = "isolate"  // a process runs, but loses some or all of its links, one way or both
+	BadDisk = "bad_disk" // its disk is full or very slow, but forgets nothing
 )
 
 // A Mishap is something that went wrong without being meant to: a process that

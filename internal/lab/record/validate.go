@@ -28,11 +28,7 @@ func (r *Record) Validate() error {
 		v.grant("an order", r.Orders[i].Grant)
 	}
 	for _, f := range r.Faults {
-		v.nations("a fault", f.Nations...)
-		v.within("a fault", "station", len(r.Charter.Stations), f.Stations...)
-		v.satellites("a fault", f.Satellites...)
-		v.require(f.Do != CutLink || len(f.Nations) == 2, "a link has two ends")
-		v.require(f.Do != Revoke && len(f.Replicas) == 0 || len(f.Nations) == 1, "a fault must name one nation")
+		v.fault(f)
 	}
 	for _, vote := range r.Votes {
 		v.nations("a vote", vote.Nation, vote.Voter)
@@ -110,6 +106,17 @@ func (v *validator) nations(where string, indexes ...int) {
 
 func (v *validator) satellites(where string, indexes ...int) {
 	v.within(where, "satellite", len(v.Charter.Satellites), indexes...)
+}
+
+func (v *validator) fault(f Fault) {
+	v.nations("a fault", f.Nations...)
+	v.within("a fault", "station", len(v.Charter.Stations), f.Stations...)
+	v.satellites("a fault", f.Satellites...)
+	v.require(f.Do != CutLink || len(f.Nations) == 2, "a link has two ends")
+	v.require(f.Do != Revoke && len(f.Replicas) == 0 || len(f.Nations) == 1, "a fault must name one nation")
+	if v.err == nil && len(f.Replicas) > 0 {
+		v.within("a fault", "replica", len(v.Charter.Nations[f.Nations[0]].Replicas), f.Replicas...)
+	}
 }
 
 func (v *validator) grant(where string, g Grant) {
