@@ -89,14 +89,39 @@ func (l *Ledger) draft(ln *lane, c Contact, certificatesHeld []uint64) Draft {
 	}
 
 	unsent := l.unsent(ln)
-	for load := unsent; ; load = urgent(unsent, c, len(load)*3/4) {
-		d := Draft{Segment: header(), Targets: new(msg.Targets), Key: key, Whole: true}
+	try := func(load []booking) (d Draft, fits bool) {
+		d = Draft{Segment: header(), Targets: new(msg.Targets), Key: key, Whole: true}
 		l.fill(&d, ln, load)
-		if fits := l.Fits(d, c); fits || len(load) == 0 {
-			d.Whole = fits && len(load) == len(unsent)
+		fits = l.Fits(d, c)
+		d.Whole = fits && len(load) == len(unsent)
+		return d, fits
+	}
+	d, fits := try(unsent)
+	if fits {
+		return d
+	}
+	// A partner can make a gift whose proof fills any contact. What rests on such
+	// a proof goes up only when it would keep nothing else waiting.
+	chosen := unsent
+	if heavy := l.roomBytes(c) / 2; (&msg.Segment{Deeds: d.Segment.Deeds}).SizeVT() > heavy {
+		if light := l.light(ln, unsent, heavy); len(light) > 0 {
+			chosen = light
+		}
+	}
+	for n := len(chosen); ; n = n * 3 / 4 {
+		if d, fits = try(urgent(chosen, c, n)); fits || n == 0 {
 			return d
 		}
 	}
+}
+
+// light returns the bookings that, each with its deeds, take at most so many bytes.
+func (l *Ledger) light(ln *lane, bookings []booking, mostBytes int) []booking {
+	return slices.DeleteFunc(slices.Clone(bookings), func(b booking) bool {
+		alone := Draft{Segment: new(msg.Segment), Targets: new(msg.Targets)}
+		l.fill(&alone, ln, []booking{b})
+		return alone.Segment.SizeVT() > mostBytes
+	})
 }
 
 // unsent returns the bookings that the satellite has yet to answer for.

@@ -1,8 +1,10 @@
 package ledger_test
 
 import (
+	"fmt"
 	"testing"
 
+	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/onboard"
 )
@@ -29,5 +31,26 @@ func TestAnAnswerToAnOldBootBringsTheNewOneItsRulings(t *testing.T) {
 	w.downlink(0, old)
 	if answer := w.nations[0].Answer(old, w.contact()).Segment; answer.Boot != w.boots || len(answer.Certificates) != 1 {
 		t.Errorf("the answer is for boot %d and has %d certificates; want boot %d and the revocation", answer.Boot, len(answer.Certificates), w.boots)
+	}
+}
+
+// Nobody can refuse a gift, and an order takes the first free seconds whoever gave them.
+func TestAGiftWithAHugeProofDoesNotBlockTheLane(t *testing.T) {
+	w := newWorld(t)
+	hour := w.start/hourS + 1
+	for range 200 {
+		w.must(w.give(1, &ledger.Give{Hour: hour, EnergyJ: 1}).Err)
+	}
+	gifted := w.nations[1].Free(0, hour).Time[0]
+	w.must(w.give(1, &ledger.Give{Hour: hour, Time: []*msg.Span{{Start: gifted.Start, End: gifted.End}}}).Err)
+	w.must(w.hear(0, 1, false))
+	for id, from := range []int64{gifted.Start, w.nations[0].Free(0, hour).Time[3].Start} {
+		request := &ledger.Request{Id: fmt.Sprint(id), NotBefore: from, DurationS: 1}
+		w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: request}}}).Err)
+	}
+
+	w.pass(0)
+	if orders := w.orders(0); orders[0].State != msg.State_SEALED || orders[1].State != msg.State_ON_BOARD {
+		t.Errorf("the order on the gift is %v and the nation's own is %v; want them sealed and on board", orders[0].State, orders[1].State)
 	}
 }
