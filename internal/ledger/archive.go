@@ -54,7 +54,7 @@ func (a Archive) Orders(list Listing) iter.Seq[*Order] {
 	if !list.SkipEnded {
 		lists = append(lists, a.under(endedPrefix, list))
 	}
-	return merge(lists, list.Backward, (*Order).GetSerial)
+	return store.Merge(lists, list.Backward, (*Order).GetSerial)
 }
 
 func (a Archive) under(prefix byte, list Listing) iter.Seq[*Order] {

@@ -32,7 +32,7 @@ import (
 )
 
 // version is that of the records in the store, and of the rules that write them.
-const version = 1
+const version = 2
 
 var (
 	// ErrHalted means that the ledger has lost entries that it had published, and

@@ -7,6 +7,7 @@ import (
 
 	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/store"
 )
 
 // A Search picks orders.
@@ -61,7 +62,7 @@ func (l *Ledger) file(o *Order) {
 // caller can bound the work. The order comes too if it matches, and otherwise nil.
 func (a Archive) Search(s Search) iter.Seq2[uint64, *Order] {
 	return func(yield func(uint64, *Order) bool) {
-		for g := range merge(a.sources(s), s.Backward, func(g glance) uint64 { return g.serial }) {
+		for g := range store.Merge(a.sources(s), s.Backward, func(g glance) uint64 { return g.serial }) {
 			switch {
 			case !s.matches(g):
 				g.order = nil
@@ -122,36 +123,6 @@ func (a Archive) day(day uint64, s Search) iter.Seq[glance] {
 			if !yield(glance{keyNumber(k, 1), int(n[0]), msg.State(n[1]), escrow.Run{Start: n[2], End: n[2] + n[3]}, nil}) {
 				return
 			}
-		}
-	}
-}
-
-// merge joins lists that are in the order of their serials, and yields each
-// serial once.
-func merge[T any](lists []iter.Seq[T], backward bool, serial func(T) uint64) iter.Seq[T] {
-	switch len(lists) {
-	case 0:
-		return func(func(T) bool) {}
-	case 1:
-		return lists[0]
-	}
-	left, right := merge(lists[:len(lists)/2], backward, serial), merge(lists[len(lists)/2:], backward, serial)
-	return func(yield func(T) bool) {
-		next, stop := iter.Pull(left)
-		defer stop()
-		waiting, waits := next()
-		for item := range right {
-			for ; waits && (serial(waiting) == serial(item) || serial(waiting) < serial(item) != backward); waiting, waits = next() {
-				if serial(waiting) != serial(item) && !yield(waiting) {
-					return
-				}
-			}
-			if !yield(item) {
-				return
-			}
-		}
-		for waits && yield(waiting) {
-			waiting, waits = next()
 		}
 	}
 }

@@ -14,16 +14,17 @@ import (
 
 // Layout is the version of the keys and values below. A mirror with another is
 // thrown away and fetched again.
-const Layout = 1
+const Layout = 2
 
 // A nation's keys are 'm', its number, a part, and what the part says.
 type nation int
 
 const (
 	partClaim   = 'c' // serial: the claim as last published
-	partHour    = 'h' // hour: the serials of its claims
+	partDay     = 'd' // day, serial: the window of a claim that touches the day
+	partHour    = 'h' // hour: the serials of its claims, and how many are open
 	partUse     = 'i' // hour, satellite: a Use, then the claimed runs
-	partIndex   = 's' // satellite, serial: nothing
+	partIndex   = 's' // satellite, serial: the window
 	partSummary = 'z'
 )
 
@@ -34,6 +35,7 @@ type summary struct {
 
 type hour struct {
 	serials serials
+	open    int64                 // claims that start in it and have not ended
 	uses    map[int32]Use         // by satellite
 	claimed map[int32]escrow.Runs // by satellite
 }
@@ -55,6 +57,11 @@ func (n nation) log() chain.Log { return chain.Log{Nation: int(n), Kind: msg.Log
 
 func (n nation) prefix() []byte { return append(make([]byte, 0, 20), 'm', byte(n>>8), byte(n)) }
 
+// Prefixes returns what the keys begin with that a nation's claims have filled.
+func (m *Mirror) Prefixes(of int) [][]byte {
+	return [][]byte{nation(of).prefix(), nation(of).log().Prefix()}
+}
+
 func (n nation) key(part byte, numbers ...uint64) []byte {
 	key := append(n.prefix(), part)
 	for _, number := range numbers {
@@ -69,6 +76,25 @@ func (n nation) claimKey(serial uint64) []byte { return n.key(partClaim, serial)
 
 func (n nation) indexKey(satellite int32, serial uint64) []byte {
 	return n.key(partIndex, uint64(satellite), serial)
+}
+
+// setDays enters a new claim under the days that it touches. Its window never changes.
+func (n nation) setDays(s store.Store, c *msg.Claim) {
+	for day := c.Start / dayS; day*dayS < c.Start+c.DurationS; day++ {
+		s.Set(n.key(partDay, uint64(day), c.Order), pack(c.Start, c.DurationS))
+	}
+}
+
+// windows goes through the index of one day or one satellite.
+func (n nation) windows(r store.Reader, part byte, under uint64, within serials) iter.Seq[glance] {
+	return func(yield func(glance) bool) {
+		for key, value := range r.Scan(n.key(part, under, within.first), n.key(part, under, within.end)) {
+			g := glance{serial: lastNumber(key)}
+			if unpack(value, &g.start, &g.durationS); !yield(g) {
+				return
+			}
+		}
+	}
 }
 
 func (n nation) setClaim(s store.Store, c *msg.Claim) {
@@ -94,7 +120,7 @@ func (n nation) claims(r store.Reader, within serials) iter.Seq[*msg.Claim] {
 }
 
 func (n nation) setHour(s store.Store, number int64, h *hour) {
-	s.Set(n.key(partHour, uint64(number)), pack(int64(h.serials.first), int64(h.serials.end)))
+	s.Set(n.key(partHour, uint64(number)), pack(int64(h.serials.first), int64(h.serials.end), h.open))
 	for _, satellite := range slices.Sorted(maps.Keys(h.uses)) {
 		u := h.uses[satellite]
 		numbers := []int64{u.Seconds, u.EnergyJ, u.StorageMB}
@@ -107,7 +133,9 @@ func (n nation) setHour(s store.Store, number int64, h *hour) {
 
 func (n nation) hour(r store.Reader, number int64) *hour {
 	h := newHour()
-	h.serials = n.serials(r, number, number+1)
+	for _, saved := range n.hourHeads(r, number, number+1) {
+		h.serials, h.open = saved.serials, saved.open
+	}
 	for key, value := range r.Scan(n.key(partUse, uint64(number)), n.key(partUse, uint64(number+1))) {
 		var u Use
 		var claimed escrow.Runs
@@ -122,17 +150,30 @@ func (n nation) hour(r store.Reader, number int64) *hour {
 	return h
 }
 
+// hourHeads yields those of the hours [fromHour, toHour) that have claims, with
+// only their serials and open counts.
+func (n nation) hourHeads(r store.Reader, fromHour, toHour int64) iter.Seq2[int64, hour] {
+	return func(yield func(int64, hour) bool) {
+		for key, value := range r.Scan(n.key(partHour, uint64(fromHour)), n.key(partHour, uint64(toHour))) {
+			var first, end, open int64
+			unpack(value, &first, &end, &open)
+			if !yield(int64(lastNumber(key)), hour{serials: serials{uint64(first), uint64(end)}, open: open}) {
+				return
+			}
+		}
+	}
+}
+
 // serials covers every claim that touches the hours [fromHour, toHour).
 func (n nation) serials(r store.Reader, fromHour, toHour int64) (all serials) {
-	for _, value := range r.Scan(n.key(partHour, uint64(fromHour)), n.key(partHour, uint64(toHour))) {
-		var first, end int64
-		unpack(value, &first, &end)
-		all = all.with(serials{uint64(first), uint64(end)})
+	for _, h := range n.hourHeads(r, fromHour, toHour) {
+		all = all.with(h.serials)
 	}
 	return all
 }
 
 func (n nation) deleteHours(s store.Store, beforeHour int64) {
+	s.DeleteRange(n.key(partDay), n.key(partDay, uint64(beforeHour*hourS/dayS)))
 	s.DeleteRange(n.key(partHour), n.key(partHour, uint64(beforeHour)))
 	s.DeleteRange(n.key(partUse), n.key(partUse, uint64(beforeHour)))
 }

@@ -23,6 +23,7 @@ import (
 
 const (
 	hourS = 3600
+	dayS  = 24 * hourS
 	// The log itself is kept only for relaying. It is several times the size of
 	// the claims, and whoever is further behind can ask the log's owner.
 	relayKeepS = 24 * hourS
@@ -126,7 +127,8 @@ func (m *Mirror) count(sh *shelf, news *news) {
 	for number, change := range news.hours {
 		h := m.hour(sh, number)
 		h.serials = h.serials.with(change.serials)
-		change.serials = h.serials
+		h.open += change.open
+		change.serials, change.open = h.serials, h.open
 		for satellite, use := range change.uses {
 			use = use.plus(h.uses[satellite])
 			h.uses[satellite], change.uses[satellite] = use, use

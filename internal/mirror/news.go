@@ -91,6 +91,12 @@ func (n *news) add(claim *msg.Claim, floorHour int64) {
 		n.counts[claim.Was]--
 	}
 
+	if wasOpen := !first && !claim.Was.Ended(); wasOpen && claim.State.Ended() {
+		n.hour(claim.Start/hourS, claim).open--
+	} else if !wasOpen && !claim.State.Ended() {
+		n.hour(claim.Start/hourS, claim).open++
+	}
+
 	var sign int64
 	if claim.State.Claims() {
 		sign++
@@ -105,14 +111,9 @@ func (n *news) add(claim *msg.Claim, floorHour int64) {
 	for start, end := claim.Start, claim.Start+claim.DurationS; start < end; use = (Use{}) {
 		number := start / hourS
 		next := min(end, (number+1)*hourS)
-		h := n.hours[number]
-		if h == nil {
-			h = newHour()
-			n.hours[number] = h
-		}
+		h := n.hour(number, claim)
 		use.Seconds = sign * (next - start)
 		h.uses[claim.Satellite] = h.uses[claim.Satellite].plus(use)
-		h.serials = h.serials.with(serials{claim.Order, claim.Order + 1})
 		if sign != 0 {
 			n.edits = append(n.edits, edit{claim.Satellite, escrow.Run{Start: start, End: next}, sign > 0})
 		}
@@ -120,10 +121,24 @@ func (n *news) add(claim *msg.Claim, floorHour int64) {
 	}
 }
 
+// hour returns the change to an hour that a claim touches.
+func (n *news) hour(number int64, claim *msg.Claim) *hour {
+	h := n.hours[number]
+	if h == nil {
+		h = newHour()
+		n.hours[number] = h
+	}
+	h.serials = h.serials.with(serials{claim.Order, claim.Order + 1})
+	return h
+}
+
 // save writes in the order of the keys, which a store takes fastest.
 func (n *news) save(s store.Store, of nation, totals summary) {
 	for _, serial := range slices.Sorted(maps.Keys(n.latest)) {
 		of.setClaim(s, n.latest[serial])
+	}
+	for _, claim := range n.first {
+		of.setDays(s, claim)
 	}
 	for _, number := range slices.Sorted(maps.Keys(n.hours)) {
 		of.setHour(s, number, n.hours[number])
@@ -132,7 +147,7 @@ func (n *news) save(s store.Store, of nation, totals summary) {
 		return cmp.Or(cmp.Compare(a.Satellite, b.Satellite), cmp.Compare(a.Order, b.Order))
 	})
 	for _, claim := range n.first {
-		s.Set(of.indexKey(claim.Satellite, claim.Order), nil)
+		s.Set(of.indexKey(claim.Satellite, claim.Order), pack(claim.Start, claim.DurationS))
 	}
 	of.setSummary(s, totals)
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/store"
 )
 
 // maxLooks bounds the work for one page, however little matches.
@@ -36,7 +37,18 @@ type Query struct {
 func (q Query) matches(c *msg.Claim) bool {
 	return (q.Satellite == nil || *q.Satellite == int(c.Satellite)) &&
 		(len(q.States) == 0 || slices.Contains(q.States, c.State)) &&
-		c.Start+c.DurationS > q.From && (q.To == 0 || c.Start < q.To)
+		q.touches(c.Start, c.DurationS)
+}
+
+func (q Query) touches(start, durationS int64) bool {
+	return start+durationS > q.From && (q.To == 0 || start < q.To)
+}
+
+// A glance is what an index says of a claim.
+type glance struct {
+	serial           uint64
+	start, durationS int64
+	claim            *msg.Claim // nil if it has not been read
 }
 
 // Claim returns one claim, if the mirror has it.
@@ -59,11 +71,15 @@ func (m *Mirror) Page(q Query) (page []Claim, next *Place) {
 		if q.Nation != nil && *q.Nation != of {
 			continue
 		}
-		for claim := range m.candidates(nation(of), q) {
+		for g := range m.candidates(nation(of), q) {
 			if looks++; looks > maxLooks {
-				return page, &Place{of, claim.Order}
+				return page, &Place{of, g.serial}
 			}
-			if !q.matches(claim) {
+			claim := g.claim
+			if claim == nil && q.touches(g.start, g.durationS) {
+				claim, _ = m.Claim(of, g.serial)
+			}
+			if claim == nil || !q.matches(claim) {
 				continue
 			}
 			if len(page) >= max(q.Limit, 1) {
@@ -75,21 +91,44 @@ func (m *Mirror) Page(q Query) (page []Claim, next *Place) {
 	return page, nil
 }
 
-func (m *Mirror) candidates(of nation, q Query) iter.Seq[*msg.Claim] {
-	within := serials{0, lastSerial + 1}
-	if q.From != 0 || q.To != 0 {
-		within = of.serials(m.saved, max(q.From, 0)/hourS, max(cmp.Or(q.To, lastSecond)-1, 0)/hourS+1)
+// mostDays is how many days' indexes a query merges. A longer span does about as
+// well by reading all that lies between its first serial and its last.
+const mostDays = 8
+
+// candidates yields every claim that matches, and as few others as it can.
+func (m *Mirror) candidates(of nation, q Query) iter.Seq[glance] {
+	within, days := serials{0, lastSerial + 1}, []int64(nil)
+	onlyOpen := len(q.States) > 0 && !slices.ContainsFunc(q.States, msg.State.Ended)
+	if q.From != 0 || q.To != 0 || onlyOpen {
+		within = serials{}
+		// An open claim counts in the hour in which it starts, which may be the one before.
+		for number, h := range of.hourHeads(m.saved, max(q.From-hourS, 0)/hourS, max(cmp.Or(q.To, lastSecond)-1, 0)/hourS+1) {
+			if onlyOpen && h.open <= 0 || !onlyOpen && number < q.From/hourS {
+				continue
+			}
+			within = within.with(h.serials)
+			if day := number * hourS / dayS; len(days) <= mostDays && !slices.Contains(days, day) {
+				days = append(days, day)
+			}
+		}
 	}
 	if int(of) == q.Start.Nation {
 		within.first = max(within.first, q.Start.Serial)
 	}
-	if q.Satellite == nil {
-		return of.claims(m.saved, within)
+
+	switch {
+	case q.Satellite != nil:
+		return of.windows(m.saved, partIndex, uint64(*q.Satellite), within)
+	case len(q.States) == 0 && len(days) > 0 && len(days) <= mostDays: // an index knows no states
+		var indexes []iter.Seq[glance]
+		for _, day := range days {
+			indexes = append(indexes, of.windows(m.saved, partDay, uint64(day), within))
+		}
+		return store.Merge(indexes, false, func(g glance) uint64 { return g.serial })
 	}
-	satellite := int32(*q.Satellite)
-	return func(yield func(*msg.Claim) bool) {
-		for key := range m.saved.Scan(of.indexKey(satellite, within.first), of.indexKey(satellite, within.end)) {
-			if claim, ok := m.Claim(int(of), lastNumber(key)); ok && !yield(claim) {
+	return func(yield func(glance) bool) {
+		for claim := range of.claims(m.saved, within) {
+			if !yield(glance{serial: claim.Order, claim: claim}) {
 				return
 			}
 		}
