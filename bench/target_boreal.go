@@ -78,16 +78,24 @@ func startBoreal(ctx context.Context, leaderOnly bool) (t *target, err error) {
 	}, nil
 }
 
-// buildPinned builds the checkout that this benchmark is in, as its own go.mod says.
-func buildPinned(ctx context.Context, folder string) (script string, err error) {
+// buildBoreal builds the checkout that this benchmark is in, as its own go.mod says.
+func buildBoreal(ctx context.Context, folder string) (program string, err error) {
+	program = filepath.Join(folder, "boreal")
 	checkout, err := exec.CommandContext(ctx, "go", "list", "-m", "-f", "{{.Dir}}", "accord.example/boreal").Output()
 	if err != nil {
 		return "", fmt.Errorf("finding Boreal's source (run this from inside its checkout): %w", err)
 	}
-	build := exec.CommandContext(ctx, "go", "build", "-o", filepath.Join(folder, "boreal"), "./cmd/boreal")
+	build := exec.CommandContext(ctx, "go", "build", "-o", program, "./cmd/boreal")
 	build.Dir, build.Stderr = strings.TrimSpace(string(checkout)), os.Stderr
 	if err := build.Run(); err != nil {
 		return "", fmt.Errorf("building Boreal: %w", err)
+	}
+	return program, nil
+}
+
+func buildPinned(ctx context.Context, folder string) (script string, err error) {
+	if _, err := buildBoreal(ctx, folder); err != nil {
+		return "", err
 	}
 	script = filepath.Join(folder, "pinned")
 	return script, os.WriteFile(script, fmt.Appendf(nil, pinScript, replicaCores), 0o700)

@@ -12,3 +12,10 @@ func Rush(header Header, hungry int, perWallS float64, seed uint64) (w *Workload
 	s.send(s.hunger(0, s.lastSend(), perHour*hotPart, []int{hungry}, hot))
 	return s.finish(), hot
 }
+
+// Routine makes everyday traffic with no faults, until header.Ends.
+func Routine(header Header, perHour float64, seed uint64) *Workload {
+	s := newScript(header, seed)
+	s.send(s.routine(perHour))
+	return s.finish()
+}
