@@ -61,7 +61,20 @@ func (l *Ledger) Place(r *Request, sightings []*Sighting) Placement {
 			}
 		}
 	}
+	if best.Satellite < 0 && !l.anyPassBy(allowed.End-r.DurationS) {
+		best.Reason = msg.Reason_NO_PASS // no sighting could have helped
+	}
 	return best
+}
+
+// anyPassBy reports whether some satellite could be sent a new order that starts by a time.
+func (l *Ledger) anyPassBy(start int64) bool {
+	for satellite := range l.lanes {
+		if l.Earliest(satellite) <= start {
+			return true
+		}
+	}
+	return false
 }
 
 // Shortfalls returns each place where a request could run if the nation had
