@@ -11,6 +11,7 @@ import (
 
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/node"
 	"accord.example/boreal/internal/web"
 )
@@ -40,7 +41,7 @@ catches up from the others by itself.`,
 				return err
 			}
 			config.Log = slog.With("nation", config.Nation, "replica", config.Replica)
-			api.Log = config.Log
+			api.Log, api.LabURL = config.Log, os.Getenv(launch.LabVariable)
 			stopProfile, err := profile(fmt.Sprintf("node-%d-%d", config.Nation, config.Replica))
 			if err != nil {
 				return err
@@ -72,7 +73,6 @@ catches up from the others by itself.`,
 	flags.StringVar(&api.Listen, "api-listen", "", "the `host:port` for clients (default the charter's)")
 	flags.StringVar(&config.Proxy, "proxy", "", "an HTTP CONNECT proxy's `host:port`, through which to reach other nations")
 	flags.StringVar(&files.clock, "clock", "", "a trial's clock `file` (default UTC)")
-	flags.StringVar(&api.LabURL, "lab", "", "the `URL` of a trial's controls, for the console")
 	for _, flag := range []string{"charter", "nation", "key", "nation-key", "data"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(flag))
 	}

@@ -26,6 +26,9 @@ func (a *Accord) layOut() {
 		replicaThreads = 1
 	}
 	add := func(name string, threads int, hosted []wire.Identity, addresses []string, args ...string) {
+		if s := a.config.Spread; s != nil && !s.isHere(addresses[0]) {
+			return
+		}
 		p := &process{
 			accord: a, hosted: hosted, addresses: addresses, threads: threads, unfounded: !a.Resumed,
 			dataDir: f.path(dataDir, name), clockPath: f.path(clocksDir, name+".json"), logPath: f.path(logsDir, name+".log"),
@@ -62,8 +65,16 @@ func (a *Accord) layOut() {
 // crowded reports whether merely waking the processes takes much of the machine.
 func (a *Accord) crowded() bool {
 	const processesPerCore = 40
-	return len(a.Charter.Stations)+len(a.folder.Hosts) > processesPerCore*runtime.GOMAXPROCS(0)
+	cores := runtime.GOMAXPROCS(0)
+	if s := a.config.Spread; s != nil {
+		cores *= len(s.Hosts)
+	}
+	return len(a.Charter.Stations)+len(a.folder.Hosts) > processesPerCore*cores
 }
+
+// LabVariable tells a node where the lab's controls are. That URL can kill
+// processes, so it stays off the command line, which any user can read.
+const LabVariable = "BOREAL_LAB_URL"
 
 func (a *Accord) nodeArgs(nation, replica int) []string {
 	f := a.folder
@@ -80,9 +91,6 @@ func (a *Accord) nodeArgs(nation, replica int) []string {
 	}
 	if timeout != 0 {
 		args = append(args, "--election-timeout", timeout.String())
-	}
-	if a.config.LabURL != "" {
-		args = append(args, "--lab", a.config.LabURL)
 	}
 	return args
 }

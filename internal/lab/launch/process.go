@@ -143,6 +143,9 @@ func (p *process) spawn() error {
 	cmd := exec.Command(p.accord.config.Binary, args...)
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(p.threads))
+	if p.id().Role == wire.Replica {
+		cmd.Env = append(cmd.Env, LabVariable+"="+p.accord.config.LabURL)
+	}
 	cmd.ExtraFiles = []*os.File{p.accord.folder.lock}
 	cmd.SysProcAttr = boundToParent()
 
