@@ -38,9 +38,12 @@ const (
 	partTrimmedAt = 't' // the mission time by which all that is trimmed was written
 )
 
-func (l Log) key(part byte) []byte {
-	return append(make([]byte, 0, 13), 'f', byte(l.Nation>>8), byte(l.Nation), byte(l.Kind), part)
+// Prefix begins every key of the log.
+func (l Log) Prefix() []byte {
+	return append(make([]byte, 0, 13), 'f', byte(l.Nation>>8), byte(l.Nation), byte(l.Kind))
 }
+
+func (l Log) key(part byte) []byte { return append(l.Prefix(), part) }
 
 func (l Log) keyAt(part byte, n uint64) []byte {
 	return binary.BigEndian.AppendUint64(l.key(part), n)

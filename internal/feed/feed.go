@@ -11,12 +11,14 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
 	"io"
 	"log/slog"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -42,6 +44,8 @@ type Config struct {
 	Endpoint *wire.Endpoint
 	Key      ed25519.PrivateKey // the nation's
 	Dir      string             // for the mirror alone; what is in it may be deleted
+	// RoomBytes is how much of that disk one partner's claims may fill. Default 8 GiB.
+	RoomBytes uint64
 
 	// View lends the Raft state, as committed and unchanging, for one short read.
 	// It need not call read while there is no state to lend.
@@ -64,6 +68,8 @@ type Feed struct {
 	lock   io.Closer
 	db     *pebble.DB
 	mirror *mirror.Mirror
+	// unweighedBytes is what each partner has sent since its room was last checked.
+	unweighedBytes []int
 
 	tracks    [][2]track              // by nation and kind of log
 	lines     [2][][]*grpc.ClientConn // by kind of log, nation and replica
@@ -79,6 +85,7 @@ func Open(config Config) (*Feed, error) {
 	if config.Log == nil {
 		config.Log = slog.Default()
 	}
+	config.RoomBytes = cmp.Or(config.RoomBytes, defaultRoomBytes)
 	lock, err := lockMirror(config.Dir)
 	if err != nil {
 		return nil, err
@@ -96,6 +103,7 @@ func Open(config Config) (*Feed, error) {
 		// Catching up leaves half of the processors to live orders.
 		bulk: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
 	}
+	f.unweighedBytes = slices.Repeat([]int{weighEveryBytes}, len(nations))
 	for _, nation := range nations {
 		streams := 2 * len(nations) * len(nation.Replicas)
 		f.callers = append(f.callers, [2]*allowance{newAllowance(streams), newAllowance(streams)})
@@ -204,6 +212,9 @@ func (f *Feed) Run(ctx context.Context) {
 
 func (f *Feed) takeClaims(ctx context.Context, log chain.Log, chunk *msg.Chunk) (*chain.Extension, error) {
 	if len(chunk.Entries) > 0 {
+		if err := f.checkRoom(ctx, log.Nation, chunk); err != nil {
+			return nil, err
+		}
 		select {
 		case f.bulk <- struct{}{}:
 			defer func() { <-f.bulk }()

@@ -34,6 +34,8 @@ type rig struct {
 	keys    *charter.Keyring
 	network *links.Network
 	nations []*nation
+
+	roomBytes uint64
 }
 
 type nation struct {
@@ -129,7 +131,7 @@ func (r *rig) endpoint(n, i int) *wire.Endpoint {
 func (r *rig) open(n, i int) *Feed {
 	nation := r.nations[n]
 	f, err := Open(Config{
-		Charter: r.charter, Endpoint: r.endpoint(n, i), Key: r.keys.Nations[n], Dir: nation.replicas[i].dir,
+		Charter: r.charter, Endpoint: r.endpoint(n, i), Key: r.keys.Nations[n], Dir: nation.replicas[i].dir, RoomBytes: r.roomBytes,
 		View: func(read func(store.Reader)) {
 			nation.mu.Lock()
 			state := nation.state.Clone()

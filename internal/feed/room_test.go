@@ -1,0 +1,43 @@
+package feed
+
+import (
+	"testing"
+
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/lab/links"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/store"
+)
+
+func TestEndlessClaimsFillOnlyTheirNationsRoom(t *testing.T) {
+	t.Parallel()
+	const perEntry, entriesAtOnce = 5000, 16
+	r := newRig(t, charter.Size{Nations: 3, Replicas: 1}, links.Conditions{})
+	r.roomBytes = 1 << 20
+	victim := r.startAll().leader(0)
+
+	var signed int64
+	flood := func() {
+		r.write(1, func(s store.Store) {
+			for range entriesAtOnce {
+				batch := new(msg.Claims)
+				for range perEntry {
+					signed++
+					batch.Claims = append(batch.Claims, &msg.Claim{Order: uint64(signed), Start: 1<<37 + signed, DurationS: 1, State: msg.State_ACCEPTED})
+				}
+				claims(1).Append(s, msg.Encode(batch))
+			}
+		})
+	}
+	flood()
+	r.until("the first flood is mirrored", func() bool { return victim.Mirror().Counts(1).Total() == signed })
+	check(t, victim.db.Flush()) // only tables are weighed
+	flood()
+	r.blames(0, 1, "refused")
+	if kept := victim.Mirror().Counts(1).Total(); kept == signed {
+		t.Errorf("the mirror took all %d claims", kept)
+	}
+
+	r.announce(2, "an honest partner's news")
+	r.sees(0, 2, 1)
+}
