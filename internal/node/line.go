@@ -55,6 +55,7 @@ type booked struct {
 	revision  uint64
 	refreshAt time.Time
 	end       int64
+	slackS    int64 // from sending it until the cutoff
 }
 
 func newLine(c *courier, station int) *line {
@@ -91,7 +92,8 @@ func (ln *line) book(b *wire.Booking, c ledger.Contact, revision uint64) {
 		return
 	}
 	key, rest := bookingKey{int(b.Satellite), c.Start}, time.Duration(len(b.Segment.Body))*time.Second/refreshBytesPerSecond
-	ln.booked[key], ln.unsent[key] = booked{revision, time.Now().Add(rest), c.End}, b
+	n := ln.courier.node
+	ln.booked[key], ln.unsent[key] = booked{revision, time.Now().Add(rest), c.End, c.Start - n.charter.CutoffS - n.Now()}, b
 	signal(ln.awake)
 }
 
@@ -217,6 +219,7 @@ func (ln *line) receive(ctx context.Context, stream wire.Station_AttachClient) e
 		switch about := message.About.(type) {
 		case *wire.FromStation_Plan:
 			ln.courier.sealed(ln.station, about.Plan)
+			ln.measure(about.Plan)
 		case *wire.FromStation_Downlinked:
 			select {
 			case ln.reports <- about.Downlinked:
@@ -225,4 +228,14 @@ func (ln *line) receive(ctx context.Context, stream wire.Station_AttachClient) e
 		}
 	}
 	return nil
+}
+
+// measure counts how the nation's segment fared at a cutoff.
+func (ln *line) measure(plan *wire.Plan) {
+	ln.mu.Lock()
+	defer ln.mu.Unlock()
+	if b, ours := ln.booked[bookingKey{int(plan.Satellite), plan.ContactStart}]; ours {
+		n := ln.courier.node
+		n.metrics.planned(slices.Contains(plan.Nations, int32(n.Nation())), b.slackS)
+	}
 }

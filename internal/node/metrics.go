@@ -13,7 +13,8 @@ import (
 type metrics struct {
 	registry                       *prometheus.Registry
 	own, borrowed, refused, queued prometheus.Observer
-	endings                        *prometheus.CounterVec
+	endings, plans                 *prometheus.CounterVec
+	slack                          prometheus.Histogram
 }
 
 // Metrics returns the replica's measures, for a Prometheus endpoint.
@@ -31,8 +32,22 @@ func newMetrics(n *Node) *metrics {
 		endings: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "boreal_orders_ended_total", Help: "The nation's orders, by how they ended and why.",
 		}, []string{"state", "reason"}),
+		plans: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "boreal_plans_total", Help: "Stations' sealed plans that this replica had booked for, by what became of its segment.",
+		}, []string{"segment"}),
+		slack: prometheus.NewHistogram(prometheus.HistogramOpts{
+			Name:    "boreal_cutoff_slack_seconds",
+			Help:    "Mission time from sending the last segment for a contact until its cutoff. Below zero it was late.",
+			Buckets: []float64{-1, 2, 5, 15, 60, 300, 1800},
+		}),
 	}
-	m.registry.MustRegister(waits, m.endings, collectors.NewGoCollector(),
+	// A series that first appears at 1 shows Prometheus no increase.
+	m.plans.WithLabelValues(planWords[true])
+	m.plans.WithLabelValues(planWords[false])
+	for reason := range msg.Reason_name {
+		m.endings.WithLabelValues(msg.State_EXPIRED.Word(), msg.Reason(reason).Word())
+	}
+	m.registry.MustRegister(waits, m.endings, m.plans, m.slack, ledgerCollector{n}, collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		prometheus.NewCounterFunc(prometheus.CounterOpts{
 			Name: "boreal_asks_total", Help: "Messages in which this replica asked a partner for quota.",
@@ -51,6 +66,13 @@ func (m *metrics) answered(o *ledger.Order, wait time.Duration) {
 	default:
 		m.own.Observe(wait.Seconds())
 	}
+}
+
+var planWords = map[bool]string{true: "in", false: "left_out"}
+
+func (m *metrics) planned(in bool, slackS int64) {
+	m.plans.WithLabelValues(planWords[in]).Inc()
+	m.slack.Observe(float64(slackS))
 }
 
 func (m *metrics) observe(outcome *ledger.Outcome) {

@@ -17,6 +17,7 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -74,6 +75,8 @@ type Node struct {
 	keys     *keyring
 	borrower *borrower
 	metrics  *metrics
+
+	confirmedAt atomic.Pointer[time.Time] // all that was committed by then is applied here
 
 	// Desks' commands and the node's own queue apart, so that no flood of orders
 	// can hold up a receipt or a deed.
@@ -141,7 +144,7 @@ func (n *Node) Run(ctx context.Context) error {
 		return n.replica.Run(ctx)
 	})
 	all.Go(func() error { return n.time.run(ctx, n.dialSibling) })
-	for _, task := range []func(context.Context){n.feed.Run, n.desks.run, n.duties.run, n.borrower.run, n.leadWhenElected, n.tidyMirror} {
+	for _, task := range []func(context.Context){n.feed.Run, n.desks.run, n.duties.run, n.borrower.run, n.leadWhenElected, n.tidyMirror, n.keepCurrent} {
 		all.Go(func() error { task(ctx); return nil })
 	}
 	return errors.Join(ignore(all.Wait(), context.Canceled), n.feed.Close())
@@ -173,12 +176,6 @@ func (n *Node) sibling(ctx context.Context) (member int, err error) {
 		return caller.Index, nil
 	}
 	return 0, errors.New("only this nation's own replicas may call that")
-}
-
-// current reports whether the replica is in touch with its group.
-func (n *Node) current() bool {
-	status := n.replica.Status()
-	return status.Ready && status.Leader >= 0
 }
 
 // Lending returns what the lending rules need, for a ledger lent by Read or Peek.

@@ -1,0 +1,29 @@
+package node
+
+import (
+	"context"
+	"time"
+)
+
+const (
+	confirmEvery = 500 * time.Millisecond
+	// currentFor outlasts an election, and leaves partners most of their ten
+	// seconds in which to turn to another replica.
+	currentFor = 3 * time.Second
+)
+
+// current reports whether the replica has all that its group had committed a
+// moment ago. Being ready is not enough: a follower with a slow disk or link
+// hears its leader, and is not told how far behind it is.
+func (n *Node) current() bool {
+	confirmed := n.confirmedAt.Load()
+	return confirmed != nil && time.Since(*confirmed) < currentFor && n.replica.Status().Ready
+}
+
+func (n *Node) keepCurrent(ctx context.Context) {
+	every(ctx, confirmEvery, func() {
+		if asked := time.Now(); n.replica.Barrier(ctx) == nil {
+			n.confirmedAt.Store(&asked)
+		}
+	})
+}

@@ -1,0 +1,84 @@
+package node
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/ledger"
+)
+
+// shortPercent is how little of its share a nation has free where it counts as short.
+const shortPercent = 10
+
+func quotaGauge(unit, what string) *prometheus.Desc {
+	return prometheus.NewDesc("boreal_quota_"+unit, "The nation's "+what+" in the next mission hour, over the whole fleet.", []string{"state"}, nil)
+}
+
+var (
+	quotaSeconds = quotaGauge("seconds", "time")
+	quotaJoules  = quotaGauge("joules", "energy")
+	quotaBytes   = quotaGauge("bytes", "storage")
+
+	shortSatellites = prometheus.NewDesc("boreal_quota_short_satellites",
+		"On how many satellites the next mission hour has under a tenth of the nation's share of energy or storage free.", nil, nil)
+	queuedOrders        = prometheus.NewDesc("boreal_queued_orders", "Orders that wait for quota.", nil, nil)
+	unreachableStations = prometheus.NewDesc("boreal_unreachable_stations", "Stations that the nation's leader can't reach.", []string{"whose"}, nil)
+)
+
+// A ledgerCollector reads the ledger at each scrape. It takes the lock for one
+// satellite at a time, so that orders get in between.
+type ledgerCollector struct{ node *Node }
+
+func (ledgerCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c ledgerCollector) Collect(out chan<- prometheus.Metric) {
+	n := c.node
+	emit := func(desc *prometheus.Desc, value int64, labels ...string) {
+		out <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, float64(value), labels...)
+	}
+
+	var hour int64
+	var queued int
+	unreachable := map[bool]int64{} // by whether it is ours
+	err := n.Peek(func(l *ledger.Ledger) error {
+		hour = l.Now()/escrow.HourS + 1
+		_, _, queued = l.Counts()
+		for i, station := range n.charter.Stations {
+			if !l.Reachable(i) {
+				unreachable[station.Nation == n.Nation()]++
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return
+	}
+	emit(queuedOrders, int64(queued))
+	emit(unreachableStations, unreachable[true], "own")
+	emit(unreachableStations, unreachable[false], "partners")
+
+	var free, claimed amounts
+	var short int64
+	for satellite := range n.charter.Satellites {
+		n.look(func(l *ledger.Ledger) {
+			left, share := l.Free(satellite, hour), n.charter.Share(satellite, n.Nation())
+			free.add(left)
+			claimed.add(l.Claimed(satellite, hour))
+			if 100*left.Budget.EnergyJ < shortPercent*share.EnergyJ || 100*left.Budget.StorageMB < shortPercent*share.StorageMB {
+				short++
+			}
+		})
+	}
+	emit(shortSatellites, short)
+	for state, sum := range map[string]amounts{"free": free, "claimed": claimed} {
+		emit(quotaSeconds, sum.seconds, state)
+		emit(quotaJoules, sum.energyJ, state)
+		emit(quotaBytes, sum.storageMB*1e6, state)
+	}
+}
+
+type amounts struct{ seconds, energyJ, storageMB int64 }
+
+func (a *amounts) add(b escrow.Bundle) {
+	*a = amounts{a.seconds + b.Time.Len(), a.energyJ + b.Budget.EnergyJ, a.storageMB + b.Budget.StorageMB}
+}
