@@ -116,14 +116,18 @@ func Await(t testing.TB, limit time.Duration, check func(context.Context) error)
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), limit)
 	defer cancel()
+	var last error
 	for tick := time.Tick(20 * time.Millisecond); ; {
 		err := check(ctx)
 		if err == nil {
 			return
 		}
+		if last == nil || ctx.Err() == nil { // a check that the limit cut short says nothing
+			last = err
+		}
 		select {
 		case <-ctx.Done():
-			t.Fatalf("after %v: %v", limit, err)
+			t.Fatalf("after %v: %v", limit, last)
 		case <-tick:
 		}
 	}
