@@ -77,7 +77,12 @@ func (w *walk) step(t *rapid.T, n int) {
 		}
 	case "give":
 		span := escrow.Run{Start: soon, End: soon + 1800}.Clip(escrow.Hour(soon / hourS))
-		w.give(n, &ledger.Give{Receiver: int32(partner), Hour: soon / hourS, Time: []*msg.Span{{Start: span.Start, End: span.End}}, EnergyJ: energyJ})
+		give := &ledger.Give{Receiver: int32(partner), Hour: soon / hourS, Time: []*msg.Span{{Start: span.Start, End: span.End}}, EnergyJ: energyJ}
+		if byHand := rapid.Bool().Draw(t, "by hand"); byHand {
+			w.ids++
+			give.Id, give.Time, give.Seconds = fmt.Sprint(w.ids), nil, 100
+		}
+		w.give(n, give)
 		if rapid.Bool().Draw(t, "arrives") {
 			w.must(w.hear(partner, n, false))
 		}

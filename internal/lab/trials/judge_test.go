@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"os"
 	"slices"
+	"strings"
 
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/lab/launch/launchtest"
@@ -103,7 +104,9 @@ func (tr trial) judge() (granted, ran int) {
 			}
 		}
 	}
+	endings := map[string]int{}
 	for key, o := range orders {
+		endings[strings.TrimSpace(string(o.State)+" "+o.Reason)]++
 		// No trial loses a satellite's disk, so even no_record means that it did not run.
 		if want := map[client.State]int{client.Executed: 1}[o.State]; runs[key] != want {
 			tr.Errorf("this ran %d times: %+v", runs[key], o)
@@ -112,5 +115,6 @@ func (tr trial) judge() (granted, ran int) {
 			granted++
 		}
 	}
+	tr.Log(endings)
 	return granted, len(runs)
 }

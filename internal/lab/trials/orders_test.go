@@ -74,18 +74,19 @@ func TestEveryOrderRunsOnceOrExpiresThroughKills(t *testing.T) {
 	tr.awaitGrants(0, 30)
 	restartLeader()
 	restartStation()
-	tr.awaitLogged(0, onboard.Executed, anyEntry) // so that it has outcomes to keep, and commands to lose
+
+	// The satellite dies with outcomes to keep, and with a command that must be sent again.
+	tr.granted(0, during("reloaded", tr.hour(4), 1))
+	tr.awaitLogged(0, onboard.Executed, anyEntry)
+	tr.awaitOrder(0, "reloaded", client.OnBoard, "")
 	tr.kill(launch.Satellite(0))()
 	tr.awaitGrants(0, 30)
 	stop()
+	tr.awaitOrder(0, "reloaded", client.Executed, "")
 
 	granted, ran := tr.judge()
-	t.Logf("%d orders were granted, and %d ran", granted, ran)
 	if ran < granted/2 {
 		t.Errorf("only %d of %d ran", ran, granted)
-	}
-	if !slices.ContainsFunc(tr.logged(0, onboard.Executed), func(e onboard.Entry) bool { return e.Boot != onboard.Launch }) {
-		t.Error("the satellite ran nothing after its restart")
 	}
 }
 

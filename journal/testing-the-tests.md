@@ -1,0 +1,39 @@
+# Testing the tests
+
+**The problem.** The book and the ledger were written before their tests. When the tests came, the property tests and all
+twelve trials on real processes passed on their first run. That says little until they are seen to fail.
+
+**What there is.** The book meets random honest histories, and lies, in random order. The ledger has stories, and a random
+walk of three ledgers and the real rules of a satellite. In both, every batch also goes to a twin that is loaded afresh each
+time, and the two stores must stay the same, byte for byte. The trials (`internal/lab/trials`) aim one fault at one moment.
+They use no hooks: pausing two followers holds a leader between taking a deed in and committing it, and a test that holds a
+nation's real keys and history plays the liar.
+
+**We planted thirteen mistakes,** one at a time, each against the one test that should find it.
+
+| mistake | found by |
+|---|---|
+| a read with no barrier | the paused leader |
+| the ledger goes by the leader's own clock | the wrong clock |
+| a gift's id is ignored | the transfer, at its first step |
+| no roll call after a restart | the rolled-back replica |
+| never halting | the old backup |
+| a revocation's cut is ignored | the revoked nation's late deed |
+| a deed needs no funds | the lying partner |
+| free seconds stay cached after a gift; a lane's number is not saved | the twin, within 6 walks |
+| holds are not numbered first; a sealed order is cancelled on the ground | the walk, within 3 |
+| commands are not sent again after a satellite restarts | **nothing** |
+| an old boot's report is believed | **nothing**, in 100 walks |
+
+The first miss is instructive. "Executed once or reported expired" is also true of a system that lets everything expire. The
+trial now names one order that is on board when the satellite dies, and that must run. The second miss has a story of its own.
+Both tests now fail with their mistakes.
+
+**What the tests found.** One thing, while we wrote a story. A ledger restored from a backup halted only if a satellite had
+seen a serial above its last. One that had been granting meanwhile had caught up, and did not halt. It now also halts on a
+receipt for an order that it never sent there. If it has sealed the reused serial for the same satellite, it still can't tell.
+
+**What a restart costs.** In five runs of the kill trial, 7% to 18% of the orders did not run. In the four where we counted
+reasons, all expired as `no_record`: a satellite that has restarted runs nothing until its next pass. The trial has three satellites, and kills one.
+
+**A full disk** is played by a file size limit of zero, which needs no privileges. Writes fail with EFBIG, not ENOSPC.
