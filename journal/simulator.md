@@ -1,0 +1,87 @@
+# The simulator
+
+## The problem
+A drill takes minutes and hundreds of processes, and never runs the same way twice. The bugs that we feared most need
+three or four faults in one order: a lost disk, then a late report, then a revocation. We wanted thousands of such runs,
+and each failure again on demand.
+
+## What it is
+`boreal simulate` runs 2 to 5 nations and 2 or 3 satellites in one goroutine. The ledger, lending, chain, mirror, antenna
+planner, station planner and on-board rules are the real packages, with real signatures and real passes. The clock, the
+network, the disks and the layer that joins them are its own. It fills the same record as a drill, and the same auditor
+judges it.
+
+We did not run the real processes under a fake clock. Their goroutines, gRPC and Pebble are not deterministic, so a seed
+would not replay. The price is that `internal/node` and Raft are not tried here, and that the simulator's nation is a
+copy of what a node does, which can drift from it.
+
+Choices that mattered:
+- Each seed draws which kinds of fault it has, and how its desks behave. About two runs in five lack any given kind.
+- Each nation has a twin ledger that gets the same batches and is never loaded again. The other is loaded again at each
+  crash, and before one batch in fifty. Their stores must be equal byte for byte. So far they always were.
+- Honest ledgers never send a stale epoch, so removing the epoch check would change nothing. When a deed comes on board,
+  a copy of the satellite is now and then sent a command for those seconds at the epoch before.
+- No promise forbids expiring every order. `grants_run` wants a fault behind each order that was missed.
+- At first few deeds fell: 15 in 60 seeds. Now a victim is cut off with a friend, who takes its gifts, orders on them and
+  passes them on. That gave 249 in 300 seeds.
+
+A seed costs about half a second of one core. In a profile, a third of that was signatures.
+
+## What it found
+1. **An order could run with no target.** An owner leaves out the target and the deeds of a command whose window has
+   opened by its own clock. A satellite whose clock was behind loaded it anyway. On the nation's own seconds it ran,
+   pointing nowhere. On borrowed seconds it was refused as `not_holder`, which is how the auditor saw it, in one seed
+   of about 2,400. We had suspected it from reading, but 1,800 seeds with clocks off by up to 20 minutes had not shown
+   it; 50 minutes did. The satellite now leaves such a command unanswered (`a-window-past-for-its-owner`).
+
+Reading the ledger in order to drive it found two more. Each was shown by a test before it was fixed.
+
+2. **A station could end safe mode without a revocation.** An answer to a report left out the certificates that the
+   report listed, even if it was a replayed report of an older boot. The answer named the new boot, and so counted
+   towards its majority. The simulator missed this in some 4,000 seeds, when it looked only as safe mode ended; any
+   other nation could bring the certificate first. It now looks after each owner's first segment.
+3. **One gift could block a lane.** A partner gives 200 deeds of one joule, then some seconds. An order lands on those
+   seconds, and its proof is the whole chain. If that did not fit the contact, the segment went up empty, without the
+   orders behind it. Orders with heavy proofs now wait for the others. The simulator has no hostile nations, so it would
+   not have found this.
+
+It also raised three false alarms in the auditor. Each was a check that was wrong, and each has an innocent scene now.
+- `enough_happened` counted grants that fell with a revoked lender as having had no fault in their way.
+- A restored nation can use a deed's number again. The auditor kept only one of the two, and blamed the other's receiver.
+- `lost_ledger_halts` took what a restored nation published in its first 3 s for something that it had lost.
+
+One false alarm was the simulator's own: its satellites woke only every 30 s, so a crash could lose a window that a
+real one would have run.
+
+## Planted bugs
+`TestPlantedBugsAreFound` changes one file through the compiler's overlay, so the real code has no switches. Each bug
+must be found within 300 seeds, by a check that is named for it; a panic does not count. Seeds move when the rules do.
+
+| bug | first seed | found by |
+|---|---|---|
+| refund on timeout | 1 | `quota_is_conserved` |
+| no epoch check | 1 | `stale_never_runs` |
+| answer before commit | 3 | `saved_orders_survive` |
+| expire a sealed order locally | 1 | `endings_are_true` |
+| credit twice | 1 | `quota_is_conserved` |
+| no safe mode | 2 | `endings_are_true` |
+| nothing is sent again after a boot | 13 | `grants_run` |
+| an old boot is believed | 3 | `on_board_is_true` |
+| an old boot's certificates are counted on (finding 2) | 42 | `safe_mode_restores_rulings` |
+| a restart forgets the lane's count | 1 | `replicas_agree` |
+
+Two were not found at first.
+- Believing an old boot's word passed 300 seeds. It does harm only if the resend is lost too. We added
+  `on_board_is_true`, which looks at the ledger's belief and does not wait for the harm.
+- Keeping `receipts_through` across a boot passed 300 seeds too, and we dropped it from the list. We think that it is
+  mended by resending, since a satellite repeats an outcome when a command comes again. We did not prove that.
+
+## What it does not reach
+- Nations that lie. The stories and fuzz tests of `ledger`, `escrow` and `onboard` have those.
+- Anything that takes days: retention, trimmed logs, outcomes that a satellite has forgotten.
+- Batches large enough to meet the ledger's limits on work.
+- Two wrong clocks at once. Nor is a satellite's clock ever more than 30 s ahead. One that runs an order early, loses
+  its disk and is then set right would run it again; its process must keep its clock from leaping.
+- `grants_run` is off in runs with a vote or a slow uplink, and the sum of holdings is not watched once a nation has been
+  restored.
+- A restored nation that lost only refusals does not halt, since no partner ever saw those.
