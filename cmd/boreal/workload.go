@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 
@@ -19,6 +20,7 @@ func workloadCommand() *cobra.Command {
 		fmt.Fprintf(&long, "  %-15s %s\n", builtin.Name, builtin.About)
 	}
 	var seed uint64
+	scale := workload.Large
 	command := &cobra.Command{
 		Use:       "workload NAME",
 		Short:     "Write a built-in workload for a drill",
@@ -27,13 +29,28 @@ func workloadCommand() *cobra.Command {
 		Args:      cobra.ExactArgs(1),
 		ValidArgs: workload.Names(),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			w, err := workload.Generate(args[0], seed)
+			var w *workload.Workload
+			var err error
+			switch {
+			case scale == workload.Large:
+				w, err = workload.Generate(args[0], seed)
+			case args[0] == "large":
+				w, err = scale.Generate(seed)
+			default:
+				err = errors.New("only large can be given another size")
+			}
 			if err != nil {
 				return err
 			}
 			return w.Write(cmd.OutOrStdout())
 		},
 	}
-	command.Flags().Uint64Var(&seed, "seed", 1, "chooses the orders, and whom the faults strike")
+	flags := command.Flags()
+	flags.Uint64Var(&seed, "seed", 1, "chooses the orders, and whom the faults strike")
+	flags.IntVar(&scale.Nations, "nations", scale.Nations, "for large: how many nations")
+	flags.IntVar(&scale.Satellites, "satellites", scale.Satellites, "for large: how many satellites")
+	flags.IntVar(&scale.Stations, "stations", scale.Stations, "for large: how many stations")
+	flags.Float64Var(&scale.PerHour, "per-hour", scale.PerHour, "for large: orders an hour")
+	flags.Float64Var(&scale.Ends, "ends", scale.Ends, "for large: its length, in mission seconds")
 	return command
 }

@@ -26,7 +26,7 @@ func Builtins() []Builtin {
 		{"return", "a nation is away six hours, is revoked, and returns into a crisis", comeBack},
 		{"chaos", "every kind of fault, overlapping, in a crisis", chaos},
 		{"burst", "20,000 orders a wall second for 10 s at one nation, all within its share", burst},
-		{"large", "32 nations, 5,000 satellites and a million orders an hour, in a crisis", large},
+		{"large", "32 nations, 5,000 satellites and a million orders an hour, in a crisis", Large.script},
 		{"crisis-10x", "a crisis with ten times the orders", crisis{perHour: 10 * accordPerHour}.script},
 		{"crisis-kill", "a crisis with the hungry nation's leader killed at the peak", crisis{killLeader: true}.script},
 		{"crisis-many", "a crisis with three hungry nations at once", crisis{hungry: 3}.script},
@@ -174,9 +174,4 @@ func sequence(from, to int) []int {
 		numbers = append(numbers, n)
 	}
 	return numbers
-}
-
-func large(seed uint64) *script {
-	header := Header{Nations: 32, Satellites: 5000, Stations: 500, Speed: 10, RTTMs: 80, MbitS: 100, Ends: 6 * hour}
-	return crisis{header: &header, perHour: 1_000_000, hungry: 3, cutOff: 3}.script(seed)
 }
