@@ -23,13 +23,14 @@ import (
 func init() { root.AddCommand(drillCommand()) }
 
 type drillFlags struct {
-	options          drill.Options
-	seed             uint64
-	ends, speed      float64
-	score            []float64
-	out, logs        string
-	profile, charter string
-	json, again      bool
+	options           drill.Options
+	seed              uint64
+	ends, speed       float64
+	score             []float64
+	out, logs, faults string
+	profile, charter  string
+	json, again       bool
+	spread            spreadFlags
 }
 
 func drillCommand() *cobra.Command {
@@ -44,11 +45,14 @@ only if every promise held. "boreal workload --help" lists the built-in names.`,
   boreal drill crisis --seed 7 --out crisis-7
   boreal drill mine.jsonl --ends 7200 --score 600,7200 --json
   boreal drill calm --profile profile.json --charter charter.yaml --out trial
-  boreal drill --audit trial --logs collected-logs`,
+  boreal drill --audit trial --logs collected-logs --faults outages.jsonl`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if f.again {
 				return f.audit(cmd, args[0])
+			}
+			if f.faults != "" {
+				return errors.New("--faults tells of what has happened, so it goes with --audit")
 			}
 			return f.play(cmd, args[0])
 		},
@@ -66,7 +70,10 @@ only if every promise held. "boreal workload --help" lists the built-in names.`,
 	flags.StringVar(&f.charter, "charter", "", "the charter `FILE` of the running Accord")
 	flags.StringVar(&f.options.FaultCommand, "fault-command", "", "a shell `COMMAND` that breaks and mends the running Accord")
 	flags.StringVar(&f.logs, "logs", "", "take the running Accord's satellite and station logs from under `DIR`")
+	flags.StringVar(&f.faults, "faults", "", "with --audit, tell the auditor of the faults in `FILE`, which the drill did not inject")
 	flags.BoolVar(&f.again, "audit", false, "play nothing: audit again the record in the folder that is given")
+	f.spread.add(command)
+	command.MarkFlagsMutuallyExclusive("hosts", "profile", "audit")
 	command.MarkFlagsRequiredTogether("profile", "charter")
 	command.MarkFlagsMutuallyExclusive("profile", "speed")
 	command.MarkFlagsMutuallyExclusive("profile", "pin")
@@ -138,6 +145,13 @@ func (f *drillFlags) play(cmd *cobra.Command, name string) error {
 }
 
 func (f *drillFlags) run(cmd *cobra.Command, w *workload.Workload) (*drill.Result, error) {
+	if f.spread.Hosts != nil {
+		spread, err := f.spread.read()
+		if err != nil {
+			return nil, err
+		}
+		return drill.Afar(cmd.Context(), w, spread, f.spread.start, f.options)
+	}
 	if f.profile == "" {
 		return drill.Fresh(cmd.Context(), w, f.options)
 	}
@@ -162,9 +176,13 @@ func (f *drillFlags) run(cmd *cobra.Command, w *workload.Workload) (*drill.Resul
 func (f *drillFlags) audit(cmd *cobra.Command, dir string) error {
 	result, err := drill.Load(dir)
 	if err == nil && f.logs != "" {
-		if err = result.Record.ReadLogs(f.logs); err == nil {
-			err = result.Save(dir)
-		}
+		err = result.Record.ReadLogs(f.logs)
+	}
+	if err == nil && f.faults != "" {
+		err = result.Record.ReadFaults(f.faults)
+	}
+	if err == nil && (f.logs != "" || f.faults != "") {
+		err = result.Save(dir)
 	}
 	if err != nil {
 		return err

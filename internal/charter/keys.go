@@ -4,6 +4,7 @@ import (
 	"crypto/ecdh"
 	"crypto/ed25519"
 	"crypto/hmac"
+	"crypto/rand"
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/pem"
@@ -23,12 +24,20 @@ type Keyring struct {
 }
 
 // NewKeyring gives everything in the charter a fresh key.
-func NewKeyring(c *Charter) *Keyring {
+func NewKeyring(c *Charter) *Keyring { return DeriveKeyring(c, rand.Text()) }
+
+// DeriveKeyring gives everything in the charter a key that follows from a
+// secret, so that a trial's machines can found one Accord without talking.
+func DeriveKeyring(c *Charter, secret string) *Keyring {
+	mac, issued := hmac.New(sha256.New, []byte(secret)), 0
 	k := &Keyring{Replicas: make([][]ed25519.PrivateKey, len(c.Nations))}
 	issue := func(ring *[]ed25519.PrivateKey) ed25519.PublicKey {
-		public, private := NewKey()
+		mac.Reset()
+		fmt.Fprint(mac, "boreal trial key ", issued)
+		issued++
+		private := ed25519.NewKeyFromSeed(mac.Sum(nil))
 		*ring = append(*ring, private)
-		return public
+		return private.Public().(ed25519.PublicKey)
 	}
 	for i := range c.Nations {
 		c.Nations[i].Key = issue(&k.Nations)

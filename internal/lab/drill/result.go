@@ -58,6 +58,7 @@ type Report struct {
 	NationFill []float64      `json:"nation_fill"`
 	LaterS     float64        `json:"later_s"`
 	HotOrders  int            `json:"hot_orders"`
+	Cost       *record.Cost   `json:"cost,omitempty"`
 	// GeneratorBehind means that the drill itself sent orders late, which the waits include.
 	GeneratorBehind bool            `json:"generator_behind"`
 	Checks          []audit.Finding `json:"checks"`
@@ -101,7 +102,7 @@ func (r *Result) Judge() (*Report, error) {
 	score := plan.Score(outcomes)
 	return &Report{
 		Name: run.Name, Violations: verdict.Violations, Figures: verdict.Figures, Checks: verdict.Findings,
-		Fill: score.Fill, NationFill: score.Nations, LaterS: score.LaterS, HotOrders: plan.HotOrders,
+		Fill: score.Fill, NationFill: score.Nations, LaterS: score.LaterS, HotOrders: plan.HotOrders, Cost: run.Cost,
 		GeneratorBehind: verdict.Figures.SentLateMs.P99 > behindMs,
 		result:          r, fates: verdict.Fates, plan: plan, keys: keys,
 	}, nil

@@ -60,6 +60,10 @@ func (r *Report) lines() []line {
 	if r.PeakReplicaMiB > 0 {
 		lines = append(lines, line{"memory", fmt.Sprintf("%.0f MiB in the largest replica", r.PeakReplicaMiB)})
 	}
+	if c, orders := r.Cost, float64(r.AllOrders); c != nil && orders > 0 {
+		lines = append(lines, line{"an order cost", fmt.Sprintf("%.2f ms in replicas, %.2f in stations and %.2f in satellites; %.0f bytes between nodes and %.0f with partners' stations",
+			1000*c.ReplicasS/orders, 1000*c.StationsS/orders, 1000*c.SatellitesS/orders, float64(c.PartnerBytes)/orders, float64(c.StationBytes)/orders)})
+	}
 	if r.GeneratorBehind {
 		lines = append(lines, line{"warning", fmt.Sprintf("the load generator fell behind: it sent 1%% of orders %s late or more, and the waits include that", milliseconds(r.SentLateMs.P99))})
 	}

@@ -1,6 +1,7 @@
 // Package launch runs a whole Accord on one machine: every replica, station and
 // satellite a real process with its own sockets and data folder, and the links
-// between nations slowed to order. It breaks them on request, too.
+// between nations slowed to order. It breaks them on request, too. Given a
+// Spread, it runs one machine's part of an Accord that is too large for one.
 //
 // It promises that no process outlives the launcher, however the launcher ends;
 // that mission time stands still while the Accord is down and never goes back;
@@ -40,6 +41,8 @@ type Config struct {
 	Speed    float64          // of the mission clock; default 60
 	Links    links.Conditions // between any two nations
 	BasePort int              // the first of a run of ports; 0 finds free ones
+
+	Spread *Spread // nil runs the whole Accord here
 
 	ElectionTimeout time.Duration // by default it suits how crowded the machine is
 	LabURL          string        // where the nodes' consoles find the lab's controls
@@ -144,7 +147,9 @@ func (c *Config) complete() (err error) {
 }
 
 func (a *Accord) bringUp(ctx context.Context) (err error) {
-	if a.ports, err = assignPorts(a.Charter, a.config.BasePort); err != nil {
+	if a.config.Spread != nil {
+		a.ports = new(ports)
+	} else if a.ports, err = assignPorts(a.Charter, a.config.BasePort); err != nil {
 		return err
 	}
 	if err := a.Charter.Save(a.CharterPath()); err != nil {
@@ -160,8 +165,11 @@ func (a *Accord) bringUp(ctx context.Context) (err error) {
 	if err := a.startAll(ctx); err != nil {
 		return err
 	}
-	if err := a.awaitReady(ctx); err != nil {
-		return err
+	// A part can't be ready until the other machines have started theirs.
+	if a.config.Spread == nil {
+		if err := a.awaitReady(ctx); err != nil {
+			return err
+		}
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -171,7 +179,10 @@ func (a *Accord) bringUp(ctx context.Context) (err error) {
 
 // Run sets the mission clock going in every process. It returns at the wall
 // time of the setting, which is when the clock leaves where it stood.
-func (a *Accord) Run() (clock.Setting, error) {
+func (a *Accord) Run() (clock.Setting, error) { return a.RunAt(time.Time{}) }
+
+// RunAt is Run at a given time, or as soon as can be if that is zero.
+func (a *Accord) RunAt(wall time.Time) (clock.Setting, error) {
 	a.mu.Lock()
 	setting := a.folder.Clock
 	if setting.Speed != 0 {
@@ -186,7 +197,7 @@ func (a *Accord) Run() (clock.Setting, error) {
 	a.mu.Unlock()
 	// A busy disk may have taken seconds over that, so the true start is chosen
 	// only now, and far enough ahead for every process to hear of it in time.
-	setting.Wall = time.Now().Add(100*time.Millisecond + time.Duration(len(a.processes))*time.Millisecond).Round(0)
+	setting.Wall = cmp.Or(wall, time.Now().Add(100*time.Millisecond+time.Duration(len(a.processes))*time.Millisecond)).Round(0)
 	if err == nil {
 		err = setting.Save(a.folder.path(clocksDir, trueClockFile))
 	}

@@ -88,6 +88,8 @@ func openFolder(ctx context.Context, config Config) (*folder, error) {
 	err := f.load()
 	switch {
 	case err != nil:
+	case f.Founded && config.Spread != nil:
+		err = fmt.Errorf("%s holds an earlier Accord, and one that is spread over machines can't be resumed; choose an empty folder", f.dir)
 	case f.Founded:
 		err = f.resume(config)
 	default:
@@ -196,13 +198,11 @@ func (f *folder) close() error {
 }
 
 func (f *folder) found(config Config) error {
-	c, keys, err := charter.Reference(config.Size)
+	c, keys, tokens, err := draw(config)
 	if err != nil {
 		return err
 	}
-	if err := keys.SignAll(c); err != nil {
-		return err
-	}
+	f.tokens = tokens
 	for _, dir := range []string{keysDir, dataDir, logsDir} {
 		if err := os.RemoveAll(f.path(dir)); err != nil {
 			return err
@@ -220,6 +220,23 @@ func (f *folder) found(config Config) error {
 	return f.save()
 }
 
+// draw makes a new Accord's signed charter, its keys and each nation's first token.
+func draw(config Config) (c *charter.Charter, keys *charter.Keyring, tokens []string, err error) {
+	if c, err = charter.Draft(config.Size); err != nil {
+		return nil, nil, nil, err
+	}
+	secret := rand.Text()
+	if s := config.Spread; s != nil {
+		secret = s.Secret
+		s.place(c, max(1, config.SatellitesPerProcess))
+	}
+	for nation := range c.Nations {
+		tokens = append(tokens, token(secret, fmt.Sprint("nation ", nation)))
+	}
+	keys = charter.DeriveKeyring(c, secret)
+	return c, keys, tokens, keys.SignAll(c)
+}
+
 func (f *folder) saveSecrets(keys *charter.Keyring) error {
 	if err := os.MkdirAll(f.satelliteKeys(), 0o700); err != nil {
 		return err
@@ -231,10 +248,8 @@ func (f *folder) saveSecrets(keys *charter.Keyring) error {
 		saving.Go(func() error { return charter.SaveKey(path, key) })
 	}
 	for nation, key := range keys.Nations {
-		token := rand.Text()
-		f.tokens = append(f.tokens, token)
 		saving.Go(func() error {
-			return errors.Join(writeSynced(f.token(nation), []byte(token)), os.Mkdir(f.mandateKeys(nation), 0o700))
+			return errors.Join(writeSynced(f.token(nation), []byte(f.tokens[nation])), os.Mkdir(f.mandateKeys(nation), 0o700))
 		})
 		save(f.nationKey(nation), key)
 		for replica, key := range keys.Replicas[nation] {

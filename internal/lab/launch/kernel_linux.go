@@ -92,3 +92,16 @@ func confineSelf(cores []int) error {
 	}
 	return nil
 }
+
+// processorSeconds is the user and system time of a process, or 0 if it is gone.
+func processorSeconds(pid int) (seconds float64) {
+	const userField, ticksPerSecond = 11, 100 // counted from after the name; USER_HZ
+	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	if fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:]); len(fields) > userField+1 {
+		for _, field := range fields[userField : userField+2] {
+			ticks, _ := strconv.ParseFloat(string(field), 64)
+			seconds += ticks / ticksPerSecond
+		}
+	}
+	return seconds
+}

@@ -24,3 +24,5 @@ func allowedCores() ([]int, error) { return nil, errors.ErrUnsupported }
 func confineThread(int, []int) error { return errors.ErrUnsupported }
 
 func confineSelf([]int) error { return errors.ErrUnsupported }
+
+func processorSeconds(int) float64 { return 0 }

@@ -19,6 +19,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"accord.example/boreal/internal/charter"
@@ -42,11 +43,14 @@ func Around(group []int, nations int) []Way {
 
 // A Network is all the links of one Accord.
 type Network struct {
-	owners    map[string]int // the nation at each address that may be reached
-	links     [][]*link      // by sender, then receiver
+	owners    map[string]int  // the nation at each address that may be reached
+	stations  map[string]bool // which of those addresses are stations'
+	links     [][]*link       // by sender, then receiver
 	listeners []net.Listener
 	stop      context.CancelFunc
 	running   sync.WaitGroup
+
+	partnerBytes, stationBytes atomic.Int64
 }
 
 // Start opens a proxy for each nation. They reach only the charter's replicas
@@ -56,9 +60,9 @@ func Start(c *charter.Charter, usual Conditions) (*Network, error) {
 		return nil, err
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	n := &Network{owners: map[string]int{}, links: make([][]*link, len(c.Nations)), stop: stop}
+	n := &Network{owners: map[string]int{}, stations: map[string]bool{}, links: make([][]*link, len(c.Nations)), stop: stop}
 	for _, station := range c.Stations {
-		n.owners[station.Address] = station.Nation
+		n.owners[station.Address], n.stations[station.Address] = station.Nation, true
 	}
 	for nation := range c.Nations {
 		for _, replica := range c.Nations[nation].Replicas {
@@ -92,6 +96,23 @@ func (c Conditions) check() error {
 
 // Proxy returns the host and port of a nation's proxy.
 func (n *Network) Proxy(nation int) string { return n.listeners[nation].Addr().String() }
+
+// Carried returns how many bytes have crossed a border, either way: between
+// control nodes, and between a control node and another nation's station.
+func (n *Network) Carried() (partnerBytes, stationBytes int64) {
+	return n.partnerBytes.Load(), n.stationBytes.Load()
+}
+
+// A meter counts what is written through it.
+type meter struct {
+	to    io.Writer
+	bytes *atomic.Int64
+}
+
+func (m meter) Write(p []byte) (int, error) {
+	m.bytes.Add(int64(len(p)))
+	return m.to.Write(p)
+}
 
 // Close ends every connection.
 func (n *Network) Close() {
@@ -178,8 +199,12 @@ func (n *Network) serve(ctx context.Context, nation int, caller *net.TCPConn) {
 	defer callee.Close()
 	answer(caller, http.StatusOK)
 
-	n.running.Go(func() { carry(ctx, out, callee, caller); end() })
-	n.running.Go(func() { carry(ctx, back, caller, callee); end() })
+	bytes := &n.partnerBytes
+	if n.stations[request.Host] {
+		bytes = &n.stationBytes
+	}
+	n.running.Go(func() { carry(ctx, out, meter{callee, bytes}, caller); end() })
+	n.running.Go(func() { carry(ctx, back, meter{caller, bytes}, callee); end() })
 	if awaitReset(ctx, out, back) {
 		_, _ = caller.SetLinger(0), callee.SetLinger(0)
 	}

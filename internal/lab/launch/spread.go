@@ -1,0 +1,111 @@
+package launch
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
+	"net"
+	"os"
+	"strconv"
+
+	"accord.example/boreal/client"
+	"accord.example/boreal/internal/charter"
+	drillrecord "accord.example/boreal/internal/lab/record"
+	"accord.example/boreal/internal/wire"
+)
+
+// A Spread lays an Accord out over several machines. Each works out the same
+// charter, keys and addresses from it, so nothing has to be copied between them.
+// Each also has its own links, which delay what its replicas dial.
+type Spread struct {
+	Hosts  []string // names or addresses, by which they reach each other
+	Self   string   // the one that is this machine
+	Port   int      // each machine keeps this one for its launcher, and uses those after it
+	Secret string   // whoever knows it holds every key of the Accord
+}
+
+// place deals the processes to the machines in turn. With three machines or
+// more, no two replicas of a nation share one.
+func (s *Spread) place(c *charter.Charter, satellitesPerProcess int) {
+	taken := make([]int, len(s.Hosts))
+	on := func(turn int) string {
+		host := turn % len(s.Hosts)
+		taken[host]++
+		return net.JoinHostPort(s.Hosts[host], strconv.Itoa(s.Port+taken[host]))
+	}
+	turn := 0
+	for _, nation := range c.Nations {
+		for i := range nation.Replicas {
+			nation.Replicas[i].API, nation.Replicas[i].Address = on(turn), on(turn)
+			turn++
+		}
+	}
+	for i := range c.Stations {
+		c.Stations[i].Address = on(turn)
+		turn++
+	}
+	for i := range c.Satellites {
+		c.Satellites[i].Address = on(turn + i/satellitesPerProcess)
+	}
+}
+
+func (s *Spread) isHere(address string) bool {
+	host, _, _ := net.SplitHostPort(address)
+	return host == s.Self
+}
+
+// Token returns a password for some purpose, which every machine agrees on.
+func (s *Spread) Token(purpose string) string { return token(s.Secret, purpose) }
+
+func token(secret, purpose string) string {
+	mac := hmac.New(sha256.New, []byte(secret))
+	mac.Write([]byte("boreal token for " + purpose))
+	return hex.EncodeToString(mac.Sum(nil)[:16])
+}
+
+// Survey returns the charter that Start would found on each machine of a
+// Spread, and the way in to every nation. It starts nothing.
+func Survey(config Config) (*charter.Charter, client.Profile, error) {
+	var profile client.Profile
+	c, _, tokens, err := draw(config)
+	if err != nil {
+		return nil, profile, err
+	}
+	for n, nation := range c.Nations {
+		access := client.Access{Nation: n, Name: nation.Name, Token: tokens[n]}
+		for _, replica := range nation.Replicas {
+			access.Endpoints, access.Keys = append(access.Endpoints, replica.API), append(access.Keys, replica.Key)
+		}
+		profile.Nations = append(profile.Nations, access)
+	}
+	return c, profile, nil
+}
+
+// Meter reads what the processes that are running here have used, and returns a
+// function that tells how much more they have used since.
+func (a *Accord) Meter() func() drillrecord.Cost {
+	before := map[int]float64{os.Getpid(): processorSeconds(os.Getpid())}
+	for _, p := range a.Processes() {
+		before[p.PID] = processorSeconds(p.PID)
+	}
+	since := func(pid int) float64 { return processorSeconds(pid) - before[pid] }
+	partnerBytes, stationBytes := a.network.Carried()
+	return func() drillrecord.Cost {
+		cost := drillrecord.Cost{LinksS: since(os.Getpid())}
+		cost.PartnerBytes, cost.StationBytes = a.network.Carried()
+		cost.PartnerBytes -= partnerBytes
+		cost.StationBytes -= stationBytes
+		for _, p := range a.Processes() {
+			switch used := since(p.PID); p.Process.Role {
+			case wire.Replica:
+				cost.ReplicasS += used
+				cost.BusiestReplicaS = max(cost.BusiestReplicaS, used)
+			case wire.Station:
+				cost.StationsS += used
+			default:
+				cost.SatellitesS += used
+			}
+		}
+		return cost
+	}
+}
