@@ -28,4 +28,11 @@ appear in between are marked as late.
 
 ## The load generator
 It uses the ordinary client, with one goroutine an order. Against a stand-in server in the same process, on a busy 32-core
-machine, it sent 20,000 orders a second with 1% more than 4.6 ms late. That was enough, so there is no special sender.
+machine, it sent 20,000 orders a second with 1% more than 4.6 ms late. We thought that was enough.
+
+Two things went wrong on real processes. At first a call hung up after 3 s and dialled again, and nothing bounded the open
+calls. With five full Accords on one machine, `calm` had 55,000 orders waiting after two minutes and was not recovering. Now
+a nation has at most its busiest second's worth of calls open, and the drill hangs up only on a nation with no pulse.
+
+And in `burst`, on a machine that others were loading, the nation fell behind, thousands of calls were open, and the generator
+sent 1% of orders 271 ms late or more. The report said so. We have not yet found out how much of that was the machine.
