@@ -37,6 +37,7 @@ func openMirror(dir string, c *charter.Charter, log *slog.Logger) (*pebble.DB, e
 	label := fmt.Sprintf("mirror layout %d of Accord %x\n", mirror.Layout, c.Fingerprint())
 	open := func() (*pebble.DB, error) {
 		return pebble.Open(dbPath, &pebble.Options{
+			FS:                    disk.Frugal(vfs.Default),
 			CacheSize:             16 << 20,
 			MemTableSize:          16 << 20,
 			L0StopWritesThreshold: 64,

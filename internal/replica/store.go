@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	storedisk "accord.example/boreal/internal/store/disk"
 )
 
 // stores opens Pebble stores in one folder, all behind one fuse.
@@ -22,7 +24,7 @@ type stores struct {
 
 func newStores(fs vfs.FS, dir string, logger *slog.Logger) stores {
 	fuse := newFuse()
-	return stores{newFusedFS(fs, fuse), dir, fuse, logger}
+	return stores{newFusedFS(storedisk.Frugal(fs), fuse), dir, fuse, logger}
 }
 
 func (s stores) path(name string) string { return s.fs.PathJoin(s.dir, name) }
