@@ -1,0 +1,96 @@
+package trials
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"accord.example/boreal/client"
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/lab/launch"
+	"accord.example/boreal/internal/lab/launch/launchtest"
+	"accord.example/boreal/internal/onboard"
+)
+
+// flood fills the gates of each of the first nation's replicas, and heeds no
+// Retry-After. Its orders are all for satellite 1.
+func (tr trial) flood() (stop func(), turnedAway *atomic.Int64) {
+	ctx, cancel := context.WithCancel(tr.Context())
+	var senders sync.WaitGroup
+	var ids atomic.Int64
+	turnedAway = new(atomic.Int64)
+	order := func() client.Request {
+		return client.Request{ID: fmt.Sprint("flood-", ids.Add(1)), Satellite: new(1), DurationS: 5, EnergyJ: 500, StorageMB: 1}
+	}
+	for replica := range tr.accord.APIs(0) {
+		desk := tr.replica(0, replica)
+		send := func(count int, call func() error) {
+			for range count {
+				senders.Go(func() {
+					for ctx.Err() == nil {
+						if call() != nil {
+							turnedAway.Add(1)
+						}
+					}
+				})
+			}
+		}
+		send(256, func() error { _, err := desk.Submit(ctx, order()); return err })
+		send(36, func() error {
+			batch := make([]client.Request, 1000)
+			for i := range batch {
+				batch[i] = order()
+			}
+			_, err := desk.SubmitBatch(ctx, batch)
+			return err
+		})
+		send(8, func() error {
+			for _, err := range desk.AllOrders(ctx, client.OrderFilter{}) {
+				if err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	stop = func() { cancel(); senders.Wait() }
+	tr.Cleanup(stop)
+	return stop, turnedAway
+}
+
+// It runs by itself, since it takes all the processors that it can get.
+func TestAClientThatFloodsANodeDoesNotStarveSealing(t *testing.T) {
+	long(t)
+	const hours = 4
+	tr := attend(t, launchtest.Start(t, launch.Config{Speed: 300, Size: charter.Size{Satellites: 2}}))
+	// The later of these are sealed, sent up and run only once the flood is on.
+	var orders []client.Order
+	for i := range hours * 4 {
+		from := tr.hour(3).Add(time.Duration(i) * 15 * time.Minute)
+		orders = append(orders, tr.granted(0, during(fmt.Sprint("honest-", i), from, 10)))
+	}
+	last, err := tr.desks[0].Order(tr.ctx(), orders[len(orders)-1].ID)
+	if tr.must(err); last.State != client.Held {
+		t.Fatalf("the last order is %s already, so the flood would prove nothing", last.State)
+	}
+
+	stop, turnedAway := tr.flood()
+	launchtest.Await(tr, 2*passPatience, func(context.Context) error {
+		return unless(tr.now().After(last.Window.End.Add(10*time.Minute)), nil, "the last window is still ahead")
+	})
+	refusals := turnedAway.Load()
+	stop()
+
+	if ran := len(tr.logged(0, onboard.Executed)); ran != len(orders) {
+		t.Errorf("%d of %d orders ran", ran, len(orders))
+	}
+	if refusals == 0 {
+		t.Error("the flood was too weak to be turned away")
+	}
+	for _, o := range orders {
+		tr.awaitOrder(0, o.ID, client.Executed, "")
+	}
+}
