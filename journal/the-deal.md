@@ -27,3 +27,12 @@ of 200 imagers.
 
 **What it costs.** Blocks stop shrinking at 10 s, so with 32 nations a round is 320 s. That is longer than an overflight.
 Such a nation must use another satellite, or borrow.
+
+## A relay's blocks are 60 s, not 120
+With blocks of 120 s a nation's turn on a relay came every 14 minutes, so an order with a range of a few minutes often
+missed it, and waited a round trip for a partner's seconds. No forecast can know where such a range will fall. In a model
+of `crisis` these were half of all the borrowed grants that waited: 174, against 99 with blocks of 80 s and 69 with 60 s.
+Fill was the same. Shorter blocks on imagers did no good (82 waits at 20 s, 77 at 16 s, 85 at 12 s).
+
+The price, which we have not measured: a nation that is cut off can't place a relay order longer than 60 s, and packs
+long ones less tightly.

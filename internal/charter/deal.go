@@ -78,7 +78,7 @@ func (c *Charter) dealt() *deal {
 		d.totalShares += nation.Share
 	}
 	d.rounds[Imaging] = newRound(shares, 20, 10)
-	d.rounds[Relay] = newRound(shares, 120, 60)
+	d.rounds[Relay] = newRound(shares, 60, 60)
 	c.deal.Store(d)
 	return d
 }

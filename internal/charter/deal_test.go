@@ -84,7 +84,7 @@ func TestQuotaFollowsSharesAndEveryBlockFitsATypicalOrder(t *testing.T) {
 }
 
 func TestBlocksShortenWithMoreNations(t *testing.T) {
-	for nations, want := range map[int][2]int64{3: {20, 120}, 7: {20, 120}, 10: {14, 84}, 32: {10, 60}} {
+	for nations, want := range map[int][2]int64{3: {20, 60}, 7: {20, 60}, 10: {14, 60}, 32: {10, 60}} {
 		c := draft(t, Size{Nations: nations, Satellites: 6})
 		for i, satellite := range []int{0, 5} {
 			if block := slices.Collect(c.Deal(satellite, 0, 1000))[1]; block.End-block.Start != want[i] {
