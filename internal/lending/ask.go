@@ -38,6 +38,21 @@ type pool struct {
 	all    escrow.Runs // the union of times, once it has
 }
 
+// WorthWaiting reports whether an order should wait for a round of asks: whether
+// anyone reachable could make up one of its shortfalls, on a satellite that the
+// nation has not swamped.
+func (v View) WorthWaiting(shortfalls []ledger.Demand) bool {
+	return NewRound(v).Add(shortfalls) && slices.ContainsFunc(shortfalls, func(d ledger.Demand) bool { return !v.swamped(d.Satellite) })
+}
+
+// swamped reports whether the nation's orders alone keep wanting more than a
+// satellite has. Asking ahead then brings all there is, and the next order will
+// take it, so nothing is gained by making this one wait.
+func (v View) swamped(satellite int) bool {
+	seconds, budget := v.Memory.hourly(v.Ledger.Now(), satellite)
+	return seconds > escrow.HourS || !escrow.Covers(v.Ledger.Charter().Satellites[satellite].Budget, budget)
+}
+
 // NewRound starts a round. The view must not change until it is over.
 func NewRound(v View) *Round { return &Round{view: v} }
 

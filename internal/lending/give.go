@@ -94,6 +94,29 @@ func (v View) timeFor(slot escrow.Slot, asked []*msg.Span) (gift escrow.Runs) {
 	return gift
 }
 
+// TopUps keeps the lenders of a satellite at their reserves, for as long as the
+// nation has any of their quota left. Their own next order then need not wait to
+// have it back.
+func (v View) TopUps(satellite int) (gifts []*ledger.Give) {
+	l := v.Ledger
+	self, c := l.Nation(), l.Charter()
+	for hour := l.Earliest(satellite) / escrow.HourS; hour*escrow.HourS < l.Now()+c.HorizonS; hour++ {
+		slot := escrow.Slot{Satellite: satellite, Hour: hour}
+		if !v.hasBorrowed(self, slot) {
+			continue
+		}
+		spare := v.spareBudget(self, slot)
+		for lender, debt := range v.owed(slot) {
+			lacking := escrow.NotNegative(escrow.Minus(l.Reserve(satellite, lender), v.freeBudget(lender, slot)))
+			lacking = escrow.Least(lacking, escrow.NotNegative(debt.Budget))
+			if lacking != (charter.Budget{}) && escrow.Covers(spare, lacking) && v.lends(self, lender, satellite) && v.Reachable(lender) {
+				spare, gifts = escrow.Minus(spare, lacking), append(gifts, give(lender, slot, escrow.Bundle{Budget: lacking}))
+			}
+		}
+	}
+	return gifts
+}
+
 // Returns gives back what is left of a slot's loans, once the nation has stopped
 // using it. A lender can then spend it again if it is cut off.
 func (v View) Returns(slot escrow.Slot) (gifts []*ledger.Give) {
@@ -102,6 +125,23 @@ func (v View) Returns(slot escrow.Slot) (gifts []*ledger.Give) {
 	if escrow.Hour(slot.Hour).End <= l.Earliest(slot.Satellite) || v.Memory.wanted(slot, l.Now()-idleS) {
 		return nil
 	}
+	free := l.Free(slot.Satellite, slot.Hour)
+	for lender, debt := range v.owed(slot) {
+		gift := escrow.Bundle{Time: debt.Time.Intersect(free.Time), Budget: escrow.Least(escrow.NotNegative(debt.Budget), free.Budget)}
+		if !gift.Empty() && v.lends(self, lender, slot.Satellite) && v.Reachable(lender) {
+			free.Budget = escrow.Minus(free.Budget, gift.Budget)
+			back := give(lender, slot, gift)
+			back.Back = true
+			gifts = append(gifts, back)
+		}
+	}
+	return gifts
+}
+
+// owed returns, by lender, what loans have brought the nation in a slot. Seconds
+// are owed to the nation that they were dealt to.
+func (v View) owed(slot escrow.Slot) []escrow.Bundle {
+	l, self := v.Ledger, v.Ledger.Nation()
 	owed := make([]escrow.Bundle, len(l.Charter().Nations))
 	for _, d := range l.Book().Deeds(slot.Satellite, slot.Hour) {
 		switch {
@@ -117,17 +157,7 @@ func (v View) Returns(slot escrow.Slot) (gifts []*ledger.Give) {
 			}
 		}
 	}
-	free := l.Free(slot.Satellite, slot.Hour)
-	for lender, debt := range owed {
-		gift := escrow.Bundle{Time: debt.Time.Intersect(free.Time), Budget: escrow.Least(escrow.NotNegative(debt.Budget), free.Budget)}
-		if !gift.Empty() && v.lends(self, lender, slot.Satellite) && v.Reachable(lender) {
-			free.Budget = escrow.Minus(free.Budget, gift.Budget)
-			back := give(lender, slot, gift)
-			back.Back = true
-			gifts = append(gifts, back)
-		}
-	}
-	return gifts
+	return owed
 }
 
 func give(receiver int, slot escrow.Slot, gift escrow.Bundle) *ledger.Give {

@@ -172,3 +172,40 @@ func FuzzAnswer(f *testing.F) {
 		}
 	})
 }
+
+func TestABorrowerKeepsItsLendersAtTheirReserves(t *testing.T) {
+	a := newAccord(t)
+	for range 20 {
+		a.submit(0, a.request(5, 1000))
+	}
+	a.lookAhead(0)
+	for range 3 {
+		if !a.submit(1, a.request(1, reserveJ)) {
+			t.Fatal("the lender had to wait for its own quota")
+		}
+		a.give(0, a.nations[0].TopUps(a.slot.Satellite))
+	}
+	if gifts := a.nations[0].TopUps(a.slot.Satellite); gifts != nil {
+		t.Errorf("it would give %v more", gifts)
+	}
+}
+
+func TestAnOrderWaitsAfterAHeapOfOrdersButNotInAFlood(t *testing.T) {
+	a := newAccord(t)
+	worthWaiting := func() bool {
+		return a.nations[0].WorthWaiting(a.nations[0].Ledger.Shortfalls(a.request(5, 1000), nil))
+	}
+	for range 100 {
+		a.submit(0, a.request(5, 1000))
+	}
+	if !worthWaiting() {
+		t.Error("one plan, sent at once, passed for a flood")
+	}
+	for range 100 {
+		a.submit(0, a.request(5, 1000))
+		a.wait(5)
+	}
+	if worthWaiting() {
+		t.Error("it would wait, with orders coming three times as fast as the satellite can run them")
+	}
+}

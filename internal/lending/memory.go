@@ -2,6 +2,7 @@ package lending
 
 import (
 	"maps"
+	"slices"
 	"sync"
 
 	"accord.example/boreal/internal/charter"
@@ -21,6 +22,9 @@ const (
 	staleS = escrow.HourS
 	// mostExpected bounds the work of one forecast. It is some hours' capacity.
 	mostExpected = 1024
+	// Demand is steady if it came in so many different minutes of the last steadyS.
+	steadyMinutes = 5
+	steadyS       = 600
 	// spentS is how long a lender that has no more to spare is left in peace.
 	spentS = 20 * 60
 )
@@ -134,6 +138,26 @@ func rate(recent []seen, now int64) float64 {
 		spanS = max(spanS, rateS)
 	}
 	return float64(n) / float64(max(spanS, 1))
+}
+
+// hourly is what an hour's orders would want at the rate of the last few minutes.
+// It is nothing unless they have been coming for a while: a plan that is sent all
+// at once is not a rate.
+func (m *Memory) hourly(now int64, satellite int) (seconds int64, budget charter.Budget) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	minutes := map[int64]bool{}
+	for _, s := range slices.Backward(m.recent[satellite]) {
+		if s.at+steadyS <= now {
+			break
+		}
+		seconds, budget, minutes[s.at/60] = seconds+s.DurationS, escrow.Plus(budget, s.Budget), true
+	}
+	if len(minutes) < steadyMinutes {
+		return 0, charter.Budget{}
+	}
+	const times = escrow.HourS / steadyS
+	return seconds * times, charter.Budget{EnergyJ: budget.EnergyJ * times, StorageMB: budget.StorageMB * times}
 }
 
 // wanted reports whether any order since a time could have used a slot.

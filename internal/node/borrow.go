@@ -81,13 +81,13 @@ func newBorrower(n *Node) (*borrower, error) {
 func (b *borrower) observe(outcome *ledger.Outcome) { b.memory.Observe(outcome.Now, outcome.Demand) }
 
 // borrow waits until partners have lent what they will for an order. It returns
-// at once if nobody reachable has what the order lacks.
+// at once if waiting would be of no use.
 func (b *borrower) borrow(ctx context.Context, s *submission) {
 	w := &waiter{done: make(chan struct{})}
 	lendable := false
 	b.node.look(func(l *ledger.Ledger) {
 		w.shortfalls = l.Shortfalls(s.request, s.sightings)
-		lendable = lending.NewRound(b.node.Lending(l)).Add(w.shortfalls)
+		lendable = b.node.Lending(l).WorthWaiting(w.shortfalls)
 	})
 	if !lendable {
 		return
@@ -108,16 +108,15 @@ func (b *borrower) borrow(ctx context.Context, s *submission) {
 func (b *borrower) keepAhead(ctx context.Context) {
 	n := b.node
 	every(ctx, aheadEvery, func() {
-		if b.allowance.Tokens() < float64(b.allowance.Burst())/10 {
-			return
-		}
 		short := false
+		var topUps []*ledger.Give
 		for satellite := range b.memory.Stirred() {
-			if n.look(func(l *ledger.Ledger) { short = n.Lending(l).RunsShort(satellite) }); short {
-				break
-			}
+			n.look(func(l *ledger.Ledger) {
+				short = short || n.Lending(l).RunsShort(satellite)
+				topUps = append(topUps, n.Lending(l).TopUps(satellite)...)
+			})
 		}
-		if !short {
+		if _, err := n.give(ctx, topUps); err != nil || !short || b.allowance.Tokens() < float64(b.allowance.Burst())/10 {
 			return
 		}
 		// The messages go anyway, so they may as well speak for every satellite.

@@ -33,7 +33,7 @@ func (n *nation) lending() lending.View {
 // borrow calls then once partners have had time to lend what an order lacks. It
 // returns false, and never calls it, if none of them could.
 func (n *nation) borrow(shortfalls []ledger.Demand, then func()) bool {
-	if !lending.NewRound(n.lending()).Add(shortfalls) {
+	if !n.lending().WorthWaiting(shortfalls) {
 		return false
 	}
 	if len(n.borrowing.waiting) == 0 {
@@ -67,6 +67,9 @@ func (n *nation) lookAhead() {
 	for satellite := range n.charter.Satellites {
 		if n.lending().RunsShort(satellite) {
 			n.lending().AskAhead(satellite, asks)
+		}
+		for _, gift := range n.lending().TopUps(satellite) {
+			n.give(gift)
 		}
 	}
 	n.ask(asks)
