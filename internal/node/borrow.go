@@ -80,6 +80,29 @@ func newBorrower(n *Node) (*borrower, error) {
 // observe runs on every replica, so that a new leader starts with a forecast.
 func (b *borrower) observe(outcome *ledger.Outcome) { b.memory.Observe(outcome.Now, outcome.Demand) }
 
+// borrow waits until partners have lent what they will for an order. It returns
+// at once if waiting would be of no use.
+func (b *borrower) borrow(ctx context.Context, s *submission) {
+	w := &waiter{done: make(chan struct{})}
+	lendable := false
+	b.node.look(func(l *ledger.Ledger) {
+		w.shortfalls = l.Shortfalls(s.request, s.sightings)
+		lendable = b.node.Lending(l).WorthWaiting(w.shortfalls)
+	})
+	if !lendable {
+		return
+	}
+	select {
+	case b.waiting <- w:
+	default:
+		return
+	}
+	select {
+	case <-w.done:
+	case <-ctx.Done():
+	}
+}
+
 // keepAhead asks for what the forecast lacks, while this replica leads. It leaves
 // some of the allowance for orders that are already waiting.
 func (b *borrower) keepAhead(ctx context.Context) {

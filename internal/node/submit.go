@@ -87,6 +87,7 @@ func (s *submission) finish(ctx context.Context) (*ledger.Order, error) {
 		s.result = n.desks.wait(ctx, s.first)
 	}
 	if s.result.Short {
+		n.borrower.borrow(ctx, s)
 		s.result = n.desks.do(ctx, s.command(lastTry))
 	}
 	if s.result.Err == nil {
