@@ -15,7 +15,7 @@ const (
 	// ownChances is how many of its own contacts a nation gives each command. Own
 	// stations are the ones that a cut can't take away; the second is for when the
 	// first is down.
-	ownChances = 1
+	ownChances = 2
 	// feedRetentionS is how long the logs keep their entries.
 	feedRetentionS = 7 * 24 * escrow.HourS
 	// actRetentionS is the least time for which the audit trail is kept, so that an
@@ -68,9 +68,6 @@ func (l *Ledger) seal(ln *lane, limit int) int {
 		if o := l.order(serial); o.Start <= l.Now() {
 			l.expire(o, msg.Reason_NO_PASS)
 		} else {
-			if o.LaneNumber == 0 {
-				l.number(o) // a command is sealed only with its number
-			}
 			l.move(o, msg.State_SEALED, &Event{Pass: first})
 		}
 	}
