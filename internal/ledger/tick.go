@@ -12,6 +12,10 @@ const (
 	// tickOrders bounds the orders that one tick changes, since new orders wait
 	// behind it.
 	tickOrders = 512
+	// ownChances is how many of its own contacts a nation gives each command. Own
+	// stations are the ones that a cut can't take away; the second is for when the
+	// first is down.
+	ownChances = 2
 	// feedRetentionS is how long the logs keep their entries.
 	feedRetentionS = 7 * 24 * escrow.HourS
 	// actRetentionS is the least time for which the audit trail is kept, so that an
@@ -64,9 +68,6 @@ func (l *Ledger) seal(ln *lane, limit int) int {
 		if o := l.order(serial); o.Start <= l.Now() {
 			l.expire(o, msg.Reason_NO_PASS)
 		} else {
-			if o.LaneNumber == 0 {
-				l.number(o) // a command is sealed only with its number
-			}
 			l.move(o, msg.State_SEALED, &Event{Pass: first})
 		}
 	}
@@ -81,13 +82,15 @@ func (l *Ledger) seal(ln *lane, limit int) int {
 	return len(due)
 }
 
-// reach is the time before which windows must be sealed now: those whose last
-// cutoff, over any station, is a few seconds away.
+// reach is the time before which windows must be sealed now, for each to have
+// its chances over the nation's own stations.
 func (l *Ledger) reach(ln *lane) int64 {
-	near := l.Now() + l.charter.CutoffS + 5*l.totals.NoticeS
+	own := 0
 	for c := range l.usable(ln) {
-		if c.Start > near {
-			return c.End
+		if l.owns(c) {
+			if own++; own > ownChances {
+				return c.End
+			}
 		}
 	}
 	return l.Now() + holdBeyondS
