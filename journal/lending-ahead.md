@@ -1,0 +1,60 @@
+# Asking ahead, and waiting only when it can help
+
+## The problem
+The baseline borrowed only when an order was short. In `crisis` it filled 65% of the hot satellites, and its worst p99 was
+301 ms. We had expected the wait. The stranded third was a surprise: a `now` order with a wide range is never short. It
+takes the nation's own quota in a later hour, the lane's end moves with it, and the partners' quota in the hour that it
+skipped can never be used. So quota has to be there before the order, for fill as much as for speed.
+
+## The three designs
+One run each of seed 11, the whole Accord on an 8-core virtual machine; the baseline's row is seed 1. Waits are p99 in ms.
+
+| `crisis` | own | borrowed | refused | fill: overall, hot, worst nation | asks | code |
+|---|---|---|---|---|---|---|
+| only when short | 10 | 301 | 9 | 84.0, 65.0, 67.3 | 2,864 | cb3f8df |
+| only ahead; no order ever waits | 15 | 17 | 9 | 96.5, 96.5, 95.4 | 427 | 9319291 |
+| both | 47 | 97 | 22 | 98.7, 97.6, 96.7 | 1,118 | dc9f8e4 |
+
+On `crisis-tight`, only ahead gave 6 ms and 98.6% overall, and both gave 10 ms and 99.5%.
+
+**Only ahead has the best number, and we did not choose it.** It refuses a lone order that a partner would gladly have
+covered in 90 ms, for a window that is hours away. No desk wants that trade. It would also improve the p99 by moving
+orders out of the class that is measured. So we kept both, and went after the reasons why orders wait.
+
+## How asking ahead works
+The forecast is the nation's last orders on a satellite, repeated at their present rate. They are booked, on paper,
+against what the nation and its partners have free, by the same code that plans for a waiting order. What they would need
+from partners is the ask. That one device covers time, energy, storage, narrow ranges and orders that need several lenders.
+A nation asks when it would run short within 450 mission seconds, and then for 1,800.
+
+We had planned to publish demand and let lenders push. Pulling needs no standing state at the lender, and the mirror
+already tells the borrower who has what. We did not build pushing.
+
+## What we tried on the way
+These figures are from a throwaway model: the real ledger and lending rules, with no processes and no satellites. It gave
+84.4% and 66.8% for the baseline's fill, against 84.4% and 67.1% in a drill.
+
+| change | result | kept |
+|---|---|---|
+| ask whenever the forecast lacks anything | 7,654 asks, where 3,230 are allowed. Borrowers kept asking for what lenders keep back | no |
+| a lender says when it has no more, and a round must be worth 2.5% of an hour | 1,025 to 1,490 asks | yes |
+| a store of 40 asks | with unequal shares it ran dry at the onset: hot fill 90% | no |
+| a store of 120 or more | 96% | yes |
+| make a `now` order wait if it would skip an hour | hot fill 96.3%, from 96.5%. We were sure that this would help | no |
+| notice a crisis after 4 orders, not 8 | no better, and a quarter more asks | no |
+| borrow partners' earlier seconds even where own ones would do | starts 6 s earlier, 16% more deeds, same fill | no |
+| ignore lenders who have only scraps | fewer own waits only at a cost of 1% of fill | no |
+| the borrower keeps each lender at its reserve | own grants that wait: 0.8% to 0.6% | yes |
+| no waiting on a satellite that the nation has swamped | borrowed grants that wait: 1.4% to 1.1%, for 0.2% of hot fill | yes |
+| relay blocks of 60 s (the-deal.md) | 1.1% to 0.6% | yes |
+
+Below 1%, the p99 no longer sees the round trip. That is a cliff and not a slope: a crisis with more narrow orders on quiet
+satellites, or with several hungry nations, has its p99 at one round trip and some commits, about 90 ms.
+
+## Still missed: ten times the orders should cost at most twice the asks
+Asks are capped at three a second for each replica, whatever the load. But `crisis` uses only a sixth of that cap, and with
+ten times the orders every nation is short on every satellite and uses all of it: 1,118 asks against 6,798.
+
+In the model, never waiting on a lane with 20 orders an hour brought the larger figure to 1,938, and a cap of two a second
+to 3,551. Neither met the ratio, and they cost 3 and 4 points of hot fill. A fixed broadcast of demand would meet it, by
+making the quiet case dearer. We would rather send few asks than have a good ratio.
