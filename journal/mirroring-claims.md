@@ -40,4 +40,4 @@ that such a partner loses old history: its mirror starts a horizon after the che
 | the whole log kept for relaying | 2,925 MiB | 10 MiB | 0.35 s | 0.12 s | 5 ms |
 | a day of it (kept) | 1,131 MiB | 11 MiB | 0.62 s | 0.09 s | 4 ms |
 
-**Not bounded.** A partner can sign endless claims for the far future. They cost us disk, though not memory.
+**Bounded later.** A partner could sign endless claims, and they cost us disk. See [room-on-disk.md](room-on-disk.md).

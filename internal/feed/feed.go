@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
 	"accord.example/boreal/internal/chain"
@@ -70,6 +71,7 @@ type Feed struct {
 	mirror *mirror.Mirror
 	// unweighedBytes is what each partner has sent since its room was last checked.
 	unweighedBytes []int
+	paces          []*rate.Limiter // by nation, for its authority log
 
 	tracks    [][2]track              // by nation and kind of log
 	lines     [2][][]*grpc.ClientConn // by kind of log, nation and replica
@@ -107,6 +109,7 @@ func Open(config Config) (*Feed, error) {
 	for _, nation := range nations {
 		streams := 2 * len(nations) * len(nation.Replicas)
 		f.callers = append(f.callers, [2]*allowance{newAllowance(streams), newAllowance(streams)})
+		f.paces = append(f.paces, rate.NewLimiter(authorityBytesS, authorityStoreBytes))
 	}
 	for kind := range f.lines {
 		f.lines[kind] = make([][]*grpc.ClientConn, len(nations))
@@ -238,6 +241,9 @@ func (f *Feed) Lead(ctx context.Context, commit func(ctx context.Context, nation
 		f.view(log, func(r store.Reader) { e, err = log.Check(r, f.config.Charter, chunk) })
 		if err != nil || !e.Grows() {
 			return e, err
+		}
+		if err := f.pace(ctx, log.Nation, chunk); err != nil {
+			return nil, err
 		}
 		return e, commit(ctx, log.Nation, e.Chunk())
 	}

@@ -18,9 +18,26 @@ const (
 	weighEveryBytes = 1 << 20
 	// fullRest keeps a follower from fetching the same chunk over and over.
 	fullRest = 5 * time.Second
+
+	// A partner's authority log goes through our Raft and onto our disks, so it has
+	// an allowance: some 600 deeds a second, and a store of 300,000 for catching up.
+	authorityBytesS     = 128 << 10
+	authorityStoreBytes = 64 << 20
 )
 
-var errNoRoom = errors.New("its claims have filled their room in the mirror, and no more are taken")
+var (
+	errNoRoom  = errors.New("its claims have filled their room in the mirror, and no more are taken")
+	errTooFast = errors.New("its authority log grows faster than it is allowed to, and is read slowly")
+)
+
+// pace holds a chunk of a partner's authority log back until its allowance covers it.
+func (f *Feed) pace(ctx context.Context, nation int, chunk *msg.Chunk) error {
+	if f.paces[nation].AllowN(time.Now(), chunk.SizeVT()) {
+		return nil
+	}
+	f.report(nation, errTooFast, nil)
+	return f.paces[nation].WaitN(ctx, chunk.SizeVT())
+}
 
 // checkRoom refuses a partner's claims while those that we have fill its room.
 // No rule about a single claim would do: a nation can sign any number of orders

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"strings"
 	"testing"
 
 	"accord.example/boreal/internal/charter"
@@ -40,4 +41,20 @@ func TestEndlessClaimsFillOnlyTheirNationsRoom(t *testing.T) {
 
 	r.announce(2, "an honest partner's news")
 	r.sees(0, 2, 1)
+}
+
+func TestAFloodOfNoticesIsReadSlowlyAndHoldsUpNobodyElses(t *testing.T) {
+	t.Parallel()
+	const flood = 20
+	r := newRig(t, charter.Size{Nations: 3, Replicas: 1}, links.Conditions{}).startAll()
+	r.leader(0).paces[1].SetBurst(2 << 20)
+	for range flood {
+		r.announce(1, strings.Repeat("x", 900<<10))
+	}
+	r.blames(0, 1, "refused")
+	r.announce(2, "an honest partner's news")
+	r.sees(0, 2, 1)
+	if taken := len(r.notices(0, 1)); taken > flood/4 {
+		t.Errorf("%d of %d notices were committed", taken, flood)
+	}
 }
