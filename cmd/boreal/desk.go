@@ -50,6 +50,7 @@ func atDesk(cmd *cobra.Command, run func(ctx context.Context, d *desk, args []st
 	flags.StringVar(&f.token, "token", "", "the token; $BOREAL_TOKEN keeps it out of the process list")
 	flags.DurationVar(&f.timeout, "timeout", 15*time.Second, "how long to keep trying the replicas")
 	flags.BoolVar(&f.asJSON, "json", false, "print JSON, one value a line")
+	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("nation", f.offerNations))
 	if cmd.Args == nil {
 		cmd.Args = cobra.NoArgs
 	}
@@ -70,6 +71,16 @@ func atDesk(cmd *cobra.Command, run func(ctx context.Context, d *desk, args []st
 		return run(ctx, &desk{Client: c, out: cmd.OutOrStdout(), asJSON: f.asJSON, patience: patience}, args)
 	}
 	return cmd
+}
+
+// offerNations completes a nation's name from the profile, if there is one.
+func (f *deskFlags) offerNations(*cobra.Command, []string, string) (names []string, _ cobra.ShellCompDirective) {
+	if profile, err := client.LoadProfile(cmp.Or(f.profile, os.Getenv("BOREAL_PROFILE"), defaultProfile())); err == nil {
+		for _, access := range profile.Nations {
+			names = append(names, access.Name)
+		}
+	}
+	return names, cobra.ShellCompDirectiveNoFileComp
 }
 
 // access prefers flags to the environment, and that to the charter or profile.

@@ -50,6 +50,9 @@ func showStatus(ctx context.Context, d *desk, _ []string) error {
 		raft.Replicas, leader, raft.Term, raft.Replica, raft.Applied, raft.Committed))
 	s.row("orders granted", status.Feeds.Orders)
 	s.row("asks sent", status.AsksSent)
+	for _, row := range d.fleetRows(ctx, status, names) {
+		s.row(row[0], row[1])
+	}
 	for _, incident := range status.Incidents {
 		s.row("incident", fmt.Sprintf("%s, %d times %s: %s", names[incident.Nation], incident.Count, incident.Kind, incident.Detail))
 	}
