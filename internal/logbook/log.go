@@ -26,8 +26,8 @@ func Lines[Entry any](entries []Entry) ([]byte, error) {
 
 // A logFile holds only whole lines, once it is open.
 type logFile struct {
-	file *os.File
-	size int64
+	file         *os.File
+	size, synced int64
 }
 
 // openLog opens the log, and makes sure that it has all of the state's tail.
@@ -47,7 +47,7 @@ func openLog(path string, tail map[string][]byte) (*logFile, error) {
 		}
 	}
 	if err == nil {
-		err = file.Sync()
+		err = l.sync()
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
@@ -77,6 +77,14 @@ func (l *logFile) append(lines []byte) error {
 	n, err := l.file.Write(lines)
 	l.size += int64(n)
 	return err
+}
+
+func (l *logFile) sync() error {
+	if err := l.file.Sync(); err != nil {
+		return err
+	}
+	l.synced = l.size
+	return nil
 }
 
 // complete appends what the log lacks of lines that were bound for an offset.

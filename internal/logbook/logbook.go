@@ -41,6 +41,7 @@ type Logbook struct {
 	lock   *os.File
 	log    *logFile
 	tail   int
+	loose  bool // the log has unsynced lines that the tail has no copy of
 }
 
 // Open opens or makes a logbook, and returns its state.
@@ -76,12 +77,23 @@ func (l *Logbook) open() (state map[string][]byte, err error) {
 // Commit saves changes to the state, in which a nil value deletes its key, and
 // then appends lines to the log. After an error the commit may or may not have
 // happened: close the logbook and open it again.
+//
+// Lines that come with no change don't wait for the disk. They are durable once
+// a commit of any other kind returns, even an empty one.
 func (l *Logbook) Commit(changes map[string][]byte, lines []byte) error {
 	if l.db == nil {
 		return fs.ErrClosed
 	}
 	if l.log == nil {
 		lines = nil
+	}
+	if len(changes) == 0 && len(lines) > 0 {
+		l.loose = true
+	} else if l.loose {
+		if err := l.log.sync(); err != nil {
+			return err
+		}
+		l.loose = false
 	}
 	if len(changes) > 0 {
 		if err := l.db.Update(func(tx *bbolt.Tx) error { return l.write(tx, changes, lines) }); err != nil {
@@ -102,7 +114,7 @@ func (l *Logbook) write(tx *bbolt.Tx, changes map[string][]byte, lines []byte) e
 		return nil
 	}
 	if l.tail == maxTail {
-		if err := errors.Join(l.log.file.Sync(), tx.DeleteBucket(tailBucket)); err != nil {
+		if err := errors.Join(l.log.sync(), tx.DeleteBucket(tailBucket)); err != nil {
 			return err
 		}
 		l.tail = 0

@@ -107,6 +107,22 @@ func TestALogCutAnywhereSinceItsLastSyncIsCompleted(t *testing.T) {
 	}
 }
 
+// A station logs this way, and saves once a second.
+func TestLinesWithoutChangesOutliveAPowerCutAfterTheNextCommit(t *testing.T) {
+	for name, changes := range map[string]map[string][]byte{"empty": nil, "with a change": {"key": []byte("value")}} {
+		config := in(t.TempDir())
+		l, _, err := Open(config)
+		must(t, err)
+		must(t, l.Commit(nil, []byte("sealed\n")))
+		must(t, l.Commit(changes, nil))
+		must(t, os.Truncate(config.LogPath, l.log.synced))
+		must(t, l.Close())
+		if got := contents(t, config.LogPath); string(got) != "sealed\n" {
+			t.Errorf("after a commit that is %s, the log holds %q", name, got)
+		}
+	}
+}
+
 func TestAnOldStateRepeatsNoLine(t *testing.T) {
 	config := in(t.TempDir())
 	must(t, count(config, 3, io.Discard))
