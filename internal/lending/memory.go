@@ -20,6 +20,10 @@ const (
 	rateS      = 60
 	// staleS is the age at which an order says nothing about the next ones.
 	staleS = escrow.HourS
+	// An order that may run this far ahead is part of a plan, and is not expected
+	// again unless it was short. A nation loading days of plans at once would
+	// otherwise borrow the whole fleet.
+	plannedS = 12 * escrow.HourS
 	// mostExpected bounds the work of one forecast. It is some hours' capacity.
 	mostExpected = 1024
 	// Demand is steady if it came in so many different minutes of the last steadyS.
@@ -114,7 +118,11 @@ func (m *Memory) expect(l *ledger.Ledger, satellite int, withinS int64) (expecte
 	}
 	from := max(l.Earliest(satellite), l.LaneEnd(satellite))
 	for i := range count {
-		d := recent[len(recent)-1-i%len(recent)].Demand
+		s := recent[len(recent)-1-i%len(recent)]
+		d := s.Demand
+		if !d.Short() && d.Range.End > s.at+plannedS {
+			continue
+		}
 		if d.Range.Start = max(d.Range.Start, from); d.Range.Len() >= d.DurationS {
 			expected = append(expected, d)
 		}
