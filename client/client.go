@@ -42,7 +42,8 @@ type Config struct {
 	// HedgeAfter is how long a replica may be silent before a request also goes
 	// to the next one. The default is 150 ms.
 	HedgeAfter time.Duration
-	// Spread sends requests to every live replica in turn, not to the leader.
+	// Spread sends requests to every live replica in turn. Otherwise they go to the
+	// leader, and to the others only while it has many unanswered.
 	Spread bool
 	// NoRetry gives each call one attempt at each replica at most. With one
 	// endpoint, that shows just what this replica says.

@@ -26,6 +26,10 @@ const (
 	lingerFor = 2 * time.Second
 	// retryPause is the mean wait before trying again a replica that just failed.
 	retryPause = 50 * time.Millisecond
+	// busyAt is how many unanswered requests make it worth going to another replica.
+	// That costs one more hop, but most of an order's cost is its HTTP request, which
+	// any replica can bear.
+	busyAt = 64
 	// maxAnswerBytes is room for the largest page of orders with their histories.
 	maxAnswerBytes = 256 << 20
 )
@@ -37,6 +41,7 @@ type replica struct {
 	began      time.Time    // anchors the two times below on the monotonic clock
 	heard      atomic.Int64 // when it last gave anyone an answer
 	shunned    atomic.Int64 // until when it is tried last
+	unanswered atomic.Int64 // attempts under way
 }
 
 func (r *replica) shun()                  { r.shunned.Store(int64(time.Since(r.began) + shunFor)) }
@@ -164,6 +169,8 @@ func (c *Client) choose(tries []try, patience time.Duration) (*replica, time.Dur
 	first := c.turn.Load()
 	if c.config.Spread {
 		first = c.turn.Add(1)
+	} else if c.replicas[first%uint64(len(c.replicas))].unanswered.Load() >= busyAt {
+		first = c.leastBusy()
 	}
 	var lastResort *replica
 	wait := patience
@@ -183,6 +190,16 @@ func (c *Client) choose(tries []try, patience time.Duration) (*replica, time.Dur
 		return lastResort, patience
 	}
 	return nil, wait
+}
+
+func (c *Client) leastBusy() uint64 {
+	best := c.replicas[0]
+	for _, r := range c.replicas[1:] {
+		if !r.isShunned() && (best.isShunned() || r.unanswered.Load() < best.unanswered.Load()) {
+			best = r
+		}
+	}
+	return uint64(best.index)
 }
 
 // gaveUp names the last failure without wrapping it: an earlier attempt may
@@ -215,6 +232,8 @@ func (c *Client) sendOnce(ctx context.Context, call call, payload []byte) outcom
 
 func (c *Client) attempt(ctx context.Context, to *replica, call call, payload []byte) outcome {
 	record := Attempt{Endpoint: to.index, Method: call.method, Path: call.path, Request: payload, Sent: time.Now()}
+	to.unanswered.Add(1)
+	defer to.unanswered.Add(-1)
 	limited, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	response, err := c.roundTrip(limited, to, call.method, call.path, payload)

@@ -183,3 +183,25 @@ func TestASlowReplicaThatLostTheRaceIsNotHungUpOn(t *testing.T) {
 		}
 	})
 }
+
+func TestABusyLeadersLoadIsShared(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slow := func(w http.ResponseWriter, r *http.Request) {
+			<-time.After(100 * time.Millisecond)
+			led("localhost:0")(w, r)
+		}
+		c, g := form(t, Config{}, slow, slow, slow)
+		var calls sync.WaitGroup
+		for range 6 * busyAt {
+			calls.Go(func() { c.Submit(soon(t), Request{ID: "a"}) })
+			synctest.Wait()
+		}
+		calls.Wait()
+		if slices.Max(g.asked[:busyAt]) != 0 {
+			t.Errorf("the first calls went to %v, and not all to the leader", g.asked[:busyAt])
+		}
+		if slices.Sort(g.asked); slices.Index(g.asked, 1) != 2*busyAt || slices.Index(g.asked, 2) != 4*busyAt {
+			t.Errorf("the replicas got unequal parts: %v", g.asked)
+		}
+	})
+}
