@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"runtime"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -17,6 +18,11 @@ import (
 )
 
 func init() { root.AddCommand(nodeCommand()) }
+
+// ballastBytes is allocated and never touched, so that the collector lets that much
+// more garbage gather. A small heap would be collected many times a second under
+// load, while a higher GOGC would multiply a large one.
+const ballastBytes = 96 << 20
 
 // nodeFiles are the flags of a replica that name something to be read first.
 type nodeFiles struct{ charter, nation, key, nationKey, clock, adminToken string }
@@ -47,6 +53,7 @@ catches up from the others by itself.`,
 				return err
 			}
 			defer stopProfile()
+			defer runtime.KeepAlive(make([]byte, ballastBytes))
 			n, err := node.Open(config)
 			if err != nil {
 				return err

@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// batchesInFlight lets one batch be applied while the next is on its way.
-	// More would only make them smaller.
-	batchesInFlight = 2
+	// batchesInFlight lets one batch be applied while others are being saved and
+	// sent. With two, a busy replica's cores waited for the log.
+	batchesInFlight = 4
 	batchCommands   = 512
 	batchBytes      = 1 << 20
 	// maxWaiting is some tenths of a second of work. Beyond it, a quick no is
