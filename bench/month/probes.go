@@ -43,7 +43,7 @@ var probes = []probe{
 	{"claims: a satellite's lately", 30, claims(func(n *nation) client.ClaimFilter {
 		return client.ClaimFilter{Satellite: new(rand.IntN(imagers)), From: n.ago(12)}
 	})},
-	{"claims: on board", 10, claims(func(*nation) client.ClaimFilter { return client.ClaimFilter{States: []client.State{client.OnBoard}} })},
+	{"claims: on board", 30, claims(func(*nation) client.ClaimFilter { return client.ClaimFilter{States: []client.State{client.OnBoard}} })},
 }
 
 func (n *nation) ago(hours time.Duration) time.Time {
