@@ -76,6 +76,10 @@ Two were not found at first.
 - Keeping `receipts_through` across a boot passed 300 seeds too, and we dropped it from the list. We think that it is
   mended by resending, since a satellite repeats an outcome when a command comes again. We did not prove that.
 
+## Runs
+With all three fixes in, seeds 1 to 4,200 passed. After later changes to lending and the deal, 300 new random seeds
+passed. On two cores the plain tests take 6 s; 300 seeds take about 45 s on six.
+
 ## What it does not reach
 - Nations that lie. The stories and fuzz tests of `ledger`, `escrow` and `onboard` have those.
 - Anything that takes days: retention, trimmed logs, outcomes that a satellite has forgotten.
