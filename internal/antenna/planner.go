@@ -10,6 +10,7 @@ package antenna
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 
 	"accord.example/boreal/internal/charter"
@@ -32,6 +33,7 @@ type Contact struct {
 
 // A Planner plans for one nation. It is safe for concurrent use.
 type Planner struct {
+	nation      int
 	satellites  []*orbit.Propagator
 	sites       []orbit.Site
 	stations    []int // by site: the charter's number
@@ -41,7 +43,7 @@ type Planner struct {
 
 // NewPlanner prepares to schedule the stations that a nation has in the charter.
 func NewPlanner(c *charter.Charter, nation int) *Planner {
-	p := &Planner{}
+	p := &Planner{nation: nation}
 	for _, satellite := range c.Satellites {
 		p.satellites = append(p.satellites, orbit.NewPropagator(satellite.Orbit))
 	}
@@ -96,6 +98,7 @@ func (p *Planner) Hour(hour int64, earlier []Contact) []Contact {
 type plan struct {
 	start, end int64
 	stations   []int
+	lots       []int    // by satellite: who goes first of those unseen equally long
 	free       [][]span // by site: when each of its antennas is free
 	lastSeen   []int64  // by satellite: the end of its latest contact, or 0
 	contacts   []Contact
@@ -111,6 +114,7 @@ func (p *Planner) resume(hour int64, earlier []Contact) *plan {
 	pl := &plan{
 		start: hour * 3600, end: (hour + 1) * 3600, stations: p.stations,
 		free: make([][]span, len(p.sites)), lastSeen: make([]int64, len(p.satellites)),
+		lots: rand.New(rand.NewPCG(uint64(p.nation), uint64(hour))).Perm(len(p.satellites)),
 	}
 	for site, antennas := range p.antennas {
 		for antenna := range antennas {
@@ -129,13 +133,11 @@ func (p *Planner) resume(hour int64, earlier []Contact) *plan {
 	return pl
 }
 
-// longestUnseen breaks ties differently each hour, so that no satellite is
-// always last.
+// longestUnseen breaks ties differently each hour, so that no satellite is always
+// last, and in each nation. Nations that have too few antennas to see the whole
+// fleet in an hour would otherwise all go round it in step.
 func (pl *plan) longestUnseen(a, b int) int {
-	shuffled := func(satellite int) uint64 {
-		return (uint64(satellite) + uint64(pl.start)) * 0x9E3779B97F4A7C15
-	}
-	return cmp.Or(cmp.Compare(pl.lastSeen[a], pl.lastSeen[b]), cmp.Compare(shuffled(a), shuffled(b)))
+	return cmp.Or(cmp.Compare(pl.lastSeen[a], pl.lastSeen[b]), cmp.Compare(pl.lots[a], pl.lots[b]))
 }
 
 // book gives a satellite its earliest contact of at least leastS, if it can.

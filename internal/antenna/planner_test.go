@@ -144,3 +144,18 @@ func BenchmarkTwoDays(b *testing.B) {
 		})
 	}
 }
+
+func TestNationsThatLackAntennasDoNotAllChooseTheSameSatellites(t *testing.T) {
+	c := reference(t, charter.Size{Nations: 8, Stations: 32, Satellites: 400, Antennas: 4})
+	seen, contacts := map[int]bool{}, 0
+	for nation := range c.Nations {
+		for _, contact := range schedule(c, nation, 1) {
+			seen[contact.Satellite] = true
+			contacts++
+		}
+	}
+	if len(seen) < 300 {
+		t.Errorf("the first hour's %d contacts reach only %d of 400 satellites", contacts, len(seen))
+	}
+	t.Log(len(seen), "satellites in", contacts, "contacts")
+}
