@@ -50,8 +50,22 @@ func (l *Ledger) Open(satellite int) (open []Contact) {
 
 // Draft writes the nation's segment for a contact.
 func (l *Ledger) Draft(satellite int, c Contact) Draft {
-	return l.draft(&l.lanes[satellite], c, l.lanes[satellite].CertificatesHeld)
+	return l.draft(&l.lanes[satellite], c, l.roomBytes(c), l.lanes[satellite].CertificatesHeld)
 }
+
+// Larger writes a segment for when Draft's is not whole, in the hope that other
+// owners leave room for it. It has no Segment if the nation's share is as large.
+func (l *Ledger) Larger(satellite int, c Contact) Draft {
+	room := int(min((c.End-c.Start)*l.charter.UplinkBitS/8/largerPart, msg.MaxSegmentBytes/2))
+	if room <= l.roomBytes(c) {
+		return Draft{}
+	}
+	return l.draft(&l.lanes[satellite], c, room, l.lanes[satellite].CertificatesHeld)
+}
+
+// largerPart is the part of a contact that a larger segment may fill. It lets
+// three owners have one.
+const largerPart = 5
 
 // Answer writes the segment that a report calls for at once. A satellite with an
 // empty disk may need its certificates before it can even check our signature.
@@ -61,18 +75,18 @@ func (l *Ledger) Draft(satellite int, c Contact) Draft {
 func (l *Ledger) Answer(report *msg.Report, c Contact) Draft {
 	ln := &l.lanes[report.Satellite]
 	held := slices.DeleteFunc(slices.Clone(report.CertificatesHeld), func(id uint64) bool { return !slices.Contains(ln.CertificatesHeld, id) })
-	return l.draft(ln, c, held)
+	return l.draft(ln, c, l.roomBytes(c), held)
 }
 
 // Fits reports whether a draft for one contact will do for another.
-func (l *Ledger) Fits(d Draft, c Contact) bool {
-	return d.Whole && d.Segment.SizeVT()+d.Targets.SizeVT()+envelopeBytes <= l.roomBytes(c)
-}
+func (l *Ledger) Fits(d Draft, c Contact) bool { return d.Whole && d.bytes() <= l.roomBytes(c) }
+
+func (d Draft) bytes() int { return d.Segment.SizeVT() + d.Targets.SizeVT() + envelopeBytes }
 
 // envelopeBytes covers a segment's signature and the encryption of its targets.
 const envelopeBytes = 160
 
-func (l *Ledger) draft(ln *lane, c Contact, certificatesHeld []uint64) Draft {
+func (l *Ledger) draft(ln *lane, c Contact, roomBytes int, certificatesHeld []uint64) Draft {
 	mandate, _ := l.mandates.Current(l.self, ln.satellite)
 	key, _ := l.mandates.Key(l.self, ln.satellite, mandate)
 	header := func() *msg.Segment {
@@ -90,9 +104,9 @@ func (l *Ledger) draft(ln *lane, c Contact, certificatesHeld []uint64) Draft {
 
 	unsent := l.unsent(ln)
 	try := func(load []booking) (d Draft, fits bool) {
-		d = Draft{Segment: header(), Targets: new(msg.Targets), Key: key, Whole: true}
+		d = Draft{Segment: header(), Targets: new(msg.Targets), Key: key}
 		l.fill(&d, ln, load)
-		fits = l.Fits(d, c)
+		fits = d.bytes() <= roomBytes
 		d.Whole = fits && len(load) == len(unsent)
 		return d, fits
 	}
@@ -103,7 +117,7 @@ func (l *Ledger) draft(ln *lane, c Contact, certificatesHeld []uint64) Draft {
 	// A partner can make a gift whose proof fills any contact. What rests on such
 	// a proof goes up only when it would keep nothing else waiting.
 	chosen := unsent
-	if heavy := l.roomBytes(c) / 2; (&msg.Segment{Deeds: d.Segment.Deeds}).SizeVT() > heavy {
+	if heavy := roomBytes / 2; (&msg.Segment{Deeds: d.Segment.Deeds}).SizeVT() > heavy {
 		if light := l.light(ln, unsent, heavy); len(light) > 0 {
 			chosen = light
 		}

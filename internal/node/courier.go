@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"accord.example/boreal/internal/ledger"
@@ -22,23 +23,28 @@ type courier struct {
 	began time.Time
 	awake chan struct{}
 
+	redialled atomic.Bool // a station may have lost what it was sent
+
 	mu       sync.Mutex
 	sealings []*ledger.Sealing
 
 	// Only run's goroutine uses these.
 	letters  []letter // by satellite
+	supplied []uint64 // by satellite: 1 + the revision that all its open contacts had, or 0
+	sweptAt  time.Time
 	warnedAt time.Time
 }
 
 // A letter is a signed segment, kept while it does for further contacts.
 type letter struct {
-	revision, version uint64
-	draft             ledger.Draft
-	signed            *msg.Signed
+	revision, version    uint64
+	draft, larger        ledger.Draft
+	signed, signedLarger *msg.Signed
 }
 
 func newCourier(n *Node) *courier {
 	c := &courier{node: n, began: time.Now(), awake: make(chan struct{}, 1), letters: make([]letter, len(n.charter.Satellites))}
+	c.supplied = make([]uint64, len(c.letters))
 	for station := range n.charter.Stations {
 		c.lines = append(c.lines, newLine(c, station))
 	}
@@ -66,10 +72,28 @@ func (c *courier) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		for satellite := range c.letters {
+		for _, satellite := range c.round() {
 			c.supply(satellite)
 		}
 	}
+}
+
+// round returns the satellites to look at after a tick. Most of a large fleet has
+// no news, and needs a look only for the contacts that time has opened. Those open
+// three notices before their cutoffs, so twice a notice is plenty.
+func (c *courier) round() (satellites []int) {
+	all := c.redialled.Swap(false) || time.Since(c.sweptAt) > notice/2
+	if all {
+		c.sweptAt = time.Now()
+	}
+	c.node.look(func(l *ledger.Ledger) {
+		for satellite, supplied := range c.supplied {
+			if all || supplied != 1+l.Revision(satellite) {
+				satellites = append(satellites, satellite)
+			}
+		}
+	})
+	return satellites
 }
 
 // survey says what the stations have told us since the last time.
@@ -108,14 +132,22 @@ func (c *courier) supply(satellite int) {
 	}
 	var deliveries []delivery
 	n.look(func(l *ledger.Ledger) {
-		revision := l.Revision(satellite)
+		revision, noticeS := l.Revision(satellite), n.noticeS()
+		c.supplied[satellite] = 1 + revision
 		for _, contact := range l.Open(satellite) {
 			leftS := contact.Start - n.charter.CutoffS - l.Now()
-			if !c.lines[contact.Station].lacks(satellite, contact, revision, leftS, n.noticeS()) {
+			lacks, due := c.lines[contact.Station].lacks(satellite, contact, revision, leftS, noticeS)
+			if lacks {
+				c.supplied[satellite] = 0
+			}
+			if !due {
 				continue
 			}
 			if kept.revision != revision || kept.draft.Segment == nil || !l.Fits(kept.draft, contact) {
 				kept = &letter{revision: revision, version: l.Version(), draft: l.Draft(satellite, contact)}
+				if !kept.draft.Whole {
+					kept.larger = l.Larger(satellite, contact)
+				}
 			}
 			deliveries = append(deliveries, delivery{contact, kept})
 		}
@@ -123,12 +155,15 @@ func (c *courier) supply(satellite int) {
 	for _, d := range deliveries {
 		if d.signed == nil {
 			var err error
-			if d.signed, err = n.sign(d.draft); err != nil {
+			if d.signed, err = n.sign(d.draft); err == nil && d.larger.Segment != nil {
+				d.signedLarger, err = n.sign(d.larger)
+			}
+			if err != nil {
 				c.warn(err)
 				return
 			}
 		}
-		booking := &wire.Booking{Satellite: int32(satellite), ContactStart: d.Start, Version: d.version, Segment: d.signed}
+		booking := &wire.Booking{Satellite: int32(satellite), ContactStart: d.Start, Version: d.version, Segment: d.signed, Larger: d.signedLarger}
 		c.lines[d.Station].book(booking, d.Contact, d.revision)
 	}
 	c.letters[satellite] = *kept

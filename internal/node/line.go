@@ -73,16 +73,18 @@ func (ln *line) silence() time.Duration {
 
 func (ln *line) heard() bool { return ln.silence() < unreachableAfter }
 
-// lacks reports whether a contact should be sent a segment now. One whose cutoff
-// has passed needs it only if the station may have lost it.
-func (ln *line) lacks(satellite int, c ledger.Contact, revision uint64, leftS, noticeS int64) bool {
+// lacks reports whether a contact has yet to be sent a revision, and whether that
+// is due now. One whose cutoff has passed needs it only if the station may have
+// lost it.
+func (ln *line) lacks(satellite int, c ledger.Contact, revision uint64, leftS, noticeS int64) (lacks, due bool) {
 	ln.mu.Lock()
 	defer ln.mu.Unlock()
 	was, ever := ln.booked[bookingKey{satellite, c.Start}]
 	if !ever {
-		return ln.booked != nil
+		return true, ln.booked != nil
 	}
-	return was.revision != revision && leftS >= 0 && (leftS <= 2*noticeS || time.Now().After(was.refreshAt))
+	lacks = was.revision != revision && leftS >= 0
+	return lacks, lacks && (leftS <= 2*noticeS || time.Now().After(was.refreshAt))
 }
 
 func (ln *line) book(b *wire.Booking, c ledger.Contact, revision uint64) {
@@ -91,7 +93,7 @@ func (ln *line) book(b *wire.Booking, c ledger.Contact, revision uint64) {
 	if ln.booked == nil {
 		return
 	}
-	key, rest := bookingKey{int(b.Satellite), c.Start}, time.Duration(len(b.Segment.Body))*time.Second/refreshBytesPerSecond
+	key, rest := bookingKey{int(b.Satellite), c.Start}, time.Duration(len(b.Segment.Body)+len(b.Larger.GetBody()))*time.Second/refreshBytesPerSecond
 	n := ln.courier.node
 	ln.booked[key], ln.unsent[key] = booked{revision, time.Now().Add(rest), c.End, c.Start - n.charter.CutoffS - n.Now()}, b
 	signal(ln.awake)
@@ -144,6 +146,9 @@ func (ln *line) reset(to map[bookingKey]booked) {
 	ln.mu.Lock()
 	defer ln.mu.Unlock()
 	ln.booked, ln.unsent = to, map[bookingKey]*wire.Booking{}
+	if to != nil {
+		ln.courier.redialled.Store(true)
+	}
 }
 
 func (ln *line) send(ctx context.Context, stream wire.Station_AttachClient) error {

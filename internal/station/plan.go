@@ -28,6 +28,9 @@ type Booked struct {
 
 func (b Booked) bytes() int64 { return int64(b.Segment.WireBytes()) }
 
+// heldBytes is what a booking takes of the station's memory.
+func heldBytes(b *wire.Booking) int64 { return int64(b.Segment.WireBytes() + b.Larger.WireBytes()) }
+
 // deal is the sealing rule. A segment that fits its owner's share of the
 // contact always goes up. Larger ones take what is left, the least greedy first,
 // but never the last quarter of the contact: a satellite in safe mode needs
@@ -57,7 +60,22 @@ func deal(c *charter.Charter, contact *msg.Contact, bookings map[int]*wire.Booki
 		plan.In = append(plan.In, b)
 		plan.spareBytes -= b.bytes()
 	}
+	plan.enlarge(capacity / 4)
 	return plan
+}
+
+// enlarge swaps in the owners' larger segments, the smallest first, for as long
+// as that leaves some bytes spare. They go last, so that they delay nobody.
+func (plan *Plan) enlarge(keptBytes int64) {
+	offers := slices.DeleteFunc(slices.Clone(plan.In), func(b Booked) bool { return b.Larger.WireBytes() <= b.Segment.WireBytes() })
+	slices.SortStableFunc(offers, func(a, b Booked) int { return cmp.Compare(a.Larger.WireBytes(), b.Larger.WireBytes()) })
+	for _, b := range offers {
+		larger := Booked{b.Nation, &wire.Booking{Satellite: b.Satellite, ContactStart: b.ContactStart, Version: b.Version, Segment: b.Larger}}
+		if left := plan.spareBytes + b.bytes() - larger.bytes(); left >= keptBytes {
+			plan.In = append(slices.DeleteFunc(plan.In, func(other Booked) bool { return other == b }), larger)
+			plan.spareBytes = left
+		}
+	}
 }
 
 func share(c *charter.Charter, nation int, bytes int64) int64 {

@@ -154,18 +154,18 @@ func (p *Planner) schedule(now int64, contact *msg.Contact) {
 // Book takes an owner's segment for a contact, which no timetable need have named yet.
 func (p *Planner) Book(now int64, nation int, b *wire.Booking) error {
 	bytes := int64(b.Segment.WireBytes())
-	if !p.exists(b.Satellite) || b.ContactStart > p.horizon(now) || bytes == 0 || bytes > msg.MaxSegmentBytes {
+	if !p.exists(b.Satellite) || b.ContactStart > p.horizon(now) || bytes == 0 || heldBytes(b) > msg.MaxSegmentBytes {
 		return fmt.Errorf("%w booking: no such satellite, too far ahead, empty or too large", ErrMalformed)
 	}
 	key := slotKey{b.Satellite, b.ContactStart}
-	after := load{p.waiting[nation].count + 1, p.waiting[nation].bytes + bytes}
+	after := load{p.waiting[nation].count + 1, p.waiting[nation].bytes + heldBytes(b)}
 	s := p.slots[key]
 	if s != nil && s.bookings[nation] != nil {
 		old := s.bookings[nation]
 		if old.Version >= b.Version {
 			return nil
 		}
-		after = load{after.count - 1, after.bytes - int64(old.Segment.WireBytes())}
+		after = load{after.count - 1, after.bytes - heldBytes(old)}
 	}
 	sealed := s != nil && s.plan != nil
 	if key.start <= now-longestContactS || sealed && !p.excused(key) {
@@ -175,7 +175,7 @@ func (p *Planner) Book(now int64, nation int, b *wire.Booking) error {
 		return ErrNoRoom
 	}
 	// A copy leaves behind any padding, which the owner wouldn't be charged for.
-	b = &wire.Booking{Satellite: b.Satellite, ContactStart: b.ContactStart, Version: b.Version, Segment: bare(b.Segment)}
+	b = &wire.Booking{Satellite: b.Satellite, ContactStart: b.ContactStart, Version: b.Version, Segment: bare(b.Segment), Larger: bare(b.Larger)}
 	s = p.slot(key)
 	s.bookings[nation], s.unsealed, p.waiting[nation] = b, true, after
 	p.unsaved[key.bookingKey(nation)] = msg.Encode(b)
@@ -249,7 +249,7 @@ func (p *Planner) slot(key slotKey) *slot {
 func (p *Planner) drop(key slotKey) {
 	for nation, b := range p.slots[key].bookings {
 		p.waiting[nation].count--
-		p.waiting[nation].bytes -= int64(b.Segment.WireBytes())
+		p.waiting[nation].bytes -= heldBytes(b)
 		p.unsaved[key.bookingKey(nation)] = nil
 	}
 	p.unsaved[key.contactKey()] = nil

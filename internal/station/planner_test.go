@@ -179,3 +179,26 @@ func FuzzOwner(f *testing.F) {
 		}
 	})
 }
+
+func TestLargerSegmentsGoUpOnlyInWhatOthersLeave(t *testing.T) {
+	offer := func(bytes, largerBytes int) *wire.Booking {
+		b := booking(1, bytes)
+		b.Larger = booking(1, largerBytes).Segment
+		return b
+	}
+	p := scheduled(t)
+	expect(t, p.Book(0, 0, booking(1, 50_000)), nil)
+	expect(t, p.Book(0, 1, offer(90_000, 170_000)), nil)
+	expect(t, p.Book(0, 2, offer(80_000, 140_000)), nil)
+	var sent []string
+	for _, b := range p.Seal(cutoff)[0].In {
+		sent = append(sent, fmt.Sprintf("%d:%d", b.Nation, b.bytes()))
+	}
+	// Both larger ones would leave less than a quarter of the 400,000 bytes.
+	if got, want := fmt.Sprint(sent), "[0:50000 1:90000 2:140000]"; got != want {
+		t.Errorf("it sends %s, want %s", got, want)
+	}
+	if p.Seal(24 * hourS); p.waiting[1] != (load{}) {
+		t.Errorf("a day later nation 1 is still charged %v", p.waiting[1])
+	}
+}

@@ -265,11 +265,14 @@ func (*ToStation_Heartbeat) isToStation_About() {}
 // A Booking is an owner's segment for one contact. Until the cutoff, a later
 // version replaces an earlier one.
 type Booking struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Satellite     int32                  `protobuf:"varint,1,opt,name=satellite,proto3" json:"satellite,omitempty"`
-	ContactStart  int64                  `protobuf:"varint,2,opt,name=contact_start,json=contactStart,proto3" json:"contact_start,omitempty"`
-	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	Segment       *msg.Signed            `protobuf:"bytes,4,opt,name=segment,proto3" json:"segment,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Satellite    int32                  `protobuf:"varint,1,opt,name=satellite,proto3" json:"satellite,omitempty"`
+	ContactStart int64                  `protobuf:"varint,2,opt,name=contact_start,json=contactStart,proto3" json:"contact_start,omitempty"`
+	Version      uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Segment      *msg.Signed            `protobuf:"bytes,4,opt,name=segment,proto3" json:"segment,omitempty"`
+	// If the owner's share can't hold all that it has to send, this goes up in the
+	// segment's place, should the other owners leave room for it.
+	Larger        *msg.Signed `protobuf:"bytes,5,opt,name=larger,proto3" json:"larger,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -328,6 +331,13 @@ func (x *Booking) GetVersion() uint64 {
 func (x *Booking) GetSegment() *msg.Signed {
 	if x != nil {
 		return x.Segment
+	}
+	return nil
+}
+
+func (x *Booking) GetLarger() *msg.Signed {
+	if x != nil {
+		return x.Larger
 	}
 	return nil
 }
@@ -848,12 +858,13 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\abooking\x18\x02 \x01(\v2\x14.boreal.wire.BookingH\x00R\abooking\x12*\n" +
 	"\x05reply\x18\x03 \x01(\v2\x12.boreal.wire.ReplyH\x00R\x05reply\x12\x1e\n" +
 	"\theartbeat\x18\x04 \x01(\x03H\x00R\theartbeatB\a\n" +
-	"\x05about\"\x90\x01\n" +
+	"\x05about\"\xb8\x01\n" +
 	"\aBooking\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12#\n" +
 	"\rcontact_start\x18\x02 \x01(\x03R\fcontactStart\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12(\n" +
-	"\asegment\x18\x04 \x01(\v2\x0e.boreal.SignedR\asegment\"O\n" +
+	"\asegment\x18\x04 \x01(\v2\x0e.boreal.SignedR\asegment\x12&\n" +
+	"\x06larger\x18\x05 \x01(\v2\x0e.boreal.SignedR\x06larger\"O\n" +
 	"\x05Reply\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12(\n" +
 	"\asegment\x18\x02 \x01(\v2\x0e.boreal.SignedR\asegment\"\x9a\x01\n" +
@@ -936,28 +947,29 @@ var file_internal_wire_wire_proto_depIdxs = []int32{
 	3,  // 3: boreal.wire.ToStation.booking:type_name -> boreal.wire.Booking
 	4,  // 4: boreal.wire.ToStation.reply:type_name -> boreal.wire.Reply
 	13, // 5: boreal.wire.Booking.segment:type_name -> boreal.Signed
-	13, // 6: boreal.wire.Reply.segment:type_name -> boreal.Signed
-	6,  // 7: boreal.wire.FromStation.downlinked:type_name -> boreal.wire.Downlinked
-	7,  // 8: boreal.wire.FromStation.plan:type_name -> boreal.wire.Plan
-	13, // 9: boreal.wire.Downlinked.report:type_name -> boreal.Signed
-	15, // 10: boreal.wire.Uplink.contact:type_name -> boreal.Contact
-	13, // 11: boreal.wire.Uplink.segment:type_name -> boreal.Signed
-	13, // 12: boreal.wire.Downlink.report:type_name -> boreal.Signed
-	0,  // 13: boreal.wire.Partner.Follow:input_type -> boreal.wire.Cursor
-	16, // 14: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
-	2,  // 15: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
-	8,  // 16: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
-	10, // 17: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
-	17, // 18: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
-	1,  // 19: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
-	5,  // 20: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
-	9,  // 21: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
-	11, // 22: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
-	18, // [18:23] is the sub-list for method output_type
-	13, // [13:18] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	13, // 6: boreal.wire.Booking.larger:type_name -> boreal.Signed
+	13, // 7: boreal.wire.Reply.segment:type_name -> boreal.Signed
+	6,  // 8: boreal.wire.FromStation.downlinked:type_name -> boreal.wire.Downlinked
+	7,  // 9: boreal.wire.FromStation.plan:type_name -> boreal.wire.Plan
+	13, // 10: boreal.wire.Downlinked.report:type_name -> boreal.Signed
+	15, // 11: boreal.wire.Uplink.contact:type_name -> boreal.Contact
+	13, // 12: boreal.wire.Uplink.segment:type_name -> boreal.Signed
+	13, // 13: boreal.wire.Downlink.report:type_name -> boreal.Signed
+	0,  // 14: boreal.wire.Partner.Follow:input_type -> boreal.wire.Cursor
+	16, // 15: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
+	2,  // 16: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
+	8,  // 17: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
+	10, // 18: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
+	17, // 19: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
+	1,  // 20: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
+	5,  // 21: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
+	9,  // 22: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
+	11, // 23: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
+	19, // [19:24] is the sub-list for method output_type
+	14, // [14:19] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_wire_proto_init() }
