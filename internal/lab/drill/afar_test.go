@@ -1,0 +1,63 @@
+package drill
+
+import (
+	"context"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"testing"
+	"time"
+
+	"accord.example/boreal/internal/lab/launch"
+	"accord.example/boreal/internal/lab/launch/launchtest"
+	"accord.example/boreal/internal/lab/record"
+	"accord.example/boreal/internal/lab/workload"
+)
+
+func TestAnAccordSpreadOverMachinesIsCutOnScheduleAndAudited(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("it needs Linux's many loopback addresses, and its count of processor time")
+	}
+	w, err := workload.Scale{Nations: 3, Satellites: 20, Stations: 6, PerHour: 1500, Ends: 4000}.Generate(1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.Header.Speed, w.Header.RTTMs = 400, 20
+	spread := launch.Spread{Hosts: []string{"127.0.7.1", "127.0.7.2", "127.0.7.3"}, Port: 2000 + 50*rand.IntN(100), Secret: t.Name()}
+	binary, start := launchtest.Binary(t), time.Now().Add(8*time.Second)
+
+	ctx, stop := context.WithCancel(t.Context())
+	var hosts sync.WaitGroup
+	defer hosts.Wait()
+	defer stop()
+	for _, self := range spread.Hosts {
+		part, options := spread, Options{Binary: binary, DataDir: t.TempDir()}
+		part.Self = self
+		hosts.Go(func() {
+			if err := Host(ctx, w, part, start, options); err != nil {
+				t.Errorf("%s: %v", self, err)
+			}
+		})
+	}
+	result, err := Afar(ctx, w, spread, start, Options{LogDir: t.TempDir(), Progress: t.Output()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	report := requireHeld(t, result)
+	if c := report.Cost; c.ReplicasS <= 0 || c.PartnerBytes <= 0 || c.StationBytes <= 0 || report.PeakReplicaMiB <= 0 {
+		t.Errorf("the cost is %+v, with %v MiB", c, report.PeakReplicaMiB)
+	}
+
+	// The drill only takes the machines' word for the cut, so look for its effect.
+	cut := result.Record.Faults[0]
+	away, heard := cut.Nations[0], map[uint64]bool{}
+	during := func(p record.Pulse) bool { return p.Sent > cut.From+2*time.Second && p.Answered < cut.To-time.Second }
+	for _, p := range result.Record.Pulses {
+		if p.Nation == (away+1)%3 && p.Replica == 0 && during(p) {
+			heard[p.Claims[away]] = true
+		}
+	}
+	if len(heard) != 1 {
+		t.Errorf("while nation %d was cut off, a partner had its log at %d different positions", away, len(heard))
+	}
+}
