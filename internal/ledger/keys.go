@@ -58,3 +58,17 @@ func decode[R msg.Record](value []byte, into R) R {
 	}
 	return into
 }
+
+// AppendReads adds keys that applying the batch is sure to look up, so that a store
+// can fetch them ahead. That changes no decision.
+func (b *Batch) AppendReads(keys [][]byte) [][]byte {
+	for _, c := range b.Commands {
+		if r := c.GetSubmit().GetRequest(); r != nil {
+			keys = append(keys, nameKey(idPrefix, r.Id))
+		}
+		for _, receipt := range c.GetDownlink().GetReport().GetReceipts() {
+			keys = append(keys, key(livePrefix, receipt.Order))
+		}
+	}
+	return keys
+}

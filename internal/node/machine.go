@@ -94,9 +94,15 @@ func (m *machine) Apply(b *pebble.Batch, proposals [][]byte) ([]any, error) {
 }
 
 func (m *machine) apply(b *pebble.Batch, batches []*ledger.Batch) (outcomes []*ledger.Outcome, err error) {
+	var reads [][]byte
+	for _, batch := range batches {
+		reads = batch.AppendReads(reads)
+	}
+	buffer := disk.NewBuffer(b)
+	buffer.ReadAhead(m.db, reads) // with no lock, since only this goroutine writes
+
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	buffer := disk.NewBuffer(b)
 	for _, batch := range batches {
 		outcomes = append(outcomes, m.ledger.Apply(buffer, batch))
 	}

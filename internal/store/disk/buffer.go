@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"iter"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -18,12 +19,18 @@ type Buffer struct {
 	to      batch
 	writes  []write
 	written map[string]int   // index into writes
+	ahead   map[string]found // read ahead, and true until the next Flush
 	lookups *pebble.Iterator // over the batch as it was at the last Flush, or nil
 }
 
 type write struct {
 	key, value []byte
 	deletes    bool
+}
+
+type found struct {
+	value []byte
+	ok    bool
 }
 
 // NewBuffer returns an empty buffer in front of b.
@@ -35,18 +42,59 @@ func (b *Buffer) Get(key []byte) ([]byte, bool) {
 	if i, ok := b.written[string(key)]; ok {
 		return bytes.Clone(b.writes[i].value), !b.writes[i].deletes
 	}
+	if f, ok := b.ahead[string(key)]; ok {
+		return bytes.Clone(f.value), f.ok
+	}
 	if b.lookups == nil {
-		var err error
-		b.lookups, err = b.to.from.NewIter(&pebble.IterOptions{UseL6Filters: true})
-		must(err)
+		b.lookups = newLookups(b.to.from)
 	}
-	if !b.lookups.SeekPrefixGE(key) {
-		must(b.lookups.Error())
-		return nil, false
-	}
-	value, err := b.lookups.ValueAndErr()
+	f := lookUp(b.lookups, key)
+	return f.value, f.ok
+}
+
+func newLookups(r pebble.Reader) *pebble.Iterator {
+	it, err := r.NewIter(&pebble.IterOptions{UseL6Filters: true})
 	must(err)
-	return bytes.Clone(value), true
+	return it
+}
+
+func lookUp(it *pebble.Iterator, key []byte) found {
+	if !it.SeekPrefixGE(key) {
+		must(it.Error())
+		return found{}
+	}
+	value, err := it.ValueAndErr()
+	must(err)
+	return found{bytes.Clone(value), true}
+}
+
+// ReadAhead looks up keys that will soon be wanted, in order and on several cores.
+// It reads db, so the batch must not have written any of them yet.
+func (b *Buffer) ReadAhead(db *pebble.DB, keys [][]byte) {
+	const mostReaders, leastEach = 4, 32
+	if len(keys) < leastEach {
+		return
+	}
+	slices.SortFunc(keys, bytes.Compare)
+	results := make([]found, len(keys))
+	read := func(from, to int) {
+		it := newLookups(db)
+		for i := from; i < min(to, len(keys)); i++ {
+			results[i] = lookUp(it, keys[i])
+		}
+		must(it.Close())
+	}
+	each := max(len(keys)/mostReaders+1, leastEach)
+	var readers sync.WaitGroup
+	for from := each; from < len(keys); from += each {
+		readers.Go(func() { read(from, from+each) })
+	}
+	read(0, each)
+	readers.Wait()
+	b.ahead = make(map[string]found, len(keys))
+	for i, key := range keys {
+		b.ahead[string(key)] = results[i]
+	}
 }
 
 func (b *Buffer) Set(key, value []byte) {
@@ -99,6 +147,6 @@ func (b *Buffer) Flush() {
 			b.to.Set(w.key, w.value)
 		}
 	}
-	b.writes = b.writes[:0]
+	b.writes, b.ahead = b.writes[:0], nil
 	clear(b.written)
 }

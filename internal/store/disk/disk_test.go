@@ -83,3 +83,37 @@ func pairs(scan iter.Seq2[[]byte, []byte]) (all [][]byte) {
 	}
 	return all
 }
+
+func TestWhatWasReadAheadNeverHidesAWrite(t *testing.T) {
+	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	memory := store.NewMemory()
+	var keys [][]byte
+	for i := range byte(201) {
+		if keys = append(keys, []byte{i}); i%2 == 0 {
+			memory.Set([]byte{i}, []byte{i})
+			db.Set([]byte{i}, []byte{i}, pebble.NoSync)
+		}
+	}
+	batch := db.NewIndexedBatch()
+	defer batch.Close()
+	buffer := disk.NewBuffer(batch)
+	defer buffer.Flush()
+	buffer.ReadAhead(db, keys)
+	for step, write := range []func(store.Store){
+		func(s store.Store) { s.Set([]byte{1}, []byte("new")) },
+		func(s store.Store) { s.Delete([]byte{2}) },
+		func(s store.Store) { s.DeleteRange([]byte{10}, []byte{20}) },
+	} {
+		write(memory)
+		write(buffer)
+		for _, key := range keys {
+			if got, want := fmt.Sprint(buffer.Get(key)), fmt.Sprint(memory.Get(key)); got != want {
+				t.Fatalf("after step %d, key %v is %s, not %s", step, key, got, want)
+			}
+		}
+	}
+}
