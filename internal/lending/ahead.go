@@ -1,6 +1,7 @@
 package lending
 
 import (
+	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/msg"
 )
@@ -29,11 +30,16 @@ func (v View) RunsShort(satellite int) bool {
 			total.Budget, seconds = escrow.Plus(total.Budget, want.Budget), seconds+want.Time.Len()
 		}
 	}
-	whole := v.Ledger.Charter().Satellites[satellite].Budget
-	worth := func(part, whole int64) bool { return part > 0 && part*1000 >= whole*worthPerMille }
 	// Seconds count double: an order that lacks them needs just those, and waits.
-	return worth(total.Budget.EnergyJ, whole.EnergyJ) || worth(total.Budget.StorageMB, whole.StorageMB) || worth(2*seconds, escrow.HourS)
+	return v.worthHaving(satellite, total.Budget) || worth(2*seconds, escrow.HourS)
 }
+
+func (v View) worthHaving(satellite int, b charter.Budget) bool {
+	whole := v.Ledger.Charter().Satellites[satellite].Budget
+	return worth(b.EnergyJ, whole.EnergyJ) || worth(b.StorageMB, whole.StorageMB)
+}
+
+func worth(part, whole int64) bool { return part > 0 && part*1000 >= whole*worthPerMille }
 
 // AskAhead adds to asks, by lender, what the orders to expect on a satellite
 // will lack.

@@ -122,7 +122,10 @@ func (v View) TopUps(satellite int) (gifts []*ledger.Give) {
 func (v View) Returns(slot escrow.Slot) (gifts []*ledger.Give) {
 	l := v.Ledger
 	self := l.Nation()
-	if escrow.Hour(slot.Hour).End <= l.Earliest(slot.Satellite) || v.Memory.wanted(slot, l.Now()-idleS) {
+	end := escrow.Hour(slot.Hour).End
+	// Budget behind the lane's end is of no use here, and another nation may be hungry for it.
+	stranded := end <= l.LaneEnd(slot.Satellite) && v.worthHaving(slot.Satellite, v.freeBudget(self, slot))
+	if end <= l.Earliest(slot.Satellite) || !stranded && v.Memory.wanted(slot, l.Now()-idleS) {
 		return nil
 	}
 	free := l.Free(slot.Satellite, slot.Hour)
