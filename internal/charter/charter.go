@@ -20,6 +20,7 @@ import (
 )
 
 // Version is the format of charter that this program reads and writes.
+// It also names the deal that follows from a charter.
 const Version = 1
 
 // A Charter is safe for concurrent use while nobody changes it. The deal and
