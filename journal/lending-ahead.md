@@ -25,7 +25,7 @@ orders out of the class that is measured. So we kept both, and went after the re
 The forecast is the nation's last orders on a satellite, repeated at their present rate. They are booked, on paper,
 against what the nation and its partners have free, by the same code that plans for a waiting order. What they would need
 from partners is the ask. That one device covers time, energy, storage, narrow ranges and orders that need several lenders.
-A nation asks when it would run short within 450 mission seconds, and then for 1,800.
+A nation asks when it would run short within 450 mission seconds, and then for 900.
 
 We had planned to publish demand and let lenders push. Pulling needs no standing state at the lender, and the mirror
 already tells the borrower who has what. We did not build pushing.
@@ -46,15 +46,24 @@ These figures are from a throwaway model: the real ledger and lending rules, wit
 | ignore lenders who have only scraps | fewer own waits only at a cost of 1% of fill | no |
 | the borrower keeps each lender at its reserve | own grants that wait: 0.8% to 0.6% | yes |
 | no waiting on a satellite that the nation has swamped | borrowed grants that wait: 1.4% to 1.1%, for 0.2% of hot fill | yes |
+| ask for 900 s ahead, not 1,800 | with three hungry nations the worst of them gets 92%, from 85%; a fifth more asks | yes |
+| look less far only where a partner borrows too | 87%: by then the first to ask has it all | no |
+| a lender with no budget left may still be asked for seconds | hot fill up 0.3 points | yes |
+| an allowance of nine asks a second, not three | orders of 30 to 90 s: p99 from 1.9 s to 0.7 s | yes |
 | relay blocks of 60 s (the-deal.md) | 1.1% to 0.6% | yes |
 
 Below 1%, the p99 no longer sees the round trip. That is a cliff and not a slope: a crisis with more narrow orders on quiet
 satellites, or with several hungry nations, has its p99 at one round trip and some commits, about 90 ms.
 
 ## Still missed: ten times the orders should cost at most twice the asks
-Asks are capped at three a second for each replica, whatever the load. But `crisis` uses only a sixth of that cap, and with
-ten times the orders every nation is short on every satellite and uses all of it: 1,118 asks against 6,798.
+Asks are capped for each replica, whatever the load. But `crisis` uses a small part of that cap, and with ten times the
+orders every nation is short on every satellite. With the cap at three a second, that was 1,118 asks against 6,798.
 
 In the model, never waiting on a lane with 20 orders an hour brought the larger figure to 1,938, and a cap of two a second
 to 3,551. Neither met the ratio, and they cost 3 and 4 points of hot fill. A fixed broadcast of demand would meet it, by
 making the quiet case dearer. We would rather send few asks than have a good ratio.
+
+## Still missed: orders longer than any block
+When every hot order needs 30 to 90 s in a row, a narrow one needs several lenders' seconds at a place that no forecast can
+know. A quarter to a third of the borrowed grants wait, the allowance runs out, and hot fill is about 90%. With no cap on
+asks it was 94%, and with no reserve as well, 98%: six reserves hold most of one such order.

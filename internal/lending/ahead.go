@@ -8,9 +8,10 @@ import (
 
 const (
 	// A nation asks ahead when it would run short within soonS, and then for enough
-	// to last aheadS. The gap between them is what keeps its asks few.
+	// to last aheadS. A wider gap means fewer asks, but whoever asks first then gets
+	// the whole of each new hour.
 	soonS  = 450
-	aheadS = 1800
+	aheadS = 900
 	// worthPerMille is the part of a satellite's hour that must be lacking for a
 	// round of asks to be worth it. Less is left to the orders that meet it.
 	worthPerMille = 25

@@ -97,18 +97,18 @@ func (r *Round) Asks() map[int]*msg.Ask {
 	return asks
 }
 
-// willing reports whether a partner is worth asking. One that is borrowing itself,
-// or has said that it has no more, is troubled only for an order that waits, and
-// the latter only to have back what we lent.
+// willing reports whether a partner is worth asking. One that is borrowing itself
+// is troubled only for an order that waits.
 func (r *Round) willing(partner int, slot escrow.Slot) bool {
-	v, self := r.view, r.view.Ledger.Nation()
-	switch {
-	case !v.lends(partner, self, slot.Satellite) || !v.Reachable(partner):
-		return false
-	case v.Memory.isSpent(v.Ledger.Now(), partner, slot):
-		return !r.ahead && v.hasLent(self, slot)
-	}
-	return !r.ahead || !v.hasBorrowed(partner, slot)
+	v := r.view
+	return v.lends(partner, v.Ledger.Nation(), slot.Satellite) && v.Reachable(partner) && !(r.ahead && v.hasBorrowed(partner, slot))
+}
+
+// spent reports whether a partner has said that it has no more budget to spare.
+// That does not stop an order that waits from having back what we lent.
+func (r *Round) spent(partner int, slot escrow.Slot) bool {
+	v := r.view
+	return v.Memory.isSpent(v.Ledger.Now(), partner, slot) && (r.ahead || !v.hasLent(v.Ledger.Nation(), slot))
 }
 
 func (r *Round) pool(slot escrow.Slot) *pool {
@@ -119,7 +119,7 @@ func (r *Round) pool(slot escrow.Slot) *pool {
 	for nation := range p.budgets {
 		if nation == r.view.Ledger.Nation() {
 			p.budgets[nation] = r.view.freeBudget(nation, slot)
-		} else if r.willing(nation, slot) {
+		} else if r.willing(nation, slot) && !r.spent(nation, slot) {
 			p.budgets[nation] = r.view.spareBudget(nation, slot)
 		}
 	}

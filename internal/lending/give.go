@@ -22,7 +22,7 @@ const (
 // Answer returns what to give for a partner's ask, which may be hostile, and the
 // indexes of the wants for which nothing more can then be spared.
 //
-// It is fair among borrowers because each asks only for its next half hour, and
+// It is fair among borrowers because each asks only for its next quarter of an hour, and
 // because none can take what a lender expects to need, unless to have back what
 // it lent.
 func (v View) Answer(borrower int, ask *msg.Ask) (gifts []*ledger.Give, spent []int32) {

@@ -19,7 +19,7 @@ import (
 const (
 	// A replica's asks come out of one allowance, whatever the load: so many a second
 	// for each partner, and a store of them for the start of a crisis.
-	asksPerSecond = 0.5
+	asksPerSecond = 1.5
 	asksInStore   = 25
 	leastPartners = 6
 	// roundOrders bounds the orders that one round works for.
