@@ -51,15 +51,6 @@ func (s *server) viewMotion(m ledger.Motion) client.Motion {
 			view.Voters = append(view.Voters, voter)
 		}
 	}
-	if m.Ruling != nil { // a nation that was cut off gets the certificate before the votes
-		for _, signed := range m.Ruling.Certificate.Votes {
-			var vote msg.Vote
-			if vote.UnmarshalVT(signed.Body) == nil && !slices.Contains(view.Voters, int(vote.Voter)) {
-				view.Voters = append(view.Voters, int(vote.Voter))
-			}
-		}
-		slices.Sort(view.Voters)
-	}
 	return view
 }
 
