@@ -89,8 +89,7 @@ func (l Log) Check(r store.Reader, c *charter.Charter, chunk *msg.Chunk) (*Exten
 
 // Chunk returns just what is new, without whatever else its sender put in.
 func (e *Extension) Chunk() *msg.Chunk {
-	head := &msg.Signed{Body: e.signed.Body, Signature: e.signed.Signature}
-	return &msg.Chunk{After: e.from.position, Previous: e.from.hash[:], Entries: e.Fresh, Head: head}
+	return &msg.Chunk{After: e.from.position, Previous: e.from.hash[:], Entries: e.Fresh, Head: e.signed.Bare()}
 }
 
 // Save is the other half of Accept. The log must not have changed since Check.

@@ -175,7 +175,7 @@ func (p *Planner) Book(now int64, nation int, b *wire.Booking) error {
 		return ErrNoRoom
 	}
 	// A copy leaves behind any padding, which the owner wouldn't be charged for.
-	b = &wire.Booking{Satellite: b.Satellite, ContactStart: b.ContactStart, Version: b.Version, Segment: bare(b.Segment), Larger: bare(b.Larger)}
+	b = &wire.Booking{Satellite: b.Satellite, ContactStart: b.ContactStart, Version: b.Version, Segment: b.Segment.Bare(), Larger: b.Larger.Bare()}
 	s = p.slot(key)
 	s.bookings[nation], s.unsealed, p.waiting[nation] = b, true, after
 	p.unsaved[key.bookingKey(nation)] = msg.Encode(b)
@@ -267,8 +267,4 @@ func (p *Planner) horizon(now int64) int64 { return now + p.charter.HorizonS + 2
 
 func (p *Planner) exists(satellite int32) bool {
 	return satellite >= 0 && int(satellite) < len(p.charter.Satellites)
-}
-
-func bare(s *msg.Signed) *msg.Signed {
-	return &msg.Signed{Body: s.GetBody(), Signature: s.GetSignature()}
 }
