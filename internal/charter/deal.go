@@ -18,9 +18,17 @@ type Block struct {
 // rounded down, so the shares never sum to more than the budget.
 func (c *Charter) Share(satellite, nation int) Budget {
 	budget := c.Satellites[satellite].Budget
-	share, total := c.Nations[nation].Share, c.dealt().totalShares
-	return Budget{budget.EnergyJ * share / total, budget.StorageMB * share / total}
+	return Budget{c.Part(nation, budget.EnergyJ), c.Part(nation, budget.StorageMB)}
 }
+
+// Part is what a nation's share comes to of any amount, rounded down.
+func (c *Charter) Part(nation int, whole int64) int64 {
+	return whole * c.Nations[nation].Share / c.dealt().totalShares
+}
+
+// UplinkBytes is what a contact of some length can carry, for all owners together.
+// An owner sizes its segment by its Part of this, and the station seals by the same.
+func (c *Charter) UplinkBytes(lengthS int64) int64 { return lengthS * c.UplinkBitS / 8 }
 
 // Deal yields, in order, the blocks that cover [from, to), clipped to it.
 // Neighbouring blocks belong to different nations.

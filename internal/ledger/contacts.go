@@ -141,12 +141,7 @@ func (l *Ledger) owns(c Contact) bool { return l.charter.Stations[c.Station].Nat
 
 // roomBytes is the nation's share of what a contact can carry.
 func (l *Ledger) roomBytes(c Contact) int {
-	var shares int64
-	for _, nation := range l.charter.Nations {
-		shares += nation.Share
-	}
-	whole := float64((c.End - c.Start) * l.charter.UplinkBitS / 8)
-	return int(min(whole*float64(l.charter.Nations[l.self].Share)/float64(shares), msg.MaxSegmentBytes))
+	return int(min(l.charter.Part(l.self, l.charter.UplinkBytes(c.End-c.Start)), msg.MaxSegmentBytes))
 }
 
 // uplinkFull reports whether the last contact before a window already has all

@@ -56,7 +56,7 @@ func (l *Ledger) Draft(satellite int, c Contact) Draft {
 // Larger writes a segment for when Draft's is not whole, in the hope that other
 // owners leave room for it. It has no Segment if the nation's share is as large.
 func (l *Ledger) Larger(satellite int, c Contact) Draft {
-	room := int(min((c.End-c.Start)*l.charter.UplinkBitS/8/largerPart, msg.MaxSegmentBytes/2))
+	room := int(min(l.charter.UplinkBytes(c.End-c.Start)/largerPart, msg.MaxSegmentBytes/2))
 	if room <= l.roomBytes(c) {
 		return Draft{}
 	}

@@ -36,11 +36,11 @@ func heldBytes(b *wire.Booking) int64 { return int64(b.Segment.WireBytes() + b.L
 // but never the last quarter of the contact: a satellite in safe mode needs
 // that for every owner's replies.
 func deal(c *charter.Charter, contact *msg.Contact, bookings map[int]*wire.Booking) *Plan {
-	capacity := (contact.End - contact.Start) * c.UplinkBitS / 8
+	capacity := c.UplinkBytes(contact.End - contact.Start)
 	plan := &Plan{Contact: contact, spareBytes: capacity}
 	var greedy []Booked
 	for _, nation := range slices.Sorted(maps.Keys(bookings)) {
-		if b := (Booked{nation, bookings[nation]}); b.bytes() <= share(c, nation, capacity) {
+		if b := (Booked{nation, bookings[nation]}); b.bytes() <= c.Part(nation, capacity) {
 			plan.In = append(plan.In, b)
 			plan.spareBytes -= b.bytes()
 		} else {
@@ -76,14 +76,6 @@ func (plan *Plan) enlarge(keptBytes int64) {
 			plan.spareBytes = left
 		}
 	}
-}
-
-func share(c *charter.Charter, nation int, bytes int64) int64 {
-	var total int64
-	for i := range c.Nations {
-		total += c.Nations[i].Share
-	}
-	return bytes * c.Nations[nation].Share / total
 }
 
 // describe lists bookings for the log. A station doesn't know the mandates, so

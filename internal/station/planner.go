@@ -232,7 +232,7 @@ func (p *Planner) Reply(now int64, contact *msg.Contact, nation int, segment *ms
 // plan left, and reports whether there was room.
 func (p *Planner) squeezeIn(s *slot, nation int, bytes int64) bool {
 	after := load{s.extras[nation].count + 1, s.extras[nation].bytes + bytes}
-	if after.count > maxExtras || after.bytes > min(share(p.charter, nation, s.plan.spareBytes), msg.MaxSegmentBytes) {
+	if after.count > maxExtras || after.bytes > min(p.charter.Part(nation, s.plan.spareBytes), msg.MaxSegmentBytes) {
 		return false
 	}
 	s.extras[nation] = after
