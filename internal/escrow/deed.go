@@ -135,28 +135,3 @@ func (b *Book) parse(r *msg.Deed, signed *msg.Signed) (*Deed, error) {
 	}
 	return d, nil
 }
-
-// Plus adds two budgets.
-func Plus(a, b charter.Budget) charter.Budget {
-	return charter.Budget{EnergyJ: a.EnergyJ + b.EnergyJ, StorageMB: a.StorageMB + b.StorageMB}
-}
-
-// Minus takes b from a. The result may be negative.
-func Minus(a, b charter.Budget) charter.Budget {
-	return charter.Budget{EnergyJ: a.EnergyJ - b.EnergyJ, StorageMB: a.StorageMB - b.StorageMB}
-}
-
-// Covers reports whether there is enough of both energy and storage.
-func Covers(have, need charter.Budget) bool {
-	return have.EnergyJ >= need.EnergyJ && have.StorageMB >= need.StorageMB
-}
-
-// NotNegative raises negative amounts to zero.
-func NotNegative(b charter.Budget) charter.Budget {
-	return charter.Budget{EnergyJ: max(b.EnergyJ, 0), StorageMB: max(b.StorageMB, 0)}
-}
-
-// Least returns the smaller energy and the smaller storage.
-func Least(a, b charter.Budget) charter.Budget {
-	return charter.Budget{EnergyJ: min(a.EnergyJ, b.EnergyJ), StorageMB: min(a.StorageMB, b.StorageMB)}
-}

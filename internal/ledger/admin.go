@@ -29,8 +29,7 @@ func (l *Ledger) Terms(nation int) *msg.Terms { return l.terms[nation] }
 
 // Reserve is the energy and storage that a nation keeps free in each hour.
 func (l *Ledger) Reserve(satellite, nation int) charter.Budget {
-	share, percent := l.charter.Share(satellite, nation), l.terms[nation].ReservePercent
-	return charter.Budget{EnergyJ: share.EnergyJ * percent / 100, StorageMB: share.StorageMB * percent / 100}
+	return escrow.Scale(l.charter.Share(satellite, nation), l.terms[nation].ReservePercent, 100)
 }
 
 func (p *Policy) terms() *msg.Terms {

@@ -168,7 +168,7 @@ func (l *Ledger) spare(g *Give) (gift escrow.Bundle, whole bool) {
 	}
 	// Two asks that were answered at once must not each leave just the reserve.
 	if g.Id == "" && !g.Back {
-		free.Budget = escrow.NotNegative(escrow.Minus(free.Budget, l.Reserve(int(g.Satellite), l.self)))
+		free.Budget = escrow.Excess(free.Budget, l.Reserve(int(g.Satellite), l.self))
 	}
 	asked := charter.Budget{EnergyJ: g.EnergyJ, StorageMB: g.StorageMb}
 	gift.Budget = escrow.Least(asked, free.Budget)

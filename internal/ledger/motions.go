@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/store"
@@ -175,12 +176,12 @@ func (l *Ledger) review(ln *lane) {
 	unsealed := ln.serials(escrow.Run{Start: ln.unsealedFrom, End: maxTime}, math.MaxInt, booking.unsealed)
 	for _, serial := range slices.Backward(unsealed) {
 		o := l.order(serial)
+		overdrawn := !escrow.Covers(l.freeBudget(ln, o.Start/escrow.HourS), charter.Budget{})
 		switch {
 		case !live || o.Mandate != mandate:
 			l.expire(o, msg.Reason_REVOKED)
 		case o.Start <= l.Now():
-		case l.book.Check(ln.satellite, l.self, o.Start, o.Request.DurationS, o.Epochs) != nil,
-			escrow.NotNegative(l.freeBudget(ln, o.Start/escrow.HourS)) != l.freeBudget(ln, o.Start/escrow.HourS):
+		case overdrawn || l.book.Check(ln.satellite, l.self, o.Start, o.Request.DurationS, o.Epochs) != nil:
 			l.expire(o, msg.Reason_QUOTA_FELL)
 		}
 	}

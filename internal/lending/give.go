@@ -55,13 +55,13 @@ func (v View) budgetFor(slot escrow.Slot, want *msg.Want, owed bool) (gift chart
 	}
 	self := v.Ledger.Nation()
 	spare, share := v.spareBudget(self, slot), v.Ledger.Charter().Share(slot.Satellite, self)
-	surplus := escrow.NotNegative(escrow.Minus(spare, v.ownNeed(slot)))
+	surplus := escrow.Excess(spare, v.ownNeed(slot))
 	if escrow.Least(surplus, asked) != (charter.Budget{}) {
-		lot := charter.Budget{EnergyJ: share.EnergyJ / lotsPerShare, StorageMB: share.StorageMB / lotsPerShare}
-		gift = escrow.Least(surplus, most(asked, lot))
+		lot := escrow.Scale(share, 1, lotsPerShare)
+		gift = escrow.Least(surplus, escrow.Most(asked, lot))
 	}
 	if owed {
-		gift = most(gift, escrow.Least(spare, asked))
+		gift = escrow.Most(gift, escrow.Least(spare, asked))
 	}
 	left := escrow.Minus(surplus, gift)
 	return gift, (asked.EnergyJ == 0 || left.EnergyJ > 0) && (asked.StorageMB == 0 || left.StorageMB > 0)
@@ -107,7 +107,7 @@ func (v View) TopUps(satellite int) (gifts []*ledger.Give) {
 		}
 		spare := v.spareBudget(self, slot)
 		for lender, debt := range v.owed(slot) {
-			lacking := escrow.NotNegative(escrow.Minus(l.Reserve(satellite, lender), v.freeBudget(lender, slot)))
+			lacking := escrow.Excess(l.Reserve(satellite, lender), v.freeBudget(lender, slot))
 			lacking = escrow.Least(lacking, escrow.NotNegative(debt.Budget))
 			if lacking != (charter.Budget{}) && escrow.Covers(spare, lacking) && v.lends(self, lender, satellite) && v.Reachable(lender) {
 				spare, gifts = escrow.Minus(spare, lacking), append(gifts, give(lender, slot, escrow.Bundle{Budget: lacking}))
@@ -168,10 +168,6 @@ func give(receiver int, slot escrow.Slot, gift escrow.Bundle) *ledger.Give {
 		Receiver: int32(receiver), Satellite: int32(slot.Satellite), Hour: slot.Hour,
 		Time: spans(gift.Time), EnergyJ: gift.Budget.EnergyJ, StorageMb: gift.Budget.StorageMB,
 	}
-}
-
-func most(a, b charter.Budget) charter.Budget {
-	return charter.Budget{EnergyJ: max(a.EnergyJ, b.EnergyJ), StorageMB: max(a.StorageMB, b.StorageMB)}
 }
 
 func slotOf(want *msg.Want) escrow.Slot {

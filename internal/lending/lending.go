@@ -56,7 +56,7 @@ func (v View) freeBudget(nation int, slot escrow.Slot) charter.Budget {
 	}
 	used := v.Mirror.Used(nation, slot.Satellite, slot.Hour)
 	balance := v.Ledger.Book().Balance(slot.Satellite, slot.Hour, nation)
-	return escrow.NotNegative(escrow.Minus(balance, charter.Budget{EnergyJ: used.EnergyJ, StorageMB: used.StorageMB}))
+	return escrow.Excess(balance, charter.Budget{EnergyJ: used.EnergyJ, StorageMB: used.StorageMB})
 }
 
 // freeTime is the same for seconds.
@@ -71,7 +71,7 @@ func (v View) freeTime(nation int, slot escrow.Slot) escrow.Runs {
 
 // spareBudget is what a nation has free above its reserve.
 func (v View) spareBudget(nation int, slot escrow.Slot) charter.Budget {
-	return escrow.NotNegative(escrow.Minus(v.freeBudget(nation, slot), v.Ledger.Reserve(slot.Satellite, nation)))
+	return escrow.Excess(v.freeBudget(nation, slot), v.Ledger.Reserve(slot.Satellite, nation))
 }
 
 // spareTime is a nation's free seconds but for its reserve, which is the last of

@@ -165,7 +165,7 @@ func (m *Memory) hourly(now int64, satellite int) (seconds int64, budget charter
 		return 0, charter.Budget{}
 	}
 	const times = escrow.HourS / steadyS
-	return seconds * times, charter.Budget{EnergyJ: budget.EnergyJ * times, StorageMB: budget.StorageMB * times}
+	return seconds * times, escrow.Scale(budget, times, 1)
 }
 
 // wanted reports whether any order since a time could have used a slot.

@@ -112,8 +112,8 @@ func (c *Computer) vet(d *escrow.Deed, held []*escrow.Deed) error {
 	}
 	// Two nations could otherwise spend one share in turn, and drain the battery
 	// that a third is counting on.
-	left := escrow.Minus(c.book.Balance(d.Satellite, d.Hour, d.ID.Giver), c.used(d.ID.Giver, d.Hour).spent)
-	if !escrow.Covers(escrow.NotNegative(left), d.Budget) {
+	left := escrow.Excess(c.book.Balance(d.Satellite, d.Hour, d.ID.Giver), c.used(d.ID.Giver, d.Hour).spent)
+	if !escrow.Covers(left, d.Budget) {
 		return escrow.ErrUnfunded
 	}
 	return nil

@@ -202,8 +202,8 @@ func (c *Computer) checkAuthority(o *order) msg.Reason {
 
 // affords reports whether the owner's balance covers o on top of what is used.
 func (c *Computer) affords(o *order, used charter.Budget) bool {
-	left := escrow.Minus(c.book.Balance(c.config.Satellite, o.hour(), o.Nation), used)
-	return escrow.Covers(escrow.NotNegative(left), o.Budget)
+	left := escrow.Excess(c.book.Balance(c.config.Satellite, o.hour(), o.Nation), used)
+	return escrow.Covers(left, o.Budget)
 }
 
 func (c *Computer) overlaps(o *order) bool {
