@@ -40,24 +40,28 @@ func (ln *line) take(ctx context.Context, d *wire.Downlinked) error {
 		return err
 	}
 
-	// The receipts go in a few at a time, and count as saved only with the last.
-	var result ledger.Result
-	pass := &ledger.Pass{Station: int32(ln.station), Start: d.ContactStart}
-	rest, through := report.Receipts, report.ReceiptsThrough
-	for more := true; more; {
-		report.Receipts, rest = rest[:min(len(rest), receiptsAtOnce)], rest[min(len(rest), receiptsAtOnce):]
-		if report.ReceiptsThrough, more = 0, len(rest) > 0; !more {
-			report.ReceiptsThrough = through
-		}
-		downlink := &ledger.Downlink{Report: report, Pass: pass}
-		if result = n.duties.do(ctx, &ledger.Command{Does: &ledger.Command_Downlink{Downlink: downlink}}); result.Err != nil {
-			return result.Err
-		}
-	}
-	if !result.Reply {
-		return nil
+	result := ln.commit(ctx, report, &ledger.Pass{Station: int32(ln.station), Start: d.ContactStart})
+	if result.Err != nil || !result.Reply {
+		return result.Err
 	}
 	return ln.reply(report, d.ContactStart)
+}
+
+// commit gives the ledger a report's receipts a few at a time. They count as
+// saved only with the last few, whose result it returns.
+func (ln *line) commit(ctx context.Context, report *msg.Report, pass *ledger.Pass) ledger.Result {
+	send := func(receipts []*msg.Receipt, through uint64) ledger.Result {
+		report.Receipts, report.ReceiptsThrough = receipts, through
+		downlink := &ledger.Downlink{Report: report, Pass: pass}
+		return ln.courier.node.duties.do(ctx, &ledger.Command{Does: &ledger.Command_Downlink{Downlink: downlink}})
+	}
+	rest, through := report.Receipts, report.ReceiptsThrough
+	for ; len(rest) > receiptsAtOnce; rest = rest[receiptsAtOnce:] {
+		if result := send(rest[:receiptsAtOnce], 0); result.Err != nil {
+			return result
+		}
+	}
+	return send(rest, through)
 }
 
 // reply sends a satellite in safe mode our segment, while its contact lasts.

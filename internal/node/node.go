@@ -7,6 +7,11 @@
 // antennas, follows the partners' authority, signs deeds and talks to the
 // stations. All of these act through Raft too, so a leader that has been
 // deposed without knowing it can change nothing.
+//
+// An order's way through the files: submit.go takes it, propose.go commits it
+// and machine.go applies it. If it is short, borrow.go asks partners, who answer
+// in lend.go. The ticks of lead.go seal it, courier.go signs its segment, line.go
+// books that at a station, and downlink.go brings its receipt back.
 package node
 
 import (

@@ -43,9 +43,18 @@ func newProposer(propose func(context.Context, ...*ledger.Command) ([]ledger.Res
 
 // do returns the ledger's answer to a command that is safe to repeat.
 func (p *proposer) do(ctx context.Context, command *ledger.Command) ledger.Result {
-	return p.wait(ctx, p.start(command))
+	c := p.start(command)
+	select {
+	case <-c.done:
+		return c.result
+	case <-p.stopped:
+		return ledger.Result{Err: ErrUnavailable}
+	case <-ctx.Done():
+		return ledger.Result{Err: ctx.Err()}
+	}
 }
 
+// start queues a command, and never blocks.
 func (p *proposer) start(command *ledger.Command) *call {
 	c := &call{command: command, done: make(chan struct{})}
 	select {
@@ -55,17 +64,6 @@ func (p *proposer) start(command *ledger.Command) *call {
 		close(c.done)
 	}
 	return c
-}
-
-func (p *proposer) wait(ctx context.Context, c *call) ledger.Result {
-	select {
-	case <-c.done:
-		return c.result
-	case <-p.stopped:
-		return ledger.Result{Err: ErrUnavailable}
-	case <-ctx.Done():
-		return ledger.Result{Err: ctx.Err()}
-	}
 }
 
 func (p *proposer) run(ctx context.Context) {

@@ -21,90 +21,85 @@ const (
 // Submit gives an order its firm answer, or queues it, borrowing if need be. A
 // refusal is an order too, not an error.
 func (n *Node) Submit(ctx context.Context, r *ledger.Request, by string) (*ledger.Order, error) {
-	return n.begin(r, by).finish(ctx)
+	s, err := n.prepare(r, by)
+	if err != nil {
+		return nil, err
+	}
+	return s.finish(ctx, n.desks.do(ctx, s.firstTry()))
 }
 
 // SubmitAll is Submit for several orders. Those that need no borrowing are
 // placed in the order given, unless a batch of them has to be sent again.
 func (n *Node) SubmitAll(ctx context.Context, requests []*ledger.Request, by string) ([]*ledger.Order, []error) {
+	const atOnce = batchCommands / 4
 	orders, errs := make([]*ledger.Order, len(requests)), make([]error, len(requests))
+	submissions := make([]*submission, len(requests))
 	var borrowing sync.WaitGroup
 	defer borrowing.Wait()
-	for first := 0; first < len(requests); first += batchCommands / 4 {
-		var submissions []*submission
+	for first := 0; first < len(requests); first += atOnce {
 		var commands []*ledger.Command
-		for i, r := range requests[first:min(first+batchCommands/4, len(requests))] {
-			s := n.prepare(r, by)
-			if errs[first+i], submissions = s.result.Err, append(submissions, s); s.result.Err == nil {
-				commands = append(commands, s.command(firstTry))
+		var places []int // of each command in requests
+		for i := first; i < min(first+atOnce, len(requests)); i++ {
+			if submissions[i], errs[i] = n.prepare(requests[i], by); errs[i] == nil {
+				commands, places = append(commands, submissions[i].firstTry()), append(places, i)
 			}
 		}
 		results, err := n.propose(ctx, commands...)
-		for i, s := range submissions {
-			if s.result.Err != nil {
-				continue
+		for k, i := range places {
+			if errs[i] = err; err == nil {
+				borrowing.Go(func() { orders[i], errs[i] = submissions[i].finish(ctx, results[k]) })
 			}
-			if s.result.Err = err; err == nil {
-				s.result, results = results[0], results[1:]
-			}
-			borrowing.Go(func() { orders[first+i], errs[first+i] = s.finish(ctx) })
 		}
 	}
 	return orders, errs
 }
 
-// A submission is one order on its way to an answer.
+// A submission is one order on its way to an answer. It gets two tries, with a
+// round of borrowing between them.
 type submission struct {
 	node      *Node
 	request   *ledger.Request
 	by        string
 	sightings []*ledger.Sighting
 	began     time.Time
-
-	first  *call // the first try, if it has not been waited for yet
-	result ledger.Result
 }
 
-func (n *Node) prepare(r *ledger.Request, by string) *submission {
+func (n *Node) prepare(r *ledger.Request, by string) (*submission, error) {
+	if err := r.Check(n.charter); err != nil {
+		return nil, err
+	}
 	s := &submission{node: n, request: r, by: by, began: time.Now()}
-	if s.result.Err = r.Check(n.charter); s.result.Err == nil && r.Target != nil {
+	if r.Target != nil {
 		s.sight()
 	}
-	return s
+	return s, nil
 }
 
-func (n *Node) begin(r *ledger.Request, by string) *submission {
-	s := n.prepare(r, by)
-	if s.result.Err == nil {
-		s.first = n.desks.start(s.command(firstTry))
-	}
-	return s
+// firstTry saves nothing if the order is short.
+func (s *submission) firstTry() *ledger.Command {
+	return s.command(&ledger.Submit{Request: s.request, Sightings: s.sightings, Patient: true})
 }
 
-func (s *submission) finish(ctx context.Context) (*ledger.Order, error) {
-	n := s.node
-	if s.first != nil {
-		s.result = n.desks.wait(ctx, s.first)
-	}
-	if s.result.Short {
-		n.borrower.borrow(ctx, s)
-		s.result = n.desks.do(ctx, s.command(lastTry))
-	}
-	if s.result.Err == nil {
-		n.metrics.answered(s.result.Order, time.Since(s.began))
-	}
-	return s.result.Order, s.result.Err
+// lastTry saves the order, whatever its answer.
+func (s *submission) lastTry() *ledger.Command {
+	return s.command(&ledger.Submit{Request: s.request, Sightings: s.sightings, Again: true})
 }
 
-// An order gets two tries. If the first finds it short, nothing is saved yet.
-const (
-	firstTry = true
-	lastTry  = false
-)
-
-func (s *submission) command(first bool) *ledger.Command {
-	submit := &ledger.Submit{Request: s.request, Sightings: s.sightings, Patient: first, Again: !first}
+func (s *submission) command(submit *ledger.Submit) *ledger.Command {
 	return &ledger.Command{By: s.by, Does: &ledger.Command_Submit{Submit: submit}}
+}
+
+// finish goes on from the result of the first try.
+func (s *submission) finish(ctx context.Context, result ledger.Result) (*ledger.Order, error) {
+	n := s.node
+	if result.Short {
+		n.borrower.borrow(ctx, s)
+		result = n.desks.do(ctx, s.lastTry())
+	}
+	if result.Err == nil {
+		n.metrics.answered(result.Order, time.Since(s.began))
+	}
+	return result.Order, result.Err
 }
 
 // sight finds when imagers see the order's target.
