@@ -175,11 +175,3 @@ func (c *courier) warn(err error) {
 		c.node.log.Error("no segment can be sent", "error", err)
 	}
 }
-
-func (n *Node) sign(draft ledger.Draft) (*msg.Signed, error) {
-	key, err := n.keys.find(draft.Key)
-	if err != nil {
-		return nil, err
-	}
-	return draft.Sign(n.accord, n.charter.Satellites[draft.Segment.Satellite].SealKey, key)
-}

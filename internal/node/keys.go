@@ -30,6 +30,24 @@ func newKeyring(nationKey ed25519.PrivateKey, dir string) *keyring {
 
 func (k *keyring) add(key ed25519.PrivateKey) { k.keys[string(key.Public().(ed25519.PublicKey))] = key }
 
+func (k *keyring) find(public ed25519.PublicKey) (ed25519.PrivateKey, error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.keys[string(public)] == nil && k.dir != "" && time.Since(k.lastRead) > time.Second {
+		k.lastRead = time.Now()
+		paths, _ := filepath.Glob(filepath.Join(k.dir, "*.key"))
+		for _, path := range paths {
+			if key, err := charter.LoadKey(path); err == nil {
+				k.add(key)
+			}
+		}
+	}
+	if key := k.keys[string(public)]; key != nil {
+		return key, nil
+	}
+	return nil, fmt.Errorf("the key of the nation's mandate (%x) is missing: put it in the --mandate-keys folder, readable only by its owner", public)
+}
+
 // heldKeys returns the public halves of those keys of the nation's later mandates
 // that this replica has.
 func (n *Node) heldKeys() (held [][]byte) {
@@ -49,20 +67,10 @@ func (n *Node) heldKeys() (held [][]byte) {
 	return held
 }
 
-func (k *keyring) find(public ed25519.PublicKey) (ed25519.PrivateKey, error) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if k.keys[string(public)] == nil && k.dir != "" && time.Since(k.lastRead) > time.Second {
-		k.lastRead = time.Now()
-		paths, _ := filepath.Glob(filepath.Join(k.dir, "*.key"))
-		for _, path := range paths {
-			if key, err := charter.LoadKey(path); err == nil {
-				k.add(key)
-			}
-		}
+func (n *Node) sign(draft ledger.Draft) (*msg.Signed, error) {
+	key, err := n.keys.find(draft.Key)
+	if err != nil {
+		return nil, err
 	}
-	if key := k.keys[string(public)]; key != nil {
-		return key, nil
-	}
-	return nil, fmt.Errorf("the key of the nation's mandate (%x) is missing: put it in the --mandate-keys folder, readable only by its owner", public)
+	return draft.Sign(n.accord, n.charter.Satellites[draft.Segment.Satellite].SealKey, key)
 }

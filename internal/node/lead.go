@@ -58,13 +58,6 @@ func (n *Node) noticeS() int64 {
 	return max(int64(math.Ceil(notice.Seconds()*n.config.Clock.Speed())), leastNoticeS)
 }
 
-func (n *Node) hear(ctx context.Context, nation int, chunk *msg.Chunk) error {
-	var mandates *escrow.Mandates
-	n.look(func(l *ledger.Ledger) { mandates = l.Mandates().Clone() })
-	hear := &ledger.Hear{Nation: int32(nation), Chunk: chunk, Checked: mandates != nil && ledger.SignedDeeds(n.charter, mandates, chunk)}
-	return n.duties.do(ctx, &ledger.Command{Does: &ledger.Command_Hear{Hear: hear}}).Err
-}
-
 // schedule keeps the nation's timetables published two days ahead. The next
 // hours come at once, and the rest at a pace that leaves the processor free.
 func (n *Node) schedule(ctx context.Context) {
@@ -106,33 +99,4 @@ func (n *Node) scheduleHour(ctx context.Context, planner *antenna.Planner, hour 
 		})
 	}
 	return n.duties.do(ctx, &ledger.Command{Does: &ledger.Command_Timetable{Timetable: timetable}}).Err
-}
-
-// signDeeds publishes each deed as soon as its debit is committed.
-func (n *Node) signDeeds(ctx context.Context) {
-	var unsigned []ledger.Unsigned
-	due := func(l *ledger.Ledger) bool { unsigned = l.Unsigned(); return len(unsigned) > 0 }
-	for n.machine.await(ctx, due) == nil {
-		if err := n.publish(ctx, unsigned); err != nil && ctx.Err() == nil {
-			n.log.Warn("deeds wait to be published", "error", err)
-			select {
-			case <-time.After(time.Second):
-			case <-ctx.Done():
-			}
-		}
-	}
-}
-
-func (n *Node) publish(ctx context.Context, unsigned []ledger.Unsigned) error {
-	publish := new(ledger.Publish)
-	for _, deed := range unsigned {
-		key, err := n.keys.find(deed.Key)
-		if err != nil {
-			return err
-		}
-		signature := n.accord.SignBody(key, new(msg.Deed), deed.Body).Signature
-		publish.Signatures = append(publish.Signatures, &ledger.Signature{Deed: deed.Number, Signature: signature})
-	}
-	_, err := n.propose(ctx, &ledger.Command{Does: &ledger.Command_Publish{Publish: publish}})
-	return err
 }

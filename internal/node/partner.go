@@ -2,13 +2,10 @@ package node
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"accord.example/boreal/internal/chain"
 	"accord.example/boreal/internal/escrow"
@@ -16,10 +13,6 @@ import (
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/wire"
 )
-
-// wantsPerSecond is how much one partner may make a replica work, since each
-// want may become a deed. An honest one stays well below it.
-const wantsPerSecond = 1000
 
 // A partnerService is what other nations may call.
 type partnerService struct {
@@ -40,65 +33,13 @@ func (s *partnerService) Follow(cursor *wire.Cursor, stream grpc.ServerStreaming
 	return s.node.feed.Follow(cursor, stream)
 }
 
-func (s *partnerService) Borrow(ctx context.Context, ask *msg.Ask) (*wire.Taken, error) {
-	n := s.node
-	caller, ok := wire.Caller(ctx)
-	if !ok || caller.Role != wire.Replica || caller.Nation == n.Nation() {
-		return nil, status.Error(codes.PermissionDenied, "only a partner's replica may borrow")
-	}
-	const overhead = 10 // an ask costs about as much as this many wants
-	if !s.limits[caller.Nation].AllowN(time.Now(), overhead+len(ask.Wants)) {
-		return nil, status.Error(codes.ResourceExhausted, "too many asks")
-	}
-	var gifts []*ledger.Give
-	var taken wire.Taken
-	n.look(func(l *ledger.Ledger) { gifts, taken.Spent = n.Lending(l).Answer(caller.Nation, ask) })
-	var err error
-	if taken.LastDeed, err = n.give(ctx, gifts); err != nil {
-		return nil, status.Error(codes.Unavailable, err.Error())
-	}
-	return &taken, nil
-}
-
-// give commits gifts, and returns the number of the last deed that they came to.
-// It tries only once: giving twice would be safe, but wasteful.
-func (n *Node) give(ctx context.Context, gifts []*ledger.Give) (last uint64, err error) {
-	if len(gifts) == 0 {
-		return 0, nil
-	}
-	commands := make([]*ledger.Command, len(gifts))
-	for i, gift := range gifts {
-		commands[i] = &ledger.Command{Does: &ledger.Command_Give{Give: gift}}
-	}
-	results, err := n.propose(ctx, commands...)
-	for _, result := range results {
-		if result.Deed != nil {
-			last = result.Deed.ID.Number
-		}
-	}
-	return last, err
-}
-
-// returnEvery is how often the leader looks for loans that lie unused.
-const returnEvery = 5 * time.Second
-
-// returnLoans gives back a few at a time, so that the partners' orders don't
-// wait behind a heap of deeds.
-func (n *Node) returnLoans(ctx context.Context) {
-	const slotsAtOnce = 8
-	var slots []escrow.Slot
-	n.look(func(l *ledger.Ledger) { slots = l.Book().Slots() })
-	for some := range slices.Chunk(slots, slotsAtOnce) {
-		var gifts []*ledger.Give
-		n.look(func(l *ledger.Ledger) {
-			for _, slot := range some {
-				gifts = append(gifts, n.Lending(l).Returns(slot)...)
-			}
-		})
-		if _, err := n.give(ctx, gifts); err != nil {
-			return
-		}
-	}
+// hear commits a chunk of a partner's authority log. Its deeds' signatures are
+// checked here, so that no order waits for that.
+func (n *Node) hear(ctx context.Context, nation int, chunk *msg.Chunk) error {
+	var mandates *escrow.Mandates
+	n.look(func(l *ledger.Ledger) { mandates = l.Mandates().Clone() })
+	hear := &ledger.Hear{Nation: int32(nation), Chunk: chunk, Checked: mandates != nil && ledger.SignedDeeds(n.charter, mandates, chunk)}
+	return n.duties.do(ctx, &ledger.Command{Does: &ledger.Command_Hear{Hear: hear}}).Err
 }
 
 // suspect has the ledger judge a head of ours that this replica's log lacks.

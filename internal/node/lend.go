@@ -1,0 +1,109 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/wire"
+)
+
+// wantsPerSecond is how much one partner may make a replica work, since each
+// want may become a deed. An honest one stays well below it.
+const wantsPerSecond = 1000
+
+func (s *partnerService) Borrow(ctx context.Context, ask *msg.Ask) (*wire.Taken, error) {
+	n := s.node
+	caller, ok := wire.Caller(ctx)
+	if !ok || caller.Role != wire.Replica || caller.Nation == n.Nation() {
+		return nil, status.Error(codes.PermissionDenied, "only a partner's replica may borrow")
+	}
+	const overhead = 10 // an ask costs about as much as this many wants
+	if !s.limits[caller.Nation].AllowN(time.Now(), overhead+len(ask.Wants)) {
+		return nil, status.Error(codes.ResourceExhausted, "too many asks")
+	}
+	var gifts []*ledger.Give
+	var taken wire.Taken
+	n.look(func(l *ledger.Ledger) { gifts, taken.Spent = n.Lending(l).Answer(caller.Nation, ask) })
+	var err error
+	if taken.LastDeed, err = n.give(ctx, gifts); err != nil {
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	return &taken, nil
+}
+
+// give commits gifts, and returns the number of the last deed that they came to.
+// It tries only once: giving twice would be safe, but wasteful.
+func (n *Node) give(ctx context.Context, gifts []*ledger.Give) (last uint64, err error) {
+	if len(gifts) == 0 {
+		return 0, nil
+	}
+	commands := make([]*ledger.Command, len(gifts))
+	for i, gift := range gifts {
+		commands[i] = &ledger.Command{Does: &ledger.Command_Give{Give: gift}}
+	}
+	results, err := n.propose(ctx, commands...)
+	for _, result := range results {
+		if result.Deed != nil {
+			last = result.Deed.ID.Number
+		}
+	}
+	return last, err
+}
+
+// returnEvery is how often the leader looks for loans that lie unused.
+const returnEvery = 5 * time.Second
+
+// returnLoans gives back a few at a time, so that the partners' orders don't
+// wait behind a heap of deeds.
+func (n *Node) returnLoans(ctx context.Context) {
+	const slotsAtOnce = 8
+	var slots []escrow.Slot
+	n.look(func(l *ledger.Ledger) { slots = l.Book().Slots() })
+	for some := range slices.Chunk(slots, slotsAtOnce) {
+		var gifts []*ledger.Give
+		n.look(func(l *ledger.Ledger) {
+			for _, slot := range some {
+				gifts = append(gifts, n.Lending(l).Returns(slot)...)
+			}
+		})
+		if _, err := n.give(ctx, gifts); err != nil {
+			return
+		}
+	}
+}
+
+// signDeeds publishes each deed as soon as its debit is committed.
+func (n *Node) signDeeds(ctx context.Context) {
+	var unsigned []ledger.Unsigned
+	due := func(l *ledger.Ledger) bool { unsigned = l.Unsigned(); return len(unsigned) > 0 }
+	for n.machine.await(ctx, due) == nil {
+		if err := n.publish(ctx, unsigned); err != nil && ctx.Err() == nil {
+			n.log.Warn("deeds wait to be published", "error", err)
+			select {
+			case <-time.After(time.Second):
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+func (n *Node) publish(ctx context.Context, unsigned []ledger.Unsigned) error {
+	publish := new(ledger.Publish)
+	for _, deed := range unsigned {
+		key, err := n.keys.find(deed.Key)
+		if err != nil {
+			return err
+		}
+		signature := n.accord.SignBody(key, new(msg.Deed), deed.Body).Signature
+		publish.Signatures = append(publish.Signatures, &ledger.Signature{Deed: deed.Number, Signature: signature})
+	}
+	_, err := n.propose(ctx, &ledger.Command{Does: &ledger.Command_Publish{Publish: publish}})
+	return err
+}

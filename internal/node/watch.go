@@ -1,0 +1,69 @@
+package node
+
+import (
+	"context"
+	"sync"
+
+	"accord.example/boreal/internal/ledger"
+)
+
+// Watch returns the orders as they change, for reading only. The channel closes
+// when ctx ends, or as soon as a change would be missed.
+func (n *Node) Watch(ctx context.Context) <-chan []*ledger.Order {
+	return n.machine.watchers.add(ctx)
+}
+
+// watchBacklog is how many batches a watcher may fall behind.
+const watchBacklog = 1024
+
+type watchers struct {
+	mu  sync.Mutex
+	all map[chan []*ledger.Order]struct{}
+}
+
+func (w *watchers) add(ctx context.Context) <-chan []*ledger.Order {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.all == nil {
+		w.all = map[chan []*ledger.Order]struct{}{}
+	}
+	watcher := make(chan []*ledger.Order, watchBacklog)
+	w.all[watcher] = struct{}{}
+	context.AfterFunc(ctx, func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.drop(watcher)
+	})
+	return watcher
+}
+
+// drop needs mu.
+func (w *watchers) drop(watcher chan []*ledger.Order) {
+	if _, ok := w.all[watcher]; ok {
+		delete(w.all, watcher)
+		close(watcher)
+	}
+}
+
+func (w *watchers) dropAll() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for watcher := range w.all {
+		w.drop(watcher)
+	}
+}
+
+func (w *watchers) tell(changed []*ledger.Order) {
+	if len(changed) == 0 {
+		return
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for watcher := range w.all {
+		select {
+		case watcher <- changed:
+		default:
+			w.drop(watcher)
+		}
+	}
+}
