@@ -2,6 +2,8 @@
 // bit rates go. In service it is UTC. A trial may speed it up, stop it, or
 // skew it for one process, so a reading can jump either way when the setting
 // changes; whoever needs time to rise must remember the highest reading.
+//
+// Retries and heartbeats go by the wall clock instead; wall.go has the ways to wait for it.
 package clock
 
 import (

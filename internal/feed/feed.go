@@ -28,6 +28,7 @@ import (
 
 	"accord.example/boreal/internal/chain"
 	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/mirror"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/store"
@@ -78,7 +79,7 @@ type Feed struct {
 	callers   [][2]*allowance         // by nation and kind of log
 	incidents incidents
 
-	applied chan struct{}
+	applied clock.Bell
 	bulk    chan struct{} // a slot for each chunk of claims being worked on
 }
 
@@ -101,7 +102,7 @@ func Open(config Config) (*Feed, error) {
 		config: config, self: config.Endpoint.Self(), lock: lock, db: db,
 		mirror:  mirror.New(config.Charter, disk.Reader(db), saver(db)),
 		tracks:  make([][2]track, len(nations)),
-		applied: make(chan struct{}, 1),
+		applied: clock.NewBell(),
 		// Catching up leaves half of the processors to live orders.
 		bulk: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
 	}
@@ -174,10 +175,7 @@ func (f *Feed) end(log chain.Log) (position uint64) {
 
 // Notify says that the Raft state has changed. It never blocks.
 func (f *Feed) Notify() {
-	select {
-	case f.applied <- struct{}{}:
-	default:
-	}
+	f.applied.Ring()
 }
 
 // Run mirrors the partners' claims, and wakes the streams of our own logs, until

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"accord.example/boreal/internal/chain"
+	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/store"
 	"accord.example/boreal/internal/wire"
@@ -68,10 +69,10 @@ func (f *Feed) follow(ctx context.Context, log chain.Log, take taker) {
 func (fo *follower) detour(ctx context.Context, relays *route) {
 	// waitUntil returns once the owner is heard, or is not, or ctx has ended.
 	waitUntil := func(heard bool) {
-		for await(ctx, nil, 100*time.Millisecond) == nil && fo.track.direct(time.Now()) != heard {
+		for clock.Pause(ctx, 100*time.Millisecond) && fo.track.direct(time.Now()) != heard {
 		}
 	}
-	for await(ctx, nil, silence) == nil {
+	for clock.Pause(ctx, silence) {
 		waitUntil(false)
 		walking, stop := context.WithCancel(ctx)
 		var walker sync.WaitGroup
@@ -101,7 +102,7 @@ func (fo *follower) walk(ctx context.Context, r *route) {
 		fo.feed.config.Log.Debug("a feed ended", "nation", fo.log.Nation, "log", fo.log.Kind,
 			"via", from.nation, "replica", from.replica, "error", err)
 		// The floor keeps a source that delivers once and hangs up from spinning us.
-		_ = await(ctx, nil, max(r.failed(how), 10*time.Millisecond-time.Since(began)))
+		clock.Pause(ctx, max(r.failed(how), 10*time.Millisecond-time.Since(began)))
 	}
 }
 

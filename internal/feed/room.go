@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/store"
 )
@@ -59,6 +60,6 @@ func (f *Feed) checkRoom(ctx context.Context, nation int, chunk *msg.Chunk) erro
 		return nil
 	}
 	f.report(nation, errNoRoom, nil)
-	_ = await(ctx, nil, fullRest)
+	clock.Pause(ctx, fullRest)
 	return errNoRoom
 }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
 
+	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/lending"
 	"accord.example/boreal/internal/msg"
@@ -107,7 +108,7 @@ func (b *borrower) borrow(ctx context.Context, s *submission) {
 // some of the allowance for orders that are already waiting.
 func (b *borrower) keepAhead(ctx context.Context) {
 	n := b.node
-	every(ctx, aheadEvery, func() {
+	clock.Every(ctx, aheadEvery, func() {
 		short := false
 		var topUps []*ledger.Give
 		for satellite := range b.memory.Stirred() {
@@ -151,7 +152,7 @@ func (b *borrower) run(ctx context.Context) {
 	defer b.close()
 	var rounds sync.WaitGroup
 	defer rounds.Wait()
-	rounds.Go(func() { every(ctx, time.Second, b.keepConnected) })
+	rounds.Go(func() { clock.Every(ctx, time.Second, b.keepConnected) })
 	for {
 		var waiters []*waiter
 		select {

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/wire"
@@ -21,7 +22,7 @@ type courier struct {
 	node  *Node
 	lines []*line // by station
 	began time.Time
-	awake chan struct{}
+	awake clock.Bell
 
 	redialled atomic.Bool // a station may have lost what it was sent
 
@@ -43,21 +44,12 @@ type letter struct {
 }
 
 func newCourier(n *Node) *courier {
-	c := &courier{node: n, began: time.Now(), awake: make(chan struct{}, 1), letters: make([]letter, len(n.charter.Satellites))}
+	c := &courier{node: n, began: time.Now(), awake: clock.NewBell(), letters: make([]letter, len(n.charter.Satellites))}
 	c.supplied = make([]uint64, len(c.letters))
 	for station := range n.charter.Stations {
 		c.lines = append(c.lines, newLine(c, station))
 	}
 	return c
-}
-
-func (c *courier) wake() { signal(c.awake) }
-
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
 }
 
 func (c *courier) run(ctx context.Context) {

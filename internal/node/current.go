@@ -3,6 +3,8 @@ package node
 import (
 	"context"
 	"time"
+
+	"accord.example/boreal/internal/clock"
 )
 
 const (
@@ -21,7 +23,7 @@ func (n *Node) current() bool {
 }
 
 func (n *Node) keepCurrent(ctx context.Context) {
-	every(ctx, confirmEvery, func() {
+	clock.Every(ctx, confirmEvery, func() {
 		if asked := time.Now(); n.replica.Barrier(ctx) == nil {
 			n.confirmedAt.Store(&asked)
 		}

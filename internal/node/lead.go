@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/antenna"
+	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
@@ -32,13 +33,13 @@ func (n *Node) leadWhenElected(ctx context.Context) {
 		courier := newCourier(n)
 		var duties sync.WaitGroup
 		duties.Go(func() { courier.run(term) })
-		duties.Go(func() { every(term, tickInterval, func() { n.tick(term, courier) }) })
+		duties.Go(func() { clock.Every(term, tickInterval, func() { n.tick(term, courier) }) })
 		duties.Go(func() { n.schedule(term) })
 		duties.Go(func() { n.signDeeds(term) })
 		duties.Go(func() { n.feed.Lead(term, n.hear) })
-		duties.Go(func() { every(term, time.Second, n.borrower.borrowForQueue) })
+		duties.Go(func() { clock.Every(term, time.Second, n.borrower.borrowForQueue) })
 		duties.Go(func() { n.borrower.keepAhead(term) })
-		duties.Go(func() { every(term, returnEvery, func() { n.returnLoans(term) }) })
+		duties.Go(func() { clock.Every(term, returnEvery, func() { n.returnLoans(term) }) })
 		duties.Wait()
 	}
 }
@@ -50,7 +51,7 @@ func (n *Node) tick(ctx context.Context, courier *courier) {
 		tick.NoticeS, tick.Keys = n.noticeS(), n.heldKeys()
 		results, err := n.propose(ctx, &ledger.Command{Does: &ledger.Command_Tick{Tick: tick}})
 		more = err == nil && results[0].More
-		courier.wake()
+		courier.awake.Ring()
 	}
 }
 
@@ -63,7 +64,7 @@ func (n *Node) noticeS() int64 {
 func (n *Node) schedule(ctx context.Context) {
 	const urgentHours = 8
 	planner := antenna.NewPlanner(n.charter, n.Nation())
-	every(ctx, 250*time.Millisecond, func() {
+	clock.Every(ctx, 250*time.Millisecond, func() {
 		for {
 			var now, hour int64
 			n.look(func(l *ledger.Ledger) { now, hour = l.Now()/escrow.HourS, l.ScheduledTo() })

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
@@ -86,10 +87,7 @@ func (n *Node) signDeeds(ctx context.Context) {
 	for n.machine.await(ctx, due) == nil {
 		if err := n.publish(ctx, unsigned); err != nil && ctx.Err() == nil {
 			n.log.Warn("deeds wait to be published", "error", err)
-			select {
-			case <-time.After(time.Second):
-			case <-ctx.Done():
-			}
+			clock.Pause(ctx, time.Second)
 		}
 	}
 }

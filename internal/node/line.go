@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
+	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
@@ -36,7 +37,7 @@ const (
 type line struct {
 	courier *courier
 	station int
-	awake   chan struct{}
+	awake   clock.Bell
 	replies chan *wire.Reply
 	reports chan *wire.Downlinked
 
@@ -60,7 +61,7 @@ type booked struct {
 
 func newLine(c *courier, station int) *line {
 	return &line{
-		courier: c, station: station, awake: make(chan struct{}, 1),
+		courier: c, station: station, awake: clock.NewBell(),
 		replies: make(chan *wire.Reply, 64), reports: make(chan *wire.Downlinked, 64),
 	}
 }
@@ -96,7 +97,7 @@ func (ln *line) book(b *wire.Booking, c ledger.Contact, revision uint64) {
 	key, rest := bookingKey{int(b.Satellite), c.Start}, time.Duration(len(b.Segment.Body)+len(b.Larger.GetBody()))*time.Second/refreshBytesPerSecond
 	n := ln.courier.node
 	ln.booked[key], ln.unsent[key] = booked{revision, time.Now().Add(rest), c.End, c.Start - n.charter.CutoffS - n.Now()}, b
-	signal(ln.awake)
+	ln.awake.Ring()
 }
 
 func (ln *line) run(ctx context.Context) {
@@ -110,7 +111,7 @@ func (ln *line) run(ctx context.Context) {
 	var downlinking sync.WaitGroup
 	defer downlinking.Wait()
 	downlinking.Go(func() { ln.downlink(ctx) })
-	every(ctx, redialAfter, func() {
+	clock.Every(ctx, redialAfter, func() {
 		err := ln.attach(ctx, wire.NewStationClient(conn))
 		n.log.Debug("the line to a station ended", "station", ln.station, "error", err)
 	})

@@ -205,16 +205,3 @@ func (n *Node) Feed() *feed.Feed { return n.feed }
 
 // Replica is the Raft member, for its status and backups.
 func (n *Node) Replica() *replica.Replica { return n.replica }
-
-// every calls do at once and then at each interval, until ctx ends.
-func every(ctx context.Context, interval time.Duration, do func()) {
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
-	for ctx.Err() == nil {
-		do()
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-		}
-	}
-}

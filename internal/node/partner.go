@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc"
 
 	"accord.example/boreal/internal/chain"
+	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
@@ -50,7 +51,7 @@ func (n *Node) suspect(_ chain.Log, head *msg.Signed) {
 // tidyMirror drops partners' claims by the nation's own retention.
 func (n *Node) tidyMirror(ctx context.Context) {
 	var tidied int64
-	every(ctx, 10*time.Second, func() {
+	clock.Every(ctx, 10*time.Second, func() {
 		var now, keepS int64
 		n.look(func(l *ledger.Ledger) { now, keepS = l.Now(), l.Policy().RetentionS+n.charter.HorizonS })
 		if now >= tidied+escrow.HourS {

@@ -74,7 +74,7 @@ func (t *timekeeper) run(ctx context.Context, dial func(member int) (*grpc.Clien
 		}
 		comparing.Go(func() {
 			defer conn.Close()
-			every(ctx, compareEvery, func() { t.compare(ctx, member, wire.NewSiblingClient(conn)) })
+			clock.Every(ctx, compareEvery, func() { t.compare(ctx, member, wire.NewSiblingClient(conn)) })
 		})
 	}
 	return nil

@@ -68,7 +68,7 @@ type Satellite struct {
 	endpoint *wire.Endpoint
 	clock    *clock.Steered
 	flight   *orbit.Propagator
-	wake     chan struct{} // the next window may have changed
+	wake     clock.Bell // the next window may have changed
 
 	mu       sync.Mutex
 	computer *onboard.Computer // nil while the disk has failed
@@ -85,7 +85,7 @@ func Open(config Config) (*Satellite, error) {
 	s := &Satellite{
 		config: config, endpoint: endpoint, clock: clock.Steer(config.Clock),
 		flight: orbit.NewPropagator(config.Charter.Satellites[config.Satellite].Orbit),
-		wake:   make(chan struct{}, 1), links: map[int]*link{},
+		wake:   clock.NewBell(), links: map[int]*link{},
 	}
 	return s, s.boot(config.Found)
 }
@@ -134,14 +134,13 @@ func (s *Satellite) fly(ctx context.Context) {
 }
 
 func (s *Satellite) reboot(ctx context.Context) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(rebootAfter):
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if err := s.boot(false); err != nil {
-			slog.Error("the satellite can't boot", "satellite", s.config.Satellite, "error", err)
-		}
+	if !clock.Pause(ctx, rebootAfter) {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.boot(false); err != nil {
+		slog.Error("the satellite can't boot", "satellite", s.config.Satellite, "error", err)
 	}
 }
 
@@ -187,10 +186,7 @@ func (s *Satellite) step(event func(*onboard.Computer, onboard.Moment) onboard.O
 		return nil, errDiskFailed
 	}
 	out := event(s.computer, onboard.Moment{Now: s.clock.Now(), GraceS: s.clock.Seconds(grace)})
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
+	s.wake.Ring()
 	if err := s.commit(out); err != nil {
 		slog.Error("the satellite falls silent until its disk works", "satellite", s.config.Satellite, "error", err)
 		return nil, errDiskFailed

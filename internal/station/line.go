@@ -116,11 +116,11 @@ func (s *Station) take(l *line, message *wire.ToStation) error {
 		if l.nation != s.endpoint.Self().Nation {
 			return fmt.Errorf("%w timetable: only a station's own nation schedules it", ErrMalformed)
 		}
-		defer nudge(s.wake)
+		defer s.wake.Ring()
 		return s.planner.Timetable(now, about.Timetable)
 	case *wire.ToStation_Booking:
 		if about.Booking.ContactStart <= now+s.config.Charter.CutoffS {
-			defer nudge(s.wake)
+			defer s.wake.Ring()
 		}
 		return s.planner.Book(now, l.nation, about.Booking)
 	case *wire.ToStation_Reply:
@@ -137,7 +137,7 @@ func (s *Station) reply(now int64, nation int, reply *wire.Reply) error {
 		err := s.planner.Reply(now, p.plan.Contact, nation, reply.Segment)
 		if err == nil {
 			p.replies = append(p.replies, reply.Segment.Bare())
-			nudge(p.more)
+			p.more.Ring()
 		}
 		if !errors.Is(err, ErrNoContact) {
 			return err

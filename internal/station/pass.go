@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/wire"
 )
@@ -19,14 +20,14 @@ const redialAfter = 100 * time.Millisecond
 type pass struct {
 	plan    *Plan
 	replies []*msg.Signed
-	more    chan struct{} // plan or replies have grown
+	more    clock.Bell // plan or replies have grown
 }
 
-func newPass(plan *Plan) *pass { return &pass{plan: plan, more: make(chan struct{}, 1)} }
+func newPass(plan *Plan) *pass { return &pass{plan: plan, more: clock.NewBell()} }
 
 func (p *pass) revise(plan *Plan) {
 	p.plan = plan
-	nudge(p.more)
+	p.more.Ring()
 }
 
 // next returns a segment of the plan that isn't among sent, or else a reply, or nil.
@@ -87,10 +88,8 @@ func (s *Station) call(ctx context.Context, contact *msg.Contact, p *pass, resul
 		if err == nil {
 			return nil
 		}
-		select {
-		case <-ctx.Done():
+		if !clock.Pause(ctx, redialAfter) {
 			return err
-		case <-time.After(redialAfter):
 		}
 	}
 }

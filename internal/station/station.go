@@ -67,7 +67,7 @@ type Station struct {
 	endpoint *wire.Endpoint
 	clock    *clock.Steered
 	limits   []*rate.Limiter // by owner
-	wake     chan struct{}   // the next cutoff may have changed
+	wake     clock.Bell      // the next cutoff may have changed
 	unlogged chan func() Entry
 	disk     *logbook.Logbook // nil while it has failed; only record uses it
 
@@ -85,7 +85,7 @@ func Open(config Config) (*Station, error) {
 	}
 	s := &Station{
 		config: config, endpoint: endpoint, clock: clock.Steer(config.Clock),
-		wake: make(chan struct{}, 1), unlogged: make(chan func() Entry, maxUnlogged),
+		wake: clock.NewBell(), unlogged: make(chan func() Entry, maxUnlogged),
 		lines: map[int]*line{}, passes: map[slotKey]*pass{},
 	}
 	for range config.Charter.Nations {
@@ -248,11 +248,4 @@ func (s *Station) commit(changes map[string][]byte, entries ...Entry) (ok bool) 
 		s.disk = nil
 	}
 	return err == nil
-}
-
-func nudge(wake chan struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
-	}
 }

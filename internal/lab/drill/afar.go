@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/record"
 	"accord.example/boreal/internal/lab/workload"
@@ -71,7 +72,7 @@ func (d *drill) awaitReady(ctx context.Context) error {
 				for {
 					if status, err := replica.Status(ctx); err == nil && status.Ready {
 						return nil
-					} else if !pause(ctx, 100*time.Millisecond) {
+					} else if !clock.Pause(ctx, 100*time.Millisecond) {
 						return errors.Join(fmt.Errorf("replica %d of nation %d was not ready at the start", i, k.nation), err)
 					}
 				}
@@ -86,7 +87,7 @@ type scheduledBreaker struct{}
 
 func (scheduledBreaker) prepare(context.Context, *workload.Fault) (strike, error) {
 	return func(ctx context.Context) (int, func() error, error) {
-		return 0, func() error { pause(ctx, clockSlack); return nil }, nil
+		return 0, func() error { clock.Pause(ctx, clockSlack); return nil }, nil
 	}, nil
 }
 

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/lab/record"
 	"accord.example/boreal/internal/lab/workload"
 )
@@ -68,27 +69,14 @@ func (d *drill) wall(at float64) time.Duration {
 	return time.Duration(min(farS, at/d.run.Speed) * float64(time.Second))
 }
 
-// pause reports whether it lasted its whole length.
-func pause(ctx context.Context, length time.Duration) bool {
-	if length <= 0 {
-		return ctx.Err() == nil
-	}
-	timer := time.NewTimer(length)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return true
-	case <-ctx.Done():
-		return false
-	}
+func (d *drill) sleepUntil(ctx context.Context, t time.Duration) bool {
+	return clock.Pause(ctx, t-d.now())
 }
-
-func (d *drill) sleepUntil(ctx context.Context, t time.Duration) bool { return pause(ctx, t-d.now()) }
 
 // await polls until done says so, or for at most the given time.
 func await(ctx context.Context, limit, every time.Duration, done func() bool) bool {
 	for deadline := time.Now().Add(limit); !done(); {
-		if time.Now().After(deadline) || !pause(ctx, every) {
+		if time.Now().After(deadline) || !clock.Pause(ctx, every) {
 			return false
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	"sync"
 	"time"
 
+	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/record"
 	"accord.example/boreal/internal/lab/workload"
@@ -138,7 +139,7 @@ func (d *drill) keepSchedule(ctx context.Context, accord *launch.Accord) error {
 	const sayEvery = 20 * time.Second
 	for d.now()+sayEvery < d.wall(ends) && ctx.Err() == nil {
 		meter := accord.Meter()
-		pause(ctx, sayEvery)
+		clock.Pause(ctx, sayEvery)
 		c, s := meter(), sayEvery.Seconds()
 		d.say("cores: replicas %.2f (busiest %.2f), stations %.2f, satellites %.2f, links %.2f; kB/s: partners %.0f, stations %.0f; largest replica %.0f MiB",
 			c.ReplicasS/s, c.BusiestReplicaS/s, c.StationsS/s, c.SatellitesS/s, c.LinksS/s,

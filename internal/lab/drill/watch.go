@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
+	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/lab/record"
 	"accord.example/boreal/internal/lab/workload"
 )
@@ -21,7 +22,7 @@ func (d *drill) watch(ctx context.Context, watchers *sync.WaitGroup) {
 	nations := time.Duration(len(d.desks))
 	every := func(period time.Duration, look func()) {
 		watchers.Go(func() {
-			for wait := rand.N(min(period, time.Second)); pause(ctx, wait); wait = period {
+			for wait := rand.N(min(period, time.Second)); clock.Pause(ctx, wait); wait = period {
 				look()
 			}
 		})
@@ -95,7 +96,7 @@ func (d *drill) follow(ctx context.Context, observer *desk, owner int, serial ui
 			s.Shown = new(recordedClaim(claim))
 		}
 		d.note(func(r *record.Record) { r.Sightings = append(r.Sightings, s) })
-		if err == nil || !pause(ctx, time.Second/2) {
+		if err == nil || !clock.Pause(ctx, time.Second/2) {
 			return
 		}
 	}

@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/clock"
 )
 
 // A Way is one direction between two nations.
@@ -163,7 +164,7 @@ func (n *Network) accept(ctx context.Context, nation int, listener net.Listener)
 		conn, err := listener.Accept()
 		if err != nil {
 			// Out of descriptors, most likely. Some will be freed.
-			sleepUntil(ctx, time.Now().Add(50*time.Millisecond))
+			clock.Pause(ctx, 50*time.Millisecond)
 			continue
 		}
 		n.running.Go(func() { n.serve(ctx, nation, conn.(*net.TCPConn)) })

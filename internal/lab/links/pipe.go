@@ -5,6 +5,8 @@ import (
 	"io"
 	"sync"
 	"time"
+
+	"accord.example/boreal/internal/clock"
 )
 
 // maxHeldBytes bounds what one direction of a connection has in flight, as a
@@ -16,7 +18,7 @@ const maxHeldBytes = 8 << 20
 // once and each is delayed by the same amount.
 type pipe struct {
 	link          *link
-	filled, freed chan struct{}
+	filled, freed clock.Bell
 
 	mu        sync.Mutex // guards all below
 	inFlight  []parcel
@@ -32,7 +34,7 @@ type parcel struct {
 // carry copies from src to dst over a link. It returns once the end of src has
 // arrived, or ctx ends; the caller then closes both.
 func carry(ctx context.Context, over *link, dst io.Writer, src io.Reader) {
-	p := &pipe{link: over, filled: make(chan struct{}, 1), freed: make(chan struct{}, 1)}
+	p := &pipe{link: over, filled: clock.NewBell(), freed: clock.NewBell()}
 	go p.send(ctx, src)
 	p.deliver(ctx, dst)
 }
@@ -50,7 +52,7 @@ func (p *pipe) send(ctx context.Context, src io.Reader) {
 			leaves, arrives := p.link.book(n)
 			// Booking only a turn ahead lets small, urgent writes on other
 			// connections in between those of a bulk transfer.
-			if !p.push(ctx, parcel{append([]byte(nil), buffer[:n]...), arrives}) || !sleepUntil(ctx, leaves.Add(-turn)) {
+			if !p.push(ctx, parcel{append([]byte(nil), buffer[:n]...), arrives}) || !clock.Pause(ctx, time.Until(leaves.Add(-turn))) {
 				return
 			}
 		}
@@ -68,7 +70,7 @@ func (p *pipe) send(ctx context.Context, src io.Reader) {
 func (p *pipe) deliver(ctx context.Context, dst io.Writer) {
 	for {
 		next, ok := p.pop(ctx)
-		if !ok || !sleepUntil(ctx, next.arrives) || !p.link.awaitOpen(ctx) || next.bytes == nil {
+		if !ok || !clock.Pause(ctx, time.Until(next.arrives)) || !p.link.awaitOpen(ctx) || next.bytes == nil {
 			return
 		}
 		// If dst is gone, the other direction reads that and brings the news
@@ -82,7 +84,7 @@ func (p *pipe) push(ctx context.Context, next parcel) bool {
 	defer p.mu.Unlock()
 	p.inFlight = append(p.inFlight, next)
 	p.heldBytes += len(next.bytes)
-	nudge(p.filled)
+	p.filled.Ring()
 	for p.heldBytes > maxHeldBytes {
 		if !p.await(ctx, p.freed) {
 			return false
@@ -103,7 +105,7 @@ func (p *pipe) pop(ctx context.Context) (parcel, bool) {
 	p.inFlight[0] = parcel{}
 	p.inFlight = p.inFlight[1:]
 	p.heldBytes -= len(next.bytes)
-	nudge(p.freed)
+	p.freed.Ring()
 	return next, true
 }
 
@@ -113,26 +115,6 @@ func (p *pipe) await(ctx context.Context, event <-chan struct{}) bool {
 	defer p.mu.Lock()
 	select {
 	case <-event:
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
-func nudge(event chan<- struct{}) {
-	select {
-	case event <- struct{}{}:
-	default:
-	}
-}
-
-func sleepUntil(ctx context.Context, when time.Time) bool {
-	wait := time.Until(when)
-	if wait <= 0 {
-		return true
-	}
-	select {
-	case <-time.After(wait):
 		return true
 	case <-ctx.Done():
 		return false

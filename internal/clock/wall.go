@@ -1,0 +1,47 @@
+package clock
+
+import (
+	"context"
+	"time"
+)
+
+// Pause waits for some wall time, and reports whether ctx let it.
+func Pause(ctx context.Context, length time.Duration) bool {
+	if length <= 0 {
+		return ctx.Err() == nil
+	}
+	select {
+	case <-time.After(length):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// Every calls do at once and then at each interval of wall time, until ctx ends.
+func Every(ctx context.Context, interval time.Duration, do func()) {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		do()
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// A Bell wakes the goroutine that receives from it. Rings that come while that
+// one is busy count as one, and none is lost.
+type Bell chan struct{}
+
+// NewBell returns one that has not rung.
+func NewBell() Bell { return make(Bell, 1) }
+
+// Ring never blocks.
+func (b Bell) Ring() {
+	select {
+	case b <- struct{}{}:
+	default:
+	}
+}
