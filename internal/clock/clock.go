@@ -91,17 +91,6 @@ func (c *Clock) NowMilli() int64 { return c.Setting().At(time.Now()).UnixMilli()
 // Speed returns how many mission seconds pass in a wall second.
 func (c *Clock) Speed() float64 { return c.Setting().Speed }
 
-// Wall returns how long a span of mission time takes. While the clock stands
-// still there is no true answer; it gives at most a second, so that a caller
-// who waits that long soon looks again.
-func (c *Clock) Wall(missionSeconds int64) time.Duration {
-	speed := c.Speed()
-	if speed == 0 {
-		return time.Duration(min(missionSeconds, 1)) * time.Second
-	}
-	return time.Duration(float64(missionSeconds) / speed * float64(time.Second))
-}
-
 // SleepUntil returns once Now is at least mission, or with ctx's error.
 func (c *Clock) SleepUntil(ctx context.Context, mission int64) error {
 	for {

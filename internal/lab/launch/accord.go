@@ -277,11 +277,6 @@ func (a *Accord) SatelliteLog(satellite int) string {
 	return filepath.Join(a.LogDir(), fmt.Sprintf("satellite-%d.jsonl", satellite))
 }
 
-// StationLog returns the path of a station's own record, in JSON Lines.
-func (a *Accord) StationLog(station int) string {
-	return filepath.Join(a.LogDir(), fmt.Sprintf("station-%d.jsonl", station))
-}
-
 // Crashes returns the latest processes to have ended by themselves.
 func (a *Accord) Crashes() []Crash {
 	a.mu.Lock()

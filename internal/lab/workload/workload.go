@@ -48,9 +48,6 @@ func (h Header) Scored(at float64) bool {
 // Imagers is how many satellites image. They come first; the rest relay.
 func (h Header) Imagers() int { return h.Satellites * 5 / 6 }
 
-// StationNation is the nation that a station belongs to.
-func (h Header) StationNation(station int) int { return station % h.Nations }
-
 func (h *Header) fillDefaults() {
 	if h.Replicas == 0 {
 		h.Replicas = 3
