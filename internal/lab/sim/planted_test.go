@@ -83,7 +83,7 @@ var bugs = []bug{{
 	foundBy: []string{"on_board_is_true"},
 }, {
 	name: "an old boot's certificates are counted on", file: "ledger/segment.go",
-	old: "return l.draft(ln, c, held)", new: "return l.draft(ln, c, append(held, report.CertificatesHeld...))",
+	old: "l.roomBytes(c), held)", new: "l.roomBytes(c), append(held, report.CertificatesHeld...))",
 	foundBy: []string{"safe_mode_restores_rulings"},
 }, {
 	name: "a restart forgets the lane's count", file: "ledger/ledger.go",
