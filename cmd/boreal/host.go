@@ -69,8 +69,6 @@ Of the workload's file, only the header and the faults are needed here.`,
 	f.add(cmd)
 	cmd.Flags().StringVar(&f.Self, "self", "", "the `NAME` of this machine among the hosts")
 	cmd.Flags().StringVar(&options.DataDir, "data", "", "an empty `DIR` for the keys, disks and logs")
-	for _, flag := range []string{"hosts", "self", "data"} {
-		cobra.CheckErr(cmd.MarkFlagRequired(flag))
-	}
+	needFlags(cmd, "hosts", "self", "data")
 	return cmd
 }

@@ -48,7 +48,7 @@ catches up from the others by itself.`,
 			}
 			config.Log = slog.With("nation", config.Nation, "replica", config.Replica)
 			api.Log, api.LabURL = config.Log, os.Getenv(launch.LabVariable)
-			stopProfile, err := profile(fmt.Sprintf("node-%d-%d", config.Nation, config.Replica))
+			stopProfile, err := profileCPU(fmt.Sprintf("node-%d-%d", config.Nation, config.Replica))
 			if err != nil {
 				return err
 			}
@@ -80,9 +80,7 @@ catches up from the others by itself.`,
 	flags.StringVar(&api.Listen, "api-listen", "", "the `host:port` for clients (default the charter's)")
 	flags.StringVar(&config.Proxy, "proxy", "", "an HTTP CONNECT proxy's `host:port`, through which to reach other nations")
 	flags.StringVar(&files.clock, "clock", "", "a trial's clock `file` (default UTC)")
-	for _, flag := range []string{"charter", "nation", "key", "nation-key", "data"} {
-		cobra.CheckErr(cmd.MarkFlagRequired(flag))
-	}
+	needFlags(cmd, "charter", "nation", "key", "nation-key", "data")
 	return cmd
 }
 

@@ -56,9 +56,7 @@ safe mode, and never again: on a disk that was lost, it could run a command twic
 	flags.StringVar(&shared.LogDir, "log-dir", "", "a `folder` outside --data for their logs of what ran")
 	flags.StringVar(&clockPath, "clock", "", "a trial's clock `file` (default UTC)")
 	flags.BoolVar(&shared.Found, "found", false, "this is their first start ever")
-	for _, flag := range []string{"charter", "satellite", "data"} {
-		cobra.CheckErr(cmd.MarkFlagRequired(flag))
-	}
+	needFlags(cmd, "charter", "satellite", "data")
 	cmd.MarkFlagsOneRequired("key", "keys")
 	cmd.MarkFlagsMutuallyExclusive("key", "keys")
 	return cmd

@@ -55,8 +55,6 @@ with an empty disk is told everything again.`,
 	flags.StringVar(&config.LogDir, "log-dir", "", "a `folder` outside --data for its log of plans and passes")
 	flags.StringVar(&clockPath, "clock", "", "a trial's clock `file` (default UTC)")
 	flags.StringVar(&address, "listen", "", "the `host:port` to listen on (default the charter's)")
-	for _, flag := range []string{"charter", "station", "key", "data"} {
-		cobra.CheckErr(cmd.MarkFlagRequired(flag))
-	}
+	needFlags(cmd, "charter", "station", "key", "data")
 	return cmd
 }

@@ -7,9 +7,9 @@ import (
 	"runtime/pprof"
 )
 
-// profile records where a process spends its time, if BOREAL_CPU_PROFILES names
+// profileCPU records where a process spends its time, if BOREAL_CPU_PROFILES names
 // a folder. It is set in the environment so that it reaches a drill's processes.
-func profile(name string) (stop func(), err error) {
+func profileCPU(name string) (stop func(), err error) {
 	dir := os.Getenv("BOREAL_CPU_PROFILES")
 	if dir == "" {
 		return func() {}, nil
