@@ -75,7 +75,7 @@ func atDesk(cmd *cobra.Command, run func(ctx context.Context, d *desk, args []st
 
 // offerNations completes a nation's name from the profile, if there is one.
 func (f *deskFlags) offerNations(*cobra.Command, []string, string) (names []string, _ cobra.ShellCompDirective) {
-	if profile, err := client.LoadProfile(cmp.Or(f.profile, os.Getenv("BOREAL_PROFILE"), defaultProfile())); err == nil {
+	if profile, err := client.LoadProfile(profilePath(f.profile)); err == nil {
 		for _, access := range profile.Nations {
 			names = append(names, access.Name)
 		}
@@ -96,7 +96,7 @@ func (f deskFlags) access() (access client.Access, err error) {
 		access, err = accessByCharter(path, nation)
 	} else if profile != "" || len(endpoints) == 0 {
 		// The default profile's token is never sent to endpoints that it doesn't name.
-		access, err = accessByProfile(cmp.Or(profile, defaultProfile()), nation)
+		access, err = accessByProfile(profilePath(profile), nation)
 	}
 	if err != nil {
 		return access, err
@@ -110,12 +110,11 @@ func (f deskFlags) access() (access client.Access, err error) {
 	return access, nil
 }
 
-// defaultProfile is the one that `boreal up` writes.
-func defaultProfile() string {
-	if dir := os.Getenv("BOREAL_DIR"); dir != "" {
-		return filepath.Join(dir, filepath.Base(client.DefaultProfilePath))
-	}
-	return client.DefaultProfilePath
+// profilePath prefers a flag to the environment, and that to the profile that
+// `boreal up` writes.
+func profilePath(flag string) string {
+	dir := cmp.Or(os.Getenv("BOREAL_DIR"), filepath.Dir(client.DefaultProfilePath))
+	return cmp.Or(flag, os.Getenv("BOREAL_PROFILE"), filepath.Join(dir, filepath.Base(client.DefaultProfilePath)))
 }
 
 func accessByProfile(path, nation string) (client.Access, error) {

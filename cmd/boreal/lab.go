@@ -1,13 +1,11 @@
 package main
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"text/tabwriter"
 	"time"
 
@@ -73,7 +71,7 @@ func init() {
 }
 
 func findLab(cmd *cobra.Command) (controls.Remote, error) {
-	path := cmp.Or(cmd.Flag("profile").Value.String(), os.Getenv("BOREAL_PROFILE"), client.DefaultProfilePath)
+	path := profilePath(cmd.Flag("profile").Value.String())
 	profile, err := client.LoadProfile(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):

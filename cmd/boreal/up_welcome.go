@@ -23,14 +23,14 @@ func welcome(ctx context.Context, accord *launch.Accord, labURL, program string,
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	var profile client.Profile
-	var profilePath string
+	var path string
 	for _, role := range []client.Role{client.Read, client.Task, client.Administer} {
-		profilePath = filepath.Join(accord.Dir(), fmt.Sprintf("profile-%s.json", role))
+		path = filepath.Join(accord.Dir(), fmt.Sprintf("profile-%s.json", role))
 		profile = client.Profile{}
 		if role == client.Administer {
-			profilePath, profile.LabURL = filepath.Join(accord.Dir(), filepath.Base(client.DefaultProfilePath)), labURL
+			path, profile.LabURL = filepath.Join(accord.Dir(), filepath.Base(client.DefaultProfilePath)), labURL
 		}
-		if err := saveProfile(ctx, accord, &profile, profilePath, role); err != nil {
+		if err := saveProfile(ctx, accord, &profile, path, role); err != nil {
 			return err
 		}
 	}
@@ -55,10 +55,10 @@ func welcome(ctx context.Context, accord *launch.Accord, labURL, program string,
 	table.Flush()
 	first := profile.Nations[0]
 	fmt.Fprintf(&text, "\n%s's console:  %s/console/#token=%s\n", first.Name, first.Endpoints[0], first.Token)
-	fmt.Fprintf(&text, "Tokens are in %s, and logs in %s.\n", profilePath, accord.LogDir())
+	fmt.Fprintf(&text, "Tokens are in %s, and logs in %s.\n", path, accord.LogDir())
 	fmt.Fprintf(&text, "\nIn another terminal, send a first order and watch it run:\n\n")
-	if usual, _ := filepath.Abs(client.DefaultProfilePath); usual != profilePath {
-		fmt.Fprintf(&text, "  export BOREAL_PROFILE='%s'\n", strings.ReplaceAll(profilePath, "'", `'\''`))
+	if usual, _ := filepath.Abs(client.DefaultProfilePath); usual != path {
+		fmt.Fprintf(&text, "  export BOREAL_PROFILE='%s'\n", strings.ReplaceAll(path, "'", `'\''`))
 	}
 	fmt.Fprintf(&text, "  %s order submit --satellite %d --wait\n", program, satellite)
 	fmt.Fprintf(&text, "\nTo break things, see %q. Ctrl-C stops everything.", program+" lab")
