@@ -111,6 +111,12 @@ func (f submitFlags) build(ctx context.Context, d *desk, given func(flag string)
 	}
 	if f.notAfter == "" {
 		request.NotAfter = cmp.Or(request.NotBefore, status.MissionTime).Add(6 * time.Hour).Truncate(time.Second)
+		// The default moves with the clock, and would make a retry another order.
+		if given("id") {
+			if earlier, err := d.Order(ctx, request.ID); err == nil {
+				request.NotAfter = earlier.NotAfter
+			}
+		}
 	}
 
 	fleet, err := d.Satellites(ctx)
