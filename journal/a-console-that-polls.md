@@ -7,7 +7,7 @@ times, and a screen shows thirty. A stream costs the node more as the load grows
 we didn't try it. Each page asks for what it shows every one to three seconds, waits longer after a slow answer, and asks
 nothing while hidden.
 
-We measured 12 s of each page, at the brief's size in a crisis, on a machine that was badly overloaded by other work.
+We measured 12 s of each page, at the reference size in a crisis, on a machine that was badly overloaded by other work.
 Until the nation lost its leader, late in the run, most requests took 2 to 30 ms at the median.
 The browser's main thread was 13% busy on the map, without a GPU, and 17% on
 the list of passes. We did not measure what an open console does to the wait of orders.

@@ -35,6 +35,6 @@ lower priority than the launcher, which carries every link, and elections wait 3
 | resuming | 15 s | 40 s | 3 s | |
 
 **What is left.** Idle, it takes 1.0 to 1.75 of the two cores, spread thinly over heartbeats, handshakes and passes. The
-brief's load at 60 times real speed doesn't fit in the rest: in the first half minute of a full crisis, with other work
+reference load at 60 times real speed doesn't fit in the rest: in the first half minute of a full crisis, with other work
 taking a third of the two cores, 15,702 orders went unanswered and 2,556 were answered. So `boreal lab crisis` sends 40
 orders a second for each core. At that rate all 2,232 were answered, 255 on borrowed quota.

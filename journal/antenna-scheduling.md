@@ -1,7 +1,7 @@
 # Scheduling a nation's antennas
 
 **The problem.** A nation that is cut off reaches a satellite only over its own stations, so the gap between its own
-contacts is how long an order may have to wait. At the brief's size it has about 34 antennas for 240 satellites, and
+contacts is how long an order may have to wait. At the reference size it has about 34 antennas for 240 satellites, and
 can't take every pass. A new leader must be able to carry on the plan.
 
 **What we did.** Plan an hour at a time, from the charter and the last few hours' contacts. Satellites take turns,
@@ -25,7 +25,7 @@ Short contacts matter. Without them a small nation lost a satellite for eight ho
 the longest gap down to one orbit, and cutting further gains almost nothing. So we chose 10 and 3.
 
 The 99 in the last column was luck. We later lowered the orbits by 10 to 15 km, and it became 186 over 72 hours: a nation
-with one antenna sometimes misses an orbit. The brief's size stayed at 95.
+with one antenna sometimes misses an orbit. The reference size stayed at 95.
 
 **Results.**
 

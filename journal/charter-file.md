@@ -4,7 +4,7 @@
 perhaps on two cores, and it may list 5,000 satellites.
 
 **What we did.** Satellites name a shared model instead of repeating seven fields, and each process takes one line.
-Parsing, validating and checking the signatures takes 18 ms at the brief's size, and 0.33 s with 32 nations, 500 stations
+Parsing, validating and checking the signatures takes 18 ms at the reference size, and 0.33 s with 32 nations, 500 stations
 and 5,000 satellites (one core, `BenchmarkParse`). That is about 5 MB a second. It adds about 6 s of processor time to
 starting the whole Accord. We didn't try a binary form beside the text, because the two could disagree.
 

@@ -12,7 +12,7 @@ charged to the owner's share of what the plan left.
 Sealing waits for no disk. Bookings are saved a second later, off to the side, since owners can send them again.
 
 ## Measured
-With the brief's 60 stations at 60 times real speed and no orders, on a busy 32-core machine, 758 plans were sealed in
+With 60 stations at 60 times real speed and no orders, on a busy 32-core machine, 758 plans were sealed in
 30 s. Each was sealed within the mission second of its cutoff. Those whose cutoffs had passed at the start were sealed
 late, in the first 2 mission seconds.
 

@@ -5,7 +5,7 @@ cuts. Both must act on real connections, with no root, so `tc` and network names
 
 **Toxiproxy.** The design names it, so we read v2.11.0 first. We didn't run it. Three things don't fit:
 
-- A proxy has one upstream. The brief's size would need one for each nation and each foreign replica or station, which
+- A proxy has one upstream. The reference size would need one for each nation and each foreign replica or station, which
   is 486 listeners, and every nation would need its own addresses for everyone else.
 - Its bandwidth cap is for each connection. A link's cap must be shared, or a nation that catches up over twenty
   connections gets twenty times the cable, and the 10 s promise is tested against nothing.

@@ -1,5 +1,5 @@
 // Package month measures what history costs a replica. It makes two copies of one
-// nation of the brief's Accord, one a day old and one a month old, runs them side
+// nation of the reference Accord, one a day old and one a month old, runs them side
 // by side as real processes, and asks both the same things in turn.
 package month
 
@@ -18,7 +18,7 @@ import (
 const (
 	dayS = 24 * escrow.HourS
 	self = 0 // the nation that is measured
-	// ordersPerHour is one nation's part of the brief's load.
+	// ordersPerHour is one nation's part of the reference load.
 	ordersPerHour = 40_000.0 / 7
 )
 

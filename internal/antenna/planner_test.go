@@ -58,9 +58,9 @@ func TestContactsAreSoundAndGapsAreShort(t *testing.T) {
 		size               charter.Size
 		hours, longestGapS int64
 	}{
-		"brief":  {charter.Size{}, 24, 2 * 3600},
-		"tiny":   {charter.Size{Nations: 3, Stations: 3, Satellites: 6}, 72, 4 * 3600},
-		"scarce": {charter.Size{Nations: 1, Stations: 4, Satellites: 300, Antennas: 2}, 36, 9 * 3600},
+		"reference": {charter.Size{}, 24, 2 * 3600},
+		"tiny":      {charter.Size{Nations: 3, Stations: 3, Satellites: 6}, 72, 4 * 3600},
+		"scarce":    {charter.Size{Nations: 1, Stations: 4, Satellites: 300, Antennas: 2}, 36, 9 * 3600},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := reference(t, accord.size)
@@ -135,7 +135,7 @@ func TestANationWithNoStationHasNoContacts(t *testing.T) {
 }
 
 func BenchmarkTwoDays(b *testing.B) {
-	for name, size := range map[string]charter.Size{"brief": {}, "large": {Nations: 32, Stations: 500, Satellites: 5000}} {
+	for name, size := range map[string]charter.Size{"reference": {}, "large": {Nations: 32, Stations: 500, Satellites: 5000}} {
 		c := reference(b, size)
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {

@@ -108,7 +108,7 @@ func FuzzParse(f *testing.F) {
 }
 
 func BenchmarkParse(b *testing.B) {
-	for name, size := range map[string]Size{"brief": {}, "large": {Nations: 32, Stations: 500, Satellites: 5000}} {
+	for name, size := range map[string]Size{"reference": {}, "large": {Nations: 32, Stations: 500, Satellites: 5000}} {
 		c, _ := signed(b, size)
 		text, _ := c.Marshal()
 		b.Run(name, func(b *testing.B) {

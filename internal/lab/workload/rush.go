@@ -2,7 +2,7 @@ package workload
 
 // Rush makes a crisis with no faults for an Accord of any size that is already
 // running: until header.Ends, most orders are for the hot satellites, and most of
-// those come from the hungry nation. The load is the brief's for each satellite,
+// those come from the hungry nation. The load is the reference one for each satellite,
 // but on average at most perWallS orders in a wall second.
 func Rush(header Header, hungry int, perWallS float64, seed uint64) (w *Workload, hot []int) {
 	s := newScript(header, seed)
