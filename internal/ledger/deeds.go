@@ -68,8 +68,11 @@ func (l *Ledger) saveDeed(d *escrow.Deed) (deedKey []byte) {
 	return deedKey
 }
 
-// give debits the nation. The deed is published only once a later command has
-// brought its signature, so replicas agree whichever keys each of them has.
+// give debits the nation. A gift with an id is an administrator's, and moves whole
+// or not at all. One without is a loan, of as much as can be spared.
+//
+// The deed is published only once a later command has brought its signature, so
+// replicas agree whichever keys each of them has.
 func (l *Ledger) give(g *Give, by string) (*escrow.Deed, error) {
 	if g.Id != "" {
 		if value, ok := l.store.Get(nameKey(giftPrefix, g.Id)); ok {

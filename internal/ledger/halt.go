@@ -38,7 +38,7 @@ func (l *Ledger) halt(why string) {
 // it no longer has. Whatever was signed was committed before this command.
 func (l *Ledger) checkOwnHead(head *msg.Signed) {
 	for _, kind := range []msg.Log{msg.Log_AUTHORITY, msg.Log_CLAIMS} {
-		if l.log(l.self, kind).Lost(l.store, l.charter, head) {
+		if logOf(l.self, kind).Lost(l.store, l.charter, head) {
 			l.halt("a partner holds entries of this nation's log that its ledger lacks: it is an old copy, or its key is stolen")
 		}
 	}

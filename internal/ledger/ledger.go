@@ -122,8 +122,8 @@ func Load(c *charter.Charter, nation int, r store.Reader) (*Ledger, error) {
 	l.loadContacts(r)
 	l.loadTerms(r)
 	l.loadTokens(r)
-	for key, value := range scan(r, lanePrefix) {
-		l.lanes[keyNumber(key, 0)].LaneState = decode(value, new(LaneState))
+	for k, value := range scan(r, lanePrefix) {
+		l.lanes[keyNumber(k, 0)].LaneState = decode(value, new(LaneState))
 	}
 	for _, value := range scan(r, livePrefix) {
 		l.index(decode(value, new(Order)))
@@ -144,7 +144,7 @@ func (l *Ledger) Apply(s store.Store, batch *Batch) *Outcome {
 		outcome.Results[i] = l.do(command)
 	}
 	l.serveQueues()
-	l.log(l.self, msg.Log_CLAIMS).AppendClaims(s, l.claims)
+	logOf(l.self, msg.Log_CLAIMS).AppendClaims(s, l.claims)
 	s.Set(totalsKey, msg.Encode(l.totals))
 	l.store, l.outcome, l.claims = nil, nil, nil
 	return outcome
@@ -239,12 +239,11 @@ func (l *Ledger) hour() int64 { return l.totals.Now / escrow.HourS }
 // horizon is the first second that no order reaches yet.
 func (l *Ledger) horizon() int64 { return l.totals.Now + l.charter.HorizonS }
 
-func (l *Ledger) log(nation int, kind msg.Log) chain.Log {
-	return chain.Log{Nation: nation, Kind: kind}
-}
+func logOf(nation int, kind msg.Log) chain.Log { return chain.Log{Nation: nation, Kind: kind} }
 
+// publish adds to the nation's authority log.
 func (l *Ledger) publish(notice *msg.Notice) {
-	l.log(l.self, msg.Log_AUTHORITY).Append(l.store, msg.Encode(notice))
+	logOf(l.self, msg.Log_AUTHORITY).Append(l.store, msg.Encode(notice))
 }
 
 // stir notes that quota has come free on a satellite.

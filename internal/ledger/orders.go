@@ -27,6 +27,7 @@ type Demand struct {
 	Budget    charter.Budget
 }
 
+// submit gives a request its answer, or the one that it had before.
 func (l *Ledger) submit(s *Submit, by string) Result {
 	r := s.GetRequest()
 	if err := r.Check(l.charter); err != nil {
@@ -202,6 +203,8 @@ func (l *Ledger) index(o *Order) {
 	}
 }
 
+// claim tells the partners of a granted order's new state. They never heard of it
+// while it was queued.
 func (l *Ledger) claim(o *Order, was msg.State) {
 	if was == msg.State_QUEUED {
 		was = msg.State_STATE_UNKNOWN

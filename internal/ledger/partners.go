@@ -27,7 +27,7 @@ func (l *Ledger) hear(h *Hear) error {
 		// A deed that seemed too far ahead would be left out, and never come again.
 		return errors.New("the replicas have not agreed on the time yet")
 	}
-	entries, err := l.log(nation, msg.Log_AUTHORITY).Accept(l.store, l.charter, h.Chunk)
+	entries, err := logOf(nation, msg.Log_AUTHORITY).Accept(l.store, l.charter, h.Chunk)
 	if err != nil {
 		return err
 	}

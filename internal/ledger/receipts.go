@@ -57,6 +57,7 @@ func (l *Ledger) restart(ln *lane, boot uint64) {
 	}
 }
 
+// receive moves a sealed order to the state that its satellite reports.
 func (l *Ledger) receive(ln *lane, receipt *msg.Receipt, pass *Pass) {
 	o := l.archive().Order(receipt.Order)
 	if o != nil && (int(o.Satellite) != ln.satellite || o.State < msg.State_SEALED || o.State == msg.State_REFUSED) {

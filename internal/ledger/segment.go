@@ -9,9 +9,18 @@ import (
 	"accord.example/boreal/internal/msg"
 )
 
-// enquireAfterS is how long after its window an order on board is sent again,
-// in case its receipt was confirmed but never saved.
-const enquireAfterS = escrow.HourS
+const (
+	// enquireAfterS is how long after its window an order on board is sent again,
+	// in case its receipt was confirmed but never saved.
+	enquireAfterS = escrow.HourS
+	// largerPart is the part of a contact that a larger segment may fill. It lets
+	// three owners have one.
+	largerPart = 5
+	// envelopeBytes covers a segment's signature and the encryption of its targets.
+	envelopeBytes = 160
+	// maxSegmentCommands stays below what a satellite will decode.
+	maxSegmentCommands = 30_000
+)
 
 // A Draft is a segment before its targets are encrypted and it is signed. It
 // holds only what is committed.
@@ -63,10 +72,6 @@ func (l *Ledger) Larger(satellite int, c Contact) Draft {
 	return l.draft(&l.lanes[satellite], c, room, l.lanes[satellite].CertificatesHeld)
 }
 
-// largerPart is the part of a contact that a larger segment may fill. It lets
-// three owners have one.
-const largerPart = 5
-
 // Answer writes the segment that a report calls for at once. A satellite with an
 // empty disk may need its certificates before it can even check our signature.
 //
@@ -83,9 +88,7 @@ func (l *Ledger) Fits(d Draft, c Contact) bool { return d.Whole && d.bytes() <= 
 
 func (d Draft) bytes() int { return d.Segment.SizeVT() + d.Targets.SizeVT() + envelopeBytes }
 
-// envelopeBytes covers a segment's signature and the encryption of its targets.
-const envelopeBytes = 160
-
+// draft writes a segment with as many of a lane's unsent orders as there is room for.
 func (l *Ledger) draft(ln *lane, c Contact, roomBytes int, certificatesHeld []uint64) Draft {
 	mandate, _ := l.mandates.Current(l.self, ln.satellite)
 	key, _ := l.mandates.Key(l.self, ln.satellite, mandate)
@@ -154,8 +157,6 @@ func (l *Ledger) unsent(ln *lane) (unsent []booking) {
 	}
 	return unsent
 }
-
-const maxSegmentCommands = 30_000
 
 // urgent picks n bookings: those that a contact can still help, soonest first,
 // and then the latest of those that need only an answer.

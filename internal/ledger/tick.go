@@ -158,9 +158,9 @@ func (l *Ledger) turnHour(was int64) {
 	l.store.DeleteRange(key(deedPrefix), key(deedPrefix, kept))
 	l.store.DeleteRange(key(timetablePrefix), key(timetablePrefix, kept))
 	l.store.DeleteRange(key(sealingPrefix), key(sealingPrefix, kept*escrow.HourS))
-	l.log(l.self, msg.Log_CLAIMS).Retain(l.store, l.Now(), feedRetentionS)
+	logOf(l.self, msg.Log_CLAIMS).Retain(l.store, l.Now(), feedRetentionS)
 	for nation := range l.charter.Nations {
-		l.log(nation, msg.Log_AUTHORITY).Retain(l.store, l.Now(), feedRetentionS)
+		logOf(nation, msg.Log_AUTHORITY).Retain(l.store, l.Now(), feedRetentionS)
 	}
 	l.countAgain()
 	if was/24 != l.hour()/24 {

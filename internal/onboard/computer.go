@@ -15,6 +15,10 @@
 //
 // Waiting commands are not saved. A satellite can't tell an old disk from a
 // good one, so every restart voids them until their owners send them again.
+//
+// A command's way through the files: segment.go opens it, authority.go takes the
+// deeds and certificates that came with it, command.go checks and loads it,
+// execute.go runs it and receipts.go reports it.
 package onboard
 
 import (
