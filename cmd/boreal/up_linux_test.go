@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -66,6 +67,9 @@ func (u terminal) up(cmd *exec.Cmd) (_ *exec.Cmd, printed string) {
 		u.Fatal(err)
 	}
 	defer out.Close()
+	// The child dies with the thread that forks it. Left free, that thread could be
+	// taken by another test's launcher, and end with one of that Accord's processes.
+	runtime.LockOSThread()
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = out, out, &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	if err := cmd.Start(); err != nil {
 		u.Fatal(err)
