@@ -24,6 +24,7 @@ import (
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/lab/links"
+	"accord.example/boreal/internal/satellite"
 	"accord.example/boreal/internal/wire"
 )
 
@@ -273,8 +274,8 @@ func (a *Accord) MandateKeysDir(nation int) string { return a.folder.mandateKeys
 func (a *Accord) LogDir() string { return a.folder.path(logsDir) }
 
 // SatelliteLog returns the path of a satellite's own record, in JSON Lines.
-func (a *Accord) SatelliteLog(satellite int) string {
-	return filepath.Join(a.LogDir(), fmt.Sprintf("satellite-%d.jsonl", satellite))
+func (a *Accord) SatelliteLog(number int) string {
+	return satellite.LogPath(a.LogDir(), number)
 }
 
 // Crashes returns the latest processes to have ended by themselves.
