@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -46,6 +47,7 @@ func (o *operator) start(unit string, number int, once string) *exec.Cmd {
 		"\\\n", "", "${NATION}", "0", "${REPLICA}", strconv.Itoa(number), "%i", strconv.Itoa(number), "$ONCE", once,
 		"/etc/boreal/", "", "/var/lib/boreal", o.disk(number), "/var/log/boreal", ".",
 	).Replace(string(line)))
+	runtime.LockOSThread() // the child dies with the thread that forks it
 	cmd.Stderr, cmd.SysProcAttr = o.Output(), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	o.must(cmd.Start())
 	o.Cleanup(func() { stopWith(cmd, syscall.SIGKILL) })
