@@ -10,7 +10,6 @@ package antenna
 
 import (
 	"cmp"
-	"math/rand/v2"
 	"slices"
 
 	"accord.example/boreal/internal/charter"
@@ -98,7 +97,7 @@ func (p *Planner) Hour(hour int64, earlier []Contact) []Contact {
 type plan struct {
 	start, end int64
 	stations   []int
-	lots       []int    // by satellite: who goes first of those unseen equally long
+	lots       []uint64 // by satellite: who goes first of those unseen equally long
 	free       [][]span // by site: when each of its antennas is free
 	lastSeen   []int64  // by satellite: the end of its latest contact, or 0
 	contacts   []Contact
@@ -114,7 +113,7 @@ func (p *Planner) resume(hour int64, earlier []Contact) *plan {
 	pl := &plan{
 		start: hour * 3600, end: (hour + 1) * 3600, stations: p.stations,
 		free: make([][]span, len(p.sites)), lastSeen: make([]int64, len(p.satellites)),
-		lots: rand.New(rand.NewPCG(uint64(p.nation), uint64(hour))).Perm(len(p.satellites)),
+		lots: drawLots(p.nation, hour, len(p.satellites)),
 	}
 	for site, antennas := range p.antennas {
 		for antenna := range antennas {
@@ -131,6 +130,18 @@ func (p *Planner) resume(hour int64, earlier []Contact) *plan {
 		free.start = max(free.start, c.End+slewS)
 	}
 	return pl
+}
+
+// drawLots gives the same lots on every replica. It scrambles as SplitMix64 does.
+func drawLots(nation int, hour int64, satellites int) []uint64 {
+	lots := make([]uint64, satellites)
+	for satellite := range lots {
+		x := (uint64(hour)<<36 ^ uint64(nation)<<24 ^ uint64(satellite)) * 0x9E3779B97F4A7C15
+		x = (x ^ x>>30) * 0xBF58476D1CE4E5B9
+		x = (x ^ x>>27) * 0x94D049BB133111EB
+		lots[satellite] = x ^ x>>31
+	}
+	return lots
 }
 
 // longestUnseen breaks ties differently each hour, so that no satellite is always
