@@ -36,11 +36,12 @@ func (f *Feed) Partner(nation int) Partner {
 	return Partner{progress(msg.Log_AUTHORITY), progress(msg.Log_CLAIMS)}
 }
 
-// Direct reports whether one of a partner's own replicas is being heard, so
-// that a request to it may well arrive. It reads no store.
-func (f *Feed) Direct(nation int) bool {
-	now := time.Now()
-	return f.tracks[nation][msg.Log_AUTHORITY].direct(now) || f.tracks[nation][msg.Log_CLAIMS].direct(now)
+// Abreast reports whether a partner is heard directly and we have caught up with
+// it. Until then our picture of its quota is old, and a deed from it would queue
+// behind the backlog. It reads no store.
+func (f *Feed) Abreast(nation int) bool {
+	now, authority := time.Now(), &f.tracks[nation][msg.Log_AUTHORITY]
+	return f.tracks[nation][msg.Log_CLAIMS].abreast(now) && (authority.abreast(now) || !authority.direct(now))
 }
 
 // unreachableAfter leaves time to find a relay before anyone is told of a cut.
@@ -57,6 +58,8 @@ type track struct {
 	via    int
 	// By when more is due from the owner itself, and from anyone.
 	directUntil, until time.Time
+	// abreastUntil is the same for the owner's word that we lack nothing.
+	abreastUntil time.Time
 
 	suspected time.Time
 }
@@ -97,6 +100,7 @@ func (t *track) heard(now time.Time, e *chain.Extension, via int, direct bool) (
 	switch written := time.UnixMilli(min(t.wallMs, now.UnixMilli())); {
 	case direct && stamped:
 		lease, t.directUntil, t.until = silence, now.Add(silence), now.Add(silence)
+		t.abreastUntil = t.directUntil
 	case direct && (e.Grows() || e.Repeats):
 		lease, t.directUntil, t.until = backlogSilence, now.Add(backlogSilence), now.Add(backlogSilence)
 	case stamped && now.Sub(written) < maxRelayLag:
@@ -111,6 +115,12 @@ func (t *track) heard(now time.Time, e *chain.Extension, via int, direct bool) (
 }
 
 func (t *track) direct(now time.Time) bool { return t.progress(now).Direct }
+
+func (t *track) abreast(now time.Time) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return now.Before(t.abreastUntil.Add(detourAfter))
+}
 
 func (t *track) progress(now time.Time) Progress {
 	t.mu.Lock()
