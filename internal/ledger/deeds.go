@@ -232,6 +232,10 @@ func (l *Ledger) takeDeed(giver int, signed *msg.Signed, checked bool) (*escrow.
 		return d, nil
 	}
 	applied, err := l.book.Add(d)
+	if errors.Is(err, escrow.ErrUnfunded) && len(d.FundedBy) > 0 {
+		const mostNamed = 32
+		return nil, &Doubt{d.ID, d.FundedBy[:min(len(d.FundedBy), mostNamed)]}
+	}
 	if err != nil && !errors.Is(err, escrow.ErrNotYet) {
 		return nil, fmt.Errorf("deed %s: %w", d.ID, err)
 	}

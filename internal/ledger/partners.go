@@ -10,11 +10,25 @@ import (
 )
 
 // An Incident is something in a partner's own signed log that no honest nation
-// would have published. It is left out, and the rest of the log still counts.
+// would have published, unless Err is a Doubt. It is left out, and the rest of
+// the log still counts.
 type Incident struct {
 	Nation int
 	Err    error
 }
+
+// A Doubt is a deed that its credits don't cover. It names them only by number,
+// so its giver may be honest, and hold other deeds under those numbers than we do.
+type Doubt struct {
+	Deed    escrow.DeedID
+	Credits []escrow.DeedID
+}
+
+func (d *Doubt) Error() string {
+	return fmt.Sprintf("deed %s: %v, or else the giver of one of %v has used that number twice", d.Deed, escrow.ErrUnfunded, d.Credits)
+}
+
+func (d *Doubt) Unwrap() error { return escrow.ErrUnfunded }
 
 // hear takes in a stretch of a partner's authority log. The log's chain makes
 // each notice count once and in order, however often and by whom it is brought.
