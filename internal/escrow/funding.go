@@ -2,6 +2,7 @@ package escrow
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"slices"
 
 	"accord.example/boreal/internal/charter"
@@ -79,6 +80,24 @@ func (b *Book) Proof(nation int, slot Slot, held Bundle) (proof []*Deed) {
 	}
 	slices.Reverse(proof)
 	return proof
+}
+
+// ProofFits reports whether a Proof would take at most so many bytes of a
+// segment. It costs next to nothing while all the slot's deeds would.
+func (b *Book) ProofFits(nation int, slot Slot, held Bundle, roomBytes int) bool {
+	if p := b.pages[slot]; p == nil || p.bytes <= roomBytes {
+		return true
+	}
+	for _, d := range b.Proof(nation, slot, held) {
+		roomBytes -= d.uplinkBytes()
+	}
+	return roomBytes >= 0
+}
+
+// uplinkBytes is the same before and after a deed is signed.
+func (d *Deed) uplinkBytes() int {
+	const framingBytes = 8
+	return len(d.Signed.Body) + ed25519.SignatureSize + framingBytes
 }
 
 // funding picks credits that are enough for a nation to hold a bundle after all

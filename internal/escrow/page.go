@@ -18,6 +18,7 @@ type page struct {
 	byID    map[DeedID]*Deed
 	applied []*Deed // each after those that it rests on
 	waiting []*Deed
+	bytes   int // of the applied deeds, on the uplink
 
 	timeline []Tenure  // the whole hour
 	accounts []account // by nation
@@ -97,6 +98,7 @@ func (p *page) admit(d *Deed) error {
 		return err
 	}
 	p.byID[d.ID], p.applied = d, append(p.applied, d)
+	p.bytes += d.uplinkBytes()
 	p.apply(d, standing)
 	return nil
 }

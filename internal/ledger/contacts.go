@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/store"
@@ -144,16 +145,14 @@ func (l *Ledger) roomBytes(c Contact) int {
 	return int(min(l.charter.Part(l.self, l.charter.UplinkBytes(c.End-c.Start)), msg.MaxSegmentBytes))
 }
 
-// uplinkFull reports whether the last contact before a window already has all
-// the commands that it can carry, and if so when the next one ends. Earlier
-// contacts are not counted on: they are the slack.
-func (l *Ledger) uplinkFull(ln *lane, start int64) (full bool, until int64) {
-	var last Contact
+// lastContact returns the last contact before a window, and when the next one
+// ends. Earlier contacts are not counted on: they are the slack.
+func (l *Ledger) lastContact(ln *lane, start int64) (last Contact, until int64, known bool) {
 	until = maxTime
 	for c := range l.usable(ln) {
 		switch {
 		case c.Start >= until:
-			return l.crowded(ln, last, until), until
+			return last, until, true
 		case c.End > start:
 			until = min(until, c.End)
 		case c.End > last.End:
@@ -161,9 +160,25 @@ func (l *Ledger) uplinkFull(ln *lane, start int64) (full bool, until int64) {
 		}
 	}
 	// Past the last timetable there will be contacts that nobody has published yet.
-	return start < l.totals.ScheduledTo*escrow.HourS && l.crowded(ln, last, until), until
+	return last, until, start < l.totals.ScheduledTo*escrow.HourS
 }
 
+// provable reports whether a contact could carry the deeds that a new order
+// would rest on. An order can't go up without them.
+func (l *Ledger) provable(ln *lane, c Contact, window escrow.Run, budget charter.Budget) bool {
+	hours := escrow.Run{Start: window.Start / escrow.HourS, End: (window.End-1)/escrow.HourS + 1}
+	room := max(max(l.roomBytes(c), l.largerBytes(c))-envelopeBytes-commandBytes, 0) / int(hours.Len())
+	for hour := hours.Start; hour < hours.End; hour++ {
+		held := escrow.Bundle{Time: escrow.Runs{window.Clip(escrow.Hour(hour))}, Budget: escrow.Plus(ln.used(hour), budget)}
+		if !l.book.ProofFits(l.self, escrow.Slot{Satellite: ln.satellite, Hour: hour}, held, room) {
+			return false
+		}
+		budget = charter.Budget{} // it counts in the first hour
+	}
+	return true
+}
+
+// crowded reports whether a contact already has all the commands that it can carry.
 func (l *Ledger) crowded(ln *lane, c Contact, until int64) bool {
 	room := l.roomBytes(c) / commandBytes
 	if ln.unconfirmed < room || until-c.End < int64(room) {

@@ -113,11 +113,17 @@ func (l *Ledger) placeOn(ln *lane, r *Request, allowed escrow.Run) Placement {
 		if p.Start, p.Reason = l.firstFit(ln, r, rest); p.Reason != msg.Reason_NO_REASON {
 			return p
 		}
-		full, until := l.uplinkFull(ln, p.Start)
-		if !full {
+		switch last, until, known := l.lastContact(ln, p.Start); {
+		case !known:
+			return p
+		case l.crowded(ln, last, until):
+			rest.Start = until
+		case !l.provable(ln, last, escrow.Run{Start: p.Start, End: p.Start + r.DurationS}, r.Budget()):
+			const strideS = 300 // each look costs a walk over the hour's deeds
+			rest.Start = p.Start + strideS
+		default:
 			return p
 		}
-		rest.Start = until
 	}
 	p.Start, p.Reason = 0, msg.Reason_NO_PASS
 	return p

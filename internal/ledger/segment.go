@@ -65,11 +65,15 @@ func (l *Ledger) Draft(satellite int, c Contact) Draft {
 // Larger writes a segment for when Draft's is not whole, in the hope that other
 // owners leave room for it. It has no Segment if the nation's share is as large.
 func (l *Ledger) Larger(satellite int, c Contact) Draft {
-	room := int(min(l.charter.UplinkBytes(c.End-c.Start)/largerPart, msg.MaxSegmentBytes/2))
+	room := l.largerBytes(c)
 	if room <= l.roomBytes(c) {
 		return Draft{}
 	}
 	return l.draft(&l.lanes[satellite], c, room, l.lanes[satellite].CertificatesHeld)
+}
+
+func (l *Ledger) largerBytes(c Contact) int {
+	return int(min(l.charter.UplinkBytes(c.End-c.Start)/largerPart, msg.MaxSegmentBytes/2))
 }
 
 // Answer writes the segment that a report calls for at once. A satellite with an

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/onboard"
@@ -34,23 +35,43 @@ func TestAnAnswerToAnOldBootBringsTheNewOneItsRulings(t *testing.T) {
 	}
 }
 
-// Nobody can refuse a gift, and an order takes the first free seconds whoever gave them.
-func TestAGiftWithAHugeProofDoesNotBlockTheLane(t *testing.T) {
-	w := newWorld(t)
+// heavyGift gives nation 0 some seconds whose proof is a chain of deeds.
+func (w *world) heavyGift(deeds int) escrow.Run {
 	hour := w.start/hourS + 1
-	for range 200 {
+	for range deeds {
 		w.must(w.give(1, &ledger.Give{Hour: hour, EnergyJ: 1}).Err)
 	}
 	gifted := w.nations[1].Free(0, hour).Time[0]
 	w.must(w.give(1, &ledger.Give{Hour: hour, Time: []*msg.Span{{Start: gifted.Start, End: gifted.End}}}).Err)
 	w.must(w.hear(0, 1, false))
-	for id, from := range []int64{gifted.Start, w.nations[0].Free(0, hour).Time[3].Start} {
-		request := &ledger.Request{Id: fmt.Sprint(id), NotBefore: from, DurationS: 1}
-		w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: request}}}).Err)
-	}
+	return gifted
+}
 
+func (w *world) submitFrom(notBefore int64) {
+	request := &ledger.Request{Id: fmt.Sprint(notBefore), NotBefore: notBefore, DurationS: 1}
+	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: request}}}).Err)
+}
+
+// Nobody can refuse a gift, and an order takes the first free seconds whoever gave
+// them. This proof fits the last contact before the window, but not a shorter one.
+func TestAGiftWithAHugeProofDoesNotBlockTheLane(t *testing.T) {
+	w := newWorld(t)
+	gifted := w.heavyGift(100)
+	w.submitFrom(gifted.Start)
+	w.submitFrom(w.nations[0].Free(0, gifted.Start/hourS).Time[3].Start)
+
+	w.tick(0)
+	w.downlink(0, w.uplink(0, w.sign(0, w.nations[0].Draft(0, ledger.Contact{Start: w.now, End: w.now + 150}))))
+	if orders := w.orders(0); orders[0].Start != gifted.Start || orders[0].State != msg.State_SEALED || orders[1].State != msg.State_ON_BOARD {
+		t.Errorf("the order for the gift is %v and the nation's own is %v; want them sealed and on board", orders[0], orders[1].State)
+	}
+}
+
+func TestNoOrderIsGrantedOnAProofThatCannotGoUp(t *testing.T) {
+	w := newWorld(t)
+	w.submitFrom(w.heavyGift(200).Start)
 	w.pass(0)
-	if orders := w.orders(0); orders[0].State != msg.State_SEALED || orders[1].State != msg.State_ON_BOARD {
-		t.Errorf("the order on the gift is %v and the nation's own is %v; want them sealed and on board", orders[0].State, orders[1].State)
+	if o := w.orders(0)[0]; o.State != msg.State_ON_BOARD {
+		t.Errorf("after a whole contact the order is %v, and not on board with other seconds", o.State)
 	}
 }
