@@ -15,9 +15,9 @@ func lostLedgerHalts(e *evidence, f *Finding) {
 		f.Judged++
 		knew := never
 		for partner := range e.Charter.Nations {
-			if partner != loss.nation && e.witnessed(loss, partner) {
-				broken := union(cutBetween(e.Faults, loss.nation, partner), e.nationOut[partner], e.nationUpset[loss.nation])
-				knew = min(knew, broken.deadline(loss.to, promised))
+			broken := union(cutBetween(e.Faults, loss.nation, partner), e.nationOut[partner], e.nationUpset[loss.nation])
+			if told := broken.deadline(loss.to, promised); partner != loss.nation && e.witnessed(loss, partner, told) {
+				knew = min(knew, told)
 			}
 		}
 		for _, s := range e.stories {
@@ -28,9 +28,32 @@ func lostLedgerHalts(e *evidence, f *Finding) {
 	}
 }
 
-// witnessed reports whether a partner was seen to have something that was lost.
-func (e *evidence) witnessed(l loss, partner int) bool {
-	// The pulses just after the disks were copied show at least what is on them.
-	kept := e.published(l.nation).lengthAt(l.keptTo + time.Second)
-	return slices.ContainsFunc(e.pulses[partner], func(p *record.Pulse) bool { return p.Answered <= l.backAt && p.Claims[l.nation] > kept })
+// witnessed reports whether a partner was seen to have something that was lost,
+// and could still show it at the given time.
+func (e *evidence) witnessed(l loss, partner int, at time.Duration) bool {
+	kept := e.kept(l, at)
+	return slices.ContainsFunc(e.pulses[partner], func(p *record.Pulse) bool {
+		return p.Answered <= l.backAt && p.Claims[l.nation] > kept && !slices.ContainsFunc(e.Faults, func(f record.Fault) bool {
+			forgot := f.MirrorLost || f.Do == record.Wipe || f.Do == record.Rollback && f.DiskFrom < p.Answered
+			return forgot && slices.Contains(f.Replicas, p.Replica) && f.Nations[0] == partner && p.Sent <= f.To && f.From < at
+		})
+	})
+}
+
+// kept is how many entries of its old claims a nation may have had at a time
+// after its loss.
+func (e *evidence) kept(l loss, at time.Duration) uint64 {
+	// The pulses just after the disks were copied show at least what is on them. If
+	// the nation was down then, the first of them comes later.
+	pulses, shown := e.pulses[l.nation], l.keptTo+time.Second
+	if i := slices.IndexFunc(pulses, func(p *record.Pulse) bool { return p.Sent >= l.keptTo }); i >= 0 {
+		shown = max(shown, pulses[i].Answered)
+	}
+	kept := e.published(l.nation).lengthAt(shown)
+	for _, p := range pulses {
+		if p.Answered <= at {
+			kept = max(kept, p.Retraced)
+		}
+	}
+	return kept
 }

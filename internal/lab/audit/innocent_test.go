@@ -2,6 +2,7 @@ package audit
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -85,6 +86,24 @@ var innocent = map[string]func(*scene){
 			sc.pulses(nation, func(at time.Duration, p *record.Pulse) { p.Claims[0] = uint64(max(at-22*sec, 0) / sec) })
 		}
 		sc.own(9000, 60*sec)
+	},
+	"a nation was down as its backup was made": func(sc *scene) {
+		lostLedger(sc)
+		sc.Pulses = slices.DeleteFunc(sc.Pulses, func(p record.Pulse) bool { return p.Nation == 0 && 2*sec < p.Sent && p.Sent < 22*sec })
+		for i, p := range sc.Pulses {
+			sc.Pulses[i].Claims[0] = uint64(min(p.Sent, 4*sec) / sec)
+		}
+		sc.own(9000, 40*sec)
+	},
+	"those who saw what a nation lost have lost it too": func(sc *scene) {
+		lostLedger(sc)
+		witnessesForget(sc, 21*sec)
+		sc.own(9000, 45*sec)
+	},
+	"a restored nation has published the very same again": func(sc *scene) {
+		lostLedger(sc)
+		retraces(sc, 24*sec)
+		sc.own(9000, 40*sec)
 	},
 	"a nation that lost its ledger lost orders, and granted for a moment": func(sc *scene) {
 		lostLedger(sc)

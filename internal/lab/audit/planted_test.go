@@ -17,6 +17,20 @@ func lostLedger(sc *scene) {
 	sc.fault(record.Fault{Do: record.Rollback, Nations: []int{0}, Replicas: []int{0, 1, 2}, DiskFrom: 5 * sec, From: 20 * sec, To: 22 * sec})
 }
 
+func witnessesForget(sc *scene, at time.Duration) {
+	for _, nation := range []int{1, 2} {
+		sc.fault(record.Fault{Do: record.Kill, Nations: []int{nation}, Replicas: []int{0, 1, 2}, From: at, To: at + sec, MirrorLost: true})
+	}
+}
+
+func retraces(sc *scene, from time.Duration) {
+	for i, p := range sc.Pulses {
+		if p.Nation == 0 && p.Sent >= from {
+			sc.Pulses[i].Retraced = p.Claims[0]
+		}
+	}
+}
+
 // Each of these is one violation, planted in a blameless run.
 var planted = []struct {
 	check, what, says string
@@ -219,6 +233,16 @@ var planted = []struct {
 
 	{"lost_ledger_halts", "granting goes on", "could know", func(sc *scene) {
 		lostLedger(sc)
+		sc.own(9000, 40*sec)
+	}},
+	{"lost_ledger_halts", "the witnesses forget only after they could have told", "could know", func(sc *scene) {
+		lostLedger(sc)
+		witnessesForget(sc, 50*sec)
+		sc.own(9000, 40*sec)
+	}},
+	{"lost_ledger_halts", "what was lost is published again too late", "could know", func(sc *scene) {
+		lostLedger(sc)
+		retraces(sc, 50*sec)
 		sc.own(9000, 40*sec)
 	}},
 

@@ -110,8 +110,9 @@ type Fault struct {
 	Stations   []int `json:"stations,omitempty"`
 	Satellites []int `json:"satellites,omitempty"`
 
-	DiskFrom time.Duration `json:"disk_from_ns,omitempty"` // for a rollback, when the old disk was copied
-	Told     bool          `json:"told,omitempty"`         // the drill did not inject it
+	DiskFrom   time.Duration `json:"disk_from_ns,omitempty"` // for a rollback, when the old disk was copied
+	MirrorLost bool          `json:"mirror_lost,omitempty"`  // a killed replica kept its ledger, but not its copies of partners' claims
+	Told       bool          `json:"told,omitempty"`         // the drill did not inject it
 }
 
 // The words of Fault.Do.
@@ -149,6 +150,9 @@ type Pulse struct {
 	Claims   []uint64 `json:"claims"` // by nation: how far its claims log reaches here
 	LastDeed uint64   `json:"last_deed,omitempty"`
 	Asks     uint64   `json:"asks,omitempty"` // since the process started
+	// Retraced is how far the claims of a restored nation are, byte for byte, those
+	// that it had before. Only the simulator can see that.
+	Retraced uint64 `json:"retraced,omitempty"`
 }
 
 // A Contact is one that its station's nation published.
