@@ -29,7 +29,7 @@ type booking struct {
 type letter struct {
 	revision, version uint64
 	draft             ledger.Draft
-	signed            *msg.Signed
+	signed, larger    *msg.Signed
 }
 
 // survey stands for the heartbeats, and returns the stations that are silent.
@@ -88,9 +88,15 @@ func (n *nation) supply() {
 				if kept.signed = n.sign(kept.draft); kept.signed == nil {
 					break
 				}
+				if !kept.draft.Whole {
+					if larger := l.Larger(satellite, c); larger.Segment != nil {
+						kept.larger = n.sign(larger)
+					}
+				}
 			}
 			booked[key] = revision
-			s, b := n.stations[c.Station], &wire.Booking{Satellite: int32(satellite), ContactStart: c.Start, Version: kept.version, Segment: kept.signed}
+			s := n.stations[c.Station]
+			b := &wire.Booking{Satellite: int32(satellite), ContactStart: c.Start, Version: kept.version, Segment: kept.signed, Larger: kept.larger}
 			n.sendTo(s, func() { s.book(n.index, b) })
 		}
 	}

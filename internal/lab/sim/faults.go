@@ -108,8 +108,9 @@ func (w *world) crashNation(length time.Duration) {
 	length = min(length, hour/3)
 	n.atNextWork = n.crash
 	w.after(length*2/3, n.alive(n.crash))
-	w.note("nations crashed", record.Fault{Do: record.Kill, Nations: []int{n.index}, Replicas: []int{0}}, length, func() {
-		if w.chance(0.3) {
+	f := record.Fault{Do: record.Kill, Nations: []int{n.index}, Replicas: []int{0}, MirrorLost: w.chance(0.3)}
+	w.note("nations crashed", f, length, func() {
+		if f.MirrorLost {
 			n.mirrorDisk = store.NewMemory()
 		}
 		n.compareWithTwin()

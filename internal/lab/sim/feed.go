@@ -36,7 +36,8 @@ func (n *nation) position(f feed) uint64 {
 }
 
 // follow has the nation sent what it lacks of a feed: by its owner, and also by
-// the others if the link to the owner is poor.
+// the others if the link to the owner is poor, or the last try brought nothing.
+// A real follower goes by silence alone.
 func (n *nation) follow(f feed) {
 	if n.down || f.Nation == n.index {
 		return
@@ -59,7 +60,7 @@ func (n *nation) follow(f feed) {
 	if !owner.down && n.links[owner.index][n.index].cut == 0 {
 		n.fetch(f, owner, chain.Log(f).Publish(owner.disk, n.charter, owner.key, have, 0))
 	}
-	if !owner.down && n.links[owner.index][n.index] == (link{}) {
+	if !owner.down && n.links[owner.index][n.index] == (link{}) && n.position(f) >= last.end {
 		return
 	}
 	for _, relay := range n.nations {

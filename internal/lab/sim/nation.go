@@ -45,7 +45,8 @@ type nation struct {
 	borrowing  borrowing
 	atNextWork func() // a crash that waits for a batch with more than a tick in it
 
-	rulingsSeen map[uint64]bool
+	rulingsSeen  map[uint64]bool
+	formerClaims [][]byte // its log of claims just before it was restored
 }
 
 type proposal struct {

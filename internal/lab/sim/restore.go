@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"bytes"
+	"errors"
 	"slices"
 	"time"
 
 	"accord.example/boreal/internal/chain"
+	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/lab/record"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
@@ -25,7 +28,7 @@ func (w *world) restoreNation(length time.Duration) {
 		}
 		n.crash()
 		n.compareWithTwin()
-		w.restored = n
+		w.restored, n.formerClaims = n, n.claims()
 		n.disk, n.twinDisk, n.mirrorDisk = backup, backup.Clone(), store.NewMemory()
 		n.twin = n.load(n.twinDisk)
 		w.note("nations restored from a backup", f, outage, n.start)
@@ -47,6 +50,44 @@ func (n *nation) showHeads() {
 			}
 		}), nil)
 	}
+}
+
+// hasGrounds reports whether an incident says that it may be a lender's fault, and
+// the two nations really do have different deeds of the restored one under a
+// number that it names.
+func (n *nation) hasGrounds(incident ledger.Incident) bool {
+	doubt, ok := errors.AsType[*ledger.Doubt](incident.Err)
+	return ok && slices.ContainsFunc(doubt.Credits, func(id escrow.DeedID) bool {
+		return !n.whole(id.Giver) && !bytes.Equal(n.deedBody(id), n.nations[incident.Nation].deedBody(id))
+	})
+}
+
+func (n *nation) deedBody(id escrow.DeedID) []byte {
+	for _, signed := range n.archive().Deeds(ledger.DeedPlace{}) {
+		if d, err := n.ledger.Book().Parse(signed); err == nil && d.ID == id {
+			return signed.Body
+		}
+	}
+	return nil
+}
+
+func (n *nation) claims() [][]byte {
+	return chain.Log{Nation: n.index, Kind: msg.Log_CLAIMS}.Publish(n.disk, n.charter, n.key, 0, 0).Entries
+}
+
+// retraced is how many entries a restored nation's claims have in common with
+// those that it had before. It may well expire the same orders in the same words.
+func (n *nation) retraced() (same uint64) {
+	if n.whole(n.index) {
+		return 0
+	}
+	for i, entry := range n.claims() {
+		if i == len(n.formerClaims) || !bytes.Equal(entry, n.formerClaims[i]) {
+			break
+		}
+		same++
+	}
+	return same
 }
 
 // whole reports whether none of some nations has been restored.

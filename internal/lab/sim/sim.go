@@ -92,14 +92,18 @@ type event struct {
 	do     func()
 }
 
-// Run plays one seed. If story is not nil, it is told each step.
-func Run(seed uint64, story io.Writer) (result *Result) {
-	result = &Result{Seed: seed, Tally: map[string]int{}}
-	w := &world{
-		Result: result, random: rand.New(rand.NewPCG(seed, 0)), story: story,
+func newWorld(seed uint64, story io.Writer) *world {
+	return &world{
+		Result: &Result{Seed: seed, Tally: map[string]int{}}, random: rand.New(rand.NewPCG(seed, 0)), story: story,
 		agenda: btree.NewBTreeGOptions(
 			func(a, b event) bool { return a.at < b.at || a.at == b.at && a.number < b.number }, btree.Options{NoLocks: true}),
 	}
+}
+
+// Run plays one seed. If story is not nil, it is told each step.
+func Run(seed uint64, story io.Writer) (result *Result) {
+	w := newWorld(seed, story)
+	result = w.Result
 	defer func() {
 		if problem := recover(); problem != nil {
 			w.fail("no_panic", "%v\n%s", problem, debug.Stack())

@@ -6,6 +6,10 @@ import (
 	"os"
 	"reflect"
 	"testing"
+	"time"
+
+	"accord.example/boreal/internal/chain"
+	"accord.example/boreal/internal/msg"
 )
 
 const newSeeds = 300
@@ -49,6 +53,31 @@ func TestASeedAlwaysGivesTheSameRun(t *testing.T) {
 		a, b := Run(seed, nil), Run(seed, nil)
 		if a.Digest != b.Digest || !maps.Equal(a.Tally, b.Tally) || !reflect.DeepEqual(a.Failures, b.Failures) {
 			t.Errorf("seed %d gave\n%v\nand then\n%v", seed, a, b)
+		}
+	}
+}
+
+// A link that flaps may be whole whenever it is tried, and still carry nothing.
+func TestNewsGoesRoundALinkThatOnlyLooksWhole(t *testing.T) {
+	for seed := range uint64(8) {
+		w := newWorld(seed, nil)
+		if w.found(); len(w.nations) < 3 {
+			continue
+		}
+		owner, observer, claims := w.nations[0], w.nations[1], feed{0, msg.Log_CLAIMS}
+		observer.down = true
+		chain.Log(claims).Append(owner.disk, msg.Encode(new(msg.Claims)))
+		w.runUntil(settling)
+		observer.down = false
+		for range 3 {
+			w.links[0][1].cut = 0
+			observer.follow(claims)
+			w.links[0][1].cut = 1
+			w.runUntil(w.now + claimsPause - time.Millisecond)
+			w.now += time.Millisecond
+		}
+		if observer.position(claims) != 1 {
+			t.Errorf("seed %d: after three tries the news has not come through a third nation", seed)
 		}
 	}
 }

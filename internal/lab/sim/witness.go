@@ -11,7 +11,7 @@ import (
 // witness looks at each batch as it is applied, which no drill can.
 func (n *nation) witness(outcome *ledger.Outcome) {
 	for _, incident := range outcome.Incidents {
-		if n.whole(n.index, incident.Nation) {
+		if n.whole(n.index, incident.Nation) && !n.hasGrounds(incident) {
 			n.fail("honest_is_believed", "nation %d blames nation %d: %v", n.index, incident.Nation, incident.Err)
 		}
 	}
@@ -93,6 +93,7 @@ func (w *world) checkConserved(slot escrow.Slot) {
 
 func (n *nation) pulse() {
 	p := record.Pulse{Nation: n.index, Sent: n.now, Answered: n.now, Ready: true, Leader: true, LastDeed: n.ledger.LastDeed(n.index)}
+	p.Retraced = n.retraced()
 	for owner := range n.nations {
 		p.Claims = append(p.Claims, n.position(feed{owner, msg.Log_CLAIMS}))
 	}
