@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,6 +16,9 @@ import (
 	"accord.example/boreal/internal/store"
 	"accord.example/boreal/internal/store/disk"
 )
+
+// retryDiskAfter holds Pebble back, which would try a failed flush again at once.
+const retryDiskAfter = 500 * time.Millisecond
 
 // lockMirror keeps a second process from taking a mirror in use for a damaged one.
 func lockMirror(dir string) (io.Closer, error) {
@@ -30,23 +34,29 @@ func lockMirror(dir string) (io.Closer, error) {
 
 // openMirror opens the mirror's database. All in it can be fetched again, so
 // one that is damaged, or of another layout or Accord, is replaced by an empty one.
-func openMirror(dir string, c *charter.Charter, log *slog.Logger) (*pebble.DB, error) {
+func openMirror(files vfs.FS, dir string, c *charter.Charter, log *slog.Logger) (*pebble.DB, error) {
 	// Damage that only a later read finds stops the process. Taking the label off
 	// first keeps it from stopping again after a restart.
 	labelPath, dbPath := filepath.Join(dir, "label"), filepath.Join(dir, "claims")
 	label := fmt.Sprintf("mirror layout %d of Accord %x\n", mirror.Layout, c.Fingerprint())
 	open := func() (*pebble.DB, error) {
 		return pebble.Open(dbPath, &pebble.Options{
-			FS:                    disk.Frugal(vfs.Default),
+			FS:                    disk.Frugal(files),
 			CacheSize:             16 << 20,
 			MemTableSize:          16 << 20,
 			L0StopWritesThreshold: 64,
 			FormatMajorVersion:    pebble.FormatNewest,
 			Logger:                pebbleLog{log},
-			EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
-				log.Error("the mirror is damaged, and will be fetched again after a restart",
-					"file", info.Path, "unlabelling", os.Remove(labelPath))
-			}},
+			EventListener: &pebble.EventListener{
+				DataCorruption: func(info pebble.DataCorruptionInfo) {
+					log.Error("the mirror is damaged, and will be fetched again after a restart",
+						"file", info.Path, "unlabelling", os.Remove(labelPath))
+				},
+				BackgroundError: func(err error) {
+					log.Error("the mirror waits for its disk", "error", err)
+					time.Sleep(retryDiskAfter)
+				},
+			},
 		})
 	}
 

@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
@@ -93,7 +94,7 @@ func Open(config Config) (*Feed, error) {
 	if err != nil {
 		return nil, err
 	}
-	db, err := openMirror(config.Dir, config.Charter, config.Log)
+	db, err := openMirror(vfs.Default, config.Dir, config.Charter, config.Log)
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
