@@ -50,7 +50,6 @@ var harmless = map[string][]string{
 	"encoding/binary": nil, "encoding/hex": nil, "encoding/json": nil, "errors": nil, "iter": nil, "maps": nil, "math": nil, "math/bits": nil,
 	"slices": nil, "sort": nil, "strconv": nil, "strings": nil, "unicode": nil, "unicode/utf8": nil,
 	"fmt":                      {"Errorf", "Sprint", "Sprintf"},
-	"math/rand/v2":             {"New", "NewPCG"}, // only from a seed
 	"sync":                     {"Mutex", "RWMutex"},
 	"time":                     {"Unix", "RFC3339"},
 	"github.com/tidwall/btree": nil,
@@ -148,7 +147,7 @@ func TestPurePackagesArePure(t *testing.T) {
 			if ours && !slices.Contains(pure, other) && !slices.Contains(facts, other) || !ours && !listed {
 				t.Errorf("%s imports %s, which may bring a clock, a socket, a disk or randomness", name, other)
 			}
-			if allowed[path.Base(strings.TrimSuffix(other, "/v2"))] = names; spec.Name != nil {
+			if allowed[path.Base(other)] = names; spec.Name != nil {
 				t.Errorf("%s renames %s, which hides it from this test", name, other)
 			}
 		}
