@@ -1,5 +1,5 @@
 // Package controls lets people break a running Accord and mend it: a small HTTP
-// API on loopback, which `boreal lab` and the console both use.
+// API on loopback, which `boreal lab` uses, and nodes on behalf of their consoles.
 //
 // Its URL holds a secret that is new for each run, and without which it does
 // nothing. Asking twice for a fault is the same as asking once.
@@ -100,13 +100,7 @@ func (p *Panel) guard(next http.Handler) http.Handler {
 			reply(w, http.StatusForbidden, Answer{Error: "this is not the lab's URL; it changes with each `boreal up`"})
 			return
 		}
-		// Consoles are served from the nodes' ports. The secret is the guard,
-		// so any origin that knows it may call.
-		w.Header().Set("Access-Control-Allow-Origin", "*")
-		w.Header().Set("Access-Control-Allow-Headers", "Content-Type")
-		if r.Method != http.MethodOptions {
-			next.ServeHTTP(w, r)
-		}
+		next.ServeHTTP(w, r)
 	})
 }
 

@@ -46,7 +46,7 @@ type Config struct {
 	Spread *Spread // nil runs the whole Accord here
 
 	ElectionTimeout time.Duration // by default it suits how crowded the machine is
-	LabURL          string        // where the nodes' consoles find the lab's controls
+	LabURL          string        // where the nodes find the lab's controls, for their consoles
 	// Pin, if set, gives one nation's replicas cores that nothing else in the Accord
 	// uses, nor the launcher from then on.
 	Pin *Pin
