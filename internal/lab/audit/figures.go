@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"iter"
 	"math"
 	"slices"
 	"time"
@@ -213,7 +214,7 @@ func (e *evidence) measure(fates []Fate) Figures {
 
 // Asks yields how many asks each pulse is the first to tell of, and when.
 // The pulses of one replica must be in the order in which they were taken.
-func Asks(pulses []record.Pulse) func(func(time.Duration, uint64) bool) {
+func Asks(pulses []record.Pulse) iter.Seq2[time.Duration, uint64] {
 	return func(yield func(time.Duration, uint64) bool) {
 		counted := map[[2]int]uint64{}
 		for _, p := range pulses {

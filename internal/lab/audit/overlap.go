@@ -2,6 +2,7 @@ package audit
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"time"
 
@@ -62,7 +63,7 @@ func exceeds(used, limit charter.Budget) bool {
 }
 
 // byHour splits one satellite's grants by the hour that they are charged to.
-func byHour(grants []*story) func(func(satelliteHour, []*story) bool) {
+func byHour(grants []*story) iter.Seq2[satelliteHour, []*story] {
 	return func(yield func(satelliteHour, []*story) bool) {
 		for len(grants) > 0 {
 			key, n := satelliteHour{grants[0].last.Satellite, grants[0].last.Start / 3600}, 1
@@ -88,7 +89,7 @@ func (e *evidence) byNation(grants []*story) [][]*story {
 
 // claiming yields grants as they became known, each with the least that it and
 // the others can have claimed together at that moment.
-func claiming(grants []*story) func(func(*story, charter.Budget) bool) {
+func claiming(grants []*story) iter.Seq2[*story, charter.Budget] {
 	type change struct {
 		at   time.Duration
 		sign int64

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 	"sort"
@@ -175,7 +176,7 @@ func (h *hour) apply(d *deed) bool {
 }
 
 // eachSecond yields mission times with their epochs.
-func eachSecond(runs []record.Seconds) func(func(int64, uint32) bool) {
+func eachSecond(runs []record.Seconds) iter.Seq2[int64, uint32] {
 	return func(yield func(int64, uint32) bool) {
 		for _, run := range runs {
 			for t := run.Start; t < run.Start+run.LengthS; t++ {
@@ -200,7 +201,7 @@ type second struct {
 	hour    *hour // nil if no deed is about it
 }
 
-func (e *evidence) seconds(g record.Grant) func(func(second) bool) {
+func (e *evidence) seconds(g record.Grant) iter.Seq[second] {
 	return func(yield func(second) bool) {
 		h := e.hours[satelliteHour{g.Satellite, g.Start / 3600}]
 		for block := range e.Charter.Deal(g.Satellite, g.Start, g.End()) {

@@ -5,9 +5,9 @@ import (
 	"accord.example/boreal/internal/onboard"
 )
 
-// revocationsHold wants a majority behind every change of mandate, and
-// no grant under a mandate whose nation has shown that it
-// is revoked, or has been in touch for 10 s with one that has.
+// revocationsHold wants a majority behind every change of mandate, and no grant
+// under a mandate whose nation has shown that it is revoked, or has been in touch
+// for 10 s with one that has.
 func revocationsHold(e *evidence, f *Finding) {
 	if !e.Run.Shared {
 		e.requireMajorities(f)

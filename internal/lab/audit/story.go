@@ -3,6 +3,7 @@ package audit
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"net/http"
 	"slices"
 	"strings"
@@ -39,7 +40,7 @@ type look struct {
 }
 
 // looks yields every word on an order, the final one last.
-func (e *evidence) looks(s *story) func(func(look) bool) {
+func (e *evidence) looks(s *story) iter.Seq[look] {
 	return func(yield func(look) bool) {
 		for _, x := range s.exchanges {
 			if x.Order != nil && !yield(look{x.Order, x.Sent, x.Answered}) {
