@@ -1,0 +1,44 @@
+# Flat out: one thread decides, and everything else is moved off it
+
+## The problem
+The aim is three times PostgreSQL and half of a bare echo. We began at 18,400 grants a second. A profile of the leader
+showed two things. HTTP took half of its time, about 70 µs an order, while its followers had three idle cores each.
+And the one thread that applies the log took 26 µs an order, nearly half of it in Pebble's `Get`.
+
+## What we did
+Three replicas of 4 cores on an idle 32-core machine. These are single runs of 10 s.
+
+| step | all to the leader | to all three |
+|---|---|---|
+| the baseline | 18,400 | |
+| a write buffer and one iterator for each batch | 24,400 | 40,200 |
+| `GOGC=400` | 27,700 | 44,900 |
+| four batches in flight, not two; 2,048 connections to the leader, not 1,024 | 34,300 | 45,900 |
+
+- **Any replica takes orders, so let them.** This was the largest step, and needed no change to the node. The client
+  stays with the leader, which saves a hop, until 64 of its requests are unanswered there.
+- **The buffer** keeps a key's last write, so a lane's state is saved once a batch. The ledger doesn't know of it.
+- **A ballast of 96 MiB** took the place of `GOGC=400`, which had grown a replica to 1,177 MiB in a burst.
+- **Reading ahead.** A batch's ids and receipts are looked up on several cores before it is applied. In alternating
+  runs of 20 s: 51,600, 57,900 and 52,300 without; 56,400, 61,300 and 60,200 with. A burst's p99 was 34 and 39 ms
+  without (and one collapse, below), and 50 to 91 ms with. So it may cost some latency.
+
+We thought of letting the proposer look up ids and put the answer in the log. That would save two thirds of the
+lookups, but a wrong answer would save an order twice. We didn't build it.
+
+Wrong guesses: that more than two batches in flight would only make them smaller, and that redrafting hot segments
+was a large cost (4% of the leader's time).
+
+## What is left
+The applying thread is still the limit. With every connection to the leader we got 38,300 before reading ahead, against
+15,000 for PostgreSQL and 92,500 for the echo, so that way misses both aims. The echo gave 56,600 on another occasion.
+
+## The burst
+`boreal drill burst --pin 4 --ends 1500`. Lending ahead first broke it: the forecast took ten minutes of plans for a
+rate, and borrowed 15,741 deeds for orders that all fitted the nation's share. The p99 was 12.6 s. Now a granted order
+that may run more than 12 hours ahead is not expected again, and the burst asks for nothing.
+
+Seven runs since had a p99 of 29 to 91 ms. Two had 1.5 s and 8.8 s, though every order was granted. Each of the two
+was the first run on a fresh machine, just after compiling, and the load generator fell behind in both. We suspect
+that the compiler's output was being flushed to the disk, but have not shown it. Whatever starts it, recovery is slow:
+with 4,096 requests in flight, a backlog of one second took six to clear.
