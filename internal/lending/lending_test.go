@@ -209,3 +209,17 @@ func TestAnOrderWaitsAfterAHeapOfOrdersButNotInAFlood(t *testing.T) {
 		t.Error("it would wait, with orders coming three times as fast as the satellite can run them")
 	}
 }
+
+func TestALoanGoesBackAtOnceWhenTheLaneHasPassedItsHour(t *testing.T) {
+	a := newAccord(t)
+	a.submit(0, a.request(5, 0))
+	a.deliver(0, a.asksFor(0, a.request(5, 100_000)))
+	later := a.request(5, 0)
+	later.NotBefore, later.NotAfter, later.Acknowledge = later.NotAfter, later.NotAfter+escrow.HourS, ledger.Request_NOW
+	if !a.submit(0, later) || a.freeJ(0) < 100_000 {
+		t.Fatalf("the nation should have borrowed and moved on; it has %d J", a.freeJ(0))
+	}
+	if a.give(0, a.nations[0].Returns(a.slot)); a.freeJ(0) != shareJ {
+		t.Errorf("it still has %d J that it can never use", a.freeJ(0)-shareJ)
+	}
+}
