@@ -18,6 +18,7 @@ import (
 	"net"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -33,8 +34,6 @@ import (
 )
 
 const (
-	// grace is how late the host may wake a satellite for a window.
-	grace = 2 * time.Second
 	// rebootAfter is how long a failed disk is left alone.
 	rebootAfter = time.Second
 	// envelopeBytes is room for what wraps a segment on the wire.
@@ -68,7 +67,8 @@ type Satellite struct {
 	endpoint *wire.Endpoint
 	clock    *clock.Steered
 	flight   *orbit.Propagator
-	wake     clock.Bell // the next window may have changed
+	wake     clock.Bell   // the next window may have changed
+	thawedAt atomic.Int64 // the mission time at which the last pause ended
 
 	mu       sync.Mutex
 	computer *onboard.Computer // nil while the disk has failed
@@ -104,6 +104,7 @@ func (s *Satellite) Run(ctx context.Context, listener net.Listener) error {
 		}
 		return nil
 	})
+	group.Go(func() error { s.watchThaws(ctx); return nil })
 	s.fly(ctx)
 	server.Stop()
 
@@ -185,7 +186,7 @@ func (s *Satellite) step(event func(*onboard.Computer, onboard.Moment) onboard.O
 	if s.computer == nil {
 		return nil, errDiskFailed
 	}
-	out := event(s.computer, onboard.Moment{Now: s.clock.Now(), GraceS: s.clock.Seconds(grace)})
+	out := event(s.computer, s.moment())
 	s.wake.Ring()
 	if err := s.commit(out); err != nil {
 		slog.Error("the satellite falls silent until its disk works", "satellite", s.config.Satellite, "error", err)

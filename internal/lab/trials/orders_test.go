@@ -90,6 +90,27 @@ func TestEveryOrderRunsOnceOrExpiresThroughKills(t *testing.T) {
 	}
 }
 
+func TestAPausedSatelliteRunsNothingLate(t *testing.T) {
+	tr := start(t, launch.Config{Speed: passSpeed, Size: charter.Size{Satellites: 3}})
+	missionTime := func() time.Time {
+		status, err := tr.desks[0].Status(tr.Context())
+		tr.must(err)
+		return status.MissionTime
+	}
+	start := tr.granted(0, during("slept-through", tr.hour(3), 1)).Window.Start
+	tr.awaitOrder(0, "slept-through", client.OnBoard, "")
+	resume := tr.pause(launch.Satellite(0))
+	if !missionTime().Before(start) {
+		t.Fatal("the satellite was not paused before the window")
+	}
+	// It wakes well within the lateness that a busy host is forgiven.
+	launchtest.Await(tr, passPatience, func(context.Context) error {
+		return unless(missionTime().After(start.Add(passSpeed*time.Second/5)), nil, "the window has not passed")
+	})
+	resume()
+	tr.awaitOrder(0, "slept-through", client.Expired, "missed")
+}
+
 func TestACutOffNationRunsItsOwnQuotaAndNoMore(t *testing.T) {
 	long(t)
 	tr := start(t, launch.Config{Speed: passSpeed})
