@@ -79,6 +79,23 @@ func (a accord) testTokens(t *testing.T) {
 		}
 	}
 
+	// Nor does a watch that is already open show what comes after.
+	for replica := range 3 {
+		name := fmt.Sprint("watcher-", replica)
+		watcher := a.only(t, 0, replica, must(admin.CreateToken(ctx, name, client.Read))(t).Secret)
+		must(admin.Submit(ctx, client.Request{ID: name, Satellite: new(0), DurationS: 1, NotBefore: a.at(41 * time.Hour)}))(t)
+		for order, err := range watcher.Watch(within(t, 10*time.Second), client.WatchFilter{ID: name}) {
+			if err != nil {
+				break
+			}
+			if order.State == client.Cancelled {
+				t.Fatal("a revoked token saw an order change")
+			}
+			must(admin.RevokeToken(ctx, name))(t)
+			must(admin.Cancel(ctx, name))(t)
+		}
+	}
+
 	// A token works at every replica once it is made, and at none once it is revoked.
 	for i := range 18 {
 		name := fmt.Sprint("brief-", i)

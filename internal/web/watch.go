@@ -92,6 +92,7 @@ func (s *server) watch(w http.ResponseWriter, r *http.Request) {
 		}
 		select {
 		case orders, open = <-changes:
+			open = open && s.stillLive(r.Context()) == nil
 		case <-beat.C:
 			// A replica that has lost touch would show a nation in which nothing happens.
 			orders, open = nil, s.stillLive(r.Context()) == nil && s.node.Replica().Status().Ready
