@@ -44,7 +44,7 @@ two lost reports, and a refusal that honest owners don't cause.
 A satellite forgave its host two wall seconds of lateness, because on a fast clock a window lasts a few hundredths of a
 second. A check written from the documents alone found what that also forgave: after a SIGSTOP, everything due in the last
 two seconds ran at once, up to 346 mission seconds late and in other nations' seconds. Our own auditor had missed it, since
-it compared windows and not the times in the log.
+it was told to allow the same lateness.
 
 We thought of a shorter grace, but any grace hides the end of a pause, and a short one loses orders on a busy machine. So the
 satellite now listens for SIGCONT, and misses every window that opened before it. At real speed it has no grace at all.

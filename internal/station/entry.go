@@ -22,7 +22,7 @@ type Entry struct {
 	At        int64 `json:"at"` // the station's mission time
 	WallMs    int64 `json:"wall_ms"`
 
-	Late    bool            `json:"late,omitempty"`     // sealed after the cutoff, following a restart
+	Late    bool            `json:"late,omitempty"`     // sealed after the cutoff, following a restart or a pause
 	Plan    []LoggedSegment `json:"plan,omitempty"`     // what goes up
 	LeftOut []LoggedSegment `json:"left_out,omitempty"` // booked in time, but there was no room
 

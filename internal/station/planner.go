@@ -196,7 +196,7 @@ func (p *Planner) Seal(now int64) (plans []*Plan) {
 		case s.unsealed && p.cutoff(key) <= now:
 			late := s.plan != nil || p.excused(key) && p.cutoff(key) < now
 			s.plan, s.unsealed = deal(p.charter, s.contact, s.bookings), false
-			s.plan.Late = late
+			s.plan.Late = late || now >= s.contact.Start
 			plans = append(plans, s.plan)
 		}
 	}
