@@ -73,11 +73,9 @@ func (e *evidence) withdrawn(s *story) bool {
 	return s.last.State == record.Cancelled || !s.last.State.Ended() && s.cancelSent != never || e.doomed(s)
 }
 
-// fell reports whether a grant ended for want of quota, in an hour with deeds
-// that a revocation may not have honoured.
+// fell reports whether a grant ended for want of quota that a revocation may have taken.
 func (e *evidence) fell(s *story) bool {
-	shaken, _ := e.ground(s.last.Grant)
-	return shaken && slices.Contains([]string{"quota_fell", "not_holder", "stale_epoch", "over_budget"}, s.last.Reason)
+	return e.exposed(s) && slices.Contains([]string{"quota_fell", "not_holder", "stale_epoch", "over_budget"}, s.last.Reason)
 }
 
 // deliverable reports whether a grant had an undisturbed contact, and a

@@ -40,8 +40,12 @@ func noOverlap(e *evidence, f *Finding) {
 }
 
 func (e *evidence) tainted(s *story) bool {
-	_, tainted := e.ground(s.last.Grant)
-	return tainted
+	for h := range e.hoursOf(s.last.Grant) {
+		if h.tainted {
+			return true
+		}
+	}
+	return false
 }
 
 // caughtOnBoard reports whether the satellite's own checks had to stop a grant.
@@ -51,8 +55,7 @@ func (e *evidence) caughtOnBoard(s *story) bool {
 	case ending == nil || e.tainted(s):
 		return false
 	case ending.Reason == "stale_epoch" || ending.Reason == "not_holder" || ending.Reason == "over_budget":
-		shaken, _ := e.ground(s.last.Grant)
-		return !shaken
+		return !e.exposed(s)
 	default:
 		return slices.Contains([]string{"overlap", "out_of_order", "battery_low", "recorder_full", "malformed"}, ending.Reason)
 	}

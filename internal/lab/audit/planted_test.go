@@ -17,6 +17,14 @@ func lostLedger(sc *scene) {
 	sc.fault(record.Fault{Do: record.Rollback, Nations: []int{0}, Replicas: []int{0, 1, 2}, DiskFrom: 5 * sec, From: 20 * sec, To: 22 * sec})
 }
 
+func bystanderFalls(sc *scene) {
+	sc.revoke(1, 10*sec)
+	for i := range int64(4) {
+		sc.lend(1, 2, sc.dealt(0, 1, 2000+200*i), 1, 0)
+		sc.own(2000+200*i, sec).logs(onboard.Refused, "not_holder", 20*sec).becomes(record.Expired, "not_holder")
+	}
+}
+
 func witnessesForget(sc *scene, at time.Duration) {
 	for _, nation := range []int{1, 2} {
 		sc.fault(record.Fault{Do: record.Kill, Nations: []int{nation}, Replicas: []int{0, 1, 2}, From: at, To: at + sec, MirrorLost: true})
@@ -254,6 +262,8 @@ var planted = []struct {
 			sc.own(9000, sec).fails(0).vanishes()
 		}
 	}},
+	{"enough_happened", "most grants fall, though only others borrowed of the revoked", "only 3 ran", bystanderFalls},
+	{"no_overlap", "a satellite stops a grant, though only others borrowed of the revoked", "not_holder", bystanderFalls},
 	{"enough_happened", "most grants expire", "only 3 ran", func(sc *scene) {
 		for i := range int64(4) {
 			sc.own(2000+100*i, sec).becomes(record.Expired, "missed")

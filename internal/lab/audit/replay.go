@@ -221,12 +221,25 @@ func (e *evidence) seconds(g record.Grant) iter.Seq[second] {
 	}
 }
 
-// ground reports whether any hour that a grant touches is shaken, or tainted.
-func (e *evidence) ground(g record.Grant) (shaken, tainted bool) {
-	for at := g.Start / 3600; at <= (g.End()-1)/3600; at++ {
-		if h := e.hours[satelliteHour{g.Satellite, at}]; h != nil {
-			shaken, tainted = shaken || h.shaken, tainted || h.tainted
+// hoursOf yields the hours that a grant touches, if they have deeds.
+func (e *evidence) hoursOf(g record.Grant) iter.Seq[*hour] {
+	return func(yield func(*hour) bool) {
+		for at := g.Start / 3600; at <= (g.End()-1)/3600; at++ {
+			if h := e.hours[satelliteHour{g.Satellite, at}]; h != nil && !yield(h) {
+				return
+			}
 		}
 	}
-	return shaken, tainted
+}
+
+// exposed reports whether a revocation may have taken quota from under a grant.
+// It can take none from a nation that was given nothing in that hour.
+func (e *evidence) exposed(s *story) bool {
+	received := func(d *deed) bool { return d.Receiver == s.nation }
+	for h := range e.hoursOf(s.last.Grant) {
+		if h.shaken && slices.ContainsFunc(slices.Concat(h.deeds, h.stuck), received) {
+			return true
+		}
+	}
+	return false
 }
