@@ -86,6 +86,10 @@ var bugs = []bug{{
 	old: "l.roomBytes(c), held)", new: "l.roomBytes(c), append(held, report.CertificatesHeld...))",
 	foundBy: []string{"safe_mode_restores_rulings"},
 }, {
+	name: "a partner's proof of a lost ledger is ignored", file: "ledger/halt.go",
+	old: ".Lost(l.store, l.charter, head)", new: ".Lost(l.store, l.charter, nil)",
+	foundBy: []string{"lost_ledger_halts"},
+}, {
 	name: "a restart forgets the lane's count", file: "ledger/ledger.go",
 	old: "l.touchAll()", new: "l.lanes[0].LastNumber = 0; l.touchAll()",
 	foundBy: []string{"replicas_agree"},
