@@ -57,10 +57,11 @@ func TestContactsAreSoundAndGapsAreShort(t *testing.T) {
 	for name, accord := range map[string]struct {
 		size               charter.Size
 		hours, longestGapS int64
+		longShare          float64 // of contacts, that last 8 minutes or more
 	}{
-		"reference": {charter.Size{}, 24, 2 * 3600},
-		"tiny":      {charter.Size{Nations: 3, Stations: 3, Satellites: 6}, 72, 4 * 3600},
-		"scarce":    {charter.Size{Nations: 1, Stations: 4, Satellites: 300, Antennas: 2}, 36, 9 * 3600},
+		"reference": {charter.Size{}, 24, 2 * 3600, 2.0 / 3},
+		"tiny":      {charter.Size{Nations: 3, Stations: 3, Satellites: 6}, 72, 4 * 3600, 2.0 / 3},
+		"scarce":    {charter.Size{Nations: 1, Stations: 4, Satellites: 300, Antennas: 2}, 36, 9 * 3600, 0.6},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := reference(t, accord.size)
@@ -80,8 +81,8 @@ func TestContactsAreSoundAndGapsAreShort(t *testing.T) {
 			if slices.Max(own) > accord.longestGapS {
 				t.Error("a nation goes too long without seeing a satellite")
 			}
-			if lengths[len(lengths)/2] < 8*60 {
-				t.Error("half of contacts are under 8 minutes")
+			if short, _ := slices.BinarySearch(lengths, 8*60); float64(len(lengths)-short) < accord.longShare*float64(len(lengths)) {
+				t.Errorf("%d of %d contacts are under 8 minutes", short, len(lengths))
 			}
 		})
 	}
