@@ -97,6 +97,26 @@ func TestAForkIsBlamedOnItsOwnerEvenThroughARelay(t *testing.T) {
 	r.sees(0, 2, 1)
 }
 
+// Here the relay hears of the first history before its owner tells it the other.
+func TestAForkIsBlamedOnItsOwnerAfterARelayBroughtTheFirstHistory(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, charter.Size{Nations: 3, Replicas: 1}, links.Conditions{})
+	r.announce(1, "one history")
+	heal := r.cut(1, 2, links.Reset)
+	r.startAll()
+	r.sees(2, 1, 1)
+	r.cut(0, 1, links.Reset)
+	r.hears(0, 1, "no more", notAtAll)
+	r.write(1, func(store.Store) { r.nations[1].state = store.NewMemory() })
+	r.announce(1, "another")
+	r.announce(1, "and more of it")
+	heal()
+	r.blames(2, 1, "forked")
+	if got := r.notices(2, 1); !slices.Equal(got, []string{"one history"}) {
+		t.Errorf("it took in %q", got)
+	}
+}
+
 func TestASignedEntryOfRubbishIsReportedAndSkipped(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, links.Conditions{}).startAll()
