@@ -76,13 +76,16 @@ func TestEveryOrderRunsOnceOrExpiresThroughKills(t *testing.T) {
 	restartStation()
 
 	// The satellite dies with outcomes to keep, and with a command that must be sent again.
-	tr.granted(0, during("reloaded", tr.hour(4), 1))
+	reloaded := tr.granted(0, during("reloaded", tr.hour(4), 1))
 	tr.awaitLogged(0, onboard.Executed, anyEntry)
 	tr.awaitOrder(0, "reloaded", client.OnBoard, "")
 	tr.kill(launch.Satellite(0))()
 	tr.awaitGrants(0, 30)
 	stop()
 	tr.awaitOrder(0, "reloaded", client.Executed, "")
+	tr.awaitLogged(0, onboard.Executed, func(e onboard.Entry) bool {
+		return e.Boot != onboard.Launch && e.Nation == 0 && e.Command.Order == reloaded.Serial
+	})
 
 	granted, ran := tr.judge()
 	if ran < granted/2 {
