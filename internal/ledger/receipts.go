@@ -32,6 +32,13 @@ func (l *Ledger) downlink(d *Downlink) (reply bool) {
 	if report.Boot != ln.Boot && report.Generation == ln.Generation {
 		l.restart(ln, report.Boot)
 	}
+	// A ledger that is an old copy can be behind its own earlier segments. It would
+	// never hear its echo, nor help to end safe mode, unless it went past them.
+	if report.Boot != ln.Boot && ln.Generation < report.Generation && report.Generation < math.MaxInt64 {
+		ln.Generation = report.Generation + 1
+		l.saveLane(ln)
+		l.touch(ln)
+	}
 	current := report.Boot == ln.Boot
 	for _, receipt := range report.Receipts {
 		if current || receipt.State == msg.State_EXECUTED {

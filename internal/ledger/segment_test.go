@@ -35,6 +35,24 @@ func TestAnAnswerToAnOldBootBringsTheNewOneItsRulings(t *testing.T) {
 	}
 }
 
+// A station still has a segment that the nation wrote after its backup was made.
+func TestARestoredNationIsHeardThoughItsGenerationIsBehind(t *testing.T) {
+	w := newWorld(t)
+	backup := w.nations[0].store.Clone()
+	w.reboot(w.disk)
+	w.pass(0)
+	kept := w.sign(0, w.nations[0].Draft(0, w.contact()))
+	w.restore(0, backup)
+	w.reboot(onboard.Disk{})
+	w.uplink(0, kept)
+
+	w.pass(0)
+	if report := w.uplink(0, kept); !report.Heard {
+		t.Errorf("after a whole contact the new boot has not heard the nation: %v", report)
+	}
+	w.compareTwins()
+}
+
 // heavyGift gives nation 0 some seconds whose proof is a chain of deeds.
 func (w *world) heavyGift(deeds int) escrow.Run {
 	hour := w.start/hourS + 1
