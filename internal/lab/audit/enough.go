@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"accord.example/boreal/internal/lab/record"
+	"accord.example/boreal/internal/onboard"
 )
 
 // enoughHappened fails a run that keeps its promises by doing next to nothing,
@@ -73,9 +74,14 @@ func (e *evidence) withdrawn(s *story) bool {
 	return s.last.State == record.Cancelled || !s.last.State.Ended() && s.cancelSent != never || e.doomed(s)
 }
 
-// fell reports whether a grant ended for want of quota that a revocation may have taken.
+// fell reports whether a grant ended for want of quota that a revocation may have
+// taken. Its owner may never learn why, if the satellite then loses its disk.
 func (e *evidence) fell(s *story) bool {
-	return e.exposed(s) && slices.Contains([]string{"quota_fell", "not_holder", "stale_epoch", "over_budget"}, s.last.Reason)
+	forQuota := func(reason string) bool {
+		return slices.Contains([]string{"quota_fell", "not_holder", "stale_epoch", "over_budget"}, reason)
+	}
+	logged := slices.ContainsFunc(s.onBoard, func(entry *onboard.Entry) bool { return forQuota(entry.Reason) })
+	return e.exposed(s) && (forQuota(s.last.Reason) || s.last.Reason == "no_record" && logged)
 }
 
 // deliverable reports whether a grant had an undisturbed contact, and a

@@ -61,6 +61,16 @@ var innocent = map[string]func(*scene){
 			sc.order(0, 0, start, sec).logs(onboard.Refused, "not_holder", 20*sec).becomes(record.Expired, "not_holder")
 		}
 	},
+	"most grants fall, and the satellite forgets why": func(sc *scene) {
+		sc.revoke(1, 10*sec)
+		for i := range int64(4) {
+			start := sc.dealt(0, 1, 2000+200*i)
+			sc.lend(1, 0, start, 1, 0)
+			sc.order(0, 0, start, sec).logs(onboard.Refused, "not_holder", 20*sec).
+				logs(onboard.Refused, "no_record", 70*sec).becomes(record.Expired, "no_record")
+		}
+		sc.fault(record.Fault{Do: record.Wipe, Satellites: []int{0}, From: 60 * sec, To: 61 * sec})
+	},
 	"a cut-off nation refuses what it has lent, or what is behind its lane": func(sc *scene) {
 		sc.cut(0, 5*sec, 60*sec)
 		sc.lend(0, 1, sc.dealt(0, 0, 20000), 1, 84_000)
