@@ -53,21 +53,50 @@ It also raised three false alarms in the auditor. Each was a check that was wron
 One false alarm was the simulator's own: its satellites woke only every 30 s, so a crash could lose a window that a
 real one would have run.
 
+## The rare failures
+CI draws 300 new seeds each time, so even one failure in a thousand is too many. Of 3,000 seeds on `65d3ff9` three
+failed, and of 32,000 on `627909a` five. They had six causes. Each has a test that fails without its fix.
+
+Two were in the system.
+
+4. **An honest nation was blamed** (seed 1002928). We feared a bug in escrow, but no quota was doubled. A restored nation
+   used a deed's number again, so two partners held different deeds under it. One passed its gift on to the other, who
+   found that deed unfunded and reported its giver. A deed names its credits only by number, so nobody can tell from it
+   who is at fault. The incident now says so, and names the credits. The simulator allows it only if the two nations
+   really differ on one of those. The deed is still left out. Naming credits by hash would settle the blame, but makes
+   every proof longer; we did not try it.
+5. **An order was granted that could not go up** (seed 1000754). Honest lending had put 43 deeds, 7 kB, behind it, and at
+   600 bit/s its owner's share of a contact was 5 kB at most. It expired with no fault in its way. The ledger now passes
+   over a window whose proof would not fit the last contact. The test for finding 3 had relied on such a grant, so it now
+   has a proof that fits the last contact but not an earlier one. It still fails without that fix.
+
+One was the simulator's (seeds 1000760 and 14067). Its nations turned to a relay only if a link was broken just as they
+looked. A flapping link can look whole five times running and carry nothing. A real follower goes by silence, and now
+these do too. They had also fallen behind the real courier, and booked no larger segments.
+
+Three were false alarms of `lost_ledger_halts` (seeds 6882, 19998, 28177 and 29274). No partner could have shown a loss.
+- The nation was down when its backup was made, so the auditor took its last entries for lost ones.
+- The only partner that had seen the lost entries had since lost its mirror.
+- The nation expired the same orders again, and so published the lost entry byte for byte.
+
+A fix changes what a seed draws, so a seed that passes afterwards proves nothing. We replayed all but 1000754 on their
+own commits, with the fix put in so that the run was the same up to the failure.
+
 ## Planted bugs
 `TestPlantedBugsAreFound` changes one file through the compiler's overlay, so the real code has no switches. Each bug
 must be found within 300 seeds, by a check that is named for it; a panic does not count. Seeds move when the rules do.
 
 | bug | first seed | found by |
 |---|---|---|
-| refund on timeout | 1 | `quota_is_conserved` |
+| refund on timeout | 5 | `quota_is_conserved` |
 | no epoch check | 1 | `stale_never_runs` |
-| answer before commit | 3 | `saved_orders_survive` |
-| expire a sealed order locally | 1 | `endings_are_true` |
+| answer before commit | 1 | `saved_orders_survive` |
+| expire a sealed order locally | 3 | `endings_are_true` |
 | credit twice | 1 | `quota_is_conserved` |
 | no safe mode | 2 | `endings_are_true` |
 | nothing is sent again after a boot | 13 | `grants_run` |
-| an old boot is believed | 3 | `on_board_is_true` |
-| an old boot's certificates are counted on (finding 2) | 42 | `safe_mode_restores_rulings` |
+| an old boot is believed | 8 | `on_board_is_true` |
+| an old boot's certificates are counted on (finding 2) | 202 | `safe_mode_restores_rulings` |
 | a restart forgets the lane's count | 1 | `replicas_agree` |
 
 Two were not found at first.
@@ -85,7 +114,7 @@ passed. On two cores the plain tests take 6 s; 300 seeds take about 45 s on six.
 - Anything that takes days: retention, trimmed logs, outcomes that a satellite has forgotten.
 - Batches large enough to meet the ledger's limits on work.
 - Two wrong clocks at once. Nor is a satellite's clock ever more than 30 s ahead. One that runs an order early, loses
-  its disk and is then set right would run it again; its process must keep its clock from leaping.
+  its disk and is then set right runs it again. We saw that with the real rules, and it is in `docs/guarantees.md`.
 - `grants_run` is off in runs with a vote or a slow uplink, and the sum of holdings is not watched once a nation has been
   restored.
 - A restored nation that lost only refusals does not halt, since no partner ever saw those.
