@@ -53,7 +53,7 @@ func openMirror(files vfs.FS, dir string, c *charter.Charter, log *slog.Logger) 
 						"file", info.Path, "unlabelling", os.Remove(labelPath))
 				},
 				BackgroundError: func(err error) {
-					log.Error("the mirror waits for its disk", "error", err)
+					log.Error("the mirror waits for its disk", "error", err.Error()) // without Pebble's stack trace
 					time.Sleep(retryDiskAfter)
 				},
 			},
