@@ -3,6 +3,7 @@ package drill
 import (
 	"context"
 	"math/rand/v2"
+	"os"
 	"runtime"
 	"sync"
 	"testing"
@@ -17,6 +18,9 @@ import (
 func TestAnAccordSpreadOverMachinesIsCutOnScheduleAndAudited(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("it needs Linux's many loopback addresses, and its count of processor time")
+	}
+	if os.Getenv("BOREAL_LONG") == "" {
+		t.Skip("it is a second whole drill; set BOREAL_LONG=1")
 	}
 	w, err := workload.Scale{Nations: 3, Satellites: 20, Stations: 6, PerHour: 1500, Ends: 4000}.Generate(1)
 	if err != nil {

@@ -37,7 +37,13 @@ func schedule(t *testing.T, w *workload.Workload, mode Mode) *Plan {
 // eachSeed runs a check on a built-in workload: with one seed, or with ten in a long run.
 func eachSeed(t *testing.T, name string, check func(t *testing.T, w *workload.Workload, seed uint64)) {
 	for seed := uint64(1); seed == 1 || long && seed <= 10; seed++ {
-		t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) { check(t, generate(t, name, seed), seed) })
+		t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
+			if !long && name != "smoke" && name != "burst" {
+				t.Skip("scheduling hours of the whole fleet takes seconds; set BOREAL_LONG=1")
+			}
+			t.Parallel()
+			check(t, generate(t, name, seed), seed)
+		})
 	}
 }
 

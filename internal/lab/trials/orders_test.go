@@ -94,6 +94,7 @@ func TestEveryOrderRunsOnceOrExpiresThroughKills(t *testing.T) {
 }
 
 func TestAPausedSatelliteRunsNothingLate(t *testing.T) {
+	long(t)
 	tr := start(t, launch.Config{Speed: passSpeed, Size: charter.Size{Satellites: 3}})
 	missionTime := func() time.Time {
 		status, err := tr.desks[0].Status(tr.Context())

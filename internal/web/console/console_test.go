@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"sync"
 	"testing"
@@ -53,6 +54,9 @@ func check(t *testing.T, err error) {
 
 // TestShift is one operator's shift. Each step starts where the last one ended.
 func TestShift(t *testing.T) {
+	if os.Getenv("BOREAL_LONG") != "1" {
+		t.Skip("a browser beside an Accord fills two cores for most of a minute; set BOREAL_LONG=1")
+	}
 	b := openTab(t)
 	accord := up(t)
 	desk, origin := launchtest.Client(t, accord, 0), accord.APIs(0)[0]
