@@ -34,7 +34,20 @@ lower priority than the launcher, which carries every link, and elections wait 3
 | founding | 23 s | 39 s | 7 s, in a crisis | 3.7 GiB (an earlier run) |
 | resuming | 15 s | 40 s | 3 s | |
 
-**What is left.** Idle, it takes 1.0 to 1.75 of the two cores, spread thinly over heartbeats, handshakes and passes. The
+**Idle use grew, and we left it.** With lending ahead and more checks, idle use on two cores reached 1.8. We took that
+for a slack of 0.2, and tried partners' heartbeats every 600 ms instead of 200, with no spare connections. One run each,
+at a load of 27 to 78:
+
+| | idle, cores | ready after | the first order ran after | on **one** core: ready, first order |
+|---|---|---|---|---|
+| **as it was** | 1.8 | 18 s; 16 s resuming | 40 s; 42 s resuming | 47 s, 42 s |
+| fewer heartbeats | 1.6 to 1.7 | 18 s | 40 s | 36 s, 41 s |
+
+The guess was wrong: the processes use what they are given, and do more at each wakeup when they get less. On one core
+the order ran just as soon, though reads took 2 s or more and, as it was, some links fell back on relays. A tenth of the
+processor time was not worth a setting that all nations must agree on, and cuts that show a second later.
+
+**What is left.** Idle, it takes 1.0 to 1.8 of the two cores, spread thinly over heartbeats, handshakes and passes. The
 reference load at 60 times real speed doesn't fit in the rest: in the first half minute of a full crisis, with other work
 taking a third of the two cores, 15,702 orders went unanswered and 2,556 were answered. So `boreal lab crisis` sends 40
 orders a second for each core. At that rate all 2,232 were answered, 255 on borrowed quota.
