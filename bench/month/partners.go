@@ -11,6 +11,7 @@ import (
 	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/feed"
 	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/mirror"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/store"
 	"accord.example/boreal/internal/wire"
@@ -95,7 +96,9 @@ func (p *partners) echo(own store.Reader, now, retentionS int64) error {
 	if err := p.echoing.Wait(); err != nil {
 		return err
 	}
-	p.feed.Mirror().Retain(now, retentionS+p.charter.HorizonS)
+	if err := p.feed.WithMirror(func(m *mirror.Mirror) { m.Retain(now, retentionS+p.charter.HorizonS) }); err != nil {
+		return err
+	}
 	for nation := self + 1; nation < len(p.nations); nation++ {
 		p.echoing.Go(func() error { return p.publish(nation, entries, now) })
 	}
@@ -110,8 +113,10 @@ func (p *partners) publish(nation int, entries [][]byte, now int64) error {
 	}
 	for end, _ := log.End(kept); after < end; {
 		chunk := log.Publish(kept, p.charter, p.keys.Nations[nation], after, 0)
-		if _, refused, err := p.feed.Mirror().Accept(nation, chunk); refused != nil || err != nil {
-			return errors.Join(refused, err)
+		var refused, err error
+		damaged := p.feed.WithMirror(func(m *mirror.Mirror) { _, refused, err = m.Accept(nation, chunk) })
+		if err := errors.Join(damaged, refused, err); err != nil {
+			return err
 		}
 		after += uint64(len(chunk.Entries))
 	}
@@ -123,7 +128,7 @@ func (p *partners) publish(nation int, entries [][]byte, now int64) error {
 func (p *partners) claims() (total int64) {
 	_ = p.echoing.Wait() // close reports it
 	for nation := range p.nations {
-		total += p.feed.Mirror().Counts(nation).Total()
+		_ = p.feed.WithMirror(func(m *mirror.Mirror) { total += m.Counts(nation).Total() }) // damage is logged
 	}
 	return total
 }

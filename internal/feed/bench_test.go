@@ -150,7 +150,7 @@ func BenchmarkMonth(b *testing.B) {
 		})
 	}
 	check(b, filling.Wait())
-	b.ReportMetric(float64(f.db.Metrics().DiskSpaceUsage()>>20), "disk-MiB")
+	b.ReportMetric(float64(f.keeper.db.Metrics().DiskSpaceUsage()>>20), "disk-MiB")
 	check(b, f.Close())
 
 	timed := func(unit string, do func()) {

@@ -20,6 +20,9 @@ import (
 // retryDiskAfter holds Pebble back, which would try a failed flush again at once.
 const retryDiskAfter = 500 * time.Millisecond
 
+// labelFile says whose mirror a folder holds. Without it, the folder is emptied.
+const labelFile = "label"
+
 // lockMirror keeps a second process from taking a mirror in use for a damaged one.
 func lockMirror(dir string) (io.Closer, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
@@ -34,10 +37,9 @@ func lockMirror(dir string) (io.Closer, error) {
 
 // openMirror opens the mirror's database. All in it can be fetched again, so
 // one that is damaged, or of another layout or Accord, is replaced by an empty one.
-func openMirror(files vfs.FS, dir string, c *charter.Charter, log *slog.Logger) (*pebble.DB, error) {
-	// Damage that only a later read finds stops the process. Taking the label off
-	// first keeps it from stopping again after a restart.
-	labelPath, dbPath := filepath.Join(dir, "label"), filepath.Join(dir, "claims")
+// Damage that shows later is told to damaged, perhaps many times.
+func openMirror(files vfs.FS, dir string, c *charter.Charter, log *slog.Logger, damaged func(error)) (*pebble.DB, error) {
+	labelPath, dbPath := filepath.Join(dir, labelFile), filepath.Join(dir, "claims")
 	label := fmt.Sprintf("mirror layout %d of Accord %x\n", mirror.Layout, c.Fingerprint())
 	open := func() (*pebble.DB, error) {
 		return pebble.Open(dbPath, &pebble.Options{
@@ -48,12 +50,13 @@ func openMirror(files vfs.FS, dir string, c *charter.Charter, log *slog.Logger) 
 			FormatMajorVersion:    pebble.FormatNewest,
 			Logger:                pebbleLog{log},
 			EventListener: &pebble.EventListener{
-				DataCorruption: func(info pebble.DataCorruptionInfo) {
-					log.Error("the mirror is damaged, and will be fetched again after a restart",
-						"file", info.Path, "unlabelling", os.Remove(labelPath))
-				},
+				DataCorruption: func(info pebble.DataCorruptionInfo) { damaged(info.Details) },
 				BackgroundError: func(err error) {
-					log.Error("the mirror waits for its disk", "error", err.Error()) // without Pebble's stack trace
+					if pebble.IsCorruptionError(err) {
+						damaged(err)
+					} else {
+						log.Error("the mirror waits for its disk", "error", err.Error()) // without Pebble's stack trace
+					}
 					time.Sleep(retryDiskAfter)
 				},
 			},

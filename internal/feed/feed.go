@@ -7,7 +7,8 @@
 //
 // It promises that nothing is taken in unless its owner signed it, in its
 // order; that a view counts as fresh only on its owner's signed word; and that
-// whatever a partner sends is at worst refused and reported.
+// whatever a partner sends is at worst refused and reported. A mirror that
+// proves damaged is thrown away and fetched again, while the replica carries on.
 package feed
 
 import (
@@ -23,13 +24,13 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
 	"accord.example/boreal/internal/chain"
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/mirror"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/store"
@@ -69,8 +70,7 @@ type Feed struct {
 	config Config
 	self   wire.Identity
 	lock   io.Closer
-	db     *pebble.DB
-	mirror *mirror.Mirror
+	keeper *keeper
 	// unweighedBytes is what each partner has sent since its room was last checked.
 	unweighedBytes []int
 	paces          []*rate.Limiter // by nation, for its authority log
@@ -94,14 +94,13 @@ func Open(config Config) (*Feed, error) {
 	if err != nil {
 		return nil, err
 	}
-	db, err := openMirror(vfs.Default, config.Dir, config.Charter, config.Log)
-	if err != nil {
+	keeper := &keeper{dir: config.Dir, charter: config.Charter, log: config.Log, alarm: clock.NewBell()}
+	if err := keeper.open(); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
 	nations := config.Charter.Nations
 	f := &Feed{
-		config: config, self: config.Endpoint.Self(), lock: lock, db: db,
-		mirror:  mirror.New(config.Charter, disk.Reader(db), saver(db)),
+		config: config, self: config.Endpoint.Self(), lock: lock, keeper: keeper,
 		tracks:  make([][2]track, len(nations)),
 		applied: clock.NewBell(),
 		// Catching up leaves half of the processors to live orders.
@@ -131,7 +130,7 @@ func Open(config Config) (*Feed, error) {
 // Close must come after Run, Lead and every Follow have returned.
 func (f *Feed) Close() error {
 	f.eachLine(func(line *grpc.ClientConn) { line.Close() })
-	return errors.Join(f.db.Close(), f.lock.Close())
+	return errors.Join(f.keeper.close(), f.lock.Close())
 }
 
 func (f *Feed) eachLine(do func(*grpc.ClientConn)) {
@@ -155,18 +154,38 @@ func (f *Feed) partners() (partners []int) {
 
 func (f *Feed) track(log chain.Log) *track { return &f.tracks[log.Nation][log.Kind] }
 
-// Mirror returns this replica's copy of the partners' claims.
-func (f *Feed) Mirror() *mirror.Mirror { return f.mirror }
+// WithMirror lends this replica's copy of the partners' claims. If it returns
+// ErrMirrorDamaged, use was not called or was cut short, and what it read is void.
+// Nothing but the mirror may be read in it, since a disk's failure is blamed on that.
+func (f *Feed) WithMirror(use func(*mirror.Mirror)) error {
+	return f.keeper.lend(func(_ *pebble.DB, m *mirror.Mirror) { use(m) })
+}
 
-// view lends the store that a log is in.
+// Used is the mirror's, for guessing who could lend. A damaged mirror knows of
+// no claims, and no partner is Abreast until it has been filled again.
+func (f *Feed) Used(nation, satellite int, hour int64) (used mirror.Use) {
+	_ = f.WithMirror(func(m *mirror.Mirror) { used = m.Used(nation, satellite, hour) })
+	return used
+}
+
+// Claimed is the mirror's, on the same terms as Used.
+func (f *Feed) Claimed(nation, satellite int, hour int64) (claimed escrow.Runs) {
+	_ = f.WithMirror(func(m *mirror.Mirror) { claimed = m.Claimed(nation, satellite, hour) })
+	return claimed
+}
+
+// view lends the store that a log is in. While that can't be read, read is not
+// called or is cut short.
 func (f *Feed) view(log chain.Log, read func(store.Reader)) {
 	if log.Kind == msg.Log_AUTHORITY || log.Nation == f.self.Nation {
 		f.config.View(read)
 		return
 	}
-	snapshot := f.db.NewSnapshot()
-	defer snapshot.Close()
-	read(disk.Reader(snapshot))
+	_ = f.keeper.lend(func(db *pebble.DB, _ *mirror.Mirror) {
+		snapshot := db.NewSnapshot()
+		defer snapshot.Close()
+		read(disk.Reader(snapshot))
+	})
 }
 
 func (f *Feed) end(log chain.Log) (position uint64) {
@@ -182,11 +201,9 @@ func (f *Feed) Notify() {
 // Run mirrors the partners' claims, and wakes the streams of our own logs, until
 // ctx ends. Every replica runs it.
 func (f *Feed) Run(ctx context.Context) {
-	var followers sync.WaitGroup
-	defer followers.Wait()
-	for _, nation := range f.partners() {
-		followers.Go(func() { f.follow(ctx, chain.Log{Nation: nation, Kind: msg.Log_CLAIMS}, f.takeClaims) })
-	}
+	var mirroring sync.WaitGroup
+	defer mirroring.Wait()
+	mirroring.Go(func() { f.mirrorClaims(ctx) })
 
 	var ends [2]uint64
 	look := func(kind msg.Log) {
@@ -212,6 +229,33 @@ func (f *Feed) Run(ctx context.Context) {
 	}
 }
 
+// mirrorClaims follows the partners' claims, from the start again whenever the
+// mirror proves damaged. No follower outlives its mirror, so nothing that was
+// heard about one can vouch for the next.
+func (f *Feed) mirrorClaims(ctx context.Context) {
+	renewals := rate.NewLimiter(rate.Every(renewEvery), renewalsAtOnce)
+	for {
+		following, stop := context.WithCancel(ctx)
+		var followers sync.WaitGroup
+		for _, nation := range f.partners() {
+			followers.Go(func() { f.follow(following, chain.Log{Nation: nation, Kind: msg.Log_CLAIMS}, f.takeClaims) })
+		}
+		select {
+		case <-f.keeper.alarm:
+		case <-ctx.Done():
+		}
+		stop()
+		followers.Wait()
+		if renewals.Wait(ctx) != nil {
+			return
+		}
+		for _, nation := range f.partners() {
+			f.tracks[nation][msg.Log_CLAIMS].forget()
+		}
+		f.keeper.renew()
+	}
+}
+
 func (f *Feed) takeClaims(ctx context.Context, log chain.Log, chunk *msg.Chunk) (*chain.Extension, error) {
 	if len(chunk.Entries) > 0 {
 		if err := f.checkRoom(ctx, log.Nation, chunk); err != nil {
@@ -224,7 +268,11 @@ func (f *Feed) takeClaims(ctx context.Context, log chain.Log, chunk *msg.Chunk) 
 			return nil, ctx.Err()
 		}
 	}
-	e, refused, err := f.mirror.Accept(log.Nation, chunk)
+	var e *chain.Extension
+	var refused, err error
+	if damaged := f.WithMirror(func(m *mirror.Mirror) { e, refused, err = m.Accept(log.Nation, chunk) }); damaged != nil {
+		return nil, damaged
+	}
 	if refused != nil {
 		f.report(log.Nation, refused, nil)
 	}

@@ -22,7 +22,7 @@ func TestAMirrorOnAFullDiskWaitsRatherThanSpins(t *testing.T) {
 		t.Fatal(err)
 	}
 	dir, quiet, key := t.TempDir(), slog.New(slog.DiscardHandler), []byte("claim")
-	db, err := openMirror(vfs.Default, dir, c, quiet)
+	db, err := openMirror(vfs.Default, dir, c, quiet, func(err error) { t.Error(err) })
 	if err != nil || db.Set(key, nil, pebble.Sync) != nil || db.Close() != nil {
 		t.Fatal("the mirror could not be filled:", err)
 	}
@@ -37,7 +37,7 @@ func TestAMirrorOnAFullDiskWaitsRatherThanSpins(t *testing.T) {
 		return nil
 	}))
 	began := time.Now()
-	if db, err = openMirror(full, dir, c, quiet); err != nil {
+	if db, err = openMirror(full, dir, c, quiet, func(err error) { t.Error(err) }); err != nil {
 		t.Fatal(err)
 	}
 	defer db.Close()

@@ -15,6 +15,7 @@ import (
 	"accord.example/boreal/internal/chain"
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/links"
+	"accord.example/boreal/internal/mirror"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/store"
 	"accord.example/boreal/internal/wire"
@@ -207,6 +208,9 @@ func (r *rig) announce(n int, notice string) {
 	})
 }
 
+// Mirror is for tests in which the mirror is never replaced.
+func (f *Feed) Mirror() *mirror.Mirror { return f.keeper.mirror }
+
 func (r *rig) leader(n int) *replica { return r.nations[n].replicas[len(r.nations[n].replicas)-1] }
 
 func (r *rig) notices(n, from int) []string {
@@ -221,7 +225,7 @@ func (r *rig) sees(n, from, count int) time.Duration {
 	r.t.Helper()
 	return r.until("the announcements arrive", func() bool {
 		for _, rep := range r.nations[n].replicas {
-			if rep.Mirror().Used(from, 0, 0).Seconds != int64(count) {
+			if rep.Used(from, 0, 0).Seconds != int64(count) {
 				return false
 			}
 		}

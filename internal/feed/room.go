@@ -8,7 +8,6 @@ import (
 
 	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/msg"
-	"accord.example/boreal/internal/store"
 )
 
 const (
@@ -47,13 +46,9 @@ func (f *Feed) checkRoom(ctx context.Context, nation int, chunk *msg.Chunk) erro
 	if f.unweighedBytes[nation] += chunk.SizeVT(); f.unweighedBytes[nation] < weighEveryBytes {
 		return nil
 	}
-	var takenBytes uint64
-	for _, prefix := range f.mirror.Prefixes(nation) {
-		bytes, err := f.db.EstimateDiskUsage(prefix, store.PrefixEnd(prefix))
-		if err != nil {
-			return fmt.Errorf("weighing the mirror: %w", err)
-		}
-		takenBytes += bytes
+	takenBytes, err := f.keeper.weigh(nation)
+	if err != nil {
+		return fmt.Errorf("weighing the mirror: %w", err)
 	}
 	if takenBytes < f.config.RoomBytes {
 		f.unweighedBytes[nation] = 0

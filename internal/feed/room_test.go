@@ -32,7 +32,7 @@ func TestEndlessClaimsFillOnlyTheirNationsRoom(t *testing.T) {
 	}
 	flood()
 	r.until("the first flood is mirrored", func() bool { return victim.Mirror().Counts(1).Total() == signed })
-	check(t, victim.db.Flush()) // only tables are weighed
+	check(t, victim.keeper.db.Flush()) // only tables are weighed
 	flood()
 	r.blames(0, 1, "refused")
 	if kept := victim.Mirror().Counts(1).Total(); kept == signed {

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -135,16 +136,18 @@ func (f *Feed) relay(ctx context.Context, log chain.Log, out *outlet) error {
 		grown := track.next()
 		heartbeat, reachable := track.heartbeat(time.Now())
 		var chunk *msg.Chunk
-		var err error
+		err := errNoState
 		f.view(log, func(r store.Reader) { chunk, err = log.Relay(r, out.at) })
 		switch {
+		case errors.Is(err, errNoState):
+			return errNoSource
 		case err != nil:
 			return status.Error(codes.OutOfRange, err.Error())
 		case chunk != nil:
 			err = out.send(chunk)
 		case !reachable:
 			return errNoSource
-		case heartbeat != sent:
+		case heartbeat != nil && heartbeat != sent:
 			sent, err = heartbeat, out.send(heartbeat)
 		default:
 			err = await(ctx, grown, heartbeatEvery)

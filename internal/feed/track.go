@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/chain"
+	"accord.example/boreal/internal/mirror"
 	"accord.example/boreal/internal/msg"
 )
 
@@ -22,7 +23,10 @@ type Progress struct {
 
 // A Partner is what this replica hears of another nation. Only the leader hears
 // Authority; on other replicas just its Position moves.
-type Partner struct{ Authority, Claims Progress }
+type Partner struct {
+	Authority, Claims Progress
+	Orders            int64 // in the mirror
+}
 
 // Partner says how fresh our view of a nation is. For our own nation it gives
 // only the positions.
@@ -33,7 +37,13 @@ func (f *Feed) Partner(nation int) Partner {
 		p.Position = f.end(log)
 		return p
 	}
-	return Partner{progress(msg.Log_AUTHORITY), progress(msg.Log_CLAIMS)}
+	p := Partner{Authority: progress(msg.Log_AUTHORITY)}
+	if nation == f.self.Nation {
+		p.Claims = progress(msg.Log_CLAIMS)
+	} else if f.WithMirror(func(m *mirror.Mirror) { p.Claims, p.Orders = progress(msg.Log_CLAIMS), m.Counts(nation).Total() }) != nil {
+		return Partner{Authority: p.Authority}
+	}
+	return p
 }
 
 // Abreast reports whether a partner is heard directly and we have caught up with
@@ -41,7 +51,7 @@ func (f *Feed) Partner(nation int) Partner {
 // behind the backlog. It reads no store.
 func (f *Feed) Abreast(nation int) bool {
 	now, authority := time.Now(), &f.tracks[nation][msg.Log_AUTHORITY]
-	return f.tracks[nation][msg.Log_CLAIMS].abreast(now) && (authority.abreast(now) || !authority.direct(now))
+	return !f.keeper.damaged.Load() && f.tracks[nation][msg.Log_CLAIMS].abreast(now) && (authority.abreast(now) || !authority.direct(now))
 }
 
 // unreachableAfter leaves time to find a relay before anyone is told of a cut.
@@ -112,6 +122,14 @@ func (t *track) heard(now time.Time, e *chain.Extension, via int, direct bool) (
 	}
 	t.via = via
 	return lease
+}
+
+// forget takes back all that was heard, since our copy of the log is gone.
+func (t *track) forget() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.stamp, t.wallMs = nil, 0
+	t.directUntil, t.until, t.abreastUntil = time.Time{}, time.Time{}, time.Time{}
 }
 
 func (t *track) direct(now time.Time) bool { return t.progress(now).Direct }

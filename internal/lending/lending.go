@@ -19,11 +19,17 @@ import (
 	"accord.example/boreal/internal/mirror"
 )
 
+// A Mirror says what partners have claimed, as last heard.
+type Mirror interface {
+	Used(nation, satellite int, hour int64) mirror.Use
+	Claimed(nation, satellite int, hour int64) escrow.Runs
+}
+
 // A View is what one replica knows of the Accord. The ledger must not change
 // during a call.
 type View struct {
 	Ledger *ledger.Ledger
-	Mirror *mirror.Mirror
+	Mirror Mirror
 	Memory *Memory
 	// Reachable reports whether an ask would get to a partner.
 	Reachable func(nation int) bool

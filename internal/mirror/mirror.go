@@ -7,7 +7,7 @@
 // grow with history, and there is nothing to load at a start.
 //
 // The package has no clock, socket or goroutine. A Mirror is safe for
-// concurrent use.
+// concurrent use. If its store panics, it holds no lock, but must be thrown away.
 package mirror
 
 import (
@@ -197,11 +197,15 @@ func (m *Mirror) Counts(nation int) Counts {
 // mission hour, with a time that no single clock can have made up.
 func (m *Mirror) Retain(now, keepS int64) {
 	for _, sh := range m.shelves {
-		sh.writing.Lock()
-		m.forget(sh, (now-keepS)/hourS)
-		m.save(func(s store.Store) { sh.nation.log().Retain(readingFrom{m.saved, s}, now, relayKeepS) })
-		sh.writing.Unlock()
+		m.retain(sh, now, keepS)
 	}
+}
+
+func (m *Mirror) retain(sh *shelf, now, keepS int64) {
+	sh.writing.Lock()
+	defer sh.writing.Unlock()
+	m.forget(sh, (now-keepS)/hourS)
+	m.save(func(s store.Store) { sh.nation.log().Retain(readingFrom{m.saved, s}, now, relayKeepS) })
 }
 
 // forget works in bounded steps. The hours' records go last, so that work which

@@ -185,7 +185,7 @@ func (n *Node) sibling(ctx context.Context) (member int, err error) {
 
 // Lending returns what the lending rules need, for a ledger lent by Read or Peek.
 func (n *Node) Lending(l *ledger.Ledger) lending.View {
-	return lending.View{Ledger: l, Mirror: n.feed.Mirror(), Memory: n.borrower.memory, Reachable: n.feed.Abreast}
+	return lending.View{Ledger: l, Mirror: n.feed, Memory: n.borrower.memory, Reachable: n.feed.Abreast}
 }
 
 // Charter is the Accord's.

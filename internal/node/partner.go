@@ -11,6 +11,7 @@ import (
 	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/mirror"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/wire"
 )
@@ -54,8 +55,7 @@ func (n *Node) tidyMirror(ctx context.Context) {
 	clock.Every(ctx, 10*time.Second, func() {
 		var now, keepS int64
 		n.look(func(l *ledger.Ledger) { now, keepS = l.Now(), l.Policy().RetentionS+n.charter.HorizonS })
-		if now >= tidied+escrow.HourS {
-			n.feed.Mirror().Retain(now, keepS)
+		if now >= tidied+escrow.HourS && n.feed.WithMirror(func(m *mirror.Mirror) { m.Retain(now, keepS) }) == nil {
 			tidied = now
 		}
 	})

@@ -10,6 +10,7 @@ import (
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/mirror"
 	"accord.example/boreal/internal/msg"
 )
 
@@ -90,7 +91,9 @@ func (s *server) getQuota(ctx context.Context, q *quotaQuery) (client.Quota, err
 		for nation := range holdings {
 			h := &holdings[nation]
 			if nation != s.nation {
-				h.Claimed = client.Amounts(s.node.Feed().Mirror().Used(nation, q.Satellite, hour))
+				if err := s.readMirror(func(m *mirror.Mirror) { h.Claimed = client.Amounts(m.Used(nation, q.Satellite, hour)) }); err != nil {
+					return quota, err
+				}
 			}
 			h.Free = client.Amounts{
 				Seconds: max(h.Held.Seconds-h.Claimed.Seconds, 0), EnergyJ: max(h.Held.EnergyJ-h.Claimed.EnergyJ, 0),

@@ -9,6 +9,7 @@ import (
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/mirror"
+	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/replica"
 )
 
@@ -98,7 +99,7 @@ func (s *server) viewPartner(nation int) client.Partner {
 		Nation: nation, Name: s.charter.Nations[nation].Name, Link: "none", AgeMs: -1,
 		Feeds: client.Feeds{
 			Authority: heard.Authority.Position, Claims: heard.Claims.Position,
-			Orders: uint64(s.node.Feed().Mirror().Counts(nation).Total()),
+			Orders: uint64(heard.Orders),
 		},
 	}
 	if heard.Claims.Direct {
@@ -127,10 +128,15 @@ func (s *server) listClaims(_ context.Context, q *claimQuery) (page client.Page[
 		q.place(&nation, &serial)); wrong != nil {
 		return page, wrong
 	}
-	claims, next := s.node.Feed().Mirror().Page(mirror.Query{
+	query := mirror.Query{
 		Nation: q.Nation.pointer(), Satellite: q.Satellite.pointer(), States: q.states(), From: seconds(q.From), To: seconds(q.To),
 		Start: mirror.Place{Nation: int(nation), Serial: serial}, Limit: q.Limit,
-	})
+	}
+	var claims []mirror.Claim
+	var next *mirror.Place
+	if err := s.readMirror(func(m *mirror.Mirror) { claims, next = m.Page(query) }); err != nil {
+		return page, err
+	}
 	page.Items = make([]client.Claim, len(claims))
 	for i, claim := range claims {
 		page.Items[i] = viewClaim(claim)
@@ -145,11 +151,22 @@ func (s *server) getClaim(_ context.Context, in *struct {
 	Nation int    `path:"nation"`
 	Serial uint64 `path:"serial"`
 }) (client.Claim, error) {
-	claim, ok := s.node.Feed().Mirror().Claim(in.Nation, in.Serial)
+	var claim *msg.Claim
+	var ok bool
+	if err := s.readMirror(func(m *mirror.Mirror) { claim, ok = m.Claim(in.Nation, in.Serial) }); err != nil {
+		return client.Claim{}, err
+	}
 	if !ok {
 		return client.Claim{}, notFound.say("this replica has seen no order %d of a partner %d; only those that were granted are published", in.Serial, in.Nation)
 	}
 	return viewClaim(mirror.Claim{Nation: in.Nation, Claim: claim}), nil
+}
+
+func (s *server) readMirror(read func(*mirror.Mirror)) error {
+	if err := s.node.Feed().WithMirror(read); err != nil {
+		return unavailable.say("%v; try another replica", err)
+	}
+	return nil
 }
 
 func viewClaim(c mirror.Claim) client.Claim {

@@ -1,0 +1,122 @@
+package feed
+
+import (
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/mirror"
+	"accord.example/boreal/internal/store"
+	"accord.example/boreal/internal/store/disk"
+)
+
+// These keep a disk that spoils every mirror from flooding the log and the links.
+const (
+	renewEvery     = 30 * time.Second
+	renewalsAtOnce = 3
+)
+
+// ErrMirrorDamaged lasts from when damage is found until the mirror has been emptied.
+var ErrMirrorDamaged = errors.New("this replica's mirror is damaged, and is being replaced")
+
+// A keeper lends the mirror for as long as its disk is sound, and then replaces it.
+type keeper struct {
+	dir     string
+	charter *charter.Charter
+	log     *slog.Logger
+
+	damaged atomic.Bool
+	alarm   clock.Bell // rung once for each mirror that proves damaged
+
+	mu     sync.RWMutex // shared while the mirror is lent
+	db     *pebble.DB   // nil if a new one could not be made
+	mirror *mirror.Mirror
+}
+
+func (k *keeper) open() (err error) {
+	if k.db, err = openMirror(vfs.Default, k.dir, k.charter, k.log, k.condemn); err != nil {
+		return err
+	}
+	defer k.catch()
+	k.mirror = mirror.New(k.charter, disk.Reader(k.db), saver(k.db))
+	return nil
+}
+
+func (k *keeper) close() error {
+	if k.db == nil {
+		return nil
+	}
+	return k.db.Close()
+}
+
+// lend never waits for a renewal, since orders wait for it.
+func (k *keeper) lend(use func(*pebble.DB, *mirror.Mirror)) error {
+	if !k.mu.TryRLock() {
+		return ErrMirrorDamaged
+	}
+	defer k.mu.RUnlock()
+	if !k.damaged.Load() {
+		func() {
+			defer k.catch()
+			use(k.db, k.mirror)
+		}()
+	}
+	if k.damaged.Load() {
+		return ErrMirrorDamaged
+	}
+	return nil
+}
+
+// catch, when deferred, takes the disk's panic for damage. Any other is a bug, and goes on.
+func (k *keeper) catch() {
+	cause := recover()
+	if err, ok := cause.(error); ok && errors.Is(err, disk.ErrFailed) {
+		k.condemn(err)
+	} else if cause != nil {
+		panic(cause)
+	}
+}
+
+func (k *keeper) condemn(cause error) {
+	if !k.damaged.Swap(true) {
+		k.log.Error("the mirror is damaged, and will be fetched again", "error", cause.Error())
+		k.alarm.Ring()
+	}
+}
+
+// renew replaces a damaged mirror with an empty one. If it can't, the alarm rings again.
+func (k *keeper) renew() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	_ = k.close() // it may well complain, and nothing in it is kept
+	k.db = nil
+	k.damaged.Store(false)
+	err := os.Remove(filepath.Join(k.dir, labelFile))
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
+		err = k.open()
+	}
+	if err != nil {
+		k.condemn(err)
+	}
+}
+
+// weigh returns how much of the disk a nation's claims fill.
+func (k *keeper) weigh(nation int) (takenBytes uint64, err error) {
+	damaged := k.lend(func(db *pebble.DB, m *mirror.Mirror) {
+		for _, prefix := range m.Prefixes(nation) {
+			bytes, failed := db.EstimateDiskUsage(prefix, store.PrefixEnd(prefix))
+			takenBytes, err = takenBytes+bytes, errors.Join(err, failed)
+		}
+	})
+	return takenBytes, errors.Join(damaged, err)
+}
