@@ -101,6 +101,7 @@ func TestPlantedBugsAreFound(t *testing.T) {
 	}
 	for _, b := range bugs {
 		t.Run(b.name, func(t *testing.T) {
+			t.Parallel() // most of each is compiling, on one core
 			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", b.plant(t), "-vet=off", "-count=1",
 				"-run", "^TestHunt$", "-args", "-hunt", strings.Join(b.foundBy, ",")).CombinedOutput()
 			found := regexp.MustCompile(`found by seed \d+: \w+`).Find(output)
