@@ -1,0 +1,77 @@
+# On separate machines
+
+On one machine a killed process keeps its page cache, a cut is our own proxy's doing, and all clocks agree. So we ran an
+Accord on 15 virtual machines and broke those instead.
+
+## The setting
+
+Three nations had three machines each. Three more ran 20 stations each, two ran 120 satellites each, and one ran
+`boreal drill`. Every station and satellite was a process. A machine had 2 cores and 8 GiB; the drill's had 4 cores. A
+power cut dropped every unsynced write to the disk that held state and logs. There was no delay between nations, and an
+fsync took under a millisecond, so the waits are no measure of speed.
+
+The load was `crisis` without its faults, its seven nations folded into three: about 620 orders a wall second for four
+minutes, at 60 times real speed. In runs 1 to 3 the folding made some ids collide. Those orders were rightly rejected.
+
+The machines were installed by `docs/deploy.md`. They didn't boot with systemd. A script stood in for `systemctl`: it ran
+each unit's own command as its user, restarted it after a second, and added `--clock` for the drills. So the units'
+sandbox settings are untried. `systemd-analyze verify` (version 252) finds nothing in them.
+
+## The runs
+
+Each has its own seed, and the program as it then was. Faults were told to the auditor with the times at which they were
+injected and undone.
+
+| run | faults | orders | granted | ran | violations |
+|---|---|---|---|---|---|
+| 1 | power cuts: two leaders, a follower, each whole nation, all stations, each half of the fleet | 126,313 | 38,326 | 88.6% | 0 |
+| 2 | a nation cut off; a link cut one way; each replica isolated, one way or both; all three apart; a power cut inside a partition; stations cut from the fleet | 129,453 | 41,553 | 100% | 0 |
+| 3 | full disks, also a whole nation's; disks at 20 operations a second; wall clocks off by an hour on replicas, stations and satellites; a power cut on slow disks | 131,253 | 42,029 | 84.7% | 0 |
+| 4 | two rolling restarts; a replica's machine destroyed and replaced; 120 satellites and 20 stations wiped; a nation restored from a backup | 147,190 | 51,516 | 96.4% | 0 |
+| 5 | a nation cut off and revoked while it, and then the fleet, lose power; 1% packet loss; a power cut with one disk wiped and another replica isolated; power cuts on full disks and while starting | 147,696 | 55,778 | 93.9% | 0 |
+| 6 | power cuts on each whole nation, and then on all 14 machines; a nation cut off one way; a backup | 148,156 | 57,911 | 88.3% | 0 |
+
+Every valid order was answered, but for 32,433 sent to the restored nation in run 4, which had halted as it should.
+
+- After a power cut, a whole nation was ready 0.3 to 1.6 s after it was started.
+- In a rolling restart a replica was ready again within 0.4 s. The empty machine was ready 0.4 s after it started, from
+  a snapshot at entry 11,359.
+- A one-way cut inside a nation stopped its answers for at most 1.5 s.
+- A replica that restarted while a sibling was out of reach stopped its nation until that healed, 9 and 11 s. That is the
+  price named in [disks-that-forget.md](disks-that-forget.md).
+- Nearly all grants that didn't run ended as `no_record`. A restarted satellite runs nothing until its next contacts. In
+  run 3 another 702 were `missed`, nearly all while 120 satellites shared 100 disk operations a second.
+- Run 6's backup was taken under load, in 0.1 s, and restored after the run. It held all 4,488 orders that the nation had
+  answered by then, with their serials. In run 4 the 7,485 answers given between backup and loss were not in any backup.
+
+## What we found
+
+- **A power cut took a station's whole log.** Its lines came with no change of state, so nothing ever synced them. Run 1
+  lost 150 s of every station's log, which showed as 4 missed cutoffs. Now the next save syncs them. In run 5 the logs
+  reached the moment of the cut.
+- **The deal had no version.** We audited run 2 with an older program, and got 956 violations, all on relays. Their
+  blocks had been shortened in between, and the charter's fingerprint was the same. The record is clean under the program
+  that ran. But two nations on those two programs would have granted the same seconds. A test now ties the deal to the
+  charter's version.
+- **The wire had no version.** Each process now states one in its certificate. An old and a new program met by accident
+  before run 1, and the new one logged why it turned the other away.
+- **A replica that started on a full disk spun**, and logged 360 lines a second, while Pebble retried a flush of the
+  mirror. It now tries twice a second.
+- **The auditor could be told of faults only by editing the record**, in nanoseconds since the start, and had no word for
+  a slow disk or a cut inside a nation. `--faults` takes wall times, and refuses what it doesn't understand.
+- **The guide had gaps.** The restore step named a file that its user couldn't read, in a folder that a new machine
+  lacked. It didn't say how to install a station.
+
+One run, before run 2, was void by our own mistake. We founded the Accord again under the same charter, machine by
+machine, and the empty replicas copied the old ledger from siblings that were still up. It was played again with the same
+seed and faults. In it, two replicas also stayed apart for 80 s after a cut was healed. The machines' own network
+reported that link as silent, and it didn't recur.
+
+## What is weak
+
+- A restored nation halts for good, unless it was idle. It also answered 17 orders before a partner told it.
+- A disk that fills can stop a replica with a panic from the mirror rather than with an error. It restarts either way.
+- The auditor gives a nation no deadline while overlapping faults have struck two of its replicas, so the times above
+  were read from the record by hand. On an Accord that it didn't start, it doesn't check a revocation's majority.
+- It dates log lines by their machine's wall clock. For run 3 we took the hour's error out of them first.
+- Only a replica's machine was really replaced. Stations and satellites had their disks emptied, and kept their logs.
