@@ -79,6 +79,16 @@ Three were false alarms of `lost_ledger_halts` (seeds 6882, 19998, 28177 and 292
 - The only partner that had seen the lost entries had since lost its mirror.
 - The nation expired the same orders again, and so published the lost entry byte for byte.
 
+With those fixed, 40,000 seeds passed, and we might have stopped. Three of the next 60,000 failed, for two more causes.
+
+6. **Safe mode could last for ever** (seeds 46339 and 47452). A restored nation's generation was behind that of a segment
+   which it had written before, and which a station replayed. The satellite echoes the highest, so the ledger never heard
+   its own and never took up the new boot. With two nations, the other one lost the satellite too. A ledger now goes
+   past a generation that is above its own.
+
+The other was a false alarm of `enough_happened` (seed 30194). A grant fell with its revoked lender, and the satellite
+lost its disk before it could say so. The check now also reads the satellite's log.
+
 A fix changes what a seed draws, so a seed that passes afterwards proves nothing. We replayed all but 1000754 on their
 own commits, with the fix put in so that the run was the same up to the failure.
 
@@ -107,7 +117,13 @@ Two were not found at first.
 
 ## Runs
 With all three fixes in, seeds 1 to 4,200 passed. After later changes to lending and the deal, 300 new random seeds
-passed. On two cores the plain tests take 6 s; 300 seeds take about 45 s on six.
+passed.
+
+After the rare failures were fixed, seeds 1 to 60,000 passed on `a2be57f`. On `c5a63ef`, seeds 1 to 10,000 and 200,001 to
+230,000 passed; no fix had been made with those 30,000 in view. That doesn't show that no seed fails. It puts the rate
+below about one in 10,000, and the sweep before it had one in 20,000.
+
+On two cores the plain tests take 6 s; 300 seeds take about 45 s on six.
 
 ## What it does not reach
 - Nations that lie. The stories and fuzz tests of `ledger`, `escrow` and `onboard` have those.
