@@ -1,0 +1,54 @@
+# Tests that were replaced
+
+When a fault test fails, the system is to be fixed. If the test was wrong, its replacement must be as strict, and someone
+who didn't write it checks that. This is that check, up to `8c61c41`. We also read the history of the tests and of the
+auditor for changes that nobody had announced. We found no wrong answer hidden by a change. Five checks were too loose.
+
+## Tightened
+
+- **`enough_happened`** excused any nation's fallen grant in an hour with a revoked lender's deed, and `no_overlap` had
+  the same excuse. Four bystanders' grants, planted, passed both. Now the nation must have been given something in that
+  hour. Seeds 1 to 1,000 pass. The later excuse for `no_record` needs the satellite's log as well, and is sound.
+- **The antenna test** was eased from two thirds of contacts being long to a half. They are 74%, 82% and, with scarce
+  antennas, 63%. Two thirds is back for the first two. The third is held to 60%, so it is still easier than at first.
+- **`TestEveryOrderRunsOnceOrExpiresThroughKills`** became stricter by naming an order, but no longer showed that
+  anything ran after the restart. Now that order must run in the new boot. It had not failed before.
+- **`TestAForkIsBlamedOnItsOwnerEvenThroughARelay`** was at fault: it counted on one of two orders of events. But fixing
+  the order left the other untested. That now has its own test, and both passed 10 of 10.
+- **The black-box check of sealing** was taught to excuse a station that had just woken. Stations now mark every such
+  plan `late`, which the check skips, so it could no longer fail. It now wants that station to have started or woken
+  within 10 s, which holds for 565 late plans in three records. The auditor never trusted the mark.
+
+## Sound as they are
+
+- **`TestDamageFoundWhileRunningIsSetAsideAtTheNextStart`.** Without its wait it failed 4 times in 150, each time with the
+  right answer and the damage unnoticed. With it, 0 in 300. The assertions are the same.
+- **The replicas' test network** now hands over a backlog packet by packet, which allows more orders of events.
+- **`TestUpRunsAnOrderAndResumesHoweverItEnds`** forked from a thread that could end, and so killed its own child. The
+  launcher keeps its threads. No limit or assertion changed.
+- **`lost_ledger_halts`** gained four excuses. With a ledger planted to ignore its partners' proof, it fails 20 of 500
+  seeds, and 21 without the last three. In the odd one both witnesses had lost their mirrors. That bug is now kept planted.
+- **Deeds of a restored nation** are told apart by their hour. Every other nation's are checked as before.
+- **`honest_is_believed`** lets a doubt pass only if the two nations really hold different deeds. The honest giver's deed
+  is still left out. That is a limit of the system, and `docs/guarantees.md` says so.
+- **The simulator's follower** turns to relays sooner. That changes the model and not the system, so we flapped a link
+  under the real follower, in six ways for 25 s each. The slowest of 530 notices took 1.2 s, against the 10 s allowed.
+- **Seeds 1000754, 1000760 and 1002928** play other runs now, as a draw moved. We put the fixes on `65d3ff9` with the draws
+  in their old order. All three fail without them and pass with them.
+- **`TestAGiftWithAHugeProofDoesNotBlockTheLane`** has a smaller load, since the system now avoids the old case, which has
+  a test of its own. It still fails with its fix taken out.
+- **The stories in `eb7910e`** changed only in their times, as a relay's blocks were halved. No state or reason changed.
+- **The fault words `isolate` and `bad_disk`** excuse no wrong answer, and each has a planted violation. One run on
+  separate machines was void by its setup, and was played again with the same seed.
+- **The black-box check of claimed quota** allows an excess up to a revoked lender's fallen deeds. The five cases that we
+  read all came after a revocation, and the limit is now documented. Its other changes mended its own driver.
+- **Not announced:** `cut_off_keeps_granting` now counts from when an order was due, which is stricter. Hours with a deed
+  made during the final reading are excused, since their lists can't be whole. Some slow tests moved to CI's long run.
+
+## Weaker, and left so
+
+- `TestEndlessClaimsFillOnlyTheirNationsRoom` timed out under the race detector on a crowded machine, and CI now runs it
+  only without. The test is unchanged. One run under the detector passed, in 14 s, but CI won't see a new race there.
+- After a nation is restored, in at most a tenth of seeds, the simulator stops adding up quota at each instant. The
+  auditor still checks the hours that the nation's deeds don't touch.
+- All 11 planted bugs are found, but one only by seed 202 of 300. A change to the draws could lose it.
