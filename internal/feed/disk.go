@@ -48,6 +48,7 @@ func openMirror(files vfs.FS, dir string, c *charter.Charter, log *slog.Logger, 
 			MemTableSize:          16 << 20,
 			L0StopWritesThreshold: 64,
 			FormatMajorVersion:    pebble.FormatNewest,
+			Merger:                disk.Adder,
 			Logger:                pebbleLog{log},
 			EventListener: &pebble.EventListener{
 				DataCorruption: func(info pebble.DataCorruptionInfo) { damaged(info.Details) },
@@ -66,7 +67,10 @@ func openMirror(files vfs.FS, dir string, c *charter.Charter, log *slog.Logger, 
 	if found, _ := os.ReadFile(labelPath); string(found) == label {
 		db, err := open()
 		if err == nil {
-			return db, nil
+			if err = disk.CheckTallies(db); err == nil {
+				return db, nil
+			}
+			_ = db.Close() // nothing in it is kept
 		}
 		log.Warn("the mirror can't be opened, and will be fetched again", "error", err)
 	}
@@ -82,10 +86,19 @@ func openMirror(files vfs.FS, dir string, c *charter.Charter, log *slog.Logger, 
 // saver never waits for the disk. A power cut loses the newest chunks, each as
 // a whole, and they are fetched again.
 func saver(db *pebble.DB) func(func(store.Store)) {
+	tallies := make(chan int, disk.Tallies)
+	for tally := range disk.Tallies {
+		tallies <- tally
+	}
 	return func(write func(store.Store)) {
 		batch := db.NewBatch()
 		defer batch.Close()
 		write(disk.Batch(batch))
+		tally := <-tallies
+		defer func() { tallies <- tally }()
+		if err := disk.Tally(db, batch, tally); err != nil {
+			panic(fmt.Errorf("%w: %w", disk.ErrFailed, err))
+		}
 		if err := batch.Commit(pebble.NoSync); err != nil {
 			panic(fmt.Errorf("the mirror's disk failed: %w", err))
 		}

@@ -60,6 +60,20 @@ func TestDamagedDiskRejoins(t *testing.T) {
 	}
 }
 
+func TestAStateWithAHoleInItsPastIsSetAside(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		g.add(0, "orders", 5)
+		// The orders go, and their part of the tally, as if their table had been lost.
+		if err := g.at(0).disk.state.db.DeleteRange([]byte{0, 't', 0, 's'}, []byte{0xff}, nil); err != nil {
+			g.Fatal(err)
+		}
+		g.add(0, "later", 5)
+		g.stop(0)
+		g.start(0)
+		g.expect("orders", 5, 0, 1, 2)
+	})
+}
+
 func TestDamageFoundWhileRunningIsSetAsideAtTheNextStart(t *testing.T) {
 	withGroup(t, 3, func(g *group) {
 		g.add(0, "orders", 1)
@@ -149,10 +163,10 @@ func TestOpenRefusesWhatItCannotMend(t *testing.T) {
 		refused("group of 1 replicas, not 3", three)
 		g.damage(0, "MANIFEST")
 		refused(ErrCorrupt.Error(), found)
-		if err := writeFile(g.disks[0], "/data/raft/FORMAT", fmt.Sprintf(formatLine, 2)); err != nil {
+		if err := writeFile(g.disks[0], "/data/raft/FORMAT", fmt.Sprintf(formatLine, 99)); err != nil {
 			g.Fatal(err)
 		}
-		refused("the disk has format 2", three)
+		refused("the disk has format 99", three)
 		g.wipe(0)
 		refused(ErrNotFounded.Error())
 	})

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync/atomic"
@@ -62,6 +63,7 @@ func (s stores) stateOptions() *pebble.Options {
 	options := s.options()
 	options.MemTableSize = 16 << 20 // a restart replays up to four
 	options.CacheSize = 160 << 20
+	options.Merger = storedisk.Adder
 	options.WALBytesPerSync = 1 << 20 // or the log's next fsync may queue behind a whole memtable's worth
 	options.LBaseMaxBytes = 256 << 20
 	options.TargetFileSizes[0] = 8 << 20
@@ -152,7 +154,8 @@ func (s stores) openState(name string) (*state, error) {
 	}
 	opened := &state{stores: s, name: name, db: db}
 	opened.users.Store(1)
-	if opened.opened, err = readApplied(db); err != nil {
+	opened.opened, err = readApplied(db)
+	if err = errors.Join(err, storedisk.CheckTallies(db)); err != nil {
 		opened.release()
 		return nil, err
 	}

@@ -2,10 +2,13 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
+
+	storedisk "accord.example/boreal/internal/store/disk"
 )
 
 // An appendJob is something to save, and what may be said once it is saved.
@@ -120,7 +123,7 @@ func (l *loop) apply(jobs []applyJob) error {
 	}
 	batch := l.disk.state.db.NewIndexedBatch()
 	defer batch.Close()
-	err := batch.Set(appliedKey, last.encode(), nil)
+	err := errors.Join(batch.Set(appliedKey, last.encode(), nil), storedisk.Tally(l.disk.state.db, batch, 0))
 	if err != nil {
 		return err
 	}
