@@ -27,6 +27,11 @@ var innocent = map[string]func(*scene){
 		sc.own(8000, 5*sec)
 		sc.own(9000, 6*sec)
 	},
+	"a deed made during the final reading passes on a credit that the lists lack": func(sc *scene) {
+		sc.draft(0, 0, sc.dealt(0, 0, 9000)).with(energy(84_000)).submit(sec)
+		sc.lend(0, 1, sc.dealt(0, 0, 9500), 1, 85)
+		sc.Deeds[len(sc.Deeds)-2].Late = true
+	},
 	"a cancelled order's seconds are lent": func(sc *scene) { sc.lend(0, 1, sc.own(9000, sec).cancel(2*sec).Start, 1, 0) },
 	"a wiped satellite has no record of what ran": func(sc *scene) {
 		sc.own(2000, sec).run().logs(onboard.Expired, "no_record", 50*sec).becomes(record.Expired, "no_record")

@@ -62,7 +62,8 @@ func (e *evidence) withinBudget(key satelliteHour, nation int, grants []*story, 
 			if d.Receiver == nation && d.arrivedAfter <= at {
 				held.EnergyJ, held.StorageMB = held.EnergyJ+d.EnergyJ, held.StorageMB+d.StorageMB
 			}
-			if d.Giver == nation && d.madeBy <= at {
+			// A late deed may pass on a credit that came after its own giver's list was read.
+			if d.Giver == nation && d.madeBy <= at && !d.late {
 				held.EnergyJ, held.StorageMB = held.EnergyJ-d.EnergyJ, held.StorageMB-d.StorageMB
 			}
 		}
