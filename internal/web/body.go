@@ -33,7 +33,13 @@ var (
 	leniently = jsontext.AllowInvalidUTF8(true)
 
 	jsonFormat = huma.Format{
-		Marshal:   func(w io.Writer, value any) error { return json.MarshalWrite(w, value, leniently) },
+		Marshal: func(w io.Writer, value any) error {
+			body, err := json.Marshal(value, leniently)
+			if err == nil {
+				_, _ = w.Write(body) // huma would panic at a client that has hung up
+			}
+			return err
+		},
 		Unmarshal: func(body []byte, into any) error { return json.Unmarshal(body, into) },
 	}
 
