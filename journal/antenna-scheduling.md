@@ -38,3 +38,7 @@ with one antenna sometimes misses an orbit. The reference size stayed at 95.
 Seven nations together shorten the median gap only from 46 to 32 minutes. All the reference stations are near the poles,
 so contacts come in bunches, twice an orbit. In the large Accord a nation has 160 antennas for 5,000 satellites, and no
 schedule could do much better than five hours with contacts this long.
+
+We should have measured that "not measured". Every nation broke ties alike, so all 32 went round the fleet in step, and
+together saw it hardly more often than one. Ties are now drawn by nation: see [large-accord.md](large-accord.md). The
+figures above are from before that.

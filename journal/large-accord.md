@@ -1,0 +1,66 @@
+# The large Accord
+
+Nothing above the brief's size had been run. [docs/scale.md](../docs/scale.md) has the results and the machines. This is how we
+got there.
+
+## Spreading a drill over machines
+The large Accord needs about 90 cores, and the lab could only start processes on its own machine. We could have copied 5,600
+keys about and sent each machine its faults. Instead every machine derives the same charter from one secret, runs its part, and
+makes the workload's cuts by the clock. It takes no commands. The price is that only cuts and revocations can be played so.
+
+## Two short runs
+Each was `large` squeezed into 30 mission minutes, on 31 machines. That is nearly all onset, so fill is low in both.
+
+| | granted | refused `no_pass` | missed cutoffs | `own` p99 | fill | deeds |
+|---|---|---|---|---|---|---|
+| first | 191,887 | 167,485 | 68 | 159 ms | 87.9% | 127,999 |
+| second | 301,469 | 10,127 | 0 | 114 ms | 82.4% | 230,865 |
+
+We expected processors to be the trouble. They weren't: the busiest replica used 1.6 cores. Between the runs we changed three
+things, and took in other changes to lending and to where deeds are checked, so the runs don't separate their effects.
+
+**Every nation looked at the same satellites.** A quarter of routine orders found no pass. A nation can see a fifth of the fleet
+in an hour, and all 32 broke ties alike, so they went round it in step. Ties are now drawn by nation, and 2% of routine orders
+are refused. Fill had hidden this, since the reference has the same contacts. It even fell when we fixed it.
+
+**Deeds outgrew a share of the uplink.** Some segments filled their 32nd of a contact to the last byte, while nearly all others
+were almost empty. Stations would deal out leftovers, but no owner dared to exceed its share, since a segment goes up whole or
+not at all. An owner that is short of room now books a second, larger segment too, and the station sends that if it fits.
+
+**A leader looked at all 5,000 satellites ten times a second,** for 45 of its 272 processor seconds. It now looks at those
+with news, and at the rest twice a second. That took 12.
+
+After the second run we counted where the hot satellites' energy lay. A quarter of the first hour's was with a hungry nation
+whose lane had already passed it. Such a loan now goes back at once. We did not measure that change by itself.
+
+## A larger reserve did not help
+In a crisis about a tenth of the lenders' own orders wait a round trip. We guessed that this was only because 4% of a share,
+315 J, is less than an order, and that 20% would cure it. One hour, 32 nations, 1,000 satellites, on 7 or 8 busy machines:
+
+| reserve | `own` p99 | fill: overall, hot |
+|---|---|---|
+| 0% | 174 ms | 97.3, 98.2 |
+| 4% | 163 ms | 95.0, 94.1 |
+| 10% | 168 ms | 92.2, 89.8 |
+| 20% | 104 ms | 87.0, 81.9 |
+
+Even at 20% it is still a round trip, and eight points of fill are gone. We left the default alone, and the aim is missed. At
+this size a nation would do better with no reserve. What might meet the aim is larger shares of fewer satellites.
+
+## The full run
+It was played once. Four leaders changed by themselves, and no process crashed. The drill failed, with one violation: nation 5
+held 73,115 J of an hour in which its orders claimed 73,200.
+
+Its last deed there gave 85 J back to a lender, and was made during the final reading, which took a minute. Nation 5 had earlier
+lent exactly 85 J to each of three nations. Their status shows that they made 47 to 74 more deeds after their lists were read. So
+we believe that one of them gave its 85 J back and nation 5 passed it on, and that the record has only the second step. The
+machines were gone by then, so we could not ask. The check of transfers already allowed for late deeds, and the check of quota now
+does. That makes it blind to an overdraft by such a deed; 1,240 of the 886,654 were late. With that one change, the same record
+has no violation.
+
+One cutoff was missed, and that is the system's fault. A lender had borrowed seconds on a hot satellite, where quota had passed
+through many hands: a later segment with this order and two others was 52 kB. Its only contact lasted three minutes, in which
+a share is 22 kB, and other owners took 471 of the 540 kB that can be dealt. So its larger segment stayed on the ground. A grant
+that counts on a larger segment is a bet. The cure is to stop sending deeds that the satellite already has, which is not built.
+
+Clients that hung up on a long list made the API log a panic. That is fixed.
