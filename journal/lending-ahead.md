@@ -67,3 +67,9 @@ making the quiet case dearer. We would rather send few asks than have a good rat
 When every hot order needs 30 to 90 s in a row, a narrow one needs several lenders' seconds at a place that no forecast can
 know. A quarter to a third of the borrowed grants wait, the allowance runs out, and hot fill is about 90%. With no cap on
 asks it was 94%, and with no reserve as well, 98%: six reserves hold most of one such order.
+
+## A slow lender is not a no
+An order used to wait one second for a lender. On a starved machine a test's order was refused after about that long, though
+both lenders were up. A refusal is final, so the ask now goes on for up to three tries, each at the lender's next replica,
+and stops as soon as the lender's feed falls silent. We inferred that cause and did not see it. A link of 1.1 s shows the
+same refusal without the change, and a grant with it.

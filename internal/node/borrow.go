@@ -27,8 +27,9 @@ const (
 	roundOrders = 2048
 	// gatherFor lets orders that were sent together share a round.
 	gatherFor = time.Millisecond
-	// askTimeout is how long orders wait for a lender that has gone quiet.
+	// askTimeout is how long one of a lender's replicas is given, before the next.
 	askTimeout = time.Second
+	askTries   = 3
 	aheadEvery = 100 * time.Millisecond
 )
 
@@ -212,10 +213,6 @@ func (b *borrower) plan(waiters []*waiter) (asks map[int]*msg.Ask) {
 
 // askAll returns once all that the lenders gave is in our ledger.
 func (b *borrower) askAll(ctx context.Context, asks map[int]*msg.Ask) {
-	b.allowance.ReserveN(time.Now(), len(asks))
-	b.asksSent.Add(uint64(len(asks)))
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
 	var asking sync.WaitGroup
 	for lender, ask := range asks {
 		asking.Go(func() { b.ask(ctx, lender, ask) })
@@ -223,15 +220,37 @@ func (b *borrower) askAll(ctx context.Context, asks map[int]*msg.Ask) {
 	asking.Wait()
 }
 
+// ask goes on for as long as the lender is heard. A refusal is final, so it should
+// not come from one slow moment or one stalled replica.
 func (b *borrower) ask(ctx context.Context, lender int, ask *msg.Ask) {
-	p := b.partners[lender]
-	taken, err := wire.NewPartnerClient(p.pick()).Borrow(ctx, ask)
-	if err != nil {
-		p.next.Add(1)
-		return
+	n, p := b.node, b.partners[lender]
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	go clock.Every(ctx, askTimeout/10, func() {
+		if !n.feed.Abreast(lender) {
+			giveUp()
+		}
+	})
+	var taken *wire.Taken
+	for try := 0; try < askTries && ctx.Err() == nil; try++ {
+		ctx, cancel := context.WithTimeout(ctx, askTimeout)
+		var err error
+		if taken == nil {
+			b.allowance.ReserveN(time.Now(), 1)
+			b.asksSent.Add(1)
+			if taken, err = wire.NewPartnerClient(p.pick()).Borrow(ctx, ask); err != nil {
+				p.next.Add(1)
+			} else {
+				b.memory.NoteSpent(n.Now(), lender, ask, taken.Spent)
+			}
+		}
+		if err == nil {
+			err = n.machine.await(ctx, func(l *ledger.Ledger) bool { return l.LastDeed(lender) >= taken.LastDeed })
+		}
+		if cancel(); err == nil {
+			return
+		}
 	}
-	b.memory.NoteSpent(b.node.Now(), lender, ask, taken.Spent)
-	_ = b.node.machine.await(ctx, func(l *ledger.Ledger) bool { return l.LastDeed(lender) >= taken.LastDeed })
 }
 
 // pick returns a connection that is up, if there is one.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
+	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/links"
 )
@@ -88,4 +89,10 @@ func TestPartnersLendAndPassOnNews(t *testing.T) {
 		tr.awaitStatus(1, "the link as relayed", func(s client.Status) bool { return s.Partners[0].Link == "relayed" })
 	})
 	tr.checkSaved()
+}
+
+func TestAnOrderWaitsForALenderThatIsSlowButHeard(t *testing.T) {
+	tr := start(t, launch.Config{Size: charter.Size{Nations: 2, Replicas: 1}, Links: links.Conditions{RTT: 1100 * time.Millisecond}})
+	tr.awaitPartners()
+	tr.granted(0, during("patient", tr.hour(10), tr.shareJ()*3/2))
 }
