@@ -48,3 +48,6 @@ it was told to allow the same lateness.
 
 We thought of a shorter grace, but any grace hides the end of a pause, and a short one loses orders on a busy machine. So the
 satellite now listens for SIGCONT, and misses every window that opened before it. At real speed it has no grace at all.
+
+The signal and the timer race. We first gave the signal 20 ms, and on a crowded machine it lost once in 308 pauses. A late
+satellite now waits up to 400 ms for it. That is a margin, not a proof.
