@@ -20,3 +20,9 @@ We built the third (`internal/store/disk/tally.go`), for the ledger and the mirr
 with a hole is set aside like any corrupt disk, and a mirror is fetched again. Raft's log already checked its own indexes.
 
 The published speeds were measured just before this change. It adds one read and two writes to each batch of orders.
+
+## What the tally does not see
+The next check swept the manifest with cuts and flipped bits. Some left no write missing, yet made a later compaction
+panic ("invariant violation"), in a goroutine of Pebble's, at every start. A replica now keeps its last panic in a file, and
+drops its mirror if Pebble was the cause. That costs one crash. We can't tell from the panic which store it was, so the same
+damage in a ledger still needs an operator to empty the disk. We did not find out why Pebble accepts such a manifest.

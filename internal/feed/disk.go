@@ -1,11 +1,15 @@
 package feed
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -33,6 +37,27 @@ func lockMirror(dir string) (io.Closer, error) {
 		return nil, fmt.Errorf("the mirror in %s is in use: %w", dir, err)
 	}
 	return lock, nil
+}
+
+// crashFile gets the last words of a process that panics.
+const crashFile = "crash"
+
+// distrustAfterCrash condemns the mirror if Pebble brought the last process down.
+// Some damage shows only as a panic in Pebble's own goroutines, which nothing can
+// catch, and which would come again at every start.
+func distrustAfterCrash(dir string) error {
+	path := filepath.Join(dir, crashFile)
+	if words, _ := os.ReadFile(path); bytes.Contains(words, []byte("pebble: invariant violation")) {
+		if err := os.Remove(filepath.Join(dir, labelFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return debug.SetCrashOutput(file, debug.CrashOptions{})
 }
 
 // openMirror opens the mirror's database. All in it can be fetched again, so

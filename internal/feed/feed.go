@@ -94,6 +94,9 @@ func Open(config Config) (*Feed, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := distrustAfterCrash(config.Dir); err != nil {
+		config.Log.Warn("a crash that the mirror causes would not be noticed", "error", err)
+	}
 	keeper := &keeper{dir: config.Dir, charter: config.Charter, log: config.Log, alarm: clock.NewBell()}
 	if err := keeper.open(); err != nil {
 		return nil, errors.Join(err, lock.Close())

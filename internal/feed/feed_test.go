@@ -166,6 +166,14 @@ func TestTheMirrorOutlivesARestartAndADamagedOneStartsEmpty(t *testing.T) {
 	if got := reopened(); got != 1 {
 		t.Errorf("after a restart it has %d seconds", got)
 	}
+	before := filepath.Join(t.TempDir(), "mirror")
+	check(t, os.CopyFS(before, os.DirFS(r.leader(0).dir)))
+	check(t, os.WriteFile(filepath.Join(r.leader(0).dir, crashFile), []byte("panic: pebble: invariant violation: out of order"), 0o600))
+	if got := reopened(); got != 0 {
+		t.Errorf("after Pebble crashed it has %d seconds", got)
+	}
+	check(t, os.RemoveAll(r.leader(0).dir))
+	check(t, os.CopyFS(r.leader(0).dir, os.DirFS(before)))
 	manifests, _ := filepath.Glob(filepath.Join(r.leader(0).dir, "claims", "MANIFEST*"))
 	for _, path := range manifests {
 		check(t, os.WriteFile(path, []byte("rubbish"), 0o600))
