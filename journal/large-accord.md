@@ -56,7 +56,8 @@ lent exactly 85 J to each of three nations. Their status shows that they made 47
 we believe that one of them gave its 85 J back and nation 5 passed it on, and that the record has only the second step. The
 machines were gone by then, so we could not ask. The check of transfers already allowed for late deeds, and the check of quota now
 does. That makes it blind to an overdraft by such a deed; 1,240 of the 886,654 were late. With that one change, the same record
-has no violation.
+has no violation. That was too blunt: the record now keeps the credits that each deed names, and a late debit is passed over only if
+one of those is missing from it. The large run's record lacks them, so **its violation stands as unexplained**.
 
 One cutoff was missed, and that is the system's fault. A lender had borrowed seconds on a hot satellite, where quota had passed
 through many hands: a later segment with this order and two others was 52 kB. Its only contact lasted three minutes, in which

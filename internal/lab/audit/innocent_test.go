@@ -31,6 +31,7 @@ var innocent = map[string]func(*scene){
 		sc.draft(0, 0, sc.dealt(0, 0, 9000)).with(energy(84_000)).submit(sec)
 		sc.lend(0, 1, sc.dealt(0, 0, 9500), 1, 85)
 		sc.Deeds[len(sc.Deeds)-2].Late = true
+		sc.Deeds[len(sc.Deeds)-2].FundedBy = []record.DeedID{{Giver: 2, Mandate: 1, Number: 99}}
 	},
 	"a cancelled order's seconds are lent": func(sc *scene) { sc.lend(0, 1, sc.own(9000, sec).cancel(2*sec).Start, 1, 0) },
 	"a wiped satellite has no record of what ran": func(sc *scene) {

@@ -112,6 +112,11 @@ var planted = []struct {
 	{"within_quota", "more storage than the share", "held at most", func(sc *scene) {
 		sc.draft(0, 0, sc.dealt(0, 0, 9000)).with(func(a *actor) { a.StorageMB = 128_000/3 + 1 }).submit(sec)
 	}},
+	{"within_quota", "claimed energy is lent during the final reading", "after all deeds", func(sc *scene) {
+		sc.draft(0, 0, sc.dealt(0, 0, 9000)).with(energy(84_000)).submit(sec)
+		sc.lend(0, 1, sc.dealt(0, 0, 9500), 1, 85)
+		sc.Deeds[len(sc.Deeds)-2].Late = true
+	}},
 	{"within_quota", "claimed energy is lent", "after all deeds", func(sc *scene) {
 		sc.draft(0, 0, sc.dealt(0, 0, 9000)).with(energy(80_000)).submit(sec)
 		sc.lend(0, 1, sc.dealt(0, 0, 9500), 1, 5000)

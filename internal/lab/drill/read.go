@@ -78,8 +78,12 @@ func (d *drill) readQuota(ctx context.Context, up []*desk) {
 				filter = client.DeedFilter{Giver: &k.nation}
 			}
 			lists[k.nation], err = collect(k.client.AllDeeds(ctx, filter), func(deed client.Deed) record.Deed {
+				var fundedBy []record.DeedID
+				for _, id := range deed.FundedBy {
+					fundedBy = append(fundedBy, record.DeedID(id))
+				}
 				return record.Deed{
-					ListedBy: k.nation, Giver: deed.Giver, Mandate: deed.Mandate, Number: deed.Number, Receiver: deed.Receiver,
+					ListedBy: k.nation, FundedBy: fundedBy, Giver: deed.Giver, Mandate: deed.Mandate, Number: deed.Number, Receiver: deed.Receiver,
 					Satellite: deed.Satellite, Hour: deed.Hour.Unix() / 3600, Time: recordedSeconds(deed.Runs), EnergyJ: deed.EnergyJ, StorageMB: deed.StorageMB,
 				}
 			})

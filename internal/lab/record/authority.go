@@ -9,6 +9,8 @@ type Deed struct {
 	// Late means that it was made while the lists were being read, so it may
 	// rest on deeds that they lack.
 	Late bool `json:"late,omitempty"`
+	// FundedBy is the credits that it names.
+	FundedBy []DeedID `json:"funded_by,omitempty"`
 
 	Giver     int       `json:"giver"`
 	Mandate   uint32    `json:"mandate"`
@@ -63,4 +65,11 @@ type Certificate struct {
 	Seen      time.Duration `json:"seen_ns"`
 	Voters    []int         `json:"voters"`
 	HonoursTo uint64        `json:"honours_to"` // a revocation's last honoured deed
+}
+
+// A DeedID names a deed.
+type DeedID struct {
+	Giver   int    `json:"giver"`
+	Mandate uint32 `json:"mandate"`
+	Number  uint64 `json:"number"`
 }
