@@ -52,3 +52,16 @@ auditor for changes that nobody had announced. We found no wrong answer hidden b
 - After a nation is restored, in at most a tenth of seeds, the simulator stops adding up quota at each instant. The
   auditor still checks the hours that the nation's deeds don't touch.
 - All 11 planted bugs are found, but one only by seed 202 of 300. A change to the draws could lose it.
+
+## A second review, up to `b63e941`
+
+- **`within_quota`** was loosened in `4ece90d` after the `large` drill failed, and that was too loose. `b63e941` mends most of it.
+  The test was plausibly at fault, since the givers' last lists are not read at one instant. That is not proved, and the
+  violation rightly stands as unexplained.
+- **It is not yet as strict as it can be.** A late deed that gives more than its giver holds never enters the replay, so
+  `within_quota` doesn't see it, and `transfers_are_whole` excuses it for being late. We planted one of 200,000 J that named no
+  credit, and every check passed. This gap is older than both changes. The excuse there should need a missing credit too.
+- Any missing credit excuses the whole debit. Its number should at least have to be past its giver's last listed deed.
+- It can also blame the innocent, when the named credit is listed but itself rests on a missing one. A planted case did so.
+- **Of the five tightenings,** we read four in their commits, and each is stricter than what it replaced. We did not run them,
+  but for the auditor's own tests, which pass. We did not see the black-box check of sealing, so it is still unreviewed.
