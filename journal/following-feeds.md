@@ -38,3 +38,14 @@ a store in memory in place of Raft).
 - The fork test failed once. Its relay could learn the first history from the very nation that was meant to see the
   second, and forcing that order failed in the same way: the relay reported the fork instead. The test now fixes which
   history the relay gets. It also shows a limit: a fork is reported only by those who see both sides.
+
+## A convoy of small chunks
+In `crisis-10x`, 1,025 deeds had not arrived when the run ended, some after 27 s, and no link was cut. We suspected the
+giver's signing, and the allowance for its log. It was neither. A source sends a chunk for each of its commits, and the
+follower spent a commit of its own on each. gRPC's buffers took up the difference, so nothing ever made the chunks
+larger. A follower that committed more slowly than its partner fell behind without limit, and the old heartbeats in the
+queue told it that it was abreast.
+
+The follower now joins what arrives while it is busy, and checks only the last head, which vouches for all before it. An
+authority chunk may have 256 entries, not 64, since a swamped nation commits only about twice a second. With commits of
+200 ms and a notice every 5 ms, 300 notices had not arrived after 10 s before the change.

@@ -104,8 +104,8 @@ func TestBadChunksAreNamedAndChangeNothing(t *testing.T) {
 		return chunk
 	}
 	claims := chain.Log{Nation: 1, Kind: msg.Log_CLAIMS}
-	long := written(slices.Repeat([]string{"x"}, 100)...)
-	tooMany := publish(long, 64)
+	long := written(slices.Repeat([]string{"x"}, 257)...)
+	tooMany := publish(long, 256)
 	first := publish(long, 0)
 	tooMany.After, tooMany.Previous, tooMany.Entries = 0, first.Previous, append(first.Entries, tooMany.Entries...)
 

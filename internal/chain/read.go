@@ -15,9 +15,9 @@ var ErrTrimmed = errors.New("that part of the log is no longer kept here")
 
 const (
 	chunkBytes = 256 << 10
-	// An authority chunk is one Raft entry, and each deed in it costs a
-	// signature check while live orders wait.
-	authorityChunkEntries = 64
+	// An authority chunk is one command, which live orders wait behind. But a
+	// follower takes only one for each commit, and a swamped one commits twice a second.
+	authorityChunkEntries = 256
 	claimsChunkEntries    = 16384
 )
 
@@ -37,6 +37,22 @@ func size(entries [][]byte) (bytes int) {
 		bytes += len(entry)
 	}
 	return bytes
+}
+
+// Join adds to a chunk the one that was sent after it, if they make one chunk. The
+// later head vouches for both. Neither has been checked yet, and the result must be.
+func (l Log) Join(chunk, next *msg.Chunk) bool {
+	if next.After != chunk.After+uint64(len(chunk.Entries)) || checkpoint(chunk) ||
+		!l.fits(len(chunk.Entries)+len(next.Entries), size(chunk.Entries)+size(next.Entries)) {
+		return false
+	}
+	chunk.Entries, chunk.Head = append(chunk.Entries, next.Entries...), next.Head
+	return true
+}
+
+func checkpoint(chunk *msg.Chunk) bool {
+	head := new(msg.Head)
+	return len(chunk.Entries) == 0 && head.UnmarshalVT(chunk.Head.GetBody()) == nil && head.TrimmedAt != 0
 }
 
 // Publish signs the next chunk of our own log for a reader who has it up to

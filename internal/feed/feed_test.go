@@ -21,18 +21,31 @@ func TestABacklogComesInOrderAndHeartbeatsStayOutOfRaft(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, charter.Size{Nations: 2, Replicas: 3}, usual)
 	var want []string
-	for i := range 200 {
+	for i := range 800 {
 		want = append(want, fmt.Sprint(i))
 		r.announce(1, want[i])
 	}
-	r.startAll().sees(0, 1, 200)
+	r.startAll().sees(0, 1, 800)
 	since := time.Now()
-	r.hears(0, 1, "again", func(p Progress) bool { return p.AsOf.After(since) && p.Position == 200 })
+	r.hears(0, 1, "again", func(p Progress) bool { return p.AsOf.After(since) && p.Position == 800 })
 	r.write(0, func(store.Store) {
 		if got := r.nations[0]; !slices.Equal(got.notices[1], want) || got.commits != 4 {
 			t.Errorf("%d commits brought %q", got.commits, got.notices[1])
 		}
 	})
+}
+
+func TestANationThatCommitsSlowlyKeepsUpWithABusyPartner(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, usual)
+	r.commitTakes = 200 * time.Millisecond
+	r.startAll().hears(0, 1, "directly", directly)
+	const notices = 300 // a minute's commits, if each took its own
+	for i, pace := 0, time.Tick(5*time.Millisecond); i < notices; i++ {
+		r.announce(1, fmt.Sprint(i))
+		<-pace
+	}
+	t.Logf("the last took %v", r.sees(0, 1, notices))
 }
 
 func TestAnotherReplicaTakesOver(t *testing.T) {

@@ -133,9 +133,10 @@ func (fo *follower) stream(ctx context.Context, r *route) (*msg.Chunk, error) {
 	if header, _ := stream.Header(); header != nil {
 		r.answered(time.Since(began))
 	}
+	inbox := newInbox(call, fo.log, stream)
 	for deadline := time.Now().Add(backlogSilence); ; {
 		watchdog.Reset(time.Until(deadline))
-		chunk, err := stream.Recv()
+		chunk, err := inbox.next()
 		if err != nil {
 			return nil, explain(call, err)
 		}

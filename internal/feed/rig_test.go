@@ -14,6 +14,7 @@ import (
 
 	"accord.example/boreal/internal/chain"
 	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/lab/links"
 	"accord.example/boreal/internal/mirror"
 	"accord.example/boreal/internal/msg"
@@ -36,7 +37,8 @@ type rig struct {
 	network *links.Network
 	nations []*nation
 
-	roomBytes uint64
+	roomBytes   uint64
+	commitTakes time.Duration
 }
 
 type nation struct {
@@ -163,6 +165,7 @@ func (r *rig) start(n, i int) {
 	if i == len(nation.replicas)-1 {
 		running.Go(func() {
 			f.Lead(ctx, func(_ context.Context, from int, chunk *msg.Chunk) (err error) {
+				clock.Pause(ctx, r.commitTakes)
 				r.write(n, func(s store.Store) {
 					var fresh [][]byte
 					fresh, err = authority(from).Accept(s, r.charter, chunk)
