@@ -27,11 +27,21 @@ var innocent = map[string]func(*scene){
 		sc.own(8000, 5*sec)
 		sc.own(9000, 6*sec)
 	},
-	"a deed made during the final reading passes on a credit that the lists lack": func(sc *scene) {
+	"a credit is passed on during the final reading": func(sc *scene) {
 		sc.draft(0, 0, sc.dealt(0, 0, 9000)).with(energy(84_000)).submit(sec)
-		sc.lend(0, 1, sc.dealt(0, 0, 9500), 1, 85)
-		sc.Deeds[len(sc.Deeds)-2].Late = true
-		sc.Deeds[len(sc.Deeds)-2].FundedBy = []record.DeedID{{Giver: 2, Mandate: 1, Number: 99}}
+		sc.lendLate(1, 2, sc.dealt(0, 1, 9500), 1, 85)
+		sc.lendLate(2, 0, sc.dealt(0, 1, 9500), 2, 85, record.DeedID{Giver: 1, Number: 1})
+		sc.lendLate(0, 1, sc.dealt(0, 1, 9500), 3, 85, record.DeedID{Giver: 2, Number: 1})
+	},
+	"holdings are read before, amid and after a late deed": func(sc *scene) {
+		start := sc.dealt(0, 0, 9000)
+		before := []record.Holding{sc.holding(0, start), sc.holding(1, start)}
+		sc.lendLate(0, 1, start, 1, 100)
+		sc.Holdings = append(before, sc.holding(0, start), sc.holding(1, start))
+	},
+	"a late deed has had only 9 s to arrive": func(sc *scene) {
+		sc.lendLate(0, 1, sc.dealt(0, 0, 9000), 1, 100)
+		sc.Deeds, sc.Run.DeedsRead, sc.Run.CreditsRead = sc.Deeds[:1], 105*sec, 114*sec
 	},
 	"a cancelled order's seconds are lent": func(sc *scene) { sc.lend(0, 1, sc.own(9000, sec).cancel(2*sec).Start, 1, 0) },
 	"a wiped satellite has no record of what ran": func(sc *scene) {

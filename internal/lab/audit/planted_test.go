@@ -117,6 +117,10 @@ var planted = []struct {
 		sc.lend(0, 1, sc.dealt(0, 0, 9500), 1, 85)
 		sc.Deeds[len(sc.Deeds)-2].Late = true
 	}},
+	{"within_quota", "claimed energy is lent during the final reading, on a credit that nobody gave", "after all deeds", func(sc *scene) {
+		sc.draft(0, 0, sc.dealt(0, 0, 9000)).with(energy(84_000)).submit(sec)
+		sc.lendLate(0, 1, sc.dealt(0, 0, 9500), 1, 85, record.DeedID{Giver: 2, Number: 99})
+	}},
 	{"within_quota", "claimed energy is lent", "after all deeds", func(sc *scene) {
 		sc.draft(0, 0, sc.dealt(0, 0, 9000)).with(energy(80_000)).submit(sec)
 		sc.lend(0, 1, sc.dealt(0, 0, 9500), 1, 5000)
@@ -160,6 +164,39 @@ var planted = []struct {
 	{"transfers_are_whole", "a deed is credited twice", "84200 J", func(sc *scene) {
 		sc.lend(0, 1, sc.dealt(0, 0, 9000), 1, 100)
 		sc.Holdings = []record.Holding{{Nation: 1, Hour: sc.Deeds[0].Hour, EnergyJ: 84_200}}
+	}},
+	{"transfers_are_whole", "a late deed gives more than there is", "did not hold", func(sc *scene) { sc.lendLate(0, 1, sc.dealt(0, 0, 9000), 1, 200_000) }},
+	{"transfers_are_whole", "a late deed names a credit that nobody gave", "nobody lists", func(sc *scene) {
+		sc.lendLate(0, 1, sc.dealt(0, 0, 9000), 1, 100, record.DeedID{Giver: 2, Number: 99})
+	}},
+	{"transfers_are_whole", "a deed is funded by one that rests on it", "did not hold", func(sc *scene) {
+		sc.lendLate(0, 1, sc.dealt(0, 0, 9000), 1, 84_100)
+		sc.lendLate(1, 0, sc.dealt(0, 1, 9000), 1, 100, record.DeedID{Giver: 0, Number: 1})
+	}},
+	{"transfers_are_whole", "a late deed never arrives", "had not arrived", func(sc *scene) {
+		sc.lendLate(0, 1, sc.dealt(0, 0, 9000), 1, 100)
+		sc.Deeds, sc.Run.DeedsRead, sc.Run.CreditsRead = sc.Deeds[:1], 105*sec, 116*sec
+	}},
+	{"transfers_are_whole", "a late deed is credited twice", "84200 J", func(sc *scene) {
+		sc.lendLate(0, 1, sc.dealt(0, 0, 9000), 1, 100)
+		sc.Holdings = []record.Holding{sc.holding(1, sc.dealt(0, 0, 9000))}
+		sc.Holdings[0].EnergyJ += 100
+	}},
+	{"transfers_are_whole", "a credit is lost beside a late deed", "84000 J", func(sc *scene) {
+		sc.lend(0, 1, sc.dealt(0, 0, 9000), 1, 100)
+		sc.lendLate(0, 2, sc.dealt(0, 0, 9500), 1, 100)
+		sc.Holdings = []record.Holding{sc.holding(1, sc.dealt(0, 0, 9000))}
+		sc.Holdings[0].EnergyJ -= 100
+	}},
+	{"transfers_are_whole", "credited seconds are lost beside a late deed", "but not its second", func(sc *scene) {
+		sc.Holdings = []record.Holding{sc.holding(1, sc.dealt(0, 0, 9000))}
+		sc.lend(0, 1, sc.dealt(0, 0, 9000), 1, 0)
+		sc.lendLate(0, 2, sc.dealt(0, 0, 9500), 1, 0)
+	}},
+	{"transfers_are_whole", "lent seconds are kept beside a late deed", "which is nation 1's", func(sc *scene) {
+		sc.Holdings = []record.Holding{sc.holding(0, sc.dealt(0, 0, 9000))}
+		sc.lend(0, 1, sc.dealt(0, 0, 9000), 1, 0)
+		sc.lendLate(0, 2, sc.dealt(0, 0, 9500), 1, 0)
 	}},
 
 	{"stale_never_runs", "the former holder's command", "with epoch 0", func(sc *scene) { sc.lend(0, 1, sc.own(2000, sec).run().Start, 1, 0) }},

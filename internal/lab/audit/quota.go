@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/lab/record"
 )
 
 // withinQuota wants each grant's seconds, energy and storage to have been its
@@ -63,7 +62,7 @@ func (e *evidence) withinBudget(key satelliteHour, nation int, grants []*story, 
 			if d.Receiver == nation && d.arrivedAfter <= at {
 				held.EnergyJ, held.StorageMB = held.EnergyJ+d.EnergyJ, held.StorageMB+d.StorageMB
 			}
-			if d.Giver == nation && d.madeBy <= at && !e.passesOnUnlisted(d) {
+			if d.Giver == nation && d.madeBy <= at {
 				held.EnergyJ, held.StorageMB = held.EnergyJ-d.EnergyJ, held.StorageMB-d.StorageMB
 			}
 		}
@@ -91,12 +90,4 @@ func (e *evidence) withinBudget(key satelliteHour, nation int, grants []*story, 
 // its list may have ended, and its quota been lent, before the deeds were read.
 func (s *story) keepsQuota() bool {
 	return s.freedAfter == never && (s.last.State.Ended() || s.endingOnBoard() == nil)
-}
-
-// passesOnUnlisted reports whether a deed, made while the lists were being read,
-// names a credit that came too late for them. Only its debit is then on record.
-func (e *evidence) passesOnUnlisted(d *deed) bool {
-	return d.late && slices.ContainsFunc(d.FundedBy, func(id record.DeedID) bool {
-		return e.deeds[deedID{giver: id.Giver, mandate: id.Mandate, number: id.Number}] == nil
-	})
 }

@@ -23,7 +23,9 @@ type deedID struct {
 type deed struct {
 	*record.Deed
 	listedBy     []int
-	late         bool
+	late         bool // its giver may have made it after the holdings were read
+	creditedLate bool // its receiver may have got it after that
+	applied      bool
 	madeAfter    time.Duration
 	madeBy       time.Duration
 	arrivedAfter time.Duration // its receiver can't have had it any sooner
@@ -54,8 +56,10 @@ func (e *evidence) replayDeeds() {
 		if e.deeds[id] == nil {
 			e.deeds[id] = &deed{Deed: listed}
 		}
-		e.deeds[id].listedBy = append(e.deeds[id].listedBy, listed.ListedBy)
-		e.deeds[id].late = e.deeds[id].late || listed.Late
+		d := e.deeds[id]
+		d.listedBy = append(d.listedBy, listed.ListedBy)
+		d.late = d.late || listed.Late && listed.ListedBy == d.Giver
+		d.creditedLate = d.creditedLate || listed.Late
 	}
 	e.dateDeeds()
 	byHour := map[satelliteHour][]*deed{}
@@ -66,6 +70,10 @@ func (e *evidence) replayDeeds() {
 	for key, deeds := range byHour {
 		e.hours[key] = e.replay(key, deeds)
 	}
+}
+
+func (e *evidence) named(id record.DeedID) *deed {
+	return e.deeds[deedID{giver: id.Giver, mandate: id.Mandate, number: id.Number}]
 }
 
 func (e *evidence) sortedDeeds() []*deed {
@@ -109,6 +117,9 @@ func (e *evidence) dateDeeds() {
 		if i := sort.Search(len(own), func(i int) bool { return own[i].reached >= d.Number }); i < len(own) {
 			d.madeAfter, d.madeBy = own[i].after, own[i].by
 		}
+		if e.Run.DeedsRead > 0 {
+			d.madeBy = min(d.madeBy, e.Run.DeedsRead)
+		}
 		d.arrivedAfter = d.madeAfter
 		for _, f := range e.Faults {
 			// A cut is sure only well inside the times that the record gives for it.
@@ -122,17 +133,22 @@ func (e *evidence) dateDeeds() {
 
 // replay applies whichever giver's next deed it can, until it can apply none.
 // A deed never takes from anyone but its giver, so the choice doesn't matter.
+// It comes after the credits that it names, lest a circle of deeds fund itself.
 func (e *evidence) replay(key satelliteHour, waiting []*deed) *hour {
 	h := e.dealtHour(key)
 	for _, d := range waiting {
 		h.shaken = h.shaken || e.votedAgainst(d.Giver, d.Mandate)
 		h.tainted = h.tainted || e.lostLedger[d.Giver] || e.lostLedger[d.Receiver]
 	}
+	pending := func(id record.DeedID) bool {
+		credit := e.named(id)
+		return credit != nil && !credit.applied
+	}
 	for before := -1; before != len(waiting); {
 		before = len(waiting)
 		blocked := -1
 		waiting = slices.DeleteFunc(waiting, func(d *deed) bool {
-			if d.Giver == blocked || !h.apply(d) {
+			if d.Giver == blocked || slices.ContainsFunc(d.FundedBy, pending) || !h.apply(d) {
 				blocked = d.Giver
 				return false
 			}
@@ -171,7 +187,7 @@ func (h *hour) apply(d *deed) bool {
 	}
 	giver.EnergyJ, giver.StorageMB = giver.EnergyJ-d.EnergyJ, giver.StorageMB-d.StorageMB
 	receiver.EnergyJ, receiver.StorageMB = receiver.EnergyJ+d.EnergyJ, receiver.StorageMB+d.StorageMB
-	h.deeds = append(h.deeds, d)
+	h.deeds, d.applied = append(h.deeds, d), true
 	return true
 }
 

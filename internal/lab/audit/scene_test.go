@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"slices"
@@ -187,6 +188,27 @@ func (sc *scene) lend(giver, receiver int, start int64, epoch uint32, energyJ in
 			Time: []record.Seconds{{Start: start, LengthS: 4, Epoch: epoch}}, EnergyJ: energyJ,
 		})
 	}
+}
+
+// lendLate is lend during the final reading.
+func (sc *scene) lendLate(giver, receiver int, start int64, epoch uint32, energyJ int64, fundedBy ...record.DeedID) {
+	sc.lend(giver, receiver, start, epoch, energyJ)
+	for i := len(sc.Deeds) - 2; i < len(sc.Deeds); i++ {
+		sc.Deeds[i].Late, sc.Deeds[i].FundedBy = true, fundedBy
+	}
+}
+
+// holding is what a nation holds of satellite 0, after the deeds so far, in the hour of a time.
+func (sc *scene) holding(nation int, at int64) record.Holding {
+	e, key := gather(sc.Record), satelliteHour{0, at / 3600}
+	h := cmp.Or(e.hours[key], e.dealtHour(key))
+	held := record.Holding{Nation: nation, Hour: key.hour, EnergyJ: h.balance[nation].EnergyJ, StorageMB: h.balance[nation].StorageMB}
+	for t, holder := range h.holder {
+		if int(holder) == nation {
+			held.Time = append(held.Time, record.Seconds{Start: key.hour*3600 + int64(t), LengthS: 1})
+		}
+	}
+	return held
 }
 
 // borrow has nation 1 lend seconds to nation 0, which grants them.

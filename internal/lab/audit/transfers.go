@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/record"
 	"accord.example/boreal/internal/onboard"
 )
@@ -14,14 +15,20 @@ import (
 // makes any, so where it agrees, the sum was within capacity all along.
 func transfersAreWhole(e *evidence, f *Finding) {
 	f.Judged = len(e.deeds) + len(e.Holdings)
+	read := max(e.Run.Read, e.Run.CreditsRead)
 	for _, d := range e.sortedDeeds() {
 		switch {
 		case e.lostLedger[d.Giver] || e.lostLedger[d.Receiver]:
 		case !slices.Contains(d.listedBy, d.Giver) && !e.unread(d.Giver):
 			f.violate("%s was credited, but its giver lists no debit", e.deedName(d.Deed))
 		case !slices.Contains(d.listedBy, d.Receiver) && !e.unread(d.Receiver) && !e.hours[satelliteHour{d.Satellite, d.Hour}].shaken &&
-			e.apart[d.Giver][d.Receiver].deadline(d.madeBy, promised) < e.Run.Read:
-			f.violate("%s was debited by %s, but had not arrived at %s", e.deedName(d.Deed), moment(d.madeBy), moment(e.Run.Read))
+			e.apart[d.Giver][d.Receiver].deadline(d.madeBy, promised) < read:
+			f.violate("%s was debited by %s, but had not arrived at %s", e.deedName(d.Deed), moment(d.madeBy), moment(read))
+		}
+		for _, id := range d.FundedBy {
+			if e.named(id) == nil && !e.mayBeLost(id.Giver, d) {
+				f.violate("%s rests on deed %d of nation %d, which nobody lists", e.deedName(d.Deed), id.Number, id.Giver)
+			}
 		}
 	}
 	for i := range e.Deeds {
@@ -34,8 +41,8 @@ func transfersAreWhole(e *evidence, f *Finding) {
 	}
 	for _, key := range e.sortedHours() {
 		h := e.hours[key]
-		if i := slices.IndexFunc(h.stuck, func(d *deed) bool { return !d.late }); i >= 0 && !h.tainted {
-			f.violate("%s gives what its giver did not hold, or at the wrong epoch", e.deedName(h.stuck[i].Deed))
+		if len(h.stuck) > 0 && !h.tainted {
+			f.violate("%s gives what its giver did not hold, or at the wrong epoch", e.deedName(h.stuck[0].Deed))
 		}
 	}
 	for _, holding := range e.Holdings {
@@ -43,6 +50,12 @@ func transfersAreWhole(e *evidence, f *Finding) {
 			f.violate("nation %d says that it holds %s of %s", holding.Nation, excess, e.hourName(satelliteHour{holding.Satellite, holding.Hour}))
 		}
 	}
+}
+
+// mayBeLost reports whether the record may lack a credit that a deed names,
+// because it or the deed is of a nation that lost its ledger.
+func (e *evidence) mayBeLost(lender int, d *deed) bool {
+	return e.lostLedger[d.Giver] || lender >= 0 && lender < len(e.lostLedger) && e.lostLedger[lender]
 }
 
 func (e *evidence) compareDeed(told *record.Deed, by string, f *Finding) {
@@ -73,32 +86,68 @@ func (e *evidence) deedName(d *record.Deed) string {
 }
 
 // excess says what is wrong with a holding. It may fall short of the replay
-// only while a deed is in transit, or if one may have fallen.
+// only by deeds that were under way as it was read, or if one may have fallen.
 func (e *evidence) excess(holding record.Holding) string {
 	key := satelliteHour{holding.Satellite, holding.Hour}
 	h := e.hours[key]
 	if h == nil {
 		h = e.dealtHour(key)
 	}
-	if h.tainted || e.lostLedger[holding.Nation] || slices.ContainsFunc(slices.Concat(h.deeds, h.stuck), func(d *deed) bool { return d.late }) {
+	if h.tainted || e.lostLedger[holding.Nation] {
 		return ""
 	}
-	exact := !h.shaken && !slices.ContainsFunc(h.deeds, func(d *deed) bool { return !slices.Contains(d.listedBy, d.Receiver) })
-	var held, due int
+	least, most := e.bounds(key, h, holding.Nation)
+	var held int
 	for t := range eachSecond(holding.Time) {
-		if held++; int(h.holder[t%3600]) != holding.Nation {
+		if held++; !most.seconds[t%3600] {
 			return fmt.Sprintf("second t=%d, which is nation %d's,", t-e.Run.Began, h.holder[t%3600])
 		}
+		least.seconds[t%3600], most.seconds[t%3600] = false, false
 	}
-	for _, holder := range h.holder {
-		if int(holder) == holding.Nation {
-			due++
-		}
+	budget := charter.Budget{EnergyJ: holding.EnergyJ, StorageMB: holding.StorageMB}
+	if exceeds(budget, most.Budget) || !h.shaken && exceeds(least.Budget, budget) {
+		return fmt.Sprintf("%d J and %d MB, where the deeds come to between %+v and %+v,", budget.EnergyJ, budget.StorageMB, least.Budget, most.Budget)
 	}
-	balance := h.balance[holding.Nation]
-	if held > due || holding.EnergyJ > balance.EnergyJ || holding.StorageMB > balance.StorageMB ||
-		exact && (held < due || holding.EnergyJ < balance.EnergyJ || holding.StorageMB < balance.StorageMB) {
-		return fmt.Sprintf("%d s, %d J and %d MB, where the deeds come to %d s and %+v,", held, holding.EnergyJ, holding.StorageMB, due, balance)
+	if t := slices.Index(least.seconds[:], true); t >= 0 && !h.shaken {
+		return fmt.Sprintf("%d s but not its second t=%d,", held, key.hour*3600+int64(t)-e.Run.Began)
 	}
 	return ""
+}
+
+// An estate is one nation's quota in one hour.
+type estate struct {
+	charter.Budget
+	seconds [3600]bool
+}
+
+func (s *estate) move(d *deed, sign int64) {
+	s.EnergyJ, s.StorageMB = s.EnergyJ+sign*d.EnergyJ, s.StorageMB+sign*d.StorageMB
+	for t := range eachSecond(d.Time) {
+		s.seconds[t%3600] = sign > 0
+	}
+}
+
+// bounds are the least and the most that a nation can have held when the
+// holdings were read. They differ only by its own deeds that were late or in transit.
+func (e *evidence) bounds(key satelliteHour, h *hour, nation int) (least, most estate) {
+	least.Budget = e.Charter.Share(key.satellite, nation)
+	for block := range e.Charter.Dealt(key.satellite, nation, key.hour*3600, (key.hour+1)*3600) {
+		for t := block.Start; t < block.End; t++ {
+			least.seconds[t%3600] = true
+		}
+	}
+	most = least
+	for _, d := range h.deeds {
+		if d.Giver == nation {
+			if least.move(d, -1); !d.late {
+				most.move(d, -1)
+			}
+		}
+		if d.Receiver == nation {
+			if most.move(d, +1); !d.creditedLate && slices.Contains(d.listedBy, nation) {
+				least.move(d, +1)
+			}
+		}
+	}
+	return least, most
 }

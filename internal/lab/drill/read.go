@@ -1,10 +1,8 @@
 package drill
 
 import (
-	"cmp"
 	"context"
 	"iter"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -64,46 +62,6 @@ func collect[From, To any](items iter.Seq2[From, error], convert func(From) To) 
 		all = append(all, convert(item))
 	}
 	return all, nil
-}
-
-// readQuota reads lists that are still growing. The givers' are read before and
-// after all the rest: then they hold whatever the rest tells of, and show
-// which deeds were made meanwhile.
-func (d *drill) readQuota(ctx context.Context, up []*desk) {
-	list := func(given bool) []record.Deed {
-		lists := make([][]record.Deed, len(d.desks))
-		d.each(up, "deeds", func(k *desk) (err error) {
-			filter := client.DeedFilter{Receiver: &k.nation}
-			if given {
-				filter = client.DeedFilter{Giver: &k.nation}
-			}
-			lists[k.nation], err = collect(k.client.AllDeeds(ctx, filter), func(deed client.Deed) record.Deed {
-				var fundedBy []record.DeedID
-				for _, id := range deed.FundedBy {
-					fundedBy = append(fundedBy, record.DeedID(id))
-				}
-				return record.Deed{
-					ListedBy: k.nation, FundedBy: fundedBy, Giver: deed.Giver, Mandate: deed.Mandate, Number: deed.Number, Receiver: deed.Receiver,
-					Satellite: deed.Satellite, Hour: deed.Hour.Unix() / 3600, Time: recordedSeconds(deed.Runs), EnergyJ: deed.EnergyJ, StorageMB: deed.StorageMB,
-				}
-			})
-			return err
-		})
-		return slices.Concat(lists...)
-	}
-	lastBefore, deedsOn := map[int]uint64{}, map[int]int{0: 0}
-	for _, deed := range list(true) {
-		lastBefore[deed.Giver] = max(lastBefore[deed.Giver], deed.Number)
-		deedsOn[deed.Satellite]++
-	}
-	received := list(false)
-	busiest := slices.SortedFunc(maps.Keys(deedsOn), func(a, b int) int { return cmp.Compare(deedsOn[b], deedsOn[a]) })
-	d.each(up, "quota", func(k *desk) error { return d.readHoldings(ctx, k, busiest[:min(len(busiest), 32)]) })
-	given := list(true)
-	for i := range given {
-		given[i].Late = given[i].Number > lastBefore[given[i].Giver]
-	}
-	d.note(func(r *record.Record) { r.Deeds = append(given, received...) })
 }
 
 func recordedSeconds(runs []client.Run) (seconds []record.Seconds) {

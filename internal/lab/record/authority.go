@@ -3,11 +3,11 @@ package record
 import "time"
 
 // A Deed is one as some nation listed it. A record should have each deed from
-// its giver's list and from its receiver's.
+// its giver's list and from its receiver's, and with it all that it rests on.
 type Deed struct {
 	ListedBy int `json:"listed_by"`
-	// Late means that it was made while the lists were being read, so it may
-	// rest on deeds that they lack.
+	// Late means that it may have been made, or in its receiver's list may have
+	// arrived, after the holdings were read.
 	Late bool `json:"late,omitempty"`
 	// FundedBy is the credits that it names.
 	FundedBy []DeedID `json:"funded_by,omitempty"`

@@ -56,6 +56,10 @@ type Run struct {
 	Ended     time.Duration `json:"ended_ns"` // nothing was due after this
 	Read      time.Duration `json:"read_ns"`  // when the final reading began
 
+	// Lending goes on during the reading. These are zero if it was taken at one instant.
+	DeedsRead   time.Duration `json:"deeds_read_ns,omitempty"`   // every deed in the record had been made
+	CreditsRead time.Duration `json:"credits_read_ns,omitempty"` // one that its receiver doesn't list had not arrived
+
 	// Shared means that the Accord was not the drill's own, so it may hold
 	// orders that the drill never sent.
 	Shared         bool    `json:"shared,omitempty"`

@@ -1,0 +1,221 @@
+package drill
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"accord.example/boreal/client"
+	"accord.example/boreal/internal/lab/record"
+)
+
+// arrival is how long a deed is given to reach its receiver: what partners are promised.
+const arrival = 10 * time.Second
+
+// A deedReading takes a consistent cut of lists that are still growing, since
+// nations go on lending after the last order. It ends with every deed that any
+// of its deeds rests on, and with a look at each receiver that is late enough.
+// It drops nothing that it has seen, and mends nothing that a list really lacks.
+type deedReading struct {
+	*drill
+	up []*desk
+
+	given    map[deedKey]record.Deed // as their givers list them
+	credited map[deedKey]record.Deed // as their receivers do
+	repeated []record.Deed           // those whose place another of the same key took
+}
+
+// A deedKey has the hour too, because a restored nation may use a number again.
+type deedKey struct {
+	record.DeedID
+	satellite int
+	hour      int64
+}
+
+func keyOf(d record.Deed) deedKey {
+	return deedKey{record.DeedID{Giver: d.Giver, Mandate: d.Mandate, Number: d.Number}, d.Satellite, d.Hour}
+}
+
+// readQuota reads the receivers' lists, the holdings, and the givers' lists. In
+// that order the last has whatever the others tell of.
+func (d *drill) readQuota(ctx context.Context, up []*desk) {
+	r := &deedReading{drill: d, up: up}
+	every := func(record.Deed) bool { return true }
+	settled := r.lastDeeds(ctx)
+	// Nations answer at different moments, so only a second round is sure to
+	// reach past all that the first one's deeds rest on.
+	r.awaitDeeds(ctx, r.lastDeeds(ctx))
+	creditsRead := d.now()
+	r.credited = r.list(ctx, up, receivedBy, every)
+	busiest := r.busiestSatellites()
+	d.each(up, "quota", func(k *desk) error { return d.readHoldings(ctx, k, busiest) })
+	r.given = r.list(ctx, up, givenBy, every)
+	deedsRead := d.now()
+
+	r.fetchFunding(ctx)
+	creditsRead = max(creditsRead, r.fetchCredits(ctx, deedsRead+arrival))
+
+	deeds := slices.Grow(r.repeated, len(r.given)+len(r.credited))
+	for _, deed := range r.given {
+		deed.Late = deed.Number > settled[deed.Giver]
+		deeds = append(deeds, deed)
+	}
+	deeds = slices.AppendSeq(deeds, maps.Values(r.credited))
+	slices.SortFunc(deeds, func(a, b record.Deed) int {
+		return cmp.Or(cmp.Compare(a.Giver, b.Giver), cmp.Compare(a.Number, b.Number), cmp.Compare(a.ListedBy, b.ListedBy))
+	})
+	d.note(func(r *record.Record) { r.Deeds, r.Run.DeedsRead, r.Run.CreditsRead = deeds, deedsRead, creditsRead })
+}
+
+func givenBy(nation int) client.DeedFilter    { return client.DeedFilter{Giver: &nation} }
+func receivedBy(nation int) client.DeedFilter { return client.DeedFilter{Receiver: &nation} }
+
+// list goes through some nations' lists, and keeps the deeds that are wanted.
+func (r *deedReading) list(ctx context.Context, desks []*desk, filter func(nation int) client.DeedFilter, wanted func(record.Deed) bool) map[deedKey]record.Deed {
+	var mu sync.Mutex
+	found := map[deedKey]record.Deed{}
+	r.each(desks, "deeds", func(k *desk) error {
+		for listed, err := range k.client.AllDeeds(ctx, filter(k.nation)) {
+			if err != nil {
+				return err
+			}
+			if deed := recordedDeed(k.nation, listed); wanted(deed) {
+				mu.Lock()
+				other, twice := found[keyOf(deed)]
+				found[keyOf(deed)] = deed
+				if twice {
+					r.repeated = append(r.repeated, other)
+				}
+				mu.Unlock()
+			}
+		}
+		return nil
+	})
+	return found
+}
+
+// seenBy is how far a nation has seen each giver's deeds, its own included.
+func (r *deedReading) seenBy(ctx context.Context, k *desk) []uint64 {
+	seen := make([]uint64, len(r.desks))
+	for _, replica := range k.replicas {
+		asking, cancel := context.WithTimeout(ctx, glance)
+		status, _ := replica.Status(asking) // one that is down has seen nothing
+		cancel()
+		seen[k.nation] = max(seen[k.nation], status.Feeds.Deeds)
+		for _, partner := range status.Partners {
+			if partner.Nation >= 0 && partner.Nation < len(seen) {
+				seen[partner.Nation] = max(seen[partner.Nation], partner.Feeds.Deeds)
+			}
+		}
+	}
+	return seen
+}
+
+// lastDeeds has the number of each nation's last deed.
+func (r *deedReading) lastDeeds(ctx context.Context) []uint64 {
+	last := make([]uint64, len(r.desks))
+	r.each(r.up, "status", func(k *desk) error {
+		last[k.nation] = r.seenBy(ctx, k)[k.nation]
+		return nil
+	})
+	return last
+}
+
+// awaitDeeds gives every nation time to see all givers' deeds up to some numbers.
+func (r *deedReading) awaitDeeds(ctx context.Context, last []uint64) {
+	r.each(r.up, "status", func(k *desk) error {
+		await(ctx, arrival, 50*time.Millisecond, func() bool {
+			return slices.EqualFunc(r.seenBy(ctx, k), last, func(seen, last uint64) bool { return seen >= last })
+		})
+		return nil
+	})
+}
+
+func (r *deedReading) busiestSatellites() []int {
+	const most = 32
+	deedsOn := map[int]int{0: 0}
+	for key := range r.credited {
+		deedsOn[key.satellite]++
+	}
+	busiest := slices.SortedFunc(maps.Keys(deedsOn), func(a, b int) int { return cmp.Compare(deedsOn[b], deedsOn[a]) })
+	return busiest[:min(len(busiest), most)]
+}
+
+// fetchFunding adds the deeds that listed ones rest on, and that were made after
+// their own givers' lists had been read. All of those are older than a deed
+// that has been seen, so one more reading has them, however long the chain.
+func (r *deedReading) fetchFunding(ctx context.Context) {
+	isNew := func(key deedKey) bool { _, ok := r.given[key]; return !ok }
+	var lacking []deedKey
+	restsOn := func(deed record.Deed) {
+		for _, id := range deed.FundedBy {
+			if key := (deedKey{id, deed.Satellite, deed.Hour}); isNew(key) {
+				lacking = append(lacking, key)
+			}
+		}
+	}
+	for _, deed := range r.given {
+		restsOn(deed)
+	}
+	if len(lacking) == 0 {
+		return
+	}
+	// A deed also rests on all that its giver gave of that hour before.
+	account := func(key deedKey) deedKey { key.Mandate, key.Number = 0, 0; return key }
+	newer := map[deedKey][]record.Deed{}
+	for key, deed := range r.list(ctx, r.up, givenBy, func(deed record.Deed) bool { return isNew(keyOf(deed)) }) {
+		newer[account(key)] = append(newer[account(key)], deed)
+	}
+	before := len(r.given)
+	for i := 0; i < len(lacking); i++ {
+		for _, deed := range newer[account(lacking[i])] {
+			if deed.Number <= lacking[i].Number && isNew(keyOf(deed)) {
+				r.given[keyOf(deed)] = deed
+				restsOn(deed)
+			}
+		}
+	}
+	r.say("fetched %d newer deeds that listed ones rest on", len(r.given)-before)
+}
+
+// fetchCredits looks again at the receivers that lack a deed, until none does or
+// a look has begun after the deadline. It returns when the last one began.
+func (r *deedReading) fetchCredits(ctx context.Context, deadline time.Duration) (began time.Duration) {
+	awaited := func(deed record.Deed) bool {
+		_, given := r.given[keyOf(deed)]
+		_, credited := r.credited[keyOf(deed)]
+		return given && !credited
+	}
+	for pause := time.Second / 4; began <= deadline; pause *= 2 {
+		lacks := map[int]bool{}
+		for _, deed := range r.given {
+			if awaited(deed) {
+				lacks[deed.Receiver] = true
+			}
+		}
+		receivers := slices.DeleteFunc(slices.Clone(r.up), func(k *desk) bool { return !lacks[k.nation] })
+		if len(receivers) == 0 || !r.sleepUntil(ctx, min(r.now()+pause, deadline)) {
+			break
+		}
+		began = r.now()
+		for key, deed := range r.list(ctx, receivers, receivedBy, awaited) {
+			deed.Late = true
+			r.credited[key] = deed
+		}
+	}
+	return began
+}
+
+func recordedDeed(listedBy int, deed client.Deed) record.Deed {
+	var fundedBy []record.DeedID
+	for _, id := range deed.FundedBy {
+		fundedBy = append(fundedBy, record.DeedID(id))
+	}
+	return record.Deed{
+		ListedBy: listedBy, FundedBy: fundedBy, Giver: deed.Giver, Mandate: deed.Mandate, Number: deed.Number, Receiver: deed.Receiver,
+		Satellite: deed.Satellite, Hour: deed.Hour.Unix() / 3600, Time: recordedSeconds(deed.Runs), EnergyJ: deed.EnergyJ, StorageMB: deed.StorageMB,
+	}
+}
