@@ -2,7 +2,7 @@
 // and works out the figures of the drill's report.
 //
 // It shares no decision with the system that it judges. It takes the charter's
-// deal and shares as given, and replays deeds second by second on plain arrays.
+// deal, shares and orbits as given, and replays deeds second by second on plain arrays.
 //
 // A violation is never a guess. A request without an answer may have taken
 // effect or not, and an event is known only to lie between two moments; where
@@ -29,6 +29,7 @@ type check struct {
 var checks = []check{
 	{"saved_orders_survive", "An answer is never taken back, and a saved order is never lost.", false, savedOrdersSurvive},
 	{"grants_match_requests", "An order gets what a client asked for, and nothing else.", false, grantsMatchRequests},
+	{"targets_in_view", "An order for a point gets a window in which its satellite sees it.", false, targetsInView},
 	{"orders_end", "A saved order is executed or reported ended, never silently dropped.", true, ordersEnd},
 	{"endings_are_true", "An order reported executed ran; one reported otherwise did not.", true, endingsAreTrue},
 	{"no_overlap", "No two grants overlap in time, energy or storage.", false, noOverlap},

@@ -21,7 +21,9 @@ var innocent = map[string]func(*scene){
 		sc.own(2000, sec).run().becomes(record.OnBoard, "")
 		sc.fault(record.Fault{Do: record.Kill, Satellites: []int{0}, From: 40 * sec, To: 100 * sec})
 	},
-	"a cancellation comes too late": func(sc *scene) { sc.own(2000, sec).exchange(record.Cancel, 30*sec).run() },
+	"a point is imaged from above":                    func(sc *scene) { sc.aimed(2000, 0).run() },
+	"a window ends just as its point leaves the view": func(sc *scene) { sc.glimpsed(0) },
+	"a cancellation comes too late":                   func(sc *scene) { sc.own(2000, sec).exchange(record.Cancel, 30*sec).run() },
 	"a cancelled order's quota and place in the lane are used again": func(sc *scene) {
 		sc.draft(0, 0, sc.dealt(0, 0, 9000)).with(energy(84_000)).submit(sec).cancel(5 * sec)
 		sc.own(8000, 5*sec)

@@ -66,6 +66,14 @@ var planted = []struct {
 		sc.own(9000, sec).fails(http.StatusUnprocessableEntity)
 	}},
 
+	{"targets_in_view", "the point is still ahead", "out of view", func(sc *scene) { sc.aimed(9000, 200) }},
+	{"targets_in_view", "the window ends a second too late", "out of view: 45.", func(sc *scene) { sc.glimpsed(1) }},
+	{"targets_in_view", "the point is straight down, through the Earth", "out of view", func(sc *scene) { sc.aimed(9000, 2950) }},
+	{"targets_in_view", "another point is imaged", "but ran on", func(sc *scene) {
+		sc.aimed(2000, 0).run()
+		sc.SatelliteLog[len(sc.SatelliteLog)-1].Command.Target = &[2]float64{1, 2}
+	}},
+
 	{"orders_end", "an unsealed order outlives its window", "could have been ended", func(sc *scene) { sc.own(2000, sec) }},
 	{"orders_end", "a receipt never comes", "could have been ended", func(sc *scene) { sc.own(2000, sec).run().becomes(record.OnBoard, "") }},
 	{"orders_end", "a queued order waits for ever", "could have been ended", func(sc *scene) {

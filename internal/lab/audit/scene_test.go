@@ -11,6 +11,7 @@ import (
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/record"
 	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/orbit"
 )
 
 const sec = time.Second
@@ -116,6 +117,29 @@ func (a *actor) submit(at time.Duration) *actor {
 	return a.exchange(record.Submit, at)
 }
 
+// aimed sends an order of nation 0 for a point on satellite 0's track: the one
+// that it is above so long after the window's start.
+func (sc *scene) aimed(from, overheadS int64) *actor {
+	a := sc.draft(0, 0, sc.dealt(0, 0, from)).submit(sec)
+	below, _ := orbit.NewPropagator(sc.Charter.Satellites[0].Orbit).Position(a.Start + overheadS)
+	a.request.Satellite, a.request.Target = nil, &[2]float64{below.LonDeg, below.LatDeg}
+	return a
+}
+
+// glimpsed sends one whose window ends so long after the point has left the view.
+func (sc *scene) glimpsed(overS int64) *actor {
+	sky := orbit.NewSky([]orbit.Elements{sc.Charter.Satellites[0].Orbit}, []int{0})
+	a := sc.aimed(9000, 0)
+	for agoS := range int64(300) {
+		below, _ := sky.Position(0, a.Start-agoS)
+		if seen := sky.Opportunities(below.LonDeg, below.LatDeg, a.Start-300, a.Start+300, 1); seen[0].End == a.End()-overS {
+			*a.request.Target = [2]float64{below.LonDeg, below.LatDeg}
+			return a
+		}
+	}
+	panic("no point leaves the view at that second")
+}
+
 // refuse sends the order, and has it refused.
 func (a *actor) refuse(at time.Duration) *actor {
 	a.submit(at)
@@ -160,6 +184,9 @@ func (a *actor) cancel(at time.Duration) *actor {
 
 func (a *actor) logs(event onboard.Event, reason string, at time.Duration) *actor {
 	command := &onboard.LoggedCommand{Order: a.Serial, LaneNumber: a.LaneNumber, Start: a.Start, DurationS: a.DurationS, EnergyJ: a.EnergyJ, StorageMB: a.StorageMB}
+	if event == onboard.Executed && a.request != nil {
+		command.Target = a.request.Target
+	}
 	if a.epoch > 0 {
 		command.Epochs = []onboard.LoggedSeconds{{Start: a.Start, LengthS: a.DurationS, Epoch: a.epoch}}
 	}

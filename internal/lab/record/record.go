@@ -60,6 +60,10 @@ type Run struct {
 	DeedsRead   time.Duration `json:"deeds_read_ns,omitempty"`   // every deed in the record had been made
 	CreditsRead time.Duration `json:"credits_read_ns,omitempty"` // one that its receiver doesn't list had not arrived
 
+	// InventedSky means that the ledgers were told at random which satellite sees a
+	// target. Only the simulator does that.
+	InventedSky bool `json:"-"`
+
 	// Shared means that the Accord was not the drill's own, so it may hold
 	// orders that the drill never sent.
 	Shared         bool    `json:"shared,omitempty"`
