@@ -6,7 +6,8 @@
 //
 // A violation is never a guess. A request without an answer may have taken
 // effect or not, and an event is known only to lie between two moments; where
-// that leaves any innocent reading of the record, the audit takes it.
+// that leaves any innocent reading of the record, the audit takes it. The one
+// exception is catching up, which a replica has to show in time.
 //
 // A nation that lost the disks of all its replicas at once is judged only on
 // nothing running twice or at once, and on whether it stops granting.

@@ -1,7 +1,10 @@
 package audit
 
 import (
+	"iter"
 	"math"
+	"slices"
+	"sort"
 	"time"
 
 	"accord.example/boreal/internal/lab/record"
@@ -18,20 +21,82 @@ type CatchUp struct {
 	DuringP99Ms float64 `json:"during_catch_up_p99_ms"`
 }
 
-func (e *evidence) catchUp(fates []Fate) CatchUp {
-	var slowest span
-	for owner := range e.pulses {
-		published := e.published(owner)
-		for observer := range e.pulses {
-			for _, cut := range cutBetween(e.Faults, owner, observer) {
-				if e.apart[owner][observer].touch(cut.to, cut.to) {
-					continue // another fault still keeps them apart
-				}
-				caught := span{cut.to, e.caughtUp(observer, owner, published.lengthAt(cut.to), cut.to)}
-				if caught.to-caught.from > slowest.to-slowest.from {
-					slowest = caught
+// A chase is one replica's catching up with one partner's claims.
+type chase struct {
+	span
+	observer, replica, owner int
+	afterCut                 bool // it began at a link's return, and not at a nation's
+}
+
+// chases yields one for each working replica, every time that it can hear from a partner again.
+func (e *evidence) chases() iter.Seq[chase] {
+	return func(yield func(chase) bool) {
+		for owner := range e.pulses {
+			published := e.published(owner)
+			for observer := range e.pulses {
+				for from, afterCut := range e.reunions(owner, observer) {
+					for replica := range e.Charter.Nations[observer].Replicas {
+						c := chase{span{from, from}, observer, replica, owner, afterCut}
+						if c.to = e.caughtUp(c, published.lengthAt(from)); !yield(c) {
+							return
+						}
+					}
 				}
 			}
+		}
+	}
+}
+
+// reunions yields when news could travel between two nations again, and whether a cut ended then.
+func (e *evidence) reunions(a, b int) iter.Seq2[time.Duration, bool] {
+	return func(yield func(time.Duration, bool) bool) {
+		cuts, apart := cutBetween(e.Faults, a, b), e.apart[a][b]
+		for _, cut := range cuts {
+			if !apart.touch(cut.to, cut.to) && !yield(cut.to, true) {
+				return
+			}
+		}
+		for _, out := range apart {
+			if a != b && !slices.ContainsFunc(cuts, func(cut span) bool { return cut.to == out.to }) && !yield(out.to, false) {
+				return
+			}
+		}
+	}
+}
+
+// caughtUp is when a replica first showed a position of a partner's claims. If it
+// never did, it is when a new fault struck or the final reading began, whichever
+// came first, or its last pulse if that was later and still undisturbed.
+func (e *evidence) caughtUp(c chase, position uint64) time.Duration {
+	pulses := e.pulses[c.observer]
+	if !slices.ContainsFunc(pulses, func(p *record.Pulse) bool { return p.Replica == c.replica }) {
+		return c.from // nobody watched it
+	}
+	struck := never
+	if later := union(e.apart[c.owner][c.observer], e.replicaOut[[2]int{c.observer, c.replica}]).after(c.from); len(later) > 0 {
+		struck = later[0].from
+	}
+	// A look under way may run into the fault.
+	waited := max(c.from, min(struck-time.Second, e.Run.Read))
+	for _, p := range pulses[sort.Search(len(pulses), func(i int) bool { return pulses[i].Answered >= c.from }):] {
+		switch {
+		case p.Answered >= struck:
+			return waited
+		case p.Replica != c.replica || p.Sent < c.from:
+		case p.Claims[c.owner] >= position:
+			return p.Answered
+		default:
+			waited = max(waited, p.Answered)
+		}
+	}
+	return waited
+}
+
+func (e *evidence) catchUp(fates []Fate) CatchUp {
+	var slowest span
+	for c := range e.chases() {
+		if c.afterCut && c.to-c.from > slowest.to-slowest.from {
+			slowest = c.span
 		}
 	}
 	if slowest == (span{}) {
@@ -48,29 +113,4 @@ func (e *evidence) catchUp(fates []Fate) CatchUp {
 		}
 	}
 	return CatchUp{math.Round((slowest.to-slowest.from).Seconds()*1e3) / 1e3, SumUp(before).P99, SumUp(during).P99}
-}
-
-// caughtUp is when the last of a nation's replicas first showed a position of
-// a partner's claims. It stops waiting for one that a new fault has struck.
-func (e *evidence) caughtUp(observer, owner int, position uint64, from time.Duration) time.Duration {
-	done := from
-	for replica := range e.Charter.Nations[observer].Replicas {
-		broken := union(e.apart[owner][observer], e.replicaOut[[2]int{observer, replica}])
-		var last *record.Pulse
-		for _, p := range e.pulses[observer] {
-			if p.Replica != replica || p.Sent < from {
-				continue
-			}
-			if broken.touch(from, p.Answered) {
-				break
-			}
-			if last = p; p.Claims[owner] >= position {
-				break
-			}
-		}
-		if last != nil {
-			done = max(done, last.Answered)
-		}
-	}
-	return done
 }

@@ -101,6 +101,12 @@ var innocent = map[string]func(*scene){
 		sc.sight(sc.own(9000, 6*sec), 1, 59*sec, false)
 		sc.mirroring(5*sec, 59*sec)
 	},
+	"a replica is killed while it catches up": func(sc *scene) {
+		sc.cut(0, 5*sec, 50*sec)
+		sc.fault(record.Fault{Do: record.Kill, Nations: []int{1}, Replicas: []int{0}, From: 58 * sec, To: 70 * sec})
+		sc.mirroring(5*sec, 75*sec)
+		sc.silence(1, 57*sec, 72*sec)
+	},
 	"a nation that lost its ledger uses a deed's number again": func(sc *scene) {
 		lostLedger(sc)
 		sc.lend(0, 2, sc.dealt(0, 0, 20000), 1, 0)

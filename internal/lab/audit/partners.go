@@ -10,7 +10,16 @@ import (
 // partnersWithin10s has three witnesses. Pulses cover every change to every
 // order, but are the replicas' own count. Sightings look up real orders as the
 // run goes, and the mirrors list them all at its end.
+//
+// After a return a replica must have shown in time that it has caught up. It is
+// not enough that it was never seen to lag, since a busy replica is seldom seen.
 func partnersWithin10s(e *evidence, f *Finding) {
+	for c := range e.chases() {
+		if c.to-c.from > promised && !e.lostLedger[c.owner] && !e.lostLedger[c.observer] {
+			f.violate("nation %d could be heard again from %s, but replica %d of nation %d had not shown that it had caught up before %s",
+				c.owner, moment(c.from), c.replica, c.observer, moment(c.to))
+		}
+	}
 	for _, sighting := range e.Sightings {
 		if s := e.bySerial[serial{sighting.Owner, sighting.Serial}]; s != nil {
 			e.judgeSight(s, sighting.Observer, sighting.Replica, sighting.Sent, sighting.Shown, f)

@@ -286,6 +286,22 @@ var planted = []struct {
 		sc.cut(0, 5*sec, 50*sec)
 		sc.mirroring(5*sec, 62*sec)
 	}},
+	{"partners_within_10s", "a slow return, too busy to be seen lagging", "caught up before 62", func(sc *scene) {
+		sc.cut(0, 5*sec, 50*sec)
+		sc.mirroring(5*sec, 62*sec)
+		sc.silence(1, 59*sec, 62*sec)
+	}},
+	{"partners_within_10s", "a replica falls silent at a return", "caught up before 101", func(sc *scene) {
+		sc.cut(0, 5*sec, 50*sec)
+		sc.mirroring(5*sec, never)
+		sc.silence(1, 49*sec, never)
+	}},
+	{"partners_within_10s", "a slow return, after a link and then a nation were out", "caught up before 62", func(sc *scene) {
+		sc.cut(0, 5*sec, 40*sec)
+		sc.fault(record.Fault{Do: record.Pause, Nations: []int{0}, Replicas: []int{0, 1, 2}, From: 30 * sec, To: 47 * sec})
+		sc.mirroring(5*sec, 62*sec)
+		sc.silence(1, 59*sec, 62*sec)
+	}},
 	{"partners_within_10s", "a gap in the mirror", "did not show", func(sc *scene) { sc.Mirrors = []record.Mirror{{Observer: 1, Sent: 101 * sec}} }},
 	{"partners_within_10s", "another window", "is shown by", func(sc *scene) { sc.Sightings[0].Shown.Start++ }},
 

@@ -274,6 +274,11 @@ func (sc *scene) mirroring(stallsFrom, stallsTo time.Duration) {
 	})
 }
 
+// silence takes away a nation's pulses between two times.
+func (sc *scene) silence(nation int, from, to time.Duration) {
+	sc.Pulses = slices.DeleteFunc(sc.Pulses, func(p record.Pulse) bool { return p.Nation == nation && from < p.Sent && p.Sent < to })
+}
+
 func (sc *scene) audit(t testing.TB) *Verdict {
 	t.Helper()
 	v, err := Audit(sc.Record)
