@@ -97,6 +97,10 @@ type Figures struct {
 
 	// SentLateMs is how long after it was due the load generator got round to each order.
 	SentLateMs Waits `json:"sent_late_ms"`
+	// HeldBackMs is about the orders, scored or not, that waited in the drill because
+	// too many calls were unanswered. Their waits include that, but the Accord was
+	// spared their load, so with any of these the run was not an open loop.
+	HeldBackMs Waits `json:"held_back_ms"`
 
 	CatchUp
 	PeakReplicaMiB float64 `json:"peak_replica_mib"`
@@ -171,10 +175,13 @@ func (e *evidence) measure(fates []Fate) Figures {
 		Deeds: len(e.deeds), CatchUp: e.catchUp(fates), PeakReplicaMiB: e.Run.PeakReplicaMiB,
 	}
 	var waits [Queued + 1][]time.Duration
-	var late []time.Duration
+	var late, heldBack []time.Duration
 	var quick, due, ran int
 	for _, fate := range fates {
 		f.AllUnanswered += count(fate.Wait == Forever)
+		if fate.story.heldBack > 0 {
+			heldBack = append(heldBack, fate.story.heldBack)
+		}
 		if !fate.Scored {
 			continue
 		}
@@ -207,7 +214,7 @@ func (e *evidence) measure(fates []Fate) Figures {
 			f.Asks += asks
 		}
 	}
-	f.SentLateMs = SumUp(late)
+	f.SentLateMs, f.HeldBackMs = SumUp(late), SumUp(heldBack)
 	f.Cutoffs, f.MissedCutoffs = e.cutoffs()
 	return f
 }

@@ -27,6 +27,7 @@ type story struct {
 	request      *record.Request // the first that was sent
 	due, sent    time.Duration   // of that request; never for an order that nobody sent
 	late         time.Duration   // how far behind the load generator was with it
+	heldBack     time.Duration   // the longest that it or its cancellation waited in the drill
 	cancelSent   time.Duration
 	grantedAfter time.Duration // it had no window yet
 	grantedBy    time.Duration // it had one
@@ -116,6 +117,7 @@ func (e *evidence) commanded(entry *onboard.Entry) *story {
 func (e *evidence) readExchanges(s *story) {
 	slices.SortFunc(s.exchanges, func(a, b *record.Exchange) int { return cmp.Compare(a.Answered, b.Answered) })
 	for _, x := range s.exchanges {
+		s.heldBack = max(s.heldBack, x.HeldBack)
 		switch x.Verb {
 		case record.Submit:
 			s.sent = min(s.sent, x.Sent)

@@ -108,10 +108,16 @@ func (d *drill) insist(ctx context.Context, k *desk, begun record.Exchange, call
 	}
 	select {
 	case k.lines <- struct{}{}:
-		defer func() { <-k.lines }()
-	case <-ctx.Done():
-		return abandon(d.now())
+	default:
+		select {
+		case k.lines <- struct{}{}:
+			begun.HeldBack = d.now() - begun.Ready
+		case <-ctx.Done():
+			begun.HeldBack = d.now() - begun.Ready
+			return abandon(d.now())
+		}
 	}
+	defer func() { <-k.lines }()
 	const look = time.Second / 2
 	sent := d.now()
 	for ctx = context.WithValue(ctx, purpose{}, &begun); ; {

@@ -1,9 +1,13 @@
 package drill
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -11,6 +15,7 @@ import (
 
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/lab/audit"
 	"accord.example/boreal/internal/lab/workload"
 )
 
@@ -72,6 +77,30 @@ func TestOrdersDoNotWaitForEarlierAnswers(t *testing.T) {
 	// Nothing is answered until the last order is there, 490 ms after the first was due.
 	if refused := report.WaitMs.Refused; refused.N != orders || refused.Max < 490 || report.Unanswered != 0 {
 		t.Errorf("waits are %+v with %d unanswered; want all answered, the first after at least 490 ms", refused, report.Unanswered)
+	}
+	if report.HeldBackMs.N > 0 {
+		t.Errorf("orders were held back: %+v", report.HeldBackMs)
+	}
+}
+
+func TestOrdersHeldBackAreReportedAndTheirWaitsCount(t *testing.T) {
+	// 200 a second give the fewest lines, 256. The last order is due at 1.5 s.
+	const orders, lines = 300, 256
+	var first sync.Once
+	answer := make(chan struct{})
+	report := playAgainstStandIn(t, orders, 200, func() {
+		first.Do(func() { time.AfterFunc(2500*time.Millisecond, func() { close(answer) }) })
+		<-answer
+	})
+	var text strings.Builder
+	if err := report.WriteText(&text); err != nil {
+		t.Fatal(err)
+	}
+	if held := report.HeldBackMs; held.N != orders-lines || !strings.Contains(text.String(), "44 orders queued in the drill") {
+		t.Errorf("held back %+v, want %d; the report says:\n%s", held, orders-lines, &text)
+	}
+	if quickest := slices.MinFunc(report.fates, func(a, b audit.Fate) int { return cmp.Compare(a.Wait, b.Wait) }); quickest.Wait < time.Second {
+		t.Errorf("order %s is said to have waited %v, though none was answered within a second", quickest.ID, quickest.Wait)
 	}
 }
 

@@ -67,6 +67,10 @@ func (r *Report) lines() []line {
 	if r.GeneratorBehind {
 		lines = append(lines, line{"warning", fmt.Sprintf("the load generator fell behind: it sent 1%% of orders %s late or more, and the waits include that", milliseconds(r.SentLateMs.P99))})
 	}
+	if held := r.HeldBackMs; held.N > 0 {
+		lines = append(lines, line{"warning", fmt.Sprintf("%d orders queued in the drill behind unanswered calls, for up to %s; the waits include that, but the Accord was spared some load",
+			held.N, milliseconds(held.Max))})
+	}
 	return lines
 }
 

@@ -10,8 +10,9 @@ type Exchange struct {
 	Replica int      `json:"replica"`           // -1 for a client's giving up on them all
 	Request *Request `json:"request,omitempty"` // for Submit
 
-	Due      time.Duration `json:"due_ns"`   // the same for every attempt at one event
-	Ready    time.Duration `json:"ready_ns"` // when the load generator got round to the event
+	Due      time.Duration `json:"due_ns"`                 // the same for every attempt at one event
+	Ready    time.Duration `json:"ready_ns"`               // when the load generator got round to the event
+	HeldBack time.Duration `json:"held_back_ns,omitempty"` // how long it then waited in the drill, behind unanswered calls
 	Sent     time.Duration `json:"sent_ns"`
 	Answered time.Duration `json:"answered_ns"` // or given up
 
