@@ -15,10 +15,17 @@ type CatchUp struct {
 	// CatchUpS ends when every working replica on each side has all that the
 	// other side had published at the link's return.
 	CatchUpS float64 `json:"catch_up_s"`
-	// The p99 of all firm answers in the 10 s before that return, and from it
-	// until the catch-up was over, which is taken to last at least a second.
+	// These are about the orders of all nations, scored or not, but for those that
+	// were queued. Before has those that were due in the 10 s before that return and
+	// answered by it. During has the rest of those, and all that were due from then
+	// until the catch-up was over.
 	BeforeP99Ms float64 `json:"before_catch_up_p99_ms"`
+	BeforeN     int     `json:"before_catch_up_n"`
 	DuringP99Ms float64 `json:"during_catch_up_p99_ms"`
+	DuringN     int     `json:"during_catch_up_n"`
+	// LaggardMs is During at the nation that was slowest to catch up. Its orders
+	// may be too few to move the p99 of all.
+	LaggardMs Waits `json:"laggard_during_catch_up_ms"`
 }
 
 // A chase is one replica's catching up with one partner's claims.
@@ -93,24 +100,30 @@ func (e *evidence) caughtUp(c chase, position uint64) time.Duration {
 }
 
 func (e *evidence) catchUp(fates []Fate) CatchUp {
-	var slowest span
+	var slowest chase
 	for c := range e.chases() {
 		if c.afterCut && c.to-c.from > slowest.to-slowest.from {
-			slowest = c.span
+			slowest = c
 		}
 	}
-	if slowest == (span{}) {
+	if slowest == (chase{}) {
 		return CatchUp{}
 	}
-	var before, during []time.Duration
+	var before, during, laggard []time.Duration
 	for _, fate := range fates {
 		switch {
-		case fate.Class == Queued:
-		case slowest.from-promised <= fate.Due && fate.Due < slowest.from:
+		case fate.Class == Queued || fate.Due < slowest.from-promised || fate.Due >= slowest.to:
+		case fate.Due+fate.Wait < slowest.from:
 			before = append(before, fate.Wait)
-		case slowest.from <= fate.Due && fate.Due < max(slowest.to, slowest.from+time.Second):
-			during = append(during, fate.Wait)
+		default:
+			if during = append(during, fate.Wait); fate.Nation == slowest.observer {
+				laggard = append(laggard, fate.Wait)
+			}
 		}
 	}
-	return CatchUp{math.Round((slowest.to-slowest.from).Seconds()*1e3) / 1e3, SumUp(before).P99, SumUp(during).P99}
+	return CatchUp{
+		CatchUpS:    math.Round((slowest.to-slowest.from).Seconds()*1e3) / 1e3,
+		BeforeP99Ms: SumUp(before).P99, BeforeN: len(before),
+		DuringP99Ms: SumUp(during).P99, DuringN: len(during), LaggardMs: SumUp(laggard),
+	}
 }

@@ -82,8 +82,20 @@ func TestCatchUpAndAsks(t *testing.T) {
 		sc.Pulses[i].Asks = asks
 	}
 	f := sc.audit(t).Figures
-	if want := (CatchUp{4, 10, 30}); f.CatchUp != want || f.Asks != 7 {
+	if want := (CatchUp{4, 10, 1, 30, 1, Waits{}}); f.CatchUp != want || f.Asks != 7 {
 		t.Errorf("got %+v and %d asks, want %+v and 7", f.CatchUp, f.Asks, want)
+	}
+}
+
+func TestAnOrderThatACatchUpDelaysDoesNotCountAsBefore(t *testing.T) {
+	sc := newScene(t)
+	sc.cut(0, 5*sec, 50*sec)
+	sc.mirroring(5*sec, 54*sec)
+	sc.own(9000, 45*sec)
+	sc.order(1, 0, sc.dealt(0, 1, 9000), 49*sec).answer().Answered = 52 * sec
+	sc.own(9500, 54*sec) // when it is over
+	if got, want := sc.audit(t).Figures.CatchUp, (CatchUp{4, 10, 1, 3000, 1, Waits{1, 3000, 3000, 3000}}); got != want {
+		t.Errorf("got %+v, want %+v", got, want)
 	}
 }
 

@@ -55,7 +55,8 @@ func (r *Report) lines() []line {
 		lines = append(lines, line{"borrowed", fmt.Sprintf("%.1f%% answered within a round trip", 100*r.BorrowedInRoundTrip)})
 	}
 	if r.CatchUpS > 0 {
-		lines = append(lines, line{"catch-up", fmt.Sprintf("%.1f s; p99 was %s before and %s meanwhile", r.CatchUpS, milliseconds(r.BeforeP99Ms), milliseconds(r.DuringP99Ms))})
+		lines = append(lines, line{"catch-up", fmt.Sprintf("%.1f s; p99 was %s of %d orders before, %s of %d meanwhile, and %s of the %d at the slowest nation",
+			r.CatchUpS, milliseconds(r.BeforeP99Ms), r.BeforeN, milliseconds(r.DuringP99Ms), r.DuringN, milliseconds(r.LaggardMs.P99), r.LaggardMs.N)})
 	}
 	if r.PeakReplicaMiB > 0 {
 		lines = append(lines, line{"memory", fmt.Sprintf("%.0f MiB in the largest replica", r.PeakReplicaMiB)})
