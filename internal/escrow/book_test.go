@@ -129,7 +129,7 @@ func TestAProofIsEnoughByItself(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		for _, d := range ground.Proof(nation, h.slot, held) {
+		for _, d := range ground.Proof(nation, h.slot, held.Time, ground.Backing(nation, h.slot, held.Budget), nil) {
 			if err := show(satellite, d.Signed); err != nil {
 				t.Fatalf("deed %s of the proof: %v", d.ID, err)
 			}

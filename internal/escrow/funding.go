@@ -2,7 +2,6 @@ package escrow
 
 import (
 	"cmp"
-	"crypto/ed25519"
 	"slices"
 
 	"accord.example/boreal/internal/charter"
@@ -52,65 +51,50 @@ func (b *Book) draft(id DeedID, receiver int, slot Slot, gift Bundle, claimed ch
 		}
 		// A satellite may hear of this debit from the receiver first. The deed then
 		// has to bring along the credits that the giver's own orders stand on.
-		for _, credit := range p.funding(id.Giver, Bundle{gift.Time, Plus(claimed, gift.Budget)}) {
+		for _, credit := range p.funding(id.Giver, gift.Time, b.Backing(id.Giver, slot, Plus(claimed, gift.Budget))) {
 			record.FundedBy = append(record.FundedBy, credit.ID.record())
 		}
 	}
 	return b.parse(record, &msg.Signed{Body: msg.Encode(record)})
 }
 
-// Proof returns the deeds that show a nation to hold a bundle, each after those
-// that it rests on. Quota from the charter needs none.
-func (b *Book) Proof(nation int, slot Slot, held Bundle) (proof []*Deed) {
+// A Backing is what a nation's claims and debits in a slot called for at one
+// moment. It stays good: each later claim or debit reaches the satellite with
+// credits enough for itself and all before it.
+type Backing struct {
+	Credit charter.Budget // what its charter share did not cover
+	Deeds  int            // how many the slot had
+}
+
+// Backing returns what some claims call for now.
+func (b *Book) Backing(nation int, slot Slot, claimed charter.Budget) Backing {
 	p := b.pages[slot]
 	if p == nil {
-		return nil
+		return Backing{}
 	}
-	needed := map[DeedID]bool{}
-	for _, credit := range p.funding(nation, held) {
-		needed[credit.ID] = true
+	credit := Excess(Plus(claimed, p.accounts[nation].debits), b.charter.Share(slot.Satellite, nation))
+	if credit == (charter.Budget{}) {
+		return Backing{}
 	}
-	for _, d := range slices.Backward(p.applied) {
-		if needed[d.ID] {
-			proof, needed[d.After] = append(proof, d), true
-			for _, id := range d.FundedBy {
-				needed[id] = true
-			}
-		}
-	}
-	slices.Reverse(proof)
-	return proof
+	return Backing{credit, len(p.applied)}
 }
 
-// ProofFits reports whether a Proof would take at most so many bytes of a
-// segment. It costs next to nothing while all the slot's deeds would.
-func (b *Book) ProofFits(nation int, slot Slot, held Bundle, roomBytes int) bool {
-	if p := b.pages[slot]; p == nil || p.bytes <= roomBytes {
-		return true
-	}
-	for _, d := range b.Proof(nation, slot, held) {
-		roomBytes -= d.uplinkBytes()
-	}
-	return roomBytes >= 0
+// Join returns a backing that will do for both.
+func (b Backing) Join(other Backing) Backing {
+	return Backing{Most(b.Credit, other.Credit), max(b.Deeds, other.Deeds)}
 }
 
-// uplinkBytes is the same before and after a deed is signed.
-func (d *Deed) uplinkBytes() int {
-	const framingBytes = 8
-	return len(d.Signed.Body) + ed25519.SignatureSize + framingBytes
-}
-
-// funding picks credits that are enough for a nation to hold a bundle after all
-// its debits. It picks the largest first: whatever rests on a credit falls
+// funding picks the credits that brought a nation some seconds, and enough more
+// for a backing. It picks the largest first: whatever rests on a credit falls
 // with it, and anyone can shower a nation with tiny gifts.
-func (p *page) funding(nation int, held Bundle) (credits []*Deed) {
-	lacking := Minus(Plus(held.Budget, p.accounts[nation].debits), p.book.charter.Share(p.slot.Satellite, nation))
+func (p *page) funding(nation int, time Runs, backing Backing) (credits []*Deed) {
+	lacking := backing.Credit
 	pick := func(credit *Deed) {
 		if !slices.Contains(credits, credit) {
 			credits, lacking = append(credits, credit), Minus(lacking, credit.Budget)
 		}
 	}
-	for _, run := range held.Time {
+	for _, run := range time {
 		for _, t := range p.overlapping(run) {
 			if t.via != nil && t.Holder == nation {
 				pick(t.via)
@@ -123,7 +107,7 @@ func (p *page) funding(nation int, held Bundle) (credits []*Deed) {
 		if amount(lacking) <= 0 {
 			continue
 		}
-		useful := slices.DeleteFunc(slices.Clone(p.applied), func(d *Deed) bool {
+		useful := slices.DeleteFunc(slices.Clone(p.applied[:min(backing.Deeds, len(p.applied))]), func(d *Deed) bool {
 			return d.Receiver != nation || d.Standing != Honoured || amount(d.Budget) == 0
 		})
 		slices.SortStableFunc(useful, func(a, b *Deed) int { return cmp.Compare(amount(b.Budget), amount(a.Budget)) })

@@ -121,7 +121,7 @@ func TestTinyGiftsStayOutOfProofs(t *testing.T) {
 		give(DeedID{2, FirstMandate, number + 1}, 1)
 	}
 	give(DeedID{1, FirstMandate, 1}, 1000)
-	proof := book.Proof(0, a.slot, Bundle{Budget: Plus(a.Share(0, 0), charter.Budget{EnergyJ: 900})})
+	proof := book.Proof(0, a.slot, nil, book.Backing(0, a.slot, Plus(a.Share(0, 0), charter.Budget{EnergyJ: 900})), nil)
 	if len(proof) != 1 || proof[0].ID.Giver != 1 {
 		t.Errorf("the proof has %d deeds, want only nation 1's", len(proof))
 	}

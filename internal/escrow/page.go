@@ -27,6 +27,7 @@ type page struct {
 type account struct {
 	credits, debits charter.Budget
 	last            DeedID // the nation's newest deed on this page
+	lastHonoured    DeedID
 }
 
 func newPage(b *Book, slot Slot) *page {
@@ -176,7 +177,7 @@ func (p *page) apply(d *Deed, standing Standing) {
 	}
 	holder := Nobody
 	if standing == Honoured {
-		holder = d.Receiver
+		holder, giver.lastHonoured = d.Receiver, d.ID
 		p.accounts[holder].credits = Plus(p.accounts[holder].credits, d.Budget)
 	}
 	for _, given := range d.Time {

@@ -7,7 +7,6 @@ import (
 	"math"
 	"slices"
 
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/store"
@@ -16,8 +15,8 @@ import (
 const (
 	// ScheduleHours is how far ahead a nation publishes its contacts.
 	ScheduleHours = 48
-	// commandBytes is what a command is allowed on the uplink, with its target,
-	// its epochs and its part of the deeds that go with it.
+	// commandBytes is what a command is allowed on the uplink, with its target and
+	// its epochs.
 	commandBytes = 80
 )
 
@@ -161,21 +160,6 @@ func (l *Ledger) lastContact(ln *lane, start int64) (last Contact, until int64, 
 	}
 	// Past the last timetable there will be contacts that nobody has published yet.
 	return last, until, start < l.totals.ScheduledTo*escrow.HourS
-}
-
-// provable reports whether a contact could carry the deeds that a new order
-// would rest on. An order can't go up without them.
-func (l *Ledger) provable(ln *lane, c Contact, window escrow.Run, budget charter.Budget) bool {
-	hours := escrow.Run{Start: window.Start / escrow.HourS, End: (window.End-1)/escrow.HourS + 1}
-	room := max(max(l.roomBytes(c), l.largerBytes(c))-envelopeBytes-commandBytes, 0) / int(hours.Len())
-	for hour := hours.Start; hour < hours.End; hour++ {
-		held := escrow.Bundle{Time: escrow.Runs{window.Clip(escrow.Hour(hour))}, Budget: escrow.Plus(ln.used(hour), budget)}
-		if !l.book.ProofFits(l.self, escrow.Slot{Satellite: ln.satellite, Hour: hour}, held, room) {
-			return false
-		}
-		budget = charter.Budget{} // it counts in the first hour
-	}
-	return true
 }
 
 // crowded reports whether a contact already has all the commands that it can carry.

@@ -13,6 +13,7 @@ import (
 // prefix and a name. Package chain has the prefix 'f'.
 const (
 	actPrefix       = 'a' // number: Act
+	aboardPrefix    = 'b' // hour, satellite: DeedsHeld by the lane's boot
 	rulingPrefix    = 'c' // record: Certificate
 	deedPrefix      = 'd' // hour, satellite, record: Signed deed
 	endedPrefix     = 'e' // serial: Order

@@ -18,11 +18,12 @@ type lane struct {
 	*LaneState
 	satellite int
 
-	bookings *btree.BTreeG[booking] // by start
-	end      int64                  // of the last acknowledged booking
-	uses     map[int64]*use         // by hour
-	queued   []uint64               // rising serials; some may have left the queue
-	contacts []Contact              // every nation's, by start
+	bookings *btree.BTreeG[booking]  // by start
+	end      int64                   // of the last acknowledged booking
+	uses     map[int64]*use          // by hour
+	queued   []uint64                // rising serials; some may have left the queue
+	contacts []Contact               // every nation's, by start
+	aboard   map[int64]escrow.Aboard // by hour: the deeds that Boot has reported
 
 	unconfirmed int // bookings that are not on board yet
 	// Bounds that save walking all bookings. They need not be tight.
@@ -37,6 +38,7 @@ type booking struct {
 	escrow.Run
 	serial, number uint64
 	budget         charter.Budget
+	backing        escrow.Backing
 	lonDeg, latDeg float64
 	mandate        uint32
 	state          msg.State
@@ -60,7 +62,7 @@ func newLanes(satellites int) []lane {
 	lanes := make([]lane, satellites)
 	for i := range lanes {
 		lanes[i] = lane{
-			LaneState: new(LaneState), satellite: i, uses: map[int64]*use{}, unsealedFrom: maxTime,
+			LaneState: new(LaneState), satellite: i, uses: map[int64]*use{}, aboard: map[int64]escrow.Aboard{}, unsealedFrom: maxTime,
 			bookings: btree.NewBTreeGOptions(
 				func(a, b booking) bool { return a.Start < b.Start }, btree.Options{NoLocks: true, Degree: 16}),
 		}
@@ -101,6 +103,7 @@ func (ln *lane) put(o *Order) {
 	b := booking{
 		Run: o.Window(), serial: o.Serial, number: o.LaneNumber, budget: o.Request.Budget(),
 		mandate: o.Mandate, state: o.State, cancelling: o.Cancelling,
+		backing: escrow.Backing{Credit: charter.Budget{EnergyJ: o.BackingJ, StorageMB: o.BackingMb}, Deeds: int(o.BackingDeeds)},
 	}
 	if target := o.Request.Target; target != nil {
 		b.aimed, b.lonDeg, b.latDeg = true, target.LonDeg, target.LatDeg

@@ -12,8 +12,8 @@
 // read.
 //
 // An order's way through the files: request.go checks it, place.go finds its
-// window, orders.go records it, tick.go seals it, segment.go sends it and
-// receipts.go ends it.
+// window, orders.go records it, tick.go seals it, segment.go sends it with
+// the deeds that proof.go picks, and receipts.go ends it.
 package ledger
 
 import (
@@ -32,7 +32,7 @@ import (
 )
 
 // version is that of the records in the store, and of the rules that write them.
-const version = 2
+const version = 3
 
 var (
 	// ErrHalted means that the ledger has lost entries that it had published, and
@@ -119,6 +119,7 @@ func Load(c *charter.Charter, nation int, r store.Reader) (*Ledger, error) {
 	l.survey(totals.Unreachable)
 	l.loadMotions(r)
 	l.loadDeeds(r)
+	l.loadAboard(r)
 	l.loadContacts(r)
 	l.loadTerms(r)
 	l.loadTokens(r)

@@ -772,21 +772,25 @@ func (x *Sighting) GetEnd() int64 {
 
 // An Order is a request and all that has become of it.
 type Order struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Serial        uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
-	Request       *Request               `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
-	State         msg.State              `protobuf:"varint,3,opt,name=state,proto3,enum=boreal.State" json:"state,omitempty"`
-	Reason        msg.Reason             `protobuf:"varint,4,opt,name=reason,proto3,enum=boreal.Reason" json:"reason,omitempty"`
-	Satellite     int32                  `protobuf:"varint,5,opt,name=satellite,proto3" json:"satellite,omitempty"`                     // -1 while none is chosen for a target
-	Start         int64                  `protobuf:"varint,6,opt,name=start,proto3" json:"start,omitempty"`                             // of its window; 0 if it never had one
-	LaneNumber    uint64                 `protobuf:"varint,7,opt,name=lane_number,json=laneNumber,proto3" json:"lane_number,omitempty"` // 0 until it is acknowledged
-	Mandate       uint32                 `protobuf:"varint,8,opt,name=mandate,proto3" json:"mandate,omitempty"`
-	Epochs        []*msg.Stretch         `protobuf:"bytes,9,rep,name=epochs,proto3" json:"epochs,omitempty"`
-	Borrowed      bool                   `protobuf:"varint,10,opt,name=borrowed,proto3" json:"borrowed,omitempty"`     // the charter share alone would not have covered it
-	Cancelling    bool                   `protobuf:"varint,11,opt,name=cancelling,proto3" json:"cancelling,omitempty"` // it is sealed, so a cancellation needs the satellite's word
-	History       []*Event               `protobuf:"bytes,12,rep,name=history,proto3" json:"history,omitempty"`
-	Advice        *Advice                `protobuf:"bytes,13,opt,name=advice,proto3" json:"advice,omitempty"`       // for one that is refused or queued
-	Sightings     []*Sighting            `protobuf:"bytes,14,rep,name=sightings,proto3" json:"sightings,omitempty"` // while it is queued
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Serial     uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	Request    *Request               `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	State      msg.State              `protobuf:"varint,3,opt,name=state,proto3,enum=boreal.State" json:"state,omitempty"`
+	Reason     msg.Reason             `protobuf:"varint,4,opt,name=reason,proto3,enum=boreal.Reason" json:"reason,omitempty"`
+	Satellite  int32                  `protobuf:"varint,5,opt,name=satellite,proto3" json:"satellite,omitempty"`                     // -1 while none is chosen for a target
+	Start      int64                  `protobuf:"varint,6,opt,name=start,proto3" json:"start,omitempty"`                             // of its window; 0 if it never had one
+	LaneNumber uint64                 `protobuf:"varint,7,opt,name=lane_number,json=laneNumber,proto3" json:"lane_number,omitempty"` // 0 until it is acknowledged
+	Mandate    uint32                 `protobuf:"varint,8,opt,name=mandate,proto3" json:"mandate,omitempty"`
+	Epochs     []*msg.Stretch         `protobuf:"bytes,9,rep,name=epochs,proto3" json:"epochs,omitempty"`
+	Borrowed   bool                   `protobuf:"varint,10,opt,name=borrowed,proto3" json:"borrowed,omitempty"`     // the charter share alone would not have covered it
+	Cancelling bool                   `protobuf:"varint,11,opt,name=cancelling,proto3" json:"cancelling,omitempty"` // it is sealed, so a cancellation needs the satellite's word
+	History    []*Event               `protobuf:"bytes,12,rep,name=history,proto3" json:"history,omitempty"`
+	Advice     *Advice                `protobuf:"bytes,13,opt,name=advice,proto3" json:"advice,omitempty"`       // for one that is refused or queued
+	Sightings  []*Sighting            `protobuf:"bytes,14,rep,name=sightings,proto3" json:"sightings,omitempty"` // while it is queued
+	// Its escrow.Backing when it was granted.
+	BackingJ      int64 `protobuf:"varint,15,opt,name=backing_j,json=backingJ,proto3" json:"backing_j,omitempty"`
+	BackingMb     int64 `protobuf:"varint,16,opt,name=backing_mb,json=backingMb,proto3" json:"backing_mb,omitempty"`
+	BackingDeeds  int32 `protobuf:"varint,17,opt,name=backing_deeds,json=backingDeeds,proto3" json:"backing_deeds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -917,6 +921,27 @@ func (x *Order) GetSightings() []*Sighting {
 		return x.Sightings
 	}
 	return nil
+}
+
+func (x *Order) GetBackingJ() int64 {
+	if x != nil {
+		return x.BackingJ
+	}
+	return 0
+}
+
+func (x *Order) GetBackingMb() int64 {
+	if x != nil {
+		return x.BackingMb
+	}
+	return 0
+}
+
+func (x *Order) GetBackingDeeds() int32 {
+	if x != nil {
+		return x.BackingDeeds
+	}
+	return 0
 }
 
 type Advice struct {
@@ -2192,7 +2217,7 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\bSighting\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\x03R\x03end\"\x88\x04\n" +
+	"\x03end\x18\x03 \x01(\x03R\x03end\"\xe9\x04\n" +
 	"\x05Order\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x120\n" +
 	"\arequest\x18\x02 \x01(\v2\x16.boreal.ledger.RequestR\arequest\x12#\n" +
@@ -2211,7 +2236,11 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"cancelling\x12.\n" +
 	"\ahistory\x18\f \x03(\v2\x14.boreal.ledger.EventR\ahistory\x12-\n" +
 	"\x06advice\x18\r \x01(\v2\x15.boreal.ledger.AdviceR\x06advice\x125\n" +
-	"\tsightings\x18\x0e \x03(\v2\x17.boreal.ledger.SightingR\tsightings\"L\n" +
+	"\tsightings\x18\x0e \x03(\v2\x17.boreal.ledger.SightingR\tsightings\x12\x1b\n" +
+	"\tbacking_j\x18\x0f \x01(\x03R\bbackingJ\x12\x1d\n" +
+	"\n" +
+	"backing_mb\x18\x10 \x01(\x03R\tbackingMb\x12#\n" +
+	"\rbacking_deeds\x18\x11 \x01(\x05R\fbackingDeeds\"L\n" +
 	"\x06Advice\x12\x1f\n" +
 	"\vcould_start\x18\x01 \x01(\x03R\n" +
 	"couldStart\x12!\n" +

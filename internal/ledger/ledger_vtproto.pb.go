@@ -669,6 +669,25 @@ func (m *Order) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BackingDeeds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackingDeeds))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.BackingMb != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackingMb))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.BackingJ != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackingJ))
+		i--
+		dAtA[i] = 0x78
+	}
 	if len(m.Sightings) > 0 {
 		for iNdEx := len(m.Sightings) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Sightings[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2288,6 +2307,15 @@ func (m *Order) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.BackingJ != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BackingJ))
+	}
+	if m.BackingMb != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackingMb))
+	}
+	if m.BackingDeeds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackingDeeds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4427,6 +4455,63 @@ func (m *Order) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackingJ", wireType)
+			}
+			m.BackingJ = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BackingJ |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackingMb", wireType)
+			}
+			m.BackingMb = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BackingMb |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackingDeeds", wireType)
+			}
+			m.BackingDeeds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BackingDeeds |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -76,6 +76,8 @@ func (l *Ledger) grant(o *Order, p Placement, by string) {
 	o.Mandate, _ = l.mandates.Current(l.self, p.Satellite)
 	o.Epochs = l.book.Epochs(p.Satellite, o.Window())
 	o.Borrowed = l.borrows(o)
+	backing := l.backing(&l.lanes[p.Satellite], o.Start/escrow.HourS, o.Request.Budget())
+	o.BackingJ, o.BackingMb, o.BackingDeeds = backing.Credit.EnergyJ, backing.Credit.StorageMB, int32(backing.Deeds)
 	l.totals.Granted++
 
 	asked := o.Request.Acknowledge

@@ -109,6 +109,7 @@ func (l *Ledger) placeOn(ln *lane, r *Request, allowed escrow.Run) Placement {
 		p.Reason = msg.Reason_BEHIND_LANE
 		return p
 	}
+	strideS := int64(150) // it doubles, since each look costs a walk over the hour's deeds
 	for rest := p.Range; rest.Len() >= r.DurationS; {
 		if p.Start, p.Reason = l.firstFit(ln, r, rest); p.Reason != msg.Reason_NO_REASON {
 			return p
@@ -118,9 +119,8 @@ func (l *Ledger) placeOn(ln *lane, r *Request, allowed escrow.Run) Placement {
 			return p
 		case l.crowded(ln, last, until):
 			rest.Start = until
-		case !l.provable(ln, last, escrow.Run{Start: p.Start, End: p.Start + r.DurationS}, r.Budget()):
-			const strideS = 300 // each look costs a walk over the hour's deeds
-			rest.Start = p.Start + strideS
+		case !l.provable(ln, last, until, escrow.Run{Start: p.Start, End: p.Start + r.DurationS}, r.Budget()):
+			rest.Start, strideS = min(p.Start+strideS, until), min(2*strideS, escrow.HourS)
 		default:
 			return p
 		}

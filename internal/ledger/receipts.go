@@ -48,6 +48,7 @@ func (l *Ledger) downlink(d *Downlink) (reply bool) {
 	if current {
 		ln.ReceiptsThrough = max(ln.ReceiptsThrough, report.ReceiptsThrough)
 		ln.CertificatesHeld = slices.Clone(report.CertificatesHeld)
+		l.noteAboard(ln, report.DeedsHeld)
 		l.saveLane(ln)
 		l.touch(ln)
 	}
@@ -58,6 +59,7 @@ func (l *Ledger) downlink(d *Downlink) (reply bool) {
 func (l *Ledger) restart(ln *lane, boot uint64) {
 	ln.Boot, ln.ReceiptsThrough = boot, 0
 	ln.Generation++
+	l.forgetAboard(ln, math.MaxInt64)
 	onBoard := func(b booking) bool { return b.state == msg.State_ON_BOARD }
 	for _, serial := range ln.serials(escrow.Run{End: ln.sealedTo}, math.MaxInt, onBoard) {
 		l.move(l.order(serial), msg.State_SEALED, &Event{Kind: Event_RESTARTED})

@@ -2,8 +2,8 @@ package ledger
 
 import (
 	"crypto/ed25519"
-	"maps"
 	"slices"
+	"sort"
 
 	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/msg"
@@ -63,17 +63,14 @@ func (l *Ledger) Draft(satellite int, c Contact) Draft {
 }
 
 // Larger writes a segment for when Draft's is not whole, in the hope that other
-// owners leave room for it. It has no Segment if the nation's share is as large.
+// owners leave room for it. That is slack: no grant counts on it. It has no
+// Segment if the nation's share is as large.
 func (l *Ledger) Larger(satellite int, c Contact) Draft {
-	room := l.largerBytes(c)
+	room := int(min(l.charter.UplinkBytes(c.End-c.Start)/largerPart, msg.MaxSegmentBytes/2))
 	if room <= l.roomBytes(c) {
 		return Draft{}
 	}
 	return l.draft(&l.lanes[satellite], c, room, l.lanes[satellite].CertificatesHeld)
-}
-
-func (l *Ledger) largerBytes(c Contact) int {
-	return int(min(l.charter.UplinkBytes(c.End-c.Start)/largerPart, msg.MaxSegmentBytes/2))
 }
 
 // Answer writes the segment that a report calls for at once. A satellite with an
@@ -96,22 +93,13 @@ func (d Draft) bytes() int { return d.Segment.SizeVT() + d.Targets.SizeVT() + en
 func (l *Ledger) draft(ln *lane, c Contact, roomBytes int, certificatesHeld []uint64) Draft {
 	mandate, _ := l.mandates.Current(l.self, ln.satellite)
 	key, _ := l.mandates.Key(l.self, ln.satellite, mandate)
-	header := func() *msg.Segment {
-		s := &msg.Segment{
-			Nation: int32(l.self), Mandate: mandate, Satellite: int32(ln.satellite), Written: l.Now(),
-			Boot: ln.Boot, Generation: ln.Generation, ReceiptsThrough: ln.ReceiptsThrough,
-		}
-		for _, ruling := range l.mandates.Rulings(ln.satellite) {
-			if !slices.Contains(certificatesHeld, ruling.ID) {
-				s.Certificates = append(s.Certificates, ruling.Certificate)
-			}
-		}
-		return s
-	}
-
 	unsent := l.unsent(ln)
 	try := func(load []booking) (d Draft, fits bool) {
-		d = Draft{Segment: header(), Targets: new(msg.Targets), Key: key}
+		d = Draft{Targets: new(msg.Targets), Key: key, Segment: &msg.Segment{
+			Nation: int32(l.self), Mandate: mandate, Satellite: int32(ln.satellite), Written: l.Now(),
+			Boot: ln.Boot, Generation: ln.Generation, ReceiptsThrough: ln.ReceiptsThrough,
+			Certificates: l.certificates(ln, certificatesHeld),
+		}}
 		l.fill(&d, ln, load)
 		fits = d.bytes() <= roomBytes
 		d.Whole = fits && len(load) == len(unsent)
@@ -121,28 +109,33 @@ func (l *Ledger) draft(ln *lane, c Contact, roomBytes int, certificatesHeld []ui
 	if fits {
 		return d
 	}
-	// A partner can make a gift whose proof fills any contact. What rests on such
-	// a proof goes up only when it would keep nothing else waiting.
-	chosen := unsent
+	most := func(from []booking) []booking {
+		return urgent(from, c, sort.Search(len(from), func(n int) bool {
+			_, fits := try(urgent(from, c, n+1))
+			return !fits
+		}))
+	}
+	// The soonest go first, however heavy: they were granted on that. But a partner
+	// can make a gift whose proof fills any contact, and it must not hold up the rest.
+	load := most(unsent)
 	if heavy := roomBytes / 2; (&msg.Segment{Deeds: d.Segment.Deeds}).SizeVT() > heavy {
-		if light := l.light(ln, unsent, heavy); len(light) > 0 {
-			chosen = light
-		}
+		load = most(slices.DeleteFunc(slices.Clone(unsent), func(b booking) bool {
+			loaded := len(load) > 0 && load[0].Start <= b.Start && b.Start <= load[len(load)-1].Start
+			return !loaded && escrow.UplinkBytes(l.proof(ln, []booking{b})) > heavy
+		}))
 	}
-	for n := len(chosen); ; n = n * 3 / 4 {
-		if d, fits = try(urgent(chosen, c, n)); fits || n == 0 {
-			return d
-		}
-	}
+	d, _ = try(load)
+	return d
 }
 
-// light returns the bookings that, each with its deeds, take at most so many bytes.
-func (l *Ledger) light(ln *lane, bookings []booking, mostBytes int) []booking {
-	return slices.DeleteFunc(slices.Clone(bookings), func(b booking) bool {
-		alone := Draft{Segment: new(msg.Segment), Targets: new(msg.Targets)}
-		l.fill(&alone, ln, []booking{b})
-		return alone.Segment.SizeVT() > mostBytes
-	})
+// certificates returns those that a lane's satellite should have, but for some ids.
+func (l *Ledger) certificates(ln *lane, held []uint64) (lacking []*msg.Certificate) {
+	for _, ruling := range l.mandates.Rulings(ln.satellite) {
+		if !slices.Contains(held, ruling.ID) {
+			lacking = append(lacking, ruling.Certificate)
+		}
+	}
+	return lacking
 }
 
 // unsent returns the bookings that the satellite has yet to answer for.
@@ -172,33 +165,24 @@ func urgent(unsent []booking, c Contact, n int) []booking {
 
 // fill adds commands to a draft, with their targets and the deeds that they rest on.
 func (l *Ledger) fill(d *Draft, ln *lane, load []booking) {
-	claimed := map[int64]escrow.Runs{} // by hour
 	for _, b := range load {
 		d.Segment.Commands = append(d.Segment.Commands, &msg.Command{
 			Order: b.serial, Mandate: b.mandate, LaneNumber: b.number, Start: b.Start, DurationS: b.Len(),
 			EnergyJ: b.budget.EnergyJ, StorageMb: b.budget.StorageMB, Cancel: b.cancelling,
 			Epochs: l.book.Epochs(ln.satellite, b.Run),
 		})
-		if b.cancelling || b.Start <= l.Now() {
-			continue
-		}
-		if b.aimed {
+		if b.aimed && l.mayRun(b) {
 			point := &msg.Point{LonDeg: b.lonDeg, LatDeg: b.latDeg}
 			d.Targets.Targets = append(d.Targets.Targets, &msg.Target{Order: b.serial, Point: point})
 		}
-		for hour := b.Start / escrow.HourS; hour*escrow.HourS < b.End; hour++ {
-			runs := claimed[hour]
-			runs.Add(b.Clip(escrow.Hour(hour)))
-			claimed[hour] = runs
-		}
 	}
-	for _, hour := range slices.Sorted(maps.Keys(claimed)) {
-		held := escrow.Bundle{Time: claimed[hour], Budget: ln.used(hour)}
-		for _, deed := range l.book.Proof(l.self, escrow.Slot{Satellite: ln.satellite, Hour: hour}, held) {
-			d.Segment.Deeds = append(d.Segment.Deeds, deed.Signed)
-		}
+	for _, deed := range l.proof(ln, load) {
+		d.Segment.Deeds = append(d.Segment.Deeds, deed.Signed)
 	}
 }
+
+// mayRun reports whether a booking is sent to be run, and not just for an answer.
+func (l *Ledger) mayRun(b booking) bool { return !b.cancelling && b.Start > l.Now() }
 
 // Sign encrypts a draft's targets to its satellite and signs it, with the
 // private half of its Key.

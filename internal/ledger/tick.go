@@ -150,6 +150,7 @@ func (l *Ledger) turnHour(was int64) {
 		ln := &l.lanes[i]
 		maps.DeleteFunc(ln.uses, func(hour int64, _ *use) bool { return hour < oldest })
 		ln.contacts = slices.DeleteFunc(ln.contacts, func(c Contact) bool { return c.Start/escrow.HourS < oldest })
+		l.forgetAboard(ln, oldest)
 		l.prune(ln)
 	}
 	l.touchAll() // a segment asks after orders that are long overdue

@@ -143,7 +143,7 @@ type Segment struct {
 	Written         int64          `protobuf:"varint,6,opt,name=written,proto3" json:"written,omitempty"`                                        // the owner's mission time
 	ReceiptsThrough uint64         `protobuf:"varint,7,opt,name=receipts_through,json=receiptsThrough,proto3" json:"receipts_through,omitempty"` // the owner has saved this boot's receipts up to here
 	Certificates    []*Certificate `protobuf:"bytes,8,rep,name=certificates,proto3" json:"certificates,omitempty"`
-	Deeds           []*Signed      `protobuf:"bytes,9,rep,name=deeds,proto3" json:"deeds,omitempty"`        // each after those that it rests on
+	Deeds           []*Signed      `protobuf:"bytes,9,rep,name=deeds,proto3" json:"deeds,omitempty"`        // each after those that it rests on, unless boot has those
 	Commands        []*Command     `protobuf:"bytes,10,rep,name=commands,proto3" json:"commands,omitempty"` // in the order of their windows
 	// The commands' Targets, encrypted to the satellite.
 	Targets       []byte `protobuf:"bytes,11,opt,name=targets,proto3" json:"targets,omitempty"`
@@ -586,8 +586,9 @@ type Report struct {
 	CertificatesHeld []uint64       `protobuf:"fixed64,9,rep,packed,name=certificates_held,json=certificatesHeld,proto3" json:"certificates_held,omitempty"` // the ids of all that are on board
 	// The highest order under the owner's newest mandate that was ever on board,
 	// which tells a ledger if it has gone back in time.
-	HighestOrder        uint64 `protobuf:"varint,10,opt,name=highest_order,json=highestOrder,proto3" json:"highest_order,omitempty"`
-	HighestOrderMandate uint32 `protobuf:"varint,11,opt,name=highest_order_mandate,json=highestOrderMandate,proto3" json:"highest_order_mandate,omitempty"`
+	HighestOrder        uint64       `protobuf:"varint,10,opt,name=highest_order,json=highestOrder,proto3" json:"highest_order,omitempty"`
+	HighestOrderMandate uint32       `protobuf:"varint,11,opt,name=highest_order_mandate,json=highestOrderMandate,proto3" json:"highest_order_mandate,omitempty"`
+	DeedsHeld           []*DeedsHeld `protobuf:"bytes,20,rep,name=deeds_held,json=deedsHeld,proto3" json:"deeds_held,omitempty"` // for each hour that has any, rising
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -699,6 +700,67 @@ func (x *Report) GetHighestOrderMandate() uint32 {
 	return 0
 }
 
+func (x *Report) GetDeedsHeld() []*DeedsHeld {
+	if x != nil {
+		return x.DeedsHeld
+	}
+	return nil
+}
+
+// DeedsHeld says which of an hour's deeds are on board, whoever brought them.
+type DeedsHeld struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Hour  int64                  `protobuf:"varint,1,opt,name=hour,proto3" json:"hour,omitempty"`
+	// Each giver's newest honoured deed. Its earlier ones must have come first.
+	Newest        []*DeedID `protobuf:"bytes,2,rep,name=newest,proto3" json:"newest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeedsHeld) Reset() {
+	*x = DeedsHeld{}
+	mi := &file_internal_msg_uplink_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeedsHeld) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeedsHeld) ProtoMessage() {}
+
+func (x *DeedsHeld) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_msg_uplink_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeedsHeld.ProtoReflect.Descriptor instead.
+func (*DeedsHeld) Descriptor() ([]byte, []int) {
+	return file_internal_msg_uplink_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *DeedsHeld) GetHour() int64 {
+	if x != nil {
+		return x.Hour
+	}
+	return 0
+}
+
+func (x *DeedsHeld) GetNewest() []*DeedID {
+	if x != nil {
+		return x.Newest
+	}
+	return nil
+}
+
 type Receipt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Order         uint64                 `protobuf:"varint,1,opt,name=order,proto3" json:"order,omitempty"`
@@ -712,7 +774,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_msg_uplink_proto_msgTypes[7]
+	mi := &file_internal_msg_uplink_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +786,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_uplink_proto_msgTypes[7]
+	mi := &file_internal_msg_uplink_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +799,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_msg_uplink_proto_rawDescGZIP(), []int{7}
+	return file_internal_msg_uplink_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Receipt) GetOrder() uint64 {
@@ -818,7 +880,7 @@ const file_internal_msg_uplink_proto_rawDesc = "" +
 	"\x05point\x18\x02 \x01(\v2\r.boreal.PointR\x05point\"9\n" +
 	"\x05Point\x12\x17\n" +
 	"\alon_deg\x18\x01 \x01(\x01R\x06lonDeg\x12\x17\n" +
-	"\alat_deg\x18\x02 \x01(\x01R\x06latDeg\"\x9f\x03\n" +
+	"\alat_deg\x18\x02 \x01(\x01R\x06latDeg\"\xd1\x03\n" +
 	"\x06Report\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x16\n" +
 	"\x06nation\x18\x02 \x01(\x05R\x06nation\x12\x12\n" +
@@ -833,7 +895,12 @@ const file_internal_msg_uplink_proto_rawDesc = "" +
 	"\x11certificates_held\x18\t \x03(\x06R\x10certificatesHeld\x12#\n" +
 	"\rhighest_order\x18\n" +
 	" \x01(\x04R\fhighestOrder\x122\n" +
-	"\x15highest_order_mandate\x18\v \x01(\rR\x13highestOrderMandate\"\x96\x01\n" +
+	"\x15highest_order_mandate\x18\v \x01(\rR\x13highestOrderMandate\x120\n" +
+	"\n" +
+	"deeds_held\x18\x14 \x03(\v2\x11.boreal.DeedsHeldR\tdeedsHeld\"G\n" +
+	"\tDeedsHeld\x12\x12\n" +
+	"\x04hour\x18\x01 \x01(\x03R\x04hour\x12&\n" +
+	"\x06newest\x18\x02 \x03(\v2\x0e.boreal.DeedIDR\x06newest\"\x96\x01\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12#\n" +
@@ -881,7 +948,7 @@ func file_internal_msg_uplink_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_msg_uplink_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_msg_uplink_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_msg_uplink_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_msg_uplink_proto_goTypes = []any{
 	(Reason)(0),         // 0: boreal.Reason
 	(*Segment)(nil),     // 1: boreal.Segment
@@ -891,27 +958,31 @@ var file_internal_msg_uplink_proto_goTypes = []any{
 	(*Target)(nil),      // 5: boreal.Target
 	(*Point)(nil),       // 6: boreal.Point
 	(*Report)(nil),      // 7: boreal.Report
-	(*Receipt)(nil),     // 8: boreal.Receipt
-	(*Certificate)(nil), // 9: boreal.Certificate
-	(*Signed)(nil),      // 10: boreal.Signed
-	(State)(0),          // 11: boreal.State
+	(*DeedsHeld)(nil),   // 8: boreal.DeedsHeld
+	(*Receipt)(nil),     // 9: boreal.Receipt
+	(*Certificate)(nil), // 10: boreal.Certificate
+	(*Signed)(nil),      // 11: boreal.Signed
+	(*DeedID)(nil),      // 12: boreal.DeedID
+	(State)(0),          // 13: boreal.State
 }
 var file_internal_msg_uplink_proto_depIdxs = []int32{
-	9,  // 0: boreal.Segment.certificates:type_name -> boreal.Certificate
-	10, // 1: boreal.Segment.deeds:type_name -> boreal.Signed
+	10, // 0: boreal.Segment.certificates:type_name -> boreal.Certificate
+	11, // 1: boreal.Segment.deeds:type_name -> boreal.Signed
 	2,  // 2: boreal.Segment.commands:type_name -> boreal.Command
 	3,  // 3: boreal.Command.epochs:type_name -> boreal.Stretch
 	5,  // 4: boreal.Targets.targets:type_name -> boreal.Target
 	6,  // 5: boreal.Target.point:type_name -> boreal.Point
-	8,  // 6: boreal.Report.receipts:type_name -> boreal.Receipt
-	9,  // 7: boreal.Report.certificates:type_name -> boreal.Certificate
-	11, // 8: boreal.Receipt.state:type_name -> boreal.State
-	0,  // 9: boreal.Receipt.reason:type_name -> boreal.Reason
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	9,  // 6: boreal.Report.receipts:type_name -> boreal.Receipt
+	10, // 7: boreal.Report.certificates:type_name -> boreal.Certificate
+	8,  // 8: boreal.Report.deeds_held:type_name -> boreal.DeedsHeld
+	12, // 9: boreal.DeedsHeld.newest:type_name -> boreal.DeedID
+	13, // 10: boreal.Receipt.state:type_name -> boreal.State
+	0,  // 11: boreal.Receipt.reason:type_name -> boreal.Reason
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_msg_uplink_proto_init() }
@@ -926,7 +997,7 @@ func file_internal_msg_uplink_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_msg_uplink_proto_rawDesc), len(file_internal_msg_uplink_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -90,7 +90,8 @@ func (c *Computer) takeDeed(signed *msg.Signed) (applied bool, err error) {
 }
 
 // vet makes the checks on a new deed that only a satellite needs. It keeps no
-// deed waiting, since every segment brings all that its commands rest on.
+// deed waiting, since every segment brings all that its commands rest on and
+// this boot has not reported.
 func (c *Computer) vet(d *escrow.Deed, held []*escrow.Deed) error {
 	standing := map[escrow.DeedID]escrow.Standing{} // Waiting for a deed that has not come
 	bytes := d.Signed.WireBytes()

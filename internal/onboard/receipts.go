@@ -3,6 +3,7 @@ package onboard
 import (
 	"slices"
 
+	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/msg"
 )
 
@@ -75,6 +76,7 @@ func (c *Computer) report(nation int) {
 		Boot: c.boot, Generation: owner.generation, Heard: c.heard(nation),
 		Receipts: receipts, ReceiptsThrough: owner.confirmed + uint64(len(receipts)),
 		HighestOrder: owner.highest.Serial, HighestOrderMandate: owner.highest.Mandate,
+		DeedsHeld: c.book.DeedsHeld(c.config.Satellite, c.now/escrow.HourS),
 	}
 	for _, ruling := range c.mandates.Rulings(c.config.Satellite) {
 		report.CertificatesHeld = append(report.CertificatesHeld, ruling.ID)

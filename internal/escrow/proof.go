@@ -1,0 +1,117 @@
+package escrow
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"slices"
+
+	"accord.example/boreal/internal/msg"
+)
+
+// Aboard says which of a slot's deeds a satellite has: the newest honoured one of
+// each giver, by giver. A giver's honoured deeds form one chain, so the earlier ones
+// of that mandate are there too. Only a giver that signs two chains can make this
+// untrue, and only of its own deeds, of which the satellite would take no more.
+type Aboard []DeedID
+
+// DeedsHeld is a satellite's account of its own book, from an hour on.
+func (b *Book) DeedsHeld(satellite int, fromHour int64) (hours []*msg.DeedsHeld) {
+	for _, slot := range b.Slots() {
+		var aboard Aboard
+		for _, account := range b.pages[slot].accounts {
+			if account.lastHonoured != (DeedID{}) {
+				aboard = append(aboard, account.lastHonoured)
+			}
+		}
+		if slot.Satellite == satellite && slot.Hour >= fromHour && aboard != nil {
+			hours = append(hours, aboard.Record(slot.Hour))
+		}
+	}
+	return hours
+}
+
+// Record is the form in which an hour's Aboard is sent and saved.
+func (a Aboard) Record(hour int64) *msg.DeedsHeld {
+	held := &msg.DeedsHeld{Hour: hour}
+	for _, id := range a {
+		held.Newest = append(held.Newest, id.record())
+	}
+	return held
+}
+
+// Learn takes in a report of the same boot, and says whether it had any news.
+// Reports may come in any order.
+func (a *Aboard) Learn(held *msg.DeedsHeld) (news bool) {
+	for _, record := range held.GetNewest() {
+		id := deedID(record)
+		switch i, known := a.find(id.Giver); {
+		case !known:
+			*a, news = slices.Insert(*a, i, id), true
+		case cmp.Or(cmp.Compare(id.Mandate, (*a)[i].Mandate), cmp.Compare(id.Number, (*a)[i].Number)) > 0:
+			(*a)[i], news = id, true
+		}
+	}
+	return news
+}
+
+func (a Aboard) find(giver int) (i int, known bool) {
+	return slices.BinarySearchFunc(a, giver, func(id DeedID, giver int) int { return cmp.Compare(id.Giver, giver) })
+}
+
+func (a Aboard) has(id DeedID) bool {
+	i, known := a.find(id.Giver)
+	return known && id.Mandate == a[i].Mandate && id.Number <= a[i].Number
+}
+
+// Proof returns the deeds that a satellite still needs before it sees that a nation
+// holds some seconds and a backing, each after those that it rests on. Quota from
+// the charter needs none.
+func (b *Book) Proof(nation int, slot Slot, time Runs, backing Backing, aboard Aboard) (proof []*Deed) {
+	p := b.pages[slot]
+	if p == nil {
+		return nil
+	}
+	needed := map[DeedID]bool{}
+	for _, credit := range p.funding(nation, time, backing) {
+		needed[credit.ID] = true
+	}
+	for _, d := range slices.Backward(p.applied) {
+		if !aboard.has(d.ID) && needed[d.ID] {
+			proof, needed[d.After] = append(proof, d), true
+			for _, id := range d.FundedBy {
+				needed[id] = true
+			}
+		}
+	}
+	slices.Reverse(proof)
+	return proof
+}
+
+// Shaken reports whether a ruling has undone one of a slot's deeds. A Backing from
+// before that may have counted on it.
+func (b *Book) Shaken(slot Slot) bool {
+	p := b.pages[slot]
+	return p != nil && slices.ContainsFunc(p.applied, func(d *Deed) bool { return d.Standing != Honoured })
+}
+
+// MostProofBytes bounds the UplinkBytes of any proof in a slot, at next to no cost.
+func (b *Book) MostProofBytes(slot Slot) int {
+	if p := b.pages[slot]; p != nil {
+		return p.bytes
+	}
+	return 0
+}
+
+// UplinkBytes is the most that some deeds take of a segment.
+func UplinkBytes(deeds []*Deed) (bytes int) {
+	for _, d := range deeds {
+		bytes += d.uplinkBytes()
+	}
+	return bytes
+}
+
+// uplinkBytes is the same before and after a deed is signed.
+func (d *Deed) uplinkBytes() int {
+	const framingBytes = 8
+	return len(d.Signed.Body) + ed25519.SignatureSize + framingBytes
+}

@@ -1,0 +1,109 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/store"
+)
+
+// proof returns the deeds that must go up with some bookings.
+//
+// What the nation borrows, lends and grants while they wait adds nothing to it:
+// each booking keeps the backing that it was granted on, and a boot loses no
+// deeds. A restart or a ruling can add to it.
+func (l *Ledger) proof(ln *lane, load []booking) (proof []*escrow.Deed) {
+	type claim struct {
+		time    escrow.Runs
+		backing escrow.Backing
+	}
+	claims := map[int64]claim{} // by hour
+	for _, b := range load {
+		for hour := b.Start / escrow.HourS; l.mayRun(b) && hour*escrow.HourS < b.End; hour++ {
+			c := claims[hour]
+			c.time.Add(b.Clip(escrow.Hour(hour)))
+			if hour == b.Start/escrow.HourS {
+				c.backing = c.backing.Join(b.backing)
+			}
+			claims[hour] = c
+		}
+	}
+	for _, hour := range slices.Sorted(maps.Keys(claims)) {
+		c, slot := claims[hour], escrow.Slot{Satellite: ln.satellite, Hour: hour}
+		if l.book.Shaken(slot) {
+			c.backing = c.backing.Join(l.backing(ln, hour, charter.Budget{}))
+		}
+		proof = append(proof, l.book.Proof(l.self, slot, c.time, c.backing, ln.aboard[hour])...)
+	}
+	return proof
+}
+
+// backing is what an hour's bookings call for now, with some more on top.
+func (l *Ledger) backing(ln *lane, hour int64, more charter.Budget) escrow.Backing {
+	return l.book.Backing(l.self, escrow.Slot{Satellite: ln.satellite, Hour: hour}, escrow.Plus(ln.used(hour), more))
+}
+
+// provable reports whether the nation's own share of a contact could carry a new
+// order, the others whose last chance it is, and the deeds that they all rest on.
+// Those are the ones that start from the contact's end until a time.
+func (l *Ledger) provable(ln *lane, c Contact, until int64, window escrow.Run, budget charter.Budget) bool {
+	end := window.End
+	for b := range ln.before(until) {
+		end = max(end, b.End)
+		break
+	}
+	mostBytes := 0
+	for hour := max(c.End/escrow.HourS, l.hour()); hour*escrow.HourS < end; hour++ {
+		mostBytes += l.book.MostProofBytes(escrow.Slot{Satellite: ln.satellite, Hour: hour})
+	}
+	if mostBytes == 0 {
+		return true
+	}
+	room := l.roomBytes(c) - envelopeBytes - (&msg.Segment{Certificates: l.certificates(ln, ln.CertificatesHeld)}).SizeVT()
+	if mostBytes+(ln.unconfirmed+1)*commandBytes <= room {
+		return true
+	}
+
+	load := []booking{{Run: window, backing: l.backing(ln, window.Start/escrow.HourS, budget)}}
+	for b := range ln.from(c.End) {
+		if b.Start >= until {
+			break
+		}
+		if b.unconfirmed() {
+			load = append(load, b)
+		}
+	}
+	return escrow.UplinkBytes(l.proof(ln, load))+len(load)*commandBytes <= room
+}
+
+// noteAboard keeps what the lane's boot says of its deeds, so that they are not
+// sent again.
+func (l *Ledger) noteAboard(ln *lane, hours []*msg.DeedsHeld) {
+	for _, held := range hours {
+		hour := held.GetHour()
+		if aboard := ln.aboard[hour]; l.hour() <= hour && hour <= l.horizon()/escrow.HourS && aboard.Learn(held) {
+			ln.aboard[hour] = aboard
+			l.store.Set(key(aboardPrefix, uint64(hour), uint64(ln.satellite)), msg.Encode(aboard.Record(hour)))
+		}
+	}
+}
+
+func (l *Ledger) forgetAboard(ln *lane, beforeHour int64) {
+	for _, hour := range slices.Sorted(maps.Keys(ln.aboard)) {
+		if hour < beforeHour {
+			delete(ln.aboard, hour)
+			l.store.Delete(key(aboardPrefix, uint64(hour), uint64(ln.satellite)))
+		}
+	}
+}
+
+func (l *Ledger) loadAboard(r store.Reader) {
+	for k, value := range scan(r, aboardPrefix) {
+		var aboard escrow.Aboard
+		aboard.Learn(decode(value, new(msg.DeedsHeld)))
+		l.lanes[keyNumber(k, 1)].aboard[int64(keyNumber(k, 0))] = aboard
+	}
+}

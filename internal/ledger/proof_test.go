@@ -1,0 +1,101 @@
+package ledger_test
+
+import (
+	"fmt"
+	"testing"
+
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/onboard"
+)
+
+// A share of a five-minute contact holds about 125 of these tests' deeds.
+
+func (w *world) order(n int, r *ledger.Request) *ledger.Order {
+	r.Id, r.Acknowledge = fmt.Sprint("order-", len(w.orders(n))), ledger.Request_IN_TURN
+	result := w.do(n, &ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: r}}})
+	w.must(result.Err)
+	return result.Order
+}
+
+// chain has a nation give away some energy in a deed that comes after many others.
+func (w *world) chain(giver, receiver int, hour int64, deeds int, energyJ int64) {
+	for range deeds {
+		w.must(w.give(giver, &ledger.Give{Receiver: int32(nations - giver - receiver), Hour: hour, EnergyJ: 1}).Err)
+	}
+	w.must(w.give(giver, &ledger.Give{Receiver: int32(receiver), Hour: hour, EnergyJ: energyJ}).Err)
+	w.must(w.hear(receiver, giver, false))
+}
+
+// lastChance sends nation 0's share of the contact at 0:45, and no other. Every
+// order that was granted must then be on board.
+func (w *world) lastChance() {
+	w.tick(0)
+	w.downlink(0, w.uplink(0, w.sign(0, w.nations[0].Draft(0, w.contact()))))
+	for _, o := range w.orders(0) {
+		if o.Start != 0 && o.Start < w.start+hourS+600 && o.State != msg.State_ON_BOARD {
+			w.t.Fatalf("order %d was granted for %s, and after its last contact is %v %v", o.Serial, w.clock(o.Start), o.State, o.Reason)
+		}
+	}
+	w.compareTwins()
+}
+
+// Each order's deeds would fit the contact, but not those of both.
+func TestOrdersThatShareALastContactFitItTogether(t *testing.T) {
+	w := newWorld(t)
+	hour, share := w.start/hourS, w.charter.Share(0, 0).EnergyJ
+	w.chain(1, 0, hour, 75, 10)
+	w.chain(1, 0, hour+1, 75, 10)
+	first := w.order(0, &ledger.Request{NotBefore: w.start + 3000, DurationS: 1, EnergyJ: share + 10})
+	second := w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 1, EnergyJ: share + 10})
+	if first.Start == 0 || first.Start >= w.start+hourS || second.Start < w.start+hourS+600 {
+		t.Errorf("they start at %s and %s; want the second to wait for the next contact", w.clock(first.Start), w.clock(second.Start))
+	}
+	w.lastChance()
+}
+
+func TestAProofDoesNotGrowAfterItsGrant(t *testing.T) {
+	w := newWorld(t)
+	hour, share := w.start/hourS+1, w.charter.Share(0, 0).EnergyJ
+	w.chain(1, 0, hour, 0, 10)
+	w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 1, EnergyJ: share + 10})
+
+	// The nation borrows more, by a longer way. It passes some of that on.
+	w.chain(2, 0, hour, 150, 1000)
+	w.must(w.give(0, &ledger.Give{Receiver: 1, Hour: hour, EnergyJ: 500, Back: true}).Err)
+	w.lastChance()
+}
+
+func TestAHeavyOrderIsNotLeftBehindForLaterOnes(t *testing.T) {
+	w := newWorld(t)
+	w.chain(1, 0, w.start/hourS+1, 110, 10)
+	w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 1, EnergyJ: w.charter.Share(0, 0).EnergyJ + 10})
+	for range 200 {
+		w.order(0, &ledger.Request{NotBefore: w.start + 2*hourS, DurationS: 1})
+	}
+	w.lastChance()
+}
+
+// Nation 2 brings the deeds that nation 0's gift comes after.
+func TestDeedsOnBoardAreNotSentAgainUntilARestart(t *testing.T) {
+	w := newWorld(t)
+	hour, share := w.start/hourS+1, w.charter.Share(0, 0).EnergyJ
+	w.chain(1, 2, hour, 99, 10)
+	w.order(2, &ledger.Request{NotBefore: w.start + hourS, DurationS: 1, EnergyJ: share + 10})
+	w.pass(2)
+	w.order(0, &ledger.Request{NotBefore: w.start + 2*hourS, DurationS: 1})
+	w.pass(0)
+
+	w.must(w.give(1, &ledger.Give{Receiver: 0, Hour: hour, EnergyJ: 500}).Err)
+	w.must(w.hear(0, 1, false))
+	w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 1, EnergyJ: share + 500})
+	w.tick(0)
+	if deeds := w.nations[0].Draft(0, w.contact()).Segment.Deeds; len(deeds) != 1 {
+		t.Errorf("the segment has %d deeds, want only the new one", len(deeds))
+	}
+	w.lastChance()
+
+	w.reboot(onboard.Disk{})
+	w.pass(0)
+	w.lastChance()
+}
