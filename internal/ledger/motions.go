@@ -13,8 +13,14 @@ import (
 	"accord.example/boreal/internal/store"
 )
 
-// maxOpenVotes bounds one nation's votes for motions that have not carried.
-const maxOpenVotes = 1024
+const (
+	// maxOpenVotes bounds one nation's votes for motions that have not carried.
+	maxOpenVotes = 1024
+	// voteLifeHours is how long a vote waits for a majority.
+	voteLifeHours = 30 * 24
+	// clockSlackHours is how far apart two nations may date a vote.
+	clockSlackHours = 24
+)
 
 // A Motion is a proposal, and the votes for it that this nation has seen.
 type Motion struct {
@@ -25,7 +31,7 @@ type Motion struct {
 	Ruling *escrow.Ruling
 }
 
-// Motions returns all that anyone has voted for, by id. They are for reading.
+// Motions returns those that have carried or are open, by id. They are for reading.
 func (l *Ledger) Motions() (motions []*Motion) {
 	for _, id := range slices.Sorted(maps.Keys(l.motions)) {
 		motions = append(motions, l.motions[id])
@@ -96,22 +102,63 @@ func (l *Ledger) tally(voter int, signed *msg.Signed) (*Motion, error) {
 	if int(vote.Voter) != voter {
 		return nil, errors.New("a vote in another nation's name")
 	}
-	open := 0
+	m := l.motions[escrow.MotionID(vote.Motion)]
+	switch {
+	case !l.stands(vote, l.hour()):
+		return nil, nil
+	case m != nil && m.Votes[voter] != nil:
+		// Its voter may have seen the first one lapse a little before this nation does.
+		if m.Ruling != nil || l.stands(decode(m.Votes[voter].Body, new(msg.Vote)), l.hour()+clockSlackHours) {
+			return nil, nil
+		}
+	case l.openVotes(voter) >= maxOpenVotes:
+		return nil, invalid("motion", "the nation has voted for %d motions that have not carried", maxOpenVotes)
+	}
+	m = l.motion(vote.Motion)
+	m.Votes[voter] = signed.Bare()
+	l.store.Set(key(votePrefix, m.ID, uint64(voter)), msg.Encode(m.Votes[voter]))
+	return m, nil
+}
+
+func (l *Ledger) openVotes(voter int) (open int) {
 	for _, m := range l.motions {
 		if m.Votes[voter] != nil && m.Ruling == nil {
 			open++
 		}
 	}
-	if open >= maxOpenVotes {
-		return nil, invalid("motion", "the nation has voted for %d motions that have not carried", open)
+	return open
+}
+
+// stands reports whether a vote still waits for a majority in some hour. Its
+// LastHour dates it, and one from the future would never lapse.
+func (l *Ledger) stands(vote *msg.Vote, hour int64) bool {
+	fresh := hour + l.charter.HorizonS/escrow.HourS
+	return fresh-voteLifeHours <= vote.LastHour && vote.LastHour <= fresh+clockSlackHours
+}
+
+// lapseVotes drops the votes that have waited too long, and the motions that this
+// leaves with none.
+func (l *Ledger) lapseVotes() {
+	for _, m := range l.Motions() {
+		for voter, signed := range m.Votes {
+			if signed != nil && m.Ruling == nil && !l.stands(decode(signed.Body, new(msg.Vote)), l.hour()) {
+				m.Votes[voter] = nil
+				l.store.Delete(key(votePrefix, m.ID, uint64(voter)))
+			}
+		}
+		if m.voters() == 0 {
+			delete(l.motions, m.ID)
+		}
 	}
-	m := l.motion(vote.Motion)
-	if m.Votes[voter] != nil {
-		return nil, nil
+}
+
+func (m *Motion) voters() (n int) {
+	for _, signed := range m.Votes {
+		if signed != nil {
+			n++
+		}
 	}
-	m.Votes[voter] = signed.Bare()
-	l.store.Set(key(votePrefix, m.ID, uint64(voter)), msg.Encode(m.Votes[voter]))
-	return m, nil
+	return n
 }
 
 // count makes a motion's certificate if the votes allow. Whoever sees a majority
@@ -121,6 +168,9 @@ func (l *Ledger) tally(voter int, signed *msg.Signed) (*Motion, error) {
 // this nation has seen is left out until it comes true, and a certificate that
 // someone made with such a vote is bettered as soon as the others suffice.
 func (l *Ledger) count(m *Motion) {
+	if m.voters() < l.charter.Majority() {
+		return
+	}
 	seen, reach := l.totals.LastDeed[m.Motion.Nation], l.horizon()/escrow.HourS+1 // clocks differ
 	certificate := new(msg.Certificate)
 	var credible []*msg.Vote

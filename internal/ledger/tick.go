@@ -163,6 +163,7 @@ func (l *Ledger) turnHour(was int64) {
 	for nation := range l.charter.Nations {
 		logOf(nation, msg.Log_AUTHORITY).Retain(l.store, l.Now(), feedRetentionS)
 	}
+	l.lapseVotes()
 	l.countAgain()
 	if was/24 != l.hour()/24 {
 		l.republishMotions()
