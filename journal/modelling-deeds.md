@@ -33,3 +33,15 @@ Reading the book as an attacker gave five more holes. None doubled any quota. Ea
 
 **A wrong guess.** We first asserted that all deeds, taken together, always apply. That fails in a correct run, since a
 deed under the second mandate needs that mandate's certificate too.
+
+## Backdating again
+The thief needed nobody's help: a satellite took the deeds in any segment with a true signature, even under a revoked mandate. Such a
+segment's commands all expire, so they need no deeds, and it now brings none. The model is unchanged, since it already tries every
+set of deeds that a satellite could have.
+
+A partner can still carry a backdated deed. We saw three ways to stop that, and built none.
+- *Refuse every old deed that comes after the revocation.* Honest borrowers would lose the deeds that the cut honours.
+- *Let the new mandate say which old deeds are true.* The nation could then take back what it really lent.
+- *Have each vote carry a hash tree of the deeds that its voter saw.* That is sound. But each old deed would need its path on the
+  uplink, and satellites would have to unpick deeds that they took before the revocation. It would save at most 72 hours of one
+  nation's quota, from a thief who also has a partner's key.

@@ -20,7 +20,8 @@
  *   REFUND_DISOWNED      a ledger takes back a deed that its next mandate disowns
  *   NO_EPOCH_CHECK       the satellite does not fence commands
  * And this one is a limit of the protocol itself, since a cut is only a number:
- *   BACKDATED            a revoked key signs a new deed under an old number
+ *   BACKDATED            a revoked key signs a new deed under an old number, and
+ *                        a nation in good standing carries it
  */
 
 #define NATIONS 3

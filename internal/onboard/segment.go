@@ -52,7 +52,8 @@ func (c *Computer) receive(signed *msg.Signed) error {
 		return fmt.Errorf("from nation %d: %w", nation, err)
 	}
 
-	incomplete := c.takeDeeds(s.Deeds)
+	// An ended mandate's commands need no deeds, and its key could backdate some.
+	incomplete := c.live(nation, s.Mandate) && c.takeDeeds(s.Deeds)
 	c.listen(s)
 	if s.Boot == c.boot {
 		c.takeCommands(s, targets, incomplete)

@@ -1,0 +1,60 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/onboard"
+)
+
+// reinstated has nation 0 lose its mandate, gain the next and put an order on board.
+// The thief of its old key then signs that order's second away, under an old number.
+func reinstated(t *testing.T) (w *world, backdated *msg.Signed) {
+	w = newWorld(t)
+	w.must(w.give(0, &ledger.Give{Receiver: 1, Hour: w.start / hourS, EnergyJ: 1}).Err)
+	w.must(w.hear(1, 0, false))
+	w.carry(w.motion(msg.Motion_REVOKE, 1, 0))
+	w.carry(w.motion(msg.Motion_GRANT, 1, 0))
+	w.nations[0].keys = [][]byte{w.motion(msg.Motion_GRANT, 1, 0).Key}
+	w.tick(0)
+	o := w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 1})
+	w.pass(0)
+	return w, w.accord.Sign(w.keys.Nations[0], &msg.Deed{
+		Id: &msg.DeedID{Giver: 0, Mandate: escrow.FirstMandate, Number: 1}, Receiver: 2, Hour: o.Start / hourS,
+		Time: []*msg.Seconds{{OffsetS: uint32(o.Start % hourS), LengthS: 1, Epoch: 1}},
+	})
+}
+
+func TestARevokedKeyCannotPutABackdatedDeedOnBoard(t *testing.T) {
+	w, backdated := reinstated(t)
+	w.uplink(0, w.accord.Sign(w.keys.Nations[0], &msg.Segment{Nation: 0, Mandate: escrow.FirstMandate, Deeds: []*msg.Signed{backdated}}))
+	w.wait(w.start + 2*hourS)
+	w.pass(0)
+	if o := w.orders(0)[0]; o.State != msg.State_EXECUTED {
+		t.Errorf("the new mandate's order is %v %v", o.State, o.Reason)
+	}
+}
+
+// The satellite can't tell this from a borrower that is late with a true deed.
+func TestAnAccompliceWithABackdatedDeedCausesNoWrongAnswer(t *testing.T) {
+	w, backdated := reinstated(t)
+	var ran []int
+	w.onEntry = func(e onboard.Entry) {
+		if e.Event == onboard.Executed {
+			ran = append(ran, e.Nation)
+		}
+	}
+	w.uplink(2, w.accord.Sign(w.keys.Nations[2], &msg.Segment{
+		Nation: 2, Mandate: escrow.FirstMandate, Deeds: []*msg.Signed{backdated},
+		Commands: []*msg.Command{{
+			Order: 1, Mandate: escrow.FirstMandate, Start: w.orders(0)[0].Start, DurationS: 1, Epochs: []*msg.Stretch{{LengthS: 1, Epoch: 1}},
+		}},
+	}))
+	w.wait(w.start + 2*hourS)
+	w.pass(0)
+	if o := w.orders(0)[0]; len(ran) != 1 || ran[0] != 2 || o.State != msg.State_EXPIRED || o.Reason != msg.Reason_STALE_EPOCH {
+		t.Errorf("the orders of nations %v ran, and nation 0's is %v %v; want only nation 2's, and the other reported stale", ran, o.State, o.Reason)
+	}
+}
