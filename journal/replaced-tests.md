@@ -65,3 +65,13 @@ auditor for changes that nobody had announced. We found no wrong answer hidden b
 - It can also blame the innocent, when the named credit is listed but itself rests on a missing one. A planted case did so.
 - **Of the five tightenings,** we read four in their commits, and each is stricter than what it replaced. We did not run them,
   but for the auditor's own tests, which pass. We did not see the black-box check of sealing, so it is still unreviewed.
+
+## Since that review
+
+These changes are by one author, and nobody else has checked them yet. [judging-a-drill.md](judging-a-drill.md) has the reasons.
+
+- **The excuses for late deeds are gone,** from `within_quota` and `transfers_are_whole`. That closes the three gaps above.
+- **One innocent case was replaced.** A late deed that passes on a credit which the lists lack is now a planted violation. In its
+  place is a chain of late deeds with its credits listed. A record from before this change may fail on its late deeds.
+- **`partners_within_10s`** also fails any catch-up of over 10 s. Its other witnesses are unchanged.
+- Twelve new planted cases for these checks all get past the auditor as it was, and none gets past it now.
