@@ -33,6 +33,10 @@ log now starts, with the mission time of that point. Orders and deeds reach only
 longer, all that was skipped is about past hours. Certificates last, so they are published again each day. The price is
 that such a partner loses old history: its mirror starts a horizon after the checkpoint, where its sums are whole.
 
+That argument had two gaps, which we found by asking what a partner could miss. A charter may set a horizon of up to 30 days,
+and the logs were kept for seven whatever it said; they are now kept for the horizon and four days. And a nation's terms, and its
+word that a deed had arrived, were published only once; they now go out each day too.
+
 **A month** (`BenchmarkMonth`, 25 million claims, before claimed seconds were kept):
 
 | | disk | heap | restart | 72 hours of sums | a page |

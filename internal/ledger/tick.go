@@ -16,8 +16,9 @@ const (
 	// stations are the ones that a cut can't take away; the second is for when the
 	// first is down.
 	ownChances = 2
-	// feedRetentionS is how long the logs keep their entries.
-	feedRetentionS = 7 * 24 * escrow.HourS
+	// feedSlackS is how much longer than the horizon the logs keep their entries. A
+	// partner who skips older ones thus misses only what is about times long past.
+	feedSlackS = 4 * dayS
 	// actRetentionS is the least time for which the audit trail is kept, so that an
 	// administrator can't erase it by shortening the retention.
 	actRetentionS = 366 * dayS
@@ -159,6 +160,7 @@ func (l *Ledger) turnHour(was int64) {
 	l.store.DeleteRange(key(deedPrefix), key(deedPrefix, kept))
 	l.store.DeleteRange(key(timetablePrefix), key(timetablePrefix, kept))
 	l.store.DeleteRange(key(sealingPrefix), key(sealingPrefix, kept*escrow.HourS))
+	feedRetentionS := l.charter.HorizonS + feedSlackS
 	logOf(l.self, msg.Log_CLAIMS).Retain(l.store, l.Now(), feedRetentionS)
 	for nation := range l.charter.Nations {
 		logOf(nation, msg.Log_AUTHORITY).Retain(l.store, l.Now(), feedRetentionS)
@@ -167,7 +169,21 @@ func (l *Ledger) turnHour(was int64) {
 	l.countAgain()
 	if was/24 != l.hour()/24 {
 		l.republishMotions()
+		l.republishStanding()
 		l.forgetDays(int64(kept) * escrow.HourS)
+	}
+}
+
+// republishStanding does for the nation's terms, and for its word on which deeds have
+// arrived, what republishMotions does for votes.
+func (l *Ledger) republishStanding() {
+	if value, ok := l.store.Get(key(termsPrefix, uint64(l.self))); ok {
+		l.publish(&msg.Notice{About: &msg.Notice_Terms{Terms: decode(value, new(msg.Terms))}})
+	}
+	for giver, deed := range l.heard[l.self] {
+		if deed > 0 {
+			l.publish(&msg.Notice{About: &msg.Notice_Heard{Heard: &msg.Heard{Giver: int32(giver), Deed: deed}}})
+		}
 	}
 }
 
