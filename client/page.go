@@ -57,8 +57,12 @@ func get[T any](ctx context.Context, c *Client, path string, q query) (T, error)
 }
 
 func page[T any](ctx context.Context, c *Client, path string, q query, paging Paging) (Page[T], error) {
+	return fetch[Page[T]](ctx, c, pageCall(path, q, paging))
+}
+
+func pageCall(path string, q query, paging Paging) call {
 	q = q.amount("limit", int64(paging.Limit)).text("cursor", paging.Cursor)
-	return fetch[Page[T]](ctx, c, call{method: http.MethodGet, path: q.on(path), bulk: paging.Limit > 1000})
+	return call{method: http.MethodGet, path: q.on(path), bulk: paging.Limit > 1000}
 }
 
 // list reads a list that is short enough to have one page.

@@ -25,6 +25,7 @@ const (
 	CodeIDReused     = "id_reused"    // 422: the id belongs to an order with other contents
 	CodeOverloaded   = "overloaded"   // 429: turned away before anything was done
 	CodeUnavailable  = "unavailable"  // 503: no quorum just now; a write may yet take effect
+	CodeRefilling    = "refilling"    // 503: the replica's mirror has yet to catch up
 	CodeHalted       = "halted"       // 503: the nation has stopped granting
 	CodeInternal     = "internal"     // 500
 )

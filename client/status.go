@@ -98,18 +98,25 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 	return get[Status](ctx, c, "/v1/status", nil)
 }
 
+// A ClaimPage is part of the list of partners' orders.
+type ClaimPage struct {
+	Page[Claim]
+	Unheard []int `json:"unheard,omitempty" doc:"Partners that this replica does not hear now. They may have orders that it can't list"`
+}
+
 // Claims returns one page of partners' orders from a replica's mirror.
-func (c *Client) Claims(ctx context.Context, filter ClaimFilter) (Page[Claim], error) {
+func (c *Client) Claims(ctx context.Context, filter ClaimFilter) (ClaimPage, error) {
 	q := query{}.number("nation", filter.Nation).number("satellite", filter.Satellite).
 		states(filter.States).span(filter.From, filter.To)
-	return page[Claim](ctx, c, "/v1/claims", q, filter.Paging)
+	return fetch[ClaimPage](ctx, c, pageCall("/v1/claims", q, filter.Paging))
 }
 
 // AllClaims goes through every page.
 func (c *Client) AllClaims(ctx context.Context, filter ClaimFilter) iter.Seq2[Claim, error] {
 	return All(filter.Paging, func(paging Paging) (Page[Claim], error) {
 		filter.Paging = paging
-		return c.Claims(ctx, filter)
+		page, err := c.Claims(ctx, filter)
+		return page.Page, err
 	})
 }
 

@@ -10,5 +10,20 @@ it was all for data that can be fetched again.
 damage that Pebble finds in the background. The followers are stopped, what they heard is forgotten, and an empty mirror
 takes its place. Treating a failed read as an empty one would have been less code, but a list would have come back short.
 
-**What is left.** Until it has caught up, the new mirror answers as a new replica's does. A failed write to the mirror's
-own log or manifest is still fatal, since Pebble panics there.
+**A failed write** was still fatal, since Pebble panics over its log and waits for ever over a table. The mirror now sits behind
+the same fuse as the ledger: the first failed write condemns it, and it gives up its room at once. We used to let it wait for
+the disk, and a test said so. But a start then waited too, for data that can be fetched again.
+
+**An honest relay was blamed** three times in one outside run, while its mirror was being damaged. A log is now checked against
+its owner's signature before it is relayed, and before a fork is reported from it. A test removes or swaps each record in turn.
+
+**A refilling mirror answered 200** with part of the list. An old mirror looks like a good one, so now every start counts as
+behind, for each partner, until one of these:
+
+- The partner says that nothing is missing. That alone would blind a cut-off nation at each restart.
+- It has what its siblings have, and one of them has caught up.
+- All its siblings answer, it has what they have, and nothing has come from abroad for 3 s. This is for a whole nation that
+  restarts while cut off. After a minute, a replica in touch with its group stops waiting for a dead sibling.
+
+Siblings keep only a day of the log, so a replica that is further behind takes a streamed copy of all that a sibling has of
+that partner. It counts whole or not at all. Orders never wait for any of this: they read the mirror only to guess who could lend.

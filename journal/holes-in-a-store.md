@@ -22,7 +22,24 @@ with a hole is set aside like any corrupt disk, and a mirror is fetched again. R
 The published speeds were measured just before this change. It adds one read and two writes to each batch of orders.
 
 ## What the tally does not see
-The next check swept the manifest with cuts and flipped bits. Some left no write missing, yet made a later compaction
-panic ("invariant violation"), in a goroutine of Pebble's, at every start. A replica now keeps its last panic in a file, and
-drops its mirror if Pebble was the cause. That costs one crash. We can't tell from the panic which store it was, so the same
-damage in a ledger still needs an operator to empty the disk. We did not find out why Pebble accepts such a manifest.
+The next check swept the manifest with cuts and flipped bits. Dropping a mirror manifest's last record gave 12 panics in 28
+tries ("invariant violation"), in a goroutine of Pebble's, at every start. We first guessed that a log was replayed twice,
+and only taught the replica to drop its mirror after such a crash.
+
+The guess was wrong. A manifest begins with a record that lists the tables, and leaves the last sequence number to the
+second. With just the first, and nothing in its log, Pebble numbers writes from the beginning again. Every old key is then
+"in the future", so the store looks empty, and the tally agrees: 0 of 0. As new writes raise the number, old keys come back
+among them. Two with the same number make a compaction panic. The ledger escaped because a state with no applied index is
+refused.
+
+## Saying how long the manifest was
+Each sync of a manifest now records its length, in the name of an empty file (`internal/store/disk/manifest.go`). A start
+refuses a manifest whose sound records end sooner, or that has only one. Every cut and a flipped bit in every byte of a
+manifest are refused, and a torn tail past the synced length is not. We chose this over a tally for Raft's log because it
+costs the orders nothing: one more sync of a folder for each flush or compaction. The tally stays, for holes in a write-ahead log.
+
+## Crashes that we have not thought of
+A panic doesn't say which store caused it. So after any crash in Pebble, or over a damaged record, the next start drops the
+mirror, and asks the siblings whether a majority is serving without it. If so, the ledger is set aside as well. If not, it is
+read from end to end and kept unless that fails, so a bug that crashes every replica empties none. That reading checks
+checksums and levels. We tried it on two keys with one number, and it does not see them.

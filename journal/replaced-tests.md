@@ -75,3 +75,9 @@ These changes are by one author, and nobody else has checked them yet. [judging-
   place is a chain of late deeds with its credits listed. A record from before this change may fail on its late deeds.
 - **`partners_within_10s`** also fails any catch-up of over 10 s. Its other witnesses are unchanged.
 - Twelve new planted cases for these checks all get past the auditor as it was, and none gets past it now.
+
+## The mirror on a full disk
+
+`TestAMirrorOnAFullDiskWaitsRatherThanSpins` asked that a mirror wait for its disk and keep its data. That made a replica's start
+wait for data that can be fetched again, so the test was wrong. `TestAReplicaWhoseMirrorCannotBeWrittenNeitherWaitsNorSpins` bounds
+the tries instead, and `TestAFailedWriteCostsOnlyTheMirror` asks for all the data back. Nobody else has reviewed this yet.

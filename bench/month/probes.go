@@ -72,7 +72,10 @@ func orders(filter func(*nation) client.OrderFilter) func(context.Context, *nati
 func claims(filter func(*nation) client.ClaimFilter) func(context.Context, *nation, int) error {
 	return func(ctx context.Context, n *nation, replica int) error {
 		f := filter(n)
-		return fillPage(&f.Paging, func() (client.Page[client.Claim], error) { return n.desks[replica].Claims(ctx, f) })
+		return fillPage(&f.Paging, func() (client.Page[client.Claim], error) {
+			page, err := n.desks[replica].Claims(ctx, f)
+			return page.Page, err
+		})
 	}
 }
 

@@ -56,6 +56,25 @@ func (l Log) Accept(s store.Store, c *charter.Charter, chunk *msg.Chunk) (fresh 
 
 // Check is the half of Accept that only reads.
 func (l Log) Check(r store.Reader, c *charter.Charter, chunk *msg.Chunk) (*Extension, error) {
+	end := l.end(r)
+	e, err := l.verify(c, chunk, end.position)
+	if err != nil {
+		return nil, err
+	}
+	if e.from.position > end.position {
+		if e.Head.TrimmedAt == 0 || len(chunk.Entries) > 0 {
+			return nil, ErrGap
+		}
+		e.Skips = true
+	} else if ours, ok := l.at(r, e.from.position); ok && ours != e.from {
+		l.mustBeSigned(r, c, ours)
+		return nil, fmt.Errorf("%w: they differ by entry %d", ErrForked, ours.position)
+	}
+	return e, nil
+}
+
+// verify checks that the log's owner signed for a chunk, and says what the chunk adds to a copy that ends at a position.
+func (l Log) verify(c *charter.Charter, chunk *msg.Chunk, end uint64) (*Extension, error) {
 	head, err := l.open(c, chunk.GetHead())
 	if err != nil {
 		return nil, err
@@ -68,21 +87,12 @@ func (l Log) Check(r store.Reader, c *charter.Charter, chunk *msg.Chunk) (*Exten
 		return nil, fmt.Errorf("%w: it is too large", ErrMalformed)
 	}
 
-	end := l.end(r)
-	known := min(max(end.position, chunk.After), head.Position) - chunk.After
+	known := min(max(end, chunk.After), head.Position) - chunk.After
 	from := before(chunk).then(chunk.Entries[:known]...)
 	e := &Extension{Head: head, Fresh: chunk.Entries[known:], Repeats: known > 0, log: l, from: from, signed: chunk.Head}
 	e.to = from.then(e.Fresh...)
 	if !bytes.Equal(e.to.hash[:], head.Hash) {
 		return nil, fmt.Errorf("the entries are not those that the head vouches for: %w", msg.ErrForged)
-	}
-	if from.position > end.position {
-		if head.TrimmedAt == 0 || len(chunk.Entries) > 0 {
-			return nil, ErrGap
-		}
-		e.Skips = true
-	} else if ours, ok := l.at(r, from.position); ok && ours != from {
-		return nil, fmt.Errorf("%w: they differ by entry %d", ErrForked, from.position)
 	}
 	return e, nil
 }

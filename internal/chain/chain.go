@@ -45,6 +45,9 @@ func (l Log) Prefix() []byte {
 
 func (l Log) key(part byte) []byte { return append(l.Prefix(), part) }
 
+// EndKey is the one key without which the log is empty, whatever others there are.
+func (l Log) EndKey() []byte { return l.key(partEnd) }
+
 func (l Log) keyAt(part byte, n uint64) []byte {
 	return binary.BigEndian.AppendUint64(l.key(part), n)
 }
@@ -137,7 +140,9 @@ func (l Log) at(r store.Reader, position uint64) (link, bool) {
 // decode reads what this package itself stored.
 func decode[R msg.Record](value []byte, into R) R {
 	if err := into.UnmarshalVT(value); err != nil {
-		panic(fmt.Errorf("a stored log is damaged: %w", err))
+		damaged(err)
 	}
 	return into
 }
+
+func damaged(why error) { panic(fmt.Errorf("%w: in a log: %w", store.ErrDamaged, why)) }

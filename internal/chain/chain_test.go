@@ -39,6 +39,11 @@ func publish(owner store.Reader, after uint64) *msg.Chunk {
 	return log.Publish(owner, c, keys.Nations[log.Nation], after, 1)
 }
 
+func relay(copy store.Reader, after uint64) (*msg.Chunk, error) {
+	c, _ := accord()
+	return log.Relay(copy, c, after)
+}
+
 func accept(s store.Store, chunk *msg.Chunk) ([][]byte, error) {
 	c, _ := accord()
 	return log.Accept(s, c, chunk)
@@ -75,7 +80,7 @@ func TestEachEntryArrivesOnceInOrderHoweverChunksTravel(t *testing.T) {
 			},
 			"publish": func(t *rapid.T) { inFlight = append(inFlight, publish(owner, position(t))) },
 			"relay": func(t *rapid.T) {
-				if chunk, _ := log.Relay(copies[someCopy.Draw(t, "from")], position(t)); chunk != nil {
+				if chunk, _ := relay(copies[someCopy.Draw(t, "from")], position(t)); chunk != nil {
 					inFlight = append(inFlight, chunk)
 				}
 			},
@@ -85,7 +90,7 @@ func TestEachEntryArrivesOnceInOrderHoweverChunksTravel(t *testing.T) {
 			deliver(0, publish(owner, uint64(len(got[0]))))
 		}
 		for len(got[1]) < len(entries) {
-			chunk, _ := log.Relay(copies[0], uint64(len(got[1])))
+			chunk, _ := relay(copies[0], uint64(len(got[1])))
 			deliver(1, chunk)
 		}
 		for _, copied := range got {
@@ -174,7 +179,7 @@ func TestAReaderBehindTheLogStartsAtACheckpoint(t *testing.T) {
 	if sizes[99] > sizes[20]+100 {
 		t.Errorf("the stores grew from %d to %d", sizes[20], sizes[99])
 	}
-	if _, err := log.Relay(prompt, 0); !errors.Is(err, chain.ErrTrimmed) {
+	if _, err := relay(prompt, 0); !errors.Is(err, chain.ErrTrimmed) {
 		t.Errorf("a trimmed relay gives %v", err)
 	}
 
@@ -185,7 +190,7 @@ func TestAReaderBehindTheLogStartsAtACheckpoint(t *testing.T) {
 		next func(after uint64) *msg.Chunk
 	}{
 		{late, func(after uint64) *msg.Chunk { return publish(owner, after) }},
-		{later, func(after uint64) *msg.Chunk { chunk, _ := log.Relay(late, after); return chunk }},
+		{later, func(after uint64) *msg.Chunk { chunk, _ := relay(late, after); return chunk }},
 	} {
 		if fresh, err := accept(reader.s, reader.next(0)); err != nil || len(fresh) > 0 {
 			t.Fatalf("the checkpoint gives %q, %v", fresh, err)

@@ -13,6 +13,8 @@ import (
 // back, and that only its owner can sign a checkpoint.
 var ErrTrimmed = errors.New("that part of the log is no longer kept here")
 
+var errUnlinked = errors.New("its entries don't lead from one to the next")
+
 const (
 	chunkBytes = 256 << 10
 	// An authority chunk is one command, which live orders wait behind. But a
@@ -67,11 +69,15 @@ func (l Log) Publish(r store.Reader, c *charter.Charter, key ed25519.PrivateKey,
 	chunk := &msg.Chunk{After: end.position, Previous: end.hash[:]}
 	if after < end.position {
 		if chunk = l.read(r, after); chunk == nil {
-			chunk = l.start(r)
+			chunk = l.startPast(r, after)
 			head.TrimmedAt = l.trimmedAt(r)
 		}
 	}
 	last := before(chunk).then(chunk.Entries...)
+	// Signing what a damaged store says would make this nation look like one that forks.
+	if kept, _ := l.at(r, last.position); kept != last {
+		damaged(errUnlinked)
+	}
 	head.Position, head.Hash = last.position, last.hash[:]
 	if last == end {
 		head.WallMs = wallMs
@@ -81,18 +87,46 @@ func (l Log) Publish(r store.Reader, c *charter.Charter, key ed25519.PrivateKey,
 }
 
 // Relay returns the next chunk of our copy of a partner's log, under a head
-// that the partner signed, or nil if there is nothing after the position.
-func (l Log) Relay(r store.Reader, after uint64) (*msg.Chunk, error) {
+// that the partner signed, or nil if there is nothing after the position. It
+// checks the chunk as its reader will, so a damaged copy panics and is not passed on.
+func (l Log) Relay(r store.Reader, c *charter.Charter, after uint64) (*msg.Chunk, error) {
 	if after >= l.end(r).position {
 		return nil, nil
 	}
-	if chunk := l.read(r, after); chunk != nil {
-		return chunk, nil
+	chunk := l.read(r, after)
+	if chunk == nil {
+		if chunk = l.startPast(r, after); chunk.Head == nil {
+			return nil, ErrTrimmed
+		}
 	}
-	if start := l.start(r); start.Head != nil {
-		return start, nil
+	if _, err := l.verify(c, chunk, 0); err != nil {
+		damaged(err)
 	}
-	return nil, ErrTrimmed
+	return chunk, nil
+}
+
+// startPast is start, when the entry after a position is not there. Only trimming excuses that.
+func (l Log) startPast(r store.Reader, position uint64) *msg.Chunk {
+	start := l.start(r)
+	if start.After <= position {
+		damaged(errUnlinked)
+	}
+	return start
+}
+
+// mustBeSigned panics unless the owner signed for a link of our copy. Otherwise
+// damage to the copy would pass for a fork, and the owner would be blamed.
+func (l Log) mustBeSigned(r store.Reader, c *charter.Charter, k link) {
+	if k == (link{}) {
+		return
+	}
+	chunk := &msg.Chunk{After: k.position, Previous: k.hash[:], Head: l.Head(r)}
+	if k != l.end(r) {
+		chunk = l.read(r, k.position)
+	}
+	if _, err := l.verify(c, chunk, 0); err != nil {
+		damaged(err)
+	}
 }
 
 // read joins as many stretches as fit in a chunk. It returns nil if the entry

@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -9,8 +8,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"runtime/debug"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -21,11 +18,13 @@ import (
 	"accord.example/boreal/internal/store/disk"
 )
 
-// retryDiskAfter holds Pebble back, which would try a failed flush again at once.
-const retryDiskAfter = 500 * time.Millisecond
+const (
+	// labelFile says whose mirror a folder holds. Without it, the folder is emptied.
+	labelFile    = "label"
+	claimsFolder = "claims"
+)
 
-// labelFile says whose mirror a folder holds. Without it, the folder is emptied.
-const labelFile = "label"
+var errInUse = errors.New("another process is using the mirror")
 
 // lockMirror keeps a second process from taking a mirror in use for a damaged one.
 func lockMirror(dir string) (io.Closer, error) {
@@ -33,42 +32,33 @@ func lockMirror(dir string) (io.Closer, error) {
 		return nil, err
 	}
 	lock, err := vfs.Default.Lock(filepath.Join(dir, "lock"))
-	if err != nil {
-		return nil, fmt.Errorf("the mirror in %s is in use: %w", dir, err)
+	if _, unwritable := errors.AsType[*fs.PathError](err); err != nil && !unwritable {
+		return nil, fmt.Errorf("%w in %s: %w", errInUse, dir, err)
 	}
-	return lock, nil
+	return lock, err
 }
 
-// crashFile gets the last words of a process that panics.
-const crashFile = "crash"
-
-// distrustAfterCrash condemns the mirror if Pebble brought the last process down.
-// Some damage shows only as a panic in Pebble's own goroutines, which nothing can
-// catch, and which would come again at every start.
-func distrustAfterCrash(dir string) error {
-	path := filepath.Join(dir, crashFile)
-	if words, _ := os.ReadFile(path); bytes.Contains(words, []byte("pebble: invariant violation")) {
-		if err := os.Remove(filepath.Join(dir, labelFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	file, err := os.Create(path)
-	if err != nil {
+// emptyMirror takes the label off first, so that a crash leaves no half of a mirror.
+func emptyMirror(dir string) error {
+	if err := os.Remove(filepath.Join(dir, labelFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	defer file.Close()
-	return debug.SetCrashOutput(file, debug.CrashOptions{})
+	return os.RemoveAll(filepath.Join(dir, claimsFolder))
 }
 
 // openMirror opens the mirror's database. All in it can be fetched again, so
 // one that is damaged, or of another layout or Accord, is replaced by an empty one.
-// Damage that shows later is told to damaged, perhaps many times.
+// Damage that shows later is told to damaged, and so is any write that fails:
+// Pebble would panic over that, or wait for the disk for ever.
 func openMirror(files vfs.FS, dir string, c *charter.Charter, log *slog.Logger, damaged func(error)) (*pebble.DB, error) {
-	labelPath, dbPath := filepath.Join(dir, labelFile), filepath.Join(dir, "claims")
+	labelPath := filepath.Join(dir, labelFile)
 	label := fmt.Sprintf("mirror layout %d of Accord %x\n", mirror.Layout, c.Fingerprint())
-	open := func() (*pebble.DB, error) {
-		return pebble.Open(dbPath, &pebble.Options{
-			FS:                    disk.Frugal(files),
+	open := func(exists bool) (*pebble.DB, error) {
+		fuse := disk.NewFuse()
+		fuse.OnBlow = damaged
+		return disk.Open(filepath.Join(dir, claimsFolder), &pebble.Options{
+			FS:                    fuse.Guard(disk.Frugal(files)),
+			ErrorIfNotExists:      exists,
 			CacheSize:             16 << 20,
 			MemTableSize:          16 << 20,
 			L0StopWritesThreshold: 64,
@@ -76,36 +66,33 @@ func openMirror(files vfs.FS, dir string, c *charter.Charter, log *slog.Logger, 
 			Merger:                disk.Adder,
 			Logger:                pebbleLog{log},
 			EventListener: &pebble.EventListener{
-				DataCorruption: func(info pebble.DataCorruptionInfo) { damaged(info.Details) },
-				BackgroundError: func(err error) {
-					if pebble.IsCorruptionError(err) {
-						damaged(err)
-					} else {
-						log.Error("the mirror waits for its disk", "error", err.Error()) // without Pebble's stack trace
-					}
-					time.Sleep(retryDiskAfter)
-				},
+				DataCorruption:  func(info pebble.DataCorruptionInfo) { fuse.Blow(info.Details) },
+				BackgroundError: fuse.Blow,
 			},
 		})
 	}
 
 	if found, _ := os.ReadFile(labelPath); string(found) == label {
-		db, err := open()
+		db, err := open(true)
 		if err == nil {
 			if err = disk.CheckTallies(db); err == nil {
 				return db, nil
 			}
 			_ = db.Close() // nothing in it is kept
 		}
-		log.Warn("the mirror can't be opened, and will be fetched again", "error", err)
+		log.Warn("the mirror can't be opened, and will be fetched again", "error", err.Error())
 	}
-	if err := os.RemoveAll(dbPath); err != nil {
+	if err := emptyMirror(dir); err != nil {
+		return nil, err
+	}
+	db, err := open(false)
+	if err != nil {
 		return nil, err
 	}
 	if err := os.WriteFile(labelPath, []byte(label), 0o600); err != nil {
-		return nil, err
+		return nil, errors.Join(err, db.Close())
 	}
-	return open()
+	return db, nil
 }
 
 // saver never waits for the disk. A power cut loses the newest chunks, each as
@@ -121,11 +108,12 @@ func saver(db *pebble.DB) func(func(store.Store)) {
 		write(disk.Batch(batch))
 		tally := <-tallies
 		defer func() { tallies <- tally }()
-		if err := disk.Tally(db, batch, tally); err != nil {
-			panic(fmt.Errorf("%w: %w", disk.ErrFailed, err))
+		err := disk.Tally(db, batch, tally)
+		if err == nil {
+			err = batch.Commit(pebble.NoSync)
 		}
-		if err := batch.Commit(pebble.NoSync); err != nil {
-			panic(fmt.Errorf("the mirror's disk failed: %w", err))
+		if err != nil {
+			panic(fmt.Errorf("%w: %w", store.ErrDamaged, err))
 		}
 	}
 }

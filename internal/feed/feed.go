@@ -9,6 +9,7 @@
 // order; that a view counts as fresh only on its owner's signed word; and that
 // whatever a partner sends is at worst refused and reported. A mirror that
 // proves damaged is thrown away and fetched again, while the replica carries on.
+// Until it has caught up, with the partner or with its siblings, it is not Filled.
 package feed
 
 import (
@@ -16,7 +17,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
-	"io"
 	"log/slog"
 	"runtime"
 	"slices"
@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
@@ -50,6 +51,9 @@ type Config struct {
 	Dir      string             // for the mirror alone; what is in it may be deleted
 	// RoomBytes is how much of that disk one partner's claims may fill. Default 8 GiB.
 	RoomBytes uint64
+	// Distrust says that a store brought the last process down. The mirror then starts empty.
+	Distrust bool
+	FS       vfs.FS // for the mirror's database. Default: the real one
 
 	// View lends the Raft state, as committed and unchanging, for one short read.
 	// It need not call read while there is no state to lend.
@@ -69,7 +73,6 @@ type Config struct {
 type Feed struct {
 	config Config
 	self   wire.Identity
-	lock   io.Closer
 	keeper *keeper
 	// unweighedBytes is what each partner has sent since its room was last checked.
 	unweighedBytes []int
@@ -77,7 +80,8 @@ type Feed struct {
 
 	tracks    [][2]track              // by nation and kind of log
 	lines     [2][][]*grpc.ClientConn // by kind of log, nation and replica
-	callers   [][2]*allowance         // by nation and kind of log
+	siblings  []*grpc.ClientConn
+	callers   [][2]*allowance // by nation and kind of log
 	incidents incidents
 
 	applied clock.Bell
@@ -90,20 +94,13 @@ func Open(config Config) (*Feed, error) {
 		config.Log = slog.Default()
 	}
 	config.RoomBytes = cmp.Or(config.RoomBytes, defaultRoomBytes)
-	lock, err := lockMirror(config.Dir)
-	if err != nil {
+	keeper := &keeper{files: cmp.Or(config.FS, vfs.Default), dir: config.Dir, charter: config.Charter, log: config.Log, alarm: clock.NewBell()}
+	if err := keeper.open(config.Distrust); err != nil {
 		return nil, err
-	}
-	if err := distrustAfterCrash(config.Dir); err != nil {
-		config.Log.Warn("a crash that the mirror causes would not be noticed", "error", err)
-	}
-	keeper := &keeper{dir: config.Dir, charter: config.Charter, log: config.Log, alarm: clock.NewBell()}
-	if err := keeper.open(); err != nil {
-		return nil, errors.Join(err, lock.Close())
 	}
 	nations := config.Charter.Nations
 	f := &Feed{
-		config: config, self: config.Endpoint.Self(), lock: lock, keeper: keeper,
+		config: config, self: config.Endpoint.Self(), keeper: keeper,
 		tracks:  make([][2]track, len(nations)),
 		applied: clock.NewBell(),
 		// Catching up leaves half of the processors to live orders.
@@ -127,16 +124,29 @@ func Open(config Config) (*Feed, error) {
 			}
 		}
 	}
+	for replica := range nations[f.self.Nation].Replicas {
+		if replica == f.self.Index {
+			continue
+		}
+		line, err := config.Endpoint.Dial(wire.Identity{Role: wire.Replica, Nation: f.self.Nation, Index: replica})
+		if err != nil {
+			return nil, errors.Join(err, f.Close())
+		}
+		f.siblings = append(f.siblings, line)
+	}
 	return f, nil
 }
 
 // Close must come after Run, Lead and every Follow have returned.
 func (f *Feed) Close() error {
 	f.eachLine(func(line *grpc.ClientConn) { line.Close() })
-	return errors.Join(f.keeper.close(), f.lock.Close())
+	return f.keeper.close()
 }
 
 func (f *Feed) eachLine(do func(*grpc.ClientConn)) {
+	for _, line := range f.siblings {
+		do(line)
+	}
 	for _, nations := range f.lines {
 		for _, replicas := range nations {
 			for _, line := range replicas {
@@ -241,7 +251,9 @@ func (f *Feed) mirrorClaims(ctx context.Context) {
 		following, stop := context.WithCancel(ctx)
 		var followers sync.WaitGroup
 		for _, nation := range f.partners() {
-			followers.Go(func() { f.follow(following, chain.Log{Nation: nation, Kind: msg.Log_CLAIMS}, f.takeClaims) })
+			followers.Go(func() {
+				f.newFollower(chain.Log{Nation: nation, Kind: msg.Log_CLAIMS}, f.takeClaims).refillAndFollow(following)
+			})
 		}
 		select {
 		case <-f.keeper.alarm:
@@ -249,11 +261,15 @@ func (f *Feed) mirrorClaims(ctx context.Context) {
 		}
 		stop()
 		followers.Wait()
-		if renewals.Wait(ctx) != nil {
+		if ctx.Err() != nil {
 			return
 		}
 		for _, nation := range f.partners() {
 			f.tracks[nation][msg.Log_CLAIMS].forget()
+		}
+		f.keeper.discard()
+		if renewals.Wait(ctx) != nil {
+			return
 		}
 		f.keeper.renew()
 	}
@@ -299,7 +315,7 @@ func (f *Feed) Lead(ctx context.Context, commit func(ctx context.Context, nation
 	}
 	var followers sync.WaitGroup
 	for _, nation := range f.partners() {
-		followers.Go(func() { f.follow(ctx, chain.Log{Nation: nation, Kind: msg.Log_AUTHORITY}, take) })
+		followers.Go(func() { f.newFollower(chain.Log{Nation: nation, Kind: msg.Log_AUTHORITY}, take).follow(ctx) })
 	}
 	<-ctx.Done()
 	followers.Wait()

@@ -181,10 +181,11 @@ func TestTheMirrorOutlivesARestartAndADamagedOneStartsEmpty(t *testing.T) {
 	}
 	before := filepath.Join(t.TempDir(), "mirror")
 	check(t, os.CopyFS(before, os.DirFS(r.leader(0).dir)))
-	check(t, os.WriteFile(filepath.Join(r.leader(0).dir, crashFile), []byte("panic: pebble: invariant violation: out of order"), 0o600))
+	r.leader(0).distrust = true
 	if got := reopened(); got != 0 {
 		t.Errorf("after Pebble crashed it has %d seconds", got)
 	}
+	r.leader(0).distrust = false
 	check(t, os.RemoveAll(r.leader(0).dir))
 	check(t, os.CopyFS(r.leader(0).dir, os.DirFS(before)))
 	manifests, _ := filepath.Glob(filepath.Join(r.leader(0).dir, "claims", "MANIFEST*"))

@@ -44,8 +44,12 @@ type follower struct {
 	take   taker
 }
 
-func (f *Feed) follow(ctx context.Context, log chain.Log, take taker) {
-	fo := &follower{feed: f, log: log, track: f.track(log), take: take}
+func (f *Feed) newFollower(log chain.Log, take taker) *follower {
+	return &follower{feed: f, log: log, track: f.track(log), take: take}
+}
+
+func (fo *follower) follow(ctx context.Context) {
+	f, log := fo.feed, fo.log
 	direct := &route{rest: 100 * time.Millisecond, patience: silence}
 	relays := &route{rest: 500 * time.Millisecond, patience: silence}
 	for _, nation := range f.partners() {
@@ -141,20 +145,28 @@ func (fo *follower) stream(ctx context.Context, r *route) (*msg.Chunk, error) {
 			return nil, explain(call, err)
 		}
 		watchdog.Stop() // the time that we take is not the source's silence
-		fo.taking.Lock()
-		e, err := fo.take(ctx, fo.log, chunk)
-		fo.taking.Unlock()
+		lease, err := fo.hear(ctx, chunk, from.nation)
 		if err != nil {
 			return chunk, err
 		}
-		now := time.Now()
-		if lease := fo.track.heard(now, e, from.nation, from.nation == fo.log.Nation); lease > 0 {
+		if now := time.Now(); lease > 0 {
 			r.delivered()
 			deadline = now.Add(lease)
 		} else if now.After(deadline) {
 			return nil, errSilent
 		}
 	}
+}
+
+// hear takes a chunk in, and returns how much more of our attention it earns its source.
+func (fo *follower) hear(ctx context.Context, chunk *msg.Chunk, via int) (lease time.Duration, err error) {
+	fo.taking.Lock()
+	defer fo.taking.Unlock()
+	e, err := fo.take(ctx, fo.log, chunk)
+	if err != nil {
+		return 0, err
+	}
+	return fo.track.heard(time.Now(), e, via, via == fo.log.Nation), nil
 }
 
 // explain tells silence and garbage from a stream that merely broke. gRPC has

@@ -2,10 +2,8 @@ package feed
 
 import (
 	"errors"
-	"io/fs"
+	"io"
 	"log/slog"
-	"os"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,10 +25,11 @@ const (
 )
 
 // ErrMirrorDamaged lasts from when damage is found until the mirror has been emptied.
-var ErrMirrorDamaged = errors.New("this replica's mirror is damaged, and is being replaced")
+var ErrMirrorDamaged = errors.New("this replica's mirror is damaged or can't be written, and is being replaced")
 
 // A keeper lends the mirror for as long as its disk is sound, and then replaces it.
 type keeper struct {
+	files   vfs.FS
 	dir     string
 	charter *charter.Charter
 	log     *slog.Logger
@@ -39,24 +38,46 @@ type keeper struct {
 	alarm   clock.Bell // rung once for each mirror that proves damaged
 
 	mu     sync.RWMutex // shared while the mirror is lent
+	lock   io.Closer    // nil if the disk has yet to allow one
 	db     *pebble.DB   // nil if a new one could not be made
 	mirror *mirror.Mirror
 }
 
-func (k *keeper) open() (err error) {
-	if k.db, err = openMirror(vfs.Default, k.dir, k.charter, k.log, k.condemn); err != nil {
+// open fails only if the mirror is another process's. Any other trouble condemns
+// the mirror, and the replica does without it.
+func (k *keeper) open(distrust bool) error {
+	var err error
+	if k.lock == nil {
+		k.lock, err = lockMirror(k.dir)
+	}
+	if errors.Is(err, errInUse) {
 		return err
+	}
+	if err == nil && distrust {
+		err = emptyMirror(k.dir)
+	}
+	if err == nil {
+		k.db, err = openMirror(k.files, k.dir, k.charter, k.log, k.condemn)
+	}
+	if err != nil {
+		k.condemn(err)
+		return nil
 	}
 	defer k.catch()
 	k.mirror = mirror.New(k.charter, disk.Reader(k.db), saver(k.db))
 	return nil
 }
 
-func (k *keeper) close() error {
-	if k.db == nil {
-		return nil
+func (k *keeper) close() (err error) {
+	if k.damaged.Load() {
+		k.discard()
+	} else {
+		err = k.db.Close()
 	}
-	return k.db.Close()
+	if k.lock != nil {
+		err = errors.Join(err, k.lock.Close())
+	}
+	return err
 }
 
 // lend never waits for a renewal, since orders wait for it.
@@ -77,10 +98,10 @@ func (k *keeper) lend(use func(*pebble.DB, *mirror.Mirror)) error {
 	return nil
 }
 
-// catch, when deferred, takes the disk's panic for damage. Any other is a bug, and goes on.
+// catch, when deferred, takes a store's panic for damage. Any other is a bug, and goes on.
 func (k *keeper) catch() {
 	cause := recover()
-	if err, ok := cause.(error); ok && errors.Is(err, disk.ErrFailed) {
+	if err, ok := cause.(error); ok && errors.Is(err, store.ErrDamaged) {
 		k.condemn(err)
 	} else if cause != nil {
 		panic(cause)
@@ -94,18 +115,23 @@ func (k *keeper) condemn(cause error) {
 	}
 }
 
-// renew replaces a damaged mirror with an empty one. If it can't, the alarm rings again.
+// discard gives up a damaged mirror, and its room on the disk, which the ledger may need.
+func (k *keeper) discard() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.db != nil {
+		_ = k.db.Close()       // it may well complain, and nothing in it is kept
+		_ = emptyMirror(k.dir) // renew tries again
+		k.db = nil
+	}
+}
+
+// renew puts an empty mirror in the place of a discarded one. If it can't, the alarm rings again.
 func (k *keeper) renew() {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	_ = k.close() // it may well complain, and nothing in it is kept
-	k.db = nil
 	k.damaged.Store(false)
-	err := os.Remove(filepath.Join(k.dir, labelFile))
-	if err == nil || errors.Is(err, fs.ErrNotExist) {
-		err = k.open()
-	}
-	if err != nil {
+	if err := k.open(true); err != nil {
 		k.condemn(err)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc"
 
 	"accord.example/boreal/internal/chain"
@@ -57,6 +58,8 @@ type replica struct {
 	*Feed
 	listener net.Listener
 	dir      string
+	files    vfs.FS
+	distrust bool
 	stop     func()
 
 	adrift atomic.Bool
@@ -135,6 +138,7 @@ func (r *rig) open(n, i int) *Feed {
 	nation := r.nations[n]
 	f, err := Open(Config{
 		Charter: r.charter, Endpoint: r.endpoint(n, i), Key: r.keys.Nations[n], Dir: nation.replicas[i].dir, RoomBytes: r.roomBytes,
+		FS: nation.replicas[i].files, Distrust: nation.replicas[i].distrust,
 		View: func(read func(store.Reader)) {
 			nation.mu.Lock()
 			state := nation.state.Clone()
@@ -158,6 +162,7 @@ func (r *rig) start(n, i int) {
 	nation.mu.Unlock()
 	server := f.config.Endpoint.NewServer(grpc.WaitForHandlers(true))
 	wire.RegisterPartnerServer(server, rep)
+	f.RegisterMirror(server)
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { _ = server.Serve(rep.listener) })

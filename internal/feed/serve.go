@@ -137,7 +137,7 @@ func (f *Feed) relay(ctx context.Context, log chain.Log, out *outlet) error {
 		heartbeat, reachable := track.heartbeat(time.Now())
 		var chunk *msg.Chunk
 		err := errNoState
-		f.view(log, func(r store.Reader) { chunk, err = log.Relay(r, out.at) })
+		f.view(log, func(r store.Reader) { chunk, err = log.Relay(r, f.config.Charter, out.at) })
 		switch {
 		case errors.Is(err, errNoState):
 			return errNoSource

@@ -54,6 +54,12 @@ func (f *Feed) Abreast(nation int) bool {
 	return !f.keeper.damaged.Load() && f.tracks[nation][msg.Log_CLAIMS].abreast(now) && (authority.abreast(now) || !authority.direct(now))
 }
 
+// Filled reports whether the mirror has caught up with a partner's claims since this
+// process started or the mirror was replaced: with the partner itself, or failing
+// that with all that the nation's replicas have. Until then it may lack claims that
+// it once showed. Ask within WithMirror, before reading. It reads no store.
+func (f *Feed) Filled(nation int) bool { return f.tracks[nation][msg.Log_CLAIMS].isFilled() }
+
 // unreachableAfter leaves time to find a relay before anyone is told of a cut.
 const unreachableAfter = 1500 * time.Millisecond
 
@@ -70,6 +76,11 @@ type track struct {
 	directUntil, until time.Time
 	// abreastUntil is the same for the owner's word that we lack nothing.
 	abreastUntil time.Time
+
+	// Our copy may have lost entries before it was begun, at a start or after damage.
+	// It is filled once it has caught up since, and then stays so.
+	begun  time.Time
+	filled bool
 
 	suspected time.Time
 }
@@ -104,6 +115,7 @@ func (t *track) heard(now time.Time, e *chain.Extension, via int, direct bool) (
 	defer t.mu.Unlock()
 	stamped := e.Head.WallMs > 0 && (direct || e.Head.WallMs > t.wallMs)
 	if stamped {
+		t.filled = t.filled || direct || e.Head.WallMs >= t.begun.UnixMilli()
 		t.wallMs = e.Head.WallMs
 		t.stamp = &msg.Chunk{After: e.Head.Position, Previous: e.Head.Hash, Head: e.Chunk().Head}
 	}
@@ -128,8 +140,26 @@ func (t *track) heard(now time.Time, e *chain.Extension, via int, direct bool) (
 func (t *track) forget() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.stamp, t.wallMs = nil, 0
+	t.stamp, t.wallMs, t.filled = nil, 0, false
 	t.directUntil, t.until, t.abreastUntil = time.Time{}, time.Time{}, time.Time{}
+}
+
+func (t *track) begin(now time.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.begun = now
+}
+
+func (t *track) fill() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.filled = true
+}
+
+func (t *track) isFilled() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.filled
 }
 
 func (t *track) direct(now time.Time) bool { return t.progress(now).Direct }

@@ -56,7 +56,7 @@ func (l *Ledger) loadDeeds(r store.Reader) {
 func (l *Ledger) parseDeed(value []byte) *escrow.Deed {
 	d, err := l.book.Parse(decode(value, new(msg.Signed)))
 	if err != nil {
-		panic(fmt.Errorf("the ledger's store is damaged: %w", err))
+		panic(fmt.Errorf("%w: in the ledger: %w", store.ErrDamaged, err))
 	}
 	return d
 }

@@ -55,7 +55,7 @@ func scan(r store.Reader, prefix byte, from ...uint64) iter.Seq2[[]byte, []byte]
 // decode reads what the ledger itself has stored.
 func decode[R msg.Record](value []byte, into R) R {
 	if err := into.UnmarshalVT(value); err != nil {
-		panic(fmt.Errorf("the ledger's store is damaged: %w", err))
+		panic(fmt.Errorf("%w: in the ledger: %w", store.ErrDamaged, err))
 	}
 	return into
 }

@@ -20,12 +20,13 @@ const Layout = 2
 type nation int
 
 const (
-	partClaim   = 'c' // serial: the claim as last published
-	partDay     = 'd' // day, serial: the window of a claim that touches the day
-	partHour    = 'h' // hour: the serials of its claims, and how many are open
-	partUse     = 'i' // hour, satellite: a Use, then the claimed runs
-	partIndex   = 's' // satellite, serial: the window
-	partSummary = 'z'
+	partClaim      = 'c' // serial: the claim as last published
+	partDay        = 'd' // day, serial: the window of a claim that touches the day
+	partHour       = 'h' // hour: the serials of its claims, and how many are open
+	partUse        = 'i' // hour, satellite: a Use, then the claimed runs
+	partIndex      = 's' // satellite, serial: the window
+	partUnfinished = 'u' // there while a copy is being made
+	partSummary    = 'z'
 )
 
 type summary struct {

@@ -72,6 +72,9 @@ func New(c *charter.Charter, saved store.Reader, save func(func(store.Store))) *
 	m := &Mirror{charter: c, saved: saved, save: save}
 	for n := range nation(len(c.Nations)) {
 		m.shelves = append(m.shelves, &shelf{nation: n, summary: n.summary(saved), hours: map[int64]*hour{}})
+		if _, cutShort := saved.Get(n.key(partUnfinished)); cutShort {
+			m.rewrite(m.shelves[n], m.eraser(n))
+		}
 	}
 	return m
 }
@@ -141,15 +144,11 @@ func (m *Mirror) count(sh *shelf, news *news) {
 // start up to a horizon later, so only the hours after that can be known whole.
 func (m *Mirror) restart(sh *shelf, e *chain.Extension) {
 	fresh := summary{floorHour: (min(e.Head.TrimmedAt, lastSecond)+m.charter.HorizonS)/hourS + 1}
-	m.save(func(s store.Store) {
+	m.rewrite(sh, func(s store.Store) {
 		s.DeleteRange(sh.nation.prefix(), store.PrefixEnd(sh.nation.prefix()))
 		sh.nation.setSummary(s, fresh)
 		e.Save(s)
 	})
-	sh.mu.Lock()
-	defer sh.mu.Unlock()
-	sh.summary = fresh
-	clear(sh.hours)
 }
 
 // hour needs sh.mu.

@@ -117,9 +117,10 @@ func Open(config Config) (_ *Node, err error) {
 	}
 	n.metrics = newMetrics(n)
 
+	storeCrashed := n.watchCrashes()
 	n.feed, err = feed.Open(feed.Config{
 		Charter: c, Endpoint: n.endpoint, Key: config.NationKey, Dir: filepath.Join(config.Dir, "mirror"),
-		View: n.machine.view, Current: n.current, Suspect: n.suspect, Log: n.log,
+		View: n.machine.view, Current: n.current, Suspect: n.suspect, Distrust: storeCrashed, Log: n.log,
 	})
 	if err != nil {
 		return nil, err
@@ -127,6 +128,7 @@ func Open(config Config) (_ *Node, err error) {
 	n.replica, err = replica.Open(replica.Config{
 		Dir: config.Dir, Self: config.Replica, Members: len(c.Nations[config.Nation].Replicas),
 		Found: config.Found, Vouch: config.Vouch, ElectionTimeout: config.ElectionTimeout,
+		Suspect: storeCrashed, Replaceable: storeCrashed && n.othersServe(),
 		Dial: n.dialSibling, Authorize: n.sibling, Machine: n.machine, Log: n.log,
 	})
 	if err != nil {
@@ -139,6 +141,7 @@ func Open(config Config) (_ *Node, err error) {
 func (n *Node) Run(ctx context.Context) error {
 	server := n.endpoint.NewServer(grpc.WaitForHandlers(true))
 	n.replica.Register(server)
+	n.feed.RegisterMirror(server)
 	wire.RegisterPartnerServer(server, newPartnerService(n))
 	wire.RegisterSiblingServer(server, siblingService{node: n})
 

@@ -109,6 +109,13 @@ type siblingService struct {
 	node *Node
 }
 
+func (s siblingService) Serving(ctx context.Context, _ *wire.ServingRequest) (*wire.Health, error) {
+	if _, err := s.node.sibling(ctx); err != nil {
+		return nil, status.Error(codes.PermissionDenied, err.Error())
+	}
+	return &wire.Health{Current: s.node.current()}, nil
+}
+
 func (s siblingService) Time(ctx context.Context, _ *wire.TimeRequest) (*wire.Reading, error) {
 	if _, err := s.node.sibling(ctx); err != nil {
 		return nil, status.Error(codes.PermissionDenied, err.Error())

@@ -79,7 +79,7 @@ func (d *disk) writeState(ctx context.Context, w io.Writer) error {
 		for ; iter.Valid() && len(block) < blockBytes; iter.Next() {
 			block = protowire.AppendBytes(protowire.AppendBytes(block, iter.Key()), iter.Value())
 		}
-		if err := errors.Join(iter.Error(), ctx.Err(), d.fuse.err()); err != nil {
+		if err := errors.Join(iter.Error(), ctx.Err(), d.fuse.Err()); err != nil {
 			return err
 		}
 		size := len(block) - 4

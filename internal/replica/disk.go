@@ -25,6 +25,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"accord.example/boreal/internal/replica/replicapb"
+	storedisk "accord.example/boreal/internal/store/disk"
 )
 
 const (
@@ -84,7 +85,7 @@ func openDisk(config Config) (*disk, error) {
 		aside := config.FS.PathJoin(config.Dir, diskFolder+".corrupt-"+time.Now().UTC().Format("20060102T150405.000"))
 		config.Log.Error("setting the disk aside, to catch up from the other replicas", "error", err, "kept_in", aside)
 		if err = config.FS.Rename(config.FS.PathJoin(config.Dir, diskFolder), aside); err == nil {
-			config.Found = false
+			config.Found, config.Suspect = false, false
 			d, err = loadDisk(config)
 		}
 	}
@@ -97,8 +98,9 @@ func openDisk(config Config) (*disk, error) {
 
 func loadDisk(config Config) (*disk, error) {
 	d := &disk{stores: newStores(config.FS, config.FS.PathJoin(config.Dir, diskFolder), config.Log), config: config}
-	d.fuse.onBlow = d.markCorrupt
+	d.fuse.OnBlow = d.markCorrupt
 	if _, err := d.fs.Stat(d.dir); errors.Is(err, fs.ErrNotExist) {
+		d.config.Suspect = false
 		if err := createEmptyDisk(config); err != nil {
 			return nil, err
 		}
@@ -110,7 +112,7 @@ func loadDisk(config Config) (*disk, error) {
 	if err == nil {
 		err = d.loadMachine()
 	}
-	if blown := d.fuse.err(); blown != nil {
+	if blown := d.fuse.Err(); blown != nil {
 		err = blown
 	}
 	if err != nil {
@@ -186,6 +188,9 @@ func (d *disk) openStores() error {
 	if _, err := d.fs.Stat(d.path(corruptFile)); err == nil {
 		return errors.New("damage was found while the replica last ran")
 	}
+	if d.config.Suspect && d.config.Replaceable {
+		return errors.New("a store crashed the replica when it last ran")
+	}
 	db, err := d.open(logFolder, d.logOptions())
 	if err != nil {
 		return err
@@ -201,6 +206,11 @@ func (d *disk) openStores() error {
 	}
 	if term, err := (storage{raftLog: log}).Term(d.state.opened.index); err != nil || term != d.state.opened.term {
 		return fmt.Errorf("the state has applied entry %d, which the log doesn't hold", d.state.opened.index)
+	}
+	if d.config.Suspect {
+		if err := errors.Join(storedisk.Scrub(db), storedisk.Scrub(d.state.db)); err != nil {
+			return err
+		}
 	}
 	names, err := d.fs.List(d.dir)
 	for _, name := range names {

@@ -237,7 +237,7 @@ func (g *group) crash(member int) {
 	if l == nil {
 		return
 	}
-	l.disk.fuse.blow(errPowerCut)
+	l.disk.fuse.Blow(errPowerCut)
 	g.disks[member] = g.copyDisk(member)
 	if <-l.ended; !errors.Is(l.err, errPowerCut) {
 		g.Errorf("replica %d had failed: %v", member, l.err)

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"accord.example/boreal/internal/replica/replicapb"
+	storedisk "accord.example/boreal/internal/store/disk"
 )
 
 const (
@@ -47,7 +48,7 @@ func entryKey(index uint64) []byte { return binary.BigEndian.AppendUint64([]byte
 // Its memory shows only what is on disk.
 type raftLog struct {
 	db   *pebble.DB
-	fuse *fuse
+	fuse *storedisk.Fuse
 
 	writing sync.Mutex // held, before mu, by whoever changes the head or the slots
 
@@ -65,7 +66,7 @@ type slot struct {
 }
 
 // readLog reads the whole log, which also checks it for damage.
-func readLog(db *pebble.DB, fuse *fuse) (*raftLog, error) {
+func readLog(db *pebble.DB, fuse *storedisk.Fuse) (*raftLog, error) {
 	value, closer, err := db.Get(headKey)
 	if err != nil {
 		return nil, fmt.Errorf("read the log's head: %w", err)
@@ -161,12 +162,12 @@ func (l *raftLog) save(messages ...*raftpb.Message) error {
 		}
 	}
 	if batch.Empty() {
-		return l.fuse.err()
+		return l.fuse.Err()
 	}
 	if err := batch.Commit(pebble.Sync); err != nil {
 		return err
 	}
-	if err := l.fuse.err(); err != nil {
+	if err := l.fuse.Err(); err != nil {
 		return err
 	}
 	l.remember(head, messages)
@@ -329,7 +330,7 @@ func (l *raftLog) read(index uint64, count int) ([]*raftpb.Entry, error) {
 		err = fmt.Errorf("%w: the log ends before entry %d", ErrCorrupt, index+uint64(len(entries)))
 	}
 	if err != nil {
-		l.fuse.blow(err)
+		l.fuse.Blow(err)
 		return nil, err
 	}
 	return entries, nil

@@ -82,7 +82,7 @@ func (l *loop) run(work context.Context, leave <-chan struct{}) {
 	defer ticker.Stop()
 	defer func() {
 		// Raft panics when it can't read the log. The fuse has the cause.
-		if l.disk.fuse.err() != nil {
+		if l.disk.fuse.Err() != nil {
 			_ = recover()
 		}
 	}()
@@ -103,7 +103,7 @@ func (l *loop) run(work context.Context, leave <-chan struct{}) {
 		case <-leave:
 			leave, l.leaving, leaveBy = nil, true, l.now+electionTicks
 			l.handOver()
-		case <-l.disk.fuse.blown:
+		case <-l.disk.fuse.Blown():
 			return
 		}
 		l.observe()
@@ -135,7 +135,7 @@ func (l *loop) startRaft() {
 		Logger:                    libraryLog{l.config.Log},
 	})
 	if err != nil {
-		l.disk.fuse.blow(err)
+		l.disk.fuse.Blow(err)
 		return
 	}
 	l.node = node

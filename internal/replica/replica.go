@@ -67,6 +67,12 @@ type Config struct {
 	// Vouch is an operator's word that nothing saved is missing from this disk and those of the replicas that answer.
 	// The replica then doesn't wait for the others. If the word is wrong, saved data can be lost.
 	Vouch bool
+	// Suspect says that a store brought the last process down, so this disk may be damaged in a way that opening it
+	// doesn't show. It is then set aside if Replaceable, and otherwise read from end to end before it is trusted.
+	Suspect bool
+	// Replaceable says that a majority of the group is serving without this replica. So a bug that crashes every
+	// replica can't make them all give up their disks.
+	Replaceable bool
 	// Dial is called once for each other member. The replica closes the connections when it stops.
 	Dial func(member int) (*grpc.ClientConn, error)
 	// Authorize says which member is calling, and fails for anybody else.
@@ -176,7 +182,7 @@ func (r *Replica) Run(ctx context.Context) error {
 	closePeers(l.peers)
 	l.workers.Wait()
 	r.disk.close()
-	return r.disk.fuse.err()
+	return r.disk.fuse.Err()
 }
 
 // Lead blocks until this replica leads and has applied everything from earlier terms. The context that it returns ends

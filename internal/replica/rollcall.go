@@ -177,7 +177,7 @@ func (l *loop) heed(v verdict) {
 		// A vote for itself is one that no other candidate can claim.
 		vote := &raftpb.Message{Term: new(v.term), Vote: new(raftID(l.config.Self))}
 		if err := l.disk.log.save(vote); err != nil {
-			l.disk.fuse.blow(err)
+			l.disk.fuse.Blow(err)
 			return
 		}
 		l.config.Log.Info("the roll call is answered", "term", v.term, "best_log", v.floor.index, "own_log", l.disk.log.last().index)

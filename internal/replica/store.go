@@ -19,13 +19,13 @@ import (
 type stores struct {
 	fs     vfs.FS
 	dir    string
-	fuse   *fuse
+	fuse   *storedisk.Fuse
 	logger *slog.Logger
 }
 
 func newStores(fs vfs.FS, dir string, logger *slog.Logger) stores {
-	fuse := newFuse()
-	return stores{newFusedFS(storedisk.Frugal(fs), fuse), dir, fuse, logger}
+	fuse := storedisk.NewFuse()
+	return stores{fuse.Guard(storedisk.Frugal(fs)), dir, fuse, logger}
 }
 
 func (s stores) path(name string) string { return s.fs.PathJoin(s.dir, name) }
@@ -40,9 +40,9 @@ func (s stores) options() *pebble.Options {
 		MemTableStopWritesThreshold: 4,
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				s.fuse.blow(fmt.Errorf("%w: %s: %v", ErrCorrupt, info.Path, info.Details))
+				s.fuse.Blow(fmt.Errorf("%w: %s: %v", ErrCorrupt, info.Path, info.Details))
 			},
-			BackgroundError: func(err error) { s.fuse.blow(fmt.Errorf("the disk is failing: %w", err)) },
+			BackgroundError: func(err error) { s.fuse.Blow(fmt.Errorf("the disk is failing: %w", err)) },
 			WriteStallBegin: func(info pebble.WriteStallBeginInfo) { s.logger.Warn("the disk can't keep up", "why", info.Reason) },
 		},
 	}
@@ -76,12 +76,12 @@ func (s stores) stateOptions() *pebble.Options {
 
 func (s stores) open(name string, options *pebble.Options) (*pebble.DB, error) {
 	options.ErrorIfNotExists = true
-	return pebble.Open(s.path(name), options)
+	return storedisk.Open(s.path(name), options)
 }
 
 // create makes a store, fills it and closes it. When it returns nil, the store is on disk.
 func (s stores) create(name string, options *pebble.Options, fill func(*pebble.DB) error) error {
-	db, err := pebble.Open(s.path(name), options)
+	db, err := storedisk.Open(s.path(name), options)
 	if err == nil {
 		if err = fill(db); err == nil {
 			err = db.Flush()
@@ -91,7 +91,7 @@ func (s stores) create(name string, options *pebble.Options, fill func(*pebble.D
 	if err == nil {
 		err = syncDir(s.fs, s.dir)
 	}
-	if blown := s.fuse.err(); blown != nil {
+	if blown := s.fuse.Err(); blown != nil {
 		return blown
 	}
 	if err != nil {

@@ -32,7 +32,7 @@ func (l *loop) startAppend(m *raftpb.Message) {
 	l.appendsOwing++
 	select {
 	case l.appends <- job:
-	case <-l.disk.fuse.blown:
+	case <-l.disk.fuse.Blown():
 	}
 }
 
@@ -54,7 +54,7 @@ func (l *loop) appendAll(ctx context.Context) {
 			messages[i] = job.message
 		}
 		if err := l.disk.log.save(messages...); err != nil {
-			l.disk.fuse.blow(err)
+			l.disk.fuse.Blow(err)
 			return
 		}
 		l.finished.put(func() { l.finishAppends(jobs) })
@@ -100,7 +100,7 @@ func (l *loop) applyAll(ctx context.Context) {
 				n, err = 1, l.replaceState(jobs[0].state)
 			}
 			if err != nil {
-				l.disk.fuse.blow(err)
+				l.disk.fuse.Blow(err)
 				return
 			}
 			jobs = jobs[n:]
@@ -139,7 +139,7 @@ func (l *loop) apply(jobs []applyJob) error {
 	if len(results) != len(proposals) {
 		return fmt.Errorf("the machine gave %d results for %d proposals", len(results), len(proposals))
 	}
-	if err := l.disk.fuse.err(); err != nil {
+	if err := l.disk.fuse.Err(); err != nil {
 		return err // the machine may have taken a failed read for a missing key
 	}
 	l.finished.put(func() {
@@ -173,7 +173,7 @@ func (l *loop) compactAll(ctx context.Context) {
 		select {
 		case applied := <-l.compactions:
 			if err := l.compact(applied); err != nil {
-				l.disk.fuse.blow(fmt.Errorf("compact the log: %w", err))
+				l.disk.fuse.Blow(fmt.Errorf("compact the log: %w", err))
 				return
 			}
 		case <-ctx.Done():

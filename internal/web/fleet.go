@@ -91,7 +91,7 @@ func (s *server) getQuota(ctx context.Context, q *quotaQuery) (client.Quota, err
 		for nation := range holdings {
 			h := &holdings[nation]
 			if nation != s.nation {
-				if err := s.readMirror(func(m *mirror.Mirror) { h.Claimed = client.Amounts(m.Used(nation, q.Satellite, hour)) }); err != nil {
+				if err := s.readMirror(func(m *mirror.Mirror) { h.Claimed = client.Amounts(m.Used(nation, q.Satellite, hour)) }, nation); err != nil {
 					return quota, err
 				}
 			}

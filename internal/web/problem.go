@@ -40,9 +40,10 @@ var (
 	overloaded   = kind{client.CodeOverloaded, 429, "Too much is in flight. Come back after Retry-After, or try another replica."}
 	internal     = kind{client.CodeInternal, 500, "A fault in the node. A write may have taken effect."}
 	unavailable  = kind{client.CodeUnavailable, 503, "This replica is not in touch with a quorum. A write may yet take effect; send it again."}
+	refilling    = kind{client.CodeRefilling, 503, "This replica's mirror of partners' orders has yet to catch up. Try another replica, or come back after Retry-After."}
 	halted       = kind{client.CodeHalted, 503, "The nation has stopped granting, and needs an operator."}
 
-	kinds = []kind{malformed, unauthorized, forbidden, notFound, conflict, tooLarge, invalid, idReused, overloaded, internal, unavailable, halted}
+	kinds = []kind{malformed, unauthorized, forbidden, notFound, conflict, tooLarge, invalid, idReused, overloaded, internal, unavailable, refilling, halted}
 )
 
 func (k kind) say(format string, args ...any) *problem {
@@ -93,7 +94,7 @@ func (p *problem) headers() http.Header {
 	switch p.Code {
 	case client.CodeUnauthorized:
 		return http.Header{"Www-Authenticate": {"Bearer"}}
-	case client.CodeOverloaded, client.CodeHalted:
+	case client.CodeOverloaded, client.CodeRefilling, client.CodeHalted:
 		return http.Header{"Retry-After": {"1"}}
 	}
 	return nil

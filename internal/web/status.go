@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"slices"
 	"time"
 
 	"accord.example/boreal/client"
@@ -50,7 +51,8 @@ func (s *server) mountPartners(r *router) {
 		summary: "Show the Accord as this replica sees it", more: "It needs no majority, and may lag the leader."},
 		func(context.Context, *struct{}) (client.Status, error) { return s.viewStatus(), nil })
 	serve(r, route{pattern: "GET /v1/claims", id: "list-claims", role: client.Read, gate: s.listGate, tag: "partners",
-		summary: "List partners' orders", more: "By nation and serial, from this replica's mirror. The status says how fresh that is."}, s.listClaims)
+		summary: "List partners' orders", more: "By nation and serial, from this replica's mirror. The status says how fresh that is. " +
+			"A replica whose mirror has yet to catch up after a start answers 503."}, s.listClaims)
 	serve(r, route{pattern: "GET /v1/claims/{nation}/{serial}", id: "get-claim", role: client.Read, tag: "partners",
 		summary: "Get one order of a partner's"}, s.getClaim)
 }
@@ -121,7 +123,7 @@ type claimQuery struct {
 	PageQuery
 }
 
-func (s *server) listClaims(_ context.Context, q *claimQuery) (page client.Page[client.Claim], _ error) {
+func (s *server) listClaims(_ context.Context, q *claimQuery) (page client.ClaimPage, _ error) {
 	var nation, serial uint64
 	_, _, wrong := q.span(0, endOfTime)
 	if wrong := cmp.Or(wrong, q.Nation.check("nation", len(s.charter.Nations)), q.Satellite.check("satellite", len(s.charter.Satellites)),
@@ -134,7 +136,16 @@ func (s *server) listClaims(_ context.Context, q *claimQuery) (page client.Page[
 	}
 	var claims []mirror.Claim
 	var next *mirror.Place
-	if err := s.readMirror(func(m *mirror.Mirror) { claims, next = m.Page(query) }); err != nil {
+	var partners []int
+	for nation := range s.charter.Nations {
+		if nation != s.nation && q.Nation.matches(nation) {
+			partners = append(partners, nation)
+			if heard := s.node.Feed().Partner(nation).Claims; !heard.Reachable || heard.AsOf.IsZero() {
+				page.Unheard = append(page.Unheard, nation)
+			}
+		}
+	}
+	if err := s.readMirror(func(m *mirror.Mirror) { claims, next = m.Page(query) }, partners...); err != nil {
 		return page, err
 	}
 	page.Items = make([]client.Claim, len(claims))
@@ -153,7 +164,7 @@ func (s *server) getClaim(_ context.Context, in *struct {
 }) (client.Claim, error) {
 	var claim *msg.Claim
 	var ok bool
-	if err := s.readMirror(func(m *mirror.Mirror) { claim, ok = m.Claim(in.Nation, in.Serial) }); err != nil {
+	if err := s.readMirror(func(m *mirror.Mirror) { claim, ok = m.Claim(in.Nation, in.Serial) }, in.Nation); err != nil {
 		return client.Claim{}, err
 	}
 	if !ok {
@@ -162,9 +173,22 @@ func (s *server) getClaim(_ context.Context, in *struct {
 	return viewClaim(mirror.Claim{Nation: in.Nation, Claim: claim}), nil
 }
 
-func (s *server) readMirror(read func(*mirror.Mirror)) error {
-	if err := s.node.Feed().WithMirror(read); err != nil {
-		return unavailable.say("%v; try another replica", err)
+// readMirror refuses while the mirror may lack some partners' claims that the nation has seen.
+func (s *server) readMirror(read func(*mirror.Mirror), partners ...int) error {
+	feed, lacking := s.node.Feed(), -1
+	err := feed.WithMirror(func(m *mirror.Mirror) {
+		lacking = slices.IndexFunc(partners, func(nation int) bool {
+			return nation >= 0 && nation < len(s.charter.Nations) && nation != s.nation && !feed.Filled(nation)
+		})
+		if lacking < 0 {
+			read(m)
+		}
+	})
+	switch {
+	case err != nil:
+		return refilling.say("%v; try another replica", err)
+	case lacking >= 0:
+		return refilling.say("this replica is still catching up with the orders of %s; try another replica", s.charter.Nations[partners[lacking]].Name)
 	}
 	return nil
 }

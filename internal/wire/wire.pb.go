@@ -751,6 +751,242 @@ func (x *Downlink) GetReport() *msg.Signed {
 	return nil
 }
 
+type ServingRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServingRequest) Reset() {
+	*x = ServingRequest{}
+	mi := &file_internal_wire_wire_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServingRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServingRequest) ProtoMessage() {}
+
+func (x *ServingRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_wire_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServingRequest.ProtoReflect.Descriptor instead.
+func (*ServingRequest) Descriptor() ([]byte, []int) {
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{10}
+}
+
+type Health struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Current       bool                   `protobuf:"varint,1,opt,name=current,proto3" json:"current,omitempty"` // it has all that its group had committed a moment ago
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Health) Reset() {
+	*x = Health{}
+	mi := &file_internal_wire_wire_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Health) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Health) ProtoMessage() {}
+
+func (x *Health) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_wire_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Health.ProtoReflect.Descriptor instead.
+func (*Health) Descriptor() ([]byte, []int) {
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Health) GetCurrent() bool {
+	if x != nil {
+		return x.Current
+	}
+	return false
+}
+
+type Shelf struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nation        int32                  `protobuf:"varint,1,opt,name=nation,proto3" json:"nation,omitempty"`
+	Layout        uint32                 `protobuf:"varint,2,opt,name=layout,proto3" json:"layout,omitempty"` // of the caller's mirror
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Shelf) Reset() {
+	*x = Shelf{}
+	mi := &file_internal_wire_wire_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Shelf) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Shelf) ProtoMessage() {}
+
+func (x *Shelf) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_wire_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Shelf.ProtoReflect.Descriptor instead.
+func (*Shelf) Descriptor() ([]byte, []int) {
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Shelf) GetNation() int32 {
+	if x != nil {
+		return x.Nation
+	}
+	return 0
+}
+
+func (x *Shelf) GetLayout() uint32 {
+	if x != nil {
+		return x.Layout
+	}
+	return 0
+}
+
+type Reach struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"` // in that partner's claims log
+	Filled        bool                   `protobuf:"varint,2,opt,name=filled,proto3" json:"filled,omitempty"`     // the mirror has caught up since it was opened
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reach) Reset() {
+	*x = Reach{}
+	mi := &file_internal_wire_wire_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reach) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reach) ProtoMessage() {}
+
+func (x *Reach) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_wire_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reach.ProtoReflect.Descriptor instead.
+func (*Reach) Descriptor() ([]byte, []int) {
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Reach) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Reach) GetFilled() bool {
+	if x != nil {
+		return x.Filled
+	}
+	return false
+}
+
+type Records struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keys          [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	Values        [][]byte               `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Records) Reset() {
+	*x = Records{}
+	mi := &file_internal_wire_wire_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Records) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Records) ProtoMessage() {}
+
+func (x *Records) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_wire_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Records.ProtoReflect.Descriptor instead.
+func (*Records) Descriptor() ([]byte, []int) {
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Records) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *Records) GetValues() [][]byte {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
 type TimeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -759,7 +995,7 @@ type TimeRequest struct {
 
 func (x *TimeRequest) Reset() {
 	*x = TimeRequest{}
-	mi := &file_internal_wire_wire_proto_msgTypes[10]
+	mi := &file_internal_wire_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +1007,7 @@ func (x *TimeRequest) String() string {
 func (*TimeRequest) ProtoMessage() {}
 
 func (x *TimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[10]
+	mi := &file_internal_wire_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +1020,7 @@ func (x *TimeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeRequest.ProtoReflect.Descriptor instead.
 func (*TimeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{15}
 }
 
 // A Reading is what one replica's mission clock showed.
@@ -798,7 +1034,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_internal_wire_wire_proto_msgTypes[11]
+	mi := &file_internal_wire_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +1046,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[11]
+	mi := &file_internal_wire_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +1059,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Reading) GetMissionMs() int64 {
@@ -891,7 +1127,19 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x05about\"J\n" +
 	"\bDownlink\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12&\n" +
-	"\x06report\x18\x02 \x01(\v2\x0e.boreal.SignedR\x06report\"\r\n" +
+	"\x06report\x18\x02 \x01(\v2\x0e.boreal.SignedR\x06report\"\x10\n" +
+	"\x0eServingRequest\"\"\n" +
+	"\x06Health\x12\x18\n" +
+	"\acurrent\x18\x01 \x01(\bR\acurrent\"7\n" +
+	"\x05Shelf\x12\x16\n" +
+	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x16\n" +
+	"\x06layout\x18\x02 \x01(\rR\x06layout\";\n" +
+	"\x05Reach\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
+	"\x06filled\x18\x02 \x01(\bR\x06filled\"5\n" +
+	"\aRecords\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
+	"\x06values\x18\x02 \x03(\fR\x06values\"\r\n" +
 	"\vTimeRequest\">\n" +
 	"\aReading\x12\x1d\n" +
 	"\n" +
@@ -903,9 +1151,13 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\aStation\x12>\n" +
 	"\x06Attach\x12\x16.boreal.wire.ToStation\x1a\x18.boreal.wire.FromStation(\x010\x012C\n" +
 	"\tSatellite\x126\n" +
-	"\x04Pass\x12\x13.boreal.wire.Uplink\x1a\x15.boreal.wire.Downlink(\x010\x012A\n" +
+	"\x04Pass\x12\x13.boreal.wire.Uplink\x1a\x15.boreal.wire.Downlink(\x010\x012~\n" +
 	"\aSibling\x126\n" +
-	"\x04Time\x12\x18.boreal.wire.TimeRequest\x1a\x14.boreal.wire.ReadingB%Z#accord.example/boreal/internal/wireb\x06proto3"
+	"\x04Time\x12\x18.boreal.wire.TimeRequest\x1a\x14.boreal.wire.Reading\x12;\n" +
+	"\aServing\x12\x1b.boreal.wire.ServingRequest\x1a\x13.boreal.wire.Health2n\n" +
+	"\x06Mirror\x120\n" +
+	"\x06Extent\x12\x12.boreal.wire.Shelf\x1a\x12.boreal.wire.Reach\x122\n" +
+	"\x04Copy\x12\x12.boreal.wire.Shelf\x1a\x14.boreal.wire.Records0\x01B%Z#accord.example/boreal/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_wire_proto_rawDescOnce sync.Once
@@ -919,54 +1171,65 @@ func file_internal_wire_wire_proto_rawDescGZIP() []byte {
 	return file_internal_wire_wire_proto_rawDescData
 }
 
-var file_internal_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_wire_wire_proto_goTypes = []any{
-	(*Cursor)(nil),        // 0: boreal.wire.Cursor
-	(*Taken)(nil),         // 1: boreal.wire.Taken
-	(*ToStation)(nil),     // 2: boreal.wire.ToStation
-	(*Booking)(nil),       // 3: boreal.wire.Booking
-	(*Reply)(nil),         // 4: boreal.wire.Reply
-	(*FromStation)(nil),   // 5: boreal.wire.FromStation
-	(*Downlinked)(nil),    // 6: boreal.wire.Downlinked
-	(*Plan)(nil),          // 7: boreal.wire.Plan
-	(*Uplink)(nil),        // 8: boreal.wire.Uplink
-	(*Downlink)(nil),      // 9: boreal.wire.Downlink
-	(*TimeRequest)(nil),   // 10: boreal.wire.TimeRequest
-	(*Reading)(nil),       // 11: boreal.wire.Reading
-	(msg.Log)(0),          // 12: boreal.Log
-	(*msg.Signed)(nil),    // 13: boreal.Signed
-	(*msg.Timetable)(nil), // 14: boreal.Timetable
-	(*msg.Contact)(nil),   // 15: boreal.Contact
-	(*msg.Ask)(nil),       // 16: boreal.Ask
-	(*msg.Chunk)(nil),     // 17: boreal.Chunk
+	(*Cursor)(nil),         // 0: boreal.wire.Cursor
+	(*Taken)(nil),          // 1: boreal.wire.Taken
+	(*ToStation)(nil),      // 2: boreal.wire.ToStation
+	(*Booking)(nil),        // 3: boreal.wire.Booking
+	(*Reply)(nil),          // 4: boreal.wire.Reply
+	(*FromStation)(nil),    // 5: boreal.wire.FromStation
+	(*Downlinked)(nil),     // 6: boreal.wire.Downlinked
+	(*Plan)(nil),           // 7: boreal.wire.Plan
+	(*Uplink)(nil),         // 8: boreal.wire.Uplink
+	(*Downlink)(nil),       // 9: boreal.wire.Downlink
+	(*ServingRequest)(nil), // 10: boreal.wire.ServingRequest
+	(*Health)(nil),         // 11: boreal.wire.Health
+	(*Shelf)(nil),          // 12: boreal.wire.Shelf
+	(*Reach)(nil),          // 13: boreal.wire.Reach
+	(*Records)(nil),        // 14: boreal.wire.Records
+	(*TimeRequest)(nil),    // 15: boreal.wire.TimeRequest
+	(*Reading)(nil),        // 16: boreal.wire.Reading
+	(msg.Log)(0),           // 17: boreal.Log
+	(*msg.Signed)(nil),     // 18: boreal.Signed
+	(*msg.Timetable)(nil),  // 19: boreal.Timetable
+	(*msg.Contact)(nil),    // 20: boreal.Contact
+	(*msg.Ask)(nil),        // 21: boreal.Ask
+	(*msg.Chunk)(nil),      // 22: boreal.Chunk
 }
 var file_internal_wire_wire_proto_depIdxs = []int32{
-	12, // 0: boreal.wire.Cursor.log:type_name -> boreal.Log
-	13, // 1: boreal.wire.Cursor.head:type_name -> boreal.Signed
-	14, // 2: boreal.wire.ToStation.timetable:type_name -> boreal.Timetable
+	17, // 0: boreal.wire.Cursor.log:type_name -> boreal.Log
+	18, // 1: boreal.wire.Cursor.head:type_name -> boreal.Signed
+	19, // 2: boreal.wire.ToStation.timetable:type_name -> boreal.Timetable
 	3,  // 3: boreal.wire.ToStation.booking:type_name -> boreal.wire.Booking
 	4,  // 4: boreal.wire.ToStation.reply:type_name -> boreal.wire.Reply
-	13, // 5: boreal.wire.Booking.segment:type_name -> boreal.Signed
-	13, // 6: boreal.wire.Booking.larger:type_name -> boreal.Signed
-	13, // 7: boreal.wire.Reply.segment:type_name -> boreal.Signed
+	18, // 5: boreal.wire.Booking.segment:type_name -> boreal.Signed
+	18, // 6: boreal.wire.Booking.larger:type_name -> boreal.Signed
+	18, // 7: boreal.wire.Reply.segment:type_name -> boreal.Signed
 	6,  // 8: boreal.wire.FromStation.downlinked:type_name -> boreal.wire.Downlinked
 	7,  // 9: boreal.wire.FromStation.plan:type_name -> boreal.wire.Plan
-	13, // 10: boreal.wire.Downlinked.report:type_name -> boreal.Signed
-	15, // 11: boreal.wire.Uplink.contact:type_name -> boreal.Contact
-	13, // 12: boreal.wire.Uplink.segment:type_name -> boreal.Signed
-	13, // 13: boreal.wire.Downlink.report:type_name -> boreal.Signed
+	18, // 10: boreal.wire.Downlinked.report:type_name -> boreal.Signed
+	20, // 11: boreal.wire.Uplink.contact:type_name -> boreal.Contact
+	18, // 12: boreal.wire.Uplink.segment:type_name -> boreal.Signed
+	18, // 13: boreal.wire.Downlink.report:type_name -> boreal.Signed
 	0,  // 14: boreal.wire.Partner.Follow:input_type -> boreal.wire.Cursor
-	16, // 15: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
+	21, // 15: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
 	2,  // 16: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
 	8,  // 17: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
-	10, // 18: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
-	17, // 19: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
-	1,  // 20: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
-	5,  // 21: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
-	9,  // 22: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
-	11, // 23: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
-	19, // [19:24] is the sub-list for method output_type
-	14, // [14:19] is the sub-list for method input_type
+	15, // 18: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
+	10, // 19: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
+	12, // 20: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
+	12, // 21: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
+	22, // 22: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
+	1,  // 23: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
+	5,  // 24: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
+	9,  // 25: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
+	16, // 26: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
+	11, // 27: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
+	13, // 28: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
+	14, // 29: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
+	22, // [22:30] is the sub-list for method output_type
+	14, // [14:22] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
 	14, // [14:14] is the sub-list for extension extendee
 	0,  // [0:14] is the sub-list for field type_name
@@ -998,9 +1261,9 @@ func file_internal_wire_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_wire_proto_rawDesc), len(file_internal_wire_wire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   17,
 			NumExtensions: 0,
-			NumServices:   4,
+			NumServices:   5,
 		},
 		GoTypes:           file_internal_wire_wire_proto_goTypes,
 		DependencyIndexes: file_internal_wire_wire_proto_depIdxs,

@@ -385,7 +385,8 @@ var Satellite_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	Sibling_Time_FullMethodName = "/boreal.wire.Sibling/Time"
+	Sibling_Time_FullMethodName    = "/boreal.wire.Sibling/Time"
+	Sibling_Serving_FullMethodName = "/boreal.wire.Sibling/Serving"
 )
 
 // SiblingClient is the client API for Sibling service.
@@ -395,6 +396,7 @@ const (
 // Sibling is served by every replica, to the others of its nation.
 type SiblingClient interface {
 	Time(ctx context.Context, in *TimeRequest, opts ...grpc.CallOption) (*Reading, error)
+	Serving(ctx context.Context, in *ServingRequest, opts ...grpc.CallOption) (*Health, error)
 }
 
 type siblingClient struct {
@@ -415,6 +417,16 @@ func (c *siblingClient) Time(ctx context.Context, in *TimeRequest, opts ...grpc.
 	return out, nil
 }
 
+func (c *siblingClient) Serving(ctx context.Context, in *ServingRequest, opts ...grpc.CallOption) (*Health, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Health)
+	err := c.cc.Invoke(ctx, Sibling_Serving_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // SiblingServer is the server API for Sibling service.
 // All implementations must embed UnimplementedSiblingServer
 // for forward compatibility.
@@ -422,6 +434,7 @@ func (c *siblingClient) Time(ctx context.Context, in *TimeRequest, opts ...grpc.
 // Sibling is served by every replica, to the others of its nation.
 type SiblingServer interface {
 	Time(context.Context, *TimeRequest) (*Reading, error)
+	Serving(context.Context, *ServingRequest) (*Health, error)
 	mustEmbedUnimplementedSiblingServer()
 }
 
@@ -434,6 +447,9 @@ type UnimplementedSiblingServer struct{}
 
 func (UnimplementedSiblingServer) Time(context.Context, *TimeRequest) (*Reading, error) {
 	return nil, status.Error(codes.Unimplemented, "method Time not implemented")
+}
+func (UnimplementedSiblingServer) Serving(context.Context, *ServingRequest) (*Health, error) {
+	return nil, status.Error(codes.Unimplemented, "method Serving not implemented")
 }
 func (UnimplementedSiblingServer) mustEmbedUnimplementedSiblingServer() {}
 func (UnimplementedSiblingServer) testEmbeddedByValue()                 {}
@@ -474,6 +490,24 @@ func _Sibling_Time_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Sibling_Serving_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ServingRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SiblingServer).Serving(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Sibling_Serving_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SiblingServer).Serving(ctx, req.(*ServingRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Sibling_ServiceDesc is the grpc.ServiceDesc for Sibling service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -485,7 +519,163 @@ var Sibling_ServiceDesc = grpc.ServiceDesc{
 			MethodName: "Time",
 			Handler:    _Sibling_Time_Handler,
 		},
+		{
+			MethodName: "Serving",
+			Handler:    _Sibling_Serving_Handler,
+		},
 	},
 	Streams:  []grpc.StreamDesc{},
+	Metadata: "internal/wire/wire.proto",
+}
+
+const (
+	Mirror_Extent_FullMethodName = "/boreal.wire.Mirror/Extent"
+	Mirror_Copy_FullMethodName   = "/boreal.wire.Mirror/Copy"
+)
+
+// MirrorClient is the client API for Mirror service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// Mirror is served by every replica, to the others of its nation, who refill their
+// own mirrors from it. Recent entries they get by Partner.Follow.
+type MirrorClient interface {
+	Extent(ctx context.Context, in *Shelf, opts ...grpc.CallOption) (*Reach, error)
+	// Copy streams all that the mirror has of one partner, as it was at one moment.
+	Copy(ctx context.Context, in *Shelf, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Records], error)
+}
+
+type mirrorClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewMirrorClient(cc grpc.ClientConnInterface) MirrorClient {
+	return &mirrorClient{cc}
+}
+
+func (c *mirrorClient) Extent(ctx context.Context, in *Shelf, opts ...grpc.CallOption) (*Reach, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Reach)
+	err := c.cc.Invoke(ctx, Mirror_Extent_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *mirrorClient) Copy(ctx context.Context, in *Shelf, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Records], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Mirror_ServiceDesc.Streams[0], Mirror_Copy_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[Shelf, Records]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Mirror_CopyClient = grpc.ServerStreamingClient[Records]
+
+// MirrorServer is the server API for Mirror service.
+// All implementations must embed UnimplementedMirrorServer
+// for forward compatibility.
+//
+// Mirror is served by every replica, to the others of its nation, who refill their
+// own mirrors from it. Recent entries they get by Partner.Follow.
+type MirrorServer interface {
+	Extent(context.Context, *Shelf) (*Reach, error)
+	// Copy streams all that the mirror has of one partner, as it was at one moment.
+	Copy(*Shelf, grpc.ServerStreamingServer[Records]) error
+	mustEmbedUnimplementedMirrorServer()
+}
+
+// UnimplementedMirrorServer must be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedMirrorServer struct{}
+
+func (UnimplementedMirrorServer) Extent(context.Context, *Shelf) (*Reach, error) {
+	return nil, status.Error(codes.Unimplemented, "method Extent not implemented")
+}
+func (UnimplementedMirrorServer) Copy(*Shelf, grpc.ServerStreamingServer[Records]) error {
+	return status.Error(codes.Unimplemented, "method Copy not implemented")
+}
+func (UnimplementedMirrorServer) mustEmbedUnimplementedMirrorServer() {}
+func (UnimplementedMirrorServer) testEmbeddedByValue()                {}
+
+// UnsafeMirrorServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to MirrorServer will
+// result in compilation errors.
+type UnsafeMirrorServer interface {
+	mustEmbedUnimplementedMirrorServer()
+}
+
+func RegisterMirrorServer(s grpc.ServiceRegistrar, srv MirrorServer) {
+	// If the following call panics, it indicates UnimplementedMirrorServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&Mirror_ServiceDesc, srv)
+}
+
+func _Mirror_Extent_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Shelf)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MirrorServer).Extent(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Mirror_Extent_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MirrorServer).Extent(ctx, req.(*Shelf))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Mirror_Copy_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(Shelf)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(MirrorServer).Copy(m, &grpc.GenericServerStream[Shelf, Records]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Mirror_CopyServer = grpc.ServerStreamingServer[Records]
+
+// Mirror_ServiceDesc is the grpc.ServiceDesc for Mirror service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var Mirror_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "boreal.wire.Mirror",
+	HandlerType: (*MirrorServer)(nil),
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "Extent",
+			Handler:    _Mirror_Extent_Handler,
+		},
+	},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "Copy",
+			Handler:       _Mirror_Copy_Handler,
+			ServerStreams: true,
+		},
+	},
 	Metadata: "internal/wire/wire.proto",
 }

@@ -65,7 +65,7 @@ func (n *nation) follow(f feed) {
 	}
 	for _, relay := range n.nations {
 		if relay != n && relay != owner && !relay.down && relay.position(f) > n.position(f) {
-			chunk, err := chain.Log(f).Relay(relay.copyOf(f), have)
+			chunk, err := chain.Log(f).Relay(relay.copyOf(f), n.charter, have)
 			must(err)
 			n.Tally["chunks relayed"]++
 			n.fetch(f, relay, chunk)

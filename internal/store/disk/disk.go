@@ -1,4 +1,4 @@
-// Package disk makes Pebble a store. Any error from Pebble is a panic with ErrFailed.
+// Package disk makes Pebble a store. Any error from Pebble is a panic with store.ErrDamaged.
 package disk
 
 import (
@@ -11,9 +11,6 @@ import (
 
 	"accord.example/boreal/internal/store"
 )
-
-// ErrFailed marks the panics of this package, for an owner who can do without the data.
-var ErrFailed = errors.New("the disk failed")
 
 // Reader reads a database, a snapshot or an indexed batch.
 func Reader(r pebble.Reader) store.Reader { return reader{r} }
@@ -77,6 +74,6 @@ func (b batch) DeleteRange(from, to []byte) {
 
 func must(err error) {
 	if err != nil {
-		panic(fmt.Errorf("%w: %w", ErrFailed, err))
+		panic(fmt.Errorf("%w: %w", store.ErrDamaged, err))
 	}
 }

@@ -1,4 +1,4 @@
-package replica
+package disk
 
 import (
 	"fmt"
@@ -7,25 +7,33 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// A fuse holds the first error that a replica can't carry on from.
-type fuse struct {
-	blown  chan struct{}
-	once   sync.Once
-	cause  error
-	onBlow func(cause error)
+// A Fuse holds the first error that a store's owner can't carry on from.
+type Fuse struct {
+	// OnBlow runs before anyone else hears of the error. Set it before the fuse is used.
+	OnBlow func(cause error)
+
+	blown chan struct{}
+	once  sync.Once
+	cause error
 }
 
-func newFuse() *fuse { return &fuse{blown: make(chan struct{}), onBlow: func(error) {}} }
+// NewFuse returns a whole one.
+func NewFuse() *Fuse { return &Fuse{blown: make(chan struct{}), OnBlow: func(error) {}} }
 
-func (f *fuse) blow(err error) {
+// Blow does nothing after the first time.
+func (f *Fuse) Blow(err error) {
 	f.once.Do(func() {
 		f.cause = err
-		f.onBlow(err)
+		f.OnBlow(err)
 		close(f.blown)
 	})
 }
 
-func (f *fuse) err() error {
+// Blown is closed when the fuse blows.
+func (f *Fuse) Blown() <-chan struct{} { return f.blown }
+
+// Err is nil while the fuse is whole.
+func (f *Fuse) Err() error {
 	select {
 	case <-f.blown:
 		return f.cause
@@ -35,13 +43,13 @@ func (f *fuse) err() error {
 }
 
 // write runs an operation that changes the disk, unless the fuse has blown, and says whether it was done.
-func (f *fuse) write(operation func() error) bool {
-	if f.err() != nil {
+func (f *Fuse) write(operation func() error) bool {
+	if f.Err() != nil {
 		return false
 	}
 	err := operation()
 	if err != nil {
-		f.blow(fmt.Errorf("the disk is full or failing: %w", err))
+		f.Blow(fmt.Errorf("the disk is full or failing: %w", err))
 	}
 	return err == nil
 }
@@ -51,11 +59,12 @@ func (f *fuse) write(operation func() error) bool {
 // until it is closed. So a write counts only if the fuse is whole after it.
 type fusedFS struct {
 	vfs.FS
-	fuse    *fuse
+	fuse    *Fuse
 	scratch *vfs.MemFS // files made after the fuse blew, which Pebble may read back
 }
 
-func newFusedFS(fs vfs.FS, fuse *fuse) fusedFS { return fusedFS{fs, fuse, vfs.NewMem()} }
+// Guard puts all writes to a file system behind the fuse.
+func (f *Fuse) Guard(fs vfs.FS) vfs.FS { return fusedFS{fs, f, vfs.NewMem()} }
 
 func (fs fusedFS) Unwrap() vfs.FS { return fs.FS }
 
@@ -99,14 +108,14 @@ func (fs fusedFS) Rename(old, name string) error {
 }
 
 func (fs fusedFS) Remove(name string) error {
-	if fs.fuse.err() != nil {
+	if fs.fuse.Err() != nil {
 		return nil
 	}
 	return fs.FS.Remove(name)
 }
 
 func (fs fusedFS) RemoveAll(name string) error {
-	if fs.fuse.err() != nil {
+	if fs.fuse.Err() != nil {
 		return nil
 	}
 	return fs.FS.RemoveAll(name)
@@ -114,7 +123,7 @@ func (fs fusedFS) RemoveAll(name string) error {
 
 type fusedFile struct {
 	vfs.File
-	fuse *fuse
+	fuse *Fuse
 }
 
 func (f fusedFile) Write(p []byte) (int, error) {

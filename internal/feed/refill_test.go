@@ -1,0 +1,107 @@
+package feed
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/lab/links"
+	"accord.example/boreal/internal/mirror"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/store"
+)
+
+// fills waits until a mirror is filled, and fails if it is short of claims then.
+func (r *rig) fills(rep *replica, from, count int) {
+	r.t.Helper()
+	r.until("the mirror is filled", func() (filled bool) {
+		_ = rep.WithMirror(func(m *mirror.Mirror) {
+			if filled = rep.Filled(from); !filled {
+				return
+			}
+			page, _ := m.Page(mirror.Query{Limit: count + 1})
+			if total, used := m.Counts(from).Total(), m.Used(from, 0, 0); len(page) != count || int(total) != count || int(used.Seconds) != count {
+				r.t.Fatalf("a filled mirror lists %d of %d claims, counts %d and sums %+v", len(page), count, total, used)
+			}
+		})
+		return filled
+	})
+}
+
+func TestAMirrorIsFilledOnlyOnceItHasAllThatItsNationSaw(t *testing.T) {
+	t.Parallel()
+	const orders, dayS = 20_000, 24 * 3600
+	for name, c := range map[string]struct{ cut, rolledBack, trimmed, allRestart bool }{
+		"emptied":                             {},
+		"emptied and cut off":                 {cut: true},
+		"rolled back and cut off":             {cut: true, rolledBack: true},
+		"older than its siblings' logs":       {cut: true, rolledBack: true, trimmed: true},
+		"cut off, with siblings that restart": {cut: true, allRestart: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, charter.Size{Nations: 2, Replicas: 3}, usual).startAll()
+			replicas, old := r.nations[0].replicas, filepath.Join(t.TempDir(), "mirror")
+			r.announce(1, "first")
+			r.sees(0, 1, 1)
+			r.restart(0, 0, func(rep *replica) { check(t, os.CopyFS(old, os.DirFS(rep.dir))) })
+			r.write(1, func(s store.Store) {
+				for serial := range uint64(orders - 1) {
+					claims(1).AppendClaims(s, []*msg.Claim{{Order: serial + 2, Start: 100, DurationS: 1, State: msg.State_ACCEPTED}})
+				}
+			})
+			for _, rep := range replicas {
+				r.until("the claims are mirrored", func() bool { return rep.Partner(1).Claims.Position == orders })
+				if c.trimmed {
+					rep.Mirror().Retain(dayS, 30*dayS)
+					rep.Mirror().Retain(2*dayS, 30*dayS)
+				}
+			}
+			if c.cut {
+				r.cut(0, 1, links.Silent)
+			}
+			r.restart(0, 0, func(rep *replica) {
+				check(t, os.RemoveAll(rep.dir))
+				if c.rolledBack {
+					check(t, os.CopyFS(rep.dir, os.DirFS(old)))
+				}
+				if c.allRestart {
+					replicas[1].stop()
+					replicas[2].stop()
+				}
+			})
+			if c.allRestart {
+				r.restart(0, 1, func(rep *replica) { check(t, os.RemoveAll(rep.dir)) })
+				r.restart(0, 2, func(*replica) {})
+			}
+			for _, rep := range replicas {
+				r.fills(rep, 1, orders)
+			}
+			if incidents := replicas[0].Incidents(); len(incidents) > 0 {
+				t.Errorf("a nation was blamed: %+v", incidents)
+			}
+		})
+	}
+}
+
+func TestARelayNoticesItsOwnDamageAndIsNotBlamed(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, charter.Size{Nations: 3, Replicas: 1}, links.Conditions{})
+	r.cut(0, 1, links.Reset)
+	r.start(1, 0)
+	r.start(2, 0)
+	for i, notice := range []string{"first", "second", "third"} {
+		r.announce(1, notice)
+		r.sees(2, 1, i+1)
+	}
+	// The middle of the log goes, in a way that no checksum shows.
+	check(t, r.leader(2).keeper.db.Delete(append(claims(1).Prefix(), 'c', 0, 0, 0, 0, 0, 0, 0, 2), pebble.NoSync))
+	r.start(0, 0)
+	r.sees(0, 1, 3)
+	if incidents := r.leader(0).Incidents(); len(incidents) > 0 {
+		t.Errorf("an honest nation was blamed: %+v", incidents)
+	}
+}
