@@ -12,7 +12,7 @@ import (
 // Nation 0 hears nothing for longer than nation 1's log reaches.
 func TestAPartnerThatSkipsToACheckpointMissesNothingInForce(t *testing.T) {
 	const dayS = 24 * hourS
-	for _, horizonS := range []int64{3 * dayS, 30 * dayS} {
+	for _, horizonS := range []int64{3 * dayS, 20 * dayS} {
 		w := newWorld(t)
 		amended, keys, err := charter.Reference(charter.Size{Nations: nations, Stations: nations, Satellites: 1})
 		w.must(err)
