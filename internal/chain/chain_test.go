@@ -232,3 +232,32 @@ func FuzzAccept(f *testing.F) {
 		}
 	})
 }
+
+func TestJoinedChunksAreTakenAsOne(t *testing.T) {
+	chunk := publish(written("a"), 0)
+	for _, next := range []*msg.Chunk{publish(written("a"), 1), publish(written("a", "b", "c"), 1)} {
+		if !log.Join(chunk, next) {
+			t.Fatalf("the chunk after %d was not joined", next.After)
+		}
+	}
+	if log.Join(chunk, publish(written(append([]string{"a", "b", "c"}, make([]string, 254)...)...), 3)) {
+		t.Error("257 entries were joined")
+	}
+	if fresh, err := accept(store.NewMemory(), chunk); err != nil || len(fresh) != 3 {
+		t.Errorf("got %q, %v", fresh, err)
+	}
+}
+
+// Joined, they would look like a forgery by whoever passed them on.
+func TestChunksOfTwoHistoriesStillProveTheFork(t *testing.T) {
+	s := store.NewMemory()
+	chunk, other := publish(written("a"), 0), publish(written("x", "y"), 1)
+	joined := log.Join(chunk, other)
+	_, err := accept(s, chunk)
+	if !joined && err == nil {
+		_, err = accept(s, other)
+	}
+	if !errors.Is(err, chain.ErrForked) {
+		t.Errorf("got %v, want %v", err, chain.ErrForked)
+	}
+}

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"errors"
 
@@ -43,18 +44,21 @@ func size(entries [][]byte) (bytes int) {
 
 // Join adds to a chunk the one that was sent after it, if they make one chunk. The
 // later head vouches for both. Neither has been checked yet, and the result must be.
+//
+// Chunks of two histories stay apart. Joined, they would no longer prove their
+// owner's fork, and would look like a forgery by whoever passed them on.
 func (l Log) Join(chunk, next *msg.Chunk) bool {
-	if next.After != chunk.After+uint64(len(chunk.Entries)) || checkpoint(chunk) ||
-		!l.fits(len(chunk.Entries)+len(next.Entries), size(chunk.Entries)+size(next.Entries)) {
+	head := new(msg.Head)
+	if head.UnmarshalVT(chunk.Head.GetBody()) != nil {
+		return false
+	}
+	follows := next.After == chunk.After+uint64(len(chunk.Entries)) && bytes.Equal(next.Previous, head.Hash)
+	checkpoint := len(chunk.Entries) == 0 && head.TrimmedAt != 0
+	if !follows || checkpoint || !l.fits(len(chunk.Entries)+len(next.Entries), size(chunk.Entries)+size(next.Entries)) {
 		return false
 	}
 	chunk.Entries, chunk.Head = append(chunk.Entries, next.Entries...), next.Head
 	return true
-}
-
-func checkpoint(chunk *msg.Chunk) bool {
-	head := new(msg.Head)
-	return len(chunk.Entries) == 0 && head.UnmarshalVT(chunk.Head.GetBody()) == nil && head.TrimmedAt != 0
 }
 
 // Publish signs the next chunk of our own log for a reader who has it up to
