@@ -73,7 +73,7 @@ func TestEachEntryArrivesOnceInOrderHoweverChunksTravel(t *testing.T) {
 		someCopy := rapid.IntRange(0, len(copies)-1)
 		t.Repeat(map[string]func(*rapid.T){
 			"append": func(t *rapid.T) {
-				for range rapid.IntRange(1, 90).Draw(t, "entries") {
+				for range rapid.IntRange(1, 360).Draw(t, "entries") {
 					entries = append(entries, fmt.Append(nil, len(entries)))
 					log.Append(owner, entries[len(entries)-1])
 				}
