@@ -25,6 +25,7 @@ type deed struct {
 	listedBy     []int
 	late         bool // its giver may have made it after the holdings were read
 	creditedLate bool // its receiver may have got it after that
+	awaited      bool // it arrived only during the final reading
 	applied      bool
 	madeAfter    time.Duration
 	madeBy       time.Duration
@@ -60,6 +61,7 @@ func (e *evidence) replayDeeds() {
 		d.listedBy = append(d.listedBy, listed.ListedBy)
 		d.late = d.late || listed.Late && listed.ListedBy == d.Giver
 		d.creditedLate = d.creditedLate || listed.Late
+		d.awaited = d.awaited || listed.Awaited
 	}
 	e.dateDeeds()
 	byHour := map[satelliteHour][]*deed{}

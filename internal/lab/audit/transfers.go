@@ -15,15 +15,20 @@ import (
 // makes any, so where it agrees, the sum was within capacity all along.
 func transfersAreWhole(e *evidence, f *Finding) {
 	f.Judged = len(e.deeds) + len(e.Holdings)
-	read := max(e.Run.Read, e.Run.CreditsRead)
 	for _, d := range e.sortedDeeds() {
+		lackedAt := -never // the last moment at which its receiver surely lacked it
+		if !slices.Contains(d.listedBy, d.Receiver) {
+			lackedAt = max(e.Run.Read, e.Run.CreditsRead)
+		} else if d.awaited {
+			lackedAt = e.Run.Read
+		}
 		switch {
 		case e.lostLedger[d.Giver] || e.lostLedger[d.Receiver]:
 		case !slices.Contains(d.listedBy, d.Giver) && !e.unread(d.Giver):
 			f.violate("%s was credited, but its giver lists no debit", e.deedName(d.Deed))
-		case !slices.Contains(d.listedBy, d.Receiver) && !e.unread(d.Receiver) && !e.hours[satelliteHour{d.Satellite, d.Hour}].shaken &&
-			e.apart[d.Giver][d.Receiver].deadline(d.madeBy, promised) < read:
-			f.violate("%s was debited by %s, but had not arrived at %s", e.deedName(d.Deed), moment(d.madeBy), moment(read))
+		case !e.unread(d.Receiver) && !e.hours[satelliteHour{d.Satellite, d.Hour}].shaken &&
+			e.apart[d.Giver][d.Receiver].deadline(d.madeBy, promised) < lackedAt:
+			f.violate("%s was debited by %s, but had not arrived at %s", e.deedName(d.Deed), moment(d.madeBy), moment(lackedAt))
 		}
 		for _, id := range d.FundedBy {
 			if e.named(id) == nil && !e.mayBeLost(id.Giver, d) {

@@ -47,7 +47,7 @@ func (d *drill) readQuota(ctx context.Context, up []*desk) {
 	settled := r.lastDeeds(ctx)
 	// Nations answer at different moments, so only a second round is sure to
 	// reach past all that the first one's deeds rest on.
-	r.awaitDeeds(ctx, r.lastDeeds(ctx))
+	had := r.awaitDeeds(ctx, r.lastDeeds(ctx))
 	creditsRead := d.now()
 	r.credited = r.list(ctx, up, receivedBy, every)
 	busiest := r.busiestSatellites()
@@ -63,7 +63,12 @@ func (d *drill) readQuota(ctx context.Context, up []*desk) {
 		deed.Late = deed.Number > settled[deed.Giver]
 		deeds = append(deeds, deed)
 	}
-	deeds = slices.AppendSeq(deeds, maps.Values(r.credited))
+	for _, deed := range r.credited {
+		// The reading's patience must not hide a deed that was overdue when it began.
+		seen := had[deed.ListedBy]
+		deed.Awaited = deed.Late || seen != nil && deed.Number > seen[deed.Giver]
+		deeds = append(deeds, deed)
+	}
 	slices.SortFunc(deeds, func(a, b record.Deed) int {
 		return cmp.Or(cmp.Compare(a.Giver, b.Giver), cmp.Compare(a.Number, b.Number), cmp.Compare(a.ListedBy, b.ListedBy))
 	})
@@ -98,12 +103,14 @@ func (r *deedReading) list(ctx context.Context, desks []*desk, filter func(natio
 }
 
 // seenBy is how far a nation has seen each giver's deeds, its own included.
-func (r *deedReading) seenBy(ctx context.Context, k *desk) []uint64 {
-	seen := make([]uint64, len(r.desks))
-	for _, replica := range k.replicas {
+// It may have seen more, unless its leader was among those that answered.
+func (r *deedReading) seenBy(ctx context.Context, k *desk) (seen []uint64, leaderAnswered bool) {
+	seen = make([]uint64, len(r.desks))
+	for i, replica := range k.replicas {
 		asking, cancel := context.WithTimeout(ctx, glance)
 		status, _ := replica.Status(asking) // one that is down has seen nothing
 		cancel()
+		leaderAnswered = leaderAnswered || status.Ready && status.Raft.Leader == i
 		seen[k.nation] = max(seen[k.nation], status.Feeds.Deeds)
 		for _, partner := range status.Partners {
 			if partner.Nation >= 0 && partner.Nation < len(seen) {
@@ -111,27 +118,35 @@ func (r *deedReading) seenBy(ctx context.Context, k *desk) []uint64 {
 			}
 		}
 	}
-	return seen
+	return seen, leaderAnswered
 }
 
 // lastDeeds has the number of each nation's last deed.
 func (r *deedReading) lastDeeds(ctx context.Context) []uint64 {
 	last := make([]uint64, len(r.desks))
 	r.each(r.up, "status", func(k *desk) error {
-		last[k.nation] = r.seenBy(ctx, k)[k.nation]
+		seen, _ := r.seenBy(ctx, k)
+		last[k.nation] = seen[k.nation]
 		return nil
 	})
 	return last
 }
 
 // awaitDeeds gives every nation time to see all givers' deeds up to some numbers.
-func (r *deedReading) awaitDeeds(ctx context.Context, last []uint64) {
+// It returns how far each had seen them at first, if its leader told.
+func (r *deedReading) awaitDeeds(ctx context.Context, last []uint64) (had [][]uint64) {
+	had = make([][]uint64, len(r.desks))
 	r.each(r.up, "status", func(k *desk) error {
 		await(ctx, arrival, 50*time.Millisecond, func() bool {
-			return slices.EqualFunc(r.seenBy(ctx, k), last, func(seen, last uint64) bool { return seen >= last })
+			seen, leaderAnswered := r.seenBy(ctx, k)
+			if leaderAnswered && had[k.nation] == nil {
+				had[k.nation] = seen
+			}
+			return slices.EqualFunc(seen, last, func(seen, last uint64) bool { return seen >= last })
 		})
 		return nil
 	})
+	return had
 }
 
 func (r *deedReading) busiestSatellites() []int {

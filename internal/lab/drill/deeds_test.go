@@ -23,13 +23,7 @@ import (
 // no two lists are of one moment, and every deed rests on the one before.
 func readRing(t *testing.T, alter func(*client.Deed)) (*record.Record, audit.Finding) {
 	const nations = 3
-	c, keys, err := charter.Reference(charter.Size{Nations: nations, Replicas: 1, Stations: nations, Satellites: 1})
-	if err == nil {
-		err = keys.SignAll(c)
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
+	c := signedCharter(t, nations)
 	ring := func(i int) client.Deed {
 		d := client.Deed{Giver: i % nations, Number: uint64(i/nations + 1), Receiver: (i + 1) % nations, Hour: c.Start, EnergyJ: c.Share(0, 0).EnergyJ}
 		if i > 0 {
@@ -39,7 +33,7 @@ func readRing(t *testing.T, alter func(*client.Deed)) (*record.Record, audit.Fin
 		return d
 	}
 	var made atomic.Int64
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	serve := func(w http.ResponseWriter, r *http.Request) {
 		var page client.Page[client.Deed]
 		if query := r.URL.Query(); r.URL.Path == "/v1/deeds" {
 			for i := range int(made.Add(5)) {
@@ -49,11 +43,27 @@ func readRing(t *testing.T, alter func(*client.Deed)) (*record.Record, audit.Fin
 			}
 		}
 		_ = json.MarshalWrite(w, page)
-	}))
-	defer server.Close()
+	}
+	r := readStandIns(t, c, serve, serve, serve)
+	return r, transfers(t, r)
+}
 
+func signedCharter(t *testing.T, nations int) *charter.Charter {
+	c, keys, err := charter.Reference(charter.Size{Nations: nations, Replicas: 1, Stations: nations, Satellites: 1})
+	if err == nil {
+		err = keys.SignAll(c)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return c
+}
+
+func readStandIns(t *testing.T, c *charter.Charter, nations ...http.HandlerFunc) *record.Record {
 	var profile client.Profile
-	for nation := range nations {
+	for nation, serve := range nations {
+		server := httptest.NewServer(serve)
+		defer server.Close()
 		profile.Nations = append(profile.Nations, client.Access{Nation: nation, Endpoints: []string{server.URL}})
 	}
 	d, err := newDrill(&workload.Workload{Header: workload.Header{Speed: 60}}, c, profile, Options{})
@@ -63,11 +73,15 @@ func readRing(t *testing.T, alter func(*client.Deed)) (*record.Record, audit.Fin
 	defer d.close()
 	d.begin(time.Now(), c.Start.Unix())
 	d.readQuota(t.Context(), d.desks)
-	verdict, err := audit.Audit(d.record)
+	return d.record
+}
+
+func transfers(t *testing.T, r *record.Record) audit.Finding {
+	verdict, err := audit.Audit(r)
 	if err != nil {
 		t.Fatal(err)
 	}
-	return d.record, verdict.Findings[slices.IndexFunc(verdict.Findings, func(f audit.Finding) bool { return f.Check == "transfers_are_whole" })]
+	return verdict.Findings[slices.IndexFunc(verdict.Findings, func(f audit.Finding) bool { return f.Check == "transfers_are_whole" })]
 }
 
 func TestTheReadingIsACutOfLendingThatNeverStops(t *testing.T) {
@@ -85,5 +99,45 @@ func TestAnOverdraftMadeDuringTheReadingIsCaught(t *testing.T) {
 	})
 	if finding.Violations == 0 {
 		t.Error("a deed of one joule more than its giver held went unnoticed")
+	}
+}
+
+// A deed that was overdue when the reading began must not be saved by the
+// reading's patience, whether it comes before its receiver's first list or after.
+func TestADeedThatArrivesOnlyDuringTheReadingIsStillOverdue(t *testing.T) {
+	for name, lacking := range map[string]struct {
+		path  string
+		looks int64
+	}{"while the drill waits": {"/v1/status", 4}, "for a second look": {"/v1/deeds", 1}} {
+		t.Run(name, func(t *testing.T) {
+			c := signedCharter(t, 2)
+			deed := client.Deed{Giver: 0, Number: 1, Receiver: 1, Hour: c.Start, EnergyJ: 1}
+			var looks atomic.Int64
+			giver := func(w http.ResponseWriter, r *http.Request) {
+				if r.URL.Path == "/v1/status" {
+					_ = json.MarshalWrite(w, client.Status{Ready: true, Feeds: client.Feeds{Deeds: 1}})
+				} else {
+					_ = json.MarshalWrite(w, client.Page[client.Deed]{Items: slices.Repeat([]client.Deed{deed}, len(r.URL.Query()["giver"]))})
+				}
+			}
+			receiver := func(w http.ResponseWriter, r *http.Request) {
+				arrived := 1
+				if r.URL.Path == lacking.path && looks.Add(1) <= lacking.looks {
+					arrived = 0
+				}
+				if r.URL.Path == "/v1/status" {
+					_ = json.MarshalWrite(w, client.Status{Ready: true, Partners: []client.Partner{{Feeds: client.Feeds{Deeds: uint64(arrived)}}}})
+				} else {
+					_ = json.MarshalWrite(w, client.Page[client.Deed]{Items: slices.Repeat([]client.Deed{deed}, arrived*len(r.URL.Query()["receiver"]))})
+				}
+			}
+			r := readStandIns(t, c, giver, receiver)
+			r.Pulses = []record.Pulse{{Ready: true, Leader: true, LastDeed: 1, Claims: make([]uint64, 2)}}
+			for read, want := range map[time.Duration]int{9 * time.Second: 0, 11 * time.Second: 1} {
+				if r.Run.Read = read; transfers(t, r).Violations != want {
+					t.Errorf("after %v in transit: %+v, want %d violations", read, transfers(t, r), want)
+				}
+			}
+		})
 	}
 }

@@ -9,6 +9,9 @@ type Deed struct {
 	// Late means that it may have been made, or in its receiver's list may have
 	// arrived, after the holdings were read.
 	Late bool `json:"late,omitempty"`
+	// Awaited, in its receiver's list, means that it had not yet arrived when the
+	// final reading began.
+	Awaited bool `json:"awaited,omitempty"`
 	// FundedBy is the credits that it names.
 	FundedBy []DeedID `json:"funded_by,omitempty"`
 
