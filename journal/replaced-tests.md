@@ -68,13 +68,32 @@ auditor for changes that nobody had announced. We found no wrong answer hidden b
 
 ## Since that review
 
-These changes are by one author, and nobody else has checked them yet. [judging-a-drill.md](judging-a-drill.md) has the reasons.
+These changes are by one author, and the next section is their review. [judging-a-drill.md](judging-a-drill.md) has the reasons.
 
 - **The excuses for late deeds are gone,** from `within_quota` and `transfers_are_whole`. That closes the three gaps above.
 - **One innocent case was replaced.** A late deed that passes on a credit which the lists lack is now a planted violation. In its
   place is a chain of late deeds with its credits listed. A record from before this change may fail on its late deeds.
 - **`partners_within_10s`** also fails any catch-up of over 10 s. Its other witnesses are unchanged.
 - Twelve new planted cases for these checks all get past the auditor as it was, and none gets past it now.
+
+## A third review: those changes, and the joining of chunks
+
+It covers `a3f1b31`, `3070996`, `4c65f7b`, `72487e0`, `a730f49` and `e446df0`. We played no drill for it.
+
+- **The new reading was looser in one way.** It waits up to 10 s before the receivers' lists and 10 s after, and a deed that came
+  in that time passed, however overdue. That could have hidden the stall in `crisis-10x`. Such a deed is now marked `awaited` and
+  fails as it used to. `TestADeedThatArrivesOnlyDuringTheReadingIsStillOverdue` failed both ways before the fix.
+- Reading the code, we found nothing else that the old auditor rejects and the new one accepts. The replaced case is stricter.
+- **Both named false alarms are real, and are left.** A planted live order whose seconds are lent late fails `within_quota`, by a
+  rule that is older than these changes. A catch-up of 9 s fails if the replica then gives no pulse until 11 s.
+- **The reading ends,** within its 5 minutes at worst. With 32 stand-in nations that kept lending and 902,282 deeds, it took four
+  passes and 10 s, the audit 7 s, and all of it 2 GiB, on 6 cores. Real lists cost more: three passes in `large` took about a minute.
+- **Joining could hide a fork and blame a relay.** Chunks of two histories were joined, and failed as their sender's forgery. They
+  now stay apart. `TestChunksOfTwoHistoriesStillProveTheFork` failed before the fix.
+- Joining is quadratic but bounded: 70 ms for 16,384 chunks of one entry, and at most 8 µs a join, where a check takes 61 µs. An
+  inbox that is blocked ends with its stream. We found no way to pass stale for fresh, since the last head is still checked.
+- **The two tests with new constants are as strict.** A third had grown weaker unnoticed: `TestEachEntryArrivesOnceInOrderHoweverChunksTravel`
+  appended at most 90 entries at once, which no longer overflows a chunk. It now appends up to 360.
 
 ## The mirror on a full disk
 
