@@ -129,8 +129,7 @@ On two cores the plain tests take 6 s; 300 seeds take about 45 s on six.
 - Nations that lie. The stories and fuzz tests of `ledger`, `escrow` and `onboard` have those.
 - Anything that takes days: retention, trimmed logs, outcomes that a satellite has forgotten.
 - Batches large enough to meet the ledger's limits on work.
-- Two wrong clocks at once. Nor is a satellite's clock ever more than 30 s ahead. One that runs an order early, loses
-  its disk and is then set right runs it again. We saw that with the real rules, and it is in `docs/guarantees.md`.
+- Two wrong clocks at once. Nor a monotonic clock that drifts.
 - `grants_run` is off in runs with a vote or a slow uplink, and the sum of holdings is not watched once a nation has been
   restored.
 - A restored nation that lost only refusals does not halt, since no partner ever saw those.

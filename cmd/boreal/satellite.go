@@ -28,7 +28,8 @@ func satelliteCommand() *cobra.Command {
 
 After any restart it is in safe mode, and runs nothing until a majority of
 nations have spoken to it. Pass --found at its first start ever, which needs no
-safe mode, and never again: on a disk that was lost, it could run a command twice.`,
+safe mode, with a clock that is right, and never again: on a disk that was lost,
+it could run a command twice.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if keyPath != "" && len(names) > 1 {

@@ -18,9 +18,10 @@ type Steered struct {
 	own *Clock
 
 	mu        sync.Mutex
-	setting   Setting   // of own, at the last reading
-	readAt    time.Time // of the last reading
-	carryMs   int64     // added to own
+	setting   Setting       // of own, at the last reading
+	readAt    time.Time     // of the last reading
+	carryMs   int64         // added to own
+	jumped    time.Duration // how far own has been set forward, in all
 	witnesses map[int]*witness
 	moved     chan struct{} // closed, and replaced, when witnesses move it
 }
@@ -52,6 +53,15 @@ func (s *Steered) NowMilli() int64 {
 	return ownMs + s.carryMs
 }
 
+// Reading returns NowMilli, and how much of it is due to the clock having been set,
+// by anyone, since Steer. The difference rises with the monotonic clock alone.
+func (s *Steered) Reading() (missionMs, setMs int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	ownMs := s.read()
+	return ownMs + s.carryMs, s.jumped.Milliseconds() + s.carryMs
+}
+
 // Seconds returns how much mission time passes in a span of wall time.
 func (s *Steered) Seconds(wall time.Duration) int64 { return int64(wall.Seconds() * s.own.Speed()) }
 
@@ -59,13 +69,16 @@ func (s *Steered) Seconds(wall time.Duration) int64 { return int64(wall.Seconds(
 // A change of speed is an operator's doing, and is followed.
 func (s *Steered) read() (ownMs int64) {
 	setting, now := s.own.Setting(), time.Now()
-	ownMs = setting.At(now.Round(0)).UnixMilli()
-	steadyMs := s.setting.At(s.readAt.Round(0).Add(now.Sub(s.readAt))).UnixMilli()
-	if setting.Speed > 0 && setting.Speed == s.setting.Speed && apartMs(ownMs, steadyMs) > 1000 {
-		s.carryMs += steadyMs - ownMs
+	own := setting.At(now.Round(0))
+	jump := time.Duration((setting.SkewS - s.setting.SkewS) * float64(time.Second))
+	if setting.Speed > 0 && setting.Speed == s.setting.Speed {
+		jump = own.Sub(s.setting.At(s.readAt.Round(0).Add(now.Sub(s.readAt))))
+	}
+	if s.jumped += jump; setting.Speed > 0 && jump.Abs() > time.Second {
+		s.carryMs -= jump.Milliseconds()
 	}
 	s.setting, s.readAt = setting, now
-	return ownMs
+	return own.UnixMilli()
 }
 
 // Hear takes a witness's reading, and reports whether that moved the clock.

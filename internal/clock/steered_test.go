@@ -100,3 +100,19 @@ func TestSteeredFollowsAChangeOfSpeed(t *testing.T) {
 		c.expect(t, 0)
 	})
 }
+
+func TestSteeredOwnsUpToEverySetting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTrio(0)
+		for step := range 100 { // each too small to be cancelled
+			c.skew(float64(step + 1))
+			c.SleepUntil(t.Context(), c.NowMilli()+6000, nil)
+		}
+		c.expect(t, 100)
+		c.Hear(0, c.truth.NowMilli()+900_000, 1)
+		c.expect(t, 900)
+		if nowMs, setMs := c.Reading(); nowMs-setMs != c.truth.NowMilli() {
+			t.Errorf("it was set by 900 s, and says %d ms", setMs)
+		}
+	})
+}

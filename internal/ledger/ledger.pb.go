@@ -1852,6 +1852,7 @@ type Totals struct {
 	NextQueued     uint64                 `protobuf:"varint,19,opt,name=next_queued,json=nextQueued,proto3" json:"next_queued,omitempty"`
 	OverruledUntil int64                  `protobuf:"varint,30,opt,name=overruled_until,json=overruledUntil,proto3" json:"overruled_until,omitempty"` // nothing halts the nation before then
 	Keys           [][]byte               `protobuf:"bytes,31,rep,name=keys,proto3" json:"keys,omitempty"`                                            // as in the last Tick
+	LeewayS        int64                  `protobuf:"varint,32,opt,name=leeway_s,json=leewayS,proto3" json:"leeway_s,omitempty"`                      // the most that any segment has allowed
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2033,6 +2034,13 @@ func (x *Totals) GetKeys() [][]byte {
 	return nil
 }
 
+func (x *Totals) GetLeewayS() int64 {
+	if x != nil {
+		return x.LeewayS
+	}
+	return 0
+}
+
 // LaneState is what the ledger knows of one satellite, apart from its orders.
 type LaneState struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -2041,6 +2049,7 @@ type LaneState struct {
 	Generation       uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	ReceiptsThrough  uint64                 `protobuf:"varint,4,opt,name=receipts_through,json=receiptsThrough,proto3" json:"receipts_through,omitempty"`
 	CertificatesHeld []uint64               `protobuf:"fixed64,5,rep,packed,name=certificates_held,json=certificatesHeld,proto3" json:"certificates_held,omitempty"`
+	BootedBy         int64                  `protobuf:"varint,6,opt,name=booted_by,json=bootedBy,proto3" json:"booted_by,omitempty"` // boot began no later than this, by the ledger's clock
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -2108,6 +2117,13 @@ func (x *LaneState) GetCertificatesHeld() []uint64 {
 		return x.CertificatesHeld
 	}
 	return nil
+}
+
+func (x *LaneState) GetBootedBy() int64 {
+	if x != nil {
+		return x.BootedBy
+	}
+	return 0
 }
 
 // A Gift is what a Give with an id came to.
@@ -2319,7 +2335,7 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\x04kind\x18\x04 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04what\x18\x05 \x01(\tR\x04what\x12\x1f\n" +
 	"\vafter_order\x18\x06 \x01(\x04R\n" +
-	"afterOrder\"\xe5\x04\n" +
+	"afterOrder\"\x80\x05\n" +
 	"\x06Totals\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acharter\x18\x02 \x01(\fR\acharter\x12\x16\n" +
@@ -2344,7 +2360,8 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\vnext_queued\x18\x13 \x01(\x04R\n" +
 	"nextQueued\x12'\n" +
 	"\x0foverruled_until\x18\x1e \x01(\x03R\x0eoverruledUntil\x12\x12\n" +
-	"\x04keys\x18\x1f \x03(\fR\x04keys\"\xb8\x01\n" +
+	"\x04keys\x18\x1f \x03(\fR\x04keys\x12\x19\n" +
+	"\bleeway_s\x18  \x01(\x03R\aleewayS\"\xd5\x01\n" +
 	"\tLaneState\x12\x1f\n" +
 	"\vlast_number\x18\x01 \x01(\x04R\n" +
 	"lastNumber\x12\x12\n" +
@@ -2353,7 +2370,8 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12)\n" +
 	"\x10receipts_through\x18\x04 \x01(\x04R\x0freceiptsThrough\x12+\n" +
-	"\x11certificates_held\x18\x05 \x03(\x06R\x10certificatesHeld\"S\n" +
+	"\x11certificates_held\x18\x05 \x03(\x06R\x10certificatesHeld\x12\x1b\n" +
+	"\tbooted_by\x18\x06 \x01(\x03R\bbootedBy\"S\n" +
 	"\x04Gift\x12'\n" +
 	"\x04give\x18\x01 \x01(\v2\x13.boreal.ledger.GiveR\x04give\x12\"\n" +
 	"\x04deed\x18\x02 \x01(\v2\x0e.boreal.SignedR\x04deedB'Z%accord.example/boreal/internal/ledgerb\x06proto3"

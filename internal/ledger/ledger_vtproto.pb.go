@@ -1658,6 +1658,13 @@ func (m *Totals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LeewayS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeewayS))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.Keys) > 0 {
 		for iNdEx := len(m.Keys) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Keys[iNdEx])
@@ -1851,6 +1858,11 @@ func (m *LaneState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BootedBy != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BootedBy))
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.CertificatesHeld) > 0 {
 		for iNdEx := len(m.CertificatesHeld) - 1; iNdEx >= 0; iNdEx-- {
@@ -2725,6 +2737,9 @@ func (m *Totals) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.LeewayS != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeewayS))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2749,6 +2764,9 @@ func (m *LaneState) SizeVT() (n int) {
 	}
 	if len(m.CertificatesHeld) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.CertificatesHeld)*8)) + len(m.CertificatesHeld)*8
+	}
+	if m.BootedBy != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BootedBy))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7226,6 +7244,25 @@ func (m *Totals) UnmarshalVT(dAtA []byte) error {
 			m.Keys = append(m.Keys, make([]byte, postIndex-iNdEx))
 			copy(m.Keys[len(m.Keys)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeewayS", wireType)
+			}
+			m.LeewayS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeewayS |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7395,6 +7432,25 @@ func (m *LaneState) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field CertificatesHeld", wireType)
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BootedBy", wireType)
+			}
+			m.BootedBy = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BootedBy |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

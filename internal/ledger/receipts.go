@@ -29,7 +29,7 @@ func (l *Ledger) downlink(d *Downlink) (reply bool) {
 
 	// Boot ids are random. An echo of our generation shows that this boot was alive
 	// after we took up the last one, and so is the later of the two.
-	if report.Boot != ln.Boot && report.Generation == ln.Generation {
+	if report.Boot != ln.Boot && report.Generation == ln.Generation && l.timed {
 		l.restart(ln, report.Boot)
 	}
 	// A ledger that is an old copy can be behind its own earlier segments. It would
@@ -46,24 +46,38 @@ func (l *Ledger) downlink(d *Downlink) (reply bool) {
 		}
 	}
 	if current {
+		if l.timed {
+			ln.BootedBy = min(ln.BootedBy, l.Now()-report.UptimeS)
+		}
 		ln.ReceiptsThrough = max(ln.ReceiptsThrough, report.ReceiptsThrough)
 		ln.CertificatesHeld = slices.Clone(report.CertificatesHeld)
 		l.noteAboard(ln, report.DeedsHeld)
 		l.saveLane(ln)
 		l.touch(ln)
 	}
-	return !current || !report.Heard
+	return !current || !report.Heard || report.WantsTime
 }
 
 // restart voids what a satellite confirmed under its last boot.
 func (l *Ledger) restart(ln *lane, boot uint64) {
-	ln.Boot, ln.ReceiptsThrough = boot, 0
+	ln.Boot, ln.BootedBy, ln.ReceiptsThrough = boot, l.Now(), 0
 	ln.Generation++
 	l.forgetAboard(ln, math.MaxInt64)
 	onBoard := func(b booking) bool { return b.state == msg.State_ON_BOARD }
 	for _, serial := range ln.serials(escrow.Run{End: ln.sealedTo}, math.MaxInt, onBoard) {
 		l.move(l.order(serial), msg.State_SEALED, &Event{Kind: Event_RESTARTED})
 	}
+}
+
+// earlierBootsTo is the latest start that a boot before the present one can have
+// run, whatever its clock showed. It had ended by BootedBy, and was never more than
+// its leeway ahead of this ledger. A quarter more covers rounding, and the lag in
+// the replicas' readings of each other.
+func (l *Ledger) earlierBootsTo(ln *lane) int64 {
+	if ln.BootedBy == 0 {
+		return 0
+	}
+	return ln.BootedBy + (msg.LeastLeewayS+l.totals.LeewayS)*5/4
 }
 
 // receive moves a sealed order to the state that its satellite reports.

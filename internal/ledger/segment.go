@@ -81,6 +81,9 @@ func (l *Ledger) Larger(satellite int, c Contact) Draft {
 func (l *Ledger) Answer(report *msg.Report, c Contact) Draft {
 	ln := &l.lanes[report.Satellite]
 	held := slices.DeleteFunc(slices.Clone(report.CertificatesHeld), func(id uint64) bool { return !slices.Contains(ln.CertificatesHeld, id) })
+	if report.Boot == ln.Boot && report.Heard { // it wants only the time, which commands would make stale
+		return l.blank(ln, held)
+	}
 	return l.draft(ln, c, l.roomBytes(c), held)
 }
 
@@ -89,17 +92,24 @@ func (l *Ledger) Fits(d Draft, c Contact) bool { return d.Whole && d.bytes() <= 
 
 func (d Draft) bytes() int { return d.Segment.SizeVT() + d.Targets.SizeVT() + envelopeBytes }
 
-// draft writes a segment with as many of a lane's unsent orders as there is room for.
-func (l *Ledger) draft(ln *lane, c Contact, roomBytes int, certificatesHeld []uint64) Draft {
+// blank writes a segment that has no commands.
+func (l *Ledger) blank(ln *lane, certificatesHeld []uint64) Draft {
 	mandate, _ := l.mandates.Current(l.self, ln.satellite)
 	key, _ := l.mandates.Key(l.self, ln.satellite, mandate)
+	s := &msg.Segment{
+		Nation: int32(l.self), Mandate: mandate, Satellite: int32(ln.satellite),
+		Boot: ln.Boot, Generation: ln.Generation, ReceiptsThrough: ln.ReceiptsThrough,
+		Written: l.Now(), LeewayS: l.totals.LeewayS, EarlierBootsTo: l.earlierBootsTo(ln),
+		Certificates: l.certificates(ln, certificatesHeld),
+	}
+	return Draft{Segment: s, Targets: new(msg.Targets), Key: key}
+}
+
+// draft writes a segment with as many of a lane's unsent orders as there is room for.
+func (l *Ledger) draft(ln *lane, c Contact, roomBytes int, certificatesHeld []uint64) Draft {
 	unsent := l.unsent(ln)
 	try := func(load []booking) (d Draft, fits bool) {
-		d = Draft{Targets: new(msg.Targets), Key: key, Segment: &msg.Segment{
-			Nation: int32(l.self), Mandate: mandate, Satellite: int32(ln.satellite), Written: l.Now(),
-			Boot: ln.Boot, Generation: ln.Generation, ReceiptsThrough: ln.ReceiptsThrough,
-			Certificates: l.certificates(ln, certificatesHeld),
-		}}
+		d = l.blank(ln, certificatesHeld)
 		l.fill(&d, ln, load)
 		fits = d.bytes() <= roomBytes
 		d.Whole = fits && len(load) == len(unsent)

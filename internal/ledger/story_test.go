@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"crypto/ed25519"
 	"fmt"
+	"maps"
 	"strings"
 	"testing"
 
@@ -24,7 +25,8 @@ import (
 //	give to=N hour=H [id=] [at=T for=S] [energy=] | hear from=N [again]
 //	revoke|grant of=N [claims=DEED] [claims-hour=H] | certify of=N claims=DEED | fetch-key
 //	forge to=N hour=H number=N [mandate=]
-//	pass | uplink keep=NAME | downlink NAME | reboot [empty] | unreachable [stations=(N,...)]
+//	pass | uplink keep=NAME | downlink NAME | unreachable [stations=(N,...)]
+//	snapshot | reboot [empty|old] | skew by=S
 //	backup | restore | show-head from=N | overrule
 //
 // A pass is a whole contact, at any time. An uplink is half of one: the report
@@ -48,6 +50,7 @@ type story struct {
 	*world
 	reports map[string]*msg.Report
 	backup  *store.Memory
+	oldDisk onboard.Disk
 	told    []string
 	quiet   bool // about orders
 }
@@ -136,8 +139,14 @@ func (s *story) step(a args) error {
 	case "reboot":
 		if a.HasArg("empty") {
 			clear(s.disk)
+		} else if a.HasArg("old") {
+			s.disk = s.oldDisk
 		}
 		s.reboot(s.disk)
+	case "snapshot":
+		s.oldDisk = maps.Clone(s.disk)
+	case "skew":
+		s.skewS = a.number("by", 0)
 	case "backup":
 		s.backup = nation.store.Clone()
 	case "restore":

@@ -27,6 +27,7 @@ const (
 // tick does what time calls for, and reports whether it left some of it undone.
 func (l *Ledger) tick(t *Tick) (more bool) {
 	l.totals.NoticeS, l.totals.Keys = t.NoticeS, t.Keys
+	l.totals.LeewayS = max(l.totals.LeewayS, t.NoticeS) // that is how stale a prompt reply can be
 	if t.Surveyed && !slices.Equal(t.Unreachable, l.totals.Unreachable) {
 		l.survey(t.Unreachable)
 	}

@@ -43,6 +43,8 @@ type world struct {
 	satellite *onboard.Computer
 	boots     uint64
 	disk      onboard.Disk
+	// How far its clock is ahead, and was when it booted.
+	skewS, bootSkewS int64
 
 	// Tests may listen in.
 	onOutcome func(n int, outcome *ledger.Outcome)
@@ -154,8 +156,8 @@ func (w *world) tick(n int) {
 
 // wait moves every clock on in one step. The satellite misses no window.
 func (w *world) wait(until int64) {
-	for next, ok := w.satellite.Next(); ok && next <= until; next, ok = w.satellite.Next() {
-		w.record(w.satellite.Advance(onboard.Moment{Now: next}))
+	for next, ok := w.satellite.Next(); ok && next <= until+w.skewS; next, ok = w.satellite.Next() {
+		w.record(w.satellite.Advance(w.moment(next)))
 	}
 	w.now = until
 	for n := range w.nations {
@@ -221,10 +223,14 @@ func (w *world) hear(n, from int, again bool) error {
 }
 
 func (w *world) boot(id uint64) {
-	satellite, out, err := onboard.Boot(onboard.Config{Charter: w.charter, Key: w.keys.Satellites[0]}, id, w.now, maps.Clone(w.disk))
+	satellite, out, err := onboard.Boot(onboard.Config{Charter: w.charter, Key: w.keys.Satellites[0]}, id, w.now+w.skewS, maps.Clone(w.disk))
 	w.must(err)
-	w.satellite = satellite
+	w.satellite, w.bootSkewS = satellite, w.skewS
 	w.record(out)
+}
+
+func (w *world) moment(onBoard int64) onboard.Moment {
+	return onboard.Moment{Now: onBoard, SetS: w.skewS - w.bootSkewS}
 }
 
 func (w *world) reboot(disk onboard.Disk) {
@@ -250,7 +256,7 @@ func (w *world) sign(n int, draft ledger.Draft) *msg.Signed {
 
 // uplink gives the satellite a segment, and returns its last word to one nation.
 func (w *world) uplink(n int, segment *msg.Signed) (report *msg.Report) {
-	moment := onboard.Moment{Now: w.now}
+	moment := w.moment(w.now + w.skewS)
 	for _, r := range slices.Concat(w.record(w.satellite.Hail(moment)), w.record(w.satellite.Receive(moment, segment))) {
 		if r.Nation == n {
 			report = new(msg.Report)

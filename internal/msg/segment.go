@@ -76,3 +76,7 @@ func eachRecord(b []byte, visit func(protowire.Number, []byte) error) error {
 	}
 	return nil
 }
+
+// LeastLeewayS is how long before the time that its owner has vouched for a command
+// may start, if the owner allows no more. It covers a reply's way up, and a day's drift.
+const LeastLeewayS = 20

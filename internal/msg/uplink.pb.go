@@ -146,9 +146,14 @@ type Segment struct {
 	Deeds           []*Signed      `protobuf:"bytes,9,rep,name=deeds,proto3" json:"deeds,omitempty"`        // each after those that it rests on, unless boot has those
 	Commands        []*Command     `protobuf:"bytes,10,rep,name=commands,proto3" json:"commands,omitempty"` // in the order of their windows
 	// The commands' Targets, encrypted to the satellite.
-	Targets       []byte `protobuf:"bytes,11,opt,name=targets,proto3" json:"targets,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Targets []byte `protobuf:"bytes,11,opt,name=targets,proto3" json:"targets,omitempty"`
+	// This boot may start the owner's commands this much, and LeastLeewayS, before
+	// the time that the owner has vouched for in written.
+	LeewayS int64 `protobuf:"varint,12,opt,name=leeway_s,json=leewayS,proto3" json:"leeway_s,omitempty"`
+	// So an earlier boot may have run a command that starts up to here, and no other.
+	EarlierBootsTo int64 `protobuf:"varint,13,opt,name=earlier_boots_to,json=earlierBootsTo,proto3" json:"earlier_boots_to,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Segment) Reset() {
@@ -256,6 +261,20 @@ func (x *Segment) GetTargets() []byte {
 		return x.Targets
 	}
 	return nil
+}
+
+func (x *Segment) GetLeewayS() int64 {
+	if x != nil {
+		return x.LeewayS
+	}
+	return 0
+}
+
+func (x *Segment) GetEarlierBootsTo() int64 {
+	if x != nil {
+		return x.EarlierBootsTo
+	}
+	return 0
 }
 
 // A Command is an order as its satellite sees it. Owner, mandate and order
@@ -588,7 +607,9 @@ type Report struct {
 	// which tells a ledger if it has gone back in time.
 	HighestOrder        uint64       `protobuf:"varint,10,opt,name=highest_order,json=highestOrder,proto3" json:"highest_order,omitempty"`
 	HighestOrderMandate uint32       `protobuf:"varint,11,opt,name=highest_order_mandate,json=highestOrderMandate,proto3" json:"highest_order_mandate,omitempty"`
-	DeedsHeld           []*DeedsHeld `protobuf:"bytes,20,rep,name=deeds_held,json=deedsHeld,proto3" json:"deeds_held,omitempty"` // for each hour that has any, rising
+	UptimeS             int64        `protobuf:"varint,12,opt,name=uptime_s,json=uptimeS,proto3" json:"uptime_s,omitempty"`       // this boot has lasted at least so long
+	WantsTime           bool         `protobuf:"varint,13,opt,name=wants_time,json=wantsTime,proto3" json:"wants_time,omitempty"` // its clock is well ahead of what the owner has vouched for
+	DeedsHeld           []*DeedsHeld `protobuf:"bytes,20,rep,name=deeds_held,json=deedsHeld,proto3" json:"deeds_held,omitempty"`  // for each hour that has any, rising
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -698,6 +719,20 @@ func (x *Report) GetHighestOrderMandate() uint32 {
 		return x.HighestOrderMandate
 	}
 	return 0
+}
+
+func (x *Report) GetUptimeS() int64 {
+	if x != nil {
+		return x.UptimeS
+	}
+	return 0
+}
+
+func (x *Report) GetWantsTime() bool {
+	if x != nil {
+		return x.WantsTime
+	}
+	return false
 }
 
 func (x *Report) GetDeedsHeld() []*DeedsHeld {
@@ -841,7 +876,7 @@ var File_internal_msg_uplink_proto protoreflect.FileDescriptor
 
 const file_internal_msg_uplink_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/msg/uplink.proto\x12\x06boreal\x1a\x1cinternal/msg/authority.proto\"\xf8\x02\n" +
+	"\x19internal/msg/uplink.proto\x12\x06boreal\x1a\x1cinternal/msg/authority.proto\"\xbd\x03\n" +
 	"\aSegment\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12\x1c\n" +
@@ -856,7 +891,9 @@ const file_internal_msg_uplink_proto_rawDesc = "" +
 	"\x05deeds\x18\t \x03(\v2\x0e.boreal.SignedR\x05deeds\x12+\n" +
 	"\bcommands\x18\n" +
 	" \x03(\v2\x0f.boreal.CommandR\bcommands\x12\x18\n" +
-	"\atargets\x18\v \x01(\fR\atargets\"\x8a\x02\n" +
+	"\atargets\x18\v \x01(\fR\atargets\x12\x19\n" +
+	"\bleeway_s\x18\f \x01(\x03R\aleewayS\x12(\n" +
+	"\x10earlier_boots_to\x18\r \x01(\x03R\x0eearlierBootsTo\"\x8a\x02\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12\x1f\n" +
@@ -880,7 +917,7 @@ const file_internal_msg_uplink_proto_rawDesc = "" +
 	"\x05point\x18\x02 \x01(\v2\r.boreal.PointR\x05point\"9\n" +
 	"\x05Point\x12\x17\n" +
 	"\alon_deg\x18\x01 \x01(\x01R\x06lonDeg\x12\x17\n" +
-	"\alat_deg\x18\x02 \x01(\x01R\x06latDeg\"\xd1\x03\n" +
+	"\alat_deg\x18\x02 \x01(\x01R\x06latDeg\"\x8b\x04\n" +
 	"\x06Report\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x16\n" +
 	"\x06nation\x18\x02 \x01(\x05R\x06nation\x12\x12\n" +
@@ -895,7 +932,10 @@ const file_internal_msg_uplink_proto_rawDesc = "" +
 	"\x11certificates_held\x18\t \x03(\x06R\x10certificatesHeld\x12#\n" +
 	"\rhighest_order\x18\n" +
 	" \x01(\x04R\fhighestOrder\x122\n" +
-	"\x15highest_order_mandate\x18\v \x01(\rR\x13highestOrderMandate\x120\n" +
+	"\x15highest_order_mandate\x18\v \x01(\rR\x13highestOrderMandate\x12\x19\n" +
+	"\buptime_s\x18\f \x01(\x03R\auptimeS\x12\x1d\n" +
+	"\n" +
+	"wants_time\x18\r \x01(\bR\twantsTime\x120\n" +
 	"\n" +
 	"deeds_held\x18\x14 \x03(\v2\x11.boreal.DeedsHeldR\tdeedsHeld\"G\n" +
 	"\tDeedsHeld\x12\x12\n" +

@@ -50,6 +50,16 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EarlierBootsTo != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarlierBootsTo))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.LeewayS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeewayS))
+		i--
+		dAtA[i] = 0x60
+	}
 	if len(m.Targets) > 0 {
 		i -= len(m.Targets)
 		copy(dAtA[i:], m.Targets)
@@ -447,6 +457,21 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xa2
 		}
 	}
+	if m.WantsTime {
+		i--
+		if m.WantsTime {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.UptimeS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UptimeS))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.HighestOrderMandate != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HighestOrderMandate))
 		i--
@@ -686,6 +711,12 @@ func (m *Segment) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.LeewayS != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeewayS))
+	}
+	if m.EarlierBootsTo != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EarlierBootsTo))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -839,6 +870,12 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.HighestOrderMandate != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HighestOrderMandate))
+	}
+	if m.UptimeS != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UptimeS))
+	}
+	if m.WantsTime {
+		n += 2
 	}
 	if len(m.DeedsHeld) > 0 {
 		for _, e := range m.DeedsHeld {
@@ -1183,6 +1220,44 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 				m.Targets = []byte{}
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeewayS", wireType)
+			}
+			m.LeewayS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeewayS |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierBootsTo", wireType)
+			}
+			m.EarlierBootsTo = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarlierBootsTo |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2089,6 +2164,45 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UptimeS", wireType)
+			}
+			m.UptimeS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UptimeS |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WantsTime", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WantsTime = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DeedsHeld", wireType)

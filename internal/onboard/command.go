@@ -39,11 +39,9 @@ type lane struct {
 	orders   map[uint64]*order        // by serial
 	numbered btree.Map[int64, *order] // waiting and executed, with a lane number, by start
 
-	// A segment that names this boot was written after it began, so no earlier
-	// boot can have run a command that starts after firstWritten.
-	heard        bool
-	firstWritten int64
-	forgottenTo  int64 // the latest start whose outcome was dropped
+	heard          bool  // a segment has named this boot
+	earlierBootsTo int64 // no earlier boot can have run a command that starts after this
+	forgottenTo    int64 // the latest start whose outcome was dropped
 }
 
 // An account is one nation's part of one hour.
@@ -125,7 +123,7 @@ func (c *Computer) takeNew(s *msg.Segment, command *msg.Command, target *[2]floa
 		reason, o.epochs = msg.Reason_MALFORMED, nil
 	case c.mayHaveRun(o, c.owners[s.Nation].lane(s.Mandate)):
 		if o.Start > c.now {
-			return // the owner's clock is ahead, and its next segment may know better
+			return // the owner's next segment may know better
 		}
 		reason = msg.Reason_NO_RECORD
 	case command.Cancel:
@@ -161,9 +159,10 @@ func (c *Computer) wellFormed(o *order) bool {
 }
 
 // mayHaveRun reports whether an outcome of this command could have been lost.
-// The owner's clock is asked too, in case ours came back wrong with the disk.
+// It takes the owner to say, since any boot's clock may have been wrong. Ours is
+// asked too, in case the owner's is.
 func (c *Computer) mayHaveRun(o *order, sender *lane) bool {
-	return o.Start <= c.laneOf(o).forgottenTo || c.boot != Launch && o.Start <= max(c.bootedAt, sender.firstWritten)
+	return o.Start <= c.laneOf(o).forgottenTo || c.boot != Launch && o.Start <= max(c.bootedAt, sender.earlierBootsTo)
 }
 
 func (c *Computer) checkArrival(o *order) msg.Reason {

@@ -7,7 +7,9 @@
 //     at just the epochs that it names, within its owner's budgets and the
 //     hardware's limits, and in lane order. No two windows overlap.
 //   - A command runs at most once, whatever is replayed, and even if the disk
-//     comes back old or empty.
+//     comes back old or empty and the clock is wrong.
+//   - A command never starts more than its owner's leeway before its window, by
+//     that owner's clock.
 //   - A command that is reported expired or cancelled never ran and never will.
 //     The exception is no_record, which says only that it never will.
 //   - Nothing that one owner sends can end another's command, unless it proves
@@ -18,7 +20,7 @@
 //
 // A command's way through the files: segment.go opens it, authority.go takes the
 // deeds and certificates that came with it, command.go checks and loads it,
-// execute.go runs it and receipts.go reports it.
+// execute.go runs it once time.go agrees that it is due, and receipts.go reports it.
 package onboard
 
 import (
@@ -45,7 +47,10 @@ type Config struct {
 
 // A Moment is when an event happens.
 type Moment struct {
-	Now int64 // mission time
+	Now int64 // mission time, by a clock that may be wrong
+	// SetS is how far that clock has been set forward since the boot, in all. The
+	// rest of its change is time that really passed.
+	SetS int64
 	// GraceS is how long after its window opened a waiting command may still be
 	// started, because the simulated hardware is punctual and its host is not.
 	GraceS int64
@@ -76,6 +81,7 @@ type Computer struct {
 	bootedAt int64
 	safeMode bool
 	now      int64 // never goes backwards
+	watch    watch
 
 	mandates *escrow.Mandates
 	book     *escrow.Book
@@ -99,7 +105,7 @@ func Boot(config Config, boot uint64, now int64, disk Disk) (*Computer, Output, 
 	mandates := escrow.NewMandates(config.Charter)
 	c := &Computer{
 		config: config, accord: config.Charter.Fingerprint(), sealKey: charter.SealKey(config.Key),
-		boot: boot, safeMode: boot != Launch, now: now,
+		boot: boot, safeMode: boot != Launch, now: now, watch: watch{bootS: now, clockS: now},
 		mandates: mandates, book: escrow.NewBook(config.Charter, mandates), deedKeys: map[int64][]string{},
 		owners: make([]owner, len(config.Charter.Nations)), usage: map[account]*usage{},
 	}
@@ -108,6 +114,9 @@ func Boot(config Config, boot uint64, now int64, disk Disk) (*Computer, Output, 
 		return nil, Output{}, err
 	}
 	c.bootedAt = c.now
+	if boot == Launch {
+		c.vouchForLaunch()
+	}
 
 	found := "kept"
 	if boot == Launch {
@@ -138,7 +147,7 @@ func (c *Computer) Advance(m Moment) Output {
 func (c *Computer) Hail(m Moment) Output {
 	c.advance(m)
 	for nation := range c.owners {
-		if len(c.owners[nation].receipts) > 0 || !c.heard(nation) {
+		if len(c.owners[nation].receipts) > 0 || !c.heard(nation) || c.wantsTime(nation) {
 			c.report(nation)
 		}
 	}

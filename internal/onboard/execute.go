@@ -10,6 +10,7 @@ import (
 
 func (c *Computer) advance(m Moment) {
 	c.now = max(c.now, m.Now)
+	c.watch.read(m)
 	for start, o, ok := c.waiting.Min(); ok && start <= c.now; start, o, ok = c.waiting.Min() {
 		if reason := c.checkExecution(o, m.GraceS); reason != msg.Reason_NO_REASON {
 			c.expire(o, reason)
@@ -27,7 +28,7 @@ func (c *Computer) advance(m Moment) {
 // checkExecution repeats the checks whose answers can have changed since the
 // command came. Overlap and lane order can't: it has held its place since.
 func (c *Computer) checkExecution(o *order, graceS int64) msg.Reason {
-	if c.safeMode || c.now-o.Start > graceS {
+	if c.safeMode || c.now-o.Start > graceS || !c.vouchedFor(o) {
 		return msg.Reason_MISSED
 	}
 	if reason := c.checkAuthority(o); reason != msg.Reason_NO_REASON {

@@ -16,6 +16,8 @@ type owner struct {
 	highest      highestOrder
 	generation   uint64
 	knowsRulings bool // its last segment was under its live mandate, and came after the last ruling on it
+	vouch        vouch
+	leewayS      int64
 
 	// Unconfirmed receipts, oldest first; the first has number confirmed+1. An
 	// order has at most two here: that it is on board, and how it ended.
@@ -74,6 +76,7 @@ func (c *Computer) report(nation int) {
 	report := &msg.Report{
 		Satellite: int32(c.config.Satellite), Nation: int32(nation),
 		Boot: c.boot, Generation: owner.generation, Heard: c.heard(nation),
+		UptimeS: atLeast(c.watch.uptimeS), WantsTime: c.wantsTime(nation),
 		Receipts: receipts, ReceiptsThrough: owner.confirmed + uint64(len(receipts)),
 		HighestOrder: owner.highest.Serial, HighestOrderMandate: owner.highest.Mandate,
 		DeedsHeld: c.book.DeedsHeld(c.config.Satellite, c.now/escrow.HourS),

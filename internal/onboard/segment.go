@@ -58,7 +58,7 @@ func (c *Computer) receive(signed *msg.Signed) error {
 	if s.Boot == c.boot {
 		c.takeCommands(s, targets, incomplete)
 	}
-	if len(c.owners[nation].receipts) > 0 || s.Boot != c.boot || !c.live(nation, s.Mandate) || len(s.Certificates) > 0 {
+	if len(c.owners[nation].receipts) > 0 || s.Boot != c.boot || !c.live(nation, s.Mandate) || len(s.Certificates) > 0 || c.wantsTime(nation) {
 		c.report(nation)
 	}
 	return nil
@@ -99,6 +99,7 @@ func (c *Computer) listen(s *msg.Segment) {
 
 	if !superseded {
 		owner.generation = max(owner.generation, s.Generation)
+		c.takeTime(owner, s)
 	}
 	if owner.knowsRulings = live && !superseded; owner.knowsRulings {
 		c.lastWritten = max(c.lastWritten, s.Written)
@@ -110,11 +111,12 @@ func (c *Computer) listen(s *msg.Segment) {
 		c.confirm(owner, s.Mandate, s.ReceiptsThrough)
 	}
 	lane := owner.lane(s.Mandate)
+	earlierBootsTo := max(s.EarlierBootsTo, s.Written)
 	if lane.heard {
-		lane.firstWritten = min(lane.firstWritten, s.Written)
+		lane.earlierBootsTo = min(lane.earlierBootsTo, earlierBootsTo)
 		return
 	}
-	lane.heard, lane.firstWritten = true, s.Written
+	lane.heard, lane.earlierBootsTo = true, earlierBootsTo
 	if c.boot != Launch && c.live(nation, s.Mandate) {
 		c.resume(nation)
 	}

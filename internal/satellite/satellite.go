@@ -70,10 +70,11 @@ type Satellite struct {
 	wake     clock.Bell   // the next window may have changed
 	thawedAt atomic.Int64 // the mission time at which the last pause ended
 
-	mu       sync.Mutex
-	computer *onboard.Computer // nil while the disk has failed
-	disk     *logbook.Logbook
-	links    map[int]*link // by station
+	mu        sync.Mutex
+	computer  *onboard.Computer // nil while the disk has failed
+	disk      *logbook.Logbook
+	bootSetMs int64         // how far the clock had been set when the computer booted
+	links     map[int]*link // by station
 }
 
 // Open boots a satellite from its disk.
@@ -162,14 +163,15 @@ func (s *Satellite) boot(found bool) error {
 		boot = newBootID()
 	}
 	config := onboard.Config{Charter: s.config.Charter, Satellite: s.config.Satellite, Key: s.config.Key}
-	computer, out, err := onboard.Boot(config, boot, s.clock.Now(), saved)
+	nowMs, setMs := s.clock.Reading()
+	computer, out, err := onboard.Boot(config, boot, nowMs/1000, saved)
 	if err != nil {
 		if err := disk.SetAside(err); err != nil {
 			return err
 		}
 		return s.boot(false)
 	}
-	s.computer, s.disk = computer, disk
+	s.computer, s.disk, s.bootSetMs = computer, disk, setMs
 	return s.commit(out)
 }
 

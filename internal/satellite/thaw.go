@@ -46,6 +46,7 @@ func (s *Satellite) moment() onboard.Moment {
 			time.Sleep(punctual / 4)
 		}
 	}
-	now, graceS := s.clock.Now(), s.clock.Seconds(grace)-int64(grace.Seconds())
-	return onboard.Moment{Now: now, GraceS: max(min(graceS, now-s.thawedAt.Load()), 0)}
+	nowMs, setMs := s.clock.Reading()
+	now, graceS := nowMs/1000, s.clock.Seconds(grace)-int64(grace.Seconds())
+	return onboard.Moment{Now: now, SetS: (setMs - s.bootSetMs) / 1000, GraceS: max(min(graceS, now-s.thawedAt.Load()), 0)}
 }

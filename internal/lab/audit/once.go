@@ -2,6 +2,7 @@ package audit
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -12,6 +13,8 @@ import (
 func runsOnce(e *evidence, f *Finding) {
 	// A satellite that wakes this late still runs what was due.
 	const jitter = 2 * time.Second
+	// One whose clock is ahead is held back to this by what the owner has vouched for.
+	leewayS := 22 + max(5, int64(math.Ceil(e.Run.Speed)))
 	type command struct {
 		serial
 		start int64 // only for a nation that lost its ledger, and may use a serial again
@@ -36,6 +39,8 @@ func runsOnce(e *evidence, f *Finding) {
 					moment(e.logged(earlier)), e.window(commandOf(earlier)), moment(e.logged(entry)), e.window(commandOf(entry)))
 			case entry.At < c.Start || e.Run.Wall(entry.At-1) > e.Run.Wall(c.Start)+jitter:
 				f.violate("order %d of nation %d (%s) ran at t=%d", c.Order, entry.Nation, e.window(commandOf(entry)), entry.At-e.Run.Began)
+			case e.logged(entry) < e.Run.Wall(c.Start-leewayS):
+				f.violate("order %d of nation %d (%s) ran early, at %s", c.Order, entry.Nation, e.window(commandOf(entry)), moment(e.logged(entry)))
 			}
 			first[key] = entry
 		}

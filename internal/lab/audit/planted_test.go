@@ -246,6 +246,11 @@ var planted = []struct {
 		lostLedger(sc)
 		sc.order(0, 0, sc.own(3000, 10*sec).run().Start+1, 23*sec).run()
 	}},
+	{"runs_once", "early, by a clock that is ahead", "ran early", func(sc *scene) {
+		sc.own(2000, sec).run()
+		ran := &sc.SatelliteLog[len(sc.SatelliteLog)-1]
+		ran.WallMs = sc.Run.BeganUnixMs + sc.Run.Wall(ran.At-300).Milliseconds()
+	}},
 	{"runs_once", "long after its window", "ran at t=", func(sc *scene) { sc.own(2000, sec).logs(onboard.Executed, "", 50*sec).becomes(record.Executed, "") }},
 
 	{"acknowledgment_order", "the later answer has the earlier window", "acknowledged first", func(sc *scene) {

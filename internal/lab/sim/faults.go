@@ -13,7 +13,7 @@ import (
 // always be in the way of what others can lead to.
 func (w *world) planFaults() {
 	for _, strike := range []func(length time.Duration){
-		w.cutOff, w.cutOneWay, w.flap, w.roughen, w.jam, w.crashNation, w.crashStation, w.crashSatellite, w.skew,
+		w.cutOff, w.cutOneWay, w.flap, w.roughen, w.jam, w.crashNation, w.crashStation, w.crashSatellite, w.skew, w.rush,
 	} {
 		for range pick(w, 0, 0, 1, 3, 8) {
 			from := w.between(opening, w.closing-3*time.Second)
@@ -123,8 +123,11 @@ func (w *world) crashStation(length time.Duration) {
 	w.crashWithDisk("stations", &s.process, &s.disk, record.Fault{Stations: []int{s.index}}, length, s.crash, s.start)
 }
 
-func (w *world) crashSatellite(length time.Duration) {
-	s := pick(w, w.satellites[0], pick(w, w.satellites...))
+func (w *world) someSatellite() *satellite { return pick(w, w.satellites[0], pick(w, w.satellites...)) }
+
+func (w *world) crashSatellite(length time.Duration) { w.restart(w.someSatellite(), length) }
+
+func (w *world) restart(s *satellite, length time.Duration) {
 	crash := func() {
 		s.advance() // a real one is punctual, and doesn't wait for a beat
 		s.crash()
@@ -158,31 +161,45 @@ func (w *world) crashWithDisk(kind string, p *process, disk *onboard.Disk, f rec
 	}))
 }
 
-// skew sets one clock wrong at a time. A satellite's is never further ahead than
-// its quickest restart: one that runs an order early, loses its disk and is then
-// set right has no way of knowing that the order ran.
+// skew sets one clock wrong at a time. No flywheel shields a satellite's here.
 func (w *world) skew(length time.Duration) {
-	if w.now <= w.skewedTo {
-		return
-	}
 	mostS := pick[int64](w, 120, 3000, 3000)
-	f, byS := record.Fault{Do: record.Skew}, w.number(-mostS, mostS)
-	var p *process
+	byS := w.number(-mostS, mostS)
 	switch w.random.IntN(3) {
 	case 0:
-		p = &pick(w, w.nations...).process
-		f.Nations, f.Replicas = []int{p.index}, []int{0}
+		p := &pick(w, w.nations...).process
+		w.setWrong(p, record.Fault{Nations: []int{p.index}, Replicas: []int{0}}, byS, length)
 	case 1:
-		p = &pick(w, w.stations...).process
-		f.Stations = []int{p.index}
+		p := &pick(w, w.stations...).process
+		w.setWrong(p, record.Fault{Stations: []int{p.index}}, byS, length)
 	default:
-		p, byS = &pick(w, w.satellites...).process, min(byS, speed/2)
-		f.Satellites = []int{p.index}
+		p := &pick(w, w.satellites...).process
+		w.setWrong(p, record.Fault{Satellites: []int{p.index}}, byS, length)
 	}
-	// A ledger's time never goes back, so it stays ahead until the truth has caught up.
+}
+
+// rush is the way to make a satellite run an order twice: its clock is ahead, in
+// flight or from a boot on, and is set right just as it restarts.
+func (w *world) rush(length time.Duration) {
+	s := w.someSatellite()
+	if !w.setWrong(&s.process, record.Fault{Satellites: []int{s.index}}, w.number(30, pick[int64](w, 200, 6000)), length) {
+		return
+	}
+	if w.chance(0.5) {
+		w.restart(s, time.Second)
+	}
+	w.after(length-time.Second, func() { w.restart(s, time.Second+time.Millisecond) })
+}
+
+func (w *world) setWrong(p *process, f record.Fault, byS int64, length time.Duration) bool {
+	if w.now <= w.skewedTo {
+		return false
+	}
+	// Time in a ledger or on board never goes back, so it stays ahead until the truth has caught up.
 	lingers := w.wall(max(byS, 0))
-	p.skewS, w.skewedTo = byS, w.now+length+lingers
+	f.Do, p.skewS, w.skewedTo = record.Skew, byS, w.now+length+lingers
 	w.after(length, func() { p.skewS = 0 })
 	w.note("wrong clocks", f, length+lingers, func() {})
 	w.tell("that clock is off by %d s", byS)
+	return true
 }

@@ -71,8 +71,12 @@ var bugs = []bug{{
 	foundBy: []string{"quota_is_conserved", "within_quota", "transfers_are_whole"},
 }, {
 	name: "no safe mode", file: "onboard/command.go",
-	old: "c.boot != Launch && o.Start <= max(c.bootedAt, sender.firstWritten)", new: "false",
+	old: "c.boot != Launch && o.Start <= max(c.bootedAt, sender.earlierBootsTo)", new: "false",
 	foundBy: []string{"endings_are_true", "runs_once"},
+}, {
+	name: "a satellite trusts its clock", file: "onboard/execute.go",
+	old: " || !c.vouchedFor(o)", new: "",
+	foundBy: []string{"runs_once"},
 }, {
 	name: "nothing is sent again after a boot", file: "ledger/receipts.go",
 	old: "return b.state == msg.State_ON_BOARD }", new: "return false }",

@@ -18,10 +18,11 @@ const graceS = 2 * speed
 // A satellite does what package satellite does around its Computer.
 type satellite struct {
 	process
-	config   onboard.Config
-	disk     onboard.Disk
-	boot     uint64
-	computer *onboard.Computer
+	config    onboard.Config
+	disk      onboard.Disk
+	boot      uint64
+	bootSkewS int64
+	computer  *onboard.Computer
 
 	loaded      map[loading]bool
 	knownAtBoot [][]*escrow.Ruling // by nation
@@ -47,7 +48,7 @@ func (w *world) launch(config onboard.Config) *satellite {
 func (s *satellite) start(boot uint64) {
 	computer, out, err := onboard.Boot(s.config, boot, s.clock(), maps.Clone(s.disk))
 	must(err)
-	s.down, s.boot, s.computer = false, boot, computer
+	s.down, s.boot, s.bootSkewS, s.computer = false, boot, s.skewS, computer
 	s.knownAtBoot = nil
 	for _, n := range s.nations {
 		s.knownAtBoot = append(s.knownAtBoot, n.twin.Mandates().Rulings(s.index))
@@ -55,7 +56,9 @@ func (s *satellite) start(boot uint64) {
 	s.carryOut(out)
 }
 
-func (s *satellite) moment() onboard.Moment { return onboard.Moment{Now: s.clock(), GraceS: graceS} }
+func (s *satellite) moment() onboard.Moment {
+	return onboard.Moment{Now: s.clock(), SetS: s.skewS - s.bootSkewS, GraceS: graceS}
+}
 
 func (s *satellite) advance() { s.carryOut(s.computer.Advance(s.moment())) }
 
@@ -130,7 +133,7 @@ func (s *satellite) tryStaleCommand(applied onboard.Entry) {
 	})
 	double, _, err := onboard.Boot(s.config, onboard.Launch, s.clock(), maps.Clone(s.disk))
 	must(err)
-	for _, entry := range double.Receive(s.moment(), segment).Log {
+	for _, entry := range double.Receive(onboard.Moment{Now: s.clock()}, segment).Log {
 		if entry.Event == onboard.Loaded {
 			s.fail("stale_never_runs", "at %v satellite %d took nation %d's command for %+v at the epoch before", s.now, s.index, n.index, seconds)
 		} else if entry.Reason == msg.Reason_STALE_EPOCH.Word() {
