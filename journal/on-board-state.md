@@ -35,10 +35,15 @@ We found these by argument, before the code ran.
   every new deed or certificate sweeps the waiting commands.
 - An empty command is 2 bytes on the wire and over 100 in memory. Records are counted before a segment is decoded.
 
-## What is left
+## A refusal that comes back
 A boot's refusal for budget, holder or overlap can be lost, and a later boot can run the order. If that boot's
 receipt is lost too, and the first boot's disk then comes back, the old refusal is reported. It takes two lost disks,
-two lost reports, and a refusal that honest owners don't cause.
+two lost reports, and a refusal. We first left that open, as a refusal that honest owners don't cause. But a clock that is
+ahead causes one too: `missed`, for a window that is still to come.
+
+The satellite could call every refusal on its disk `no_record`. That would cost the reason at each ordinary restart. Instead a
+receipt names the boot that decided it. The ledger knows which boots it has sent commands to, and keeps the reason only
+from the present one and the one before. Otherwise it says `no_record`. The story is `a_refusal_comes_back`.
 
 ## A pause is not lateness
 A satellite forgave its host two wall seconds of lateness, because on a fast clock a window lasts a few hundredths of a

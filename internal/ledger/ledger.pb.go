@@ -2049,7 +2049,8 @@ type LaneState struct {
 	Generation       uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	ReceiptsThrough  uint64                 `protobuf:"varint,4,opt,name=receipts_through,json=receiptsThrough,proto3" json:"receipts_through,omitempty"`
 	CertificatesHeld []uint64               `protobuf:"fixed64,5,rep,packed,name=certificates_held,json=certificatesHeld,proto3" json:"certificates_held,omitempty"`
-	BootedBy         int64                  `protobuf:"varint,6,opt,name=booted_by,json=bootedBy,proto3" json:"booted_by,omitempty"` // boot began no later than this, by the ledger's clock
+	BootedBy         int64                  `protobuf:"varint,6,opt,name=booted_by,json=bootedBy,proto3" json:"booted_by,omitempty"`        // boot began no later than this, by the ledger's clock
+	FormerBoot       uint64                 `protobuf:"fixed64,7,opt,name=former_boot,json=formerBoot,proto3" json:"former_boot,omitempty"` // the one that was sent commands before it
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -2122,6 +2123,13 @@ func (x *LaneState) GetCertificatesHeld() []uint64 {
 func (x *LaneState) GetBootedBy() int64 {
 	if x != nil {
 		return x.BootedBy
+	}
+	return 0
+}
+
+func (x *LaneState) GetFormerBoot() uint64 {
+	if x != nil {
+		return x.FormerBoot
 	}
 	return 0
 }
@@ -2361,7 +2369,7 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"nextQueued\x12'\n" +
 	"\x0foverruled_until\x18\x1e \x01(\x03R\x0eoverruledUntil\x12\x12\n" +
 	"\x04keys\x18\x1f \x03(\fR\x04keys\x12\x19\n" +
-	"\bleeway_s\x18  \x01(\x03R\aleewayS\"\xd5\x01\n" +
+	"\bleeway_s\x18  \x01(\x03R\aleewayS\"\xf6\x01\n" +
 	"\tLaneState\x12\x1f\n" +
 	"\vlast_number\x18\x01 \x01(\x04R\n" +
 	"lastNumber\x12\x12\n" +
@@ -2371,7 +2379,9 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"generation\x12)\n" +
 	"\x10receipts_through\x18\x04 \x01(\x04R\x0freceiptsThrough\x12+\n" +
 	"\x11certificates_held\x18\x05 \x03(\x06R\x10certificatesHeld\x12\x1b\n" +
-	"\tbooted_by\x18\x06 \x01(\x03R\bbootedBy\"S\n" +
+	"\tbooted_by\x18\x06 \x01(\x03R\bbootedBy\x12\x1f\n" +
+	"\vformer_boot\x18\a \x01(\x06R\n" +
+	"formerBoot\"S\n" +
 	"\x04Gift\x12'\n" +
 	"\x04give\x18\x01 \x01(\v2\x13.boreal.ledger.GiveR\x04give\x12\"\n" +
 	"\x04deed\x18\x02 \x01(\v2\x0e.boreal.SignedR\x04deedB'Z%accord.example/boreal/internal/ledgerb\x06proto3"

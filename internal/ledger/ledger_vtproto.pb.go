@@ -1859,6 +1859,12 @@ func (m *LaneState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FormerBoot != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FormerBoot))
+		i--
+		dAtA[i] = 0x39
+	}
 	if m.BootedBy != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BootedBy))
 		i--
@@ -2767,6 +2773,9 @@ func (m *LaneState) SizeVT() (n int) {
 	}
 	if m.BootedBy != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BootedBy))
+	}
+	if m.FormerBoot != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7452,6 +7461,16 @@ func (m *LaneState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerBoot", wireType)
+			}
+			m.FormerBoot = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FormerBoot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -60,7 +60,8 @@ func (l *Ledger) downlink(d *Downlink) (reply bool) {
 
 // restart voids what a satellite confirmed under its last boot.
 func (l *Ledger) restart(ln *lane, boot uint64) {
-	ln.Boot, ln.BootedBy, ln.ReceiptsThrough = boot, l.Now(), 0
+	ln.FormerBoot, ln.Boot = ln.Boot, boot
+	ln.BootedBy, ln.ReceiptsThrough = l.Now(), 0
 	ln.Generation++
 	l.forgetAboard(ln, math.MaxInt64)
 	onBoard := func(b booking) bool { return b.state == msg.State_ON_BOARD }
@@ -103,6 +104,11 @@ func (l *Ledger) receive(ln *lane, receipt *msg.Receipt, pass *Pass) {
 		o.Reason = msg.Reason_NO_REASON
 	case msg.State_EXPIRED:
 		o.Reason = receipt.Reason
+		// It is from an old disk, and a boot in between may have run the order. A
+		// cancellation needs no such care: every later boot was sent it too.
+		if receipt.EndedBy != nil && *receipt.EndedBy != ln.FormerBoot {
+			o.Reason = msg.Reason_NO_RECORD
+		}
 	default:
 		return
 	}

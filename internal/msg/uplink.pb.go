@@ -797,12 +797,14 @@ func (x *DeedsHeld) GetNewest() []*DeedID {
 }
 
 type Receipt struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Order         uint64                 `protobuf:"varint,1,opt,name=order,proto3" json:"order,omitempty"`
-	Mandate       uint32                 `protobuf:"varint,2,opt,name=mandate,proto3" json:"mandate,omitempty"`
-	State         State                  `protobuf:"varint,3,opt,name=state,proto3,enum=boreal.State" json:"state,omitempty"`    // ON_BOARD, EXECUTED, EXPIRED or CANCELLED
-	Reason        Reason                 `protobuf:"varint,4,opt,name=reason,proto3,enum=boreal.Reason" json:"reason,omitempty"` // why it expired
-	At            int64                  `protobuf:"varint,5,opt,name=at,proto3" json:"at,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Order   uint64                 `protobuf:"varint,1,opt,name=order,proto3" json:"order,omitempty"`
+	Mandate uint32                 `protobuf:"varint,2,opt,name=mandate,proto3" json:"mandate,omitempty"`
+	State   State                  `protobuf:"varint,3,opt,name=state,proto3,enum=boreal.State" json:"state,omitempty"`    // ON_BOARD, EXECUTED, EXPIRED or CANCELLED
+	Reason  Reason                 `protobuf:"varint,4,opt,name=reason,proto3,enum=boreal.Reason" json:"reason,omitempty"` // why it expired
+	At      int64                  `protobuf:"varint,5,opt,name=at,proto3" json:"at,omitempty"`
+	// The boot that ended the order, if this one has only read that on its disk.
+	EndedBy       *uint64 `protobuf:"fixed64,6,opt,name=ended_by,json=endedBy,proto3,oneof" json:"ended_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -868,6 +870,13 @@ func (x *Receipt) GetReason() Reason {
 func (x *Receipt) GetAt() int64 {
 	if x != nil {
 		return x.At
+	}
+	return 0
+}
+
+func (x *Receipt) GetEndedBy() uint64 {
+	if x != nil && x.EndedBy != nil {
+		return *x.EndedBy
 	}
 	return 0
 }
@@ -940,13 +949,15 @@ const file_internal_msg_uplink_proto_rawDesc = "" +
 	"deeds_held\x18\x14 \x03(\v2\x11.boreal.DeedsHeldR\tdeedsHeld\"G\n" +
 	"\tDeedsHeld\x12\x12\n" +
 	"\x04hour\x18\x01 \x01(\x03R\x04hour\x12&\n" +
-	"\x06newest\x18\x02 \x03(\v2\x0e.boreal.DeedIDR\x06newest\"\x96\x01\n" +
+	"\x06newest\x18\x02 \x03(\v2\x0e.boreal.DeedIDR\x06newest\"\xc3\x01\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12#\n" +
 	"\x05state\x18\x03 \x01(\x0e2\r.boreal.StateR\x05state\x12&\n" +
 	"\x06reason\x18\x04 \x01(\x0e2\x0e.boreal.ReasonR\x06reason\x12\x0e\n" +
-	"\x02at\x18\x05 \x01(\x03R\x02at*\xba\x02\n" +
+	"\x02at\x18\x05 \x01(\x03R\x02at\x12\x1e\n" +
+	"\bended_by\x18\x06 \x01(\x06H\x00R\aendedBy\x88\x01\x01B\v\n" +
+	"\t_ended_by*\xba\x02\n" +
 	"\x06Reason\x12\r\n" +
 	"\tNO_REASON\x10\x00\x12\v\n" +
 	"\aNO_TIME\x10\x01\x12\r\n" +
@@ -1031,6 +1042,7 @@ func file_internal_msg_uplink_proto_init() {
 		return
 	}
 	file_internal_msg_authority_proto_init()
+	file_internal_msg_uplink_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -27,8 +27,9 @@ type order struct {
 
 	State     msg.State
 	Reason    msg.Reason
-	At        int64 // when it took this state
-	Confirmed bool  // its owner has saved the receipt for this state
+	At        int64  // when it took this state
+	Boot      uint64 // in which it did
+	Confirmed bool   // its owner has saved the receipt for this state
 
 	epochs []*msg.Stretch
 	target *[2]float64
@@ -146,7 +147,7 @@ func (c *Computer) takeNew(s *msg.Segment, command *msg.Command, target *[2]floa
 	for i, stretch := range o.epochs { // without any padding that the owner gave them
 		o.epochs[i] = &msg.Stretch{LengthS: stretch.LengthS, Epoch: stretch.Epoch}
 	}
-	o.State, o.At = msg.State_ON_BOARD, c.now
+	o.State, o.At, o.Boot = msg.State_ON_BOARD, c.now, c.boot
 	c.claim(o)
 	c.waiting.Set(o.Start, o)
 	c.logOrder(Loaded, o)
@@ -264,7 +265,7 @@ func (c *Computer) expire(o *order, reason msg.Reason) {
 
 // end gives an order its one outcome.
 func (c *Computer) end(o *order, event Event, state msg.State, reason msg.Reason) {
-	o.State, o.Reason, o.At = state, reason, c.now
+	o.State, o.Reason, o.At, o.Boot = state, reason, c.now, c.boot
 	c.logOrder(event, o)
 	o.epochs, o.target = nil, nil
 	c.issueReceipt(o)

@@ -11,7 +11,8 @@
 //   - A command never starts more than its owner's leeway before its window, by
 //     that owner's clock.
 //   - A command that is reported expired or cancelled never ran and never will.
-//     The exception is no_record, which says only that it never will.
+//     The exception is no_record, which says only that it never will. An outcome
+//     from an earlier boot names that boot, and says nothing of any in between.
 //   - Nothing that one owner sends can end another's command, unless it proves
 //     that the command has no authority.
 //

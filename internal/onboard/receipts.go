@@ -44,9 +44,12 @@ func (o *owner) lane(mandate uint32) *lane {
 
 func (c *Computer) issueReceipt(o *order) {
 	o.Confirmed = false
+	receipt := &msg.Receipt{Order: o.Serial, Mandate: o.Mandate, State: o.State, Reason: o.Reason, At: o.At}
+	if o.Boot != c.boot {
+		receipt.EndedBy = new(o.Boot)
+	}
 	owner := &c.owners[o.Nation]
-	owner.receipts = append(owner.receipts,
-		&msg.Receipt{Order: o.Serial, Mandate: o.Mandate, State: o.State, Reason: o.Reason, At: o.At})
+	owner.receipts = append(owner.receipts, receipt)
 }
 
 // confirm drops the receipts that their owner has saved.

@@ -13,7 +13,7 @@ import (
 // always be in the way of what others can lead to.
 func (w *world) planFaults() {
 	for _, strike := range []func(length time.Duration){
-		w.cutOff, w.cutOneWay, w.flap, w.roughen, w.jam, w.crashNation, w.crashStation, w.crashSatellite, w.skew, w.rush,
+		w.cutOff, w.cutOneWay, w.flap, w.roughen, w.jam, w.crashNation, w.crashStation, w.crashSatellite, w.skew, w.rush, w.haunt,
 	} {
 		for range pick(w, 0, 0, 1, 3, 8) {
 			from := w.between(opening, w.closing-3*time.Second)
@@ -159,47 +159,4 @@ func (w *world) crashWithDisk(kind string, p *process, disk *onboard.Disk, f rec
 		}
 		w.note(kind+what, f, outage, start)
 	}))
-}
-
-// skew sets one clock wrong at a time. No flywheel shields a satellite's here.
-func (w *world) skew(length time.Duration) {
-	mostS := pick[int64](w, 120, 3000, 3000)
-	byS := w.number(-mostS, mostS)
-	switch w.random.IntN(3) {
-	case 0:
-		p := &pick(w, w.nations...).process
-		w.setWrong(p, record.Fault{Nations: []int{p.index}, Replicas: []int{0}}, byS, length)
-	case 1:
-		p := &pick(w, w.stations...).process
-		w.setWrong(p, record.Fault{Stations: []int{p.index}}, byS, length)
-	default:
-		p := &pick(w, w.satellites...).process
-		w.setWrong(p, record.Fault{Satellites: []int{p.index}}, byS, length)
-	}
-}
-
-// rush is the way to make a satellite run an order twice: its clock is ahead, in
-// flight or from a boot on, and is set right just as it restarts.
-func (w *world) rush(length time.Duration) {
-	s := w.someSatellite()
-	if !w.setWrong(&s.process, record.Fault{Satellites: []int{s.index}}, w.number(30, pick[int64](w, 200, 6000)), length) {
-		return
-	}
-	if w.chance(0.5) {
-		w.restart(s, time.Second)
-	}
-	w.after(length-time.Second, func() { w.restart(s, time.Second+time.Millisecond) })
-}
-
-func (w *world) setWrong(p *process, f record.Fault, byS int64, length time.Duration) bool {
-	if w.now <= w.skewedTo {
-		return false
-	}
-	// Time in a ledger or on board never goes back, so it stays ahead until the truth has caught up.
-	lingers := w.wall(max(byS, 0))
-	f.Do, p.skewS, w.skewedTo = record.Skew, byS, w.now+length+lingers
-	w.after(length, func() { p.skewS = 0 })
-	w.note("wrong clocks", f, length+lingers, func() {})
-	w.tell("that clock is off by %d s", byS)
-	return true
 }

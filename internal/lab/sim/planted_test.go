@@ -78,6 +78,10 @@ var bugs = []bug{{
 	old: " || !c.vouchedFor(o)", new: "",
 	foundBy: []string{"runs_once"},
 }, {
+	name: "an old disk's refusal is believed", file: "ledger/receipts.go",
+	old: "*receipt.EndedBy != ln.FormerBoot", new: "false",
+	foundBy: []string{"endings_are_true"},
+}, {
 	name: "nothing is sent again after a boot", file: "ledger/receipts.go",
 	old: "return b.state == msg.State_ON_BOARD }", new: "return false }",
 	foundBy: []string{"grants_run"},

@@ -24,8 +24,9 @@ type satellite struct {
 	bootSkewS int64
 	computer  *onboard.Computer
 
-	loaded      map[loading]bool
-	knownAtBoot [][]*escrow.Ruling // by nation
+	loaded       map[loading]bool
+	knownAtBoot  [][]*escrow.Ruling // by nation
+	afterNextRun func()
 
 	// All that ever went over the air, for stations to replay.
 	segments []*msg.Signed
@@ -83,6 +84,10 @@ func (s *satellite) carryOut(out onboard.Output) []onboard.Report {
 		s.record.SatelliteLog = append(s.record.SatelliteLog, entry)
 		if entry.Event == onboard.Loaded {
 			s.loaded[loading{s.boot, entry.Nation, entry.Command.Order}] = true
+		}
+		if entry.Event == onboard.Executed && s.afterNextRun != nil {
+			s.after(0, s.afterNextRun)
+			s.afterNextRun = nil
 		}
 		if s.story != nil {
 			line, _ := json.Marshal(entry)

@@ -1,0 +1,83 @@
+package sim
+
+import (
+	"time"
+
+	"accord.example/boreal/internal/lab/record"
+	"accord.example/boreal/internal/onboard"
+)
+
+// skew sets one clock wrong at a time. No flywheel shields a satellite's here.
+func (w *world) skew(length time.Duration) {
+	mostS := pick[int64](w, 120, 3000, 3000)
+	byS := w.number(-mostS, mostS)
+	switch w.random.IntN(3) {
+	case 0:
+		p := &pick(w, w.nations...).process
+		w.setWrong(p, record.Fault{Nations: []int{p.index}, Replicas: []int{0}}, byS, length)
+	case 1:
+		p := &pick(w, w.stations...).process
+		w.setWrong(p, record.Fault{Stations: []int{p.index}}, byS, length)
+	default:
+		p := &pick(w, w.satellites...).process
+		w.setWrong(p, record.Fault{Satellites: []int{p.index}}, byS, length)
+	}
+}
+
+// rush is the way to make a satellite run an order twice: its clock is ahead, in
+// flight or from a boot on, and is set right just as it restarts.
+func (w *world) rush(length time.Duration) {
+	s := w.someSatellite()
+	if !w.setWrong(&s.process, record.Fault{Satellites: []int{s.index}}, w.number(30, pick[int64](w, 200, 6000)), length) {
+		return
+	}
+	if w.chance(0.5) {
+		w.restart(s, time.Second)
+	}
+	w.after(length-time.Second, func() { w.restart(s, time.Second+time.Millisecond) })
+}
+
+// A formerDisk is one that a satellite lost.
+type formerDisk struct {
+	disk onboard.Disk
+	at   time.Duration
+}
+
+// haunt is the way to have an order reported expired that ran. A leap of the clock
+// makes one boot miss what is waiting, and its disk is lost before it can say so. As
+// soon as a later boot has run something, that disk comes back.
+func (w *world) haunt(time.Duration) {
+	const outage = time.Second
+	s := w.someSatellite()
+	if s.down || !w.setWrong(&s.process, record.Fault{Satellites: []int{s.index}}, w.number(600, 6000), outage/2) {
+		return
+	}
+	swap := func(do string, disk formerDisk) formerDisk {
+		s.advance()
+		s.crash()
+		last := formerDisk{s.disk, w.now}
+		s.disk = disk.disk
+		f := record.Fault{Do: do, Satellites: []int{s.index}, DiskFrom: disk.at}
+		w.note("satellites with their disks swapped", f, outage, func() { s.start(w.random.Uint64() | 1) })
+		return last
+	}
+	first := swap(record.Wipe, formerDisk{onboard.Disk{}, w.now})
+	s.afterNextRun = s.whileUp(func() {
+		if w.now < w.closing-outage {
+			swap(record.Rollback, first)
+		}
+	})
+}
+
+func (w *world) setWrong(p *process, f record.Fault, byS int64, length time.Duration) bool {
+	if w.now <= w.skewedTo {
+		return false
+	}
+	// Time in a ledger or on board never goes back, so it stays ahead until the truth has caught up.
+	lingers := w.wall(max(byS, 0))
+	f.Do, p.skewS, w.skewedTo = record.Skew, byS, w.now+length+lingers
+	w.after(length, func() { p.skewS = 0 })
+	w.note("wrong clocks", f, length+lingers, func() {})
+	w.tell("that clock is off by %d s", byS)
+	return true
+}
