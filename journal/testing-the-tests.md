@@ -31,7 +31,10 @@ Both tests now fail with their mistakes.
 
 **What the tests found.** One thing, while we wrote a story. A ledger restored from a backup halted only if a satellite had
 seen a serial above its last. One that had been granting meanwhile had caught up, and did not halt. It now also halts on a
-receipt for an order that it never sent there. If it has sealed the reused serial for the same satellite, it still can't tell.
+receipt for an order that it never sent there. If it had sealed the reused serial for the same satellite, it still couldn't
+tell, and called the new order executed when the lost one ran. So a receipt now echoes the window's start, and how long before
+it the order was saved. The start alone won't do, since both orders may well get the earliest window. A hash of the id would
+let a station guess ids. The story is `a_serial_is_used_again`.
 
 **What a restart costs.** In five runs of the kill trial, 7% to 18% of the orders did not run. In the four where we counted
 reasons, all expired as `no_record`: a satellite that has restarted runs nothing until its next pass. The trial has three satellites, and kills one.

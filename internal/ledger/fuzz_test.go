@@ -9,7 +9,7 @@ import (
 )
 
 // busyWorld has nation 0 with one order on board and one that is held.
-func busyWorld(t *testing.T) *world {
+func busyWorld(t failer) *world {
 	w := newWorld(t)
 	for i, id := range []string{"near", "far"} {
 		request := &ledger.Request{Id: id, NotBefore: w.now + hourS + int64(i)*10*hourS, DurationS: 10, EnergyJ: 100}
@@ -55,10 +55,14 @@ func FuzzHear(f *testing.F) {
 // FuzzDownlink has a satellite that has gone mad. It may end what it was sent,
 // and nothing else.
 func FuzzDownlink(f *testing.F) {
+	receipt := func(o *ledger.Order, state msg.State, reason msg.Reason) *msg.Receipt {
+		return &msg.Receipt{Order: o.Serial, Mandate: 1, Start: o.Start, AheadS: o.Start - o.History[0].At, State: state, Reason: reason}
+	}
+	orders := busyWorld(f).orders(0)
 	f.Add(msg.Encode(&msg.Report{Heard: true, ReceiptsThrough: 2, Receipts: []*msg.Receipt{
-		{Order: 1, Mandate: 1, State: msg.State_EXPIRED, Reason: msg.Reason_NO_RECORD},
-		{Order: 1, Mandate: 1, State: msg.State_EXECUTED},
-		{Order: 2, Mandate: 1, State: msg.State_CANCELLED},
+		receipt(orders[0], msg.State_EXPIRED, msg.Reason_NO_RECORD),
+		receipt(orders[0], msg.State_EXECUTED, msg.Reason_NO_REASON),
+		receipt(orders[1], msg.State_CANCELLED, msg.Reason_NO_REASON),
 	}}))
 	f.Add(msg.Encode(&msg.Report{Boot: 9, HighestOrder: 5, HighestOrderMandate: 1, Certificates: []*msg.Certificate{{}}, CertificatesHeld: []uint64{3}}))
 	f.Fuzz(func(t *testing.T, body []byte) {

@@ -41,6 +41,7 @@ type booking struct {
 	backing        escrow.Backing
 	lonDeg, latDeg float64
 	mandate        uint32
+	aheadS         int32
 	state          msg.State
 	aimed          bool // it has a target
 	cancelling     bool
@@ -102,7 +103,7 @@ func (ln *lane) serials(within escrow.Run, limit int, wanted func(booking) bool)
 func (ln *lane) put(o *Order) {
 	b := booking{
 		Run: o.Window(), serial: o.Serial, number: o.LaneNumber, budget: o.Request.Budget(),
-		mandate: o.Mandate, state: o.State, cancelling: o.Cancelling,
+		mandate: o.Mandate, aheadS: int32(o.aheadS()), state: o.State, cancelling: o.Cancelling,
 		backing: escrow.Backing{Credit: charter.Budget{EnergyJ: o.BackingJ, StorageMB: o.BackingMb}, Deeds: int(o.BackingDeeds)},
 	}
 	if target := o.Request.Target; target != nil {

@@ -146,6 +146,9 @@ func (l *Ledger) expire(o *Order, why msg.Reason) {
 	l.move(o, msg.State_EXPIRED, new(Event))
 }
 
+// aheadS is how long before its window an order was saved.
+func (o *Order) aheadS() int64 { return o.Start - o.History[0].At }
+
 func (o *Order) sealed() bool { return o.State == msg.State_SEALED || o.State == msg.State_ON_BOARD }
 
 // move is the one way in which an order changes: it records the step, saves the

@@ -84,14 +84,15 @@ func (l *Ledger) earlierBootsTo(ln *lane) int64 {
 // receive moves a sealed order to the state that its satellite reports.
 func (l *Ledger) receive(ln *lane, receipt *msg.Receipt, pass *Pass) {
 	o := l.archive().Order(receipt.Order)
-	if o != nil && (int(o.Satellite) != ln.satellite || o.State < msg.State_SEALED || o.State == msg.State_REFUSED) {
-		// An old copy that has been granting may have caught up with the lost serials.
-		if mandate, live := l.mandates.Current(l.self, ln.satellite); live && receipt.Mandate == mandate {
-			l.halt(fmt.Sprintf("satellite %d has had order %d, which this ledger never sent it: it is an old copy, or its key is stolen",
-				ln.satellite, o.Serial))
-		}
+	if o == nil {
+		return
 	}
-	if o == nil || int(o.Satellite) != ln.satellite || o.Mandate != receipt.Mandate || o.State == receipt.State {
+	if int(o.Satellite) != ln.satellite || o.State < msg.State_SEALED || o.State == msg.State_REFUSED ||
+		o.Start != receipt.Start || o.aheadS() != receipt.AheadS {
+		l.receiveAnothers(ln, o, receipt, pass)
+		return
+	}
+	if o.Mandate != receipt.Mandate || o.State == receipt.State {
 		return
 	}
 	corrects := o.Reason == msg.Reason_NO_RECORD && receipt.State == msg.State_EXECUTED
@@ -118,4 +119,19 @@ func (l *Ledger) receive(ln *lane, receipt *msg.Receipt, pass *Pass) {
 	}
 	o.Cancelling = o.Cancelling && !receipt.State.Ended()
 	l.move(o, receipt.State, &Event{Pass: pass})
+}
+
+// receiveAnothers takes a receipt for a command that had o's serial, but was not o.
+// An old copy that has been granting may have caught up with the lost serials.
+func (l *Ledger) receiveAnothers(ln *lane, o *Order, receipt *msg.Receipt, pass *Pass) {
+	if mandate, live := l.mandates.Current(l.self, ln.satellite); live && receipt.Mandate == mandate {
+		l.halt(fmt.Sprintf("satellite %d has had order %d, which this ledger never sent it: it is an old copy, or its key is stolen",
+			ln.satellite, o.Serial))
+	}
+	// The satellite will never answer for o, so nobody can say more of it than this.
+	if int(o.Satellite) == ln.satellite && o.Mandate == receipt.Mandate && o.sealed() && o.Window().End <= l.Now() {
+		l.receive(ln, &msg.Receipt{
+			Order: o.Serial, Mandate: o.Mandate, Start: o.Start, AheadS: o.aheadS(), State: msg.State_EXPIRED, Reason: msg.Reason_NO_RECORD,
+		}, pass)
+	}
 }

@@ -177,7 +177,7 @@ func urgent(unsent []booking, c Contact, n int) []booking {
 func (l *Ledger) fill(d *Draft, ln *lane, load []booking) {
 	for _, b := range load {
 		d.Segment.Commands = append(d.Segment.Commands, &msg.Command{
-			Order: b.serial, Mandate: b.mandate, LaneNumber: b.number, Start: b.Start, DurationS: b.Len(),
+			Order: b.serial, Mandate: b.mandate, LaneNumber: b.number, Start: b.Start, AheadS: int64(b.aheadS), DurationS: b.Len(),
 			EnergyJ: b.budget.EnergyJ, StorageMb: b.budget.StorageMB, Cancel: b.cancelling,
 			Epochs: l.book.Epochs(ln.satellite, b.Run),
 		})

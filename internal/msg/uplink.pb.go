@@ -280,16 +280,19 @@ func (x *Segment) GetEarlierBootsTo() int64 {
 // A Command is an order as its satellite sees it. Owner, mandate and order
 // name it for good.
 type Command struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Order         uint64                 `protobuf:"varint,1,opt,name=order,proto3" json:"order,omitempty"`
-	Mandate       uint32                 `protobuf:"varint,2,opt,name=mandate,proto3" json:"mandate,omitempty"`
-	LaneNumber    uint64                 `protobuf:"varint,3,opt,name=lane_number,json=laneNumber,proto3" json:"lane_number,omitempty"` // 0 for an order that is still held
-	Start         int64                  `protobuf:"varint,4,opt,name=start,proto3" json:"start,omitempty"`
-	DurationS     int64                  `protobuf:"varint,5,opt,name=duration_s,json=durationS,proto3" json:"duration_s,omitempty"`
-	EnergyJ       int64                  `protobuf:"varint,6,opt,name=energy_j,json=energyJ,proto3" json:"energy_j,omitempty"`
-	StorageMb     int64                  `protobuf:"varint,7,opt,name=storage_mb,json=storageMb,proto3" json:"storage_mb,omitempty"`
-	Epochs        []*Stretch             `protobuf:"bytes,8,rep,name=epochs,proto3" json:"epochs,omitempty"` // covers the window; none means epoch 0 throughout
-	Cancel        bool                   `protobuf:"varint,9,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Order      uint64                 `protobuf:"varint,1,opt,name=order,proto3" json:"order,omitempty"`
+	Mandate    uint32                 `protobuf:"varint,2,opt,name=mandate,proto3" json:"mandate,omitempty"`
+	LaneNumber uint64                 `protobuf:"varint,3,opt,name=lane_number,json=laneNumber,proto3" json:"lane_number,omitempty"` // 0 for an order that is still held
+	Start      int64                  `protobuf:"varint,4,opt,name=start,proto3" json:"start,omitempty"`
+	DurationS  int64                  `protobuf:"varint,5,opt,name=duration_s,json=durationS,proto3" json:"duration_s,omitempty"`
+	EnergyJ    int64                  `protobuf:"varint,6,opt,name=energy_j,json=energyJ,proto3" json:"energy_j,omitempty"`
+	StorageMb  int64                  `protobuf:"varint,7,opt,name=storage_mb,json=storageMb,proto3" json:"storage_mb,omitempty"`
+	Epochs     []*Stretch             `protobuf:"bytes,8,rep,name=epochs,proto3" json:"epochs,omitempty"` // covers the window; none means epoch 0 throughout
+	Cancel     bool                   `protobuf:"varint,9,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	// How long before its start the order was saved. With the start, it tells apart
+	// two orders to which a ledger and an old copy of it gave the same serial.
+	AheadS        int64 `protobuf:"varint,10,opt,name=ahead_s,json=aheadS,proto3" json:"ahead_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -385,6 +388,13 @@ func (x *Command) GetCancel() bool {
 		return x.Cancel
 	}
 	return false
+}
+
+func (x *Command) GetAheadS() int64 {
+	if x != nil {
+		return x.AheadS
+	}
+	return 0
 }
 
 // A Stretch is some seconds in a row that have one epoch.
@@ -805,6 +815,8 @@ type Receipt struct {
 	At      int64                  `protobuf:"varint,5,opt,name=at,proto3" json:"at,omitempty"`
 	// The boot that ended the order, if this one has only read that on its disk.
 	EndedBy       *uint64 `protobuf:"fixed64,6,opt,name=ended_by,json=endedBy,proto3,oneof" json:"ended_by,omitempty"`
+	Start         int64   `protobuf:"varint,7,opt,name=start,proto3" json:"start,omitempty"`                 // as in the command
+	AheadS        int64   `protobuf:"varint,8,opt,name=ahead_s,json=aheadS,proto3" json:"ahead_s,omitempty"` // likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -881,6 +893,20 @@ func (x *Receipt) GetEndedBy() uint64 {
 	return 0
 }
 
+func (x *Receipt) GetStart() int64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *Receipt) GetAheadS() int64 {
+	if x != nil {
+		return x.AheadS
+	}
+	return 0
+}
+
 var File_internal_msg_uplink_proto protoreflect.FileDescriptor
 
 const file_internal_msg_uplink_proto_rawDesc = "" +
@@ -902,7 +928,7 @@ const file_internal_msg_uplink_proto_rawDesc = "" +
 	" \x03(\v2\x0f.boreal.CommandR\bcommands\x12\x18\n" +
 	"\atargets\x18\v \x01(\fR\atargets\x12\x19\n" +
 	"\bleeway_s\x18\f \x01(\x03R\aleewayS\x12(\n" +
-	"\x10earlier_boots_to\x18\r \x01(\x03R\x0eearlierBootsTo\"\x8a\x02\n" +
+	"\x10earlier_boots_to\x18\r \x01(\x03R\x0eearlierBootsTo\"\xa3\x02\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12\x1f\n" +
@@ -915,7 +941,9 @@ const file_internal_msg_uplink_proto_rawDesc = "" +
 	"\n" +
 	"storage_mb\x18\a \x01(\x03R\tstorageMb\x12'\n" +
 	"\x06epochs\x18\b \x03(\v2\x0f.boreal.StretchR\x06epochs\x12\x16\n" +
-	"\x06cancel\x18\t \x01(\bR\x06cancel\":\n" +
+	"\x06cancel\x18\t \x01(\bR\x06cancel\x12\x17\n" +
+	"\aahead_s\x18\n" +
+	" \x01(\x03R\x06aheadS\":\n" +
 	"\aStretch\x12\x19\n" +
 	"\blength_s\x18\x01 \x01(\x03R\alengthS\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\"3\n" +
@@ -949,14 +977,16 @@ const file_internal_msg_uplink_proto_rawDesc = "" +
 	"deeds_held\x18\x14 \x03(\v2\x11.boreal.DeedsHeldR\tdeedsHeld\"G\n" +
 	"\tDeedsHeld\x12\x12\n" +
 	"\x04hour\x18\x01 \x01(\x03R\x04hour\x12&\n" +
-	"\x06newest\x18\x02 \x03(\v2\x0e.boreal.DeedIDR\x06newest\"\xc3\x01\n" +
+	"\x06newest\x18\x02 \x03(\v2\x0e.boreal.DeedIDR\x06newest\"\xf2\x01\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12#\n" +
 	"\x05state\x18\x03 \x01(\x0e2\r.boreal.StateR\x05state\x12&\n" +
 	"\x06reason\x18\x04 \x01(\x0e2\x0e.boreal.ReasonR\x06reason\x12\x0e\n" +
 	"\x02at\x18\x05 \x01(\x03R\x02at\x12\x1e\n" +
-	"\bended_by\x18\x06 \x01(\x06H\x00R\aendedBy\x88\x01\x01B\v\n" +
+	"\bended_by\x18\x06 \x01(\x06H\x00R\aendedBy\x88\x01\x01\x12\x14\n" +
+	"\x05start\x18\a \x01(\x03R\x05start\x12\x17\n" +
+	"\aahead_s\x18\b \x01(\x03R\x06aheadSB\v\n" +
 	"\t_ended_by*\xba\x02\n" +
 	"\x06Reason\x12\r\n" +
 	"\tNO_REASON\x10\x00\x12\v\n" +

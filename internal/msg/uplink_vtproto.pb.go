@@ -172,6 +172,11 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AheadS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AheadS))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.Cancel {
 		i--
 		if m.Cancel {
@@ -634,6 +639,16 @@ func (m *Receipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AheadS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AheadS))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.Start != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Start))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.EndedBy != nil {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.EndedBy))
@@ -762,6 +777,9 @@ func (m *Command) SizeVT() (n int) {
 	}
 	if m.Cancel {
 		n += 2
+	}
+	if m.AheadS != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AheadS))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -935,6 +953,12 @@ func (m *Receipt) SizeVT() (n int) {
 	}
 	if m.EndedBy != nil {
 		n += 9
+	}
+	if m.Start != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Start))
+	}
+	if m.AheadS != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AheadS))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1505,6 +1529,25 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Cancel = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AheadS", wireType)
+			}
+			m.AheadS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AheadS |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2507,6 +2550,44 @@ func (m *Receipt) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.EndedBy = &v
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Start", wireType)
+			}
+			m.Start = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Start |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AheadS", wireType)
+			}
+			m.AheadS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AheadS |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

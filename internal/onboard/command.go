@@ -22,6 +22,7 @@ type order struct {
 	Serial     uint64
 	LaneNumber uint64
 	Start      int64
+	AheadS     int64
 	DurationS  int64
 	Budget     charter.Budget
 
@@ -95,6 +96,8 @@ func (c *Computer) takeCommands(s *msg.Segment, targets map[uint64]*[2]float64, 
 func (c *Computer) takeRepeat(o *order, command *msg.Command) {
 	waiting := o.State == msg.State_ON_BOARD
 	switch {
+	case command.Start != o.Start || command.AheadS != o.AheadS:
+		// Another order has taken its serial, as the receipt will show the owner.
 	case waiting && command.Cancel:
 		c.release(o)
 		c.end(o, Cancelled, msg.State_CANCELLED, msg.Reason_NO_REASON)
@@ -114,7 +117,7 @@ func (c *Computer) takeRepeat(o *order, command *msg.Command) {
 func (c *Computer) takeNew(s *msg.Segment, command *msg.Command, target *[2]float64, incomplete bool) {
 	o := &order{
 		Nation: int(s.Nation), Mandate: command.Mandate, Serial: command.Order, LaneNumber: command.LaneNumber,
-		Start: command.Start, DurationS: command.DurationS,
+		Start: command.Start, AheadS: command.AheadS, DurationS: command.DurationS,
 		Budget: charter.Budget{EnergyJ: command.EnergyJ, StorageMB: command.StorageMb},
 		epochs: command.Epochs, target: target,
 	}

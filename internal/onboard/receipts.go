@@ -44,7 +44,7 @@ func (o *owner) lane(mandate uint32) *lane {
 
 func (c *Computer) issueReceipt(o *order) {
 	o.Confirmed = false
-	receipt := &msg.Receipt{Order: o.Serial, Mandate: o.Mandate, State: o.State, Reason: o.Reason, At: o.At}
+	receipt := &msg.Receipt{Order: o.Serial, Mandate: o.Mandate, State: o.State, Reason: o.Reason, At: o.At, Start: o.Start, AheadS: o.AheadS}
 	if o.Boot != c.boot {
 		receipt.EndedBy = new(o.Boot)
 	}

@@ -68,6 +68,7 @@ func (n *nation) readOrders() {
 			n.Tally["orders executed on borrowed quota"]++
 		}
 		if !n.whole(n.index) {
+			n.checkRanAsItself(o)
 			continue
 		}
 		n.checkDelivered(o)

@@ -82,6 +82,10 @@ var bugs = []bug{{
 	old: "*receipt.EndedBy != ln.FormerBoot", new: "false",
 	foundBy: []string{"endings_are_true"},
 }, {
+	name: "a receipt is known by its serial alone", file: "ledger/receipts.go",
+	old: "o.Start != receipt.Start || o.aheadS() != receipt.AheadS", new: "false",
+	foundBy: []string{"endings_are_true"},
+}, {
 	name: "nothing is sent again after a boot", file: "ledger/receipts.go",
 	old: "return b.state == msg.State_ON_BOARD }", new: "return false }",
 	foundBy: []string{"grants_run"},

@@ -11,6 +11,7 @@ import (
 	"accord.example/boreal/internal/lab/record"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/onboard"
 	"accord.example/boreal/internal/store"
 )
 
@@ -88,6 +89,19 @@ func (n *nation) retraced() (same uint64) {
 		same++
 	}
 	return same
+}
+
+// checkRanAsItself holds even a restored nation to calling an order executed only
+// if it was, and not for the sake of a lost one that had its serial.
+func (n *nation) checkRanAsItself(o *ledger.Order) {
+	ran := func(entry onboard.Entry) bool {
+		c := entry.Command
+		return entry.Event == onboard.Executed && entry.Nation == n.index && entry.Satellite == int(o.Satellite) &&
+			c.Order == o.Serial && c.Start == o.Start && c.DurationS == o.Request.DurationS && c.EnergyJ == o.Request.EnergyJ
+	}
+	if o.State == msg.State_EXECUTED && !slices.ContainsFunc(n.record.SatelliteLog, ran) {
+		n.fail("endings_are_true", "restored nation %d calls order %d executed, but it never ran", n.index, o.Serial)
+	}
 }
 
 // whole reports whether none of some nations has been restored.
