@@ -55,4 +55,10 @@ We thought of a shorter grace, but any grace hides the end of a pause, and a sho
 satellite now listens for SIGCONT, and misses every window that opened before it. At real speed it has no grace at all.
 
 The signal and the timer race. We first gave the signal 20 ms, and on a crowded machine it lost once in 308 pauses. A late
-satellite now waits up to 400 ms for it. That is a margin, not a proof.
+satellite then waited up to 400 ms for it. That was a margin, not a proof.
+
+A heartbeat would not do either. A gap in it looks the same whether the process was stopped or starved, so it is only a
+shorter grace, and 240 satellites would have to tick. But the kernel does know. If SIGCONT is blocked, it still wakes the process,
+and is pending before any thread runs. So the satellite reads its clock and then asks a signalfd. There is nothing left to race,
+and a late satellite no longer waits. Go can block a signal in all its threads only by inheriting the mask, so on a trial's
+clock the process executes itself once more. A test stops it 500 times, and looks with the first instructions after each.

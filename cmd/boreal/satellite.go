@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"runtime"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -15,7 +16,10 @@ import (
 	"accord.example/boreal/internal/satellite"
 )
 
-func init() { root.AddCommand(satelliteCommand()) }
+func init() {
+	runtime.LockOSThread() // satellite.WatchThaws needs the main thread
+	root.AddCommand(satelliteCommand())
+}
 
 func satelliteCommand() *cobra.Command {
 	var shared satellite.Config
@@ -34,6 +38,11 @@ it could run a command twice.`,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if keyPath != "" && len(names) > 1 {
 				return errors.New("--key is for one satellite; for several, use --keys")
+			}
+			if clockPath != "" { // or else the clock can't be fast
+				if shared.Thaws, err = satellite.WatchThaws(); err != nil {
+					return err
+				}
 			}
 			if shared.Clock, err = clock.Open(cmd.Context(), clockPath); err != nil {
 				return err

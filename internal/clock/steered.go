@@ -53,13 +53,21 @@ func (s *Steered) NowMilli() int64 {
 	return ownMs + s.carryMs
 }
 
-// Reading returns NowMilli, and how much of it is due to the clock having been set,
-// by anyone, since Steer. The difference rises with the monotonic clock alone.
-func (s *Steered) Reading() (missionMs, setMs int64) {
+// A Reading is one instant.
+type Reading struct {
+	Wall      time.Time
+	MissionMs int64
+	// SetMs is how far the clock has been set forward since Steer, by anyone. The
+	// rest of MissionMs rises with the monotonic clock alone.
+	SetMs int64
+}
+
+// Read is NowMilli, for those who need more.
+func (s *Steered) Read() Reading {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	ownMs := s.read()
-	return ownMs + s.carryMs, s.jumped.Milliseconds() + s.carryMs
+	return Reading{s.readAt, ownMs + s.carryMs, s.jumped.Milliseconds() + s.carryMs}
 }
 
 // Seconds returns how much mission time passes in a span of wall time.

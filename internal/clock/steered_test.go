@@ -111,8 +111,8 @@ func TestSteeredOwnsUpToEverySetting(t *testing.T) {
 		c.expect(t, 100)
 		c.Hear(0, c.truth.NowMilli()+900_000, 1)
 		c.expect(t, 900)
-		if nowMs, setMs := c.Reading(); nowMs-setMs != c.truth.NowMilli() {
-			t.Errorf("it was set by 900 s, and says %d ms", setMs)
+		if now := c.Read(); now.MissionMs-now.SetMs != c.truth.NowMilli() {
+			t.Errorf("it was set by 900 s, and says %d ms", now.SetMs)
 		}
 	})
 }

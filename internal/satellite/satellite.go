@@ -18,7 +18,6 @@ import (
 	"net"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -48,6 +47,7 @@ type Config struct {
 	Satellite int
 	Key       ed25519.PrivateKey
 	Clock     *clock.Clock
+	Thaws     *Thaws // without it, a pause on a fast clock passes for a busy host
 	DataDir   string // may be shared with other satellites
 	LogDir    string // likewise; empty for no log
 	// Found says that this satellite has never run, so needs no safe mode. It
@@ -67,8 +67,7 @@ type Satellite struct {
 	endpoint *wire.Endpoint
 	clock    *clock.Steered
 	flight   *orbit.Propagator
-	wake     clock.Bell   // the next window may have changed
-	thawedAt atomic.Int64 // the mission time at which the last pause ended
+	wake     clock.Bell // the next window may have changed
 
 	mu        sync.Mutex
 	computer  *onboard.Computer // nil while the disk has failed
@@ -105,7 +104,6 @@ func (s *Satellite) Run(ctx context.Context, listener net.Listener) error {
 		}
 		return nil
 	})
-	group.Go(func() error { s.watchThaws(ctx); return nil })
 	s.fly(ctx)
 	server.Stop()
 
@@ -163,16 +161,16 @@ func (s *Satellite) boot(found bool) error {
 		boot = newBootID()
 	}
 	config := onboard.Config{Charter: s.config.Charter, Satellite: s.config.Satellite, Key: s.config.Key}
-	nowMs, setMs := s.clock.Reading()
-	computer, out, err := onboard.Boot(config, boot, nowMs/1000, saved)
+	now := s.clock.Read()
+	computer, out, err := onboard.Boot(config, boot, now.MissionMs/1000, saved)
 	if err != nil {
 		if err := disk.SetAside(err); err != nil {
 			return err
 		}
 		return s.boot(false)
 	}
-	s.computer, s.disk, s.bootSetMs = computer, disk, setMs
-	return s.commit(out)
+	s.computer, s.disk, s.bootSetMs = computer, disk, now.SetMs
+	return s.commit(out, now.Wall)
 }
 
 func newBootID() uint64 {
@@ -188,9 +186,10 @@ func (s *Satellite) step(event func(*onboard.Computer, onboard.Moment) onboard.O
 	if s.computer == nil {
 		return nil, errDiskFailed
 	}
-	out := event(s.computer, s.moment())
+	moment, wall := s.moment()
+	out := event(s.computer, moment)
 	s.wake.Ring()
-	if err := s.commit(out); err != nil {
+	if err := s.commit(out, wall); err != nil {
 		slog.Error("the satellite falls silent until its disk works", "satellite", s.config.Satellite, "error", err)
 		return nil, errDiskFailed
 	}
@@ -198,9 +197,9 @@ func (s *Satellite) step(event func(*onboard.Computer, onboard.Moment) onboard.O
 }
 
 // commit drops the computer if it fails, since that now believes what the disk may not.
-func (s *Satellite) commit(out onboard.Output) error {
-	for i, wallMs := 0, time.Now().UnixMilli(); i < len(out.Log); i++ {
-		out.Log[i].WallMs = wallMs
+func (s *Satellite) commit(out onboard.Output, wall time.Time) error {
+	for i := range out.Log {
+		out.Log[i].WallMs = wall.UnixMilli()
 	}
 	lines, err := logbook.Lines(out.Log)
 	if err == nil {

@@ -1,0 +1,71 @@
+package satellite
+
+import (
+	"fmt"
+	"os"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Thaws knows when the process last went on after having been stopped.
+//
+// A handler for SIGCONT would race with the timers that fell due meanwhile. So the
+// signal is blocked instead. It still wakes the process, and the kernel marks it
+// pending before any thread runs, where whoever asks is sure to find it.
+type Thaws struct {
+	signals int // a signalfd
+
+	mu   sync.Mutex
+	last time.Time
+}
+
+// WatchThaws may start the program over, as the same process: that is the only way
+// to block a signal in all of Go's threads. So call it first of all. Only the main
+// thread carries over the signal that a parent's death is to send.
+func WatchThaws() (*Thaws, error) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var thaw, blocked unix.Sigset_t
+	thaw.Val[0] = 1 << (unix.SIGCONT - 1)
+	if err := unix.PthreadSigmask(unix.SIG_BLOCK, &thaw, &blocked); err != nil {
+		return nil, fmt.Errorf("blocking SIGCONT: %w", err)
+	}
+	if blocked.Val[0]&thaw.Val[0] == 0 {
+		program, err := os.Executable()
+		if err == nil {
+			err = unix.Exec(program, os.Args, os.Environ())
+		}
+		return nil, fmt.Errorf("starting over with SIGCONT blocked: %w", err)
+	}
+	signals, err := unix.Signalfd(-1, &thaw, unix.SFD_NONBLOCK|unix.SFD_CLOEXEC)
+	if err != nil {
+		return nil, fmt.Errorf("watching for SIGCONT: %w", err)
+	}
+	t := &Thaws{signals: signals}
+	go t.notePromptly()
+	return t, nil
+}
+
+// notePromptly keeps a pause that is long over from costing the next window its grace.
+func (t *Thaws) notePromptly() {
+	for {
+		if _, err := unix.Poll([]unix.PollFd{{Fd: int32(t.signals), Events: unix.POLLIN}}, -1); err != nil && err != unix.EINTR {
+			return // Last is still right, only more cautious
+		}
+		t.Last()
+	}
+}
+
+// Last returns a time that is no earlier than the end of any pause so far.
+func (t *Thaws) Last() time.Time {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	var info [128]byte
+	if _, err := unix.Read(t.signals, info[:]); err != unix.EAGAIN {
+		t.last = time.Now()
+	}
+	return t.last
+}
