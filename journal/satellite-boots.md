@@ -19,3 +19,5 @@ the later one.
 
 We use the fourth. It needs no clock and no memory on board. Its cost is one more round trip after a restart, which is
 made inside the same contact. `executed` is believed from any boot, since no later boot can undo it.
+
+The present boot may also repeat what it read on an old disk. [on-board-state.md](on-board-state.md#a-refusal-that-comes-back) says when that is believed.

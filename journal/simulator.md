@@ -109,7 +109,11 @@ must be found within 300 seeds, by a check that is named for it; a panic does no
 | an old boot's certificates are counted on (finding 2) | 202 | `safe_mode_restores_rulings` |
 | a restart forgets the lane's count | 1 | `replicas_agree` |
 
-Two were not found at first.
+Three more came with the rules for wrong clocks and old receipts. A satellite that trusts its clock is found by `runs_once`.
+An old disk's refusal that is believed, and a receipt that is known by its serial alone, are found by `endings_are_true`. Random
+restarts did not find the old refusal in 300 seeds. It took a fault that waits for a later boot to run something.
+
+Two of the table's were not found at first.
 - Believing an old boot's word passed 300 seeds. It does harm only if the resend is lost too. We added
   `on_board_is_true`, which looks at the ledger's belief and does not wait for the harm.
 - Keeping `receipts_through` across a boot passed 300 seeds too, and we dropped it from the list. We think that it is

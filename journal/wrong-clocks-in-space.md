@@ -27,3 +27,5 @@ ran 307 orders and expired none. A station restarted 5,000 s ahead set its clock
 A satellite that *starts* with its clock ahead has nothing to compare it with. Stations correct it, but time on board
 never goes back, so the orders in between end as `no_record`. In that drill, a start 2,000 s ahead cost 56 orders,
 counting those that any restart costs. They were reported truthfully.
+
+Steering keeps orders from being lost. It is not what keeps them from running twice: see [vouching-for-the-time.md](vouching-for-the-time.md).

@@ -89,3 +89,22 @@ func TestFoundIsIgnoredOnADiskThatHasFlown(t *testing.T) {
 	reports, _ := again.step((*onboard.Computer).Hail)
 	expectSafeMode(t, reports)
 }
+
+func TestLyingStationsCannotBringAnOrderForward(t *testing.T) {
+	s, keys := launch(t)
+	defer s.disk.Close()
+	start := s.clock.Now() + 600
+	segment := msg.Accord(s.config.Charter.Fingerprint()).Sign(keys.Nations[0], &msg.Segment{
+		Mandate: 1, Written: s.clock.Now(), Commands: []*msg.Command{{Order: 1, Mandate: 1, Start: start, DurationS: 1}},
+	})
+	if _, err := s.step(func(c *onboard.Computer, m onboard.Moment) onboard.Output { return c.Receive(m, segment) }); err != nil {
+		t.Fatal(err)
+	}
+	for nation := range 2 {
+		s.clock.Hear(nation, start*1000, 2)
+	}
+	moment, _ := s.moment()
+	if log := s.computer.Advance(moment).Log; moment.Now != start || len(log) != 1 || log[0].Event != onboard.Expired {
+		t.Errorf("%d s before the window by its clock, the satellite logged %+v", start-moment.Now, log)
+	}
+}
