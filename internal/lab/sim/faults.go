@@ -21,7 +21,7 @@ func (w *world) planFaults() {
 			w.after(from, func() { strike(length) })
 		}
 	}
-	if w.chance(0.1) {
+	if w.chance(0.2) {
 		w.after(w.between(opening, w.closing/2), func() { w.restoreNation(w.between(5*time.Second, hour)) })
 	}
 	for _, victim := range w.random.Perm(len(w.nations))[:pick(w, 0, 1, 1, 2)] {
@@ -47,10 +47,14 @@ func (w *world) twoNations() (a, b int) {
 // cutOff parts some nations from the rest.
 func (w *world) cutOff(length time.Duration) {
 	order := w.random.Perm(len(w.nations))
-	side := order[:w.number(1, int64(len(order)/2))]
+	parted := w.number(1, int64(len(order)/2))
+	w.sever(order[:parted], order[parted:], length)
+}
+
+func (w *world) sever(side, rest []int, length time.Duration) {
 	change := func(by int) {
 		for _, a := range side {
-			for _, b := range order[len(side):] {
+			for _, b := range rest {
 				w.links[a][b].cut += by
 				w.links[b][a].cut += by
 			}

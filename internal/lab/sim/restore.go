@@ -33,6 +33,11 @@ func (w *world) restoreNation(length time.Duration) {
 		n.disk, n.twinDisk, n.mirrorDisk = backup, backup.Clone(), store.NewMemory()
 		n.twin = n.load(n.twinDisk)
 		w.note("nations restored from a backup", f, outage, n.start)
+		// With no partner to halt it, it goes on to use the lost serials again.
+		if left := w.closing - w.now; w.chance(0.6) && left > 0 {
+			rest := slices.DeleteFunc(w.random.Perm(len(w.nations)), func(i int) bool { return i == n.index })
+			w.sever([]int{n.index}, rest, min(left, hour))
+		}
 	}))
 }
 
