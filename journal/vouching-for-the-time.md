@@ -34,7 +34,7 @@ Whoever passes `--found` is already trusted with more than that.
 
 ## Measured
 - The simulator now puts satellites up to 6,000 s ahead, in flight and at a boot, and restarts them as they are set right. The auditor
-  now also judges an early start by the true clock. Without the rule, seed 4 fails `runs_once`.
+  now also judges an early start by the true clock. Without the rule, one of the first few seeds fails `runs_once`.
 - The cost, in 200 seeds with true clocks and 442 restarts: 7 orders expired for want of a fresh time, and 12 were kept out
   by the leeway. 1,040 ended `missed` or `no_record` in all, and 8,815 ran. So it is not free: about 2% of what faults cost.
 - One `crisis` drill, on a machine at a load of 100 to 350: 99.987% ran, with no violation.
