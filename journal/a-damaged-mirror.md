@@ -27,3 +27,7 @@ behind, for each partner, until one of these:
 
 Siblings keep only a day of the log, so a replica that is further behind takes a streamed copy of all that a sibling has of
 that partner. It counts whole or not at all. Orders never wait for any of this: they read the mirror only to guess who could lend.
+
+**A copy that failed kept the mirror empty.** A review found this. Each try began by erasing what the partner had sent, five times a
+second. So siblings with another layout, as in a rolling upgrade, left the replica at 503 with its partner in reach. Nothing is now
+erased before the first records come, and after a copy that breaks off the next waits 3 s, then twice as long each time.

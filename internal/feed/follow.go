@@ -42,6 +42,10 @@ type follower struct {
 
 	taking sync.Mutex
 	take   taker
+
+	// After a sibling's copy has broken off: how long to do without, and until when.
+	copyRest time.Duration
+	nextCopy time.Time
 }
 
 func (f *Feed) newFollower(log chain.Log, take taker) *follower {

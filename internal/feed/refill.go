@@ -34,6 +34,8 @@ const (
 	longestRefill = time.Minute
 )
 
+var errCopyRests = errors.New("the last copy broke off a moment ago")
+
 // refillAndFollow asks the siblings first. They are near, and keep history that
 // the partner's log no longer reaches.
 func (fo *follower) refillAndFollow(ctx context.Context) {
@@ -120,22 +122,37 @@ func (fo *follower) drawLevel(ctx context.Context, sibling *grpc.ClientConn, pos
 	if status.Code(err) != codes.OutOfRange && !errors.Is(err, chain.ErrForked) {
 		return err
 	}
+	// The sibling keeps only the last day of the log, or was told another history.
+	return fo.copyFrom(call, sibling, watchdog)
+}
 
-	// The sibling keeps only the last day of the log, or was told another history, so we take its whole copy.
-	records, err := wire.NewMirrorClient(sibling).Copy(call, fo.shelf(), grpc.MaxCallRecvMsgSize(maxRecordsMessageBytes))
+// copyFrom puts a sibling's whole copy in the place of ours. One that breaks off takes with
+// it all that the partner has sent, so the partner gets twice as long before each next try.
+func (fo *follower) copyFrom(ctx context.Context, sibling *grpc.ClientConn, watchdog *time.Timer) error {
+	if time.Now().Before(fo.nextCopy) {
+		return errCopyRests
+	}
+	records, err := wire.NewMirrorClient(sibling).Copy(ctx, fo.shelf(), grpc.MaxCallRecvMsgSize(maxRecordsMessageBytes))
 	if err != nil {
 		return err
 	}
+	first, err := receive(records, watchdog)
+	if err != nil {
+		return err // such as a refusal, which must cost us nothing
+	}
 	copied := func(yield func(mirror.Records, error) bool) {
-		for {
-			some, err := receive(records, watchdog)
-			if errors.Is(err, io.EOF) || !yield(mirror.Records{Keys: some.GetKeys(), Values: some.GetValues()}, err) {
+		for some, err := first, error(nil); !errors.Is(err, io.EOF); some, err = receive(records, watchdog) {
+			if !yield(mirror.Records{Keys: some.GetKeys(), Values: some.GetValues()}, err) {
 				return
 			}
 		}
 	}
 	fo.track.forget()
 	damaged := fo.feed.WithMirror(func(m *mirror.Mirror) { err = m.Replace(fo.log.Nation, copied) })
+	if err != nil {
+		fo.copyRest = max(2*fo.copyRest, quietAfter)
+		fo.nextCopy = time.Now().Add(fo.copyRest)
+	}
 	return errors.Join(damaged, err)
 }
 

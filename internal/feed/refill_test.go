@@ -6,12 +6,17 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/lab/links"
 	"accord.example/boreal/internal/mirror"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/store"
+	"accord.example/boreal/internal/wire"
 )
 
 // fills waits until a mirror is filled, and fails if it is short of claims then.
@@ -104,4 +109,56 @@ func TestARelayNoticesItsOwnDamageAndIsNotBlamed(t *testing.T) {
 	if incidents := r.leader(0).Incidents(); len(incidents) > 0 {
 		t.Errorf("an honest nation was blamed: %+v", incidents)
 	}
+}
+
+// Siblings that keep only the end of the log offer a copy, which never arrives.
+func TestSiblingsThatCannotCopyDoNotKeepAMirrorFromFilling(t *testing.T) {
+	t.Parallel()
+	const orders, dayS = 20_000, 24 * 3600
+	for name, records := range map[string]int{"of another layout": 0, "that break off": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, charter.Size{Nations: 2, Replicas: 3}, usual)
+			replicas := r.nations[0].replicas
+			for _, rep := range replicas {
+				rep.options = append(rep.options, failCopyAfter(records))
+			}
+			r.write(1, func(s store.Store) {
+				for serial := range uint64(orders) {
+					claims(1).AppendClaims(s, []*msg.Claim{{Order: serial + 1, Start: 100, DurationS: 1, State: msg.State_ACCEPTED}})
+				}
+			})
+			r.startAll()
+			for _, rep := range replicas {
+				r.fills(rep, 1, orders)
+				rep.Mirror().Retain(dayS, 30*dayS)
+				rep.Mirror().Retain(2*dayS, 30*dayS)
+			}
+			// The partner's chunks now take longer than a round of asking the siblings.
+			for _, rep := range r.nations[1].replicas {
+				slowly := func(cursor *wire.Cursor, stream chunkStream) error {
+					return rep.Feed.Follow(cursor, tampering{stream, func(chunk *msg.Chunk) {
+						if len(chunk.Entries) > 0 {
+							clock.Pause(stream.Context(), 2*refillEvery)
+						}
+					}})
+				}
+				rep.lie.Store(&slowly)
+			}
+			r.restart(0, 0, func(rep *replica) { check(t, os.RemoveAll(rep.dir)) })
+			r.fills(replicas[0], 1, orders)
+		})
+	}
+}
+
+func failCopyAfter(records int) grpc.ServerOption {
+	return grpc.ChainStreamInterceptor(func(server any, stream grpc.ServerStream, call *grpc.StreamServerInfo, serve grpc.StreamHandler) error {
+		if call.FullMethod != wire.Mirror_Copy_FullMethodName {
+			return serve(server, stream)
+		}
+		for range records {
+			_ = stream.SendMsg(new(wire.Records))
+		}
+		return status.Error(codes.FailedPrecondition, "no copy")
+	})
 }

@@ -60,6 +60,7 @@ type replica struct {
 	dir      string
 	files    vfs.FS
 	distrust bool
+	options  []grpc.ServerOption
 	stop     func()
 
 	adrift atomic.Bool
@@ -160,7 +161,7 @@ func (r *rig) start(n, i int) {
 	nation.mu.Lock()
 	rep.Feed = f
 	nation.mu.Unlock()
-	server := f.config.Endpoint.NewServer(grpc.WaitForHandlers(true))
+	server := f.config.Endpoint.NewServer(append(rep.options, grpc.WaitForHandlers(true))...)
 	wire.RegisterPartnerServer(server, rep)
 	f.RegisterMirror(server)
 	ctx, cancel := context.WithCancel(context.Background())
