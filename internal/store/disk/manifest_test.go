@@ -5,17 +5,20 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
 type quiet struct{ pebble.Logger }
@@ -159,6 +162,41 @@ func TestOnlyAStoresCrashIsBlamedOnIt(t *testing.T) {
 			if blamed, err := WatchCrashes(path); err != nil || blamed != want {
 				t.Errorf("at start %d after a crash in a %s, got %v, %v:\n%s", start, how, blamed, err, words)
 			}
+		}
+	}
+}
+
+// The keys are long, so that records cross the manifest's blocks and it is often replaced.
+func TestNoPowerCutMakesAManifestLookDamaged(t *testing.T) {
+	files, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1))
+	var mu sync.Mutex
+	var cuts []vfs.FS
+	watched := errorfs.Wrap(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			mu.Lock()
+			defer mu.Unlock()
+			cuts = append(cuts, files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random}))
+		}
+		return nil
+	}))
+	for life := range 3 {
+		options := optionsOn(watched)
+		options.MaxManifestFileSize = 40 << 10
+		db, err := Open("/db", options)
+		must(err)
+		for i := range 8 {
+			must(db.Set(fmt.Append(make([]byte, 3000), life, i), nil, pebble.Sync))
+			must(db.Flush())
+		}
+		must(db.Close())
+	}
+	for i, cut := range cuts {
+		for range 2 { // the first start must not leave markers that mislead the next
+			db, err := Open("/db", optionsOn(cut))
+			if err != nil {
+				t.Fatalf("after a cut at write %d of %d: %v", i, len(cuts), err)
+			}
+			must(errors.Join(Scrub(db), db.Close()))
 		}
 	}
 }
