@@ -99,4 +99,16 @@ It covers `a3f1b31`, `3070996`, `4c65f7b`, `72487e0`, `a730f49` and `e446df0`. W
 
 `TestAMirrorOnAFullDiskWaitsRatherThanSpins` asked that a mirror wait for its disk and keep its data. That made a replica's start
 wait for data that can be fetched again, so the test was wrong. `TestAReplicaWhoseMirrorCannotBeWrittenNeitherWaitsNorSpins` bounds
-the tries instead, and `TestAFailedWriteCostsOnlyTheMirror` asks for all the data back. Nobody else has reviewed this yet.
+the tries instead, and `TestAFailedWriteCostsOnlyTheMirror` asks for all the data back.
+
+## A fourth review: that test, and the third review's own fixes
+
+We planted a bug for each test below but `b6aecf0`'s, and saw it fail.
+
+- **The full-disk test was wrong, and its bound on tries holds:** with the limit taken out, the new one failed 20 of 20. But nothing
+  showed any more that a mirror comes back after a *start* on a full disk. `TestAMirrorComesBackWholeAfterAStartOnAFullDisk` now does.
+- **`TestTheMirrorOutlivesARestart…` had grown weaker.** It sets `Distrust` itself, so no test led from a crash file to an empty mirror.
+  `TestAStoresCrashCostsADiskOnlyIfTheOthersServe` now checks that, with real processes.
+- **`f9ddd85` had dropped the longest horizon,** so logs kept for 24 days at most would have passed. It is back beside the 20 days,
+  and there the vote must have lapsed.
+- **`d2ffd07`, `b6aecf0` and `6fed018`** only add strictness.

@@ -64,6 +64,20 @@ func TestAFailedWriteCostsOnlyTheMirror(t *testing.T) {
 	}
 }
 
+func TestAMirrorComesBackWholeAfterAStartOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, links.Conditions{}).startAll()
+	r.announce(1, "before")
+	r.sees(0, 1, 1)
+	const failures = 2
+	var tries atomic.Int32
+	r.restart(0, 0, func(rep *replica) { rep.files = failing("MANIFEST", func() bool { return tries.Add(1) <= failures }) })
+	r.fills(r.leader(0), 1, 1)
+	if tries.Load() <= failures {
+		t.Errorf("the disk was tried only %d times", tries.Load())
+	}
+}
+
 func TestAReplicaWhoseMirrorCannotBeWrittenNeitherWaitsNorSpins(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, links.Conditions{}).startAll()

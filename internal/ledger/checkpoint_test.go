@@ -12,7 +12,7 @@ import (
 // Nation 0 hears nothing for longer than nation 1's log reaches.
 func TestAPartnerThatSkipsToACheckpointMissesNothingInForce(t *testing.T) {
 	const dayS = 24 * hourS
-	for _, horizonS := range []int64{3 * dayS, 20 * dayS} {
+	for _, horizonS := range []int64{3 * dayS, 20 * dayS, 30 * dayS} {
 		w := newWorld(t)
 		amended, keys, err := charter.Reference(charter.Size{Nations: nations, Stations: nations, Satellites: 1})
 		w.must(err)
@@ -55,7 +55,11 @@ func TestAPartnerThatSkipsToACheckpointMissesNothingInForce(t *testing.T) {
 		if got := behind.Free(0, lastHour).Budget.EnergyJ - had; got != 1000 {
 			t.Errorf("with a horizon of %d s, a deed for this hour brought %d J", horizonS, got)
 		}
-		if motions := behind.Motions(); len(motions) != 1 || motions[0].Votes[1] == nil {
+		// With the longest horizon, the log outlasts the vote.
+		lapsed := w.now-w.start > 30*dayS
+		if motions := behind.Motions(); lapsed && len(motions) > 0 {
+			t.Errorf("a lapsed vote is taken for open: %v", motions)
+		} else if !lapsed && (len(motions) != 1 || motions[0].Votes[1] == nil) {
 			t.Errorf("the open vote is missed: %v", motions)
 		}
 		if terms := behind.Terms(1); terms.ReservePercent != policy.ReservePercent {

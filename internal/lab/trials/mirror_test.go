@@ -72,10 +72,14 @@ func TestAStoresCrashCostsADiskOnlyIfTheOthersServe(t *testing.T) {
 		tr.awaitPartners()
 		restart := tr.kill(target)
 		for _, replica := range replicas {
+			tr.must(os.WriteFile(filepath.Join(tr.dataDir(0, replica), "mirror", "claims", "witness"), nil, 0o600))
 			tr.must(os.WriteFile(filepath.Join(tr.dataDir(0, replica), "crash"), []byte("panic: a store is damaged"), 0o600))
 		}
 		restart()
 		tr.awaitStatus(0, "that it is ready", func(s client.Status) bool { return s.Ready })
+		if kept, _ := filepath.Glob(filepath.Join(tr.accord.Dir(), "data", "*", "mirror", "claims", "witness")); len(kept) > 0 {
+			t.Errorf("mirrors outlived the crash: %v", kept)
+		}
 	}
 	setAside := func() []string {
 		disks, _ := filepath.Glob(filepath.Join(tr.accord.Dir(), "data", "*", "raft.corrupt-*"))
