@@ -73,3 +73,16 @@ An order used to wait one second for a lender. On a starved machine a test's ord
 both lenders were up. A refusal is final, so the ask now goes on for up to three tries, each at the lender's next replica,
 and stops as soon as the lender's feed falls silent. We inferred that cause and did not see it. A link of 1.1 s shows the
 same refusal without the change, and a grant with it.
+
+## An order that refused itself
+The test failed twice more on a swamped machine. With 170 busy loops and five copies of it on four cores, it failed 10 times in 17,
+and a trace showed another cause. A client that is kept waiting sends its order to the other replicas too, and each asked the lender. The first got
+the loan. The others heard "nothing for you", and refused the order before the deed had come. A lender that gives nothing now names
+its last deed to that borrower in those hours, and the asker waits for it. A test that sends one order to all three replicas fails
+without this on an idle machine.
+
+Reading that path gave a second way. A client that hung up during the borrowing had its order refused at once, and so when it sent
+it again. Nothing is now saved for it.
+
+Two ways are left. A lender that is silent for a second can't be told from one that is cut off, and the starved test still fails so
+now and then. And an order that comes between a lender's "no more" and the deed that it sent is refused; we have not seen that one.

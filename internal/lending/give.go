@@ -46,6 +46,18 @@ func (v View) Answer(borrower int, ask *msg.Ask) (gifts []*ledger.Give, spent []
 	return gifts, spent
 }
 
+// LastGiven is the number of the nation's newest deed to a borrower in any hour of an ask, or 0.
+func (v View) LastGiven(borrower int, ask *msg.Ask) (last uint64) {
+	for _, want := range ask.Wants[:min(len(ask.Wants), MaxWants)] {
+		for _, d := range v.Ledger.Book().Deeds(int(want.GetSatellite()), want.GetHour()) {
+			if d.ID.Giver == v.Ledger.Nation() && d.Receiver == borrower && d.Standing == escrow.Honoured {
+				last = max(last, d.ID.Number)
+			}
+		}
+	}
+	return last
+}
+
 // budgetFor returns the energy and storage to give for a want, and whether there
 // is more where that came from. A lot has both, since orders need both.
 func (v View) budgetFor(slot escrow.Slot, want *msg.Want, owed bool) (gift charter.Budget, more bool) {

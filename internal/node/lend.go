@@ -36,6 +36,11 @@ func (s *partnerService) Borrow(ctx context.Context, ask *msg.Ask) (*wire.Taken,
 	if taken.LastDeed, err = n.give(ctx, gifts); err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
+	// An earlier ask may have had all there was, perhaps for the very same order at
+	// another replica. The borrower must not refuse it while that loan is on its way.
+	if taken.LastDeed == 0 {
+		n.look(func(l *ledger.Ledger) { taken.LastDeed = n.Lending(l).LastGiven(caller.Nation, ask) })
+	}
 	return &taken, nil
 }
 

@@ -94,6 +94,9 @@ func (s *submission) finish(ctx context.Context, result ledger.Result) (*ledger.
 	n := s.node
 	if result.Short {
 		n.borrower.borrow(ctx, s)
+		if ctx.Err() != nil {
+			return nil, ctx.Err() // the last try would refuse for good an order that may be sent again
+		}
 		result = n.desks.do(ctx, s.lastTry())
 	}
 	if result.Err == nil {

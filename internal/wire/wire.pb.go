@@ -97,7 +97,8 @@ func (x *Cursor) GetHead() *msg.Signed {
 
 type Taken struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The last deed that the ask led to, if any. Nothing more is coming for it.
+	// The last deed that the ask led to, or else the last to this borrower in its
+	// hours, if any. Nothing more is coming for it.
 	LastDeed      uint64  `protobuf:"varint,1,opt,name=last_deed,json=lastDeed,proto3" json:"last_deed,omitempty"`
 	Spent         []int32 `protobuf:"varint,2,rep,packed,name=spent,proto3" json:"spent,omitempty"` // the wants, by index, for whose hours it has no more to spare
 	unknownFields protoimpl.UnknownFields

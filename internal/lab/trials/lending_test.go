@@ -2,7 +2,9 @@ package trials
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -95,4 +97,39 @@ func TestAnOrderWaitsForALenderThatIsSlowButHeard(t *testing.T) {
 	tr := start(t, launch.Config{Size: charter.Size{Nations: 2, Replicas: 1}, Links: links.Conditions{RTT: 1100 * time.Millisecond}})
 	tr.awaitPartners()
 	tr.granted(0, during("patient", tr.hour(10), tr.shareJ()*3/2))
+}
+
+// A client that is kept waiting sends its order to the other replicas too. Each asks
+// the lender, who has enough for one of them.
+func TestAnOrderSentToEveryReplicaWaitsForTheLoanThatAnyOfThemGot(t *testing.T) {
+	tr := start(t, launch.Config{Size: charter.Size{Nations: 2}, Links: links.Conditions{RTT: 80 * time.Millisecond}})
+	tr.setPolicy(1, client.Policy{ReservePercent: 75})
+	desks := []*client.Client{tr.replica(0, 0), tr.replica(0, 1), tr.replica(0, 2)}
+	for hour := range 6 {
+		tr.awaitPartners()
+		request := during(fmt.Sprint("order-", hour), tr.hour(10+2*hour), tr.shareJ()*6/5)
+		var sending sync.WaitGroup
+		for replica, desk := range desks {
+			sending.Go(func() {
+				if order, err := desk.Submit(tr.ctx(), request); err != nil || order.Window == nil {
+					tr.Errorf("replica %d says that %s is %s %s, %v", replica, request.ID, order.State, order.Reason, err)
+				}
+			})
+		}
+		sending.Wait()
+	}
+}
+
+func TestHangingUpOnAnOrderThatBorrowsDoesNotRefuseIt(t *testing.T) {
+	const roundTrip = 500 * time.Millisecond
+	tr := start(t, launch.Config{Size: charter.Size{Nations: 2, Replicas: 1}, Links: links.Conditions{RTT: roundTrip}})
+	tr.awaitPartners()
+	request := during("impatient", tr.hour(10), tr.shareJ()*3/2)
+	if order, err := tr.replica(0, 0).Submit(tr.within(roundTrip/2), request); err == nil {
+		t.Fatalf("it was %s before the lender could answer", order.State)
+	}
+	tr.await(func(context.Context) error {
+		return unless(len(tr.deeds(0, request.NotBefore)) > 0, nil, "the loan has not come")
+	})
+	tr.granted(0, request)
 }
