@@ -14,6 +14,7 @@ import (
 	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/node"
+	"accord.example/boreal/internal/threads"
 	"accord.example/boreal/internal/web"
 )
 
@@ -61,6 +62,7 @@ catches up from the others by itself.`,
 			both, ctx := errgroup.WithContext(cmd.Context())
 			both.Go(func() error { return n.Run(ctx) })
 			both.Go(func() error { return web.Serve(ctx, n, api) })
+			go threads.FitToLoad(ctx)
 			return both.Wait()
 		},
 	}

@@ -30,7 +30,7 @@ var layers = [][]string{
 	{"lab"},
 	{"web"},
 	{"node", "station", "satellite"},
-	{"feed", "replica"},
+	{"feed", "replica", "threads"},
 	{"wire", "clock", "logbook", "store/disk"},
 	{"lending"},
 	{"ledger", "mirror", "onboard"},

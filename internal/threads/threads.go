@@ -1,0 +1,71 @@
+// Package threads keeps a calm process on few threads, and gives a busy one all
+// that it was started with.
+//
+// Go wakes a spare thread for nearly every message that one goroutine hands to
+// another, and that thread looks for work and goes back to sleep. A replica
+// with eight spent a fifth of its time so, and its orders waited for a core.
+package threads
+
+import (
+	"context"
+	"runtime"
+	"syscall"
+	"time"
+
+	"accord.example/boreal/internal/clock"
+)
+
+const (
+	// few leaves one thread for orders while the other does something long.
+	few = 2
+	// lookEvery is about how long a sudden load has to make do with few.
+	lookEvery = 50 * time.Millisecond
+	// A process is busy from when it uses busyCores until it has stayed under
+	// calmCores for calmFor. Each change stops it for a moment.
+	busyCores = 1.2
+	calmCores = 0.8
+	calmFor   = 2 * time.Second
+)
+
+// FitToLoad changes GOMAXPROCS until ctx ends, and never raises it above what it
+// was. Whatever sizes itself by GOMAXPROCS should have done so before.
+func FitToLoad(ctx context.Context) {
+	all := runtime.GOMAXPROCS(0)
+	if all <= few {
+		return
+	}
+	defer runtime.GOMAXPROCS(all)
+	var g gauge
+	clock.Every(ctx, lookEvery, func() {
+		if g.busy(time.Now(), processorTime()) {
+			runtime.GOMAXPROCS(all)
+		} else {
+			runtime.GOMAXPROCS(few)
+		}
+	})
+}
+
+// A gauge judges a process by the processor time that it has used so far.
+type gauge struct {
+	at        time.Time
+	used      time.Duration
+	busyUntil time.Time
+}
+
+func (g *gauge) busy(now time.Time, used time.Duration) bool {
+	// A ticker that was held up can tick twice at once, which measures nothing.
+	if passed := now.Sub(g.at); passed >= lookEvery/2 {
+		cores := float64(used-g.used) / float64(passed)
+		if cores >= busyCores || cores >= calmCores && now.Before(g.busyUntil) {
+			g.busyUntil = now.Add(calmFor)
+		}
+		g.at, g.used = now, used
+	}
+	return now.Before(g.busyUntil)
+}
+
+func processorTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for bad arguments
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
