@@ -39,10 +39,6 @@ import (
 	"accord.example/boreal/internal/wire"
 )
 
-// claimsEvery gathers the claims of a busy ledger into a few chunks, each with
-// one signature.
-const claimsEvery = 50 * time.Millisecond
-
 // Config is what a Feed needs from its replica.
 type Config struct {
 	Charter  *charter.Charter
@@ -211,30 +207,25 @@ func (f *Feed) Notify() {
 	f.applied.Ring()
 }
 
-// Run mirrors the partners' claims, and wakes the streams of our own logs, until
+// Run mirrors the partners' claims, and wakes the streams of our authority log, until
 // ctx ends. Every replica runs it.
 func (f *Feed) Run(ctx context.Context) {
 	var mirroring sync.WaitGroup
 	defer mirroring.Wait()
 	mirroring.Go(func() { f.mirrorClaims(ctx) })
 
-	var ends [2]uint64
-	look := func(kind msg.Log) {
-		log := chain.Log{Nation: f.self.Nation, Kind: kind}
-		if end := f.end(log); end != ends[kind] {
-			ends[kind] = end
-			f.track(log).wake()
-		}
-	}
-	claims, warm := time.Tick(claimsEvery), time.Tick(time.Second)
+	// Claims wait for each stream's next heartbeat, and share its signature.
+	authority, woken := chain.Log{Nation: f.self.Nation, Kind: msg.Log_AUTHORITY}, uint64(0)
+	warm := time.Tick(time.Second)
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-f.applied:
-			look(msg.Log_AUTHORITY)
-		case <-claims:
-			look(msg.Log_CLAIMS)
+			if end := f.end(authority); end != woken {
+				woken = end
+				f.track(authority).wake()
+			}
 		case <-warm:
 			// Turning to another replica then costs one round trip, not four.
 			f.eachLine((*grpc.ClientConn).Connect)
