@@ -18,6 +18,7 @@ import (
 // stores opens Pebble stores in one folder, all behind one fuse.
 type stores struct {
 	fs     vfs.FS
+	logFS  vfs.FS // the same files, for the log, whose syncs every order waits for
 	dir    string
 	fuse   *storedisk.Fuse
 	logger *slog.Logger
@@ -25,7 +26,7 @@ type stores struct {
 
 func newStores(fs vfs.FS, dir string, logger *slog.Logger) stores {
 	fuse := storedisk.NewFuse()
-	return stores{fuse.Guard(storedisk.Frugal(fs)), dir, fuse, logger}
+	return stores{fuse.Guard(storedisk.Frugal(fs)), fuse.Guard(storedisk.Paved(storedisk.Frugal(fs))), dir, fuse, logger}
 }
 
 func (s stores) path(name string) string { return s.fs.PathJoin(s.dir, name) }
@@ -51,6 +52,7 @@ func (s stores) options() *pebble.Options {
 // logOptions suit entries that are written in order, seldom read and soon dropped: compacting them is wasted work.
 func (s stores) logOptions() *pebble.Options {
 	options := s.options()
+	options.FS = s.logFS
 	options.MemTableSize = 16 << 20
 	options.CacheSize = 8 << 20
 	options.L0CompactionThreshold = 64
