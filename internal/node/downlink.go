@@ -4,14 +4,21 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"time"
 
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/wire"
 )
 
-// receiptsAtOnce bounds how long one report keeps new orders waiting.
-const receiptsAtOnce = 256
+const (
+	// receiptsAtOnce bounds how long one report keeps new orders waiting.
+	receiptsAtOnce = 256
+	// reportsEvery lets the everyday reports of all stations share a commit.
+	reportsEvery = 50 * time.Millisecond
+	// fewReceipts is what such a report has at most, so that their batch stays short.
+	fewReceipts = 32
+)
 
 // downlink commits the reports that a station brings, until ctx ends.
 func (ln *line) downlink(ctx context.Context) {
@@ -50,10 +57,14 @@ func (ln *line) take(ctx context.Context, d *wire.Downlinked) error {
 // commit gives the ledger a report's receipts a few at a time. They count as
 // saved only with the last few, whose result it returns.
 func (ln *line) commit(ctx context.Context, report *msg.Report, pass *ledger.Pass) ledger.Result {
+	proposer := ln.courier.node.duties
+	if awaitsReply := !report.Heard || report.WantsTime; !awaitsReply && len(report.Receipts) <= fewReceipts && len(ln.reports) == 0 {
+		proposer = ln.courier.node.reports
+	}
 	send := func(receipts []*msg.Receipt, through uint64) ledger.Result {
 		report.Receipts, report.ReceiptsThrough = receipts, through
 		downlink := &ledger.Downlink{Report: report, Pass: pass}
-		return ln.courier.node.duties.do(ctx, &ledger.Command{Does: &ledger.Command_Downlink{Downlink: downlink}})
+		return proposer.do(ctx, &ledger.Command{Does: &ledger.Command_Downlink{Downlink: downlink}})
 	}
 	rest, through := report.Receipts, report.ReceiptsThrough
 	for ; len(rest) > receiptsAtOnce; rest = rest[receiptsAtOnce:] {

@@ -86,6 +86,8 @@ type Node struct {
 	// Desks' commands and the node's own queue apart, so that no flood of orders
 	// can hold up a receipt or a deed.
 	desks, duties *proposer
+	// Satellites' reports are a quarter of all commands, and seldom urgent.
+	reports *proposer
 }
 
 // Open reads the replica's disk and takes its address. Nothing happens until Run.
@@ -112,6 +114,8 @@ func Open(config Config) (_ *Node, err error) {
 	n.time = newTimekeeper(config.Clock, config.Replica, len(c.Nations[config.Nation].Replicas))
 	n.machine = newMachine(c, config.Nation, n.applied)
 	n.desks, n.duties = newProposer(n.propose), newProposer(n.propose)
+	n.reports = newProposer(n.propose)
+	n.reports.rest = reportsEvery
 	if n.borrower, err = newBorrower(n); err != nil {
 		return nil, err
 	}
@@ -152,7 +156,7 @@ func (n *Node) Run(ctx context.Context) error {
 		return n.replica.Run(ctx)
 	})
 	all.Go(func() error { return n.time.run(ctx, n.dialSibling) })
-	for _, task := range []func(context.Context){n.feed.Run, n.desks.run, n.duties.run, n.borrower.run, n.leadWhenElected, n.tidyMirror, n.keepCurrent} {
+	for _, task := range []func(context.Context){n.feed.Run, n.desks.run, n.duties.run, n.reports.run, n.borrower.run, n.leadWhenElected, n.tidyMirror, n.keepCurrent} {
 		all.Go(func() error { task(ctx); return nil })
 	}
 	return errors.Join(ignore(all.Wait(), context.Canceled), n.feed.Close())

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
@@ -24,8 +25,10 @@ const (
 )
 
 // A proposer gathers the commands that arrive while a batch is on its way into
-// the next one. It never waits for more, so a lone command goes at once.
+// the next one. Unless it has a rest it never waits for more, so a lone command
+// goes at once.
 type proposer struct {
+	rest    time.Duration // from one batch to the next, unless there is a backlog
 	propose func(context.Context, ...*ledger.Command) ([]ledger.Result, error)
 	waiting chan *call
 	stopped chan struct{}
@@ -75,7 +78,11 @@ func (p *proposer) run(ctx context.Context) {
 			for ctx.Err() == nil {
 				gathering.Lock()
 				calls := p.gather(ctx)
-				gathering.Unlock()
+				if p.rest > 0 && len(p.waiting) == 0 {
+					time.AfterFunc(p.rest, gathering.Unlock)
+				} else {
+					gathering.Unlock()
+				}
 				p.send(ctx, calls)
 			}
 		})
