@@ -100,7 +100,7 @@ func (e *Endpoint) NewServer(options ...grpc.ServerOption) *grpc.Server {
 		grpc.Creds(newAdmission(e.charter, e.certificate, e.versions)),
 		grpc.ForceServerCodecV2(codec{}),
 		grpc.ConnectionTimeout(handshakeTimeout),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: deadAfter - probeAfter, Timeout: deadAfter - probeAfter}),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: pingAfter, Timeout: 2 * pingAfter}),
 		grpc.MaxRecvMsgSize(MaxMessageBytes),
 		grpc.MaxHeaderListSize(16 << 10),
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),

@@ -16,8 +16,12 @@ import (
 // A cut cable sends no reset, and TCP backs off for minutes. gRPC's clients
 // won't ping more often than every ten seconds, which is all the time that
 // partners have to catch up, so a line watches for silence itself.
+//
+// Most connections are spares. On those the server's ping comes first, and costs
+// both ends less than a probe, which is a whole call.
 const (
-	probeAfter = 2 * time.Second
+	pingAfter  = 2 * time.Second
+	probeAfter = 2500 * time.Millisecond
 	deadAfter  = 5 * time.Second
 )
 
