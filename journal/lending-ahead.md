@@ -84,5 +84,5 @@ without this on an idle machine.
 Reading that path gave a second way. A client that hung up during the borrowing had its order refused at once, and so when it sent
 it again. Nothing is now saved for it.
 
-Two ways are left. A lender that is silent for a second can't be told from one that is cut off, and the starved test still fails so
-now and then. And an order that comes between a lender's "no more" and the deed that it sent is refused; we have not seen that one.
+Two ways are left. A lender that is silent for a second can't be told from one that is cut off, and the starved test still failed so
+2 times in 28. And an order that comes between a lender's "no more" and the deed that it sent is refused; we have not seen that one.
