@@ -33,16 +33,20 @@ func monthCommand() *cobra.Command {
 			if err := month.Build(cmd.Context(), config); err != nil || onlyBuild {
 				return err
 			}
-			if config.Program, err = buildBoreal(cmd.Context(), folder); err != nil {
-				return err
+			if config.Program == "" {
+				if config.Program, err = buildBoreal(cmd.Context(), folder); err != nil {
+					return err
+				}
 			}
 			return month.Compare(cmd.Context(), config, cmd.OutOrStdout())
 		},
 	}
 	flags := command.Flags()
 	flags.IntVar(&config.Days[0], "young", 1, "the `days` of history of the younger nation")
-	flags.IntVar(&config.Days[1], "old", 30, "the `days` of history of the older")
+	flags.IntVar(&config.Days[1], "old", 36, "the `days` of history of the older")
+	flags.IntVar(&config.RetentionDays, "retention", 30, "the `days` for which ended orders are kept")
 	flags.StringVar(&config.Dir, "keep", "", "keep the histories in this `folder`, and use those that are there")
+	flags.StringVar(&config.Program, "program", "", "measure the boreal in this `file`, instead of building one")
 	flags.BoolVar(&onlyBuild, "only-build", false, "make the histories, and measure nothing")
 	return command
 }

@@ -2,6 +2,7 @@ package month
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -26,6 +27,7 @@ const stepS = 60
 // It stands in for the desks, the satellites and the partners.
 type history struct {
 	charter  *charter.Charter
+	key      ed25519.PrivateKey // the nation's
 	replica  *replica.Replica
 	partners *partners
 	now      int64
@@ -64,12 +66,12 @@ func (s site) build(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	h := &history{charter: c, now: c.Start.Unix(), aboard: make([][]*msg.Command, len(c.Satellites))}
+	h := &history{charter: c, key: keys.Nations[self], now: c.Start.Unix(), aboard: make([][]*msg.Command, len(c.Satellites))}
 	if h.partners, err = newPartners(c, keys, s.path(mirrorDir)); err != nil {
 		return err
 	}
-	defer os.RemoveAll(s.path("scratch"))
-	h.replica, err = replica.Open(replica.Config{Dir: s.path("scratch"), Members: 1, Found: true, Machine: h, Log: slog.New(slog.DiscardHandler)})
+	defer os.RemoveAll(s.path(scratchDir))
+	h.replica, err = replica.Open(replica.Config{Dir: s.path(scratchDir), Members: 1, Found: true, Machine: h, Log: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		return err
 	}
@@ -88,9 +90,26 @@ func (h *history) live(ctx context.Context, s site) (summary string, err error) 
 	if _, err := h.replica.Lead(ctx); err != nil {
 		return "", err
 	}
+	if err := h.turnHour(ctx); err != nil {
+		return "", err
+	}
+	policy := ledger.DefaultPolicy()
+	policy.RetentionS = int64(s.retentionDays) * dayS
+	if err := h.step(ctx, []*ledger.Command{{Does: &ledger.Command_Policy{Policy: policy}}}); err != nil {
+		return "", err
+	}
+	growth, err := os.Create(s.path(growthFile))
+	if err != nil {
+		return "", err
+	}
+	defer growth.Close()
+	fmt.Fprintln(growth, censusHeading)
 	for day := range s.days {
 		if err := h.liveDay(ctx, day); err != nil {
 			return "", fmt.Errorf("day %d: %w", day+1, err)
+		}
+		if (day+1)%censusEveryDays == 0 {
+			fmt.Fprintln(growth, h.census(s, day+1))
 		}
 	}
 	past, grantedBefore, _ := h.ledger.Counts()
@@ -102,7 +121,7 @@ func (h *history) live(ctx context.Context, s site) (summary string, err error) 
 	if err != nil {
 		return "", err
 	}
-	summary = fmt.Sprintf("%d own orders (%d granted), %d booked ahead, %d partners' claims", past, grantedBefore, granted-grantedBefore, h.partners.claims())
+	summary = fmt.Sprintf("%d own orders taken (%d granted), %d booked ahead, %d partners' claims kept", past, grantedBefore, granted-grantedBefore, h.partners.claims())
 	return summary, errors.Join(h.replica.Backup(ctx, backup), backup.Close())
 }
 
@@ -111,11 +130,6 @@ func (h *history) liveDay(ctx context.Context, day int) error {
 	header := workload.Header{Nations: 1, Satellites: len(c.Satellites), Stations: len(c.Stations), Speed: 1, Ends: dayS}
 	events := workload.Routine(header, ordersPerHour, uint64(day)).Events
 	for h.now < dawn+dayS {
-		if h.now%escrow.HourS == 0 {
-			if err := h.turnHour(ctx); err != nil {
-				return err
-			}
-		}
 		commands := h.passes()
 		for ; len(events) > 0 && dawn+int64(events[0].At) < h.now+stepS; events = events[1:] {
 			commands = append(commands, command(events[0], day, dawn))
@@ -123,16 +137,38 @@ func (h *history) liveDay(ctx context.Context, day int) error {
 		if err := h.step(ctx, commands); err != nil {
 			return err
 		}
-		h.now += stepS
+		if h.now += stepS; h.now%escrow.HourS == 0 {
+			if err := h.turnHour(ctx); err != nil {
+				return err
+			}
+		}
 	}
-	return h.turnHour(ctx)
+	return nil
 }
 
 func (h *history) turnHour(ctx context.Context) error {
 	if err := h.step(ctx, h.partners.timetables(h.now/escrow.HourS+ledger.ScheduleHours)); err != nil {
 		return err
 	}
-	return h.partners.echo(disk.Reader(h.db), h.now, h.ledger.Policy().RetentionS)
+	return errors.Join(h.lend(ctx), h.partners.echo(disk.Reader(h.db), h.now, h.ledger.Policy().RetentionS))
+}
+
+// lend gives partners a little energy of the next hour, and publishes the deeds.
+func (h *history) lend(ctx context.Context) error {
+	var gifts []*ledger.Command
+	for i := range int32(deedsPerHour) {
+		give := &ledger.Give{Receiver: 1 + i%(absentee-1), Satellite: i % imagers, Hour: h.now/escrow.HourS + 1, EnergyJ: 10}
+		gifts = append(gifts, &ledger.Command{By: "lender", Does: &ledger.Command_Give{Give: give}})
+	}
+	if err := h.step(ctx, gifts); err != nil {
+		return err
+	}
+	publish := new(ledger.Publish)
+	for _, deed := range h.ledger.Unsigned() {
+		signed := msg.Accord(h.charter.Fingerprint()).SignBody(h.key, new(msg.Deed), deed.Body)
+		publish.Signatures = append(publish.Signatures, &ledger.Signature{Deed: deed.Number, Signature: signed.Signature})
+	}
+	return h.step(ctx, []*ledger.Command{{Does: &ledger.Command_Publish{Publish: publish}}})
 }
 
 // step commits some commands, and then ticks until nothing is due.
@@ -144,13 +180,13 @@ func (h *history) step(ctx context.Context, commands []*ledger.Command) error {
 			return err
 		}
 		for i, result := range answer.([]ledger.Result) {
-			// A desk's stray retry may come too late, which is no fault.
+			// A desk's stray retry may come too late, or there may be nothing to lend, which is no fault.
 			if more = result.More; result.Err != nil && commands[i].By == "" {
 				return result.Err
 			}
 		}
 	}
-	return nil
+	return h.ledger.Ready() // a halted ledger would make a short history, and very fast
 }
 
 func orderID(day int, id string) string { return fmt.Sprintf("day%d-%s", day, id) }
@@ -191,7 +227,7 @@ func (h *history) passes() (reports []*ledger.Command) {
 			}
 			report := &msg.Report{Satellite: int32(satellite), Nation: self, Heard: true}
 			tell := func(c *msg.Command, state msg.State) {
-				report.Receipts = append(report.Receipts, &msg.Receipt{Order: c.Order, Mandate: c.Mandate, State: state})
+				report.Receipts = append(report.Receipts, &msg.Receipt{Order: c.Order, Mandate: c.Mandate, Start: c.Start, AheadS: c.AheadS, State: state})
 			}
 			var waiting []*msg.Command
 			for _, c := range aboard {

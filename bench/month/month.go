@@ -2,7 +2,6 @@ package month
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -18,11 +17,13 @@ type Config struct {
 	Dir     string // keeps the histories, so that they are made only once
 	Program string // boreal
 	Days    [2]int // the ages of the young nation and the old
+	// RetentionDays is how long ended orders are kept. They begin to go a horizon after that.
+	RetentionDays int
 }
 
 func (c Config) sites() (sites [2]site) {
 	for i, days := range c.Days {
-		sites[i] = site{filepath.Join(c.Dir, fmt.Sprint("days-", days)), days}
+		sites[i] = site{filepath.Join(c.Dir, fmt.Sprint("days-", days)), days, c.RetentionDays}
 	}
 	return sites
 }
@@ -48,9 +49,11 @@ func Compare(ctx context.Context, config Config, out io.Writer) (err error) {
 		summary, _ := os.ReadFile(s.path(summaryFile))
 		fmt.Fprintf(out, "day %d: %s\n", s.days, summary)
 	}
-	fmt.Fprintf(out, "%-30s %8s %8s ratio\n", "", fmt.Sprint("day ", config.Days[0]), fmt.Sprint("day ", config.Days[1]))
+	growth, _ := os.ReadFile(nations[1].path(growthFile))
+	fmt.Fprintf(out, "\n%s\n", growth)
+	fmt.Fprintf(out, "%-38s %8s %8s ratio\n", "", fmt.Sprint("day ", config.Days[0]), fmt.Sprint("day ", config.Days[1]))
 	row := func(name string, young, old float64) {
-		fmt.Fprintf(out, "%-30s %8.2f %8.2f %5.2f\n", name, young, old, old/young)
+		fmt.Fprintf(out, "%-38s %8.2f %8.2f %5.2f\n", name, young, old, old/young)
 	}
 
 	for _, p := range probes {
@@ -93,82 +96,4 @@ type figure struct {
 func quantileMs(waits []time.Duration, part float64) float64 {
 	slices.Sort(waits)
 	return waits[int(part*float64(len(waits)-1))].Seconds() * 1000
-}
-
-// suffer empties one replica while orders go on, and then crashes all three.
-func (n *nation) suffer(ctx context.Context) ([]figure, error) {
-	status, err := n.desks[0].Status(ctx)
-	if err != nil {
-		return nil, err
-	}
-	leader := max(status.Raft.Leader, 0)
-	victim := (leader + 1) % len(n.replicas)
-	calm, endCalm := context.WithTimeout(ctx, 3*time.Second)
-	defer endCalm()
-	before, err := n.keepOrdering(ctx, leader, calm.Done())
-	if err != nil {
-		return nil, err
-	}
-
-	n.kill(n.replicas[victim])
-	if err := os.RemoveAll(n.own(replicaName(victim))); err != nil {
-		return nil, err
-	}
-	began, caughtUp := time.Now(), make(chan struct{})
-	var catchingUp error
-	go func() {
-		defer close(caughtUp)
-		if catchingUp = n.startReplica(victim); catchingUp == nil {
-			catchingUp = n.awaitGrant(ctx, victim)
-		}
-	}()
-	meanwhile, err := n.keepOrdering(ctx, leader, caughtUp)
-	<-caughtUp
-	catchUp := time.Since(began)
-	if err := errors.Join(err, catchingUp); err != nil {
-		return nil, err
-	}
-
-	for _, process := range n.replicas {
-		n.kill(process)
-	}
-	began = time.Now()
-	for i := range n.replicas {
-		err = errors.Join(err, n.startReplica(i))
-	}
-	for i := 0; err == nil && i < len(n.replicas); i++ {
-		err = n.awaitGrant(ctx, i)
-	}
-	return []figure{
-		{"an empty replica grants, s", catchUp.Seconds()},
-		{"  orders before, p99 ms", quantileMs(before, 0.99)},
-		{"  orders meanwhile, p99 ms", quantileMs(meanwhile, 0.99)},
-		{"  orders meanwhile, worst ms", quantileMs(meanwhile, 1)},
-		{"all grant after a crash, s", time.Since(began).Seconds()},
-	}, err
-}
-
-// keepOrdering sends 200 orders a second, and counts each wait from when the order
-// was due, so that a stall shows in all that it held up.
-func (n *nation) keepOrdering(ctx context.Context, replica int, until <-chan struct{}) ([]time.Duration, error) {
-	const gap = 5 * time.Millisecond
-	var waits []*time.Duration
-	var sending errgroup.Group
-	for due := time.Now(); ; due = due.Add(gap) {
-		wait := new(time.Duration)
-		waits = append(waits, wait)
-		sending.Go(func() error {
-			defer func() { *wait = time.Since(due) }()
-			return n.order(ctx, replica)
-		})
-		select {
-		case <-time.After(time.Until(due.Add(gap))):
-		case <-until:
-			err, all := sending.Wait(), make([]time.Duration, len(waits))
-			for i, wait := range waits {
-				all[i] = *wait
-			}
-			return all, err
-		}
-	}
 }

@@ -21,10 +21,12 @@ import (
 )
 
 // A nation is a copy of a site that is running: three replicas and every station,
-// at real speed. Partners and satellites are absent.
+// at real speed. Satellites are absent, and so are partners until the absentee returns.
 type nation struct {
 	site
+	number       int // self, or the absentee
 	program, run string
+	token        string
 	charter      *charter.Charter
 	stations     []*exec.Cmd
 	replicas     []*exec.Cmd
@@ -33,16 +35,14 @@ type nation struct {
 }
 
 func (s site) start(ctx context.Context, program string) (n *nation, err error) {
-	n = &nation{site: s, program: program, run: s.path("run")}
+	n = &nation{site: s, number: self, token: rand.Text(), program: program, run: s.path("run")}
 	if n.charter, err = charter.Load(s.path(charterFile)); err != nil {
 		return n, err
 	}
-	token := rand.Text()
-	err = errors.Join(os.RemoveAll(n.run), os.Mkdir(n.run, 0o700), os.WriteFile(n.own("token"), []byte(token), 0o600))
-	for i, r := range n.charter.Nations[self].Replicas {
-		desk, wrong := client.New(client.Config{Endpoints: []string{r.API}, Token: token, NoRetry: true})
-		n.desks, n.replicas = append(n.desks, desk), append(n.replicas, nil)
-		err = errors.Join(err, wrong, n.restore(i))
+	err = errors.Join(os.RemoveAll(n.run), os.Mkdir(n.run, 0o700), os.WriteFile(n.own("token"), []byte(n.token), 0o600))
+	err = errors.Join(err, n.openDesks())
+	for i := range n.replicas {
+		err = errors.Join(err, n.restore(i))
 	}
 	err = errors.Join(err, clock.Setting{Mission: s.present(n.charter), Wall: time.Now(), Speed: 1}.Save(n.own("clock")))
 	for i := 0; err == nil && i < len(n.charter.Stations); i++ {
@@ -59,9 +59,20 @@ func (s site) start(ctx context.Context, program string) (n *nation, err error) 
 	return n, err
 }
 
+func (n *nation) openDesks() error {
+	for _, r := range n.charter.Nations[n.number].Replicas {
+		desk, err := client.New(client.Config{Endpoints: []string{r.API}, Token: n.token, NoRetry: true})
+		if err != nil {
+			return err
+		}
+		n.desks, n.replicas = append(n.desks, desk), append(n.replicas, nil)
+	}
+	return nil
+}
+
 func (n *nation) own(name string) string { return filepath.Join(n.run, name) }
 
-func replicaName(i int) string { return fmt.Sprint("replica-", i) }
+func (n *nation) replicaName(i int) string { return fmt.Sprintf("nation-%d-replica-%d", n.number, i) }
 
 func (n *nation) restore(i int) error {
 	backup, err := os.Open(n.path(backupFile))
@@ -69,10 +80,10 @@ func (n *nation) restore(i int) error {
 		return err
 	}
 	defer backup.Close()
-	if err := replica.Restore(n.own(replicaName(i)), backup); err != nil {
+	if err := replica.Restore(n.own(n.replicaName(i)), backup); err != nil {
 		return err
 	}
-	return os.CopyFS(filepath.Join(n.own(replicaName(i)), mirrorDir), os.DirFS(n.path(mirrorDir)))
+	return os.CopyFS(filepath.Join(n.own(n.replicaName(i)), mirrorDir), os.DirFS(n.path(mirrorDir)))
 }
 
 func (n *nation) spawn(cores int, name string, args ...string) (*exec.Cmd, error) {
@@ -87,9 +98,12 @@ func (n *nation) spawn(cores int, name string, args ...string) (*exec.Cmd, error
 	return cmd, cmd.Start()
 }
 
-func (n *nation) startReplica(i int) (err error) {
-	n.replicas[i], err = n.spawn(4, replicaName(i), "node", "--nation", strconv.Itoa(self), "--replica", strconv.Itoa(i),
-		"--key", n.path(replicaKey(i)), "--nation-key", n.path(nationKey), "--admin-token-file", n.own("token"))
+func (n *nation) startReplica(i int, flags ...string) (err error) {
+	args := []string{
+		"node", "--nation", strconv.Itoa(n.number), "--replica", strconv.Itoa(i), "--admin-token-file", n.own("token"),
+		"--key", n.path(replicaKey(n.number, i)), "--nation-key", n.path(nationKey(n.number)),
+	}
+	n.replicas[i], err = n.spawn(4, n.replicaName(i), append(args, flags...)...)
 	return err
 }
 
@@ -115,24 +129,33 @@ func (n *nation) stop() {
 
 // awaitGrant returns once a replica has granted a new order.
 func (n *nation) awaitGrant(ctx context.Context, replica int) error {
+	return n.await(ctx, replica, func(ctx context.Context) error { return n.order(ctx, replica) })
+}
+
+// await returns once a question to a replica succeeds.
+func (n *nation) await(ctx context.Context, replica int, ask func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Minute)
 	defer cancel()
 	for {
-		err := n.order(ctx, replica)
+		err := ask(ctx)
 		if err == nil {
 			return nil
 		}
 		select {
 		case <-time.After(20 * time.Millisecond):
 		case <-ctx.Done():
-			return fmt.Errorf("replica %d grants nothing (see %s): %w", replica, n.run, err)
+			return fmt.Errorf("waiting for %s (see %s): %w", n.replicaName(replica), n.run, err)
 		}
 	}
 }
 
 // diskMiB is the size of the files under one of a replica's folders.
-func (n *nation) diskMiB(folder string) (mib float64) {
-	filepath.WalkDir(filepath.Join(n.own(replicaName(0)), folder), func(_ string, entry fs.DirEntry, err error) error {
+func (n *nation) diskMiB(folder string) float64 {
+	return folderMiB(filepath.Join(n.own(n.replicaName(0)), folder))
+}
+
+func folderMiB(folder string) (mib float64) {
+	filepath.WalkDir(folder, func(_ string, entry fs.DirEntry, err error) error {
 		if err == nil {
 			if info, err := entry.Info(); err == nil {
 				mib += float64(info.Size()) / (1 << 20)

@@ -17,7 +17,7 @@ import (
 	"accord.example/boreal/internal/wire"
 )
 
-// partners stands in for the other nations. Each publishes its real timetables,
+// partners stands in for the other nations but the absentee. Each publishes its real timetables,
 // and as its claims a copy of the measured nation's, under its own signature.
 type partners struct {
 	charter *charter.Charter
@@ -42,7 +42,7 @@ func newPartners(c *charter.Charter, keys *charter.Keyring, mirrorDir string) (*
 		return nil, err
 	}
 	p := &partners{charter: c, keys: keys, nextHour: c.Start.Unix() / escrow.HourS}
-	for nation := range c.Nations {
+	for nation := range absentee {
 		p.nations = append(p.nations, &partner{planner: antenna.NewPlanner(c, nation), authority: store.NewMemory(), claims: store.NewMemory()})
 	}
 	p.feed, err = feed.Open(feed.Config{Charter: c, Endpoint: endpoint, Key: keys.Nations[self], Dir: mirrorDir})

@@ -22,8 +22,8 @@ const pageLength = 100
 
 var probes = []probe{
 	{"a new order", 1000, func(ctx context.Context, n *nation, replica int) error { return n.order(ctx, replica) }},
-	{"an order of any day, by id", 1000, func(ctx context.Context, n *nation, replica int) error {
-		_, err := n.desks[replica].Order(ctx, orderID(rand.IntN(n.days), fmt.Sprint("o", 1+rand.IntN(100_000))))
+	{"an order of any kept day, by id", 1000, func(ctx context.Context, n *nation, replica int) error {
+		_, err := n.desks[replica].Order(ctx, orderID(n.days-1-rand.IntN(min(n.days, n.retentionDays)), fmt.Sprint("o", 1+rand.IntN(100_000))))
 		return err
 	}},
 	{"orders: the oldest", 200, orders(func(*nation) (f client.OrderFilter) { return f })},

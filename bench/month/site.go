@@ -18,26 +18,35 @@ import (
 const (
 	dayS = 24 * escrow.HourS
 	self = 0 // the nation that is measured
-	// ordersPerHour is one nation's part of the reference load.
-	ordersPerHour = 40_000.0 / 7
+	// absentee is a partner that has been cut off since the founding, so that it is
+	// further behind than any log reaches.
+	absentee = 6
+	// ordersPerHour is one nation's part of the reference load, which the other six carry.
+	ordersPerHour = 40_000.0 / 6
+	deedsPerHour  = 200
 )
 
 // What a site's folder holds.
 const (
 	charterFile = "charter.yaml"
-	nationKey   = "nation.key"
 	backupFile  = "ledger.backup"
 	mirrorDir   = "mirror"
+	scratchDir  = "scratch" // the Raft group of one, while the history is made
+	growthFile  = "growth.txt"
 	summaryFile = "summary.txt" // written last
 )
 
-func replicaKey(replica int) string { return fmt.Sprintf("replica-%d.key", replica) }
+func nationKey(nation int) string { return fmt.Sprintf("nation-%d.key", nation) }
+func replicaKey(nation, replica int) string {
+	return fmt.Sprintf("nation-%d-replica-%d.key", nation, replica)
+}
 func stationKey(station int) string { return fmt.Sprintf("station-%d.key", station) }
 
 // A site is the folder that holds a nation of some age.
 type site struct {
-	dir  string
-	days int
+	dir           string
+	days          int
+	retentionDays int
 }
 
 func (s site) path(name string) string { return filepath.Join(s.dir, name) }
@@ -68,10 +77,12 @@ func (s site) found() (*charter.Charter, *charter.Keyring, error) {
 	for i := range c.Satellites {
 		c.Satellites[i].Address = address()
 	}
-	err = errors.Join(os.RemoveAll(s.dir), os.MkdirAll(s.dir, 0o700), keys.SignAll(c),
-		c.Save(s.path(charterFile)), charter.SaveKey(s.path(nationKey), keys.Nations[self]))
-	for i, key := range keys.Replicas[self] {
-		err = errors.Join(err, charter.SaveKey(s.path(replicaKey(i)), key))
+	err = errors.Join(os.RemoveAll(s.dir), os.MkdirAll(s.dir, 0o700), keys.SignAll(c), c.Save(s.path(charterFile)))
+	for _, nation := range []int{self, absentee} {
+		err = errors.Join(err, charter.SaveKey(s.path(nationKey(nation)), keys.Nations[nation]))
+		for i, key := range keys.Replicas[nation] {
+			err = errors.Join(err, charter.SaveKey(s.path(replicaKey(nation, i)), key))
+		}
 	}
 	for i, key := range keys.Stations {
 		err = errors.Join(err, charter.SaveKey(s.path(stationKey(i)), key))
