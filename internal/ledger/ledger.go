@@ -71,7 +71,8 @@ type Ledger struct {
 	// Only while a batch is applied:
 	store   store.Store
 	outcome *Outcome
-	timed   bool // its proposer could tell the time
+	timed   bool  // its proposer could tell the time
+	doubtS  int64 // but it may be this much later
 	claims  []*msg.Claim
 	stirred []int // satellites where quota came free
 }
@@ -138,7 +139,7 @@ func (l *Ledger) Apply(s store.Store, batch *Batch) *Outcome {
 	outcome := &Outcome{Results: make([]Result, len(batch.Commands))}
 	l.store, l.outcome = s, outcome
 	l.totals.Batches++
-	l.timed = batch.Now != 0
+	l.timed, l.doubtS = batch.Now != 0, batch.DoubtS
 	l.advance(batch.Now)
 	outcome.Now = l.Now()
 	for i, command := range batch.Commands {

@@ -47,7 +47,7 @@ func (l *Ledger) downlink(d *Downlink) (reply bool) {
 	}
 	if current {
 		if l.timed {
-			ln.BootedBy = min(ln.BootedBy, l.Now()-report.UptimeS)
+			ln.BootedBy = min(ln.BootedBy, l.latest()-report.UptimeS)
 		}
 		ln.ReceiptsThrough = max(ln.ReceiptsThrough, report.ReceiptsThrough)
 		ln.CertificatesHeld = slices.Clone(report.CertificatesHeld)
@@ -61,7 +61,7 @@ func (l *Ledger) downlink(d *Downlink) (reply bool) {
 // restart voids what a satellite confirmed under its last boot.
 func (l *Ledger) restart(ln *lane, boot uint64) {
 	ln.FormerBoot, ln.Boot = ln.Boot, boot
-	ln.BootedBy, ln.ReceiptsThrough = l.Now(), 0
+	ln.BootedBy, ln.ReceiptsThrough = l.latest(), 0
 	ln.Generation++
 	l.forgetAboard(ln, math.MaxInt64)
 	onBoard := func(b booking) bool { return b.state == msg.State_ON_BOARD }
@@ -69,6 +69,9 @@ func (l *Ledger) restart(ln *lane, boot uint64) {
 		l.move(l.order(serial), msg.State_SEALED, &Event{Kind: Event_RESTARTED})
 	}
 }
+
+// latest is the latest that the time can be. For dating a boot, early is the unsafe side.
+func (l *Ledger) latest() int64 { return l.Now() + l.doubtS }
 
 // earlierBootsTo is the latest start that a boot before the present one can have
 // run, whatever its clock showed. It had ended by BootedBy, and was never more than

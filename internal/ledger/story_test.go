@@ -26,7 +26,7 @@ import (
 //	revoke|grant of=N [claims=DEED] [claims-hour=H] | certify of=N claims=DEED | fetch-key
 //	forge to=N hour=H number=N [mandate=]
 //	pass | uplink keep=NAME | downlink NAME | unreachable [stations=(N,...)]
-//	snapshot | reboot [empty|old] | skew by=S
+//	snapshot | reboot [empty|old] | skew by=S | lag by=S
 //	backup | restore | show-head from=N | overrule
 //
 // A pass is a whole contact, at any time. An uplink is half of one: the report
@@ -147,6 +147,8 @@ func (s *story) step(a args) error {
 		s.oldDisk = maps.Clone(s.disk)
 	case "skew":
 		s.skewS = a.number("by", 0)
+	case "lag":
+		s.lagS = a.number("by", 0)
 	case "backup":
 		s.backup = nation.store.Clone()
 	case "restore":

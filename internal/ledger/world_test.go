@@ -38,6 +38,7 @@ type world struct {
 	accord  msg.Accord
 
 	start, now int64
+	lagS       int64 // how far each ledger's time is held back by one replica's clock
 	nations    [nations]*nation
 
 	satellite *onboard.Computer
@@ -104,7 +105,7 @@ func (w *world) restore(n int, from *store.Memory) {
 }
 
 func (w *world) apply(n int, commands ...*ledger.Command) []ledger.Result {
-	nation, entry := w.nations[n], msg.Encode(&ledger.Batch{Now: w.now, Commands: commands})
+	nation, entry := w.nations[n], msg.Encode(&ledger.Batch{Now: w.now - w.lagS, DoubtS: w.lagS, Commands: commands})
 	decoded := func() *ledger.Batch {
 		batch := new(ledger.Batch)
 		w.must(batch.UnmarshalVT(entry))

@@ -124,7 +124,8 @@ func (p *proposer) send(ctx context.Context, calls []*call) {
 
 // propose commits commands as one batch, trying once.
 func (n *Node) propose(ctx context.Context, commands ...*ledger.Command) ([]ledger.Result, error) {
-	results, err := n.replica.Propose(ctx, msg.Encode(&ledger.Batch{Now: n.time.agreed(), Commands: commands}))
+	now, doubtS := n.time.agreed()
+	results, err := n.replica.Propose(ctx, msg.Encode(&ledger.Batch{Now: now, DoubtS: doubtS, Commands: commands}))
 	if err != nil {
 		return nil, translate(err)
 	}

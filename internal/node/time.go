@@ -43,8 +43,9 @@ func newTimekeeper(c *clock.Clock, self, replicas int) *timekeeper {
 }
 
 // agreed returns 0 until enough replicas have been heard. When it has an even
-// number of readings it takes the earlier: late is safer than early.
-func (t *timekeeper) agreed() int64 {
+// number of readings it takes the earlier: late is safer than early. That one may be
+// the wrong clock, so it also says how much later a right one may be.
+func (t *timekeeper) agreed() (now, doubtS int64) {
 	times := append(make([]int64, 0, 5), t.clock.NowMilli())
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -55,10 +56,11 @@ func (t *timekeeper) agreed() int64 {
 	}
 	majority := len(t.readings)/2 + 1
 	if len(times) < majority {
-		return 0
+		return 0, 0
 	}
 	slices.Sort(times)
-	return times[len(times)-majority] / 1000
+	now = times[len(times)-majority] / 1000
+	return now, times[majority-1]/1000 - now
 }
 
 func (t *timekeeper) run(ctx context.Context, dial func(member int) (*grpc.ClientConn, error)) error {
@@ -95,7 +97,7 @@ func (t *timekeeper) compare(ctx context.Context, member int, sibling wire.Sibli
 
 // Now is the mission time that the replicas agree on, or failing that this one's.
 func (n *Node) Now() int64 {
-	if now := n.time.agreed(); now != 0 {
+	if now, _ := n.time.agreed(); now != 0 {
 		return now
 	}
 	return n.config.Clock.Now()
