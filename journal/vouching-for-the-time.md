@@ -39,6 +39,13 @@ Whoever passes `--found` is already trusted with more than that.
   by the leeway. 1,040 ended `missed` or `no_record` in all, and 8,815 ran. So it is not free: about 2% of what faults cost.
 - One `crisis` drill, on a machine at a load of 100 to 350: 99.987% ran, with no violation.
 
+## What a review found
+- **One wrong replica was enough.** With a sibling unheard, the ledger goes by the earlier of two clocks, and so dated a boot too
+  early. A satellite that came back empty, with its clock behind too, ran an order twice. A batch now says how much later it may
+  be, and a boot is dated by that. The story is `two_clocks_that_are_behind`.
+- **A liar did not harm only itself.** The time and the leeway were kept by owner, so what a thief of a key allowed outlived its
+  revocation, and the next mandate's order ran half an hour early. They are now kept by mandate.
+
 ## What is left
 A clock that is ahead by less than the leeway starts orders that much early. One that is behind starts them late. Neither
 runs one twice. If most of an owner's replicas have wrong clocks as well, nothing holds.

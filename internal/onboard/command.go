@@ -44,6 +44,9 @@ type lane struct {
 	heard          bool  // a segment has named this boot
 	earlierBootsTo int64 // no earlier boot can have run a command that starts after this
 	forgottenTo    int64 // the latest start whose outcome was dropped
+
+	vouch   vouch
+	leewayS int64
 }
 
 // An account is one nation's part of one hour.

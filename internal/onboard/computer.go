@@ -83,6 +83,7 @@ type Computer struct {
 	safeMode bool
 	now      int64 // never goes backwards
 	watch    watch
+	launch   vouch // for every owner; zero in any later boot
 
 	mandates *escrow.Mandates
 	book     *escrow.Book

@@ -16,8 +16,6 @@ type owner struct {
 	highest      highestOrder
 	generation   uint64
 	knowsRulings bool // its last segment was under its live mandate, and came after the last ruling on it
-	vouch        vouch
-	leewayS      int64
 
 	// Unconfirmed receipts, oldest first; the first has number confirmed+1. An
 	// order has at most two here: that it is on board, and how it ended.

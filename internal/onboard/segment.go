@@ -99,8 +99,8 @@ func (c *Computer) listen(s *msg.Segment) {
 
 	if !superseded {
 		owner.generation = max(owner.generation, s.Generation)
-		c.takeTime(owner, s)
 	}
+	c.takeTime(s)
 	if owner.knowsRulings = live && !superseded; owner.knowsRulings {
 		c.lastWritten = max(c.lastWritten, s.Written)
 	}

@@ -1,7 +1,6 @@
 package onboard
 
 import (
-	"crypto/ed25519"
 	"fmt"
 	"maps"
 	"strconv"
@@ -200,20 +199,13 @@ func (s *story) deed(a args) *msg.Signed {
 }
 
 func (s *story) certificate(a args) *msg.Certificate {
-	motion := &msg.Motion{Nation: int32(a.number("nation", 0)), Mandate: uint32(a.number("mandate", 0))}
-	cut := uint64(a.number("cut", 0))
+	kind := msg.Motion_REVOKE
 	if a.Cmd == "grant" {
-		motion.Kind, motion.DebitsStandTo = msg.Motion_GRANT, cut
-		motion.Key = s.key(int(motion.Nation), motion.Mandate).Public().(ed25519.PublicKey)
+		kind = msg.Motion_GRANT
 	}
 	var voters []int
 	a.ScanArgs(a.t, "voters", &voters)
-	certificate := new(msg.Certificate)
-	for _, voter := range voters {
-		vote := &msg.Vote{Motion: motion, Voter: int32(voter), LastDeedSeen: cut, LastHour: s.start/escrow.HourS + 72}
-		certificate.Votes = append(certificate.Votes, s.accord.Sign(s.keys.Nations[voter], vote))
-	}
-	return certificate
+	return s.certify(kind, int(a.number("nation", 0)), uint32(a.number("mandate", 0)), uint64(a.number("cut", 0)), voters...)
 }
 
 func (s *story) tell(t *testing.T, out Output) {

@@ -26,36 +26,37 @@ func (w *watch) read(m Moment) { w.clockS, w.uptimeS = m.Now, max(w.uptimeS, m.N
 // A vouch is a time that an owner's clock had reached at some uptime.
 type vouch struct{ reached, uptimeS int64 }
 
-func (c *Computer) reached(o *owner) int64 {
-	return o.vouch.reached + atLeast(c.watch.uptimeS-o.vouch.uptimeS)
+func (v vouch) at(uptimeS int64) int64 { return v.reached + atLeast(uptimeS-v.uptimeS) }
+
+func (c *Computer) reached(l *lane) int64 {
+	return max(l.vouch.at(c.watch.uptimeS), c.launch.at(c.watch.uptimeS))
 }
 
 // vouchForLaunch takes the word of whoever launches a satellite that its clock is
 // right just then, as it does that the satellite has never flown.
-func (c *Computer) vouchForLaunch() {
-	for i := range c.owners {
-		c.owners[i].vouch.reached = c.watch.bootS
-	}
-}
+func (c *Computer) vouchForLaunch() { c.launch.reached = c.watch.bootS }
 
 // takeTime counts a segment for no more than our own clock shows, so that an owner
-// whose clock was once ahead has not vouched for the future.
-func (c *Computer) takeTime(o *owner, s *msg.Segment) {
-	if written := min(s.Written, c.watch.clockS); written > c.reached(o) {
-		o.vouch = vouch{written, c.watch.uptimeS}
+// whose clock was once ahead has not vouched for the future. It counts under the
+// segment's mandate alone: a later one can't know what a thief of this key allowed.
+func (c *Computer) takeTime(s *msg.Segment) {
+	l := c.owners[s.Nation].lane(s.Mandate)
+	if written := min(s.Written, c.watch.clockS); written > c.reached(l) {
+		l.vouch = vouch{written, c.watch.uptimeS}
 	}
 	if s.Boot == c.boot {
-		o.leewayS = max(o.leewayS, min(s.LeewayS, c.config.Charter.HorizonS))
+		l.leewayS = max(l.leewayS, min(s.LeewayS, c.config.Charter.HorizonS))
 	}
 }
 
 func (c *Computer) vouchedFor(o *order) bool {
-	owner := &c.owners[o.Nation]
-	return o.Start <= c.reached(owner)+msg.LeastLeewayS+owner.leewayS
+	l := c.laneOf(o)
+	return o.Start <= c.reached(l)+msg.LeastLeewayS+l.leewayS
 }
 
 // wantsTime asks for a fresh segment while half of the leeway is still left.
 func (c *Computer) wantsTime(nation int) bool {
-	owner := &c.owners[nation]
-	return c.watch.clockS > c.reached(owner)+(msg.LeastLeewayS+owner.leewayS)/2
+	current, _ := c.mandates.Current(nation, c.config.Satellite)
+	l := c.owners[nation].lane(current)
+	return c.watch.clockS > c.reached(l)+(msg.LeastLeewayS+l.leewayS)/2
 }
