@@ -64,6 +64,9 @@ func FuzzDownlink(f *testing.F) {
 		receipt(orders[0], msg.State_EXECUTED, msg.Reason_NO_REASON),
 		receipt(orders[1], msg.State_CANCELLED, msg.Reason_NO_REASON),
 	}}))
+	f.Add(msg.Encode(&msg.Report{Heard: true, ReceiptsThrough: 2, Receipts: []*msg.Receipt{ // the serials alone match
+		{Order: 1, Mandate: 1, State: msg.State_EXECUTED}, {Order: 2, Mandate: 1, State: msg.State_CANCELLED},
+	}}))
 	f.Add(msg.Encode(&msg.Report{Boot: 9, HighestOrder: 5, HighestOrderMandate: 1, Certificates: []*msg.Certificate{{}}, CertificatesHeld: []uint64{3}}))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		report := new(msg.Report)
