@@ -50,10 +50,11 @@ func (w *world) newID() string {
 	return fmt.Sprint("id-", w.ids)
 }
 
-// order sends one order, and later asks after it, repeats it or cancels it.
-func (n *nation) order() {
-	id := n.newID()
-	r, sightings := n.drawRequest(id, n.habit)
+func (n *nation) order() { n.pursue(n.drawRequest(n.newID(), n.habit)) }
+
+// pursue sends one order, and later asks after it, repeats it or cancels it.
+func (n *nation) pursue(r *ledger.Request, sightings []*ledger.Sighting) {
+	id := r.Id
 	submit := record.Exchange{Verb: record.Submit, ID: id, Request: requestOf(r)}
 	serve := func(answer func(ledger.Result)) {
 		n.submit(&ledger.Submit{Request: r, Sightings: sightings, Patient: true}, answer)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"accord.example/boreal/internal/lab/record"
@@ -13,20 +14,35 @@ import (
 // always be in the way of what others can lead to.
 func (w *world) planFaults() {
 	for _, strike := range []func(length time.Duration){
-		w.cutOff, w.cutOneWay, w.flap, w.roughen, w.jam, w.crashNation, w.crashStation, w.crashSatellite, w.skew, w.rush, w.haunt,
+		w.cutOff, w.cutOneWay, w.flap, w.roughen, w.jam, w.crashNation, w.crashStation, w.crashSatellite,
 	} {
-		for range pick(w, 0, 0, 1, 3, 8) {
-			from := w.between(opening, w.closing-3*time.Second)
-			length := min(w.between(3*time.Second, pick(w, 5*time.Second, hour/3, 3*hour/2)), w.closing-from)
-			w.after(from, func() { strike(length) })
-		}
+		w.plan(strike)
+	}
+	// One clock is wrong at a time, and these two would leave skew little room.
+	if w.plan(w.skew) == 0 {
+		w.plan(w.rush)
+		w.plan(w.haunt)
 	}
 	if w.chance(0.2) {
 		w.after(w.between(opening, w.closing/2), func() { w.restoreNation(w.between(5*time.Second, hour)) })
 	}
+	if w.chance(0.5) {
+		w.after(w.between(w.closing-hour/3, w.closing-2*time.Second), w.hoodwink)
+	}
 	for _, victim := range w.random.Perm(len(w.nations))[:pick(w, 0, 1, 1, 2)] {
 		w.after(w.between(opening, w.closing*2/3), func() { w.revoke(w.nations[victim], 1, w.someSatellites()) })
 	}
+}
+
+// plan arranges for one kind of fault to strike, and returns how often it will.
+func (w *world) plan(strike func(length time.Duration)) (times int) {
+	times = pick(w, 0, 0, 1, 3, 8)
+	for range times {
+		from := w.between(opening, w.closing-3*time.Second)
+		length := min(w.between(3*time.Second, pick(w, 5*time.Second, hour/3, 3*hour/2)), w.closing-from)
+		w.after(from, func() { strike(length) })
+	}
+	return times
 }
 
 // note puts a fault on the record, in the nearest of the auditor's words, and
@@ -143,6 +159,25 @@ func (w *world) restart(s *satellite, length time.Duration) {
 		}
 	}
 	w.crashWithDisk("satellites", &s.process, &s.disk, record.Fault{Satellites: []int{s.index}}, length, crash, start)
+}
+
+// hoodwink is the way to end safe mode without a ruling. A satellite that has one loses
+// its disk. Stations then keep back each owner's first replies, and ask for others with
+// the last report from before.
+func (w *world) hoodwink() {
+	const lies = 3
+	s := w.someSatellite()
+	if s.down || len(w.nations[0].twin.Mandates().Rulings(s.index)) == 0 {
+		return
+	}
+	s.advance()
+	s.crash()
+	s.disk, s.decoys = onboard.Disk{}, map[int][]onboard.Report{}
+	for _, report := range s.reports {
+		s.decoys[report.Nation] = slices.Repeat([]onboard.Report{report}, lies)
+	}
+	f := record.Fault{Do: record.Wipe, Satellites: []int{s.index}, DiskFrom: w.now}
+	w.note("satellites hoodwinked", f, time.Second, func() { s.start(w.random.Uint64() | 1) })
 }
 
 // crashWithDisk lets a process run on for most of the time, and then brings it

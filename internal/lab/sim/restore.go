@@ -23,12 +23,21 @@ func (w *world) restoreNation(length time.Duration) {
 	const outage = 2 * time.Second
 	n := pick(w, w.habit.greedy, pick(w, w.nations...))
 	backup, f := n.disk.Clone(), record.Fault{Do: record.Rollback, Nations: []int{n.index}, Replicas: []int{0}, DiskFrom: w.now}
-	w.after(length-outage, n.whileUp(func() {
-		if n.atNextWork != nil {
+	kept, _, _ := n.twin.Counts()
+	aimed := w.chance(0.6) // at reusing the serial of an order that is on board
+	var restore func()
+	restore = func() {
+		satellite, aboard := n.aboardSince(kept)
+		if aimed && !aboard && w.now < w.closing-hour/3 {
+			w.after(time.Second, restore)
+			return
+		}
+		if n.down || n.atNextWork != nil {
 			return
 		}
 		n.crash()
 		n.compareWithTwin()
+		saved, _, _ := n.twin.Counts()
 		w.restored, n.formerClaims = n, n.claims()
 		n.disk, n.twinDisk, n.mirrorDisk = backup, backup.Clone(), store.NewMemory()
 		n.twin = n.load(n.twinDisk)
@@ -38,7 +47,33 @@ func (w *world) restoreNation(length time.Duration) {
 			rest := slices.DeleteFunc(w.random.Perm(len(w.nations)), func(i int) bool { return i == n.index })
 			w.sever([]int{n.index}, rest, min(left, hour))
 		}
-	}))
+		if aimed && aboard {
+			w.after(outage, func() { n.reuseSerials(saved-kept, satellite) })
+		}
+	}
+	w.after(length-outage, restore)
+}
+
+// aboardSince finds a satellite that has an order of the nation's, later than a serial.
+func (n *nation) aboardSince(serial uint64) (satellite int32, found bool) {
+	for o := range n.archive().Orders(ledger.Listing{SkipEnded: true}) {
+		if o.Serial > serial && o.State == msg.State_ON_BOARD {
+			return o.Satellite, true
+		}
+	}
+	return 0, false
+}
+
+// reuseSerials is the way to have a lost order's receipt taken for a new order's. Before
+// anyone can halt the nation, its desks use up the lost serials with orders that are
+// easy to grant.
+func (n *nation) reuseSerials(count uint64, satellite int32) {
+	for range count {
+		n.pursue(&ledger.Request{
+			Id: n.newID(), Satellite: satellite, DurationS: 1, Acknowledge: ledger.Request_IN_TURN,
+			NotBefore: n.mission(), NotAfter: n.mission() + n.charter.HorizonS - escrow.HourS/2,
+		}, nil)
+	}
 }
 
 // showHeads does what a partner's cursor does: it shows the restored nation its

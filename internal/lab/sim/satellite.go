@@ -31,6 +31,7 @@ type satellite struct {
 	// All that ever went over the air, for stations to replay.
 	segments []*msg.Signed
 	reports  []onboard.Report
+	decoys   map[int][]onboard.Report // by nation, to be sent down in place of its next replies
 }
 
 type loading struct {

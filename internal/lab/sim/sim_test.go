@@ -41,6 +41,7 @@ func TestNewSeeds(t *testing.T) {
 		"orders executed on borrowed quota", "orders cancelled", "orders expired no_record", "orders expired revoked",
 		"orders expired not_holder", "deeds fallen", "deeds void", "stale commands refused", "segments cut short", "chunks relayed",
 		"restored nations halted", "batches lost before commit", "answers lost after commit", "satellites back with an old disk", "stations back with an empty disk",
+		"satellites hoodwinked", "satellites with their disks swapped",
 	} {
 		if tally[what] == 0 {
 			t.Errorf("there were no %s", what)

@@ -119,6 +119,11 @@ func (s *groundStation) replay(contact *msg.Contact, sat *satellite) {
 // reply passes on an owner's answer to a report. A faulty station may keep it
 // back, and see what the owner has to say to an older report.
 func (s *groundStation) reply(contact *msg.Contact, nation int, segment *msg.Signed) {
+	if decoys := s.satellites[contact.Satellite].decoys; len(decoys[nation]) > 0 {
+		s.downlink(contact, decoys[nation][:1])
+		decoys[nation] = decoys[nation][1:]
+		return
+	}
 	if s.static > 0 && s.mission() < contact.End && s.chance(0.5) {
 		old := slices.DeleteFunc(slices.Clone(s.satellites[contact.Satellite].reports), func(r onboard.Report) bool { return r.Nation != nation })
 		s.downlink(contact, []onboard.Report{pick(s.world, old...)})
