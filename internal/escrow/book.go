@@ -104,6 +104,9 @@ func (b *Book) Forget(beforeHour int64) {
 	maps.DeleteFunc(b.pages, func(slot Slot, _ *page) bool { return slot.Hour < beforeHour })
 }
 
+// Drop forgets the deeds of one slot.
+func (b *Book) Drop(slot Slot) { delete(b.pages, slot) }
+
 // Slots returns those that have deeds, by hour and then satellite.
 func (b *Book) Slots() []Slot {
 	return slices.SortedFunc(maps.Keys(b.pages), Slot.Compare)

@@ -39,9 +39,14 @@ func newPage(b *Book, slot Slot) *page {
 // deal sets the holdings to the charter's.
 func (p *page) deal() {
 	p.accounts = make([]account, len(p.book.charter.Nations))
-	p.timeline = p.timeline[:0]
 	hour := Hour(p.slot.Hour)
-	for block := range p.book.charter.Deal(p.slot.Satellite, hour.Start, hour.End) {
+	blocks, count := p.book.charter.Deal(p.slot.Satellite, hour.Start, hour.End), 0
+	for range blocks {
+		count++
+	}
+	// Timelines are most of a book's memory, so none gets more room than a few splits need.
+	p.timeline = make([]Tenure, 0, count+count/16)
+	for block := range blocks {
 		p.timeline = append(p.timeline, Tenure{Run: Run{block.Start, block.End}, Holder: block.Nation})
 	}
 }
@@ -56,7 +61,7 @@ func (p *page) add(d *Deed) (applied []*Deed, err error) {
 	default:
 		return nil, nil
 	}
-	if p.count(d.ID.Giver, d.ID.Mandate) >= MaxDeeds {
+	if len(p.byID) >= MaxDeeds && p.count(d.ID.Giver, d.ID.Mandate) >= MaxDeeds {
 		return nil, ErrTooManyDeeds
 	}
 	if !p.ready(d) {

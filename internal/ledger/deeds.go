@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -20,20 +21,20 @@ var (
 	ErrRevoked = errors.New("the nation's mandate on that satellite is revoked")
 )
 
-// loadDeeds builds the book from the store. Doing that after every ruling as
-// well keeps a replica that has restarted in step with one that hasn't.
+// loadDeeds builds the book from the store.
 func (l *Ledger) loadDeeds(r store.Reader) {
 	l.book = escrow.NewBook(l.charter, l.mandates)
 	l.book.KeepFor(l.self)
+	l.givenIn = map[giverHour]map[int]bool{}
 	own := map[uint64]*escrow.Deed{}
 	for _, value := range scan(r, deedPrefix, uint64(max(l.hour()-1, 0))) {
 		d := l.parseDeed(value)
 		if d.ID.Giver == l.self {
 			own[d.ID.Number] = d
 		}
+		l.noteGiven(d)
 		_, _ = l.book.Add(d) // one that is refused was reported when it came
 	}
-	l.unsigned = nil
 	for k, deedKey := range scan(r, unsignedPrefix) {
 		d := own[keyNumber(k, 0)]
 		if value, ok := r.Get(deedKey); d == nil && ok {
@@ -53,6 +54,45 @@ func (l *Ledger) loadDeeds(r store.Reader) {
 	}
 }
 
+// reloadDeeds builds anew the slots whose deeds a ruling may judge otherwise. Reading
+// them from the store, as a start does, keeps a replica that has restarted in step
+// with one that hasn't: the book forgets a deed that it has refused.
+func (l *Ledger) reloadDeeds(ruling *escrow.Ruling) {
+	own := map[uint64]*escrow.Deed{}
+	for given, satellites := range l.givenIn {
+		for satellite := range satellites {
+			if given.giver != int(ruling.Motion.Nation) || !ruling.Covers(satellite) {
+				continue
+			}
+			l.book.Drop(escrow.Slot{Satellite: satellite, Hour: given.hour})
+			first := key(deedPrefix, uint64(given.hour), uint64(satellite))
+			for _, value := range l.store.Scan(first, store.PrefixEnd(first)) {
+				d := l.parseDeed(value)
+				if d.ID.Giver == l.self {
+					own[d.ID.Number] = d
+				}
+				_, _ = l.book.Add(d)
+			}
+		}
+	}
+	for i, d := range l.unsigned {
+		l.unsigned[i] = cmp.Or(own[d.ID.Number], d)
+	}
+}
+
+type giverHour struct {
+	giver int
+	hour  int64
+}
+
+func (l *Ledger) noteGiven(d *escrow.Deed) {
+	given := giverHour{d.ID.Giver, d.Hour}
+	if l.givenIn[given] == nil {
+		l.givenIn[given] = map[int]bool{}
+	}
+	l.givenIn[given][d.Satellite] = true
+}
+
 func (l *Ledger) parseDeed(value []byte) *escrow.Deed {
 	d, err := l.book.Parse(decode(value, new(msg.Signed)))
 	if err != nil {
@@ -62,6 +102,9 @@ func (l *Ledger) parseDeed(value []byte) *escrow.Deed {
 }
 
 func (l *Ledger) saveDeed(d *escrow.Deed) (deedKey []byte) {
+	if d.Hour >= l.hour()-1 {
+		l.noteGiven(d)
+	}
 	l.totals.Records++
 	deedKey = key(deedPrefix, uint64(d.Hour), uint64(d.Satellite), l.totals.Records)
 	l.store.Set(deedKey, msg.Encode(d.Signed))
@@ -254,13 +297,16 @@ func (l *Ledger) takeDeed(giver int, signed *msg.Signed, checked bool) (*escrow.
 func (l *Ledger) follow(d *escrow.Deed) bool {
 	giver, last := uint64(d.ID.Giver), &l.totals.LastDeed[d.ID.Giver]
 	k := key(sequencePrefix, giver, uint64(d.ID.Mandate))
-	if value, ok := l.store.Get(k); ok && d.ID.Number <= binary.BigEndian.Uint64(value) {
+	value, begun := l.store.Get(k)
+	if begun && d.ID.Number <= binary.BigEndian.Uint64(value) {
 		return false
 	}
-	opensMandate := true
-	for range l.store.Scan(k, key(sequencePrefix, giver+1)) {
-		opensMandate = false
-		break
+	opensMandate := !begun
+	if opensMandate { // a scan costs more than all the rest of a deed
+		for range l.store.Scan(k, key(sequencePrefix, giver+1)) {
+			opensMandate = false
+			break
+		}
 	}
 	l.store.Set(k, binary.BigEndian.AppendUint64(nil, d.ID.Number))
 	switch newest, _ := l.mandates.Current(d.ID.Giver, d.Satellite); {

@@ -61,9 +61,10 @@ type Ledger struct {
 
 	mandates *escrow.Mandates
 	book     *escrow.Book
-	unsigned []*escrow.Deed // debited, and not yet published
-	heard    [][]uint64     // by receiver and giver: the last deed taken in
-	terms    []*msg.Terms   // by nation
+	givenIn  map[giverHour]map[int]bool // the satellites with saved deeds, in the hours that the book has
+	unsigned []*escrow.Deed             // debited, and not yet published
+	heard    [][]uint64                 // by receiver and giver: the last deed taken in
+	terms    []*msg.Terms               // by nation
 	motions  map[uint64]*Motion
 	tokens   Tokens
 	revoked  map[string]bool // by token name

@@ -206,7 +206,7 @@ func (l *Ledger) rule(certificate *msg.Certificate) error {
 	l.carry(ruling)
 	l.note("", "ruling", "a majority voted to %s", l.describe(ruling.Motion))
 
-	l.loadDeeds(l.store)
+	l.reloadDeeds(ruling)
 	for i := range l.lanes {
 		if ruling.Covers(i) {
 			l.review(&l.lanes[i])
