@@ -96,6 +96,9 @@ func (m *Mandates) Clone() *Mandates {
 // Add checks a certificate and takes it in. The ruling is nil if it says
 // nothing new; otherwise each Book that uses m must Reconsider.
 func (m *Mandates) Add(certificate *msg.Certificate) (*Ruling, error) {
+	if m.holds(certificate) {
+		return nil, nil
+	}
 	ruling, err := m.rule(certificate)
 	if err != nil {
 		return nil, err
@@ -112,6 +115,22 @@ func (m *Mandates) Add(certificate *msg.Certificate) (*Ruling, error) {
 		return nil, nil
 	}
 	return ruling, nil
+}
+
+// holds reports whether this very certificate has been taken in. Every partner and
+// every satellite repeats it, and its signatures are slow to check.
+func (m *Mandates) holds(certificate *msg.Certificate) bool {
+	same := func(a, b *msg.Signed) bool {
+		return bytes.Equal(a.Signature, b.GetSignature()) && bytes.Equal(a.Body, b.GetBody())
+	}
+	for _, rulings := range m.rulings {
+		for _, r := range rulings {
+			if slices.EqualFunc(r.Certificate.Votes, certificate.GetVotes(), same) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (m *Mandates) rule(certificate *msg.Certificate) (*Ruling, error) {
