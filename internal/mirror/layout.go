@@ -14,17 +14,18 @@ import (
 
 // Layout is the version of the keys and values below. A mirror with another is
 // thrown away and fetched again.
-const Layout = 2
+const Layout = 3
 
 // A nation's keys are 'm', its number, a part, and what the part says.
 type nation int
 
 const (
-	partClaim      = 'c' // serial: the claim as last published
-	partDay        = 'd' // day, serial: the window of a claim that touches the day
+	partClaims     = 'c' // serial: a bundle of whole claims
+	partDay        = 'd' // day, serial: a bundle of the windows that touch the day
+	partStates     = 'e' // page: the states of its claims, as last published
 	partHour       = 'h' // hour: the serials of its claims, and how many are open
 	partUse        = 'i' // hour, satellite: a Use, then the claimed runs
-	partIndex      = 's' // satellite, serial: the window
+	partSatellite  = 's' // satellite, serial: a bundle of windows
 	partUnfinished = 'u' // there while a copy is being made
 	partSummary    = 'z'
 )
@@ -73,62 +74,16 @@ func (n nation) key(part byte, numbers ...uint64) []byte {
 
 func lastNumber(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-8:]) }
 
-func (n nation) claimKey(serial uint64) []byte { return n.key(partClaim, serial) }
-
-func (n nation) indexKey(satellite int32, serial uint64) []byte {
-	return n.key(partIndex, uint64(satellite), serial)
-}
-
-// setDays enters a new claim under the days that it touches. Its window never changes.
-func (n nation) setDays(s store.Store, c *msg.Claim) {
-	for day := c.Start / dayS; day*dayS < c.Start+c.DurationS; day++ {
-		s.Set(n.key(partDay, uint64(day), c.Order), pack(c.Start, c.DurationS))
-	}
-}
-
-// windows goes through the index of one day or one satellite.
-func (n nation) windows(r store.Reader, part byte, under uint64, within serials) iter.Seq[glance] {
-	return func(yield func(glance) bool) {
-		for key, value := range r.Scan(n.key(part, under, within.first), n.key(part, under, within.end)) {
-			g := glance{serial: lastNumber(key)}
-			if unpack(value, &g.start, &g.durationS); !yield(g) {
-				return
-			}
-		}
-	}
-}
-
-func (n nation) setClaim(s store.Store, c *msg.Claim) {
-	s.Set(n.claimKey(c.Order), pack(int64(c.Satellite), c.Start, c.DurationS, c.EnergyJ, c.StorageMb, int64(c.State)))
-}
-
-func unpackClaim(serial uint64, value []byte) *msg.Claim {
-	c := &msg.Claim{Order: serial}
-	var satellite, state int64
-	unpack(value, &satellite, &c.Start, &c.DurationS, &c.EnergyJ, &c.StorageMb, &state)
-	c.Satellite, c.State = int32(satellite), msg.State(state)
-	return c
-}
-
-func (n nation) claims(r store.Reader, within serials) iter.Seq[*msg.Claim] {
-	return func(yield func(*msg.Claim) bool) {
-		for key, value := range r.Scan(n.claimKey(within.first), n.claimKey(within.end)) {
-			if !yield(unpackClaim(lastNumber(key), value)) {
-				return
-			}
-		}
-	}
-}
-
 func (n nation) setHour(s store.Store, number int64, h *hour) {
-	s.Set(n.key(partHour, uint64(number)), pack(int64(h.serials.first), int64(h.serials.end), h.open))
+	value := pack(nil, int64(h.serials.first), int64(h.serials.end), h.open)
+	s.Set(n.key(partHour, uint64(number)), value)
 	for _, satellite := range slices.Sorted(maps.Keys(h.uses)) {
 		u := h.uses[satellite]
-		numbers := []int64{u.Seconds, u.EnergyJ, u.StorageMB}
+		value = pack(value[:0], u.Seconds, u.EnergyJ, u.StorageMB)
 		for _, run := range h.claimed[satellite] {
-			numbers = append(numbers, run.Start-number*hourS, run.Len())
+			value = pack(value, run.Start-number*hourS, run.Len())
 		}
-		s.Set(n.key(partUse, uint64(number), uint64(satellite)), pack(numbers...))
+		s.Set(n.key(partUse, uint64(number), uint64(satellite)), value)
 	}
 }
 
@@ -180,7 +135,7 @@ func (n nation) deleteHours(s store.Store, beforeHour int64) {
 }
 
 func (n nation) setSummary(s store.Store, sum summary) {
-	s.Set(n.key(partSummary), pack(append([]int64{sum.floorHour}, sum.counts[:]...)...))
+	s.Set(n.key(partSummary), pack(pack(nil, sum.floorHour), sum.counts[:]...))
 }
 
 func (n nation) summary(r store.Reader) (sum summary) {
@@ -193,8 +148,8 @@ func (n nation) summary(r store.Reader) (sum summary) {
 	return sum
 }
 
-func pack(numbers ...int64) []byte {
-	value := make([]byte, 0, 32)
+// pack appends numbers to a value.
+func pack(value []byte, numbers ...int64) []byte {
 	for _, number := range numbers {
 		value = binary.AppendVarint(value, number)
 	}

@@ -11,6 +11,7 @@
 package mirror
 
 import (
+	"maps"
 	"slices"
 	"sync"
 
@@ -27,6 +28,8 @@ const (
 	// The log itself is kept only for relaying. It is several times the size of
 	// the claims, and whoever is further behind can ask the log's owner.
 	relayKeepS = 24 * hourS
+	// mostPages of states stay in memory for each nation, which is under 1 MiB.
+	mostPages = 8192
 )
 
 // A Mirror holds the claims of every partner.
@@ -40,7 +43,8 @@ type Mirror struct {
 // A shelf is what is in memory of one nation's claims.
 type shelf struct {
 	nation  nation
-	writing sync.Mutex // held from reading the saved state until it is replaced
+	writing sync.Mutex         // held from reading the saved state until it is replaced
+	pages   map[uint64]*states // a cache, which needs writing
 
 	mu      sync.Mutex // never held while saving, since orders wait for it
 	summary summary
@@ -71,7 +75,7 @@ func (c Counts) Total() (total int64) {
 func New(c *charter.Charter, saved store.Reader, save func(func(store.Store))) *Mirror {
 	m := &Mirror{charter: c, saved: saved, save: save}
 	for n := range nation(len(c.Nations)) {
-		m.shelves = append(m.shelves, &shelf{nation: n, summary: n.summary(saved), hours: map[int64]*hour{}})
+		m.shelves = append(m.shelves, &shelf{nation: n, pages: map[uint64]*states{}, summary: n.summary(saved), hours: map[int64]*hour{}})
 		if _, cutShort := saved.Get(n.key(partUnfinished)); cutShort {
 			m.rewrite(m.shelves[n], m.eraser(n))
 		}
@@ -99,7 +103,11 @@ func (m *Mirror) Accept(nation int, chunk *msg.Chunk) (e *chain.Extension, refus
 	m.count(sh, news)
 	m.save(func(s store.Store) {
 		e.Save(s)
-		news.save(s, sh.nation, sh.summary)
+		sh.nation.addToLists(s, m.restate(s, sh, news.claims))
+		for _, number := range slices.Sorted(maps.Keys(news.hours)) {
+			sh.nation.setHour(s, number, news.hours[number])
+		}
+		sh.nation.setSummary(s, sh.summary)
 	})
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
@@ -107,6 +115,29 @@ func (m *Mirror) Accept(nation int, chunk *msg.Chunk) (e *chain.Extension, refus
 		clear(sh.hours)
 	}
 	return e, news.refused, nil
+}
+
+// restate saves the states of claims, and returns those that the mirror lacked.
+func (m *Mirror) restate(s store.Store, sh *shelf, claims []*msg.Claim) (lacked []*msg.Claim) {
+	if len(sh.pages) > mostPages {
+		clear(sh.pages)
+	}
+	changed := map[uint64]bool{}
+	for _, claim := range claims {
+		page := claim.Order / pageSerials
+		if sh.pages[page] == nil {
+			sh.pages[page] = sh.nation.states(m.saved, page)
+		}
+		state := &sh.pages[page][claim.Order%pageSerials]
+		if msg.State(*state) == msg.State_STATE_UNKNOWN {
+			lacked = append(lacked, claim)
+		}
+		*state, changed[page] = byte(claim.State), true
+	}
+	for _, page := range slices.Sorted(maps.Keys(changed)) {
+		sh.nation.setStates(s, page, sh.pages[page])
+	}
+	return lacked
 }
 
 // count adds the news to the sums in memory, and turns its changes into the
@@ -220,22 +251,31 @@ func (m *Mirror) forget(sh *shelf, beforeHour int64) {
 		sh.summary.floorHour = beforeHour
 		for _, claim := range old {
 			sh.summary.counts[claim.State]--
+			claim.State = msg.State_STATE_UNKNOWN
 		}
 		sh.mu.Unlock()
 		m.save(func(s store.Store) {
+			m.restate(s, sh, old)
+			pruned := map[string]bool{}
 			for _, claim := range old {
-				s.Delete(sh.nation.claimKey(claim.Order))
-				s.Delete(sh.nation.indexKey(claim.Satellite, claim.Order))
+				for _, l := range []list{sh.nation.all(), sh.nation.onSatellite(claim.Satellite)} {
+					if span := string(l.key(claim.Order / l.span)); !pruned[span] {
+						pruned[span] = true
+						l.prune(m.saved, s, claim.Order, beforeHour*hourS)
+					}
+				}
 			}
 			sh.nation.setSummary(s, sh.summary)
 		})
 		old = old[:0]
 	}
-	for claim := range sh.nation.claims(m.saved, sh.nation.serials(m.saved, 0, beforeHour)) {
-		if claim.Start/hourS < beforeHour {
-			if old = append(old, claim); len(old) == step {
+	for g := range sh.nation.claims(m.saved, sh.nation.serials(m.saved, 0, beforeHour)) {
+		if g.start/hourS < beforeHour {
+			// A step ends with a page, since pruning may take any claim of it along.
+			if len(old) >= step && old[len(old)-1].Order/pageSerials != g.serial/pageSerials {
 				flush()
 			}
+			old = append(old, g.claim())
 		}
 	}
 	flush()

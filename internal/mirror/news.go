@@ -23,10 +23,9 @@ const (
 )
 
 // news is what some log entries do to the mirror. Each claim says what state
-// it was in, so working this out needs no read.
+// it was in, so working out the sums needs no read.
 type news struct {
-	latest  map[uint64]*msg.Claim // by serial
-	first   []*msg.Claim          // those never published before
+	claims  []*msg.Claim // in the order of the log
 	hours   map[int64]*hour
 	edits   []edit // in the order of the log
 	counts  Counts
@@ -41,7 +40,7 @@ type edit struct {
 }
 
 func digest(c *charter.Charter, floorHour int64, entries [][]byte) *news {
-	n := &news{latest: make(map[uint64]*msg.Claim, len(entries)), hours: map[int64]*hour{}}
+	n := &news{claims: make([]*msg.Claim, 0, len(entries)), hours: map[int64]*hour{}}
 	var batch msg.Claims
 	for _, entry := range entries {
 		batch.Claims = batch.Claims[:0]
@@ -82,12 +81,10 @@ func (n *news) add(claim *msg.Claim, floorHour int64) {
 	if claim.Start/hourS < floorHour {
 		return
 	}
-	n.latest[claim.Order] = claim
+	n.claims = append(n.claims, claim)
 	n.counts[claim.State]++
 	first := claim.Was == msg.State_STATE_UNKNOWN
-	if first {
-		n.first = append(n.first, claim)
-	} else {
+	if !first {
 		n.counts[claim.Was]--
 	}
 
@@ -132,22 +129,21 @@ func (n *news) hour(number int64, claim *msg.Claim) *hour {
 	return h
 }
 
-// save writes in the order of the keys, which a store takes fastest.
-func (n *news) save(s store.Store, of nation, totals summary) {
-	for _, serial := range slices.Sorted(maps.Keys(n.latest)) {
-		of.setClaim(s, n.latest[serial])
+// addToLists enters the claims that the mirror has not had before.
+func (n nation) addToLists(s store.Store, claims []*msg.Claim) {
+	slices.SortFunc(claims, func(a, b *msg.Claim) int { return cmp.Compare(a.Order, b.Order) })
+	byDay, bySatellite := map[int64][]*msg.Claim{}, map[int32][]*msg.Claim{}
+	for _, c := range claims {
+		for day := c.Start / dayS; day*dayS < c.Start+c.DurationS; day++ {
+			byDay[day] = append(byDay[day], c)
+		}
+		bySatellite[c.Satellite] = append(bySatellite[c.Satellite], c)
 	}
-	for _, claim := range n.first {
-		of.setDays(s, claim)
+	n.all().add(s, claims)
+	for _, day := range slices.Sorted(maps.Keys(byDay)) {
+		n.onDay(day).add(s, byDay[day])
 	}
-	for _, number := range slices.Sorted(maps.Keys(n.hours)) {
-		of.setHour(s, number, n.hours[number])
+	for _, satellite := range slices.Sorted(maps.Keys(bySatellite)) {
+		n.onSatellite(satellite).add(s, bySatellite[satellite])
 	}
-	slices.SortFunc(n.first, func(a, b *msg.Claim) int {
-		return cmp.Or(cmp.Compare(a.Satellite, b.Satellite), cmp.Compare(a.Order, b.Order))
-	})
-	for _, claim := range n.first {
-		s.Set(of.indexKey(claim.Satellite, claim.Order), pack(claim.Start, claim.DurationS))
-	}
-	of.setSummary(s, totals)
 }

@@ -44,23 +44,15 @@ func (q Query) touches(start, durationS int64) bool {
 	return start+durationS > q.From && (q.To == 0 || start < q.To)
 }
 
-// A glance is what an index says of a claim.
-type glance struct {
-	serial           uint64
-	start, durationS int64
-	claim            *msg.Claim // nil if it has not been read
-}
-
 // Claim returns one claim, if the mirror has it.
 func (m *Mirror) Claim(of int, serial uint64) (*msg.Claim, bool) {
-	if of < 0 || of >= len(m.shelves) {
+	if of < 0 || of >= len(m.shelves) || serial > lastSerial {
 		return nil, false
 	}
-	value, ok := m.saved.Get(nation(of).claimKey(serial))
-	if !ok {
-		return nil, false
+	for g := range nation(of).claims(m.saved, serials{serial, serial + 1}) {
+		return g.claim(), true
 	}
-	return unpackClaim(serial, value), true
+	return nil, false
 }
 
 // Page returns up to q.Limit claims, and where to go on, or nil at the end. A
@@ -75,8 +67,11 @@ func (m *Mirror) Page(q Query) (page []Claim, next *Place) {
 			if looks++; looks > maxLooks {
 				return page, &Place{of, g.serial}
 			}
-			claim := g.claim
-			if claim == nil && q.touches(g.start, g.durationS) {
+			if !q.touches(g.start, g.durationS) {
+				continue
+			}
+			claim := g.claim()
+			if g.state == msg.State_STATE_UNKNOWN { // an index has only the window
 				claim, _ = m.Claim(of, g.serial)
 			}
 			if claim == nil || !q.matches(claim) {
@@ -118,19 +113,13 @@ func (m *Mirror) candidates(of nation, q Query) iter.Seq[glance] {
 
 	switch {
 	case q.Satellite != nil:
-		return of.windows(m.saved, partIndex, uint64(*q.Satellite), within)
+		return of.onSatellite(int32(*q.Satellite)).read(m.saved, within)
 	case len(q.States) == 0 && len(days) > 0 && len(days) <= mostDays: // an index knows no states
 		var indexes []iter.Seq[glance]
 		for _, day := range days {
-			indexes = append(indexes, of.windows(m.saved, partDay, uint64(day), within))
+			indexes = append(indexes, of.onDay(day).read(m.saved, within))
 		}
 		return store.Merge(indexes, false, func(g glance) uint64 { return g.serial })
 	}
-	return func(yield func(glance) bool) {
-		for claim := range of.claims(m.saved, within) {
-			if !yield(glance{serial: claim.Order, claim: claim}) {
-				return
-			}
-		}
-	}
+	return of.claims(m.saved, within)
 }
