@@ -53,18 +53,28 @@ func processorTime() time.Duration {
 // 960,000 log entries. Meanwhile a partner sends a deed every few milliseconds.
 // The partners only serve, so nearly all the work measured is for this return.
 func BenchmarkReturn(b *testing.B) {
-	for name, mbitS := range map[string]float64{"100Mbit_a_link": 100, "100Mbit_in_all": 100.0 / 6} {
-		b.Run(name, func(b *testing.B) {
+	brief := charter.Size{Nations: 7, Replicas: 3, Satellites: 240}
+	for _, run := range []struct {
+		name   string
+		size   charter.Size
+		orders int // of each partner
+		mbitS  float64
+	}{
+		{"100Mbit_a_link", brief, 6 * ordersPerHour, 100},
+		{"100Mbit_in_all", brief, 6 * ordersPerHour, 100.0 / 6},
+		// One replica of a large Accord takes in some 900,000 orders.
+		{"large", charter.Size{Nations: 7, Replicas: 1, Satellites: 5000}, 150_000, 100},
+	} {
+		b.Run(run.name, func(b *testing.B) {
 			for range b.N {
-				benchmarkReturn(b, links.Conditions{RTT: usual.RTT, MbitS: mbitS})
+				benchmarkReturn(b, run.size, run.orders, links.Conditions{RTT: usual.RTT, MbitS: run.mbitS})
 			}
 		})
 	}
 }
 
-func benchmarkReturn(b *testing.B, conditions links.Conditions) {
-	const orders = 6 * ordersPerHour
-	r := newRig(b, charter.Size{Nations: 7, Replicas: 3, Satellites: 240}, conditions)
+func benchmarkReturn(b *testing.B, size charter.Size, orders int, conditions links.Conditions) {
+	r := newRig(b, size, conditions)
 	var heals []func()
 	for n := 1; n < 7; n++ {
 		history(r.charter, n, orders, func(claim *msg.Claim) { claims(n).AppendClaims(r.nations[n].state, []*msg.Claim{claim}) })
@@ -86,7 +96,7 @@ func benchmarkReturn(b *testing.B, conditions links.Conditions) {
 	caughtUp := func() bool {
 		for _, rep := range r.nations[0].replicas {
 			for n := 1; n < 7; n++ {
-				if rep.Mirror().Counts(n)[msg.State_EXECUTED] != orders {
+				if rep.Mirror().Counts(n)[msg.State_EXECUTED] != int64(orders) {
 					return false
 				}
 			}

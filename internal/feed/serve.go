@@ -41,6 +41,15 @@ type outlet struct {
 	stream    grpc.ServerStreamingServer[msg.Chunk]
 	allowance *allowance
 	at        uint64 // how far the partner has the log
+	backlog   backlog
+}
+
+// awaitTurn holds the next chunk back until it is due.
+func (o *outlet) awaitTurn(ctx context.Context) error {
+	if early := time.Until(o.backlog.due(o.at)); early > 0 {
+		return await(ctx, nil, early)
+	}
+	return nil
 }
 
 func (o *outlet) send(chunk *msg.Chunk) error {
@@ -74,6 +83,10 @@ func (f *Feed) Follow(cursor *wire.Cursor, stream grpc.ServerStreamingServer[msg
 	if log.Kind == msg.Log_CLAIMS {
 		// It fails only for a caller that can't unpack, who then gets plain bytes.
 		_ = grpc.SetSendCompressor(ctx, packingName)
+		// A sibling that refills its mirror shows no claims until it has them all.
+		if caller.Nation != f.self.Nation {
+			out.backlog = newBacklog(time.Now(), out.at, f.end(log), log.Nation != f.self.Nation)
+		}
 	}
 	// The header tells the caller that we are alive, while a large first chunk
 	// crosses a slow link.
@@ -90,6 +103,9 @@ func (f *Feed) Follow(cursor *wire.Cursor, stream grpc.ServerStreamingServer[msg
 // hands over what it has, since that is committed, but vouches for no time.
 func (f *Feed) publish(ctx context.Context, log chain.Log, shown *msg.Signed, out *outlet) error {
 	for {
+		if err := out.awaitTurn(ctx); err != nil {
+			return err
+		}
 		grown := f.track(log).next()
 		// Read first, so that a pause can only make the stamp older than the truth.
 		wallMs := time.Now().UnixMilli()
@@ -133,6 +149,9 @@ func (f *Feed) relay(ctx context.Context, log chain.Log, out *outlet) error {
 	track := f.track(log)
 	var sent *msg.Chunk
 	for {
+		if err := out.awaitTurn(ctx); err != nil {
+			return err
+		}
 		grown := track.next()
 		heartbeat, reachable := track.heartbeat(time.Now())
 		var chunk *msg.Chunk

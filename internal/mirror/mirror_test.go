@@ -125,7 +125,7 @@ func TestTheMirrorAgreesWithAPlainList(t *testing.T) {
 	})
 }
 
-func comparePages(t *rapid.T, r *rig, list []mirror.Claim, q mirror.Query) {
+func comparePages(t rapid.TB, r *rig, list []mirror.Claim, q mirror.Query) {
 	if q.To != 0 && q.To <= q.From {
 		q.To = 0
 	}
@@ -181,6 +181,41 @@ func TestClaimedSecondsFollowTheLogAndOutliveARestart(t *testing.T) {
 	}
 	if got, want := r.Claimed(1, 0, 1), (escrow.Runs{{Start: 3600, End: 3620}, {Start: 3705, End: 3715}}); !slices.Equal(got, want) {
 		t.Errorf("claimed are %v, want %v", got, want)
+	}
+}
+
+// Orders that were queued are granted after higher serials, so bundles interleave.
+func TestClaimsThatComeOutOfOrderAreListedInOrderAndForgottenWhole(t *testing.T) {
+	const orders = 9000
+	r := newRig()
+	var want []mirror.Claim
+	for serial := range int64(orders) {
+		want = append(want, mirror.Claim{Nation: 1, Claim: &msg.Claim{
+			Order: uint64(serial + 1), Satellite: int32(serial % 3), Start: serial % 48 * hourS, DurationS: 5, EnergyJ: serial, State: msg.State_HELD,
+		}})
+	}
+	for turn := range 7 {
+		for i := turn; i < orders; i += 7 {
+			logOf(1).AppendClaims(r.owners, []*msg.Claim{want[i].Claim})
+		}
+		if err := r.catchUp(1); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, floorHour := range []int64{0, 30, 72} {
+		r.Retain(floorHour*hourS, 0)
+		want = slices.DeleteFunc(want, func(c mirror.Claim) bool { return c.Start < floorHour*hourS })
+		for _, q := range []mirror.Query{{}, {Satellite: new(2)}, {From: 20 * hourS, To: 40 * hourS}} {
+			q.Limit = 500
+			comparePages(t, r, want, q)
+		}
+	}
+	left := 0
+	for range r.saved.Scan([]byte("m"), []byte("n")) {
+		left++
+	}
+	if summaries := 3; left > summaries {
+		t.Errorf("%d records are left of claims that were all forgotten", left)
 	}
 }
 

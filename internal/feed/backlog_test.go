@@ -1,0 +1,57 @@
+package feed
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/lab/links"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/store"
+	"accord.example/boreal/internal/wire"
+)
+
+func TestABacklogOfAnySizeIsDueWithinThreeSeconds(t *testing.T) {
+	now := time.Now()
+	for size, atLeast := range map[uint64]time.Duration{1: 0, 10_000: 900 * time.Millisecond, 1 << 60: 2400 * time.Millisecond} {
+		b := newBacklog(now, 7, 7+size, false)
+		if takes := b.due(7 + size - 1).Sub(now); takes < atLeast || takes > min(3*time.Second, 2*atLeast+time.Millisecond) {
+			t.Errorf("the last of %d entries is due after %v", size, takes)
+		}
+		if b.due(7 + size).After(now) {
+			t.Errorf("what came after %d entries is held back too", size)
+		}
+	}
+	if newBacklog(now, 9, 7, true).due(9).After(now) {
+		t.Error("a reader that is ahead of us is made to wait")
+	}
+}
+
+func TestARelayGivesTheOwnerAHeadStartAndThenSendsTheBacklog(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, charter.Size{Nations: 3, Replicas: 1}, links.Conditions{})
+	var waited atomic.Int64 // from the call until its first claims
+	relay := r.leader(2)
+	relay.lie.Store(new(func(cursor *wire.Cursor, stream chunkStream) error {
+		called := time.Now()
+		return relay.Feed.Follow(cursor, tampering{stream, func(chunk *msg.Chunk) {
+			if cursor.Nation == 1 && cursor.Log == msg.Log_CLAIMS && len(chunk.Entries) > 0 {
+				waited.CompareAndSwap(0, int64(time.Since(called)))
+			}
+		}})
+	}))
+	r.cut(0, 1, links.Reset)
+	heal := r.cut(0, 2, links.Reset)
+	r.write(1, func(s store.Store) {
+		for serial := range uint64(leastHeldBack) {
+			claims(1).AppendClaims(s, []*msg.Claim{{Order: serial + 1, Start: 100, DurationS: 1, State: msg.State_ACCEPTED}})
+		}
+	})
+	r.startAll().until("the relay has the claims", func() bool { return relay.Partner(1).Orders == leastHeldBack })
+	heal()
+	r.until("they are passed on", func() bool { return r.leader(0).Partner(1).Orders == leastHeldBack })
+	if waited := time.Duration(waited.Load()); waited < ownersHeadStart {
+		t.Errorf("the relay began after only %v", waited)
+	}
+}
