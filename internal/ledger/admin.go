@@ -19,7 +19,7 @@ const (
 )
 
 // DefaultPolicy is a new nation's.
-func DefaultPolicy() *Policy { return &Policy{ReservePercent: 4, RetentionS: 30 * dayS} }
+func DefaultPolicy() *Policy { return &Policy{RetentionS: 30 * dayS} }
 
 // Policy returns what the administrators have set. It is replaced, never changed.
 func (l *Ledger) Policy() *Policy { return l.totals.Policy }

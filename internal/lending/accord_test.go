@@ -142,7 +142,7 @@ func (a *accord) give(i int, gifts []*ledger.Give) {
 // lookAhead does what a leader does ten times a second, and returns how many asks it sent.
 func (a *accord) lookAhead(i int) int {
 	asks := map[int]*msg.Ask{}
-	if a.nations[i].RunsShort(a.slot.Satellite) {
+	if a.nations[i].Need(a.slot.Satellite) > lending.NoNeed {
 		a.nations[i].AskAhead(a.slot.Satellite, asks)
 	}
 	a.deliver(i, asks)

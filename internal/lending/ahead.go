@@ -12,40 +12,54 @@ const (
 	// the whole of each new hour.
 	soonS  = 450
 	aheadS = 900
-	// worthPerMille is the part of a satellite's hour that must be lacking for a
-	// round of asks to be worth it. Less is left to the orders that meet it.
-	worthPerMille = 25
+	// The next two orders, and any within imminentS, make a last call for the cushions.
+	imminentOrders = 2
+	imminentS      = 60
+	// A few narrow orders say nothing about where the next will fall, so seconds alone
+	// are asked for only if this many would lack them.
+	leastLackingTime = 4
 )
 
-// RunsShort reports whether the orders to expect on a satellite will soon lack
-// quota that partners could lend.
-func (v View) RunsShort(satellite int) bool {
+// A Need is how badly a nation's expected orders will lack what partners could lend.
+type Need int
+
+// The needs, by how many thousandths of a satellite's hour are lacking.
+const (
+	NoNeed    Need = 0 // it is left to the orders that meet it
+	SomeNeed  Need = 12
+	GreatNeed Need = 100
+)
+
+// Need looks a few minutes ahead on one satellite.
+func (v View) Need(satellite int) Need {
 	lacking := v.rehearse(satellite, soonS)
-	if lacking.helped < 2 {
-		return false
-	}
-	var total escrow.Bundle
-	var seconds int64
-	for _, wants := range lacking.wants {
-		for _, want := range wants {
-			total.Budget, seconds = escrow.Plus(total.Budget, want.Budget), seconds+want.Time.Len()
-		}
-	}
+	whole := v.capacity(satellite)
 	// Seconds count double: an order that lacks them needs just those, and waits.
-	return v.worthHaving(satellite, total.Budget) || worth(2*seconds, escrow.HourS)
+	lack := Need(max(
+		2*lacking.seconds*1000/escrow.HourS,
+		lacking.budget.EnergyJ*1000/max(whole.EnergyJ, 1),
+		lacking.budget.StorageMB*1000/max(whole.StorageMB, 1),
+	))
+	switch {
+	case lacking.helped >= 2 && lack >= GreatNeed:
+		return GreatNeed
+	case lacking.helped >= 2 && lack >= SomeNeed, lacking.lastCall:
+		return SomeNeed
+	}
+	return NoNeed
 }
 
-func (v View) worthHaving(satellite int, b charter.Budget) bool {
-	whole := v.Ledger.Charter().Satellites[satellite].Budget
-	return worth(b.EnergyJ, whole.EnergyJ) || worth(b.StorageMB, whole.StorageMB)
-}
-
-func worth(part, whole int64) bool { return part > 0 && part*1000 >= whole*worthPerMille }
+// Worth reports whether a need justifies a round of asks.
+func (n Need) Worth(plenty bool) bool { return n == GreatNeed || n == SomeNeed && plenty }
 
 // AskAhead adds to asks, by lender, what the orders to expect on a satellite
 // will lack.
 func (v View) AskAhead(satellite int, asks map[int]*msg.Ask) {
-	for lender, more := range v.rehearse(satellite, aheadS).Asks() {
+	lacking := v.rehearse(satellite, aheadS)
+	if lacking.budget == (charter.Budget{}) && lacking.helped < leastLackingTime {
+		return
+	}
+	for lender, more := range lacking.Asks() {
 		if asks[lender] == nil {
 			asks[lender] = &msg.Ask{Ahead: true}
 		}
@@ -58,10 +72,11 @@ func (v View) AskAhead(satellite int, asks map[int]*msg.Ask) {
 // time, energy and storage, narrow ranges, the lane, and orders that need several
 // lenders, with no model of its own for any of them.
 func (v View) rehearse(satellite int, withinS int64) *Round {
-	round := &Round{view: v, ahead: true}
+	round := NewRound(v)
+	round.ahead = true
 	if expected := v.Memory.expect(v.Ledger, satellite, withinS); len(expected) >= 2 {
-		for i := range expected {
-			round.Add(expected[i : i+1])
+		for i, order := range expected {
+			round.book(order.Demand, i < imminentOrders || order.at < v.Ledger.Now()+imminentS)
 		}
 	}
 	return round

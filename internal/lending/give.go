@@ -10,11 +10,9 @@ import (
 const (
 	// keepS is for how long a lender keeps back what it expects to need itself.
 	keepS = 900
-	// A lender gives at least this part of its share, and this many seconds on
-	// either side of those asked for. The exact shortfall would bring the borrower
-	// back for its next order.
+	// A lender gives at least this part of its share. The exact shortfall would bring
+	// the borrower back for its next order.
 	lotsPerShare = 4
-	marginS      = 60
 	// A loan goes back when no order could have used it for this long.
 	idleS = 1800
 )
@@ -66,10 +64,14 @@ func (v View) budgetFor(slot escrow.Slot, want *msg.Want, owed bool) (gift chart
 		return gift, true
 	}
 	self := v.Ledger.Nation()
-	spare, share := v.spareBudget(self, slot), v.Ledger.Charter().Share(slot.Satellite, self)
-	surplus := escrow.Excess(spare, v.ownNeed(slot))
+	spare, lendable := v.spareBudget(self, slot), v.lendableBudget(self, slot)
+	if want.LastCall {
+		gift = escrow.Excess(lendable, v.ownNeed(slot, imminentS))
+		return gift, gift == lendable
+	}
+	surplus := escrow.Least(spare, escrow.Excess(lendable, v.ownNeed(slot, keepS)))
 	if escrow.Least(surplus, asked) != (charter.Budget{}) {
-		lot := escrow.Scale(share, 1, lotsPerShare)
+		lot := escrow.Scale(v.Ledger.Charter().Share(slot.Satellite, self), 1, lotsPerShare)
 		gift = escrow.Least(surplus, escrow.Most(asked, lot))
 	}
 	if owed {
@@ -80,8 +82,8 @@ func (v View) budgetFor(slot escrow.Slot, want *msg.Want, owed bool) (gift chart
 }
 
 // ownNeed is the budget of the nation's own expected orders that would try a slot first.
-func (v View) ownNeed(slot escrow.Slot) (need charter.Budget) {
-	for _, d := range v.Memory.expect(v.Ledger, slot.Satellite, keepS) {
+func (v View) ownNeed(slot escrow.Slot, withinS int64) (need charter.Budget) {
+	for _, d := range v.Memory.expect(v.Ledger, slot.Satellite, withinS) {
 		if d.Range.Start/escrow.HourS == slot.Hour {
 			need = escrow.Plus(need, d.Budget)
 		}
@@ -89,8 +91,8 @@ func (v View) ownNeed(slot escrow.Slot) (need charter.Budget) {
 	return need
 }
 
-// timeFor returns the spare seconds among those asked for, and around them.
-func (v View) timeFor(slot escrow.Slot, asked []*msg.Span) (gift escrow.Runs) {
+// timeFor returns the spare seconds among those asked for.
+func (v View) timeFor(slot escrow.Slot, asked []*msg.Span) escrow.Runs {
 	var wanted escrow.Runs
 	for _, span := range asked[:min(len(asked), escrow.HourS)] {
 		wanted.Add(escrow.Run{Start: span.GetStart(), End: span.GetEnd()}.Clip(escrow.Hour(slot.Hour)))
@@ -98,35 +100,55 @@ func (v View) timeFor(slot escrow.Slot, asked []*msg.Span) (gift escrow.Runs) {
 	if len(wanted) == 0 {
 		return nil
 	}
-	for _, run := range v.spareTime(v.Ledger.Nation(), slot) {
-		if part := wanted.Within(run); len(part) > 0 {
-			gift.Add(run.Clip(escrow.Run{Start: part[0].Start - marginS, End: part[len(part)-1].End + marginS}))
-		}
-	}
-	return gift
+	return wanted.Intersect(v.spareTime(v.Ledger.Nation(), slot))
 }
 
-// TopUps keeps the lenders of a satellite at their reserves, for as long as the
-// nation has any of their quota left. Their own next order then need not wait to
-// have it back.
+// TopUps fills the cushions of a satellite's lenders again, from loans that the nation
+// is not about to use. Their own next order then need not wait to have them back.
 func (v View) TopUps(satellite int) (gifts []*ledger.Give) {
 	l := v.Ledger
-	self, c := l.Nation(), l.Charter()
-	for hour := l.Earliest(satellite) / escrow.HourS; hour*escrow.HourS < l.Now()+c.HorizonS; hour++ {
+	self := l.Nation()
+	for hour := l.Earliest(satellite) / escrow.HourS; hour*escrow.HourS < l.Now()+l.Charter().HorizonS; hour++ {
 		slot := escrow.Slot{Satellite: satellite, Hour: hour}
 		if !v.hasBorrowed(self, slot) {
 			continue
 		}
-		spare := v.spareBudget(self, slot)
-		for lender, debt := range v.owed(slot) {
-			lacking := escrow.Excess(l.Reserve(satellite, lender), v.freeBudget(lender, slot))
-			lacking = escrow.Least(lacking, escrow.NotNegative(debt.Budget))
-			if lacking != (charter.Budget{}) && escrow.Covers(spare, lacking) && v.lends(self, lender, satellite) && v.Reachable(lender) {
-				spare, gifts = escrow.Minus(spare, lacking), append(gifts, give(lender, slot, escrow.Bundle{Budget: lacking}))
+		idle := v.idleBudget(slot)
+		if idle == (charter.Budget{}) {
+			continue
+		}
+		var owed []escrow.Bundle
+		for lender := range l.Charter().Nations {
+			cushion := v.cushion(lender, satellite)
+			lacking := escrow.Excess(cushion, v.freeBudget(lender, slot))
+			if escrow.Covers(escrow.Scale(cushion, 3, 10), lacking) || !v.lends(self, lender, satellite) || !v.Reachable(lender) {
+				continue
+			}
+			if owed == nil {
+				owed = v.owed(slot)
+			}
+			if lacking = escrow.Least(lacking, escrow.NotNegative(owed[lender].Budget)); lacking != (charter.Budget{}) && escrow.Covers(idle, lacking) {
+				idle, gifts = escrow.Minus(idle, lacking), append(gifts, give(lender, slot, escrow.Bundle{Budget: lacking}))
 			}
 		}
 	}
 	return gifts
+}
+
+// idleBudget is what the nation has of a slot beyond its needs. It leaves more than
+// a last call brings, or the same quota would go to and fro.
+func (v View) idleBudget(slot escrow.Slot) charter.Budget {
+	l, hour := v.Ledger, escrow.Hour(slot.Hour)
+	if hour.End <= l.LaneEnd(slot.Satellite) {
+		return v.freeBudget(l.Nation(), slot)
+	}
+	idle := v.spareBudget(l.Nation(), slot)
+	for _, d := range v.Memory.expect(l, slot.Satellite, 3*imminentS) {
+		if d.Range.Clip(hour).Len() > 0 {
+			idle = escrow.Excess(idle, d.Budget)
+		}
+	}
+	return idle
 }
 
 // Returns gives back what is left of a slot's loans, once the nation has stopped
@@ -136,14 +158,16 @@ func (v View) Returns(slot escrow.Slot) (gifts []*ledger.Give) {
 	self := l.Nation()
 	end := escrow.Hour(slot.Hour).End
 	// Budget behind the lane's end is of no use here, and another nation may be hungry for it.
-	stranded := end <= l.LaneEnd(slot.Satellite) && v.worthHaving(slot.Satellite, v.freeBudget(self, slot))
+	stranded := end <= l.LaneEnd(slot.Satellite) && v.spareBudget(self, slot) != (charter.Budget{})
 	if end <= l.Earliest(slot.Satellite) || !stranded && v.Memory.wanted(slot, l.Now()-idleS) {
 		return nil
 	}
 	free := l.Free(slot.Satellite, slot.Hour)
 	for lender, debt := range v.owed(slot) {
 		gift := escrow.Bundle{Time: debt.Time.Intersect(free.Time), Budget: escrow.Least(escrow.NotNegative(debt.Budget), free.Budget)}
-		if !gift.Empty() && v.lends(self, lender, slot.Satellite) && v.Reachable(lender) {
+		// Seconds alone are not worth a deed to a lender that has no budget to use them.
+		useful := gift.Budget != (charter.Budget{}) || len(gift.Time) > 0 && v.spareBudget(lender, slot) != (charter.Budget{})
+		if useful && v.lends(self, lender, slot.Satellite) && v.Reachable(lender) {
 			free.Budget = escrow.Minus(free.Budget, gift.Budget)
 			back := give(lender, slot, gift)
 			back.Back = true

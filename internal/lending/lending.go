@@ -1,9 +1,11 @@
 // Package lending decides whom to ask for quota, and what to give when asked.
 //
 // Quota should be there before the order is, so a nation asks ahead for what its
-// forecast lacks (ahead.go). An order that is short all the same waits for one
-// round of asks, unless nobody could lend (ask.go). Lenders keep what they expect
-// to need, and have back what goes unused (give.go).
+// forecast lacks (forecast.go, ahead.go). An order that is short all the same waits
+// for one round of asks, unless nobody could lend (round.go). Lenders keep what they
+// expect to need, and a cushion until the borrower's last call, and have back what
+// goes unused (give.go). However many are hungry, a lender hears only so many asks
+// (allowance.go).
 //
 // Nothing here can break a promise: the ledger gives only what is free, whatever
 // this package says. A wrong guess costs a refusal or a wait. The package has no
@@ -18,6 +20,9 @@ import (
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/mirror"
 )
+
+// cushionPerMille is a cushion's part of what a satellite has for all nations in an hour.
+const cushionPerMille = 25
 
 // A Mirror says what partners have claimed, as last heard.
 type Mirror interface {
@@ -75,8 +80,26 @@ func (v View) freeTime(nation int, slot escrow.Slot) escrow.Runs {
 	return held.Minus(v.Mirror.Claimed(nation, slot.Satellite, slot.Hour)).Within(ahead)
 }
 
-// spareBudget is what a nation has free above its reserve.
+func (v View) capacity(satellite int) charter.Budget {
+	return v.Ledger.Charter().Satellites[satellite].Budget
+}
+
+// cushion is what a nation keeps of each hour for its own next few orders, which would
+// otherwise wait to have their quota back. Unlike its reserve, it is given up once
+// a borrower has used everything else. Every nation works it out alike.
+func (v View) cushion(nation, satellite int) charter.Budget {
+	few := escrow.Scale(v.capacity(satellite), cushionPerMille, 1000)
+	third := escrow.Scale(v.Ledger.Charter().Share(satellite, nation), 1, 3)
+	return escrow.Most(v.Ledger.Reserve(satellite, nation), escrow.Least(few, third))
+}
+
+// spareBudget is what a nation has free above its cushion.
 func (v View) spareBudget(nation int, slot escrow.Slot) charter.Budget {
+	return escrow.Excess(v.freeBudget(nation, slot), v.cushion(nation, slot.Satellite))
+}
+
+// lendableBudget is what it has free above its reserve.
+func (v View) lendableBudget(nation int, slot escrow.Slot) charter.Budget {
 	return escrow.Excess(v.freeBudget(nation, slot), v.Ledger.Reserve(slot.Satellite, nation))
 }
 
@@ -84,13 +107,16 @@ func (v View) spareBudget(nation int, slot escrow.Slot) charter.Budget {
 // them: those are the ones that its own lane can least have passed. Lender and
 // borrower both work it out this way.
 func (v View) spareTime(nation int, slot escrow.Slot) escrow.Runs {
+	free, percent := v.freeTime(nation, slot), v.Ledger.Terms(nation).ReservePercent
+	if percent == 0 {
+		return free
+	}
 	var dealtS int64
 	hour := escrow.Hour(slot.Hour)
 	for block := range v.Ledger.Charter().Dealt(slot.Satellite, nation, hour.Start, hour.End) {
 		dealtS += block.End - block.Start
 	}
-	free := v.freeTime(nation, slot)
-	return first(free, free.Len()-dealtS*v.Ledger.Terms(nation).ReservePercent/100)
+	return first(free, free.Len()-dealtS*percent/100)
 }
 
 // first returns the earliest so many seconds of a set.

@@ -10,7 +10,7 @@ import (
 
 const (
 	shareJ   = 36_000
-	reserveJ = shareJ * 4 / 100
+	cushionJ = 7 * shareJ * 25 / 1000
 )
 
 func TestAnOrderLongerThanABlockBorrowsFromSeveral(t *testing.T) {
@@ -44,15 +44,15 @@ func TestNobodyIsAskedWhoCannotLend(t *testing.T) {
 	a := newAccord(t)
 	a.submit(0, a.request(1, shareJ))
 	a.nations[1].away = true
-	a.submit(2, a.request(1, shareJ-reserveJ))
+	a.submit(2, a.request(1, shareJ))
 	for lender, policy := range map[int]*ledger.Policy{3: {ReservePercent: 100}, 4: {RefusedPartners: []int32{0}}, 5: {RefusedSatellites: []int32{0}}} {
 		policy.RetentionS = ledger.DefaultPolicy().RetentionS
 		a.do(lender, &ledger.Command{Does: &ledger.Command_Policy{Policy: policy}})
 	}
-	if asks := a.asksFor(0, a.request(1, shareJ-reserveJ)); len(asks) != 1 || asks[6] == nil {
+	if asks := a.asksFor(0, a.request(1, shareJ)); len(asks) != 1 || asks[6] == nil {
 		t.Errorf("it asked %v, and only nation 6 can lend", asks)
 	}
-	if asks := a.asksFor(0, a.request(1, shareJ-reserveJ+1)); asks != nil {
+	if asks := a.asksFor(0, a.request(1, shareJ+1)); asks != nil {
 		t.Errorf("it asked %v for more than anyone has", asks)
 	}
 
@@ -64,23 +64,62 @@ func TestNobodyIsAskedWhoCannotLend(t *testing.T) {
 	}
 }
 
-func TestQuotaComesAheadOfAHungryNation(t *testing.T) {
+func TestQuotaComesAheadOfAHungryNationAndCushionsComeLast(t *testing.T) {
 	a := newAccord(t)
 	asks := 0
-	for order := range 240 { // all of the hour but the reserves
+	for order := range 252 { // the whole hour
 		if !a.submit(0, a.request(5, 1000)) {
 			t.Fatalf("order %d found the nation short", order)
 		}
-		a.wait(2)
+		a.wait(10)
 		asks += a.lookAhead(0)
+		for lender := 1; lender < len(a.nations) && order < 200; lender++ {
+			if a.freeJ(lender) < cushionJ {
+				t.Fatalf("after %d orders, nation %d has only %d J left", order, lender, a.freeJ(lender))
+			}
+		}
 	}
-	if asks > 24 {
+	if asks > 252/6 {
 		t.Errorf("it took %d asks", asks)
 	}
+}
+
+func TestNoLastCallTakesAReserve(t *testing.T) {
+	a := newAccord(t)
+	a.do(1, &ledger.Command{Does: &ledger.Command_Policy{Policy: &ledger.Policy{ReservePercent: 10, RetentionS: ledger.DefaultPolicy().RetentionS}}})
+	for range 300 {
+		a.submit(0, a.request(5, 1000))
+		a.wait(2)
+		a.lookAhead(0)
+	}
+	if a.freeJ(1) != shareJ/10 || a.freeJ(2) != 0 {
+		t.Errorf("the nation with a reserve has %d J left, and one without %d", a.freeJ(1), a.freeJ(2))
+	}
+}
+
+func TestOneOrderLongerThanABlockBringsTheSecondsForTheNext(t *testing.T) {
+	a := newAccord(t)
+	first := a.request(70, 0)
+	a.deliver(0, a.asksFor(0, first))
+	later := a.request(70, 0)
+	later.NotBefore += 3000
+	if !a.submit(0, first) || !a.submit(0, later) {
+		t.Error("an order elsewhere in the hour would have had to wait too")
+	}
+}
+
+func TestLendersDoNotChaseTheScrapsOfASoldOutHour(t *testing.T) {
+	a := newAccord(t)
 	for lender := 1; lender < len(a.nations); lender++ {
-		if a.freeJ(lender) < reserveJ {
-			t.Errorf("nation %d has only %d J left", lender, a.freeJ(lender))
-		}
+		keptJ := map[int]int64{2: 2000}[lender]
+		a.give(lender, []*ledger.Give{{Hour: a.slot.Hour, EnergyJ: shareJ - keptJ}})
+	}
+	a.submit(0, a.request(1, a.freeJ(0)))
+	if asks := a.asksFor(1, a.request(5, 1000)); asks != nil {
+		t.Errorf("a lender asked %v", asks)
+	}
+	if a.asksFor(0, a.request(5, 1000)) == nil {
+		t.Error("the hungry nation left them too")
 	}
 }
 
@@ -104,7 +143,7 @@ func TestALenderKeepsWhatItExpectsToNeedAndIsThenLeftInPeace(t *testing.T) {
 		a.submit(0, a.request(5, 1000))
 	}
 	a.lookAhead(0)
-	if a.freeJ(1) < 15_000 || a.freeJ(2) >= reserveJ+1000 {
+	if a.freeJ(1) < 15_000 || a.freeJ(2) > cushionJ {
 		t.Errorf("the busy lender has %d J left, and an idle one %d", a.freeJ(1), a.freeJ(2))
 	}
 	if asks := a.lookAhead(0); asks > 0 {
@@ -166,21 +205,21 @@ func FuzzAnswer(f *testing.F) {
 		}
 		gifts, _ := a.nations[1].Answer(0, ask)
 		for _, gift := range gifts {
-			if gift.EnergyJ < 0 || gift.StorageMb < 0 || gift.EnergyJ > shareJ-reserveJ {
+			if gift.EnergyJ < 0 || gift.StorageMb < 0 || gift.EnergyJ > shareJ {
 				t.Errorf("it would give %v", gift)
 			}
 		}
 	})
 }
 
-func TestABorrowerKeepsItsLendersAtTheirReserves(t *testing.T) {
+func TestABorrowerKeepsItsLendersCushionsFull(t *testing.T) {
 	a := newAccord(t)
 	for range 20 {
 		a.submit(0, a.request(5, 1000))
 	}
 	a.lookAhead(0)
 	for range 3 {
-		if !a.submit(1, a.request(1, reserveJ)) {
+		if !a.submit(1, a.request(1, cushionJ)) {
 			t.Fatal("the lender had to wait for its own quota")
 		}
 		a.give(0, a.nations[0].TopUps(a.slot.Satellite))

@@ -2,7 +2,6 @@ package lending
 
 import (
 	"maps"
-	"slices"
 	"sync"
 
 	"accord.example/boreal/internal/charter"
@@ -14,21 +13,8 @@ import (
 const (
 	// remembered is how many of a satellite's latest orders are kept, at the least.
 	remembered = 256
-	// A rate is taken from at least this many orders, over at least this long. Less
-	// would make every small batch look like a crisis; more would notice one late.
-	rateOrders = 8
-	rateS      = 60
 	// staleS is the age at which an order says nothing about the next ones.
 	staleS = escrow.HourS
-	// An order that may run this far ahead is part of a plan, and is not expected
-	// again unless it was short. A nation loading days of plans at once would
-	// otherwise borrow the whole fleet.
-	plannedS = 12 * escrow.HourS
-	// mostExpected bounds the work of one forecast. It is some hours' capacity.
-	mostExpected = 1024
-	// Demand is steady if it came in so many different minutes of the last steadyS.
-	steadyMinutes = 5
-	steadyS       = 600
 	// spentS is how long a lender that has no more to spare is left in peace.
 	spentS = 20 * 60
 )
@@ -36,14 +22,11 @@ const (
 // Memory is what a replica has noticed lately: its nation's orders, and which
 // lenders have run out. Losing it costs a few slow answers. It is safe for
 // concurrent use.
-//
-// Its forecast is that the next orders will be like the last ones, and come as
-// fast. It knows nothing else about them.
 type Memory struct {
 	mu      sync.Mutex
 	recent  [][]seen // by satellite, oldest first
 	stirred map[int]struct{}
-	spent   map[source]int64 // until when
+	spent   map[source]remark
 }
 
 type seen struct {
@@ -56,9 +39,23 @@ type source struct {
 	slot   escrow.Slot
 }
 
+// A remark is what a lender has said that it has run out of.
+type remark struct {
+	lacks lack
+	until int64
+}
+
+type lack int
+
+const (
+	nothing lack = iota
+	noSurplus
+	noCushion // either
+)
+
 // NewMemory has noticed nothing yet.
 func NewMemory(c *charter.Charter) *Memory {
-	return &Memory{recent: make([][]seen, len(c.Satellites)), stirred: map[int]struct{}{}, spent: map[source]int64{}}
+	return &Memory{recent: make([][]seen, len(c.Satellites)), stirred: map[int]struct{}{}, spent: map[source]remark{}}
 }
 
 // Observe notes the nation's orders, granted or not.
@@ -91,81 +88,26 @@ func (m *Memory) Stirred() map[int]struct{} {
 func (m *Memory) NoteSpent(now int64, lender int, ask *msg.Ask, spent []int32) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	maps.DeleteFunc(m.spent, func(_ source, until int64) bool { return until <= now })
+	maps.DeleteFunc(m.spent, func(_ source, r remark) bool { return r.until <= now })
 	for _, i := range spent {
-		if i >= 0 && int(i) < len(ask.Wants) {
-			m.spent[source{lender, slotOf(ask.Wants[i])}] = now + spentS
-		}
-	}
-}
-
-func (m *Memory) isSpent(now int64, lender int, slot escrow.Slot) bool {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.spent[source{lender, slot}] > now
-}
-
-// expect returns the orders to expect on a satellite in the next withinS: the
-// latest ones again, as often as it takes, less the seconds that have since gone
-// out of reach.
-func (m *Memory) expect(l *ledger.Ledger, satellite int, withinS int64) (expected []ledger.Demand) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	recent := m.recent[satellite]
-	count := int(min(float64(withinS)*rate(recent, l.Now()), mostExpected))
-	if count == 0 {
-		return nil
-	}
-	from := max(l.Earliest(satellite), l.LaneEnd(satellite))
-	for i := range count {
-		s := recent[len(recent)-1-i%len(recent)]
-		d := s.Demand
-		if !d.Short() && d.Range.End > s.at+plannedS {
+		if i < 0 || int(i) >= len(ask.Wants) {
 			continue
 		}
-		if d.Range.Start = max(d.Range.Start, from); d.Range.Len() >= d.DurationS {
-			expected = append(expected, d)
+		lacks, from := noSurplus, source{lender, slotOf(ask.Wants[i])}
+		if ask.Wants[i].LastCall {
+			lacks = noCushion
 		}
+		m.spent[from] = remark{max(lacks, m.spent[from].lacks), now + spentS}
 	}
-	return expected
 }
 
-// rate is orders a second, over the shortest past that has enough of them.
-func rate(recent []seen, now int64) float64 {
-	n := 0
-	for ; n < len(recent); n++ {
-		if ageS := now - recent[len(recent)-1-n].at; ageS > staleS || n >= rateOrders && ageS > rateS {
-			break
-		}
-	}
-	if n < rateOrders {
-		return float64(n) / staleS
-	}
-	spanS := now - recent[len(recent)-n].at
-	if forgotSome := n == len(recent) && n >= remembered; !forgotSome {
-		spanS = max(spanS, rateS)
-	}
-	return float64(n) / float64(max(spanS, 1))
-}
-
-// hourly is what an hour's orders would want at the rate of the last few minutes.
-// It is nothing unless they have been coming for a while: a plan that is sent all
-// at once is not a rate.
-func (m *Memory) hourly(now int64, satellite int) (seconds int64, budget charter.Budget) {
+func (m *Memory) said(now int64, lender int, slot escrow.Slot) lack {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	minutes := map[int64]bool{}
-	for _, s := range slices.Backward(m.recent[satellite]) {
-		if s.at+steadyS <= now {
-			break
-		}
-		seconds, budget, minutes[s.at/60] = seconds+s.DurationS, escrow.Plus(budget, s.Budget), true
+	if r := m.spent[source{lender, slot}]; r.until > now {
+		return r.lacks
 	}
-	if len(minutes) < steadyMinutes {
-		return 0, charter.Budget{}
-	}
-	const times = escrow.HourS / steadyS
-	return seconds * times, escrow.Scale(budget, times, 1)
+	return nothing
 }
 
 // wanted reports whether any order since a time could have used a slot.

@@ -1447,6 +1447,7 @@ type Want struct {
 	Time          []*Span                `protobuf:"bytes,3,rep,name=time,proto3" json:"time,omitempty"`
 	EnergyJ       int64                  `protobuf:"varint,4,opt,name=energy_j,json=energyJ,proto3" json:"energy_j,omitempty"`
 	StorageMb     int64                  `protobuf:"varint,5,opt,name=storage_mb,json=storageMb,proto3" json:"storage_mb,omitempty"`
+	LastCall      bool                   `protobuf:"varint,6,opt,name=last_call,json=lastCall,proto3" json:"last_call,omitempty"` // nobody has more than a cushion left, and the nation is about to run out
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1514,6 +1515,13 @@ func (x *Want) GetStorageMb() int64 {
 		return x.StorageMb
 	}
 	return 0
+}
+
+func (x *Want) GetLastCall() bool {
+	if x != nil {
+		return x.LastCall
+	}
+	return false
 }
 
 // A Span is the seconds from start up to, but without, end.
@@ -1671,14 +1679,15 @@ const file_internal_msg_authority_proto_rawDesc = "" +
 	"\bprevious\x18\x04 \x01(\fR\bprevious\"?\n" +
 	"\x03Ask\x12\"\n" +
 	"\x05wants\x18\x01 \x03(\v2\f.boreal.WantR\x05wants\x12\x14\n" +
-	"\x05ahead\x18\x02 \x01(\bR\x05ahead\"\x94\x01\n" +
+	"\x05ahead\x18\x02 \x01(\bR\x05ahead\"\xb1\x01\n" +
 	"\x04Want\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x12\n" +
 	"\x04hour\x18\x02 \x01(\x03R\x04hour\x12 \n" +
 	"\x04time\x18\x03 \x03(\v2\f.boreal.SpanR\x04time\x12\x19\n" +
 	"\benergy_j\x18\x04 \x01(\x03R\aenergyJ\x12\x1d\n" +
 	"\n" +
-	"storage_mb\x18\x05 \x01(\x03R\tstorageMb\".\n" +
+	"storage_mb\x18\x05 \x01(\x03R\tstorageMb\x12\x1b\n" +
+	"\tlast_call\x18\x06 \x01(\bR\blastCall\".\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end*\x8f\x01\n" +

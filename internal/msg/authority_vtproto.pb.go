@@ -1207,6 +1207,16 @@ func (m *Want) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastCall {
+		i--
+		if m.LastCall {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.StorageMb != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StorageMb))
 		i--
@@ -1797,6 +1807,9 @@ func (m *Want) SizeVT() (n int) {
 	}
 	if m.StorageMb != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StorageMb))
+	}
+	if m.LastCall {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4699,6 +4712,26 @@ func (m *Want) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastCall", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LastCall = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

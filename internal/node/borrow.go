@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
 
@@ -18,11 +17,6 @@ import (
 )
 
 const (
-	// A replica's asks come out of one allowance, whatever the load: so many a second
-	// for each partner, and a store of them for the start of a crisis.
-	asksPerSecond = 1.5
-	asksInStore   = 25
-	leastPartners = 6
 	// roundOrders bounds the orders that one round works for.
 	roundOrders = 2048
 	// gatherFor lets orders that were sent together share a round.
@@ -38,7 +32,8 @@ const (
 type borrower struct {
 	node      *Node
 	memory    *lending.Memory
-	allowance *rate.Limiter
+	allowance *lending.Allowance
+	began     time.Time
 	waiting   chan *waiter
 	partners  []*partner // by nation; nil for our own
 	asksSent  atomic.Uint64
@@ -56,18 +51,16 @@ type partner struct {
 }
 
 func newBorrower(n *Node) (*borrower, error) {
-	partners := max(len(n.charter.Nations)-1, leastPartners)
 	b := &borrower{
 		node: n, memory: lending.NewMemory(n.charter), waiting: make(chan *waiter, roundOrders),
-		allowance: rate.NewLimiter(asksPerSecond*rate.Limit(partners), asksInStore*partners),
-		partners:  make([]*partner, len(n.charter.Nations)),
+		allowance: lending.NewAllowance(n.charter), began: time.Now(),
+		partners: make([]*partner, len(n.charter.Nations)),
 	}
 	for nation := range b.partners {
 		if nation == n.Nation() {
 			continue
 		}
 		b.partners[nation] = new(partner)
-		b.partners[nation].next.Store(uint32(n.config.Replica))
 		for index := range n.charter.Nations[nation].Replicas {
 			conn, err := n.endpoint.Dial(wire.Identity{Role: wire.Replica, Nation: nation, Index: index})
 			if err != nil {
@@ -77,6 +70,13 @@ func newBorrower(n *Node) (*borrower, error) {
 		}
 	}
 	return b, nil
+}
+
+func (b *borrower) nowMs() int64 { return time.Since(b.began).Milliseconds() }
+
+// forWaiting is the view of an order that would wait for a lender.
+func (b *borrower) forWaiting(l *ledger.Ledger) lending.View {
+	return b.allowance.Waiting(b.nowMs(), b.node.Lending(l))
 }
 
 // observe runs on every replica, so that a new leader starts with a forecast.
@@ -89,7 +89,7 @@ func (b *borrower) borrow(ctx context.Context, s *submission) {
 	lendable := false
 	b.node.look(func(l *ledger.Ledger) {
 		w.shortfalls = l.Shortfalls(s.request, s.sightings)
-		lendable = b.node.Lending(l).WorthWaiting(w.shortfalls)
+		lendable = b.forWaiting(l).WorthWaiting(w.shortfalls)
 	})
 	if !lendable {
 		return
@@ -105,26 +105,32 @@ func (b *borrower) borrow(ctx context.Context, s *submission) {
 	}
 }
 
-// keepAhead asks for what the forecast lacks, while this replica leads. It leaves
-// some of the allowance for orders that are already waiting.
+// keepAhead asks for what the forecast lacks, while this replica leads. It takes the
+// ledger for one satellite at a time, since orders wait while it is read.
 func (b *borrower) keepAhead(ctx context.Context) {
 	n := b.node
 	clock.Every(ctx, aheadEvery, func() {
-		short := false
+		due := false
 		var topUps []*ledger.Give
 		for satellite := range b.memory.Stirred() {
 			n.look(func(l *ledger.Ledger) {
-				short = short || n.Lending(l).RunsShort(satellite)
 				topUps = append(topUps, n.Lending(l).TopUps(satellite)...)
+				if !due {
+					view, plenty := b.allowance.Ahead(b.nowMs(), n.Lending(l))
+					due = view.Need(satellite).Worth(plenty)
+				}
 			})
 		}
-		if _, err := n.give(ctx, topUps); err != nil || !short || b.allowance.Tokens() < float64(b.allowance.Burst())/10 {
+		if _, err := n.give(ctx, topUps); err != nil || !due {
 			return
 		}
 		// The messages go anyway, so they may as well speak for every satellite.
 		asks := map[int]*msg.Ask{}
 		for satellite := range n.charter.Satellites {
-			n.look(func(l *ledger.Ledger) { n.Lending(l).AskAhead(satellite, asks) })
+			n.look(func(l *ledger.Ledger) {
+				view, _ := b.allowance.Ahead(b.nowMs(), n.Lending(l))
+				view.AskAhead(satellite, asks)
+			})
 		}
 		b.askAll(ctx, asks)
 	})
@@ -134,7 +140,7 @@ func (b *borrower) keepAhead(ctx context.Context) {
 // them by itself when quota comes.
 func (b *borrower) borrowForQueue() {
 	b.node.look(func(l *ledger.Ledger) {
-		tried, round := 0, lending.NewRound(b.node.Lending(l))
+		tried, round := 0, lending.NewRound(b.forWaiting(l))
 		for shortfalls := range l.Queued() {
 			if tried++; tried > roundOrders || len(b.waiting) > roundOrders/2 {
 				return
@@ -162,8 +168,7 @@ func (b *borrower) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		overdrawn := time.Duration(-b.allowance.Tokens() / float64(b.allowance.Limit()) * float64(time.Second))
-		time.Sleep(min(max(overdrawn, gatherFor), askTimeout))
+		clock.Pause(ctx, max(time.Duration(b.allowance.WaitMs(b.nowMs()))*time.Millisecond, gatherFor))
 		for range len(b.waiting) {
 			waiters = append(waiters, <-b.waiting)
 		}
@@ -196,13 +201,10 @@ func (b *borrower) keepConnected() {
 	}
 }
 
-// plan returns the asks for some waiting orders: none if the allowance is spent.
+// plan returns the asks for some waiting orders.
 func (b *borrower) plan(waiters []*waiter) (asks map[int]*msg.Ask) {
-	if b.allowance.Tokens() <= -1 {
-		return nil
-	}
 	b.node.look(func(l *ledger.Ledger) {
-		round := lending.NewRound(b.node.Lending(l))
+		round := lending.NewRound(b.forWaiting(l))
 		for _, w := range waiters {
 			round.Add(w.shortfalls)
 		}
@@ -236,12 +238,12 @@ func (b *borrower) ask(ctx context.Context, lender int, ask *msg.Ask) {
 		ctx, cancel := context.WithTimeout(ctx, askTimeout)
 		var err error
 		if taken == nil {
-			b.allowance.ReserveN(time.Now(), 1)
+			b.allowance.Sent(b.nowMs(), lender, ask.Ahead)
 			b.asksSent.Add(1)
 			if taken, err = wire.NewPartnerClient(p.pick()).Borrow(ctx, ask); err != nil {
 				p.next.Add(1)
 			} else {
-				b.memory.NoteSpent(n.Now(), lender, ask, taken.Spent)
+				b.note(lender, ask, taken)
 			}
 		}
 		if err == nil {
@@ -250,6 +252,14 @@ func (b *borrower) ask(ctx context.Context, lender int, ask *msg.Ask) {
 		if cancel(); err == nil {
 			return
 		}
+	}
+}
+
+func (b *borrower) note(lender int, ask *msg.Ask, taken *wire.Taken) {
+	b.memory.NoteSpent(b.node.Now(), lender, ask, taken.Spent)
+	b.allowance.Told(b.nowMs(), lender, ask.Ahead, taken.AsksLeft)
+	if taken.Leader >= 0 {
+		b.partners[lender].next.Store(uint32(taken.Leader))
 	}
 }
 

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -30,7 +31,11 @@ func (s *partnerService) Borrow(ctx context.Context, ask *msg.Ask) (*wire.Taken,
 		return nil, status.Error(codes.ResourceExhausted, "too many asks")
 	}
 	var gifts []*ledger.Give
-	var taken wire.Taken
+	// Borrowers all turn to the leader, so that one replica counts all their asks.
+	taken := wire.Taken{
+		AsksLeft: int32(math.Floor(n.borrower.allowance.Heard(n.borrower.nowMs(), caller.Nation, ask.Ahead))),
+		Leader:   int32(n.replica.Status().Leader),
+	}
 	n.look(func(l *ledger.Ledger) { gifts, taken.Spent = n.Lending(l).Answer(caller.Nation, ask) })
 	var err error
 	if taken.LastDeed, err = n.give(ctx, gifts); err != nil {

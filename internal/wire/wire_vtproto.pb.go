@@ -109,6 +109,16 @@ func (m *Taken) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Leader != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint32(m.Leader)<<1)^uint32((m.Leader>>31))))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.AsksLeft != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint32(m.AsksLeft)<<1)^uint32((m.AsksLeft>>31))))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Spent) > 0 {
 		var pksize2 int
 		for _, num := range m.Spent {
@@ -1064,6 +1074,12 @@ func (m *Taken) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.AsksLeft != 0 {
+		n += 1 + protohelpers.SizeOfZigzag(uint64(m.AsksLeft))
+	}
+	if m.Leader != 0 {
+		n += 1 + protohelpers.SizeOfZigzag(uint64(m.Leader))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1698,6 +1714,48 @@ func (m *Taken) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Spent", wireType)
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AsksLeft", wireType)
+			}
+			var v int32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = int32((uint32(v) >> 1) ^ uint32(((v&1)<<31)>>31))
+			m.AsksLeft = v
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Leader", wireType)
+			}
+			var v int32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = int32((uint32(v) >> 1) ^ uint32(((v&1)<<31)>>31))
+			m.Leader = v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -65,7 +65,7 @@ func (n *nation) round() {
 func (n *nation) lookAhead() {
 	asks := map[int]*msg.Ask{}
 	for satellite := range n.charter.Satellites {
-		if n.lending().RunsShort(satellite) {
+		if n.lending().Need(satellite) > lending.NoNeed {
 			n.lending().AskAhead(satellite, asks)
 		}
 		for _, gift := range n.lending().TopUps(satellite) {

@@ -1,0 +1,157 @@
+package main
+
+import (
+	"log"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/lab/reference"
+	"accord.example/boreal/internal/lab/workload"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/mirror"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/orbit"
+	"accord.example/boreal/internal/store"
+)
+
+// An accord is every nation's ledger, on a wall clock of its own. Of all faults it
+// knows only one cut at a time, and all nations share one mirror.
+type accord struct {
+	header  workload.Header
+	charter *charter.Charter
+	keys    *charter.Keyring
+	sky     *orbit.Sky
+	mirror  *mirror.Mirror
+	nations []*nation
+	cut     map[int]bool
+
+	nowMs int64
+	due   btree.Map[int64, []func()]
+
+	outcomes         map[workload.Key]reference.Outcome
+	answered, waited map[string]int // by class
+	asks, deeds      int
+}
+
+func newAccord(h workload.Header) *accord {
+	size := charter.Size{Nations: h.Nations, Stations: h.Stations, Satellites: h.Satellites, Start: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)}
+	for _, share := range h.Shares {
+		size.Shares = append(size.Shares, int64(share))
+	}
+	c, keys, err := charter.Reference(size)
+	if err == nil {
+		err = keys.SignAll(c)
+	}
+	if err != nil {
+		log.Fatal(err)
+	}
+	mirrored := store.NewMemory()
+	a := &accord{
+		header: h, charter: c, keys: keys, sky: c.NewSky(), cut: map[int]bool{},
+		mirror:   mirror.New(c, mirrored, func(write func(store.Store)) { write(mirrored) }),
+		outcomes: map[workload.Key]reference.Outcome{}, answered: map[string]int{}, waited: map[string]int{},
+	}
+	for index := range h.Nations {
+		a.nations = append(a.nations, newNation(a, index))
+	}
+	a.survey()
+	return a
+}
+
+func (a *accord) now() int64 {
+	return a.charter.Start.Unix() + int64(float64(a.nowMs)*a.header.Speed/1000)
+}
+func (a *accord) wallMs(s float64) int64     { return int64(s * 1000 / a.header.Speed) }
+func (a *accord) oneWayMs() int64            { return int64(a.header.RTTMs / 2) }
+func (a *accord) linked(one, other int) bool { return a.cut[one] == a.cut[other] }
+
+func (a *accord) after(ms int64, do func()) {
+	others, _ := a.due.Get(a.nowMs + ms)
+	a.due.Set(a.nowMs+ms, append(others, do))
+}
+
+func (a *accord) every(ms int64, do func()) { a.after(ms, func() { do(); a.every(ms, do) }) }
+
+// survey brings each nation the news and the stations that it can reach.
+func (a *accord) survey() {
+	for _, n := range a.nations {
+		for _, partner := range a.nations {
+			n.hear(partner)
+		}
+		tick := &ledger.Tick{NoticeS: int64(a.header.Speed), Surveyed: true}
+		for index, station := range a.charter.Stations {
+			if !a.linked(n.index, station.Nation) {
+				tick.Unreachable = append(tick.Unreachable, int32(index))
+			}
+		}
+		n.apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: tick}})
+	}
+}
+
+func (a *accord) play(w *workload.Workload) {
+	sent := map[workload.Key]bool{}
+	for _, e := range w.Events {
+		a.after(a.wallMs(e.At), func() {
+			switch {
+			case e.Order != nil && !sent[e.Order.Key()]:
+				sent[e.Order.Key()] = true
+				a.order(e.Order)
+			case e.Cancel != nil:
+				a.outcomes[e.Cancel.Key()] = reference.Outcome{Withdrawn: true}
+				a.nations[e.Cancel.Nation].apply(&ledger.Command{Does: &ledger.Command_Cancel{Cancel: e.Cancel.ID}})
+			case e.Fault != nil && e.Fault.Do == workload.Cut:
+				for _, nation := range e.Fault.Nations {
+					a.cut[nation] = true
+				}
+				a.survey()
+				a.after(a.wallMs(e.Fault.For), func() { clear(a.cut); a.survey() })
+			}
+		})
+	}
+	for a.nowMs < a.wallMs(a.header.Ends) {
+		var due []func()
+		a.nowMs, due, _ = a.due.PopMin()
+		for _, do := range due {
+			do()
+		}
+	}
+}
+
+func (a *accord) order(o *workload.Order) {
+	const sightings = 128
+	began := a.charter.Start.Unix()
+	submit := &ledger.Submit{Request: &ledger.Request{
+		Id: o.ID, NotBefore: began + o.NotBefore, NotAfter: began + o.NotAfter,
+		DurationS: o.DurationS, EnergyJ: o.EnergyJ, StorageMb: o.StorageMB, Acknowledge: ledger.Request_NOW,
+	}}
+	r := submit.Request
+	if o.Acknowledge == workload.InTurn {
+		r.Acknowledge = ledger.Request_IN_TURN
+	}
+	if o.Satellite != nil {
+		r.Satellite = int32(*o.Satellite)
+	} else {
+		r.Target = &msg.Point{LonDeg: o.Target[0], LatDeg: o.Target[1]}
+		for _, s := range a.sky.Opportunities(o.Target[0], o.Target[1], max(r.NotBefore, a.now()), r.NotAfter, sightings) {
+			submit.Sightings = append(submit.Sightings, &ledger.Sighting{Satellite: int32(s.Satellite), Start: s.Start, End: s.End})
+		}
+	}
+	sentMs := a.nowMs
+	a.nations[o.Nation].submit(submit, func(answer *ledger.Order) {
+		class := "own"
+		switch {
+		case answer.Start == 0:
+			class = "refused"
+		case answer.Borrowed:
+			class = "borrowed"
+		}
+		if a.answered[class]++; a.nowMs-sentMs > a.oneWayMs() {
+			a.waited[class]++
+		}
+		if answer.Start != 0 && !a.outcomes[o.Key()].Withdrawn {
+			a.outcomes[o.Key()] = reference.Outcome{Served: true, Satellite: int(answer.Satellite), Start: answer.Start}
+		}
+	})
+}

@@ -1,0 +1,106 @@
+package lending
+
+import (
+	"slices"
+
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/ledger"
+)
+
+const (
+	// A rate is taken from at least this many orders, over at least this long. Less
+	// would make every small batch look like a crisis; more would notice one late.
+	rateOrders = 8
+	rateS      = 60
+	// Two orders are enough if they want this much of a satellite's hour.
+	ratePercent = 6
+	// An order that may run this far ahead is part of a plan, and is not expected
+	// again unless it was short. A nation loading days of plans at once would
+	// otherwise borrow the whole fleet.
+	plannedS = 12 * escrow.HourS
+	// A range up to this long is a particular moment. A longer one is a deadline.
+	narrowS = 900
+	// mostExpected bounds the work of one forecast. It is some hours' capacity.
+	mostExpected = 1024
+	// Demand is steady if it came in so many different minutes of the last steadyS.
+	steadyMinutes = 5
+	steadyS       = 600
+)
+
+// expect returns the orders to expect on a satellite in the next withinS, and when:
+// the latest ones again, as often as it takes. It knows nothing else about them.
+func (m *Memory) expect(l *ledger.Ledger, satellite int, withinS int64) (expected []seen) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	recent := m.recent[satellite]
+	perS := rate(recent, l.Now(), escrow.Scale(l.Charter().Satellites[satellite].Budget, ratePercent, 100))
+	count := int(min(float64(withinS)*perS, mostExpected))
+	if count == 0 {
+		return nil
+	}
+	// Orders that share a deadline are about an event, such as an overflight, which
+	// stays where it is. The others' ranges move on with the clock.
+	sharing := map[int64]int{}
+	for _, s := range recent[max(0, len(recent)-count-rateOrders):] {
+		sharing[s.Range.End]++
+	}
+	from := max(l.Earliest(satellite), l.LaneEnd(satellite))
+	for i := range count {
+		s := recent[len(recent)-1-i%len(recent)]
+		if !s.Short() && s.Range.End > s.at+plannedS {
+			continue
+		}
+		at := l.Now() + int64(float64(i)/perS)
+		if sharing[s.Range.End] == 1 {
+			if s.Range.Len() < narrowS {
+				s.Range.Start += at - s.at
+			}
+			s.Range.End += at - s.at
+		}
+		if s.at, s.Range.Start = at, max(s.Range.Start, from); s.Range.Len() >= s.DurationS {
+			expected = append(expected, s)
+		}
+	}
+	return expected
+}
+
+// rate is orders a second, over the shortest past that has enough of them, or much.
+func rate(recent []seen, now int64, much charter.Budget) float64 {
+	n, total := 0, charter.Budget{}
+	enough := func() bool { return n >= rateOrders || n >= 2 && !escrow.Covers(much, total) }
+	for _, s := range slices.Backward(recent) {
+		if ageS := now - s.at; ageS > staleS || enough() && ageS > rateS {
+			break
+		}
+		n, total = n+1, escrow.Plus(total, s.Budget)
+	}
+	if !enough() {
+		return float64(n) / staleS
+	}
+	spanS := now - recent[len(recent)-n].at
+	if forgotSome := n == len(recent) && n >= remembered; !forgotSome {
+		spanS = max(spanS, rateS)
+	}
+	return float64(n) / float64(max(spanS, 1))
+}
+
+// hourly is what an hour's orders would want at the rate of the last few minutes.
+// It is nothing unless they have been coming for a while: a plan that is sent all
+// at once is not a rate.
+func (m *Memory) hourly(now int64, satellite int) (seconds int64, budget charter.Budget) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	minutes := map[int64]bool{}
+	for _, s := range slices.Backward(m.recent[satellite]) {
+		if s.at+steadyS <= now {
+			break
+		}
+		seconds, budget, minutes[s.at/60] = seconds+s.DurationS, escrow.Plus(budget, s.Budget), true
+	}
+	if len(minutes) < steadyMinutes {
+		return 0, charter.Budget{}
+	}
+	const times = escrow.HourS / steadyS
+	return seconds * times, escrow.Scale(budget, times, 1)
+}

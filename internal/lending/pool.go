@@ -1,0 +1,103 @@
+package lending
+
+import (
+	"slices"
+
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/escrow"
+)
+
+// A pool is what a round can still have of one slot, by nation.
+type pool struct {
+	budgets  []charter.Budget
+	cushions []charter.Budget // besides, on a last call
+	// Seconds cost more to work out, and partners' are seldom needed.
+	times  []escrow.Runs
+	pooled bool        // whether times has the partners' yet
+	all    escrow.Runs // the union of times, once it has
+}
+
+func (r *Round) pool(slot escrow.Slot) *pool {
+	if p := r.pools[slot]; p != nil {
+		return p
+	}
+	v := r.view
+	nations := len(v.Ledger.Charter().Nations)
+	p := &pool{budgets: make([]charter.Budget, nations), cushions: make([]charter.Budget, nations)}
+	p.budgets[r.self] = v.freeBudget(r.self, slot)
+	for partner := range nations {
+		if !r.willing(partner, slot) {
+			continue
+		}
+		// What a partner has said does not stop an order that waits from having back what we lent.
+		said := v.Memory.said(v.Ledger.Now(), partner, slot)
+		if said == nothing || !r.ahead && v.hasLent(r.self, slot) {
+			p.budgets[partner] = v.spareBudget(partner, slot)
+		}
+		if said != noCushion && !v.hasBorrowed(partner, slot) {
+			p.cushions[partner] = escrow.Excess(v.lendableBudget(partner, slot), p.budgets[partner])
+		}
+	}
+	if r.pools == nil {
+		r.pools = map[escrow.Slot]*pool{}
+	}
+	r.pools[slot] = p
+	return p
+}
+
+// willing reports whether a partner is worth asking. One that is borrowing itself
+// is troubled only for an order that waits.
+func (r *Round) willing(partner int, slot escrow.Slot) bool {
+	v := r.view
+	return v.lends(partner, r.self, slot.Satellite) && v.Reachable(partner) && !(r.ahead && v.hasBorrowed(partner, slot))
+}
+
+// own returns the nation's own free seconds of a slot.
+func (r *Round) own(slot escrow.Slot) escrow.Runs {
+	p := r.pool(slot)
+	if p.times == nil {
+		p.times = make([]escrow.Runs, len(p.budgets))
+		p.times[r.self] = r.view.freeTime(r.self, slot)
+	}
+	return p.times[r.self]
+}
+
+// anyones returns all the seconds of a slot that are to be had.
+func (r *Round) anyones(slot escrow.Slot) escrow.Runs {
+	own, p := r.own(slot), r.pool(slot)
+	if !p.pooled {
+		p.pooled, p.all = true, slices.Clone(own)
+		for nation := range p.times {
+			if r.willing(nation, slot) {
+				p.times[nation] = r.view.spareTime(nation, slot)
+				for _, run := range p.times[nation] {
+					p.all.Add(run)
+				}
+			}
+		}
+	}
+	return p.all
+}
+
+func sum(budgets []charter.Budget) (total charter.Budget) {
+	for _, b := range budgets {
+		total = escrow.Plus(total, b)
+	}
+	return total
+}
+
+// richest is the nation that has most of what is needed, energy first.
+func richest(budgets []charter.Budget, need charter.Budget) (richest int) {
+	wealth := func(b charter.Budget) int64 {
+		if need.EnergyJ > 0 {
+			return b.EnergyJ
+		}
+		return b.StorageMB
+	}
+	for nation, b := range budgets {
+		if wealth(b) > wealth(budgets[richest]) {
+			richest = nation
+		}
+	}
+	return richest
+}

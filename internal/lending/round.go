@@ -1,0 +1,235 @@
+package lending
+
+import (
+	"maps"
+	"slices"
+
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/msg"
+)
+
+const (
+	// MaxWants bounds an ask.
+	MaxWants = 256
+	// marginS is asked for on either side of a window. The exact shortfall would
+	// bring the borrower back for its next order.
+	marginS = 60
+	// A window that spans this many nations' seconds can't be pieced together from
+	// margins, so the nation asks for the whole hour.
+	manyHolders = 3
+)
+
+// A Round merges the shortfalls of any number of orders into at most one ask
+// for each partner. It books each order against what the nation and its
+// reachable partners have free, as one scheduler would, so it asks only those
+// who can lend, and never twice for the same quota.
+type Round struct {
+	view  View
+	self  int
+	ahead bool // its orders are only expected
+	pools map[escrow.Slot]*pool
+	wants map[int]map[escrow.Slot]*want // by lender
+
+	// What the orders so far need of partners, margins aside.
+	helped   int // orders
+	budget   charter.Budget
+	seconds  int64
+	lastCall bool
+}
+
+type want struct {
+	escrow.Bundle
+	lastCall bool
+}
+
+// NewRound starts a round. The view must not change until it is over.
+func NewRound(v View) *Round { return &Round{view: v, self: v.Ledger.Nation()} }
+
+// WorthWaiting reports whether an order should wait for a round of asks: whether
+// anyone reachable could make up one of its shortfalls, on a satellite that the
+// nation has not swamped.
+func (v View) WorthWaiting(shortfalls []ledger.Demand) bool {
+	return slices.ContainsFunc(shortfalls, func(d ledger.Demand) bool { return !v.swamped(d.Satellite) }) && NewRound(v).Add(shortfalls)
+}
+
+// swamped reports whether the nation's orders alone keep wanting more than a
+// satellite has. Asking ahead then brings all there is, and the next order will
+// take it, so nothing is gained by making this one wait.
+func (v View) swamped(satellite int) bool {
+	seconds, budget := v.Memory.hourly(v.Ledger.Now(), satellite)
+	return seconds > escrow.HourS || !escrow.Covers(v.capacity(satellite), budget)
+}
+
+// Add finds lenders for one order, in the first of its shortfalls that can be
+// made up. It reports false if nobody reachable could help.
+func (r *Round) Add(shortfalls []ledger.Demand) bool {
+	return slices.ContainsFunc(shortfalls, func(d ledger.Demand) bool { return r.book(d, true) })
+}
+
+// book places an order in the first hour that has room for it. Only an order that
+// is imminent may have the partners' cushions.
+func (r *Round) book(d ledger.Demand, imminent bool) bool {
+	for hour := d.Range.Start / escrow.HourS; hour*escrow.HourS+d.DurationS <= d.Range.End; hour++ {
+		slot := escrow.Slot{Satellite: d.Satellite, Hour: hour}
+		if !r.affords(slot, d.Budget, imminent) || r.ahead && r.betterNextHour(slot, d) {
+			continue
+		}
+		if window, ok := r.window(slot, d); ok {
+			budget, seconds := r.budget, r.seconds
+			r.takeBudget(slot, d.Budget)
+			r.takeTime(slot, window)
+			r.takeTime(escrow.Slot{Satellite: d.Satellite, Hour: hour + 1}, window)
+			if r.budget != budget || r.seconds != seconds {
+				r.helped++
+			}
+			return true
+		}
+	}
+	return false
+}
+
+func (r *Round) affords(slot escrow.Slot, need charter.Budget, imminent bool) bool {
+	p := r.pool(slot)
+	spare := sum(p.budgets)
+	if escrow.Covers(spare, need) {
+		return true
+	}
+	all := escrow.Plus(spare, sum(p.cushions))
+	if !imminent || !escrow.Covers(all, need) {
+		return false
+	}
+	// In an hour that is sold out, the last scraps serve as well where they are.
+	// Lenders that took them from each other would only wait more.
+	scraps := escrow.Scale(r.view.cushion(r.self, slot.Satellite), 2, 1)
+	soldOut := escrow.Least(escrow.Excess(scraps, all), escrow.Excess(need, spare)) != charter.Budget{}
+	return r.ahead || !soldOut || r.view.hasBorrowed(r.self, slot)
+}
+
+// betterNextHour reports whether an order lacks seconds only because it would start
+// in the last minutes of an hour, on which the nation has not had to borrow.
+func (r *Round) betterNextHour(slot escrow.Slot, d ledger.Demand) bool {
+	fitsDeal := func(hour int64) bool {
+		within := d.Range.Clip(escrow.Hour(hour))
+		for block := range r.view.Ledger.Charter().Dealt(d.Satellite, r.self, within.Start, within.End) {
+			if block.End-block.Start >= d.DurationS {
+				return true
+			}
+		}
+		return false
+	}
+	return !fitsDeal(slot.Hour) && fitsDeal(slot.Hour+1) && !r.view.hasBorrowed(r.self, slot)
+}
+
+// window finds seconds for an order that starts in a slot: the nation's own if
+// they will do, and otherwise anyone's.
+func (r *Round) window(slot escrow.Slot, d ledger.Demand) (escrow.Run, bool) {
+	fit := func(run escrow.Run) (escrow.Run, bool) {
+		run = run.Clip(d.Range)
+		return escrow.Run{Start: run.Start, End: run.Start + d.DurationS}, run.Len() >= d.DurationS
+	}
+	for _, run := range r.own(slot) {
+		if window, ok := fit(run); ok {
+			return window, true
+		}
+	}
+	hour := escrow.Hour(slot.Hour)
+	for _, run := range r.anyones(slot) {
+		if _, ok := fit(run); !ok && run.End == hour.End && d.Range.End > hour.End {
+			if next := r.anyones(escrow.Slot{Satellite: slot.Satellite, Hour: slot.Hour + 1}); len(next) > 0 && next[0].Start == hour.End {
+				run.End = next[0].End
+			}
+		}
+		if window, ok := fit(run); ok {
+			return window, true
+		}
+	}
+	return escrow.Run{}, false
+}
+
+func (r *Round) takeTime(slot escrow.Slot, window escrow.Run) {
+	hour := escrow.Hour(slot.Hour)
+	if window = window.Clip(hour); window.Len() == 0 {
+		return
+	}
+	p, l := r.pool(slot), r.view.Ledger
+	var holders []int
+	for nation, free := range p.times {
+		if len(free.Within(window)) > 0 {
+			holders = append(holders, nation)
+		}
+	}
+	around := escrow.Run{Start: window.Start - marginS, End: window.End + marginS}
+	if len(holders) >= manyHolders {
+		around = hour
+	}
+	around.Start = min(window.Start, max(around.Start, l.LaneEnd(slot.Satellite)))
+	for nation := range p.times {
+		if nation != r.self && (len(holders) >= manyHolders || slices.Contains(holders, nation)) {
+			r.seconds += p.times[nation].Within(window).Len()
+			for _, run := range p.times[nation].Within(around) {
+				r.want(nation, slot).Time.Add(run)
+			}
+		}
+		p.times[nation].Remove(window)
+	}
+	p.all.Remove(window)
+}
+
+// takeBudget spends the nation's own first, then that of whoever has most. The
+// pool must afford it.
+func (r *Round) takeBudget(slot escrow.Slot, need charter.Budget) {
+	p := r.pool(slot)
+	for lacking := escrow.Excess(need, sum(p.budgets)); lacking != (charter.Budget{}); {
+		lender := richest(p.cushions, lacking)
+		lacking = escrow.Excess(lacking, p.cushions[lender])
+		p.budgets[lender], p.cushions[lender] = escrow.Plus(p.budgets[lender], p.cushions[lender]), charter.Budget{}
+		r.want(lender, slot).lastCall, r.lastCall = true, true
+	}
+	for nation := r.self; need != (charter.Budget{}); nation = richest(p.budgets, need) {
+		taken := escrow.Least(need, p.budgets[nation])
+		need, p.budgets[nation] = escrow.Minus(need, taken), escrow.Minus(p.budgets[nation], taken)
+		if nation != r.self {
+			want := r.want(nation, slot)
+			want.Budget, r.budget = escrow.Plus(want.Budget, taken), escrow.Plus(r.budget, taken)
+		}
+	}
+}
+
+func (r *Round) want(lender int, slot escrow.Slot) *want {
+	if r.wants == nil {
+		r.wants = map[int]map[escrow.Slot]*want{}
+	}
+	if r.wants[lender] == nil {
+		r.wants[lender] = map[escrow.Slot]*want{}
+	}
+	if r.wants[lender][slot] == nil {
+		r.wants[lender][slot] = new(want)
+	}
+	return r.wants[lender][slot]
+}
+
+// Asks returns what to send to each lender.
+func (r *Round) Asks() map[int]*msg.Ask {
+	asks := map[int]*msg.Ask{}
+	for lender, wants := range r.wants {
+		ask := &msg.Ask{Ahead: r.ahead}
+		for _, slot := range slices.SortedFunc(maps.Keys(wants), escrow.Slot.Compare)[:min(len(wants), MaxWants)] {
+			want := wants[slot]
+			ask.Wants = append(ask.Wants, &msg.Want{
+				Satellite: int32(slot.Satellite), Hour: slot.Hour, Time: spans(want.Time),
+				EnergyJ: want.Budget.EnergyJ, StorageMb: want.Budget.StorageMB, LastCall: want.lastCall,
+			})
+		}
+		asks[lender] = ask
+	}
+	return asks
+}
+
+func spans(runs escrow.Runs) (spans []*msg.Span) {
+	for _, run := range runs {
+		spans = append(spans, &msg.Span{Start: run.Start, End: run.End})
+	}
+	return spans
+}
