@@ -10,7 +10,7 @@ import (
 // starves the other. The rates are of a wall second, and the stores are for the
 // start of a crisis.
 var (
-	waitingPace = pace{perS: 0.6, store: 60}
+	waitingPace = pace{perS: 0.6, store: 40}
 	aheadPace   = pace{perS: 1, store: 40}
 )
 

@@ -108,7 +108,7 @@ func TestOneOrderLongerThanABlockBringsTheSecondsForTheNext(t *testing.T) {
 	}
 }
 
-func TestLendersDoNotChaseTheScrapsOfASoldOutHour(t *testing.T) {
+func TestLendersLeaveEachOthersCushionsAlone(t *testing.T) {
 	a := newAccord(t)
 	for lender := 1; lender < len(a.nations); lender++ {
 		keptJ := map[int]int64{2: 2000}[lender]

@@ -96,15 +96,13 @@ func (r *Round) affords(slot escrow.Slot, need charter.Budget, imminent bool) bo
 	if escrow.Covers(spare, need) {
 		return true
 	}
-	all := escrow.Plus(spare, sum(p.cushions))
-	if !imminent || !escrow.Covers(all, need) {
+	if !imminent || !escrow.Covers(escrow.Plus(spare, sum(p.cushions)), need) {
 		return false
 	}
-	// In an hour that is sold out, the last scraps serve as well where they are.
-	// Lenders that took them from each other would only wait more.
-	scraps := escrow.Scale(r.view.cushion(r.self, slot.Satellite), 2, 1)
-	soldOut := escrow.Least(escrow.Excess(scraps, all), escrow.Excess(need, spare)) != charter.Budget{}
-	return r.ahead || !soldOut || r.view.hasBorrowed(r.self, slot)
+	// Lenders that took each other's cushions, an order at a time, would fill no
+	// more and only wait more.
+	small := escrow.Covers(escrow.Scale(r.view.cushion(r.self, slot.Satellite), 2, 1), need)
+	return r.ahead || !small || !r.view.hasLent(r.self, slot)
 }
 
 // betterNextHour reports whether an order lacks seconds only because it would start
