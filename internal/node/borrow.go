@@ -250,13 +250,14 @@ func (b *borrower) ask(ctx context.Context, lender int, ask *msg.Ask) {
 			err = n.machine.await(ctx, func(l *ledger.Ledger) bool { return l.LastDeed(lender) >= taken.LastDeed })
 		}
 		if cancel(); err == nil {
+			// Not sooner, or an order would find neither the lender's quota nor its deed.
+			b.memory.NoteSpent(n.Now(), lender, ask, taken.Spent)
 			return
 		}
 	}
 }
 
 func (b *borrower) note(lender int, ask *msg.Ask, taken *wire.Taken) {
-	b.memory.NoteSpent(b.node.Now(), lender, ask, taken.Spent)
 	b.allowance.Told(b.nowMs(), lender, ask.Ahead, taken.AsksLeft)
 	if taken.Leader >= 0 {
 		b.partners[lender].next.Store(uint32(taken.Leader))
