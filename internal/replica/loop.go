@@ -51,6 +51,7 @@ type loop struct {
 	campaignAt   int // when to stand for election without waiting out the timeout; 0 for never
 	appendedAt   int // the last tick at which the disk was idle or finished an append
 	appendsOwing int
+	acknowledged acknowledgment // the last
 
 	rejoin
 	fence

@@ -19,12 +19,14 @@ type appendJob struct {
 
 func (l *loop) startAppend(m *raftpb.Message) {
 	changed := len(m.Entries) > 0 || m.Snapshot != nil || changesVote(l.disk.log.currentHead(), m)
-	if !changed && len(m.Responses) == 0 {
-		return // only the commit index moved, and that is learnt again after a restart
-	}
 	job := appendJob{message: m}
 	for _, response := range m.Responses {
-		job.responses = append(job.responses, l.stamp(response))
+		if response := l.stamp(response); !l.repeatsAcknowledgment(response) {
+			job.responses = append(job.responses, response)
+		}
+	}
+	if !changed && len(job.responses) == 0 {
+		return // only the commit index moved, and that is learnt again after a restart
 	}
 	if m.Snapshot != nil {
 		l.installed = string(m.Snapshot.Data)
@@ -34,6 +36,23 @@ func (l *loop) startAppend(m *raftpb.Message) {
 	case l.appends <- job:
 	case <-l.disk.fuse.Blown():
 	}
+}
+
+// An acknowledgment is a follower's word on how much of the log it has.
+type acknowledgment struct {
+	term, index, echo uint64
+	tick              int
+}
+
+// repeatsAcknowledgment says whether a follower has said just the same in this tick. Raft answers the news of each
+// commit so, which is a quarter of all messages. If the first was lost, the leader asks again after a heartbeat.
+func (l *loop) repeatsAcknowledgment(m stamped) bool {
+	if m.GetType() != raftpb.MsgAppResp || m.GetReject() || m.GetTo() == raftID(l.config.Self) {
+		return false
+	}
+	last := l.acknowledged
+	l.acknowledged = acknowledgment{m.GetTerm(), m.GetIndex(), m.echo, l.now}
+	return l.acknowledged == last
 }
 
 // appendAll saves the log. Everything that gathers during one fsync shares the next.
