@@ -32,6 +32,7 @@ var layers = [][]string{
 	{"node", "station", "satellite"},
 	{"feed", "replica", "threads"},
 	{"wire", "clock", "logbook", "store/disk"},
+	{"socket"},
 	{"lending"},
 	{"ledger", "mirror", "onboard"},
 	{"escrow", "chain", "antenna"},

@@ -22,6 +22,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/socket"
 )
 
 // MaxMessageBytes bounds a message in either direction.
@@ -90,7 +91,7 @@ func (e *Endpoint) Listen(address string) (net.Listener, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%v can't listen: %w", e.self, err)
 	}
-	return netutil.LimitListener(listener, maxConnections), nil
+	return netutil.LimitListener(socket.Listener(listener), maxConnections), nil
 }
 
 // NewServer returns a server that admits every member of the charter. Handlers

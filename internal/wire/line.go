@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+
+	"accord.example/boreal/internal/socket"
 )
 
 // A cut cable sends no reset, and TCP backs off for minutes. gRPC's clients
@@ -42,7 +44,7 @@ func (l *line) dial(ctx context.Context, address string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &watched{Conn: conn, probe: l.probe}, nil
+	return &watched{Conn: socket.Quiet(conn), probe: l.probe}, nil
 }
 
 // probe makes the peer say something. No server has this method, and its

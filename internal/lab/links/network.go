@@ -24,6 +24,7 @@ import (
 
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/socket"
 )
 
 // A Way is one direction between two nations.
@@ -204,8 +205,9 @@ func (n *Network) serve(ctx context.Context, nation int, caller *net.TCPConn) {
 	if n.stations[request.Host] {
 		bytes = &n.stationBytes
 	}
-	n.running.Go(func() { carry(ctx, out, meter{callee, bytes}, caller); end() })
-	n.running.Go(func() { carry(ctx, back, meter{caller, bytes}, callee); end() })
+	near, far := socket.Quiet(caller), socket.Quiet(callee)
+	n.running.Go(func() { carry(ctx, out, meter{far, bytes}, near); end() })
+	n.running.Go(func() { carry(ctx, back, meter{near, bytes}, far); end() })
 	if awaitReset(ctx, out, back) {
 		_, _ = caller.SetLinger(0), callee.SetLinger(0)
 	}

@@ -1,0 +1,24 @@
+// Package socket makes small messages cheap for a process that is mostly asleep.
+//
+// Go treats every read and write as a call that may block. So the first one after
+// a sleep wakes the runtime's monitor thread, which then naps and looks, every
+// 20 µs, until the process is idle again. That took a fifth of an idle Accord's time.
+// A socket never blocks, and this package says so.
+//
+// It promises connections that behave as the ones they were made from.
+package socket
+
+import "net"
+
+// Listener returns one whose connections are Quiet.
+func Listener(l net.Listener) net.Listener { return listener{l} }
+
+type listener struct{ net.Listener }
+
+func (l listener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return Quiet(conn), nil
+}
