@@ -45,3 +45,11 @@ func (b Bell) Ring() {
 	default:
 	}
 }
+
+var started = time.Now()
+
+// UntilBeat is the time until the process is next a whole number of intervals old,
+// plus a phase. Goroutines that sleep so share one wakeup.
+func UntilBeat(interval, phase time.Duration) time.Duration {
+	return interval - ((time.Since(started)-phase)%interval+interval)%interval
+}

@@ -77,7 +77,7 @@ func (fo *follower) follow(ctx context.Context) {
 func (fo *follower) detour(ctx context.Context, relays *route) {
 	// waitUntil returns once the owner is heard, or is not, or ctx has ended.
 	waitUntil := func(heard bool) {
-		for clock.Pause(ctx, 100*time.Millisecond) && fo.track.direct(time.Now()) != heard {
+		for clock.Pause(ctx, clock.UntilBeat(100*time.Millisecond, 0)) && fo.track.direct(time.Now()) != heard {
 		}
 	}
 	for clock.Pause(ctx, silence) {

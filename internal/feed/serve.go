@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"accord.example/boreal/internal/chain"
+	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/store"
 	"accord.example/boreal/internal/wire"
@@ -137,7 +138,7 @@ func (f *Feed) publish(ctx context.Context, log chain.Log, shown *msg.Signed, ou
 		if !current {
 			return errNotCurrent
 		}
-		if err := await(ctx, grown, heartbeatEvery); err != nil {
+		if err := await(ctx, grown, clock.UntilBeat(heartbeatEvery, 0)); err != nil {
 			return err
 		}
 	}

@@ -153,7 +153,12 @@ func (ln *line) reset(to map[bookingKey]booked) {
 }
 
 func (ln *line) send(ctx context.Context, stream wire.Station_AttachClient) error {
-	heartbeat := time.NewTicker(heartbeatEvery)
+	// The lines beat in a few groups: one by one is dear, and all at once holds orders up.
+	const groups = 5
+	untilBeat := func() time.Duration {
+		return clock.UntilBeat(heartbeatEvery, time.Duration(ln.station%groups)*heartbeatEvery/groups)
+	}
+	heartbeat := time.NewTimer(untilBeat())
 	defer heartbeat.Stop()
 	var toldTo int64
 	for outgoing := ln.beat(&toldTo); ; {
@@ -164,6 +169,7 @@ func (ln *line) send(ctx context.Context, stream wire.Station_AttachClient) erro
 		}
 		select {
 		case <-heartbeat.C:
+			heartbeat.Reset(untilBeat())
 			outgoing = ln.beat(&toldTo)
 		case <-ln.awake:
 			outgoing = ln.bookings()
