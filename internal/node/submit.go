@@ -126,15 +126,20 @@ func (s *submission) sight() {
 		return
 	}
 	many := search(manySightings)
-	n.look(func(l *ledger.Ledger) {
-		best := slices.IndexFunc(many, func(one *ledger.Sighting) bool { return fits(l, one) })
-		if best < 0 {
-			best = slices.IndexFunc(many, func(one *ledger.Sighting) bool {
-				return lending.NewRound(n.Lending(l)).Add(l.Shortfalls(r, []*ledger.Sighting{one}))
-			})
-		}
-		if best >= 0 {
-			s.sightings = many[best:min(best+fewSightings, len(many))]
-		}
-	})
+	// Orders wait while the ledger is read, so it is taken for one sighting at a time.
+	first := func(serves func(*ledger.Ledger, *ledger.Sighting) bool) int {
+		return slices.IndexFunc(many, func(one *ledger.Sighting) (found bool) {
+			n.look(func(l *ledger.Ledger) { found = serves(l, one) })
+			return found
+		})
+	}
+	best := first(func(l *ledger.Ledger, one *ledger.Sighting) bool { return fits(l, one) })
+	if best < 0 {
+		best = first(func(l *ledger.Ledger, one *ledger.Sighting) bool {
+			return lending.NewRound(n.Lending(l)).Add(l.Shortfalls(r, []*ledger.Sighting{one}))
+		})
+	}
+	if best >= 0 {
+		s.sightings = many[best:min(best+fewSightings, len(many))]
+	}
 }
