@@ -131,7 +131,12 @@ func (f *drillFlags) play(cmd *cobra.Command, name string) error {
 		}
 	}
 	debug.SetGCPercent(400) // the record only grows, and collecting it delays orders
+	stopProfile, err := profileCPU("drill")
+	if err != nil {
+		return err
+	}
 	result, err := f.run(cmd, w)
+	stopProfile()
 	if err != nil {
 		return err
 	}
