@@ -48,8 +48,11 @@ type Config struct {
 	// NoRetry gives each call one attempt at each replica at most. With one
 	// endpoint, that shows just what this replica says.
 	NoRetry bool
-	// MaxConnections bounds the requests in flight to one replica; others wait
-	// their turn. The default is 4,096.
+	// Window is how many calls may be under way before others wait their turn. One
+	// that later calls have overtaken no longer counts. The default is 1,024, which
+	// allows 20,000 orders a second while an answer takes under 50 ms.
+	Window int
+	// MaxConnections bounds the connections to one replica. The default is 4,096.
 	MaxConnections int
 	// Observe sees every attempt, with its call's context, from many goroutines
 	// at once. An attempt that lost a race may come after its call has returned.
@@ -72,6 +75,7 @@ type Client struct {
 	config        Config
 	authorization []string
 	transport     *http.Transport
+	window        *window
 	replicas      []*replica
 	turn          atomic.Uint64 // whom to try first, modulo the number of replicas
 }
@@ -84,12 +88,16 @@ func New(config Config) (*Client, error) {
 	if config.HedgeAfter <= 0 {
 		config.HedgeAfter = 150 * time.Millisecond
 	}
+	if config.Window <= 0 {
+		config.Window = 1024
+	}
 	if config.MaxConnections <= 0 {
 		config.MaxConnections = 4096
 	}
 	c := &Client{
 		config:        config,
 		authorization: []string{"Bearer " + config.Token},
+		window:        newWindow(config.Window),
 		transport: &http.Transport{
 			DialContext:         (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
 			TLSClientConfig:     pinned(config.Keys),

@@ -95,6 +95,11 @@ func fetch[T any](ctx context.Context, c *Client, call call) (T, error) {
 // calls is only busy, and sending every slow request twice would double the
 // load just when there is too much.
 func (c *Client) race(ctx context.Context, call call, payload []byte) outcome {
+	place, err := c.window.enter(ctx)
+	if err != nil {
+		return outcome{err: err}
+	}
+	defer place.leave()
 	patience := c.config.HedgeAfter
 	if call.bulk {
 		patience *= 5
@@ -139,10 +144,16 @@ func (c *Client) race(ctx context.Context, call call, payload []byte) outcome {
 		timer.Reset(wait)
 		select {
 		case <-timer.C:
+			if place.overtaken(c.config.HedgeAfter / 2) {
+				place.leave()
+			}
 		case <-ctx.Done():
 			return outcome{err: gaveUp(ctx, failure)}
 		case result := <-outcomes:
 			running--
+			if result.final {
+				place.answered()
+			}
 			if failures++; result.final || c.config.NoRetry && failures == len(c.replicas) {
 				return result
 			}
