@@ -99,7 +99,7 @@ type applyJob struct {
 	state   string
 }
 
-// applyAll drives the machine. Everything that gathers during one Apply shares the next.
+// applyAll drives the machine. Entries that gather during one Apply share the next, up to a slice.
 func (l *loop) applyAll(ctx context.Context) {
 	for {
 		select {
@@ -127,17 +127,46 @@ func (l *loop) applyAll(ctx context.Context) {
 	}
 }
 
+// sliceBytes is how much of the log is applied before its callers are answered. If a backlog were applied whole, its
+// callers would all wake at once and come back at once, and the cores would take turns with the machine.
+const sliceBytes = 16 << 10
+
 func (l *loop) apply(jobs []applyJob) error {
+	var entries []*raftpb.Entry
+	for _, job := range jobs {
+		entries = append(entries, job.message.Entries...)
+	}
+	newest := entries[len(entries)-1]
+	for len(entries) > 0 {
+		n := 0
+		for size := 0; n < len(entries) && size < sliceBytes; n++ {
+			size += len(entries[n].Data)
+		}
+		if err := l.applySlice(entries[:n]); err != nil {
+			return err
+		}
+		entries = entries[n:]
+	}
+	l.finished.put(func() {
+		for _, job := range jobs {
+			for _, response := range job.message.Responses {
+				_ = l.node.Step(response) // only proposals can fail
+			}
+		}
+		l.applied = position{newest.GetTerm(), newest.GetIndex()}
+	})
+	return nil
+}
+
+func (l *loop) applySlice(entries []*raftpb.Entry) error {
 	var ids []entryID
 	var proposals [][]byte
 	var last position
-	for _, job := range jobs {
-		for _, entry := range job.message.Entries {
-			last = position{entry.GetTerm(), entry.GetIndex()}
-			if len(entry.Data) >= len(entryID{}) { // a new leader's first entry is empty
-				ids = append(ids, entryID(entry.Data))
-				proposals = append(proposals, entry.Data[len(entryID{}):])
-			}
+	for _, entry := range entries {
+		last = position{entry.GetTerm(), entry.GetIndex()}
+		if len(entry.Data) >= len(entryID{}) { // a new leader's first entry is empty
+			ids = append(ids, entryID(entry.Data))
+			proposals = append(proposals, entry.Data[len(entryID{}):])
 		}
 	}
 	batch := l.disk.state.db.NewIndexedBatch()
@@ -161,15 +190,7 @@ func (l *loop) apply(jobs []applyJob) error {
 	if err := l.disk.fuse.Err(); err != nil {
 		return err // the machine may have taken a failed read for a missing key
 	}
-	l.finished.put(func() {
-		for _, job := range jobs {
-			for _, response := range job.message.Responses {
-				_ = l.node.Step(response) // only proposals can fail
-			}
-		}
-		l.resolveProposals(ids, results, last.term)
-		l.applied = last
-	})
+	l.finished.put(func() { l.resolveProposals(ids, results, last.term) })
 	return nil
 }
 
