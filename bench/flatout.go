@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/lab/launch"
 )
 
 const (
@@ -25,6 +26,8 @@ const (
 	// and satellites, have the rest.
 	serverCores    = 12
 	leastLoadCores = 4
+	// warmBytes is more than any target and its load use.
+	warmBytes = 6 << 30
 
 	fleetSize     = 240
 	hotSatellites = 12
@@ -73,6 +76,9 @@ func flatOutCommand() *cobra.Command {
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if err := pinLoad(); err != nil {
+				return err
+			}
+			if err := launch.WarmMemory(warmBytes); err != nil {
 				return err
 			}
 			t, err := targets[args[0]](cmd.Context())

@@ -26,3 +26,6 @@ func confineThread(int, []int) error { return errors.ErrUnsupported }
 func confineSelf([]int) error { return errors.ErrUnsupported }
 
 func processorSeconds(int) float64 { return 0 }
+
+// WarmMemory does nothing here.
+func WarmMemory(uint64) error { return nil }

@@ -5,6 +5,9 @@ import "fmt"
 // A Pin stands in for machines of a known size, for one nation's replicas.
 type Pin struct{ Nation, CoresEach int }
 
+// bytesPerReplica is a replica's part of what a busy Accord uses, with its files and the load.
+const bytesPerReplica = 512 << 20
+
 // pin deals the first cores to the pinned replicas. Every other process inherits
 // the rest from the launcher.
 func (a *Accord) pin() error {
@@ -19,6 +22,9 @@ func (a *Accord) pin() error {
 	replicas := len(a.Charter.Nations[pin.Nation].Replicas)
 	if pin.CoresEach < 1 || pin.CoresEach > (len(cores)-1)/replicas {
 		return fmt.Errorf("%d replicas can't have %d cores each and leave any over, of %d", replicas, pin.CoresEach, len(cores))
+	}
+	if err := WarmMemory(uint64(len(a.Charter.Nations)*replicas) * bytesPerReplica); err != nil {
+		return err
 	}
 	for replica := range replicas {
 		p := a.hosts[Replica(pin.Nation, replica).Identity()]
