@@ -30,6 +30,7 @@ type counters struct {
 	db    *pebble.DB
 	loads int
 	slow  atomic.Bool
+	most  atomic.Int64 // proposals in one Apply
 }
 
 func (c *counters) Load(db *pebble.DB) error {
@@ -50,6 +51,7 @@ func (c *counters) Apply(b *pebble.Batch, proposals [][]byte) ([]any, error) {
 	if c.slow.Load() {
 		pass(2 * time.Second)
 	}
+	c.most.Store(max(c.most.Load(), int64(len(proposals))))
 	results := make([]any, len(proposals))
 	for i, proposal := range proposals {
 		name, padding, _ := bytes.Cut(proposal, []byte(" "))
