@@ -10,8 +10,8 @@ import (
 // starves the other. The rates are of a wall second, and the stores are for the
 // start of a crisis.
 var (
-	waitingPace = pace{perS: 0.6, store: 40}
-	aheadPace   = pace{perS: 1, store: 40}
+	waitingPace = pace{perS: 0.35, store: 90}
+	aheadPace   = pace{perS: 1.2, store: 40}
 )
 
 // usualPartners is the Accord that those rates suit. A larger one gets more.
@@ -129,18 +129,18 @@ func (a *Allowance) Waiting(nowMs int64, v View) View {
 	return v.only(open)
 }
 
-// WaitMs is how long the next round for waiting orders must be put off.
-func (a *Allowance) WaitMs(nowMs int64) (waitMs int64) {
+// WaitMs is how long the next round for waiting orders must be put off. A nation that
+// has worn out a lender by itself may still have a round every second.
+func (a *Allowance) WaitMs(nowMs int64) int64 {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	k := a.kinds[false]
+	k, overdrawn := a.kinds[false], 0.0
 	for lender := range k.left {
 		if k.ours(nowMs, lender) {
-			overdrawn := min(-k.left[lender].level(k.whole, nowMs), 1)
-			waitMs = max(waitMs, int64(overdrawn/k.whole.perS*1000))
+			overdrawn = max(overdrawn, -k.left[lender].level(k.whole, nowMs))
 		}
 	}
-	return waitMs
+	return int64(1000 * min(overdrawn/k.whole.perS, 1))
 }
 
 // ours reports whether we alone have used most of a lender's allowance.

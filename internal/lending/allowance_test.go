@@ -54,10 +54,10 @@ func TestAnOrderQueuesForItsOwnNationsAsksButNotForOthers(t *testing.T) {
 	}
 	allowance.Told(0, 2, false, 0)
 	view := allowance.Waiting(0, a.nations[0].View)
-	if waitMs := allowance.WaitMs(0); !view.Reachable(1) || waitMs < 1000 || waitMs > 2000 {
+	if waitMs := allowance.WaitMs(0); !view.Reachable(1) || waitMs != 1000 {
 		t.Errorf("a lender that we wore out: reachable %v, after %d ms", view.Reachable(1), waitMs)
 	}
-	if view.Reachable(2) || !allowance.Waiting(2000, a.nations[0].View).Reachable(2) {
+	if view.Reachable(2) || !allowance.Waiting(3000, a.nations[0].View).Reachable(2) {
 		t.Error("a lender that others wore out should be left alone for a moment")
 	}
 }
