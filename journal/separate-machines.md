@@ -67,6 +67,36 @@ machine, and the empty replicas copied the old ledger from siblings that were st
 seed and faults. In it, two replicas also stayed apart for 80 s after a cut was healed. The machines' own network
 reported that link as silent, and it didn't recur.
 
+## Again, under systemd
+
+Later we followed the guide on five machines of 2 cores, with the real units. Systemd 252 ran as the first process of new
+process, mount and control group namespaces, with its journal and empty targets. After a power cut we started only systemd,
+and it started the units. Aldmark had three machines. The other two held a partner of one replica each, 6 stations and 12
+satellites. The clock ran at real speed. A desk sent 200 orders a second and noted every answer. Afterwards it asked each
+replica for each order, and compared the serial and the window.
+
+| step, at `ce58659` | ready again, s | longest wait of an order, s |
+|---|---|---|
+| a rolling restart, each replica | 0.5 to 0.8 | under 0.12 |
+| a power cut of the leader | 1.1 | 0.34 |
+| power cuts of all three within two seconds, and of the stations | 1.0 to 1.2 | 4.1, most of it with the power off |
+| the leader's machine destroyed, and an empty one installed | 1.1 | 0.49 |
+| one replica stopped, another restarted and vouched for | | 4.0 |
+
+- All 78,331 orders were answered, and every replica had them all as answered. No second was granted twice.
+- A backup under load took 0.3 s. Restored, it held all 77,665 orders answered before it, and the nation halted, as the
+  guide says. A backup of the idle nation held all 78,331, and that nation went on granting.
+- Putting the newer disks back ended the halt. We then upgraded to `544cd36`, which writes zeros ahead of the Raft log, and
+  cut the power of all three for 100 s. All 111,626 answers held. Another 216 orders got none within the desk's two minutes.
+
+The units ran as they were. We then took away what they don't need, which moved `systemd-analyze security` from 7.7 to 2.3
+for a replica. All the steps above ran with the narrower units.
+
+**The wire's version had not risen** when receipts began to echo their commands. We saw what an old receipt does in the
+month's benchmark: the ledger halts. It is now 2, and in the upgrade each side logged why it turned the other away.
+
+This run had no auditor, and was too short for any order to reach its window.
+
 ## What is weak
 
 - A restored nation halts for good, unless it was idle. It also answered 17 orders before a partner told it.
