@@ -9,6 +9,7 @@ package threads
 import (
 	"context"
 	"runtime"
+	"runtime/metrics"
 	"syscall"
 	"time"
 
@@ -25,6 +26,9 @@ const (
 	busyCores = 1.2
 	calmCores = 0.8
 	calmFor   = 2 * time.Second
+	// On a crowded machine a busy process may not get that much. It shows by the
+	// goroutines that wait for a thread.
+	busyQueue = 48
 )
 
 // FitToLoad changes GOMAXPROCS until ctx ends, and never raises it above what it
@@ -36,8 +40,10 @@ func FitToLoad(ctx context.Context) {
 	}
 	defer runtime.GOMAXPROCS(all)
 	var g gauge
+	runnable := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	clock.Every(ctx, lookEvery, func() {
-		if g.busy(time.Now(), processorTime()) {
+		metrics.Read(runnable)
+		if g.busy(time.Now(), processorTime(), runnable[0].Value.Uint64()) {
 			runtime.GOMAXPROCS(all)
 		} else {
 			runtime.GOMAXPROCS(few)
@@ -45,18 +51,19 @@ func FitToLoad(ctx context.Context) {
 	})
 }
 
-// A gauge judges a process by the processor time that it has used so far.
+// A gauge judges a process by the processor time that it has used so far, and by
+// its queue of goroutines.
 type gauge struct {
 	at        time.Time
 	used      time.Duration
 	busyUntil time.Time
 }
 
-func (g *gauge) busy(now time.Time, used time.Duration) bool {
+func (g *gauge) busy(now time.Time, used time.Duration, queue uint64) bool {
 	// A ticker that was held up can tick twice at once, which measures nothing.
 	if passed := now.Sub(g.at); passed >= lookEvery/2 {
 		cores := float64(used-g.used) / float64(passed)
-		if cores >= busyCores || cores >= calmCores && now.Before(g.busyUntil) {
+		if cores >= busyCores || queue >= busyQueue || cores >= calmCores && now.Before(g.busyUntil) {
 			g.busyUntil = now.Add(calmFor)
 		}
 		g.at, g.used = now, used

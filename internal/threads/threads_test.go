@@ -14,20 +14,22 @@ func TestGaugeIsQuickToRiseAndSlowToFall(t *testing.T) {
 	for _, step := range []struct {
 		story  string
 		cores  float64
+		queue  uint64
 		length time.Duration
 		busy   bool
 	}{
-		{"what it used before the first look is no load", 0, lookEvery, false},
-		{"two threads are enough for one core's work", 1, time.Minute, false},
-		{"one look shows a burst", 1.9, lookEvery, true},
-		{"a load in between changes nothing", 1, time.Minute, true},
-		{"nor does a lull", 0.1, calmFor / 2, true},
-		{"but calm does", 0.1, calmFor, false},
+		{"what it used before the first look is no load", 0, 5, lookEvery, false},
+		{"two threads are enough for one core's work", 1, 5, time.Minute, false},
+		{"one look shows a burst", 1.9, 5, lookEvery, true},
+		{"a load in between changes nothing", 1, 5, time.Minute, true},
+		{"nor does a lull", 0.1, 5, calmFor / 2, true},
+		{"but calm does", 0.1, 5, calmFor, false},
+		{"a starved process is busy too", 0.4, 200, lookEvery, true},
 	} {
 		var busy bool
 		for range step.length / lookEvery {
 			now, used = now.Add(lookEvery), used+time.Duration(step.cores*float64(lookEvery))
-			busy = g.busy(now, used)
+			busy = g.busy(now, used, step.queue)
 		}
 		if busy != step.busy {
 			t.Errorf("%s: busy is %v", step.story, busy)
