@@ -72,16 +72,17 @@ func (p *proposer) start(command *ledger.Command) *call {
 func (p *proposer) run(ctx context.Context) {
 	defer close(p.stopped)
 	var senders sync.WaitGroup
-	var gathering sync.Mutex // one at a time, or they would split a batch between them
+	gathering := make(chan struct{}, 1) // one at a time, or they would split a batch between them
+	handOn := func() { <-gathering }
 	for range batchesInFlight {
 		senders.Go(func() {
 			for ctx.Err() == nil {
-				gathering.Lock()
+				gathering <- struct{}{}
 				calls := p.gather(ctx)
-				if p.rest > 0 && len(p.waiting) == 0 {
-					time.AfterFunc(p.rest, gathering.Unlock)
+				if p.rest > 0 && len(p.waiting) == 0 && ctx.Err() == nil {
+					time.AfterFunc(p.rest, handOn)
 				} else {
-					gathering.Unlock()
+					handOn()
 				}
 				p.send(ctx, calls)
 			}

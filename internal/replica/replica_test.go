@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -292,4 +293,28 @@ func TestStrangersAreRefused(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestOnlyAPromptRepeatOfAnAcknowledgmentIsLeftOut(t *testing.T) {
+	l := &loop{Replica: new(Replica)}
+	for _, step := range []struct {
+		story             string
+		term, index, echo uint64
+		tick              int
+		reject, leftOut   bool
+	}{
+		{story: "the first", term: 1, index: 5},
+		{story: "for the news of its commit", term: 1, index: 5, leftOut: true},
+		{story: "a refusal", term: 1, index: 5, reject: true},
+		{story: "of more entries", term: 1, index: 6},
+		{story: "to a leader that has asked again", term: 1, index: 6, tick: 1},
+		{story: "to one that has thrown its tallies away", term: 1, index: 6, tick: 1, echo: 9},
+		{story: "to the next leader", term: 2, index: 6, tick: 1, echo: 9},
+	} {
+		l.now = step.tick
+		m := &raftpb.Message{Type: raftpb.MsgAppResp.Enum(), To: new(raftID(1)), Term: &step.term, Index: &step.index, Reject: &step.reject}
+		if got := l.repeatsAcknowledgment(stamped{m, step.echo}); got != step.leftOut {
+			t.Errorf("%s: left out is %v", step.story, got)
+		}
+	}
 }
