@@ -29,13 +29,13 @@ type drillFlags struct {
 	score             []float64
 	out, logs, faults string
 	profile, charter  string
-	json, again       bool
+	asJSON, again     bool
 	spread            spreadFlags
 }
 
 func drillCommand() *cobra.Command {
 	var f drillFlags
-	command := &cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "drill FILE|NAME",
 		Short: "Play a workload against an Accord, and audit every promise",
 		Long: `Start a fresh Accord of real processes, play a workload through the public API,
@@ -57,12 +57,12 @@ only if every promise held. "boreal workload --help" lists the built-in names.`,
 			return f.play(cmd, args[0])
 		},
 	}
-	flags := command.Flags()
+	flags := cmd.Flags()
 	flags.Uint64Var(&f.seed, "seed", 1, "the seed of a built-in workload")
 	flags.Float64Var(&f.ends, "ends", 0, "stop at this mission second, whatever the workload says")
 	flags.Float64SliceVar(&f.score, "score", nil, "score only orders sent in these mission seconds: `FROM,TO`")
 	flags.Float64Var(&f.speed, "speed", 0, "run the mission clock this many times as fast as the wall clock")
-	flags.BoolVar(&f.json, "json", false, "print only the report, as JSON")
+	flags.BoolVar(&f.asJSON, "json", false, "print only the report, as JSON")
 	flags.StringVar(&f.out, "out", "", "keep the record, the page of plots and every process's output in `DIR`")
 	flags.StringVar(&f.options.DataDir, "data", "", "put the Accord's disks under `DIR` while it runs (default: the temporary folder)")
 	flags.IntVar(&f.options.PinCores, "pin", 0, "give each replica of the busiest nation `N` cores to itself (Linux only)")
@@ -72,15 +72,15 @@ only if every promise held. "boreal workload --help" lists the built-in names.`,
 	flags.StringVar(&f.logs, "logs", "", "take the running Accord's satellite and station logs from under `DIR`")
 	flags.StringVar(&f.faults, "faults", "", "with --audit, tell the auditor of the faults in `FILE`, which the drill did not inject")
 	flags.BoolVar(&f.again, "audit", false, "play nothing: audit again the record in the folder that is given")
-	f.spread.add(command)
-	command.MarkFlagsMutuallyExclusive("hosts", "profile", "audit")
-	command.MarkFlagsRequiredTogether("profile", "charter")
-	command.MarkFlagsMutuallyExclusive("profile", "speed")
-	command.MarkFlagsMutuallyExclusive("profile", "pin")
+	f.spread.addTo(cmd)
+	cmd.MarkFlagsMutuallyExclusive("hosts", "profile", "audit")
+	cmd.MarkFlagsRequiredTogether("profile", "charter")
+	cmd.MarkFlagsMutuallyExclusive("profile", "speed")
+	cmd.MarkFlagsMutuallyExclusive("profile", "pin")
 	for _, name := range []string{"seed", "ends", "score", "speed", "out", "profile"} {
-		command.MarkFlagsMutuallyExclusive("audit", name)
+		cmd.MarkFlagsMutuallyExclusive("audit", name)
 	}
-	return command
+	return cmd
 }
 
 // workload reads a file or makes a built-in, with the flags' overrides.
@@ -121,7 +121,7 @@ func (f *drillFlags) play(cmd *cobra.Command, name string) error {
 	if err != nil {
 		return err
 	}
-	if f.options.Name = filepath.Base(name); !f.json {
+	if f.options.Name = filepath.Base(name); !f.asJSON {
 		f.options.Progress = os.Stderr
 	}
 	if f.out != "" {
@@ -201,12 +201,12 @@ func (f *drillFlags) report(cmd *cobra.Command, result *drill.Result) error {
 	if err != nil {
 		return err
 	}
-	if f.json {
+	if f.asJSON {
 		err = json.NewEncoder(cmd.OutOrStdout()).Encode(report)
 	} else {
 		err = report.WriteText(cmd.OutOrStdout())
 	}
-	if err == nil && (f.out != "" || !f.json) {
+	if err == nil && (f.out != "" || !f.asJSON) {
 		err = f.leavePage(cmd, result, report)
 	}
 	if err == nil && report.Violations > 0 {
@@ -231,7 +231,7 @@ func (f *drillFlags) leavePage(cmd *cobra.Command, result *drill.Result, report 
 	if err := report.SavePage(path); err != nil {
 		return err
 	}
-	if !f.json {
+	if !f.asJSON {
 		cmd.Println("plots:", path)
 	}
 	return nil

@@ -21,7 +21,7 @@ type spreadFlags struct {
 	start time.Time
 }
 
-func (f *spreadFlags) add(cmd *cobra.Command) {
+func (f *spreadFlags) addTo(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringSliceVar(&f.Hosts, "hosts", nil, "the machines that each run \"boreal host\": their `NAMES`, with commas between")
 	flags.IntVar(&f.Port, "port", 7400, "the first of the ports that those machines use")
@@ -66,7 +66,7 @@ Of the workload's file, only the header and the faults are needed here.`,
 			return drill.Host(cmd.Context(), w, spread, f.start, options)
 		},
 	}
-	f.add(cmd)
+	f.addTo(cmd)
 	cmd.Flags().StringVar(&f.Self, "self", "", "the `NAME` of this machine among the hosts")
 	cmd.Flags().StringVar(&options.DataDir, "data", "", "an empty `DIR` for the keys, disks and logs")
 	needFlags(cmd, "hosts", "self", "data")

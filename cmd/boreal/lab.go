@@ -15,7 +15,9 @@ import (
 	"accord.example/boreal/internal/lab/controls"
 )
 
-func init() {
+func init() { root.AddCommand(labCommand()) }
+
+func labCommand() *cobra.Command {
 	var request controls.Request
 	var rtt time.Duration
 	control := func(use, short string, args cobra.PositionalArgs) *cobra.Command {
@@ -67,7 +69,7 @@ func init() {
   boreal lab slow --rtt 500ms
   boreal lab heal; boreal lab restart`
 	lab.PersistentFlags().String("profile", "", "the `file` that up wrote ($BOREAL_PROFILE; default "+client.DefaultProfilePath+")")
-	root.AddCommand(lab)
+	return lab
 }
 
 func findLab(cmd *cobra.Command) (controls.Remote, error) {

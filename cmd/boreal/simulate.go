@@ -19,7 +19,7 @@ func simulateCommand() *cobra.Command {
 	var first uint64
 	var seeds int
 	var story bool
-	command := &cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "simulate",
 		Short: "Run the rules of a small Accord through faults, from a seed",
 		Long: "Run the real ledger, lending, sealing and on-board rules of a small Accord on a simulated clock,\n" +
@@ -59,10 +59,10 @@ func simulateCommand() *cobra.Command {
 			return cmd.Context().Err()
 		},
 	}
-	command.Flags().Uint64Var(&first, "seed", 0, "the first seed (default a random one)")
-	command.Flags().IntVar(&seeds, "seeds", 1, "how many seeds to run, counting up from the first")
-	command.Flags().BoolVar(&story, "story", false, "tell each step of the run")
-	return command
+	cmd.Flags().Uint64Var(&first, "seed", 0, "the first seed (default a random one)")
+	cmd.Flags().IntVar(&seeds, "seeds", 1, "how many seeds to run, counting up from the first")
+	cmd.Flags().BoolVar(&story, "story", false, "tell each step of the run")
+	return cmd
 }
 
 func printFailures(out io.Writer, result *sim.Result, all bool) {

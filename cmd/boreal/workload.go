@@ -21,7 +21,7 @@ func workloadCommand() *cobra.Command {
 	}
 	var seed uint64
 	scale := workload.Large
-	command := &cobra.Command{
+	cmd := &cobra.Command{
 		Use:       "workload NAME",
 		Short:     "Write a built-in workload for a drill",
 		Long:      long.String(),
@@ -45,12 +45,12 @@ func workloadCommand() *cobra.Command {
 			return w.Write(cmd.OutOrStdout())
 		},
 	}
-	flags := command.Flags()
+	flags := cmd.Flags()
 	flags.Uint64Var(&seed, "seed", 1, "chooses the orders, and whom the faults strike")
 	flags.IntVar(&scale.Nations, "nations", scale.Nations, "for large: how many nations")
 	flags.IntVar(&scale.Satellites, "satellites", scale.Satellites, "for large: how many satellites")
 	flags.IntVar(&scale.Stations, "stations", scale.Stations, "for large: how many stations")
 	flags.Float64Var(&scale.PerHour, "per-hour", scale.PerHour, "for large: orders an hour")
 	flags.Float64Var(&scale.Ends, "ends", scale.Ends, "for large: its length, in mission seconds")
-	return command
+	return cmd
 }

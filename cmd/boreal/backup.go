@@ -9,21 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"accord.example/boreal/client"
+	"accord.example/boreal/internal/replica"
 )
 
-func init() { root.AddCommand(trailCommand(), backupCommand()) }
-
-func trailCommand() *cobra.Command {
-	var limit rowLimit
-	cmd := &cobra.Command{Use: "audit", Short: "Show who ordered, cancelled, lent and voted, newest first"}
-	limit.addTo(cmd)
-	return atDesk(cmd, func(ctx context.Context, d *desk, _ []string) error {
-		return showList(d, "WHEN|BY|ACTION|DETAIL", func(a client.Act) []any {
-			return []any{showTime(a.At), a.By, a.Action, a.Detail}
-		}, limit, client.All(limit.paging(), func(paging client.Paging) (client.Page[client.Act], error) { return d.Audit(ctx, paging) }))
-	})
-}
+func init() { root.AddCommand(backupCommand(), restoreCommand()) }
 
 func backupCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "backup FILE", Short: "Save a consistent copy of the nation's ledger, targets included", Args: cobra.ExactArgs(1)}
@@ -51,4 +40,32 @@ func backupCommand() *cobra.Command {
 		_, err = fmt.Fprintf(d.out, "Saved %d bytes to %s.\n", size, args[0])
 		return err
 	})
+}
+
+func restoreCommand() *cobra.Command {
+	var dir string
+	cmd := &cobra.Command{
+		Use:   "restore BACKUP --data DIR",
+		Short: "Make a replica's disk from a backup",
+		Long: `Make a replica's disk from a file that "boreal backup" wrote. It never replaces one.
+
+This is for a nation that has lost every replica. While any two are left, start
+the third with an empty folder instead: it catches up by itself.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			backup, err := os.Open(args[0])
+			if err != nil {
+				return err
+			}
+			defer backup.Close()
+			if err := replica.Restore(dir, backup); err != nil {
+				return err
+			}
+			cmd.Printf("Restored into %s. Start every replica of the nation, without --found.\n", dir)
+			return nil
+		},
+	}
+	cmd.Flags().StringVar(&dir, "data", "", "the replica's `folder`")
+	needFlags(cmd, "data")
+	return cmd
 }
