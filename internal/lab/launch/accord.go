@@ -93,7 +93,7 @@ type Accord struct {
 
 	peakReplicaKiB atomic.Int64
 
-	mu         sync.Mutex              // guards all below, and the folder's record
+	mu         sync.Mutex              // guards all below, and the folder's manifest
 	crashes    []Crash                 // the last maxCrashes
 	abortStart context.CancelCauseFunc // nil once Start has succeeded
 }
@@ -192,7 +192,7 @@ func (a *Accord) RunAt(wall time.Time) (clock.Setting, error) {
 	}
 	setting.Wall, setting.Speed = time.Now(), a.config.Speed
 	a.folder.Clock = setting
-	// The record comes first: no process may see a time that a resumed Accord
+	// The manifest comes first: no process may see a time that a resumed Accord
 	// would not know of.
 	err := a.folder.save()
 	a.mu.Unlock()
@@ -314,23 +314,4 @@ func (a *Accord) Processes() []ProcessStatus {
 		statuses[i] = p.status()
 	}
 	return statuses
-}
-
-// PeakReplicaMiB returns the most memory that any replica has had resident,
-// counting those since killed or stopped.
-func (a *Accord) PeakReplicaMiB() float64 {
-	for _, status := range a.Processes() {
-		a.notePeak(status.Process, status.PID)
-	}
-	return float64(a.peakReplicaKiB.Load()) / 1024
-}
-
-func (a *Accord) notePeak(id wire.Identity, pid int) {
-	if id.Role != wire.Replica || pid == 0 {
-		return
-	}
-	kib := peakResidentKiB(pid)
-	for old := a.peakReplicaKiB.Load(); kib > old && !a.peakReplicaKiB.CompareAndSwap(old, kib); {
-		old = a.peakReplicaKiB.Load()
-	}
 }

@@ -2,20 +2,14 @@ package launch
 
 import (
 	"context"
-	"crypto/ed25519"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 	"syscall"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/clock"
@@ -23,7 +17,7 @@ import (
 
 // What an Accord's folder holds. Faults touch only dataDir.
 const (
-	recordFile   = "accord.json"
+	manifestFile = "accord.json"
 	charterFile  = "charter.yaml"
 	lockFile     = "accord.lock"
 	keysDir      = "keys"
@@ -35,10 +29,10 @@ const (
 	trueClockFile = "true.json" // in clocksDir
 )
 
-const recordVersion = 1
+const manifestVersion = 1
 
-// A record is what the launcher remembers from one run to the next.
-type record struct {
+// A manifest is what the launcher remembers from one run to the next.
+type manifest struct {
 	Version int           `json:"version"`
 	Founded bool          `json:"founded"` // every process has had its first start
 	Hosts   [][]int       `json:"hosts"`   // the satellites of each process
@@ -46,7 +40,7 @@ type record struct {
 }
 
 type folder struct {
-	record
+	manifest
 	dir     string
 	lock    *os.File
 	charter *charter.Charter
@@ -118,7 +112,7 @@ func (f *folder) claim(ctx context.Context) (err error) {
 	}
 	if _, err := os.Stat(f.path(lockFile)); errors.Is(err, fs.ErrNotExist) {
 		// Founding clears these, so they must not be somebody else's.
-		for _, name := range []string{recordFile, charterFile, keysDir, dataDir, logsDir, clocksDir, snapshotsDir} {
+		for _, name := range []string{manifestFile, charterFile, keysDir, dataDir, logsDir, clocksDir, snapshotsDir} {
 			if _, err := os.Lstat(f.path(name)); err == nil {
 				return fmt.Errorf("%s is not an Accord's folder but has %q in it; choose an empty one", f.dir, name)
 			}
@@ -144,37 +138,37 @@ func (f *folder) claim(ctx context.Context) (err error) {
 }
 
 func (f *folder) load() error {
-	text, err := os.ReadFile(f.path(recordFile))
+	text, err := os.ReadFile(f.path(manifestFile))
 	if errors.Is(err, fs.ErrNotExist) {
-		// Founding saves the record before any process starts.
+		// Founding saves the manifest before any process starts.
 		if _, err := os.Stat(f.path(dataDir)); err == nil {
-			return fmt.Errorf("%s has data but no %s; put it back, or delete the folder to start afresh", f.dir, recordFile)
+			return fmt.Errorf("%s has data but no %s; put it back, or delete the folder to start afresh", f.dir, manifestFile)
 		}
 		return nil
 	}
 	if err == nil {
-		err = json.Unmarshal(text, &f.record)
+		err = json.Unmarshal(text, &f.manifest)
 	}
-	if err == nil && f.Version != recordVersion {
-		err = fmt.Errorf("its version is %d, and this program understands only %d", f.Version, recordVersion)
+	if err == nil && f.Version != manifestVersion {
+		err = fmt.Errorf("its version is %d, and this program understands only %d", f.Version, manifestVersion)
 	}
 	if err != nil {
-		return fmt.Errorf("%s: %w", f.path(recordFile), err)
+		return fmt.Errorf("%s: %w", f.path(manifestFile), err)
 	}
 	return nil
 }
 
-// save replaces the record durably, in one step.
+// save replaces the manifest durably, in one step.
 func (f *folder) save() error {
-	text, err := json.Marshal(f.record)
+	text, err := json.Marshal(f.manifest)
 	if err != nil {
 		return err
 	}
-	draft := f.path(recordFile + ".new")
+	draft := f.path(manifestFile + ".new")
 	if err := writeSynced(draft, text); err != nil {
 		return err
 	}
-	if err := os.Rename(draft, f.path(recordFile)); err != nil {
+	if err := os.Rename(draft, f.path(manifestFile)); err != nil {
 		return err
 	}
 	dir, err := os.Open(f.dir)
@@ -195,169 +189,4 @@ func writeSynced(path string, text []byte) error {
 
 func (f *folder) close() error {
 	return errors.Join(os.RemoveAll(f.path(snapshotsDir)), f.lock.Close())
-}
-
-func (f *folder) found(config Config) error {
-	c, keys, tokens, err := draw(config)
-	if err != nil {
-		return err
-	}
-	f.tokens = tokens
-	for _, dir := range []string{keysDir, dataDir, logsDir} {
-		if err := os.RemoveAll(f.path(dir)); err != nil {
-			return err
-		}
-	}
-	if err := f.saveSecrets(keys); err != nil {
-		return err
-	}
-	f.charter = c
-	f.record = record{
-		Version: recordVersion,
-		Hosts:   groupSatellites(len(c.Satellites), max(1, config.SatellitesPerProcess), config.Alone),
-		Clock:   clock.Setting{Mission: c.Start},
-	}
-	return f.save()
-}
-
-// draw makes a new Accord's signed charter, its keys and each nation's first token.
-func draw(config Config) (c *charter.Charter, keys *charter.Keyring, tokens []string, err error) {
-	if c, err = charter.Draft(config.Size); err != nil {
-		return nil, nil, nil, err
-	}
-	secret := rand.Text()
-	if s := config.Spread; s != nil {
-		secret = s.Secret
-		s.place(c, max(1, config.SatellitesPerProcess))
-	}
-	for nation := range c.Nations {
-		tokens = append(tokens, token(secret, fmt.Sprint("nation ", nation)))
-	}
-	keys = charter.DeriveKeyring(c, secret)
-	return c, keys, tokens, keys.SignAll(c)
-}
-
-func (f *folder) saveSecrets(keys *charter.Keyring) error {
-	if err := os.MkdirAll(f.satelliteKeys(), 0o700); err != nil {
-		return err
-	}
-	// Side by side, hundreds of syncs share a few of the disk's flushes.
-	var saving errgroup.Group
-	saving.SetLimit(32)
-	save := func(path string, key ed25519.PrivateKey) {
-		saving.Go(func() error { return charter.SaveKey(path, key) })
-	}
-	for nation, key := range keys.Nations {
-		saving.Go(func() error {
-			return errors.Join(writeSynced(f.token(nation), []byte(f.tokens[nation])), os.Mkdir(f.mandateKeys(nation), 0o700))
-		})
-		save(f.nationKey(nation), key)
-		for replica, key := range keys.Replicas[nation] {
-			save(f.replicaKey(nation, replica), key)
-		}
-	}
-	for station, key := range keys.Stations {
-		save(f.stationKey(station), key)
-	}
-	for satellite, key := range keys.Satellites {
-		save(filepath.Join(f.satelliteKeys(), fmt.Sprintf("%d.key", satellite)), key)
-	}
-	return saving.Wait()
-}
-
-func groupSatellites(count, perProcess int, alone []int) [][]int {
-	var hosts [][]int
-	var rest []int
-	for satellite := range count {
-		if perProcess > 1 && slices.Contains(alone, satellite) {
-			hosts = append(hosts, []int{satellite})
-		} else {
-			rest = append(rest, satellite)
-		}
-	}
-	return slices.AppendSeq(hosts, slices.Chunk(rest, perProcess))
-}
-
-func (f *folder) resume(config Config) (err error) {
-	if f.charter, err = charter.Load(f.path(charterFile)); err != nil {
-		return err
-	}
-	if difference := differs(f.charter, config.Size); difference != "" {
-		return fmt.Errorf("the Accord in %s was founded with %s; leave the size out to resume it, or choose another folder", f.dir, difference)
-	}
-	hosted := slices.Sorted(slices.Values(slices.Concat(f.Hosts...)))
-	if !slices.Equal(hosted, slices.Concat(groupSatellites(len(f.charter.Satellites), 1, nil)...)) {
-		return fmt.Errorf("%s doesn't list the charter's satellites once each", f.path(recordFile))
-	}
-	for nation := range f.charter.Nations {
-		token, err := os.ReadFile(f.token(nation))
-		if err != nil {
-			return err
-		}
-		f.tokens = append(f.tokens, strings.TrimSpace(string(token)))
-	}
-	if f.Clock.Speed != 0 {
-		f.Clock = clock.Setting{Mission: f.Clock.At(f.lastSignOfLife().Add(3 * aliveEvery))}
-	}
-	return f.save()
-}
-
-// differs says how a charter isn't of the size asked for, if it isn't.
-func differs(c *charter.Charter, size charter.Size) string {
-	for _, count := range []struct {
-		noun      string
-		has, want int
-	}{
-		{"nations", len(c.Nations), size.Nations},
-		{"replicas a nation", len(c.Nations[0].Replicas), size.Replicas},
-		{"stations", len(c.Stations), size.Stations},
-		{"satellites", len(c.Satellites), size.Satellites},
-		{"antennas a station", c.Stations[0].Antennas, size.Antennas},
-	} {
-		if count.want != 0 && count.want != count.has {
-			return fmt.Sprintf("%d %s, not %d", count.has, count.noun, count.want)
-		}
-	}
-	var shares []int64
-	for _, nation := range c.Nations {
-		shares = append(shares, nation.Share)
-	}
-	if len(size.Shares) != 0 && !slices.Equal(shares, size.Shares) {
-		return fmt.Sprintf("shares %v, not %v", shares, size.Shares)
-	}
-	return ""
-}
-
-const aliveEvery = 100 * time.Millisecond
-
-// keepAlive touches the lock file, so that a launcher which is killed leaves
-// behind the time at which it and its processes died.
-func (f *folder) keepAlive(until <-chan struct{}) {
-	for tick := time.Tick(aliveEvery); ; {
-		now := time.Now()
-		_ = os.Chtimes(f.path(lockFile), now, now) // lastSignOfLife has the data's times to fall back on
-		select {
-		case <-until:
-			return
-		case <-tick:
-		}
-	}
-}
-
-// lastSignOfLife looks at what the processes wrote as well as at the lock file,
-// since they carry on while their launcher is stalled or suspended.
-func (f *folder) lastSignOfLife() time.Time {
-	var last time.Time
-	for _, name := range []string{lockFile, dataDir, logsDir} {
-		_ = filepath.WalkDir(f.path(name), func(_ string, entry fs.DirEntry, err error) error {
-			if err != nil {
-				return nil
-			}
-			if info, err := entry.Info(); err == nil && info.ModTime().After(last) {
-				last = info.ModTime()
-			}
-			return nil
-		})
-	}
-	return last
 }

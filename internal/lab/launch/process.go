@@ -90,7 +90,7 @@ func (p *process) settle() error {
 			return err
 		}
 	}
-	// A signal fails only if the child has died, which watch deals with.
+	// A signal fails only if the child has died, which mourn deals with.
 	switch c := p.child; {
 	case p.pauses > 0 && !c.paused:
 		_ = c.Signal(syscall.SIGSTOP)

@@ -5,13 +5,10 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"net"
-	"os"
 	"strconv"
 
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/charter"
-	drillrecord "accord.example/boreal/internal/lab/record"
-	"accord.example/boreal/internal/wire"
 )
 
 // A Spread lays an Accord out over several machines. Each works out the same
@@ -79,33 +76,4 @@ func Survey(config Config) (*charter.Charter, client.Profile, error) {
 		profile.Nations = append(profile.Nations, access)
 	}
 	return c, profile, nil
-}
-
-// Meter reads what the processes that are running here have used, and returns a
-// function that tells how much more they have used since.
-func (a *Accord) Meter() func() drillrecord.Cost {
-	before := map[int]float64{os.Getpid(): processorSeconds(os.Getpid())}
-	for _, p := range a.Processes() {
-		before[p.PID] = processorSeconds(p.PID)
-	}
-	since := func(pid int) float64 { return processorSeconds(pid) - before[pid] }
-	partnerBytes, stationBytes := a.network.Carried()
-	return func() drillrecord.Cost {
-		cost := drillrecord.Cost{LinksS: since(os.Getpid())}
-		cost.PartnerBytes, cost.StationBytes = a.network.Carried()
-		cost.PartnerBytes -= partnerBytes
-		cost.StationBytes -= stationBytes
-		for _, p := range a.Processes() {
-			switch used := since(p.PID); p.Process.Role {
-			case wire.Replica:
-				cost.ReplicasS += used
-				cost.BusiestReplicaS = max(cost.BusiestReplicaS, used)
-			case wire.Station:
-				cost.StationsS += used
-			default:
-				cost.SatellitesS += used
-			}
-		}
-		return cost
-	}
 }
