@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"strconv"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -100,18 +101,17 @@ func (d *drill) gather(ctx context.Context, spread launch.Spread, r *record.Reco
 	ctx, cancel := context.WithTimeout(ctx, readLimit)
 	defer cancel()
 	accounts, errs := make([]account, len(spread.Hosts)), make([]error, len(spread.Hosts))
-	var asking errgroup.Group
+	var asking sync.WaitGroup
 	for i, host := range spread.Hosts {
-		asking.Go(func() error {
+		asking.Go(func() {
 			base, token := "http://"+net.JoinHostPort(host, strconv.Itoa(spread.Port)), spread.Token("hosts")
 			errs[i] = errors.Join(
 				get(ctx, base+"/account", token, func(body io.Reader) error { return json.NewDecoder(io.LimitReader(body, 16<<20)).Decode(&accounts[i]) }),
 				get(ctx, base+"/logs", token, func(body io.Reader) error { return unpack(body, logDir) }),
 			)
-			return nil
 		})
 	}
-	_ = asking.Wait()
+	asking.Wait()
 
 	total := new(record.Cost)
 	for i, a := range accounts {
@@ -122,13 +122,7 @@ func (d *drill) gather(ctx context.Context, spread launch.Spread, r *record.Reco
 			r.Mishaps = append(r.Mishaps, record.Mishap{At: crash.Wall.Sub(d.began), What: crash.Error()})
 		}
 		r.Run.PeakReplicaMiB = max(r.Run.PeakReplicaMiB, math.Round(a.PeakReplicaMiB))
-		total.ReplicasS += a.Cost.ReplicasS
-		total.StationsS += a.Cost.StationsS
-		total.SatellitesS += a.Cost.SatellitesS
-		total.LinksS += a.Cost.LinksS
-		total.BusiestReplicaS = max(total.BusiestReplicaS, a.Cost.BusiestReplicaS)
-		total.PartnerBytes += a.Cost.PartnerBytes
-		total.StationBytes += a.Cost.StationBytes
+		total.Add(a.Cost)
 	}
 	r.Run.Cost = total
 	return nil

@@ -87,6 +87,17 @@ type Cost struct {
 	StationBytes int64 `json:"station_bytes"`
 }
 
+// Add counts in what another machine used.
+func (c *Cost) Add(other Cost) {
+	c.ReplicasS += other.ReplicasS
+	c.StationsS += other.StationsS
+	c.SatellitesS += other.SatellitesS
+	c.LinksS += other.LinksS
+	c.BusiestReplicaS = max(c.BusiestReplicaS, other.BusiestReplicaS)
+	c.PartnerBytes += other.PartnerBytes
+	c.StationBytes += other.StationBytes
+}
+
 // Wall is when a true mission clock shows the given time.
 func (r *Run) Wall(mission int64) time.Duration {
 	return time.Duration(float64(mission-r.Began) / r.Speed * float64(time.Second))
