@@ -80,7 +80,7 @@ func TestBrokenChartersSayWhatIsWrong(t *testing.T) {
 		{"recorder_mb: 1200000", "recorder_mb: 1023999", "recorder_mb must be at least 1024000"},
 		{"energy_j: 252000", "energy_j: 9000000000000000000", "energy_j is 9000000000000000000"},
 	} {
-		_, err := Parse([]byte(strings.Replace(text, edit.old, edit.new, 1)))
+		_, err := parse([]byte(strings.Replace(text, edit.old, edit.new, 1)))
 		if err == nil || !strings.Contains(err.Error(), edit.want) {
 			t.Errorf("with %q: want %q, got %v", edit.new, edit.want, err)
 		}
@@ -90,7 +90,7 @@ func TestBrokenChartersSayWhatIsWrong(t *testing.T) {
 func FuzzParse(f *testing.F) {
 	f.Add([]byte(smallText(f)))
 	f.Fuzz(func(t *testing.T, text []byte) {
-		c, err := Parse(text)
+		c, err := parse(text)
 		if err != nil {
 			return
 		}
@@ -101,7 +101,7 @@ func FuzzParse(f *testing.F) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if same, err := Parse(again); err != nil || same.Fingerprint() != c.Fingerprint() {
+		if same, err := parse(again); err != nil || same.Fingerprint() != c.Fingerprint() {
 			t.Fatalf("saving changed the charter (%v):\n%s", err, again)
 		}
 	})
@@ -114,10 +114,19 @@ func BenchmarkParse(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			b.SetBytes(int64(len(text)))
 			for b.Loop() {
-				if c, err := Parse(text); err != nil || c.Verify() != nil {
+				if c, err := parse(text); err != nil || c.Verify() != nil {
 					b.Fatal("refused", err)
 				}
 			}
 		})
 	}
+}
+
+// parse is Load without the file and the signatures.
+func parse(text []byte) (*Charter, error) {
+	c, err := decode(text)
+	if err != nil {
+		return nil, err
+	}
+	return c, c.Validate()
 }

@@ -4,7 +4,6 @@ import (
 	"crypto/ecdh"
 	"crypto/ed25519"
 	"crypto/hmac"
-	"crypto/rand"
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/pem"
@@ -22,9 +21,6 @@ type Keyring struct {
 	Stations   []ed25519.PrivateKey
 	Satellites []ed25519.PrivateKey
 }
-
-// NewKeyring gives everything in the charter a fresh key.
-func NewKeyring(c *Charter) *Keyring { return DeriveKeyring(c, rand.Text()) }
 
 // DeriveKeyring gives everything in the charter a key that follows from a
 // secret, so that a trial's machines can found one Accord without talking.

@@ -2,6 +2,7 @@ package charter
 
 import (
 	"cmp"
+	"crypto/rand"
 	"fmt"
 	"math"
 	"time"
@@ -28,7 +29,7 @@ func Reference(size Size) (*Charter, *Keyring, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	keys := NewKeyring(c)
+	keys := DeriveKeyring(c, rand.Text())
 	if err := c.Validate(); err != nil {
 		return nil, nil, err
 	}
