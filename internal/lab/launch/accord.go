@@ -93,7 +93,7 @@ type Accord struct {
 
 	peakReplicaKiB atomic.Int64
 
-	mu         sync.Mutex              // guards all below, and the folder's manifest
+	mu         sync.Mutex              // guards all below, and the folder's memo
 	crashes    []Crash                 // the last maxCrashes
 	abortStart context.CancelCauseFunc // nil once Start has succeeded
 }
@@ -192,7 +192,7 @@ func (a *Accord) RunAt(wall time.Time) (clock.Setting, error) {
 	}
 	setting.Wall, setting.Speed = time.Now(), a.config.Speed
 	a.folder.Clock = setting
-	// The manifest comes first: no process may see a time that a resumed Accord
+	// The memo comes first: no process may see a time that a resumed Accord
 	// would not know of.
 	err := a.folder.save()
 	a.mu.Unlock()

@@ -17,7 +17,7 @@ import (
 
 // What an Accord's folder holds. Faults touch only dataDir.
 const (
-	manifestFile = "accord.json"
+	memoFile     = "accord.json"
 	charterFile  = "charter.yaml"
 	lockFile     = "accord.lock"
 	keysDir      = "keys"
@@ -29,10 +29,10 @@ const (
 	trueClockFile = "true.json" // in clocksDir
 )
 
-const manifestVersion = 1
+const memoVersion = 1
 
-// A manifest is what the launcher remembers from one run to the next.
-type manifest struct {
+// A memo is what the launcher remembers from one run to the next.
+type memo struct {
 	Version int           `json:"version"`
 	Founded bool          `json:"founded"` // every process has had its first start
 	Hosts   [][]int       `json:"hosts"`   // the satellites of each process
@@ -40,7 +40,7 @@ type manifest struct {
 }
 
 type folder struct {
-	manifest
+	memo
 	dir     string
 	lock    *os.File
 	charter *charter.Charter
@@ -112,7 +112,7 @@ func (f *folder) claim(ctx context.Context) (err error) {
 	}
 	if _, err := os.Stat(f.path(lockFile)); errors.Is(err, fs.ErrNotExist) {
 		// Founding clears these, so they must not be somebody else's.
-		for _, name := range []string{manifestFile, charterFile, keysDir, dataDir, logsDir, clocksDir, snapshotsDir} {
+		for _, name := range []string{memoFile, charterFile, keysDir, dataDir, logsDir, clocksDir, snapshotsDir} {
 			if _, err := os.Lstat(f.path(name)); err == nil {
 				return fmt.Errorf("%s is not an Accord's folder but has %q in it; choose an empty one", f.dir, name)
 			}
@@ -138,37 +138,37 @@ func (f *folder) claim(ctx context.Context) (err error) {
 }
 
 func (f *folder) load() error {
-	text, err := os.ReadFile(f.path(manifestFile))
+	text, err := os.ReadFile(f.path(memoFile))
 	if errors.Is(err, fs.ErrNotExist) {
-		// Founding saves the manifest before any process starts.
+		// Founding saves the memo before any process starts.
 		if _, err := os.Stat(f.path(dataDir)); err == nil {
-			return fmt.Errorf("%s has data but no %s; put it back, or delete the folder to start afresh", f.dir, manifestFile)
+			return fmt.Errorf("%s has data but no %s; put it back, or delete the folder to start afresh", f.dir, memoFile)
 		}
 		return nil
 	}
 	if err == nil {
-		err = json.Unmarshal(text, &f.manifest)
+		err = json.Unmarshal(text, &f.memo)
 	}
-	if err == nil && f.Version != manifestVersion {
-		err = fmt.Errorf("its version is %d, and this program understands only %d", f.Version, manifestVersion)
+	if err == nil && f.Version != memoVersion {
+		err = fmt.Errorf("its version is %d, and this program understands only %d", f.Version, memoVersion)
 	}
 	if err != nil {
-		return fmt.Errorf("%s: %w", f.path(manifestFile), err)
+		return fmt.Errorf("%s: %w", f.path(memoFile), err)
 	}
 	return nil
 }
 
-// save replaces the manifest durably, in one step.
+// save replaces the memo durably, in one step.
 func (f *folder) save() error {
-	text, err := json.Marshal(f.manifest)
+	text, err := json.Marshal(f.memo)
 	if err != nil {
 		return err
 	}
-	draft := f.path(manifestFile + ".new")
+	draft := f.path(memoFile + ".new")
 	if err := writeSynced(draft, text); err != nil {
 		return err
 	}
-	if err := os.Rename(draft, f.path(manifestFile)); err != nil {
+	if err := os.Rename(draft, f.path(memoFile)); err != nil {
 		return err
 	}
 	dir, err := os.Open(f.dir)

@@ -30,8 +30,8 @@ func (f *folder) found(config Config) error {
 		return err
 	}
 	f.charter = c
-	f.manifest = manifest{
-		Version: manifestVersion,
+	f.memo = memo{
+		Version: memoVersion,
 		Hosts:   groupSatellites(len(c.Satellites), max(1, config.SatellitesPerProcess), config.Alone),
 		Clock:   clock.Setting{Mission: c.Start},
 	}

@@ -22,7 +22,7 @@ func (f *folder) resume(config Config) (err error) {
 	}
 	hosted := slices.Sorted(slices.Values(slices.Concat(f.Hosts...)))
 	if !slices.Equal(hosted, slices.Concat(groupSatellites(len(f.charter.Satellites), 1, nil)...)) {
-		return fmt.Errorf("%s doesn't list the charter's satellites once each", f.path(manifestFile))
+		return fmt.Errorf("%s doesn't list the charter's satellites once each", f.path(memoFile))
 	}
 	for nation := range f.charter.Nations {
 		token, err := os.ReadFile(f.token(nation))
