@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+
+	"accord.example/boreal/internal/durable"
 )
 
 const maxFileBytes = 32 << 20
@@ -43,7 +45,7 @@ func (c *Charter) Save(path string) error {
 	if err != nil {
 		return err
 	}
-	return writeWhole(path, text, 0o644, os.Rename)
+	return durable.Replace(path, text, 0o644)
 }
 
 func readAtMost(path string, limit int64) ([]byte, error) {

@@ -10,7 +10,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
+
+	"accord.example/boreal/internal/durable"
 )
 
 // A Keyring holds every private key of an Accord. Only a trial has one: real
@@ -94,7 +95,7 @@ func SaveKey(path string, key ed25519.PrivateKey) error {
 	if err != nil {
 		return err
 	}
-	err = writeWhole(path, pem.EncodeToMemory(&pem.Block{Type: pemType, Bytes: der}), 0o600, os.Link)
+	err = durable.Create(path, pem.EncodeToMemory(&pem.Block{Type: pemType, Bytes: der}), 0o600)
 	if errors.Is(err, os.ErrExist) {
 		return fmt.Errorf("%s: %w, and a key is never replaced", path, os.ErrExist)
 	}
@@ -135,26 +136,4 @@ func parseKey(text []byte) (ed25519.PrivateKey, error) {
 		return nil, errors.New("not an Ed25519 key")
 	}
 	return key, nil
-}
-
-// writeWhole syncs data under a temporary name and then gives it its real one
-// with place, so that a crash leaves all of it or none.
-func writeWhole(path string, data []byte, mode os.FileMode, place func(from, to string) error) error {
-	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(file.Name())
-	_, err = file.Write(data)
-	if err := errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := place(file.Name(), path); err != nil {
-		return err
-	}
-	folder, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(folder.Sync(), folder.Close())
 }

@@ -10,12 +10,13 @@ import (
 	"log/slog"
 	"maps"
 	"os"
-	"path/filepath"
 	"runtime/debug"
 	"slices"
 	"syscall"
 
 	"go.etcd.io/bbolt"
+
+	"accord.example/boreal/internal/durable"
 )
 
 var errCorrupt = errors.New("the disk is corrupt")
@@ -88,7 +89,7 @@ func rewrite(config Config, state map[string][]byte) (*bbolt.DB, error) {
 		return errors.Join(put(tx, labelBucket, label), put(tx, stateBucket, state), put(tx, tailBucket, nil))
 	})
 	if err == nil {
-		err = rename(fresh, config.StatePath)
+		err = durable.Rename(fresh, config.StatePath)
 	}
 	if err != nil {
 		return nil, errors.Join(err, db.Close())
@@ -98,18 +99,7 @@ func rewrite(config Config, state map[string][]byte) (*bbolt.DB, error) {
 
 func setAside(path string, why error) error {
 	slog.Error("setting a disk aside, and carrying on without it", "to", path+".corrupt", "why", why)
-	return rename(path, path+".corrupt")
-}
-
-func rename(from, to string) error {
-	if err := os.Rename(from, to); err != nil {
-		return err
-	}
-	folder, err := os.Open(filepath.Dir(to))
-	if err != nil {
-		return err
-	}
-	return errors.Join(folder.Sync(), folder.Close())
+	return durable.Rename(path, path+".corrupt")
 }
 
 // bbolt has checksums only for its first two pages, so each value ends in one.

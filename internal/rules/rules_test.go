@@ -37,7 +37,7 @@ var layers = [][]string{
 	{"ledger", "mirror", "onboard"},
 	{"escrow", "chain", "antenna"},
 	{"charter"},
-	{"orbit", "msg", "store"},
+	{"orbit", "msg", "store", "durable"},
 	{"client"},
 }
 

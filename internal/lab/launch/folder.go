@@ -13,6 +13,7 @@ import (
 
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/durable"
 )
 
 // What an Accord's folder holds. Faults touch only dataDir.
@@ -158,33 +159,12 @@ func (f *folder) load() error {
 	return nil
 }
 
-// save replaces the memo durably, in one step.
 func (f *folder) save() error {
 	text, err := json.Marshal(f.memo)
 	if err != nil {
 		return err
 	}
-	draft := f.path(memoFile + ".new")
-	if err := writeSynced(draft, text); err != nil {
-		return err
-	}
-	if err := os.Rename(draft, f.path(memoFile)); err != nil {
-		return err
-	}
-	dir, err := os.Open(f.dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
-}
-
-func writeSynced(path string, text []byte) error {
-	file, err := os.OpenFile(path, os.O_CREATE|os.O_TRUNC|os.O_WRONLY, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(append(text, '\n'))
-	return errors.Join(err, file.Sync(), file.Close())
+	return durable.Replace(f.path(memoFile), append(text, '\n'), 0o600)
 }
 
 func (f *folder) close() error {

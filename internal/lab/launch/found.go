@@ -13,6 +13,7 @@ import (
 
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/durable"
 )
 
 func (f *folder) found(config Config) error {
@@ -67,7 +68,7 @@ func (f *folder) saveSecrets(keys *charter.Keyring) error {
 	}
 	for nation, key := range keys.Nations {
 		saving.Go(func() error {
-			return errors.Join(writeSynced(f.token(nation), []byte(f.tokens[nation])), os.Mkdir(f.mandateKeys(nation), 0o700))
+			return errors.Join(durable.Create(f.token(nation), []byte(f.tokens[nation]+"\n"), 0o600), os.Mkdir(f.mandateKeys(nation), 0o700))
 		})
 		save(f.nationKey(nation), key)
 		for replica, key := range keys.Replicas[nation] {

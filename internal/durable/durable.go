@@ -1,0 +1,53 @@
+// Package durable writes small files so that a crash or a loss of power leaves
+// all of one or none of it, and so that one is on the disk when the call returns.
+package durable
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+)
+
+// Replace writes a file, in place of any that is there.
+func Replace(path string, data []byte, mode os.FileMode) error {
+	return write(path, data, mode, os.Rename)
+}
+
+// Create writes a new file. It fails with os.ErrExist rather than replace one.
+func Create(path string, data []byte, mode os.FileMode) error {
+	return write(path, data, mode, os.Link)
+}
+
+// Rename moves a file within its folder. Its contents must be synced already.
+func Rename(from, to string) error {
+	if err := os.Rename(from, to); err != nil {
+		return err
+	}
+	return syncFolderOf(to)
+}
+
+// write syncs data under a temporary name, and only then gives it its real one.
+func write(path string, data []byte, mode os.FileMode, place func(from, to string) error) error {
+	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	_, err = file.Write(data)
+	if err := errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := place(file.Name(), path); err != nil {
+		return err
+	}
+	return syncFolderOf(path)
+}
+
+// syncFolderOf is needed because a name belongs to the folder, not to the file.
+func syncFolderOf(path string) error {
+	folder, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
+}
