@@ -91,11 +91,7 @@ type answer struct {
 
 func playCentrally(ctx context.Context, w *workload.Workload, out io.Writer) error {
 	h := w.Header
-	size := charter.Size{Nations: h.Nations, Stations: h.Stations, Satellites: h.Satellites, Antennas: h.Antennas}
-	for _, share := range h.Shares {
-		size.Shares = append(size.Shares, int64(share))
-	}
-	fleet, err := charter.Draft(size)
+	fleet, err := charter.Draft(h.Size())
 	if err != nil {
 		return err
 	}

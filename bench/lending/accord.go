@@ -2,7 +2,6 @@ package main
 
 import (
 	"log"
-	"time"
 
 	"github.com/tidwall/btree"
 
@@ -36,11 +35,7 @@ type accord struct {
 }
 
 func newAccord(h workload.Header) *accord {
-	size := charter.Size{Nations: h.Nations, Stations: h.Stations, Satellites: h.Satellites, Start: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)}
-	for _, share := range h.Shares {
-		size.Shares = append(size.Shares, int64(share))
-	}
-	c, keys, err := charter.Reference(size)
+	c, keys, err := charter.Reference(h.Size())
 	if err == nil {
 		err = keys.SignAll(c)
 	}

@@ -111,12 +111,9 @@ func launchConfig(w *workload.Workload, dir, binary string) launch.Config {
 	h := w.Header
 	config := launch.Config{
 		Dir: filepath.Join(dir, "accord"), Binary: binary, Speed: h.Speed,
-		Size:                 charter.Size{Nations: h.Nations, Replicas: h.Replicas, Stations: h.Stations, Satellites: h.Satellites, Antennas: h.Antennas},
+		Size:                 h.Size(),
 		Links:                links.Conditions{RTT: roundTrip(h), MbitS: h.MbitS},
 		SatellitesPerProcess: (h.Satellites + mostProcesses - 1) / mostProcesses,
-	}
-	for _, share := range h.Shares {
-		config.Size.Shares = append(config.Size.Shares, int64(share))
 	}
 	for _, event := range w.Events {
 		if f := event.Fault; f != nil && f.Satellite != nil && !slices.Contains(config.Alone, *f.Satellite) {

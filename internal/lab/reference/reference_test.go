@@ -14,11 +14,7 @@ var long = os.Getenv("BOREAL_LONG") != ""
 
 func draft(t *testing.T, h workload.Header) *charter.Charter {
 	t.Helper()
-	size := charter.Size{Nations: h.Nations, Stations: h.Stations, Satellites: h.Satellites}
-	for _, share := range h.Shares {
-		size.Shares = append(size.Shares, int64(share))
-	}
-	c, err := charter.Draft(size)
+	c, err := charter.Draft(h.Size())
 	if err != nil {
 		t.Fatal(err)
 	}

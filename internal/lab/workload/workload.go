@@ -13,6 +13,8 @@ package workload
 import (
 	"encoding/json"
 	"fmt"
+
+	"accord.example/boreal/internal/charter"
 )
 
 // Workload is a whole file.
@@ -47,6 +49,15 @@ func (h Header) Scored(at float64) bool {
 
 // Imagers is how many satellites image. They come first; the rest relay.
 func (h Header) Imagers() int { return h.Satellites * 5 / 6 }
+
+// Size is the Accord to draft for the workload.
+func (h Header) Size() charter.Size {
+	size := charter.Size{Nations: h.Nations, Replicas: h.Replicas, Stations: h.Stations, Satellites: h.Satellites, Antennas: h.Antennas}
+	for _, share := range h.Shares {
+		size.Shares = append(size.Shares, int64(share))
+	}
+	return size
+}
 
 func (h *Header) fillDefaults() {
 	if h.Replicas == 0 {
