@@ -20,6 +20,7 @@ import (
 
 	"accord.example/boreal/bench/postgres"
 	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/lab/links"
 	"accord.example/boreal/internal/lab/workload"
 	"accord.example/boreal/internal/orbit"
@@ -42,7 +43,10 @@ func crisisCommand() *cobra.Command {
 		Short: "Play a workload against one central PostgreSQL, over the same links and cuts as a drill",
 		Args:  cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			name := append(args, "crisis")[0]
+			name := "crisis"
+			if len(args) > 0 {
+				name = args[0]
+			}
 			w, err := workload.Generate(name, seed)
 			if errors.Is(err, workload.ErrUnknown) {
 				w, err = workload.ReadFile(name)
@@ -163,15 +167,6 @@ func (c *centre) wall(at float64) time.Time {
 	return c.began.Add(time.Duration(at / c.workload.Header.Speed * float64(time.Second)))
 }
 
-func sleepUntil(ctx context.Context, wall time.Time) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(time.Until(wall)):
-		return true
-	}
-}
-
 // play sends each event when it is due, whether or not earlier ones are answered.
 // Of the faults only cuts apply: the server has no replicas, stations or mandates.
 func (c *centre) play(outer context.Context) error {
@@ -183,7 +178,7 @@ func (c *centre) play(outer context.Context) error {
 	defer stop()
 	sending, ctx := errgroup.WithContext(running)
 	for _, event := range c.workload.Events {
-		if event.At > c.workload.Header.Ends || !sleepUntil(ctx, c.wall(event.At)) {
+		if event.At > c.workload.Header.Ends || !clock.Pause(ctx, time.Until(c.wall(event.At))) {
 			break
 		}
 		switch {
@@ -260,7 +255,7 @@ func (c *centre) cut(ctx context.Context, event workload.Event) error {
 	if err != nil {
 		return err
 	}
-	if err := c.changeCutOff(ctx, nations, nil); err != nil || !sleepUntil(ctx, c.wall(event.At+event.Fault.For)) {
+	if err := c.changeCutOff(ctx, nations, nil); err != nil || !clock.Pause(ctx, time.Until(c.wall(event.At+event.Fault.For))) {
 		return err
 	}
 	defer undo()

@@ -1,8 +1,10 @@
 // Plots draws the pictures in docs/performance.md: every measured run against its
 // target, and the slow end of the waits in records that "boreal drill --out" kept.
+// It also draws the one in docs/scale.md, which says how those runs are made.
 //
 //	go -C bench run ./plots runs plots/runs.jsonl ../docs/images/runs.svg
 //	go -C bench run ./plots tails /tmp/baseline /tmp/today ../docs/images/tails.svg
+//	go -C bench run ./plots growth plots/growth.jsonl ../docs/images/growth.png
 package main
 
 import (
@@ -35,8 +37,10 @@ func main() {
 		err = plotRuns(args[1], args[2])
 	case len(args) == 4 && args[0] == "tails":
 		err = plotTails(args[1:3], args[3])
+	case len(args) == 3 && args[0] == "growth":
+		err = plotGrowth(args[1], args[2])
 	default:
-		err = errors.New("usage: plots runs RUNS.jsonl OUT.svg, or plots tails BASELINE_DIR TODAY_DIR OUT.svg")
+		err = errors.New("usage: plots runs RUNS.jsonl OUT.svg, plots tails BASELINE_DIR TODAY_DIR OUT.svg, or plots growth RUNS.jsonl OUT.png")
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "plots:", err)
