@@ -62,10 +62,13 @@ func compile(value any) (test, error) {
 			}
 		}
 		return func(o client.Opportunity) bool {
-			if op == "and" {
+			switch op {
+			case "and":
 				return !slices.ContainsFunc(tests, func(t test) bool { return !t(o) })
+			case "or":
+				return slices.ContainsFunc(tests, func(t test) bool { return t(o) })
 			}
-			return slices.ContainsFunc(tests, func(t test) bool { return t(o) }) == (op == "or")
+			return !tests[0](o)
 		}, nil
 	}
 	return nil, errFilter
