@@ -23,8 +23,8 @@ func (w *world) planFaults() {
 		w.plan(w.rush)
 		w.plan(w.haunt)
 	}
-	if w.chance(0.2) {
-		w.after(w.between(opening, w.closing/2), func() { w.restoreNation(w.between(5*time.Second, hour)) })
+	if w.chance(0.24) {
+		w.after(w.between(opening, w.closing/2), func() { w.restoreNation(w.between(5*time.Second, hour), w.chance(0.5)) })
 	}
 	if w.chance(0.5) {
 		w.after(w.between(w.closing-hour/3, w.closing-2*time.Second), w.hoodwink)

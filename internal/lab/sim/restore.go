@@ -19,12 +19,14 @@ import (
 // answered, and until it finds out it may give the same quota away again. So from
 // then on it is held only to halting, and the others to every promise that does
 // not rest on its deeds.
-func (w *world) restoreNation(length time.Duration) {
+//
+// One that is aimed waits to lose an order that is on board, and uses its serial
+// again. The satellite then halts it, so it takes the others to try a partner's proof.
+func (w *world) restoreNation(length time.Duration, aimed bool) {
 	const outage = 2 * time.Second
 	n := pick(w, w.habit.greedy, pick(w, w.nations...))
 	backup, f := n.disk.Clone(), record.Fault{Do: record.Rollback, Nations: []int{n.index}, Replicas: []int{0}, DiskFrom: w.now}
 	kept, _, _ := n.twin.Counts()
-	aimed := w.chance(0.6) // at reusing the serial of an order that is on board
 	var restore func()
 	restore = func() {
 		satellite, aboard := n.aboardSince(kept)
@@ -43,7 +45,7 @@ func (w *world) restoreNation(length time.Duration) {
 		n.twin = n.load(n.twinDisk)
 		w.note("nations restored from a backup", f, outage, n.start)
 		// With no partner to halt it, it goes on to use the lost serials again.
-		if left := w.closing - w.now; w.chance(0.6) && left > 0 {
+		if left := w.closing - w.now; aimed && w.chance(0.6) && left > 0 {
 			rest := slices.DeleteFunc(w.random.Perm(len(w.nations)), func(i int) bool { return i == n.index })
 			w.sever([]int{n.index}, rest, min(left, hour))
 		}
