@@ -112,3 +112,19 @@ We planted a bug for each test below but `b6aecf0`'s, and saw it fail.
 - **`f9ddd85` had dropped the longest horizon,** so logs kept for 24 days at most would have passed. It is back beside the 20 days,
   and there the vote must have lapsed.
 - **`d2ffd07`, `b6aecf0` and `6fed018`** only add strictness.
+
+## A review of the tests that came with vouching for the time
+
+It covers `949d77a`, `35195c2`, `56821e4`, `e958acd` and `3de9678`.
+
+- **These are as strict or stricter:** the skew without its cap, the new cases of `runs_once` and `endings_are_true`, and the
+  pattern of "no safe mode", where only a name changed.
+- **`rush` and `haunt` crowded out the ground's wrong clocks,** since one clock is wrong at a time. In 200 seeds, nations had 54
+  where they had had 113, and stations 51 for 85. The two now strike only in runs without a skew, so skews are drawn as before. We counted 84 and 86.
+- **Restores that are cut off hide a partner's proof.** Plain ones are now 12% of runs, where they were 10% before that change.
+- **`FuzzDownlink` had lost its seed** with receipts that match by serial alone. It has both kinds now.
+- **Two planted bugs were found by 1% of seeds,** so each would be missed by one change in twenty. Each has a fault aimed at it now.
+  `reuseSerials` finds the reused serial in 12 seeds of 203. `hoodwink` finds the old boot's certificates in 8 of 59.
+  The other rare ones are the partner's proof, 12 of 214, and the missing resend, 15 of 279. At 5%, 300 seeds miss once in a million or less.
+
+The changes to the simulator that this review made have had no review of their own.

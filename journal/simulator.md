@@ -112,7 +112,8 @@ must be found within 300 seeds, by a check that is named for it; a panic does no
 Three more came with the rules for wrong clocks and old receipts. A satellite that trusts its clock is found by `runs_once`.
 An old disk's refusal that is believed, and a receipt that is known by its serial alone, are found by `endings_are_true`. Random
 restarts did not find the old refusal in 300 seeds. It took a fault that waits for a later boot to run something. The
-reused serial was found once and then missed, as partners halt a restored nation too soon. Now it is often cut off, and 5 seeds of 500 find it.
+reused serial was found once and then missed, as partners halt a restored nation too soon. Cutting it off gave 5 seeds of 500, and
+a fault that is aimed at it gives 12 of 203.
 
 Two of the table's were not found at first.
 - Believing an old boot's word passed 300 seeds. It does harm only if the resend is lost too. We added
