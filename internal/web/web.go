@@ -26,6 +26,7 @@ import (
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/node"
+	"accord.example/boreal/internal/socket"
 	"accord.example/boreal/internal/web/console"
 )
 
@@ -77,7 +78,7 @@ func Serve(ctx context.Context, n *node.Node, config Config) error {
 	if err != nil {
 		return err
 	}
-	listener = netutil.LimitListener(listener, maxConnections)
+	listener = netutil.LimitListener(socket.Listener(listener), maxConnections)
 	if !s.loopback {
 		secure, fingerprint, err := console.ForBrowsers(n.Endpoint().APITLS())
 		if err != nil {
