@@ -30,5 +30,5 @@ leaves the other way flowing on open connections, whereas TCP would soon stall f
 
 **Noticing silence.** We meant to use gRPC's keepalives. Its client won't ping more often than every 10 s, which is the
 whole time that partners have to catch up. The server may ping every second, but does so only when it hears nothing,
-so a client that only sends would never hear from it. So `wire` watches its own reads. After 2 s of silence it calls a
+so a client that only sends would never hear from it. So `wire` watches its own reads. After 2.5 s of silence it calls a
 method that no server has, and the refusal is the sign of life. After 5 s it closes the connection and dials again.

@@ -202,7 +202,7 @@ func (f *Feed) end(log chain.Log) (position uint64) {
 	return position
 }
 
-// Notify says that the Raft state has changed. It never blocks.
+// Notify says that our authority log may have grown. It never blocks.
 func (f *Feed) Notify() {
 	f.applied.Ring()
 }

@@ -88,6 +88,8 @@ type Outcome struct {
 	Credited []escrow.Slot
 	// Incidents is what partners did wrong.
 	Incidents []Incident
+	// Published says that the nation's authority log has grown.
+	Published bool
 }
 
 // A Result answers one command. If Err is set, the command changed nothing.
@@ -247,6 +249,7 @@ func logOf(nation int, kind msg.Log) chain.Log { return chain.Log{Nation: nation
 // publish adds to the nation's authority log.
 func (l *Ledger) publish(notice *msg.Notice) {
 	logOf(l.self, msg.Log_AUTHORITY).Append(l.store, msg.Encode(notice))
+	l.outcome.Published = true
 }
 
 // stir notes that quota has come free on a satellite.

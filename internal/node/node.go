@@ -171,7 +171,9 @@ func ignore(err, expected error) error {
 
 // applied is told of every batch, on every replica, and must not block.
 func (n *Node) applied(outcome *ledger.Outcome) {
-	n.feed.Notify()
+	if outcome.Published {
+		n.feed.Notify()
+	}
 	for _, incident := range outcome.Incidents {
 		n.feed.Report(incident.Nation, incident.Err)
 	}
