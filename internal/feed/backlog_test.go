@@ -55,3 +55,24 @@ func TestARelayGivesTheOwnerAHeadStartAndThenSendsTheBacklog(t *testing.T) {
 		t.Errorf("the relay began after only %v", waited)
 	}
 }
+
+func TestManyPartnersBacklogsGoThroughRaftAFewChunksAtATime(t *testing.T) {
+	t.Parallel()
+	const nations, notices = 7, 256
+	r := newRig(t, charter.Size{Nations: nations, Replicas: 1}, links.Conditions{})
+	r.commitTakes = 500 * time.Millisecond
+	for n := 1; n < nations; n++ {
+		for range notices {
+			r.announce(n, "a deed")
+		}
+	}
+	r.startAll()
+	for n := 1; n < nations; n++ {
+		r.sees(0, n, notices)
+	}
+	r.write(0, func(store.Store) {
+		if most := r.nations[0].mostCommitting; most > noticesAtOnce {
+			t.Errorf("orders had to wait behind %d notices", most)
+		}
+	})
+}

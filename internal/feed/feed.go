@@ -25,6 +25,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
@@ -289,10 +290,15 @@ func (f *Feed) takeClaims(ctx context.Context, log chain.Log, chunk *msg.Chunk) 
 	return e, err
 }
 
+// noticesAtOnce bounds what all partners together have on its way through Raft, since
+// orders wait behind it. It is four full chunks, or some 15 ms of the ledger's thread.
+const noticesAtOnce = 1024
+
 // Lead follows the partners' authority logs until ctx ends. Only the leader runs
 // it. Each chunk that would add to a log is checked and then given to commit,
 // which returns once View shows it. Heartbeats and bad chunks never reach Raft.
 func (f *Feed) Lead(ctx context.Context, commit func(ctx context.Context, nation int, chunk *msg.Chunk) error) {
+	room := semaphore.NewWeighted(noticesAtOnce)
 	take := func(ctx context.Context, log chain.Log, chunk *msg.Chunk) (e *chain.Extension, err error) {
 		err = errNoState
 		f.view(log, func(r store.Reader) { e, err = log.Check(r, f.config.Charter, chunk) })
@@ -302,6 +308,10 @@ func (f *Feed) Lead(ctx context.Context, commit func(ctx context.Context, nation
 		if err := f.pace(ctx, log.Nation, chunk); err != nil {
 			return nil, err
 		}
+		if err := room.Acquire(ctx, int64(len(e.Fresh))); err != nil {
+			return nil, err
+		}
+		defer room.Release(int64(len(e.Fresh)))
 		return e, commit(ctx, log.Nation, e.Chunk())
 	}
 	var followers sync.WaitGroup

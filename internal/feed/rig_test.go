@@ -49,6 +49,8 @@ type nation struct {
 	state   *store.Memory
 	notices map[int][]string // by the partner that published them
 	commits int
+	// How many notices are on their way into the state, and the most that ever were.
+	committing, mostCommitting int
 
 	suspicions atomic.Int32
 }
@@ -171,6 +173,10 @@ func (r *rig) start(n, i int) {
 	if i == len(nation.replicas)-1 {
 		running.Go(func() {
 			f.Lead(ctx, func(_ context.Context, from int, chunk *msg.Chunk) (err error) {
+				r.write(n, func(store.Store) {
+					nation.committing += len(chunk.Entries)
+					nation.mostCommitting = max(nation.mostCommitting, nation.committing)
+				})
 				clock.Pause(ctx, r.commitTakes)
 				r.write(n, func(s store.Store) {
 					var fresh [][]byte
@@ -179,6 +185,7 @@ func (r *rig) start(n, i int) {
 						nation.notices[from] = append(nation.notices[from], string(entry))
 					}
 					nation.commits++
+					nation.committing -= len(chunk.Entries)
 				})
 				return err
 			})
