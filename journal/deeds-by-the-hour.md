@@ -21,3 +21,14 @@ is more signatures. A crisis that moves six hours of twelve satellites from six 
 
 A fallen deed is not checked at all. It credits no one, so it can harm only its giver, and this lets a satellite take in
 a nation's real deeds next to those that a thief signed with its key.
+
+## Two limits that disagreed
+A satellite kept at most 256 kB of one giver's deeds for an hour. A ledger counted only their number, 256. We thought that no
+honest giver came near either. But each deed names the credits that fund it, so quota that goes to and fro makes ever longer ones.
+An experiment in [pushing quota](lending-ahead.md) did that on a starved machine. After some 210 deeds the satellite dropped the rest
+without a word, and refused orders that had been granted on them. Two drills in eleven failed `no_overlap` so, with 2 and 35 orders.
+Nothing overlapped, but a grant is meant to run.
+
+We spent a long time on the wrong suspect, that day's change to proofs. Counting deeds by hour in a failed run's record took a
+minute. Both limits are now the book's, which ground and satellite share, so a giver can't make the deed that would be dropped. Top-ups
+also stop after 48 deeds of an hour.

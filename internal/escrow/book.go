@@ -21,8 +21,12 @@ import (
 // Nobody holds the seconds of a fallen deed.
 const Nobody = -1
 
-// MaxDeeds bounds the deeds of one mandate for one hour of one satellite.
-const MaxDeeds = 256
+// These bound the deeds of one mandate for one hour of one satellite. Ground and
+// satellite must agree on them, or a grant could rest on a deed that never gets on board.
+const (
+	MaxDeeds     = 256
+	MaxDeedBytes = 256 << 10
+)
 
 var (
 	// ErrNotYet means that a deed rests on one that has not come. The Book keeps
@@ -33,7 +37,7 @@ var (
 	ErrDoubleDealing = errors.New("the giver has signed another deed in its place")
 	// ErrUnfunded means that a deed gives what its giver does not hold.
 	ErrUnfunded = errors.New("the giver does not hold what the deed gives")
-	// ErrTooManyDeeds means that the giver has used up MaxDeeds.
+	// ErrTooManyDeeds means that the giver has used up MaxDeeds or MaxDeedBytes.
 	ErrTooManyDeeds = errors.New("the giver has too many deeds for that hour")
 	// ErrStaleEpoch means that a second has moved on since a command was written.
 	ErrStaleEpoch = errors.New("stale epoch")

@@ -127,6 +127,33 @@ func TestTinyGiftsStayOutOfProofs(t *testing.T) {
 	}
 }
 
+// Each deed names the credits that fund it, so quota that goes to and fro makes ever
+// longer ones. A giver must stop at the point where a satellite would.
+func TestDeedsThatGoToAndFroStopWhileASatelliteCanStillKeepThem(t *testing.T) {
+	a := small()
+	book, bytes := a.newBook(), 0
+	for number := uint64(1); ; number++ {
+		for _, giver := range []int{1, 2, 0} {
+			receiver, energyJ, claimed := 0, int64(10), charter.Budget{}
+			if giver == 0 {
+				receiver, energyJ, claimed = 1, 20, a.Share(0, 0)
+			}
+			d, err := book.Draft(DeedID{giver, FirstMandate, number}, receiver, a.slot, Bundle{Budget: charter.Budget{EnergyJ: energyJ}}, claimed)
+			must(t, err)
+			if err = show(book, d.Signed); errors.Is(err, ErrTooManyDeeds) {
+				return
+			}
+			must(t, err)
+			if giver == 0 {
+				bytes += a.sign(d).WireBytes()
+			}
+			if bytes > MaxDeedBytes {
+				t.Fatalf("nation 0 has given %d bytes of deeds in %d", bytes, number)
+			}
+		}
+	}
+}
+
 // FuzzCertificate has one voter sign whatever it is given.
 func FuzzCertificate(f *testing.F) {
 	a := small()

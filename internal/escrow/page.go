@@ -61,7 +61,7 @@ func (p *page) add(d *Deed) (applied []*Deed, err error) {
 	default:
 		return nil, nil
 	}
-	if len(p.byID) >= MaxDeeds && p.count(d.ID.Giver, d.ID.Mandate) >= MaxDeeds {
+	if !p.hasRoom(d) {
 		return nil, ErrTooManyDeeds
 	}
 	if !p.ready(d) {
@@ -83,13 +83,17 @@ func (p *page) add(d *Deed) (applied []*Deed, err error) {
 	return slices.Clone(p.applied[before:]), nil
 }
 
-func (p *page) count(giver int, mandate uint32) (n int) {
-	for id := range p.byID {
-		if id.Giver == giver && id.Mandate == mandate {
-			n++
+func (p *page) hasRoom(d *Deed) bool {
+	count, bytes := 1, d.uplinkBytes()
+	if len(p.byID) < MaxDeeds && len(p.waiting) == 0 && p.bytes+bytes <= MaxDeedBytes {
+		return true
+	}
+	for id, other := range p.byID {
+		if id.Giver == d.ID.Giver && id.Mandate == d.ID.Mandate {
+			count, bytes = count+1, bytes+other.uplinkBytes()
 		}
 	}
-	return n
+	return count <= MaxDeeds && bytes <= MaxDeedBytes
 }
 
 // ready reports whether all that d rests on has been applied.

@@ -13,6 +13,9 @@ const (
 	// A lender gives at least this part of its share. The exact shortfall would bring
 	// the borrower back for its next order.
 	lotsPerShare = 4
+	// Top-ups stop once the nation has made this many deeds of an hour. Each is longer
+	// than the last, and those that orders wait for must still have room.
+	mostTopUps = 48
 	// A loan goes back when no order could have used it for this long.
 	idleS = 1800
 )
@@ -114,7 +117,7 @@ func (v View) TopUps(satellite int) (gifts []*ledger.Give) {
 			continue
 		}
 		idle := v.idleBudget(slot)
-		if idle == (charter.Budget{}) {
+		if idle == (charter.Budget{}) || v.deedsGiven(slot) >= mostTopUps {
 			continue
 		}
 		var owed []escrow.Bundle
@@ -133,6 +136,15 @@ func (v View) TopUps(satellite int) (gifts []*ledger.Give) {
 		}
 	}
 	return gifts
+}
+
+func (v View) deedsGiven(slot escrow.Slot) (given int) {
+	for _, d := range v.Ledger.Book().Deeds(slot.Satellite, slot.Hour) {
+		if d.ID.Giver == v.Ledger.Nation() {
+			given++
+		}
+	}
+	return given
 }
 
 // idleBudget is what the nation has of a slot beyond its needs. It leaves more than

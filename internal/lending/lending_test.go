@@ -229,6 +229,19 @@ func TestABorrowerKeepsItsLendersCushionsFull(t *testing.T) {
 	}
 }
 
+func TestTopUpsDoNotGoToAndFroForEver(t *testing.T) {
+	a := newAccord(t)
+	for range 200 {
+		if a.freeJ(1) > 0 {
+			a.give(1, []*ledger.Give{{Hour: a.slot.Hour, EnergyJ: shareJ}})
+		}
+		a.give(0, a.nations[0].TopUps(a.slot.Satellite))
+	}
+	if deeds := len(a.nations[0].Ledger.Book().Deeds(a.slot.Satellite, a.slot.Hour)); deeds < 10 || deeds > 100 {
+		t.Errorf("the hour has %d deeds", deeds)
+	}
+}
+
 func TestAnOrderWaitsAfterAHeapOfOrdersButNotInAFlood(t *testing.T) {
 	a := newAccord(t)
 	worthWaiting := func() bool {

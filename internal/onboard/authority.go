@@ -9,11 +9,6 @@ import (
 	"accord.example/boreal/internal/msg"
 )
 
-// maxDeedBytes bounds what is kept of one mandate's deeds for one hour.
-const maxDeedBytes = 256 << 10
-
-var errTooManyDeedBytes = errors.New("the giver's deeds for that hour take too much room")
-
 func (c *Computer) takeCertificates(certificates []*msg.Certificate) {
 	news := false
 	for _, certificate := range certificates {
@@ -55,8 +50,8 @@ func (c *Computer) takeDeeds(deeds []*msg.Signed) (incomplete bool) {
 }
 
 func (c *Computer) takeDeed(signed *msg.Signed) (applied bool, err error) {
-	if signed.WireBytes() > maxDeedBytes {
-		return false, errTooManyDeedBytes
+	if signed.WireBytes() > escrow.MaxDeedBytes {
+		return false, escrow.ErrTooManyDeeds
 	}
 	d, err := c.book.Open(signed)
 	switch {
@@ -94,18 +89,12 @@ func (c *Computer) takeDeed(signed *msg.Signed) (applied bool, err error) {
 // this boot has not reported.
 func (c *Computer) vet(d *escrow.Deed, held []*escrow.Deed) error {
 	standing := map[escrow.DeedID]escrow.Standing{} // Waiting for a deed that has not come
-	bytes := d.Signed.WireBytes()
 	for _, other := range held {
 		standing[other.ID] = other.Standing
-		if other.ID.Giver == d.ID.Giver && other.ID.Mandate == d.ID.Mandate {
-			bytes += other.Signed.WireBytes()
-		}
 	}
 	missing := func(id escrow.DeedID) bool { return standing[id] == escrow.Waiting }
 	fell := func(id escrow.DeedID) bool { return standing[id] != escrow.Honoured }
 	switch {
-	case bytes > maxDeedBytes:
-		return errTooManyDeedBytes
 	case d.After != escrow.DeedID{} && missing(d.After) || slices.ContainsFunc(d.FundedBy, missing):
 		return escrow.ErrNotYet
 	case slices.ContainsFunc(d.FundedBy, fell):
