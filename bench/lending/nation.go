@@ -37,7 +37,6 @@ func newNation(a *accord, index int) *nation {
 	a.after(int64(13*index), func() {
 		a.every(50, n.publishClaims)
 		a.every(100, n.lookAhead)
-		a.every(50, func() { n.give(n.view.Supply()) })
 		a.every(5000, func() {
 			var gifts []*ledger.Give
 			for _, slot := range n.ledger.Book().Slots() {

@@ -146,11 +146,6 @@ func (a *accord) lookAhead(i int) int {
 		a.nations[i].AskAhead(a.slot.Satellite, asks)
 	}
 	a.deliver(i, asks)
-	for range 10 {
-		for lender, n := range a.nations {
-			a.give(lender, n.Supply())
-		}
-	}
 	return len(asks)
 }
 

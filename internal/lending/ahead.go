@@ -34,7 +34,6 @@ const (
 func (v View) Need(satellite int) Need {
 	lacking := v.rehearse(satellite, soonS)
 	whole := v.capacity(satellite)
-	lacking.budget = lacking.untold()
 	// Seconds count double: an order that lacks them needs just those, and waits.
 	lack := Need(max(
 		2*lacking.seconds*1000/escrow.HourS,
@@ -60,7 +59,6 @@ func (v View) AskAhead(satellite int, asks map[int]*msg.Ask) {
 	if lacking.budget == (charter.Budget{}) && lacking.helped < leastLackingTime {
 		return
 	}
-	lacking.announce(asks)
 	for lender, more := range lacking.Asks() {
 		if asks[lender] == nil {
 			asks[lender] = &msg.Ask{Ahead: true}
@@ -77,9 +75,8 @@ func (v View) rehearse(satellite int, withinS int64) *Round {
 	round := NewRound(v)
 	round.ahead = true
 	if expected := v.Memory.expect(v.Ledger, satellite, withinS); len(expected) >= 2 {
-		for _, order := range expected {
-			round.at = order.at
-			round.book(order.Demand, false)
+		for i, order := range expected {
+			round.book(order.Demand, i < imminentOrders || order.at < v.Ledger.Now()+imminentS)
 		}
 	}
 	return round

@@ -29,7 +29,6 @@ const (
 func (v View) Answer(borrower int, ask *msg.Ask) (gifts []*ledger.Give, spent []int32) {
 	l := v.Ledger
 	self, c := l.Nation(), l.Charter()
-	v.noteMarks(borrower, ask.Marks)
 	for i, want := range ask.Wants[:min(len(ask.Wants), MaxWants)] {
 		slot := slotOf(want)
 		if slot.Satellite < 0 || slot.Satellite >= len(c.Satellites) || !v.lends(self, borrower, slot.Satellite) ||

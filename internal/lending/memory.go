@@ -27,9 +27,6 @@ type Memory struct {
 	recent  [][]seen // by satellite, oldest first
 	stirred map[int]struct{}
 	spent   map[source]remark
-
-	pushing sync.Mutex       // taken before mu
-	marks   map[source]*mark // by borrower, our own among them
 }
 
 type seen struct {
@@ -58,7 +55,7 @@ const (
 
 // NewMemory has noticed nothing yet.
 func NewMemory(c *charter.Charter) *Memory {
-	return &Memory{recent: make([][]seen, len(c.Satellites)), stirred: map[int]struct{}{}, spent: map[source]remark{}, marks: map[source]*mark{}}
+	return &Memory{recent: make([][]seen, len(c.Satellites)), stirred: map[int]struct{}{}, spent: map[source]remark{}}
 }
 
 // Observe notes the nation's orders, granted or not.

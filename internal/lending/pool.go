@@ -11,8 +11,6 @@ import (
 type pool struct {
 	budgets  []charter.Budget
 	cushions []charter.Budget // besides, on a last call
-	uses     []use
-	borrowed bool
 	// Seconds cost more to work out, and partners' are seldom needed.
 	times  []escrow.Runs
 	pooled bool        // whether times has the partners' yet

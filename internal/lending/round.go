@@ -28,8 +28,7 @@ const (
 type Round struct {
 	view  View
 	self  int
-	ahead bool  // its orders are only expected
-	at    int64 // when the order in hand is
+	ahead bool // its orders are only expected
 	pools map[escrow.Slot]*pool
 	wants map[int]map[escrow.Slot]*want // by lender
 
@@ -180,7 +179,6 @@ func (r *Round) takeTime(slot escrow.Slot, window escrow.Run) {
 // pool must afford it.
 func (r *Round) takeBudget(slot escrow.Slot, need charter.Budget) {
 	p := r.pool(slot)
-	p.uses = append(p.uses, use{r.at, need})
 	for lacking := escrow.Excess(need, sum(p.budgets)); lacking != (charter.Budget{}); {
 		lender := richest(p.cushions, lacking)
 		lacking = escrow.Excess(lacking, p.cushions[lender])
@@ -192,7 +190,6 @@ func (r *Round) takeBudget(slot escrow.Slot, need charter.Budget) {
 		need, p.budgets[nation] = escrow.Minus(need, taken), escrow.Minus(p.budgets[nation], taken)
 		if nation != r.self {
 			want := r.want(nation, slot)
-			p.borrowed = true
 			want.Budget, r.budget = escrow.Plus(want.Budget, taken), escrow.Plus(r.budget, taken)
 		}
 	}

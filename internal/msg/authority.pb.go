@@ -1391,7 +1391,6 @@ type Ask struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Wants         []*Want                `protobuf:"bytes,1,rep,name=wants,proto3" json:"wants,omitempty"`
 	Ahead         bool                   `protobuf:"varint,2,opt,name=ahead,proto3" json:"ahead,omitempty"` // it is for orders that are expected, and not for any that wait
-	Marks         []*Mark                `protobuf:"bytes,3,rep,name=marks,proto3" json:"marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1440,114 +1439,6 @@ func (x *Ask) GetAhead() bool {
 	return false
 }
 
-func (x *Ask) GetMarks() []*Mark {
-	if x != nil {
-		return x.Marks
-	}
-	return nil
-}
-
-// A Mark asks partners to keep a nation supplied in one hour of one satellite.
-type Mark struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Satellite     int32                  `protobuf:"varint,1,opt,name=satellite,proto3" json:"satellite,omitempty"`
-	Hour          int64                  `protobuf:"varint,2,opt,name=hour,proto3" json:"hour,omitempty"`
-	EnergyJ       int64                  `protobuf:"varint,3,opt,name=energy_j,json=energyJ,proto3" json:"energy_j,omitempty"`
-	StorageMb     int64                  `protobuf:"varint,4,opt,name=storage_mb,json=storageMb,proto3" json:"storage_mb,omitempty"`
-	LastEnergyJ   int64                  `protobuf:"varint,5,opt,name=last_energy_j,json=lastEnergyJ,proto3" json:"last_energy_j,omitempty"`
-	LastStorageMb int64                  `protobuf:"varint,6,opt,name=last_storage_mb,json=lastStorageMb,proto3" json:"last_storage_mb,omitempty"`
-	From          int64                  `protobuf:"varint,7,opt,name=from,proto3" json:"from,omitempty"`
-	Until         int64                  `protobuf:"varint,8,opt,name=until,proto3" json:"until,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Mark) Reset() {
-	*x = Mark{}
-	mi := &file_internal_msg_authority_proto_msgTypes[17]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Mark) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Mark) ProtoMessage() {}
-
-func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[17]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Mark.ProtoReflect.Descriptor instead.
-func (*Mark) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{17}
-}
-
-func (x *Mark) GetSatellite() int32 {
-	if x != nil {
-		return x.Satellite
-	}
-	return 0
-}
-
-func (x *Mark) GetHour() int64 {
-	if x != nil {
-		return x.Hour
-	}
-	return 0
-}
-
-func (x *Mark) GetEnergyJ() int64 {
-	if x != nil {
-		return x.EnergyJ
-	}
-	return 0
-}
-
-func (x *Mark) GetStorageMb() int64 {
-	if x != nil {
-		return x.StorageMb
-	}
-	return 0
-}
-
-func (x *Mark) GetLastEnergyJ() int64 {
-	if x != nil {
-		return x.LastEnergyJ
-	}
-	return 0
-}
-
-func (x *Mark) GetLastStorageMb() int64 {
-	if x != nil {
-		return x.LastStorageMb
-	}
-	return 0
-}
-
-func (x *Mark) GetFrom() int64 {
-	if x != nil {
-		return x.From
-	}
-	return 0
-}
-
-func (x *Mark) GetUntil() int64 {
-	if x != nil {
-		return x.Until
-	}
-	return 0
-}
-
 // A Want is quota that is lacking in one hour of one satellite.
 type Want struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1563,7 +1454,7 @@ type Want struct {
 
 func (x *Want) Reset() {
 	*x = Want{}
-	mi := &file_internal_msg_authority_proto_msgTypes[18]
+	mi := &file_internal_msg_authority_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1466,7 @@ func (x *Want) String() string {
 func (*Want) ProtoMessage() {}
 
 func (x *Want) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[18]
+	mi := &file_internal_msg_authority_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1479,7 @@ func (x *Want) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Want.ProtoReflect.Descriptor instead.
 func (*Want) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{18}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Want) GetSatellite() int32 {
@@ -1644,7 +1535,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_internal_msg_authority_proto_msgTypes[19]
+	mi := &file_internal_msg_authority_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1656,7 +1547,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[19]
+	mi := &file_internal_msg_authority_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1669,7 +1560,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{19}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Span) GetStart() int64 {
@@ -1785,21 +1676,10 @@ const file_internal_msg_authority_proto_rawDesc = "" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x18\n" +
 	"\aentries\x18\x02 \x03(\fR\aentries\x12\"\n" +
 	"\x04head\x18\x03 \x01(\v2\x0e.boreal.SignedR\x04head\x12\x1a\n" +
-	"\bprevious\x18\x04 \x01(\fR\bprevious\"c\n" +
+	"\bprevious\x18\x04 \x01(\fR\bprevious\"?\n" +
 	"\x03Ask\x12\"\n" +
 	"\x05wants\x18\x01 \x03(\v2\f.boreal.WantR\x05wants\x12\x14\n" +
-	"\x05ahead\x18\x02 \x01(\bR\x05ahead\x12\"\n" +
-	"\x05marks\x18\x03 \x03(\v2\f.boreal.MarkR\x05marks\"\xe8\x01\n" +
-	"\x04Mark\x12\x1c\n" +
-	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x12\n" +
-	"\x04hour\x18\x02 \x01(\x03R\x04hour\x12\x19\n" +
-	"\benergy_j\x18\x03 \x01(\x03R\aenergyJ\x12\x1d\n" +
-	"\n" +
-	"storage_mb\x18\x04 \x01(\x03R\tstorageMb\x12\"\n" +
-	"\rlast_energy_j\x18\x05 \x01(\x03R\vlastEnergyJ\x12&\n" +
-	"\x0flast_storage_mb\x18\x06 \x01(\x03R\rlastStorageMb\x12\x12\n" +
-	"\x04from\x18\a \x01(\x03R\x04from\x12\x14\n" +
-	"\x05until\x18\b \x01(\x03R\x05until\"\xb1\x01\n" +
+	"\x05ahead\x18\x02 \x01(\bR\x05ahead\"\xb1\x01\n" +
 	"\x04Want\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x12\n" +
 	"\x04hour\x18\x02 \x01(\x03R\x04hour\x12 \n" +
@@ -1842,7 +1722,7 @@ func file_internal_msg_authority_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_msg_authority_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_msg_authority_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_msg_authority_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_msg_authority_proto_goTypes = []any{
 	(State)(0),          // 0: boreal.State
 	(Log)(0),            // 1: boreal.Log
@@ -1864,9 +1744,8 @@ var file_internal_msg_authority_proto_goTypes = []any{
 	(*Head)(nil),        // 17: boreal.Head
 	(*Chunk)(nil),       // 18: boreal.Chunk
 	(*Ask)(nil),         // 19: boreal.Ask
-	(*Mark)(nil),        // 20: boreal.Mark
-	(*Want)(nil),        // 21: boreal.Want
-	(*Span)(nil),        // 22: boreal.Span
+	(*Want)(nil),        // 20: boreal.Want
+	(*Span)(nil),        // 21: boreal.Span
 }
 var file_internal_msg_authority_proto_depIdxs = []int32{
 	5,  // 0: boreal.Deed.id:type_name -> boreal.DeedID
@@ -1888,14 +1767,13 @@ var file_internal_msg_authority_proto_depIdxs = []int32{
 	15, // 16: boreal.Claims.claims:type_name -> boreal.Claim
 	1,  // 17: boreal.Head.log:type_name -> boreal.Log
 	3,  // 18: boreal.Chunk.head:type_name -> boreal.Signed
-	21, // 19: boreal.Ask.wants:type_name -> boreal.Want
-	20, // 20: boreal.Ask.marks:type_name -> boreal.Mark
-	22, // 21: boreal.Want.time:type_name -> boreal.Span
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	20, // 19: boreal.Ask.wants:type_name -> boreal.Want
+	21, // 20: boreal.Want.time:type_name -> boreal.Span
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_msg_authority_proto_init() }
@@ -1917,7 +1795,7 @@ func file_internal_msg_authority_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_msg_authority_proto_rawDesc), len(file_internal_msg_authority_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   20,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

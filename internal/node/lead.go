@@ -39,7 +39,6 @@ func (n *Node) leadWhenElected(ctx context.Context) {
 		duties.Go(func() { n.feed.Lead(term, n.hear) })
 		duties.Go(func() { clock.Every(term, time.Second, n.borrower.borrowForQueue) })
 		duties.Go(func() { n.borrower.keepAhead(term) })
-		duties.Go(func() { clock.Every(term, supplyEvery, func() { n.supply(term) }) })
 		duties.Go(func() { clock.Every(term, returnEvery, func() { n.returnLoans(term) }) })
 		duties.Wait()
 	}

@@ -68,15 +68,6 @@ func (n *Node) give(ctx context.Context, gifts []*ledger.Give) (last uint64, err
 	return last, err
 }
 
-const supplyEvery = 50 * time.Millisecond
-
-// supply keeps partners at the marks that they have published.
-func (n *Node) supply(ctx context.Context) {
-	var gifts []*ledger.Give
-	n.look(func(l *ledger.Ledger) { gifts = n.Lending(l).Supply() })
-	_, _ = n.give(ctx, gifts) // the next turn tries again
-}
-
 // returnEvery is how often the leader looks for loans that lie unused.
 const returnEvery = 5 * time.Second
 
