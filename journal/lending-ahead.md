@@ -27,8 +27,34 @@ against what the nation and its partners have free, by the same code that plans 
 from partners is the ask. That one device covers time, energy, storage, narrow ranges and orders that need several lenders.
 A nation asks when it would run short within 450 mission seconds, and then for 900.
 
-We had planned to publish demand and let lenders push. Pulling needs no standing state at the lender, and the mirror
-already tells the borrower who has what. We did not build pushing.
+The forecast has been refined since, and lenders keep a cushion: see [the-last-call.md](the-last-call.md).
+
+## Pulling, against pushing on published demand
+We had first planned to publish demand and let lenders push, and built that later, as 19fa437. A nation tells every partner how much of
+an hour it wants kept in hand. Lenders watch it spend in their mirrors, and all work out alike whose turn it is: the richest first, a
+lot each. Seconds are still asked for by name. Orders that are short still borrow, but for "push only", which is that commit with
+`borrow` returning at once.
+
+One run each, in turn on the same 8-core machine. These machines were short of processor time, so the waits say little, and are
+left out. Fill is overall, hot and worst nation.
+
+| | pull: fill | asks | deeds | push: fill | asks | deeds |
+|---|---|---|---|---|---|---|
+| `crisis`, 701 | 99.0, 98.0, 97.2 | 1,638 | 6,840 | 98.9, 97.6, 97.8 | 1,290 | 11,932 |
+| `crisis`, 702 | 99.1, 98.7, 97.9 | 1,803 | 6,995 | 98.7, 97.7, 97.8 | 1,223 | 11,356 |
+| `crisis-many`, 701 | 98.7, 97.1, 95.7 | 2,215 | 7,059 | 98.6, 96.9, 97.2 | 2,330 | 12,572 |
+| `crisis-energy`, 701 | 98.8, 98.4, 97.6 | 1,259 | 4,595 | 99.0, 98.3, 98.4 | 658 | 7,332 |
+| `crisis-long`, 701, with a smaller store of asks | 94.2, 92.6, 88.2 | 1,610 | 4,218 | 97.2, 97.0, 93.9 | 1,146 | 6,853 |
+| `crisis-long`, 701 | 97.3, 97.0, 95.5 | 1,581 | 3,947 | 95.5, 94.5, 92.1 | 1,304 | 7,747 |
+| `crisis-long`, 702 | 94.8, 97.5, 89.1 | 1,765 | 4,098 | 93.9, 96.5, 91.0 | 1,180 | 7,155 |
+| `crisis-long`, 703 | 97.2, 99.5, 93.9 | 1,684 | 3,960 | 96.7, 99.3, 94.7 | 1,213 | 8,976 |
+| `crisis`, 701, push only | | | | 97.7, 97.0, 96.6 | 920 | 12,706 |
+
+Pushing sends about a quarter fewer asks, and is a little fairer. We had expected it to strand less too, since it pays as the borrower
+spends, and it doesn't. It makes two thirds more deeds, or worse, and a deed costs far more than an ask: every nation commits it, and
+it goes up the uplink. It is also harder to get right. Six lenders act on views of different ages, and on a starved machine they and
+the borrower's top-ups sent the same quota to and fro, which [found a bug](deeds-by-the-hour.md#two-limits-that-disagreed). We kept
+pulling.
 
 ## What we tried on the way
 These figures are from a throwaway model: the real ledger and lending rules, with no processes and no satellites. It gave
@@ -55,7 +81,9 @@ These figures are from a throwaway model: the real ledger and lending rules, wit
 Below 1%, the p99 no longer sees the round trip. That is a cliff and not a slope: a crisis with more narrow orders on quiet
 satellites, or with several hungry nations, has its p99 at one round trip and some commits, about 90 ms.
 
-## Still missed: ten times the orders should cost at most twice the asks
+## Missed at first: ten times the orders should cost at most twice the asks
+[pacing-asks.md](pacing-asks.md) tells how this was met later.
+
 Asks are capped for each replica, whatever the load. But `crisis` uses a small part of that cap, and with ten times the
 orders every nation is short on every satellite. With the cap at three a second, that was 1,118 asks against 6,798.
 
@@ -63,7 +91,9 @@ In the model, never waiting on a lane with 20 orders an hour brought the larger 
 to 3,551. Neither met the ratio, and they cost 3 and 4 points of hot fill. A fixed broadcast of demand would meet it, by
 making the quiet case dearer. We would rather send few asks than have a good ratio.
 
-## Still missed: orders longer than any block
+## Missed at first: orders longer than any block
+[the-last-call.md](the-last-call.md) tells what helped later.
+
 When every hot order needs 30 to 90 s in a row, a narrow one needs several lenders' seconds at a place that no forecast can
 know. A quarter to a third of the borrowed grants wait, the allowance runs out, and hot fill is about 90%. With no cap on
 asks it was 94%, and with no reserve as well, 98%: six reserves hold most of one such order.
