@@ -44,4 +44,7 @@ word that a deed had arrived, were published only once; they now go out each day
 | the whole log kept for relaying | 2,925 MiB | 10 MiB | 0.35 s | 0.12 s | 5 ms |
 | a day of it (kept) | 1,131 MiB | 11 MiB | 0.62 s | 0.09 s | 4 ms |
 
+**Changed later.** Claims are now saved in bundles, with one read for each page of states that isn't in memory, and packed at the
+fastest level. See [catching-up.md](catching-up.md).
+
 **Bounded later.** A partner could sign endless claims, and they cost us disk. See [room-on-disk.md](room-on-disk.md).
