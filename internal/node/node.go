@@ -36,6 +36,7 @@ import (
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/orbit"
 	"accord.example/boreal/internal/replica"
+	"accord.example/boreal/internal/threads"
 	"accord.example/boreal/internal/wire"
 )
 
@@ -171,6 +172,11 @@ func ignore(err, expected error) error {
 
 // applied is told of every batch, on every replica, and must not block.
 func (n *Node) applied(outcome *ledger.Outcome) {
+	// Orders share so large a batch only when they come faster than they are answered.
+	const burstOrders = 12
+	if len(outcome.Results) >= burstOrders && outcome.Results[0].Order != nil {
+		threads.Hurry()
+	}
 	if outcome.Published {
 		n.feed.Notify()
 	}

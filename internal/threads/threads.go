@@ -19,7 +19,8 @@ import (
 const (
 	// few leaves one thread for orders while the other does something long.
 	few = 2
-	// lookEvery is about how long a sudden load has to make do with few.
+	// lookEvery is about how long a sudden load has to make do with few, if nobody
+	// calls Hurry.
 	lookEvery = 50 * time.Millisecond
 	// A process is busy from when it uses busyCores until it has stayed under
 	// calmCores for calmFor. Each change stops it for a moment.
@@ -41,15 +42,31 @@ func FitToLoad(ctx context.Context) {
 	defer runtime.GOMAXPROCS(all)
 	var g gauge
 	runnable := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
-	clock.Every(ctx, lookEvery, func() {
+	for looks := time.Tick(lookEvery); ; {
 		metrics.Read(runnable)
 		if g.busy(time.Now(), processorTime(), runnable[0].Value.Uint64()) {
 			runtime.GOMAXPROCS(all)
 		} else {
 			runtime.GOMAXPROCS(few)
 		}
-	})
+		alarm := hurried
+		if time.Until(g.busyUntil) > calmFor/2 {
+			alarm = nil // it rings for every batch of a burst
+		}
+		select {
+		case <-looks:
+		case <-alarm:
+			g.busyUntil = time.Now().Add(calmFor)
+		case <-ctx.Done():
+			return
+		}
+	}
 }
+
+var hurried = clock.NewBell()
+
+// Hurry says that a heavy load has begun, or goes on. It never blocks.
+func Hurry() { hurried.Ring() }
 
 // A gauge judges a process by the processor time that it has used so far, and by
 // its queue of goroutines.

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"accord.example/boreal/internal/clock"
 )
 
 func TestGaugeIsQuickToRiseAndSlowToFall(t *testing.T) {
@@ -37,15 +39,25 @@ func TestGaugeIsQuickToRiseAndSlowToFall(t *testing.T) {
 	}
 }
 
-func TestACalmProcessHasFewThreadsUntilItIsLeftAlone(t *testing.T) {
+func TestACalmProcessHasFewThreadsUnlessItIsHurried(t *testing.T) {
 	const all = 6
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(all))
 	synctest.Test(t, func(t *testing.T) {
+		hurried = clock.NewBell() // one that the bubble can wait for
 		ctx, stop := context.WithCancel(t.Context())
 		go FitToLoad(ctx)
 		synctest.Wait()
 		if got := runtime.GOMAXPROCS(0); got != few {
 			t.Errorf("it has %d threads while calm", got)
+		}
+		Hurry()
+		synctest.Wait()
+		if got := runtime.GOMAXPROCS(0); got != all {
+			t.Errorf("it has %d threads in a hurry", got)
+		}
+		<-time.After(calmFor + 2*lookEvery)
+		if got := runtime.GOMAXPROCS(0); got != few {
+			t.Errorf("it has %d threads once the hurry is over", got)
 		}
 		stop()
 		synctest.Wait()
