@@ -25,16 +25,21 @@ const usualPartners = 6
 // A lender answers every ask, and says how much is left. Borrowers hold back by
 // that. A replica is both, so this has both ends. It is safe for concurrent use.
 type Allowance struct {
-	mu    sync.Mutex
-	kinds map[bool]*account // by whether the asks are ahead
+	mu             sync.Mutex
+	waiting, ahead *account
 }
 
+// An account counts one kind of ask.
 type account struct {
-	whole, part pace
-	heard       bucket
-	heardFrom   []bucket // by borrower, of its part
-	left        []bucket // by lender, as it last said
-	sent        []bucket // by lender, if nobody else asked it
+	whole, part pace // for all borrowers together, and what each is sure of
+
+	// As a lender:
+	heard     bucket
+	heardFrom []bucket // by borrower, of its part
+
+	// As a borrower, by lender:
+	left []bucket // as it last said
+	sent []bucket // as it would be if nobody else asked
 }
 
 type pace struct{ perS, store float64 }
@@ -52,6 +57,7 @@ func (b *bucket) level(p pace, nowMs int64) float64 {
 	return p.store - b.drawn
 }
 
+// lower brings the level down to a bound, and never raises it.
 func (b *bucket) lower(p pace, nowMs int64, to float64) float64 {
 	level := max(min(b.level(p, nowMs), to), -p.store)
 	b.drawn = p.store - level
@@ -71,14 +77,21 @@ func NewAllowance(c *charter.Charter) *Allowance {
 			heardFrom: make([]bucket, nations), left: make([]bucket, nations), sent: make([]bucket, nations),
 		}
 	}
-	return &Allowance{kinds: map[bool]*account{false: open(waitingPace), true: open(aheadPace)}}
+	return &Allowance{waiting: open(waitingPace), ahead: open(aheadPace)}
+}
+
+func (a *Allowance) account(ahead bool) *account {
+	if ahead {
+		return a.ahead
+	}
+	return a.waiting
 }
 
 // Heard counts a borrower's ask, and returns how many more it could send at once.
 func (a *Allowance) Heard(nowMs int64, borrower int, ahead bool) (left float64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	k := a.kinds[ahead]
+	k := a.account(ahead)
 	return max(k.heard.draw(k.whole, nowMs), k.heardFrom[borrower].draw(k.part, nowMs))
 }
 
@@ -86,7 +99,7 @@ func (a *Allowance) Heard(nowMs int64, borrower int, ahead bool) (left float64) 
 func (a *Allowance) Sent(nowMs int64, lender int, ahead bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	k := a.kinds[ahead]
+	k := a.account(ahead)
 	k.left[lender].draw(k.whole, nowMs)
 	k.sent[lender].draw(k.whole, nowMs)
 }
@@ -95,7 +108,7 @@ func (a *Allowance) Sent(nowMs int64, lender int, ahead bool) {
 func (a *Allowance) Told(nowMs int64, lender int, ahead bool, left int32) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	k := a.kinds[ahead]
+	k := a.account(ahead)
 	k.left[lender].lower(k.whole, nowMs, float64(left))
 }
 
@@ -104,11 +117,12 @@ func (a *Allowance) Told(nowMs int64, lender int, ahead bool, left int32) {
 func (a *Allowance) Ahead(nowMs int64, v View) (narrowed View, plenty bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	k := a.kinds[true]
+	k := a.ahead
 	open, aboveHalf := make([]bool, len(k.left)), 0.0
 	for lender := range open {
 		level := k.left[lender].level(k.whole, nowMs)
-		if open[lender] = level >= 1; lender != v.Ledger.Nation() && v.Reachable(lender) {
+		open[lender] = level >= 1
+		if lender != v.Ledger.Nation() && v.Reachable(lender) {
 			aboveHalf += level - k.whole.store/2
 		}
 	}
@@ -117,11 +131,11 @@ func (a *Allowance) Ahead(nowMs int64, v View) (narrowed View, plenty bool) {
 
 // Waiting narrows a view to the lenders that an order may wait for. Those that others
 // have used up are left out: what they have is then in demand, and a quick no beats a
-// long queue. One that we have used up ourselves stays, and makes the order Wait.
+// long queue. One that we have used up ourselves stays, and the order waits for WaitMs.
 func (a *Allowance) Waiting(nowMs int64, v View) View {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	k := a.kinds[false]
+	k := a.waiting
 	open := make([]bool, len(k.left))
 	for lender := range open {
 		open[lender] = k.left[lender].level(k.whole, nowMs) >= 1 || k.ours(nowMs, lender)
@@ -134,7 +148,7 @@ func (a *Allowance) Waiting(nowMs int64, v View) View {
 func (a *Allowance) WaitMs(nowMs int64) int64 {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	k, overdrawn := a.kinds[false], 0.0
+	k, overdrawn := a.waiting, 0.0
 	for lender := range k.left {
 		if k.ours(nowMs, lender) {
 			overdrawn = max(overdrawn, -k.left[lender].level(k.whole, nowMs))

@@ -3,9 +3,9 @@
 // Quota should be there before the order is, so a nation asks ahead for what its
 // forecast lacks (forecast.go, ahead.go). An order that is short all the same waits
 // for one round of asks, unless nobody could lend (round.go). Lenders keep what they
-// expect to need, and a cushion until the borrower's last call, and have back what
-// goes unused (give.go). However many are hungry, a lender hears only so many asks
-// (allowance.go).
+// expect to need, and a cushion until the borrower's last call (give.go). Borrowers
+// fill the cushions again, and return what goes unused (back.go). However many are
+// hungry, a lender hears only so many asks (allowance.go).
 //
 // Nothing here can break a promise: the ledger gives only what is free, whatever
 // this package says. A wrong guess costs a refusal or a wait. The package has no

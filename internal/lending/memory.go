@@ -48,9 +48,9 @@ type remark struct {
 type lack int
 
 const (
-	nothing lack = iota
+	noLack lack = iota
 	noSurplus
-	noCushion // either
+	noCushion // and so no surplus either
 )
 
 // NewMemory has noticed nothing yet.
@@ -101,13 +101,14 @@ func (m *Memory) NoteSpent(now int64, lender int, ask *msg.Ask, spent []int32) {
 	}
 }
 
+// said returns what a lender has lately said that it lacks of a slot.
 func (m *Memory) said(now int64, lender int, slot escrow.Slot) lack {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if r := m.spent[source{lender, slot}]; r.until > now {
 		return r.lacks
 	}
-	return nothing
+	return noLack
 }
 
 // wanted reports whether any order since a time could have used a slot.

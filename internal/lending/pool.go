@@ -31,7 +31,7 @@ func (r *Round) pool(slot escrow.Slot) *pool {
 		}
 		// What a partner has said does not stop an order that waits from having back what we lent.
 		said := v.Memory.said(v.Ledger.Now(), partner, slot)
-		if said == nothing || !r.ahead && v.hasLent(r.self, slot) {
+		if said == noLack || !r.ahead && v.hasLent(r.self, slot) {
 			p.budgets[partner] = v.spareBudget(partner, slot)
 		}
 		if said != noCushion && !v.hasBorrowed(partner, slot) {

@@ -90,6 +90,7 @@ func (r *Round) book(d ledger.Demand, imminent bool) bool {
 	return false
 }
 
+// affords reports whether the pool has the budget, with the cushions if the order may have them.
 func (r *Round) affords(slot escrow.Slot, need charter.Budget, imminent bool) bool {
 	p := r.pool(slot)
 	spare := sum(p.budgets)
