@@ -1,20 +1,13 @@
 package ledger
 
 import (
-	"bytes"
 	"errors"
-	"slices"
 
-	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/msg"
 )
 
-var (
-	// ErrNotHalted means that there is no halt to overrule.
-	ErrNotHalted = errors.New("this nation has not halted")
-	// ErrNoKey means that the nation could not sign for its mandate.
-	ErrNoKey = errors.New("the nation lacks the private key of its mandate on that satellite")
-)
+// ErrNotHalted means that there is no halt to overrule.
+var ErrNotHalted = errors.New("this nation has not halted")
 
 // Halted says why the nation has stopped granting, or is empty.
 func (l *Ledger) Halted() string { return l.totals.Halted }
@@ -58,16 +51,4 @@ func (l *Ledger) overrule(why, by string) error {
 	l.touchAll()
 	l.note(by, "overrule", "no halt until %s: %s", stamp(l.totals.OverruledUntil), why)
 	return nil
-}
-
-// LacksKey reports whether the nation could not sign a segment for a satellite,
-// going by the keys that its leader last said it had. It then grants nothing there.
-func (l *Ledger) LacksKey(satellite int) bool {
-	mandate, _ := l.mandates.Current(l.self, satellite)
-	if mandate == escrow.FirstMandate {
-		return false
-	}
-	key, _ := l.mandates.Key(l.self, satellite, mandate)
-	return !key.Equal(l.charter.Nations[l.self].Key) &&
-		!slices.ContainsFunc(l.totals.Keys, func(held []byte) bool { return bytes.Equal(held, key) })
 }

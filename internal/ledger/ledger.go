@@ -13,7 +13,8 @@
 //
 // An order's way through the files: request.go checks it, place.go finds its
 // window, orders.go records it, tick.go seals it, segment.go sends it with
-// the deeds that proof.go picks, and receipts.go ends it.
+// the deeds that proof.go picks, and receipts.go ends it. Quota leaves in give.go,
+// and comes in through partners.go and deeds.go.
 package ledger
 
 import (
@@ -33,6 +34,8 @@ import (
 
 // version is that of the records in the store, and of the rules that write them.
 const version = 3
+
+const dayS = 24 * escrow.HourS
 
 var (
 	// ErrHalted means that the ledger has lost entries that it had published, and
@@ -250,6 +253,14 @@ func logOf(nation int, kind msg.Log) chain.Log { return chain.Log{Nation: nation
 func (l *Ledger) publish(notice *msg.Notice) {
 	logOf(l.self, msg.Log_AUTHORITY).Append(l.store, msg.Encode(notice))
 	l.outcome.Published = true
+}
+
+// note adds to the audit trail. Orders need no entry: each has its own history.
+func (l *Ledger) note(by, kind, format string, args ...any) {
+	l.totals.Acts++
+	l.store.Set(key(actPrefix, l.totals.Acts), msg.Encode(&Act{
+		Number: l.totals.Acts, At: l.Now(), By: by, Kind: kind, What: fmt.Sprintf(format, args...), AfterOrder: l.totals.Orders,
+	}))
 }
 
 // stir notes that quota has come free on a satellite.

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"maps"
@@ -259,4 +260,16 @@ func (l *Ledger) describe(m *msg.Motion) string {
 		where = fmt.Sprintf("%d satellites", len(m.Satellites))
 	}
 	return fmt.Sprintf("%s mandate %d of %s on %s", verb, m.Mandate, l.charter.Nations[m.Nation].Name, where)
+}
+
+// LacksKey reports whether the nation could not sign a segment for a satellite,
+// going by the keys that its leader last said it had. It then grants nothing there.
+func (l *Ledger) LacksKey(satellite int) bool {
+	mandate, _ := l.mandates.Current(l.self, satellite)
+	if mandate == escrow.FirstMandate {
+		return false
+	}
+	key, _ := l.mandates.Key(l.self, satellite, mandate)
+	return !key.Equal(l.charter.Nations[l.self].Key) &&
+		!slices.ContainsFunc(l.totals.Keys, func(held []byte) bool { return bytes.Equal(held, key) })
 }

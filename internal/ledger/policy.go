@@ -2,9 +2,6 @@ package ledger
 
 import (
 	"bytes"
-	"crypto/sha256"
-	"fmt"
-	"maps"
 	"slices"
 
 	"accord.example/boreal/internal/charter"
@@ -13,12 +10,7 @@ import (
 	"accord.example/boreal/internal/store"
 )
 
-const (
-	dayS      = 24 * escrow.HourS
-	maxTokens = 10_000
-)
-
-// DefaultPolicy is a new nation's.
+// DefaultPolicy is a new nation's. It lends to all, and keeps no reserve.
 func DefaultPolicy() *Policy { return &Policy{RetentionS: 30 * dayS} }
 
 // Policy returns what the administrators have set. It is replaced, never changed.
@@ -27,7 +19,7 @@ func (l *Ledger) Policy() *Policy { return l.totals.Policy }
 // Terms returns on what terms a nation lends, as it last published them.
 func (l *Ledger) Terms(nation int) *msg.Terms { return l.terms[nation] }
 
-// Reserve is the energy and storage that a nation keeps free in each hour.
+// Reserve is the energy and storage of each hour that a nation never lends.
 func (l *Ledger) Reserve(satellite, nation int) charter.Budget {
 	return escrow.Scale(l.charter.Share(satellite, nation), l.terms[nation].ReservePercent, 100)
 }
@@ -79,69 +71,4 @@ func (l *Ledger) setPolicy(p *Policy, by string) error {
 			p.ReservePercent, len(p.RefusedPartners), len(p.RefusedSatellites), p.RetentionS/dayS)
 	}
 	return nil
-}
-
-// Tokens finds a token, revoked or not, by the SHA-256 of its secret.
-type Tokens map[[sha256.Size]byte]*Token
-
-// Tokens returns the nation's tokens. The map is replaced, never changed, so it
-// may be kept and read at any time.
-func (l *Ledger) Tokens() Tokens { return l.tokens }
-
-func (l *Ledger) loadTokens(r store.Reader) {
-	l.tokens, l.revoked = Tokens{}, map[string]bool{}
-	for _, value := range scan(r, tokenPrefix) {
-		t := decode(value, new(Token))
-		l.tokens[[sha256.Size]byte(t.Hash)], l.revoked[t.Name] = t, t.Revoked
-	}
-}
-
-func (l *Ledger) addToken(t *Token, by string) error {
-	if err := checkName("name", t.Name); err != nil {
-		return err
-	}
-	if value, ok := l.store.Get(nameKey(tokenPrefix, t.Name)); ok {
-		if earlier := decode(value, new(Token)); earlier.Role == t.Role && bytes.Equal(earlier.Hash, t.Hash) {
-			return nil
-		}
-		return fmt.Errorf("token %q: %w", t.Name, ErrConflict)
-	}
-	switch {
-	case t.Role < Token_READ || t.Role > Token_ADMINISTER:
-		return invalid("role", "give read, task or administer")
-	case len(t.Hash) != sha256.Size || l.tokens[[sha256.Size]byte(t.Hash)] != nil:
-		return invalid("secret", "each token needs one of its own")
-	case len(l.tokens) >= maxTokens:
-		return invalid("name", "the nation already has %d tokens", maxTokens)
-	}
-	l.saveToken(&Token{Name: t.Name, Role: t.Role, Hash: t.Hash, Created: l.Now()})
-	l.note(by, "token", "made %q, with the role %s", t.Name, bytes.ToLower([]byte(t.Role.String())))
-	return nil
-}
-
-func (l *Ledger) revokeToken(name, by string) error {
-	value, ok := l.store.Get(nameKey(tokenPrefix, name))
-	if !ok {
-		return fmt.Errorf("token %q: %w", name, ErrNotFound)
-	}
-	if t := decode(value, new(Token)); !t.Revoked {
-		t.Revoked = true
-		l.saveToken(t)
-		l.note(by, "token", "revoked %q", name)
-	}
-	return nil
-}
-
-func (l *Ledger) saveToken(t *Token) {
-	l.store.Set(nameKey(tokenPrefix, t.Name), msg.Encode(t))
-	l.tokens = maps.Clone(l.tokens)
-	l.tokens[[sha256.Size]byte(t.Hash)], l.revoked[t.Name] = t, t.Revoked
-}
-
-// note adds to the audit trail. Orders need no entry: each has its own history.
-func (l *Ledger) note(by, kind, format string, args ...any) {
-	l.totals.Acts++
-	l.store.Set(key(actPrefix, l.totals.Acts), msg.Encode(&Act{
-		Number: l.totals.Acts, At: l.Now(), By: by, Kind: kind, What: fmt.Sprintf(format, args...), AfterOrder: l.totals.Orders,
-	}))
 }
