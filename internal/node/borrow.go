@@ -44,12 +44,6 @@ type waiter struct {
 	done       chan struct{}
 }
 
-// A partner is the connections to another nation's replicas, any of which may be asked.
-type partner struct {
-	replicas []*grpc.ClientConn
-	next     atomic.Uint32 // the first to try
-}
-
 func newBorrower(n *Node) (*borrower, error) {
 	b := &borrower{
 		node: n, memory: lending.NewMemory(n.charter), waiting: make(chan *waiter, roundOrders),
@@ -105,8 +99,8 @@ func (b *borrower) borrow(ctx context.Context, s *submission) {
 	}
 }
 
-// keepAhead asks for what the forecast lacks, while this replica leads. It takes the
-// ledger for one satellite at a time, since orders wait while it is read.
+// keepAhead fills lenders' cushions again and asks for what the forecast lacks, while this
+// replica leads. It takes the ledger for one satellite at a time, since orders wait while it is read.
 func (b *borrower) keepAhead(ctx context.Context) {
 	n := b.node
 	clock.Every(ctx, aheadEvery, func() {
@@ -155,6 +149,7 @@ func (b *borrower) borrowForQueue() {
 	})
 }
 
+// run gathers waiting orders into rounds, as fast as the lenders' allowances let it.
 func (b *borrower) run(ctx context.Context) {
 	defer b.close()
 	var rounds sync.WaitGroup
@@ -257,11 +252,18 @@ func (b *borrower) ask(ctx context.Context, lender int, ask *msg.Ask) {
 	}
 }
 
+// note takes in what a lender says of its allowance, and of which replica leads it.
 func (b *borrower) note(lender int, ask *msg.Ask, taken *wire.Taken) {
 	b.allowance.Told(b.nowMs(), lender, ask.Ahead, taken.AsksLeft)
 	if taken.Leader >= 0 {
 		b.partners[lender].next.Store(uint32(taken.Leader))
 	}
+}
+
+// A partner is the connections to another nation's replicas, any of which may be asked.
+type partner struct {
+	replicas []*grpc.ClientConn
+	next     atomic.Uint32 // the first to try
 }
 
 // pick returns a connection that is up, if there is one.

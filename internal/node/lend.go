@@ -20,6 +20,8 @@ import (
 // want may become a deed. An honest one stays well below it.
 const wantsPerSecond = 1000
 
+// Borrow answers an ask, however little of the allowance is left: borrowers hold themselves
+// back by that. Only wantsPerSecond turns one away.
 func (s *partnerService) Borrow(ctx context.Context, ask *msg.Ask) (*wire.Taken, error) {
 	n := s.node
 	caller, ok := wire.Caller(ctx)

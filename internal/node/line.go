@@ -94,9 +94,10 @@ func (ln *line) book(b *wire.Booking, c ledger.Contact, revision uint64) {
 	if ln.booked == nil {
 		return
 	}
-	key, rest := bookingKey{int(b.Satellite), c.Start}, time.Duration(len(b.Segment.Body)+len(b.Larger.GetBody()))*time.Second/refreshBytesPerSecond
-	n := ln.courier.node
-	ln.booked[key], ln.unsent[key] = booked{revision, time.Now().Add(rest), c.End, c.Start - n.charter.CutoffS - n.Now()}, b
+	n, key := ln.courier.node, bookingKey{int(b.Satellite), c.Start}
+	rest := time.Duration(len(b.Segment.Body)+len(b.Larger.GetBody())) * time.Second / refreshBytesPerSecond
+	ln.booked[key] = booked{revision: revision, refreshAt: time.Now().Add(rest), end: c.End, slackS: c.Start - n.charter.CutoffS - n.Now()}
+	ln.unsent[key] = b
 	ln.awake.Ring()
 }
 

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/wire"
@@ -105,22 +103,3 @@ func (n *Node) Now() int64 {
 
 // Speed is how many mission seconds pass in a wall second.
 func (n *Node) Speed() float64 { return n.config.Clock.Speed() }
-
-type siblingService struct {
-	wire.UnimplementedSiblingServer
-	node *Node
-}
-
-func (s siblingService) Serving(ctx context.Context, _ *wire.ServingRequest) (*wire.Health, error) {
-	if _, err := s.node.sibling(ctx); err != nil {
-		return nil, status.Error(codes.PermissionDenied, err.Error())
-	}
-	return &wire.Health{Current: s.node.current()}, nil
-}
-
-func (s siblingService) Time(ctx context.Context, _ *wire.TimeRequest) (*wire.Reading, error) {
-	if _, err := s.node.sibling(ctx); err != nil {
-		return nil, status.Error(codes.PermissionDenied, err.Error())
-	}
-	return &wire.Reading{MissionMs: s.node.config.Clock.NowMilli(), Speed: s.node.Speed()}, nil
-}
