@@ -5,7 +5,8 @@
 // context ends, so give the context a deadline. It moves on at once from a
 // replica that is dead, and within a fraction of a second from one that has
 // gone silent. Repeats are harmless: an order is known by its id, and the few
-// calls that are not safe to repeat are sent once only.
+// calls that are not safe to repeat are sent once only. Only so many calls are
+// under way at a time, and a backlog waits in the client (Config.Window).
 //
 // All times are mission time, unless they say otherwise.
 package client

@@ -10,6 +10,11 @@
 // whatever a partner sends is at worst refused and reported. A mirror that
 // proves damaged is thrown away and fetched again, while the replica carries on.
 // Until it has caught up, with the partner or with its siblings, it is not Filled.
+//
+// A chunk's way through the files: serve.go sends it, at the pace of backlog.go.
+// follow.go reads it from the source that route.go picks, room.go bounds what it may
+// take, and track.go notes how fresh the view now is. keeper.go and disk.go hold the
+// mirror, and refill.go fills it from siblings, who answer in siblings.go.
 package feed
 
 import (

@@ -3,8 +3,8 @@
 // The copy of each nation is always what some prefix of that nation's signed
 // claims log says. It is only news: no grant rests on it, and it can be lost
 // and fetched again. A partner that lies can spoil the picture of itself, and
-// of nobody else. Memory holds only totals for the hours in use, so it does not
-// grow with history, and there is nothing to load at a start.
+// of nobody else. Memory holds only bounded caches of totals and states, so it does
+// not grow with history, and there is nothing to load at a start.
 //
 // The package has no clock, socket or goroutine. A Mirror is safe for
 // concurrent use. If its store panics, it holds no lock, but must be thrown away.

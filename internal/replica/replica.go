@@ -7,6 +7,9 @@
 //
 // One goroutine, the loop, owns the protocol and never waits for an fsync or for the machine. Others append to the
 // log, apply, compact and talk to peers, and hand their results back to it.
+//
+// A proposal's way through the files: propose.go takes it to the leader, loop.go steps Raft, transport.go sends it
+// on, and workers.go has log.go save it and the machine apply it. disk.go shows the folder.
 package replica
 
 import (

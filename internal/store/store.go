@@ -10,8 +10,8 @@ import (
 	"iter"
 )
 
-// ErrDamaged marks the panics of a store that fails, and of a reader who finds in one what was never written. An
-// owner who can do without the data may catch them.
+// ErrDamaged marks the panics of a store that fails, and of a reader who finds in
+// one what was never written. An owner who can do without the data may catch them.
 var ErrDamaged = errors.New("a store is damaged")
 
 // A Reader reads keys in byte order. Ranges run from from up to, but without,

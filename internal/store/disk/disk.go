@@ -1,4 +1,9 @@
 // Package disk makes Pebble a store. Any error from Pebble is a panic with store.ErrDamaged.
+//
+// It also makes up for what Pebble does with a bad disk. A store that has lost
+// synced writes from the middle of its past is found out as it opens (manifest.go,
+// tally.go). A write that fails neither panics nor hangs (fuse.go), and a crash inside
+// Pebble is known at the next start (crash.go). The other files save time or room.
 package disk
 
 import (
