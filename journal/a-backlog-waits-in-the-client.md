@@ -12,7 +12,7 @@ That stops the nation for one second, and leaves 20,000 orders waiting. All runs
 with `--pin 4 --ends 1000`. Every promise held in each.
 
 ## What keeps it going
-The replicas were never the limit: in the slow runs they used 1 to 1.5 of their 4 cores. The client was. Each waiting
+The replicas were never the limit: in the slow runs they used about half of their 4 cores. The client was. Each waiting
 order dialled a connection, and after 150 ms of silence two more. Thousands of requests at once cost memory at both ends, and
 locks and cache misses in the client. So the nation was sent less under a backlog than without one.
 
