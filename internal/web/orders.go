@@ -52,7 +52,7 @@ func (s *server) submit(w http.ResponseWriter, r *http.Request) {
 		writeProblem(w, explainID(err, in.ID))
 		return
 	}
-	writeJSON(w, statusOf(order), jsonHeader, new(viewOrder(order, s.nation, s.node.Now())))
+	writeOrder(w, statusOf(order), viewOrder(order, s.nation, s.node.Now()))
 }
 
 func (s *server) submitBatch(w http.ResponseWriter, r *http.Request) {
