@@ -115,6 +115,7 @@ func Open(config Config) (_ *Node, err error) {
 	n.time = newTimekeeper(config.Clock, config.Replica, len(c.Nations[config.Nation].Replicas))
 	n.machine = newMachine(c, config.Nation, n.applied)
 	n.desks, n.duties = newProposer(n.propose), newProposer(n.propose)
+	n.desks.patience = submitWithin
 	n.reports = newProposer(n.propose)
 	n.reports.rest = reportsEvery
 	if n.borrower, err = newBorrower(n); err != nil {

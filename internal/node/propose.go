@@ -30,14 +30,22 @@ const (
 type proposer struct {
 	rest    time.Duration // from one batch to the next, unless there is a backlog
 	propose func(context.Context, ...*ledger.Command) ([]ledger.Result, error)
-	waiting chan *call
-	stopped chan struct{}
+	// patience, if set, is the longest that a command waits for its answer.
+	patience time.Duration
+	waiting  chan *call
+	stopped  chan struct{}
 }
 
 type call struct {
 	command *ledger.Command
+	began   time.Time
 	result  ledger.Result
 	done    chan struct{}
+}
+
+func (c *call) fail(err error) {
+	c.result.Err = err
+	close(c.done)
 }
 
 func newProposer(propose func(context.Context, ...*ledger.Command) ([]ledger.Result, error)) *proposer {
@@ -50,26 +58,49 @@ func (p *proposer) do(ctx context.Context, command *ledger.Command) ledger.Resul
 	select {
 	case <-c.done:
 		return c.result
-	case <-p.stopped:
-		return ledger.Result{Err: ErrUnavailable}
 	case <-ctx.Done():
 		return ledger.Result{Err: ctx.Err()}
 	}
 }
 
+// await is do for a caller that leaves the time to the proposer's patience. That
+// takes one timer for a batch, where contexts take one for each order.
+func (p *proposer) await(command *ledger.Command) ledger.Result {
+	c := p.start(command)
+	<-c.done
+	return c.result
+}
+
 // start queues a command, and never blocks.
 func (p *proposer) start(command *ledger.Command) *call {
-	c := &call{command: command, done: make(chan struct{})}
+	c := &call{command: command, began: time.Now(), done: make(chan struct{})}
 	select {
 	case p.waiting <- c:
 	default:
-		c.result.Err = ErrOverloaded
-		close(c.done)
+		c.fail(ErrOverloaded)
+	}
+	select {
+	case <-p.stopped:
+		p.dismiss()
+	default:
 	}
 	return c
 }
 
+// dismiss answers the calls that wait at a proposer which has stopped.
+func (p *proposer) dismiss() {
+	for {
+		select {
+		case c := <-p.waiting:
+			c.fail(ErrUnavailable)
+		default:
+			return
+		}
+	}
+}
+
 func (p *proposer) run(ctx context.Context) {
+	defer p.dismiss()
 	defer close(p.stopped)
 	var senders sync.WaitGroup
 	gathering := make(chan struct{}, 1) // one at a time, or they would split a batch between them
@@ -104,16 +135,25 @@ func (p *proposer) gather(ctx context.Context) (calls []*call) {
 }
 
 func (p *proposer) send(ctx context.Context, calls []*call) {
+	if len(calls) == 0 {
+		return
+	}
+	limited := ctx
+	if p.patience > 0 { // the first is the oldest, and those in earlier batches are older still
+		var cancel context.CancelFunc
+		limited, cancel = context.WithDeadline(ctx, calls[0].began.Add(p.patience))
+		defer cancel()
+	}
 	commands := make([]*ledger.Command, len(calls))
 	for i, c := range calls {
 		commands[i] = c.command
 	}
-	results, err := p.propose(ctx, commands...)
-	for try := 1; errors.Is(err, replica.ErrUnknownOutcome) && try < proposeTries; try++ {
-		results, err = p.propose(ctx, commands...)
+	results, err := p.propose(limited, commands...)
+	for try := 1; errors.Is(err, replica.ErrUnknownOutcome) && try < proposeTries && limited.Err() == nil; try++ {
+		results, err = p.propose(limited, commands...)
 	}
 	if ctx.Err() != nil {
-		return
+		err = ErrUnavailable
 	}
 	for i, c := range calls {
 		if c.result.Err = err; err == nil {

@@ -16,16 +16,20 @@ const (
 	// room in many more, which take milliseconds to find.
 	fewSightings  = 16
 	manySightings = 512
+
+	// submitWithin outlasts an election. After it the desk is told to try again.
+	submitWithin = 5 * time.Second
 )
 
 // Submit gives an order its firm answer, or queues it, borrowing if need be. A
-// refusal is an order too, not an error.
+// refusal is an order too, not an error. It returns within five seconds, and
+// heeds ctx only while it borrows.
 func (n *Node) Submit(ctx context.Context, r *ledger.Request, by string) (*ledger.Order, error) {
 	s, err := n.prepare(r, by)
 	if err != nil {
 		return nil, err
 	}
-	return s.finish(ctx, n.desks.do(ctx, s.firstTry()))
+	return s.finish(ctx, n.desks.await(s.firstTry()))
 }
 
 // SubmitAll is Submit for several orders. Those that need no borrowing are
@@ -93,6 +97,8 @@ func (s *submission) command(submit *ledger.Submit) *ledger.Command {
 func (s *submission) finish(ctx context.Context, result ledger.Result) (*ledger.Order, error) {
 	n := s.node
 	if result.Short {
+		ctx, cancel := context.WithDeadline(ctx, s.began.Add(submitWithin))
+		defer cancel()
 		n.borrower.borrow(ctx, s)
 		if ctx.Err() != nil {
 			return nil, ctx.Err() // the last try would refuse for good an order that may be sent again

@@ -81,7 +81,7 @@ func (s *server) admit(to route, handle http.HandlerFunc) http.HandlerFunc {
 			w.Header()[client.LeaderHeader] = s.leaderHints[leader]
 		}
 		ctx := context.WithValue(r.Context(), callerKey{}, who)
-		if !through.lasting {
+		if !through.lasting && !to.keepsTime {
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithTimeout(ctx, answerWithin)
 			defer cancel()

@@ -14,7 +14,7 @@ import (
 )
 
 func (s *server) mountOrders(r *router) {
-	r.serveRaw(route{pattern: "POST /v1/orders", id: "submit-order", role: client.Task, gate: s.orderGate, tag: "orders",
+	r.serveRaw(route{pattern: "POST /v1/orders", id: "submit-order", role: client.Task, gate: s.orderGate, keepsTime: true, tag: "orders",
 		summary: "Submit an order", more: "The same id with the same contents gets the same order, as it now stands."},
 		shape{body: client.Request{}, answers: map[int]answer{
 			http.StatusCreated:  {meaning: "Acknowledged: saved, with a window and a lane number", body: client.Order{}},

@@ -26,6 +26,8 @@ type route struct {
 	summary string
 	more    string
 	status  int // of success; by default 200
+	// keepsTime is set if the handler answers in time by itself, and is spared a timer for each request.
+	keepsTime bool
 }
 
 // A router is where operations are served and described.
