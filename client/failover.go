@@ -38,15 +38,23 @@ const (
 type replica struct {
 	index      int
 	host, base string
-	began      time.Time    // anchors the two times below on the monotonic clock
+	began      time.Time    // anchors the times below on the monotonic clock
 	heard      atomic.Int64 // when it last gave anyone an answer
 	shunned    atomic.Int64 // until when it is tried last
+	missed     atomic.Int64 // when a call last found it silent
 	unanswered atomic.Int64 // attempts under way
 }
 
 func (r *replica) shun()                  { r.shunned.Store(int64(time.Since(r.began) + shunFor)) }
-func (r *replica) isShunned() bool        { return time.Since(r.began) < time.Duration(r.shunned.Load()) }
+func (r *replica) miss()                  { r.missed.Store(int64(time.Since(r.began))) }
 func (r *replica) silence() time.Duration { return time.Since(r.began) - time.Duration(r.heard.Load()) }
+
+// isShunned forgives silence at the first answer: in an election all are silent,
+// and afterwards those that speak must come before the one that doesn't.
+func (r *replica) isShunned() bool {
+	now, missed := int64(time.Since(r.began)), r.missed.Load()
+	return now < r.shunned.Load() || missed > r.heard.Load() && now < missed+int64(shunFor)
+}
 
 // A call is a request that any replica may answer.
 type call struct {
@@ -126,7 +134,7 @@ func (c *Client) race(ctx context.Context, call call, payload []byte) outcome {
 		if newest != nil {
 			waited, silence := time.Since(tries[newest.index].sent), newest.silence()
 			if quiet := min(waited, silence); quiet >= patience {
-				newest.shun()
+				newest.miss()
 				newest = nil
 			} else if waited >= 8*patience {
 				newest = nil

@@ -90,3 +90,25 @@ func TestACallThatGivesUpWaitingItsTurnIsNeverSent(t *testing.T) {
 		}
 	})
 }
+
+// While a paused leader is being replaced, all three are silent. Afterwards the
+// backlog must not go on trying the one that still is.
+func TestABacklogLeavesAPausedLeaderOnceTheOthersAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const election = 600 * time.Millisecond
+		began := time.Now()
+		follower := func(w http.ResponseWriter, r *http.Request) {
+			<-time.After(max(time.Millisecond, election-time.Since(began)))
+			grant(w, r)
+		}
+		c, _ := form(t, Config{Window: 2 * busyAt}, paused, follower, follower)
+		var calls sync.WaitGroup
+		for range 20 * busyAt {
+			calls.Go(func() { c.Submit(soon(t), Request{ID: "a"}) })
+		}
+		calls.Wait()
+		if late := time.Since(began) - election; late > 50*time.Millisecond {
+			t.Errorf("the backlog cleared %v after the election", late)
+		}
+	})
+}
