@@ -39,7 +39,11 @@ only when its slowest order has borrowed, so we didn't build it.
 ## Killing the leader at the peak
 With `kill` of the leader at the same moment, and a restart 2 s later: the p99 was 3,005 ms before and 870 ms with the window.
 The election cost the slowest order 409 ms and the restart 506 ms. The worst, 988 ms, came 4 s after that, and we didn't find why.
-The host kept the cores waiting during that run.
+The host kept the cores waiting during that run. On a quiet host with warm memory, the p99 was 167 ms and the slowest order 216.
+There, the whole nation's pause gave a p99 of 1,045 ms, and its backlog cleared at up to 42,000 a second.
+
+Pausing only the leader showed another fault: few orders were answered until it woke, and the p99 was 944 ms. During the election
+all three replicas were silent, so the client shunned them alike, and went on trying the paused one first. Now an answer ends that.
 
 ## What starts it
 A new virtual machine gets each page of memory from its host at first use. The host's own count showed the cores waiting for
@@ -47,4 +51,10 @@ A new virtual machine gets each page of memory from its host at first use. The h
 321 processes wanted about 9 GB. The window can't help with that: a first run had a p99 of 27 s without it and 15 s with it.
 
 That is the lab's trouble, since real nations don't share a machine. So `--pin` and the flat-out benchmark now touch the memory
-before they start. An unpinned drill on a new machine still pays for it.
+before they start. The next first run on a new machine had a p99 of 48 ms, and touching the memory took about half a minute.
+An unpinned drill on a new machine still pays for it.
+
+## In a crisis
+The first 55 minutes of `crisis-10x` (seed 602) ran with and without the window, overlapping in part, on one overloaded machine.
+Without it the backlog grew to 94,000 orders, and the worst p99 was 14.2 s. With it they were 1,200 and 0.4 s. Another run with the
+window, on the same busy machine, had 14,000 and 3.4 s.

@@ -29,9 +29,37 @@ lookups, but a wrong answer would save an order twice. We didn't build it.
 Wrong guesses: that more than two batches in flight would only make them smaller, and that redrafting hot segments
 was a large cost (4% of the leader's time).
 
+## The leader alone
+We then blamed the applying thread. Wrong: it was busy for 40% of the time, and the leader used only 3.2 of its 4 cores.
+Everything that had gathered was applied at once, so thousands of handlers woke together and came back together. The cores
+and the log took turns. These are single runs of 7 s on one machine, where the echo served 93,400.
+
+| step | 2,048 connections | 4,096 |
+|---|---|---|
+| before | 35,500 | |
+| the log applied in slices of 16 KiB, each answered at once (kept) | 41,600 | |
+| and read-ahead that never waits for a helper to start | 38,500 | 42,100 |
+| and 16 batches of 256 in flight, not 4 of 512 | 40,700 | 43,200 |
+| and, as a trial, no timer for each request and no reflection in the answer | | 51,100 |
+
+The middle two gained nothing that we could tell from noise, and were dropped. With slices the cores are full, so only less
+work helps. We kept both parts of the trial, done properly: a batch has one deadline for all its orders, and a plain grant
+is written by hand, with a test that it matches the library byte for byte.
+
+Alternating runs of 20 s on one machine, with its memory [warmed](a-backlog-waits-in-the-client.md):
+
+| | a second | times PostgreSQL | of the echo |
+|---|---|---|---|
+| all to the leader, before (`c43c409`, 2,048 connections) | 34,400, 32,900, 32,700 | 2.3 | 0.36 |
+| all to the leader, now (4,096) | 43,300, 45,200, 45,800 | 3.2 | 0.49 |
+| to all three, now (4,096) | 64,000, 65,900, 66,500 | 4.6 | 0.72 |
+| PostgreSQL, 8 s | 14,300 | | |
+| the echo, 8 s | 81,700, 92,500, 92,000 | | |
+
+More connections cost time: the leader's p99 went from about 110 ms to 150.
+
 ## What is left
-The applying thread is still the limit. With every connection to the leader we got 38,300 before reading ahead, against
-15,000 for PostgreSQL and 92,500 for the echo, so that way misses both aims. The echo gave 56,600 on another occasion.
+The leader alone is just short of half the echo. About half of its time is in net/http and the kernel, outside our handler.
 
 ## The burst
 `boreal drill burst --pin 4 --ends 1500`. Lending ahead first broke it: the forecast took ten minutes of plans for a
@@ -39,6 +67,5 @@ rate, and borrowed 15,741 deeds for orders that all fitted the nation's share. T
 that may run more than 12 hours ahead is not expected again, and the burst asks for nothing.
 
 Seven runs since had a p99 of 29 to 91 ms. Two had 1.5 s and 8.8 s, though every order was granted. Each of the two
-was the first run on a fresh machine, just after compiling, and the load generator fell behind in both. We suspect
-that the compiler's output was being flushed to the disk, but have not shown it. Whatever starts it, recovery is slow:
-with 4,096 requests in flight, a backlog of one second took six to clear.
+was the first run on a fresh machine, just after compiling, and the load generator fell behind in both. We suspected
+that the compiler's output was being flushed to the disk. [It was memory, and the client](a-backlog-waits-in-the-client.md).
