@@ -25,3 +25,8 @@ the other 228 and every later hour. A nation that fears a cut more than it minds
 
 The ledger enforces the reserve as it debits. At first only the lending rules did, and two asks answered at once could each
 leave just the reserve.
+
+## Later: 0%, and a cushion
+The reserve's job of saving round trips has gone to [a cushion](the-last-call.md), which a borrower may take last. The same drill
+then filled 99.1, 98.4 and 98.0, and the cut-off nation was granted 71 of its 163 orders. That is as many as with 4%, for 0.8 points more
+of hot fill. So the default reserve is 0, and 25% is still the advice for a nation that fears a cut.
