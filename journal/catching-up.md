@@ -88,7 +88,9 @@ These are too noisy to show that it helps; the runs differ as much before the re
 20 minutes' here, and orders were slow at every nation, so something else costs much when 32 nations meet again. We did not profile it.
 
 **`crisis-10x` on 8 cores** had taken 82 s to catch up. Once [chunks were joined](following-feeds.md), and before any change here, it took
-13.5 s. That is still a broken promise, on a machine that left 947,000 of 1.5 million orders unanswered.
+13.5 s. That is still a broken promise, on a machine that left 947,000 of 1.5 million orders unanswered. With all the changes, on
+another machine and with `--ends 12600`, it took 19.7 s: 50 violations of `partners_within_10s`, and of no other check. So nothing here
+has been shown to help a swamped machine.
 
 ## Not built
 - **One replica fetching for its siblings.** It would save two thirds of the sending, about 1.8 of some 7 processor seconds, but a
