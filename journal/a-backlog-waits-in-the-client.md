@@ -44,6 +44,7 @@ There, the whole nation's pause gave a p99 of 1,045 ms, and its backlog cleared 
 
 Pausing only the leader showed another fault: few orders were answered until it woke, and the p99 was 944 ms. During the election
 all three replicas were silent, so the client shunned them alike, and went on trying the paused one first. Now an answer ends that.
+The p99 is then 375 ms and the slowest order 435, in a first run on a new machine.
 
 ## What starts it
 A new virtual machine gets each page of memory from its host at first use. The host's own count showed the cores waiting for
