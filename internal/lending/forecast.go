@@ -86,17 +86,21 @@ func rate(recent []seen, now int64, much charter.Budget) float64 {
 }
 
 // hourly is what an hour's orders would want at the rate of the last few minutes.
-// It is nothing unless they have been coming for a while: a plan that is sent all
-// at once is not a rate.
-func (m *Memory) hourly(now int64, satellite int) (seconds int64, budget charter.Budget) {
+// It is nothing unless they have been coming for a while, for the hours that one order
+// could use: a plan is not a rate, whether it is sent all at once or hour by hour.
+func (m *Memory) hourly(now int64, d ledger.Demand) (seconds int64, budget charter.Budget) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	minutes := map[int64]bool{}
-	for _, s := range slices.Backward(m.recent[satellite]) {
+	hours := escrow.Run{Start: escrow.Hour(d.Range.Start / escrow.HourS).Start, End: escrow.Hour((d.Range.End - 1) / escrow.HourS).End}
+	for _, s := range slices.Backward(m.recent[d.Satellite]) {
 		if s.at+steadyS <= now {
 			break
 		}
-		seconds, budget, minutes[s.at/60] = seconds+s.DurationS, escrow.Plus(budget, s.Budget), true
+		seconds, budget = seconds+s.DurationS, escrow.Plus(budget, s.Budget)
+		if s.Range.Clip(hours).Len() > 0 {
+			minutes[s.at/60] = true
+		}
 	}
 	if len(minutes) < steadyMinutes {
 		return 0, charter.Budget{}

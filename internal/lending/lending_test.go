@@ -275,3 +275,43 @@ func TestALoanGoesBackAtOnceWhenTheLaneHasPassedItsHour(t *testing.T) {
 		t.Errorf("it still has %d J that it can never use", a.freeJ(0)-shareJ)
 	}
 }
+
+// place does what a node does for a desk that is alone.
+func (a *accord) place(r *ledger.Request) bool {
+	n := a.nations[0]
+	if n.WorthWaiting(n.Ledger.Shortfalls(r, nil)) {
+		a.deliver(0, a.asksFor(0, r))
+	}
+	granted := a.submit(0, r)
+	a.give(0, n.TopUps(a.slot.Satellite))
+	a.lookAhead(0)
+	return granted
+}
+
+func TestALoneDeskCanHaveNearlyAllOfAnHour(t *testing.T) {
+	for _, orders := range []int64{1, 2, 7, 19, 60, 240} {
+		for _, apartS := range []int64{0, 5, 30, 120} {
+			if orders*apartS > escrow.HourS {
+				continue
+			}
+			a := newAccord(t)
+			for i := range orders {
+				if !a.place(a.request(3420/orders, 7*shareJ*95/100/orders)) {
+					t.Errorf("of %d orders, %d s apart, number %d was refused", orders, apartS, i+1)
+					break
+				}
+				a.wait(apartS)
+			}
+		}
+	}
+}
+
+func TestAPlanThatIsTypedInHourByHourIsNoFlood(t *testing.T) {
+	a := newAccord(t)
+	for i := range 20 {
+		if a.slot.Hour++; !a.place(a.request(5, 2*shareJ)) {
+			t.Errorf("order %d was refused, in an hour that nobody else wants", i+1)
+		}
+		a.wait(60)
+	}
+}

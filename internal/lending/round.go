@@ -51,15 +51,15 @@ func NewRound(v View) *Round { return &Round{view: v, self: v.Ledger.Nation()} }
 // anyone reachable could make up one of its shortfalls, on a satellite that the
 // nation has not swamped.
 func (v View) WorthWaiting(shortfalls []ledger.Demand) bool {
-	return slices.ContainsFunc(shortfalls, func(d ledger.Demand) bool { return !v.swamped(d.Satellite) }) && NewRound(v).Add(shortfalls)
+	return slices.ContainsFunc(shortfalls, func(d ledger.Demand) bool { return !v.swamped(d) }) && NewRound(v).Add(shortfalls)
 }
 
 // swamped reports whether the nation's orders alone keep wanting more than a
 // satellite has. Asking ahead then brings all there is, and the next order will
 // take it, so nothing is gained by making this one wait.
-func (v View) swamped(satellite int) bool {
-	seconds, budget := v.Memory.hourly(v.Ledger.Now(), satellite)
-	return seconds > escrow.HourS || !escrow.Covers(v.capacity(satellite), budget)
+func (v View) swamped(d ledger.Demand) bool {
+	seconds, budget := v.Memory.hourly(v.Ledger.Now(), d)
+	return seconds > escrow.HourS || !escrow.Covers(v.capacity(d.Satellite), budget)
 }
 
 // Add finds lenders for one order, in the first of its shortfalls that can be
