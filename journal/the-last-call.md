@@ -66,3 +66,11 @@ whose seconds it has lent. So we let lenders keep the last 8 s of each block.
 | every other block | 0.72%, 98.0 | 18%, 95.0 |
 
 The hungry nation then waited instead. A wider margin around each window saved a quarter of the deeds, but put the waits over 1%.
+
+## What a review found
+- **A partner that never lends got every borrowing order refused.** It stayed the richest, so it alone was asked. A halted nation
+  answers the same way. An order now has another round without the lenders that failed it.
+- **A plan typed in at one order a minute, each for another hour, passed for a flood.** 9 of 20 orders were refused beside idle
+  partners. Only orders for the same hours now show that a rate is steady. `crisis` is unchanged on seed 1.
+- **We left one case.** A desk that fills one hour with 228 narrow windows, 5 s apart, has 12 refused. Letting narrow orders wait in a
+  flood cures it, but 1.3 to 1.5% of borrowed grants in `crisis` then wait, for 0.85%.

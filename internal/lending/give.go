@@ -1,6 +1,8 @@
 package lending
 
 import (
+	"slices"
+
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/ledger"
@@ -40,6 +42,16 @@ func (v View) Answer(borrower int, ask *msg.Ask) (gifts []*ledger.Give, spent []
 		}
 	}
 	return gifts, spent
+}
+
+// Owes reports whether an Answer that names these wants as spent must have come with a gift.
+func Owes(ask *msg.Ask, spent []int32) bool {
+	for i, want := range ask.Wants {
+		if (want.EnergyJ > 0 || want.StorageMb > 0) && !want.LastCall && !slices.Contains(spent, int32(i)) {
+			return true
+		}
+	}
+	return false
 }
 
 // LastGiven is the number of the nation's newest deed to a borrower in any hour of an ask, or 0.

@@ -2,7 +2,7 @@
 //
 // Quota should be there before the order is, so a nation asks ahead for what its
 // forecast lacks (forecast.go, ahead.go). An order that is short all the same waits
-// for one round of asks, unless nobody could lend (round.go). Lenders keep what they
+// for a round of asks, unless nobody could lend (round.go). Lenders keep what they
 // expect to need, and a cushion until the borrower's last call (give.go). Borrowers
 // fill the cushions again, and return what goes unused (back.go). However many are
 // hungry, a lender hears only so many asks (allowance.go).
@@ -38,6 +38,13 @@ type View struct {
 	Memory *Memory
 	// Reachable reports whether an ask would get to a partner.
 	Reachable func(nation int) bool
+}
+
+// Without narrows a view to all but some partners.
+func (v View) Without(partners []int) View {
+	reachable := v.Reachable
+	v.Reachable = func(nation int) bool { return !slices.Contains(partners, nation) && reachable(nation) }
+	return v
 }
 
 // lends reports whether one nation would lend to another on a satellite.

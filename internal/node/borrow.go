@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -167,9 +169,13 @@ func (b *borrower) run(ctx context.Context) {
 		for range len(b.waiting) {
 			waiters = append(waiters, <-b.waiting)
 		}
-		asks := b.plan(waiters)
+		asks := b.plan(waiters, nil)
 		rounds.Go(func() {
-			b.askAll(ctx, asks)
+			// A lender that never delivers stays the richest, and would get every order refused.
+			var passedOver []int
+			for failed := b.askAll(ctx, asks); len(failed) > 0; failed = b.askAll(ctx, b.plan(waiters, passedOver)) {
+				passedOver = append(passedOver, failed...)
+			}
 			for _, w := range waiters {
 				close(w.done)
 			}
@@ -196,10 +202,10 @@ func (b *borrower) keepConnected() {
 	}
 }
 
-// plan returns the asks for some waiting orders.
-func (b *borrower) plan(waiters []*waiter) (asks map[int]*msg.Ask) {
+// plan returns the asks for some waiting orders, to all but some lenders.
+func (b *borrower) plan(waiters []*waiter, passedOver []int) (asks map[int]*msg.Ask) {
 	b.node.look(func(l *ledger.Ledger) {
-		round := lending.NewRound(b.forWaiting(l))
+		round := lending.NewRound(b.forWaiting(l).Without(passedOver))
 		for _, w := range waiters {
 			round.Add(w.shortfalls)
 		}
@@ -208,19 +214,24 @@ func (b *borrower) plan(waiters []*waiter) (asks map[int]*msg.Ask) {
 	return asks
 }
 
-// askAll returns once all that the lenders gave is in our ledger.
-func (b *borrower) askAll(ctx context.Context, asks map[int]*msg.Ask) {
+// askAll returns once all that the lenders gave is in our ledger, with those that failed us.
+func (b *borrower) askAll(ctx context.Context, asks map[int]*msg.Ask) (failed []int) {
 	var asking sync.WaitGroup
+	served := make([]bool, len(b.partners))
 	for lender, ask := range asks {
-		asking.Go(func() { b.ask(ctx, lender, ask) })
+		asking.Go(func() { served[lender] = b.ask(ctx, lender, ask) })
 	}
 	asking.Wait()
+	return slices.DeleteFunc(slices.Collect(maps.Keys(asks)), func(lender int) bool { return served[lender] })
 }
 
 // ask goes on for as long as the lender is heard. A refusal is final, so it should
-// not come from one slow moment or one stalled replica.
-func (b *borrower) ask(ctx context.Context, lender int, ask *msg.Ask) {
+// not come from one slow moment or one stalled replica. It reports whether the lender
+// gave something, or had a reason not to.
+func (b *borrower) ask(ctx context.Context, lender int, ask *msg.Ask) (served bool) {
 	n, p := b.node, b.partners[lender]
+	var seen uint64
+	n.look(func(l *ledger.Ledger) { seen = l.LastDeed(lender) })
 	ctx, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	go clock.Every(ctx, askTimeout/10, func() {
@@ -235,8 +246,9 @@ func (b *borrower) ask(ctx context.Context, lender int, ask *msg.Ask) {
 		if taken == nil {
 			b.allowance.Sent(b.nowMs(), lender, ask.Ahead)
 			b.asksSent.Add(1)
-			if taken, err = wire.NewPartnerClient(p.pick()).Borrow(ctx, ask); err != nil {
-				p.next.Add(1)
+			replica := p.pick()
+			if taken, err = wire.NewPartnerClient(p.replicas[replica]).Borrow(ctx, ask); err != nil {
+				p.next.Store(uint32(replica + 1)) // however many asks it has failed
 			} else {
 				b.note(lender, ask, taken)
 			}
@@ -247,9 +259,10 @@ func (b *borrower) ask(ctx context.Context, lender int, ask *msg.Ask) {
 		if cancel(); err == nil {
 			// Not sooner, or an order would find neither the lender's quota nor its deed.
 			b.memory.NoteSpent(n.Now(), lender, ask, taken.Spent)
-			return
+			return taken.LastDeed > seen || !lending.Owes(ask, taken.Spent)
 		}
 	}
+	return false
 }
 
 // note takes in what a lender says of its allowance, and of which replica leads it.
@@ -266,15 +279,15 @@ type partner struct {
 	next     atomic.Uint32 // the first to try
 }
 
-// pick returns a connection that is up, if there is one.
-func (p *partner) pick() *grpc.ClientConn {
+// pick returns a replica whose connection is up, if there is one.
+func (p *partner) pick() int {
 	first := int(p.next.Load())
 	for i := range p.replicas {
-		conn := p.replicas[(first+i)%len(p.replicas)]
-		if conn.GetState() == connectivity.Ready {
-			return conn
+		replica := (first + i) % len(p.replicas)
+		if p.replicas[replica].GetState() == connectivity.Ready {
+			return replica
 		}
-		conn.Connect()
+		p.replicas[replica].Connect()
 	}
-	return p.replicas[first%len(p.replicas)]
+	return first % len(p.replicas)
 }

@@ -58,8 +58,8 @@ func (n *Node) SubmitAll(ctx context.Context, requests []*ledger.Request, by str
 	return orders, errs
 }
 
-// A submission is one order on its way to an answer. It gets two tries, with a
-// round of borrowing between them.
+// A submission is one order on its way to an answer. It gets two tries, with
+// borrowing between them.
 type submission struct {
 	node      *Node
 	request   *ledger.Request

@@ -1,6 +1,7 @@
 package trials
 
 import (
+	"context"
 	"crypto/ed25519"
 	"fmt"
 	"path/filepath"
@@ -35,6 +36,7 @@ type impostor struct {
 	tamper func(*msg.Chunk) // applied to all that it sends of the authority log
 	replay bool             // start each stream from the beginning, whatever was asked
 	sent   int              // chunks with entries
+	taken  *wire.Taken      // its answer to every ask; with none, it fails
 }
 
 func (tr trial) key(name string, args ...any) ed25519.PrivateKey {
@@ -113,6 +115,15 @@ func (im *impostor) Follow(cursor *wire.Cursor, stream grpc.ServerStreamingServe
 			return err
 		}
 	}
+}
+
+func (im *impostor) Borrow(context.Context, *msg.Ask) (*wire.Taken, error) {
+	im.mu.Lock()
+	defer im.mu.Unlock()
+	if im.taken == nil {
+		return nil, status.Error(codes.Unimplemented, "no lending")
+	}
+	return im.taken, nil
 }
 
 func (im *impostor) change(change func()) {

@@ -3,6 +3,7 @@ package trials
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/links"
+	"accord.example/boreal/internal/wire"
 )
 
 func (tr trial) awaitClaim(believer, owner int, serial uint64, state client.State) {
@@ -132,4 +134,23 @@ func TestHangingUpOnAnOrderThatBorrowsDoesNotRefuseIt(t *testing.T) {
 		return unless(len(tr.deeds(0, request.NotBefore)) > 0, nil, "the loan has not come")
 	})
 	tr.granted(0, request)
+}
+
+// A nation that never lends stays the richest, and so is always the first to be asked.
+func TestAPartnerThatNeverLendsDoesNotStandInTheOthersWay(t *testing.T) {
+	tr := start(t, launch.Config{Size: charter.Size{Nations: 3, Replicas: 1}})
+	tr.awaitPartners()
+	im := tr.impersonate(1, false)
+	tr.awaitStatus(0, "the impostor is heard", func(s client.Status) bool { return s.Partners[0].Link == "direct" })
+	for i, taken := range []*wire.Taken{
+		nil,
+		{AsksLeft: 50}, // as a nation does that is halted, or lacks its key
+		{LastDeed: 1 << 60, Spent: []int32{-1, 7}, Leader: math.MaxInt32, AsksLeft: 50},
+		{AsksLeft: math.MinInt32, Leader: math.MinInt32},
+	} {
+		im.change(func() { im.taken = taken })
+		if order := tr.submit(0, during(fmt.Sprint("order-", i), tr.hour(10+2*i), tr.shareJ()*3/2)); order.Window == nil {
+			t.Errorf("with the answer {%v}, the order is %s %s", taken, order.State, order.Reason)
+		}
+	}
 }
