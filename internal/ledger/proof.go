@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"crypto/ed25519"
 	"maps"
 	"slices"
 
@@ -63,7 +64,7 @@ func (l *Ledger) provable(ln *lane, c Contact, until int64, window escrow.Run, b
 		return true
 	}
 	room := l.roomBytes(c) - envelopeBytes - (&msg.Segment{Certificates: l.certificates(ln, ln.CertificatesHeld)}).SizeVT()
-	if mostBytes+(ln.unconfirmed+1)*commandBytes <= room {
+	if mostBytes+(ln.unconfirmed+1)*commandBytes <= room && mostBytes/ed25519.SignatureSize <= msg.MaxSegmentDeeds {
 		return true
 	}
 
@@ -76,7 +77,8 @@ func (l *Ledger) provable(ln *lane, c Contact, until int64, window escrow.Run, b
 			load = append(load, b)
 		}
 	}
-	return escrow.UplinkBytes(l.proof(ln, load))+len(load)*commandBytes <= room
+	proof := l.proof(ln, load)
+	return escrow.UplinkBytes(proof)+len(load)*commandBytes <= room && len(proof) <= msg.MaxSegmentDeeds
 }
 
 // noteAboard keeps what the lane's boot says of its deeds, so that they are not

@@ -111,7 +111,7 @@ func (l *Ledger) draft(ln *lane, c Contact, roomBytes int, certificatesHeld []ui
 	try := func(load []booking) (d Draft, fits bool) {
 		d = l.blank(ln, certificatesHeld)
 		l.fill(&d, ln, load)
-		fits = d.bytes() <= roomBytes
+		fits = d.bytes() <= roomBytes && d.Segment.WithinCounts()
 		d.Whole = fits && len(load) == len(unsent)
 		return d, fits
 	}

@@ -1,13 +1,16 @@
 package ledger_test
 
 import (
+	"crypto/ed25519"
 	"fmt"
 	"testing"
 
+	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/store"
 )
 
 // A station can hold back our true answers to a new boot, and replay a report of
@@ -91,5 +94,56 @@ func TestNoOrderIsGrantedOnAProofThatCannotGoUp(t *testing.T) {
 	w.pass(0)
 	if o := w.orders(0)[0]; o.State != msg.State_ON_BOARD {
 		t.Errorf("after a whole contact the order is %v, and not on board with other seconds", o.State)
+	}
+}
+
+// A fast uplink has room for more deeds than a satellite will decode, and it would
+// throw away the whole segment, with the orders that need no deed at all.
+func TestASegmentNeverHasMoreRecordsThanASatelliteWillDecode(t *testing.T) {
+	const members = 24
+	c, keys, err := charter.Reference(charter.Size{Nations: members, Stations: members, Satellites: 1})
+	w := &world{t: t, charter: c, keys: keys, onOutcome: func(int, *ledger.Outcome) {}}
+	w.must(err)
+	c.UplinkBitS = 10_000_000
+	w.accord, w.now = c.Fingerprint(), c.Start.Unix()
+	batch := func(command *ledger.Command) *ledger.Batch {
+		return &ledger.Batch{Now: w.now, Commands: []*ledger.Command{command}}
+	}
+	w.restore(0, store.NewMemory())
+	w.tick(0)
+	owner, hours := w.nations[0], []int64{w.now/hourS + 1, w.now/hourS + 2}
+	for n := 1; n < members; n++ {
+		saved, publish := store.NewMemory(), new(ledger.Publish)
+		giver := w.load(n, saved)
+		for _, hour := range hours {
+			for i := range msg.MaxSegmentDeeds/len(hours)/(members-1) + 1 {
+				give := &ledger.Give{Receiver: int32(1 + n%(members-1)), Hour: hour, EnergyJ: 1}
+				if i == msg.MaxSegmentDeeds/len(hours)/(members-1) { // the last, which comes after all the others
+					give.Receiver = 0
+				}
+				w.must(giver.Apply(saved, batch(&ledger.Command{Does: &ledger.Command_Give{Give: give}})).Results[0].Err)
+			}
+		}
+		for _, deed := range giver.Unsigned() {
+			publish.Signatures = append(publish.Signatures, &ledger.Signature{Deed: deed.Number, Signature: make([]byte, ed25519.SignatureSize)})
+		}
+		giver.Apply(saved, batch(&ledger.Command{Does: &ledger.Command_Publish{Publish: publish}}))
+		for after := uint64(0); after < uint64(len(publish.Signatures)); {
+			chunk := authority(n).Publish(saved, c, keys.Nations[n], after, 0)
+			w.must(owner.Apply(owner.store, batch(&ledger.Command{Does: &ledger.Command_Hear{Hear: &ledger.Hear{Nation: int32(n), Chunk: chunk, Checked: true}}})).Results[0].Err)
+			after += uint64(len(chunk.Entries))
+		}
+	}
+	for _, hour := range hours {
+		if o := w.order(0, &ledger.Request{NotBefore: hour * hourS, NotAfter: (hour + 1) * hourS, DurationS: 1, EnergyJ: owner.FreeBudget(0, hour).EnergyJ}); o.Start == 0 {
+			t.Fatalf("an order was %v %v", o.State, o.Reason)
+		}
+	}
+	w.now += hourS / 2
+	w.tick(0)
+
+	segment, err := msg.DecodeSegment(w.sign(0, owner.Draft(0, w.contact())))
+	if err != nil || len(segment.Commands) == 0 {
+		t.Fatalf("the satellite would get %d commands: %v", len(segment.GetCommands()), err)
 	}
 }

@@ -44,8 +44,7 @@ func DecodeSegment(signed *Signed) (*Segment, error) {
 	if err != nil {
 		return nil, fmt.Errorf("malformed Segment: %w", err)
 	}
-	if counts[certificates] > MaxSegmentCertificates || counts[deeds] > MaxSegmentDeeds ||
-		counts[commands] > MaxSegmentCommands || nested > maxSegmentNested {
+	if !withinCounts(counts[certificates], counts[deeds], counts[commands], nested) {
 		return nil, fmt.Errorf("%w: too many records", ErrSegmentTooLarge)
 	}
 	segment := new(Segment)
@@ -53,6 +52,22 @@ func DecodeSegment(signed *Signed) (*Segment, error) {
 		return nil, fmt.Errorf("malformed Segment: %w", err)
 	}
 	return segment, nil
+}
+
+// WithinCounts reports whether DecodeSegment would put up with so many records.
+func (s *Segment) WithinCounts() bool {
+	nested := 2 * len(s.Deeds) // a body and a signature
+	for _, certificate := range s.Certificates {
+		nested += len(certificate.Votes)
+	}
+	for _, command := range s.Commands {
+		nested += len(command.Epochs)
+	}
+	return withinCounts(len(s.Certificates), len(s.Deeds), len(s.Commands), nested)
+}
+
+func withinCounts(certificates, deeds, commands, nested int) bool {
+	return certificates <= MaxSegmentCertificates && deeds <= MaxSegmentDeeds && commands <= MaxSegmentCommands && nested <= maxSegmentNested
 }
 
 // eachRecord visits the length-delimited fields of an encoded message.
