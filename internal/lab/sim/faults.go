@@ -16,13 +16,12 @@ func (w *world) planFaults() {
 	for _, strike := range []func(length time.Duration){
 		w.cutOff, w.cutOneWay, w.flap, w.roughen, w.jam, w.crashNation, w.crashStation, w.crashSatellite,
 	} {
-		w.plan(strike)
+		w.plan(strike, opening)
 	}
-	// One clock is wrong at a time, and these two would leave skew little room.
-	if w.plan(w.skew) == 0 {
-		w.plan(w.rush)
-		w.plan(w.haunt)
-	}
+	// One clock is wrong at a time, so these two wait for the last skew, or they would crowd it out.
+	lastSkew := w.plan(w.skew, opening)
+	w.plan(w.rush, lastSkew)
+	w.plan(w.haunt, lastSkew)
 	if w.chance(0.24) {
 		w.after(w.between(opening, w.closing/2), func() { w.restoreNation(w.between(5*time.Second, hour), w.chance(0.5)) })
 	}
@@ -34,15 +33,16 @@ func (w *world) planFaults() {
 	}
 }
 
-// plan arranges for one kind of fault to strike, and returns how often it will.
-func (w *world) plan(strike func(length time.Duration)) (times int) {
-	times = pick(w, 0, 0, 1, 3, 8)
-	for range times {
-		from := w.between(opening, w.closing-3*time.Second)
+// plan arranges for one kind of fault to strike from some time on, and returns when it last will.
+func (w *world) plan(strike func(length time.Duration), earliest time.Duration) (last time.Duration) {
+	last = earliest
+	for range pick(w, 0, 0, 1, 3, 8) {
+		from := w.between(earliest, w.closing-3*time.Second)
 		length := min(w.between(3*time.Second, pick(w, 5*time.Second, hour/3, 3*hour/2)), w.closing-from)
 		w.after(from, func() { strike(length) })
+		last = max(last, from)
 	}
-	return times
+	return last
 }
 
 // note puts a fault on the record, in the nearest of the auditor's words, and
