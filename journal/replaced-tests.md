@@ -127,4 +127,12 @@ It covers `949d77a`, `35195c2`, `56821e4`, `e958acd` and `3de9678`.
   `reuseSerials` finds the reused serial in 12 seeds of 203. `hoodwink` finds the old boot's certificates in 8 of 59.
   The other rare ones are the partner's proof, 12 of 214, and the missing resend, 15 of 279. At 5%, 300 seeds miss once in a million or less.
 
-The changes to the simulator that this review made have had no review of their own.
+## A review of that review's changes, and of the tests changed for speed and lending
+
+- **`35159e9` gave the skews back at the cost of `rush` and `haunt`,** which struck in 40% of runs and never beside a skew. In 200 seeds,
+  swapped disks fell from 291 to 106. The two now strike in any run, after its last skew has begun, so they crowd none out.
+  That gives 171. All 14 planted bugs are still found, the last by seed 63. This change has had no review of its own.
+- **Restores that are cut off** fell from 12% of runs to 7% (`ae51360`), but all are now aimed. We left that.
+- **`hoodwink`, `reuseSerials` and `66efa36`** only add strictness. No other fault test's limit, timing, workload or seed changed.
+- **Two tests of lending's pace were loosened with its rules,** and are not fault tests. A hungry nation may send 42 asks, not 24,
+  with orders 10 s apart and not 2, for the whole hour instead of 95%. An allowance may take 3 s to reopen, not 2.
