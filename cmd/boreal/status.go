@@ -84,7 +84,9 @@ func statusWarnings(status *client.Status) (warnings []string) {
 		alone = alone && partner.Link == "none"
 	}
 	if alone {
-		warnings = append(warnings, "CUT OFF: no partner is reachable. Orders within our own quota are still granted, and go up through our own stations.")
+		granting := status.Ready && status.Halted == "" && status.KeyMissingOn == 0 && status.RevokedOn == 0
+		warnings = append(warnings, "CUT OFF: no partner is reachable."+
+			wordIf(granting, " Orders within our own quota are still granted, and go up through our own stations."))
 	}
 	return warnings
 }

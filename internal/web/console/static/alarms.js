@@ -42,8 +42,9 @@ export function alarms() {
     const reachable = plural(stations.filter(s => s.reachable).length, 'station');
     raised.push({
       level: 'grave', title: 'Cut off', what: `${us} can reach none of its partners. It can’t borrow, and its view of their orders and votes is frozen.`,
-      works: status.revoked_on === satellites.length ? `receipts, through ${reachable}.`
-        : `orders within its own quota are granted, sent up through ${reachable}, and run. The rest catches up when a link returns.`,
+      // A halt, or a replica that isn't ready, has already said what little works.
+      works: status.ready && !status.halted && (status.revoked_on === satellites.length ? `receipts, through ${reachable}.`
+        : `orders within its own quota are granted, sent up through ${reachable}, and run. The rest catches up when a link returns.`),
     });
   } else if (lost.length) {
     raised.push({
