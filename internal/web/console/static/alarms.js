@@ -27,7 +27,10 @@ export function alarms() {
       works: 'commands that are on board. No saved order is lost.',
     });
   } else if (failures.size) {
-    raised.push({ level: 'warning', title: 'Partly stale', what: sentence([...failures.values()][0]) });
+    const [failure] = failures.values();
+    raised.push(failure.refilling
+      ? { level: 'warning', title: 'Catching up', what: sentence(failure.message), works: 'ordering, and all but partners’ orders and who holds what.' }
+      : { level: 'warning', title: 'Partly stale', what: sentence(failure.message) });
   }
   if (status.revoked_on) {
     const rest = satellites.length - status.revoked_on;

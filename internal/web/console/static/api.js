@@ -9,12 +9,14 @@ export const token = {
 };
 
 export class Problem extends Error {
-  constructor(status, detail) {
+  constructor(status, detail, code) {
     super(detail);
     this.status = status; // 0 without an answer
+    this.code = code;
   }
 
   get final() { return this.status >= 400 && this.status < 500 && this.status !== 429; }
+  get refilling() { return this.code === 'refilling'; }
 }
 
 async function call(path, options) {
@@ -31,7 +33,7 @@ async function call(path, options) {
   }
   if (response.status === 401 && secret === token.get()) dispatchEvent(new Event('unauthorized'));
   if (response.ok || body.state === 'refused') return body; // a refusal is an answer
-  throw new Problem(response.status, body.detail);
+  throw new Problem(response.status, body.detail, body.code);
 }
 
 export const query = parameters => new URLSearchParams(Object.entries(parameters).filter(([, value]) => value != null && value !== ''));
@@ -41,7 +43,7 @@ export const post = (path, body = {}) => call(path, { method: 'POST', body: JSON
 
 export const pause = ms => new Promise(resolve => setTimeout(resolve, ms));
 
-// What is failing just now: a message for each poll.
+// What is failing just now: an error for each poll.
 export const failures = new Map();
 
 // poll repeats work until signal aborts, and returns a function that hurries
@@ -64,7 +66,7 @@ export function poll(signal, everyMs, work) {
         failures.delete(work);
       } catch (error) {
         if (!(error instanceof Problem)) reportError(error);
-        failures.set(work, error.message);
+        failures.set(work, error);
       }
       const restMs = Math.max(everyMs, Math.min(10 * (performance.now() - began), 4 * everyMs));
       if (!hurried) await new Promise(resolve => setTimeout(wake = resolve, restMs));

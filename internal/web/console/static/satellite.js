@@ -34,15 +34,23 @@ export function open(root, parameters, signal) {
     const number = +satellite.value, fromS = startS(), toS = fromS + +span.value;
     const within = { satellite: number, from: stamp(fromS), to: stamp(toS), limit: 5000 };
     const hours = Math.max(budgetHours, Math.ceil(toS / 3600) - Math.floor(fromS / 3600));
+    // Passes and our own orders don't come from the mirror, so they are drawn while it refills.
+    let refilling;
+    const meanwhile = nothing => problem => {
+      if (!problem.refilling) throw problem;
+      refilling = problem;
+      return nothing;
+    };
     const [quota, passes, orders, claims] = await Promise.all([
-      get(`satellites/${number}/quota`, { from: stamp(fromS), hours }), list('passes', within),
-      ownOrders(within), list('claims', { ...within, state: `${waiting},executed` }),
+      get(`satellites/${number}/quota`, { from: stamp(fromS), hours }).catch(meanwhile({ hours: [] })), list('passes', within),
+      ownOrders(within), list('claims', { ...within, state: `${waiting},executed` }).catch(meanwhile([])),
     ]);
     view = { fromS, toS, hours: quota.hours, passes, claims: [...claims, ...orders.map(order => ({ ...order, start: order.window.start }))] };
     const { kind, energy_j, storage_mb, altitude_km } = live.satellites[number];
     show(about, `${kind}, ${Math.round(altitude_km)} km up; ${energy(energy_j)} and ${storage(storage_mb)} an hour for all nations`);
-    show(budgets, budgetTable(quota.hours.slice(0, budgetHours)));
+    show(budgets, refilling ? h('p.empty', 'Holdings and partners’ orders show again once this replica has caught up.') : budgetTable(quota.hours.slice(0, budgetHours)));
     draw();
+    if (refilling) throw refilling; // for the alarm
   });
 
   function change() {
