@@ -52,7 +52,7 @@ function nationTable(mandates) {
   return table(['Nation', 'Link', '#Last heard', '#Stations', 'Mandate', '#Deeds given', '#Granted', 'Grants, last minute'], nations().map(nation => {
     const { feeds, age_ms: ageMs } = partner(nation) ?? live.status;
     const stations = live.stations.filter(station => station.nation === nation), reachable = stations.filter(station => station.reachable).length;
-    const age = ageMs == null ? '–' : ageMs < 0 ? 'never' : ageMs < 10000 ? `${(ageMs / 1000).toFixed(1)} s ago` : `${length(ageMs / 1000)} ago`;
+    const age = ageMs == null ? '–' : ageMs < 0 ? 'not since start' : ageMs < 10000 ? `${(ageMs / 1000).toFixed(1)} s ago` : `${length(ageMs / 1000)} ago`;
     return h('tr', h('td', nationTag(nation)), h('td', links[linkTo(nation)].cloneNode(true)),
       h('td.number.age', { class: linkTo(nation) === 'none' && 'wrong' }, age),
       h('td.number', { class: reachable < stations.length && 'wrong' }, `${reachable} / ${stations.length}`),
