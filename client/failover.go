@@ -165,7 +165,10 @@ func (c *Client) race(ctx context.Context, call call, payload []byte) outcome {
 			if failures++; result.final || c.config.NoRetry && failures == len(c.replicas) {
 				return result
 			}
-			failure = result.err
+			// What a replica said tells more than that another is down.
+			if CodeOf(result.err) != "" || CodeOf(failure) == "" {
+				failure = result.err
+			}
 			// The random part keeps calls that failed together from returning together.
 			pause := result.retryAfter + retryPause/2 + rand.N(retryPause)
 			tries[result.from.index] = try{busy: c.config.NoRetry, notBefore: time.Now().Add(pause)}
@@ -221,7 +224,7 @@ func (c *Client) leastBusy() uint64 {
 	return uint64(best.index)
 }
 
-// gaveUp names the last failure without wrapping it: an earlier attempt may
+// gaveUp names a failure without wrapping it: an earlier attempt may
 // have taken effect, so the caller must not take it for a final Problem.
 func gaveUp(ctx context.Context, failure error) error {
 	if failure == nil {

@@ -143,6 +143,21 @@ func TestGivingUpIsNotAFinalProblem(t *testing.T) {
 	})
 }
 
+func TestGivingUpTellsWhatAReplicaSaidRatherThanThatAnotherIsDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		refilling := func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Content-Type", "application/problem+json")
+			w.Header().Set("Retry-After", "3600")
+			w.WriteHeader(http.StatusServiceUnavailable)
+			io.WriteString(w, `{"status": 503, "code": "refilling", "detail": "still catching up"}`)
+		}
+		c, _ := form(t, Config{}, refilling, nil)
+		if _, err := c.Claims(soon(t), ClaimFilter{}); err == nil || !strings.Contains(err.Error(), "still catching up") {
+			t.Errorf("got %v", err)
+		}
+	})
+}
+
 func TestWhatMustNotHappenTwiceIsSentOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		posts := 0
