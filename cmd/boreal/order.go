@@ -197,5 +197,5 @@ func showPass(pass *client.PassRef) string {
 	if pass == nil {
 		return ""
 	}
-	return fmt.Sprintf("station %d at %s", pass.Station, showTime(pass.Start))
+	return fmt.Sprintf("station %d, in contact from %s", pass.Station, showTime(pass.Start))
 }
