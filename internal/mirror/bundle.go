@@ -12,7 +12,7 @@ import (
 
 // A list holds what never changes about some claims, by serial. A store's work goes
 // by records far more than by bytes, so the claims that one chunk adds to a list
-// are saved in bundles, each under its first serial, and never written again.
+// are saved in bundles, each under its first serial, and only pruning writes them again.
 //
 // An order that was queued comes later than higher serials, so bundles may
 // interleave. But each stays within one span of serials, which a reader sorts.
@@ -61,13 +61,17 @@ func (l list) add(s store.Store, claims []*msg.Claim) {
 	for len(claims) > 0 {
 		first := claims[0].Order
 		for bundle = bundle[:0]; len(claims) > 0 && claims[0].Order/l.span == first/l.span; claims = claims[1:] {
-			c := claims[0]
-			if bundle = pack(bundle, int64(c.Order-first), c.Start, c.DurationS); l.whole {
-				bundle = pack(bundle, int64(c.Satellite), c.EnergyJ, c.StorageMb)
-			}
+			bundle = l.pack(bundle, first, claims[0])
 		}
 		s.Set(l.key(first), bundle)
 	}
+}
+
+func (l list) pack(bundle []byte, first uint64, c *msg.Claim) []byte {
+	if bundle = pack(bundle, int64(c.Order-first), c.Start, c.DurationS); l.whole {
+		bundle = pack(bundle, int64(c.Satellite), c.EnergyJ, c.StorageMb)
+	}
+	return bundle
 }
 
 // bundles yields those of every span that has some of the serials.
@@ -112,11 +116,21 @@ func (l list) read(r store.Reader, within serials) iter.Seq[glance] {
 	}
 }
 
-// prune deletes, from the span of a serial, the bundles whose windows all start before a time.
+// prune removes, from the span of a serial, the claims whose windows start before a time.
+// One that was booked days ahead outlives the rest of its bundle. Left there, they
+// would be most of what a list of the oldest claims has to read.
 func (l list) prune(r store.Reader, s store.Store, serial uint64, before int64) {
 	for key, bundle := range l.bundles(r, serials{serial, serial + 1}) {
-		if !slices.ContainsFunc(l.open(nil, key, bundle), func(g glance) bool { return g.start >= before }) {
+		var kept []byte
+		for _, g := range l.open(nil, key, bundle) {
+			if g.start >= before {
+				kept = l.pack(kept, lastNumber(key), g.claim())
+			}
+		}
+		if len(kept) == 0 {
 			s.Delete(key)
+		} else if len(kept) < len(bundle) {
+			s.Set(key, kept)
 		}
 	}
 }

@@ -219,6 +219,28 @@ func TestClaimsThatComeOutOfOrderAreListedInOrderAndForgottenWhole(t *testing.T)
 	}
 }
 
+func TestAClaimBookedFarAheadKeepsNoForgottenOnesOnDisk(t *testing.T) {
+	bytesLeft := func(forgotten int) (total int) {
+		r := newRig()
+		claims := []*msg.Claim{{Order: 1, Start: 60 * hourS, DurationS: 5, State: msg.State_HELD}}
+		for i := range forgotten {
+			claims = append(claims, &msg.Claim{Order: uint64(2 + i), Start: hourS, DurationS: 5, State: msg.State_EXECUTED})
+		}
+		logOf(1).AppendClaims(r.owners, claims)
+		if err := r.catchUp(1); err != nil {
+			t.Fatal(err)
+		}
+		r.Retain(48*hourS, 0)
+		for _, value := range r.saved.Scan([]byte("m"), []byte("n")) {
+			total += len(value)
+		}
+		return total
+	}
+	if alone, among := bytesLeft(0), bytesLeft(50); among != alone {
+		t.Errorf("it takes %d bytes after others were forgotten, and %d alone", among, alone)
+	}
+}
+
 func TestABadClaimIsLeftOutAndHidesNoOther(t *testing.T) {
 	for name, spoil := range map[string]func(*msg.Claim){
 		"satellite": func(c *msg.Claim) { c.Satellite = 6 },
