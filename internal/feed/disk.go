@@ -59,7 +59,7 @@ func openMirror(files vfs.FS, dir string, c *charter.Charter, log *slog.Logger, 
 		return disk.Open(filepath.Join(dir, claimsFolder), &pebble.Options{
 			FS:                    fuse.Guard(disk.Frugal(files)),
 			ErrorIfNotExists:      exists,
-			CacheSize:             16 << 20,
+			CacheSize:             48 << 20, // which counts two memtables
 			MemTableSize:          16 << 20,
 			L0StopWritesThreshold: 64,
 			FormatMajorVersion:    pebble.FormatNewest,
