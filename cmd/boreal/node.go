@@ -20,11 +20,6 @@ import (
 
 func init() { root.AddCommand(nodeCommand()) }
 
-// ballastBytes is allocated and never touched, so that the collector lets that much
-// more garbage gather. A small heap would be collected many times a second under
-// load, while a higher GOGC would multiply a large one.
-const ballastBytes = 96 << 20
-
 // nodeFiles are the flags of a replica that name something to be read first.
 type nodeFiles struct{ charter, nation, key, nationKey, clock, adminToken string }
 
@@ -63,6 +58,7 @@ catches up from the others by itself.`,
 			both.Go(func() error { return n.Run(ctx) })
 			both.Go(func() error { return web.Serve(ctx, n, api) })
 			go threads.FitToLoad(ctx)
+			go limitGarbage(ctx)
 			return both.Wait()
 		},
 	}
