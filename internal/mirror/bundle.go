@@ -153,15 +153,22 @@ func (n nation) setStates(s store.Store, page uint64, to *states) {
 	}
 }
 
-// claims yields the whole claims that the mirror has, with their states.
+// claims yields the whole claims that the mirror has, with their states. Those are scanned
+// alongside, since the oldest claims lie one to a page, and a lookup for each would be slow.
 func (n nation) claims(r store.Reader, within serials) iter.Seq[glance] {
 	return func(yield func(glance) bool) {
-		var page uint64
-		var saved *states
+		pages := serials{within.first / pageSerials, (within.end + pageSerials - 1) / pageSerials}
+		nextPage, stop := iter.Pull2(r.Scan(n.key(partStates, pages.first), n.key(partStates, pages.end)))
+		defer stop()
+		var key, saved []byte
 		for g := range n.all().read(r, within) {
-			if saved == nil || page != g.serial/pageSerials {
-				page = g.serial / pageSerials
-				saved = n.states(r, page)
+			for more := true; key == nil || lastNumber(key) < g.serial/pageSerials; {
+				if key, saved, more = nextPage(); !more {
+					return
+				}
+			}
+			if lastNumber(key) > g.serial/pageSerials || len(saved) != pageSerials {
+				continue
 			}
 			if g.state = msg.State(saved[g.serial%pageSerials]); g.state != msg.State_STATE_UNKNOWN && !yield(g) {
 				return

@@ -49,6 +49,9 @@ type shelf struct {
 	mu      sync.Mutex // never held while saving, since orders wait for it
 	summary summary
 	hours   map[int64]*hour // a cache, which only a writer may empty
+	// No claim has a lower serial. Lists begin here, since a store has to step over
+	// what was deleted until it compacts.
+	firstSerial uint64
 }
 
 // Use is what a nation has claimed of one hour of one satellite. Energy and
@@ -161,6 +164,7 @@ func (m *Mirror) count(sh *shelf, news *news) {
 	for number, change := range news.hours {
 		h := m.hour(sh, number)
 		h.serials = h.serials.with(change.serials)
+		sh.firstSerial = min(sh.firstSerial, change.serials.first)
 		h.open += change.open
 		change.serials, change.open = h.serials, h.open
 		for satellite, use := range change.uses {
@@ -190,6 +194,12 @@ func (m *Mirror) hour(sh *shelf, number int64) *hour {
 		sh.hours[number] = h
 	}
 	return h
+}
+
+func (sh *shelf) first() uint64 {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	return sh.firstSerial
 }
 
 // Used returns what a nation has claimed of one hour of one satellite. It reads
@@ -235,6 +245,10 @@ func (m *Mirror) retain(sh *shelf, now, keepS int64) {
 	sh.writing.Lock()
 	defer sh.writing.Unlock()
 	m.forget(sh, (now-keepS)/hourS)
+	kept := sh.nation.serials(m.saved, 0, lastSecond/hourS+2)
+	sh.mu.Lock()
+	sh.firstSerial = kept.first
+	sh.mu.Unlock()
 	m.save(func(s store.Store) { sh.nation.log().Retain(readingFrom{m.saved, s}, now, relayKeepS) })
 }
 

@@ -241,6 +241,20 @@ func TestAClaimBookedFarAheadKeepsNoForgottenOnesOnDisk(t *testing.T) {
 	}
 }
 
+func TestAClaimGrantedLateIsListedThoughItsSerialIsBelowAllThatWereKept(t *testing.T) {
+	r := newRig()
+	for _, serial := range []uint64{9000, 7} {
+		logOf(1).AppendClaims(r.owners, []*msg.Claim{{Order: serial, Start: 60 * hourS, DurationS: 5, State: msg.State_HELD}})
+		r.Retain(48*hourS, 0)
+		if err := r.catchUp(1); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if got := r.all(mirror.Query{}); len(got) != 2 {
+		t.Errorf("the list is %q", got)
+	}
+}
+
 func TestABadClaimIsLeftOutAndHidesNoOther(t *testing.T) {
 	for name, spoil := range map[string]func(*msg.Claim){
 		"satellite": func(c *msg.Claim) { c.Satellite = 6 },

@@ -49,8 +49,11 @@ func (m *Mirror) Claim(of int, serial uint64) (*msg.Claim, bool) {
 	if of < 0 || of >= len(m.shelves) || serial > lastSerial {
 		return nil, false
 	}
-	for g := range nation(of).claims(m.saved, serials{serial, serial + 1}) {
-		return g.claim(), true
+	for g := range nation(of).all().read(m.saved, serials{serial, serial + 1}) {
+		g.state = msg.State(nation(of).states(m.saved, serial/pageSerials)[serial%pageSerials])
+		if g.state != msg.State_STATE_UNKNOWN {
+			return g.claim(), true
+		}
 	}
 	return nil, false
 }
@@ -107,6 +110,7 @@ func (m *Mirror) candidates(of nation, q Query) iter.Seq[glance] {
 			}
 		}
 	}
+	within.first = max(within.first, m.shelves[of].first())
 	if int(of) == q.Start.Nation {
 		within.first = max(within.first, q.Start.Serial)
 	}
