@@ -15,7 +15,10 @@ const ballastBytes = 96 << 20
 
 // garbageBytes is as much garbage as a replica can afford, if it is to stay well under 1 GiB.
 // Without cgo, Pebble's caches lie in the heap, and bring what is live to half of that.
-const garbageBytes = 256 << 20
+const garbageBytes = 192 << 20
+
+// spareBytes is by how much a large heap falls short of doubling.
+const spareBytes = 256 << 20
 
 // garbagePercent is the GOGC for a live heap. A small heap may double, as is Go's habit. A very
 // large one nearly may too, since under a fixed limit it would be collected without rest.
@@ -23,7 +26,7 @@ func garbagePercent(liveBytes uint64) int {
 	if liveBytes <= garbageBytes {
 		return 100
 	}
-	return int(100 * max(garbageBytes, liveBytes-garbageBytes) / liveBytes)
+	return int(100 * max(garbageBytes, liveBytes-min(liveBytes, spareBytes)) / liveBytes)
 }
 
 // limitGarbage keeps to garbagePercent until ctx ends, unless the operator has set GOGC.

@@ -3,7 +3,7 @@ package main
 import "testing"
 
 func TestGarbageIsCappedOnlyForAHeapOfMiddlingSize(t *testing.T) {
-	for liveMiB, want := range map[uint64]int{0: 100, 256: 100, 400: 64, 512: 50, 4096: 93} {
+	for liveMiB, want := range map[uint64]int{0: 100, 192: 100, 240: 80, 400: 48, 512: 50, 4096: 93} {
 		if got := garbagePercent(liveMiB << 20); got != want {
 			t.Errorf("with %d MiB live, GOGC is %d, want %d", liveMiB, got, want)
 		}
