@@ -64,16 +64,45 @@ took 7.2 MiB together after 21 hours, 17.1 after 63 and 18.1 after 141. Outcomes
 **A far-behind partner** is a real nation of three replicas that has heard nothing since the founding. The other six carry the
 whole load. It starts empty, is sent checkpoints, and takes the week of logs that follows them.
 
-**Lists got slower once the retention cut.** At 30 days, with nothing expired, the worst took 1.16 times as long as on day 1. At
-36 the oldest claims take 2.2 to 2.4 times as long, and a satellite's oldest 2.5 to 3.0 times, which is 3 and 11 ms. The oldest took
-2.1 times as long in the mirror's earlier layout too. This is not mended. [The figures](../docs/performance.md#a-month-of-history) have the rest.
+## Lists at the retention's edge
+At 30 days, with nothing expired, the worst list took 1.16 times as long as on day 1. At 36 the oldest claims took 2.2 to 2.4
+times as long, and a satellite's oldest 2.5 to 3.0 times. Claims go by their windows, so the oldest are the few that were booked
+days ahead: the first 100 span 42,000 serials, against 104 on day 1. We timed the mirror alone, on a busy machine.
 
-**Without cgo a replica peaks 160 MiB higher**, at 1,001 MiB. Pebble's cache then lies in Go's heap. In smaller runs the peak was the
-leader's, while it filled an emptied sibling.
+| median ms | oldest, day 1 | day 36 | a satellite's, day 1 | day 36 |
+|---|---|---|---|---|
+| as it was | 0.12 | 3.1 | 6.1 | 21.4 |
+| a cache of 48 MiB | 0.04 | 0.86 | 2.5 | 8.8 |
+| and forgotten claims taken out of their bundles | 0.04 | 0.45 | 1.9 | 2.4 |
+| and states scanned, not looked up | 0.04 | 0.48 to 0.53 | 1.9 | 2.4 |
+| and begun at the first claim kept | | 0.23 | | |
+
+**The mirror had no cache.** Pebble counts two memtables of 16 MiB against it, and it was 16 MiB: the hit rate was 0.
+**One claim kept its whole bundle**, so a satellite's list looked up mostly forgotten claims. Skipping them while reading gave
+0.73 and 3.4 ms, so we rewrite the bundle instead. **Deleted records** must be stepped over until Pebble compacts them, which is
+why the scan gained nothing by itself.
+
+Three lists of claims still take 1.24 to 1.34 times as long, which is a miss. The oldest still step over the deleted records between
+them. A satellite's take two lookups a claim, and we guess that those cost more in a deeper store. Whole claims in that index would
+save one, for more disk and a new layout. [The figures](../docs/performance.md#a-month-of-history) have the rest.
+
+## Memory
+Without cgo Pebble's caches lie in Go's heap. Up to 520 MiB were live, and the collector let that double. A fixed limit would
+have the large Accord collect without rest, so a replica now lowers GOGC once more than 192 MiB are live.
+
+| peak MiB, a run each | with cgo | without |
+|---|---|---|
+| before, with the small cache | 841 | 1,001 |
+| 256 MiB of garbage | 991 | 835 and 862 |
+| 192 MiB | 872 | 873 |
+
+With cgo only 436 MiB of the 872 were Go's heap, so the cap does less there. Orders' p99 while a sibling refills was 54 ms in both
+runs at 192, and 18 to 30 at 256. That may be the price. We ran no drill to see what the cap costs.
 
 ## What the benchmark leaves out
 - Partners' claims are copies of the nation's own under their signatures. Only the nation itself gives deeds.
 - The ledger is restored from a backup, so its files are tidier than a month of compaction would leave them.
+- The last runs' mirror was pruned in one pass at the end, not hour by hour, so it holds fewer dead versions of a bundle.
 - The files are in the page cache, and there is no delay or cap between the nation and the partner that returns.
 - That partner catches up with one nation, not six, since the others don't run.
 - A search for something rare, with no time given, still reads all history, a bounded page at a time.
