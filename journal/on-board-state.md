@@ -12,8 +12,10 @@ one small record.
 ## The log
 Writing the line first can log a run that never became durable. Writing it after can miss one. So a commit also saves
 its lines, with the offset that they are bound for, and the next start writes whatever is missing. An old disk finds its
-lines already there and adds nothing. This also means that the log needs a sync only once in 16 commits. A test kills
-a writer 25 times and compares the two.
+lines already there and adds nothing. A test kills a writer 25 times and compares the two.
+
+We thought that the log then needed a sync only once in 16 commits. But a power cut that also takes the state leaves no
+copy of those lines ([separate-machines.md](separate-machines.md#again-with-the-paved-log)). Each commit now syncs its own.
 
 ## A wrong guess about corruption
 We put a checksum on every value, caught bbolt's panics and faults, and thought that a file which read cleanly was

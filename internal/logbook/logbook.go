@@ -24,7 +24,8 @@ import (
 // doesn't understand. It is left alone.
 var ErrFormat = errors.New("unknown disk format")
 
-// maxTail is how many commits pass between syncs of the log.
+// maxTail is the most commits whose lines the state keeps a copy of, to
+// complete a log that lacks its end.
 const maxTail = 16
 
 // Config says where a logbook is.
@@ -103,7 +104,11 @@ func (l *Logbook) Commit(changes map[string][]byte, lines []byte) error {
 	if len(lines) == 0 {
 		return nil
 	}
-	return l.log.append(lines)
+	if err := l.log.append(lines); err != nil || l.loose {
+		return err
+	}
+	// The tail isn't enough: what cuts the power may take the state too.
+	return l.log.sync()
 }
 
 func (l *Logbook) write(tx *bbolt.Tx, changes map[string][]byte, lines []byte) error {
@@ -114,7 +119,7 @@ func (l *Logbook) write(tx *bbolt.Tx, changes map[string][]byte, lines []byte) e
 		return nil
 	}
 	if l.tail == maxTail {
-		if err := errors.Join(l.log.sync(), tx.DeleteBucket(tailBucket)); err != nil {
+		if err := tx.DeleteBucket(tailBucket); err != nil {
 			return err
 		}
 		l.tail = 0

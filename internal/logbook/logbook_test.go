@@ -123,6 +123,21 @@ func TestLinesWithoutChangesOutliveAPowerCutAfterTheNextCommit(t *testing.T) {
 	}
 }
 
+// A satellite reports what it has committed, and then the log is the only
+// witness of that which outlasts its state.
+func TestCommittedLinesOutliveAPowerCutThatAlsoTakesTheState(t *testing.T) {
+	config := in(t.TempDir())
+	l, _, err := Open(config)
+	must(t, err)
+	must(t, l.Commit(map[string][]byte{"order": []byte("executed")}, []byte("executed\n")))
+	must(t, os.Truncate(config.LogPath, l.log.synced))
+	must(t, errors.Join(l.Close(), os.Remove(config.StatePath)))
+	must(t, count(config, 0, io.Discard))
+	if got := contents(t, config.LogPath); string(got) != "executed\n" {
+		t.Errorf("the log holds %q", got)
+	}
+}
+
 func TestAnOldStateRepeatsNoLine(t *testing.T) {
 	config := in(t.TempDir())
 	must(t, count(config, 3, io.Discard))
