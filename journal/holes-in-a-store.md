@@ -46,3 +46,13 @@ A panic doesn't say which store caused it. So after any crash in Pebble, or over
 mirror, and asks the siblings whether a majority is serving without it. If so, the ledger is set aside as well. If not, it is
 read from end to end and kept unless that fails, so a bug that crashes every replica empties none. That reading checks
 checksums and levels. We tried it on two keys with one number, and it does not see them.
+
+## Healing in one start
+An outside check zeroed part of a ledger's table and started the replica by hand. It panicked while loading, and healed only at a second
+start. Under systemd nobody would have noticed. Damage found while loading now sets the disk aside in the same start. For damage found
+later, the process runs itself again in place. We weighed reading the whole store at each start, which is too slow for a month of history,
+and reopening within the process, which needs every reader to survive a panic.
+
+Reading that code showed something worse. `--vouch` outlived the disk that it was given for. If that disk proved damaged and was set aside,
+the empty one counted as vouched for, and with a lagging sibling it went on without a saved order. The word now lapses with the disk
+(`TestNobodyHasVouchedForTheDiskThatReplacesADamagedOne`).

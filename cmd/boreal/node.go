@@ -43,6 +43,7 @@ catches up from the others by itself.`,
 				return err
 			}
 			config.Log = slog.With("nation", config.Nation, "replica", config.Replica)
+			config.OnCorrupt = startOver
 			api.Log, api.LabURL = config.Log, os.Getenv(launch.LabVariable)
 			stopProfile, err := profileCPU(fmt.Sprintf("node-%d-%d", config.Nation, config.Replica))
 			if err != nil {

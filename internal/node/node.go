@@ -59,6 +59,7 @@ type Config struct {
 	Listen          string // empty for the charter's address
 	Proxy           string // for reaching other nations, if any
 	Found, Vouch    bool   // see replica.Config
+	OnCorrupt       func() // likewise
 	ElectionTimeout time.Duration
 	Clock           *clock.Clock
 	Log             *slog.Logger
@@ -133,7 +134,7 @@ func Open(config Config) (_ *Node, err error) {
 	}
 	n.replica, err = replica.Open(replica.Config{
 		Dir: config.Dir, Self: config.Replica, Members: len(c.Nations[config.Nation].Replicas),
-		Found: config.Found, Vouch: config.Vouch, ElectionTimeout: config.ElectionTimeout,
+		Found: config.Found, Vouch: config.Vouch, OnCorrupt: config.OnCorrupt, ElectionTimeout: config.ElectionTimeout,
 		Suspect: storeCrashed, Replaceable: storeCrashed && n.othersServe(),
 		Dial: n.dialSibling, Authorize: n.sibling, Machine: n.machine, Log: n.log,
 	})

@@ -18,6 +18,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -50,6 +51,9 @@ type disk struct {
 	lock   io.Closer
 	log    *raftLog
 	loaded bool
+	// replaced says that opening set a damaged disk aside, and began this one.
+	replaced bool
+	opened   atomic.Bool
 
 	receiving sync.Mutex // held while a snapshot is written
 
@@ -81,7 +85,8 @@ func openDisk(config Config) (*disk, error) {
 		}
 	}
 	// The only replica's disk stays where it is, since nothing can replace it.
-	if errors.Is(err, ErrCorrupt) && config.Members > 1 {
+	replace := errors.Is(err, ErrCorrupt) && config.Members > 1
+	if replace {
 		aside := config.FS.PathJoin(config.Dir, diskFolder+".corrupt-"+time.Now().UTC().Format("20060102T150405.000"))
 		config.Log.Error("setting the disk aside, to catch up from the other replicas", "error", err, "kept_in", aside)
 		if err = config.FS.Rename(config.FS.PathJoin(config.Dir, diskFolder), aside); err == nil {
@@ -92,7 +97,8 @@ func openDisk(config Config) (*disk, error) {
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
-	d.lock = lock
+	d.lock, d.replaced = lock, replace
+	d.opened.Store(true)
 	return d, nil
 }
 
@@ -260,8 +266,14 @@ func (d *disk) checkMembers() error {
 	return nil
 }
 
-func (d *disk) loadMachine() error {
-	err := d.config.Machine.Load(d.state.db)
+// loadMachine lets a machine's panic through, unless the disk is known to be at fault.
+func (d *disk) loadMachine() (err error) {
+	defer func() {
+		if blown := d.fuse.Err(); blown != nil && recover() != nil {
+			err = blown
+		}
+	}()
+	err = d.config.Machine.Load(d.state.db)
 	d.loaded = err == nil
 	return err
 }
@@ -329,5 +341,8 @@ func (d *disk) markCorrupt(cause error) {
 	err := errors.Join(writeFile(d.config.FS, d.path(corruptFile), cause.Error()+"\n"), syncDir(d.config.FS, d.dir))
 	if err != nil {
 		d.logger.Error("the disk couldn't be marked as corrupt; empty it by hand", "error", err)
+	} else if d.opened.Load() && d.config.OnCorrupt != nil {
+		d.logger.Error("the disk is damaged; starting over, to catch up from the other replicas", "error", cause)
+		d.config.OnCorrupt()
 	}
 }

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -16,10 +18,18 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"accord.example/boreal/internal/replica/replicapb"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	storedisk "accord.example/boreal/internal/store/disk"
 )
 
 // damage flips a byte near the start of each file of the stores whose name holds part.
 func (g *group) damage(member int, part string) {
+	g.damageAt(member, part, func(int) int { return 20 })
+}
+
+func (g *group) damageAt(member int, part string, place func(size int) int) {
 	files, damaged := g.disks[member], 0
 	stores, _ := files.List("/data/raft")
 	for _, store := range stores {
@@ -30,7 +40,7 @@ func (g *group) damage(member int, part string) {
 		for _, name := range names {
 			data, _ := files.UnsafeGetFileDataBuffer("/data/raft/" + store + "/" + name)
 			if strings.Contains(store+"/"+name, part) && len(data) > 20 {
-				data[20] ^= 0xff
+				data[place(len(data))] ^= 0xff
 				damaged++
 			}
 		}
@@ -90,6 +100,61 @@ func TestDamageFoundWhileRunningIsSetAsideAtTheNextStart(t *testing.T) {
 		}
 		g.start(0)
 		g.expect("orders", 2, 0, 1, 2)
+		if !g.setAside(0) {
+			g.Error("the damaged disk wasn't kept")
+		}
+	})
+}
+
+func TestNobodyHasVouchedForTheDiskThatReplacesADamagedOne(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		leader, others := g.cast()
+		g.network.cut(others[0], leader, others[1])
+		g.add(leader, "orders", 1)
+		g.crash(leader)
+		g.crash(others[1])
+		g.damage(others[1], "MANIFEST")
+		g.network.heal()
+		g.start(others[1], func(c *Config) { c.Vouch = true })
+		pass(5 * time.Second)
+		if got, err := g.at(others[1]).add("others"); err == nil {
+			g.Fatalf("two replicas that both lack the order went on without it, and answered %d", got)
+		}
+		g.start(leader)
+		g.expect("orders", 1, 0, 1, 2)
+	})
+}
+
+// A reader reads all of its state as it loads, and panics over what it can't, as a ledger does.
+type reader struct {
+	Machine
+	before func()
+}
+
+func (r reader) Load(db *pebble.DB) error {
+	r.before()
+	for range storedisk.Reader(db).Scan([]byte{1}, []byte{0xff}) {
+	}
+	return r.Machine.Load(db)
+}
+
+func TestDamageFoundWhileLoadingIsSetAsideInTheSameStart(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		for i := range 20 { // so that the tally, which opening checks, is in another block
+			g.add(0, strings.Repeat(strconv.Itoa(i), 2000), 1)
+		}
+		g.add(0, "orders", 1)
+		if err := g.at(0).disk.state.db.Flush(); err != nil {
+			g.Fatal(err)
+		}
+		g.stop(0)
+		g.start(0, func(c *Config) {
+			c.Machine = reader{c.Machine, sync.OnceFunc(func() {
+				synctest.Wait()
+				g.damageAt(0, ".sst", func(size int) int { return size / 3 })
+			})}
+		})
+		g.expect("orders", 1, 0, 1, 2)
 		if !g.setAside(0) {
 			g.Error("the damaged disk wasn't kept")
 		}

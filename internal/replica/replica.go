@@ -76,6 +76,9 @@ type Config struct {
 	// Replaceable says that a majority of the group is serving without this replica. So a bug that crashes every
 	// replica can't make them all give up their disks.
 	Replaceable bool
+	// OnCorrupt, if set, is called when a running replica has found damage and marked its disk, before the failed read
+	// returns. It may start the process over, and need not return.
+	OnCorrupt func()
 	// Dial is called once for each other member. The replica closes the connections when it stops.
 	Dial func(member int) (*grpc.ClientConn, error)
 	// Authorize says which member is calling, and fails for anybody else.
@@ -149,6 +152,7 @@ func Open(config Config) (*Replica, error) {
 		closePeers(peers)
 		return nil, fmt.Errorf("open the replica in %s: %w", config.Dir, err)
 	}
+	config.Vouch = config.Vouch && !disk.replaced // the word was given for the disk that is gone
 	r := &Replica{
 		config:  config,
 		disk:    disk,

@@ -2,6 +2,7 @@ package trials
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -60,4 +61,43 @@ func TestAFullDiskAcknowledgesNothing(t *testing.T) {
 	tr.kill(launch.Replica(0, (leader+2)%3))
 	tr.await(func(ctx context.Context) error { _, err := tr.desks[0].Order(ctx, "two-full"); return err })
 	tr.checkSaved()
+}
+
+func TestAReplicaWhoseLedgerRotsHealsWithNobodyToRestartIt(t *testing.T) {
+	tr := start(t, launch.Config{Size: charter.Size{Nations: 1, Stations: 1, Satellites: 1}})
+	const orders = 300
+	tr.granted(0, during("all", tr.hour(10), tr.shareJ()))
+	for i := range orders {
+		tr.denied(0, during(fmt.Sprint(i), tr.hour(10), 1), client.Refused, "no_energy")
+	}
+	victim, last := launch.Replica(0, (tr.leader(0)+1)%3), fmt.Sprint(orders-1)
+	desk := tr.replica(0, victim.Identity().Index)
+	hasLast := func(ctx context.Context) error { _, err := desk.Order(ctx, last); return err }
+	tr.await(hasLast)
+	tr.kill(victim)() // which leaves the refusals in tables, and none in memory
+	tr.await(hasLast)
+
+	was := tr.process(victim.Identity())
+	tables, err := filepath.Glob(filepath.Join(was.DataDir, "raft", "state-*", "*.sst"))
+	tr.must(err)
+	for _, table := range tables {
+		data, err := os.ReadFile(table)
+		tr.must(err)
+		file, err := os.OpenFile(table, os.O_WRONLY, 0)
+		tr.must(err)
+		_, err = file.Write(make([]byte, len(data)))
+		tr.must(errors.Join(err, file.Close()))
+	}
+	tr.await(func(ctx context.Context) error {
+		for i := range orders {
+			if _, err := desk.Order(ctx, fmt.Sprint(i)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	aside, err := filepath.Glob(filepath.Join(was.DataDir, "raft.corrupt-*"))
+	if now := tr.process(victim.Identity()); err != nil || len(aside) != 1 || now.PID != was.PID {
+		t.Errorf("%d disks were set aside, and process %d became %d: %v", len(aside), was.PID, now.PID, err)
+	}
 }

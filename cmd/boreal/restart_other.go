@@ -1,0 +1,6 @@
+//go:build !linux
+
+package main
+
+// startOver leaves the replica to stop, and to heal when it is next started.
+func startOver() {}
