@@ -56,3 +56,7 @@ and reopening within the process, which needs every reader to survive a panic.
 Reading that code showed something worse. `--vouch` outlived the disk that it was given for. If that disk proved damaged and was set aside,
 the empty one counted as vouched for, and with a lagging sibling it went on without a saved order. The word now lapses with the disk
 (`TestNobodyHasVouchedForTheDiskThatReplacesADamagedOne`).
+
+A review found that this held for one start only. After a crash before catching up, the same `--vouch` counted again, and `--found` made the
+empty disk a founder's, which hid that most disks were lost. Both are now ignored while a disk that was set aside lies in the folder. A mark
+that is cleared on catching up would spare the operator moving that folder, but it is one more write to get right.

@@ -16,6 +16,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -31,6 +32,7 @@ import (
 
 const (
 	diskFolder  = "raft"
+	asidePrefix = diskFolder + ".corrupt-"
 	logFolder   = "log"
 	statePrefix = "state-"
 	formatFile  = "FORMAT"
@@ -51,7 +53,7 @@ type disk struct {
 	lock   io.Closer
 	log    *raftLog
 	loaded bool
-	// replaced says that opening set a damaged disk aside, and began this one.
+	// replaced says that a damaged disk lies beside this one, whichever start set it aside.
 	replaced bool
 	opened   atomic.Bool
 
@@ -77,6 +79,17 @@ func openDisk(config Config) (*disk, error) {
 	if err != nil {
 		return nil, err
 	}
+	names, err := config.FS.List(config.Dir)
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	// A flag can outlive its start, and this disk may not yet hold all that the damaged one did.
+	replacedBefore := slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, asidePrefix) })
+	if replacedBefore && (config.Found || config.Vouch) {
+		config.Log.Warn("founding and vouching don't count beside a disk that was set aside; if you mean it, move that away",
+			"set_aside", config.FS.PathJoin(config.Dir, asidePrefix+"*"))
+		config.Found = false
+	}
 	d, err := loadDisk(config)
 	if err == nil && config.Found && d.log.last().index == 0 { // an earlier start left a disk with nothing on it
 		d.closeStores()
@@ -87,7 +100,7 @@ func openDisk(config Config) (*disk, error) {
 	// The only replica's disk stays where it is, since nothing can replace it.
 	replace := errors.Is(err, ErrCorrupt) && config.Members > 1
 	if replace {
-		aside := config.FS.PathJoin(config.Dir, diskFolder+".corrupt-"+time.Now().UTC().Format("20060102T150405.000"))
+		aside := config.FS.PathJoin(config.Dir, asidePrefix+time.Now().UTC().Format("20060102T150405.000"))
 		config.Log.Error("setting the disk aside, to catch up from the other replicas", "error", err, "kept_in", aside)
 		if err = config.FS.Rename(config.FS.PathJoin(config.Dir, diskFolder), aside); err == nil {
 			config.Found, config.Suspect = false, false
@@ -97,7 +110,7 @@ func openDisk(config Config) (*disk, error) {
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
-	d.lock, d.replaced = lock, replace
+	d.lock, d.replaced = lock, replace || replacedBefore
 	d.opened.Store(true)
 	return d, nil
 }

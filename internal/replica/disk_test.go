@@ -125,6 +125,42 @@ func TestNobodyHasVouchedForTheDiskThatReplacesADamagedOne(t *testing.T) {
 	})
 }
 
+func TestFlagsLeftOnDoNotCountForAReplacedDiskAtALaterStart(t *testing.T) {
+	for name, flag := range map[string]func(*Config){
+		"vouch": func(c *Config) { c.Vouch = true },
+		"found": func(c *Config) { c.Found = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			withGroup(t, 3, func(g *group) {
+				leader, others := g.cast()
+				lagging, damaged := others[0], others[1]
+				g.network.cut(lagging, leader, damaged)
+				g.add(leader, "orders", 1)
+				g.crash(leader)
+				g.crash(damaged)
+				g.damage(damaged, "MANIFEST")
+				g.start(damaged, flag)
+				g.crash(damaged)
+				g.network.heal()
+				g.start(damaged, flag)
+				good := g.disks[leader]
+				if name == "found" { // a founder hears everybody, but would hide that most disks are empty
+					g.wipe(leader)
+					g.start(leader)
+				}
+				pass(5 * time.Second)
+				if got, err := g.at(damaged).add("others"); err == nil {
+					g.Fatalf("replicas that all lack the order went on without it, and answered %d", got)
+				}
+				g.crash(leader)
+				g.disks[leader] = good
+				g.start(leader)
+				g.expect("orders", 1, 0, 1, 2)
+			})
+		})
+	}
+}
+
 // A reader reads all of its state as it loads, and panics over what it can't, as a ledger does.
 type reader struct {
 	Machine
