@@ -97,6 +97,45 @@ month's benchmark: the ledger halts. It is now 2, and in the upgrade each side l
 
 This run had no auditor, and was too short for any order to reach its window.
 
+## Again, with the paved log
+
+Since run 6 the Raft log had got zeros ahead of it, and the manifest checks, mirrors, satellites' time and lending had
+changed. So we repeated the audited runs, in the first setting, with 4 cores for each machine of satellites. The clock ran
+at 48 times real speed: five minutes, at about 500 orders a wall second.
+
+| run | program | seed | orders | granted | ran | violations |
+|---|---|---|---|---|---|---|
+| 7 | `840ccda` | 701 | 147,253 | 55,770 | 93.3% | 0 |
+| 8 | `a812e65` | 802 | 147,270 | 54,882 | 78.7% | **489** |
+| 9 | `54fa4de` with the fix `e674055` | 802 | 147,270 | 55,638 | 79.1% | 0 |
+
+Run 7 cut the power of two leaders, a follower, each whole nation, half the fleet, and all stations and satellites. One
+nation lost power while it was cut off. A link between nations was cut one way, and a follower's machine was replaced.
+
+Runs 8 and 9 had the same faults:
+- A leader lost power. Another was isolated and then lost power. A third was isolated one way.
+- A nation was cut off and revoked, while it, and then all stations and satellites, lost power.
+- A nation lost power on slow disks, and again while starting. Later all 14 machines lost it within three seconds.
+- A leader's machine was replaced by an empty one, which lost power as it started. Then its whole nation did.
+- 120 satellites and 20 stations lost power, and came back with their state wiped and their logs kept.
+
+**A power cut and a wipe together took the end of a satellite's log.** All 489 violations were of `endings_are_true`. The
+ten that the report lists were on wiped satellites, whose logs lacked an ending that they had reported. The log was synced
+once in 16 commits, and until then the only safe copy of its lines was in the state. Of the 120 logs, 32 lacked a whole
+boot, some 70 s. Run 4's wipe had not shown this. No answer was shown to be wrong, but such a gap could hide a second run.
+A commit now syncs its lines before the satellite reports
+(`TestCommittedLinesOutliveAPowerCutThatAlsoTakesTheState`). In run 9 every log had every boot.
+
+That costs a satellite one more fsync a commit. One pair of short `calm` drills on a busy machine showed no harm, and
+can't rule out a small one.
+
+- Every order was answered. The longest wait was 8.2 s, in a run that had every machine's power off for 6 s.
+- After a power cut, a whole nation was ready 0.4 to 2.1 s after it was started.
+- The empty machine was ready in 0.8 s. When it lost power as it started, it took 0.9 s in run 8 and 4.4 s in run 9.
+- A fifth of the grants that were due in runs 8 and 9 didn't run, mostly as `no_record`. The fleet restarted two or three times.
+- Run 8 missed 7 of 3,487 cutoffs, and we didn't find out why. Runs 7 and 9 missed none.
+- While nations were down, up to 7,183 orders of a run queued in the drill, so the load was not an open loop then.
+
 ## What is weak
 
 - A restored nation halts for good, unless it was idle. It also answered 17 orders before a partner told it.
