@@ -136,3 +136,9 @@ It covers `949d77a`, `35195c2`, `56821e4`, `e958acd` and `3de9678`.
 - **`hoodwink`, `reuseSerials` and `66efa36`** only add strictness. No other fault test's limit, timing, workload or seed changed.
 - **Two tests of lending's pace were loosened with its rules,** and are not fault tests. A hungry nation may send 42 asks, not 24,
   with orders 10 s apart and not 2, for the whole hour instead of 95%. An allowance may take 3 s to reopen, not 2.
+
+## A review of `7cb70d2`
+
+It is as strict as its parent. Over seeds 1 to 400, rushes rose from 154 to 237, swapped disks from 232 to 364, and wrong clocks from 866 to 1,028.
+No kind of fault fell by over 6%, which moved draws can explain: nations' clocks went from 199 to 192, stations' from 174 to 171, hoodwinks from 103 to 97.
+All 400 pass at both commits. From `ae77913` to `7b59848`, fault tests were only added, and no limit, timing, workload or seed changed.
