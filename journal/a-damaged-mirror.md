@@ -31,3 +31,9 @@ that partner. It counts whole or not at all. Orders never wait for any of this: 
 **A copy that failed kept the mirror empty.** A review found this. Each try began by erasing what the partner had sent, five times a
 second. So siblings with another layout, as in a rolling upgrade, left the replica at 503 with its partner in reach. Nothing is now
 erased before the first records come, and after a copy that breaks off the next waits 3 s, then twice as long each time.
+
+## What a kill took
+We had thought that an unsynced mirror lost claims only in a power cut. An outside check killed a cut-off nation whole, and its lists came
+back without the last ten. Pebble keeps the end of an unsynced log in its own memory. Syncing each chunk would add some 30 syncs a second
+to the disk that orders wait for, and syncing before each list would do so just when a catch-up has most to flush. So the mirror's log is
+now handed to the kernel at each commit, and synced only when it is closed.

@@ -57,7 +57,7 @@ func openMirror(files vfs.FS, dir string, c *charter.Charter, log *slog.Logger, 
 		fuse := disk.NewFuse()
 		fuse.OnBlow = damaged
 		return disk.Open(filepath.Join(dir, claimsFolder), &pebble.Options{
-			FS:                    fuse.Guard(disk.Frugal(files)),
+			FS:                    fuse.Guard(disk.Hasty(disk.Frugal(files))),
 			ErrorIfNotExists:      exists,
 			CacheSize:             48 << 20, // which counts two memtables
 			MemTableSize:          16 << 20,
@@ -95,8 +95,8 @@ func openMirror(files vfs.FS, dir string, c *charter.Charter, log *slog.Logger, 
 	return db, nil
 }
 
-// saver never waits for the disk. A power cut loses the newest chunks, each as
-// a whole, and they are fetched again.
+// saver never waits for the disk, on a hasty file system. A kill loses nothing. A
+// power cut loses the newest chunks, each as a whole, and they are fetched again.
 func saver(db *pebble.DB) func(func(store.Store)) {
 	tallies := make(chan int, disk.Tallies)
 	for tally := range disk.Tallies {
@@ -110,7 +110,7 @@ func saver(db *pebble.DB) func(func(store.Store)) {
 		defer func() { tallies <- tally }()
 		err := disk.Tally(db, batch, tally)
 		if err == nil {
-			err = batch.Commit(pebble.NoSync)
+			err = batch.Commit(pebble.Sync)
 		}
 		if err != nil {
 			panic(fmt.Errorf("%w: %w", store.ErrDamaged, err))

@@ -165,6 +165,24 @@ func TestAPartnerFurtherBehindThanTheLogsCatchesUp(t *testing.T) {
 	}
 }
 
+func TestAKillTakesNothingFromTheMirror(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, usual).startAll()
+	r.announce(1, "kept")
+	r.sees(0, 1, 1)
+	since := time.Now()
+	r.hears(0, 1, "again", func(p Progress) bool { return p.AsOf.After(since) })
+	killed := filepath.Join(t.TempDir(), "mirror")
+	check(t, os.CopyFS(killed, os.DirFS(r.leader(0).dir)))
+	r.leader(0).stop()
+	r.leader(0).dir = killed
+	f := r.open(0, 0)
+	defer f.Close()
+	if got := f.Mirror().Used(1, 0, 0).Seconds; got != 1 {
+		t.Errorf("it has %d seconds", got)
+	}
+}
+
 func TestTheMirrorOutlivesARestartAndADamagedOneStartsEmpty(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, usual).startAll()
