@@ -2,6 +2,7 @@ package audit
 
 import (
 	"slices"
+	"time"
 
 	"accord.example/boreal/internal/lab/record"
 	"accord.example/boreal/internal/onboard"
@@ -85,9 +86,10 @@ func (e *evidence) fell(s *story) bool {
 }
 
 // deliverable reports whether a grant had an undisturbed contact, and a
-// satellite that was left alone from then on.
+// satellite that was left alone until it had had a moment to begin.
 func (e *evidence) deliverable(s *story) bool {
+	const toBegin = 500 * time.Millisecond
 	start := e.Run.Wall(s.last.Start)
-	return !e.satelliteOut[s.last.Satellite].touch(0, start) && s.grantedBy < start &&
+	return !e.satelliteOut[s.last.Satellite].touch(0, start+toBegin) && s.grantedBy < start &&
 		e.heardFrom(s.nation, s.last.Satellite, s.grantedBy) < start
 }

@@ -27,7 +27,7 @@ func transfersAreWhole(e *evidence, f *Finding) {
 		case !slices.Contains(d.listedBy, d.Giver) && !e.unread(d.Giver):
 			f.violate("%s was credited, but its giver lists no debit", e.deedName(d.Deed))
 		case !e.unread(d.Receiver) && !e.hours[satelliteHour{d.Satellite, d.Hour}].shaken &&
-			e.apart[d.Giver][d.Receiver].deadline(d.madeBy, promised) < lackedAt:
+			e.apart[d.Giver][d.Receiver].deadline(d.madeBy, promised) < lackedAt && !e.restsOnLostLedger(d):
 			f.violate("%s was debited by %s, but had not arrived at %s", e.deedName(d.Deed), moment(d.madeBy), moment(lackedAt))
 		}
 		for _, id := range d.FundedBy {
@@ -55,6 +55,28 @@ func transfersAreWhole(e *evidence, f *Finding) {
 			f.violate("nation %d says that it holds %s of %s", holding.Nation, excess, e.hourName(satelliteHour{holding.Satellite, holding.Hour}))
 		}
 	}
+}
+
+// restsOnLostLedger reports whether a deed, or an earlier one of its giver for that hour, is
+// funded by a nation that lost its ledger, through however many hands. That nation may have
+// signed two deeds with one number, and the receiver may hold the other.
+func (e *evidence) restsOnLostLedger(d *deed) bool {
+	h := e.hours[satelliteHour{d.Satellite, d.Hour}]
+	seen := map[*deed]bool{}
+	var rests func(*deed) bool
+	rests = func(last *deed) bool {
+		return slices.ContainsFunc(slices.Concat(h.deeds, h.stuck), func(d *deed) bool {
+			if d.Giver != last.Giver || d.Number > last.Number || seen[d] {
+				return false
+			}
+			seen[d] = true
+			return slices.ContainsFunc(d.FundedBy, func(id record.DeedID) bool {
+				credit := e.named(id)
+				return e.mayBeLost(id.Giver, d) || credit != nil && rests(credit)
+			})
+		})
+	}
+	return h.tainted && rests(d)
 }
 
 // mayBeLost reports whether the record may lack a credit that a deed names,

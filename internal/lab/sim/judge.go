@@ -89,6 +89,9 @@ func (n *nation) readDeeds() {
 		for _, t := range d.Time {
 			listed.Time = append(listed.Time, record.Seconds{Start: t.Start, LengthS: t.Len(), Epoch: t.Epoch})
 		}
+		for _, id := range d.FundedBy {
+			listed.FundedBy = append(listed.FundedBy, record.DeedID(id))
+		}
 		n.record.Deeds = append(n.record.Deeds, listed)
 		if d.ID.Giver == n.index {
 			n.Tally["deeds"]++
