@@ -142,3 +142,15 @@ It covers `949d77a`, `35195c2`, `56821e4`, `e958acd` and `3de9678`.
 It is as strict as its parent. Over seeds 1 to 400, rushes rose from 154 to 237, swapped disks from 232 to 364, and wrong clocks from 866 to 1,028.
 No kind of fault fell by over 6%, which moved draws can explain: nations' clocks went from 199 to 192, stations' from 174 to 171, hoodwinks from 103 to 97.
 All 400 pass at both commits. From `ae77913` to `7b59848`, fault tests were only added, and no limit, timing, workload or seed changed.
+
+## A review of two excuses, after 3 of 10,080 seeds failed
+
+- **`transfers_are_whole` was wrong (70003543).** A restored nation signed two deeds numbered 12. A sound nation lent one of them on, and
+  that loan never arrived. A whole nation's old disks are outside the promises. But the excuse covered any credit from that nation.
+  It now covers only those that its backup may have lacked. Four planted cases in a tainted hour still fail, and three pass.
+- **`enough_happened` was wrong (70007507, 70008852).** A simulated satellite looks at its clock twice a second. Three windows opened 43 to 266 ms
+  before a fault, and before the next look. A fault within 500 ms now counts as in the way. One at 600 ms doesn't, and a test holds both.
+  Drills get the same half second.
+- **`049b640` and `e674055`** were read for lost data and wrong answers, and we found none. We cut no power to check them.
+  One doubt is left. Pebble believes that the mirror's log was synced, so it may take a hole that a power cut left for damage.
+  The mirror would then start empty and be fetched again.

@@ -3,6 +3,7 @@ package audit
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/record"
@@ -58,8 +59,8 @@ func transfersAreWhole(e *evidence, f *Finding) {
 }
 
 // restsOnLostLedger reports whether a deed, or an earlier one of its giver for that hour, is
-// funded by a nation that lost its ledger, through however many hands. That nation may have
-// signed two deeds with one number, and the receiver may hold the other.
+// funded by a deed that may be forked, through however many hands. The receiver may hold the
+// other side of the fork.
 func (e *evidence) restsOnLostLedger(d *deed) bool {
 	h := e.hours[satelliteHour{d.Satellite, d.Hour}]
 	seen := map[*deed]bool{}
@@ -72,11 +73,21 @@ func (e *evidence) restsOnLostLedger(d *deed) bool {
 			seen[d] = true
 			return slices.ContainsFunc(d.FundedBy, func(id record.DeedID) bool {
 				credit := e.named(id)
-				return e.mayBeLost(id.Giver, d) || credit != nil && rests(credit)
+				return e.mayBeForked(id) || credit != nil && rests(credit)
 			})
 		})
 	}
 	return h.tainted && rests(d)
+}
+
+// mayBeForked reports whether a giver may have signed two deeds with this number,
+// because it came back with disks that may not have known of the first.
+func (e *evidence) mayBeForked(id record.DeedID) bool {
+	const toSave = time.Second // a follower's disk may be behind its leader's pulse
+	return slices.ContainsFunc(e.losses, func(l loss) bool {
+		kept := func(p *record.Pulse) bool { return p.LastDeed >= id.Number && p.Answered+toSave <= l.keptTo }
+		return l.nation == id.Giver && !slices.ContainsFunc(e.pulses[l.nation], kept)
+	})
 }
 
 // mayBeLost reports whether the record may lack a credit that a deed names,

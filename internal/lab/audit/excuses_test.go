@@ -1,0 +1,76 @@
+package audit
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"accord.example/boreal/internal/lab/record"
+)
+
+func (sc *scene) blames(t *testing.T, check, words string) bool {
+	t.Helper()
+	for _, f := range sc.audit(t).Findings {
+		if f.Check == check {
+			return slices.ContainsFunc(f.Examples, func(example string) bool { return strings.Contains(example, words) })
+		}
+	}
+	return false
+}
+
+// Nation 0 is restored from a backup that has its deed 1 but not its deed 2. Both went to
+// nation 1, so the hour is tainted. The last deed of each case never arrives.
+func TestAnOverdueDeedIsExcusedOnlyIfItMayRestOnAFork(t *testing.T) {
+	kept, lost := record.DeedID{Giver: 0, Number: 1}, record.DeedID{Giver: 0, Number: 2}
+	type loan struct {
+		giver, receiver int
+		fundedBy        []record.DeedID
+	}
+	for name, c := range map[string]struct {
+		loans   []loan
+		excused bool
+	}{
+		"it gives the giver's own share":        {[]loan{{1, 2, nil}}, false},
+		"it rests on what the backup has":       {[]loan{{1, 2, []record.DeedID{kept}}}, false},
+		"it rests on a sound nation's deed":     {[]loan{{2, 1, nil}, {1, 2, []record.DeedID{{Giver: 2, Number: 1}}}}, false},
+		"only another giver rests on the fork":  {[]loan{{1, 2, []record.DeedID{lost}}, {2, 1, nil}}, false},
+		"it rests on the fork":                  {[]loan{{1, 2, []record.DeedID{lost}}}, true},
+		"it comes after one that rests on it":   {[]loan{{1, 2, []record.DeedID{lost}}, {1, 2, nil}}, true},
+		"it rests on the fork at second remove": {[]loan{{1, 2, []record.DeedID{lost}}, {2, 1, []record.DeedID{{Giver: 1, Number: 1}}}}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sc := newScene(t)
+			lostLedger(sc)
+			for i, p := range sc.Pulses {
+				if p.Nation == 0 {
+					sc.Pulses[i].LastDeed = min(uint64((p.Sent+6*sec)/(8*sec)), 2) // at 2 s and 10 s
+				}
+			}
+			for _, l := range append([]loan{{0, 1, nil}, {0, 1, nil}}, c.loans...) {
+				sc.lendLate(l.giver, l.receiver, sc.dealt(0, 0, 9000), 1, 100, l.fundedBy...)
+			}
+			for i := range sc.Deeds {
+				sc.Deeds[i].Time = nil
+			}
+			sc.Deeds, sc.Run.DeedsRead, sc.Run.CreditsRead = sc.Deeds[:len(sc.Deeds)-1], 105*sec, 116*sec
+			if blamed := sc.blames(t, "transfers_are_whole", "had not arrived"); blamed == c.excused {
+				t.Errorf("blamed: %v", blamed)
+			}
+		})
+	}
+}
+
+func TestAFaultExcusesAWindowOnlyAsItOpens(t *testing.T) {
+	for after, excused := range map[time.Duration]bool{400 * time.Millisecond: true, 600 * time.Millisecond: false} {
+		sc := newScene(t)
+		for satellite := range 4 {
+			a := sc.order(0, satellite, sc.dealt(satellite, 0, 2000), sec).becomes(record.Expired, "no_record")
+			from := sc.Run.Wall(a.Start) + after
+			sc.fault(record.Fault{Do: record.Wipe, Satellites: []int{satellite}, From: from, To: from + sec})
+		}
+		if blamed := sc.blames(t, "enough_happened", "only 3 ran"); blamed == excused {
+			t.Errorf("with faults %v into their windows, blamed: %v", after, blamed)
+		}
+	}
+}
