@@ -41,7 +41,8 @@ a store in memory in place of Raft).
 
 ## A convoy of small chunks
 In `crisis-10x`, 1,025 deeds had not arrived when the run ended, some after 27 s, and no link was cut. We suspected the
-giver's signing, and the allowance for its log. It was neither. A source sends a chunk for each of its commits, and the
+giver's signing, and the allowance for its log. The drill did not fail again, even unchanged, so what follows is the cause that we could
+reproduce in a test. A source sends a chunk for each of its commits, and the
 follower spent a commit of its own on each. gRPC's buffers took up the difference, so nothing ever made the chunks
 larger. A follower that committed more slowly than its partner fell behind without limit, and the old heartbeats in the
 queue told it that it was abreast.

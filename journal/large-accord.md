@@ -65,3 +65,15 @@ a share is 22 kB, and other owners took 471 of the 540 kB that can be dealt. So 
 that counts on a larger segment is a bet. The cure is to stop sending deeds that the satellite already has, which is not built.
 
 Clients that hung up on a long list made the API log a panic. That is fixed.
+
+## The second run
+After cushions, smaller proofs and a stricter auditor, we played it again on a new seed. No quota was over, no cutoff was missed, and hot
+fill rose from 93.7% to 95.9%. It still failed: three returning nations took up to 16.4 s to show their partners' orders, which the auditor
+now counts. We had expected about 7 s, from a benchmark of 900,000 claims that had gone from 6.0 s to 3.8. That benchmark has no deeds and no
+live load, and its machine is not shared with two other replicas. We don't know which of those it is.
+
+We had also expected cushions to bring `own` p99 under a round trip, as they do in the model. It didn't move. This time the machines were
+slower, and even refusals had a p99 of 107 ms, so the run can't say whether lenders still wait.
+
+A rehearsal with 1,000 satellites on seven machines, 14 replicas to each, kept every promise but had a median of 24 ms. A replica of
+32 nations used over a quarter of a core even when its own nation sent few orders.

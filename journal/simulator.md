@@ -139,3 +139,8 @@ On two cores the plain tests take 6 s; 300 seeds take about 45 s on six.
 - `grants_run` is off in runs with a vote or a slow uplink, and the sum of holdings is not watched once a nation has been
   restored.
 - A restored nation that lost only refusals does not halt, since no partner ever saw those.
+
+## After satellites stopped trusting their clocks
+Of 10,080 new seeds on `049b640`, three failed, all by the auditor's mistake ([replaced-tests.md](replaced-tests.md)). One blamed a deed that
+rested on a restored nation's fork. Two blamed orders whose satellite was struck in the very beat in which they were to start. With those
+checks replaced, the same 10,080 pass on `98ddd95`.
