@@ -30,6 +30,8 @@ ask its leader, so that one replica keeps the count.
 - A small need may use only the top half of the store, which keeps the rest for the start of a crisis.
 - A borrower that ignores the count can't leave another with less than an equal part.
 
+On real processes, with seed 801 on 32 cores, `crisis` took 1,802 to 1,842 asks and `crisis-10x` 3,335 in one run: 1.84 times.
+
 ## The price
 When others have used up a lender's allowance, an order does not wait for that lender, and may be refused though the lender had
 quota. With the first rates that was 1,400 of 1.5 million orders at ten times the load, and 500 of 150,000 in `crisis-turn`, where six nations are hungry
