@@ -154,3 +154,6 @@ All 400 pass at both commits. From `ae77913` to `7b59848`, fault tests were only
 - **`049b640` and `e674055`** were read for lost data and wrong answers, and we found none. We cut no power to check them.
   One doubt is left. Pebble believes that the mirror's log was synced, so it may take a hole that a power cut left for damage.
   The mirror would then start empty and be fetched again.
+
+The narrower excuse of `98ddd95` had a review of its own. It is at least as strict as `bc93e37` on every record, and each of its nine
+planted cases failed under some mutation of the auditor.
