@@ -126,16 +126,24 @@ func (l *Ledger) usable(ln *lane) iter.Seq[Contact] {
 // Earliest is the first second at which a new order could run on a satellite:
 // the end of a contact that it can still make. Allowing the whole contact, not
 // just its first seconds, leaves time to try again if the link drops.
-func (l *Ledger) Earliest(satellite int) int64 {
-	earliest := int64(maxTime)
-	for c := range l.usable(&l.lanes[satellite]) {
-		if c.Start >= earliest {
+func (l *Ledger) Earliest(satellite int) int64 { return l.firstEnd(&l.lanes[satellite], 0) }
+
+// firstEnd is the soonest end of a usable contact that starts at a time or later.
+func (l *Ledger) firstEnd(ln *lane, from int64) int64 {
+	end := int64(maxTime)
+	for c := range l.usable(ln) {
+		if c.Start >= end {
 			break
 		}
-		earliest = min(earliest, c.End)
+		if c.Start >= from {
+			end = min(end, c.End)
+		}
 	}
-	return earliest
+	return end
 }
+
+// near is the time by which a contact starts if it is close: its segment must be on its way.
+func (l *Ledger) near() int64 { return l.Now() + l.charter.CutoffS + 3*l.totals.NoticeS }
 
 func (l *Ledger) owns(c Contact) bool { return l.charter.Stations[c.Station].Nation == l.self }
 

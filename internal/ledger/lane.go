@@ -27,7 +27,7 @@ type lane struct {
 
 	unconfirmed int // bookings that are not on board yet
 	// Bounds that save walking all bookings. They need not be tight.
-	unsealedFrom, sealedTo int64
+	bookedFrom, heldFrom, unsealedFrom, sealedTo int64
 	// revision is the ledger's version when the lane's segment last changed.
 	revision uint64
 }
@@ -63,7 +63,8 @@ func newLanes(satellites int) []lane {
 	lanes := make([]lane, satellites)
 	for i := range lanes {
 		lanes[i] = lane{
-			LaneState: new(LaneState), satellite: i, uses: map[int64]*use{}, aboard: map[int64]escrow.Aboard{}, unsealedFrom: maxTime,
+			LaneState: new(LaneState), satellite: i, uses: map[int64]*use{}, aboard: map[int64]escrow.Aboard{},
+			bookedFrom: maxTime, heldFrom: maxTime, unsealedFrom: maxTime,
 			bookings: btree.NewBTreeGOptions(
 				func(a, b booking) bool { return a.Start < b.Start }, btree.Options{NoLocks: true, Degree: 16}),
 		}
@@ -99,6 +100,18 @@ func (ln *lane) serials(within escrow.Run, limit int, wanted func(booking) bool)
 	return serials
 }
 
+// firstStart is that of the first booking from a time on that passes a test, or maxTime.
+func (ln *lane) firstStart(from int64, wanted func(booking) bool) int64 {
+	for b := range ln.from(from) {
+		if wanted(b) {
+			return b.Start
+		}
+	}
+	return maxTime
+}
+
+func anyBooking(booking) bool { return true }
+
 // put books an order's window, or brings its booking up to date.
 func (ln *lane) put(o *Order) {
 	b := booking{
@@ -121,8 +134,11 @@ func (ln *lane) put(o *Order) {
 	if b.unconfirmed() {
 		ln.unconfirmed++
 	}
+	ln.bookedFrom = min(ln.bookedFrom, b.Start)
 	if b.number != 0 {
 		ln.end = max(ln.end, b.End)
+	} else {
+		ln.heldFrom = min(ln.heldFrom, b.Start)
 	}
 	if b.unsealed() {
 		ln.unsealedFrom = min(ln.unsealedFrom, b.Start)

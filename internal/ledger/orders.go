@@ -102,7 +102,7 @@ func (l *Ledger) number(o *Order) {
 // acknowledgeHeld acknowledges the held orders that start before a time, and
 // returns how many there were.
 func (l *Ledger) acknowledgeHeld(ln *lane, before int64, limit int) int {
-	held := ln.serials(escrow.Run{Start: ln.end, End: before}, limit, func(booking) bool { return true })
+	held := ln.serials(escrow.Run{Start: ln.end, End: before}, limit, anyBooking)
 	for _, serial := range held {
 		o := l.order(serial)
 		ln.LastNumber++

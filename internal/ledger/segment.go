@@ -40,9 +40,7 @@ func (l *Ledger) Revision(satellite int) uint64 { return l.lanes[satellite].revi
 // next one over its own stations, the next two over any, and all that are close.
 // It includes those under way, for a station that has lost what it was sent.
 func (l *Ledger) Open(satellite int) (open []Contact) {
-	cutoffAhead := l.Now() + l.charter.CutoffS
-	near := cutoffAhead + 3*l.totals.NoticeS
-	far, own := 0, false
+	near, far, own := l.near(), 0, false
 	for _, c := range l.lanes[satellite].contacts {
 		switch {
 		case c.End <= l.Now() || l.unreachable[c.Station]:

@@ -12,6 +12,10 @@ const (
 	// tickOrders bounds the orders that one tick changes, since new orders wait
 	// behind it.
 	tickOrders = 512
+	// pressingOrders bounds those that it changes beyond that, because they can't wait
+	// for another tick. It is more than a nation's replicas let into the log between two
+	// ticks, so that no flood of grants can outrun sealing.
+	pressingOrders = 32_768
 	// ownChances is how many of its own contacts a nation gives each command. Own
 	// stations are the ones that a cut can't take away; the second is for when the
 	// first is down.
@@ -35,27 +39,34 @@ func (l *Ledger) tick(t *Tick) (more bool) {
 		l.store.Set(key(sealingPrefix, uint64(s.Start), uint64(s.Satellite), uint64(s.Station)), msg.Encode(s))
 	}
 	l.tendQueue()
-	work := tickOrders
-	for range l.lanes {
-		if ln := &l.lanes[l.totals.NextLane]; ln.bookings.Len() > 0 {
-			work -= l.seal(ln, work)
+	work, pressing, first := tickOrders, pressingOrders, int(l.totals.NextLane)
+	for i := 0; i < len(l.lanes) && pressing > 0; i++ {
+		ln := &l.lanes[(first+i)%len(l.lanes)]
+		if work > 0 {
+			work -= l.seal(ln, maxTime, work)
 			work -= l.acknowledgeDue(ln, work)
 			work -= l.retire(ln, work)
+			if work == 0 {
+				l.totals.NextLane = int32((ln.satellite + 1) % len(l.lanes))
+			}
 		}
-		l.totals.NextLane = (l.totals.NextLane + 1) % int32(len(l.lanes))
 		if work == 0 {
-			return true
+			pressing -= l.seal(ln, l.pressing(ln), pressing)
+			pressing -= l.acknowledgeDue(ln, pressing)
 		}
 	}
-	return l.sweep(work) == work
+	return work == 0 || l.sweep(work) == work
 }
 
-// seal commits the nation to the orders within reach, so that they may be sent.
-// It expires any whose window has come without that.
-func (l *Ledger) seal(ln *lane, limit int) int {
+// pressing is the time before which windows have no chance but contacts that are close.
+func (l *Ledger) pressing(ln *lane) int64 { return l.firstEnd(ln, l.near()+1) }
+
+// seal commits the nation to the orders within reach that start before a time, so that
+// they may be sent. It expires any whose window has come without that.
+func (l *Ledger) seal(ln *lane, before int64, limit int) int {
 	reach := l.Now() + 1
-	if ln.unsealedFrom < maxTime && l.totals.Halted == "" && !l.LacksKey(ln.satellite) {
-		reach = l.reach(ln)
+	if ln.unsealedFrom < before && l.totals.Halted == "" && !l.LacksKey(ln.satellite) {
+		reach = min(l.reach(ln), before)
 	}
 	if ln.unsealedFrom >= reach {
 		return 0
@@ -73,14 +84,7 @@ func (l *Ledger) seal(ln *lane, limit int) int {
 			l.move(o, msg.State_SEALED, &Event{Pass: first})
 		}
 	}
-	from := ln.unsealedFrom
-	ln.unsealedFrom = maxTime
-	for b := range ln.from(from) {
-		if b.unsealed() {
-			ln.unsealedFrom = b.Start
-			break
-		}
-	}
+	ln.unsealedFrom = ln.firstStart(ln.unsealedFrom, booking.unsealed)
 	return len(due)
 }
 
@@ -101,11 +105,23 @@ func (l *Ledger) reach(ln *lane) int64 {
 // acknowledgeDue acknowledges the held orders whose last cutoff has come. No new
 // order could go before them any more, so this closes nothing.
 func (l *Ledger) acknowledgeDue(ln *lane, limit int) int {
-	return l.acknowledgeHeld(ln, min(l.Earliest(ln.satellite), l.Now()+escrow.HourS), limit)
+	before := l.Now() + escrow.HourS
+	if ln.heldFrom < before {
+		before = min(before, l.Earliest(ln.satellite))
+	}
+	if ln.heldFrom >= before {
+		return 0
+	}
+	acknowledged := l.acknowledgeHeld(ln, before, limit)
+	ln.heldFrom = ln.firstStart(ln.end, anyBooking)
+	return acknowledged
 }
 
 // retire drops the bookings that have ended, and whose hour is over.
 func (l *Ledger) retire(ln *lane, limit int) int {
+	if ln.bookedFrom >= l.hour()*escrow.HourS {
+		return 0
+	}
 	var over []booking
 	for b := range ln.from(0) {
 		if b.End > l.hour()*escrow.HourS || len(over) == limit {
@@ -119,6 +135,7 @@ func (l *Ledger) retire(ln *lane, limit int) int {
 		l.store.Delete(key(livePrefix, b.serial))
 		ln.drop(b.serial, b.Start)
 	}
+	ln.bookedFrom = ln.firstStart(0, anyBooking)
 	return len(over)
 }
 
