@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"accord.example/boreal/internal/chain"
 	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/store"
@@ -31,11 +32,15 @@ func (l *Ledger) schedule(t *msg.Timetable) error {
 	if t.Hour < l.totals.ScheduledTo {
 		return nil
 	}
+	notice := &msg.Notice{About: &msg.Notice_Timetable{Timetable: t}}
+	if notice.SizeVT() > chain.MaxEntryBytes {
+		return errors.New("the nation has more contacts in an hour than it can publish")
+	}
 	if err := l.addTimetable(l.self, t); err != nil {
 		return err
 	}
 	l.totals.ScheduledTo = t.Hour + 1
-	l.publish(&msg.Notice{About: &msg.Notice_Timetable{Timetable: t}})
+	l.publish(notice)
 	return nil
 }
 

@@ -30,14 +30,19 @@ func newFleet(t failer, satellites int) *fleet {
 	for hour := f.now / hourS; hour < f.now/hourS+4; hour++ {
 		timetable := &msg.Timetable{Hour: hour}
 		for start := hour * hourS; start < (hour+1)*hourS; start += contactEveryS {
-			for satellite := range int32(satellites) {
-				timetable.Contacts = append(timetable.Contacts, &msg.Contact{Station: satellite / 4, Satellite: satellite, Start: start, End: start + contactS})
-			}
+			timetable.Contacts = append(timetable.Contacts, contactsAt(start, satellites)...)
 		}
 		w.must(f.apply(&ledger.Command{Does: &ledger.Command_Timetable{Timetable: timetable}})[0].Err)
 	}
 	f.tick()
 	return f
+}
+
+func contactsAt(start int64, satellites int) (contacts []*msg.Contact) {
+	for satellite := range int32(satellites) {
+		contacts = append(contacts, &msg.Contact{Station: satellite / 4, Satellite: satellite, Start: start, End: start + contactS})
+	}
+	return contacts
 }
 
 func (f *fleet) apply(commands ...*ledger.Command) []ledger.Result {
@@ -81,6 +86,18 @@ func TestGrantsThatOutnumberTicksAreStillSealedByTheirLastCutoff(t *testing.T) {
 	}
 	if late > 0 || due < 50_000 {
 		t.Errorf("of %d grants whose last cutoff has come, %d were not sealed before it", due, late)
+	}
+}
+
+func TestATimetableTooLargeToPublishIsRefused(t *testing.T) {
+	const satellites = 1000
+	f := newFleet(t, satellites)
+	timetable := &msg.Timetable{Hour: f.ScheduledTo()}
+	for start := timetable.Hour * hourS; start < (timetable.Hour+1)*hourS; start += contactS {
+		timetable.Contacts = append(timetable.Contacts, contactsAt(start, satellites)...)
+	}
+	if f.apply(&ledger.Command{Does: &ledger.Command_Timetable{Timetable: timetable}})[0].Err == nil {
+		t.Error("it was taken")
 	}
 }
 
