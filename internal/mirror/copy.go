@@ -75,6 +75,6 @@ func (m *Mirror) rewrite(sh *shelf, change func(store.Store)) {
 	sum := sh.nation.summary(m.saved)
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
-	sh.summary, sh.firstSerial = sum, 0
+	sh.summary = sum
 	clear(sh.hours)
 }

@@ -14,25 +14,31 @@ import (
 
 // Layout is the version of the keys and values below. A mirror with another is
 // thrown away and fetched again.
-const Layout = 3
+const Layout = 4
 
 // A nation's keys are 'm', its number, a part, and what the part says.
 type nation int
 
 const (
-	partClaims     = 'c' // serial: a bundle of whole claims
-	partDay        = 'd' // day, serial: a bundle of the windows that touch the day
+	partClaims     = 'c' // serial: a bundle of claims
+	partDay        = 'd' // day, serial: a bundle of the claims that touch the day
 	partStates     = 'e' // page: the states of its claims, as last published
 	partHour       = 'h' // hour: the serials of its claims, and how many are open
 	partUse        = 'i' // hour, satellite: a Use, then the claimed runs
-	partSatellite  = 's' // satellite, serial: a bundle of windows
+	partSatellite  = 's' // satellite, serial: a bundle of its claims
 	partUnfinished = 'u' // there while a copy is being made
 	partSummary    = 'z'
 )
 
 type summary struct {
-	floorHour int64 // claims that start earlier are not kept
-	counts    Counts
+	// Claims that start earlier, or have a lower serial, are not kept.
+	floorHour   int64
+	floorSerial uint64
+	counts      Counts
+}
+
+func (s *summary) keeps(c *msg.Claim) bool {
+	return c.Start/hourS >= s.floorHour && c.Order >= s.floorSerial
 }
 
 type hour struct {
@@ -135,16 +141,18 @@ func (n nation) deleteHours(s store.Store, beforeHour int64) {
 }
 
 func (n nation) setSummary(s store.Store, sum summary) {
-	s.Set(n.key(partSummary), pack(pack(nil, sum.floorHour), sum.counts[:]...))
+	s.Set(n.key(partSummary), pack(pack(nil, sum.floorHour, int64(sum.floorSerial)), sum.counts[:]...))
 }
 
 func (n nation) summary(r store.Reader) (sum summary) {
 	value, _ := r.Get(n.key(partSummary))
-	fields := []*int64{&sum.floorHour}
+	var floorSerial int64
+	fields := []*int64{&sum.floorHour, &floorSerial}
 	for state := range sum.counts {
 		fields = append(fields, &sum.counts[state])
 	}
 	unpack(value, fields...)
+	sum.floorSerial = uint64(floorSerial)
 	return sum
 }
 

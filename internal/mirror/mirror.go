@@ -49,9 +49,6 @@ type shelf struct {
 	mu      sync.Mutex // never held while saving, since orders wait for it
 	summary summary
 	hours   map[int64]*hour // a cache, which only a writer may empty
-	// No claim has a lower serial. Lists begin here, since a store has to step over
-	// what was deleted until it compacts.
-	firstSerial uint64
 }
 
 // Use is what a nation has claimed of one hour of one satellite. Energy and
@@ -102,7 +99,7 @@ func (m *Mirror) Accept(nation int, chunk *msg.Chunk) (e *chain.Extension, refus
 		return e, nil, nil
 	}
 
-	news := digest(m.charter, sh.summary.floorHour, e.Fresh)
+	news := digest(m.charter, &sh.summary, e.Fresh)
 	m.count(sh, news)
 	m.save(func(s store.Store) {
 		e.Save(s)
@@ -164,7 +161,6 @@ func (m *Mirror) count(sh *shelf, news *news) {
 	for number, change := range news.hours {
 		h := m.hour(sh, number)
 		h.serials = h.serials.with(change.serials)
-		sh.firstSerial = min(sh.firstSerial, change.serials.first)
 		h.open += change.open
 		change.serials, change.open = h.serials, h.open
 		for satellite, use := range change.uses {
@@ -196,10 +192,11 @@ func (m *Mirror) hour(sh *shelf, number int64) *hour {
 	return h
 }
 
-func (sh *shelf) first() uint64 {
+// floorSerial is where lists begin, since a store has to step over what was deleted until it compacts.
+func (sh *shelf) floorSerial() uint64 {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
-	return sh.firstSerial
+	return sh.summary.floorSerial
 }
 
 // Used returns what a nation has claimed of one hour of one satellite. It reads
@@ -231,84 +228,3 @@ func (m *Mirror) Counts(nation int) Counts {
 	}
 	return counts
 }
-
-// Retain forgets for good the claims whose windows started more than keepS
-// before now, and the log entries older than a day. Call it about once a
-// mission hour, with a time that no single clock can have made up.
-func (m *Mirror) Retain(now, keepS int64) {
-	for _, sh := range m.shelves {
-		m.retain(sh, now, keepS)
-	}
-}
-
-func (m *Mirror) retain(sh *shelf, now, keepS int64) {
-	sh.writing.Lock()
-	defer sh.writing.Unlock()
-	m.forget(sh, (now-keepS)/hourS)
-	kept := sh.nation.serials(m.saved, 0, lastSecond/hourS+2)
-	sh.mu.Lock()
-	sh.firstSerial = kept.first
-	sh.mu.Unlock()
-	m.save(func(s store.Store) { sh.nation.log().Retain(readingFrom{m.saved, s}, now, relayKeepS) })
-}
-
-// forget works in bounded steps. The hours' records go last, so that work which
-// a crash cuts short is found again.
-func (m *Mirror) forget(sh *shelf, beforeHour int64) {
-	const step = 10_000
-	if beforeHour < max(sh.summary.floorHour, 1) {
-		return
-	}
-	var old []*msg.Claim
-	flush := func() {
-		sh.mu.Lock()
-		sh.summary.floorHour = beforeHour
-		for _, claim := range old {
-			sh.summary.counts[claim.State]--
-			claim.State = msg.State_STATE_UNKNOWN
-		}
-		sh.mu.Unlock()
-		m.save(func(s store.Store) {
-			m.restate(s, sh, old)
-			pruned := map[string]bool{}
-			for _, claim := range old {
-				for _, l := range []list{sh.nation.all(), sh.nation.onSatellite(claim.Satellite)} {
-					if span := string(l.key(claim.Order / l.span)); !pruned[span] {
-						pruned[span] = true
-						l.prune(m.saved, s, claim.Order, beforeHour*hourS)
-					}
-				}
-			}
-			sh.nation.setSummary(s, sh.summary)
-		})
-		old = old[:0]
-	}
-	for g := range sh.nation.claims(m.saved, sh.nation.serials(m.saved, 0, beforeHour)) {
-		if g.start/hourS < beforeHour {
-			// A step ends with a page, since pruning may take any claim of it along.
-			if len(old) >= step && old[len(old)-1].Order/pageSerials != g.serial/pageSerials {
-				flush()
-			}
-			old = append(old, g.claim())
-		}
-	}
-	flush()
-	m.save(func(s store.Store) { sh.nation.deleteHours(s, beforeHour) })
-	sh.mu.Lock()
-	defer sh.mu.Unlock()
-	for number := range sh.hours {
-		if number < beforeHour {
-			delete(sh.hours, number)
-		}
-	}
-}
-
-// readingFrom lends reads to a store that can only be written.
-type readingFrom struct {
-	store.Reader
-	writes store.Store
-}
-
-func (r readingFrom) Set(key, value []byte)       { r.writes.Set(key, value) }
-func (r readingFrom) Delete(key []byte)           { r.writes.Delete(key) }
-func (r readingFrom) DeleteRange(from, to []byte) { r.writes.DeleteRange(from, to) }

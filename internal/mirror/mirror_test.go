@@ -84,6 +84,7 @@ func TestTheMirrorAgreesWithAPlainList(t *testing.T) {
 		r := newRig()
 		var list []mirror.Claim
 		var floor int64
+		var floorSerials [2]uint64
 		t.Repeat(map[string]func(*rapid.T){
 			"grant": func(t *rapid.T) {
 				claim := mirror.Claim{Nation: nations.Draw(t, "nation"), Claim: &msg.Claim{
@@ -104,22 +105,36 @@ func TestTheMirrorAgreesWithAPlainList(t *testing.T) {
 			"restart": func(*rapid.T) { r.restart() },
 			"forget": func(t *rapid.T) {
 				now := times.Draw(t, "now")
+				if err := errors.Join(r.catchUp(0), r.catchUp(1)); err != nil {
+					t.Fatal(err)
+				}
 				r.Retain(now, 3*hourS)
+				for _, c := range list {
+					if floor <= c.Start && c.Start < (now/hourS-3)*hourS {
+						floorSerials[c.Nation] = max(floorSerials[c.Nation], c.Order+1)
+					}
+				}
 				floor = max(floor, (now/hourS-3)*hourS)
 			},
 			"compare": func(t *rapid.T) {
 				if err := errors.Join(r.catchUp(0), r.catchUp(1)); err != nil {
 					t.Fatal(err)
 				}
-				kept := slices.DeleteFunc(slices.Clone(list), func(c mirror.Claim) bool { return c.Start < floor })
+				kept := slices.DeleteFunc(slices.Clone(list), func(c mirror.Claim) bool { return c.Start < floor || c.Order < floorSerials[c.Nation] })
 				slices.SortStableFunc(kept, func(a, b mirror.Claim) int { return a.Nation - b.Nation })
 				comparePages(t, r, kept, mirror.Query{
 					Nation: rapid.Ptr(nations, true).Draw(t, "nation"), Satellite: rapid.Ptr(satellites, true).Draw(t, "satellite"),
 					States: rapid.SliceOfN(states, 0, 3).Draw(t, "states"), From: times.Draw(t, "from"), To: times.Draw(t, "to"), Limit: 2,
 				})
 				comparePages(t, r, kept, mirror.Query{Limit: 3})
-				// A forgotten claim may reach into the first hour kept.
-				compareSums(t, r, kept, nations.Draw(t, "nation"), satellites.Draw(t, "satellite"), (floor+times.Draw(t, "hour"))/hourS+min(floor, 1))
+				// An hour's sums still count the claims that were forgotten before it.
+				wholeFrom := int64(0)
+				for _, c := range list {
+					if c.Start < floor || c.Order < floorSerials[c.Nation] {
+						wholeFrom = max(wholeFrom, c.Start/hourS+2)
+					}
+				}
+				compareSums(t, r, kept, nations.Draw(t, "nation"), satellites.Draw(t, "satellite"), wholeFrom+times.Draw(t, "hour")/hourS)
 			},
 		})
 	})
@@ -186,12 +201,12 @@ func TestClaimedSecondsFollowTheLogAndOutliveARestart(t *testing.T) {
 
 // Orders that were queued are granted after higher serials, so bundles interleave.
 func TestClaimsThatComeOutOfOrderAreListedInOrderAndForgottenWhole(t *testing.T) {
-	const orders = 9000
+	const orders = 24_000
 	r := newRig()
 	var want []mirror.Claim
 	for serial := range int64(orders) {
 		want = append(want, mirror.Claim{Nation: 1, Claim: &msg.Claim{
-			Order: uint64(serial + 1), Satellite: int32(serial % 3), Start: serial % 48 * hourS, DurationS: 5, EnergyJ: serial, State: msg.State_HELD,
+			Order: uint64(serial + 1), Satellite: int32(serial % 3), Start: (serial/1000 + serial%24) * hourS, DurationS: 5, EnergyJ: serial, State: msg.State_HELD,
 		}})
 	}
 	for turn := range 7 {
@@ -202,9 +217,14 @@ func TestClaimsThatComeOutOfOrderAreListedInOrderAndForgottenWhole(t *testing.T)
 			t.Fatal(err)
 		}
 	}
-	for _, floorHour := range []int64{0, 30, 72} {
+	for _, floorHour := range []int64{0, 3, 15, 72} {
 		r.Retain(floorHour*hourS, 0)
-		want = slices.DeleteFunc(want, func(c mirror.Claim) bool { return c.Start < floorHour*hourS })
+		for i, c := range slices.Backward(want) {
+			if c.Start < floorHour*hourS {
+				want = want[i+1:]
+				break
+			}
+		}
 		for _, q := range []mirror.Query{{}, {Satellite: new(2)}, {From: 20 * hourS, To: 40 * hourS}} {
 			q.Limit = 500
 			comparePages(t, r, want, q)
@@ -219,25 +239,21 @@ func TestClaimsThatComeOutOfOrderAreListedInOrderAndForgottenWhole(t *testing.T)
 	}
 }
 
-func TestAClaimBookedFarAheadKeepsNoForgottenOnesOnDisk(t *testing.T) {
-	bytesLeft := func(forgotten int) (total int) {
-		r := newRig()
-		claims := []*msg.Claim{{Order: 1, Start: 60 * hourS, DurationS: 5, State: msg.State_HELD}}
-		for i := range forgotten {
-			claims = append(claims, &msg.Claim{Order: uint64(2 + i), Start: hourS, DurationS: 5, State: msg.State_EXECUTED})
-		}
-		logOf(1).AppendClaims(r.owners, claims)
-		if err := r.catchUp(1); err != nil {
-			t.Fatal(err)
-		}
-		r.Retain(48*hourS, 0)
-		for _, value := range r.saved.Scan([]byte("m"), []byte("n")) {
-			total += len(value)
-		}
-		return total
+// A satellite that is seldom used has its claims far apart, and so are their states.
+func TestClaimsFarApartAreListedWithTheirOwnStates(t *testing.T) {
+	r := newRig()
+	var list []mirror.Claim
+	for i, serial := range []uint64{1, 63, 64, 5000, 5001, 20_000, 1 << 40, 1<<62 - 1, 1 << 62} {
+		claim := &msg.Claim{Order: serial, Satellite: int32(i % 2), Start: hourS, DurationS: 5, State: msg.State_HELD + msg.State(i%5)}
+		list = append(list, mirror.Claim{Nation: 1, Claim: claim})
+		logOf(1).AppendClaims(r.owners, []*msg.Claim{claim})
 	}
-	if alone, among := bytesLeft(0), bytesLeft(50); among != alone {
-		t.Errorf("it takes %d bytes after others were forgotten, and %d alone", among, alone)
+	if err := r.catchUp(1); err != nil {
+		t.Fatal(err)
+	}
+	for _, q := range []mirror.Query{{}, {Satellite: new(0)}, {From: hourS}, {States: []msg.State{msg.State_ACCEPTED}}} {
+		q.Limit = 100
+		comparePages(t, r, list, q)
 	}
 }
 

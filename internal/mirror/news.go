@@ -39,7 +39,7 @@ type edit struct {
 	claims    bool
 }
 
-func digest(c *charter.Charter, floorHour int64, entries [][]byte) *news {
+func digest(c *charter.Charter, kept *summary, entries [][]byte) *news {
 	n := &news{claims: make([]*msg.Claim, 0, len(entries)), hours: map[int64]*hour{}}
 	var batch msg.Claims
 	for _, entry := range entries {
@@ -49,9 +49,9 @@ func digest(c *charter.Charter, floorHour int64, entries [][]byte) *news {
 			continue
 		}
 		for _, claim := range batch.Claims {
-			if why := fault(c, claim); why == "" {
-				n.add(claim, floorHour)
-			} else if n.refused == nil {
+			if why := fault(c, claim); why == "" && kept.keeps(claim) {
+				n.add(claim)
+			} else if why != "" && n.refused == nil {
 				n.refused = fmt.Errorf("%w: order %d %s", ErrBadClaim, claim.Order, why)
 			}
 		}
@@ -77,10 +77,7 @@ func fault(c *charter.Charter, claim *msg.Claim) string {
 	return ""
 }
 
-func (n *news) add(claim *msg.Claim, floorHour int64) {
-	if claim.Start/hourS < floorHour {
-		return
-	}
+func (n *news) add(claim *msg.Claim) {
 	n.claims = append(n.claims, claim)
 	n.counts[claim.State]++
 	first := claim.Was == msg.State_STATE_UNKNOWN

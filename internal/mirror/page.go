@@ -34,14 +34,12 @@ type Query struct {
 	Limit             int
 }
 
-func (q Query) matches(c *msg.Claim) bool {
-	return (q.Satellite == nil || *q.Satellite == int(c.Satellite)) &&
-		(len(q.States) == 0 || slices.Contains(q.States, c.State)) &&
-		q.touches(c.Start, c.DurationS)
+func (q Query) wants(state msg.State) bool {
+	return state != msg.State_STATE_UNKNOWN && (len(q.States) == 0 || slices.Contains(q.States, state))
 }
 
-func (q Query) touches(start, durationS int64) bool {
-	return start+durationS > q.From && (q.To == 0 || start < q.To)
+func (q Query) touches(g glance) bool {
+	return g.start+g.durationS > q.From && (q.To == 0 || g.start < q.To)
 }
 
 // Claim returns one claim, if the mirror has it.
@@ -50,9 +48,9 @@ func (m *Mirror) Claim(of int, serial uint64) (*msg.Claim, bool) {
 		return nil, false
 	}
 	for g := range nation(of).all().read(m.saved, serials{serial, serial + 1}) {
-		g.state = msg.State(nation(of).states(m.saved, serial/pageSerials)[serial%pageSerials])
-		if g.state != msg.State_STATE_UNKNOWN {
-			return g.claim(), true
+		state := msg.State(nation(of).states(m.saved, serial/pageSerials)[serial%pageSerials])
+		if state != msg.State_STATE_UNKNOWN {
+			return g.claim(state), true
 		}
 	}
 	return nil, false
@@ -66,34 +64,42 @@ func (m *Mirror) Page(q Query) (page []Claim, next *Place) {
 		if q.Nation != nil && *q.Nation != of {
 			continue
 		}
-		for g := range m.candidates(nation(of), q) {
-			if looks++; looks > maxLooks {
-				return page, &Place{of, g.serial}
+		for serial, claim := range m.search(nation(of), q) {
+			if looks++; looks > maxLooks || claim != nil && len(page) >= max(q.Limit, 1) {
+				return page, &Place{of, serial}
 			}
-			if !q.touches(g.start, g.durationS) {
-				continue
+			if claim != nil {
+				page = append(page, Claim{of, claim})
 			}
-			claim := g.claim()
-			if g.state == msg.State_STATE_UNKNOWN { // an index has only the window
-				claim, _ = m.Claim(of, g.serial)
-			}
-			if claim == nil || !q.matches(claim) {
-				continue
-			}
-			if len(page) >= max(q.Limit, 1) {
-				return page, &Place{of, claim.Order}
-			}
-			page = append(page, Claim{of, claim})
 		}
 	}
 	return page, nil
+}
+
+// search yields the serial of each claim that it looks at, and the claim too if it matches.
+func (m *Mirror) search(of nation, q Query) iter.Seq2[uint64, *msg.Claim] {
+	return func(yield func(uint64, *msg.Claim) bool) {
+		states := stateScan{nation: of, saved: m.saved}
+		defer states.close()
+		for g := range m.candidates(of, q) {
+			var claim *msg.Claim
+			if q.touches(g) {
+				if state := states.of(g.serial); q.wants(state) {
+					claim = g.claim(state)
+				}
+			}
+			if !yield(g.serial, claim) {
+				return
+			}
+		}
+	}
 }
 
 // mostDays is how many days' indexes a query merges. A longer span does about as
 // well by reading all that lies between its first serial and its last.
 const mostDays = 8
 
-// candidates yields every claim that matches, and as few others as it can.
+// candidates yields every claim that matches, and as few others as it can. All are of the query's satellite.
 func (m *Mirror) candidates(of nation, q Query) iter.Seq[glance] {
 	within, days := serials{0, lastSerial + 1}, []int64(nil)
 	onlyOpen := len(q.States) > 0 && !slices.ContainsFunc(q.States, msg.State.Ended)
@@ -110,7 +116,7 @@ func (m *Mirror) candidates(of nation, q Query) iter.Seq[glance] {
 			}
 		}
 	}
-	within.first = max(within.first, m.shelves[of].first())
+	within.first = max(within.first, m.shelves[of].floorSerial())
 	if int(of) == q.Start.Nation {
 		within.first = max(within.first, q.Start.Serial)
 	}
@@ -118,12 +124,12 @@ func (m *Mirror) candidates(of nation, q Query) iter.Seq[glance] {
 	switch {
 	case q.Satellite != nil:
 		return of.onSatellite(int32(*q.Satellite)).read(m.saved, within)
-	case len(q.States) == 0 && len(days) > 0 && len(days) <= mostDays: // an index knows no states
+	case len(days) > 0 && len(days) <= mostDays:
 		var indexes []iter.Seq[glance]
 		for _, day := range days {
 			indexes = append(indexes, of.onDay(day).read(m.saved, within))
 		}
 		return store.Merge(indexes, false, func(g glance) uint64 { return g.serial })
 	}
-	return of.claims(m.saved, within)
+	return of.all().read(m.saved, within)
 }

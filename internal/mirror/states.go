@@ -1,0 +1,71 @@
+package mirror
+
+import (
+	"iter"
+
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/store"
+)
+
+// states are those of one page of serials. The unknown state marks a claim that the mirror lacks.
+type states [pageSerials]byte
+
+func (n nation) states(r store.Reader, page uint64) *states {
+	saved := new(states)
+	value, _ := r.Get(n.key(partStates, page))
+	copy(saved[:], value)
+	return saved
+}
+
+func (n nation) setStates(s store.Store, page uint64, to *states) {
+	if *to == (states{}) {
+		s.Delete(n.key(partStates, page))
+	} else {
+		s.Set(n.key(partStates, page), to[:])
+	}
+}
+
+// mostSkippedPages take about as long to step over as a new scan takes to begin.
+const mostSkippedPages = 128
+
+// A stateScan gives the states of rising serials. It runs beside a list, since a
+// step of a scan costs the same in any store, and a lookup more in a deep one.
+type stateScan struct {
+	nation nation
+	saved  store.Reader
+
+	next   func() (key, value []byte, ok bool) // nil until the first serial
+	stop   func()
+	page   uint64 // the one at hand
+	states states
+}
+
+func (s *stateScan) of(serial uint64) msg.State {
+	page := serial / pageSerials
+	if s.next == nil || page > s.page+mostSkippedPages {
+		s.close()
+		s.next, s.stop = iter.Pull2(s.saved.Scan(s.nation.key(partStates, page), s.nation.key(partStates+1)))
+		s.step()
+	}
+	for s.page < page {
+		s.step()
+	}
+	if s.page > page {
+		return msg.State_STATE_UNKNOWN
+	}
+	return msg.State(s.states[serial%pageSerials])
+}
+
+func (s *stateScan) step() {
+	s.page, s.states = lastSerial, states{} // past every page
+	if key, value, ok := s.next(); ok {
+		s.page = lastNumber(key)
+		copy(s.states[:], value)
+	}
+}
+
+func (s *stateScan) close() {
+	if s.stop != nil {
+		s.stop()
+	}
+}
