@@ -1,0 +1,37 @@
+package main
+
+import (
+	"errors"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"accord.example/boreal/bench/reunion"
+)
+
+func reunionCommand() *cobra.Command {
+	var config reunion.Config
+	command := &cobra.Command{
+		Use:   "reunion",
+		Short: "Time a nation's return to a large Accord, after three hours",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if config.Cores < 1 {
+				return errors.New("--cores must be at least 1")
+			}
+			if config.Dir, err = os.MkdirTemp("", "bench-reunion-"); err != nil {
+				return err
+			}
+			defer os.RemoveAll(config.Dir)
+			if config.Program == "" {
+				if config.Program, err = buildBoreal(cmd.Context(), config.Dir); err != nil {
+					return err
+				}
+			}
+			return reunion.Measure(cmd.Context(), config, cmd.OutOrStdout())
+		},
+	}
+	command.Flags().IntVar(&config.Cores, "cores", 2, "the `number` of cores for each replica, from the machine's first on")
+	command.Flags().StringVar(&config.Program, "program", "", "measure the boreal in this `file`, instead of building one")
+	return command
+}

@@ -1,0 +1,126 @@
+package reunion
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"accord.example/boreal/internal/chain"
+	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/feed"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/store"
+	"accord.example/boreal/internal/wire"
+)
+
+// A partner serves its logs with a real feed, from memory. It relays nothing.
+type partner struct {
+	wire.UnimplementedPartnerServer
+	feed      *feed.Feed
+	nation    int
+	claimsEnd uint64
+	lastDeed  uint64
+	// askedToRelayAt is when it was last asked for another nation's log, in Unix milliseconds.
+	askedToRelayAt atomic.Int64
+}
+
+func (p *partner) Follow(cursor *wire.Cursor, stream grpc.ServerStreamingServer[msg.Chunk]) error {
+	if int(cursor.Nation) != p.nation {
+		p.askedToRelayAt.Store(time.Now().UnixMilli())
+	}
+	return p.feed.Follow(cursor, stream)
+}
+
+func (a *accord) endpoint(nation, replica int) (*wire.Endpoint, error) {
+	return wire.NewEndpoint(a.charter, wire.Identity{Role: wire.Replica, Nation: nation, Index: replica}, a.keys.Replicas[nation][replica], a.network.Proxy(nation))
+}
+
+// startPartners writes their logs, and serves them until ctx ends.
+func (a *accord) startPartners(ctx context.Context) error {
+	notices, lastDeeds, err := draftNotices(a.charter)
+	if err != nil {
+		return err
+	}
+	var starting errgroup.Group
+	for nation := self + 1; nation < len(notices); nation++ {
+		p := &partner{nation: nation, lastDeed: lastDeeds[nation]}
+		a.partners = append(a.partners, p)
+		starting.Go(func() error { return a.startPartner(ctx, p, notices[nation]) })
+	}
+	return starting.Wait()
+}
+
+func (a *accord) startPartner(ctx context.Context, p *partner, notices []*msg.Notice) error {
+	state, key, accord := store.NewMemory(), a.keys.Nations[p.nation], msg.Accord(a.charter.Fingerprint())
+	for _, notice := range notices {
+		if deed := notice.GetDeed(); deed != nil {
+			deed.Signature = accord.SignBody(key, new(msg.Deed), deed.Body).Signature
+		}
+		chain.Log{Nation: p.nation, Kind: msg.Log_AUTHORITY}.Append(state, msg.Encode(notice))
+	}
+	writeClaims(state, a.charter, p.nation)
+	p.claimsEnd, _ = chain.Log{Nation: p.nation, Kind: msg.Log_CLAIMS}.End(state)
+
+	for replica := range a.charter.Nations[p.nation].Replicas {
+		endpoint, err := a.endpoint(p.nation, replica)
+		if err == nil && p.feed == nil {
+			p.feed, err = feed.Open(feed.Config{
+				Charter: a.charter, Endpoint: endpoint, Key: key, Dir: a.path(fmt.Sprint("partner-", p.nation)), Log: slog.New(slog.DiscardHandler),
+				View: func(read func(store.Reader)) { read(state) }, Current: func() bool { return true },
+			})
+		}
+		if err != nil {
+			return err
+		}
+		listener, err := endpoint.Listen("")
+		if err != nil {
+			return err
+		}
+		server := endpoint.NewServer()
+		wire.RegisterPartnerServer(server, p)
+		context.AfterFunc(ctx, server.Stop)
+		go server.Serve(listener)
+	}
+	return nil
+}
+
+// readBack has every partner's replica fetch the returning nation's claims, from
+// the replica that a real one would call first. Each starts at a slightly different place.
+func (a *accord) readBack(ctx context.Context, end uint64) error {
+	var reading sync.WaitGroup
+	errs := make([]error, len(a.partners)*replicas)
+	for i := range errs {
+		reading.Go(func() { errs[i] = a.read(ctx, a.partners[i/replicas].nation, i%replicas, uint64(i%7), end) })
+	}
+	reading.Wait()
+	return errors.Join(errs...)
+}
+
+func (a *accord) read(ctx context.Context, nation, replica int, at, end uint64) error {
+	endpoint, err := a.endpoint(nation, replica)
+	if err != nil {
+		return err
+	}
+	line, err := endpoint.Dial(wire.Identity{Role: wire.Replica, Nation: self, Index: (nation + replica) % replicas})
+	if err != nil {
+		return err
+	}
+	defer line.Close()
+	for at < end && clock.Pause(ctx, 10*time.Millisecond) {
+		stream, err := wire.NewPartnerClient(line).Follow(ctx, &wire.Cursor{Nation: self, Log: msg.Log_CLAIMS, After: at}, grpc.WaitForReady(true))
+		for err == nil && at < end {
+			var chunk *msg.Chunk
+			if chunk, err = stream.Recv(); err == nil {
+				at = chunk.After + uint64(len(chunk.Entries))
+			}
+		}
+	}
+	return ctx.Err()
+}
