@@ -11,7 +11,8 @@
 // proves damaged is thrown away and fetched again, while the replica carries on.
 // Until it has caught up, with the partner or with its siblings, it is not Filled.
 //
-// A chunk's way through the files: serve.go sends it, at the pace of backlog.go.
+// A chunk's way through the files: serve.go sends it, at the pace of backlog.go,
+// unless doubt.go finds that the nation may be an old copy.
 // follow.go reads it from the source that route.go picks, room.go bounds what it may
 // take, and track.go notes how fresh the view now is. keeper.go and disk.go hold the
 // mirror, and refill.go fills it from siblings, who answer in siblings.go.
@@ -67,6 +68,8 @@ type Config struct {
 	// log lacks. The replica may just be behind, so only Log.Lost, run through
 	// Raft, can say. It is called again every second or so, and must not block.
 	Suspect func(chain.Log, *msg.Signed)
+	// Standing is what the ledger has made of such heads. It is called often.
+	Standing func() Standing
 
 	Log *slog.Logger
 }

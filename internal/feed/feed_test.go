@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"accord.example/boreal/internal/chain"
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/links"
 	"accord.example/boreal/internal/mirror"
@@ -143,6 +144,49 @@ func TestANationRestoredFromABackupIsTold(t *testing.T) {
 	r.write(1, func(store.Store) { r.nations[1].state = store.NewMemory() })
 	heal()
 	r.until("it has been told of both logs", func() bool { return r.nations[1].suspicions.Load() >= 2 })
+}
+
+// The log that lost nothing could go on without a gap, and the newer disks would lack what it added.
+func TestANationThatLostEntriesOfOneLogAddsNothingToTheOther(t *testing.T) {
+	t.Parallel()
+	for lost, name := range map[msg.Log]string{msg.Log_AUTHORITY: "authority", msg.Log_CLAIMS: "claims"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, usual).startAll()
+			old := store.NewMemory()
+			add := func(s store.Store, kind msg.Log) { // no claims are an entry that is sound in either log
+				chain.Log{Nation: 1, Kind: kind}.Append(s, msg.Encode(new(msg.Claims)))
+			}
+			copied := func() uint64 { return r.leader(0).end(authority(1)) + r.leader(0).end(claims(1)) }
+			r.write(1, func(s store.Store) { add(s, lost) })
+			r.until("the entry arrives", func() bool { return copied() == 1 })
+			heal := r.cut(0, 1, links.Reset)
+			r.hears(0, 1, "no more", notAtAll)
+			add(old, other(chain.Log{Kind: lost}).Kind)
+			r.write(1, func(store.Store) { r.nations[1].state = old })
+			heal()
+			r.until("it has been told a few times", func() bool { return r.nations[1].suspicions.Load() >= 3 })
+			if copied() != 1 {
+				t.Fatal("the partner took an entry from the old copy")
+			}
+			r.nations[1].standing.Store(int32(Overruled))
+			r.until("an overruling lets it go on", func() bool { return copied() == 2 })
+		})
+	}
+}
+
+func TestAHaltedNationSignsNothingEvenForAPartnerThatKnowsNoBetter(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, usual).startAll()
+	r.hears(0, 1, "directly", directly)
+	r.nations[1].standing.Store(int32(Halted))
+	r.announce(1, "from an old copy")
+	r.hears(0, 1, "no more", notAtAll)
+	if p := r.leader(0).Partner(1); p.Authority.Position+p.Claims.Position > 0 {
+		t.Fatalf("the partner took entries: %+v", p)
+	}
+	r.nations[1].standing.Store(int32(Overruled))
+	r.sees(0, 1, 1)
 }
 
 func TestAPartnerFurtherBehindThanTheLogsCatchesUp(t *testing.T) {

@@ -120,6 +120,7 @@ func (fo *follower) cursor() *wire.Cursor {
 		cursor.After, _ = fo.log.End(r)
 		cursor.Head = fo.log.Head(r)
 	})
+	fo.feed.view(other(fo.log), func(r store.Reader) { cursor.OtherHead = other(fo.log).Head(r) })
 	return cursor
 }
 

@@ -107,6 +107,7 @@ func TestAForkIsBlamedOnItsOwnerAfterARelayBroughtTheFirstHistory(t *testing.T) 
 	r.sees(2, 1, 1)
 	r.cut(0, 1, links.Reset)
 	r.hears(0, 1, "no more", notAtAll)
+	r.nations[1].standing.Store(int32(Overruled)) // or it would not sign the other
 	r.write(1, func(store.Store) { r.nations[1].state = store.NewMemory() })
 	r.announce(1, "another")
 	r.announce(1, "and more of it")

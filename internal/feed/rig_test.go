@@ -53,6 +53,7 @@ type nation struct {
 	committing, mostCommitting int
 
 	suspicions atomic.Int32
+	standing   atomic.Int32
 }
 
 type replica struct {
@@ -148,9 +149,10 @@ func (r *rig) open(n, i int) *Feed {
 			nation.mu.Unlock()
 			read(state)
 		},
-		Current: func() bool { return !nation.replicas[i].adrift.Load() },
-		Suspect: func(chain.Log, *msg.Signed) { nation.suspicions.Add(1) },
-		Log:     slog.New(slog.DiscardHandler),
+		Current:  func() bool { return !nation.replicas[i].adrift.Load() },
+		Suspect:  func(chain.Log, *msg.Signed) { nation.suspicions.Add(1) },
+		Standing: func() Standing { return Standing(nation.standing.Load()) },
+		Log:      slog.New(slog.DiscardHandler),
 	})
 	check(r.t, err)
 	return f

@@ -95,14 +95,14 @@ func (f *Feed) Follow(cursor *wire.Cursor, stream grpc.ServerStreamingServer[msg
 		return err
 	}
 	if log.Nation == f.self.Nation {
-		return f.publish(ctx, log, cursor.Head, out)
+		return f.publish(ctx, log, newDoubts(log, cursor), out)
 	}
 	return f.relay(ctx, log, out)
 }
 
 // publish streams one of our own logs. A replica that is not current still
 // hands over what it has, since that is committed, but vouches for no time.
-func (f *Feed) publish(ctx context.Context, log chain.Log, shown *msg.Signed, out *outlet) error {
+func (f *Feed) publish(ctx context.Context, log chain.Log, doubts doubts, out *outlet) error {
 	for {
 		if err := out.awaitTurn(ctx); err != nil {
 			return err
@@ -117,17 +117,15 @@ func (f *Feed) publish(ctx context.Context, log chain.Log, shown *msg.Signed, ou
 		var chunk *msg.Chunk
 		var end uint64
 		f.view(log, func(r store.Reader) {
-			if shown != nil && !log.Lost(r, f.config.Charter, shown) {
-				shown = nil
-			}
+			doubts.settle(r, f.config.Charter)
 			chunk = log.Publish(r, f.config.Charter, f.config.Key, out.at, wallMs)
 			end, _ = log.End(r)
 		})
 		if chunk == nil {
 			return errNotCurrent
 		}
-		if shown != nil && f.track(log).suspicionDue(time.Now()) {
-			f.config.Suspect(log, shown)
+		if !f.maySend(doubts) {
+			return errMayBeOld
 		}
 		if err := out.send(chunk); err != nil {
 			return err

@@ -100,6 +100,9 @@ func (l *Ledger) blank(ln *lane, certificatesHeld []uint64) Draft {
 		Written: l.Now(), LeewayS: l.totals.LeewayS, EarlierBootsTo: l.earlierBootsTo(ln),
 		Certificates: l.certificates(ln, certificatesHeld),
 	}
+	if l.totals.Halted != "" {
+		s.ReceiptsThrough = 0 // the satellite should keep them for the newer disks
+	}
 	return Draft{Segment: s, Targets: new(msg.Targets), Key: key}
 }
 

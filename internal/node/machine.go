@@ -30,6 +30,7 @@ type machine struct {
 	changed chan struct{}  // closed and replaced at each change
 
 	tokens   atomic.Pointer[ledger.Tokens]
+	stands   atomic.Int32 // a feed.Standing
 	watchers watchers
 }
 
@@ -67,6 +68,7 @@ func (m *machine) announce() {
 	if m.ledger != nil {
 		tokens := m.ledger.Tokens()
 		m.tokens.Store(&tokens)
+		m.stands.Store(int32(standingOf(m.ledger)))
 	}
 	close(m.changed)
 	m.changed = make(chan struct{})

@@ -10,6 +10,7 @@ import (
 	"accord.example/boreal/internal/chain"
 	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/feed"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/mirror"
 	"accord.example/boreal/internal/msg"
@@ -48,6 +49,19 @@ func (n *Node) hear(ctx context.Context, nation int, chunk *msg.Chunk) error {
 func (n *Node) suspect(_ chain.Log, head *msg.Signed) {
 	n.duties.start(&ledger.Command{Does: &ledger.Command_OwnHead{OwnHead: head}})
 }
+
+func standingOf(l *ledger.Ledger) feed.Standing {
+	switch {
+	case l.Halted() != "":
+		return feed.Halted
+	case l.OverruledUntil() != 0:
+		return feed.Overruled
+	}
+	return feed.Sound
+}
+
+// standing takes no lock, so that no heartbeat waits for a batch.
+func (m *machine) standing() feed.Standing { return feed.Standing(m.stands.Load()) }
 
 // tidyMirror drops partners' claims by the nation's own retention.
 func (n *Node) tidyMirror(ctx context.Context) {

@@ -32,7 +32,10 @@ type Cursor struct {
 	After  uint64                 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
 	// The newest Head that the caller has of that log. It shows the log's owner
 	// if it has lost entries.
-	Head          *msg.Signed `protobuf:"bytes,4,opt,name=head,proto3" json:"head,omitempty"`
+	Head *msg.Signed `protobuf:"bytes,4,opt,name=head,proto3" json:"head,omitempty"`
+	// The same of that nation's other log, so that a loss there is known before
+	// anything is added here.
+	OtherHead     *msg.Signed `protobuf:"bytes,5,opt,name=other_head,json=otherHead,proto3" json:"other_head,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -91,6 +94,13 @@ func (x *Cursor) GetAfter() uint64 {
 func (x *Cursor) GetHead() *msg.Signed {
 	if x != nil {
 		return x.Head
+	}
+	return nil
+}
+
+func (x *Cursor) GetOtherHead() *msg.Signed {
+	if x != nil {
+		return x.OtherHead
 	}
 	return nil
 }
@@ -1097,12 +1107,14 @@ var File_internal_wire_wire_proto protoreflect.FileDescriptor
 
 const file_internal_wire_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/wire.proto\x12\vboreal.wire\x1a\x1cinternal/msg/authority.proto\"y\n" +
+	"\x18internal/wire/wire.proto\x12\vboreal.wire\x1a\x1cinternal/msg/authority.proto\"\xa8\x01\n" +
 	"\x06Cursor\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x1d\n" +
 	"\x03log\x18\x02 \x01(\x0e2\v.boreal.LogR\x03log\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12\"\n" +
-	"\x04head\x18\x04 \x01(\v2\x0e.boreal.SignedR\x04head\"o\n" +
+	"\x04head\x18\x04 \x01(\v2\x0e.boreal.SignedR\x04head\x12-\n" +
+	"\n" +
+	"other_head\x18\x05 \x01(\v2\x0e.boreal.SignedR\totherHead\"o\n" +
 	"\x05Taken\x12\x1b\n" +
 	"\tlast_deed\x18\x01 \x01(\x04R\blastDeed\x12\x14\n" +
 	"\x05spent\x18\x02 \x03(\x05R\x05spent\x12\x1b\n" +
@@ -1219,39 +1231,40 @@ var file_internal_wire_wire_proto_goTypes = []any{
 var file_internal_wire_wire_proto_depIdxs = []int32{
 	17, // 0: boreal.wire.Cursor.log:type_name -> boreal.Log
 	18, // 1: boreal.wire.Cursor.head:type_name -> boreal.Signed
-	19, // 2: boreal.wire.ToStation.timetable:type_name -> boreal.Timetable
-	3,  // 3: boreal.wire.ToStation.booking:type_name -> boreal.wire.Booking
-	4,  // 4: boreal.wire.ToStation.reply:type_name -> boreal.wire.Reply
-	18, // 5: boreal.wire.Booking.segment:type_name -> boreal.Signed
-	18, // 6: boreal.wire.Booking.larger:type_name -> boreal.Signed
-	18, // 7: boreal.wire.Reply.segment:type_name -> boreal.Signed
-	6,  // 8: boreal.wire.FromStation.downlinked:type_name -> boreal.wire.Downlinked
-	7,  // 9: boreal.wire.FromStation.plan:type_name -> boreal.wire.Plan
-	18, // 10: boreal.wire.Downlinked.report:type_name -> boreal.Signed
-	20, // 11: boreal.wire.Uplink.contact:type_name -> boreal.Contact
-	18, // 12: boreal.wire.Uplink.segment:type_name -> boreal.Signed
-	18, // 13: boreal.wire.Downlink.report:type_name -> boreal.Signed
-	0,  // 14: boreal.wire.Partner.Follow:input_type -> boreal.wire.Cursor
-	21, // 15: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
-	2,  // 16: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
-	8,  // 17: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
-	15, // 18: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
-	10, // 19: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
-	12, // 20: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
-	12, // 21: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
-	22, // 22: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
-	1,  // 23: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
-	5,  // 24: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
-	9,  // 25: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
-	16, // 26: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
-	11, // 27: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
-	13, // 28: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
-	14, // 29: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
-	22, // [22:30] is the sub-list for method output_type
-	14, // [14:22] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	18, // 2: boreal.wire.Cursor.other_head:type_name -> boreal.Signed
+	19, // 3: boreal.wire.ToStation.timetable:type_name -> boreal.Timetable
+	3,  // 4: boreal.wire.ToStation.booking:type_name -> boreal.wire.Booking
+	4,  // 5: boreal.wire.ToStation.reply:type_name -> boreal.wire.Reply
+	18, // 6: boreal.wire.Booking.segment:type_name -> boreal.Signed
+	18, // 7: boreal.wire.Booking.larger:type_name -> boreal.Signed
+	18, // 8: boreal.wire.Reply.segment:type_name -> boreal.Signed
+	6,  // 9: boreal.wire.FromStation.downlinked:type_name -> boreal.wire.Downlinked
+	7,  // 10: boreal.wire.FromStation.plan:type_name -> boreal.wire.Plan
+	18, // 11: boreal.wire.Downlinked.report:type_name -> boreal.Signed
+	20, // 12: boreal.wire.Uplink.contact:type_name -> boreal.Contact
+	18, // 13: boreal.wire.Uplink.segment:type_name -> boreal.Signed
+	18, // 14: boreal.wire.Downlink.report:type_name -> boreal.Signed
+	0,  // 15: boreal.wire.Partner.Follow:input_type -> boreal.wire.Cursor
+	21, // 16: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
+	2,  // 17: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
+	8,  // 18: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
+	15, // 19: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
+	10, // 20: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
+	12, // 21: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
+	12, // 22: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
+	22, // 23: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
+	1,  // 24: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
+	5,  // 25: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
+	9,  // 26: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
+	16, // 27: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
+	11, // 28: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
+	13, // 29: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
+	14, // 30: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
+	23, // [23:31] is the sub-list for method output_type
+	15, // [15:23] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_wire_proto_init() }

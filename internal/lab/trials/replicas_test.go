@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
+	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/launch/launchtest"
 )
@@ -146,4 +147,34 @@ func TestANationRestoredFromAnOldBackupHalts(t *testing.T) {
 	if got := fmt.Sprint(trail.Items[1].Action, " by ", trail.Items[1].By); err != nil || got != "overrule by bootstrap" {
 		t.Errorf("the audit trail has %+v, %v", trail.Items, err)
 	}
+}
+
+func TestAnOldCopyLeavesNoTraceThatHaltsTheNewerDisks(t *testing.T) {
+	tr := start(t, launch.Config{Size: charter.Size{Replicas: 1}})
+	keepDisks := func() *launch.Snapshot {
+		disks, err := tr.accord.Snapshot(tr.ctx(), launch.AllReplicas(0))
+		tr.must(err)
+		return disks
+	}
+	putBack := func(disks *launch.Snapshot) { tr.fault(tr.accord.Rollback(tr.ctx(), launch.AllReplicas(0), disks))() }
+	tr.awaitPartners()
+	old := keepDisks()
+	tr.granted(0, during("newer", tr.hour(10), 1))
+	tr.awaitPartners()
+	restart := tr.kill(launch.AllReplicas(0))
+	newer := keepDisks()
+	putBack(old)
+	restart()
+
+	tr.awaitStatus(0, "that it has halted", func(s client.Status) bool { return s.Halted != "" })
+	_, err := tr.desks[0].Propose(tr.ctx(), client.Proposal{Kind: client.Revoke, Nation: 2})
+	tr.must(err)
+	tr.awaitStatus(1, "that the old copy is silent", func(s client.Status) bool { return s.Partners[0].Link == "none" })
+
+	putBack(newer)
+	tr.awaitPartners()
+	tr.granted(0, during("later", tr.hour(12), 1))
+	tr.awaitPartners()
+	tr.awaitStatus(1, "a clean record", func(s client.Status) bool { return len(s.Incidents) == 0 })
+	tr.checkSaved()
 }

@@ -1,0 +1,63 @@
+package feed
+
+import (
+	"maps"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"accord.example/boreal/internal/chain"
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/store"
+	"accord.example/boreal/internal/wire"
+)
+
+// A Standing says whether a nation's ledger is known to be an old copy. Any entry
+// that a partner took from one would be missing from the newer disks, which could
+// then never be put back.
+type Standing int32
+
+const (
+	// Sound publishes to all but those who show entries that this replica lacks.
+	Sound Standing = iota
+	// Halted publishes nothing.
+	Halted
+	// Overruled publishes whatever is shown, since a person has called that forged.
+	Overruled
+)
+
+var errMayBeOld = status.Error(codes.Unavailable, "this replica lacks entries that its nation has signed")
+
+// doubts are the heads of our own logs that one partner has shown, and that this
+// replica has not yet found in them.
+type doubts map[chain.Log]*msg.Signed
+
+func newDoubts(log chain.Log, cursor *wire.Cursor) doubts {
+	return doubts{log: cursor.Head, other(log): cursor.OtherHead}
+}
+
+func (d doubts) settle(r store.Reader, c *charter.Charter) {
+	maps.DeleteFunc(d, func(log chain.Log, head *msg.Signed) bool { return head == nil || !log.Lost(r, c, head) })
+}
+
+// maySend has the ledger judge any doubts, and reports whether a partner may have
+// our signature meanwhile. If this replica is merely behind, the partner turns to another.
+func (f *Feed) maySend(d doubts) bool {
+	standing := f.config.Standing()
+	if standing == Halted {
+		return false
+	}
+	for log, head := range d {
+		if f.track(log).suspicionDue(time.Now()) {
+			f.config.Suspect(log, head)
+		}
+	}
+	return len(d) == 0 || standing == Overruled
+}
+
+// other returns the same nation's other log.
+func other(log chain.Log) chain.Log {
+	return chain.Log{Nation: log.Nation, Kind: msg.Log_AUTHORITY + msg.Log_CLAIMS - log.Kind}
+}
