@@ -74,6 +74,7 @@ func (a *accord) startPartner(ctx context.Context, p *partner, notices []*msg.No
 			p.feed, err = feed.Open(feed.Config{
 				Charter: a.charter, Endpoint: endpoint, Key: key, Dir: a.path(fmt.Sprint("partner-", p.nation)), Log: slog.New(slog.DiscardHandler),
 				View: func(read func(store.Reader)) { read(state) }, Current: func() bool { return true },
+				Standing: func() feed.Standing { return feed.Sound },
 			})
 		}
 		if err != nil {
