@@ -57,6 +57,7 @@ type Deed struct {
 	Signed    *msg.Signed
 	// Standing is set by the Book that holds the deed.
 	Standing Standing
+	awaits   *DeedID // while it is Waiting. After a cut, hundreds can be on one page
 }
 
 // Seconds is how much time the deed moves.

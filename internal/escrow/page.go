@@ -18,11 +18,14 @@ type page struct {
 	byID    map[DeedID]*Deed
 	applied []*Deed // each after those that it rests on
 	waiting []*Deed
-	bytes   int // of the applied deeds, on the uplink
+	bytes   int    // of the applied deeds, on the uplink
+	offered []load // by giver, with the deeds that were refused
 
 	timeline []Tenure  // the whole hour
 	accounts []account // by nation
 }
+
+type load struct{ deeds, bytes int }
 
 type account struct {
 	credits, debits charter.Budget
@@ -32,6 +35,7 @@ type account struct {
 
 func newPage(b *Book, slot Slot) *page {
 	p := &page{book: b, slot: slot, byID: map[DeedID]*Deed{}}
+	p.offered = make([]load, len(b.charter.Nations))
 	p.deal()
 	return p
 }
@@ -61,10 +65,10 @@ func (p *page) add(d *Deed) (applied []*Deed, err error) {
 	default:
 		return nil, nil
 	}
-	if !p.hasRoom(d) {
+	if !p.makeRoom(d) {
 		return nil, ErrTooManyDeeds
 	}
-	if !p.ready(d) {
+	if d.awaits = p.firstMissing(d); d.awaits != nil {
 		d.Standing = Waiting
 		p.byID[d.ID], p.waiting = d, append(p.waiting, d)
 		return nil, ErrNotYet
@@ -73,7 +77,8 @@ func (p *page) add(d *Deed) (applied []*Deed, err error) {
 	if err := p.admit(d); err != nil {
 		return nil, err
 	}
-	for i := slices.IndexFunc(p.waiting, p.ready); i >= 0; i = slices.IndexFunc(p.waiting, p.ready) {
+	ready := func(d *Deed) bool { return d.awaits == nil }
+	for i := slices.IndexFunc(p.waiting, ready); i >= 0; i = slices.IndexFunc(p.waiting, ready) {
 		next := p.waiting[i]
 		p.waiting = slices.Delete(p.waiting, i, i+1)
 		if p.admit(next) != nil {
@@ -83,9 +88,12 @@ func (p *page) add(d *Deed) (applied []*Deed, err error) {
 	return slices.Clone(p.applied[before:]), nil
 }
 
-func (p *page) hasRoom(d *Deed) bool {
-	count, bytes := 1, d.uplinkBytes()
-	if len(p.byID) < MaxDeeds && len(p.waiting) == 0 && p.bytes+bytes <= MaxDeedBytes {
+// makeRoom reports whether the deed's mandate may have it too. It has to count
+// only for a giver that has offered so much that it may not.
+func (p *page) makeRoom(d *Deed) bool {
+	count, bytes, offered := 1, d.uplinkBytes(), &p.offered[d.ID.Giver]
+	offered.deeds, offered.bytes = offered.deeds+1, offered.bytes+bytes
+	if offered.deeds <= MaxDeeds && offered.bytes <= MaxDeedBytes {
 		return true
 	}
 	for id, other := range p.byID {
@@ -96,10 +104,16 @@ func (p *page) hasRoom(d *Deed) bool {
 	return count <= MaxDeeds && bytes <= MaxDeedBytes
 }
 
-// ready reports whether all that d rests on has been applied.
-func (p *page) ready(d *Deed) bool {
+// firstMissing returns a deed that d rests on and that has not been applied, or nil.
+func (p *page) firstMissing(d *Deed) *DeedID {
 	missing := func(id DeedID) bool { return p.byID[id] == nil || p.byID[id].Standing == Waiting }
-	return (d.After == DeedID{} || !missing(d.After)) && !slices.ContainsFunc(d.FundedBy, missing)
+	if d.After != (DeedID{}) && missing(d.After) {
+		return &d.After
+	}
+	if i := slices.IndexFunc(d.FundedBy, missing); i >= 0 {
+		return &d.FundedBy[i]
+	}
+	return nil
 }
 
 func (p *page) admit(d *Deed) error {
@@ -110,6 +124,11 @@ func (p *page) admit(d *Deed) error {
 	p.byID[d.ID], p.applied = d, append(p.applied, d)
 	p.bytes += d.uplinkBytes()
 	p.apply(d, standing)
+	for _, next := range p.waiting {
+		if next.awaits != nil && *next.awaits == d.ID {
+			next.awaits = p.firstMissing(next)
+		}
+	}
 	return nil
 }
 
