@@ -39,7 +39,7 @@ func newNation(a *accord, index int) *nation {
 		a.every(100, n.lookAhead)
 		a.every(5000, func() {
 			var gifts []*ledger.Give
-			for _, slot := range n.ledger.Book().Slots() {
+			for _, slot := range n.ledger.Book().Loans() {
 				gifts = append(gifts, n.view.Returns(slot)...)
 			}
 			n.give(gifts)

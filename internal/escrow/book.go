@@ -66,11 +66,12 @@ type Book struct {
 	mandates *Mandates
 	pages    map[Slot]*page
 	keeper   int
+	lentIn   map[Slot]struct{} // where the keeper has had a loan
 }
 
 // NewBook returns an empty book that judges deeds by the given mandates.
 func NewBook(c *charter.Charter, mandates *Mandates) *Book {
-	return &Book{charter: c, mandates: mandates, pages: map[Slot]*page{}, keeper: Nobody}
+	return &Book{charter: c, mandates: mandates, pages: map[Slot]*page{}, keeper: Nobody, lentIn: map[Slot]struct{}{}}
 }
 
 // KeepFor makes this a nation's own book, in which its own debits always stand.
@@ -89,6 +90,9 @@ func (b *Book) Add(d *Deed) (applied []*Deed, err error) {
 	if len(p.byID) > 0 {
 		b.pages[slot] = p
 	}
+	if slices.ContainsFunc(applied, func(d *Deed) bool { return d.Loan && d.Receiver == b.keeper }) {
+		b.lentIn[slot] = struct{}{}
+	}
 	return applied, err
 }
 
@@ -106,14 +110,24 @@ func (b *Book) Reconsider() (changed []Slot) {
 // Forget drops the deeds of hours before the given one.
 func (b *Book) Forget(beforeHour int64) {
 	maps.DeleteFunc(b.pages, func(slot Slot, _ *page) bool { return slot.Hour < beforeHour })
+	maps.DeleteFunc(b.lentIn, func(slot Slot, _ struct{}) bool { return slot.Hour < beforeHour })
 }
 
 // Drop forgets the deeds of one slot.
-func (b *Book) Drop(slot Slot) { delete(b.pages, slot) }
+func (b *Book) Drop(slot Slot) {
+	delete(b.pages, slot)
+	delete(b.lentIn, slot)
+}
 
 // Slots returns those that have deeds, by hour and then satellite.
 func (b *Book) Slots() []Slot {
 	return slices.SortedFunc(maps.Keys(b.pages), Slot.Compare)
+}
+
+// Loans returns those in which the book's keeper has had a loan, in the same order.
+// Among many nations they are a small part of all.
+func (b *Book) Loans() []Slot {
+	return slices.SortedFunc(maps.Keys(b.lentIn), Slot.Compare)
 }
 
 // Compare orders slots by hour and then satellite.

@@ -78,7 +78,7 @@ const returnEvery = 5 * time.Second
 func (n *Node) returnLoans(ctx context.Context) {
 	const slotsAtOnce = 8
 	var slots []escrow.Slot
-	n.look(func(l *ledger.Ledger) { slots = l.Book().Slots() })
+	n.look(func(l *ledger.Ledger) { slots = l.Book().Loans() })
 	for some := range slices.Chunk(slots, slotsAtOnce) {
 		var gifts []*ledger.Give
 		n.look(func(l *ledger.Ledger) {

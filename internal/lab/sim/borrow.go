@@ -73,7 +73,7 @@ func (n *nation) lookAhead() {
 		}
 	}
 	n.ask(asks)
-	for _, slot := range n.ledger.Book().Slots() {
+	for _, slot := range n.ledger.Book().Loans() {
 		for _, gift := range n.lending().Returns(slot) {
 			n.give(gift)
 		}
