@@ -160,18 +160,26 @@ func (b *Book) Balance(satellite int, hour int64, nation int) charter.Budget {
 
 // Held returns a nation's seconds in an hour, claimed or not.
 func (b *Book) Held(satellite int, hour int64, nation int) (held Runs) {
+	var moved []Tenure
 	if p := b.pages[Slot{satellite, hour}]; p != nil {
-		for _, t := range p.timeline {
-			if t.Holder == nation {
-				held.Add(t.Run)
-			}
-		}
-		return held
+		moved = p.moved
 	}
 	bounds := Hour(hour)
-	for block := range b.charter.Dealt(satellite, nation, bounds.Start, bounds.End) {
-		held.Add(Run{block.Start, block.End})
+	from := bounds.Start // the end of the last moved tenure
+	// advance goes on to end. Of the seconds on the way, the nation was dealt only one run.
+	advance := func(end int64, dealt Run) {
+		for ; len(moved) > 0 && moved[0].Start < end; moved = moved[1:] {
+			held.Add(dealt.Clip(Run{from, moved[0].Start}))
+			if from = moved[0].End; moved[0].Holder == nation {
+				held.Add(moved[0].Run)
+			}
+		}
+		held.Add(dealt.Clip(Run{from, end}))
 	}
+	for block := range b.charter.Dealt(satellite, nation, bounds.Start, bounds.End) {
+		advance(block.End, Run{block.Start, block.End})
+	}
+	advance(bounds.End, Run{})
 	return held
 }
 
@@ -181,8 +189,8 @@ func (b *Book) Tenures(satellite int, run Run) iter.Seq[Tenure] {
 		for hour := run.Start / HourS; hour*HourS < run.End; hour++ {
 			part := run.Clip(Hour(hour))
 			if p := b.pages[Slot{satellite, hour}]; p != nil {
-				for _, t := range p.overlapping(part) {
-					if t.Run = t.Clip(part); !yield(t) {
+				for t := range p.tenures(part) {
+					if !yield(t) {
 						return
 					}
 				}

@@ -95,8 +95,8 @@ func (p *page) funding(nation int, time Runs, backing Backing) (credits []*Deed)
 		}
 	}
 	for _, run := range time {
-		for _, t := range p.overlapping(run) {
-			if t.via != nil && t.Holder == nation {
+		for _, t := range p.movedIn(run) {
+			if t.Holder == nation {
 				pick(t.via)
 			}
 		}

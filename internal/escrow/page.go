@@ -2,6 +2,7 @@ package escrow
 
 import (
 	"bytes"
+	"iter"
 	"slices"
 	"sort"
 
@@ -21,7 +22,9 @@ type page struct {
 	bytes   int    // of the applied deeds, on the uplink
 	offered []load // by giver, with the deeds that were refused
 
-	timeline []Tenure  // the whole hour
+	// moved is the seconds that deeds have moved, in order. The rest are as the charter
+	// deals them. Among many nations the deal is hundreds of blocks, and most pages move one.
+	moved    []Tenure
 	accounts []account // by nation
 }
 
@@ -42,17 +45,7 @@ func newPage(b *Book, slot Slot) *page {
 
 // deal sets the holdings to the charter's.
 func (p *page) deal() {
-	p.accounts = make([]account, len(p.book.charter.Nations))
-	hour := Hour(p.slot.Hour)
-	blocks, count := p.book.charter.Deal(p.slot.Satellite, hour.Start, hour.End), 0
-	for range blocks {
-		count++
-	}
-	// Timelines are most of a book's memory, so none gets more room than a few splits need.
-	p.timeline = make([]Tenure, 0, count+count/16)
-	for block := range blocks {
-		p.timeline = append(p.timeline, Tenure{Run: Run{block.Start, block.End}, Holder: block.Nation})
-	}
+	p.moved, p.accounts = nil, make([]account, len(p.book.charter.Nations))
 }
 
 func (p *page) add(d *Deed) (applied []*Deed, err error) {
@@ -178,7 +171,7 @@ func (p *page) judge(d *Deed) (Standing, error) {
 		return Fallen, ErrUnfunded
 	}
 	for _, given := range d.Time {
-		for _, held := range p.overlapping(given.Run) {
+		for held := range p.tenures(given.Run) {
 			if !d.draws(given, held) {
 				return Fallen, ErrUnfunded
 			}
@@ -211,27 +204,59 @@ func (p *page) apply(d *Deed, standing Standing) {
 	for _, given := range d.Time {
 		p.split(given.Start)
 		p.split(given.End)
-		held := p.overlapping(given.Run)
-		for i := range held {
-			if d.draws(given, held[i]) {
-				held[i].Holder, held[i].Epoch, held[i].via = holder, given.Epoch, d
+		var moved []Tenure
+		for held := range p.tenures(given.Run) {
+			if d.draws(given, held) {
+				held.Holder, held.Epoch, held.via = holder, given.Epoch, d
+			}
+			if held.via != nil {
+				moved = append(moved, held)
 			}
 		}
+		first, last := p.find(given.Run)
+		p.moved = slices.Replace(p.moved, first, last, moved...)
 	}
 }
 
-// overlapping returns the part of the timeline that has seconds of run, unclipped.
-func (p *page) overlapping(run Run) []Tenure {
-	first := sort.Search(len(p.timeline), func(i int) bool { return p.timeline[i].End > run.Start })
-	last := sort.Search(len(p.timeline), func(i int) bool { return p.timeline[i].Start >= run.End })
-	return p.timeline[first:max(first, last)]
+// tenures yields who holds each second of a run within the hour, in order.
+func (p *page) tenures(run Run) iter.Seq[Tenure] {
+	return func(yield func(Tenure) bool) {
+		from := run.Start
+		dealtUntil := func(to int64) bool {
+			for block := range p.book.charter.Deal(p.slot.Satellite, from, to) {
+				if !yield(Tenure{Run: Run{block.Start, block.End}, Holder: block.Nation}) {
+					return false
+				}
+			}
+			return true
+		}
+		for _, t := range p.movedIn(run) {
+			if t.Run = t.Clip(run); !dealtUntil(t.Start) || !yield(t) {
+				return
+			}
+			from = t.End
+		}
+		dealtUntil(run.End)
+	}
 }
 
-// split makes a tenure begin at t.
+// movedIn returns the moved tenures that have seconds of a run, unclipped.
+func (p *page) movedIn(run Run) []Tenure {
+	first, last := p.find(run)
+	return p.moved[first:last]
+}
+
+func (p *page) find(run Run) (first, last int) {
+	first = sort.Search(len(p.moved), func(i int) bool { return p.moved[i].End > run.Start })
+	for last = first; last < len(p.moved) && p.moved[last].Start < run.End; last++ {
+	}
+	return first, last
+}
+
+// split sees to it that no moved tenure reaches across t.
 func (p *page) split(t int64) {
-	i := sort.Search(len(p.timeline), func(i int) bool { return p.timeline[i].End > t })
-	if i < len(p.timeline) && p.timeline[i].Start < t {
-		p.timeline = slices.Insert(p.timeline, i, p.timeline[i])
-		p.timeline[i].End, p.timeline[i+1].Start = t, t
+	if i, last := p.find(Run{t, t}); i < last {
+		p.moved = slices.Insert(p.moved, i, p.moved[i])
+		p.moved[i].End, p.moved[i+1].Start = t, t
 	}
 }
