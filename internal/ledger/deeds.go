@@ -102,7 +102,7 @@ func (l *Ledger) saveDeed(d *escrow.Deed) (deedKey []byte) {
 	return deedKey
 }
 
-// takeDeed takes in a deed from its giver's log.
+// takeDeed takes in a deed from its giver's log. It returns none for one that is passed over.
 func (l *Ledger) takeDeed(giver int, signed *msg.Signed, checked bool) (*escrow.Deed, error) {
 	open := l.book.Open
 	if checked {
@@ -110,6 +110,9 @@ func (l *Ledger) takeDeed(giver int, signed *msg.Signed, checked bool) (*escrow.
 	}
 	d, err := open(signed.Bare())
 	switch {
+	case errors.Is(err, escrow.ErrUnknownMandate) && l.isPast(signed):
+		// After a checkpoint, a day's deeds can come before their mandate's certificate is repeated.
+		return nil, nil
 	case err != nil:
 		return nil, err
 	case d.ID.Giver != giver:
@@ -139,6 +142,24 @@ func (l *Ledger) takeDeed(giver int, signed *msg.Signed, checked bool) (*escrow.
 		l.outcome.Credited = append(l.outcome.Credited, escrow.Slot{Satellite: d.Satellite, Hour: d.Hour})
 	}
 	return d, nil
+}
+
+func (l *Ledger) isPast(signed *msg.Signed) bool {
+	d, err := l.book.Parse(signed)
+	return err == nil && d.Hour < l.hour()-1
+}
+
+// takeLastDeed learns how far a giver's deeds had got in what a checkpoint skipped.
+func (l *Ledger) takeLastDeed(giver int, signed *msg.Signed) error {
+	d, err := l.book.Open(signed.Bare())
+	if err != nil {
+		return err
+	}
+	if d.ID.Giver != giver {
+		return fmt.Errorf("deed %s is in the log of another nation", d.ID)
+	}
+	l.follow(d)
+	return nil
 }
 
 // follow moves on to a partner's next deed, unless its number does not rise.

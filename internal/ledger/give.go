@@ -157,6 +157,7 @@ func (l *Ledger) publishDeeds(p *Publish) {
 		deedKey, _ := l.store.Get(key(unsignedPrefix, s.Deed))
 		l.store.Set(deedKey, msg.Encode(d.Signed))
 		l.store.Delete(key(unsignedPrefix, s.Deed))
+		l.store.Set(lastDeedKey, msg.Encode(d.Signed))
 		l.publish(&msg.Notice{About: &msg.Notice_Deed{Deed: d.Signed}})
 	}
 }

@@ -32,7 +32,10 @@ const (
 	dayPrefix       = 'y' // day, serial: a glance at an ended order that touches the day
 )
 
-var totalsKey = []byte{'T'}
+var (
+	totalsKey   = []byte{'T'}
+	lastDeedKey = []byte{'D'} // the Signed deed that the nation published last
+)
 
 func key(prefix byte, numbers ...uint64) []byte {
 	k := append(make([]byte, 0, 1+8*len(numbers)), prefix)

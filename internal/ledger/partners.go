@@ -46,15 +46,15 @@ func (l *Ledger) hear(h *Hear) error {
 		return err
 	}
 	var faults []error
-	credited := false
+	owesWord := false
 	for _, entry := range entries {
-		forUs, err := l.take(nation, entry, h.Checked)
+		owed, err := l.take(nation, entry, h.Checked)
 		if err != nil {
 			faults = append(faults, err)
 		}
-		credited = credited || forUs
+		owesWord = owesWord || owed
 	}
-	if credited {
+	if owesWord {
 		heard := &msg.Heard{Giver: int32(nation), Deed: l.totals.LastDeed[nation]}
 		l.noteHeard(l.self, heard)
 		l.publish(&msg.Notice{About: &msg.Notice_Heard{Heard: heard}})
@@ -81,8 +81,8 @@ func SignedDeeds(c *charter.Charter, mandates *escrow.Mandates, chunk *msg.Chunk
 	return true
 }
 
-// take acts on one notice, and says whether it was a deed to this nation.
-func (l *Ledger) take(nation int, entry []byte, checked bool) (forUs bool, err error) {
+// take acts on one notice, and says whether its publisher is owed word of which deeds have arrived.
+func (l *Ledger) take(nation int, entry []byte, checked bool) (owed bool, err error) {
 	notice := new(msg.Notice)
 	if err := notice.UnmarshalVT(entry); err != nil {
 		return false, fmt.Errorf("a malformed notice: %w", err)
@@ -90,7 +90,10 @@ func (l *Ledger) take(nation int, entry []byte, checked bool) (forUs bool, err e
 	switch about := notice.About.(type) {
 	case *msg.Notice_Deed:
 		d, err := l.takeDeed(nation, about.Deed, checked)
-		return err == nil && d.Receiver == l.self, err
+		return d != nil && d.Receiver == l.self, err
+	case *msg.Notice_LastDeed:
+		err := l.takeLastDeed(nation, about.LastDeed)
+		return l.heard[l.self][nation] < l.totals.LastDeed[nation], err
 	case *msg.Notice_Vote:
 		_, err := l.tally(nation, about.Vote)
 		return false, err

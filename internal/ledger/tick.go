@@ -193,11 +193,14 @@ func (l *Ledger) turnHour(was int64) {
 	}
 }
 
-// republishStanding does for the nation's terms, and for its word on which deeds have
-// arrived, what republishMotions does for votes.
+// republishStanding does for the nation's terms, its last deed, and its word on which deeds
+// have arrived, what republishMotions does for votes.
 func (l *Ledger) republishStanding() {
 	if value, ok := l.store.Get(key(termsPrefix, uint64(l.self))); ok {
 		l.publish(&msg.Notice{About: &msg.Notice_Terms{Terms: decode(value, new(msg.Terms))}})
+	}
+	if value, ok := l.store.Get(lastDeedKey); ok {
+		l.publish(&msg.Notice{About: &msg.Notice_LastDeed{LastDeed: decode(value, new(msg.Signed))}})
 	}
 	for giver, deed := range l.heard[l.self] {
 		if deed > 0 {

@@ -944,6 +944,7 @@ type Notice struct {
 	//	*Notice_Timetable
 	//	*Notice_Heard
 	//	*Notice_Terms
+	//	*Notice_LastDeed
 	About         isNotice_About `protobuf_oneof:"about"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1040,6 +1041,15 @@ func (x *Notice) GetTerms() *Terms {
 	return nil
 }
 
+func (x *Notice) GetLastDeed() *Signed {
+	if x != nil {
+		if x, ok := x.About.(*Notice_LastDeed); ok {
+			return x.LastDeed
+		}
+	}
+	return nil
+}
+
 type isNotice_About interface {
 	isNotice_About()
 }
@@ -1068,6 +1078,11 @@ type Notice_Terms struct {
 	Terms *Terms `protobuf:"bytes,6,opt,name=terms,proto3,oneof"`
 }
 
+type Notice_LastDeed struct {
+	// The publisher's newest deed again, for a reader who began after it. Only its number counts.
+	LastDeed *Signed `protobuf:"bytes,7,opt,name=last_deed,json=lastDeed,proto3,oneof"`
+}
+
 func (*Notice_Deed) isNotice_About() {}
 
 func (*Notice_Vote) isNotice_About() {}
@@ -1079,6 +1094,8 @@ func (*Notice_Timetable) isNotice_About() {}
 func (*Notice_Heard) isNotice_About() {}
 
 func (*Notice_Terms) isNotice_About() {}
+
+func (*Notice_LastDeed) isNotice_About() {}
 
 // A Claim is what partners may know of a granted order. It is published whole
 // when the order is granted and whenever its state changes.
@@ -1642,14 +1659,15 @@ const file_internal_msg_authority_proto_rawDesc = "" +
 	"\x05Terms\x12'\n" +
 	"\x0freserve_percent\x18\x01 \x01(\x03R\x0ereservePercent\x12)\n" +
 	"\x10refused_partners\x18\x02 \x03(\x05R\x0frefusedPartners\x12-\n" +
-	"\x12refused_satellites\x18\x03 \x03(\x05R\x11refusedSatellites\"\x97\x02\n" +
+	"\x12refused_satellites\x18\x03 \x03(\x05R\x11refusedSatellites\"\xc6\x02\n" +
 	"\x06Notice\x12$\n" +
 	"\x04deed\x18\x01 \x01(\v2\x0e.boreal.SignedH\x00R\x04deed\x12$\n" +
 	"\x04vote\x18\x02 \x01(\v2\x0e.boreal.SignedH\x00R\x04vote\x127\n" +
 	"\vcertificate\x18\x03 \x01(\v2\x13.boreal.CertificateH\x00R\vcertificate\x121\n" +
 	"\ttimetable\x18\x04 \x01(\v2\x11.boreal.TimetableH\x00R\ttimetable\x12%\n" +
 	"\x05heard\x18\x05 \x01(\v2\r.boreal.HeardH\x00R\x05heard\x12%\n" +
-	"\x05terms\x18\x06 \x01(\v2\r.boreal.TermsH\x00R\x05termsB\a\n" +
+	"\x05terms\x18\x06 \x01(\v2\r.boreal.TermsH\x00R\x05terms\x12-\n" +
+	"\tlast_deed\x18\a \x01(\v2\x0e.boreal.SignedH\x00R\blastDeedB\a\n" +
 	"\x05about\"\xf0\x01\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x1c\n" +
@@ -1762,18 +1780,19 @@ var file_internal_msg_authority_proto_depIdxs = []int32{
 	11, // 11: boreal.Notice.timetable:type_name -> boreal.Timetable
 	12, // 12: boreal.Notice.heard:type_name -> boreal.Heard
 	13, // 13: boreal.Notice.terms:type_name -> boreal.Terms
-	0,  // 14: boreal.Claim.state:type_name -> boreal.State
-	0,  // 15: boreal.Claim.was:type_name -> boreal.State
-	15, // 16: boreal.Claims.claims:type_name -> boreal.Claim
-	1,  // 17: boreal.Head.log:type_name -> boreal.Log
-	3,  // 18: boreal.Chunk.head:type_name -> boreal.Signed
-	20, // 19: boreal.Ask.wants:type_name -> boreal.Want
-	21, // 20: boreal.Want.time:type_name -> boreal.Span
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	3,  // 14: boreal.Notice.last_deed:type_name -> boreal.Signed
+	0,  // 15: boreal.Claim.state:type_name -> boreal.State
+	0,  // 16: boreal.Claim.was:type_name -> boreal.State
+	15, // 17: boreal.Claims.claims:type_name -> boreal.Claim
+	1,  // 18: boreal.Head.log:type_name -> boreal.Log
+	3,  // 19: boreal.Chunk.head:type_name -> boreal.Signed
+	20, // 20: boreal.Ask.wants:type_name -> boreal.Want
+	21, // 21: boreal.Want.time:type_name -> boreal.Span
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_msg_authority_proto_init() }
@@ -1788,6 +1807,7 @@ func file_internal_msg_authority_proto_init() {
 		(*Notice_Timetable)(nil),
 		(*Notice_Heard)(nil),
 		(*Notice_Terms)(nil),
+		(*Notice_LastDeed)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
