@@ -23,6 +23,9 @@ import (
 	"google.golang.org/grpc/metadata"
 )
 
+// keepLogBytes is small, so that tests soon need snapshots.
+const keepLogBytes = 64 << 10
+
 // counters is the machine of these tests. A proposal is a counter's name, then perhaps a space and padding; it adds one
 // and returns the sum. So a proposal that is lost, repeated or reordered shows in every later result.
 type counters struct {
@@ -165,7 +168,7 @@ func (g *group) start(member int, options ...func(*Config)) {
 func (g *group) tryStart(member int, options ...func(*Config)) error {
 	l := &life{machine: new(counters), server: grpc.NewServer(), ended: make(chan struct{})}
 	config := Config{
-		Dir: "/data", Self: member, Members: len(g.disks), Machine: l.machine, KeepLogBytes: 64 << 10,
+		Dir: "/data", Self: member, Members: len(g.disks), Machine: l.machine, KeepLogBytes: keepLogBytes,
 		FS: errorfs.Wrap(g.disks[member], errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if l.full.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 				return syscall.ENOSPC

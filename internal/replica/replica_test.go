@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"strings"
 	"sync"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"accord.example/boreal/internal/replica/replicapb"
+	storedisk "accord.example/boreal/internal/store/disk"
 )
 
 func TestAnyReplicaProposesAndReads(t *testing.T) {
@@ -54,6 +56,25 @@ func TestPowerLossEverywhereLosesNothing(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTheLogOnDiskStaysNearItsAllowance(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		leader, _ := g.cast()
+		for range 200 {
+			g.add(leader, "bulk "+strings.Repeat("x", keepLogBytes/10), 1)
+		}
+		pass(2 * time.Second) // the log is compacted
+		for _, member := range g.all() {
+			keptBytes := 0
+			for _, entry := range storedisk.Reader(g.at(member).disk.log.db).Scan(entryKey(0), entryKey(math.MaxUint64)) {
+				keptBytes += len(entry)
+			}
+			if keptBytes < keepLogBytes/2 || keptBytes > keepLogBytes*3/2 {
+				g.Errorf("replica %d keeps %d bytes of entries, and should keep about %d", member, keptBytes, keepLogBytes)
+			}
+		}
+	})
 }
 
 // load proposes at replicas without pause. finish returns how many were acknowledged and the longest wait.
