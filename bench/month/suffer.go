@@ -13,6 +13,7 @@ import (
 )
 
 // suffer lets the absentee return and empties one replica, both while orders go on, and then crashes all three.
+// What the first two end up knowing is checked, outside the time taken.
 func (n *nation) suffer(ctx context.Context) (figures []figure, err error) {
 	status, err := n.desks[0].Status(ctx)
 	if err != nil {
@@ -24,20 +25,32 @@ func (n *nation) suffer(ctx context.Context) (figures []figure, err error) {
 	defer partner.stop()
 	var partnersWaits []time.Duration
 	for _, trial := range []struct {
-		name string
-		do   func() error
+		name      string
+		do, check func() error
 	}{
-		{"calm, s", func() error { time.Sleep(3 * time.Second); return nil }},
-		{"the absentee catches up, s", func() (err error) { partnersWaits, err = partner.catchUp(ctx, n); partner.stop(); return err }},
-		{"an empty replica grants, s", func() error { return n.empty(ctx, victim) }},
-		{"  and then lists claims, s", func() error { return n.awaitClaims(ctx, victim) }},
+		{name: "calm, s", do: func() error { time.Sleep(3 * time.Second); return nil }},
+		{
+			name:  "the absentee catches up, s",
+			do:    func() (err error) { partnersWaits, err = partner.catchUp(ctx, n); return err },
+			check: func() error { defer partner.stop(); return partner.checkPartner(ctx, n) },
+		},
+		{name: "an empty replica grants, s", do: func() error { return n.empty(ctx, victim) }},
+		{
+			name:  "  and then lists claims, s",
+			do:    func() error { return n.awaitClaims(ctx, victim) },
+			check: func() error { return n.checkReplica(ctx, victim, leader) },
+		},
 	} {
 		began := time.Now()
 		waits, err := n.orderDuring(ctx, leader, trial.do)
+		took := time.Since(began)
+		if err == nil && trial.check != nil {
+			err = trial.check()
+		}
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", trial.name, err)
 		}
-		figures = append(figures, figure{trial.name, time.Since(began).Seconds()},
+		figures = append(figures, figure{trial.name, took.Seconds()},
 			figure{"    orders meanwhile, p99 ms", quantileMs(waits, 0.99)}, figure{"    orders meanwhile, worst ms", quantileMs(waits, 1)})
 	}
 	figures = append(figures, figure{"the absentee's own orders, p99 ms", quantileMs(partnersWaits, 0.99)})
@@ -87,12 +100,15 @@ func (n *nation) catchUp(ctx context.Context, other *nation) ([]time.Duration, e
 	if err := n.awaitGrant(ctx, 0); err != nil {
 		return nil, err
 	}
-	return n.orderDuring(ctx, 0, func() (err error) {
-		for i := 0; err == nil && i < len(n.replicas); i++ {
-			err = n.await(ctx, i, func(ctx context.Context) error { return n.hasHeard(ctx, i, other.number, ahead.Feeds) })
-		}
-		return err
-	})
+	return n.orderDuring(ctx, 0, func() error { return n.awaitNews(ctx, ahead) })
+}
+
+// awaitNews returns once each replica has all that another nation had published by a status.
+func (n *nation) awaitNews(ctx context.Context, other client.Status) (err error) {
+	for i := 0; err == nil && i < len(n.replicas); i++ {
+		err = n.await(ctx, i, func(ctx context.Context) error { return n.hasHeard(ctx, i, other.Nation, other.Feeds) })
+	}
+	return err
 }
 
 func (n *nation) hasHeard(ctx context.Context, replica, nation int, published client.Feeds) error {
