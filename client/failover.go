@@ -49,8 +49,9 @@ func (r *replica) shun()                  { r.shunned.Store(int64(time.Since(r.b
 func (r *replica) miss()                  { r.missed.Store(int64(time.Since(r.began))) }
 func (r *replica) silence() time.Duration { return time.Since(r.began) - time.Duration(r.heard.Load()) }
 
-// isShunned forgives silence at the first answer: in an election all are silent,
-// and afterwards those that speak must come before the one that doesn't.
+// isShunned reports whether a replica should be tried last, because it lately failed or was
+// silent. Silence is forgiven as soon as it answers anyone: during an election all replicas are
+// silent, and afterwards those that answer must come before the one that is dead.
 func (r *replica) isShunned() bool {
 	now, missed := int64(time.Since(r.began)), r.missed.Load()
 	return now < r.shunned.Load() || missed > r.heard.Load() && now < missed+int64(shunFor)
@@ -224,8 +225,9 @@ func (c *Client) leastBusy() uint64 {
 	return uint64(best.index)
 }
 
-// gaveUp names a failure without wrapping it: an earlier attempt may
-// have taken effect, so the caller must not take it for a final Problem.
+// gaveUp is the error of a call whose context has ended. It quotes the last failure without
+// wrapping it, because an earlier attempt may have taken effect, and the caller must not
+// mistake the error for a final Problem.
 func gaveUp(ctx context.Context, failure error) error {
 	if failure == nil {
 		return fmt.Errorf("no replica answered: %w", context.Cause(ctx))
@@ -239,7 +241,8 @@ func (c *Client) findReady(ctx context.Context) (*replica, error) {
 	return probe.from, probe.err
 }
 
-// sendOnce fails over before sending, since it can't afterwards.
+// sendOnce is for a call that must not be repeated. It first finds a replica that is ready,
+// since it can't try another once it has sent.
 func (c *Client) sendOnce(ctx context.Context, call call, payload []byte) outcome {
 	to, err := c.findReady(ctx)
 	if err != nil {

@@ -6,12 +6,12 @@ import (
 	"time"
 )
 
-// A window lets only so many calls be under way. The rest wait their turn, in
-// order and at no cost to the nation.
+// A window lets only so many calls be under way. The rest wait their turn in the client, in
+// order, which costs the replicas nothing.
 //
-// Without one, a moment's stall feeds itself: each waiting call dials a connection
-// to every replica, those take memory and time at both ends, and the answers slow
-// down just when there is a backlog to clear.
+// Without one, a short stall grows by itself. Each waiting call dials a connection to every
+// replica, those take memory and time at both ends, and the answers slow down just when there
+// is a backlog to clear.
 type window struct {
 	places chan struct{} // holds a token for each place that is taken
 	opened time.Time     // anchors the times of entry on the monotonic clock
@@ -45,9 +45,9 @@ func (p *place) answered() {
 	}
 }
 
-// overtaken says whether a call that entered so much later has been answered.
-// Then this one is slow for a reason of its own, such as borrowing, and is no sign
-// of a backlog.
+// overtaken reports whether a call that entered at least this much later has been answered. If
+// so, this call is slow for a reason of its own, such as borrowing, and need not go on holding
+// a place.
 func (p *place) overtaken(by time.Duration) bool {
 	return time.Duration(p.window.newest.Load()) >= p.entered+by
 }

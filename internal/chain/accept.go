@@ -97,7 +97,8 @@ func (l Log) verify(c *charter.Charter, chunk *msg.Chunk, end uint64) (*Extensio
 	return e, nil
 }
 
-// Chunk returns just what is new, without whatever else its sender put in.
+// Chunk returns a chunk with only the new entries. It leaves out any unsigned bytes that the
+// sender added.
 func (e *Extension) Chunk() *msg.Chunk {
 	return &msg.Chunk{After: e.from.position, Previous: e.from.hash[:], Entries: e.Fresh, Head: e.signed.Bare()}
 }
@@ -130,8 +131,8 @@ func (l Log) Head(r store.Reader) *msg.Signed {
 	return decode(value, new(msg.Signed))
 }
 
-// Lost reports whether head is one that we signed, for entries that our own
-// log lacks. That is proof of loss only if r holds all that is committed.
+// Lost reports whether head is our own signature on entries that our log lacks. That proves
+// that the log has lost entries only if r holds all that is committed.
 func (l Log) Lost(r store.Reader, c *charter.Charter, head *msg.Signed) bool {
 	h, err := l.open(c, head)
 	if err != nil {

@@ -45,19 +45,22 @@ func (l Log) Prefix() []byte {
 
 func (l Log) key(part byte) []byte { return append(l.Prefix(), part) }
 
-// EndKey is the one key without which the log is empty, whatever others there are.
+// EndKey is the key that says where the log ends. Without it the log counts as empty, so a copy
+// becomes visible when this key is written.
 func (l Log) EndKey() []byte { return l.key(partEnd) }
 
 func (l Log) keyAt(part byte, n uint64) []byte {
 	return binary.BigEndian.AppendUint64(l.key(part), n)
 }
 
-// A link is a place in a chain. The zero link is the start of every log.
+// A link is a position in a log, with the hash of all entries up to there. The zero link is the
+// start of every log.
 type link struct {
 	position uint64
 	hash     [sha256.Size]byte
 }
 
+// then returns the link that comes after some more entries.
 func (k link) then(entries ...[]byte) link {
 	buffer := make([]byte, 0, 256)
 	for _, entry := range entries {

@@ -18,8 +18,9 @@ var errUnlinked = errors.New("its entries don't lead from one to the next")
 
 const (
 	chunkBytes = 256 << 10
-	// An authority chunk is one command, which live orders wait behind. But a
-	// follower takes only one for each commit, and a swamped one commits twice a second.
+	// An authority chunk becomes one ledger command, which live orders wait behind, so it must
+	// be short. But a follower takes only one chunk for each commit, and a swamped nation
+	// commits only twice a second, so it can't be much shorter than this.
 	authorityChunkEntries = 256
 	claimsChunkEntries    = 16384
 )
@@ -42,11 +43,12 @@ func size(entries [][]byte) (bytes int) {
 	return bytes
 }
 
-// Join adds to a chunk the one that was sent after it, if they make one chunk. The
-// later head vouches for both. Neither has been checked yet, and the result must be.
+// Join appends next to chunk, and reports whether it could: next must follow on directly, and
+// the two must fit one chunk. The later head vouches for both. Neither has been checked yet, so
+// the caller must check the result.
 //
-// Chunks of two histories stay apart. Joined, they would no longer prove their
-// owner's fork, and would look like a forgery by whoever passed them on.
+// Chunks from the two sides of a fork are never joined. Together they would no longer prove
+// that their owner forked, and would look like a forgery by whoever passed them on.
 func (l Log) Join(chunk, next *msg.Chunk) bool {
 	head := new(msg.Head)
 	if head.UnmarshalVT(chunk.Head.GetBody()) != nil {
@@ -109,7 +111,8 @@ func (l Log) Relay(r store.Reader, c *charter.Charter, after uint64) (*msg.Chunk
 	return chunk, nil
 }
 
-// startPast is start, when the entry after a position is not there. Only trimming excuses that.
+// startPast returns the log's start, for a reader whose next entry is not in the store. If
+// trimming doesn't explain the lack, the store is damaged.
 func (l Log) startPast(r store.Reader, position uint64) *msg.Chunk {
 	start := l.start(r)
 	if start.After <= position {

@@ -25,8 +25,8 @@ func (l Log) Retain(s store.Store, now, keepS int64) {
 	}
 }
 
-// trim drops the entries up to a position at which the log once ended, and so
-// a stretch does.
+// trim drops the entries up to a position. The log must once have ended there, so that no
+// stored stretch straddles it.
 func (l Log) trim(s store.Store, through uint64, writtenBy int64) {
 	if through <= l.start(s).After {
 		return

@@ -99,11 +99,11 @@ type round struct {
 	byNation [][]Block
 }
 
-// newRound aims at blocks of usualS. Beyond seven nations they shrink, so that
-// a turn comes as often as with seven, but none is ever shorter than leastS.
+// newRound lays out blocks of about usualS. With more than seven nations they are shorter, so
+// that each nation's turn still comes as often, but none is ever shorter than leastS.
 //
-// A large share gets more blocks rather than longer ones. Longer ones would
-// keep every other nation waiting through whole overflights.
+// A large share gets more blocks rather than longer ones. Longer ones would keep every other
+// nation waiting through whole overflights.
 func newRound(shares []int64, usualS, leastS int64) round {
 	nations := int64(len(shares))
 	blockS := max(leastS, min(usualS, usualS*7/nations))

@@ -7,13 +7,13 @@ import (
 	"time"
 )
 
-// A Steered clock keeps mission time for a process whose own clock may be
-// wrong. It is safe for use by many goroutines.
+// A Steered clock keeps mission time for a process whose own clock may be wrong. It is safe for
+// use by many goroutines.
 //
-// Time doesn't jump, so when the process's clock does, a Steered clock carries
-// on at the old pace. It moves only on the word of witnesses: a quorum of them,
-// or one that agrees with the process's clock. So neither that clock nor a
-// minority of liars can move it alone.
+// When the process's own clock jumps, a Steered clock ignores the jump and carries on at the
+// old pace. It is set only by witnesses, which are other processes that say what time they
+// have. That takes either a quorum of them, or one that agrees with the process's own clock. So
+// neither that clock nor a minority of liars can move it alone.
 type Steered struct {
 	own *Clock
 
@@ -73,8 +73,9 @@ func (s *Steered) Read() Reading {
 // Seconds returns how much mission time passes in a span of wall time.
 func (s *Steered) Seconds(wall time.Duration) int64 { return int64(wall.Seconds() * s.own.Speed()) }
 
-// read returns the process's own clock, and takes any jump in it into carryMs.
-// A change of speed is an operator's doing, and is followed.
+// read returns the process's own clock. If that has jumped since the last reading, carryMs
+// changes by the opposite amount, so that the sum doesn't jump. A change of speed is an
+// operator's doing, and is followed. It needs mu.
 func (s *Steered) read() (ownMs int64) {
 	setting, now := s.own.Setting(), time.Now()
 	own := setting.At(now.Round(0))
@@ -135,8 +136,8 @@ func (w *witness) note(leadMs, toleranceMs int64, now time.Time) {
 	}
 }
 
-// agreedLeadMs is the largest error that a whole quorum sees. For a bare
-// majority of the witnesses, that is their median.
+// agreedLeadMs returns how far a whole quorum of the witnesses is ahead of this clock, or
+// behind it if negative. It is 0 if no quorum is off the same way by more than the tolerance.
 func (s *Steered) agreedLeadMs(quorum int, toleranceMs int64) int64 {
 	var leadsMs []int64
 	for _, w := range s.witnesses {

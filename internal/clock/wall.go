@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// Pause waits for some wall time, and reports whether ctx let it.
+// Pause waits for some wall time. It returns false if ctx ends first.
 func Pause(ctx context.Context, length time.Duration) bool {
 	if length <= 0 {
 		return ctx.Err() == nil
@@ -48,8 +48,9 @@ func (b Bell) Ring() {
 
 var started = time.Now()
 
-// UntilBeat is the time until the process is next a whole number of intervals old,
-// plus a phase. Goroutines that sleep so share one wakeup.
+// UntilBeat returns the time until the next beat. Beats come at every interval since the
+// process started, shifted by a phase. Goroutines that sleep until the same beat share one
+// wake-up.
 func UntilBeat(interval, phase time.Duration) time.Duration {
 	return interval - ((time.Since(started)-phase)%interval+interval)%interval
 }

@@ -74,8 +74,8 @@ func NewBook(c *charter.Charter, mandates *Mandates) *Book {
 	return &Book{charter: c, mandates: mandates, pages: map[Slot]*page{}, keeper: Nobody, lentIn: map[Slot]struct{}{}}
 }
 
-// KeepFor makes this a nation's own book, in which its own debits always stand.
-// A receiver that was cut off may have granted orders on them.
+// KeepFor makes this a nation's own book. In it, the nation's own debits stand even if a ruling
+// has voided them, because a receiver that was cut off may have granted orders on those deeds.
 func (b *Book) KeepFor(nation int) { b.keeper = nation }
 
 // Add takes in a deed. It returns the deeds that this lets it apply: none for a

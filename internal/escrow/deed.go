@@ -68,7 +68,8 @@ func (d *Deed) Seconds() (total int64) {
 	return total
 }
 
-// lastHour keeps hostile hours far from overflow. It falls in the year 9999.
+// lastHour is the latest hour that a deed may name, so that a hostile one can't cause an
+// overflow. It falls in the year 9999.
 const lastHour = 70_389_000
 
 // Open checks a deed's signature and form.
@@ -90,7 +91,8 @@ func (b *Book) Open(signed *msg.Signed) (*Deed, error) {
 	return deed, nil
 }
 
-// Parse is Open without the signature, for deeds from one's own disk or hand.
+// Parse is Open without checking the signature, for deeds that were checked before they were
+// saved, or that the caller wrote.
 func (b *Book) Parse(signed *msg.Signed) (*Deed, error) {
 	record := new(msg.Deed)
 	if err := record.UnmarshalVT(signed.GetBody()); err != nil {

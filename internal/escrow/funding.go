@@ -23,7 +23,7 @@ func (b *Book) Draft(id DeedID, receiver int, slot Slot, gift Bundle, claimed ch
 	return b.draft(id, receiver, slot, gift, claimed, false)
 }
 
-// DraftLoan is Draft for a deed that asks to have back what is not used.
+// DraftLoan is Draft for a loan: a deed whose receiver should give back what it doesn't use.
 func (b *Book) DraftLoan(id DeedID, receiver int, slot Slot, gift Bundle, claimed charter.Budget) (*Deed, error) {
 	return b.draft(id, receiver, slot, gift, claimed, true)
 }
@@ -49,8 +49,9 @@ func (b *Book) draft(id DeedID, receiver int, slot Slot, gift Bundle, claimed ch
 		if last := p.accounts[id.Giver].last; last != (DeedID{}) {
 			record.After = last.record()
 		}
-		// A satellite may hear of this debit from the receiver first. The deed then
-		// has to bring along the credits that the giver's own orders stand on.
+		// The deed names enough credits to cover the giver's own orders as well as this gift. A
+		// satellite may hear of the deed from its receiver first. If it applied the debit
+		// without those credits, it would find the giver's orders over budget.
 		for _, credit := range p.funding(id.Giver, gift.Time, b.Backing(id.Giver, slot, Plus(claimed, gift.Budget))) {
 			record.FundedBy = append(record.FundedBy, credit.ID.record())
 		}
@@ -58,15 +59,17 @@ func (b *Book) draft(id DeedID, receiver int, slot Slot, gift Bundle, claimed ch
 	return b.parse(record, &msg.Signed{Body: msg.Encode(record)})
 }
 
-// A Backing is what a nation's claims and debits in a slot called for at one
-// moment. It stays good: each later claim or debit reaches the satellite with
-// credits enough for itself and all before it.
+// A Backing says how much borrowed energy and storage a nation needed in a slot at one moment,
+// such as when an order was granted. It decides which deeds go up with that order. It need not
+// be worked out again later, because each later order or debit brings the satellite enough
+// credits for itself and for all before it.
 type Backing struct {
 	Credit charter.Budget // what its charter share did not cover
 	Deeds  int            // how many the slot had
 }
 
-// Backing returns what some claims call for now.
+// Backing returns how much a nation needs beyond its charter share, now, to cover its debits
+// and the given claims.
 func (b *Book) Backing(nation int, slot Slot, claimed charter.Budget) Backing {
 	p := b.pages[slot]
 	if p == nil {
@@ -79,14 +82,14 @@ func (b *Book) Backing(nation int, slot Slot, claimed charter.Budget) Backing {
 	return Backing{credit, len(p.applied)}
 }
 
-// Join returns a backing that will do for both.
+// Join returns a backing that is enough for both.
 func (b Backing) Join(other Backing) Backing {
 	return Backing{Most(b.Credit, other.Credit), max(b.Deeds, other.Deeds)}
 }
 
-// funding picks the credits that brought a nation some seconds, and enough more
-// for a backing. It picks the largest first: whatever rests on a credit falls
-// with it, and anyone can shower a nation with tiny gifts.
+// funding picks the credits that brought a nation some seconds, and enough more to cover a
+// backing. It picks the largest first, to name as few as it can. Whatever rests on a credit
+// falls if that credit does, and anyone can send a nation many tiny gifts.
 func (p *page) funding(nation int, time Runs, backing Backing) (credits []*Deed) {
 	lacking := backing.Credit
 	pick := func(credit *Deed) {

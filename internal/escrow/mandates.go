@@ -36,16 +36,17 @@ type Ruling struct {
 	Motion *msg.Motion
 	// Cut is the last deed of the ended mandates that is honoured.
 	Cut uint64
-	// LastHour is the last hour for which a deed of the ended mandates counts at
-	// all. Their keys can still sign new deeds under old numbers, and without it
-	// could give the nation's quota away for ever.
+	// LastHour is the last hour for which a deed of the ended mandates counts at all. Their
+	// keys can still sign new deeds under old numbers. Without this limit, a thief could go on
+	// giving the nation's future quota away.
 	LastHour    int64
 	Certificate *msg.Certificate
 }
 
-// Limits returns the Cut and LastHour that some votes come to. The cut is the
-// highest, since any voter may have granted orders on what it saw. The hour is the
-// median, and of two the later, so that one voter can't void honest deeds.
+// Limits returns the Cut and LastHour that some votes come to. The cut is the highest deed that
+// any voter saw, since that voter may have granted orders on it. The hour is the median of the
+// voters' (the later one, if there are two), so that no single voter can void honest deeds by
+// naming an early hour.
 func Limits(votes []*msg.Vote) (cut uint64, lastHour int64) {
 	hours := make([]int64, len(votes))
 	for i, vote := range votes {
@@ -133,6 +134,7 @@ func (m *Mandates) holds(certificate *msg.Certificate) bool {
 	return false
 }
 
+// rule checks a certificate's votes, and returns the ruling that they make.
 func (m *Mandates) rule(certificate *msg.Certificate) (*Ruling, error) {
 	votes := certificate.GetVotes()
 	if len(votes) > len(m.charter.Nations) {
@@ -260,7 +262,8 @@ func (m *Mandates) Rulings(satellite int) (rulings []*Ruling) {
 // Concerning returns all rulings on a nation, in the order in which they came.
 func (m *Mandates) Concerning(nation int) []*Ruling { return m.rulings[nation] }
 
-// standing is what the rulings on its giver make of a deed, whatever it rests on.
+// standing is what the rulings on a deed's giver make of the deed. It doesn't look at the deeds
+// that this one rests on.
 func (m *Mandates) standing(d *Deed) Standing {
 	id, late, disowned := d.ID, false, false
 	for _, r := range m.rulings[id.Giver] {

@@ -137,8 +137,8 @@ func (p *page) replay() (changed bool) {
 	return changed
 }
 
-// judge gives a ready deed its standing. Only a deed that would credit someone
-// needs checking: any other can harm none but its giver.
+// judge works out the standing of a deed that is ready. Only a deed that would credit someone
+// is checked against its giver's holdings, since any other can harm nobody but its giver.
 func (p *page) judge(d *Deed) (Standing, error) {
 	standing := p.book.mandates.standing(d)
 	if standing == Void && d.ID.Giver == p.book.keeper {
@@ -180,7 +180,8 @@ func (p *page) judge(d *Deed) (Standing, error) {
 	return Honoured, nil
 }
 
-// draws reports whether held is the very tenure that the deed says it gives.
+// draws reports whether the deed may take a tenure: its giver holds it, at the epoch before the
+// one given, and through the charter or a credit that the deed names.
 func (d *Deed) draws(given, held Tenure) bool {
 	return held.Holder == d.ID.Giver && held.Epoch == given.Epoch-1 &&
 		(held.via == nil || slices.Contains(d.FundedBy, held.via.ID))

@@ -8,13 +8,14 @@ import (
 	"accord.example/boreal/internal/msg"
 )
 
-// Aboard says which of a slot's deeds a satellite has: the newest honoured one of
-// each giver, by giver. A giver's honoured deeds form one chain, so the earlier ones
-// of that mandate are there too. Only a giver that signs two chains can make this
-// untrue, and only of its own deeds, of which the satellite would take no more.
+// Aboard says which of a slot's deeds a satellite has, by naming the newest honoured deed of
+// each giver. It is sorted by giver. Each deed names its giver's previous one, so the satellite
+// has the earlier deeds of that mandate too. That is untrue only of a giver that has signed two
+// different chains, and the satellite would take no more of that giver's deeds anyway.
 type Aboard []DeedID
 
-// DeedsHeld is a satellite's account of its own book, from an hour on.
+// DeedsHeld returns what a satellite reports of its own book: an Aboard for each hour from the
+// given one on.
 func (b *Book) DeedsHeld(satellite int, fromHour int64) (hours []*msg.DeedsHeld) {
 	for _, slot := range b.Slots() {
 		var aboard Aboard
@@ -39,8 +40,8 @@ func (a Aboard) Record(hour int64) *msg.DeedsHeld {
 	return held
 }
 
-// Learn takes in a report of the same boot, and says whether it had any news.
-// Reports may come in any order.
+// Learn adds what a satellite has reported, and says whether any of it was new. All reports
+// must be from the same boot, but they may come in any order.
 func (a *Aboard) Learn(held *msg.DeedsHeld) (news bool) {
 	for _, record := range held.GetNewest() {
 		id := deedID(record)
@@ -63,9 +64,9 @@ func (a Aboard) has(id DeedID) bool {
 	return known && id.Mandate == a[i].Mandate && id.Number <= a[i].Number
 }
 
-// Proof returns the deeds that a satellite still needs before it sees that a nation
-// holds some seconds and a backing, each after those that it rests on. Quota from
-// the charter needs none.
+// Proof returns the deeds that a satellite must still be sent before it can see that a nation
+// holds some seconds and a backing. Each comes after those that it rests on. Quota from the
+// charter needs no proof.
 func (b *Book) Proof(nation int, slot Slot, time Runs, backing Backing, aboard Aboard) (proof []*Deed) {
 	p := b.pages[slot]
 	if p == nil {
@@ -87,8 +88,8 @@ func (b *Book) Proof(nation int, slot Slot, time Runs, backing Backing, aboard A
 	return proof
 }
 
-// Shaken reports whether a ruling has undone one of a slot's deeds. A Backing from
-// before that may have counted on it.
+// Shaken reports whether a ruling has made any of a slot's deeds fall, or voided it. A Backing
+// from before that ruling may then have counted on a credit that is gone.
 func (b *Book) Shaken(slot Slot) bool {
 	p := b.pages[slot]
 	return p != nil && slices.ContainsFunc(p.applied, func(d *Deed) bool { return d.Standing != Honoured })

@@ -87,8 +87,8 @@ func (l *logFile) sync() error {
 	return nil
 }
 
-// complete appends what the log lacks of lines that were bound for an offset.
-// If an earlier start completed them already, they may have landed elsewhere.
+// complete appends whatever the log lacks of some lines that should be at an offset. An earlier
+// start may have appended them already at another offset, so it looks for them nearby first.
 func (l *logFile) complete(offset int64, lines []byte) error {
 	there, err := io.ReadAll(io.NewSectionReader(l.file, offset, int64(len(lines))))
 	if err != nil || bytes.Equal(there, lines) {

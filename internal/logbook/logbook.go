@@ -107,7 +107,8 @@ func (l *Logbook) Commit(changes map[string][]byte, lines []byte) error {
 	if err := l.log.append(lines); err != nil || l.loose {
 		return err
 	}
-	// The tail isn't enough: what cuts the power may take the state too.
+	// The state has a copy of these lines, but that isn't enough: the power cut that loses the
+	// log's end may come with the loss of the state's disk.
 	return l.log.sync()
 }
 

@@ -92,6 +92,8 @@ func eachRecord(b []byte, visit func(protowire.Number, []byte) error) error {
 	return nil
 }
 
-// LeastLeewayS is how long before the time that its owner has vouched for a command
-// may start, if the owner allows no more. It covers a reply's way up, and a day's drift.
+// LeastLeewayS is the leeway that every owner gives a satellite, to which a segment may add. A
+// command starts only if its window opens within the leeway of the time that its owner has
+// vouched for. This much covers a reply's way up, and a day's drift. The reasoning is in
+// time.go of package onboard.
 const LeastLeewayS = 20

@@ -37,9 +37,10 @@ func Encode(r Record) []byte {
 	return b
 }
 
-// Canonical reports whether body is just what Encode makes of the fields that a
-// kind of record has. A record that others must carry for its signer has to be,
-// or the signer could pad it until no uplink has room for it.
+// Canonical reports whether body is exactly what Encode would write for this kind of record,
+// with no unknown fields or other padding. Deeds and votes must be, because other nations have
+// to carry them to satellites, and a signer could otherwise pad one until no uplink had room
+// for it.
 func Canonical(body []byte, kind Record) bool {
 	known := kind.ProtoReflect().New().Interface().(Record)
 	return proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(body, known) == nil && bytes.Equal(Encode(known), body)

@@ -9,6 +9,8 @@ import (
 	"accord.example/boreal/internal/msg"
 )
 
+// takeCertificates saves the rulings that are new, and expires the waiting commands that they
+// leave without authority.
 func (c *Computer) takeCertificates(certificates []*msg.Certificate) {
 	news := false
 	for _, certificate := range certificates {
@@ -35,7 +37,8 @@ func (c *Computer) takeCertificates(certificates []*msg.Certificate) {
 	}
 }
 
-// takeDeeds reports whether some deed had to be left for want of another record.
+// takeDeeds applies a segment's deeds. It reports whether it had to skip one because a deed or
+// certificate that it rests on is not on board.
 func (c *Computer) takeDeeds(deeds []*msg.Signed) (incomplete bool) {
 	news := false
 	for _, signed := range deeds {
@@ -84,9 +87,9 @@ func (c *Computer) takeDeed(signed *msg.Signed) (applied bool, err error) {
 	return true, nil
 }
 
-// vet makes the checks on a new deed that only a satellite needs. It keeps no
-// deed waiting, since every segment brings all that its commands rest on and
-// this boot has not reported.
+// vet makes the checks on a new deed that only a satellite needs. Unlike a ledger, a satellite
+// keeps no deed waiting for another: every segment brings all the deeds that its commands rest
+// on, except those that this boot has reported having.
 func (c *Computer) vet(d *escrow.Deed, held []*escrow.Deed) error {
 	standing := map[escrow.DeedID]escrow.Standing{} // Waiting for a deed that has not come
 	for _, other := range held {
@@ -100,8 +103,8 @@ func (c *Computer) vet(d *escrow.Deed, held []*escrow.Deed) error {
 	case slices.ContainsFunc(d.FundedBy, fell):
 		return nil // it credits no one
 	}
-	// Two nations could otherwise spend one share in turn, and drain the battery
-	// that a third is counting on.
+	// A nation can't give away what it has already spent. Otherwise two nations could spend one
+	// share in turn, and drain the battery that a third is counting on.
 	left := escrow.Excess(c.book.Balance(d.Satellite, d.Hour, d.ID.Giver), c.used(d.ID.Giver, d.Hour).spent)
 	if !escrow.Covers(left, d.Budget) {
 		return escrow.ErrUnfunded
@@ -109,8 +112,9 @@ func (c *Computer) vet(d *escrow.Deed, held []*escrow.Deed) error {
 	return nil
 }
 
-// fence expires the waiting commands that have lost their authority. It can't
-// be left until their windows, because they stand in the new holder's way.
+// fence expires the waiting commands that have lost their authority. Waiting until their
+// windows open would be too late, since their seconds would be closed to the new holder's
+// commands meanwhile.
 func (c *Computer) fence() {
 	for _, o := range c.waiting.Values() {
 		if reason := c.checkAuthority(o); reason != msg.Reason_NO_REASON {

@@ -71,10 +71,12 @@ func (o *order) hour() int64 { return o.Start / escrow.HourS }
 
 func (c *Computer) laneOf(o *order) *lane { return c.owners[o.Nation].lane(o.Mandate) }
 
-// horizon is the latest start that is answered. A later one may only show that
-// this clock is behind, so it is left for another time.
+// horizon is the latest start of a command that gets an answer. A later one may only mean that
+// this clock is behind, so it is neither loaded nor refused, and its owner sends it again.
 func (c *Computer) horizon() int64 { return c.now + c.config.Charter.HorizonS + escrow.HourS }
 
+// takeCommands loads, refuses or cancels each of a segment's commands. If incomplete is set,
+// some of the segment's deeds could not be applied yet.
 func (c *Computer) takeCommands(s *msg.Segment, targets map[uint64]*[2]float64, incomplete bool) {
 	owner := &c.owners[s.Nation]
 	if len(owner.lane(s.Mandate).orders)+len(s.Commands) > maxOrders {
@@ -96,6 +98,8 @@ func (c *Computer) takeCommands(s *msg.Segment, targets map[uint64]*[2]float64, 
 	}
 }
 
+// takeRepeat handles a command whose serial is already on board. It may cancel the order or
+// bring its lane number.
 func (c *Computer) takeRepeat(o *order, command *msg.Command) {
 	waiting := o.State == msg.State_ON_BOARD
 	switch {
@@ -117,6 +121,8 @@ func (c *Computer) takeRepeat(o *order, command *msg.Command) {
 	}
 }
 
+// takeNew loads or refuses a command that is not on board. Where it can't tell yet, it gives no
+// answer, and the owner sends the command again.
 func (c *Computer) takeNew(s *msg.Segment, command *msg.Command, target *[2]float64, incomplete bool) {
 	o := &order{
 		Nation: int(s.Nation), Mandate: command.Mandate, Serial: command.Order, LaneNumber: command.LaneNumber,
@@ -165,9 +171,10 @@ func (c *Computer) wellFormed(o *order) bool {
 		escrow.Covers(o.Budget, charter.Budget{}) && int64(len(o.epochs)) <= o.DurationS
 }
 
-// mayHaveRun reports whether an outcome of this command could have been lost.
-// It takes the owner to say, since any boot's clock may have been wrong. Ours is
-// asked too, in case the owner's is.
+// mayHaveRun reports whether this command could have run, with its outcome since lost or
+// forgotten. The owner says how far earlier boots can have reached, because any boot's clock
+// may have been wrong. This boot's own start counts too, in case the owner's clock is the wrong
+// one.
 func (c *Computer) mayHaveRun(o *order, sender *lane) bool {
 	return o.Start <= c.laneOf(o).forgottenTo || c.boot != Launch && o.Start <= max(c.bootedAt, sender.earlierBootsTo)
 }
@@ -190,7 +197,7 @@ func (c *Computer) checkArrival(o *order) msg.Reason {
 	return msg.Reason_NO_REASON
 }
 
-// checkAuthority is the fence: the mandate, and the holder and epoch of every second.
+// checkAuthority checks the command's mandate, and the holder and epoch of each of its seconds.
 func (c *Computer) checkAuthority(o *order) msg.Reason {
 	if !c.live(o.Nation, o.Mandate) {
 		return msg.Reason_REVOKED
@@ -232,7 +239,8 @@ func neighbours(orders *btree.Map[int64, *order], start int64) (before, after *o
 	return before, after
 }
 
-// keep files a new order under its name, for good.
+// keep remembers a new order by its serial, and saves the highest serial that its owner has
+// used.
 func (c *Computer) keep(o *order) {
 	c.laneOf(o).orders[o.Serial] = o
 	highest := &c.owners[o.Nation].highest

@@ -49,8 +49,8 @@ type Config struct {
 // A Moment is when an event happens.
 type Moment struct {
 	Now int64 // mission time, by a clock that may be wrong
-	// SetS is how far that clock has been set forward since the boot, in all. The
-	// rest of its change is time that really passed.
+	// SetS is how far that clock has been set forward since the boot, in total. Without it, a
+	// jump of the clock would look like time that really passed.
 	SetS int64
 	// GraceS is how long after its window opened a waiting command may still be
 	// started, because the simulated hardware is punctual and its host is not.
@@ -156,8 +156,9 @@ func (c *Computer) Hail(m Moment) Output {
 	return c.flush()
 }
 
-// Downlink empties the recorder for some seconds of contact. It is saved with
-// the next execution; until then the disk errs on the side of a fuller recorder.
+// Downlink frees as much of the recorder as some seconds of contact can send down. That is
+// saved only with the next execution, so a restart may find the recorder fuller than it is, but
+// never emptier.
 func (c *Computer) Downlink(seconds int64) {
 	c.hardware.downlink(c.config.Charter.DownlinkBitS / 8 * seconds / 1e6)
 }

@@ -154,8 +154,8 @@ func (c *Computer) restoreOutcome(key string, value []byte) error {
 	return nil
 }
 
-// past is a time that has passed by an owner's clock as well as ours, so that
-// one clock that leaps ahead can't make the satellite forget.
+// past returns a time that has passed by an owner's clock as well as by ours. Old records are
+// dropped by it, so that one clock that leaps ahead can't make the satellite forget them early.
 func (c *Computer) past() int64 { return min(c.now, c.lastWritten) }
 
 // compact drops, once an hour, what can no longer decide anything.

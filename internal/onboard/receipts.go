@@ -23,7 +23,8 @@ type owner struct {
 	confirmed uint64
 }
 
-// highestOrder shows a ledger whether it has gone back in time.
+// highestOrder is the highest serial that an owner has sent. It goes into every report, so that
+// a ledger that was restored from an old copy finds out.
 type highestOrder struct {
 	Nation  int
 	Mandate uint32

@@ -52,7 +52,8 @@ func (c *Computer) receive(signed *msg.Signed) error {
 		return fmt.Errorf("from nation %d: %w", nation, err)
 	}
 
-	// An ended mandate's commands need no deeds, and its key could backdate some.
+	// Deeds are taken only under a live mandate. An ended mandate's commands won't run, and a
+	// thief of its key could bring deeds that it has signed under old numbers.
 	incomplete := c.live(nation, s.Mandate) && c.takeDeeds(s.Deeds)
 	c.listen(s)
 	if s.Boot == c.boot {
@@ -90,7 +91,8 @@ func (c *Computer) targets(s *msg.Segment) (map[uint64]*[2]float64, error) {
 	return targets, nil
 }
 
-// listen takes in what a segment says of its owner, apart from its commands.
+// listen takes in the parts of a segment that are not commands: the owner's time and
+// generation, the receipts that it confirms, and whether it knows of this boot.
 func (c *Computer) listen(s *msg.Segment) {
 	nation := int(s.Nation)
 	owner := &c.owners[nation]
@@ -128,8 +130,9 @@ func (c *Computer) heard(nation int) bool {
 	return c.boot == Launch || c.owners[nation].lane(current).heard
 }
 
-// resume ends safe mode once a majority has been heard. Any majority has a
-// voter of every certificate in it, so a lost revocation is back on board.
+// resume is called when an owner is first heard in this boot. Safe mode ends once a majority
+// has been. Every certificate was voted by a majority too, and two majorities share a nation,
+// so any revocation that a lost disk held has been sent again by then.
 func (c *Computer) resume(newcomer int) {
 	resumed := []int{newcomer}
 	if c.safeMode {

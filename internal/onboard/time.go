@@ -2,15 +2,16 @@ package onboard
 
 import "accord.example/boreal/internal/msg"
 
-// A satellite's clock says when to start a command, but is not trusted to. If it
-// were ahead, a command would run early, and after a lost disk its owner would
-// take the window for one still to come, and send it again.
+// A satellite's clock says when to start a command, but it is not trusted alone. If it were
+// ahead, a command would run early. If the disk were then lost, the owner would think that the
+// window was still to come, and would send the command to run a second time.
 //
-// So each owner vouches for the time. A segment was written before it came, so the
-// owner's clock has reached at least what it says, and what has elapsed on board
-// since. Delay and replay only make that less. A command starts only within the
-// owner's leeway of that, and the owner keeps a later boot off all that an earlier
-// one could so have reached.
+// So each owner vouches for the time. A segment says when it was written, and it was written
+// before it arrived. So the owner's clock shows at least that time, plus the time that has
+// elapsed on board since. A segment that is delayed or replayed only makes this bound earlier,
+// which is safe. A command starts only if its window opens no more than the owner's leeway
+// after the bound. The owner can thus work out the latest command that an earlier boot may have
+// run, and it tells each later boot to run nothing up to there.
 
 // driftDivisor allows for an oscillator that gains one part in so many.
 const driftDivisor = 10_000
@@ -18,7 +19,8 @@ const driftDivisor = 10_000
 // atLeast is how much time has surely passed, when so much was measured.
 func atLeast(measuredS int64) int64 { return measuredS - measuredS/driftDivisor }
 
-// A watch tells the time since the boot from the clock, which may be set.
+// A watch measures the time since the boot. It leaves out the jumps of a clock that has been
+// set.
 type watch struct{ bootS, clockS, uptimeS int64 }
 
 func (w *watch) read(m Moment) { w.clockS, w.uptimeS = m.Now, max(w.uptimeS, m.Now-m.SetS-w.bootS) }
@@ -28,17 +30,20 @@ type vouch struct{ reached, uptimeS int64 }
 
 func (v vouch) at(uptimeS int64) int64 { return v.reached + atLeast(uptimeS-v.uptimeS) }
 
+// reached is a time that the lane's owner's clock has surely reached by now.
 func (c *Computer) reached(l *lane) int64 {
 	return max(l.vouch.at(c.watch.uptimeS), c.launch.at(c.watch.uptimeS))
 }
 
-// vouchForLaunch takes the word of whoever launches a satellite that its clock is
-// right just then, as it does that the satellite has never flown.
+// vouchForLaunch trusts the satellite's own clock, this once. Whoever launches a satellite
+// promises that its clock is right, and that it has never flown.
 func (c *Computer) vouchForLaunch() { c.launch.reached = c.watch.bootS }
 
-// takeTime counts a segment for no more than our own clock shows, so that an owner
-// whose clock was once ahead has not vouched for the future. It counts under the
-// segment's mandate alone: a later one can't know what a thief of this key allowed.
+// takeTime notes the time and the leeway that a segment vouches for.
+//
+// The time counts only up to what our own clock shows. Otherwise an owner whose clock was once
+// ahead would have vouched for the future. Both count only for the segment's own mandate,
+// because a later mandate can't know what a thief of this one's key has allowed.
 func (c *Computer) takeTime(s *msg.Segment) {
 	l := c.owners[s.Nation].lane(s.Mandate)
 	if written := min(s.Written, c.watch.clockS); written > c.reached(l) {
@@ -54,7 +59,8 @@ func (c *Computer) vouchedFor(o *order) bool {
 	return o.Start <= c.reached(l)+msg.LeastLeewayS+l.leewayS
 }
 
-// wantsTime asks for a fresh segment while half of the leeway is still left.
+// wantsTime reports whether to ask an owner for a fresh segment. It does so once our clock is
+// ahead of the owner's word by half of the leeway.
 func (c *Computer) wantsTime(nation int) bool {
 	current, _ := c.mandates.Current(nation, c.config.Satellite)
 	l := c.owners[nation].lane(current)

@@ -19,6 +19,8 @@ type read struct {
 	index uint64
 }
 
+// reads is the loop's part of Barrier. One read at a time is being confirmed, and Barriers that begin meanwhile share
+// the next.
 type reads struct {
 	readWanted bool    // nextRead is there
 	asking     *read   // waiting for a majority to confirm the leader
@@ -46,6 +48,7 @@ func (r *Replica) Barrier(ctx context.Context) error {
 	}
 }
 
+// advanceReads answers the reads whose index has been applied, and sends the next read if there is one.
 func (l *loop) advanceReads() {
 	l.confirmed = slices.DeleteFunc(l.confirmed, func(r *read) bool {
 		if r.index > l.applied.index {

@@ -74,6 +74,7 @@ func lockDir(files vfs.FS, dir string) (io.Closer, error) {
 	return lock, nil
 }
 
+// openDisk locks the folder and loads the disk in it. A damaged disk is moved aside and replaced by an empty one.
 func openDisk(config Config) (*disk, error) {
 	lock, err := lockDir(config.FS, config.Dir)
 	if err != nil {
@@ -83,7 +84,8 @@ func openDisk(config Config) (*disk, error) {
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
-	// A flag can outlive its start, and this disk may not yet hold all that the damaged one did.
+	// An operator may leave --found or --vouch on for later starts. Beside a disk that was set aside neither counts,
+	// because the new disk may not yet hold all that the damaged one did.
 	replacedBefore := slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, asidePrefix) })
 	if replacedBefore && (config.Found || config.Vouch) {
 		config.Log.Warn("founding and vouching don't count beside a disk that was set aside; if you mean it, move that away",
@@ -240,8 +242,8 @@ func (d *disk) openStores() error {
 	return err
 }
 
-// blame takes a failure to open the stores for damage, unless it is about their version or their surroundings (such as
-// permissions or a limit on open files), which a fresh disk wouldn't cure.
+// blame decides whether a failure to open the stores means that they are damaged. It does, unless the failure is about
+// their version or their surroundings (such as permissions or a limit on open files), which a fresh disk wouldn't cure.
 func (d *disk) blame(err error) error {
 	errno, isErrno := errors.AsType[syscall.Errno](err)
 	if err == nil || errors.Is(err, ErrFormat) || isErrno && errno != syscall.ENOENT && errno != syscall.EIO {
@@ -279,7 +281,8 @@ func (d *disk) checkMembers() error {
 	return nil
 }
 
-// loadMachine lets a machine's panic through, unless the disk is known to be at fault.
+// loadMachine loads the machine from the state. If the machine panics after the fuse has blown, the disk is at fault
+// and the fuse's error is returned. Any other panic is a bug, and goes on.
 func (d *disk) loadMachine() (err error) {
 	defer func() {
 		if blown := d.fuse.Err(); blown != nil && recover() != nil {
@@ -346,7 +349,8 @@ func (d *disk) close() {
 	}
 }
 
-// markCorrupt runs as the fuse blows, before the failed read returns to a machine that may panic over it.
+// markCorrupt leaves a file that makes the next start set this disk aside. It runs as the fuse blows, because the
+// failed read then returns to a machine that may panic over it.
 func (d *disk) markCorrupt(cause error) {
 	if !errors.Is(cause, ErrCorrupt) || d.config.Members == 1 {
 		return

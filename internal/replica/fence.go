@@ -20,11 +20,25 @@ import (
 	"accord.example/boreal/internal/replica/replicapb"
 )
 
+// A fence keeps a replica's earlier life from being counted after it has started again.
+//
+// A replica that starts may have forgotten votes and acknowledgments that it sent. They may still be on the wire, or in
+// a candidate's or a leader's tally. They must never be counted together with what others say after answering its roll
+// call, or two majorities could disagree. It is not enough for those who answer to drop them: in a group of five, the
+// one who is counting may not be among those who answered. So the news of a start travels with every message:
+//
+//   - A replica's session changes when it starts, and when it first answers another's roll call.
+//   - Whoever sees a session change, its own too, throws away its tallies and draws a new challenge.
+//   - A Raft message is heard only if it echoes the receiver's present challenge, which no earlier life can know.
+//
+// Sessions and challenges are random numbers and not counters, since a disk that forgets could repeat a count. A change
+// costs one round of probes from the leader.
 type fence struct {
 	session, challenge uint64
 }
 
-// A stamped message has the echo of the moment when Raft made it, however long it then waits for the disk.
+// A stamped message echoes the challenge that its receiver had when Raft made the message. It keeps that echo however
+// long it then waits for the disk, so a message from before a start can't pass for one from after it.
 type stamped struct {
 	*raftpb.Message
 	echo uint64
@@ -37,11 +51,14 @@ func (l *loop) stamp(m *raftpb.Message) stamped {
 	return stamped{Message: m}
 }
 
+// witnessStart is called when another replica turns out to have started.
 func (l *loop) witnessStart() {
 	l.session = rand.Uint64()
 	l.forgetTallies()
 }
 
+// forgetTallies drops the votes and acknowledgments that have been counted so far, and tells every peer the new
+// challenge. An empty parcel carries just the session and the challenge.
 func (l *loop) forgetTallies() {
 	l.flush()
 	l.challenge = rand.Uint64()

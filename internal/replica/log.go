@@ -44,8 +44,8 @@ var (
 
 func entryKey(index uint64) []byte { return binary.BigEndian.AppendUint64([]byte("e"), index) }
 
-// A raftLog is the log and the vote, in a store of their own so that their fsync never waits for the state's writes.
-// Its memory shows only what is on disk.
+// A raftLog is the log and the vote. They have a store of their own, so that their fsync never waits for the state's
+// writes. The fields in memory change only after the disk has, so they never show more than is saved.
 type raftLog struct {
 	db   *pebble.DB
 	fuse *storedisk.Fuse
@@ -59,6 +59,7 @@ type raftLog struct {
 	pins      []uint64
 }
 
+// A slot is what memory knows of one entry. The entry itself is there only near the log's end.
 type slot struct {
 	term     uint64
 	endBytes int64 // the running total of sizes, up to and with this entry
@@ -174,6 +175,7 @@ func (l *raftLog) save(messages ...*raftpb.Message) error {
 	return nil
 }
 
+// remember brings memory up to date with messages that have been saved.
 func (l *raftLog) remember(head *replicapb.Head, messages []*raftpb.Message) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -200,7 +202,7 @@ func writeHead(to pebble.Writer, head *replicapb.Head, options *pebble.WriteOpti
 	return to.Set(headKey, value, options)
 }
 
-// pin keeps the entries after index, within reason, until unpin is called.
+// pin keeps the entries after index from being compacted until unpin is called, or until they exceed maxPinnedBytes.
 func (l *raftLog) pin(index uint64) (unpin func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -213,7 +215,8 @@ func (l *raftLog) pin(index uint64) (unpin func()) {
 	}
 }
 
-// surplus returns the index up to which the log should be dropped, or 0 if that isn't worth it yet.
+// surplus returns the index up to which the log can be dropped while keepBytes of applied entries remain. It returns 0
+// if that would free too little to be worth a write.
 func (l *raftLog) surplus(applied uint64, keepBytes int64) uint64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()

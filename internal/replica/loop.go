@@ -11,7 +11,8 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 )
 
-// The loop measures time in ticks, so a pause expires nothing.
+// The loop measures time by counting its own ticks. A process that is paused counts none, so nothing times out because
+// of the pause.
 const (
 	electionTicks  = 10
 	heartbeatTicks = 2
@@ -196,7 +197,8 @@ func (l *loop) handOver() {
 	}
 }
 
-// handingOver says whether a replica that is leaving should stay a little: for its heir, or for its callers.
+// handingOver reports whether a replica that is shutting down should stay a little longer, to pass on the lead or to
+// finish the writes and proposals that are under way.
 func (l *loop) handingOver() bool {
 	return l.view.LeadTransferee != raft.None || l.appendsOwing > 0 || len(l.sent) > 0
 }
@@ -258,6 +260,7 @@ func (l *loop) dispatch(m stamped) {
 	}
 }
 
+// publish shows the loop's state to Status and Lead.
 func (l *loop) publish() {
 	status := Status{
 		Role:    Starting,

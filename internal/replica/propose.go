@@ -55,7 +55,8 @@ type outcome struct {
 
 func (p *proposal) cost() int64 { return int64(len(p.entry)) + entryOverheadBytes }
 
-// proposals are the loop's unanswered Propose calls. A parked one is certainly not in the log, so it is safe to send.
+// proposals are the loop's unanswered Propose calls. A parked one waits for a leader and is certainly not in the log,
+// so sending it can't apply it twice. A sent one may be in the log.
 type proposals struct {
 	parked     []*proposal
 	sent       map[uint64]*proposal // by the number in their id
@@ -102,6 +103,8 @@ func (l *loop) finish(p *proposal, result any, err error) {
 	p.outcome <- outcome{result, err}
 }
 
+// submitParked sends the parked proposals to the leader, which may be this replica. Each is valid only in the present
+// term.
 func (l *loop) submitParked() {
 	if !l.ready || l.refusedIn == l.view.GetTerm() {
 		return
@@ -148,6 +151,8 @@ func (l *loop) accept(forward *replicapb.Forward) *replicapb.Refusal {
 	return nil
 }
 
+// refused handles a leader's word that it did not append a proposal. Unless the leader was busy, the proposal is tried
+// again.
 func (l *loop) refused(refusal *replicapb.Refusal) {
 	number := l.numberOf(refusal.EntryId)
 	p := l.sent[number]
@@ -162,8 +167,9 @@ func (l *loop) refused(refusal *replicapb.Refusal) {
 	l.parked, l.refusedIn = append(l.parked, p), p.term
 }
 
-// resolveProposals answers the proposals that were applied. Terms never fall along the log, so once an entry of some
-// term is applied, a proposal that is bound to an earlier one and has not been seen never will be.
+// resolveProposals answers the proposals that were applied, and parks again those that now never can be. Terms never
+// fall along the log. So once an entry of some term is applied, a proposal that was valid only in an earlier term and
+// has not been seen is certainly lost.
 func (l *loop) resolveProposals(ids []entryID, results []any, term uint64) {
 	for i, id := range ids {
 		if number := l.numberOf(id[:]); l.sent[number] != nil {
@@ -182,7 +188,8 @@ func (l *loop) resolveProposals(ids []entryID, results []any, term uint64) {
 	}
 }
 
-// doubtProposals is called when those that were sent may have been lost. They get a short while to turn up.
+// doubtProposals is called when the proposals that were sent may have been lost, as at a change of leader. It shortens
+// their deadlines, so that their callers soon hear ErrUnknownOutcome.
 func (l *loop) doubtProposals() {
 	for _, p := range l.sent {
 		p.deadline = min(p.deadline, l.now+electionTicks)

@@ -65,7 +65,8 @@ type verdict struct {
 	applied uint64
 }
 
-// judge weighs the answers, by member, with nil for the silent and the asker's own among them.
+// judge decides whether a roll call's answers are enough, and what they show. The answers are by member, and include
+// the asker's own. A member that did not answer has nil.
 func judge(answers []*replicapb.Answer, vouch bool) verdict {
 	var v verdict
 	var silent []int
@@ -164,6 +165,7 @@ func (l *loop) askPeer(ctx context.Context, p *peer, call *replicapb.RollCall) *
 	}
 }
 
+// heed acts on a verdict. The first one that is enough starts Raft.
 func (l *loop) heed(v verdict) {
 	if v.unheard != "" {
 		if l.node == nil && v.unheard != l.unheard {
@@ -190,7 +192,8 @@ func (l *loop) checkCaughtUp() {
 	l.settled = l.settled || !l.disk.log.last().before(l.floor)
 }
 
-// mayHear keeps a replica that is behind its floor out of elections, except to vote for a log that isn't.
+// mayHear keeps a replica whose log has not reached its floor out of elections. It may only vote for a candidate whose
+// log has.
 func (l *loop) mayHear(m *raftpb.Message) bool {
 	if l.settled {
 		return true

@@ -86,7 +86,8 @@ func (w chunkWriter) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// Install needs no fence: a state holds only what was committed, whichever life of a leader sent it.
+// Install receives a snapshot. It needs no fence (see fence.go), because a state holds only committed entries, and
+// those are true even if the sender has restarted since.
 func (s service) Install(stream replicapb.Replica_InstallServer) error {
 	ctx, d := stream.Context(), s.r.disk
 	from, err := s.caller(ctx)

@@ -44,8 +44,9 @@ type acknowledgment struct {
 	tick              int
 }
 
-// repeatsAcknowledgment says whether a follower has said just the same in this tick. Raft answers the news of each
-// commit so, which is a quarter of all messages. If the first was lost, the leader asks again after a heartbeat.
+// repeatsAcknowledgment reports whether this follower has already sent the same acknowledgment in this tick. Raft
+// repeats it whenever the leader announces a commit, and those repeats were a quarter of all messages. Dropping them is
+// safe: if the first was lost, the leader asks again after a heartbeat.
 func (l *loop) repeatsAcknowledgment(m stamped) bool {
 	if m.GetType() != raftpb.MsgAppResp || m.GetReject() || m.GetTo() == raftID(l.config.Self) {
 		return false
@@ -99,7 +100,7 @@ type applyJob struct {
 	state   string
 }
 
-// applyAll drives the machine. Entries that gather during one Apply share the next, up to a slice.
+// applyAll drives the machine. Entries that are committed during one Apply share the next, up to sliceBytes.
 func (l *loop) applyAll(ctx context.Context) {
 	for {
 		select {
@@ -127,8 +128,9 @@ func (l *loop) applyAll(ctx context.Context) {
 	}
 }
 
-// sliceBytes is how much of the log is applied before its callers are answered. If a backlog were applied whole, its
-// callers would all wake at once and come back at once, and the cores would take turns with the machine.
+// sliceBytes is how much of the log is applied before its callers are answered. If a backlog were applied in one go,
+// all its callers would wake together and send their next proposals together. The machine and the callers would then
+// run in turn instead of side by side.
 const sliceBytes = 16 << 10
 
 func (l *loop) apply(jobs []applyJob) error {

@@ -59,7 +59,8 @@ func (s *Satellite) Pass(stream wire.Satellite_PassServer) error {
 }
 
 func (s *Satellite) serve(ctx context.Context, caller wire.Identity, l *link) error {
-	// The station reads its clock once it has the header, which bounds that reading's age.
+	// The station reads its clock only after it has our header. So the time from sending the
+	// header until the answer comes bounds how old that reading is.
 	asked := time.Now()
 	if err := l.stream.SendHeader(nil); err != nil {
 		return err
@@ -73,7 +74,7 @@ func (s *Satellite) serve(ctx context.Context, caller wire.Identity, l *link) er
 	if err := s.checkInView(caller.Index, contact); err != nil {
 		return status.Error(codes.InvalidArgument, err.Error())
 	}
-	// A nation has one voice, however many stations it has.
+	// The station is a witness to the time. All of one nation's stations count as one witness.
 	if fresh && s.clock.Hear(caller.Nation, first.MissionMs, s.config.Charter.Majority()) {
 		slog.Warn("the satellite has set its clock by the stations'", "satellite", s.config.Satellite)
 	}

@@ -113,7 +113,8 @@ func (s *Satellite) Run(ctx context.Context, listener net.Listener) error {
 	return errors.Join(group.Wait(), s.disk.Close())
 }
 
-// fly sleeps from one window to the next.
+// fly runs each command as its window opens, and sleeps in between. If the disk has failed, it
+// tries to boot again.
 func (s *Satellite) fly(ctx context.Context) {
 	const never = 1 << 40
 	for ctx.Err() == nil {
@@ -196,7 +197,8 @@ func (s *Satellite) step(event func(*onboard.Computer, onboard.Moment) onboard.O
 	return out.Reports, nil
 }
 
-// commit drops the computer if it fails, since that now believes what the disk may not.
+// commit saves an event's output. If that fails it drops the computer, whose memory now holds
+// things that the disk may lack.
 func (s *Satellite) commit(out onboard.Output, wall time.Time) error {
 	for i := range out.Log {
 		out.Log[i].WallMs = wall.UnixMilli()

@@ -10,9 +10,9 @@ import (
 // clock a window lasts some hundredths of a second, and no host is that punctual.
 const grace = 2 * time.Second
 
-// moment tells the rules the time, and how late a command may still start. There
-// is no grace at real speed, nor for a window that opened during a pause: then the
-// satellite really was not there. It needs mu.
+// moment tells the rules the time, and how late a command may still start. There is no such
+// grace at real speed. Nor is there any for a window that opened while the process was paused,
+// because a pause stands for a satellite that really was out of action. It needs mu.
 func (s *Satellite) moment() (m onboard.Moment, wall time.Time) {
 	now := s.clock.Read()
 	graceS := s.clock.Seconds(grace) - int64(grace.Seconds())

@@ -10,11 +10,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Thaws knows when the process last went on after having been stopped.
+// Thaws knows when the process was last continued (SIGCONT) after being stopped (SIGSTOP).
 //
-// A handler for SIGCONT would race with the timers that fell due meanwhile. So the
-// signal is blocked instead. It still wakes the process, and the kernel marks it
-// pending before any thread runs, where whoever asks is sure to find it.
+// A signal handler would race with the timers that fell due during the pause. So the signal is
+// blocked instead. It still wakes the process, and the kernel marks it as pending before any
+// thread runs. Last reads it from there, and so can't miss it.
 type Thaws struct {
 	signals int // a signalfd
 
@@ -22,9 +22,9 @@ type Thaws struct {
 	last time.Time
 }
 
-// WatchThaws may start the program over, as the same process: that is the only way
-// to block a signal in all of Go's threads. So call it first of all. Only the main
-// thread carries over the signal that a parent's death is to send.
+// WatchThaws blocks SIGCONT. The only way to do that in all of Go's threads is to block it in
+// one and exec the program again, so call this before doing anything else. Call it on the main
+// thread, which alone keeps the launcher's request for a signal at its death across the exec.
 func WatchThaws() (*Thaws, error) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
@@ -49,7 +49,9 @@ func WatchThaws() (*Thaws, error) {
 	return t, nil
 }
 
-// notePromptly keeps a pause that is long over from costing the next window its grace.
+// notePromptly dates each pause's end as it happens. If Last found the signal only when the
+// next window opened, it would think that the pause had just ended, and that window would get
+// no grace.
 func (t *Thaws) notePromptly() {
 	for {
 		if _, err := unix.Poll([]unix.PollFd{{Fd: int32(t.signals), Events: unix.POLLIN}}, -1); err != nil && err != unix.EINTR {

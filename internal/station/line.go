@@ -28,7 +28,7 @@ var (
 	errClockMoved = errors.New("the station's clock was wrong; send everything again")
 )
 
-// A line is one owner's stream.
+// A line is the stream between the station and one nation's leader.
 type line struct {
 	nation  int
 	untold  chan *wire.FromStation
@@ -146,8 +146,9 @@ func (s *Station) reply(now int64, nation int, reply *wire.Reply) error {
 	return ErrNoContact
 }
 
-// steer lets most of the attached owners overrule the station's clock. Its own
-// nation may do so alone, when no other can be heard; a partner may not.
+// steer takes an owner's heartbeat as a witness to the time. A majority of the attached owners
+// can correct the station's clock. If only one is attached, it can do so only if it is the
+// station's own nation.
 func (s *Station) steer(nation int, mission int64) {
 	quorum := len(s.lines)/2 + 1
 	if s.lines[s.endpoint.Self().Nation] == nil {
@@ -166,7 +167,8 @@ func (s *Station) steer(nation int, mission int64) {
 	}
 }
 
-// beat keeps all lines alive in one wakeup, and ends the silent ones.
+// beat sends every line its heartbeat, and ends the lines that have fallen silent. One timer
+// serves them all, which saves wake-ups.
 func (s *Station) beat(ctx context.Context) {
 	ticks := time.NewTicker(heartbeatEvery)
 	defer ticks.Stop()
@@ -194,7 +196,8 @@ func (s *Station) heartbeat() *wire.FromStation {
 	return &wire.FromStation{About: &wire.FromStation_Heartbeat{Heartbeat: s.clock.Now()}}
 }
 
-// tell drops what an owner isn't there to take. Satellites repeat their reports.
+// tell queues a message for an owner. It drops the message if the owner has no line or isn't
+// reading, which is safe because satellites repeat their reports. It needs mu.
 func (s *Station) tell(nation int, message *wire.FromStation) {
 	if l := s.lines[nation]; l != nil {
 		select {

@@ -75,8 +75,9 @@ func (s *Station) fly(ctx context.Context, key slotKey, p *pass) {
 	s.log(func() Entry { return entry })
 }
 
-// call starts the plan over on each new link, since the satellite may have
-// restarted and drops repeats if it hasn't.
+// call makes a link to the satellite, and another whenever one breaks. Each new link sends the
+// plan from its beginning: the satellite may have restarted, and if it hasn't, it ignores the
+// repeats.
 func (s *Station) call(ctx context.Context, contact *msg.Contact, p *pass, result *PassResult) error {
 	conn, err := s.endpoint.Dial(wire.Identity{Role: wire.Satellite, Index: int(contact.Satellite)})
 	if err != nil {
@@ -94,7 +95,8 @@ func (s *Station) call(ctx context.Context, contact *msg.Contact, p *pass, resul
 	}
 }
 
-// link returns nil if the satellite signed off.
+// link runs one link until it ends. It returns nil if the satellite ended it at the close of
+// the contact.
 func (s *Station) link(ctx context.Context, satellite wire.SatelliteClient, contact *msg.Contact, p *pass, result *PassResult) error {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()

@@ -31,10 +31,10 @@ func (b Booked) bytes() int64 { return int64(b.Segment.WireBytes()) }
 // heldBytes is what a booking takes of the station's memory.
 func heldBytes(b *wire.Booking) int64 { return int64(b.Segment.WireBytes() + b.Larger.WireBytes()) }
 
-// deal is the sealing rule. A segment that fits its owner's share of the
-// contact always goes up. Larger ones take what is left, the least greedy first,
-// but never the last quarter of the contact: a satellite in safe mode needs
-// that for every owner's replies.
+// deal decides which bookings go up in a contact. A segment that fits its owner's share of the
+// contact always does. Larger ones take what is left, starting with the one that is smallest
+// for its owner's share. They never take the last quarter of the contact, which a satellite in
+// safe mode needs for every owner's replies.
 func deal(c *charter.Charter, contact *msg.Contact, bookings map[int]*wire.Booking) *Plan {
 	capacity := c.UplinkBytes(contact.End - contact.Start)
 	plan := &Plan{Contact: contact, spareBytes: capacity}
@@ -64,8 +64,8 @@ func deal(c *charter.Charter, contact *msg.Contact, bookings map[int]*wire.Booki
 	return plan
 }
 
-// enlarge swaps in the owners' larger segments, the smallest first, for as long
-// as that leaves some bytes spare. They go last, so that they delay nobody.
+// enlarge replaces owners' segments with the larger ones that they also offered, the smallest
+// first, for as long as keptBytes stay spare. Those go up last, so that they delay nobody.
 func (plan *Plan) enlarge(keptBytes int64) {
 	offers := slices.DeleteFunc(slices.Clone(plan.In), func(b Booked) bool { return b.Larger.WireBytes() <= b.Segment.WireBytes() })
 	slices.SortStableFunc(offers, func(a, b Booked) int { return cmp.Compare(a.Larger.WireBytes(), b.Larger.WireBytes()) })

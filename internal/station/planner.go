@@ -103,8 +103,9 @@ func (p *Planner) Unsaved() map[string][]byte {
 	return unsaved
 }
 
-// Excuse says that, through the station's fault, owners may be unable to book
-// until some time. Contacts with earlier cutoffs take bookings until they end.
+// Excuse says that owners may be unable to book until some time through no fault of theirs, as
+// when the station has just started. A contact whose cutoff comes before that time takes late
+// bookings until it ends.
 func (p *Planner) Excuse(until int64) { p.deafUntil = until }
 
 // Timetable takes this station's contacts for an hour, from its own nation.

@@ -138,7 +138,8 @@ func (s *Station) Run(ctx context.Context, listener net.Listener) error {
 	return errors.Join(err, <-recorded)
 }
 
-// seal sleeps from one cutoff to the next. It waits for no disk, owner or satellite.
+// seal makes each plan at its cutoff and starts its pass. It sleeps in between, and waits for
+// no disk, owner or satellite.
 func (s *Station) seal(ctx context.Context, passes *sync.WaitGroup) {
 	for ctx.Err() == nil {
 		s.mu.Lock()
@@ -188,7 +189,8 @@ func (s *Station) entry(event Event, c *msg.Contact) Entry {
 	}
 }
 
-// log leaves the making of an entry to record, since that decodes segments.
+// log queues a line for the station's log. It takes a function because describing a plan means
+// decoding its segments, which is left to record so that sealing doesn't wait.
 func (s *Station) log(entry func() Entry) {
 	select {
 	case s.unlogged <- entry:
@@ -197,8 +199,8 @@ func (s *Station) log(entry func() Entry) {
 	}
 }
 
-// record is all that touches the disk, until unlogged is closed. The station
-// carries on without a disk that fails.
+// record saves the planner's changes and writes the log, until unlogged is closed. Nothing else
+// touches the disk. If the disk fails, the station carries on without it.
 func (s *Station) record() error {
 	saves := time.NewTicker(saveEvery)
 	defer saves.Stop()

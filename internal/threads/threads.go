@@ -1,9 +1,9 @@
-// Package threads keeps a calm process on few threads, and gives a busy one all
-// that it was started with.
+// Package threads lowers GOMAXPROCS while a process is lightly loaded, and raises it again when
+// the process is busy.
 //
-// Go wakes a spare thread for nearly every message that one goroutine hands to
-// another, and that thread looks for work and goes back to sleep. A replica
-// with eight spent a fifth of its time so, and its orders waited for a core.
+// Go wakes a spare thread for nearly every message that one goroutine hands to another, and
+// that thread looks for work and goes back to sleep. A replica with eight threads spent a fifth
+// of its time on that, and its orders waited for a core.
 package threads
 
 import (
@@ -27,8 +27,8 @@ const (
 	busyCores = 1.2
 	calmCores = 0.8
 	calmFor   = 2 * time.Second
-	// On a crowded machine a busy process may not get that much. It shows by the
-	// goroutines that wait for a thread.
+	// On a crowded machine a busy process may not get that many cores. It then counts as busy
+	// when this many goroutines wait for a thread.
 	busyQueue = 48
 )
 

@@ -105,8 +105,9 @@ func (s *server) revokeToken(ctx context.Context, in *struct {
 	return view, err
 }
 
-// audit merges two lists, since an order's record already says who sent it.
-// The cursor has, for each, a number above all that are still to come.
+// audit merges the ledger's acts with its orders, newest first. Orders have no acts of their
+// own, since an order's record already says who sent it. The cursor has a number for each of
+// the two lists, and the next page starts just below those.
 func (s *server) audit(ctx context.Context, q *PageQuery) (page client.Page[client.Act], err error) {
 	var actAfter, orderAfter uint64
 	if wrong := q.place(&actAfter, &orderAfter); wrong != nil {

@@ -35,8 +35,8 @@ func (g *gate) enter() bool {
 
 func (g *gate) leave() { g.inFlight.Add(-1) }
 
-// Each sort has its own gate, so that readers can't crowd out orders, nor
-// strangers anyone.
+// Each sort of request has its own gate. So readers can't crowd out orders, and callers with
+// unknown tokens can't crowd out anyone.
 type gates struct {
 	orderGate, batchGate, plainGate, listGate, watchGate, backupGate, strangerGate *gate
 
@@ -56,7 +56,8 @@ func newGates() (g gates) {
 
 var errOverloaded = overloaded.say("too many requests like this are in flight here; try again in a second, or at another replica")
 
-// admit lets a request through to its handler, before its body is read.
+// admit wraps a handler in its route's checks: the token, the role and the gate. A request that
+// fails one is answered before its body is read.
 func (s *server) admit(to route, handle http.HandlerFunc) http.HandlerFunc {
 	if to.role == "" {
 		return handle

@@ -23,8 +23,8 @@ const (
 	maxLoanDeeds = 20_000
 )
 
-// mountConsole adds the console, the two summaries that spare it long lists,
-// and as much of the lab as it shows.
+// mountConsole adds the console's files, and two summaries that save it from reading long
+// lists. Under `boreal up` it also adds the lab controls that the console offers.
 func (s *server) mountConsole(r *router) {
 	r.mux.HandleFunc("GET "+console.Path, console.Handler)
 	serve(r, route{pattern: "GET /v1/tracks", id: "get-tracks", role: client.Read, gate: s.listGate, tag: "fleet",

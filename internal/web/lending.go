@@ -72,8 +72,9 @@ func (s *server) listDeeds(ctx context.Context, q *deedQuery) (page client.Page[
 	return page, err
 }
 
-// judgeDeeds yields the archive's deeds with their standing. The ledger's own
-// book forgets past hours and needs its lock, so each slot gets a book of its own.
+// judgeDeeds yields the archive's deeds with their standing. It can't ask the ledger's own
+// book, which forgets past hours and holds up orders while it is read. So it replays each
+// slot's deeds into a new book.
 func (s *server) judgeDeeds(archive ledger.Archive, motions []ledger.Motion, from ledger.DeedPlace) iter.Seq2[ledger.DeedPlace, *escrow.Deed] {
 	mandates := escrow.NewMandates(s.charter)
 	for _, m := range motions {

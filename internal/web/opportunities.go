@@ -40,7 +40,9 @@ func (s *server) listOpportunities(ctx context.Context, q *opportunityQuery) (pa
 		return page, err
 	}
 
-	// A search clips to its range. Starting a second early makes what an earlier page had start before the cursor.
+	// The search clips an opportunity to the start of its range. Searching from a second before
+	// the cursor makes those that were already under way start before the cursor, so that they
+	// are skipped below and not listed twice.
 	seen := s.node.Sky().Opportunities(q.Lon, q.Lat, max(from, now, int64(start)-1), min(to, now+s.charter.HorizonS), maxOpportunities)
 	order := func(a, b orbit.Opportunity) int {
 		return cmp.Or(cmp.Compare(a.Start, b.Start), a.Satellite-b.Satellite)

@@ -88,8 +88,8 @@ func humaProblem(status int, message string, causes ...error) huma.StatusError {
 	return p
 }
 
-// headers has no Retry-After for an unavailable replica. The least that it can
-// say is a second, and an election is over sooner.
+// headers returns those that go with a problem. An unavailable replica sends no Retry-After,
+// because the shortest is one second, and an election is over sooner than that.
 func (p *problem) headers() http.Header {
 	switch p.Code {
 	case client.CodeUnauthorized:

@@ -33,8 +33,8 @@ type (
 	}
 )
 
-// place reads the cursor, which is the numbers of the first record to look at.
-// They stay as they are if there is none.
+// place reads the cursor into the numbers that say where the page starts. Without a cursor it
+// leaves them as they are.
 func (q PageQuery) place(numbers ...*uint64) *problem {
 	if q.Cursor == "" {
 		return nil
@@ -60,7 +60,8 @@ func cursorAt(numbers ...uint64) string {
 	return strings.Join(parts, ".")
 }
 
-// span fills in what is left out: from, and then a length after it.
+// span returns the query's times in seconds. A missing from is defaultFrom, and a missing to is
+// defaultLengthS after from.
 func (q SpanQuery) span(defaultFrom, defaultLengthS int64) (from, to int64, wrong *problem) {
 	if wrong := cmp.Or(checkTime("from", q.From.Truncate(time.Second)), checkTime("to", q.To.Truncate(time.Second))); wrong != nil {
 		return 0, 0, wrong

@@ -62,8 +62,8 @@ func newRouter(admit func(route, http.HandlerFunc) http.HandlerFunc) *router {
 	return r
 }
 
-// HandleFunc is how huma mounts a handler. Coming through here, none can miss
-// the check of its route.
+// HandleFunc is how huma mounts a handler. It puts every one behind admit, so none can be
+// served without its route's checks.
 func (r *router) HandleFunc(pattern string, handler func(http.ResponseWriter, *http.Request)) {
 	to, ok := r.routes[pattern]
 	if !ok {

@@ -74,7 +74,8 @@ func (s *server) watch(w http.ResponseWriter, r *http.Request) {
 	out := stream{w}
 	beat := time.NewTicker(heartbeat)
 	defer beat.Stop()
-	// Changes from just before the read may still come. They must not take the order back.
+	// When one order is watched, changes from just before the read may still arrive. Those have
+	// a shorter history than what was sent last, and are skipped.
 	var steps int
 	for open := true; open; {
 		for _, o := range orders {

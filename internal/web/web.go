@@ -1,13 +1,16 @@
-// Package web is a control node's public face: the HTTP API and its
-// documentation. The JSON is defined in package client.
+// Package web is a control node's public face: the HTTP API and its documentation. The JSON is
+// defined in package client.
 //
-// It promises that a token acts only for its own nation and within its role,
-// that a request answered with a 4xx problem has changed nothing, and that what
-// clients can make a replica hold is bounded, so none can starve its sealing.
+// It promises that a token acts only for its own nation and within its role, that a request
+// answered with a 4xx problem has changed nothing, and that what clients can make a replica
+// hold is bounded, so none can starve its sealing.
 //
-// Every operation is a route, and comes in through admit. Another door to the
-// same ledger is one more mount method in newHandler: serve or serveRaw for what
-// needs a token, and the router's mux for what needs none.
+// An order's way through the files: admit.go checks its token and finds it room, orders.go
+// handles it, request.go checks its fields, and order_view.go words the answer.
+//
+// To add an operation, give it a route in one of the mount methods that newHandler calls. Use
+// serve, or serveRaw if it streams or must be fast; both put it behind admit. What needs no
+// token can go straight on the router's mux.
 package web
 
 import (

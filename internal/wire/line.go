@@ -15,12 +15,13 @@ import (
 	"accord.example/boreal/internal/socket"
 )
 
-// A cut cable sends no reset, and TCP backs off for minutes. gRPC's clients
-// won't ping more often than every ten seconds, which is all the time that
-// partners have to catch up, so a line watches for silence itself.
+// A cut cable sends no reset, and TCP would go on retrying for minutes. gRPC's clients won't
+// ping more often than every ten seconds, which is all the time that partners have to catch up.
+// So a line watches for silence itself: after probeAfter it makes a call, and after deadAfter
+// it gives up.
 //
-// Most connections are spares. On those the server's ping comes first, and costs
-// both ends less than a probe, which is a whole call.
+// Most connections are idle spares. On those the server's own ping comes first, after
+// pingAfter, and that costs both ends less than a call.
 const (
 	pingAfter  = 2 * time.Second
 	probeAfter = 2500 * time.Millisecond

@@ -10,12 +10,15 @@ import (
 	"accord.example/boreal/internal/lab/record"
 )
 
-// cutOffKeepsGranting looks at the orders that a healthy nation was sent while
-// it was cut off. Each must be answered, and none turned down that plainly fits
-// the nation's own quota. "Plainly" leaves the ledger every choice: the window
-// lies behind all that the lane ever held, on seconds never lent, after a
-// contact over the nation's own station, within a budget that is charged for
-// everything that the nation ever granted or gave away in that hour.
+// cutOffKeepsGranting looks at the orders that a healthy nation was sent while it was cut off.
+// Each must be answered, and none may be turned down that plainly fits the nation's own quota.
+// An order plainly fits if it has a window that no choice of the ledger's could have ruled out:
+//
+//   - after all that the lane ever held,
+//   - on seconds that were never lent,
+//   - after a contact over one of the nation's own stations,
+//   - and within the budget that is left if everything that the nation ever granted or gave
+//     away in that hour is charged to it.
 func cutOffKeepsGranting(e *evidence, f *Finding) {
 	cutOff := make([]spans, len(e.Charter.Nations))
 	for _, fault := range e.Faults {

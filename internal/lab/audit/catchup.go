@@ -15,10 +15,10 @@ type CatchUp struct {
 	// CatchUpS ends when every working replica on each side has all that the
 	// other side had published at the link's return.
 	CatchUpS float64 `json:"catch_up_s"`
-	// These are about the orders of all nations, scored or not, but for those that
-	// were queued. Before has those that were due in the 10 s before that return and
-	// answered by it. During has the rest of those, and all that were due from then
-	// until the catch-up was over.
+	// These compare orders' waits before and during that catch-up. They cover all nations'
+	// orders, scored or not, except those that were queued. Before has the orders that were due
+	// in the 10 s before the return, and answered by then. During has those of them that were
+	// answered later, and all that were due from the return until the catch-up was over.
 	BeforeP99Ms float64 `json:"before_catch_up_p99_ms"`
 	BeforeN     int     `json:"before_catch_up_n"`
 	DuringP99Ms float64 `json:"during_catch_up_p99_ms"`
@@ -71,9 +71,10 @@ func (e *evidence) reunions(a, b int) iter.Seq2[time.Duration, bool] {
 	}
 }
 
-// caughtUp is when a replica first showed a position of a partner's claims. If it
-// never did, it is when a new fault struck or the final reading began, whichever
-// came first, or its last pulse if that was later and still undisturbed.
+// caughtUp returns when a replica first showed that it had a partner's claims up to a position.
+// If it never showed that, the result is how long it is known to have failed to: until a new
+// fault struck or the final reading began, whichever came first, or until its last undisturbed
+// pulse if that was later.
 func (e *evidence) caughtUp(c chase, position uint64) time.Duration {
 	pulses := e.pulses[c.observer]
 	if !slices.ContainsFunc(pulses, func(p *record.Pulse) bool { return p.Replica == c.replica }) {

@@ -44,9 +44,9 @@ func (e *evidence) cutoffs() (all, missed int) {
 	return all, len(lacking)
 }
 
-// lastChance is the last contact before an order's window with a station that
-// its owner could reach. An order that got on board in time needed no other.
-// One whose owner was still counting on a later station had not come to its last.
+// lastChance returns the last contact before an order's window at a station that its owner
+// could reach. It returns false if the order got on board in time, or if at that contact's
+// cutoff the owner could still count on a later station.
 func (e *evidence) lastChance(s *story) (record.Contact, bool) {
 	if s.ran != nil || slices.ContainsFunc(s.onBoard, func(entry *onboard.Entry) bool { return entry.At < s.last.Start }) {
 		return record.Contact{}, false

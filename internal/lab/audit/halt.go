@@ -40,8 +40,8 @@ func (e *evidence) witnessed(l loss, partner int, at time.Duration) bool {
 	})
 }
 
-// kept is how many entries of its old claims a nation may have had at a time
-// after its loss.
+// kept is the most entries of its old claims log that a nation may still have had, at some time
+// after it lost its disks.
 func (e *evidence) kept(l loss, at time.Duration) uint64 {
 	// The pulses just after the disks were copied show at least what is on them. If
 	// the nation was down then, the first of them comes later.

@@ -60,8 +60,8 @@ func (s spans) touch(from, to time.Duration) bool {
 	return len(rest) > 0 && rest[0].from <= to
 }
 
-// deadline is the first moment by which all has been well for length on end,
-// counting from the given time.
+// deadline is the first moment, counting from the given time, by which nothing has been out of
+// order for a whole length.
 func (s spans) deadline(from, length time.Duration) time.Duration {
 	for _, bad := range s.after(from) {
 		if bad.from >= from+length {
@@ -72,7 +72,8 @@ func (s spans) deadline(from, length time.Duration) time.Duration {
 	return min(never, from+length)
 }
 
-// outages say what the faults excuse.
+// outages say when each part of the Accord was out of order because of a fault. The checks
+// excuse what happened then.
 type outages struct {
 	replicaOut   map[[2]int]spans // by nation and replica
 	nationOut    []spans          // too few replicas to serve

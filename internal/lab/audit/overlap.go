@@ -39,6 +39,8 @@ func noOverlap(e *evidence, f *Finding) {
 	}
 }
 
+// tainted reports whether a grant lies in an hour that has a deed of a nation that lost its
+// ledger. Quota there may have been given twice.
 func (e *evidence) tainted(s *story) bool {
 	for h := range e.hoursOf(s.last.Grant) {
 		if h.tainted {
@@ -90,8 +92,8 @@ func (e *evidence) byNation(grants []*story) [][]*story {
 	return owned
 }
 
-// claiming yields grants as they became known, each with the least that it and
-// the others can have claimed together at that moment.
+// claiming yields grants in the order in which they became known. With each comes the energy
+// and storage that it and the earlier ones certainly claimed together at that moment.
 func claiming(grants []*story) iter.Seq2[*story, charter.Budget] {
 	type change struct {
 		at   time.Duration

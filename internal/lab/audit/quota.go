@@ -33,6 +33,8 @@ func withinQuota(e *evidence, f *Finding) {
 	}
 }
 
+// hadRightTo reports whether one of a grant's seconds can have been its owner's when it was
+// granted, and stayed so while the grant needed it.
 func (s *story) hadRightTo(t second) bool {
 	switch {
 	case t.hour == nil:

@@ -92,7 +92,7 @@ func compareHours(a, b satelliteHour) int {
 	return cmp.Or(cmp.Compare(a.satellite, b.satellite), cmp.Compare(a.hour, b.hour))
 }
 
-// dateDeeds brackets each deed between two of its giver's pulses.
+// dateDeeds works out between which two of its giver's pulses each deed was made.
 func (e *evidence) dateDeeds() {
 	// A deposed leader may go on calling itself leader for this long.
 	const deposed = time.Second
@@ -133,9 +133,9 @@ func (e *evidence) dateDeeds() {
 	}
 }
 
-// replay applies whichever giver's next deed it can, until it can apply none.
-// A deed never takes from anyone but its giver, so the choice doesn't matter.
-// It comes after the credits that it names, lest a circle of deeds fund itself.
+// replay applies an hour's deeds: any giver's next one that fits, again and again until none
+// does. A deed takes only from its own giver, so which giver goes first doesn't matter. A deed
+// waits for the credits that it names, or else a circle of deeds could fund itself.
 func (e *evidence) replay(key satelliteHour, waiting []*deed) *hour {
 	h := e.dealtHour(key)
 	for _, d := range waiting {

@@ -199,6 +199,7 @@ type told struct {
 	s *story
 }
 
+// tell gives an order's story to a violation's message.
 func (e *evidence) tell(s *story) told { return told{e, s} }
 
 func (t told) String() string {

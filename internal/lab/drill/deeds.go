@@ -15,10 +15,11 @@ import (
 // arrival is how long a deed is given to reach its receiver: what partners are promised.
 const arrival = 10 * time.Second
 
-// A deedReading takes a consistent cut of lists that are still growing, since
-// nations go on lending after the last order. It ends with every deed that any
-// of its deeds rests on, and with a look at each receiver that is late enough.
-// It drops nothing that it has seen, and mends nothing that a list really lacks.
+// A deedReading reads every nation's deeds at the end of a drill. Nations go on lending after
+// the last order, so the lists grow while they are read. The reading therefore goes on until it
+// has every deed that any of its deeds rests on, and has looked at each receiver late enough
+// for every deed to have arrived. It drops no deed that it has seen, and adds none that a list
+// really lacks.
 type deedReading struct {
 	*drill
 	up []*desk
@@ -39,8 +40,8 @@ func keyOf(d record.Deed) deedKey {
 	return deedKey{record.DeedID{Giver: d.Giver, Mandate: d.Mandate, Number: d.Number}, d.Satellite, d.Hour}
 }
 
-// readQuota reads the receivers' lists, the holdings, and the givers' lists. In
-// that order the last has whatever the others tell of.
+// readQuota reads the receivers' lists, then the holdings, then the givers' lists. Givers come
+// last so that their lists have every deed that the other two can reflect.
 func (d *drill) readQuota(ctx context.Context, up []*desk) {
 	r := &deedReading{drill: d, up: up}
 	every := func(record.Deed) bool { return true }
@@ -64,7 +65,8 @@ func (d *drill) readQuota(ctx context.Context, up []*desk) {
 		deeds = append(deeds, deed)
 	}
 	for _, deed := range r.credited {
-		// The reading's patience must not hide a deed that was overdue when it began.
+		// The reading waits for deeds to arrive. Those that it waited for are marked, so that
+		// the auditor can still tell if one was already overdue when the reading began.
 		seen := had[deed.ListedBy]
 		deed.Awaited = deed.Late || seen != nil && deed.Number > seen[deed.Giver]
 		deeds = append(deeds, deed)

@@ -48,8 +48,8 @@ func (d *drill) newDesk(access client.Access) (*desk, error) {
 
 const abandoned = "still unanswered when the drill ended"
 
-// purpose is the context key under which a call carries the start of its
-// Exchanges. Calls without one stay out of the record.
+// purpose is the context key of a half-filled Exchange, which observe completes for each
+// attempt of the call. A call without one stays out of the record.
 type purpose struct{}
 
 func (d *drill) observe(ctx context.Context, k *desk, replica int, a client.Attempt) {
@@ -93,10 +93,12 @@ func recordedOrder(o *client.Order) record.Order {
 	return order
 }
 
-// insist makes a call until it has an answer or ctx ends. The client retries
-// every 50 ms, which for the orders that pile up at a dead nation would swamp
-// the machine; so those give up, and wait for its pulse. A nation that is
-// merely slow is never hung up on, since dialling again would slow it more.
+// insist makes a call until it has an answer or ctx ends.
+//
+// The client retries every 50 ms. With all the orders that pile up at a dead nation, that would
+// swamp the machine. So once a nation's pulses show it down, its calls give up, and start again
+// when it is back. A call to a nation that is merely slow is never given up, since dialling
+// again would slow the nation more.
 func (d *drill) insist(ctx context.Context, k *desk, begun record.Exchange, call func(context.Context) (client.Order, error)) (client.Order, error) {
 	begun.Ready = d.now()
 	// The attempts themselves may outlive the record.

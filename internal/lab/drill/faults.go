@@ -23,7 +23,8 @@ type breaker interface {
 // A strike injects a fault. If that names the leader, it says which replica it hit.
 type strike func(context.Context) (leader int, undo func() error, err error)
 
-// suffer sees one fault through. It undoes it early if breaking ends.
+// suffer injects one fault when it is due, undoes it when its time is up, and records both. It
+// undoes it early if breaking ends.
 func (d *drill) suffer(ctx, breaking context.Context, at float64, f *workload.Fault) {
 	name, _ := json.Marshal(f)
 	hit := func(context.Context) (int, func() error, error) { return 0, d.revoke(ctx, at, f), nil }

@@ -19,10 +19,10 @@ func boundToParent() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 }
 
-// makeThreadPatient is for a thread about to fork, whose child inherits both
-// changes. Timers that may be a few milliseconds late share their wake-ups. A
-// lower priority lets the launcher, which carries every link, and the user's own
-// commands go first. Either is only a saving, so a refusal doesn't matter.
+// makeThreadPatient gives the calling thread looser timers and a lower priority, which a child
+// that it forks inherits. Timers that may be a few milliseconds late share their wake-ups. The
+// lower priority lets the launcher, which carries every link, and the user's own commands go
+// first. Both only save time, so it doesn't matter if the kernel refuses.
 func makeThreadPatient() {
 	const slackNs, niceness = 5_000_000, 5
 	_, _, _ = syscall.RawSyscall(syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, slackNs, 0)

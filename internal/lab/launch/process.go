@@ -27,9 +27,9 @@ const (
 // ErrStopped is the answer to a fault, or the undoing of one, after Stop.
 var ErrStopped = errors.New("the Accord has been stopped")
 
-// A process is one place in the Accord, and whichever child fills it now.
-// Faults only count themselves here, and settle makes the child match the
-// counts, which is why they nest in any order.
+// A process is one of the Accord's programs, through all its restarts. Each run of it is a
+// child. A fault only changes the counts here, and settle then makes the child match them. That
+// is why faults can overlap, and be undone in any order.
 type process struct {
 	accord                      *Accord
 	hosted                      []wire.Identity

@@ -10,9 +10,9 @@ import (
 
 // WarmMemory touches so much memory, or half of what is free, and gives it back.
 //
-// A new virtual machine gets each page from its host when the page is first used,
-// and one host gave only 200 MB a second. The processes of a whole Accord would
-// queue for that in the middle of a measurement, as ones on machines of their own don't.
+// A new virtual machine gets each page from its host when the page is first used, and one host
+// gave only 200 MB a second. The processes of a whole Accord would queue for pages in the
+// middle of a measurement, which they wouldn't on machines of their own.
 func WarmMemory(bytes uint64) error {
 	var system unix.Sysinfo_t
 	if err := unix.Sysinfo(&system); err != nil {

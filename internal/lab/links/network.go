@@ -217,8 +217,8 @@ func answer(caller io.Writer, status int) {
 	fmt.Fprintf(caller, "HTTP/1.1 %d %s\r\n\r\n", status, http.StatusText(status))
 }
 
-// handshake takes as long as TCP's would: a round trip, once both ways are
-// open. It fails at a reset, or when the caller gives up.
+// handshake waits as long as TCP's handshake would take: one round trip, once both ways are
+// open. It returns false at a reset, or when the caller gives up.
 func handshake(ctx context.Context, caller net.Conn, out, back *link) bool {
 	// The caller says nothing until it is answered, so a read ends only when
 	// it hangs up or we call the read off.

@@ -42,9 +42,11 @@ func (s *scheduler) begin(at float64, f *workload.Fault) {
 	}
 }
 
-// redivide first acknowledges the held orders whose last cutoff has passed. While
-// the sides stay as they are that changes nothing, because whatever comes later
-// has missed the same contacts. It shows only once more stations are in reach.
+// redivide works out anew which nations can reach each other.
+//
+// It first acknowledges the held orders whose last cutoff has passed. While the sides stay the
+// same that can be put off, because any later order has missed the same contacts. Once more
+// stations are in reach, a later order could otherwise go before them.
 func (s *scheduler) redivide() {
 	for satellite, calendar := range s.satellites {
 		for _, b := range calendar.bookings[calendar.after(s.now):] {

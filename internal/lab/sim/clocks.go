@@ -7,7 +7,8 @@ import (
 	"accord.example/boreal/internal/onboard"
 )
 
-// skew sets one clock wrong at a time. No flywheel shields a satellite's here.
+// skew sets one clock wrong for a while. A real satellite's process ignores a jump of its clock
+// (see clock.Steered), but here the rules see it.
 func (w *world) skew(length time.Duration) {
 	mostS := pick[int64](w, 120, 3000, 3000)
 	byS := w.number(-mostS, mostS)
@@ -24,8 +25,8 @@ func (w *world) skew(length time.Duration) {
 	}
 }
 
-// rush is the way to make a satellite run an order twice: its clock is ahead, in
-// flight or from a boot on, and is set right just as it restarts.
+// rush tries to make a satellite run an order twice. Its clock is put ahead, in flight or from
+// a boot on, and is set right just as it restarts.
 func (w *world) rush(length time.Duration) {
 	s := w.someSatellite()
 	if !w.setWrong(&s.process, record.Fault{Satellites: []int{s.index}}, w.number(30, pick[int64](w, 200, 6000)), length) {
@@ -43,9 +44,9 @@ type formerDisk struct {
 	at   time.Duration
 }
 
-// haunt is the way to have an order reported expired that ran. A leap of the clock
-// makes one boot miss what is waiting, and its disk is lost before it can say so. As
-// soon as a later boot has run something, that disk comes back.
+// haunt tries to have an order reported expired although it ran. A leap of the clock makes one
+// boot miss its waiting orders, and that boot's disk is lost before it can report them. As soon
+// as a later boot has run something, the lost disk comes back.
 func (w *world) haunt(time.Duration) {
 	const outage = time.Second
 	s := w.someSatellite()

@@ -111,7 +111,8 @@ func (n *nation) drawRequest(id string, h habit) (*ledger.Request, []*ledger.Sig
 	return r, sightings
 }
 
-// submit tries an order patiently, and once more for good after borrowing.
+// submit tries an order, and again after borrowing if it is short. Unlike a real node it
+// borrows up to twice, before a last try that saves the answer whatever it is.
 func (n *nation) submit(s *ledger.Submit, answer func(ledger.Result)) {
 	n.propose(&ledger.Command{Does: &ledger.Command_Submit{Submit: s}}, func(r ledger.Result) {
 		if !r.Short {

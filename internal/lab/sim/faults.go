@@ -10,8 +10,8 @@ import (
 	"accord.example/boreal/internal/store"
 )
 
-// planFaults gives each run its own mix. With every kind in every run, some would
-// always be in the way of what others can lead to.
+// planFaults gives each run its own mix of faults. If every run had every kind, some kinds
+// would always prevent the situations that others can lead to.
 func (w *world) planFaults() {
 	for _, strike := range []func(length time.Duration){
 		w.cutOff, w.cutOneWay, w.flap, w.roughen, w.jam, w.crashNation, w.crashStation, w.crashSatellite,
@@ -118,8 +118,9 @@ func (w *world) jam(length time.Duration) {
 	}
 }
 
-// crashNation strikes at a batch if one comes soon, since that is where it hurts.
-// The ledger's disk is Raft's to keep. The mirror's may be lost.
+// crashNation crashes a nation in the middle of its next batch, if one comes soon, since that
+// is the worst moment. The ledger's disk survives, as Raft would see to. The mirror's may be
+// lost.
 func (w *world) crashNation(length time.Duration) {
 	n := pick(w, w.nations...)
 	if n.down || n.atNextWork != nil {
@@ -161,9 +162,10 @@ func (w *world) restart(s *satellite, length time.Duration) {
 	w.crashWithDisk("satellites", &s.process, &s.disk, record.Fault{Satellites: []int{s.index}}, length, crash, start)
 }
 
-// hoodwink is the way to end safe mode without a ruling. A satellite that has one loses
-// its disk. Stations then keep back each owner's first replies, and ask for others with
-// the last report from before.
+// hoodwink tries to make a satellite leave safe mode without a ruling that it once had. The
+// satellite loses its disk. Stations then keep back each owner's first replies, and show the
+// owner the satellite's last report from before the loss, so that the owner may leave the
+// ruling out.
 func (w *world) hoodwink() {
 	const lies = 3
 	s := w.someSatellite()

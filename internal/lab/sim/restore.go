@@ -15,13 +15,13 @@ import (
 	"accord.example/boreal/internal/store"
 )
 
-// restoreNation brings a whole nation back from a backup. That loses what it had
-// answered, and until it finds out it may give the same quota away again. So from
-// then on it is held only to halting, and the others to every promise that does
-// not rest on its deeds.
+// restoreNation brings a whole nation back from a backup. It has then lost orders that it
+// answered, and until it finds out it may give the same quota away again. So from then on it is
+// checked only for halting, and the others for every promise that does not rest on its deeds.
 //
-// One that is aimed waits to lose an order that is on board, and uses its serial
-// again. The satellite then halts it, so it takes the others to try a partner's proof.
+// If aimed is set, the restore waits until it would lose an order that is on board, and the
+// nation then uses that order's serial again. The satellite halts such a nation, so it is the
+// runs without aimed that test halting on a partner's proof.
 func (w *world) restoreNation(length time.Duration, aimed bool) {
 	const outage = 2 * time.Second
 	n := pick(w, w.habit.greedy, pick(w, w.nations...))
@@ -66,9 +66,8 @@ func (n *nation) aboardSince(serial uint64) (satellite int32, found bool) {
 	return 0, false
 }
 
-// reuseSerials is the way to have a lost order's receipt taken for a new order's. Before
-// anyone can halt the nation, its desks use up the lost serials with orders that are
-// easy to grant.
+// reuseSerials tries to have a lost order's receipt taken for a new order's. Before anyone can
+// halt the nation, its desks use up the lost serials with orders that are easy to grant.
 func (n *nation) reuseSerials(count uint64, satellite int32) {
 	for range count {
 		n.pursue(&ledger.Request{
@@ -95,9 +94,9 @@ func (n *nation) showHeads() {
 	}
 }
 
-// hasGrounds reports whether an incident says that it may be a lender's fault, and
-// the two nations really do have different deeds of the restored one under a
-// number that it names.
+// hasGrounds reports whether an incident is explained by the restored nation. It is if it is a
+// ledger.Doubt, and the two nations really do hold different deeds of the restored one under a
+// number that the doubt names.
 func (n *nation) hasGrounds(incident ledger.Incident) bool {
 	doubt, ok := errors.AsType[*ledger.Doubt](incident.Err)
 	return ok && slices.ContainsFunc(doubt.Credits, func(id escrow.DeedID) bool {

@@ -118,10 +118,10 @@ func (s *satellite) checkRulingsAreBack(signed *msg.Signed) {
 	s.knownAtBoot[nation] = nil
 }
 
-// tryStaleCommand has one party to a deed that has just come on board command
-// some of its seconds at the epoch before. No sound ledger would, so nothing else
-// tries the fence. It goes to a copy of the satellite, since the true owner would
-// take the receipt for a sign that its key is stolen.
+// tryStaleCommand is called when a deed has just come on board. It has the deed's giver or
+// receiver command some of those seconds at their old epoch, which must be refused. No sound
+// ledger sends such a command, so nothing else would test that check. It goes to a copy of the
+// satellite, since the true owner would take the receipt for a sign that its key is stolen.
 func (s *satellite) tryStaleCommand(applied onboard.Entry) {
 	n, seconds := s.nations[pick(s.world, applied.Nation, applied.Deed.Receiver)], pick(s.world, applied.Deed.Time...)
 	mandate, _ := n.twin.Mandates().Current(n.index, s.index)

@@ -138,9 +138,9 @@ func comeBack(seed uint64) *script {
 	return s
 }
 
-// burst is a nation loading three days of plans at once. An imager's share holds
-// about 36 orders an hour, so the `now` orders fill the first day and a half.
-// The narrow ones lie beyond them, where the lane's end can't pass them by.
+// burst is a nation loading three days of plans at once. An imager's share holds about 36
+// orders an hour, so the `now` orders fill the first day and a half. The orders with narrow
+// ranges lie beyond that, so that none of them is refused for being behind the lane's end.
 func burst(seed uint64) *script {
 	const begins, orders = 5 * minute, 200_000
 	s := newScript(accord(45*minute), seed)

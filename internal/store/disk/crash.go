@@ -11,9 +11,9 @@ import (
 	"accord.example/boreal/internal/store"
 )
 
-// WatchCrashes keeps this process's last words in a file, should it panic, and
-// reports whether the last process's blame a store. Some damage shows only in
-// Pebble's own goroutines, where nothing can catch it.
+// WatchCrashes has the runtime copy this process's panic message to a file, should it panic. It
+// reports whether the message that the last process left there blames a store. Some damage
+// shows only as a panic in Pebble's own goroutines, where nothing can catch it.
 func WatchCrashes(path string) (storeCrashed bool, err error) {
 	words, _ := os.ReadFile(path) // there are none at the first start
 	storeCrashed = blamesStore(string(words))

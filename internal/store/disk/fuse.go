@@ -7,7 +7,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// A Fuse holds the first error that a store's owner can't carry on from.
+// A Fuse holds the first fatal error of a store. Once it has one, the fuse has blown, and the
+// store's owner must stop using the store.
 type Fuse struct {
 	// OnBlow runs before anyone else hears of the error. Set it before the fuse is used.
 	OnBlow func(cause error)
@@ -17,7 +18,7 @@ type Fuse struct {
 	cause error
 }
 
-// NewFuse returns a whole one.
+// NewFuse returns one that has not blown.
 func NewFuse() *Fuse { return &Fuse{blown: make(chan struct{}), OnBlow: func(error) {}} }
 
 // Blow does nothing after the first time.

@@ -7,9 +7,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// Hasty returns a file system on which a synced commit outlives its process, but
-// not a power cut, and waits for no disk. Pebble offers nothing in between: it keeps
-// the end of an unsynced log in memory.
+// Hasty returns a file system that skips the fsync of Pebble's logs. A commit with pebble.Sync
+// then reaches the kernel without waiting for the disk, so it survives a kill but not a power
+// cut. Pebble has no such option of its own: with pebble.NoSync it keeps the end of the log in
+// the process's memory.
 func Hasty(files vfs.FS) vfs.FS { return hastyFS{files} }
 
 type hastyFS struct{ vfs.FS }

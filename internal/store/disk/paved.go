@@ -9,12 +9,13 @@ import (
 // pavement is some hundreds of small commits' worth.
 var pavement [128 << 10]byte
 
-// Paved returns a file system that writes zeros a little ahead of the end of each
-// of Pebble's logs. A sync then saves only data, and not a new length and new
-// blocks as well, which takes twice as long and waits for other files' changes.
+// Paved returns a file system that writes zeros a little ahead of the end of each of Pebble's
+// logs, so that a commit overwrites blocks that already exist. Its fsync then saves only data.
+// An fsync that also has to save a new length and new blocks takes twice as long, and waits for
+// other files' changes.
 //
-// Pebble has the same gain from writing over old logs, but a calm store has none
-// for its first minutes. It reads zeros as the end of a log.
+// Pebble gets the same gain by reusing old logs, but a lightly loaded store has none for its
+// first minutes. It reads the zeros as the end of the log.
 func Paved(files vfs.FS) vfs.FS { return pavedFS{files} }
 
 type pavedFS struct{ vfs.FS }

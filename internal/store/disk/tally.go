@@ -9,12 +9,13 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// Pebble takes damage near the end of its manifest for a write that a crash cut
-// short. It then opens without its newest tables, but with the later writes from
-// its log: a store with a hole in its past, and no error.
+// Pebble mistakes damage near the end of its manifest for a write that a crash cut short. It
+// then opens without its newest tables, but with the later writes from its log. The store has a
+// hole in its past, and no error says so.
 //
-// A tally shows the hole. Each batch sets one key to its own number, and adds one
-// to another. They agree only if no batch before the last is missing.
+// A tally shows the hole. Each batch sets one key to the batch's own number, and adds one to
+// another key. The first key shows only the newest batch, while the second counts every batch
+// that is still there, so they agree only if none is missing.
 const (
 	tallyNumber = 'n'
 	tallySum    = 's'
