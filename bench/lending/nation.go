@@ -53,11 +53,9 @@ func (n *nation) schedule() {
 	planner := antenna.NewPlanner(n.charter, n.index)
 	var earlier []antenna.Contact
 	for i := range int64(hours) {
-		timetable := &msg.Timetable{Hour: n.now()/escrow.HourS + i}
-		contacts := planner.Hour(timetable.Hour, earlier)
-		for _, c := range contacts {
-			timetable.Contacts = append(timetable.Contacts, &msg.Contact{Station: int32(c.Station), Satellite: int32(c.Satellite), Start: c.Start, End: c.End})
-		}
+		hour := n.now()/escrow.HourS + i
+		contacts := planner.Hour(hour, earlier)
+		timetable := antenna.Timetable(hour, contacts)
 		earlier = append(earlier, contacts...)
 		n.apply(&ledger.Command{Does: &ledger.Command_Timetable{Timetable: timetable}})
 	}

@@ -72,14 +72,9 @@ func (n *partner) schedule(hour int64) *msg.Timetable {
 	for len(n.contacts) > 0 && n.contacts[0].Start/escrow.HourS < hour-n.planner.MemoryHours() {
 		n.contacts = n.contacts[1:]
 	}
-	timetable := &msg.Timetable{Hour: hour}
-	for _, c := range n.planner.Hour(hour, n.contacts) {
-		n.contacts = append(n.contacts, c)
-		timetable.Contacts = append(timetable.Contacts, &msg.Contact{
-			Station: int32(c.Station), Antenna: int32(c.Antenna), Satellite: int32(c.Satellite), Start: c.Start, End: c.End,
-		})
-	}
-	return timetable
+	contacts := n.planner.Hour(hour, n.contacts)
+	n.contacts = append(n.contacts, contacts...)
+	return antenna.Timetable(hour, contacts)
 }
 
 // echo has the mirror take in, from each partner, the claims that are new in the

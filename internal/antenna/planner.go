@@ -13,6 +13,7 @@ import (
 	"slices"
 
 	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/orbit"
 )
 
@@ -28,6 +29,17 @@ const (
 type Contact struct {
 	Station, Antenna, Satellite int
 	Start, End                  int64
+}
+
+// Timetable returns an hour's contacts in the form in which they are published.
+func Timetable(hour int64, contacts []Contact) *msg.Timetable {
+	timetable := &msg.Timetable{Hour: hour}
+	for _, c := range contacts {
+		timetable.Contacts = append(timetable.Contacts, &msg.Contact{
+			Station: int32(c.Station), Antenna: int32(c.Antenna), Satellite: int32(c.Satellite), Start: c.Start, End: c.End,
+		})
+	}
+	return timetable
 }
 
 // A Planner plans for one nation. It is safe for concurrent use.

@@ -10,7 +10,6 @@ import (
 	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/msg"
 )
 
 const (
@@ -93,11 +92,6 @@ func (n *Node) scheduleHour(ctx context.Context, planner *antenna.Planner, hour 
 	if err != nil {
 		return err
 	}
-	timetable := &msg.Timetable{Hour: hour}
-	for _, c := range planner.Hour(hour, earlier) {
-		timetable.Contacts = append(timetable.Contacts, &msg.Contact{
-			Station: int32(c.Station), Antenna: int32(c.Antenna), Satellite: int32(c.Satellite), Start: c.Start, End: c.End,
-		})
-	}
+	timetable := antenna.Timetable(hour, planner.Hour(hour, earlier))
 	return n.duties.do(ctx, &ledger.Command{Does: &ledger.Command_Timetable{Timetable: timetable}}).Err
 }

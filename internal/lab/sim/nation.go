@@ -177,13 +177,9 @@ func (n *nation) schedule() {
 	now := n.clock() / escrow.HourS
 	for hour := max(n.ledger.ScheduledTo(), now); hour <= now+n.charter.HorizonS/escrow.HourS+3; hour++ {
 		n.contacts = slices.DeleteFunc(n.contacts, func(c antenna.Contact) bool { return c.Start/escrow.HourS >= hour })
-		timetable := &msg.Timetable{Hour: hour}
-		for _, c := range n.antennas.Hour(hour, n.contacts) {
-			n.contacts = append(n.contacts, c)
-			timetable.Contacts = append(timetable.Contacts, &msg.Contact{
-				Station: int32(c.Station), Antenna: int32(c.Antenna), Satellite: int32(c.Satellite), Start: c.Start, End: c.End,
-			})
-		}
+		contacts := n.antennas.Hour(hour, n.contacts)
+		n.contacts = append(n.contacts, contacts...)
+		timetable := antenna.Timetable(hour, contacts)
 		n.propose(&ledger.Command{Does: &ledger.Command_Timetable{Timetable: timetable}}, nil)
 	}
 }
