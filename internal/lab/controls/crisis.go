@@ -108,18 +108,10 @@ func (p *Panel) play(c *crisis, w *workload.Workload, began int64, nation int, d
 		sending.Go(func() {
 			ctx, cancel := context.WithTimeout(p.serving, 10*time.Second)
 			defer cancel()
-			c.count(desk.Submit(ctx, asRequest(event.Order, began)))
+			id := fmt.Sprintf("crisis-%d-%s", began, event.Order.ID)
+			c.count(desk.Submit(ctx, event.Order.Request(id, began)))
 			<-room
 		})
-	}
-}
-
-func asRequest(o *workload.Order, began int64) client.Request {
-	return client.Request{
-		ID: fmt.Sprintf("crisis-%d-%s", began, o.ID), Satellite: o.Satellite, Target: (*client.Point)(o.Target),
-		NotBefore: time.Unix(began+o.NotBefore, 0).UTC(), NotAfter: time.Unix(began+o.NotAfter, 0).UTC(),
-		DurationS: o.DurationS, EnergyJ: o.EnergyJ, StorageMB: o.StorageMB,
-		Acknowledge: client.Acknowledge(o.Acknowledge), IfShort: client.IfShort(o.IfShort),
 	}
 }
 

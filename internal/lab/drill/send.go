@@ -89,12 +89,7 @@ func (d *drill) submit(ctx context.Context, due time.Duration, o *workload.Order
 		Satellite: o.Satellite, Target: o.Target, NotBefore: d.run.Began + o.NotBefore, NotAfter: d.run.Began + o.NotAfter,
 		DurationS: o.DurationS, EnergyJ: o.EnergyJ, StorageMB: o.StorageMB, Acknowledge: o.Acknowledge, IfShort: o.IfShort,
 	}
-	request := client.Request{
-		ID: apiID(d.run.IDPrefix, o.ID), Satellite: o.Satellite, Target: (*client.Point)(o.Target),
-		NotBefore: time.Unix(asked.NotBefore, 0).UTC(), NotAfter: time.Unix(asked.NotAfter, 0).UTC(),
-		DurationS: o.DurationS, EnergyJ: o.EnergyJ, StorageMB: o.StorageMB,
-		Acknowledge: client.Acknowledge(o.Acknowledge), IfShort: client.IfShort(o.IfShort),
-	}
+	request := o.Request(apiID(d.run.IDPrefix, o.ID), d.run.Began)
 	order, err := d.insist(ctx, k, record.Exchange{Verb: record.Submit, Nation: o.Nation, ID: request.ID, Request: asked, Due: due},
 		func(ctx context.Context) (client.Order, error) { return k.client.Submit(ctx, request) })
 	switch {

@@ -13,7 +13,9 @@ package workload
 import (
 	"encoding/json"
 	"fmt"
+	"time"
 
+	"accord.example/boreal/client"
 	"accord.example/boreal/internal/charter"
 )
 
@@ -114,6 +116,17 @@ const (
 
 // Key names the order.
 func (o *Order) Key() Key { return Key{o.Nation, o.ID} }
+
+// Request returns the order as the API takes it, under an id, for a workload whose time 0
+// was the mission time began.
+func (o *Order) Request(id string, began int64) client.Request {
+	return client.Request{
+		ID: id, Satellite: o.Satellite, Target: (*client.Point)(o.Target),
+		NotBefore: time.Unix(began+o.NotBefore, 0).UTC(), NotAfter: time.Unix(began+o.NotAfter, 0).UTC(),
+		DurationS: o.DurationS, EnergyJ: o.EnergyJ, StorageMB: o.StorageMB,
+		Acknowledge: client.Acknowledge(o.Acknowledge), IfShort: client.IfShort(o.IfShort),
+	}
+}
 
 // Cancel withdraws an order.
 type Cancel struct {
