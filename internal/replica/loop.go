@@ -315,30 +315,3 @@ func (l *loop) endReign() {
 	l.abdicate()
 	l.reign, l.abdicate = nil, nil
 }
-
-// A queue never blocks its writer, so two goroutines can feed each other. It is for work that is bounded upstream.
-type queue[T any] struct {
-	filled chan struct{}
-	mu     sync.Mutex // guards items
-	items  []T
-}
-
-func newQueue[T any]() *queue[T] { return &queue[T]{filled: make(chan struct{}, 1)} }
-
-func (q *queue[T]) put(item T) {
-	q.mu.Lock()
-	q.items = append(q.items, item)
-	q.mu.Unlock()
-	select {
-	case q.filled <- struct{}{}:
-	default:
-	}
-}
-
-func (q *queue[T]) take() []T {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	items := q.items
-	q.items = nil
-	return items
-}

@@ -16,10 +16,10 @@ import (
 	"context"
 	"fmt"
 	"sync"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/replica/replicapb"
 )
 
@@ -115,12 +115,7 @@ func (l *loop) callRoll(ctx context.Context) {
 			}
 			return l.settled
 		})
-		if settled || err != nil {
-			return
-		}
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
+		if settled || err != nil || !clock.Pause(ctx, pause) {
 			return
 		}
 	}

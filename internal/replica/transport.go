@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -14,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/replica/replicapb"
 )
 
@@ -142,13 +142,11 @@ func (l *loop) awaitRetry(ctx context.Context, p *peer, err error) bool {
 		l.config.Log.Warn("a replica refuses this one; check its charter and version", "peer", p.member, "error", err)
 		pause = 10 * l.config.ElectionTimeout
 	}
-	select {
-	case <-time.After(pause):
-		p.conn.ResetConnectBackoff()
-		return true
-	case <-ctx.Done():
+	if !clock.Pause(ctx, pause) {
 		return false
 	}
+	p.conn.ResetConnectBackoff()
+	return true
 }
 
 // Register adds the service that the other replicas call.
