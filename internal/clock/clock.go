@@ -18,11 +18,11 @@ import (
 
 // A Clock is safe for use by many goroutines.
 type Clock struct {
-	current atomic.Pointer[reign]
+	current atomic.Pointer[period]
 }
 
-// A reign is one setting, and the channel that closes when it is replaced.
-type reign struct {
+// A period is one setting, and the channel that closes when it is replaced.
+type period struct {
 	Setting
 	ended chan struct{}
 }
@@ -67,13 +67,13 @@ func (c *Clock) follow(ctx context.Context, path string, hangups <-chan os.Signa
 // Fixed returns a clock whose setting changes only by Set.
 func Fixed(s Setting) *Clock {
 	c := new(Clock)
-	c.current.Store(&reign{s, make(chan struct{})})
+	c.current.Store(&period{s, make(chan struct{})})
 	return c
 }
 
 // Set replaces the setting, and wakes whoever sleeps by the old one.
 func (c *Clock) Set(s Setting) {
-	close(c.current.Swap(&reign{s, make(chan struct{})}).ended)
+	close(c.current.Swap(&period{s, make(chan struct{})}).ended)
 }
 
 // Setting returns the current setting.

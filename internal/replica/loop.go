@@ -38,14 +38,14 @@ type loop struct {
 	compactions chan uint64    // the applied index, now and then
 	finished    *queue[func()] // what the workers hand back
 
-	node      *raft.RawNode // nil until the roll call is answered
-	view      raft.BasicStatus
-	applied   position
-	ready     bool
-	abdicate  context.CancelFunc // nil unless leading
-	leaving   bool               // Run's context has ended
-	copying   bool               // a snapshot is arriving
-	installed string             // the last state folder that Raft took as a snapshot
+	node        *raft.RawNode // nil until the roll call is answered
+	view        raft.BasicStatus
+	applied     position
+	ready       bool
+	stopLeading context.CancelFunc // nil unless leading
+	leaving     bool               // Run's context has ended
+	copying     bool               // a snapshot is arriving
+	installed   string             // the last state folder that Raft took as a snapshot
 
 	now          int
 	readyAt      int // the last tick at which the replica was ready
@@ -185,15 +185,15 @@ func (l *loop) handOver() {
 	if l.view.RaftState != raft.StateLeader {
 		return
 	}
-	var heir, longest uint64
+	var successor, longest uint64
 	l.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if id != l.view.ID && progress.State == tracker.StateReplicate && progress.Match >= longest {
-			heir, longest = id, progress.Match
+			successor, longest = id, progress.Match
 		}
 	})
-	if heir != raft.None {
+	if successor != raft.None {
 		l.campaignAt = 0
-		l.node.TransferLeader(heir)
+		l.node.TransferLeader(successor)
 	}
 }
 
@@ -212,7 +212,7 @@ func (l *loop) observe() {
 	l.view = l.node.BasicStatus()
 	if l.view.Lead != before.Lead || l.view.GetTerm() != before.GetTerm() {
 		l.config.Log.Info("the leader changed", "leader", memberOf(l.view.Lead), "term", l.view.GetTerm())
-		l.endReign()
+		l.endLeadership()
 		l.doubtProposals()
 	}
 	l.checkCaughtUp()
@@ -294,24 +294,24 @@ func (l *loop) publish() {
 
 	leading := l.ready && status.Role == Leader
 	if !leading {
-		l.endReign()
+		l.endLeadership()
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.status = status
-	if leading && l.abdicate == nil {
-		l.reign, l.abdicate = context.WithCancel(context.Background())
-		close(l.crowned)
-		l.crowned = make(chan struct{})
+	if leading && l.stopLeading == nil {
+		l.leadership, l.stopLeading = context.WithCancel(context.Background())
+		close(l.elected)
+		l.elected = make(chan struct{})
 	}
 }
 
-func (l *loop) endReign() {
-	if l.abdicate == nil {
+func (l *loop) endLeadership() {
+	if l.stopLeading == nil {
 		return
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.abdicate()
-	l.reign, l.abdicate = nil, nil
+	l.stopLeading()
+	l.leadership, l.stopLeading = nil, nil
 }

@@ -123,11 +123,11 @@ type Replica struct {
 	stopped      chan struct{} // closed when the loop has ended
 	waitingBytes atomic.Int64  // of the proposals that the loop holds
 
-	mu       sync.Mutex // guards the rest
-	status   Status
-	reign    context.Context // nil unless leading
-	crowned  chan struct{}   // closed, and replaced, when a reign begins
-	nextRead *read           // the read that Barriers may still join
+	mu         sync.Mutex // guards the rest
+	status     Status
+	leadership context.Context // nil unless leading
+	elected    chan struct{}   // closed, and replaced, when this replica begins to lead
+	nextRead   *read           // the read that Barriers may still join
 }
 
 // Open opens the disk and loads the machine. Call Run next: it is also what releases them.
@@ -158,7 +158,7 @@ func Open(config Config) (*Replica, error) {
 		disk:    disk,
 		calls:   make(chan func(), 256),
 		stopped: make(chan struct{}),
-		crowned: make(chan struct{}),
+		elected: make(chan struct{}),
 	}
 	r.loop = newLoop(r, peers)
 	r.loop.publish()
@@ -182,7 +182,7 @@ func (r *Replica) Run(ctx context.Context) error {
 
 	close(r.stopped)
 	stopWork()
-	l.endReign()
+	l.endLeadership()
 	r.mu.Lock()
 	r.status.Role, r.status.Leader, r.status.Ready, r.status.Waiting = Stopped, -1, false, "it has stopped"
 	r.mu.Unlock()
@@ -198,16 +198,16 @@ func (r *Replica) Run(ctx context.Context) error {
 func (r *Replica) Lead(ctx context.Context) (context.Context, error) {
 	for ctx.Err() == nil {
 		r.mu.Lock()
-		reign, crowned := r.reign, r.crowned
+		leadership, elected := r.leadership, r.elected
 		r.mu.Unlock()
-		if reign != nil {
+		if leadership != nil {
 			leading, cancel := context.WithCancel(ctx)
-			forget := context.AfterFunc(reign, cancel)
+			forget := context.AfterFunc(leadership, cancel)
 			context.AfterFunc(leading, func() { forget() })
 			return leading, nil
 		}
 		select {
-		case <-crowned:
+		case <-elected:
 		case <-ctx.Done():
 		case <-r.stopped:
 			return nil, errStopped

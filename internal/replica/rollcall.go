@@ -111,7 +111,7 @@ func (l *loop) callRoll(ctx context.Context) {
 		settled, err := ask(ctx, l.Replica, func() bool {
 			if !l.settled {
 				answers[l.config.Self] = l.ownAnswer()
-				l.heed(judge(answers, l.config.Vouch))
+				l.actOn(judge(answers, l.config.Vouch))
 			}
 			return l.settled
 		})
@@ -160,8 +160,8 @@ func (l *loop) askPeer(ctx context.Context, p *peer, call *replicapb.RollCall) *
 	}
 }
 
-// heed acts on a verdict. The first one that is enough starts Raft.
-func (l *loop) heed(v verdict) {
+// actOn sets the floor from a verdict whose answers are enough. The first such verdict starts Raft.
+func (l *loop) actOn(v verdict) {
 	if v.unheard != "" {
 		if l.node == nil && v.unheard != l.unheard {
 			l.config.Log.Warn("this replica is waiting", "why", v.unheard)

@@ -18,8 +18,8 @@ const (
 	// counts for at least leastMessageBytes.
 	ownerBytesS       = 32 << 20
 	leastMessageBytes = 4 << 10
-	// maxUntold is what may wait for an owner that doesn't read.
-	maxUntold = 256
+	// maxOutbox is what may wait for an owner that doesn't read.
+	maxOutbox = 256
 )
 
 var (
@@ -31,7 +31,7 @@ var (
 // A line is the stream between the station and one nation's leader.
 type line struct {
 	nation  int
-	untold  chan *wire.FromStation
+	outbox  chan *wire.FromStation
 	hangUp  context.CancelCauseFunc
 	heardAt time.Time // guarded by the station's mu
 }
@@ -44,7 +44,7 @@ func (s *Station) Attach(stream wire.Station_AttachServer) error {
 	}
 	ctx, hangUp := context.WithCancelCause(stream.Context())
 	defer hangUp(nil)
-	l := &line{nation: caller.Nation, untold: make(chan *wire.FromStation, maxUntold), hangUp: hangUp, heardAt: time.Now()}
+	l := &line{nation: caller.Nation, outbox: make(chan *wire.FromStation, maxOutbox), hangUp: hangUp, heardAt: time.Now()}
 
 	s.mu.Lock()
 	if old := s.lines[l.nation]; old != nil {
@@ -73,7 +73,7 @@ func (l *line) speak(ctx context.Context, stream wire.Station_AttachServer) erro
 		select {
 		case <-ctx.Done():
 			return nil
-		case message := <-l.untold:
+		case message := <-l.outbox:
 			if err := stream.Send(message); err != nil {
 				return err
 			}
@@ -201,7 +201,7 @@ func (s *Station) heartbeat() *wire.FromStation {
 func (s *Station) tell(nation int, message *wire.FromStation) {
 	if l := s.lines[nation]; l != nil {
 		select {
-		case l.untold <- message:
+		case l.outbox <- message:
 		default:
 		}
 	}

@@ -25,16 +25,16 @@ func (s *server) mountAdministration(r *router) {
 	serve(r, route{pattern: "GET /v1/tokens", id: "list-tokens", role: client.Administer, tag: "administration",
 		summary: "List the tokens"}, s.listTokens)
 	serve(r, route{pattern: "POST /v1/tokens", id: "create-token", role: client.Administer, tag: "administration", status: http.StatusCreated,
-		summary: "Make a token", more: "Its secret is in the answer, and nowhere else."}, s.createToken)
+		summary: "Make a token", details: "Its secret is in the answer, and nowhere else."}, s.createToken)
 	serve(r, route{pattern: "DELETE /v1/tokens/{name}", id: "revoke-token", role: client.Administer, tag: "administration",
 		summary: "Revoke a token"}, s.revokeToken)
 	serve(r, route{pattern: "GET /v1/audit", id: "audit", role: client.Read, gate: s.listGate, tag: "administration",
-		summary: "List who ordered, cancelled, lent and voted", more: "Newest first."}, s.audit)
+		summary: "List who ordered, cancelled, lent and voted", details: "Newest first."}, s.audit)
 	serve(r, route{pattern: "POST /v1/overrule", id: "overrule", role: client.Administer, tag: "administration",
 		summary: "Overrule a halt for a day",
-		more:    "Only for a halt that a thief of the nation's key has caused. A ledger that really is old would grant the same quota twice."}, s.overrule)
+		details: "Only for a halt that a thief of the nation's key has caused. A ledger that really is old would grant the same quota twice."}, s.overrule)
 	r.serveRaw(route{pattern: "GET /v1/backup", id: "backup", role: client.Administer, gate: s.backupGate, tag: "administration",
-		summary: "Download a backup", more: "It holds every write that was answered before the request, with the orders' targets."},
+		summary: "Download a backup", details: "It holds every write that was answered before the request, with the orders' targets."},
 		shape{answers: map[int]answer{http.StatusOK: {meaning: "The backup", contentType: "application/octet-stream"}}}, s.backup)
 }
 

@@ -82,7 +82,7 @@ func (s *server) admit(to route, handle http.HandlerFunc) http.HandlerFunc {
 			w.Header()[client.LeaderHeader] = s.leaderHints[leader]
 		}
 		ctx := context.WithValue(r.Context(), callerKey{}, who)
-		if !through.lasting && !to.keepsTime {
+		if !through.lasting && !to.hasOwnDeadline {
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithTimeout(ctx, answerWithin)
 			defer cancel()

@@ -30,7 +30,7 @@ func (s *server) mountConsole(r *router) {
 	serve(r, route{pattern: "GET /v1/tracks", id: "get-tracks", role: client.Read, gate: s.listGate, tag: "fleet",
 		summary: "Give the fleet's ground tracks for the next 100 minutes"}, s.getTracks)
 	serve(r, route{pattern: "GET /v1/loans", id: "get-loans", role: client.Read, gate: s.listGate, tag: "lending",
-		summary: "Sum up who has lent what to whom, for this hour and later", more: "Deeds that a revocation did not honour are left out."}, s.getLoans)
+		summary: "Sum up who has lent what to whom, for this hour and later", details: "Deeds that a revocation did not honour are left out."}, s.getLoans)
 	if s.labURL == "" {
 		return
 	}

@@ -20,11 +20,11 @@ func (s *server) mountFleet(r *router) {
 	serve(r, route{pattern: "GET /v1/stations", id: "list-stations", role: client.Read, tag: "fleet",
 		summary: "List the ground stations"}, s.listStations)
 	serve(r, route{pattern: "GET /v1/satellites/{satellite}/quota", id: "get-quota", role: client.Read, gate: s.listGate, tag: "fleet",
-		summary: "Show who holds what of a satellite", more: "Hours that are over are left out. What partners have claimed is as fresh as the mirror."}, s.getQuota)
+		summary: "Show who holds what of a satellite", details: "Hours that are over are left out. What partners have claimed is as fresh as the mirror."}, s.getQuota)
 	serve(r, route{pattern: "GET /v1/passes", id: "list-passes", role: client.Read, gate: s.listGate, tag: "fleet",
-		summary: "List every nation's contacts", more: "By start. The span is by default the next three hours."}, s.listPasses)
+		summary: "List every nation's contacts", details: "By start. The span is by default the next three hours."}, s.listPasses)
 	serve(r, route{pattern: "GET /v1/opportunities", id: "list-opportunities", role: client.Read, gate: s.listGate, tag: "fleet",
-		summary: "List when a point can be imaged, and on whose quota", more: "By start. The span is by default the next six hours."}, s.listOpportunities)
+		summary: "List when a point can be imaged, and on whose quota", details: "By start. The span is by default the next six hours."}, s.listOpportunities)
 }
 
 func (s *server) listSatellites(context.Context, *struct{}) (page client.Page[client.Satellite], _ error) {

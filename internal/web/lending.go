@@ -16,9 +16,9 @@ import (
 
 func (s *server) mountLending(r *router) {
 	serve(r, route{pattern: "GET /v1/deeds", id: "list-deeds", role: client.Read, gate: s.listGate, tag: "lending",
-		summary: "List who has lent what to whom", more: "By hour, and then by satellite."}, s.listDeeds)
+		summary: "List who has lent what to whom", details: "By hour, and then by satellite."}, s.listDeeds)
 	serve(r, route{pattern: "POST /v1/deeds", id: "give", role: client.Administer, tag: "lending", status: http.StatusCreated,
-		summary: "Give quota to a partner", more: "All of it moves, or none. It comes back only by another deed."}, s.give)
+		summary: "Give quota to a partner", details: "All of it moves, or none. It comes back only by another deed."}, s.give)
 	serve(r, route{pattern: "GET /v1/policy", id: "get-policy", role: client.Read, tag: "lending",
 		summary: "Get the lending policy"}, s.getPolicy)
 	serve(r, route{pattern: "PUT /v1/policy", id: "set-policy", role: client.Administer, tag: "lending",

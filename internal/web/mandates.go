@@ -17,9 +17,9 @@ func (s *server) mountMandates(r *router) {
 		summary: "List the motions, open and carried"}, s.listMotions)
 	serve(r, route{pattern: "POST /v1/motions", id: "propose", role: client.Administer, tag: "mandates",
 		summary: "Propose to revoke or grant a mandate, and vote for it",
-		more:    "Nations that propose exactly the same, reason included, have voted for the same motion."}, s.propose)
+		details: "Nations that propose exactly the same, reason included, have voted for the same motion."}, s.propose)
 	serve(r, route{pattern: "POST /v1/motions/{id}/votes", id: "vote", role: client.Administer, tag: "mandates",
-		summary: "Vote for a motion", more: "There is no vote against, and a vote can't be taken back. It lapses after 30 days without a majority."}, s.vote)
+		summary: "Vote for a motion", details: "There is no vote against, and a vote can't be taken back. It lapses after 30 days without a majority."}, s.vote)
 	serve(r, route{pattern: "GET /v1/mandates", id: "list-mandates", role: client.Read, tag: "mandates",
 		summary: "List each nation's newest mandates"}, s.listMandates)
 }

@@ -14,24 +14,24 @@ import (
 )
 
 func (s *server) mountOrders(r *router) {
-	r.serveRaw(route{pattern: "POST /v1/orders", id: "submit-order", role: client.Task, gate: s.orderGate, keepsTime: true, tag: "orders",
-		summary: "Submit an order", more: "The same id with the same contents gets the same order, as it now stands."},
+	r.serveRaw(route{pattern: "POST /v1/orders", id: "submit-order", role: client.Task, gate: s.orderGate, hasOwnDeadline: true, tag: "orders",
+		summary: "Submit an order", details: "The same id with the same contents gets the same order, as it now stands."},
 		shape{body: client.Request{}, answers: map[int]answer{
 			http.StatusCreated:  {meaning: "Acknowledged: saved, with a window and a lane number", body: client.Order{}},
 			http.StatusAccepted: {meaning: "Saved: held with a window, or queued without one", body: client.Order{}},
 			http.StatusConflict: {meaning: "Refused for good, with the reason and what would work", body: client.Order{}},
 		}}, s.submit)
 	r.serveRaw(route{pattern: "POST /v1/batches", id: "submit-batch", role: client.Task, gate: s.batchGate, tag: "orders",
-		summary: "Submit up to 1,000 orders", more: "They are decided in turn, each by itself. After an error, send the whole batch again."},
+		summary: "Submit up to 1,000 orders", details: "They are decided in turn, each by itself. After an error, send the whole batch again."},
 		shape{body: client.Batch{}, answers: map[int]answer{
 			http.StatusOK: {meaning: "One result for each order", body: client.Results{}},
 		}}, s.submitBatch)
 	serve(r, route{pattern: "GET /v1/orders", id: "list-orders", role: client.Read, gate: s.listGate, tag: "orders",
-		summary: "List the nation's orders", more: "By serial. The span applies to the window, or without one to the range asked for."}, s.listOrders)
+		summary: "List the nation's orders", details: "By serial. The span applies to the window, or without one to the range asked for."}, s.listOrders)
 	serve(r, route{pattern: "GET /v1/orders/{id}", id: "get-order", role: client.Read, tag: "orders",
 		summary: "Get an order, with its history"}, s.getOrder)
 	serve(r, route{pattern: "POST /v1/orders/{id}/cancel", id: "cancel-order", role: client.Task, gate: s.orderGate, tag: "orders",
-		summary: "Cancel an order", more: "One that is sealed comes back cancelling, and may still run. One that has ended comes back as it is."}, s.cancelOrder)
+		summary: "Cancel an order", details: "One that is sealed comes back cancelling, and may still run. One that has ended comes back as it is."}, s.cancelOrder)
 }
 
 // submit is the hot path. It decodes once, straight into the request, where

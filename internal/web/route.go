@@ -24,10 +24,10 @@ type route struct {
 	gate    *gate       // by default the one for ordinary requests
 	tag     string
 	summary string
-	more    string
+	details string
 	status  int // of success; by default 200
-	// keepsTime is set if the handler answers in time by itself, and is spared a timer for each request.
-	keepsTime bool
+	// hasOwnDeadline is set if the handler answers in time by itself, and is spared a timer for each request.
+	hasOwnDeadline bool
 }
 
 // A router is where operations are served and described.
@@ -78,12 +78,12 @@ func (r *router) operation(to route) huma.Operation {
 	r.routes[to.pattern] = to
 	method, path, _ := strings.Cut(to.pattern, " ")
 	op := huma.Operation{
-		Method: method, Path: path, OperationID: to.id, Tags: []string{to.tag}, Summary: to.summary, Description: to.more,
+		Method: method, Path: path, OperationID: to.id, Tags: []string{to.tag}, Summary: to.summary, Description: to.details,
 		DefaultStatus: to.status, MaxBodyBytes: maxBodyBytes,
 	}
 	if to.role != "" {
 		op.Security = []map[string][]string{{"token": {}}}
-		op.Description = strings.TrimSpace(fmt.Sprintf("%s Needs the role %s.", to.more, to.role))
+		op.Description = strings.TrimSpace(fmt.Sprintf("%s Needs the role %s.", to.details, to.role))
 	}
 	return op
 }

@@ -19,7 +19,7 @@ func (s *server) mountHealth(r *router) {
 		shape{answers: map[int]answer{http.StatusOK: {meaning: "Alive, ready or not", body: client.Readiness{}}}},
 		func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, http.StatusOK, jsonHeader, s.readiness()) })
 	r.serveRaw(route{pattern: "GET /readyz", id: "readiness", tag: "administration", summary: "Say whether this replica can answer",
-		more: "A nation that has halted is ready, since it can still be read."},
+		details: "A nation that has halted is ready, since it can still be read."},
 		shape{answers: map[int]answer{
 			http.StatusOK:                 {meaning: "Ready", body: client.Readiness{}},
 			http.StatusServiceUnavailable: {meaning: "Not ready, and why", body: client.Readiness{}},
@@ -48,10 +48,10 @@ func (s *server) sayIfReady(w http.ResponseWriter, _ *http.Request) {
 
 func (s *server) mountPartners(r *router) {
 	serve(r, route{pattern: "GET /v1/status", id: "status", role: client.Read, tag: "partners",
-		summary: "Show the Accord as this replica sees it", more: "It needs no majority, and may lag the leader."},
+		summary: "Show the Accord as this replica sees it", details: "It needs no majority, and may lag the leader."},
 		func(context.Context, *struct{}) (client.Status, error) { return s.viewStatus(), nil })
 	serve(r, route{pattern: "GET /v1/claims", id: "list-claims", role: client.Read, gate: s.listGate, tag: "partners",
-		summary: "List partners' orders", more: "By nation and serial, from this replica's mirror. The status says how fresh that is. " +
+		summary: "List partners' orders", details: "By nation and serial, from this replica's mirror. The status says how fresh that is. " +
 			"A replica whose mirror has yet to catch up after a start answers 503."}, s.listClaims)
 	serve(r, route{pattern: "GET /v1/claims/{nation}/{serial}", id: "get-claim", role: client.Read, tag: "partners",
 		summary: "Get one order of a partner's"}, s.getClaim)

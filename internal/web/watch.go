@@ -20,7 +20,7 @@ const heartbeat = 500 * time.Millisecond
 
 func (s *server) mountWatch(r *router) {
 	r.serveRaw(route{pattern: "GET /v1/watch", id: "watch", role: client.Read, gate: s.watchGate, tag: "orders",
-		summary: "Follow orders as they change", more: "The stream ends rather than skip a change. Nothing is replayed."},
+		summary: "Follow orders as they change", details: "The stream ends rather than skip a change. Nothing is replayed."},
 		shape{
 			parameters: []*huma.Param{
 				{Name: "id", In: "query", Schema: &huma.Schema{Type: huma.TypeString}, Description: "Only this order, starting with how it stands"},

@@ -90,7 +90,7 @@ func (p *process) settle() error {
 			return err
 		}
 	}
-	// A signal fails only if the child has died, which mourn deals with.
+	// A signal fails only if the child has died, which noteExit deals with.
 	switch c := p.child; {
 	case p.pauses > 0 && !c.paused:
 		_ = c.Signal(syscall.SIGSTOP)
@@ -172,7 +172,7 @@ func (p *process) spawn() error {
 			_ = cmd.Wait() // ProcessState says how it ended
 		}
 		reaped()
-		p.mourn(c, cmd.ProcessState.String(), logStart)
+		p.noteExit(c, cmd.ProcessState.String(), logStart)
 	}()
 	if err := <-started; err != nil {
 		return err
@@ -194,8 +194,8 @@ func (p *process) awaitListening(c *child) {
 	close(c.listening)
 }
 
-// mourn reports and replaces a child that ended by itself.
-func (p *process) mourn(c *child, status string, logStart int64) {
+// noteExit reports and replaces a child that ended by itself.
+func (p *process) noteExit(c *child, status string, logStart int64) {
 	p.mu.Lock()
 	unbidden := p.child == c
 	if unbidden {
@@ -243,7 +243,7 @@ func lastWords(path string, offset int64) string {
 func (p *process) end(grace time.Duration) {
 	c := p.child
 	if c == nil || c.alive.Err() != nil {
-		return // if it has just crashed, mourn is waiting for mu to say so
+		return // if it has just crashed, noteExit is waiting for mu to say so
 	}
 	p.child = nil
 	p.accord.notePeak(p.id(), c.Pid)
