@@ -1,12 +1,13 @@
 package wire
 
 import (
-	"bytes"
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"os"
 	"time"
 
@@ -99,22 +100,16 @@ func tunnel(ctx context.Context, proxy, address string) (net.Conn, error) {
 	return conn, nil
 }
 
-// readTunnelAnswer can't read too far, since a TLS server never speaks first.
+// readTunnelAnswer returns nil if the proxy has opened the tunnel. Its buffer can't swallow
+// any of the tunnel's bytes, since a TLS server never speaks first.
 func readTunnelAnswer(conn io.Reader) error {
-	answer := make([]byte, 0, 1024)
-	for !bytes.Contains(answer, []byte("\r\n\r\n")) {
-		if len(answer) == cap(answer) {
-			return errors.New("the proxy's answer is too long")
-		}
-		n, err := conn.Read(answer[len(answer):cap(answer)])
-		if err != nil {
-			return err
-		}
-		answer = answer[:len(answer)+n]
+	const maxAnswerBytes = 1024
+	answer, err := http.ReadResponse(bufio.NewReader(io.LimitReader(conn, maxAnswerBytes)), &http.Request{Method: http.MethodConnect})
+	if err != nil {
+		return fmt.Errorf("reading the proxy's answer: %w", err)
 	}
-	status, _, _ := bytes.Cut(answer, []byte("\r\n"))
-	if words := bytes.Fields(status); len(words) < 2 || string(words[1]) != "200" {
-		return fmt.Errorf("the proxy answered %q", status)
+	if answer.StatusCode != http.StatusOK {
+		return fmt.Errorf("the proxy answered %q", answer.Status)
 	}
 	return nil
 }
