@@ -131,16 +131,10 @@ func (c *Client) race(ctx context.Context, call call, payload []byte) outcome {
 		}
 	}()
 	for {
-		wait := patience
+		var wait time.Duration
 		if newest != nil {
-			waited, silence := time.Since(tries[newest.index].sent), newest.silence()
-			if quiet := min(waited, silence); quiet >= patience {
-				newest.miss()
+			if wait = newest.worthWaiting(tries[newest.index].sent, patience); wait == 0 {
 				newest = nil
-			} else if waited >= 8*patience {
-				newest = nil
-			} else {
-				wait = patience - quiet
 			}
 		}
 		if newest == nil {
@@ -178,6 +172,23 @@ func (c *Client) race(ctx context.Context, call call, payload []byte) outcome {
 			}
 		}
 	}
+}
+
+// worthWaiting returns how much longer to wait for an attempt at this replica before also
+// trying another, or 0 if that time has come. A silent replica gets patience, and one that
+// is answering other calls gets several times that.
+func (r *replica) worthWaiting(sent time.Time, patience time.Duration) time.Duration {
+	const busyTimes = 8
+	waited := time.Since(sent)
+	quiet := min(waited, r.silence())
+	switch {
+	case quiet >= patience:
+		r.miss()
+		return 0
+	case waited >= busyTimes*patience:
+		return 0
+	}
+	return patience - quiet
 }
 
 // A try is what one call has done about one replica.

@@ -114,7 +114,7 @@ func (c *Client) Stations(ctx context.Context) ([]Station, error) {
 // Quota returns some hours of a satellite, starting with the one that holds
 // from, or with the present one if from is zero.
 func (c *Client) Quota(ctx context.Context, satellite int, from time.Time, hours int) (Quota, error) {
-	return get[Quota](ctx, c, "/v1/satellites/"+strconv.Itoa(satellite)+"/quota",
+	return get[Quota](ctx, c, pathOf("satellites", satellite, "quota"),
 		query{}.span(from, time.Time{}).amount("hours", int64(hours)))
 }
 

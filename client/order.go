@@ -5,7 +5,6 @@ import (
 	"errors"
 	"iter"
 	"net/http"
-	"net/url"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -177,13 +176,13 @@ func (c *Client) SubmitBatch(ctx context.Context, requests []Request) ([]Result,
 
 // Order returns one order with its history.
 func (c *Client) Order(ctx context.Context, id string) (Order, error) {
-	return get[Order](ctx, c, "/v1/orders/"+url.PathEscape(id), nil)
+	return get[Order](ctx, c, pathOf("orders", id), nil)
 }
 
 // Cancel ends an order at once if it is not sealed. A sealed one comes back
 // Cancelling, and may still run. One that has ended comes back as it is.
 func (c *Client) Cancel(ctx context.Context, id string) (Order, error) {
-	return fetch[Order](ctx, c, call{method: http.MethodPost, path: "/v1/orders/" + url.PathEscape(id) + "/cancel"})
+	return fetch[Order](ctx, c, call{method: http.MethodPost, path: pathOf("orders", id, "cancel")})
 }
 
 // Orders returns one page of the nation's orders.
