@@ -80,17 +80,21 @@ func (l rowLimit) paging() client.Paging {
 // showList is showRows for a list that has pages.
 func showList[T any](d *desk, columns string, cells func(T) []any, limit rowLimit, list iter.Seq2[T, error]) error {
 	var items []T
+	more := false
 	for item, err := range list {
 		if err != nil {
 			return err
 		}
-		if limit > 0 && len(items) == int(limit) {
-			defer fmt.Fprintln(os.Stderr, "There are more; --limit 0 shows all.")
+		if more = limit > 0 && len(items) == int(limit); more {
 			break
 		}
 		items = append(items, item)
 	}
-	return showRows(d, columns, cells, items...)
+	err := showRows(d, columns, cells, items...)
+	if more {
+		fmt.Fprintln(os.Stderr, "There are more; --limit 0 shows all.")
+	}
+	return err
 }
 
 // showNumbers writes rising numbers with their runs joined, as in "0-11,40",

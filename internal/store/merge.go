@@ -12,22 +12,29 @@ func Merge[T any](lists []iter.Seq[T], backward bool, serial func(T) uint64) ite
 		return lists[0]
 	}
 	left, right := Merge(lists[:len(lists)/2], backward, serial), Merge(lists[len(lists)/2:], backward, serial)
+	comesFirst := func(a, b T) bool {
+		if backward {
+			return serial(a) > serial(b)
+		}
+		return serial(a) < serial(b)
+	}
 	return func(yield func(T) bool) {
 		next, stop := iter.Pull(left)
 		defer stop()
-		waiting, waits := next()
-		for item := range right {
-			for ; waits && (serial(waiting) == serial(item) || serial(waiting) < serial(item) != backward); waiting, waits = next() {
-				if serial(waiting) != serial(item) && !yield(waiting) {
+		fromLeft, ok := next()
+		for fromRight := range right {
+			for ; ok && !comesFirst(fromRight, fromLeft); fromLeft, ok = next() {
+				// If both have the serial, the one from the right stands for it.
+				if comesFirst(fromLeft, fromRight) && !yield(fromLeft) {
 					return
 				}
 			}
-			if !yield(item) {
+			if !yield(fromRight) {
 				return
 			}
 		}
-		for waits && yield(waiting) {
-			waiting, waits = next()
+		for ok && yield(fromLeft) {
+			fromLeft, ok = next()
 		}
 	}
 }
