@@ -12,6 +12,7 @@ import (
 
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/garbage"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/node"
 	"accord.example/boreal/internal/threads"
@@ -50,7 +51,7 @@ catches up from the others by itself.`,
 				return err
 			}
 			defer stopProfile()
-			defer runtime.KeepAlive(make([]byte, ballastBytes))
+			defer runtime.KeepAlive(garbage.Ballast())
 			n, err := node.Open(config)
 			if err != nil {
 				return err
@@ -59,7 +60,7 @@ catches up from the others by itself.`,
 			both.Go(func() error { return n.Run(ctx) })
 			both.Go(func() error { return web.Serve(ctx, n, api) })
 			go threads.FitToLoad(ctx)
-			go limitGarbage(ctx)
+			go garbage.Limit(ctx)
 			return both.Wait()
 		},
 	}

@@ -30,7 +30,7 @@ var layers = [][]string{
 	{"lab"},
 	{"web"},
 	{"node", "station", "satellite"},
-	{"feed", "replica", "threads"},
+	{"feed", "replica", "threads", "garbage"},
 	{"wire", "clock", "logbook", "store/disk"},
 	{"socket"},
 	{"lending"},
