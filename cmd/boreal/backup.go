@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"accord.example/boreal/internal/durable"
 	"accord.example/boreal/internal/replica"
 )
 
@@ -31,7 +32,7 @@ func backupCommand() *cobra.Command {
 		if err := errors.Join(err, part.Sync(), part.Close()); err != nil {
 			return err
 		}
-		if err := os.Rename(part.Name(), args[0]); err != nil {
+		if err := durable.Rename(part.Name(), args[0]); err != nil {
 			return err
 		}
 		if d.asJSON {
