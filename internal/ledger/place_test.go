@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"fmt"
 	"testing"
 
 	"accord.example/boreal/internal/ledger"
@@ -23,5 +24,27 @@ func TestATargetIsNotVisibleOnlyIfAPassCouldHaveBroughtIt(t *testing.T) {
 		if got := result.Order.GetReason(); got != c.want {
 			t.Errorf("a range that ends %s got %v (%v), want %v", id, got, result.Err, c.want)
 		}
+	}
+}
+
+func TestALaneTakesNoMoreOrdersThanItsSatelliteKeeps(t *testing.T) {
+	w := newWorld(t)
+	var submits []*ledger.Command
+	// The timetables end before these hours, so no uplink is known to be full.
+	for hour := w.start/hourS + 14; len(submits) <= msg.MaxLaneOrders; hour++ {
+		gift := &ledger.Give{Hour: hour}
+		for _, run := range w.nations[1].Free(0, hour).Time {
+			gift.Time = append(gift.Time, &msg.Span{Start: run.Start, End: run.End})
+		}
+		w.must(w.give(1, gift).Err)
+		w.must(w.hear(0, 1, false))
+		for range w.nations[0].Free(0, hour).Time.Len() {
+			request := &ledger.Request{Id: fmt.Sprint(len(submits)), NotBefore: hour * hourS, DurationS: 1}
+			submits = append(submits, &ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: request}}})
+		}
+	}
+	results := w.nations[0].Apply(w.nations[0].store, &ledger.Batch{Now: w.now, Commands: submits}).Results
+	if last, next := results[msg.MaxLaneOrders-1].Order, results[msg.MaxLaneOrders].Order; last.State != msg.State_HELD || next.Reason != msg.Reason_NO_PASS {
+		t.Errorf("the last that fits is %v, and the next %v %v", last.State, next.State, next.Reason)
 	}
 }

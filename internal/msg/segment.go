@@ -18,6 +18,10 @@ const (
 	maxSegmentNested = 4 * MaxSegmentCommands
 )
 
+// MaxLaneOrders bounds the orders that one nation may have open on one satellite,
+// which has room for that many from each.
+const MaxLaneOrders = 90_000
+
 // ErrSegmentTooLarge means that a segment is beyond one of its limits.
 var ErrSegmentTooLarge = errors.New("the segment is too large")
 

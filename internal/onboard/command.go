@@ -11,8 +11,10 @@ import (
 )
 
 // maxOrders bounds the commands and outcomes kept for one mandate of one owner.
-// Beyond it, new commands go unanswered until old outcomes can be dropped.
-const maxOrders = 100_000
+// Beyond it, new commands go unanswered. An honest owner never meets it: makeRoom
+// leaves only orders that are open in its ledger, and those that ran in the last
+// keepWhenFullS, at most one a second.
+const maxOrders = msg.MaxLaneOrders + 10_000
 
 // An order is a command that waits on board, or its outcome. Once it has ended,
 // the exported fields are saved.
@@ -44,6 +46,9 @@ type lane struct {
 	heard          bool  // a segment has named this boot
 	earlierBootsTo int64 // no earlier boot can have run a command that starts after this
 	forgottenTo    int64 // the latest start whose outcome was dropped
+	// A segment that confirms fewer receipts than this may hold a command whose
+	// tombstone is gone.
+	clearedThrough uint64
 
 	vouch   vouch
 	leewayS int64
@@ -80,7 +85,7 @@ func (c *Computer) horizon() int64 { return c.now + c.config.Charter.HorizonS + 
 func (c *Computer) takeCommands(s *msg.Segment, targets map[uint64]*[2]float64, incomplete bool) {
 	owner := &c.owners[s.Nation]
 	if len(owner.lane(s.Mandate).orders)+len(s.Commands) > maxOrders {
-		c.forgetOutcomes(owner.lane(s.Mandate), keepWhenFullS)
+		c.makeRoom(owner, owner.lane(s.Mandate), len(s.Commands))
 	}
 	// Cancellations go first, since they make room for the rest.
 	for _, cancel := range [...]bool{true, false} {
@@ -91,7 +96,7 @@ func (c *Computer) takeCommands(s *msg.Segment, targets map[uint64]*[2]float64, 
 			lane := owner.lane(command.Mandate)
 			if known := lane.orders[command.Order]; known != nil {
 				c.takeRepeat(known, command)
-			} else if len(lane.orders) < maxOrders && command.Start <= c.horizon() {
+			} else if len(lane.orders) < maxOrders && s.ReceiptsThrough >= lane.clearedThrough && command.Start <= c.horizon() {
 				c.takeNew(s, command, targets[command.Order], incomplete)
 			}
 		}

@@ -200,3 +200,23 @@ func (c *Computer) forgetOutcomes(lane *lane, ageS int64) {
 		c.save(o.key(), nil)
 	}
 }
+
+// makeRoom drops recent outcomes, and if need be all that didn't run and are
+// confirmed. Their owner has ended those, so only its older segments can hold
+// them. No later boot takes commands from any of these.
+func (c *Computer) makeRoom(owner *owner, lane *lane, commands int) {
+	if c.forgetOutcomes(lane, keepWhenFullS); len(lane.orders)+commands <= maxOrders {
+		return
+	}
+	for serial, o := range lane.orders {
+		if !o.State.Ended() || !o.Confirmed || o.State == msg.State_EXECUTED {
+			continue
+		}
+		if o.Reason == msg.Reason_NO_RECORD {
+			lane.forgottenTo = max(lane.forgottenTo, o.Start)
+		}
+		lane.clearedThrough = owner.confirmed
+		delete(lane.orders, serial)
+		c.save(o.key(), nil)
+	}
+}

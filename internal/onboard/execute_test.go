@@ -94,3 +94,36 @@ func BenchmarkAThousandCommands(b *testing.B) {
 	}
 	b.ReportMetric(float64(signed.WireBytes()), "segment-bytes")
 }
+
+// A desk can book and cancel the same seconds again and again, and no ledger counts that.
+func TestConfirmedCancellationsMakeRoomAndStayCancelled(t *testing.T) {
+	g := newGround(t)
+	c, _ := g.boot(t, Launch, g.start, nil)
+	send := func(s *msg.Segment) Output { return c.Receive(Moment{Now: g.start}, g.sign(s)) }
+	const batch = maxOrders / 5
+	for first := uint64(0); first < maxOrders; first += batch {
+		s := &msg.Segment{ReceiptsThrough: first}
+		for serial := first + 1; serial <= first+batch; serial++ {
+			cancel := g.command(1)
+			cancel.Order, cancel.Cancel = serial, true
+			s.Commands = append(s.Commands, cancel)
+		}
+		send(s)
+	}
+	fresh := g.command(2)
+	fresh.Order = maxOrders + 1
+	send(&msg.Segment{ReceiptsThrough: maxOrders, Commands: []*msg.Command{fresh}})
+	send(&msg.Segment{Commands: []*msg.Command{g.command(1)}}) // from before it was cancelled
+
+	var ran []uint64
+	runUntil(c, g.start+700, func(out Output) {
+		for _, e := range out.Log {
+			if e.Event == Executed {
+				ran = append(ran, e.Command.Order)
+			}
+		}
+	})
+	if len(ran) != 1 || ran[0] != fresh.Order {
+		t.Errorf("orders %v ran, want only %d", ran, fresh.Order)
+	}
+}
