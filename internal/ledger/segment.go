@@ -79,6 +79,10 @@ func (l *Ledger) Larger(satellite int, c Contact) Draft {
 func (l *Ledger) Answer(report *msg.Report, c Contact) Draft {
 	ln := &l.lanes[report.Satellite]
 	held := slices.DeleteFunc(slices.Clone(report.CertificatesHeld), func(id uint64) bool { return !slices.Contains(ln.CertificatesHeld, id) })
+	// A reply gets only what the plan has left of the nation's share.
+	if l.overflows(ln, held, l.roomBytes(c)/2) {
+		return l.instalment(ln, report.CertificatesHeld, l.roomBytes(c)/2)
+	}
 	if report.Boot == ln.Boot && report.Heard { // it wants only the time, which commands would make stale
 		return l.blank(ln, held)
 	}
@@ -106,8 +110,32 @@ func (l *Ledger) blank(ln *lane, certificatesHeld []uint64) Draft {
 	return Draft{Segment: s, Targets: new(msg.Targets), Key: key}
 }
 
+// overflows reports whether a satellite lacks more certificates than one segment can bring.
+func (l *Ledger) overflows(ln *lane, certificatesHeld []uint64, roomBytes int) bool {
+	lacking := &msg.Segment{Certificates: l.certificates(ln, certificatesHeld)}
+	return len(lacking.Certificates) > 1 && (lacking.SizeVT()+envelopeBytes > roomBytes || !lacking.WithinCounts())
+}
+
+// instalment writes a segment with as many certificates as there is room for, and
+// nothing else. It names a boot that never was, since the nation must not help to
+// end safe mode until the satellite has all that it knows.
+func (l *Ledger) instalment(ln *lane, certificatesHeld []uint64, roomBytes int) Draft {
+	d := l.blank(ln, certificatesHeld)
+	s, lacking := d.Segment, d.Segment.Certificates
+	s.Boot = ^ln.Boot
+	fitting := sort.Search(len(lacking), func(n int) bool {
+		s.Certificates = lacking[:n+1]
+		return n > 0 && (d.bytes() > roomBytes || !s.WithinCounts())
+	})
+	s.Certificates = lacking[:fitting]
+	return d
+}
+
 // draft writes a segment with as many of a lane's unsent orders as there is room for.
 func (l *Ledger) draft(ln *lane, c Contact, roomBytes int, certificatesHeld []uint64) Draft {
+	if l.overflows(ln, certificatesHeld, roomBytes) {
+		return l.instalment(ln, certificatesHeld, roomBytes)
+	}
 	unsent := l.unsent(ln)
 	try := func(load []booking) (d Draft, fits bool) {
 		d = l.blank(ln, certificatesHeld)

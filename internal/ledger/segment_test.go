@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"crypto/ed25519"
 	"fmt"
+	"strings"
 	"testing"
 
 	"accord.example/boreal/internal/charter"
@@ -145,5 +146,49 @@ func TestASegmentNeverHasMoreRecordsThanASatelliteWillDecode(t *testing.T) {
 	segment, err := msg.DecodeSegment(w.sign(0, owner.Draft(0, w.contact())))
 	if err != nil || len(segment.Commands) == 0 {
 		t.Fatalf("the satellite would get %d commands: %v", len(segment.GetCommands()), err)
+	}
+}
+
+func TestAnEmptySatelliteLearnsMoreRulingsThanASegmentHoldsBeforeItRunsAnything(t *testing.T) {
+	w := newWorld(t)
+	rule := func(motion *msg.Motion) {
+		certificate := new(msg.Certificate)
+		for voter := range 2 {
+			ballot, err := w.nations[voter].Ballot(motion)
+			w.must(err)
+			certificate.Votes = append(certificate.Votes, w.accord.Sign(w.keys.Nations[voter], ballot))
+		}
+		w.forge(1, msg.Encode(&msg.Notice{About: &msg.Notice_Certificate{Certificate: certificate}}))
+	}
+	const rulings = msg.MaxSegmentCertificates + 2
+	for i := range rulings - 1 {
+		rule(&msg.Motion{Kind: msg.Motion_REVOKE, Nation: 1, Mandate: escrow.FirstMandate, Reason: fmt.Sprint(i)})
+	}
+	// Nation 2's own signature means nothing to the satellite before the very last.
+	rule(w.motion(msg.Motion_GRANT, 0, 2))
+	nation := w.nations[2]
+	w.must(w.hear(2, 1, false))
+	if endless := (ledger.Contact{End: 100 * hourS}); !nation.Draft(0, endless).Segment.WithinCounts() {
+		t.Error("with room for them all, it sends more certificates than a satellite will decode")
+	}
+	w.reboot(onboard.Disk{})
+
+	// The twin sits this out, since it would check every certificate at every step.
+	for trips, report := 0, w.uplink(2, nil); !report.Heard; trips++ {
+		if trips > 30 {
+			t.Fatalf("the satellite has %d of %d rulings, and has not heard the nation", len(report.CertificatesHeld), rulings)
+		}
+		downlink := &ledger.Command{Does: &ledger.Command_Downlink{Downlink: &ledger.Downlink{Report: report}}}
+		nation.Apply(nation.store, &ledger.Batch{Now: w.now, Commands: []*ledger.Command{downlink}})
+		report = w.uplink(2, w.sign(2, nation.Answer(report, w.contact())))
+	}
+	held := 0
+	for key := range w.disk {
+		if strings.HasPrefix(key, "certificate/") {
+			held++
+		}
+	}
+	if held != rulings {
+		t.Errorf("the nation counts towards ending safe mode, with %d of %d rulings on board", held, rulings)
 	}
 }
