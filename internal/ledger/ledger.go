@@ -69,6 +69,7 @@ type Ledger struct {
 	heard    [][]uint64                 // by receiver and giver: the last deed taken in
 	terms    []*msg.Terms               // by nation
 	motions  map[uint64]*Motion
+	opposing []*msg.Vote // its own recent votes to revoke
 	tokens   Tokens
 	revoked  map[string]bool // by token name
 

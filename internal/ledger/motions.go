@@ -21,6 +21,9 @@ const (
 	voteLifeHours = 30 * 24
 	// clockSlackHours is how far apart two nations may date a vote.
 	clockSlackHours = 24
+	// opposeHours is how long a nation shuns a lender that it has voted to revoke. A vote
+	// can't be taken back, and a mistaken one should not cost that lender for a month.
+	opposeHours = 24
 )
 
 // A Motion is a proposal, and the votes for it that this nation has seen.
@@ -56,6 +59,7 @@ func (l *Ledger) loadMotions(r store.Reader) {
 		signed := decode(value, new(msg.Signed))
 		vote := decode(signed.Body, new(msg.Vote))
 		l.motion(vote.Motion).Votes[vote.Voter] = signed
+		l.noteOpposition(vote)
 	}
 	for _, value := range scan(r, rulingPrefix) {
 		if ruling, _ := l.mandates.Add(decode(value, new(msg.Certificate))); ruling != nil {
@@ -118,7 +122,30 @@ func (l *Ledger) tally(voter int, signed *msg.Signed) (*Motion, error) {
 	m = l.motion(vote.Motion)
 	m.Votes[voter] = signed.Bare()
 	l.store.Set(key(votePrefix, m.ID, uint64(voter)), msg.Encode(m.Votes[voter]))
+	l.noteOpposition(vote)
 	return m, nil
+}
+
+func (l *Ledger) noteOpposition(vote *msg.Vote) {
+	if int(vote.Voter) == l.self && vote.Motion.Kind == msg.Motion_REVOKE {
+		l.opposing = slices.DeleteFunc(append(l.opposing, vote), func(v *msg.Vote) bool { return !l.recent(v) })
+	}
+}
+
+func (l *Ledger) recent(vote *msg.Vote) bool {
+	return l.horizon()/escrow.HourS <= vote.LastHour+opposeHours
+}
+
+// Opposes reports whether the nation has lately voted to revoke a partner's present
+// mandate on a satellite. Deeds that the partner makes now may fall when that carries.
+func (l *Ledger) Opposes(nation, satellite int) bool {
+	return slices.ContainsFunc(l.opposing, func(vote *msg.Vote) bool {
+		if motion := (escrow.Ruling{Motion: vote.Motion}); int(vote.Motion.Nation) != nation || !motion.Covers(satellite) {
+			return false
+		}
+		mandate, _ := l.mandates.Current(nation, satellite)
+		return vote.Motion.Mandate >= mandate && l.recent(vote)
+	})
 }
 
 func (l *Ledger) openVotes(voter int) (open int) {

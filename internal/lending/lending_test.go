@@ -315,3 +315,29 @@ func TestAPlanThatIsTypedInHourByHourIsNoFlood(t *testing.T) {
 		a.wait(60)
 	}
 }
+
+// The revocation may carry seconds later, or hours, and voids what its voters had not seen.
+func TestANationDoesNotBorrowFromOneThatItHasVotedToRevoke(t *testing.T) {
+	a := newAccord(t)
+	asked := func() bool { return a.asksFor(0, a.request(1, 6*shareJ+1))[1] != nil }
+	vote := func(voter int) {
+		ballot, err := a.nations[voter].Ledger.Ballot(&msg.Motion{Kind: msg.Motion_REVOKE, Nation: 1, Mandate: escrow.FirstMandate})
+		if err != nil {
+			t.Fatal(err)
+		}
+		a.do(voter, &ledger.Command{Does: &ledger.Command_Vote{Vote: msg.Accord(a.charter.Fingerprint()).Sign(a.keys.Nations[voter], ballot)}})
+	}
+	if vote(2); !asked() {
+		t.Fatal("another nation's vote stopped it from borrowing")
+	}
+	if vote(0); asked() {
+		t.Fatal("it asked for quota that its own vote would void")
+	}
+	reloaded, err := ledger.Load(a.charter, 0, a.nations[0].store)
+	if err != nil || !reloaded.Opposes(1, 0) {
+		t.Fatalf("a restart forgets its vote: %v", err)
+	}
+	if a.wait(25 * escrow.HourS); a.nations[0].Ledger.Opposes(1, 0) {
+		t.Error("a vote that nobody joined still costs it a lender after a day")
+	}
+}

@@ -49,7 +49,8 @@ func (r *Round) pool(slot escrow.Slot) *pool {
 // is troubled only for an order that waits.
 func (r *Round) willing(partner int, slot escrow.Slot) bool {
 	v := r.view
-	return v.lends(partner, r.self, slot.Satellite) && v.Reachable(partner) && !(r.ahead && v.hasBorrowed(partner, slot))
+	return v.lends(partner, r.self, slot.Satellite) && v.Reachable(partner) && !v.Ledger.Opposes(partner, slot.Satellite) &&
+		!(r.ahead && v.hasBorrowed(partner, slot))
 }
 
 // own returns the nation's own free seconds of a slot.
