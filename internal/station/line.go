@@ -160,7 +160,8 @@ func (s *Station) steer(nation int, mission int64) {
 	}
 	slog.Warn("the station has set its clock by the owners'", "by_s", s.clock.Now()-before)
 	s.excuse()
-	if s.clock.Now() < before { // it may have dropped contacts that are still to come
+	if s.clock.Now() < before { // it may have sealed or dropped contacts that are still to come
+		s.wake.Ring()
 		for _, l := range s.lines {
 			l.hangUp(errClockMoved)
 		}

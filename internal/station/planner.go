@@ -184,7 +184,8 @@ func (p *Planner) Book(now int64, nation int, b *wire.Booking) error {
 }
 
 // Seal returns, in order, the plans whose cutoffs have come and those that have
-// taken late bookings. It forgets the contacts that are over.
+// taken late bookings. It forgets the contacts that are over, and opens again those
+// that were sealed while the clock was ahead.
 func (p *Planner) Seal(now int64) (plans []*Plan) {
 	for key, s := range p.slots {
 		switch {
@@ -194,6 +195,9 @@ func (p *Planner) Seal(now int64) (plans []*Plan) {
 			}
 		case s.contact.End <= now:
 			p.drop(key)
+		case s.plan != nil && now < p.cutoff(key):
+			s.plan, s.unsealed = nil, true
+			clear(s.extras)
 		case s.unsealed && p.cutoff(key) <= now:
 			late := s.plan != nil || p.excused(key) && p.cutoff(key) < now
 			s.plan, s.unsealed = deal(p.charter, s.contact, s.bookings), false

@@ -80,6 +80,19 @@ func TestTheCutoffSealsTheNewestVersionsAndWaitsForNobody(t *testing.T) {
 	expectSealed(t, p, start, "[]")
 }
 
+func TestAPlanThatAWrongClockSealedEarlyIsOpenedAgain(t *testing.T) {
+	p := scheduled(t)
+	expect(t, p.Book(0, 0, booking(1, 100)), nil)
+	expectSealed(t, p, cutoff, "[[0/1]]")
+	const setRightTo = cutoff - 2000
+	expectSealed(t, p, setRightTo, "[]")
+	expect(t, p.Book(setRightTo, 0, booking(2, 100)), nil)
+	if next, _ := p.Next(); next != cutoff {
+		t.Fatalf("the next cutoff is %d, want %d", next, cutoff)
+	}
+	expectSealed(t, p, cutoff, "[[0/2]]")
+}
+
 func TestLeftoversGoToTheLeastGreedy(t *testing.T) {
 	p := scheduled(t)
 	expect(t, p.Book(0, 1, booking(1, 190_000)), nil)
