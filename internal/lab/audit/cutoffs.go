@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"fmt"
 	"slices"
 	"sort"
 	"time"
@@ -14,13 +15,13 @@ import (
 const notice = 5 * time.Second
 
 // cutoffs counts the contacts whose cutoff came while the workload played, and
-// those whose plan lacked an order that had no other chance.
-func (e *evidence) cutoffs() (all, missed int) {
+// those whose plan lacked an order that had no other chance. It tells of the first few.
+func (e *evidence) cutoffs() (all, missed int, examples []string) {
 	for _, c := range e.Contacts {
 		all += count(0 <= e.cutoff(c) && e.cutoff(c) <= e.Run.Ended)
 	}
 	if len(e.StationLog) == 0 {
-		return all, 0
+		return all, 0, nil
 	}
 	plans := map[record.Contact][]station.LoggedSegment{}
 	for _, entry := range e.StationLog {
@@ -37,11 +38,14 @@ func (e *evidence) cutoffs() (all, missed int) {
 			if !slices.ContainsFunc(plans[c], func(segment station.LoggedSegment) bool {
 				return segment.Nation == s.nation && slices.Contains(segment.Orders, s.last.Serial)
 			}) {
+				if !lacking[c] && len(examples) < mostExamples {
+					examples = append(examples, fmt.Sprintf("station %d's plan at %s lacked %v", c.Station, moment(e.cutoff(c)), e.tell(s)))
+				}
 				lacking[c] = true
 			}
 		}
 	}
-	return all, len(lacking)
+	return all, len(lacking), examples
 }
 
 // lastChance returns the last contact before an order's window at a station that its owner

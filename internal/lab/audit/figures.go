@@ -94,6 +94,8 @@ type Figures struct {
 	Deeds         int    `json:"deeds"`
 	Cutoffs       int    `json:"cutoffs"`
 	MissedCutoffs int    `json:"missed_cutoffs"`
+	// MissedExamples tells the story of one order for each of the first few.
+	MissedExamples []string `json:"missed_examples,omitempty"`
 
 	// SentLateMs is how long after it was due the load generator got round to each order.
 	SentLateMs Waits `json:"sent_late_ms"`
@@ -215,7 +217,7 @@ func (e *evidence) measure(fates []Fate) Figures {
 		}
 	}
 	f.SentLateMs, f.HeldBackMs = SumUp(late), SumUp(heldBack)
-	f.Cutoffs, f.MissedCutoffs = e.cutoffs()
+	f.Cutoffs, f.MissedCutoffs, f.MissedExamples = e.cutoffs()
 	return f
 }
 

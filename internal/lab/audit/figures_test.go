@@ -66,8 +66,8 @@ func TestMissedCutoffs(t *testing.T) {
 		sc := newScene(t)
 		sc.StationLog = []station.Entry{{Event: station.Sealed, Start: sc.Run.Began + 1700, End: sc.Run.Began + 2000}}
 		c.change(sc, sc.own(2050, c.grantedAt))
-		if got := sc.audit(t).Figures.MissedCutoffs; got != c.want {
-			t.Errorf("%s: %d missed cutoffs, want %d", name, got, c.want)
+		if got := sc.audit(t).Figures; got.MissedCutoffs != c.want || len(got.MissedExamples) != c.want {
+			t.Errorf("%s: %d missed cutoffs, told as %q; want %d", name, got.MissedCutoffs, got.MissedExamples, c.want)
 		}
 	}
 }

@@ -51,6 +51,9 @@ func (r *Report) lines() []line {
 		{"lending", fmt.Sprintf("%d asks for %d hot orders; %d deeds", r.Asks, r.HotOrders, r.Deeds)},
 		{"cutoffs", fmt.Sprintf("%d, of which %d missed", r.Cutoffs, r.MissedCutoffs)},
 	}
+	for _, example := range r.MissedExamples {
+		lines = append(lines, line{"missed", example})
+	}
 	if r.WaitMs.Borrowed.N > 0 {
 		lines = append(lines, line{"borrowed", fmt.Sprintf("%.1f%% answered within a round trip", 100*r.BorrowedInRoundTrip)})
 	}
