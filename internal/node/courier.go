@@ -90,9 +90,9 @@ func (c *courier) round() (satellites []int) {
 
 // survey says what the stations have told us since the last time.
 func (c *courier) survey() *ledger.Tick {
-	tick := new(ledger.Tick)
+	tick, stalled := new(ledger.Tick), c.node.vigil.stalled()
 	for station, line := range c.lines {
-		if !line.heard() {
+		if !line.reachable(stalled) {
 			tick.Unreachable = append(tick.Unreachable, int32(station))
 		}
 	}

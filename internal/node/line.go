@@ -41,6 +41,8 @@ type line struct {
 	replies chan *wire.Reply
 	reports chan *wire.Downlinked
 
+	ticksLeft int // only reachable uses it
+
 	mu        sync.Mutex
 	lastHeard time.Time
 	booked    map[bookingKey]booked // on the present stream; nil while there is none
@@ -72,7 +74,19 @@ func (ln *line) silence() time.Duration {
 	return time.Since(ln.lastHeard)
 }
 
-func (ln *line) heard() bool { return ln.silence() < unreachableAfter }
+// reachable is asked at each tick. After the leader's own stall, a station that was
+// reachable before it gets some ticks in which to be heard again.
+func (ln *line) reachable(stalled bool) bool {
+	switch {
+	case ln.silence() < unreachableAfter:
+		ln.ticksLeft = int(hearAgainWithin / tickInterval)
+	case stalled:
+		ln.ticksLeft = max(ln.ticksLeft-1, 0)
+	default:
+		ln.ticksLeft = 0
+	}
+	return ln.ticksLeft > 0
+}
 
 // lacks reports whether a contact has yet to be sent a revision, and whether that
 // is due now. One whose cutoff has passed needs it only if the station may have

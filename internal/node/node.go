@@ -11,7 +11,8 @@
 // An order's way through the files: submit.go takes it, propose.go commits it
 // and machine.go applies it. If it is short, borrow.go asks partners, who answer
 // in lend.go. The ticks of lead.go seal it, courier.go signs its segment, line.go
-// books that at a station, and downlink.go brings its receipt back.
+// books that at a station, and downlink.go brings its receipt back. When all of
+// them seem silent, vigil.go tells whether it was this replica that stalled.
 package node
 
 import (
@@ -81,6 +82,7 @@ type Node struct {
 	time     *timekeeper
 	keys     *keyring
 	borrower *borrower
+	vigil    *vigil
 	metrics  *metrics
 
 	confirmedAt atomic.Pointer[time.Time] // all that was committed by then is applied here
@@ -133,6 +135,7 @@ func Open(config Config) (_ *Node, err error) {
 	if err != nil {
 		return nil, err
 	}
+	n.vigil = newVigil(len(c.Nations), n.feed.Abreast)
 	n.replica, err = replica.Open(replica.Config{
 		Dir: config.Dir, Self: config.Replica, Members: len(c.Nations[config.Nation].Replicas),
 		Found: config.Found, Vouch: config.Vouch, OnCorrupt: config.OnCorrupt, ElectionTimeout: config.ElectionTimeout,
@@ -160,7 +163,7 @@ func (n *Node) Run(ctx context.Context) error {
 		return n.replica.Run(ctx)
 	})
 	all.Go(func() error { return n.time.run(ctx, n.dialSibling) })
-	for _, task := range []func(context.Context){n.feed.Run, n.desks.run, n.duties.run, n.reports.run, n.borrower.run, n.leadWhenElected, n.tidyMirror, n.keepCurrent} {
+	for _, task := range []func(context.Context){n.feed.Run, n.desks.run, n.duties.run, n.reports.run, n.borrower.run, n.leadWhenElected, n.tidyMirror, n.keepCurrent, n.vigil.run} {
 		all.Go(func() error { task(ctx); return nil })
 	}
 	return errors.Join(ignore(all.Wait(), context.Canceled), n.feed.Close())

@@ -99,7 +99,10 @@ func (s *submission) finish(ctx context.Context, result ledger.Result) (*ledger.
 	if result.Short {
 		ctx, cancel := context.WithDeadline(ctx, s.began.Add(submitWithin))
 		defer cancel()
-		n.borrower.borrow(ctx, s)
+		if n.borrower.borrow(ctx, s); n.vigil.stalled() {
+			s.awaitLenders(ctx)
+			n.borrower.borrow(ctx, s)
+		}
 		if ctx.Err() != nil {
 			return nil, ctx.Err() // the last try would refuse for good an order that may be sent again
 		}

@@ -101,6 +101,17 @@ func TestAnOrderWaitsForALenderThatIsSlowButHeard(t *testing.T) {
 	tr.granted(0, during("patient", tr.hour(10), tr.shareJ()*3/2))
 }
 
+// A starved replica is no different from a paused one.
+func TestAReplicaThatWasStoppedDoesNotTakeItselfForCutOff(t *testing.T) {
+	tr := start(t, launch.Config{Size: charter.Size{Nations: 2, Replicas: 1}, Links: links.Conditions{RTT: 200 * time.Millisecond}})
+	tr.awaitPartners()
+	tr.granted(0, during("before", tr.hour(8), tr.shareJ()*3/2))
+	resume := tr.pause(launch.AllReplicas(0))
+	tr.awaitStatus(1, "the borrower as gone", func(s client.Status) bool { return s.Partners[0].Link == "none" })
+	resume()
+	tr.granted(0, during("on-waking", tr.hour(10), tr.shareJ()*3/2))
+}
+
 // A client that is kept waiting sends its order to the other replicas too. Each asks
 // the lender, who has enough for one of them.
 func TestAnOrderSentToEveryReplicaWaitsForTheLoanThatAnyOfThemGot(t *testing.T) {
