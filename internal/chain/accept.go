@@ -54,10 +54,33 @@ func (l Log) Accept(s store.Store, c *charter.Charter, chunk *msg.Chunk) (fresh 
 	return e.Fresh, nil
 }
 
+// AcceptChecked is Accept for a chunk that has passed Check, though perhaps against an
+// older copy. It checks all of it again but the signature, which costs more than the rest.
+func (l Log) AcceptChecked(s store.Store, c *charter.Charter, chunk *msg.Chunk) (fresh [][]byte, err error) {
+	head := new(msg.Head)
+	if err := head.UnmarshalVT(chunk.GetHead().GetBody()); err != nil || !l.owns(head) {
+		return nil, fmt.Errorf("%w: its head is not of this log", ErrMalformed)
+	}
+	e, err := l.check(s, c, chunk, head)
+	if err != nil {
+		return nil, err
+	}
+	e.Save(s)
+	return e.Fresh, nil
+}
+
 // Check is the half of Accept that only reads.
 func (l Log) Check(r store.Reader, c *charter.Charter, chunk *msg.Chunk) (*Extension, error) {
+	head, err := l.open(c, chunk.GetHead())
+	if err != nil {
+		return nil, err
+	}
+	return l.check(r, c, chunk, head)
+}
+
+func (l Log) check(r store.Reader, c *charter.Charter, chunk *msg.Chunk, head *msg.Head) (*Extension, error) {
 	end := l.end(r)
-	e, err := l.verify(c, chunk, end.position)
+	e, err := l.extend(chunk, head, end.position)
 	if err != nil {
 		return nil, err
 	}
@@ -79,6 +102,11 @@ func (l Log) verify(c *charter.Charter, chunk *msg.Chunk, end uint64) (*Extensio
 	if err != nil {
 		return nil, err
 	}
+	return l.extend(chunk, head, end)
+}
+
+// extend is verify, once the chunk's head is known to be the owner's.
+func (l Log) extend(chunk *msg.Chunk, head *msg.Head, end uint64) (*Extension, error) {
 	switch {
 	case len(chunk.Previous) != sha256.Size, chunk.After > head.Position,
 		head.Position-chunk.After != uint64(len(chunk.Entries)):
@@ -158,8 +186,12 @@ func (l Log) open(c *charter.Charter, signed *msg.Signed) (*msg.Head, error) {
 		return nil, err
 	case err != nil:
 		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
-	case int(head.Nation) != l.Nation || head.Log != l.Kind || head.Position > maxPosition:
+	case !l.owns(head):
 		return nil, fmt.Errorf("%w: its head is not of this log", ErrMalformed)
 	}
 	return head, nil
+}
+
+func (l Log) owns(head *msg.Head) bool {
+	return int(head.Nation) == l.Nation && head.Log == l.Kind && head.Position <= maxPosition
 }

@@ -143,6 +143,27 @@ func TestBadChunksAreNamedAndChangeNothing(t *testing.T) {
 	}
 }
 
+// Between a chunk's check and its commit, the copy may have grown by another way.
+func TestACheckedChunkMustStillFitTheCopy(t *testing.T) {
+	c, _ := accord()
+	owner, copy := written("a", "b", "c"), store.NewMemory()
+	if _, err := log.AcceptChecked(copy, c, publish(owner, 1)); !errors.Is(err, chain.ErrGap) {
+		t.Errorf("a chunk beyond the copy: %v", err)
+	}
+	if _, err := accept(copy, publish(written("a", "b"), 0)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := log.AcceptChecked(copy, c, publish(written("a", "x", "c"), 0)); !errors.Is(err, chain.ErrForked) {
+		t.Errorf("another history: %v", err)
+	}
+	if _, err := (chain.Log{Nation: 2, Kind: log.Kind}).AcceptChecked(copy, c, publish(owner, 0)); !errors.Is(err, chain.ErrMalformed) {
+		t.Errorf("another nation's log: %v", err)
+	}
+	if fresh, err := log.AcceptChecked(copy, c, publish(owner, 0)); err != nil || len(fresh) != 1 || string(fresh[0]) != "c" {
+		t.Errorf("a chunk that overlaps the copy adds %q: %v", fresh, err)
+	}
+}
+
 func TestLostNeedsOurOwnWordForWhatWeLack(t *testing.T) {
 	c, keys := accord()
 	ours := written("a", "b")

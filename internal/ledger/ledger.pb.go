@@ -1338,8 +1338,8 @@ type Hear struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Nation int32                  `protobuf:"varint,1,opt,name=nation,proto3" json:"nation,omitempty"`
 	Chunk  *msg.Chunk             `protobuf:"bytes,2,opt,name=chunk,proto3" json:"chunk,omitempty"`
-	// The proposer has checked the signature of every deed in it. Orders would wait
-	// on all replicas while they did it again.
+	// The proposer has checked the signatures of its head and of every deed in it.
+	// Orders would wait on all replicas while they did it again.
 	Checked       bool `protobuf:"varint,3,opt,name=checked,proto3" json:"checked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

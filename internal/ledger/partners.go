@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"accord.example/boreal/internal/chain"
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/msg"
@@ -41,7 +42,11 @@ func (l *Ledger) hear(h *Hear) error {
 		// A deed that seemed too far ahead would be left out, and never come again.
 		return errors.New("the replicas have not agreed on the time yet")
 	}
-	entries, err := logOf(nation, msg.Log_AUTHORITY).Accept(l.store, l.charter, h.Chunk)
+	accept := chain.Log.Accept
+	if h.Checked {
+		accept = chain.Log.AcceptChecked
+	}
+	entries, err := accept(logOf(nation, msg.Log_AUTHORITY), l.store, l.charter, h.Chunk)
 	if err != nil {
 		return err
 	}
