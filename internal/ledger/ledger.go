@@ -92,7 +92,7 @@ type Outcome struct {
 	Credited []escrow.Slot
 	// Incidents is what partners did wrong.
 	Incidents []Incident
-	// Published says that the nation's authority log has grown.
+	// Published says that the nation's authority log has news that partners may be waiting for.
 	Published bool
 }
 
@@ -252,8 +252,14 @@ func logOf(nation int, kind msg.Log) chain.Log { return chain.Log{Nation: nation
 
 // publish adds to the nation's authority log.
 func (l *Ledger) publish(notice *msg.Notice) {
-	logOf(l.self, msg.Log_AUTHORITY).Append(l.store, msg.Encode(notice))
+	l.mention(notice)
 	l.outcome.Published = true
+}
+
+// mention is publish for a notice that can wait for the next heartbeat. One that is
+// sent at once costs every partner a commit.
+func (l *Ledger) mention(notice *msg.Notice) {
+	logOf(l.self, msg.Log_AUTHORITY).Append(l.store, msg.Encode(notice))
 }
 
 // note adds to the audit trail. Orders need no entry: each has its own history.

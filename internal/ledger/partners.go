@@ -62,7 +62,7 @@ func (l *Ledger) hear(h *Hear) error {
 	if owesWord {
 		heard := &msg.Heard{Giver: int32(nation), Deed: l.totals.LastDeed[nation]}
 		l.noteHeard(l.self, heard)
-		l.publish(&msg.Notice{About: &msg.Notice_Heard{Heard: heard}})
+		l.mention(&msg.Notice{About: &msg.Notice_Heard{Heard: heard}})
 	}
 	l.countAgain()
 	if len(faults) > 0 {
