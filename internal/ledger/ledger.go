@@ -61,6 +61,8 @@ type Ledger struct {
 	lanes       []lane // by satellite
 	queue       btree.Map[uint64, *Order]
 	unreachable []bool // by station
+	// contactsRevision is the ledger's version when any lane's contacts last changed.
+	contactsRevision uint64
 
 	mandates *escrow.Mandates
 	book     *escrow.Book

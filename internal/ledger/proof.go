@@ -93,13 +93,11 @@ func (l *Ledger) noteAboard(ln *lane, hours []*msg.DeedsHeld) {
 	}
 }
 
-func (l *Ledger) forgetAboard(ln *lane, beforeHour int64) {
+func (l *Ledger) forgetAboard(ln *lane) {
 	for _, hour := range slices.Sorted(maps.Keys(ln.aboard)) {
-		if hour < beforeHour {
-			delete(ln.aboard, hour)
-			l.store.Delete(key(aboardPrefix, uint64(hour), uint64(ln.satellite)))
-		}
+		l.store.Delete(key(aboardPrefix, uint64(hour), uint64(ln.satellite)))
 	}
+	clear(ln.aboard)
 }
 
 func (l *Ledger) loadAboard(r store.Reader) {

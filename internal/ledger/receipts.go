@@ -63,7 +63,7 @@ func (l *Ledger) restart(ln *lane, boot uint64) {
 	ln.FormerBoot, ln.Boot = ln.Boot, boot
 	ln.BootedBy, ln.ReceiptsThrough = l.latest(), 0
 	ln.Generation++
-	l.forgetAboard(ln, math.MaxInt64)
+	l.forgetAboard(ln)
 	onBoard := func(b booking) bool { return b.state == msg.State_ON_BOARD }
 	for _, serial := range ln.serials(escrow.Run{End: ln.sealedTo}, math.MaxInt, onBoard) {
 		l.move(l.order(serial), msg.State_SEALED, &Event{Kind: Event_RESTARTED})

@@ -55,6 +55,20 @@ func (l *Ledger) Open(satellite int) (open []Contact) {
 	return open
 }
 
+// OpensMore is the time until which Open returns no contact that it doesn't now, unless
+// ContactsRevision changes.
+func (l *Ledger) OpensMore(satellite int) int64 {
+	for _, c := range l.lanes[satellite].contacts {
+		if c.Start > l.near() && !l.unreachable[c.Station] {
+			return l.Now() + c.Start - l.near()
+		}
+	}
+	return maxTime
+}
+
+// ContactsRevision changes with the timetables, the stations within reach, and the notice.
+func (l *Ledger) ContactsRevision() uint64 { return l.contactsRevision }
+
 // Draft writes the nation's segment for a contact.
 func (l *Ledger) Draft(satellite int, c Contact) Draft {
 	return l.draft(&l.lanes[satellite], c, l.roomBytes(c), l.lanes[satellite].CertificatesHeld)
@@ -186,12 +200,23 @@ func (l *Ledger) unsent(ln *lane) (unsent []booking) {
 		if b.Start >= ln.sealedTo || len(unsent) == maxSegmentCommands {
 			break
 		}
-		overdue := b.End+enquireAfterS < l.Now()
-		if b.state == msg.State_SEALED || b.state == msg.State_ON_BOARD && (b.cancelling || overdue) {
+		if b.state == msg.State_SEALED || b.state == msg.State_ON_BOARD && (b.cancelling || l.overdue(b)) {
 			unsent = append(unsent, b)
 		}
 	}
 	return unsent
+}
+
+// overdue reports whether a booking's window is so long past that a segment should ask after it.
+func (l *Ledger) overdue(b booking) bool { return b.End+enquireAfterS < l.Now() }
+
+func (l *Ledger) anyOverdue(ln *lane) bool {
+	for b := range ln.from(0) {
+		if !l.overdue(b) || !b.state.Ended() {
+			return l.overdue(b)
+		}
+	}
+	return false
 }
 
 // urgent picks n bookings: those that a contact can still help, soonest first,

@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"crypto/ed25519"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -190,5 +191,54 @@ func TestAnEmptySatelliteLearnsMoreRulingsThanASegmentHoldsBeforeItRunsAnything(
 	}
 	if held != rulings {
 		t.Errorf("the nation counts towards ending safe mode, with %d of %d rulings on board", held, rulings)
+	}
+}
+
+// A courier looks at a satellite only when one of these says that it must.
+func TestNoContactOpensUnannounced(t *testing.T) {
+	w := newWorld(t)
+	l, opened := w.nations[0], 0
+	open, until, revision := l.Open(0), l.OpensMore(0), l.ContactsRevision()
+	for step := range 600 {
+		if step%50 == 25 {
+			l.unreachable = [][]int32{{0}, {1}, nil}[step/50%3]
+		}
+		w.now += 47
+		w.tick(0)
+		if w.now >= until || l.ContactsRevision() != revision {
+			open, until, revision = l.Open(0), l.OpensMore(0), l.ContactsRevision()
+			opened++
+		}
+		for _, c := range l.Open(0) {
+			if !slices.Contains(open, c) {
+				t.Fatalf("at %s the contact at %s is open, which was not due before %s", w.clock(w.now), w.clock(c.Start), w.clock(until))
+			}
+		}
+	}
+	if opened < 20 || opened > 100 {
+		t.Errorf("a courier would have looked %d times in 600 ticks", opened)
+	}
+}
+
+func TestTheHourRewritesOnlySegmentsThatHaveAnOrderToAskAfter(t *testing.T) {
+	w := newWorld(t)
+	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: &ledger.Request{
+		Id: "unanswered", DurationS: 1, EnergyJ: 1, StorageMb: 1,
+	}}}}).Err)
+	w.tick(0)
+	w.pass(0)
+	w.wait(w.now + 4*hourS)
+	var rewritten [2]int
+	for range 24 {
+		was := [2]uint64{w.nations[0].Revision(0), w.nations[1].Revision(0)}
+		w.wait(w.now + hourS)
+		for n := range was {
+			if w.nations[n].Revision(0) != was[n] {
+				rewritten[n]++
+			}
+		}
+	}
+	if rewritten != [2]int{24, 1} {
+		t.Errorf("in a day the segment with an overdue order was rewritten %d times, and an empty one %d", rewritten[0], rewritten[1])
 	}
 }

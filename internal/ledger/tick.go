@@ -30,6 +30,9 @@ const (
 
 // tick does what time calls for, and reports whether it left some of it undone.
 func (l *Ledger) tick(t *Tick) (more bool) {
+	if t.NoticeS != l.totals.NoticeS {
+		l.contactsRevision = l.totals.Batches
+	}
 	l.totals.NoticeS, l.totals.Keys = t.NoticeS, t.Keys
 	l.totals.LeewayS = max(l.totals.LeewayS, t.NoticeS) // that is how stale a prompt reply can be
 	if t.Surveyed && !slices.Equal(t.Unreachable, l.totals.Unreachable) {
@@ -169,11 +172,17 @@ func (l *Ledger) turnHour(was int64) {
 	for i := range l.lanes {
 		ln := &l.lanes[i]
 		maps.DeleteFunc(ln.uses, func(hour int64, _ *use) bool { return hour < oldest })
-		ln.contacts = slices.DeleteFunc(ln.contacts, func(c Contact) bool { return c.Start/escrow.HourS < oldest })
-		l.forgetAboard(ln, oldest)
+		maps.DeleteFunc(ln.aboard, func(hour int64, _ escrow.Aboard) bool { return hour < oldest })
+		for len(ln.contacts) > 0 && ln.contacts[0].Start/escrow.HourS < oldest {
+			ln.contacts = ln.contacts[1:]
+		}
 		l.prune(ln)
+		// The others take turns to be dated anew, or every nation would sign and send all its segments in one moment.
+		if l.anyOverdue(ln) || int64(i%24) == l.hour()%24 {
+			l.touch(ln)
+		}
 	}
-	l.touchAll() // a segment asks after orders that are long overdue
+	l.store.DeleteRange(key(aboardPrefix), key(aboardPrefix, uint64(max(oldest, 0))))
 
 	kept := uint64(max(l.Now()-l.totals.Policy.RetentionS, 0) / escrow.HourS)
 	l.store.DeleteRange(key(deedPrefix), key(deedPrefix, kept))

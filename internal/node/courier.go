@@ -32,6 +32,8 @@ type courier struct {
 	// Only run's goroutine uses these.
 	letters  []letter // by satellite
 	supplied []uint64 // by satellite: 1 + the revision that all its open contacts had, or 0
+	opensAt  []int64  // by satellite: the mission time at which it may have another open
+	contacts uint64   // the revision of the ledger's contacts at the last look at all satellites
 	sweptAt  time.Time
 	warnedAt time.Time
 }
@@ -45,7 +47,7 @@ type letter struct {
 
 func newCourier(n *Node) *courier {
 	c := &courier{node: n, began: time.Now(), awake: clock.NewBell(), letters: make([]letter, len(n.charter.Satellites))}
-	c.supplied = make([]uint64, len(c.letters))
+	c.supplied, c.opensAt = make([]uint64, len(c.letters)), make([]int64, len(c.letters))
 	for station := range n.charter.Stations {
 		c.lines = append(c.lines, newLine(c, station))
 	}
@@ -70,17 +72,17 @@ func (c *courier) run(ctx context.Context) {
 	}
 }
 
-// round returns the satellites to look at after a tick. Most of a large fleet has
-// no news, and needs a look only for the contacts that time has opened. Those open
-// three notices before their cutoffs, so twice a notice is plenty.
+// round returns the satellites to look at after a tick. Most of a large fleet has no news,
+// and no contact that time has opened. A new timetable or a lost station may concern any of
+// them, but contacts open three notices before their cutoffs, so twice a notice is plenty.
 func (c *courier) round() (satellites []int) {
-	all := c.redialled.Swap(false) || time.Since(c.sweptAt) > notice/2
-	if all {
-		c.sweptAt = time.Now()
-	}
 	c.node.look(func(l *ledger.Ledger) {
+		all := c.redialled.Swap(false) || c.contacts != l.ContactsRevision() && time.Since(c.sweptAt) > notice/2
+		if all {
+			c.contacts, c.sweptAt = l.ContactsRevision(), time.Now()
+		}
 		for satellite, supplied := range c.supplied {
-			if all || supplied != 1+l.Revision(satellite) {
+			if all || supplied != 1+l.Revision(satellite) || c.opensAt[satellite] <= l.Now() {
 				satellites = append(satellites, satellite)
 			}
 		}
@@ -125,7 +127,7 @@ func (c *courier) supply(satellite int) {
 	var deliveries []delivery
 	n.look(func(l *ledger.Ledger) {
 		revision, noticeS := l.Revision(satellite), n.noticeS()
-		c.supplied[satellite] = 1 + revision
+		c.supplied[satellite], c.opensAt[satellite] = 1+revision, l.OpensMore(satellite)
 		for _, contact := range l.Open(satellite) {
 			leftS := contact.Start - n.charter.CutoffS - l.Now()
 			lacks, due := c.lines[contact.Station].lacks(satellite, contact, revision, leftS, noticeS)
