@@ -87,6 +87,7 @@ type Feed struct {
 	lines     [2][][]*grpc.ClientConn // by kind of log, nation and replica
 	siblings  []*grpc.ClientConn
 	callers   [][2]*allowance // by nation and kind of log
+	presses   [2]press        // by kind of log, for our own
 	incidents incidents
 
 	applied clock.Bell

@@ -108,32 +108,24 @@ func (f *Feed) publish(ctx context.Context, log chain.Log, doubts doubts, out *o
 			return err
 		}
 		grown := f.track(log).next()
-		// Read first, so that a pause can only make the stamp older than the truth.
-		wallMs := time.Now().UnixMilli()
-		current := f.config.Current()
-		if !current {
-			wallMs = 0
+		e := new(edition)
+		if len(doubts) == 0 {
+			e = f.presses[log.Kind].share(time.Now(), grown, out.at)
 		}
-		var chunk *msg.Chunk
-		var end uint64
-		f.view(log, func(r store.Reader) {
-			doubts.settle(r, f.config.Charter)
-			chunk = log.Publish(r, f.config.Charter, f.config.Key, out.at, wallMs)
-			end, _ = log.End(r)
-		})
-		if chunk == nil {
+		e.once.Do(func() { f.write(e, log, doubts, out.at) })
+		if e.chunk == nil {
 			return errNotCurrent
 		}
 		if !f.maySend(doubts) {
 			return errMayBeOld
 		}
-		if err := out.send(chunk); err != nil {
+		if err := out.send(e.chunk); err != nil {
 			return err
 		}
-		if out.at < end {
+		if out.at < e.end {
 			continue
 		}
-		if !current {
+		if !e.current {
 			return errNotCurrent
 		}
 		if err := await(ctx, grown, clock.UntilBeat(heartbeatEvery, 0)); err != nil {
