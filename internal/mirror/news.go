@@ -18,7 +18,7 @@ var ErrBadClaim = errors.New("a claim makes no sense")
 
 // These keep hostile numbers far from overflow.
 const (
-	lastSecond = 1 << 38
+	lastSecond = 250_000_000_000 // in the year 9892; the API can't write a year of five digits
 	lastSerial = 1 << 62
 )
 

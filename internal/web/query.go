@@ -34,8 +34,10 @@ type (
 )
 
 // place reads the cursor into the numbers that say where the page starts. Without a cursor it
-// leaves them as they are.
-func (q PageQuery) place(numbers ...*uint64) *problem {
+// leaves them as they are. The numbers are small enough to be multiplied into times.
+func (q PageQuery) place(numbers ...*uint64) *problem { return q.placeWithBits(48, numbers...) }
+
+func (q PageQuery) placeWithBits(bits int, numbers ...*uint64) *problem {
 	if q.Cursor == "" {
 		return nil
 	}
@@ -43,7 +45,7 @@ func (q PageQuery) place(numbers ...*uint64) *problem {
 	fit := len(parts) == len(numbers)
 	for i := 0; fit && i < len(parts); i++ {
 		var err error
-		*numbers[i], err = strconv.ParseUint(parts[i], 10, 48)
+		*numbers[i], err = strconv.ParseUint(parts[i], 10, bits)
 		fit = err == nil
 	}
 	if !fit {

@@ -124,10 +124,11 @@ type claimQuery struct {
 }
 
 func (s *server) listClaims(_ context.Context, q *claimQuery) (page client.ClaimPage, _ error) {
+	const serialBits = 63 // a partner chooses its own serials, and may choose huge ones
 	var nation, serial uint64
 	_, _, wrong := q.span(0, endOfTime)
 	if wrong := cmp.Or(wrong, q.Nation.check("nation", len(s.charter.Nations)), q.Satellite.check("satellite", len(s.charter.Satellites)),
-		q.place(&nation, &serial)); wrong != nil {
+		q.placeWithBits(serialBits, &nation, &serial)); wrong != nil {
 		return page, wrong
 	}
 	query := mirror.Query{

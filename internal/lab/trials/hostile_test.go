@@ -2,6 +2,7 @@ package trials
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -125,4 +126,39 @@ func TestALyingPartnerIsReportedAndHarmsNobodyElse(t *testing.T) {
 	}
 	tr.granted(victim, during("whole-share", hour, tr.shareJ()))
 	tr.awaitClaim(0, victim, 1, client.Held)
+}
+
+// The list of claims goes by nation, so a claim that can't be written, or can't be
+// paged past, would hide those of every later nation.
+func TestAbsurdClaimsHideNobodyElses(t *testing.T) {
+	const liar, honest = 1, 2
+	tr := start(t, launch.Config{})
+	tr.awaitPartners()
+	im, hour := tr.impersonate(liar, false), tr.hour(10)
+	tr.granted(honest, during("honest", hour, 1))
+	tr.awaitClaim(0, honest, 1, client.Held)
+
+	claim := func(serial uint64, start int64) *msg.Claim {
+		return &msg.Claim{Order: serial, Start: start, DurationS: 1, State: msg.State_HELD}
+	}
+	var claims []*msg.Claim
+	for bits := 32; bits < 63; bits++ {
+		claims = append(claims, claim(1<<bits, hour.Unix()), claim(uint64(bits), 1<<bits))
+	}
+	im.change(func() { chain.Log{Nation: liar, Kind: msg.Log_CLAIMS}.AppendClaims(im.logs, claims) })
+
+	desk := tr.replica(0, 0)
+	tr.await(func(ctx context.Context) error {
+		_, lies := desk.Claim(ctx, liar, 32)
+		_, truth := desk.Claim(ctx, honest, 1)
+		return errors.Join(lies, truth)
+	})
+	var last client.Claim
+	for claim, err := range desk.AllClaims(tr.ctx(), client.ClaimFilter{Paging: client.Paging{Limit: 1}}) {
+		tr.must(err)
+		last = claim
+	}
+	if last.Nation != honest {
+		t.Errorf("the list ends with %+v, before the honest nation's order", last)
+	}
 }
