@@ -18,7 +18,12 @@ const (
 	reportsEvery = 50 * time.Millisecond
 	// fewReceipts is what such a report has at most, so that their batch stays short.
 	fewReceipts = 32
+	// lastContactStart falls in the year 6325. A contact's start goes into orders' histories,
+	// and the API can't write a year of five digits.
+	lastContactStart = 1 << 37
 )
+
+var errImpossibleContact = errors.New("the station says that it came in a contact at an impossible time")
 
 // downlink commits the reports that a station brings, until ctx ends.
 func (ln *line) downlink(ctx context.Context) {
@@ -35,7 +40,12 @@ func (ln *line) downlink(ctx context.Context) {
 	}
 }
 
+// take checks and commits one report. The satellite has signed that, but which contact
+// brought it is only the station's word.
 func (ln *line) take(ctx context.Context, d *wire.Downlinked) error {
+	if d.ContactStart < 0 || d.ContactStart > lastContactStart {
+		return errImpossibleContact
+	}
 	n, report := ln.courier.node, new(msg.Report)
 	err := n.accord.Open(d.Report, report, func() (ed25519.PublicKey, error) {
 		if int(report.Nation) != n.Nation() || report.Satellite < 0 || int(report.Satellite) >= len(n.charter.Satellites) {

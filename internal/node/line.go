@@ -245,8 +245,7 @@ func (ln *line) receive(ctx context.Context, stream wire.Station_AttachClient) e
 		ln.mu.Unlock()
 		switch about := message.About.(type) {
 		case *wire.FromStation_Plan:
-			ln.courier.sealed(ln.station, about.Plan)
-			ln.measure(about.Plan)
+			ln.takePlan(about.Plan)
 		case *wire.FromStation_Downlinked:
 			select {
 			case ln.reports <- about.Downlinked:
@@ -257,12 +256,17 @@ func (ln *line) receive(ctx context.Context, stream wire.Station_AttachClient) e
 	return nil
 }
 
-// measure counts how the nation's segment fared at a cutoff.
-func (ln *line) measure(plan *wire.Plan) {
+// takePlan notes how the nation's segment fared at a cutoff. The station may lie, and what
+// is noted gets saved. So the plan must be for a contact that we booked, and name real nations.
+func (ln *line) takePlan(plan *wire.Plan) {
+	n := ln.courier.node
 	ln.mu.Lock()
-	defer ln.mu.Unlock()
-	if b, ours := ln.booked[bookingKey{int(plan.Satellite), plan.ContactStart}]; ours {
-		n := ln.courier.node
-		n.metrics.planned(slices.Contains(plan.Nations, int32(n.Nation())), b.slackS)
+	b, ours := ln.booked[bookingKey{int(plan.Satellite), plan.ContactStart}]
+	ln.mu.Unlock()
+	unknown := func(nation int32) bool { return nation < 0 || int(nation) >= len(n.charter.Nations) }
+	if !ours || slices.ContainsFunc(plan.Nations, unknown) {
+		return
 	}
+	ln.courier.sealed(ln.station, plan)
+	n.metrics.planned(slices.Contains(plan.Nations, int32(n.Nation())), b.slackS)
 }

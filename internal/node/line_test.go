@@ -1,0 +1,55 @@
+package node
+
+import (
+	"errors"
+	"math"
+	"testing"
+	"time"
+
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/wire"
+)
+
+// lineToAStation is the first nation's line to the second's station, with no stream.
+func lineToAStation(t *testing.T) (*line, *charter.Keyring) {
+	c, keys, err := charter.Reference(charter.Size{Nations: 2, Stations: 2, Satellites: 2})
+	if err != nil {
+		t.Fatal(err)
+	}
+	n := &Node{charter: c, accord: c.Fingerprint()}
+	n.metrics = newMetrics(n)
+	return newLine(&courier{node: n}, 1), keys
+}
+
+func TestOnlyASensiblePlanForABookedContactIsKept(t *testing.T) {
+	const start = 1_800_000_000
+	for name, c := range map[string]struct {
+		plan *wire.Plan
+		kept int
+	}{
+		"an honest one":     {&wire.Plan{ContactStart: start, Nations: []int32{0, 1}}, 1},
+		"one that omits us": {&wire.Plan{ContactStart: start, Nations: []int32{1}}, 1},
+		"another time":      {&wire.Plan{ContactStart: 1 << 60, Nations: []int32{0}}, 0},
+		"another satellite": {&wire.Plan{Satellite: 9999, ContactStart: start}, 0},
+		"no such nation":    {&wire.Plan{ContactStart: start, Nations: []int32{2}}, 0},
+		"a negative nation": {&wire.Plan{ContactStart: start, Nations: []int32{-1}}, 0},
+	} {
+		ln, _ := lineToAStation(t)
+		ln.booked = map[bookingKey]booked{{0, start}: {}}
+		if ln.takePlan(c.plan); len(ln.courier.sealings) != c.kept {
+			t.Errorf("%s: %d sealings would go to the ledger, want %d", name, len(ln.courier.sealings), c.kept)
+		}
+	}
+}
+
+func TestATrueReportFromAnImpossibleContactIsRefused(t *testing.T) {
+	ln, keys := lineToAStation(t)
+	report := ln.courier.node.accord.Sign(keys.Satellites[0], &msg.Report{Heard: true})
+	year10000 := time.Date(10_000, 1, 1, 0, 0, 0, 0, time.UTC).Unix()
+	for _, start := range []int64{math.MinInt64, -1 << 40, year10000, math.MaxInt64} {
+		if err := ln.take(t.Context(), &wire.Downlinked{ContactStart: start, Report: report}); !errors.Is(err, errImpossibleContact) {
+			t.Errorf("a contact at %d: %v", start, err)
+		}
+	}
+}
