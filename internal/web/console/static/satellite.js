@@ -65,7 +65,7 @@ export function open(root, parameters, signal) {
   tick(signal, 200, () => view && chart.querySelector('.now')?.setAttribute('transform', `translate(${scale(view, chart.clientWidth)(now())})`));
 }
 
-// The node goes through all its history to find executed orders, so ask for them
+// Finding executed orders costs the node a search of whole days, so ask for them
 // only when the chart has moved, or one that was waiting has ended.
 function orderReader() {
   let last = { waits: [] };
