@@ -157,8 +157,8 @@ func (l *Ledger) openVotes(voter int) (open int) {
 	return open
 }
 
-// stands reports whether a vote still waits for a majority in some hour. Its
-// LastHour dates it, and one from the future would never lapse.
+// stands reports whether a vote has not yet lapsed in some hour. A vote's age is worked out
+// from its LastHour. One that is dated in the future doesn't stand, since it would never lapse.
 func (l *Ledger) stands(vote *msg.Vote, hour int64) bool {
 	fresh := hour + l.charter.HorizonS/escrow.HourS
 	return fresh-voteLifeHours <= vote.LastHour && vote.LastHour <= fresh+clockSlackHours
@@ -189,12 +189,13 @@ func (m *Motion) voters() (n int) {
 	return n
 }
 
-// count makes a motion's certificate if the votes allow. Whoever sees a majority
-// does so: there is no returning officer to wait for.
+// count makes a motion's certificate if the votes allow. Every nation that sees a majority does
+// so by itself, and waits for no other.
 //
-// One vote can raise the cut as high as it likes. So a vote that claims more than
-// this nation has seen is left out until it comes true, and a certificate that
-// someone made with such a vote is bettered as soon as the others suffice.
+// A single lying vote could raise the cut as high as it liked. So a vote that claims more deeds
+// than this nation has seen is left out until they arrive. If another nation made a certificate
+// with such a vote, it is replaced by one with a lower cut as soon as the other votes are a
+// majority.
 func (l *Ledger) count(m *Motion) {
 	if m.voters() < l.charter.Majority() {
 		return

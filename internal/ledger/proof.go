@@ -11,11 +11,11 @@ import (
 	"accord.example/boreal/internal/store"
 )
 
-// proof returns the deeds that must go up with some bookings.
+// proof returns the deeds that a satellite must be sent before it will accept some bookings.
 //
-// What the nation borrows, lends and grants while they wait adds nothing to it:
-// each booking keeps the backing that it was granted on, and a boot loses no
-// deeds. A restart or a ruling can add to it.
+// The proof does not grow while the bookings wait, whatever the nation borrows, lends or grants
+// meanwhile. Each booking keeps the backing that it was granted on, and a running satellite
+// forgets no deed. Only a restart or a ruling can add to it.
 func (l *Ledger) proof(ln *lane, load []booking) (proof []*escrow.Deed) {
 	type claim struct {
 		time    escrow.Runs
@@ -47,9 +47,9 @@ func (l *Ledger) backing(ln *lane, hour int64, more charter.Budget) escrow.Backi
 	return l.book.Backing(l.self, escrow.Slot{Satellite: ln.satellite, Hour: hour}, escrow.Plus(ln.used(hour), more))
 }
 
-// provable reports whether the nation's own share of a contact could carry a new
-// order, the others whose last chance it is, and the deeds that they all rest on.
-// Those are the ones that start from the contact's end until a time.
+// provable reports whether the nation's own share of a contact has room for a new order, for
+// the other orders whose last chance that contact is, and for the deeds that they all rest on.
+// Those other orders are the ones that start between the contact's end and until.
 func (l *Ledger) provable(ln *lane, c Contact, until int64, window escrow.Run, budget charter.Budget) bool {
 	end := window.End
 	for b := range ln.before(until) {
@@ -81,8 +81,8 @@ func (l *Ledger) provable(ln *lane, c Contact, until int64, window escrow.Run, b
 	return escrow.UplinkBytes(proof)+len(load)*commandBytes <= room && len(proof) <= msg.MaxSegmentDeeds
 }
 
-// noteAboard keeps what the lane's boot says of its deeds, so that they are not
-// sent again.
+// noteAboard saves which deeds the satellite says that it holds, so that they are not sent
+// again.
 func (l *Ledger) noteAboard(ln *lane, hours []*msg.DeedsHeld) {
 	for _, held := range hours {
 		hour := held.GetHour()

@@ -9,12 +9,12 @@ import (
 	"accord.example/boreal/internal/msg"
 )
 
-// downlink takes in a satellite's report, and says whether it needs an answer
-// before the contact ends.
+// downlink takes in a satellite's report, and says whether it needs an answer before the
+// contact ends.
 //
-// A satellite may have lost any amount of its disk at a restart. So a word that
-// an order will not run is believed only from the boot that the order is now
-// being sent to: an older boot's refusal says nothing about what the new one does.
+// A satellite may have lost any amount of its disk at a restart. So a receipt that says an
+// order will not run is believed only if it comes from the boot that the order is now being
+// sent to. An older boot's refusal says nothing about what the new one does.
 func (l *Ledger) downlink(d *Downlink) (reply bool) {
 	report := d.Report
 	ln := &l.lanes[report.Satellite]
@@ -27,13 +27,15 @@ func (l *Ledger) downlink(d *Downlink) (reply bool) {
 			ln.satellite, report.HighestOrder, l.totals.Orders))
 	}
 
-	// Boot ids are random. An echo of our generation shows that this boot was alive
-	// after we took up the last one, and so is the later of the two.
+	// Boot ids are random, so they don't say which of two boots is the later. But a report that
+	// echoes the lane's generation was written after we took up the lane's boot, so its own
+	// boot is the later one.
 	if report.Boot != ln.Boot && report.Generation == ln.Generation && l.timed {
 		l.restart(ln, report.Boot)
 	}
-	// A ledger that is an old copy can be behind its own earlier segments. It would
-	// never hear its echo, nor help to end safe mode, unless it went past them.
+	// A ledger that was restored from an old copy can have a lower generation than its own
+	// earlier segments. Unless it skips past them, it never hears its generation echoed, and
+	// never helps the satellite out of safe mode.
 	if report.Boot != ln.Boot && ln.Generation < report.Generation && report.Generation < math.MaxInt64 {
 		ln.Generation = report.Generation + 1
 		l.saveLane(ln)
@@ -70,13 +72,14 @@ func (l *Ledger) restart(ln *lane, boot uint64) {
 	}
 }
 
-// latest is the latest that the time can be. For dating a boot, early is the unsafe side.
+// latest is the latest that the true time can be, given how far the replicas' clocks disagree.
+// Boots are dated by it, since dating one too early could run an order twice.
 func (l *Ledger) latest() int64 { return l.Now() + l.doubtS }
 
-// earlierBootsTo is the latest start that a boot before the present one can have
-// run, whatever its clock showed. It had ended by BootedBy, and was never more than
-// its leeway ahead of this ledger. A quarter more covers rounding, and the lag in
-// the replicas' readings of each other.
+// earlierBootsTo returns the latest window start that an earlier boot of the satellite can have
+// run, whatever its clock showed. Every such boot had ended by BootedBy, and its clock was
+// never more than the leeway ahead of this ledger's. The extra quarter covers rounding, and the
+// lag with which replicas read each other's clocks.
 func (l *Ledger) earlierBootsTo(ln *lane) int64 {
 	if ln.BootedBy == 0 {
 		return 0
@@ -108,8 +111,9 @@ func (l *Ledger) receive(ln *lane, receipt *msg.Receipt, pass *Pass) {
 		o.Reason = msg.Reason_NO_REASON
 	case msg.State_EXPIRED:
 		o.Reason = receipt.Reason
-		// It is from an old disk, and a boot in between may have run the order. A
-		// cancellation needs no such care: every later boot was sent it too.
+		// A receipt that was written two or more boots ago comes from an old disk, and a boot
+		// in between may have run the order. A cancellation needs no such care, because every
+		// later boot was sent it too.
 		if receipt.EndedBy != nil && *receipt.EndedBy != ln.FormerBoot {
 			o.Reason = msg.Reason_NO_RECORD
 		}
@@ -124,8 +128,8 @@ func (l *Ledger) receive(ln *lane, receipt *msg.Receipt, pass *Pass) {
 	l.move(o, receipt.State, &Event{Pass: pass})
 }
 
-// receiveAnothers takes a receipt for a command that had o's serial, but was not o.
-// An old copy that has been granting may have caught up with the lost serials.
+// receiveAnothers takes a receipt for a command that had o's serial, but was not o. That
+// happens when the ledger is an old copy, and has given the serials that it lost to new orders.
 func (l *Ledger) receiveAnothers(ln *lane, o *Order, receipt *msg.Receipt, pass *Pass) {
 	if mandate, live := l.mandates.Current(l.self, ln.satellite); live && receipt.Mandate == mandate {
 		l.halt(fmt.Sprintf("satellite %d has had order %d, which this ledger never sent it: it is an old copy, or its key is stolen",

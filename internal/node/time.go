@@ -40,9 +40,10 @@ func newTimekeeper(c *clock.Clock, self, replicas int) *timekeeper {
 	return &timekeeper{clock: c, self: self, readings: make([]reading, replicas)}
 }
 
-// agreed returns 0 until enough replicas have been heard. When it has an even
-// number of readings it takes the earlier: late is safer than early. That one may be
-// the wrong clock, so it also says how much later a right one may be.
+// agreed returns the latest time that a majority of the clocks have reached, or 0 until a
+// majority has been heard. While a replica is unheard, that may be the reading of a slow clock.
+// We accept this, because a ledger that runs late is safer than one that runs early, and doubtS
+// says how much later the true time may be.
 func (t *timekeeper) agreed() (now, doubtS int64) {
 	times := append(make([]int64, 0, 5), t.clock.NowMilli())
 	t.mu.Lock()
