@@ -35,6 +35,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [orbits-and-passes](orbits-and-passes.md): SGP4 on a grid with curves between, checked against published vectors.
 - [antenna-scheduling](antenna-scheduling.md): antennas are planned by the hour, the longest unseen satellite first.
 - [how-far-segments-reach](how-far-segments-reach.md): a held order goes on board before it is acknowledged.
+- [sealing-in-a-flood](sealing-in-a-flood.md): orders that can't wait are sealed in every tick, however many are granted.
 - [sealing-a-plan](sealing-a-plan.md): each owner is sure of its share of a contact, and may have leftovers.
 - [room-for-a-proof](room-for-a-proof.md): a grant counts only on its owner's share of the uplink.
 - [on-board-state](on-board-state.md): a satellite saves outcomes and authority, and no waiting command.

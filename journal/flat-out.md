@@ -62,9 +62,7 @@ More connections cost time: the leader's p99 went from about 110 ms to 150.
 The leader alone is just short of half the echo. About half of its time is in net/http and the kernel, outside our handler.
 
 **We made granting faster and forgot sealing.** In a later series, one of three runs sent to all replicas failed its reading back: an order
-had expired unsealed. From the code, a tick seals 512 orders and waits for a commit, some 10,000 a second under this load, while 65,000
-are granted. Lanes take turns, however near their windows are. That reading is not confirmed by a test, and nothing is fixed. We would try
-sealing the nearest windows first, and turning orders away while sealing is behind. In that series the leader alone made 39,500, 44,800
+had expired unsealed. That is [mended](sealing-in-a-flood.md). In that series the leader alone made 39,500, 44,800
 and 46,500, which is 2.95 times PostgreSQL and 0.42 of the echo.
 
 ## The burst

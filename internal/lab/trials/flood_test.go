@@ -94,3 +94,52 @@ func TestAClientThatFloodsANodeDoesNotStarveSealing(t *testing.T) {
 		tr.awaitOrder(0, o.ID, client.Executed, "")
 	}
 }
+
+// Here the flood is of orders that can all be granted, as soon as possible and on every
+// satellite. It too runs by itself.
+func TestAFloodOfGrantsLosesNoneOfThem(t *testing.T) {
+	long(t)
+	const satellites, senders, floodS = 240, 24, 900
+	tr := attend(t, launchtest.Start(t, launch.Config{
+		Speed: 60, SatellitesPerProcess: 20, Size: charter.Size{Nations: 1, Satellites: satellites, Stations: 60},
+	}))
+	until := tr.now().Add(floodS * time.Second)
+	var flood sync.WaitGroup
+	var ids atomic.Int64
+	for replica := range tr.accord.APIs(0) {
+		desk := tr.replica(0, replica)
+		for range senders {
+			flood.Go(func() {
+				for batch := make([]client.Request, 1000); tr.now().Before(until); {
+					for i := range batch {
+						id := ids.Add(1)
+						batch[i] = client.Request{ID: fmt.Sprint("flood-", id), Satellite: new(int(id % satellites)), DurationS: 1}
+					}
+					_, _ = desk.SubmitBatch(tr.Context(), batch) // the ledger's list is judged, below
+				}
+			})
+		}
+	}
+	flood.Wait()
+	judged := until.Add(20 * time.Minute)
+	launchtest.Await(tr, passPatience, func(context.Context) error {
+		return unless(tr.now().After(judged.Add(5*time.Minute)), nil, "the first windows are still ahead")
+	})
+
+	passed, lost := 0, 0
+	for order, err := range tr.desks[0].AllOrders(tr.within(passPatience), client.OrderFilter{To: judged, Paging: client.Paging{Limit: 10_000}}) {
+		tr.must(err)
+		if order.Window == nil {
+			continue
+		}
+		if passed++; order.State != client.OnBoard && order.State != client.Executed {
+			if lost++; lost == 1 {
+				t.Errorf("%s is %s %s, and its window began at %v", order.ID, order.State, order.Reason, order.Window.Start)
+			}
+		}
+	}
+	if lost > 0 || passed < 10_000 {
+		t.Errorf("%d of the %d orders whose windows have come did not reach their satellites", lost, passed)
+	}
+	t.Logf("%d were sent, and the windows of %d have come", ids.Load(), passed)
+}

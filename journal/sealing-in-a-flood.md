@@ -1,0 +1,41 @@
+# Sealing in a flood: what can't wait is sealed in every tick
+
+## The problem
+An order must be sealed before the cutoff of its last contact. Sealing is done by a tick, which goes through the log like any order.
+A tick changed at most 512 orders, so that new orders never waited long behind one, and the leader sent another at once if work
+was left. Under a flood, that next tick queued behind thousands of new grants. So a client could get orders granted faster than they
+were sealed, and they expired as `no_pass` with nothing broken.
+
+We first saw it as one failed run in six of the [flat-out benchmark](flat-out.md). A flood test existed, and passed: its orders were all for one
+satellite, so they soon lay days ahead or were refused, and needed no sealing. The harm comes from near windows on many satellites.
+
+## Making it happen
+Running the benchmark again was no use: the old code passed six runs of six on a slower machine. Two new tests show it.
+
+| | before | after |
+|---|---|---|
+| the ledger alone, 1,500 grants between ticks: not sealed by their last cutoff | 43,677 of 53,400 | none |
+| real processes, 240 satellites, batches for 15 s: did not reach the satellite before the window | 48,885 of 67,101 | 0 of 66,568 |
+
+They are `TestGrantsThatOutnumberTicksAreStillSealedByTheirLastCutoff` and `TestAFloodOfGrantsLosesNoneOfThem`. The second row is one run each, on a busy machine.
+
+## The options
+Only the last was built.
+
+- **Turn orders away while sealing is behind.** Being behind is normal after a station fails, when hours of windows come within reach at
+  once. The nation would refuse work just when it is needed, and honest desks would pay for a flooding one.
+- **Seal an order in the commit that grants it.** That covers grants, but not the windows that time brings near, which can be
+  one for each second of each satellite. And the first answer would say `sealed`, where desks expect `accepted`.
+- **A larger tick for everything.** Orders would often wait behind sealing that could have been spread over minutes.
+- **Two allowances.** An order is pressing if every contact that could still carry it is within three notices of its cutoff. A tick
+  does its ordinary 512, and then up to 32,768 pressing ones. A nation's three replicas let about 18,000 orders into the log at once, so
+  sealing what is pressing always gains on granting. In calm times nothing is pressing, because it was sealed long before.
+
+## What it costs
+Flat out, in six alternating runs on 32 cores, the median was 52,700 grants a second before and 52,500 after. The p99 went from about 141 ms to 153.
+
+In a flood, an order may be sealed only in time for its last contacts, and not for the two of its owner's own that it usually gets. So a
+cut in the middle of a flood can strand orders that it otherwise would not.
+
+A tick now looks at every lane each time, so we gave lanes bounds that let it pass over those with nothing due. With 2,500 satellites an
+idle tick fell from 207 µs to 41.
