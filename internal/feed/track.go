@@ -46,6 +46,13 @@ func (f *Feed) Partner(nation int) Partner {
 	return p
 }
 
+// Hears reports whether news of a partner's claims is coming in, and has been up to date at
+// least once. Unlike Partner, it reads no store.
+func (f *Feed) Hears(nation int) bool {
+	claims := f.tracks[nation][msg.Log_CLAIMS].progress(time.Now())
+	return claims.Reachable && !claims.AsOf.IsZero()
+}
+
 // Abreast reports whether a partner is heard directly and we have caught up with
 // it. Until then our picture of its quota is old, and a deed from it would queue
 // behind the backlog. It reads no store.

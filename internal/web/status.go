@@ -141,7 +141,7 @@ func (s *server) listClaims(_ context.Context, q *claimQuery) (page client.Claim
 	for nation := range s.charter.Nations {
 		if nation != s.nation && q.Nation.matches(nation) {
 			partners = append(partners, nation)
-			if heard := s.node.Feed().Partner(nation).Claims; !heard.Reachable || heard.AsOf.IsZero() {
+			if !s.node.Feed().Hears(nation) {
 				page.Unheard = append(page.Unheard, nation)
 			}
 		}
