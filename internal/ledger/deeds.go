@@ -87,7 +87,7 @@ func (l *Ledger) noteGiven(d *escrow.Deed) {
 func (l *Ledger) parseDeed(value []byte) *escrow.Deed {
 	d, err := l.book.Parse(decode(value, new(msg.Signed)))
 	if err != nil {
-		panic(fmt.Errorf("%w: in the ledger: %w", store.ErrDamaged, err))
+		damaged(err)
 	}
 	return d
 }

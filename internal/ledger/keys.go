@@ -58,10 +58,12 @@ func scan(r store.Reader, prefix byte, from ...uint64) iter.Seq2[[]byte, []byte]
 // decode reads what the ledger itself has stored.
 func decode[R msg.Record](value []byte, into R) R {
 	if err := into.UnmarshalVT(value); err != nil {
-		panic(fmt.Errorf("%w: in the ledger: %w", store.ErrDamaged, err))
+		damaged(err)
 	}
 	return into
 }
+
+func damaged(why error) { panic(fmt.Errorf("%w: in the ledger: %w", store.ErrDamaged, why)) }
 
 // AppendReads adds keys that applying the batch is sure to look up, so that a store
 // can fetch them ahead. That changes no decision.

@@ -5,6 +5,8 @@ import (
 	"iter"
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/store"
@@ -39,10 +41,37 @@ func glanceAt(o *Order, horizonS int64) glance {
 	return glance{o.Serial, int(o.Satellite), o.State, span, o}
 }
 
+// peek reads only the satellite and the state of a stored order. Most that a search
+// passes are ruled out by those, and decoding all of an order takes several times as long.
+func peek(serial uint64, stored []byte) glance {
+	const stateField, satelliteField = 3, 5
+	g := glance{serial: serial}
+	for len(stored) > 0 {
+		field, _, size := protowire.ConsumeField(stored)
+		if size < 0 {
+			damaged(protowire.ParseError(size))
+		}
+		if field > satelliteField {
+			break // fields are written in order
+		}
+		switch number, _ := protowire.ConsumeVarint(stored[protowire.SizeTag(field):]); field {
+		case stateField:
+			g.state = msg.State(number)
+		case satelliteField:
+			g.satellite = int(int32(number))
+		}
+		stored = stored[size:]
+	}
+	return g
+}
+
+// mayMatch is matches without the time.
+func (s Search) mayMatch(g glance) bool {
+	return (s.Satellite == nil || *s.Satellite == g.satellite) && (s.States == nil || slices.Contains(s.States, g.state))
+}
+
 func (s Search) matches(g glance) bool {
-	return (s.Satellite == nil || *s.Satellite == g.satellite) &&
-		(s.States == nil || slices.Contains(s.States, g.state)) &&
-		(s.During == nil || g.span.End > s.During.Start && g.span.Start < s.During.End)
+	return s.mayMatch(g) && (s.During == nil || g.span.End > s.During.Start && g.span.Start < s.During.End)
 }
 
 // file enters an ended order under each day that it touches. A search by time
@@ -80,8 +109,12 @@ func (a Archive) Search(s Search) iter.Seq2[uint64, *Order] {
 func (a Archive) sources(s Search) (sources []iter.Seq[glance]) {
 	whole := func(prefix byte) iter.Seq[glance] {
 		return func(yield func(glance) bool) {
-			for o := range a.under(prefix, Listing{From: s.From, Backward: s.Backward}) {
-				if !yield(glanceAt(o, s.HorizonS)) {
+			for k, stored := range a.numbered(key(prefix), s.From, s.Backward) {
+				g := peek(keyNumber(k, 0), stored)
+				if s.mayMatch(g) {
+					g = glanceAt(decode(stored, new(Order)), s.HorizonS)
+				}
+				if !yield(g) {
 					return
 				}
 			}
