@@ -20,30 +20,34 @@ type probe struct {
 // pageLength is how many items a listing must find, over however many pages.
 const pageLength = 100
 
+// listings is how often each list is asked for. Satellites differ in how many orders
+// they have, and the median of 30 at random moved by a quarter from run to run.
+const listings = 200
+
 var probes = []probe{
 	{"a new order", 1000, func(ctx context.Context, n *nation, replica int) error { return n.order(ctx, replica) }},
 	{"an order of any kept day, by id", 1000, func(ctx context.Context, n *nation, replica int) error {
 		_, err := n.desks[replica].Order(ctx, orderID(n.days-1-rand.IntN(min(n.days, n.retentionDays)), fmt.Sprint("o", 1+rand.IntN(100_000))))
 		return err
 	}},
-	{"orders: the oldest", 200, orders(func(*nation) (f client.OrderFilter) { return f })},
-	{"orders: the newest", 200, orders(func(*nation) client.OrderFilter { return client.OrderFilter{Newest: true} })},
-	{"orders: a satellite's", 30, orders(func(*nation) client.OrderFilter { return client.OrderFilter{Satellite: new(rand.IntN(imagers))} })},
-	{"orders: cancelled", 50, orders(func(*nation) client.OrderFilter { return client.OrderFilter{States: []client.State{client.Cancelled}} })},
-	{"orders: on board", 50, orders(func(*nation) client.OrderFilter { return client.OrderFilter{States: []client.State{client.OnBoard}} })},
-	{"orders: a recent hour's", 30, orders(func(n *nation) client.OrderFilter {
+	{"orders: the oldest", listings, orders(func(*nation) (f client.OrderFilter) { return f })},
+	{"orders: the newest", listings, orders(func(*nation) client.OrderFilter { return client.OrderFilter{Newest: true} })},
+	{"orders: a satellite's", listings, orders(func(*nation) client.OrderFilter { return client.OrderFilter{Satellite: new(rand.IntN(imagers))} })},
+	{"orders: cancelled", listings, orders(func(*nation) client.OrderFilter { return client.OrderFilter{States: []client.State{client.Cancelled}} })},
+	{"orders: on board", listings, orders(func(*nation) client.OrderFilter { return client.OrderFilter{States: []client.State{client.OnBoard}} })},
+	{"orders: a recent hour's", listings, orders(func(n *nation) client.OrderFilter {
 		return client.OrderFilter{From: n.ago(6), To: n.ago(5)}
 	})},
-	{"orders: a satellite's lately", 30, orders(func(n *nation) client.OrderFilter {
+	{"orders: a satellite's lately", listings, orders(func(n *nation) client.OrderFilter {
 		return client.OrderFilter{Satellite: new(rand.IntN(imagers)), From: n.ago(12)}
 	})},
-	{"claims: the oldest", 200, claims(func(*nation) (f client.ClaimFilter) { return f })},
-	{"claims: a satellite's", 50, claims(func(*nation) client.ClaimFilter { return client.ClaimFilter{Satellite: new(rand.IntN(imagers))} })},
-	{"claims: a recent hour's", 30, claims(func(n *nation) client.ClaimFilter { return client.ClaimFilter{From: n.ago(6), To: n.ago(5)} })},
-	{"claims: a satellite's lately", 30, claims(func(n *nation) client.ClaimFilter {
+	{"claims: the oldest", listings, claims(func(*nation) (f client.ClaimFilter) { return f })},
+	{"claims: a satellite's", listings, claims(func(*nation) client.ClaimFilter { return client.ClaimFilter{Satellite: new(rand.IntN(imagers))} })},
+	{"claims: a recent hour's", listings, claims(func(n *nation) client.ClaimFilter { return client.ClaimFilter{From: n.ago(6), To: n.ago(5)} })},
+	{"claims: a satellite's lately", listings, claims(func(n *nation) client.ClaimFilter {
 		return client.ClaimFilter{Satellite: new(rand.IntN(imagers)), From: n.ago(12)}
 	})},
-	{"claims: on board", 30, claims(func(*nation) client.ClaimFilter { return client.ClaimFilter{States: []client.State{client.OnBoard}} })},
+	{"claims: on board", listings, claims(func(*nation) client.ClaimFilter { return client.ClaimFilter{States: []client.State{client.OnBoard}} })},
 }
 
 func (n *nation) ago(hours time.Duration) time.Time {
