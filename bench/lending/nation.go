@@ -105,7 +105,7 @@ func (n *nation) lookAhead() {
 	}
 	if due {
 		asks := map[int]*msg.Ask{}
-		for satellite := range n.charter.Satellites {
+		for _, satellite := range n.view.Memory.Busy(n.ledger.Now()) {
 			view.AskAhead(satellite, asks)
 		}
 		n.ask(asks)

@@ -15,7 +15,7 @@ import (
 	"accord.example/boreal/internal/store"
 )
 
-// An accord is seven ledgers that hear each other at once. All its orders are
+// An accord is ledgers, seven as a rule, that hear each other at once. All its orders are
 // for satellite 0, an imager, in one hour that lies well ahead.
 type accord struct {
 	t       testing.TB
@@ -34,8 +34,10 @@ type nation struct {
 	away  bool
 }
 
-func newAccord(t testing.TB) *accord {
-	c, keys, err := charter.Reference(charter.Size{Stations: 7, Satellites: 6, Start: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)})
+func newAccord(t testing.TB) *accord { return newAccordOf(t, 7) }
+
+func newAccordOf(t testing.TB, nations int) *accord {
+	c, keys, err := charter.Reference(charter.Size{Nations: nations, Stations: nations, Satellites: 6, Start: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)})
 	if err == nil {
 		err = keys.SignAll(c)
 	}
@@ -88,7 +90,7 @@ func (a *accord) do(i int, command *ledger.Command) ledger.Result {
 	published, _ := authority.End(n.store)
 	for j, other := range a.nations {
 		if heard, _ := authority.End(other.store); heard < published {
-			hear := &ledger.Hear{Nation: int32(i), Chunk: authority.Publish(n.store, a.charter, key, heard, 0)}
+			hear := &ledger.Hear{Nation: int32(i), Chunk: authority.Publish(n.store, a.charter, key, heard, 0), Checked: true}
 			a.apply(j, &ledger.Command{Does: &ledger.Command_Hear{Hear: hear}})
 		}
 	}

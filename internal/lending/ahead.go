@@ -15,6 +15,8 @@ const (
 	// The next two orders, and any within imminentS, make a last call for the cushions.
 	imminentOrders = 2
 	imminentS      = 60
+	// Among many nations, a minute's orders would take a dozen cushions long before they were needed.
+	imminentAmongManyS = 15
 	// A few narrow orders say nothing about where the next will fall, so seconds alone
 	// are asked for only if this many would lack them.
 	leastLackingTime = 4
@@ -74,9 +76,13 @@ func (v View) AskAhead(satellite int, asks map[int]*msg.Ask) {
 func (v View) rehearse(satellite int, withinS int64) *Round {
 	round := NewRound(v)
 	round.ahead = true
-	if expected := v.Memory.expect(v.Ledger, satellite, withinS); len(expected) >= 2 {
+	if expected := v.Memory.expect(v.Ledger, satellite, withinS); len(expected) >= leastExpected {
+		imminent := v.Ledger.Now() + imminentS
+		if v.amongMany() {
+			imminent = v.Ledger.Now() + imminentAmongManyS
+		}
 		for i, order := range expected {
-			round.book(order.Demand, i < imminentOrders || order.at < v.Ledger.Now()+imminentS)
+			round.book(order.Demand, i < imminentOrders || order.at < imminent)
 		}
 	}
 	return round

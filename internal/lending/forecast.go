@@ -21,6 +21,10 @@ const (
 	plannedS = 12 * escrow.HourS
 	// A range up to this long is a particular moment. A longer one is a deadline.
 	narrowS = 900
+	// Fewer than leastExpected orders are not worth a rehearsal.
+	leastExpected = 2
+	// turnSatellites is by how many the first of the busy ones moves on each second.
+	turnSatellites = 997
 	// mostExpected bounds the work of one forecast. It is some hours' capacity.
 	mostExpected = 1024
 	// Demand is steady if it came in so many different minutes of the last steadyS.
@@ -33,18 +37,19 @@ const (
 func (m *Memory) expect(l *ledger.Ledger, satellite int, withinS int64) (expected []seen) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	recent := m.recent[satellite]
-	perS := rate(recent, l.Now(), escrow.Scale(l.Charter().Satellites[satellite].Budget, ratePercent, 100))
+	recent, perS := m.recent[satellite], m.rate(satellite, l.Now())
 	count := int(min(float64(withinS)*perS, mostExpected))
 	if count == 0 {
 		return nil
 	}
 	// Orders that share a deadline are about an event, such as an overflight, which
 	// stays where it is. The others' ranges move on with the clock.
-	sharing := map[int64]int{}
-	for _, s := range recent[max(0, len(recent)-count-rateOrders):] {
+	latest := recent[max(0, len(recent)-count-rateOrders):]
+	sharing := make(map[int64]int, len(latest))
+	for _, s := range latest {
 		sharing[s.Range.End]++
 	}
+	expected = make([]seen, 0, count)
 	from := max(l.Earliest(satellite), l.LaneEnd(satellite))
 	for i := range count {
 		s := recent[len(recent)-1-i%len(recent)]
@@ -65,8 +70,23 @@ func (m *Memory) expect(l *ledger.Ledger, satellite int, withinS int64) (expecte
 	return expected
 }
 
-// rate is orders a second, over the shortest past that has enough of them, or much.
-func rate(recent []seen, now int64, much charter.Budget) float64 {
+// Busy returns the satellites for which AskAhead could ask anything. An ask has room for
+// only so many, so they take turns to be first.
+func (m *Memory) Busy(now int64) (satellites []int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for i := range m.recent {
+		satellite := int((now*turnSatellites + int64(i)) % int64(len(m.recent)))
+		if len(m.recent[satellite]) >= leastExpected && aheadS*m.rate(satellite, now) >= leastExpected {
+			satellites = append(satellites, satellite)
+		}
+	}
+	return satellites
+}
+
+// rate is orders a second, over the shortest past that has enough of them, or much. It needs mu.
+func (m *Memory) rate(satellite int, now int64) float64 {
+	recent, much := m.recent[satellite], escrow.Scale(m.charter.Satellites[satellite].Budget, ratePercent, 100)
 	n, total := 0, charter.Budget{}
 	enough := func() bool { return n >= rateOrders || n >= 2 && !escrow.Covers(much, total) }
 	for _, s := range slices.Backward(recent) {

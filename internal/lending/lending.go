@@ -24,6 +24,10 @@ import (
 // cushionPerMille is a cushion's part of what a satellite has for all nations in an hour.
 const cushionPerMille = 25
 
+// Among more than manyNations, a third of an equal share is less than that. A share is
+// then a few orders' worth, and a hungry nation needs deeds from dozens of lenders.
+const manyNations = 1000 / cushionPerMille / 3
+
 // A Mirror says what partners have claimed, as last heard.
 type Mirror interface {
 	Used(nation, satellite int, hour int64) mirror.Use
@@ -90,6 +94,8 @@ func (v View) freeTime(nation int, slot escrow.Slot) escrow.Runs {
 func (v View) capacity(satellite int) charter.Budget {
 	return v.Ledger.Charter().Satellites[satellite].Budget
 }
+
+func (v View) amongMany() bool { return len(v.Ledger.Charter().Nations) > manyNations }
 
 // cushion is what a nation keeps of each hour for its own next few orders, which would
 // otherwise wait to have their quota back. Unlike its reserve, it is given up once

@@ -23,6 +23,8 @@ const (
 // lenders have run out. Losing it costs a few slow answers. It is safe for
 // concurrent use.
 type Memory struct {
+	charter *charter.Charter
+
 	mu      sync.Mutex
 	recent  [][]seen // by satellite, oldest first
 	stirred map[int]struct{}
@@ -55,7 +57,7 @@ const (
 
 // NewMemory has noticed nothing yet.
 func NewMemory(c *charter.Charter) *Memory {
-	return &Memory{recent: make([][]seen, len(c.Satellites)), stirred: map[int]struct{}{}, spent: map[source]remark{}}
+	return &Memory{charter: c, recent: make([][]seen, len(c.Satellites)), stirred: map[int]struct{}{}, spent: map[source]remark{}}
 }
 
 // Observe notes the nation's orders, granted or not.

@@ -33,6 +33,11 @@ func (r *Round) pool(slot escrow.Slot) *pool {
 		said := v.Memory.said(v.Ledger.Now(), partner, slot)
 		if said == noLack || !r.ahead && v.hasLent(r.self, slot) {
 			p.budgets[partner] = v.spareBudget(partner, slot)
+			if v.amongMany() && v.hasBorrowed(partner, slot) {
+				// Its next orders are about to use as much as it would keep among few.
+				inHand := escrow.Scale(v.capacity(slot.Satellite), cushionPerMille, 1000)
+				p.budgets[partner] = escrow.Least(p.budgets[partner], escrow.Excess(v.freeBudget(partner, slot), inHand))
+			}
 		}
 		if said != noCushion && !v.hasBorrowed(partner, slot) {
 			p.cushions[partner] = escrow.Excess(v.lendableBudget(partner, slot), p.budgets[partner])

@@ -19,6 +19,8 @@ const (
 	// A window that spans this many nations' seconds can't be pieced together from
 	// margins, so the nation asks for the whole hour.
 	manyHolders = 3
+	// When seconds are asked for along with a budget, one block in so many is left for the lender's cushion.
+	keptEvery = 4
 )
 
 // A Round merges the shortfalls of any number of orders into at most one ask
@@ -176,8 +178,7 @@ func (r *Round) takeTime(slot escrow.Slot, window escrow.Run) {
 	p.all.Remove(window)
 }
 
-// takeBudget spends the nation's own first, then that of whoever has most. The
-// pool must afford it.
+// takeBudget spends the nation's own first, and then partners'. The pool must afford it.
 func (r *Round) takeBudget(slot escrow.Slot, need charter.Budget) {
 	p := r.pool(slot)
 	for lacking := escrow.Excess(need, sum(p.budgets)); lacking != (charter.Budget{}); {
@@ -186,13 +187,52 @@ func (r *Round) takeBudget(slot escrow.Slot, need charter.Budget) {
 		p.budgets[lender], p.cushions[lender] = escrow.Plus(p.budgets[lender], p.cushions[lender]), charter.Budget{}
 		r.want(lender, slot).lastCall, r.lastCall = true, true
 	}
-	for nation := r.self; need != (charter.Budget{}); nation = richest(p.budgets, need) {
+	for nation := r.self; need != (charter.Budget{}); nation = r.nextLender(slot, need) {
 		taken := escrow.Least(need, p.budgets[nation])
 		need, p.budgets[nation] = escrow.Minus(need, taken), escrow.Minus(p.budgets[nation], taken)
 		if nation != r.self {
 			want := r.want(nation, slot)
+			if r.thrifty() && want.Budget == (charter.Budget{}) {
+				r.takeBlocks(nation, slot)
+			}
 			want.Budget, r.budget = escrow.Plus(want.Budget, taken), escrow.Plus(r.budget, taken)
 		}
+	}
+}
+
+// thrifty reports whether the round should make few, large deeds. Every nation hears
+// each of them, so their cost grows with the square of the Accord.
+func (r *Round) thrifty() bool { return r.ahead && r.view.amongMany() }
+
+// nextLender is whoever has most, unless one that is being asked anyway will do.
+func (r *Round) nextLender(slot escrow.Slot, need charter.Budget) int {
+	p := r.pool(slot)
+	if r.thrifty() {
+		for nation, spare := range p.budgets {
+			if escrow.Least(spare, need) != (charter.Budget{}) && r.wants[nation][slot] != nil {
+				return nation
+			}
+		}
+	}
+	return richest(p.budgets, need)
+}
+
+// takeBlocks asks for most of a lender's seconds along with its budget. They would
+// otherwise follow one block at a time, each in a deed of its own.
+func (r *Round) takeBlocks(lender int, slot escrow.Slot) {
+	r.anyones(slot)
+	p, l, hour := r.pool(slot), r.view.Ledger, escrow.Hour(slot.Hour)
+	var blocks escrow.Runs
+	turn := lender
+	for block := range l.Charter().Dealt(slot.Satellite, lender, hour.Start, hour.End) {
+		if turn++; turn%keptEvery != 0 && block.End > l.LaneEnd(slot.Satellite) {
+			blocks.Add(escrow.Run{Start: block.Start, End: block.End})
+		}
+	}
+	for _, run := range blocks.Intersect(p.times[lender]) {
+		r.want(lender, slot).Time.Add(run)
+		p.times[lender].Remove(run)
+		p.times[r.self].Add(run)
 	}
 }
 

@@ -106,23 +106,23 @@ func (b *borrower) borrow(ctx context.Context, s *submission) {
 func (b *borrower) keepAhead(ctx context.Context) {
 	n := b.node
 	clock.Every(ctx, aheadEvery, func() {
-		due := false
+		due, now := false, int64(0)
 		var topUps []*ledger.Give
 		for satellite := range b.memory.Stirred() {
 			n.look(func(l *ledger.Ledger) {
 				topUps = append(topUps, n.Lending(l).TopUps(satellite)...)
 				if !due {
 					view, plenty := b.allowance.Ahead(b.nowMs(), n.Lending(l))
-					due = view.Need(satellite).Worth(plenty)
+					due, now = view.Need(satellite).Worth(plenty), l.Now()
 				}
 			})
 		}
 		if _, err := n.give(ctx, topUps); err != nil || !due {
 			return
 		}
-		// The messages go anyway, so they may as well speak for every satellite.
+		// The messages go anyway, so they may as well speak for every satellite that is busy.
 		asks := map[int]*msg.Ask{}
-		for satellite := range n.charter.Satellites {
+		for _, satellite := range b.memory.Busy(now) {
 			n.look(func(l *ledger.Ledger) {
 				view, _ := b.allowance.Ahead(b.nowMs(), n.Lending(l))
 				view.AskAhead(satellite, asks)
