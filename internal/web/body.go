@@ -33,18 +33,34 @@ var (
 	leniently = jsontext.AllowInvalidUTF8(true)
 
 	jsonFormat = huma.Format{
-		Marshal: func(w io.Writer, value any) error {
-			body, err := json.Marshal(value, leniently)
-			if err == nil {
-				_, _ = w.Write(body) // huma would panic at a client that has hung up
+		Marshal: func(w io.Writer, value any) (err error) {
+			var body []byte
+			if answer, ok := value.(interface{ text() []byte }); ok {
+				body = answer.text()
+			} else if body, err = json.Marshal(value, leniently); err != nil {
+				return err
 			}
-			return err
+			_, _ = w.Write(body) // huma would panic at a client that has hung up
+			return nil
 		},
 		Unmarshal: func(body []byte, into any) error { return json.Unmarshal(body, into) },
 	}
 
 	buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 )
+
+// encoded is a T that is already JSON. Huma sends the status before it encodes the body, so it
+// could answer a failure to encode only by dropping the connection.
+type encoded[T any] []byte
+
+func (e encoded[T]) text() []byte { return e }
+
+// Schema makes the documentation describe a T.
+func (encoded[T]) Schema(r huma.Registry) *huma.Schema {
+	return r.Schema(reflect.TypeFor[T](), true, "")
+}
+
+func unwritable(err error) *problem { return internal.say("the answer can't be written: %v", err) }
 
 func release(buffer *bytes.Buffer) {
 	if buffer.Cap() <= maxOrderBytes {
@@ -107,7 +123,7 @@ func writeJSON(w http.ResponseWriter, status int, contentType []string, value an
 	buffer := buffers.Get().(*bytes.Buffer)
 	defer release(buffer)
 	if err := json.MarshalWrite(buffer, value, leniently); err != nil {
-		writeProblem(w, internal.say("the answer can't be written: %v", err))
+		writeProblem(w, unwritable(err))
 		return
 	}
 	buffer.WriteByte('\n')

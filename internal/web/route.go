@@ -12,6 +12,7 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
+	"github.com/go-json-experiment/json"
 
 	"accord.example/boreal/client"
 )
@@ -90,14 +91,18 @@ func (r *router) operation(to route) huma.Operation {
 
 // serve adds an operation whose input huma reads and checks against its schema.
 func serve[In, Out any](r *router, to route, handle func(context.Context, *In) (Out, error)) {
-	type answer struct{ Body Out }
+	type answer struct{ Body encoded[Out] }
 	huma.Register(r.api, r.operation(to), func(ctx context.Context, in *In) (*answer, error) {
 		out, err := handle(ctx, in)
 		if err != nil {
 			p := explain(err)
 			return nil, huma.ErrorWithHeaders(p, p.headers())
 		}
-		return &answer{out}, nil
+		body, err := json.Marshal(out, leniently)
+		if err != nil {
+			return nil, unwritable(err)
+		}
+		return &answer{body}, nil
 	})
 }
 
