@@ -20,7 +20,7 @@ import (
 const (
 	root     = "../.."
 	module   = "accord.example/boreal/"
-	maxLines = 600
+	maxLines = 400
 )
 
 // layers go from the top down. A package may import its own subfolders, and what
