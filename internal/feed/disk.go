@@ -64,7 +64,7 @@ func openMirror(files vfs.FS, dir string, c *charter.Charter, log *slog.Logger, 
 			L0StopWritesThreshold: 64,
 			FormatMajorVersion:    pebble.FormatNewest,
 			Merger:                disk.Adder,
-			Logger:                pebbleLog{log},
+			Logger:                disk.LibraryLog{To: log},
 			EventListener: &pebble.EventListener{
 				DataCorruption:  func(info pebble.DataCorruptionInfo) { fuse.Blow(info.Details) },
 				BackgroundError: fuse.Blow,
@@ -117,9 +117,3 @@ func saver(db *pebble.DB) func(func(store.Store)) {
 		}
 	}
 }
-
-type pebbleLog struct{ log *slog.Logger }
-
-func (l pebbleLog) Infof(format string, args ...any)  { l.log.Debug(fmt.Sprintf(format, args...)) }
-func (l pebbleLog) Errorf(format string, args ...any) { l.log.Error(fmt.Sprintf(format, args...)) }
-func (l pebbleLog) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }

@@ -9,6 +9,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	storedisk "accord.example/boreal/internal/store/disk"
 )
 
 // The loop measures time by counting its own ticks. A process that is paused counts none, so nothing times out because
@@ -134,7 +136,7 @@ func (l *loop) startRaft() {
 		CheckQuorum:               true,
 		PreVote:                   true,
 		DisableProposalForwarding: true,
-		Logger:                    libraryLog{l.config.Log},
+		Logger:                    storedisk.LibraryLog{To: l.config.Log},
 	})
 	if err != nil {
 		l.disk.fuse.Blow(err)

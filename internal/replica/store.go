@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -35,7 +34,7 @@ func (s stores) options() *pebble.Options {
 	return &pebble.Options{
 		FS:                 s.fs,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
-		Logger:             libraryLog{s.logger},
+		Logger:             storedisk.LibraryLog{To: s.logger},
 		// Reads slow down when compaction lags, but a stalled write would stall the nation.
 		L0StopWritesThreshold:       1000,
 		MemTableStopWritesThreshold: 4,
@@ -173,23 +172,3 @@ func (s *state) release() {
 		s.stores.remove(s.name)
 	}
 }
-
-// libraryLog gives Raft's and Pebble's chatter to slog.
-type libraryLog struct{ to *slog.Logger }
-
-func (l libraryLog) Debug(...any)          {}
-func (l libraryLog) Debugf(string, ...any) {}
-func (l libraryLog) Info(v ...any)         { l.Infof("%s", fmt.Sprint(v...)) }
-func (l libraryLog) Infof(format string, v ...any) {
-	if l.to.Enabled(context.Background(), slog.LevelDebug) {
-		l.to.Debug(fmt.Sprintf(format, v...))
-	}
-}
-func (l libraryLog) Warning(v ...any)                 { l.to.Warn(fmt.Sprint(v...)) }
-func (l libraryLog) Warningf(format string, v ...any) { l.to.Warn(fmt.Sprintf(format, v...)) }
-func (l libraryLog) Error(v ...any)                   { l.to.Error(fmt.Sprint(v...)) }
-func (l libraryLog) Errorf(format string, v ...any)   { l.to.Error(fmt.Sprintf(format, v...)) }
-func (l libraryLog) Fatal(v ...any)                   { panic(fmt.Sprint(v...)) }
-func (l libraryLog) Fatalf(format string, v ...any)   { panic(fmt.Sprintf(format, v...)) }
-func (l libraryLog) Panic(v ...any)                   { panic(fmt.Sprint(v...)) }
-func (l libraryLog) Panicf(format string, v ...any)   { panic(fmt.Sprintf(format, v...)) }
