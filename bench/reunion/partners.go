@@ -80,25 +80,62 @@ func (a *accord) startPartner(ctx context.Context, p *partner, notices []*msg.No
 		if err != nil {
 			return err
 		}
-		listener, err := endpoint.Listen("")
-		if err != nil {
+		if err := serve(ctx, endpoint, func(s grpc.ServiceRegistrar) { wire.RegisterPartnerServer(s, p) }); err != nil {
 			return err
 		}
-		server := endpoint.NewServer()
-		wire.RegisterPartnerServer(server, p)
-		context.AfterFunc(ctx, server.Stop)
-		go server.Serve(listener)
 	}
 	return nil
 }
 
+// A station only answers heartbeats.
+type station struct {
+	wire.UnimplementedStationServer
+}
+
+func (station) Attach(stream wire.Station_AttachServer) error {
+	for {
+		message, err := stream.Recv()
+		if now := message.GetHeartbeat(); now != 0 {
+			err = stream.Send(&wire.FromStation{About: &wire.FromStation_Heartbeat{Heartbeat: now}})
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (a *accord) startStations(ctx context.Context) error {
+	for i, key := range a.keys.Stations {
+		endpoint, err := wire.NewEndpoint(a.charter, wire.Identity{Role: wire.Station, Index: i}, key, "")
+		if err != nil {
+			return err
+		}
+		if err := serve(ctx, endpoint, func(s grpc.ServiceRegistrar) { wire.RegisterStationServer(s, station{}) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func serve(ctx context.Context, endpoint *wire.Endpoint, register func(grpc.ServiceRegistrar)) error {
+	listener, err := endpoint.Listen("")
+	if err != nil {
+		return err
+	}
+	server := endpoint.NewServer()
+	register(server)
+	context.AfterFunc(ctx, server.Stop)
+	go server.Serve(listener)
+	return nil
+}
+
 // readBack has every partner's replica fetch the returning nation's claims, from
-// the replica that a real one would call first. Each starts at a slightly different place.
+// the replica that a real one would call first. The cut left half of them a heartbeat behind the rest.
 func (a *accord) readBack(ctx context.Context, end uint64) error {
 	var reading sync.WaitGroup
 	errs := make([]error, len(a.partners)*replicas)
 	for i := range errs {
-		reading.Go(func() { errs[i] = a.read(ctx, a.partners[i/replicas].nation, i%replicas, uint64(i%7), end) })
+		reading.Go(func() { errs[i] = a.read(ctx, a.partners[i/replicas].nation, i%replicas, uint64(i/replicas%2), end) })
 	}
 	reading.Wait()
 	return errors.Join(errs...)

@@ -1,7 +1,7 @@
 // Package reunion measures a nation's return to a large Accord, on one machine. Its
 // three replicas are real processes. Its 31 partners are real feeds, with logs that were
-// made beforehand, and they fetch its own claims meanwhile. There are no stations, so
-// orders are refused, but only after the same way through Raft.
+// made beforehand, and they fetch its own claims meanwhile. Its 500 stations answer
+// heartbeats and no more, so orders are granted but never run.
 package reunion
 
 import (
@@ -45,6 +45,7 @@ func Measure(ctx context.Context, config Config, out io.Writer) error {
 		return err
 	}
 	var starting errgroup.Group
+	starting.Go(func() error { return a.startStations(ctx) })
 	starting.Go(func() error { return a.startPartners(ctx) })
 	starting.Go(func() error { defer clock.Pause(ctx, settle); return a.startNation(ctx) })
 	if err := starting.Wait(); err != nil {
