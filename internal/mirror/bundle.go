@@ -54,13 +54,13 @@ func (l list) key(serial uint64) []byte {
 }
 
 // add takes claims that the list lacks, by rising serial.
-func (l list) add(s store.Store, claims []*msg.Claim) {
+func (l list) add(s store.Store, claims []glance) {
 	var bundle []byte
 	for len(claims) > 0 {
-		first := claims[0].Order
-		for bundle = bundle[:0]; len(claims) > 0 && claims[0].Order/l.span == first/l.span; claims = claims[1:] {
-			c := claims[0]
-			bundle = pack(bundle, int64(c.Order-first), c.Start, c.DurationS, int64(c.Satellite), c.EnergyJ, c.StorageMb)
+		first := claims[0].serial
+		for bundle = bundle[:0]; len(claims) > 0 && claims[0].serial/l.span == first/l.span; claims = claims[1:] {
+			g := claims[0]
+			bundle = pack(bundle, int64(g.serial-first), g.start, g.durationS, g.satellite, g.energyJ, g.storageMB)
 		}
 		s.Set(l.key(first), bundle)
 	}

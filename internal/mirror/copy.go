@@ -71,7 +71,7 @@ func (m *Mirror) eraser(of nation) func(store.Store) {
 // rewrite saves a change that leaves nothing in memory true.
 func (m *Mirror) rewrite(sh *shelf, change func(store.Store)) {
 	m.save(change)
-	clear(sh.pages)
+	sh.pages = pageCache{}
 	sum := sh.nation.summary(m.saved)
 	sh.mu.Lock()
 	defer sh.mu.Unlock()

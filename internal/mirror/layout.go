@@ -3,8 +3,6 @@ package mirror
 import (
 	"encoding/binary"
 	"iter"
-	"maps"
-	"slices"
 
 	"accord.example/boreal/internal/chain"
 	"accord.example/boreal/internal/escrow"
@@ -43,12 +41,14 @@ func (s *summary) keeps(c *msg.Claim) bool {
 
 type hour struct {
 	serials serials
-	open    int64                 // claims that start in it and have not ended
-	uses    map[int32]Use         // by satellite
-	claimed map[int32]escrow.Runs // by satellite
+	open    int64           // claims that start in it and have not ended
+	taken   map[int32]taken // by satellite
 }
 
-func newHour() *hour { return &hour{uses: map[int32]Use{}, claimed: map[int32]escrow.Runs{}} }
+type taken struct {
+	use  Use
+	runs escrow.Runs
+}
 
 // serials are those from first up to, but without, end. Serials rise with time
 // and orders reach only so far ahead, so those of one hour lie close together.
@@ -80,13 +80,14 @@ func (n nation) key(part byte, numbers ...uint64) []byte {
 
 func lastNumber(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-8:]) }
 
-func (n nation) setHour(s store.Store, number int64, h *hour) {
+// setHour saves an hour's head, and what is taken of some satellites.
+func (n nation) setHour(s store.Store, number int64, h *hour, satellites []int32) {
 	value := pack(nil, int64(h.serials.first), int64(h.serials.end), h.open)
 	s.Set(n.key(partHour, uint64(number)), value)
-	for _, satellite := range slices.Sorted(maps.Keys(h.uses)) {
-		u := h.uses[satellite]
-		value = pack(value[:0], u.Seconds, u.EnergyJ, u.StorageMB)
-		for _, run := range h.claimed[satellite] {
+	for _, satellite := range satellites {
+		t := h.taken[satellite]
+		value = pack(value[:0], t.use.Seconds, t.use.EnergyJ, t.use.StorageMB)
+		for _, run := range t.runs {
 			value = pack(value, run.Start-number*hourS, run.Len())
 		}
 		s.Set(n.key(partUse, uint64(number), uint64(satellite)), value)
@@ -94,7 +95,7 @@ func (n nation) setHour(s store.Store, number int64, h *hour) {
 }
 
 func (n nation) hour(r store.Reader, number int64) *hour {
-	h := newHour()
+	h := &hour{taken: map[int32]taken{}}
 	for _, saved := range n.hourHeads(r, number, number+1) {
 		h.serials, h.open = saved.serials, saved.open
 	}
@@ -106,8 +107,7 @@ func (n nation) hour(r store.Reader, number int64) *hour {
 			value = unpack(value, &offsetS, &lengthS)
 			claimed.Add(escrow.Run{Start: number*hourS + offsetS, End: number*hourS + offsetS + lengthS})
 		}
-		satellite := int32(lastNumber(key))
-		h.uses[satellite], h.claimed[satellite] = u, claimed
+		h.taken[int32(lastNumber(key))] = taken{u, claimed}
 	}
 	return h
 }

@@ -28,8 +28,6 @@ const (
 	// The log itself is kept only for relaying. It is several times the size of
 	// the claims, and whoever is further behind can ask the log's owner.
 	relayKeepS = 24 * hourS
-	// mostPages of states stay in memory for each nation, which is under 1 MiB.
-	mostPages = 8192
 )
 
 // A Mirror holds the claims of every partner.
@@ -43,8 +41,8 @@ type Mirror struct {
 // A shelf is what is in memory of one nation's claims.
 type shelf struct {
 	nation  nation
-	writing sync.Mutex         // held from reading the saved state until it is replaced
-	pages   map[uint64]*states // a cache, which needs writing
+	writing sync.Mutex // held from reading the saved state until it is replaced
+	pages   pageCache  // needs writing
 
 	mu      sync.Mutex // never held while saving, since orders wait for it
 	summary summary
@@ -75,7 +73,7 @@ func (c Counts) Total() (total int64) {
 func New(c *charter.Charter, saved store.Reader, save func(func(store.Store))) *Mirror {
 	m := &Mirror{charter: c, saved: saved, save: save}
 	for n := range nation(len(c.Nations)) {
-		m.shelves = append(m.shelves, &shelf{nation: n, pages: map[uint64]*states{}, summary: n.summary(saved), hours: map[int64]*hour{}})
+		m.shelves = append(m.shelves, &shelf{nation: n, summary: n.summary(saved), hours: map[int64]*hour{}})
 		if _, cutShort := saved.Get(n.key(partUnfinished)); cutShort {
 			m.rewrite(m.shelves[n], m.eraser(n))
 		}
@@ -99,13 +97,14 @@ func (m *Mirror) Accept(nation int, chunk *msg.Chunk) (e *chain.Extension, refus
 		return e, nil, nil
 	}
 
-	news := digest(m.charter, &sh.summary, e.Fresh)
-	m.count(sh, news)
+	news := m.digest(sh, e.Fresh)
+	changed := m.count(sh, news)
 	m.save(func(s store.Store) {
 		e.Save(s)
-		sh.nation.addToLists(s, m.restate(s, sh, news.claims))
-		for _, number := range slices.Sorted(maps.Keys(news.hours)) {
-			sh.nation.setHour(s, number, news.hours[number])
+		sh.nation.addToLists(s, news.lacked)
+		sh.pages.save(s, sh.nation)
+		for _, number := range slices.Sorted(maps.Keys(changed)) {
+			sh.nation.setHour(s, number, changed[number], news.hours[number].satellites())
 		}
 		sh.nation.setSummary(s, sh.summary)
 	})
@@ -117,58 +116,28 @@ func (m *Mirror) Accept(nation int, chunk *msg.Chunk) (e *chain.Extension, refus
 	return e, news.refused, nil
 }
 
-// restate saves the states of claims, and returns those that the mirror lacked.
-func (m *Mirror) restate(s store.Store, sh *shelf, claims []*msg.Claim) (lacked []*msg.Claim) {
-	if len(sh.pages) > mostPages {
-		clear(sh.pages)
-	}
-	changed := map[uint64]bool{}
-	for _, claim := range claims {
-		page := claim.Order / pageSerials
-		if sh.pages[page] == nil {
-			sh.pages[page] = sh.nation.states(m.saved, page)
-		}
-		state := &sh.pages[page][claim.Order%pageSerials]
-		if msg.State(*state) == msg.State_STATE_UNKNOWN {
-			lacked = append(lacked, claim)
-		}
-		*state, changed[page] = byte(claim.State), true
-	}
-	for _, page := range slices.Sorted(maps.Keys(changed)) {
-		sh.nation.setStates(s, page, sh.pages[page])
-	}
-	return lacked
-}
-
-// count adds the news to the sums in memory, and turns its changes into the
-// totals to be saved.
-func (m *Mirror) count(sh *shelf, news *news) {
+// count adds the news to the sums in memory, and returns the hours that have changed.
+func (m *Mirror) count(sh *shelf, news *news) map[int64]*hour {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
 	for state, n := range news.counts {
 		sh.summary.counts[state] += n
 	}
-	for _, e := range news.edits {
-		h := m.hour(sh, e.run.Start/hourS)
-		claimed := h.claimed[e.satellite]
-		if e.claims {
-			claimed.Add(e.run)
-		} else {
-			claimed.Remove(e.run)
-		}
-		h.claimed[e.satellite] = claimed
-	}
+	changed := map[int64]*hour{}
 	for number, change := range news.hours {
 		h := m.hour(sh, number)
-		h.serials = h.serials.with(change.serials)
-		h.open += change.open
-		change.serials, change.open = h.serials, h.open
-		for satellite, use := range change.uses {
-			use = use.plus(h.uses[satellite])
-			h.uses[satellite], change.uses[satellite] = use, use
-			change.claimed[satellite] = h.claimed[satellite]
+		h.serials, h.open, changed[number] = h.serials.with(change.serials), h.open+change.open, h
+		for _, e := range change.edits {
+			taken := h.taken[e.satellite]
+			if taken.use = taken.use.plus(e.use); e.use.Seconds > 0 {
+				taken.runs.Add(e.run)
+			} else {
+				taken.runs.Remove(e.run)
+			}
+			h.taken[e.satellite] = taken
 		}
 	}
+	return changed
 }
 
 // restart begins again at a checkpoint. An order that was granted before it may
@@ -205,7 +174,7 @@ func (m *Mirror) Used(nation, satellite int, hour int64) Use {
 	sh := m.shelves[nation]
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
-	u := m.hour(sh, hour).uses[int32(satellite)]
+	u := m.hour(sh, hour).taken[int32(satellite)].use
 	return Use{max(u.Seconds, 0), max(u.EnergyJ, 0), max(u.StorageMB, 0)}
 }
 
@@ -214,7 +183,7 @@ func (m *Mirror) Claimed(nation, satellite int, hour int64) escrow.Runs {
 	sh := m.shelves[nation]
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
-	return slices.Clone(m.hour(sh, hour).claimed[int32(satellite)])
+	return slices.Clone(m.hour(sh, hour).taken[int32(satellite)].runs)
 }
 
 // Counts returns how many of a nation's claims the mirror has.

@@ -7,6 +7,8 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/msg"
@@ -25,38 +27,82 @@ const (
 // news is what some log entries do to the mirror. Each claim says what state
 // it was in, so working out the sums needs no read.
 type news struct {
-	claims  []*msg.Claim // in the order of the log
-	hours   map[int64]*hour
-	edits   []edit // in the order of the log
+	lacked  []glance // the claims that the mirror has not had before
+	hours   map[int64]*change
 	counts  Counts
 	refused error
 }
 
-// An edit claims or frees seconds within one hour.
+// A change is what the news does to one hour.
+type change struct {
+	serials serials
+	open    int64
+	edits   []edit // in the order of the log
+}
+
+// An edit claims seconds within one hour, or frees them if its use is negative.
 type edit struct {
 	satellite int32
 	run       escrow.Run
-	claims    bool
+	use       Use
 }
 
-func digest(c *charter.Charter, kept *summary, entries [][]byte) *news {
-	n := &news{claims: make([]*msg.Claim, 0, len(entries)), hours: map[int64]*hour{}}
-	var batch msg.Claims
+func (c *change) satellites() []int32 {
+	satellites := make([]int32, len(c.edits))
+	for i, e := range c.edits {
+		satellites[i] = e.satellite
+	}
+	slices.Sort(satellites)
+	return slices.Compact(satellites)
+}
+
+// digest sets the claims' states in the shelf's pages, and returns all else that they do.
+func (m *Mirror) digest(sh *shelf, entries [][]byte) *news {
+	n := &news{hours: map[int64]*change{}}
+	var claims []msg.Claim
 	for _, entry := range entries {
-		batch.Claims = batch.Claims[:0]
-		if err := batch.UnmarshalVT(entry); err != nil {
+		var err error
+		if claims, err = openEntry(claims[:0], entry); err != nil {
 			n.refused = cmp.Or(n.refused, fmt.Errorf("%w: %w", ErrBadClaim, err))
 			continue
 		}
-		for _, claim := range batch.Claims {
-			if why := fault(c, claim); why == "" && kept.keeps(claim) {
-				n.add(claim)
-			} else if why != "" && n.refused == nil {
-				n.refused = fmt.Errorf("%w: order %d %s", ErrBadClaim, claim.Order, why)
+		for i := range claims {
+			c := &claims[i]
+			if why := fault(m.charter, c); why != "" && n.refused == nil {
+				n.refused = fmt.Errorf("%w: order %d %s", ErrBadClaim, c.Order, why)
+			} else if why == "" && sh.summary.keeps(c) {
+				n.add(c)
+				if sh.pages.set(m.saved, sh.nation, c.Order, c.State) == msg.State_STATE_UNKNOWN {
+					n.lacked = append(n.lacked, glance{c.Order, c.Start, c.DurationS, int64(c.Satellite), c.EnergyJ, c.StorageMb})
+				}
 			}
 		}
 	}
 	return n
+}
+
+// openEntry appends the claims of a msg.Claims. That message's own decoder makes an
+// object of each, and a backlog has millions.
+func openEntry(claims []msg.Claim, entry []byte) ([]msg.Claim, error) {
+	const claimsField = 1
+	for len(entry) > 0 {
+		field, kind, size := protowire.ConsumeField(entry)
+		switch {
+		case size < 0:
+			return claims, protowire.ParseError(size)
+		case field == claimsField && kind != protowire.BytesType:
+			return claims, errors.New("it is not a message")
+		case field == claimsField:
+			_, _, tagSize := protowire.ConsumeTag(entry)
+			body, _ := protowire.ConsumeBytes(entry[tagSize:])
+			claims = append(claims, msg.Claim{})
+			if err := claims[len(claims)-1].UnmarshalVT(body); err != nil {
+				return claims, err
+			}
+		}
+		entry = entry[size:]
+	}
+	return claims, nil
 }
 
 func fault(c *charter.Charter, claim *msg.Claim) string {
@@ -78,7 +124,6 @@ func fault(c *charter.Charter, claim *msg.Claim) string {
 }
 
 func (n *news) add(claim *msg.Claim) {
-	n.claims = append(n.claims, claim)
 	n.counts[claim.State]++
 	first := claim.Was == msg.State_STATE_UNKNOWN
 	if !first {
@@ -107,19 +152,18 @@ func (n *news) add(claim *msg.Claim) {
 		next := min(end, (number+1)*hourS)
 		h := n.hour(number, claim)
 		use.Seconds = sign * (next - start)
-		h.uses[claim.Satellite] = h.uses[claim.Satellite].plus(use)
 		if sign != 0 {
-			n.edits = append(n.edits, edit{claim.Satellite, escrow.Run{Start: start, End: next}, sign > 0})
+			h.edits = append(h.edits, edit{claim.Satellite, escrow.Run{Start: start, End: next}, use})
 		}
 		start = next
 	}
 }
 
 // hour returns the change to an hour that a claim touches.
-func (n *news) hour(number int64, claim *msg.Claim) *hour {
+func (n *news) hour(number int64, claim *msg.Claim) *change {
 	h := n.hours[number]
 	if h == nil {
-		h = newHour()
+		h = new(change)
 		n.hours[number] = h
 	}
 	h.serials = h.serials.with(serials{claim.Order, claim.Order + 1})
@@ -127,20 +171,29 @@ func (n *news) hour(number int64, claim *msg.Claim) *hour {
 }
 
 // addToLists enters the claims that the mirror has not had before.
-func (n nation) addToLists(s store.Store, claims []*msg.Claim) {
-	slices.SortFunc(claims, func(a, b *msg.Claim) int { return cmp.Compare(a.Order, b.Order) })
-	byDay, bySatellite := map[int64][]*msg.Claim{}, map[int32][]*msg.Claim{}
-	for _, c := range claims {
-		for day := c.Start / dayS; day*dayS < c.Start+c.DurationS; day++ {
-			byDay[day] = append(byDay[day], c)
-		}
-		bySatellite[c.Satellite] = append(bySatellite[c.Satellite], c)
-	}
+func (n nation) addToLists(s store.Store, claims []glance) {
+	slices.SortFunc(claims, func(a, b glance) int { return cmp.Compare(a.serial, b.serial) })
 	n.all().add(s, claims)
+
+	byDay := map[int64][]glance{}
+	// Each has a satellite above a claim's place, which makes them quick to sort.
+	places := make([]uint64, len(claims))
+	for i, g := range claims {
+		for day := g.start / dayS; day*dayS < g.start+g.durationS; day++ {
+			byDay[day] = append(byDay[day], g)
+		}
+		places[i] = uint64(g.satellite)<<32 | uint64(i)
+	}
 	for _, day := range slices.Sorted(maps.Keys(byDay)) {
 		n.onDay(day).add(s, byDay[day])
 	}
-	for _, satellite := range slices.Sorted(maps.Keys(bySatellite)) {
-		n.onSatellite(satellite).add(s, bySatellite[satellite])
+
+	slices.Sort(places)
+	var together []glance
+	for i, place := range places {
+		if together = append(together, claims[uint32(place)]); i+1 == len(places) || places[i+1]>>32 != place>>32 {
+			n.onSatellite(int32(place>>32)).add(s, together)
+			together = together[:0]
+		}
 	}
 }

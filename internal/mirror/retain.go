@@ -57,12 +57,15 @@ func (m *Mirror) drop(sh *shelf, old []*msg.Claim, floorHour int64) {
 	sh.mu.Lock()
 	for _, claim := range old {
 		sh.summary.counts[claim.State]--
-		claim.State, gone.end, satellites[claim.Satellite] = msg.State_STATE_UNKNOWN, claim.Order+1, true
+		gone.end, satellites[claim.Satellite] = claim.Order+1, true
 	}
 	sh.summary.floorHour, sh.summary.floorSerial = floorHour, gone.end
 	sh.mu.Unlock()
 	m.save(func(s store.Store) {
-		m.restate(s, sh, old)
+		for _, claim := range old {
+			sh.pages.set(m.saved, sh.nation, claim.Order, msg.State_STATE_UNKNOWN)
+		}
+		sh.pages.save(s, sh.nation)
 		sh.nation.all().drop(m.saved, s, gone)
 		for satellite := range satellites {
 			sh.nation.onSatellite(satellite).drop(m.saved, s, gone)

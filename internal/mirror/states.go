@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"iter"
+	"slices"
 
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/store"
@@ -22,6 +23,57 @@ func (n nation) setStates(s store.Store, page uint64, to *states) {
 		s.Delete(n.key(partStates, page))
 	} else {
 		s.Set(n.key(partStates, page), to[:])
+	}
+}
+
+// mostPages of states stay in memory for each nation, which is under 1 MiB.
+const mostPages = 8192
+
+// A pageCache gathers the changes to a nation's states, and keeps the pages for the next ones.
+type pageCache struct {
+	pages   map[uint64]*cachedPage // nil until first used
+	changed []uint64
+	// No page from end on has been saved, so new orders cost no lookup.
+	end uint64
+}
+
+type cachedPage struct {
+	states
+	changed bool
+}
+
+// set returns the state that a claim had.
+func (c *pageCache) set(r store.Reader, n nation, serial uint64, to msg.State) (was msg.State) {
+	if c.pages == nil {
+		c.pages = map[uint64]*cachedPage{}
+		for key := range r.ScanBack(n.key(partStates), n.key(partStates+1)) {
+			c.end = lastNumber(key) + 1
+			break
+		}
+	}
+	number := serial / pageSerials
+	page := c.pages[number]
+	if page == nil {
+		page = new(cachedPage)
+		if c.pages[number] = page; number < c.end {
+			page.states = *n.states(r, number)
+		}
+	}
+	if !page.changed {
+		page.changed, c.changed = true, append(c.changed, number)
+	}
+	was, page.states[serial%pageSerials] = msg.State(page.states[serial%pageSerials]), byte(to)
+	return was
+}
+
+func (c *pageCache) save(s store.Store, n nation) {
+	slices.Sort(c.changed)
+	for _, number := range c.changed {
+		n.setStates(s, number, &c.pages[number].states)
+		c.pages[number].changed, c.end = false, max(c.end, number+1)
+	}
+	if c.changed = nil; len(c.pages) > mostPages {
+		clear(c.pages)
 	}
 }
 
