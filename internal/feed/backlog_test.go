@@ -76,3 +76,68 @@ func TestManyPartnersBacklogsGoThroughRaftAFewChunksAtATime(t *testing.T) {
 		}
 	})
 }
+
+func TestALongBacklogOfAuthorityYieldsToClaimsButNeverStops(t *testing.T) {
+	w, now := newRightOfWay(), time.Now()
+	admitted := func() (notices int) {
+		for notices < 10*unyieldingNotices && w.admits(now, 256) {
+			notices += 256
+		}
+		return notices
+	}
+	w.claim(now)
+	if got := admitted(); got != unyieldingNotices {
+		t.Errorf("%d notices went before the claims", got)
+	}
+	now = now.Add(time.Second)
+	w.claim(now)
+	if got := admitted(); got != yieldingNoticesS {
+		t.Errorf("%d notices went on in a second of claims", got)
+	}
+	now = now.Add(wayKeptFor)
+	if got := admitted(); got < 10*unyieldingNotices {
+		t.Errorf("only %d notices went on when the claims were in", got)
+	}
+}
+
+func TestAReplicaThatIsSlowToTakeTheOwnersEntriesCallsNoRelay(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, charter.Size{Nations: 3, Replicas: 1}, links.Conditions{})
+	r.commitTakes = 2 * (silence + detourAfter)
+	r.startAll().hears(0, 1, "directly", directly)
+	r.announce(1, "a deed")
+	r.until("the commit has begun", func() (begun bool) {
+		r.write(0, func(store.Store) { begun = r.nations[0].committing > 0 })
+		return begun
+	})
+	r.until("it has ended", func() bool {
+		direct := r.leader(0).track(authority(1)).direct(time.Now())
+		ended := len(r.notices(0, 1)) > 0
+		if !direct && !ended {
+			t.Fatal("our own slowness was taken for the owner's silence")
+		}
+		return ended
+	})
+}
+
+func TestOnlyEditionsThatBearNoTimeAreKeptForLaterReaders(t *testing.T) {
+	r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, links.Conditions{})
+	r.write(0, func(s store.Store) {
+		for range 3 {
+			claims(0).Append(s, make([]byte, 100<<10))
+		}
+	})
+	f, now := r.open(0, 0), time.Now()
+	defer f.Close()
+	press := &f.presses[msg.Log_CLAIMS]
+	for after, kept := range map[uint64]bool{0: true, 2: false} {
+		first := press.share(now, nil, after)
+		f.write(first, claims(0), nil, after)
+		if now = now.Add(2 * editionLife); (press.share(now, nil, after) == first) != kept {
+			t.Errorf("the edition after %d: kept is not %v", after, kept)
+		}
+	}
+	if press.share(time.Now().Add(2*rememberFor), nil, 0).chunk != nil {
+		t.Error("an edition is kept for ever")
+	}
+}

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -28,11 +29,18 @@ type press struct {
 	editions map[uint64]*edition // by the place of their readers
 	begun    time.Time
 	grown    <-chan struct{} // closed if the log has had urgent news since
+
+	// backIssues stop short of the log's end, and so bear no time. After a cut
+	// every partner's replica wants the same ones.
+	backIssues shortMemory[uint64, *edition]
 }
 
 // share returns the edition for a place, which may have yet to be written. None
 // was begun before the last news that the reader has been told of.
 func (p *press) share(now time.Time, grown <-chan struct{}, after uint64) *edition {
+	if e, ok := p.backIssues.recall(now, after); ok {
+		return e
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if grown != p.grown || now.Sub(p.begun) > editionLife {
@@ -56,4 +64,45 @@ func (f *Feed) write(e *edition, log chain.Log, doubts doubts, after uint64) {
 		e.chunk = log.Publish(r, f.config.Charter, f.config.Key, after, wallMs)
 		e.end, _ = log.End(r)
 	})
+	if entries := uint64(len(e.chunk.GetEntries())); entries > 0 && after+entries < e.end {
+		f.presses[log.Kind].backIssues.note(time.Now(), after, e)
+	}
+}
+
+const (
+	// mostRemembered chunks are a few readers' places in a backlog, and some 10 MB.
+	mostRemembered = 24
+	rememberFor    = 2 * longestSpread
+)
+
+// A shortMemory keeps the last few results of work on large chunks.
+type shortMemory[K comparable, V any] struct {
+	mu    sync.Mutex
+	notes []note[K, V] // the oldest first
+}
+
+type note[K comparable, V any] struct {
+	at    time.Time
+	key   K
+	value V
+}
+
+func (m *shortMemory[K, V]) note(now time.Time, key K, value V) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.notes = append(m.notes, note[K, V]{now, key, value}); len(m.notes) > mostRemembered {
+		m.notes = slices.Delete(m.notes, 0, 1)
+	}
+}
+
+func (m *shortMemory[K, V]) recall(now time.Time, key K) (value V, ok bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.notes = slices.DeleteFunc(m.notes, func(n note[K, V]) bool { return now.Sub(n.at) > rememberFor })
+	for _, n := range m.notes {
+		if n.key == key {
+			return n.value, true
+		}
+	}
+	return value, false
 }

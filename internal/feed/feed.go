@@ -92,6 +92,7 @@ type Feed struct {
 
 	applied clock.Bell
 	bulk    chan struct{} // a slot for each chunk of claims being worked on
+	way     *rightOfWay
 }
 
 // Open opens the mirror. Nothing is followed until Run and Lead.
@@ -111,6 +112,7 @@ func Open(config Config) (*Feed, error) {
 		applied: clock.NewBell(),
 		// Catching up leaves half of the processors to live orders.
 		bulk: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
+		way:  newRightOfWay(),
 	}
 	f.unweighedBytes = slices.Repeat([]int{weighEveryBytes}, len(nations))
 	for _, nation := range nations {
@@ -296,6 +298,9 @@ func (f *Feed) takeClaims(ctx context.Context, log chain.Log, chunk *msg.Chunk) 
 	if refused != nil {
 		f.report(log.Nation, refused, nil)
 	}
+	if err == nil && behind(e) {
+		f.way.claim(time.Now())
+	}
 	return e, err
 }
 
@@ -316,6 +321,11 @@ func (f *Feed) Lead(ctx context.Context, commit func(ctx context.Context, nation
 		}
 		if err := f.pace(ctx, log.Nation, chunk); err != nil {
 			return nil, err
+		}
+		for behind(e) && !f.way.admits(time.Now(), len(e.Fresh)) {
+			if !clock.Pause(ctx, yieldFor) {
+				return nil, ctx.Err()
+			}
 		}
 		if err := room.Acquire(ctx, int64(len(e.Fresh))); err != nil {
 			return nil, err

@@ -165,6 +165,10 @@ func (fo *follower) stream(ctx context.Context, r *route) (*msg.Chunk, error) {
 
 // hear takes a chunk in, and returns how much more of our attention it earns its source.
 func (fo *follower) hear(ctx context.Context, chunk *msg.Chunk, via int) (lease time.Duration, err error) {
+	if via == fo.log.Nation && len(chunk.Entries) > 0 {
+		fo.track.hold(true)
+		defer fo.track.hold(false)
+	}
 	fo.taking.Lock()
 	defer fo.taking.Unlock()
 	e, err := fo.take(ctx, fo.log, chunk)

@@ -2,7 +2,9 @@ package feed
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"io"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 	"google.golang.org/grpc/encoding"
@@ -15,19 +17,35 @@ const packingName = "zstd"
 type packing struct {
 	encoder *zstd.Encoder
 	decoder *zstd.Decoder
+	packed  *shortMemory[[sha256.Size]byte, []byte] // by the hash of what was packed
 }
 
 func init() {
 	// Neither fails with these options.
 	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(4), zstd.WithWindowSize(256<<10), zstd.WithEncoderCRC(false))
 	decoder, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxChunkMessageBytes))
-	encoding.RegisterCompressor(packing{encoder, decoder})
+	encoding.RegisterCompressor(packing{encoder, decoder, new(shortMemory[[sha256.Size]byte, []byte])})
 }
 
 func (packing) Name() string { return packingName }
 
 func (p packing) Compress(w io.Writer) (io.WriteCloser, error) {
-	return &packer{encoder: p.encoder, to: w}, nil
+	return &packer{packing: p, to: w}, nil
+}
+
+// pack does a backlog's chunk once for all its readers. Hashing takes a tenth as long.
+func (p packing) pack(plain []byte) []byte {
+	const leastRememberedBytes = 64 << 10
+	if len(plain) < leastRememberedBytes {
+		return p.encoder.EncodeAll(plain, nil)
+	}
+	hash := sha256.Sum256(plain)
+	packed, ok := p.packed.recall(time.Now(), hash)
+	if !ok {
+		packed = p.encoder.EncodeAll(plain, nil)
+		p.packed.note(time.Now(), hash, packed)
+	}
+	return packed
 }
 
 func (p packing) Decompress(r io.Reader) (io.Reader, error) {
@@ -41,11 +59,11 @@ func (p packing) Decompress(r io.Reader) (io.Reader, error) {
 
 type packer struct {
 	bytes.Buffer
-	encoder *zstd.Encoder
+	packing packing
 	to      io.Writer
 }
 
 func (p *packer) Close() error {
-	_, err := p.to.Write(p.encoder.EncodeAll(p.Bytes(), nil))
+	_, err := p.to.Write(p.packing.pack(p.Bytes()))
 	return err
 }

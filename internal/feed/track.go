@@ -83,6 +83,9 @@ type track struct {
 	directUntil, until time.Time
 	// abreastUntil is the same for the owner's word that we lack nothing.
 	abreastUntil time.Time
+	// holding says that entries from the owner wait for us. Were that time counted as
+	// its silence, a busy replica would have relays send it everything again.
+	holding bool
 
 	// Our copy may have lost entries before it was begun, at a start or after damage.
 	// It is filled once it has caught up since, and then stays so.
@@ -143,6 +146,12 @@ func (t *track) heard(now time.Time, e *chain.Extension, via int, direct bool) (
 	return lease
 }
 
+func (t *track) hold(holding bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.holding = holding
+}
+
 // forget takes back all that was heard, since our copy of the log is gone.
 func (t *track) forget() {
 	t.mu.Lock()
@@ -181,8 +190,8 @@ func (t *track) progress(now time.Time) Progress {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	p := Progress{
-		Reachable: now.Before(t.until.Add(unreachableAfter)),
-		Direct:    now.Before(t.directUntil.Add(detourAfter)),
+		Reachable: t.holding || now.Before(t.until.Add(unreachableAfter)),
+		Direct:    t.holding || now.Before(t.directUntil.Add(detourAfter)),
 		Via:       t.via,
 	}
 	if t.wallMs > 0 {

@@ -84,6 +84,7 @@ type Node struct {
 	borrower *borrower
 	vigil    *vigil
 	metrics  *metrics
+	checkers chan struct{} // a slot for each chunk whose deeds are being checked
 
 	confirmedAt atomic.Pointer[time.Time] // all that was committed by then is applied here
 
@@ -114,6 +115,7 @@ func Open(config Config) (_ *Node, err error) {
 		}
 	}()
 
+	n.checkers = make(chan struct{}, checkersAtOnce)
 	n.keys = newKeyring(config.NationKey, config.MandateKeys)
 	n.time = newTimekeeper(config.Clock, config.Replica, len(c.Nations[config.Nation].Replicas))
 	n.machine = newMachine(c, config.Nation, n.applied)

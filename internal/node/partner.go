@@ -36,12 +36,17 @@ func (s *partnerService) Follow(cursor *wire.Cursor, stream grpc.ServerStreaming
 	return s.node.feed.Follow(cursor, stream)
 }
 
+// checkersAtOnce leaves the other threads to orders, when deeds come by the thousand.
+const checkersAtOnce = 2
+
 // hear commits a chunk of a partner's authority log. Its deeds' signatures are
 // checked here, so that no order waits for that.
 func (n *Node) hear(ctx context.Context, nation int, chunk *msg.Chunk) error {
 	var mandates *escrow.Mandates
 	n.look(func(l *ledger.Ledger) { mandates = l.Mandates().Clone() })
+	n.checkers <- struct{}{}
 	hear := &ledger.Hear{Nation: int32(nation), Chunk: chunk, Checked: mandates != nil && ledger.SignedDeeds(n.charter, mandates, chunk)}
+	<-n.checkers
 	return n.duties.do(ctx, &ledger.Command{Does: &ledger.Command_Hear{Hear: hear}}).Err
 }
 
