@@ -70,6 +70,9 @@ type Config struct {
 	Suspect func(chain.Log, *msg.Signed)
 	// Standing is what the ledger has made of such heads. It is called often.
 	Standing func() Standing
+	// Overtake is given a partner's certificates, unchecked, while Lead is far behind
+	// in that partner's authority log.
+	Overtake func(context.Context, []*msg.Certificate)
 
 	Log *slog.Logger
 }
@@ -312,12 +315,17 @@ const noticesAtOnce = 1024
 // it. Each chunk that would add to a log is checked and then given to commit,
 // which returns once View shows it. Heartbeats and bad chunks never reach Raft.
 func (f *Feed) Lead(ctx context.Context, commit func(ctx context.Context, nation int, chunk *msg.Chunk) error) {
-	room := semaphore.NewWeighted(noticesAtOnce)
+	var followers sync.WaitGroup
+	room, overtaken := semaphore.NewWeighted(noticesAtOnce), make([]time.Time, len(f.tracks))
 	take := func(ctx context.Context, log chain.Log, chunk *msg.Chunk) (e *chain.Extension, err error) {
 		err = errNoState
 		f.view(log, func(r store.Reader) { e, err = log.Check(r, f.config.Charter, chunk) })
 		if err != nil || !e.Grows() {
 			return e, err
+		}
+		if now := time.Now(); behind(e) && now.Sub(overtaken[log.Nation]) > overtakeEvery {
+			overtaken[log.Nation] = now
+			followers.Go(func() { f.overtake(ctx, log.Nation) })
 		}
 		if err := f.pace(ctx, log.Nation, chunk); err != nil {
 			return nil, err
@@ -333,7 +341,6 @@ func (f *Feed) Lead(ctx context.Context, commit func(ctx context.Context, nation
 		defer room.Release(int64(len(e.Fresh)))
 		return e, commit(ctx, log.Nation, e.Chunk())
 	}
-	var followers sync.WaitGroup
 	for _, nation := range f.partners() {
 		followers.Go(func() { f.newFollower(chain.Log{Nation: nation, Kind: msg.Log_AUTHORITY}, take).follow(ctx) })
 	}

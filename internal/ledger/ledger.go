@@ -185,6 +185,8 @@ func (l *Ledger) do(c *Command) Result {
 		l.publishDeeds(does.Publish)
 	case *Command_Vote:
 		return Result{Err: l.vote(does.Vote, c.By)}
+	case *Command_Certificate:
+		return Result{Err: l.rule(does.Certificate)}
 	case *Command_OwnHead:
 		l.checkOwnHead(does.OwnHead)
 	case *Command_Overrule:

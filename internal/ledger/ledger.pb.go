@@ -257,6 +257,7 @@ type Command struct {
 	//	*Command_AddToken
 	//	*Command_RevokeToken
 	//	*Command_Overrule
+	//	*Command_Certificate
 	Does          isCommand_Does `protobuf_oneof:"does"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -432,6 +433,15 @@ func (x *Command) GetOverrule() string {
 	return ""
 }
 
+func (x *Command) GetCertificate() *msg.Certificate {
+	if x != nil {
+		if x, ok := x.Does.(*Command_Certificate); ok {
+			return x.Certificate
+		}
+	}
+	return nil
+}
+
 type isCommand_Does interface {
 	isCommand_Does()
 }
@@ -494,6 +504,11 @@ type Command_Overrule struct {
 	Overrule string `protobuf:"bytes,15,opt,name=overrule,proto3,oneof"` // why an administrator ends the halt
 }
 
+type Command_Certificate struct {
+	// A certificate that has overtaken its place in a partner's log.
+	Certificate *msg.Certificate `protobuf:"bytes,16,opt,name=certificate,proto3,oneof"`
+}
+
 func (*Command_Submit) isCommand_Does() {}
 
 func (*Command_Cancel) isCommand_Does() {}
@@ -521,6 +536,8 @@ func (*Command_AddToken) isCommand_Does() {}
 func (*Command_RevokeToken) isCommand_Does() {}
 
 func (*Command_Overrule) isCommand_Does() {}
+
+func (*Command_Certificate) isCommand_Does() {}
 
 // A Request is an order as its desk wrote it.
 type Request struct {
@@ -2203,7 +2220,7 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\x05Batch\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x122\n" +
 	"\bcommands\x18\x02 \x03(\v2\x16.boreal.ledger.CommandR\bcommands\x12\x17\n" +
-	"\adoubt_s\x18\x03 \x01(\x03R\x06doubtS\"\x87\x05\n" +
+	"\adoubt_s\x18\x03 \x01(\x03R\x06doubtS\"\xc0\x05\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12/\n" +
 	"\x06submit\x18\x02 \x01(\v2\x15.boreal.ledger.SubmitH\x00R\x06submit\x12\x18\n" +
@@ -2220,7 +2237,8 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\x06policy\x18\f \x01(\v2\x15.boreal.ledger.PolicyH\x00R\x06policy\x123\n" +
 	"\tadd_token\x18\r \x01(\v2\x14.boreal.ledger.TokenH\x00R\baddToken\x12#\n" +
 	"\frevoke_token\x18\x0e \x01(\tH\x00R\vrevokeToken\x12\x1c\n" +
-	"\boverrule\x18\x0f \x01(\tH\x00R\boverruleB\x06\n" +
+	"\boverrule\x18\x0f \x01(\tH\x00R\boverrule\x127\n" +
+	"\vcertificate\x18\x10 \x01(\v2\x13.boreal.CertificateH\x00R\vcertificateB\x06\n" +
 	"\x04does\"\x96\x03\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
@@ -2437,13 +2455,14 @@ var file_internal_ledger_ledger_proto_goTypes = []any{
 	(*Gift)(nil),             // 24: boreal.ledger.Gift
 	(*msg.Timetable)(nil),    // 25: boreal.Timetable
 	(*msg.Signed)(nil),       // 26: boreal.Signed
-	(*msg.Point)(nil),        // 27: boreal.Point
-	(msg.State)(0),           // 28: boreal.State
-	(msg.Reason)(0),          // 29: boreal.Reason
-	(*msg.Stretch)(nil),      // 30: boreal.Stretch
-	(*msg.Report)(nil),       // 31: boreal.Report
-	(*msg.Chunk)(nil),        // 32: boreal.Chunk
-	(*msg.Span)(nil),         // 33: boreal.Span
+	(*msg.Certificate)(nil),  // 27: boreal.Certificate
+	(*msg.Point)(nil),        // 28: boreal.Point
+	(msg.State)(0),           // 29: boreal.State
+	(msg.Reason)(0),          // 30: boreal.Reason
+	(*msg.Stretch)(nil),      // 31: boreal.Stretch
+	(*msg.Report)(nil),       // 32: boreal.Report
+	(*msg.Chunk)(nil),        // 33: boreal.Chunk
+	(*msg.Span)(nil),         // 34: boreal.Span
 }
 var file_internal_ledger_ledger_proto_depIdxs = []int32{
 	4,  // 0: boreal.ledger.Batch.commands:type_name -> boreal.ledger.Command
@@ -2458,35 +2477,36 @@ var file_internal_ledger_ledger_proto_depIdxs = []int32{
 	26, // 9: boreal.ledger.Command.own_head:type_name -> boreal.Signed
 	19, // 10: boreal.ledger.Command.policy:type_name -> boreal.ledger.Policy
 	20, // 11: boreal.ledger.Command.add_token:type_name -> boreal.ledger.Token
-	27, // 12: boreal.ledger.Request.target:type_name -> boreal.Point
-	0,  // 13: boreal.ledger.Request.acknowledge:type_name -> boreal.ledger.Request.Acknowledge
-	5,  // 14: boreal.ledger.Submit.request:type_name -> boreal.ledger.Request
-	7,  // 15: boreal.ledger.Submit.sightings:type_name -> boreal.ledger.Sighting
-	5,  // 16: boreal.ledger.Order.request:type_name -> boreal.ledger.Request
-	28, // 17: boreal.ledger.Order.state:type_name -> boreal.State
-	29, // 18: boreal.ledger.Order.reason:type_name -> boreal.Reason
-	30, // 19: boreal.ledger.Order.epochs:type_name -> boreal.Stretch
-	10, // 20: boreal.ledger.Order.history:type_name -> boreal.ledger.Event
-	9,  // 21: boreal.ledger.Order.advice:type_name -> boreal.ledger.Advice
-	7,  // 22: boreal.ledger.Order.sightings:type_name -> boreal.ledger.Sighting
-	1,  // 23: boreal.ledger.Event.kind:type_name -> boreal.ledger.Event.Kind
-	28, // 24: boreal.ledger.Event.state:type_name -> boreal.State
-	11, // 25: boreal.ledger.Event.pass:type_name -> boreal.ledger.Pass
-	13, // 26: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
-	31, // 27: boreal.ledger.Downlink.report:type_name -> boreal.Report
-	11, // 28: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
-	32, // 29: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
-	33, // 30: boreal.ledger.Give.time:type_name -> boreal.Span
-	18, // 31: boreal.ledger.Publish.signatures:type_name -> boreal.ledger.Signature
-	2,  // 32: boreal.ledger.Token.role:type_name -> boreal.ledger.Token.Role
-	19, // 33: boreal.ledger.Totals.policy:type_name -> boreal.ledger.Policy
-	16, // 34: boreal.ledger.Gift.give:type_name -> boreal.ledger.Give
-	26, // 35: boreal.ledger.Gift.deed:type_name -> boreal.Signed
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	27, // 12: boreal.ledger.Command.certificate:type_name -> boreal.Certificate
+	28, // 13: boreal.ledger.Request.target:type_name -> boreal.Point
+	0,  // 14: boreal.ledger.Request.acknowledge:type_name -> boreal.ledger.Request.Acknowledge
+	5,  // 15: boreal.ledger.Submit.request:type_name -> boreal.ledger.Request
+	7,  // 16: boreal.ledger.Submit.sightings:type_name -> boreal.ledger.Sighting
+	5,  // 17: boreal.ledger.Order.request:type_name -> boreal.ledger.Request
+	29, // 18: boreal.ledger.Order.state:type_name -> boreal.State
+	30, // 19: boreal.ledger.Order.reason:type_name -> boreal.Reason
+	31, // 20: boreal.ledger.Order.epochs:type_name -> boreal.Stretch
+	10, // 21: boreal.ledger.Order.history:type_name -> boreal.ledger.Event
+	9,  // 22: boreal.ledger.Order.advice:type_name -> boreal.ledger.Advice
+	7,  // 23: boreal.ledger.Order.sightings:type_name -> boreal.ledger.Sighting
+	1,  // 24: boreal.ledger.Event.kind:type_name -> boreal.ledger.Event.Kind
+	29, // 25: boreal.ledger.Event.state:type_name -> boreal.State
+	11, // 26: boreal.ledger.Event.pass:type_name -> boreal.ledger.Pass
+	13, // 27: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
+	32, // 28: boreal.ledger.Downlink.report:type_name -> boreal.Report
+	11, // 29: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
+	33, // 30: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
+	34, // 31: boreal.ledger.Give.time:type_name -> boreal.Span
+	18, // 32: boreal.ledger.Publish.signatures:type_name -> boreal.ledger.Signature
+	2,  // 33: boreal.ledger.Token.role:type_name -> boreal.ledger.Token.Role
+	19, // 34: boreal.ledger.Totals.policy:type_name -> boreal.ledger.Policy
+	16, // 35: boreal.ledger.Gift.give:type_name -> boreal.ledger.Give
+	26, // 36: boreal.ledger.Gift.deed:type_name -> boreal.Signed
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_ledger_proto_init() }
@@ -2509,6 +2529,7 @@ func file_internal_ledger_ledger_proto_init() {
 		(*Command_AddToken)(nil),
 		(*Command_RevokeToken)(nil),
 		(*Command_Overrule)(nil),
+		(*Command_Certificate)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -14,7 +14,7 @@ import (
 )
 
 // startGroup runs the first nation's three replicas, on real sockets and disks.
-func startGroup(t *testing.T) (group []*Node) {
+func startGroup(t *testing.T) (group []*Node, keys *charter.Keyring) {
 	c, keys, err := charter.Reference(charter.Size{Nations: 2, Replicas: 3, Stations: 2, Satellites: 1})
 	if err != nil {
 		t.Fatal(err)
@@ -47,7 +47,7 @@ func startGroup(t *testing.T) (group []*Node) {
 		t.Cleanup(running.Wait)
 		group = append(group, n)
 	}
-	return group
+	return group, keys
 }
 
 func until(t *testing.T, what string, holds func() bool) {
@@ -62,7 +62,7 @@ func until(t *testing.T, what string, holds func() bool) {
 }
 
 func TestAFollowerThatFallsBehindStopsVouchingForItsFeed(t *testing.T) {
-	group := startGroup(t)
+	group, _ := startGroup(t)
 	until(t, "all are current", func() bool { return !slices.ContainsFunc(group, func(n *Node) bool { return !n.current() }) })
 	slow := group[slices.IndexFunc(group, func(n *Node) bool { return n.replica.Status().Role == replica.Follower })]
 

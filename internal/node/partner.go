@@ -6,6 +6,8 @@ import (
 
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"accord.example/boreal/internal/chain"
 	"accord.example/boreal/internal/clock"
@@ -34,6 +36,56 @@ func newPartnerService(n *Node) *partnerService {
 
 func (s *partnerService) Follow(cursor *wire.Cursor, stream grpc.ServerStreamingServer[msg.Chunk]) error {
 	return s.node.feed.Follow(cursor, stream)
+}
+
+// Certificates gives those about the caller first, since it must not go on granting under them.
+func (s *partnerService) Certificates(ctx context.Context, _ *wire.CertificatesRequest) (*wire.Carried, error) {
+	caller, ok := wire.Caller(ctx)
+	if !ok || caller.Role != wire.Replica {
+		return nil, status.Error(codes.PermissionDenied, "only control nodes may ask for certificates")
+	}
+	const costsWants = 100
+	if !s.limits[caller.Nation].AllowN(time.Now(), costsWants) {
+		return nil, status.Error(codes.ResourceExhausted, "too many calls")
+	}
+	var theirs, others []*msg.Certificate
+	err := s.node.Peek(func(l *ledger.Ledger) error {
+		for _, m := range l.Motions() {
+			if m.Ruling != nil && int(m.Motion.Nation) == caller.Nation {
+				theirs = append(theirs, m.Ruling.Certificate)
+			} else if m.Ruling != nil {
+				others = append(others, m.Ruling.Certificate)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	all := append(theirs, others...)
+	carried := &wire.Carried{Certificates: all[:min(len(all), feed.MostCertificates)]}
+	for carried.SizeVT() > feed.CertificatesBytes {
+		carried.Certificates = carried.Certificates[:len(carried.Certificates)-1]
+	}
+	return carried, nil
+}
+
+// overtake commits those of a partner's certificates that are news. Only they reach Raft,
+// and the ledger checks them again.
+func (n *Node) overtake(ctx context.Context, certificates []*msg.Certificate) {
+	for _, certificate := range certificates {
+		var mandates *escrow.Mandates
+		if n.look(func(l *ledger.Ledger) { mandates = l.Mandates().Clone() }); mandates == nil {
+			return
+		}
+		ruling, err := mandates.Add(certificate)
+		if ruling != nil {
+			err = n.duties.do(ctx, &ledger.Command{Does: &ledger.Command_Certificate{Certificate: ruling.Certificate}}).Err
+		}
+		if err != nil {
+			return // its log will bring the rest, and any blame
+		}
+	}
 }
 
 // checkersAtOnce leaves the other threads to orders, when deeds come by the thousand.

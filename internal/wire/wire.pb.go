@@ -25,6 +25,86 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type CertificatesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CertificatesRequest) Reset() {
+	*x = CertificatesRequest{}
+	mi := &file_internal_wire_wire_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CertificatesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CertificatesRequest) ProtoMessage() {}
+
+func (x *CertificatesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_wire_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CertificatesRequest.ProtoReflect.Descriptor instead.
+func (*CertificatesRequest) Descriptor() ([]byte, []int) {
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{0}
+}
+
+type Carried struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Certificates  []*msg.Certificate     `protobuf:"bytes,1,rep,name=certificates,proto3" json:"certificates,omitempty"` // those about the caller first
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Carried) Reset() {
+	*x = Carried{}
+	mi := &file_internal_wire_wire_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Carried) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Carried) ProtoMessage() {}
+
+func (x *Carried) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_wire_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Carried.ProtoReflect.Descriptor instead.
+func (*Carried) Descriptor() ([]byte, []int) {
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Carried) GetCertificates() []*msg.Certificate {
+	if x != nil {
+		return x.Certificates
+	}
+	return nil
+}
+
 type Cursor struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Nation int32                  `protobuf:"varint,1,opt,name=nation,proto3" json:"nation,omitempty"`
@@ -42,7 +122,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_internal_wire_wire_proto_msgTypes[0]
+	mi := &file_internal_wire_wire_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -54,7 +134,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[0]
+	mi := &file_internal_wire_wire_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -67,7 +147,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{0}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Cursor) GetNation() int32 {
@@ -119,7 +199,7 @@ type Taken struct {
 
 func (x *Taken) Reset() {
 	*x = Taken{}
-	mi := &file_internal_wire_wire_proto_msgTypes[1]
+	mi := &file_internal_wire_wire_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -131,7 +211,7 @@ func (x *Taken) String() string {
 func (*Taken) ProtoMessage() {}
 
 func (x *Taken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[1]
+	mi := &file_internal_wire_wire_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -144,7 +224,7 @@ func (x *Taken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Taken.ProtoReflect.Descriptor instead.
 func (*Taken) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Taken) GetLastDeed() uint64 {
@@ -190,7 +270,7 @@ type ToStation struct {
 
 func (x *ToStation) Reset() {
 	*x = ToStation{}
-	mi := &file_internal_wire_wire_proto_msgTypes[2]
+	mi := &file_internal_wire_wire_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -202,7 +282,7 @@ func (x *ToStation) String() string {
 func (*ToStation) ProtoMessage() {}
 
 func (x *ToStation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[2]
+	mi := &file_internal_wire_wire_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -215,7 +295,7 @@ func (x *ToStation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ToStation.ProtoReflect.Descriptor instead.
 func (*ToStation) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ToStation) GetAbout() isToStation_About {
@@ -306,7 +386,7 @@ type Booking struct {
 
 func (x *Booking) Reset() {
 	*x = Booking{}
-	mi := &file_internal_wire_wire_proto_msgTypes[3]
+	mi := &file_internal_wire_wire_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -318,7 +398,7 @@ func (x *Booking) String() string {
 func (*Booking) ProtoMessage() {}
 
 func (x *Booking) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[3]
+	mi := &file_internal_wire_wire_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -331,7 +411,7 @@ func (x *Booking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Booking.ProtoReflect.Descriptor instead.
 func (*Booking) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Booking) GetSatellite() int32 {
@@ -381,7 +461,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_wire_wire_proto_msgTypes[4]
+	mi := &file_internal_wire_wire_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -393,7 +473,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[4]
+	mi := &file_internal_wire_wire_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -406,7 +486,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Reply) GetSatellite() int32 {
@@ -437,7 +517,7 @@ type FromStation struct {
 
 func (x *FromStation) Reset() {
 	*x = FromStation{}
-	mi := &file_internal_wire_wire_proto_msgTypes[5]
+	mi := &file_internal_wire_wire_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -449,7 +529,7 @@ func (x *FromStation) String() string {
 func (*FromStation) ProtoMessage() {}
 
 func (x *FromStation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[5]
+	mi := &file_internal_wire_wire_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -462,7 +542,7 @@ func (x *FromStation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FromStation.ProtoReflect.Descriptor instead.
 func (*FromStation) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FromStation) GetAbout() isFromStation_About {
@@ -532,7 +612,7 @@ type Downlinked struct {
 
 func (x *Downlinked) Reset() {
 	*x = Downlinked{}
-	mi := &file_internal_wire_wire_proto_msgTypes[6]
+	mi := &file_internal_wire_wire_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +624,7 @@ func (x *Downlinked) String() string {
 func (*Downlinked) ProtoMessage() {}
 
 func (x *Downlinked) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[6]
+	mi := &file_internal_wire_wire_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +637,7 @@ func (x *Downlinked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Downlinked.ProtoReflect.Descriptor instead.
 func (*Downlinked) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Downlinked) GetContactStart() int64 {
@@ -586,7 +666,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_internal_wire_wire_proto_msgTypes[7]
+	mi := &file_internal_wire_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +678,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[7]
+	mi := &file_internal_wire_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +691,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Plan) GetSatellite() int32 {
@@ -649,7 +729,7 @@ type Uplink struct {
 
 func (x *Uplink) Reset() {
 	*x = Uplink{}
-	mi := &file_internal_wire_wire_proto_msgTypes[8]
+	mi := &file_internal_wire_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +741,7 @@ func (x *Uplink) String() string {
 func (*Uplink) ProtoMessage() {}
 
 func (x *Uplink) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[8]
+	mi := &file_internal_wire_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +754,7 @@ func (x *Uplink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Uplink.ProtoReflect.Descriptor instead.
 func (*Uplink) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Uplink) GetAbout() isUplink_About {
@@ -736,7 +816,7 @@ type Downlink struct {
 
 func (x *Downlink) Reset() {
 	*x = Downlink{}
-	mi := &file_internal_wire_wire_proto_msgTypes[9]
+	mi := &file_internal_wire_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +828,7 @@ func (x *Downlink) String() string {
 func (*Downlink) ProtoMessage() {}
 
 func (x *Downlink) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[9]
+	mi := &file_internal_wire_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +841,7 @@ func (x *Downlink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Downlink.ProtoReflect.Descriptor instead.
 func (*Downlink) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Downlink) GetNation() int32 {
@@ -786,7 +866,7 @@ type ServingRequest struct {
 
 func (x *ServingRequest) Reset() {
 	*x = ServingRequest{}
-	mi := &file_internal_wire_wire_proto_msgTypes[10]
+	mi := &file_internal_wire_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +878,7 @@ func (x *ServingRequest) String() string {
 func (*ServingRequest) ProtoMessage() {}
 
 func (x *ServingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[10]
+	mi := &file_internal_wire_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +891,7 @@ func (x *ServingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServingRequest.ProtoReflect.Descriptor instead.
 func (*ServingRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{12}
 }
 
 type Health struct {
@@ -823,7 +903,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_wire_wire_proto_msgTypes[11]
+	mi := &file_internal_wire_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +915,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[11]
+	mi := &file_internal_wire_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +928,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Health) GetCurrent() bool {
@@ -868,7 +948,7 @@ type Shelf struct {
 
 func (x *Shelf) Reset() {
 	*x = Shelf{}
-	mi := &file_internal_wire_wire_proto_msgTypes[12]
+	mi := &file_internal_wire_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +960,7 @@ func (x *Shelf) String() string {
 func (*Shelf) ProtoMessage() {}
 
 func (x *Shelf) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[12]
+	mi := &file_internal_wire_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +973,7 @@ func (x *Shelf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shelf.ProtoReflect.Descriptor instead.
 func (*Shelf) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Shelf) GetNation() int32 {
@@ -920,7 +1000,7 @@ type Reach struct {
 
 func (x *Reach) Reset() {
 	*x = Reach{}
-	mi := &file_internal_wire_wire_proto_msgTypes[13]
+	mi := &file_internal_wire_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +1012,7 @@ func (x *Reach) String() string {
 func (*Reach) ProtoMessage() {}
 
 func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[13]
+	mi := &file_internal_wire_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1025,7 @@ func (x *Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reach.ProtoReflect.Descriptor instead.
 func (*Reach) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Reach) GetPosition() uint64 {
@@ -972,7 +1052,7 @@ type Records struct {
 
 func (x *Records) Reset() {
 	*x = Records{}
-	mi := &file_internal_wire_wire_proto_msgTypes[14]
+	mi := &file_internal_wire_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1064,7 @@ func (x *Records) String() string {
 func (*Records) ProtoMessage() {}
 
 func (x *Records) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[14]
+	mi := &file_internal_wire_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1077,7 @@ func (x *Records) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Records.ProtoReflect.Descriptor instead.
 func (*Records) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Records) GetKeys() [][]byte {
@@ -1022,7 +1102,7 @@ type TimeRequest struct {
 
 func (x *TimeRequest) Reset() {
 	*x = TimeRequest{}
-	mi := &file_internal_wire_wire_proto_msgTypes[15]
+	mi := &file_internal_wire_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1114,7 @@ func (x *TimeRequest) String() string {
 func (*TimeRequest) ProtoMessage() {}
 
 func (x *TimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[15]
+	mi := &file_internal_wire_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1127,7 @@ func (x *TimeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeRequest.ProtoReflect.Descriptor instead.
 func (*TimeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{17}
 }
 
 // A Reading is what one replica's mission clock showed.
@@ -1061,7 +1141,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_internal_wire_wire_proto_msgTypes[16]
+	mi := &file_internal_wire_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1153,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[16]
+	mi := &file_internal_wire_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1166,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Reading) GetMissionMs() int64 {
@@ -1107,7 +1187,10 @@ var File_internal_wire_wire_proto protoreflect.FileDescriptor
 
 const file_internal_wire_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/wire.proto\x12\vboreal.wire\x1a\x1cinternal/msg/authority.proto\"\xa8\x01\n" +
+	"\x18internal/wire/wire.proto\x12\vboreal.wire\x1a\x1cinternal/msg/authority.proto\"\x15\n" +
+	"\x13CertificatesRequest\"B\n" +
+	"\aCarried\x127\n" +
+	"\fcertificates\x18\x01 \x03(\v2\x13.boreal.CertificateR\fcertificates\"\xa8\x01\n" +
 	"\x06Cursor\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x1d\n" +
 	"\x03log\x18\x02 \x01(\x0e2\v.boreal.LogR\x03log\x12\x14\n" +
@@ -1175,10 +1258,11 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\aReading\x12\x1d\n" +
 	"\n" +
 	"mission_ms\x18\x01 \x01(\x03R\tmissionMs\x12\x14\n" +
-	"\x05speed\x18\x02 \x01(\x01R\x05speed2d\n" +
+	"\x05speed\x18\x02 \x01(\x01R\x05speed2\xac\x01\n" +
 	"\aPartner\x12.\n" +
 	"\x06Follow\x12\x13.boreal.wire.Cursor\x1a\r.boreal.Chunk0\x01\x12)\n" +
-	"\x06Borrow\x12\v.boreal.Ask\x1a\x12.boreal.wire.Taken2I\n" +
+	"\x06Borrow\x12\v.boreal.Ask\x1a\x12.boreal.wire.Taken\x12F\n" +
+	"\fCertificates\x12 .boreal.wire.CertificatesRequest\x1a\x14.boreal.wire.Carried2I\n" +
 	"\aStation\x12>\n" +
 	"\x06Attach\x12\x16.boreal.wire.ToStation\x1a\x18.boreal.wire.FromStation(\x010\x012C\n" +
 	"\tSatellite\x126\n" +
@@ -1202,69 +1286,75 @@ func file_internal_wire_wire_proto_rawDescGZIP() []byte {
 	return file_internal_wire_wire_proto_rawDescData
 }
 
-var file_internal_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_wire_wire_proto_goTypes = []any{
-	(*Cursor)(nil),         // 0: boreal.wire.Cursor
-	(*Taken)(nil),          // 1: boreal.wire.Taken
-	(*ToStation)(nil),      // 2: boreal.wire.ToStation
-	(*Booking)(nil),        // 3: boreal.wire.Booking
-	(*Reply)(nil),          // 4: boreal.wire.Reply
-	(*FromStation)(nil),    // 5: boreal.wire.FromStation
-	(*Downlinked)(nil),     // 6: boreal.wire.Downlinked
-	(*Plan)(nil),           // 7: boreal.wire.Plan
-	(*Uplink)(nil),         // 8: boreal.wire.Uplink
-	(*Downlink)(nil),       // 9: boreal.wire.Downlink
-	(*ServingRequest)(nil), // 10: boreal.wire.ServingRequest
-	(*Health)(nil),         // 11: boreal.wire.Health
-	(*Shelf)(nil),          // 12: boreal.wire.Shelf
-	(*Reach)(nil),          // 13: boreal.wire.Reach
-	(*Records)(nil),        // 14: boreal.wire.Records
-	(*TimeRequest)(nil),    // 15: boreal.wire.TimeRequest
-	(*Reading)(nil),        // 16: boreal.wire.Reading
-	(msg.Log)(0),           // 17: boreal.Log
-	(*msg.Signed)(nil),     // 18: boreal.Signed
-	(*msg.Timetable)(nil),  // 19: boreal.Timetable
-	(*msg.Contact)(nil),    // 20: boreal.Contact
-	(*msg.Ask)(nil),        // 21: boreal.Ask
-	(*msg.Chunk)(nil),      // 22: boreal.Chunk
+	(*CertificatesRequest)(nil), // 0: boreal.wire.CertificatesRequest
+	(*Carried)(nil),             // 1: boreal.wire.Carried
+	(*Cursor)(nil),              // 2: boreal.wire.Cursor
+	(*Taken)(nil),               // 3: boreal.wire.Taken
+	(*ToStation)(nil),           // 4: boreal.wire.ToStation
+	(*Booking)(nil),             // 5: boreal.wire.Booking
+	(*Reply)(nil),               // 6: boreal.wire.Reply
+	(*FromStation)(nil),         // 7: boreal.wire.FromStation
+	(*Downlinked)(nil),          // 8: boreal.wire.Downlinked
+	(*Plan)(nil),                // 9: boreal.wire.Plan
+	(*Uplink)(nil),              // 10: boreal.wire.Uplink
+	(*Downlink)(nil),            // 11: boreal.wire.Downlink
+	(*ServingRequest)(nil),      // 12: boreal.wire.ServingRequest
+	(*Health)(nil),              // 13: boreal.wire.Health
+	(*Shelf)(nil),               // 14: boreal.wire.Shelf
+	(*Reach)(nil),               // 15: boreal.wire.Reach
+	(*Records)(nil),             // 16: boreal.wire.Records
+	(*TimeRequest)(nil),         // 17: boreal.wire.TimeRequest
+	(*Reading)(nil),             // 18: boreal.wire.Reading
+	(*msg.Certificate)(nil),     // 19: boreal.Certificate
+	(msg.Log)(0),                // 20: boreal.Log
+	(*msg.Signed)(nil),          // 21: boreal.Signed
+	(*msg.Timetable)(nil),       // 22: boreal.Timetable
+	(*msg.Contact)(nil),         // 23: boreal.Contact
+	(*msg.Ask)(nil),             // 24: boreal.Ask
+	(*msg.Chunk)(nil),           // 25: boreal.Chunk
 }
 var file_internal_wire_wire_proto_depIdxs = []int32{
-	17, // 0: boreal.wire.Cursor.log:type_name -> boreal.Log
-	18, // 1: boreal.wire.Cursor.head:type_name -> boreal.Signed
-	18, // 2: boreal.wire.Cursor.other_head:type_name -> boreal.Signed
-	19, // 3: boreal.wire.ToStation.timetable:type_name -> boreal.Timetable
-	3,  // 4: boreal.wire.ToStation.booking:type_name -> boreal.wire.Booking
-	4,  // 5: boreal.wire.ToStation.reply:type_name -> boreal.wire.Reply
-	18, // 6: boreal.wire.Booking.segment:type_name -> boreal.Signed
-	18, // 7: boreal.wire.Booking.larger:type_name -> boreal.Signed
-	18, // 8: boreal.wire.Reply.segment:type_name -> boreal.Signed
-	6,  // 9: boreal.wire.FromStation.downlinked:type_name -> boreal.wire.Downlinked
-	7,  // 10: boreal.wire.FromStation.plan:type_name -> boreal.wire.Plan
-	18, // 11: boreal.wire.Downlinked.report:type_name -> boreal.Signed
-	20, // 12: boreal.wire.Uplink.contact:type_name -> boreal.Contact
-	18, // 13: boreal.wire.Uplink.segment:type_name -> boreal.Signed
-	18, // 14: boreal.wire.Downlink.report:type_name -> boreal.Signed
-	0,  // 15: boreal.wire.Partner.Follow:input_type -> boreal.wire.Cursor
-	21, // 16: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
-	2,  // 17: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
-	8,  // 18: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
-	15, // 19: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
-	10, // 20: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
-	12, // 21: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
-	12, // 22: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
-	22, // 23: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
-	1,  // 24: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
-	5,  // 25: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
-	9,  // 26: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
-	16, // 27: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
-	11, // 28: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
-	13, // 29: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
-	14, // 30: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
-	23, // [23:31] is the sub-list for method output_type
-	15, // [15:23] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	19, // 0: boreal.wire.Carried.certificates:type_name -> boreal.Certificate
+	20, // 1: boreal.wire.Cursor.log:type_name -> boreal.Log
+	21, // 2: boreal.wire.Cursor.head:type_name -> boreal.Signed
+	21, // 3: boreal.wire.Cursor.other_head:type_name -> boreal.Signed
+	22, // 4: boreal.wire.ToStation.timetable:type_name -> boreal.Timetable
+	5,  // 5: boreal.wire.ToStation.booking:type_name -> boreal.wire.Booking
+	6,  // 6: boreal.wire.ToStation.reply:type_name -> boreal.wire.Reply
+	21, // 7: boreal.wire.Booking.segment:type_name -> boreal.Signed
+	21, // 8: boreal.wire.Booking.larger:type_name -> boreal.Signed
+	21, // 9: boreal.wire.Reply.segment:type_name -> boreal.Signed
+	8,  // 10: boreal.wire.FromStation.downlinked:type_name -> boreal.wire.Downlinked
+	9,  // 11: boreal.wire.FromStation.plan:type_name -> boreal.wire.Plan
+	21, // 12: boreal.wire.Downlinked.report:type_name -> boreal.Signed
+	23, // 13: boreal.wire.Uplink.contact:type_name -> boreal.Contact
+	21, // 14: boreal.wire.Uplink.segment:type_name -> boreal.Signed
+	21, // 15: boreal.wire.Downlink.report:type_name -> boreal.Signed
+	2,  // 16: boreal.wire.Partner.Follow:input_type -> boreal.wire.Cursor
+	24, // 17: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
+	0,  // 18: boreal.wire.Partner.Certificates:input_type -> boreal.wire.CertificatesRequest
+	4,  // 19: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
+	10, // 20: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
+	17, // 21: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
+	12, // 22: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
+	14, // 23: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
+	14, // 24: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
+	25, // 25: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
+	3,  // 26: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
+	1,  // 27: boreal.wire.Partner.Certificates:output_type -> boreal.wire.Carried
+	7,  // 28: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
+	11, // 29: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
+	18, // 30: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
+	13, // 31: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
+	15, // 32: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
+	16, // 33: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
+	25, // [25:34] is the sub-list for method output_type
+	16, // [16:25] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_wire_proto_init() }
@@ -1272,18 +1362,18 @@ func file_internal_wire_wire_proto_init() {
 	if File_internal_wire_wire_proto != nil {
 		return
 	}
-	file_internal_wire_wire_proto_msgTypes[2].OneofWrappers = []any{
+	file_internal_wire_wire_proto_msgTypes[4].OneofWrappers = []any{
 		(*ToStation_Timetable)(nil),
 		(*ToStation_Booking)(nil),
 		(*ToStation_Reply)(nil),
 		(*ToStation_Heartbeat)(nil),
 	}
-	file_internal_wire_wire_proto_msgTypes[5].OneofWrappers = []any{
+	file_internal_wire_wire_proto_msgTypes[7].OneofWrappers = []any{
 		(*FromStation_Downlinked)(nil),
 		(*FromStation_Plan)(nil),
 		(*FromStation_Heartbeat)(nil),
 	}
-	file_internal_wire_wire_proto_msgTypes[8].OneofWrappers = []any{
+	file_internal_wire_wire_proto_msgTypes[10].OneofWrappers = []any{
 		(*Uplink_Contact)(nil),
 		(*Uplink_Segment)(nil),
 	}
@@ -1293,7 +1383,7 @@ func file_internal_wire_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_wire_proto_rawDesc), len(file_internal_wire_wire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   5,
 		},

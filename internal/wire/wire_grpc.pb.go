@@ -23,8 +23,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Partner_Follow_FullMethodName = "/boreal.wire.Partner/Follow"
-	Partner_Borrow_FullMethodName = "/boreal.wire.Partner/Borrow"
+	Partner_Follow_FullMethodName       = "/boreal.wire.Partner/Follow"
+	Partner_Borrow_FullMethodName       = "/boreal.wire.Partner/Borrow"
+	Partner_Certificates_FullMethodName = "/boreal.wire.Partner/Certificates"
 )
 
 // PartnerClient is the client API for Partner service.
@@ -39,6 +40,9 @@ type PartnerClient interface {
 	// Borrow tells the nation what the caller wants. Quota comes by the
 	// authority log, if at all.
 	Borrow(ctx context.Context, in *msg.Ask, opts ...grpc.CallOption) (*Taken, error)
+	// Certificates is for a caller that is far behind in the authority log, which
+	// has them too. They may be taken in in any order.
+	Certificates(ctx context.Context, in *CertificatesRequest, opts ...grpc.CallOption) (*Carried, error)
 }
 
 type partnerClient struct {
@@ -78,6 +82,16 @@ func (c *partnerClient) Borrow(ctx context.Context, in *msg.Ask, opts ...grpc.Ca
 	return out, nil
 }
 
+func (c *partnerClient) Certificates(ctx context.Context, in *CertificatesRequest, opts ...grpc.CallOption) (*Carried, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Carried)
+	err := c.cc.Invoke(ctx, Partner_Certificates_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // PartnerServer is the server API for Partner service.
 // All implementations must embed UnimplementedPartnerServer
 // for forward compatibility.
@@ -90,6 +104,9 @@ type PartnerServer interface {
 	// Borrow tells the nation what the caller wants. Quota comes by the
 	// authority log, if at all.
 	Borrow(context.Context, *msg.Ask) (*Taken, error)
+	// Certificates is for a caller that is far behind in the authority log, which
+	// has them too. They may be taken in in any order.
+	Certificates(context.Context, *CertificatesRequest) (*Carried, error)
 	mustEmbedUnimplementedPartnerServer()
 }
 
@@ -105,6 +122,9 @@ func (UnimplementedPartnerServer) Follow(*Cursor, grpc.ServerStreamingServer[msg
 }
 func (UnimplementedPartnerServer) Borrow(context.Context, *msg.Ask) (*Taken, error) {
 	return nil, status.Error(codes.Unimplemented, "method Borrow not implemented")
+}
+func (UnimplementedPartnerServer) Certificates(context.Context, *CertificatesRequest) (*Carried, error) {
+	return nil, status.Error(codes.Unimplemented, "method Certificates not implemented")
 }
 func (UnimplementedPartnerServer) mustEmbedUnimplementedPartnerServer() {}
 func (UnimplementedPartnerServer) testEmbeddedByValue()                 {}
@@ -156,6 +176,24 @@ func _Partner_Borrow_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Partner_Certificates_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CertificatesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PartnerServer).Certificates(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Partner_Certificates_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PartnerServer).Certificates(ctx, req.(*CertificatesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Partner_ServiceDesc is the grpc.ServiceDesc for Partner service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -166,6 +204,10 @@ var Partner_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Borrow",
 			Handler:    _Partner_Borrow_Handler,
+		},
+		{
+			MethodName: "Certificates",
+			Handler:    _Partner_Certificates_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -1,0 +1,79 @@
+package node
+
+import (
+	"context"
+	"testing"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"accord.example/boreal/internal/chain"
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/store"
+	"accord.example/boreal/internal/wire"
+)
+
+// An endless partner's authority log never gets to its certificates.
+type endless struct {
+	wire.UnimplementedPartnerServer
+	first   *msg.Chunk
+	carried *wire.Carried
+}
+
+func (p endless) Follow(cursor *wire.Cursor, stream grpc.ServerStreamingServer[msg.Chunk]) error {
+	if cursor.Log == msg.Log_AUTHORITY {
+		_ = stream.Send(p.first)
+	}
+	<-stream.Context().Done()
+	return nil
+}
+
+func (p endless) Certificates(context.Context, *wire.CertificatesRequest) (*wire.Carried, error) {
+	return p.carried, nil
+}
+
+func TestARevocationOvertakesABacklogOfAuthorityAndAForgedOneDoesNot(t *testing.T) {
+	group, keys := startGroup(t)
+	c, accord := group[0].charter, group[0].accord
+	revocation := func(nation int32, signers ...int) *msg.Certificate {
+		certificate, motion := new(msg.Certificate), &msg.Motion{Kind: msg.Motion_REVOKE, Nation: nation, Mandate: escrow.FirstMandate}
+		for voter, signer := range signers {
+			vote := &msg.Vote{Motion: motion, Voter: int32(voter), LastHour: c.Start.Unix() / escrow.HourS}
+			certificate.Votes = append(certificate.Votes, accord.Sign(keys.Nations[signer], vote))
+		}
+		return certificate
+	}
+	log, saved := chain.Log{Nation: 1, Kind: msg.Log_AUTHORITY}, store.NewMemory()
+	log.Append(saved, nil)
+	partner := endless{first: log.Publish(saved, c, keys.Nations[1], 0, 0), carried: &wire.Carried{Certificates: []*msg.Certificate{revocation(0, 0, 1)}}}
+
+	endpoint, err := wire.NewEndpoint(c, wire.Identity{Role: wire.Replica, Nation: 1, Index: 2}, keys.Replicas[1][2], "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	listener, err := endpoint.Listen("")
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := endpoint.NewServer()
+	wire.RegisterPartnerServer(server, partner)
+	go server.Serve(listener)
+	defer server.Stop()
+	until(t, "the nation knows that it is revoked", func() (revoked bool) {
+		group[0].look(func(l *ledger.Ledger) { _, live := l.Mandates().Current(0, 0); revoked = !live })
+		return revoked
+	})
+
+	group[0].overtake(t.Context(), []*msg.Certificate{revocation(1, 1, 1)})
+	line, err := endpoint.Dial(wire.Identity{Role: wire.Replica})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer line.Close()
+	carried, err := wire.NewPartnerClient(line).Certificates(t.Context(), new(wire.CertificatesRequest))
+	if err != nil || !proto.Equal(carried, partner.carried) {
+		t.Errorf("the nation passes on %d certificates, or fails: %v", len(carried.GetCertificates()), err)
+	}
+}
