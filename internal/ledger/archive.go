@@ -102,7 +102,8 @@ func (a Archive) Sealing(c *msg.Contact) *Sealing {
 	return nil
 }
 
-// numbered goes through the keys that are a stem and one number.
+// numbered goes through the records whose keys are a stem followed by one number, starting at the
+// given number. Going backward, 0 stands for the highest.
 func (a Archive) numbered(stem []byte, from uint64, backward bool) iter.Seq2[[]byte, []byte] {
 	at := func(n uint64) []byte { return binary.BigEndian.AppendUint64(slices.Clip(stem), n) }
 	switch {

@@ -108,7 +108,7 @@ func (l *Ledger) survey(unreachable []int32) {
 	}
 }
 
-// Reachable reports whether the nation's leader could reach a station, last it said.
+// Reachable reports whether the nation's leader could reach a station at its last survey.
 func (l *Ledger) Reachable(station int) bool { return !l.unreachable[station] }
 
 // ScheduledTo is the first hour for which the nation has no timetable of its own.
@@ -118,7 +118,8 @@ func (l *Ledger) ScheduledTo() int64 { return l.totals.ScheduledTo }
 // last hour on. The slice is the ledger's own.
 func (l *Ledger) Contacts(satellite int) []Contact { return l.lanes[satellite].contacts }
 
-// usable yields, by start, the contacts that a new command could still make.
+// usable yields, by start, the contacts that a new command could still be sent through. Their
+// stations are reachable, and their cutoffs are at least a notice away.
 func (l *Ledger) usable(ln *lane) iter.Seq[Contact] {
 	return func(yield func(Contact) bool) {
 		soonest := l.Now() + l.totals.NoticeS + l.charter.CutoffS
@@ -149,7 +150,8 @@ func (l *Ledger) firstEnd(ln *lane, from int64) int64 {
 	return end
 }
 
-// near is the time by which a contact starts if it is close: its segment must be on its way.
+// near returns the latest start of a contact that counts as close. Its cutoff is within three
+// notices, so its segment must be on its way.
 func (l *Ledger) near() int64 { return l.Now() + l.charter.CutoffS + 3*l.totals.NoticeS }
 
 func (l *Ledger) owns(c Contact) bool { return l.charter.Stations[c.Station].Nation == l.self }
@@ -159,8 +161,10 @@ func (l *Ledger) roomBytes(c Contact) int {
 	return int(min(l.charter.Part(l.self, l.charter.UplinkBytes(c.End-c.Start)), msg.MaxSegmentBytes))
 }
 
-// lastContact returns the last contact before a window, and when the next one
-// ends. Earlier contacts are not counted on: they are the slack.
+// lastContact returns the last usable contact that ends by a window's start. It is the last chance
+// of every window that starts before until, when the next contact ends. A grant counts on that
+// contact alone, and leaves earlier ones as slack. If known is false, the window lies beyond the
+// timetables, and a later contact may yet be published.
 func (l *Ledger) lastContact(ln *lane, start int64) (last Contact, until int64, known bool) {
 	until = maxTime
 	for c := range l.usable(ln) {
@@ -173,11 +177,11 @@ func (l *Ledger) lastContact(ln *lane, start int64) (last Contact, until int64, 
 			last = c
 		}
 	}
-	// Past the last timetable there will be contacts that nobody has published yet.
 	return last, until, start < l.totals.ScheduledTo*escrow.HourS
 }
 
-// crowded reports whether a contact already has all the commands that it can carry.
+// crowded reports whether a contact is already the last chance of as many commands as the nation's
+// share of it can carry.
 func (l *Ledger) crowded(ln *lane, c Contact, until int64) bool {
 	room := l.roomBytes(c) / commandBytes
 	if ln.unconfirmed < room || until-c.End < int64(room) {

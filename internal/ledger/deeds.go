@@ -45,9 +45,9 @@ func (l *Ledger) loadDeeds(r store.Reader) {
 	}
 }
 
-// reloadDeeds builds anew the slots whose deeds a ruling may judge otherwise. Reading
-// them from the store, as a start does, keeps a replica that has restarted in step
-// with one that hasn't: the book forgets a deed that it has refused.
+// reloadDeeds rebuilds the slots whose deeds a ruling may judge differently. It reads them from the
+// store, as a start does, because the book forgets a deed that it has refused. Judging only what is
+// in memory could make a replica that has restarted differ from one that hasn't.
 func (l *Ledger) reloadDeeds(ruling *escrow.Ruling) {
 	own := map[uint64]*escrow.Deed{}
 	for given, satellites := range l.givenIn {
@@ -102,7 +102,8 @@ func (l *Ledger) saveDeed(d *escrow.Deed) (deedKey []byte) {
 	return deedKey
 }
 
-// takeDeed takes in a deed from its giver's log. It returns none for one that is passed over.
+// takeDeed takes in a deed from its giver's log. If checked is set, its signature is known to be
+// good. It returns neither a deed nor an error for one that is harmless to skip.
 func (l *Ledger) takeDeed(giver int, signed *msg.Signed, checked bool) (*escrow.Deed, error) {
 	open := l.book.Open
 	if checked {
@@ -111,7 +112,8 @@ func (l *Ledger) takeDeed(giver int, signed *msg.Signed, checked bool) (*escrow.
 	d, err := open(signed.Bare())
 	switch {
 	case errors.Is(err, escrow.ErrUnknownMandate) && l.isPast(signed):
-		// After a checkpoint, a day's deeds can come before their mandate's certificate is repeated.
+		// A nation that resumes from a checkpoint can get up to a day of deeds before the certificate
+		// of their mandate is repeated. Their hours are long past, so they are skipped without blame.
 		return nil, nil
 	case err != nil:
 		return nil, err
@@ -149,7 +151,8 @@ func (l *Ledger) isPast(signed *msg.Signed) bool {
 	return err == nil && d.Hour < l.hour()-1
 }
 
-// takeLastDeed learns how far a giver's deeds had got in what a checkpoint skipped.
+// takeLastDeed learns the number of a giver's last deed. Each nation repeats that deed daily, for
+// partners that have skipped to a checkpoint and so never saw it.
 func (l *Ledger) takeLastDeed(giver int, signed *msg.Signed) error {
 	d, err := l.book.Open(signed.Bare())
 	if err != nil {
@@ -162,9 +165,9 @@ func (l *Ledger) takeLastDeed(giver int, signed *msg.Signed) error {
 	return nil
 }
 
-// follow moves on to a partner's next deed, unless its number does not rise.
-// Numbers are compared within a mandate, so that the thief of an old key can't
-// use them up for the next one.
+// follow records a deed as its giver's latest, and reports false if its number is not above the one
+// before. Numbers are compared within a mandate, so that the thief of an old key can't use them up
+// for the next one.
 func (l *Ledger) follow(d *escrow.Deed) bool {
 	giver, last := uint64(d.ID.Giver), &l.totals.LastDeed[d.ID.Giver]
 	k := key(sequencePrefix, giver, uint64(d.ID.Mandate))
@@ -189,8 +192,8 @@ func (l *Ledger) follow(d *escrow.Deed) bool {
 	return true
 }
 
-// LastDeed is how far the nation has seen a giver's deeds. Of an honest giver's,
-// it is the highest number.
+// LastDeed says how far the nation has seen a giver's deeds. For an honest giver, it is the highest
+// number seen.
 func (l *Ledger) LastDeed(giver int) uint64 { return l.totals.LastDeed[giver] }
 
 // InTransit reports whether a deed's receiver has yet to say that it has it.

@@ -20,11 +20,11 @@ var (
 	ErrNoKey = errors.New("the nation lacks the private key of its mandate on that satellite")
 )
 
-// give debits the nation. A gift with an id is an administrator's, and moves whole
-// or not at all. One without is a loan, of as much as can be spared.
+// give debits the nation, and drafts the deed. A gift with an id is an administrator's, and moves
+// whole or not at all. One without is a loan, of as much as can be spared.
 //
-// The deed is published only once a later command has brought its signature, so
-// replicas agree whichever keys each of them has.
+// The deed is not signed here, since replicas may hold different keys and must all reach the same
+// state. The leader signs it afterwards, and a Publish command brings the signature.
 func (l *Ledger) give(g *Give, by string) (*escrow.Deed, error) {
 	if g.Id != "" {
 		if value, ok := l.store.Get(nameKey(giftPrefix, g.Id)); ok {
@@ -44,7 +44,7 @@ func (l *Ledger) give(g *Give, by string) (*escrow.Deed, error) {
 		return nil, ErrRevoked
 	}
 	if l.LacksKey(slot.Satellite) {
-		return nil, ErrNoKey // its deed would hold up all later ones
+		return nil, ErrNoKey // deeds are published in order, so an unsigned one would hold up the rest
 	}
 	gift, whole := l.spare(g)
 	if gift.Empty() || g.Id != "" && !whole {
@@ -121,7 +121,8 @@ func (l *Ledger) spare(g *Give) (gift escrow.Bundle, whole bool) {
 		gift.Time.Add(run)
 		lackingS -= run.Len()
 	}
-	// Two asks that were answered at once must not each leave just the reserve.
+	// The lending rules keep the reserve too, but they look before the commit. Two asks that
+	// were answered at the same time could together dip into it.
 	if g.Id == "" && !g.Back {
 		free.Budget = escrow.Excess(free.Budget, l.Reserve(int(g.Satellite), l.self))
 	}
@@ -146,6 +147,8 @@ func (l *Ledger) Unsigned() (unsigned []Unsigned) {
 	return unsigned
 }
 
+// publishDeeds attaches signatures to the oldest unsigned deeds, and publishes them in order. Any
+// other signature is ignored, so the command is safe to repeat.
 func (l *Ledger) publishDeeds(p *Publish) {
 	for _, s := range p.Signatures {
 		if len(l.unsigned) == 0 || l.unsigned[0].ID.Number != s.Deed {

@@ -20,6 +20,7 @@ func (l *Ledger) OverruledUntil() int64 {
 	return l.totals.OverruledUntil
 }
 
+// halt stops the nation from granting, unless an administrator has overruled halts for now.
 func (l *Ledger) halt(why string) {
 	if l.totals.Halted == "" && l.OverruledUntil() == 0 {
 		l.totals.Halted = why
@@ -27,8 +28,9 @@ func (l *Ledger) halt(why string) {
 	}
 }
 
-// checkOwnHead halts the nation if a partner holds its signature on entries that
-// it no longer has. Whatever was signed was committed before this command.
+// checkOwnHead halts the nation if a partner holds its signature on entries that it no longer has.
+// A replica that is merely behind causes no halt: whatever was signed was committed first, and so
+// is applied before this command.
 func (l *Ledger) checkOwnHead(head *msg.Signed) {
 	for _, kind := range []msg.Log{msg.Log_AUTHORITY, msg.Log_CLAIMS} {
 		if logOf(l.self, kind).Lost(l.store, l.charter, head) {

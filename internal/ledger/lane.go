@@ -10,10 +10,11 @@ import (
 	"accord.example/boreal/internal/msg"
 )
 
-// A lane is all that the nation has on one satellite.
+// A lane is all that the nation has on one satellite: its orders there, and what it knows of the
+// satellite and its contacts.
 //
-// Its acknowledged bookings come first, with rising numbers; all the held ones
-// lie after end. Apart from LaneState it is worked out from the stored orders.
+// In order of time, the acknowledged bookings come first, with rising numbers, and the held ones
+// follow them. Only LaneState is saved as it is. The rest is rebuilt from the store at a start.
 type lane struct {
 	*LaneState
 	satellite int
@@ -23,17 +24,19 @@ type lane struct {
 	uses     map[int64]*use          // by hour
 	queued   []uint64                // rising serials; some may have left the queue
 	contacts []Contact               // every nation's, by start
-	aboard   map[int64]escrow.Aboard // by hour: the deeds that Boot has reported
+	aboard   map[int64]escrow.Aboard // by hour: the deeds that the satellite's present boot says it has
 
 	unconfirmed int // bookings that are not on board yet
-	// Bounds that save walking all bookings. They need not be tight.
+	// These bounds spare a tick from walking all the bookings. No booking starts before bookedFrom,
+	// no held one before heldFrom, and no unsealed one before unsealedFrom. No sealed one ends
+	// after sealedTo. They need not be tight.
 	bookedFrom, heldFrom, unsealedFrom, sealedTo int64
 	// revision is the ledger's version when the lane's segment last changed.
 	revision uint64
 }
 
-// A booking is what deciding needs of an order that uses quota. It has no
-// pointers, so that a million of them cost the garbage collector nothing.
+// A booking is the part of a granted order that stays in memory. It has no pointers, so that a
+// million of them cost the garbage collector nothing.
 type booking struct {
 	escrow.Run
 	serial, number uint64
@@ -49,6 +52,7 @@ type booking struct {
 
 func (b booking) unsealed() bool { return b.state == msg.State_HELD || b.state == msg.State_ACCEPTED }
 
+// unconfirmed reports whether the satellite has yet to say that it has the order.
 func (b booking) unconfirmed() bool { return b.unsealed() || b.state == msg.State_SEALED }
 
 // use is what the bookings take of one hour.
@@ -72,6 +76,7 @@ func newLanes(satellites int) []lane {
 	return lanes
 }
 
+// at makes a key for searching the bookings.
 func at(start int64) booking { return booking{Run: escrow.Run{Start: start}} }
 
 // from yields the bookings that start at t or later. The lane must not change meanwhile.
@@ -100,7 +105,8 @@ func (ln *lane) serials(within escrow.Run, limit int, wanted func(booking) bool)
 	return serials
 }
 
-// firstStart is that of the first booking from a time on that passes a test, or maxTime.
+// firstStart returns the start of the first booking from a time on that passes a test, or maxTime
+// if there is none.
 func (ln *lane) firstStart(from int64, wanted func(booking) bool) int64 {
 	for b := range ln.from(from) {
 		if wanted(b) {
@@ -147,6 +153,8 @@ func (ln *lane) put(o *Order) {
 	}
 }
 
+// charge takes a new booking's quota: energy and storage from the hour in which it starts, and
+// seconds from both hours if it crosses into the next.
 func (ln *lane) charge(b booking) {
 	first := ln.use(b.Start / escrow.HourS)
 	first.budget = escrow.Plus(first.budget, b.budget)
@@ -262,7 +270,9 @@ func (l *Ledger) freeBudget(ln *lane, hour int64) charter.Budget {
 	return escrow.Minus(l.book.Balance(ln.satellite, hour, l.self), ln.used(hour))
 }
 
-// freeTime returns runs that last only until the lane next changes.
+// freeTime returns the seconds of an hour that the nation holds and has not booked. The result is
+// good only until the lane next changes. It is cached only during Apply, because at other times
+// several readers may share the ledger.
 func (l *Ledger) freeTime(ln *lane, hour int64) escrow.Runs {
 	if u := ln.uses[hour]; u != nil && u.freeKnown {
 		return u.free

@@ -14,7 +14,8 @@
 // An order's way through the files: request.go checks it, place.go finds its
 // window, orders.go records it, tick.go seals it, segment.go sends it with
 // the deeds that proof.go picks, and receipts.go ends it. Quota leaves in give.go,
-// and comes in through partners.go and deeds.go.
+// and comes in through partners.go and deeds.go. The commands and records are
+// described in ledger.proto, and our words in docs/glossary.md.
 package ledger
 
 import (
@@ -68,7 +69,7 @@ type Ledger struct {
 	book     *escrow.Book
 	givenIn  map[giverHour]map[int]bool // the satellites with saved deeds, in the hours that the book has
 	unsigned []*escrow.Deed             // debited, and not yet published
-	heard    [][]uint64                 // by receiver and giver: the last deed taken in
+	heard    [][]uint64                 // by receiver and giver: the last deed that the receiver says it has
 	terms    []*msg.Terms               // by nation
 	motions  map[uint64]*Motion
 	opposing []*msg.Vote // its own recent votes to revoke
@@ -78,10 +79,10 @@ type Ledger struct {
 	// Only while a batch is applied:
 	store   store.Store
 	outcome *Outcome
-	timed   bool  // its proposer could tell the time
-	doubtS  int64 // but it may be this much later
+	timed   bool  // whether the batch's proposer knew the time that the replicas agree on
+	doubtS  int64 // how much later than that the true time may be
 	claims  []*msg.Claim
-	stirred []int // satellites where quota came free
+	stirred []int // satellites where quota came free, and orders are queued
 }
 
 // An Outcome is what a batch did.
@@ -90,9 +91,9 @@ type Outcome struct {
 	Results []Result // one for each command
 	Changed []*Order
 	Demand  []Demand
-	// Credited is where deeds brought this nation quota.
+	// Credited lists the slots in which deeds brought this nation quota.
 	Credited []escrow.Slot
-	// Incidents is what partners did wrong.
+	// Incidents lists what partners were found to have done wrong.
 	Incidents []Incident
 	// Published says that the nation's authority log has news that partners may be waiting for.
 	Published bool
@@ -215,7 +216,7 @@ func (l *Ledger) advance(now int64) {
 // Nation is whose ledger this is.
 func (l *Ledger) Nation() int { return l.self }
 
-// Charter is the Accord's.
+// Charter returns the Accord's charter.
 func (l *Ledger) Charter() *charter.Charter { return l.charter }
 
 // Now is the mission time of the newest batch.
@@ -230,10 +231,10 @@ func (l *Ledger) Counts() (saved, granted uint64, queued int) {
 	return l.totals.Orders, l.totals.Granted, l.queue.Len()
 }
 
-// Book is who holds what, as far as this nation has heard. It is for reading.
+// Book says who holds what, as far as this nation has heard. The caller must not change it.
 func (l *Ledger) Book() *escrow.Book { return l.book }
 
-// Mandates is who may command what. It is for reading.
+// Mandates says who may command what. The caller must not change it.
 func (l *Ledger) Mandates() *escrow.Mandates { return l.mandates }
 
 // Ready returns nil if the ledger takes new orders, and otherwise why not.
@@ -254,14 +255,14 @@ func (l *Ledger) horizon() int64 { return l.totals.Now + l.charter.HorizonS }
 
 func logOf(nation int, kind msg.Log) chain.Log { return chain.Log{Nation: nation, Kind: kind} }
 
-// publish adds to the nation's authority log.
+// publish adds a notice to the nation's authority log, and has it sent to partners at once.
 func (l *Ledger) publish(notice *msg.Notice) {
 	l.mention(notice)
 	l.outcome.Published = true
 }
 
-// mention is publish for a notice that can wait for the next heartbeat. One that is
-// sent at once costs every partner a commit.
+// mention adds a notice to the authority log, but leaves it to go out with the next heartbeat.
+// Sending it at once would cost every partner a commit of its own.
 func (l *Ledger) mention(notice *msg.Notice) {
 	logOf(l.self, msg.Log_AUTHORITY).Append(l.store, msg.Encode(notice))
 }
@@ -274,7 +275,8 @@ func (l *Ledger) note(by, kind, format string, args ...any) {
 	}))
 }
 
-// stir notes that quota has come free on a satellite.
+// stir notes that quota has come free on a satellite, so that its queued orders are tried again at
+// the end of the batch.
 func (l *Ledger) stir(satellite int) {
 	if len(l.lanes[satellite].queued) > 0 && !slices.Contains(l.stirred, satellite) {
 		l.stirred = append(l.stirred, satellite)

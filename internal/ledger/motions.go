@@ -21,8 +21,9 @@ const (
 	voteLifeHours = 30 * 24
 	// clockSlackHours is how far apart two nations may date a vote.
 	clockSlackHours = 24
-	// opposeHours is how long a nation shuns a lender that it has voted to revoke. A vote
-	// can't be taken back, and a mistaken one should not cost that lender for a month.
+	// opposeHours is how long a nation avoids borrowing from one that it has voted to revoke. A
+	// vote can't be taken back, and a mistaken one should not bar a lender for the month that the
+	// vote lasts.
 	opposeHours = 24
 )
 
@@ -35,7 +36,7 @@ type Motion struct {
 	Ruling *escrow.Ruling
 }
 
-// Motions returns those that have carried or are open, by id. They are for reading.
+// Motions returns those that have carried or are open, by id. The caller must not change them.
 func (l *Ledger) Motions() (motions []*Motion) {
 	for _, id := range slices.Sorted(maps.Keys(l.motions)) {
 		motions = append(motions, l.motions[id])
@@ -76,7 +77,8 @@ func (l *Ledger) motion(m *msg.Motion) *Motion {
 	return l.motions[id]
 }
 
-// carry closes a motion. Its certificate may have overtaken the votes themselves.
+// carry marks a motion as carried. The certificate may have arrived before the votes themselves, so
+// any that are missing are taken from it.
 func (l *Ledger) carry(ruling *escrow.Ruling) {
 	m := l.motion(ruling.Motion)
 	m.Ruling = ruling
@@ -112,7 +114,8 @@ func (l *Ledger) tally(voter int, signed *msg.Signed) (*Motion, error) {
 	case !l.stands(vote, l.hour()):
 		return nil, nil
 	case m != nil && m.Votes[voter] != nil:
-		// Its voter may have seen the first one lapse a little before this nation does.
+		// A second vote replaces the first only if that is about to lapse. By the voter's clock
+		// it may have lapsed already.
 		if m.Ruling != nil || l.stands(decode(m.Votes[voter].Body, new(msg.Vote)), l.hour()+clockSlackHours) {
 			return nil, nil
 		}
@@ -216,14 +219,16 @@ func (l *Ledger) count(m *Motion) {
 	}
 }
 
-// countAgain is for when there are new votes, or more of them may have come true.
+// countAgain counts every motion again. There may be new votes, or the deeds that a vote claims to
+// have seen may have arrived.
 func (l *Ledger) countAgain() {
 	for _, m := range l.Motions() {
 		l.count(m)
 	}
 }
 
-// rule takes in a certificate, from wherever, and passes it on if it is news.
+// rule takes in a certificate from any source. If it is new, the nation publishes it too, and
+// judges again the deeds and orders that it bears on.
 func (l *Ledger) rule(certificate *msg.Certificate) error {
 	ruling, err := l.mandates.Add(certificate)
 	if ruling == nil {
@@ -259,7 +264,7 @@ func (l *Ledger) review(ln *lane) {
 		switch {
 		case !live || o.Mandate != mandate:
 			l.expire(o, msg.Reason_REVOKED)
-		case o.Start <= l.Now():
+		case o.Start <= l.Now(): // the next tick expires it, as having had no pass
 		case overdrawn || l.book.Check(ln.satellite, l.self, o.Start, o.Request.DurationS, o.Epochs) != nil:
 			l.expire(o, msg.Reason_QUOTA_FELL)
 		}

@@ -27,7 +27,8 @@ type Demand struct {
 	Budget    charter.Budget
 }
 
-// submit gives a request its answer, or the one that it had before.
+// submit grants, queues or refuses a request. One whose id is known gets the order that it got
+// before, which makes a retry safe.
 func (l *Ledger) submit(s *Submit, by string) Result {
 	r := s.GetRequest()
 	if err := r.Check(l.charter); err != nil {
@@ -137,7 +138,8 @@ func (l *Ledger) cancel(id, by string) Result {
 	return Result{Order: o}
 }
 
-// expire ends an order that no satellite has been sent.
+// expire ends an order that was never sealed. No satellite can have it, so the ledger may decide
+// alone.
 func (l *Ledger) expire(o *Order, why msg.Reason) {
 	if o.sealed() {
 		panic("only the satellite may end a sealed order")
@@ -156,7 +158,7 @@ func (o *Order) sealed() bool { return o.State == msg.State_SEALED || o.State ==
 func (l *Ledger) move(o *Order, to msg.State, event *Event) {
 	was := o.State
 	o.State, event.State, event.At = to, to, l.Now()
-	if len(o.History) == maxHistory {
+	if len(o.History) == maxHistory { // how it began and how it ends matter more than the middle
 		o.History = slices.Delete(o.History, maxHistory/2, maxHistory/2+1)
 	}
 	o.History = append(o.History, event)
@@ -190,8 +192,8 @@ func (l *Ledger) move(o *Order, to msg.State, event *Event) {
 	l.outcome.Changed = append(l.outcome.Changed, o)
 }
 
-// live reports whether deciding still needs an order. One that ran, or may
-// have, keeps its quota until its hour is over.
+// live reports whether an order still bears on new grants, and so must stay in memory. One that
+// ran, or may have, keeps its quota until its hour is over.
 func (l *Ledger) live(o *Order) bool {
 	if o.State == msg.State_EXECUTED || o.Reason == msg.Reason_NO_RECORD {
 		return o.Window().End > l.hour()*escrow.HourS
@@ -208,8 +210,8 @@ func (l *Ledger) index(o *Order) {
 	}
 }
 
-// claim tells the partners of a granted order's new state. They never heard of it
-// while it was queued.
+// claim tells the partners of a granted order's new state. Queued orders are not published, so one
+// that comes from the queue is new to them.
 func (l *Ledger) claim(o *Order, was msg.State) {
 	if was == msg.State_QUEUED {
 		was = msg.State_STATE_UNKNOWN

@@ -18,8 +18,9 @@ type Incident struct {
 	Err    error
 }
 
-// A Doubt is a deed that its credits don't cover. It names them only by number,
-// so its giver may be honest, and hold other deeds under those numbers than we do.
+// A Doubt is the error for a deed that its credits don't cover, where the giver may not be to
+// blame. A deed names its credits only by number. If someone else has used a number twice, an
+// honest giver may hold a different deed under it than we do.
 type Doubt struct {
 	Deed    escrow.DeedID
 	Credits []escrow.DeedID
@@ -86,7 +87,8 @@ func SignedDeeds(c *charter.Charter, mandates *escrow.Mandates, chunk *msg.Chunk
 	return true
 }
 
-// take acts on one notice, and says whether its publisher is owed word of which deeds have arrived.
+// take acts on one notice. It says whether we owe its publisher a Heard notice, which tells it that
+// its deeds to us have arrived.
 func (l *Ledger) take(nation int, entry []byte, checked bool) (owed bool, err error) {
 	notice := new(msg.Notice)
 	if err := notice.UnmarshalVT(entry); err != nil {

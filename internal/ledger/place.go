@@ -19,7 +19,8 @@ func (p Placement) Short() bool {
 	return p.Reason == msg.Reason_NO_TIME || p.Reason == msg.Reason_NO_ENERGY || p.Reason == msg.Reason_NO_STORAGE
 }
 
-// beats prefers an earlier window, and among refusals the one nearest to a grant.
+// beats reports whether p is the better answer for an order that could go on several satellites. It
+// prefers an earlier window, and among refusals the one nearest to a grant.
 func (p Placement) beats(other Placement) bool {
 	if p.Reason == msg.Reason_NO_REASON && other.Reason == msg.Reason_NO_REASON {
 		return p.Start < other.Start
@@ -91,6 +92,8 @@ func (l *Ledger) Shortfalls(r *Request, sightings []*Sighting) (shortfalls []Dem
 	return shortfalls
 }
 
+// placeOn finds the earliest window on one satellite. Free quota is not enough: the last contact
+// before the window must also have room to carry the order up, with its deeds.
 func (l *Ledger) placeOn(ln *lane, r *Request, allowed escrow.Run) Placement {
 	p := Placement{Satellite: ln.satellite, Range: allowed}
 	if _, live := l.mandates.Current(l.self, ln.satellite); !live {
@@ -109,7 +112,9 @@ func (l *Ledger) placeOn(ln *lane, r *Request, allowed escrow.Run) Placement {
 		p.Reason = msg.Reason_BEHIND_LANE
 		return p
 	}
-	strideS := int64(150) // it doubles, since each look costs a walk over the hour's deeds
+	// When a window's proof is too large, the search skips ahead by strideS. The stride doubles,
+	// because each try costs a walk over the hour's deeds.
+	strideS := int64(150)
 	for rest := p.Range; rest.Len() >= r.DurationS; {
 		if p.Start, p.Reason = l.firstFit(ln, r, rest); p.Reason != msg.Reason_NO_REASON {
 			return p
@@ -129,7 +134,8 @@ func (l *Ledger) placeOn(ln *lane, r *Request, allowed escrow.Run) Placement {
 	return p
 }
 
-// firstFit finds the first free seconds in an hour that has the budget.
+// firstFit finds the first free seconds that start in an hour with enough energy and storage left.
+// A window may run on into the next hour. If there is none, it says what was lacking.
 func (l *Ledger) firstFit(ln *lane, r *Request, within escrow.Run) (start int64, lack msg.Reason) {
 	for hour := within.Start / escrow.HourS; hour*escrow.HourS+r.DurationS <= within.End; hour++ {
 		free, bounds := l.freeBudget(ln, hour), escrow.Hour(hour)

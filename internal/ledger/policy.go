@@ -13,7 +13,8 @@ import (
 // DefaultPolicy is a new nation's. It lends to all, and keeps no reserve.
 func DefaultPolicy() *Policy { return &Policy{RetentionS: 30 * dayS} }
 
-// Policy returns what the administrators have set. It is replaced, never changed.
+// Policy returns what the administrators have set. It is replaced and never changed, so the caller
+// may keep it.
 func (l *Ledger) Policy() *Policy { return l.totals.Policy }
 
 // Terms returns on what terms a nation lends, as it last published them.

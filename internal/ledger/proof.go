@@ -42,7 +42,8 @@ func (l *Ledger) proof(ln *lane, load []booking) (proof []*escrow.Deed) {
 	return proof
 }
 
-// backing is what an hour's bookings call for now, with some more on top.
+// backing works out how much borrowed energy and storage an hour's bookings need now, with the
+// given budget on top of theirs.
 func (l *Ledger) backing(ln *lane, hour int64, more charter.Budget) escrow.Backing {
 	return l.book.Backing(l.self, escrow.Slot{Satellite: ln.satellite, Hour: hour}, escrow.Plus(ln.used(hour), more))
 }
@@ -60,10 +61,11 @@ func (l *Ledger) provable(ln *lane, c Contact, until int64, window escrow.Run, b
 	for hour := max(c.End/escrow.HourS, l.hour()); hour*escrow.HourS < end; hour++ {
 		mostBytes += l.book.MostProofBytes(escrow.Slot{Satellite: ln.satellite, Hour: hour})
 	}
-	if mostBytes == 0 {
+	if mostBytes == 0 { // with no deeds, the caller's check for crowding is enough
 		return true
 	}
 	room := l.roomBytes(c) - envelopeBytes - (&msg.Segment{Certificates: l.certificates(ln, ln.CertificatesHeld)}).SizeVT()
+	// Working out a proof is slow, and needless if all the deeds of those hours would fit.
 	if mostBytes+(ln.unconfirmed+1)*commandBytes <= room && mostBytes/ed25519.SignatureSize <= msg.MaxSegmentDeeds {
 		return true
 	}

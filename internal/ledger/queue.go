@@ -65,13 +65,14 @@ func (l *Ledger) tendQueue() {
 	}
 }
 
+// retry grants a queued order if it now can, and expires it if it never will.
 func (l *Ledger) retry(serial uint64) {
 	queued, ok := l.queue.Get(serial)
 	if !ok {
 		return
 	}
 	r := queued.Request
-	// One with no end to its range waits for as long as orders reach.
+	// An order with no deadline of its own waits for one horizon.
 	deadline := queued.History[0].At + l.charter.HorizonS
 	if r.NotAfter != 0 {
 		deadline = r.NotAfter

@@ -18,8 +18,8 @@ type Search struct {
 	Backward  bool
 	Satellite *int
 	States    []msg.State // nil for all
-	// During, if it is set, must be touched by the order's window, or without one
-	// by the range that it asked for.
+	// During, if it is set, must overlap the order's window. For an order that has no window, it
+	// must overlap the range that was asked for.
 	During   *escrow.Run
 	HorizonS int64 // the charter's
 }
@@ -74,8 +74,8 @@ func (s Search) matches(g glance) bool {
 	return s.mayMatch(g) && (s.During == nil || g.span.End > s.During.Start && g.span.Start < s.During.End)
 }
 
-// file enters an ended order under each day that it touches. A search by time
-// then reads those days alone, however long the history is.
+// file indexes an ended order under each day that it touches. A search by time then reads those
+// days alone, however long the history is.
 func (l *Ledger) file(o *Order) {
 	g := glanceAt(o, l.charter.HorizonS)
 	entry := make([]byte, 0, 16)
@@ -124,7 +124,7 @@ func (a Archive) sources(s Search) (sources []iter.Seq[glance]) {
 		sources = append(sources, whole(livePrefix))
 	}
 	switch {
-	case s.States != nil && !slices.ContainsFunc(s.States, msg.State.Ended):
+	case s.States != nil && !slices.ContainsFunc(s.States, msg.State.Ended): // no ended order can match
 	case s.During == nil:
 		sources = append(sources, whole(endedPrefix))
 	default:

@@ -10,11 +10,12 @@ import (
 )
 
 const (
-	// enquireAfterS is how long after its window an order on board is sent again,
-	// in case its receipt was confirmed but never saved.
+	// enquireAfterS is how long after its window an order that still shows as on board is sent
+	// again. That makes the satellite repeat the outcome, in case we confirmed its receipt but
+	// never saved it.
 	enquireAfterS = escrow.HourS
-	// largerPart is the part of a contact that a larger segment may fill. It lets
-	// three owners have one.
+	// A larger segment may fill one part in largerPart of a contact, so that three owners can each
+	// have one.
 	largerPart = 5
 	// envelopeBytes covers a segment's signature and the encryption of its targets.
 	envelopeBytes = 160
@@ -55,8 +56,8 @@ func (l *Ledger) Open(satellite int) (open []Contact) {
 	return open
 }
 
-// OpensMore is the time until which Open returns no contact that it doesn't now, unless
-// ContactsRevision changes.
+// OpensMore returns the time at which Open may next gain a contact. It holds for as long as
+// ContactsRevision stays the same.
 func (l *Ledger) OpensMore(satellite int) int64 {
 	for _, c := range l.lanes[satellite].contacts {
 		if c.Start > l.near() && !l.unreachable[c.Station] {
@@ -74,9 +75,9 @@ func (l *Ledger) Draft(satellite int, c Contact) Draft {
 	return l.draft(&l.lanes[satellite], c, l.roomBytes(c), l.lanes[satellite].CertificatesHeld)
 }
 
-// Larger writes a segment for when Draft's is not whole, in the hope that other
-// owners leave room for it. That is slack: no grant counts on it. It has no
-// Segment if the nation's share is as large.
+// Larger writes a segment beyond the nation's share, for when Draft had to leave orders out. It
+// goes up only if other owners leave room, so no grant counts on it. The result has no Segment if
+// it could be no larger than the share.
 func (l *Ledger) Larger(satellite int, c Contact) Draft {
 	room := int(min(l.charter.UplinkBytes(c.End-c.Start)/largerPart, msg.MaxSegmentBytes/2))
 	if room <= l.roomBytes(c) {
@@ -85,11 +86,11 @@ func (l *Ledger) Larger(satellite int, c Contact) Draft {
 	return l.draft(&l.lanes[satellite], c, room, l.lanes[satellite].CertificatesHeld)
 }
 
-// Answer writes the segment that a report calls for at once. A satellite with an
-// empty disk may need its certificates before it can even check our signature.
+// Answer writes the segment with which to reply to a report during its contact. A satellite with an
+// empty disk may need the certificates in it before it can even check our signature.
 //
-// The report may be of an older boot than the one whose safe mode the segment
-// helps to end, so only the certificates that both boots hold are left out.
+// The report may be a replay from an older boot than the one that will get the reply. So a
+// certificate is left out only if both the report and the lane's boot say that they hold it.
 func (l *Ledger) Answer(report *msg.Report, c Contact) Draft {
 	ln := &l.lanes[report.Satellite]
 	held := slices.DeleteFunc(slices.Clone(report.CertificatesHeld), func(id uint64) bool { return !slices.Contains(ln.CertificatesHeld, id) })
@@ -97,13 +98,15 @@ func (l *Ledger) Answer(report *msg.Report, c Contact) Draft {
 	if l.overflows(ln, held, l.roomBytes(c)/2) {
 		return l.instalment(ln, report.CertificatesHeld, l.roomBytes(c)/2)
 	}
-	if report.Boot == ln.Boot && report.Heard { // it wants only the time, which commands would make stale
+	// Such a satellite wants only the time. Commands would lengthen the reply's way up, and so age it.
+	if report.Boot == ln.Boot && report.Heard {
 		return l.blank(ln, held)
 	}
 	return l.draft(ln, c, l.roomBytes(c), held)
 }
 
-// Fits reports whether a draft for one contact will do for another.
+// Fits reports whether a draft that was written for one contact will do for another, which saves
+// signing again.
 func (l *Ledger) Fits(d Draft, c Contact) bool { return d.Whole && d.bytes() <= l.roomBytes(c) }
 
 func (d Draft) bytes() int { return d.Segment.SizeVT() + d.Targets.SizeVT() + envelopeBytes }
@@ -130,9 +133,9 @@ func (l *Ledger) overflows(ln *lane, certificatesHeld []uint64, roomBytes int) b
 	return len(lacking.Certificates) > 1 && (lacking.SizeVT()+envelopeBytes > roomBytes || !lacking.WithinCounts())
 }
 
-// instalment writes a segment with as many certificates as there is room for, and
-// nothing else. It names a boot that never was, since the nation must not help to
-// end safe mode until the satellite has all that it knows.
+// instalment writes a segment with as many certificates as there is room for, and nothing else. It
+// names the wrong boot on purpose, so that it doesn't count towards ending safe mode. That must
+// wait until the satellite has every certificate that the nation knows.
 func (l *Ledger) instalment(ln *lane, certificatesHeld []uint64, roomBytes int) Draft {
 	d := l.blank(ln, certificatesHeld)
 	s, lacking := d.Segment, d.Segment.Certificates
@@ -168,8 +171,9 @@ func (l *Ledger) draft(ln *lane, c Contact, roomBytes int, certificatesHeld []ui
 			return !fits
 		}))
 	}
-	// The soonest go first, however heavy: they were granted on that. But a partner
-	// can make a gift whose proof fills any contact, and it must not hold up the rest.
+	// The soonest orders go first, however large their proofs, because their grants counted on that.
+	// But a partner can make a gift whose proof fills any contact. So after those, an order whose
+	// proof would take half the room is passed over, and holds up none behind it.
 	load := most(unsent)
 	if heavy := roomBytes / 2; (&msg.Segment{Deeds: d.Segment.Deeds}).SizeVT() > heavy {
 		load = most(slices.DeleteFunc(slices.Clone(unsent), func(b booking) bool {
@@ -181,7 +185,8 @@ func (l *Ledger) draft(ln *lane, c Contact, roomBytes int, certificatesHeld []ui
 	return d
 }
 
-// certificates returns those that a lane's satellite should have, but for some ids.
+// certificates returns those that apply on a lane's satellite, except the ones whose ids are in
+// held.
 func (l *Ledger) certificates(ln *lane, held []uint64) (lacking []*msg.Certificate) {
 	for _, ruling := range l.mandates.Rulings(ln.satellite) {
 		if !slices.Contains(held, ruling.ID) {
@@ -219,8 +224,8 @@ func (l *Ledger) anyOverdue(ln *lane) bool {
 	return false
 }
 
-// urgent picks n bookings: those that a contact can still help, soonest first,
-// and then the latest of those that need only an answer.
+// urgent picks n bookings. It prefers those that start after the contact, soonest first. Any places
+// left go to the latest of the earlier ones, which are sent only to learn their outcome.
 func urgent(unsent []booking, c Contact, n int) []booking {
 	first, _ := slices.BinarySearchFunc(unsent, c.End, func(b booking, t int64) int { return int(b.Start - t) })
 	last := min(first+n, len(unsent))

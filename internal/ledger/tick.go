@@ -12,13 +12,13 @@ const (
 	// tickOrders bounds the orders that one tick changes, since new orders wait
 	// behind it.
 	tickOrders = 512
-	// pressingOrders bounds those that it changes beyond that, because they can't wait
-	// for another tick. It is more than a nation's replicas let into the log between two
-	// ticks, so that no flood of grants can outrun sealing.
+	// pressingOrders bounds the further orders that a tick changes because they can't wait for the
+	// next one. It is more than a nation's replicas let into the log between two ticks, so that no
+	// flood of grants can outrun sealing.
 	pressingOrders = 32_768
-	// ownChances is how many of its own contacts a nation gives each command. Own
-	// stations are the ones that a cut can't take away; the second is for when the
-	// first is down.
+	// ownChances is how many contacts over the nation's own stations each command should be sealed
+	// in time for. A cut can't take those stations away, and the second contact is for when the
+	// first station is down.
 	ownChances = 2
 	// feedSlackS is how much longer than the horizon the logs keep their entries. A
 	// partner who skips older ones thus misses only what is about times long past.
@@ -28,13 +28,16 @@ const (
 	actRetentionS = 366 * dayS
 )
 
-// tick does what time calls for, and reports whether it left some of it undone.
+// tick seals, acknowledges and forgets the orders whose time for that has come. It does a bounded
+// amount of work, taking the lanes in turn, and reports whether it left some undone. Once its usual
+// bound is reached, it goes on with only the orders that can't wait.
 func (l *Ledger) tick(t *Tick) (more bool) {
 	if t.NoticeS != l.totals.NoticeS {
 		l.contactsRevision = l.totals.Batches
 	}
 	l.totals.NoticeS, l.totals.Keys = t.NoticeS, t.Keys
-	l.totals.LeewayS = max(l.totals.LeewayS, t.NoticeS) // that is how stale a prompt reply can be
+	// A segment can be a whole notice old when it arrives, so satellites need that much leeway.
+	l.totals.LeewayS = max(l.totals.LeewayS, t.NoticeS)
 	if t.Surveyed && !slices.Equal(t.Unreachable, l.totals.Unreachable) {
 		l.survey(t.Unreachable)
 	}
@@ -61,11 +64,13 @@ func (l *Ledger) tick(t *Tick) (more bool) {
 	return work == 0 || l.sweep(work) == work
 }
 
-// pressing is the time before which windows have no chance but contacts that are close.
+// pressing returns the time before which windows can't wait for another tick. They can go up only
+// through contacts whose cutoffs are close.
 func (l *Ledger) pressing(ln *lane) int64 { return l.firstEnd(ln, l.near()+1) }
 
-// seal commits the nation to the orders within reach that start before a time, so that
-// they may be sent. It expires any whose window has come without that.
+// seal commits the nation to sending the orders that start before both the given time and the
+// lane's reach. It expires any whose window came before it could be sealed. It returns how many
+// orders it changed.
 func (l *Ledger) seal(ln *lane, before int64, limit int) int {
 	reach := l.Now() + 1
 	if ln.unsealedFrom < before && l.totals.Halted == "" && !l.LacksKey(ln.satellite) {
@@ -91,8 +96,9 @@ func (l *Ledger) seal(ln *lane, before int64, limit int) int {
 	return len(due)
 }
 
-// reach is the time before which windows must be sealed now, for each to have
-// its chances over the nation's own stations.
+// reach returns the time before which windows must be sealed now, if each is to have ownChances
+// contacts over the nation's own stations. Later orders stay unsealed, so that the ledger can still
+// cancel them by itself.
 func (l *Ledger) reach(ln *lane) int64 {
 	own := 0
 	for c := range l.usable(ln) {
@@ -105,8 +111,8 @@ func (l *Ledger) reach(ln *lane) int64 {
 	return l.Now() + holdBeyondS
 }
 
-// acknowledgeDue acknowledges the held orders whose last cutoff has come. No new
-// order could go before them any more, so this closes nothing.
+// acknowledgeDue acknowledges the held orders whose last cutoff has come. No new order could be
+// placed before them any more, so moving the lane's end past them costs nothing.
 func (l *Ledger) acknowledgeDue(ln *lane, limit int) int {
 	before := l.Now() + escrow.HourS
 	if ln.heldFrom < before {
@@ -164,7 +170,8 @@ func (l *Ledger) sweep(limit int) (swept int) {
 	return swept
 }
 
-// turnHour forgets what the new hour has made useless.
+// turnHour forgets what the new hour has made useless, and once a day repeats in the log whatever
+// is still in force.
 func (l *Ledger) turnHour(was int64) {
 	oldest := l.hour() - 1
 	l.book.Forget(oldest)
@@ -177,7 +184,9 @@ func (l *Ledger) turnHour(was int64) {
 			ln.contacts = ln.contacts[1:]
 		}
 		l.prune(ln)
-		// The others take turns to be dated anew, or every nation would sign and send all its segments in one moment.
+		// A segment is written anew if it must ask after an overdue order, and otherwise once a day,
+		// to renew its date. The lanes take turns, or every nation would sign and send all its
+		// segments in one moment.
 		if l.anyOverdue(ln) || int64(i%24) == l.hour()%24 {
 			l.touch(ln)
 		}
@@ -202,8 +211,9 @@ func (l *Ledger) turnHour(was int64) {
 	}
 }
 
-// republishStanding does for the nation's terms, its last deed, and its word on which deeds
-// have arrived, what republishMotions does for votes.
+// republishStanding publishes again the nation's lending terms, its last deed, and which deeds it
+// has received. The log keeps only its last week, and a partner that has been away for longer must
+// still find these in it.
 func (l *Ledger) republishStanding() {
 	if value, ok := l.store.Get(key(termsPrefix, uint64(l.self))); ok {
 		l.publish(&msg.Notice{About: &msg.Notice_Terms{Terms: decode(value, new(msg.Terms))}})
@@ -218,7 +228,7 @@ func (l *Ledger) republishStanding() {
 	}
 }
 
-// forgetDays deletes the lesser records that are past retention.
+// forgetDays deletes what is past retention of the index by day, the gifts and the audit trail.
 func (l *Ledger) forgetDays(keptFrom int64) {
 	// An order touches no day before the one that it came on, and is swept a horizon
 	// and the retention after that.
