@@ -6,6 +6,10 @@
 // balances never add up to more than the satellite's budget, whatever deeds it
 // is shown in whatever order. Books that are shown the same honest deeds and
 // rulings agree. It has no clock, socket or goroutine.
+//
+// Start with book.go. A Book has a page for each hour of each satellite, and page.go
+// judges the deeds on it. funding.go writes new deeds, proof.go picks those that a
+// satellite must be shown, and mandates.go says which of them a revocation strikes.
 package escrow
 
 import (
@@ -18,7 +22,7 @@ import (
 	"accord.example/boreal/internal/msg"
 )
 
-// Nobody holds the seconds of a fallen deed.
+// Nobody stands for no nation. It is the holder of the seconds that a fallen deed gave away.
 const Nobody = -1
 
 // These bound the deeds of one mandate for one hour of one satellite. Ground and
@@ -65,7 +69,7 @@ type Book struct {
 	charter  *charter.Charter
 	mandates *Mandates
 	pages    map[Slot]*page
-	keeper   int
+	keeper   int               // the nation whose own book this is, or Nobody
 	lentIn   map[Slot]struct{} // where the keeper has had a loan
 }
 
@@ -124,8 +128,8 @@ func (b *Book) Slots() []Slot {
 	return slices.SortedFunc(maps.Keys(b.pages), Slot.Compare)
 }
 
-// Loans returns those in which the book's keeper has had a loan, in the same order.
-// Among many nations they are a small part of all.
+// Loans returns the slots in which the book's keeper has had a loan, by hour and then satellite.
+// With many nations there are far fewer of these than of Slots.
 func (b *Book) Loans() []Slot {
 	return slices.SortedFunc(maps.Keys(b.lentIn), Slot.Compare)
 }
@@ -166,7 +170,8 @@ func (b *Book) Held(satellite int, hour int64, nation int) (held Runs) {
 	}
 	bounds := Hour(hour)
 	from := bounds.Start // the end of the last moved tenure
-	// advance goes on to end. Of the seconds on the way, the nation was dealt only one run.
+	// advance adds what the nation holds up to end: the tenures that were moved to it, and
+	// whatever has not been moved of dealt, which is the charter's one block for it on the way.
 	advance := func(end int64, dealt Run) {
 		for ; len(moved) > 0 && moved[0].Start < end; moved = moved[1:] {
 			held.Add(dealt.Clip(Run{from, moved[0].Start}))
@@ -205,7 +210,8 @@ func (b *Book) Tenures(satellite int, run Run) iter.Seq[Tenure] {
 	}
 }
 
-// Epochs returns the fencing token for a window, as a command carries it.
+// Epochs returns the epochs of a window's seconds, as a command carries them. It returns nil if
+// none of those seconds has ever changed hands.
 func (b *Book) Epochs(satellite int, window Run) (epochs []*msg.Stretch) {
 	if !b.moved(satellite, window) {
 		return nil
@@ -232,8 +238,9 @@ func (b *Book) moved(satellite int, window Run) bool {
 	return false
 }
 
-// Check is the fence: it returns nil only if the nation holds every second of
-// the window, at just the epochs given. The caller bounds the window.
+// Check is what keeps a former holder's command from running. It returns nil only if the nation
+// holds every second of the window, at exactly the epochs given. Its work grows with the window, so
+// the caller must bound that.
 func (b *Book) Check(satellite, nation int, start, durationS int64, epochs []*msg.Stretch) error {
 	if len(epochs) == 0 {
 		epochs = []*msg.Stretch{{LengthS: durationS}}

@@ -29,15 +29,15 @@ func deedID(id *msg.DeedID) DeedID {
 type Standing int
 
 const (
-	// Waiting: it rests on a deed that has not come yet.
+	// Waiting means that it rests on a deed that has not come yet.
 	Waiting Standing = iota
-	// Honoured: it debits its giver and credits its receiver.
+	// Honoured means that it debits its giver and credits its receiver.
 	Honoured
-	// Fallen: it came after a revocation's cut, or rests on a deed that did. It
-	// debits its giver and credits no one.
+	// Fallen means that it came after a revocation's cut, or is funded by a deed that
+	// did. It debits its giver and credits no one.
 	Fallen
-	// Void: its giver's next mandate disowned it, or it is for an hour that its own
-	// mandate never reached. It does nothing.
+	// Void means that its giver's next mandate disowned it, or that it is for an hour
+	// beyond a ruling's LastHour. It does nothing.
 	Void
 )
 
@@ -51,13 +51,15 @@ type Deed struct {
 	Hour      int64
 	Time      []Tenure // as the receiver would hold it
 	Budget    charter.Budget
-	After     DeedID
-	FundedBy  []DeedID
-	Loan      bool
+	After     DeedID   // the giver's previous deed in this slot, if any
+	FundedBy  []DeedID // the deeds to the giver that it draws on
+	Loan      bool     // whether the receiver should give back what it doesn't use
 	Signed    *msg.Signed
 	// Standing is set by the Book that holds the deed.
 	Standing Standing
-	awaits   *DeedID // while it is Waiting. After a cut, hundreds can be on one page
+	// awaits is a deed that this one still waits for. It is remembered because a page can have
+	// hundreds of waiting deeds after a network cut, too many to check afresh at each arrival.
+	awaits *DeedID
 }
 
 // Seconds is how much time the deed moves.

@@ -118,8 +118,8 @@ func (m *Mandates) Add(certificate *msg.Certificate) (*Ruling, error) {
 	return ruling, nil
 }
 
-// holds reports whether this very certificate has been taken in. Every partner and
-// every satellite repeats it, and its signatures are slow to check.
+// holds reports whether this very certificate has been taken in. That saves checking its signatures
+// again each time that a partner or a satellite repeats it.
 func (m *Mandates) holds(certificate *msg.Certificate) bool {
 	same := func(a, b *msg.Signed) bool {
 		return bytes.Equal(a.Signature, b.GetSignature()) && bytes.Equal(a.Body, b.GetBody())

@@ -20,10 +20,11 @@ type page struct {
 	applied []*Deed // each after those that it rests on
 	waiting []*Deed
 	bytes   int    // of the applied deeds, on the uplink
-	offered []load // by giver, with the deeds that were refused
+	offered []load // by giver: all that it has offered, even what was refused
 
-	// moved is the seconds that deeds have moved, in order. The rest are as the charter
-	// deals them. Among many nations the deal is hundreds of blocks, and most pages move one.
+	// moved lists, in order, the seconds that deeds have moved. The rest are as the charter deals
+	// them, and are not stored: with many nations an hour has hundreds of blocks, and most pages
+	// move only one.
 	moved    []Tenure
 	accounts []account // by nation
 }
@@ -48,6 +49,8 @@ func (p *page) deal() {
 	p.moved, p.accounts = nil, make([]account, len(p.book.charter.Nations))
 }
 
+// add applies a deed, and then any waiting ones that it makes ready. If the deed is not ready
+// itself, it is kept to wait.
 func (p *page) add(d *Deed) (applied []*Deed, err error) {
 	switch known := p.byID[d.ID]; {
 	case known == nil:
@@ -81,8 +84,8 @@ func (p *page) add(d *Deed) (applied []*Deed, err error) {
 	return slices.Clone(p.applied[before:]), nil
 }
 
-// makeRoom reports whether the deed's mandate may have it too. It has to count
-// only for a giver that has offered so much that it may not.
+// makeRoom reports whether the page can take the deed within its mandate's limits. An exact count
+// is slow, so it is made only once the giver's offers, refused ones included, are over a limit.
 func (p *page) makeRoom(d *Deed) bool {
 	count, bytes, offered := 1, d.uplinkBytes(), &p.offered[d.ID.Giver]
 	offered.deeds, offered.bytes = offered.deeds+1, offered.bytes+bytes
@@ -247,6 +250,7 @@ func (p *page) movedIn(run Run) []Tenure {
 	return p.moved[first:last]
 }
 
+// find returns the bounds in p.moved of the tenures that overlap a run.
 func (p *page) find(run Run) (first, last int) {
 	first = sort.Search(len(p.moved), func(i int) bool { return p.moved[i].End > run.Start })
 	for last = first; last < len(p.moved) && p.moved[last].Start < run.End; last++ {
@@ -254,7 +258,7 @@ func (p *page) find(run Run) (first, last int) {
 	return first, last
 }
 
-// split sees to it that no moved tenure reaches across t.
+// split cuts in two the moved tenure that reaches across t, if there is one.
 func (p *page) split(t int64) {
 	if i, last := p.find(Run{t, t}); i < last {
 		p.moved = slices.Insert(p.moved, i, p.moved[i])

@@ -95,7 +95,7 @@ func (b *Book) Shaken(slot Slot) bool {
 	return p != nil && slices.ContainsFunc(p.applied, func(d *Deed) bool { return d.Standing != Honoured })
 }
 
-// MostProofBytes bounds the UplinkBytes of any proof in a slot, at next to no cost.
+// MostProofBytes is a quick upper bound on the UplinkBytes of any proof in a slot.
 func (b *Book) MostProofBytes(slot Slot) int {
 	if p := b.pages[slot]; p != nil {
 		return p.bytes
