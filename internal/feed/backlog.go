@@ -1,17 +1,8 @@
 package feed
 
 import (
-	"context"
 	"math/rand/v2"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/time/rate"
-	"google.golang.org/grpc"
-
-	"accord.example/boreal/internal/chain"
-	"accord.example/boreal/internal/msg"
-	"accord.example/boreal/internal/wire"
 )
 
 const (
@@ -56,59 +47,4 @@ func (b backlog) due(after uint64) time.Time {
 		return time.Time{}
 	}
 	return b.begins.Add(time.Duration(float64(b.spread) * float64(after-b.from) / float64(b.to-b.from)))
-}
-
-// behind reports whether a chunk added to our copy, and did not reach its log's end.
-func behind(e *chain.Extension) bool { return e.Grows() && e.Head.WallMs == 0 }
-
-const (
-	// A backlog of authority has this many notices taken at once, which is all of it in
-	// an Accord of seven, and then so many a second for as long as claims have the way.
-	// That is more than an Accord of 32 writes, so no flood of claims can stop it.
-	unyieldingNotices = 8192
-	yieldingNoticesS  = 1024
-	yieldFor          = 50 * time.Millisecond
-	// wayKeptFor outlasts the gaps in a backlog that its sender spreads.
-	wayKeptFor = 500 * time.Millisecond
-)
-
-// A rightOfWay lets a backlog of claims go before a long one of authority. Partners' orders
-// are promised within 10 s. Their deeds cost several times as much, and a late one
-// costs only the use of what it brings. Certificates can't wait, and overtake.
-type rightOfWay struct {
-	claimedMs atomic.Int64 // since began
-	began     time.Time
-	trickle   *rate.Limiter
-}
-
-func newRightOfWay() *rightOfWay {
-	return &rightOfWay{began: time.Now().Add(-wayKeptFor), trickle: rate.NewLimiter(yieldingNoticesS, unyieldingNotices)}
-}
-
-// claim says that a backlog of claims is being taken in.
-func (w *rightOfWay) claim(now time.Time) { w.claimedMs.Store(now.Sub(w.began).Milliseconds()) }
-
-// admits reports whether some notices of a backlog may go on now.
-func (w *rightOfWay) admits(now time.Time, notices int) bool {
-	return w.trickle.AllowN(now, notices) || now.Sub(w.began).Milliseconds()-w.claimedMs.Load() >= wayKeptFor.Milliseconds()
-}
-
-const (
-	// overtakeEvery is well within the 10 s in which a nation must learn of its revocation.
-	overtakeEvery = 3 * time.Second
-	// MostCertificates bounds those that overtake a log at one time, and CertificatesBytes their size.
-	MostCertificates  = 64
-	CertificatesBytes = 2 << 20
-)
-
-// overtake fetches a partner's certificates. In its log they may lie behind half a minute of deeds.
-func (f *Feed) overtake(ctx context.Context, nation int) {
-	for _, line := range f.lines[msg.Log_AUTHORITY][nation] {
-		call, hangUp := context.WithTimeout(ctx, overtakeEvery)
-		carried, err := wire.NewPartnerClient(line).Certificates(call, new(wire.CertificatesRequest), grpc.MaxCallRecvMsgSize(CertificatesBytes))
-		if hangUp(); err == nil {
-			f.config.Overtake(ctx, carried.Certificates[:min(len(carried.Certificates), MostCertificates)])
-			return
-		}
-	}
 }

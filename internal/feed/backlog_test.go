@@ -3,7 +3,10 @@ package feed
 import (
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/links"
@@ -140,4 +143,25 @@ func TestOnlyEditionsThatBearNoTimeAreKeptForLaterReaders(t *testing.T) {
 	if press.share(time.Now().Add(2*rememberFor), nil, 0).chunk != nil {
 		t.Error("an edition is kept for ever")
 	}
+}
+
+func TestCompactionYieldsToClaimsButNeverStops(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		way := newRightOfWay()
+		files := way.over(vfs.NewMem())
+		waits := func(category vfs.DiskWriteCategory) time.Duration {
+			began := time.Now()
+			_, err := files.Create("table", category)
+			check(t, err)
+			return time.Since(began)
+		}
+		way.claim(time.Now())
+		if flush, compaction := waits("pebble-memtable-flush"), waits("pebble-compaction"); flush != 0 || compaction != wayKeptFor {
+			t.Errorf("a flush waited %v, and a compaction %v", flush, compaction)
+		}
+		way.claim(time.Now().Add(time.Hour))
+		if wait := waits("pebble-compaction"); wait > 10*time.Second {
+			t.Errorf("endless claims held a compaction back for %v", wait)
+		}
+	})
 }

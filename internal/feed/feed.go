@@ -14,8 +14,9 @@
 // A chunk's way through the files: serve.go sends it, at the pace of backlog.go,
 // unless doubt.go finds that the nation may be an old copy.
 // follow.go reads it from the source that route.go picks, room.go bounds what it may
-// take, and track.go notes how fresh the view now is. keeper.go and disk.go hold the
-// mirror, and refill.go fills it from siblings, who answer in siblings.go.
+// take, way.go says what goes first after a cut, and track.go notes how fresh the view
+// now is. keeper.go and disk.go hold the mirror, and refill.go fills it from siblings,
+// who answer in siblings.go.
 package feed
 
 import (
@@ -104,7 +105,8 @@ func Open(config Config) (*Feed, error) {
 		config.Log = slog.Default()
 	}
 	config.RoomBytes = cmp.Or(config.RoomBytes, defaultRoomBytes)
-	keeper := &keeper{files: cmp.Or(config.FS, vfs.Default), dir: config.Dir, charter: config.Charter, log: config.Log, alarm: clock.NewBell()}
+	way := newRightOfWay()
+	keeper := &keeper{files: way.over(cmp.Or(config.FS, vfs.Default)), dir: config.Dir, charter: config.Charter, log: config.Log, alarm: clock.NewBell()}
 	if err := keeper.open(config.Distrust); err != nil {
 		return nil, err
 	}
@@ -115,7 +117,7 @@ func Open(config Config) (*Feed, error) {
 		applied: clock.NewBell(),
 		// Catching up leaves half of the processors to live orders.
 		bulk: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
-		way:  newRightOfWay(),
+		way:  way,
 	}
 	f.unweighedBytes = slices.Repeat([]int{weighEveryBytes}, len(nations))
 	for _, nation := range nations {
