@@ -38,7 +38,8 @@ type courier struct {
 	warnedAt time.Time
 }
 
-// A letter is a signed segment, kept while it does for further contacts.
+// A letter is a signed segment. It is kept, so that further contacts can have it without another
+// signature, until the lane changes or it doesn't fit.
 type letter struct {
 	revision, version    uint64
 	draft, larger        ledger.Draft
@@ -72,9 +73,12 @@ func (c *courier) run(ctx context.Context) {
 	}
 }
 
-// round returns the satellites to look at after a tick. Most of a large fleet has no news,
-// and no contact that time has opened. A new timetable or a lost station may concern any of
-// them, but contacts open three notices before their cutoffs, so twice a notice is plenty.
+// round returns the satellites to look at after a tick. In a large fleet most can be skipped, since
+// their segments are unchanged and no further contact has opened for booking.
+//
+// A new timetable or a lost station may concern any satellite, so all are looked at then, but at
+// most twice in a notice. That is often enough, because contacts open three notices before their
+// cutoffs.
 func (c *courier) round() (satellites []int) {
 	c.node.look(func(l *ledger.Ledger) {
 		all := c.redialled.Swap(false) || c.contacts != l.ContactsRevision() && time.Since(c.sweptAt) > notice/2
@@ -90,7 +94,8 @@ func (c *courier) round() (satellites []int) {
 	return satellites
 }
 
-// survey says what the stations have told us since the last time.
+// survey starts a tick, with the stations that can't be reached and the plans that stations have
+// sealed since the last one.
 func (c *courier) survey() *ledger.Tick {
 	tick, stalled := new(ledger.Tick), c.node.vigil.stalled()
 	for station, line := range c.lines {
@@ -106,6 +111,8 @@ func (c *courier) survey() *ledger.Tick {
 	return tick
 }
 
+// sealed keeps a station's plan for the next tick to save. It is only for the record, so one that
+// finds no room is dropped.
 func (c *courier) sealed(station int, plan *wire.Plan) {
 	const most = 4096
 	c.mu.Lock()

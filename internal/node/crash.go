@@ -9,8 +9,8 @@ import (
 
 const crashFile = "crash"
 
-// watchCrashes reports whether a store brought the last process down. A panic
-// doesn't say which, so both the ledger and the mirror are then in doubt.
+// watchCrashes reports whether a store brought the last process down. The panic doesn't say which
+// store, so both the ledger's and the mirror's are then in doubt.
 func (n *Node) watchCrashes() (storeCrashed bool) {
 	err := os.MkdirAll(n.config.Dir, 0o700)
 	if err == nil {

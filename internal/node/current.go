@@ -9,8 +9,9 @@ import (
 
 const (
 	confirmEvery = 500 * time.Millisecond
-	// currentFor outlasts an election, and leaves partners most of their ten
-	// seconds in which to turn to another replica.
+	// currentFor is how long a replica counts as current after it last confirmed so. It outlasts an
+	// election, and still leaves partners most of their ten seconds in which to turn to another
+	// replica.
 	currentFor = 3 * time.Second
 )
 

@@ -16,7 +16,7 @@ const (
 	receiptsAtOnce = 256
 	// reportsEvery lets the everyday reports of all stations share a commit.
 	reportsEvery = 50 * time.Millisecond
-	// fewReceipts is what such a report has at most, so that their batch stays short.
+	// A report with more than fewReceipts doesn't join that shared commit, which must stay short.
 	fewReceipts = 32
 	// lastContactStart falls in the year 6325. A contact's start goes into orders' histories,
 	// and the API can't write a year of five digits.
@@ -64,8 +64,9 @@ func (ln *line) take(ctx context.Context, d *wire.Downlinked) error {
 	return ln.reply(report, d.ContactStart)
 }
 
-// commit gives the ledger a report's receipts a few at a time. They count as
-// saved only with the last few, whose result it returns.
+// commit gives the ledger a report's receipts a few at a time, and returns the result of the last
+// part. Only that part carries ReceiptsThrough, since it lets the satellite forget all the receipts
+// up to there.
 func (ln *line) commit(ctx context.Context, report *msg.Report, pass *ledger.Pass) ledger.Result {
 	proposer := ln.courier.node.duties
 	if awaitsReply := !report.Heard || report.WantsTime; !awaitsReply && len(report.Receipts) <= fewReceipts && len(ln.reports) == 0 {
@@ -85,7 +86,8 @@ func (ln *line) commit(ctx context.Context, report *msg.Report, pass *ledger.Pas
 	return send(rest, through)
 }
 
-// reply sends a satellite in safe mode our segment, while its contact lasts.
+// reply sends our segment to a satellite that is in safe mode or wants the time, while its contact
+// lasts.
 func (ln *line) reply(report *msg.Report, contactStart int64) error {
 	n := ln.courier.node
 	var draft ledger.Draft

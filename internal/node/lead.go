@@ -17,7 +17,8 @@ const (
 	// notice is the wall time allowed from a grant until its segment is at the
 	// station: a tick, a trip abroad, and enough slack for a change of leader.
 	notice = time.Second
-	// leastNoticeS holds when the mission clock is slow or stands still.
+	// leastNoticeS is the least that a notice comes to in mission seconds, however slow that clock
+	// is.
 	leastNoticeS = 5
 )
 
@@ -43,7 +44,8 @@ func (n *Node) leadWhenElected(ctx context.Context) {
 	}
 }
 
-// tick goes on, in short steps that let orders in between, until nothing is due.
+// tick proposes ticks until the ledger has nothing more that is due. Each does a bounded amount of
+// work, so that orders get in between.
 func (n *Node) tick(ctx context.Context, courier *courier) {
 	for more := true; more; {
 		tick := courier.survey()

@@ -74,8 +74,9 @@ func (ln *line) silence() time.Duration {
 	return time.Since(ln.lastHeard)
 }
 
-// reachable is asked at each tick. After the leader's own stall, a station that was
-// reachable before it gets some ticks in which to be heard again.
+// reachable reports whether orders may count on the station, and must be called once a tick. If the
+// leader itself has stalled, the silence may be its own fault. A station that was reachable before
+// the stall then gets some ticks in which to be heard again.
 func (ln *line) reachable(stalled bool) bool {
 	switch {
 	case ln.silence() < unreachableAfter:
@@ -88,9 +89,10 @@ func (ln *line) reachable(stalled bool) bool {
 	return ln.ticksLeft > 0
 }
 
-// lacks reports whether a contact has yet to be sent a revision, and whether that
-// is due now. One whose cutoff has passed needs it only if the station may have
-// lost it.
+// lacks reports whether the station has yet to be sent a revision of the segment for a contact, and
+// whether to send it now. A changed segment waits for its refresh time, unless the cutoff, which is
+// leftS away, is close. After the cutoff it is sent only on a new stream, in case the station has
+// lost its plan.
 func (ln *line) lacks(satellite int, c ledger.Contact, revision uint64, leftS, noticeS int64) (lacks, due bool) {
 	ln.mu.Lock()
 	defer ln.mu.Unlock()
@@ -168,7 +170,8 @@ func (ln *line) reset(to map[bookingKey]booked) {
 }
 
 func (ln *line) send(ctx context.Context, stream wire.Station_AttachClient) error {
-	// The lines beat in a few groups: one by one is dear, and all at once holds orders up.
+	// The lines send their heartbeats in a few groups. Waking for each line alone costs too much
+	// processor time, and sending them all at once holds orders up.
 	const groups = 5
 	untilBeat := func() time.Duration {
 		return clock.UntilBeat(heartbeatEvery, time.Duration(ln.station%groups)*heartbeatEvery/groups)
@@ -207,8 +210,8 @@ func (ln *line) bookings() (outgoing []*wire.ToStation) {
 	return outgoing
 }
 
-// beat returns a heartbeat and, for one of the nation's own stations, its part
-// of the timetables from an hour on.
+// beat returns a heartbeat. For one of the nation's own stations it adds that station's part of the
+// timetables, from the hour toldTo on, and advances toldTo.
 func (ln *line) beat(toldTo *int64) (outgoing []*wire.ToStation) {
 	n := ln.courier.node
 	now := n.Now()

@@ -20,8 +20,8 @@ type machine struct {
 	nation  int
 	applied func(*ledger.Outcome)
 
-	// open is held by those who read only the disk, so that they never delay
-	// Apply. It is taken before mu.
+	// open keeps db from being replaced. Those who read only the disk hold it instead of mu, so
+	// that they never delay Apply. Whoever needs both takes it first.
 	open sync.RWMutex
 	db   *pebble.DB
 
@@ -63,7 +63,8 @@ func (m *machine) replace(db *pebble.DB, l *ledger.Ledger) {
 	m.announce()
 }
 
-// announce needs mu.
+// announce wakes those who wait for a change, and renews the copies that are read without a lock.
+// The caller holds mu.
 func (m *machine) announce() {
 	if m.ledger != nil {
 		tokens := m.ledger.Tokens()

@@ -88,10 +88,11 @@ type Node struct {
 
 	confirmedAt atomic.Pointer[time.Time] // all that was committed by then is applied here
 
-	// Desks' commands and the node's own queue apart, so that no flood of orders
-	// can hold up a receipt or a deed.
+	// Desks' commands and the node's own wait in separate queues, so that no flood of orders can
+	// hold up a receipt or a deed.
 	desks, duties *proposer
-	// Satellites' reports are a quarter of all commands, and seldom urgent.
+	// Satellites' reports are a quarter of all commands, and seldom urgent. They have a third
+	// queue, which gathers them into fewer commits.
 	reports *proposer
 }
 
@@ -180,7 +181,7 @@ func ignore(err, expected error) error {
 
 // applied is told of every batch, on every replica, and must not block.
 func (n *Node) applied(outcome *ledger.Outcome) {
-	// Orders share so large a batch only when they come faster than they are answered.
+	// This many orders share a batch only when they come faster than they are answered.
 	const burstOrders = 12
 	if len(outcome.Results) >= burstOrders && outcome.Results[0].Order != nil {
 		threads.Hurry()
@@ -211,7 +212,7 @@ func (n *Node) Lending(l *ledger.Ledger) lending.View {
 	return lending.View{Ledger: l, Mirror: n.feed, Memory: n.borrower.memory, Reachable: n.feed.Abreast}
 }
 
-// Charter is the Accord's.
+// Charter returns the Accord's charter.
 func (n *Node) Charter() *charter.Charter { return n.charter }
 
 // Nation is whose replica this is.

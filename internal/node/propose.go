@@ -24,11 +24,11 @@ const (
 	proposeTries = 3
 )
 
-// A proposer gathers the commands that arrive while a batch is on its way into
-// the next one. Unless it has a rest it never waits for more, so a lone command
-// goes at once.
+// A proposer commits commands in batches. Those that arrive while earlier batches are on their way
+// go together in the next. It never waits for a batch to fill, so a lone command goes at once,
+// unless rest is set.
 type proposer struct {
-	rest    time.Duration // from one batch to the next, unless there is a backlog
+	rest    time.Duration // the pause between batches, unless there is a backlog
 	propose func(context.Context, ...*ledger.Command) ([]ledger.Result, error)
 	// patience, if set, is the longest that a command waits for its answer.
 	patience time.Duration
@@ -63,8 +63,8 @@ func (p *proposer) do(ctx context.Context, command *ledger.Command) ledger.Resul
 	}
 }
 
-// await is do for a caller that leaves the time to the proposer's patience. That
-// takes one timer for a batch, where contexts take one for each order.
+// await is like do, but waits for as long as the proposer's patience allows. That needs only one
+// timer for a whole batch, where contexts would need one for each order.
 func (p *proposer) await(command *ledger.Command) ledger.Result {
 	c := p.start(command)
 	<-c.done
@@ -103,7 +103,7 @@ func (p *proposer) run(ctx context.Context) {
 	defer p.dismiss()
 	defer close(p.stopped)
 	var senders sync.WaitGroup
-	gathering := make(chan struct{}, 1) // one at a time, or they would split a batch between them
+	gathering := make(chan struct{}, 1) // only one sender gathers at a time, or they would split a batch
 	handOn := func() { <-gathering }
 	for range batchesInFlight {
 		senders.Go(func() {
@@ -139,7 +139,7 @@ func (p *proposer) send(ctx context.Context, calls []*call) {
 		return
 	}
 	limited := ctx
-	if p.patience > 0 { // the first is the oldest, and those in earlier batches are older still
+	if p.patience > 0 { // the first call is the oldest, so its deadline is the batch's
 		var cancel context.CancelFunc
 		limited, cancel = context.WithDeadline(ctx, calls[0].began.Add(p.patience))
 		defer cancel()

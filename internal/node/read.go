@@ -14,8 +14,8 @@ import (
 // Barrier returns once this replica has all that was committed before the call.
 func (n *Node) Barrier(ctx context.Context) error { return translate(n.replica.Barrier(ctx)) }
 
-// Read lends the ledger with all that was committed before the call. Orders
-// wait meanwhile, so read must be brief, and must keep nothing that it is lent.
+// Read calls read with the ledger, once that has all that was committed before the call. Orders
+// wait meanwhile, so read must be brief. It must keep no reference into the ledger.
 func (n *Node) Read(ctx context.Context, read func(*ledger.Ledger) error) error {
 	if err := n.Barrier(ctx); err != nil {
 		return err
@@ -29,8 +29,8 @@ func (n *Node) Peek(read func(*ledger.Ledger) error) error {
 	return err
 }
 
-// look is Peek for the node's own routine work, which just waits for its next
-// turn if the ledger is not there.
+// look is Peek for the node's own routine work. While a snapshot is replacing the ledger it does
+// nothing, and the work waits for its next turn.
 func (n *Node) look(read func(*ledger.Ledger)) {
 	_ = n.Peek(func(l *ledger.Ledger) error { read(l); return nil })
 }

@@ -79,7 +79,7 @@ func (n *Node) prepare(r *ledger.Request, by string) (*submission, error) {
 	return s, nil
 }
 
-// firstTry saves nothing if the order is short.
+// firstTry saves nothing if the order is short, so that it can be tried again after borrowing.
 func (s *submission) firstTry() *ledger.Command {
 	return s.command(&ledger.Submit{Request: s.request, Sightings: s.sightings, Patient: true})
 }
@@ -93,7 +93,8 @@ func (s *submission) command(submit *ledger.Submit) *ledger.Command {
 	return &ledger.Command{By: s.by, Does: &ledger.Command_Submit{Submit: submit}}
 }
 
-// finish goes on from the result of the first try.
+// finish takes the result of the first try. If the order was short, it borrows and makes the last
+// try.
 func (s *submission) finish(ctx context.Context, result ledger.Result) (*ledger.Order, error) {
 	n := s.node
 	if result.Short {
@@ -114,7 +115,8 @@ func (s *submission) finish(ctx context.Context, result ledger.Result) (*ledger.
 	return result.Order, result.Err
 }
 
-// sight finds when imagers see the order's target.
+// sight finds when imagers see the order's target. If the first few sightings have no room, it
+// looks further, for one that has room or could have it by borrowing.
 func (s *submission) sight() {
 	n, r := s.node, s.request
 	allowed := r.Range(n.Now()+n.charter.CutoffS, n.charter.HorizonS)

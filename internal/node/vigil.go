@@ -17,15 +17,15 @@ const (
 	hearAgainBeats  = int(hearAgainWithin / vigilEvery)
 )
 
-// A vigil notices when this replica itself has stalled. The silence of lenders and
-// stations then says little of them, and is no ground for a refusal, which is final.
-// A replica that has not stalled waits for nobody, so a real cut costs no more time.
+// A vigil notices when this replica itself has stalled. Lenders and stations then seem silent
+// through no fault of theirs, and an order must not be refused for that, since a refusal is final.
+// A replica that has not stalled waits for nobody, so a real cut costs no extra time.
 type vigil struct {
 	abreast func(nation int) bool
 
 	mu                sync.Mutex
 	beatAt, stalledAt time.Time
-	beatsLeft         []int // by nation, until its silence is its own
+	beatsLeft         []int // by nation: how much longer our stall may explain its silence
 }
 
 func newVigil(nations int, abreast func(nation int) bool) *vigil {
@@ -48,10 +48,11 @@ func (v *vigil) run(ctx context.Context) {
 	}
 }
 
-// overslept needs mu.
+// overslept reports whether a whole beat has been missed. The caller holds mu.
 func (v *vigil) overslept() bool { return time.Since(v.beatAt) > 2*vigilEvery }
 
-// stalled holds from the instant of waking, since an order may be read before the next beat.
+// stalled reports whether the replica has stalled lately. It is true from the instant of waking,
+// since an order may be read before the next beat notices.
 func (v *vigil) stalled() bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -65,7 +66,8 @@ func (v *vigil) expected(nation int) bool {
 	return v.beatsLeft[nation] > 0 || v.abreast(nation)
 }
 
-// awaitLenders waits while only partners that the stall may have silenced could help an order.
+// awaitLenders waits for as long as the only partners that could help an order are ones that our
+// own stall may have silenced.
 func (s *submission) awaitLenders(ctx context.Context) {
 	n := s.node
 	for silenced := true; silenced; silenced = silenced && clock.Pause(ctx, clock.UntilBeat(vigilEvery/2, 0)) {

@@ -37,7 +37,7 @@ func (w *watchers) add(ctx context.Context) <-chan []*ledger.Order {
 	return watcher
 }
 
-// drop needs mu.
+// drop ends a watch. The caller holds mu.
 func (w *watchers) drop(watcher chan []*ledger.Order) {
 	if _, ok := w.all[watcher]; ok {
 		delete(w.all, watcher)
