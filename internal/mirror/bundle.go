@@ -10,13 +10,17 @@ import (
 	"accord.example/boreal/internal/store"
 )
 
-// A list holds what never changes about some claims, by serial. A store's work goes
-// by records far more than by bytes, so the claims that one chunk adds to a list
-// are saved in bundles, each under its first serial, and never written again. Every list has
-// all of a claim but its state, since a lookup for each costs more the more the store holds.
+// A list holds what never changes about some claims, by serial. There is one list of all a nation's
+// claims, one for each day and one for each satellite. Each has everything about a claim but its
+// state, so that a query needs no further lookup, which would get slower as the store grows.
 //
-// An order that was queued comes later than higher serials, so bundles may
-// interleave. But each stays within one span of serials, which a reader sorts.
+// A store's work depends far more on the number of records than on their size. So the claims that
+// one chunk adds to a list are saved together as a bundle, under its first serial, and are never
+// written again.
+//
+// An order that was queued is published after orders with higher serials, so bundles may
+// interleave. But serials are divided into spans, and no bundle crosses from one into the next. A
+// reader therefore needs to sort only one span at a time.
 type list struct {
 	prefix []byte
 	span   uint64
@@ -25,7 +29,8 @@ type list struct {
 // pageSerials is the span of the list of all claims, and of a record of their states.
 const pageSerials = 64
 
-// indexSerials gives a satellite of a few hundred a dozen claims in a span.
+// indexSerials is the span of the lists by day and by satellite. In a fleet of a few hundred, each
+// satellite has about a dozen claims in such a span.
 const indexSerials = 4096
 
 func (n nation) all() list { return list{n.key(partClaims), pageSerials} }
@@ -53,7 +58,7 @@ func (l list) key(serial uint64) []byte {
 	return binary.BigEndian.AppendUint64(slices.Clip(l.prefix), serial)
 }
 
-// add takes claims that the list lacks, by rising serial.
+// add saves claims that the list lacks. They must be sorted by serial.
 func (l list) add(s store.Store, claims []glance) {
 	var bundle []byte
 	for len(claims) > 0 {
@@ -66,7 +71,7 @@ func (l list) add(s store.Store, claims []glance) {
 	}
 }
 
-// bundles yields those of every span that has some of the serials.
+// bundles yields the bundles of every span that overlaps a range of serials.
 func (l list) bundles(r store.Reader, within serials) iter.Seq2[[]byte, []byte] {
 	return r.Scan(l.key(within.first/l.span*l.span), l.key((within.end+l.span-1)/l.span*l.span))
 }
@@ -83,7 +88,7 @@ func openBundle(to []glance, key, bundle []byte) []glance {
 	return to
 }
 
-// read yields rising serials.
+// read yields the list's claims within a range, by rising serial.
 func (l list) read(r store.Reader, within serials) iter.Seq[glance] {
 	return func(yield func(glance) bool) {
 		var span []glance
@@ -107,7 +112,8 @@ func (l list) read(r store.Reader, within serials) iter.Seq[glance] {
 	}
 }
 
-// drop removes the bundles that end with one of the serials.
+// drop removes the bundles whose last claim is in a range of serials. One that reaches beyond it
+// stays until the rest of it is dropped too.
 func (l list) drop(r store.Reader, s store.Store, gone serials) {
 	var claims []glance
 	for key, bundle := range l.bundles(r, gone) {

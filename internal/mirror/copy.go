@@ -14,10 +14,10 @@ var errBadCopy = errors.New("the copy is not a whole one of this nation's claims
 // Records are some of a mirror's keys, and their values.
 type Records struct{ Keys, Values [][]byte }
 
-// Replace puts another mirror's copy of a nation's claims in the place of this one's.
-// The copy is all the records under Prefixes, some at a time. After an
-// error, or a crash, the mirror has nothing of that nation. Meanwhile it has a
-// part that must not be shown, and the nation's log is empty.
+// Replace puts another mirror's copy of a nation's claims in the place of this one's. The copy is
+// all the records under Prefixes, some at a time. After an error or a crash, the mirror has nothing
+// of that nation. While the copy is being made, the nation's log is empty, and the caller must not
+// show its claims, which are incomplete.
 func (m *Mirror) Replace(of int, copied iter.Seq2[Records, error]) error {
 	sh := m.shelves[of]
 	sh.writing.Lock()
@@ -68,7 +68,7 @@ func (m *Mirror) eraser(of nation) func(store.Store) {
 	}
 }
 
-// rewrite saves a change that leaves nothing in memory true.
+// rewrite saves a change after which nothing cached can be trusted, and so empties the caches.
 func (m *Mirror) rewrite(sh *shelf, change func(store.Store)) {
 	m.save(change)
 	sh.pages = pageCache{}

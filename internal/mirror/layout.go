@@ -14,7 +14,8 @@ import (
 // thrown away and fetched again.
 const Layout = 4
 
-// A nation's keys are 'm', its number, a part, and what the part says.
+// A nation makes the keys of one nation's claims. Each is 'm', the nation's number, one of the
+// parts below, and the numbers that the part's comment names before its colon.
 type nation int
 
 const (
@@ -50,8 +51,8 @@ type taken struct {
 	runs escrow.Runs
 }
 
-// serials are those from first up to, but without, end. Serials rise with time
-// and orders reach only so far ahead, so those of one hour lie close together.
+// serials is the range from first up to, but without, end. Serials rise with time, and orders reach
+// only so far ahead, so the serials of one hour's claims lie close together.
 type serials struct{ first, end uint64 }
 
 func (s serials) with(other serials) serials {
@@ -65,7 +66,7 @@ func (n nation) log() chain.Log { return chain.Log{Nation: int(n), Kind: msg.Log
 
 func (n nation) prefix() []byte { return append(make([]byte, 0, 20), 'm', byte(n>>8), byte(n)) }
 
-// Prefixes returns what the keys begin with that a nation's claims have filled.
+// Prefixes returns the prefixes of all the keys that the mirror keeps for a nation.
 func (m *Mirror) Prefixes(of int) [][]byte {
 	return [][]byte{nation(of).prefix(), nation(of).log().Prefix()}
 }
@@ -126,7 +127,7 @@ func (n nation) hourHeads(r store.Reader, fromHour, toHour int64) iter.Seq2[int6
 	}
 }
 
-// serials covers every claim that touches the hours [fromHour, toHour).
+// serials returns a range that includes every claim that touches the hours [fromHour, toHour).
 func (n nation) serials(r store.Reader, fromHour, toHour int64) (all serials) {
 	for _, h := range n.hourHeads(r, fromHour, toHour) {
 		all = all.with(h.serials)

@@ -6,6 +6,10 @@
 // of nobody else. Memory holds only bounded caches of totals and states, so it does
 // not grow with history, and there is nothing to load at a start.
 //
+// A chunk of a log comes in through Accept. news.go works out what it changes, and
+// bundle.go, states.go and layout.go save that. page.go answers queries, retain.go
+// forgets old claims, and copy.go takes over another replica's mirror.
+//
 // The package has no clock, socket or goroutine. A Mirror is safe for
 // concurrent use. If its store panics, it holds no lock, but must be thrown away.
 package mirror
@@ -42,7 +46,7 @@ type Mirror struct {
 type shelf struct {
 	nation  nation
 	writing sync.Mutex // held from reading the saved state until it is replaced
-	pages   pageCache  // needs writing
+	pages   pageCache  // guarded by writing
 
 	mu      sync.Mutex // never held while saving, since orders wait for it
 	summary summary
@@ -151,7 +155,7 @@ func (m *Mirror) restart(sh *shelf, e *chain.Extension) {
 	})
 }
 
-// hour needs sh.mu.
+// hour returns an hour's sums, from the cache or else the store. The caller holds sh.mu.
 func (m *Mirror) hour(sh *shelf, number int64) *hour {
 	h := sh.hours[number]
 	if h == nil {
@@ -161,7 +165,8 @@ func (m *Mirror) hour(sh *shelf, number int64) *hour {
 	return h
 }
 
-// floorSerial is where lists begin, since a store has to step over what was deleted until it compacts.
+// floorSerial is the lowest serial that is kept. Lists start reading there, because a store is slow
+// to step over deleted records until it has compacted them.
 func (sh *shelf) floorSerial() uint64 {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()

@@ -24,8 +24,8 @@ const (
 	lastSerial = 1 << 62
 )
 
-// news is what some log entries do to the mirror. Each claim says what state
-// it was in, so working out the sums needs no read.
+// news is what some log entries change in the mirror. Each claim in a log names its former state as
+// well as its new one, so the changes to the sums can be worked out without reading the store.
 type news struct {
 	lacked  []glance // the claims that the mirror has not had before
 	hours   map[int64]*change
@@ -105,6 +105,7 @@ func openEntry(claims []msg.Claim, entry []byte) ([]msg.Claim, error) {
 	return claims, nil
 }
 
+// fault says what is wrong with a claim, or is empty.
 func fault(c *charter.Charter, claim *msg.Claim) string {
 	published := func(s msg.State) bool { return s >= msg.State_HELD && s <= msg.State_CANCELLED }
 	if claim.Satellite < 0 || int(claim.Satellite) >= len(c.Satellites) {
@@ -136,7 +137,7 @@ func (n *news) add(claim *msg.Claim) {
 		n.hour(claim.Start/hourS, claim).open++
 	}
 
-	var sign int64
+	var sign int64 // 1 if the claim begins to take quota, and -1 if it ceases to
 	if claim.State.Claims() {
 		sign++
 	}

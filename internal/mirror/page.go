@@ -95,11 +95,12 @@ func (m *Mirror) search(of nation, q Query) iter.Seq2[uint64, *msg.Claim] {
 	}
 }
 
-// mostDays is how many days' indexes a query merges. A longer span does about as
-// well by reading all that lies between its first serial and its last.
+// mostDays is the most days whose lists a query merges. For a longer time it is about as fast to
+// read the list of all claims, between the first serial and the last.
 const mostDays = 8
 
-// candidates yields every claim that matches, and as few others as it can. All are of the query's satellite.
+// candidates yields every claim that matches, and as few others as it can. If the query names a
+// satellite, all are of that satellite.
 func (m *Mirror) candidates(of nation, q Query) iter.Seq[glance] {
 	within, days := serials{0, lastSerial + 1}, []int64(nil)
 	onlyOpen := len(q.States) > 0 && !slices.ContainsFunc(q.States, msg.State.Ended)

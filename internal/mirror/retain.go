@@ -7,9 +7,9 @@ import (
 	"accord.example/boreal/internal/store"
 )
 
-// Retain forgets for good the claims whose windows started more than keepS before now,
-// all with lower serials than those, and the log entries older than a day. An order with a
-// lower serial came earlier, so its window is at most a horizon later: keepS must allow for that.
+// Retain forgets for good the claims whose windows started more than keepS before now, and the
+// log entries that are older than a day. It also forgets every claim with a lower serial than one
+// of those. Such a claim's window may be up to a horizon later, so keepS must allow for that.
 //
 // Going by windows alone would leave the few orders that were booked days ahead
 // strewn among deleted records, and a list of the oldest would have to step over them all.
@@ -51,7 +51,7 @@ func (m *Mirror) forget(sh *shelf, beforeHour int64) {
 	maps.DeleteFunc(sh.hours, func(number int64, _ *hour) bool { return number < beforeHour })
 }
 
-// drop forgets a nation's first claims.
+// drop forgets some claims, which must be the nation's oldest by serial.
 func (m *Mirror) drop(sh *shelf, old []*msg.Claim, floorHour int64) {
 	gone, satellites := serials{sh.summary.floorSerial, sh.summary.floorSerial}, map[int32]bool{}
 	sh.mu.Lock()

@@ -77,11 +77,13 @@ func (c *pageCache) save(s store.Store, n nation) {
 	}
 }
 
-// mostSkippedPages take about as long to step over as a new scan takes to begin.
+// mostSkippedPages is the longest gap that a scan steps across. Beginning a new scan takes about as
+// long.
 const mostSkippedPages = 128
 
-// A stateScan gives the states of rising serials. It runs beside a list, since a
-// step of a scan costs the same in any store, and a lookup more in a deep one.
+// A stateScan gives the states of claims, which must be asked for by rising serial. It scans
+// alongside a list instead of looking each one up, because a lookup gets slower as the store grows,
+// and a step of a scan doesn't.
 type stateScan struct {
 	nation nation
 	saved  store.Reader
