@@ -95,8 +95,9 @@ func openMirror(files vfs.FS, dir string, c *charter.Charter, log *slog.Logger, 
 	return db, nil
 }
 
-// saver never waits for the disk, on a hasty file system. A kill loses nothing. A
-// power cut loses the newest chunks, each as a whole, and they are fetched again.
+// saver returns the function through which the mirror writes. Its commits ask for a sync, but the
+// file system is disk.Hasty, so they never wait for the disk. A kill loses nothing. A power cut
+// loses the newest chunks, each as a whole, and they are fetched again.
 func saver(db *pebble.DB) func(func(store.Store)) {
 	tallies := make(chan int, disk.Tallies)
 	for tally := range disk.Tallies {

@@ -14,17 +14,19 @@ import (
 	"accord.example/boreal/internal/wire"
 )
 
-// A Standing says whether a nation's ledger is known to be an old copy. Any entry
-// that a partner took from one would be missing from the newer disks, which could
-// then never be put back.
+// A Standing says whether a nation's ledger is known to be an old copy, which must publish nothing.
+// An entry that a partner took from an old copy would be missing from the newer disks, and would
+// make them halt if they were put back.
 type Standing int32
 
 const (
-	// Sound publishes to all but those who show entries that this replica lacks.
+	// Sound means that the nation publishes, except to a partner that shows it entries which this
+	// replica lacks.
 	Sound Standing = iota
-	// Halted publishes nothing.
+	// Halted means that it publishes nothing.
 	Halted
-	// Overruled publishes whatever is shown, since a person has called that forged.
+	// Overruled means that it publishes whatever partners show, since an administrator has called
+	// their evidence forged.
 	Overruled
 )
 
@@ -38,12 +40,13 @@ func newDoubts(log chain.Log, cursor *wire.Cursor) doubts {
 	return doubts{log: cursor.Head, other(log): cursor.OtherHead}
 }
 
+// settle drops the doubts about heads that the log turns out to have.
 func (d doubts) settle(r store.Reader, c *charter.Charter) {
 	maps.DeleteFunc(d, func(log chain.Log, head *msg.Signed) bool { return head == nil || !log.Lost(r, c, head) })
 }
 
-// maySend has the ledger judge any doubts, and reports whether a partner may have
-// our signature meanwhile. If this replica is merely behind, the partner turns to another.
+// maySend hands any doubts to the ledger to judge, and reports whether the partner may be sent
+// signed chunks meanwhile. If this replica is merely behind, the partner turns to another.
 func (f *Feed) maySend(d doubts) bool {
 	standing := f.config.Standing()
 	if standing == Halted {

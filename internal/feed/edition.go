@@ -13,9 +13,9 @@ import (
 // editionLife is long enough for the streams that one beat wakes, and far shorter than a beat.
 const editionLife = heartbeatEvery / 8
 
-// An edition is the next chunk of one of our own logs, for readers who stand at one
-// place. Most stand at its end, and are woken together, so it is read and signed once
-// for them all.
+// An edition is the next signed chunk of one of our own logs, for all the readers that have the log
+// up to the same position. Most readers are at its end and are woken together, so one read and one
+// signature serve them all.
 type edition struct {
 	once    sync.Once
 	chunk   *msg.Chunk // nil if the replica has no state to read
@@ -30,13 +30,13 @@ type press struct {
 	begun    time.Time
 	grown    <-chan struct{} // closed if the log has had urgent news since
 
-	// backIssues stop short of the log's end, and so bear no time. After a cut
-	// every partner's replica wants the same ones.
+	// backIssues are editions that stop short of the log's end. They carry no time, so they can be
+	// kept for longer. After a cut, every partner's replica wants the same ones.
 	backIssues shortMemory[uint64, *edition]
 }
 
-// share returns the edition for a place, which may have yet to be written. None
-// was begun before the last news that the reader has been told of.
+// share returns the edition that follows a position, which may have yet to be written. It never
+// returns one from before the last news that woke the reader, since that would lack the news.
 func (p *press) share(now time.Time, grown <-chan struct{}, after uint64) *edition {
 	if e, ok := p.backIssues.recall(now, after); ok {
 		return e

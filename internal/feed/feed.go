@@ -180,21 +180,21 @@ func (f *Feed) partners() (partners []int) {
 
 func (f *Feed) track(log chain.Log) *track { return &f.tracks[log.Nation][log.Kind] }
 
-// WithMirror lends this replica's copy of the partners' claims. If it returns
-// ErrMirrorDamaged, use was not called or was cut short, and what it read is void.
-// Nothing but the mirror may be read in it, since a disk's failure is blamed on that.
+// WithMirror lends this replica's copy of the partners' claims. If it returns ErrMirrorDamaged, use
+// was not called or was cut short, and what it read is void. use must read no other store, because
+// any disk failure during it is blamed on the mirror.
 func (f *Feed) WithMirror(use func(*mirror.Mirror)) error {
 	return f.keeper.lend(func(_ *pebble.DB, m *mirror.Mirror) { use(m) })
 }
 
-// Used is the mirror's, for guessing who could lend. A damaged mirror knows of
-// no claims, and no partner is Abreast until it has been filled again.
+// Used returns the mirror's Used, for guessing who could lend. A damaged mirror gives zero. That
+// misleads no borrower, since no partner is Abreast until the mirror has been filled again.
 func (f *Feed) Used(nation, satellite int, hour int64) (used mirror.Use) {
 	_ = f.WithMirror(func(m *mirror.Mirror) { used = m.Used(nation, satellite, hour) })
 	return used
 }
 
-// Claimed is the mirror's, on the same terms as Used.
+// Claimed returns the mirror's Claimed, or nothing if the mirror is damaged.
 func (f *Feed) Claimed(nation, satellite int, hour int64) (claimed escrow.Runs) {
 	_ = f.WithMirror(func(m *mirror.Mirror) { claimed = m.Claimed(nation, satellite, hour) })
 	return claimed

@@ -21,8 +21,9 @@ import (
 const (
 	// detourAfter gives the owner's other replicas their turn before any relay.
 	detourAfter = 400 * time.Millisecond
-	// A relay whose heartbeats are older than this may be replaying them. Should
-	// the clocks be that far apart instead, relays merely take turns.
+	// A relay whose heartbeats are older than maxRelayLag may be replaying them, and is left for
+	// the next. If it is really the clocks that are so far apart, the only harm is that relays take
+	// turns.
 	maxRelayLag = 5 * time.Second
 
 	maxChunkMessageBytes = chain.MaxEntryBytes + 4<<10
@@ -73,7 +74,7 @@ func (fo *follower) follow(ctx context.Context) {
 	detours.Wait()
 }
 
-// detour walks the relays whenever the owner is not heard.
+// detour follows the log through relays for as long as its owner is not heard.
 func (fo *follower) detour(ctx context.Context, relays *route) {
 	// waitUntil returns once the owner is heard, or is not, or ctx has ended.
 	waitUntil := func(heard bool) {
@@ -91,6 +92,8 @@ func (fo *follower) detour(ctx context.Context, relays *route) {
 	}
 }
 
+// walk streams from one source of a route after another, until ctx ends, and reports those that
+// lie.
 func (fo *follower) walk(ctx context.Context, r *route) {
 	for ctx.Err() == nil {
 		from := r.source()
@@ -109,7 +112,7 @@ func (fo *follower) walk(ctx context.Context, r *route) {
 		}
 		fo.feed.config.Log.Debug("a feed ended", "nation", fo.log.Nation, "log", fo.log.Kind,
 			"via", from.nation, "replica", from.replica, "error", err)
-		// The floor keeps a source that delivers once and hangs up from spinning us.
+		// Without the 10 ms, a source that delivers once and hangs up would keep us in a busy loop.
 		clock.Pause(ctx, max(r.failed(how), 10*time.Millisecond-time.Since(began)))
 	}
 }
@@ -163,7 +166,8 @@ func (fo *follower) stream(ctx context.Context, r *route) (*msg.Chunk, error) {
 	}
 }
 
-// hear takes a chunk in, and returns how much more of our attention it earns its source.
+// hear takes a chunk in. It returns a lease: how long to wait for the source's next chunk before
+// giving up on it. A chunk that shows no sign of life earns none.
 func (fo *follower) hear(ctx context.Context, chunk *msg.Chunk, via int) (lease time.Duration, err error) {
 	if via == fo.log.Nation && len(chunk.Entries) > 0 {
 		fo.track.hold(true)
@@ -178,8 +182,8 @@ func (fo *follower) hear(ctx context.Context, chunk *msg.Chunk, via int) (lease 
 	return fo.track.heard(time.Now(), e, via, via == fo.log.Nation), nil
 }
 
-// explain tells silence and garbage from a stream that merely broke. gRPC has
-// no code of its own for a message that it could not read.
+// explain says why a stream ended, telling silence and garbage apart from a mere break. It has to
+// match gRPC's words, because gRPC has no code of its own for a message that it could not read.
 func explain(call context.Context, err error) error {
 	if call.Err() != nil {
 		return context.Cause(call)

@@ -80,7 +80,8 @@ func (k *keeper) close() (err error) {
 	return err
 }
 
-// lend never waits for a renewal, since orders wait for it.
+// lend calls use with the mirror, or returns ErrMirrorDamaged. It never waits for the mirror to be
+// replaced, because orders may be waiting for the caller.
 func (k *keeper) lend(use func(*pebble.DB, *mirror.Mirror)) error {
 	if !k.mu.TryRLock() {
 		return ErrMirrorDamaged
@@ -98,7 +99,8 @@ func (k *keeper) lend(use func(*pebble.DB, *mirror.Mirror)) error {
 	return nil
 }
 
-// catch, when deferred, takes a store's panic for damage. Any other is a bug, and goes on.
+// catch must be deferred. It recovers from a store's panic, and condemns the mirror. Any other
+// panic is a bug, and goes on.
 func (k *keeper) catch() {
 	cause := recover()
 	if err, ok := cause.(error); ok && errors.Is(err, store.ErrDamaged) {

@@ -33,7 +33,8 @@ func (p packing) Compress(w io.Writer) (io.WriteCloser, error) {
 	return &packer{packing: p, to: w}, nil
 }
 
-// pack does a backlog's chunk once for all its readers. Hashing takes a tenth as long.
+// pack compresses a chunk. It remembers large ones by their hash, because after a cut many readers
+// get the same chunk, and hashing takes a tenth as long.
 func (p packing) pack(plain []byte) []byte {
 	const leastRememberedBytes = 64 << 10
 	if len(plain) < leastRememberedBytes {

@@ -83,7 +83,8 @@ func (fo *follower) shelf() *wire.Shelf {
 	return &wire.Shelf{Nation: int32(fo.log.Nation), Layout: mirror.Layout}
 }
 
-// askSiblings has nil for those that don't answer in time.
+// askSiblings asks each sibling how much of the log it has. The answer is nil for one that doesn't
+// give it in time.
 func (fo *follower) askSiblings(ctx context.Context) []*wire.Reach {
 	ctx, cancel := context.WithTimeout(ctx, silence)
 	defer cancel()
@@ -126,8 +127,9 @@ func (fo *follower) drawLevel(ctx context.Context, sibling *grpc.ClientConn, pos
 	return fo.copyFrom(call, sibling, watchdog)
 }
 
-// copyFrom puts a sibling's whole copy in the place of ours. One that breaks off takes with
-// it all that the partner has sent, so the partner gets twice as long before each next try.
+// copyFrom puts a sibling's whole copy in the place of ours. A copy that breaks off leaves us with
+// nothing, not even what the partner had sent. So the wait before the next try doubles each time,
+// to let the partner fill the mirror instead.
 func (fo *follower) copyFrom(ctx context.Context, sibling *grpc.ClientConn, watchdog *time.Timer) error {
 	if time.Now().Before(fo.nextCopy) {
 		return errCopyRests
@@ -156,7 +158,8 @@ func (fo *follower) copyFrom(ctx context.Context, sibling *grpc.ClientConn, watc
 	return errors.Join(damaged, err)
 }
 
-// receive runs the watchdog only while it waits, since the time that we take is not the source's silence.
+// receive waits for a stream's next message. The watchdog runs only during the wait, since the time
+// that we spend on a message is not the source's silence.
 func receive[M any](stream grpc.ServerStreamingClient[M], watchdog *time.Timer) (*M, error) {
 	watchdog.Reset(backlogSilence)
 	defer watchdog.Stop()

@@ -21,8 +21,8 @@ const (
 	lied
 )
 
-// A route decides which source to try next, and when. It goes round some
-// nations' replicas for ever, and has no clock or socket.
+// A route decides which source to try next, and when. It cycles through the replicas of some
+// nations for ever, and has no clock or socket.
 type route struct {
 	nations  []stop
 	rest     time.Duration // between rounds that found nothing
@@ -52,7 +52,8 @@ func (r *route) failed(how ending) (wait time.Duration) {
 	here.replica = (here.replica + 1) % here.replicas
 	r.tried++
 	r.timedOut = r.timedOut || how == silent
-	// Silence and lies are likely the whole nation's, so others come first.
+	// After a refusal, the same nation's next replica is tried. Silence or a lie is likely to be
+	// the same at all its replicas, so other nations come first.
 	if r.tried < here.replicas && (how == refused || len(r.nations) == 1) {
 		return wait
 	}
@@ -68,8 +69,8 @@ func (r *route) failed(how ending) (wait time.Duration) {
 	return max(wait, r.rest)
 }
 
-// answered notes how long a source took over its first word, so that a link
-// which is slow can be used, and one that has recovered is not waited for long.
+// answered sets the patience by how long a source took to answer. A slow link can then be used, and
+// a fast one is not waited for long when it fails.
 func (r *route) answered(took time.Duration) {
 	r.patience = min(max(silence, 2*took), backlogSilence)
 }

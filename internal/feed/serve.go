@@ -84,7 +84,8 @@ func (f *Feed) Follow(cursor *wire.Cursor, stream grpc.ServerStreamingServer[msg
 	if log.Kind == msg.Log_CLAIMS {
 		// It fails only for a caller that can't unpack, who then gets plain bytes.
 		_ = grpc.SetSendCompressor(ctx, packingName)
-		// A sibling that refills its mirror shows no claims until it has them all.
+		// Only partners' backlogs are spread out. A sibling that is refilling its mirror can show
+		// no claims until it has them all, so it gets them at full speed.
 		if caller.Nation != f.self.Nation {
 			out.backlog = newBacklog(time.Now(), out.at, f.end(log), log.Nation != f.self.Nation)
 		}
@@ -100,8 +101,9 @@ func (f *Feed) Follow(cursor *wire.Cursor, stream grpc.ServerStreamingServer[msg
 	return f.relay(ctx, log, out)
 }
 
-// publish streams one of our own logs. A replica that is not current still
-// hands over what it has, since that is committed, but vouches for no time.
+// publish streams one of our own logs. A replica that is not current still sends what it has, since
+// that is committed. But it leaves the time off, so that the reader doesn't take its view for
+// fresh, and then ends the stream.
 func (f *Feed) publish(ctx context.Context, log chain.Log, doubts doubts, out *outlet) error {
 	for {
 		if err := out.awaitTurn(ctx); err != nil {

@@ -52,7 +52,7 @@ func (s mirrorService) admit(ctx context.Context, shelf *wire.Shelf) (chain.Log,
 	return log, nil
 }
 
-// Extent says of a damaged mirror that it has nothing.
+// Extent says how much of a partner's log this mirror has. A damaged mirror has nothing.
 func (s mirrorService) Extent(ctx context.Context, shelf *wire.Shelf) (*wire.Reach, error) {
 	log, err := s.admit(ctx, shelf)
 	if err != nil {
@@ -76,7 +76,8 @@ func (s mirrorService) Copy(shelf *wire.Shelf, stream grpc.ServerStreamingServer
 	if shelf.Layout != mirror.Layout {
 		return status.Errorf(codes.FailedPrecondition, "this mirror has layout %d, not %d", mirror.Layout, shelf.Layout)
 	}
-	// Send can block for ever, so the mirror is borrowed by another goroutine.
+	// Send can block for ever, and a damaged mirror can't be replaced while it is lent. So another
+	// goroutine reads the mirror, and lets go of it if Send stalls.
 	ctx, cancel := context.WithCancel(stream.Context())
 	out := make(chan *wire.Records)
 	var reading sync.WaitGroup

@@ -12,8 +12,8 @@ import (
 // Progress is how this replica stands with one of a partner's logs.
 type Progress struct {
 	Position uint64
-	// AsOf is when, by its owner's clock, the log had nothing that we lack. It is
-	// zero until the owner has said so to this process.
+	// AsOf is the last time, by the owner's clock, at which we had the whole log. It is zero until
+	// the owner has said so to this process.
 	AsOf time.Time
 	// Reachable says that news is coming in. Direct says that it comes from the
 	// owner itself; otherwise Via is the nation that relays it.
@@ -70,8 +70,8 @@ func (f *Feed) Filled(nation int) bool { return f.tracks[nation][msg.Log_CLAIMS]
 // unreachableAfter leaves time to find a relay before anyone is told of a cut.
 const unreachableAfter = 1500 * time.Millisecond
 
-// A track is what this process has heard of one log, and wakes those who pass
-// it on. Its methods are told the time.
+// A track is what this process has heard of one log. It also wakes the streams that pass the log
+// on. Its methods take the time as an argument, and read no clock.
 type track struct {
 	mu      sync.Mutex
 	changed chan struct{}
@@ -79,16 +79,16 @@ type track struct {
 	stamp  *msg.Chunk // the newest heartbeat
 	wallMs int64      // its time
 	via    int
-	// By when more is due from the owner itself, and from anyone.
+	// The next chunk is due from the owner itself by directUntil, and from any source by until.
 	directUntil, until time.Time
-	// abreastUntil is the same for the owner's word that we lack nothing.
+	// abreastUntil is when the owner's next heartbeat is due, which says that we lack nothing.
 	abreastUntil time.Time
-	// holding says that entries from the owner wait for us. Were that time counted as
-	// its silence, a busy replica would have relays send it everything again.
+	// holding says that we are still taking in entries from the owner. If that time counted as the
+	// owner's silence, a busy replica would turn to relays, and be sent everything again.
 	holding bool
 
-	// Our copy may have lost entries before it was begun, at a start or after damage.
-	// It is filled once it has caught up since, and then stays so.
+	// begun is when following began, at a start or after damage. Our copy may have lost entries
+	// before then. filled is set once it has caught up since, and stays set.
 	begun  time.Time
 	filled bool
 
@@ -114,11 +114,11 @@ func (t *track) wake() {
 	}
 }
 
-// heard notes a chunk that has been taken in, and returns for how much longer
-// it earns its source our attention: not at all, if it shows no sign of life.
+// heard notes a chunk that has been taken in. It returns how long to wait for the source's next
+// one, or 0 if this one shows no sign of life.
 //
-// The owner's connection proves that its heartbeat is live, whatever its clock
-// says. A relay's proves nothing, so its heartbeat must be newer than the last.
+// A heartbeat on the owner's own connection is live, whatever the owner's clock says. A relay could
+// replay an old one, so its heartbeat counts only if it is newer than the last.
 func (t *track) heard(now time.Time, e *chain.Extension, via int, direct bool) (lease time.Duration) {
 	defer t.wake()
 	t.mu.Lock()
@@ -200,7 +200,7 @@ func (t *track) progress(now time.Time) Progress {
 	return p
 }
 
-// heartbeat returns the newest, if any, and whether more can be expected.
+// heartbeat returns the newest heartbeat, if any, and whether more can be expected.
 func (t *track) heartbeat(now time.Time) (stamp *msg.Chunk, reachable bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
