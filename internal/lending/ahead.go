@@ -51,7 +51,8 @@ func (v View) Need(satellite int) Need {
 	return NoNeed
 }
 
-// Worth reports whether a need justifies a round of asks.
+// Worth reports whether a need justifies a round of asks. A small one does only while the lenders
+// have plenty of allowance left.
 func (n Need) Worth(plenty bool) bool { return n == GreatNeed || n == SomeNeed && plenty }
 
 // AskAhead adds to asks, by lender, what the orders to expect on a satellite
@@ -70,9 +71,9 @@ func (v View) AskAhead(satellite int, asks map[int]*msg.Ask) {
 	}
 }
 
-// rehearse books the expected orders as if they had come. That one device covers
-// time, energy and storage, narrow ranges, the lane, and orders that need several
-// lenders, with no model of its own for any of them.
+// rehearse books the orders that are expected within some seconds as if they had come, and so finds
+// what they would lack. That covers time, energy and storage, narrow ranges, the lane, and orders
+// that need several lenders, with no separate model for any of them.
 func (v View) rehearse(satellite int, withinS int64) *Round {
 	round := NewRound(v)
 	round.ahead = true

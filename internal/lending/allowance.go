@@ -6,9 +6,9 @@ import (
 	"accord.example/boreal/internal/charter"
 )
 
-// Asks for orders that wait and asks ahead are allowed for apart, so that neither
-// starves the other. The rates are of a wall second, and the stores are for the
-// start of a crisis.
+// There is one allowance for asks that orders wait for, and one for asks ahead of need, so that
+// neither kind starves the other. Each has a rate in asks a wall second, and a store of asks saved
+// up for the start of a crisis.
 var (
 	waitingPace = pace{perS: 0.35, store: 90}
 	aheadPace   = pace{perS: 1.2, store: 40}
@@ -22,8 +22,9 @@ const usualPartners = 6
 // however many are hungry. One borrower may have it all, and none can be left with
 // less than an equal part.
 //
-// A lender answers every ask, and says how much is left. Borrowers hold back by
-// that. A replica is both, so this has both ends. It is safe for concurrent use.
+// A lender answers every ask, and says how much is left, and borrowers hold themselves
+// back by that. A replica both lends and borrows, so this type keeps both sides' counts.
+// It is safe for concurrent use.
 type Allowance struct {
 	mu             sync.Mutex
 	waiting, ahead *account
@@ -66,7 +67,7 @@ func (b *bucket) lower(p pace, nowMs int64, to float64) float64 {
 
 func (b *bucket) draw(p pace, nowMs int64) float64 { return b.lower(p, nowMs, b.level(p, nowMs)-1) }
 
-// NewAllowance is full.
+// NewAllowance returns an allowance of which nothing has been used.
 func NewAllowance(c *charter.Charter) *Allowance {
 	nations := len(c.Nations)
 	partners := float64(max(nations-1, 1))
@@ -129,9 +130,10 @@ func (a *Allowance) Ahead(nowMs int64, v View) (narrowed View, plenty bool) {
 	return v.only(open), aboveHalf > 0
 }
 
-// Waiting narrows a view to the lenders that an order may wait for. Those that others
-// have used up are left out: what they have is then in demand, and a quick no beats a
-// long queue. One that we have used up ourselves stays, and the order waits for WaitMs.
+// Waiting narrows a view to the lenders that an order may wait for. It leaves out those whose
+// allowance other nations have used up: their quota is then in demand, and a quick refusal is
+// better than a long queue. It keeps one whose allowance we have used up ourselves, and the order
+// then waits for WaitMs.
 func (a *Allowance) Waiting(nowMs int64, v View) View {
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -9,8 +9,8 @@ import (
 const (
 	// A cushion that lacks no more than this part of itself is not worth a deed.
 	lackingPercent = 30
-	// Top-ups stop once the nation has made this many deeds of an hour. Each is longer
-	// than the last, and those that orders wait for must still have room.
+	// Top-ups stop once the nation has made this many deeds in a slot. Each deed is longer than the
+	// last, and a slot has limited room, which the deeds that orders wait for must still find.
 	mostTopUps = 48
 	// A loan goes back when no order could have used it for this long.
 	idleS = 1800
@@ -57,8 +57,8 @@ func (v View) deedsGiven(slot escrow.Slot) (given int) {
 	return given
 }
 
-// idleBudget is what the nation has of a slot beyond its needs. It leaves more than
-// a last call brings, or the same quota would go to and fro.
+// idleBudget is what the nation has of a slot beyond its needs. It counts those needs further ahead
+// than a last call does, or the same quota would go to and fro.
 func (v View) idleBudget(slot escrow.Slot) charter.Budget {
 	l, hour := v.Ledger, escrow.Hour(slot.Hour)
 	if hour.End <= l.LaneEnd(slot.Satellite) {

@@ -13,7 +13,7 @@ const (
 	// would make every small batch look like a crisis; more would notice one late.
 	rateOrders = 8
 	rateS      = 60
-	// Two orders are enough if they want this much of a satellite's hour.
+	// Two orders are enough for a rate if they want this much of a satellite's hourly budget.
 	ratePercent = 6
 	// An order that may run this far ahead is part of a plan, and is not expected
 	// again unless it was short. A nation loading days of plans at once would
@@ -23,7 +23,8 @@ const (
 	narrowS = 900
 	// Fewer than leastExpected orders are not worth a rehearsal.
 	leastExpected = 2
-	// turnSatellites is by how many the first of the busy ones moves on each second.
+	// Busy starts its list turnSatellites further on each second, so that all get a turn at the
+	// front.
 	turnSatellites = 997
 	// mostExpected bounds the work of one forecast. It is some hours' capacity.
 	mostExpected = 1024
@@ -32,8 +33,8 @@ const (
 	steadyS       = 600
 )
 
-// expect returns the orders to expect on a satellite in the next withinS, and when:
-// the latest ones again, as often as it takes. It knows nothing else about them.
+// expect returns the orders to expect on a satellite in the next withinS, and when. The forecast is
+// simply that the latest orders will come again, at the rate at which they have been coming.
 func (m *Memory) expect(l *ledger.Ledger, satellite int, withinS int64) (expected []seen) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -84,7 +85,8 @@ func (m *Memory) Busy(now int64) (satellites []int) {
 	return satellites
 }
 
-// rate is orders a second, over the shortest past that has enough of them, or much. It needs mu.
+// rate returns the orders a second on a satellite. It looks back only as far as it must to find
+// enough orders, or a few large ones, so that it notices a crisis early. The caller holds mu.
 func (m *Memory) rate(satellite int, now int64) float64 {
 	recent, much := m.recent[satellite], escrow.Scale(m.charter.Satellites[satellite].Budget, ratePercent, 100)
 	n, total := 0, charter.Budget{}
@@ -105,9 +107,9 @@ func (m *Memory) rate(satellite int, now int64) float64 {
 	return float64(n) / float64(max(spanS, 1))
 }
 
-// hourly is what an hour's orders would want at the rate of the last few minutes.
-// It is nothing unless they have been coming for a while, for the hours that one order
-// could use: a plan is not a rate, whether it is sent all at once or hour by hour.
+// hourly is what an hour's orders would want, at the rate of the last few minutes. It is zero
+// unless orders for the same hours as d have been coming steadily. That keeps a plan from being
+// mistaken for a rate, whether it is sent all at once or hour by hour.
 func (m *Memory) hourly(now int64, d ledger.Demand) (seconds int64, budget charter.Budget) {
 	m.mu.Lock()
 	defer m.mu.Unlock()

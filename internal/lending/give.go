@@ -12,8 +12,8 @@ import (
 const (
 	// keepS is for how long a lender keeps back what it expects to need itself.
 	keepS = 900
-	// A lender gives at least this part of its share. The exact shortfall would bring
-	// the borrower back for its next order.
+	// A lender gives at least a lot, which is its share divided by lotsPerShare, if it can spare
+	// that. The exact shortfall would bring the borrower back for its next order.
 	lotsPerShare = 4
 )
 
@@ -44,7 +44,9 @@ func (v View) Answer(borrower int, ask *msg.Ask) (gifts []*ledger.Give, spent []
 	return gifts, spent
 }
 
-// Owes reports whether an Answer that names these wants as spent must have come with a gift.
+// Owes reports whether an honest lender must have given something for an ask, since it did not say
+// that it had run out of all that was wanted. The borrower passes over one that gave nothing all
+// the same.
 func Owes(ask *msg.Ask, spent []int32) bool {
 	for i, want := range ask.Wants {
 		if (want.EnergyJ > 0 || want.StorageMb > 0) && !want.LastCall && !slices.Contains(spent, int32(i)) {
@@ -66,9 +68,10 @@ func (v View) LastGiven(borrower int, ask *msg.Ask) (last uint64) {
 	return last
 }
 
-// budgetFor returns the energy and storage to give for a want, and whether there
-// is more where that came from. A lot has both, since orders need both. A last call
-// has the cushion too, and a borrower that is owed has back what we meant to keep.
+// budgetFor returns the energy and storage to give for a want, and whether the lender has more to
+// spare. It gives both even if only one was asked for, since orders need both. A last call gets the
+// cushion too. A borrower that is owed, having lent in this slot itself, also gets what we meant to
+// keep for our own orders.
 func (v View) budgetFor(slot escrow.Slot, want *msg.Want, owed bool) (gift charter.Budget, more bool) {
 	asked := escrow.NotNegative(charter.Budget{EnergyJ: want.EnergyJ, StorageMB: want.StorageMb})
 	if asked == (charter.Budget{}) {

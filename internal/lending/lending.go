@@ -21,11 +21,12 @@ import (
 	"accord.example/boreal/internal/mirror"
 )
 
-// cushionPerMille is a cushion's part of what a satellite has for all nations in an hour.
+// cushionPerMille is the size of a cushion, in thousandths of a satellite's whole hourly budget.
 const cushionPerMille = 25
 
-// Among more than manyNations, a third of an equal share is less than that. A share is
-// then a few orders' worth, and a hungry nation needs deeds from dozens of lenders.
+// With more than manyNations, a third of an equal share is less than such a cushion. A share is
+// then worth only a few orders, and a hungry nation needs deeds from dozens of lenders, so some
+// rules change.
 const manyNations = 1000 / cushionPerMille / 3
 
 // A Mirror says what partners have claimed, as last heard.
@@ -65,7 +66,7 @@ func (v View) hasLent(nation int, slot escrow.Slot) bool {
 	return !escrow.Covers(v.Ledger.Book().Balance(slot.Satellite, slot.Hour, nation), v.Ledger.Charter().Share(slot.Satellite, nation))
 }
 
-// hasBorrowed reports whether it holds more.
+// hasBorrowed reports whether a nation holds more of a slot's budget than its share.
 func (v View) hasBorrowed(nation int, slot escrow.Slot) bool {
 	return !escrow.Covers(v.Ledger.Charter().Share(slot.Satellite, nation), v.Ledger.Book().Balance(slot.Satellite, slot.Hour, nation))
 }
@@ -81,7 +82,7 @@ func (v View) freeBudget(nation int, slot escrow.Slot) charter.Budget {
 	return escrow.Excess(balance, charter.Budget{EnergyJ: used.EnergyJ, StorageMB: used.StorageMB})
 }
 
-// freeTime is the same for seconds.
+// freeTime is the seconds that a nation holds and has not claimed, known as well as freeBudget is.
 func (v View) freeTime(nation int, slot escrow.Slot) escrow.Runs {
 	if nation == v.Ledger.Nation() {
 		return v.Ledger.Free(slot.Satellite, slot.Hour).Time
@@ -111,14 +112,14 @@ func (v View) spareBudget(nation int, slot escrow.Slot) charter.Budget {
 	return escrow.Excess(v.freeBudget(nation, slot), v.cushion(nation, slot.Satellite))
 }
 
-// lendableBudget is what it has free above its reserve.
+// lendableBudget is what a nation has free above its reserve, and so includes its cushion.
 func (v View) lendableBudget(nation int, slot escrow.Slot) charter.Budget {
 	return escrow.Excess(v.freeBudget(nation, slot), v.Ledger.Reserve(slot.Satellite, nation))
 }
 
-// spareTime is a nation's free seconds but for its reserve, which is the last of
-// them: those are the ones that its own lane can least have passed. Lender and
-// borrower both work it out this way.
+// spareTime is a nation's free seconds, less its reserve. The reserve is the latest seconds of the
+// hour, because its lane is least likely to have passed those. Lender and borrower both work it out
+// this way.
 func (v View) spareTime(nation int, slot escrow.Slot) escrow.Runs {
 	free, percent := v.freeTime(nation, slot), v.Ledger.Terms(nation).ReservePercent
 	if percent == 0 {

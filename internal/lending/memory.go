@@ -55,7 +55,7 @@ const (
 	noCushion // and so no surplus either
 )
 
-// NewMemory has noticed nothing yet.
+// NewMemory returns an empty memory.
 func NewMemory(c *charter.Charter) *Memory {
 	return &Memory{charter: c, recent: make([][]seen, len(c.Satellites)), stirred: map[int]struct{}{}, spent: map[source]remark{}}
 }

@@ -56,9 +56,9 @@ func (v View) WorthWaiting(shortfalls []ledger.Demand) bool {
 	return slices.ContainsFunc(shortfalls, func(d ledger.Demand) bool { return !v.swamped(d) }) && NewRound(v).Add(shortfalls)
 }
 
-// swamped reports whether the nation's orders alone keep wanting more than a
-// satellite has. Asking ahead then brings all there is, and the next order will
-// take it, so nothing is gained by making this one wait.
+// swamped reports whether the nation's own orders keep wanting more than the whole satellite has.
+// Asking ahead then already brings all the quota that there is, and some order will use it. Making
+// this order wait for a loan would gain nothing.
 func (v View) swamped(d ledger.Demand) bool {
 	seconds, budget := v.Memory.hourly(v.Ledger.Now(), d)
 	return seconds > escrow.HourS || !escrow.Covers(v.capacity(d.Satellite), budget)
@@ -102,8 +102,8 @@ func (r *Round) affords(slot escrow.Slot, need charter.Budget, imminent bool) bo
 	if !imminent || !escrow.Covers(escrow.Plus(spare, sum(p.cushions)), need) {
 		return false
 	}
-	// Lenders that took each other's cushions, an order at a time, would fill no
-	// more and only wait more.
+	// A small order of a nation that has itself lent in this slot gets no cushion. If lenders
+	// took each other's cushions, an order at a time, no more would be served and more would wait.
 	small := escrow.Covers(escrow.Scale(r.view.cushion(r.self, slot.Satellite), 2, 1), need)
 	return r.ahead || !small || !r.view.hasLent(r.self, slot)
 }

@@ -171,7 +171,8 @@ func (b *borrower) run(ctx context.Context) {
 		}
 		asks := b.plan(waiters, nil)
 		rounds.Go(func() {
-			// A lender that never delivers stays the richest, and would get every order refused.
+			// A lender that never delivers would stay the richest, and be the only one asked, so
+			// every order would be refused. The round is planned again without it.
 			var passedOver []int
 			for failed := b.askAll(ctx, asks); len(failed) > 0; failed = b.askAll(ctx, b.plan(waiters, passedOver)) {
 				passedOver = append(passedOver, failed...)
@@ -202,7 +203,7 @@ func (b *borrower) keepConnected() {
 	}
 }
 
-// plan returns the asks for some waiting orders, to all but some lenders.
+// plan returns the asks for some waiting orders, to any lenders but those passed over.
 func (b *borrower) plan(waiters []*waiter, passedOver []int) (asks map[int]*msg.Ask) {
 	b.node.look(func(l *ledger.Ledger) {
 		round := lending.NewRound(b.forWaiting(l).Without(passedOver))
@@ -214,7 +215,8 @@ func (b *borrower) plan(waiters []*waiter, passedOver []int) (asks map[int]*msg.
 	return asks
 }
 
-// askAll returns once all that the lenders gave is in our ledger, with those that failed us.
+// askAll sends asks, and returns once all that the lenders gave is in our ledger. It returns the
+// lenders that failed us.
 func (b *borrower) askAll(ctx context.Context, asks map[int]*msg.Ask) (failed []int) {
 	var asking sync.WaitGroup
 	served := make([]bool, len(b.partners))
@@ -257,7 +259,8 @@ func (b *borrower) ask(ctx context.Context, lender int, ask *msg.Ask) (served bo
 			err = n.machine.await(ctx, func(l *ledger.Ledger) bool { return l.LastDeed(lender) >= taken.LastDeed })
 		}
 		if cancel(); err == nil {
-			// Not sooner, or an order would find neither the lender's quota nor its deed.
+			// The lender is noted as spent only once its deed is here. Otherwise a new order would
+			// see neither quota to ask for nor the loan, and be refused.
 			b.memory.NoteSpent(n.Now(), lender, ask, taken.Spent)
 			return taken.LastDeed > seen || !lending.Owes(ask, taken.Spent)
 		}
