@@ -22,7 +22,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [disks-that-forget](disks-that-forget.md): every start calls the roll, since an old disk looks like a good one.
 - [holes-in-a-store](holes-in-a-store.md): a store can open with writes missing, so each batch is tallied.
 - [room-on-disk](room-on-disk.md): Pebble reserves no room, and a partner can fill only its own.
-- [a-month-of-history](a-month-of-history.md): lists over a month needed indexes by day.
+- [a-month-of-history](a-month-of-history.md): lists over a month needed indexes by day, and a checkpoint is shown to be a snapshot.
 
 ## Partners' logs
 - [following-feeds](following-feeds.md): how a follower leaves a bad source, goes round a cut and lays the blame.

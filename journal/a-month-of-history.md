@@ -56,7 +56,7 @@ when it compacts, which we had told it to put off. We wrote 2.5 GiB of entries t
 | compact at 128 files, not 500 | 310 to 500 | 9.1 |
 | compact each range as it is dropped | 220 to 380 | 8.9 |
 
-We left it. A gigabyte of disk is cheap, and the other two write a quarter more on the disk that every order waits for.
+`TestTheLogOnDiskStaysNearItsAllowance` holds the entries to their limit. We left the files as they are. A gigabyte of disk is cheap, and the other two write a quarter more on the disk that every order waits for.
 
 **Satellites** were watched in a drill of six mission days: six satellites, 145,332 orders, and every promise held. Their files
 took 7.2 MiB together after 21 hours, 17.1 after 63 and 18.1 after 141. Outcomes go after 48 hours.
@@ -82,9 +82,42 @@ days ahead: the first 100 span 42,000 serials, against 104 on day 1. We timed th
 0.73 and 3.4 ms, so we rewrite the bundle instead. **Deleted records** must be stepped over until Pebble compacts them, which is
 why the scan gained nothing by itself.
 
-Three lists of claims still take 1.24 to 1.34 times as long, which is a miss. The oldest still step over the deleted records between
-them. A satellite's take two lookups a claim, and we guess that those cost more in a deeper store. Whole claims in that index would
-save one, for more disk and a new layout. [The figures](../docs/performance.md#a-month-of-history) have the rest.
+Three lists of claims still took 1.24 to 1.34 times as long, so we went on.
+
+1. **Claims are now forgotten by serial,** as their owner's orders are. When a claim's window is older than the retention and a
+   horizon, all lower serials go with it: they came earlier, so their windows are past the retention too. The oldest claims then
+   lie side by side, and no bundle is written twice. That list takes 0.03 ms in the mirror on either day.
+2. **Every list has whole claims,** and their states are scanned beside it. A satellite's oldest went from 2.4 ms to 0.14, against
+   0.12 on day 1. The price is disk.
+3. **The rest was not in the list at all.** With the mirror level, the oldest claims still took 0.1 ms longer through the API. To name the
+   unheard partners, each request looked up twelve positions that it didn't need, and a lookup is slower in a deep store.
+4. **A satellite's own orders** once showed 1.30 times. That was our sample: 30 satellites at random. With 200 it was 1.02, and every list
+   now has 200. A search also decoded every order that it passed; it now reads two fields first, and takes 4 ms instead of 13.
+
+**One list is still a miss, and by more than before:** a satellite's claims of the last 12 hours. It is quicker on both days, but far
+more so on day 1. Some of those claims were booked three days earlier, and a day-old nation has none such. So the list reads 256
+bundles instead of 56, and states from three days' pages. Seeking each state with one iterator gave 0.55 ms against 0.11 to 0.16,
+where the scan gives 0.69 against 0.22. That is no nearer, so we dropped it. An index by satellite and day would read only the
+answer. We didn't build it: it is one more record for each claim that a returning nation must take in, to save half a millisecond.
+
+## Is a checkpoint a snapshot?
+We had argued that the week of log after a checkpoint holds all that is in force, and tested some examples. Now one nation lives
+twice, through the same random gifts, orders, votes and rulings of its partners. Once it hears everything, and once it is away for
+8 to 11 days. Then all that it knows of the present and the future is compared, in 400 seeds. No holding, ruling or claim ever
+differed. Two other things did:
+
+- **It blamed an honest partner.** The certificate of a new mandate had been skipped, and a day's deeds under that mandate came before
+  it was repeated. Those deeds are for past hours, and are now passed over.
+- **It never learnt how far a quiet giver had got.** So its votes named too low a last deed, and the giver showed skipped deeds as in
+  transit. A nation now repeats its last deed each day. A bare number would have been shorter, but a thief of an old key could sign one.
+  For the same reason the count stays low if that deed's mandate has since been replaced.
+
+The test fails if we shorten the logs, stop either kind of repeating, or undo either fix. We built no separate snapshot format.
+It would save a returning nation part of a few seconds, and be a second way in for everything that a partner can say.
+
+The benchmark checks the same at full size. Each of the returning nation's replicas must list every order that its partner
+granted for the last 90 hours and for the future. The emptied replica must list the same orders as its leader, the same claims of one
+partner for those hours, and as many of every partner's in all.
 
 ## Memory
 Without cgo Pebble's caches lie in Go's heap. Up to 520 MiB were live, and the collector let that double. A fixed limit would
@@ -102,7 +135,7 @@ runs at 192, and 18 to 30 at 256. That may be the price. We ran no drill to see 
 ## What the benchmark leaves out
 - Partners' claims are copies of the nation's own under their signatures. Only the nation itself gives deeds.
 - The ledger is restored from a backup, so its files are tidier than a month of compaction would leave them.
-- The last runs' mirror was pruned in one pass at the end, not hour by hour, so it holds fewer dead versions of a bundle.
+- The mirror takes its claims an hour at a time, so its bundles are large. One that follows live has a few claims in each, and lists more slowly.
 - The files are in the page cache, and there is no delay or cap between the nation and the partner that returns.
 - That partner catches up with one nation, not six, since the others don't run.
 - A search for something rare, with no time given, still reads all history, a bounded page at a time.

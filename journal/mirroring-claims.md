@@ -35,7 +35,8 @@ that such a partner loses old history: its mirror starts a horizon after the che
 
 That argument had two gaps, which we found by asking what a partner could miss. A charter may set a horizon of up to 30 days,
 and the logs were kept for seven whatever it said; they are now kept for the horizon and four days. And a nation's terms, and its
-word that a deed had arrived, were published only once; they now go out each day too.
+word that a deed had arrived, were published only once; they now go out each day too. A comparison with a nation that stayed
+[found two more](a-month-of-history.md#is-a-checkpoint-a-snapshot).
 
 **A month** (`BenchmarkMonth`, 25 million claims, before claimed seconds were kept):
 
