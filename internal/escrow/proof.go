@@ -76,8 +76,11 @@ func (b *Book) Proof(nation int, slot Slot, time Runs, backing Backing, aboard A
 	for _, credit := range p.funding(nation, time, backing) {
 		needed[credit.ID] = true
 	}
+	if len(needed) == 0 {
+		return nil
+	}
 	for _, d := range slices.Backward(p.applied) {
-		if !aboard.has(d.ID) && needed[d.ID] {
+		if needed[d.ID] && !aboard.has(d.ID) {
 			proof, needed[d.After] = append(proof, d), true
 			for _, id := range d.FundedBy {
 				needed[id] = true

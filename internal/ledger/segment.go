@@ -176,10 +176,13 @@ func (l *Ledger) draft(ln *lane, c Contact, roomBytes int, certificatesHeld []ui
 	// proof would take half the room is passed over, and holds up none behind it.
 	load := most(unsent)
 	if heavy := roomBytes / 2; (&msg.Segment{Deeds: d.Segment.Deeds}).SizeVT() > heavy {
-		load = most(slices.DeleteFunc(slices.Clone(unsent), func(b booking) bool {
+		light := slices.DeleteFunc(slices.Clone(unsent), func(b booking) bool {
 			loaded := len(load) > 0 && load[0].Start <= b.Start && b.Start <= load[len(load)-1].Start
 			return !loaded && escrow.UplinkBytes(l.proof(ln, []booking{b})) > heavy
-		}))
+		})
+		if len(light) < len(unsent) {
+			load = most(light)
+		}
 	}
 	d, _ = try(load)
 	return d

@@ -126,12 +126,20 @@ func (c *courier) sealed(station int, plan *wire.Plan) {
 
 // supply books the nation's newest segment on each of a satellite's open contacts.
 func (c *courier) supply(satellite int) {
-	n, kept := c.node, &c.letters[satellite]
-	type delivery struct {
-		ledger.Contact
-		*letter
+	for _, contact := range c.due(satellite) {
+		letter, err := c.write(satellite, contact)
+		if err != nil {
+			c.warn(err)
+			return
+		}
+		booking := &wire.Booking{Satellite: int32(satellite), ContactStart: contact.Start, Version: letter.version, Segment: letter.signed, Larger: letter.signedLarger}
+		c.lines[contact.Station].book(booking, contact, letter.revision)
 	}
-	var deliveries []delivery
+}
+
+// due returns the open contacts that should be sent a segment now, and notes when to look again.
+func (c *courier) due(satellite int) (contacts []ledger.Contact) {
+	n := c.node
 	n.look(func(l *ledger.Ledger) {
 		revision, noticeS := l.Revision(satellite), n.noticeS()
 		c.supplied[satellite], c.opensAt[satellite] = 1+revision, l.OpensMore(satellite)
@@ -141,33 +149,37 @@ func (c *courier) supply(satellite int) {
 			if lacks {
 				c.supplied[satellite] = 0
 			}
-			if !due {
-				continue
+			if due {
+				contacts = append(contacts, contact)
 			}
-			if kept.revision != revision || kept.draft.Segment == nil || !l.Fits(kept.draft, contact) {
-				kept = &letter{revision: revision, version: l.Version(), draft: l.Draft(satellite, contact)}
-				if !kept.draft.Whole {
-					kept.larger = l.Larger(satellite, contact)
-				}
-			}
-			deliveries = append(deliveries, delivery{contact, kept})
 		}
 	})
-	for _, d := range deliveries {
-		if d.signed == nil {
-			var err error
-			if d.signed, err = n.sign(d.draft); err == nil && d.larger.Segment != nil {
-				d.signedLarger, err = n.sign(d.larger)
-			}
-			if err != nil {
-				c.warn(err)
-				return
+	return contacts
+}
+
+// write returns a signed letter for a contact: the last one, if that will do. A crowded
+// segment takes milliseconds to draft, so orders get the ledger between one and the next.
+func (c *courier) write(satellite int, contact ledger.Contact) (*letter, error) {
+	n, kept := c.node, c.letters[satellite]
+	err := n.Peek(func(l *ledger.Ledger) error {
+		if revision := l.Revision(satellite); kept.revision != revision || kept.signed == nil || !l.Fits(kept.draft, contact) {
+			kept = letter{revision: revision, version: l.Version(), draft: l.Draft(satellite, contact)}
+			if !kept.draft.Whole {
+				kept.larger = l.Larger(satellite, contact)
 			}
 		}
-		booking := &wire.Booking{Satellite: int32(satellite), ContactStart: d.Start, Version: d.version, Segment: d.signed, Larger: d.signedLarger}
-		c.lines[d.Station].book(booking, d.Contact, d.revision)
+		return nil
+	})
+	if err == nil && kept.signed == nil {
+		if kept.signed, err = n.sign(kept.draft); err == nil && kept.larger.Segment != nil {
+			kept.signedLarger, err = n.sign(kept.larger)
+		}
 	}
-	c.letters[satellite] = *kept
+	if err != nil {
+		return nil, err
+	}
+	c.letters[satellite] = kept
+	return &c.letters[satellite], nil
 }
 
 func (c *courier) warn(err error) {
