@@ -80,26 +80,42 @@ func TestManyPartnersBacklogsGoThroughRaftAFewChunksAtATime(t *testing.T) {
 	})
 }
 
-func TestALongBacklogOfAuthorityYieldsToClaimsButNeverStops(t *testing.T) {
+func TestOnlyALongBacklogOfAuthorityYieldsToClaims(t *testing.T) {
 	w, now := newRightOfWay(), time.Now()
-	admitted := func() (notices int) {
-		for notices < 10*unyieldingNotices && w.admits(now, 256) {
+	const all = 10 * unyieldingNotices
+	admitted := func(age time.Duration) (notices int) {
+		for notices < all && w.admits(now, now.Add(-age), 256) {
 			notices += 256
 		}
 		return notices
 	}
 	w.claim(now)
-	if got := admitted(); got != unyieldingNotices {
+	if got := admitted(time.Hour); got != unyieldingNotices {
 		t.Errorf("%d notices went before the claims", got)
 	}
-	now = now.Add(time.Second)
-	w.claim(now)
-	if got := admitted(); got != yieldingNoticesS {
-		t.Errorf("%d notices went on in a second of claims", got)
+	if got := admitted(time.Second); got != all {
+		t.Errorf("a burst from a partner that was never away stopped after %d", got)
 	}
 	now = now.Add(wayKeptFor)
-	if got := admitted(); got < 10*unyieldingNotices {
+	if got := admitted(time.Hour); got != all {
 		t.Errorf("only %d notices went on when the claims were in", got)
+	}
+}
+
+func TestEndlessClaimsHaveTheWayForTenSecondsAndThenSeldom(t *testing.T) {
+	const step = 10 * time.Millisecond
+	w, now := newRightOfWay(), time.Now()
+	had := func(of time.Duration) (had time.Duration) {
+		for range of / step {
+			now = now.Add(step)
+			if w.claim(now); w.claimed(now) {
+				had += step
+			}
+		}
+		return had
+	}
+	if first, later := had(10*time.Second), had(time.Minute); first != 10*time.Second || later > 17*time.Second {
+		t.Errorf("they had it for %v of the first 10 s, and %v of the next minute", first, later)
 	}
 }
 
@@ -145,10 +161,10 @@ func TestOnlyEditionsThatBearNoTimeAreKeptForLaterReaders(t *testing.T) {
 	}
 }
 
-func TestCompactionYieldsToClaimsButNeverStops(t *testing.T) {
+func TestCompactionYieldsToClaimsAndAFlushDoesNot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		way := newRightOfWay()
-		files := way.over(vfs.NewMem())
+		files := yieldingFS{vfs.NewMem(), way}
 		waits := func(category vfs.DiskWriteCategory) time.Duration {
 			began := time.Now()
 			_, err := files.Create("table", category)
@@ -158,10 +174,6 @@ func TestCompactionYieldsToClaimsButNeverStops(t *testing.T) {
 		way.claim(time.Now())
 		if flush, compaction := waits("pebble-memtable-flush"), waits("pebble-compaction"); flush != 0 || compaction != wayKeptFor {
 			t.Errorf("a flush waited %v, and a compaction %v", flush, compaction)
-		}
-		way.claim(time.Now().Add(time.Hour))
-		if wait := waits("pebble-compaction"); wait > 10*time.Second {
-			t.Errorf("endless claims held a compaction back for %v", wait)
 		}
 	})
 }

@@ -106,7 +106,7 @@ func Open(config Config) (*Feed, error) {
 	}
 	config.RoomBytes = cmp.Or(config.RoomBytes, defaultRoomBytes)
 	way := newRightOfWay()
-	keeper := &keeper{files: way.over(cmp.Or(config.FS, vfs.Default)), dir: config.Dir, charter: config.Charter, log: config.Log, alarm: clock.NewBell()}
+	keeper := &keeper{files: yieldingFS{cmp.Or(config.FS, vfs.Default), way}, dir: config.Dir, charter: config.Charter, log: config.Log, alarm: clock.NewBell()}
 	if err := keeper.open(config.Distrust); err != nil {
 		return nil, err
 	}
@@ -332,7 +332,7 @@ func (f *Feed) Lead(ctx context.Context, commit func(ctx context.Context, nation
 		if err := f.pace(ctx, log.Nation, chunk); err != nil {
 			return nil, err
 		}
-		for behind(e) && !f.way.admits(time.Now(), len(e.Fresh)) {
+		for asOf := f.track(log).progress(time.Now()).AsOf; behind(e) && !f.way.admits(time.Now(), asOf, len(e.Fresh)); {
 			if !clock.Pause(ctx, yieldFor) {
 				return nil, ctx.Err()
 			}
