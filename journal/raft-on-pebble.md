@@ -43,3 +43,12 @@ out the timeout, and 5 ms when it hands over. A leader that just goes silent cos
 - We halved the memtables to speed up a restart. It took as long as before. Memtables of 8 MiB cost more processor time
   than 32 MiB for about the same rate, so they stay at 16. A profile shows compaction, not replay: Pebble's `Open`
   waits for the compactions that its first flush sets off. Holding them back until it returns is still to do.
+
+## Elections on slow disks
+An outside check ran while the machine's fsyncs took over a second. A nation with all three replicas up went from term 3 to 20, and answered
+nothing meanwhile. A vote counts only once it is saved, so with a timeout of 300 to 600 ms every candidate gave up before its votes came.
+In a test with fsyncs of 0.7 to 2 s, no leader was elected in a minute.
+
+A longer timeout would slow every ordinary failover. Stopping a candidate's clock while its own disk works would not help when the slow disk is
+the voter's. So after two terms without a leader, each further election gets twice as long, up to 16 times. The same test now serves again
+after 6 to 16 s. A partition costs nothing, because PreVote keeps the term still.

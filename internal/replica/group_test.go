@@ -85,12 +85,13 @@ func readCounter(from pebble.Reader, name []byte) (int, error) {
 // A life is one replica from its start to its end.
 type life struct {
 	*Replica
-	machine *counters
-	server  *grpc.Server
-	leave   context.CancelFunc
-	ended   chan struct{}
-	err     error // Run's, once ended
-	full    atomic.Bool
+	machine   *counters
+	server    *grpc.Server
+	leave     context.CancelFunc
+	ended     chan struct{}
+	err       error // Run's, once ended
+	full      atomic.Bool
+	syncTakes atomic.Int64 // a time.Duration
 }
 
 func (l *life) add(name string) (int, error) {
@@ -172,6 +173,9 @@ func (g *group) tryStart(member int, options ...func(*Config)) error {
 		FS: errorfs.Wrap(g.disks[member], errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if l.full.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 				return syscall.ENOSPC
+			}
+			if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
+				pass(time.Duration(l.syncTakes.Load()))
 			}
 			return nil
 		})),

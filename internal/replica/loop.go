@@ -22,6 +22,8 @@ const (
 	patienceTicks = 25
 	// stallTicks is how long a leader's disk may stand still before it hands over.
 	stallTicks = 30
+	// After quickElections that bring no leader, each further one is given twice as long, at most mostDoublings times.
+	quickElections, mostDoublings = 2, 4
 )
 
 // Raft numbers its members from 1.
@@ -50,9 +52,10 @@ type loop struct {
 	installed   string             // the last state folder that Raft took as a snapshot
 
 	now          int
-	readyAt      int // the last tick at which the replica was ready
-	campaignAt   int // when to stand for election without waiting out the timeout; 0 for never
-	appendedAt   int // the last tick at which the disk was idle or finished an append
+	readyAt      int    // the last tick at which the replica was ready
+	campaignAt   int    // when to stand for election without waiting out the timeout; 0 for never
+	appendedAt   int    // the last tick at which the disk was idle or finished an append
+	ledIn        uint64 // the last term in which a leader was known, or the first of this start
 	appendsOwing int
 	acknowledged acknowledgment // the last
 
@@ -142,7 +145,7 @@ func (l *loop) startRaft() {
 		l.disk.fuse.Blow(err)
 		return
 	}
-	l.node = node
+	l.node, l.ledIn = node, node.BasicStatus().GetTerm()
 	l.campaignSoon()
 }
 
@@ -153,7 +156,9 @@ func (l *loop) tick() {
 	if l.node == nil {
 		return
 	}
-	l.node.Tick()
+	if l.now%l.slowdown() == 0 {
+		l.node.Tick()
+	}
 	if l.now == l.campaignAt && l.view.Lead == raft.None && l.view.RaftState == raft.StateFollower {
 		_ = l.node.Campaign() // never fails
 	}
@@ -168,6 +173,13 @@ func (l *loop) tick() {
 		default:
 		}
 	}
+}
+
+// slowdown is how many of our ticks make one of Raft's. A vote counts only once it is saved, so if disks are slower than
+// the election timeout, every candidate gives up just too soon. PreVote keeps the term still while no majority can be
+// reached, so a partition slows nothing down.
+func (l *loop) slowdown() int {
+	return 1 << min(max(int(l.view.GetTerm())-int(l.ledIn)-quickElections, 0), mostDoublings)
 }
 
 // campaignSoon cuts the election timeout short. Members take turns, so that they don't split the vote, and PreVote
@@ -216,6 +228,9 @@ func (l *loop) observe() {
 		l.config.Log.Info("the leader changed", "leader", memberOf(l.view.Lead), "term", l.view.GetTerm())
 		l.endLeadership()
 		l.doubtProposals()
+	}
+	if l.view.Lead != raft.None {
+		l.ledIn = l.view.GetTerm()
 	}
 	l.checkCaughtUp()
 	farBehind := l.copying && l.view.RaftState != raft.StateLeader
