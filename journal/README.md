@@ -20,6 +20,8 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [ledger-as-a-machine](ledger-as-a-machine.md): replicas share commands, and each works out their effects.
 - [raft-on-pebble](raft-on-pebble.md): the log and the state are two stores, and only the log waits for fsync.
 - [disks-that-forget](disks-that-forget.md): every start calls the roll, since an old disk looks like a good one.
+- [an-old-copy-keeps-quiet](an-old-copy-keeps-quiet.md): a restored nation publishes nothing that would halt its newer disks.
+- [a-stalled-replica](a-stalled-replica.md): its own pause is no sign that it is cut off; starvation still is.
 - [holes-in-a-store](holes-in-a-store.md): a store can open with writes missing, so each batch is tallied.
 - [room-on-disk](room-on-disk.md): Pebble reserves no room, and a partner can fill only its own.
 - [a-month-of-history](a-month-of-history.md): lists over a month needed indexes by day, and a checkpoint is shown to be a snapshot.
@@ -37,6 +39,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [how-far-segments-reach](how-far-segments-reach.md): a held order goes on board before it is acknowledged.
 - [sealing-in-a-flood](sealing-in-a-flood.md): orders that can't wait are sealed in every tick, however many are granted.
 - [sealing-a-plan](sealing-a-plan.md): each owner is sure of its share of a contact, and may have leftovers.
+- [missed-cutoffs](missed-cutoffs.md): they were orders on quota that fell with its lender.
 - [room-for-a-proof](room-for-a-proof.md): a grant counts only on its owner's share of the uplink.
 - [on-board-state](on-board-state.md): a satellite saves outcomes and authority, and no waiting command.
 - [satellite-boots](satellite-boots.md): an owner believes only a boot that echoes its challenge.

@@ -133,7 +133,7 @@ can't rule out a small one.
 - After a power cut, a whole nation was ready 0.4 to 2.1 s after it was started.
 - The empty machine was ready in 0.8 s. When it lost power as it started, it took 0.9 s in run 8 and 4.4 s in run 9.
 - A fifth of the grants that were due in runs 8 and 9 didn't run, mostly as `no_record`. The fleet restarted two or three times.
-- Run 8 missed 7 of 3,487 cutoffs, and we didn't find out why. Runs 7 and 9 missed none.
+- Run 8 missed 7 of 3,487 cutoffs, [perhaps only in the logs](missed-cutoffs.md). Runs 7 and 9 missed none.
 - While nations were down, up to 7,183 orders of a run queued in the drill, so the load was not an open loop then.
 
 ## What is weak
