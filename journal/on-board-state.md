@@ -64,3 +64,10 @@ shorter grace, and 240 satellites would have to tick. But the kernel does know. 
 and is pending before any thread runs. So the satellite reads its clock and then asks a signalfd. There is nothing left to race,
 and a late satellite no longer waits. Go can block a signal in all its threads only by inheriting the mask, so on a trial's
 clock the process executes itself once more. A test stops it 500 times, and looks with the first instructions after each.
+
+## The uplink doesn't wait for the disk
+An outside check flooded one satellite with orders while the machine's fsyncs took up to a second, on a clock 120 times as fast as life.
+Each segment had a commit of its own, taking turns with those of the orders being run, so a pass of five seconds loaded only three.
+Other nations' orders expired too. The radio now goes on receiving during a commit, and all that has arrived shares the next one. What arrived in
+time is loaded even if the contact has ended meanwhile. We considered letting the rules run ahead of the disk altogether, and didn't: an order
+would then run on authority that was not yet saved.

@@ -1,10 +1,12 @@
 package satellite
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -26,6 +28,8 @@ const (
 	// reports to land before the station hangs up.
 	margin       = 500 * time.Millisecond
 	leastMarginS = 5
+	// waitingSegments bounds what one link brings while the disk is busy.
+	waitingSegments = 32
 )
 
 // A link is one station's radio link. Each station has one at a time.
@@ -140,13 +144,11 @@ func (s *Satellite) checkInView(station int, contact *msg.Contact) error {
 	return fmt.Errorf("station %d can't see this satellite from %d to %d", station, contact.Start, contact.End)
 }
 
-// talk takes segments and answers them until it is time to sign off.
+// talk takes segments and answers them until it is time to sign off. All that arrive during
+// one commit share the next, so a slow disk delays the answers and not the uplink.
 func (s *Satellite) talk(ctx context.Context, l *link, signOff int64) error {
 	opened := s.clock.NowMilli()
 	if err := l.stream.Send(new(wire.Downlink)); err != nil {
-		return err
-	}
-	if err := s.answer(l, (*onboard.Computer).Hail); err != nil {
 		return err
 	}
 	open, closeLink := context.WithCancel(ctx)
@@ -155,32 +157,66 @@ func (s *Satellite) talk(ctx context.Context, l *link, signOff int64) error {
 		s.clock.SleepUntil(open, signOff*1000, nil)
 		closeLink()
 	}()
+	arrived := make(chan *msg.Signed, waitingSegments)
+	go s.receive(open, l, opened, arrived)
 
-	for bits := int64(0); open.Err() == nil; {
-		select {
-		case <-open.Done():
-		case uplink, ok := <-l.uplinks:
-			if !ok {
-				return errors.New("the station hung up")
-			}
-			segment := uplink.GetSegment()
-			bits += 8 * int64(max(segment.WireBytes(), leastFrameBytes))
-			if !s.clock.SleepUntil(open, opened+bits*1000/s.config.Charter.UplinkBitS, nil) {
-				break
-			}
-			receive := func(c *onboard.Computer, m onboard.Moment) onboard.Output { return c.Receive(m, segment) }
-			if err := s.answer(l, receive); err != nil {
-				return err
-			}
+	// What has arrived is loaded even if the answers can't be sent.
+	var err error
+	answer := func(event func(*onboard.Computer, onboard.Moment) onboard.Output) {
+		if err = cmp.Or(err, s.answer(l, event)); err != nil {
+			closeLink()
 		}
 	}
-	if ctx.Err() != nil {
-		return ctx.Err()
+	answer((*onboard.Computer).Hail)
+	for segment := range arrived {
+		segments := []*msg.Signed{segment}
+		for range len(arrived) {
+			segments = append(segments, <-arrived)
+		}
+		answer(load(segments))
+	}
+	switch {
+	case err != nil || ctx.Err() != nil:
+		return cmp.Or(err, ctx.Err())
+	case open.Err() == nil:
+		return errors.New("the station hung up")
 	}
 	return s.answer(l, func(c *onboard.Computer, m onboard.Moment) onboard.Output {
 		c.Downlink(signOff - opened/1000)
 		return c.Hail(m)
 	})
+}
+
+// receive passes on each segment when its last bit would have come, until the link closes.
+func (s *Satellite) receive(open context.Context, l *link, openedMs int64, arrived chan<- *msg.Signed) {
+	defer close(arrived)
+	for bits := int64(0); open.Err() == nil; {
+		select {
+		case <-open.Done():
+		case uplink, ok := <-l.uplinks:
+			if !ok {
+				return
+			}
+			segment := uplink.GetSegment()
+			bits += 8 * int64(max(segment.WireBytes(), leastFrameBytes))
+			if s.clock.SleepUntil(open, openedMs+bits*1000/s.config.Charter.UplinkBitS, nil) {
+				arrived <- segment
+			}
+		}
+	}
+}
+
+// load makes one event of several segments.
+func load(segments []*msg.Signed) func(*onboard.Computer, onboard.Moment) onboard.Output {
+	return func(c *onboard.Computer, m onboard.Moment) onboard.Output {
+		all := onboard.Output{Save: onboard.Disk{}}
+		for _, segment := range segments {
+			out := c.Receive(m, segment)
+			maps.Copy(all.Save, out.Save)
+			all.Log, all.Reports = append(all.Log, out.Log...), append(all.Reports, out.Reports...)
+		}
+		return all
+	}
 }
 
 func (s *Satellite) answer(l *link, event func(*onboard.Computer, onboard.Moment) onboard.Output) error {
