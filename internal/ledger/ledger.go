@@ -34,7 +34,7 @@ import (
 )
 
 // version is that of the records in the store, and of the rules that write them.
-const version = 3
+const version = 4
 
 const dayS = 24 * escrow.HourS
 
