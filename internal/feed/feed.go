@@ -288,6 +288,9 @@ func (f *Feed) takeClaims(ctx context.Context, log chain.Log, chunk *msg.Chunk) 
 		if err := f.checkRoom(ctx, log.Nation, chunk); err != nil {
 			return nil, err
 		}
+		if len(chunk.Entries) >= leastHeldBack {
+			f.way.claim(time.Now()) // on a swamped replica, its turn may be long in coming
+		}
 		select {
 		case f.bulk <- struct{}{}:
 			defer func() { <-f.bulk }()
@@ -325,14 +328,18 @@ func (f *Feed) Lead(ctx context.Context, commit func(ctx context.Context, nation
 		if err != nil || !e.Grows() {
 			return e, err
 		}
+		asOf := f.track(log).progress(time.Now()).AsOf
 		if now := time.Now(); behind(e) && now.Sub(overtaken[log.Nation]) > overtakeEvery {
+			if now.Sub(overtaken[log.Nation]) > farBehind && now.Sub(asOf) > farBehind {
+				f.way.claim(now) // a backlog has begun, and that of the claims sets out a moment later
+			}
 			overtaken[log.Nation] = now
 			followers.Go(func() { f.overtake(ctx, log.Nation) })
 		}
 		if err := f.pace(ctx, log.Nation, chunk); err != nil {
 			return nil, err
 		}
-		for asOf := f.track(log).progress(time.Now()).AsOf; behind(e) && !f.way.admits(time.Now(), asOf, len(e.Fresh)); {
+		for behind(e) && !f.way.admits(time.Now(), asOf, len(e.Fresh)) {
 			if !clock.Pause(ctx, yieldFor) {
 				return nil, ctx.Err()
 			}
