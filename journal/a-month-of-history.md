@@ -87,6 +87,8 @@ Three lists of claims still took 1.24 to 1.34 times as long, so we went on.
 1. **Claims are now forgotten by serial,** as their owner's orders are. When a claim's window is older than the retention and a
    horizon, all lower serials go with it: they came earlier, so their windows are past the retention too. The oldest claims then
    lie side by side, and no bundle is written twice. That list takes 0.03 ms in the mirror on either day.
+   That reasoning missed queued orders, whose windows can be any time after their serials. A review showed a live one vanishing
+   from the lists, so such stragglers are now kept by their windows.
 2. **Every list has whole claims,** and their states are scanned beside it. A satellite's oldest went from 2.4 ms to 0.14, against
    0.12 on day 1. The price is disk.
 3. **The rest was not in the list at all.** With the mirror level, the oldest claims still took 0.1 ms longer through the API. To name the

@@ -112,12 +112,12 @@ func (l list) read(r store.Reader, within serials) iter.Seq[glance] {
 	}
 }
 
-// drop removes the bundles whose last claim is in a range of serials. One that reaches beyond it
-// stays until the rest of it is dropped too.
-func (l list) drop(r store.Reader, s store.Store, gone serials) {
+// drop removes the bundles near a range of serials that have no claim which stays. The others
+// wait until the rest of them is dropped too.
+func (l list) drop(r store.Reader, s store.Store, gone serials, stays func(glance) bool) {
 	var claims []glance
 	for key, bundle := range l.bundles(r, gone) {
-		if claims = openBundle(claims[:0], key, bundle); claims[len(claims)-1].serial < gone.end {
+		if claims = openBundle(claims[:0], key, bundle); !slices.ContainsFunc(claims, stays) {
 			s.Delete(key)
 		}
 	}

@@ -30,14 +30,17 @@ const (
 )
 
 type summary struct {
-	// Claims that start earlier, or have a lower serial, are not kept.
+	// Claims that start earlier are not kept. Nor are those with a lower serial, unless they are stragglers.
 	floorHour   int64
 	floorSerial uint64
 	counts      Counts
+	firstSerial uint64 // no kept claim has a lower one
 }
 
-func (s *summary) keeps(c *msg.Claim) bool {
-	return c.Start/hourS >= s.floorHour && c.Order >= s.floorSerial
+// keeps reports whether a claim is still wanted. A straggler is an order that was queued, and got a
+// window more than a horizon after its serial. It is kept for as long as its window would have it.
+func (s *summary) keeps(serial uint64, start, horizonS int64) bool {
+	return start/hourS >= s.floorHour && (serial >= s.floorSerial || start-horizonS >= s.floorHour*hourS)
 }
 
 type hour struct {
@@ -142,18 +145,19 @@ func (n nation) deleteHours(s store.Store, beforeHour int64) {
 }
 
 func (n nation) setSummary(s store.Store, sum summary) {
-	s.Set(n.key(partSummary), pack(pack(nil, sum.floorHour, int64(sum.floorSerial)), sum.counts[:]...))
+	value := pack(pack(nil, sum.floorHour, int64(sum.floorSerial)), sum.counts[:]...)
+	s.Set(n.key(partSummary), pack(value, int64(sum.firstSerial)))
 }
 
 func (n nation) summary(r store.Reader) (sum summary) {
 	value, _ := r.Get(n.key(partSummary))
-	var floorSerial int64
+	var floorSerial, firstSerial int64
 	fields := []*int64{&sum.floorHour, &floorSerial}
 	for state := range sum.counts {
 		fields = append(fields, &sum.counts[state])
 	}
-	unpack(value, fields...)
-	sum.floorSerial = uint64(floorSerial)
+	unpack(value, append(fields, &firstSerial)...)
+	sum.floorSerial, sum.firstSerial = uint64(floorSerial), uint64(firstSerial)
 	return sum
 }
 

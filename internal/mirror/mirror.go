@@ -127,6 +127,9 @@ func (m *Mirror) count(sh *shelf, news *news) map[int64]*hour {
 	for state, n := range news.counts {
 		sh.summary.counts[state] += n
 	}
+	for _, g := range news.lacked {
+		sh.summary.firstSerial = min(sh.summary.firstSerial, g.serial)
+	}
 	changed := map[int64]*hour{}
 	for number, change := range news.hours {
 		h := m.hour(sh, number)
@@ -165,12 +168,12 @@ func (m *Mirror) hour(sh *shelf, number int64) *hour {
 	return h
 }
 
-// floorSerial is the lowest serial that is kept. Lists start reading there, because a store is slow
+// firstSerial is the lowest serial that is kept. Lists start reading there, because a store is slow
 // to step over deleted records until it has compacted them.
-func (sh *shelf) floorSerial() uint64 {
+func (sh *shelf) firstSerial() uint64 {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
-	return sh.summary.floorSerial
+	return sh.summary.firstSerial
 }
 
 // Used returns what a nation has claimed of one hour of one satellite. It reads

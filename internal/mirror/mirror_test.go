@@ -271,6 +271,51 @@ func TestAClaimGrantedLateIsListedThoughItsSerialIsBelowAllThatWereKept(t *testi
 	}
 }
 
+// A queued order may be granted days after it got its serial, and then reaches a whole horizon further.
+func TestAnOrderThatWasLongQueuedOutlivesHigherSerials(t *testing.T) {
+	c, _ := accord()
+	r, keepS := newRig(), 24*hourS+c.HorizonS
+	publish := func(serial uint64, startHour int64, was, state msg.State) mirror.Claim {
+		claim := msg.Claim{Order: serial, Start: startHour * hourS, DurationS: 5, Was: was, State: state}
+		logOf(1).AppendClaims(r.owners, []*msg.Claim{&claim})
+		if err := r.catchUp(1); err != nil {
+			t.Fatal(err)
+		}
+		return mirror.Claim{Nation: 1, Claim: &claim}
+	}
+	lists := func(want ...mirror.Claim) {
+		for range 2 {
+			for _, q := range []mirror.Query{{}, {Satellite: new(0)}, {From: 100 * hourS}} {
+				q.Limit = 10
+				comparePages(t, r, want, q)
+			}
+			if got := r.Counts(1).Total(); got != int64(len(want)) {
+				t.Errorf("%d claims are counted, want %d", got, len(want))
+			}
+			r.restart()
+		}
+	}
+	publish(9000, 1, msg.State_STATE_UNKNOWN, msg.State_EXECUTED)
+	early := publish(8000, 140, msg.State_STATE_UNKNOWN, msg.State_HELD)
+	r.Retain(100*hourS, keepS)
+	lists(early)
+
+	late := publish(7, 170, msg.State_STATE_UNKNOWN, msg.State_HELD)
+	early = publish(8000, 140, msg.State_HELD, msg.State_ACCEPTED)
+	lists(late, early)
+	r.Retain(170*hourS, keepS)
+	lists(late)
+	r.Retain(300*hourS, keepS)
+	lists()
+	left := 0
+	for range r.saved.Scan([]byte("m"), []byte("n")) {
+		left++
+	}
+	if summaries := 3; left > summaries {
+		t.Errorf("%d records are left of claims that were all forgotten", left)
+	}
+}
+
 func TestABadClaimIsLeftOutAndHidesNoOther(t *testing.T) {
 	for name, spoil := range map[string]func(*msg.Claim){
 		"satellite": func(c *msg.Claim) { c.Satellite = 6 },

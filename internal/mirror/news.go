@@ -70,7 +70,7 @@ func (m *Mirror) digest(sh *shelf, entries [][]byte) *news {
 			c := &claims[i]
 			if why := fault(m.charter, c); why != "" && n.refused == nil {
 				n.refused = fmt.Errorf("%w: order %d %s", ErrBadClaim, c.Order, why)
-			} else if why == "" && sh.summary.keeps(c) {
+			} else if why == "" && sh.summary.keeps(c.Order, c.Start, m.charter.HorizonS) {
 				n.add(c)
 				if sh.pages.set(m.saved, sh.nation, c.Order, c.State) == msg.State_STATE_UNKNOWN {
 					n.lacked = append(n.lacked, glance{c.Order, c.Start, c.DurationS, int64(c.Satellite), c.EnergyJ, c.StorageMb})

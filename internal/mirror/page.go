@@ -117,7 +117,7 @@ func (m *Mirror) candidates(of nation, q Query) iter.Seq[glance] {
 			}
 		}
 	}
-	within.first = max(within.first, m.shelves[of].floorSerial())
+	within.first = max(within.first, m.shelves[of].firstSerial())
 	if int(of) == q.Start.Nation {
 		within.first = max(within.first, q.Start.Serial)
 	}

@@ -9,7 +9,8 @@ import (
 
 // Retain forgets for good the claims whose windows started more than keepS before now, and the
 // log entries that are older than a day. It also forgets every claim with a lower serial than one
-// of those. Such a claim's window may be up to a horizon later, so keepS must allow for that.
+// of those. Such a claim's window may be up to a horizon later, so keepS must allow for that. One
+// whose window is later still, because its order was queued, is kept until that is as old.
 //
 // Going by windows alone would leave the few orders that were booked days ahead
 // strewn among deleted records, and a list of the oldest would have to step over them all.
@@ -37,38 +38,50 @@ func (m *Mirror) forget(sh *shelf, beforeHour int64) {
 	}
 	states := stateScan{nation: sh.nation, saved: m.saved}
 	defer states.close()
+	next := summary{floorHour: beforeHour, floorSerial: max(sh.summary.floorSerial, sh.nation.serials(m.saved, 0, beforeHour).end)}
+	firstKept := next.floorSerial
 	var old []*msg.Claim
-	for g := range sh.nation.all().read(m.saved, serials{sh.summary.floorSerial, sh.nation.serials(m.saved, 0, beforeHour).end}) {
-		if old = append(old, g.claim(states.of(g.serial))); len(old) == step {
-			m.drop(sh, old, beforeHour)
+	for g := range sh.nation.all().read(m.saved, serials{sh.summary.firstSerial, next.floorSerial}) {
+		if next.keeps(g.serial, g.start, m.charter.HorizonS) {
+			firstKept = min(firstKept, g.serial)
+		} else if state := states.of(g.serial); state != msg.State_STATE_UNKNOWN {
+			old = append(old, g.claim(state))
+		}
+		if len(old) == step {
+			m.drop(sh, old, beforeHour, min(firstKept, g.serial+1))
 			old = old[:0]
 		}
 	}
-	m.drop(sh, old, beforeHour)
+	m.drop(sh, old, beforeHour, firstKept)
 	m.save(func(s store.Store) { sh.nation.deleteHours(s, beforeHour) })
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
 	maps.DeleteFunc(sh.hours, func(number int64, _ *hour) bool { return number < beforeHour })
 }
 
-// drop forgets some claims, which must be the nation's oldest by serial.
-func (m *Mirror) drop(sh *shelf, old []*msg.Claim, floorHour int64) {
-	gone, satellites := serials{sh.summary.floorSerial, sh.summary.floorSerial}, map[int32]bool{}
+// drop forgets some claims. They must be the nation's oldest by serial, but for stragglers, of which
+// none is below firstKept.
+func (m *Mirror) drop(sh *shelf, old []*msg.Claim, floorHour int64, firstKept uint64) {
+	gone, satellites := serials{sh.summary.firstSerial, sh.summary.firstSerial}, map[int32]bool{}
 	sh.mu.Lock()
 	for _, claim := range old {
 		sh.summary.counts[claim.State]--
 		gone.end, satellites[claim.Satellite] = claim.Order+1, true
 	}
-	sh.summary.floorHour, sh.summary.floorSerial = floorHour, gone.end
+	sh.summary.floorHour, sh.summary.floorSerial = floorHour, max(sh.summary.floorSerial, gone.end)
+	sh.summary.firstSerial = min(firstKept, sh.summary.floorSerial)
 	sh.mu.Unlock()
+	stays := func(g glance) bool {
+		return g.serial >= sh.summary.floorSerial || sh.summary.keeps(g.serial, g.start, m.charter.HorizonS)
+	}
 	m.save(func(s store.Store) {
 		for _, claim := range old {
 			sh.pages.set(m.saved, sh.nation, claim.Order, msg.State_STATE_UNKNOWN)
 		}
 		sh.pages.save(s, sh.nation)
-		sh.nation.all().drop(m.saved, s, gone)
+		sh.nation.all().drop(m.saved, s, gone, stays)
 		for satellite := range satellites {
-			sh.nation.onSatellite(satellite).drop(m.saved, s, gone)
+			sh.nation.onSatellite(satellite).drop(m.saved, s, gone, stays)
 		}
 		sh.nation.setSummary(s, sh.summary)
 	})
