@@ -24,6 +24,7 @@ func (l *Ledger) OverruledUntil() int64 {
 func (l *Ledger) halt(why string) {
 	if l.totals.Halted == "" && l.OverruledUntil() == 0 {
 		l.totals.Halted = why
+		l.touchAll() // so that the segments which are already signed go out no more
 		l.note("", "halt", "%s", why)
 	}
 }

@@ -242,3 +242,22 @@ func TestTheHourRewritesOnlySegmentsThatHaveAnOrderToAskAfter(t *testing.T) {
 		t.Errorf("in a day the segment with an overdue order was rewritten %d times, and an empty one %d", rewritten[0], rewritten[1])
 	}
 }
+
+// A courier books the segment that it last signed on every new contact, until the revision changes.
+func TestAHaltWithdrawsTheSegmentsThatWereWritten(t *testing.T) {
+	w := newWorld(t)
+	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: &ledger.Request{
+		Id: "perhaps-cancelled", DurationS: 1, EnergyJ: 1, StorageMb: 1,
+	}}}}).Err)
+	w.tick(0)
+	l := w.nations[0]
+	revision, before := l.Revision(0), l.Draft(0, w.contact())
+	lost := w.accord.Sign(w.keys.Nations[0], &msg.Head{Log: msg.Log_CLAIMS, Position: 1 << 20})
+	w.do(0, &ledger.Command{Does: &ledger.Command_OwnHead{OwnHead: lost}})
+	if after := l.Draft(0, w.contact()); len(before.Segment.Commands) != 1 || len(after.Segment.Commands) != 0 {
+		t.Fatalf("the segment had %d commands before the halt, and %d after", len(before.Segment.Commands), len(after.Segment.Commands))
+	}
+	if l.Revision(0) == revision {
+		t.Error("the revision is the same, so the command would still be sent")
+	}
+}
