@@ -139,6 +139,25 @@ func TestAReplicaThatIsSlowToTakeTheOwnersEntriesCallsNoRelay(t *testing.T) {
 	})
 }
 
+// A borrower gives up on a lender that is not abreast, and refuses the orders that waited.
+func TestALenderStaysAbreastWhileItsDeedIsSlowToCommit(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, links.Conditions{})
+	r.commitTakes = 2 * (silence + detourAfter)
+	r.startAll().hears(0, 1, "directly", directly)
+	r.announce(1, "a deed")
+	r.until("the commit has begun", func() (begun bool) {
+		r.write(0, func(store.Store) { begun = r.nations[0].committing > 0 })
+		return begun
+	})
+	r.until("it has ended", func() bool {
+		if !r.leader(0).Abreast(1) {
+			t.Fatal("our own slowness was taken for the lender's silence")
+		}
+		return len(r.notices(0, 1)) > 0
+	})
+}
+
 func TestOnlyEditionsThatBearNoTimeAreKeptForLaterReaders(t *testing.T) {
 	r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, links.Conditions{})
 	r.write(0, func(s store.Store) {

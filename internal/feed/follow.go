@@ -170,8 +170,8 @@ func (fo *follower) stream(ctx context.Context, r *route) (*msg.Chunk, error) {
 // giving up on it. A chunk that shows no sign of life earns none.
 func (fo *follower) hear(ctx context.Context, chunk *msg.Chunk, via int) (lease time.Duration, err error) {
 	if via == fo.log.Nation && len(chunk.Entries) > 0 {
-		fo.track.hold(true)
-		defer fo.track.hold(false)
+		fo.track.hold(time.Now())
+		defer fo.track.release()
 	}
 	fo.taking.Lock()
 	defer fo.taking.Unlock()

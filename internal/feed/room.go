@@ -50,7 +50,9 @@ func (f *Feed) checkRoom(ctx context.Context, nation int, chunk *msg.Chunk) erro
 	if err != nil {
 		return fmt.Errorf("weighing the mirror: %w", err)
 	}
-	if takenBytes < f.config.RoomBytes {
+	full := takenBytes >= f.config.RoomBytes
+	f.tracks[nation][msg.Log_CLAIMS].setFull(full)
+	if !full {
 		f.unweighedBytes[nation] = 0
 		return nil
 	}

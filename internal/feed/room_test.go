@@ -1,8 +1,10 @@
 package feed
 
 import (
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/links"
@@ -57,4 +59,29 @@ func TestAFloodOfNoticesIsReadSlowlyAndHoldsUpNobodyElses(t *testing.T) {
 	if taken := len(r.notices(0, 1)); taken > flood/4 {
 		t.Errorf("%d of %d notices were committed", taken, flood)
 	}
+}
+
+// Lists name a partner as unheard by Hears. Otherwise they would be silently short.
+func TestAPartnerWhoseRoomIsFullIsUnheard(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, links.Conditions{})
+	r.roomBytes = 1
+	victim := r.startAll().leader(0)
+	r.announce(1, "the last that fits")
+	r.sees(0, 1, 1)
+	r.hears(0, 1, "directly", directly)
+	check(t, victim.keeper.db.Flush()) // only tables are weighed
+	r.write(1, func(s store.Store) {
+		for range 8 {
+			claims(1).Append(s, msg.Encode(&msg.Claims{Claims: slices.Repeat([]*msg.Claim{{DurationS: 1, State: msg.State_HELD}}, 40_000)}))
+		}
+	})
+	r.blames(0, 1, "refused")
+	heardAt := time.Now()
+	r.until("it has been unheard for a second", func() bool {
+		if victim.Hears(1) {
+			heardAt = time.Now()
+		}
+		return time.Since(heardAt) > time.Second
+	})
 }

@@ -84,8 +84,12 @@ type track struct {
 	// abreastUntil is when the owner's next heartbeat is due, which says that we lack nothing.
 	abreastUntil time.Time
 	// holding says that we are still taking in entries from the owner. If that time counted as the
-	// owner's silence, a busy replica would turn to relays, and be sent everything again.
-	holding bool
+	// owner's silence, a busy replica would turn to relays, and be sent everything again. Nor
+	// does an owner cease to be abreast meanwhile, or orders that wait for its deed would be refused.
+	holding, heldAbreast bool
+	// full says that the log's entries are being refused for lack of room, so that holding some is
+	// no sign of news.
+	full bool
 
 	// begun is when following began, at a start or after damage. Our copy may have lost entries
 	// before then. filled is set once it has caught up since, and stays set.
@@ -146,10 +150,22 @@ func (t *track) heard(now time.Time, e *chain.Extension, via int, direct bool) (
 	return lease
 }
 
-func (t *track) hold(holding bool) {
+func (t *track) hold(now time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.holding = holding
+	t.holding, t.heldAbreast = true, now.Before(t.abreastUntil.Add(detourAfter))
+}
+
+func (t *track) release() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.holding, t.heldAbreast = false, false
+}
+
+func (t *track) setFull(full bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.full = full
 }
 
 // forget takes back all that was heard, since our copy of the log is gone.
@@ -183,15 +199,16 @@ func (t *track) direct(now time.Time) bool { return t.progress(now).Direct }
 func (t *track) abreast(now time.Time) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return now.Before(t.abreastUntil.Add(detourAfter))
+	return t.heldAbreast && !t.full || now.Before(t.abreastUntil.Add(detourAfter))
 }
 
 func (t *track) progress(now time.Time) Progress {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	taking := t.holding && !t.full
 	p := Progress{
-		Reachable: t.holding || now.Before(t.until.Add(unreachableAfter)),
-		Direct:    t.holding || now.Before(t.directUntil.Add(detourAfter)),
+		Reachable: taking || now.Before(t.until.Add(unreachableAfter)),
+		Direct:    taking || now.Before(t.directUntil.Add(detourAfter)),
 		Via:       t.via,
 	}
 	if t.wallMs > 0 {
