@@ -15,8 +15,8 @@ const (
 	// The next two orders, and any within imminentS, make a last call for the cushions.
 	imminentOrders = 2
 	imminentS      = 60
-	// Among many nations, a minute's orders would take a dozen cushions long before they were needed.
-	imminentAmongManyS = 15
+	// Among many nations, a minute's orders would take many cushions before they were needed.
+	imminentAmongManyS = 30
 	// A few narrow orders say nothing about where the next will fall, so seconds alone
 	// are asked for only if this many would lack them.
 	leastLackingTime = 4

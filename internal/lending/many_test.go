@@ -61,3 +61,16 @@ func TestOnlyBusySatellitesAreRehearsed(t *testing.T) {
 		t.Errorf("hours later, %v are still busy", busy)
 	}
 }
+
+func TestAmongManyHungryNationsTurnToDifferentLenders(t *testing.T) {
+	a := newAccordOf(t, many)
+	askedBy := map[int]int{}
+	for _, hungry := range []int{3, 11, 20} {
+		for lender := range a.asksFor(hungry, a.request(5, 10_000)) {
+			askedBy[lender]++
+		}
+	}
+	if len(askedBy) != 3 {
+		t.Errorf("three nations that each need one lender asked %v", askedBy)
+	}
+}

@@ -92,16 +92,23 @@ func sum(budgets []charter.Budget) (total charter.Budget) {
 	return total
 }
 
-// richest is the nation that has most of what is needed, energy first.
-func richest(budgets []charter.Budget, need charter.Budget) (richest int) {
+// richest is the nation that has most of what is needed, energy first. Among many nations,
+// each borrower breaks ties its own way for each slot, or the same few lenders would be
+// asked by all, and for more than an ask can hold.
+func (r *Round) richest(slot escrow.Slot, budgets []charter.Budget, need charter.Budget) int {
+	first := 0
+	if r.view.amongMany() {
+		first = (r.self + slot.Satellite + int(slot.Hour)) % len(budgets)
+	}
 	wealth := func(b charter.Budget) int64 {
 		if need.EnergyJ > 0 {
 			return b.EnergyJ
 		}
 		return b.StorageMB
 	}
-	for nation, b := range budgets {
-		if wealth(b) > wealth(budgets[richest]) {
+	richest := first
+	for i := range budgets {
+		if nation := (first + i) % len(budgets); wealth(budgets[nation]) > wealth(budgets[richest]) {
 			richest = nation
 		}
 	}

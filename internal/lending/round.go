@@ -182,7 +182,7 @@ func (r *Round) takeTime(slot escrow.Slot, window escrow.Run) {
 func (r *Round) takeBudget(slot escrow.Slot, need charter.Budget) {
 	p := r.pool(slot)
 	for lacking := escrow.Excess(need, sum(p.budgets)); lacking != (charter.Budget{}); {
-		lender := richest(p.cushions, lacking)
+		lender := r.richest(slot, p.cushions, lacking)
 		lacking = escrow.Excess(lacking, p.cushions[lender])
 		p.budgets[lender], p.cushions[lender] = escrow.Plus(p.budgets[lender], p.cushions[lender]), charter.Budget{}
 		r.want(lender, slot).lastCall, r.lastCall = true, true
@@ -214,7 +214,7 @@ func (r *Round) nextLender(slot escrow.Slot, need charter.Budget) int {
 			}
 		}
 	}
-	return richest(p.budgets, need)
+	return r.richest(slot, p.budgets, need)
 }
 
 // takeBlocks asks for most of a lender's seconds along with its budget. They would
