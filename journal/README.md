@@ -58,6 +58,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [waking-less](waking-less.md): on few cores we paid mostly for waking up, so a calm replica wakes less.
 - [postgres-peer](postgres-peer.md): how PostgreSQL was tuned, to be a fair peer.
 - [large-accord](large-accord.md): what 32 nations and 5,000 satellites showed.
+- [the-large-tail](the-large-tail.md): among 32 nations, slow orders wait for lenders and behind deeds, so loans are fewer and larger.
 
 ## Trying it out, and judging it
 - [a-whole-accord-on-one-machine](a-whole-accord-on-one-machine.md): 321 processes, none left behind, on a clock that stops with them.
