@@ -32,6 +32,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [mirroring-claims](mirroring-claims.md): partners' orders go into a mirror outside Raft, packed on the wire.
 - [a-damaged-mirror](a-damaged-mirror.md): a damaged mirror is replaced while the replica runs.
 - [catching-up](catching-up.md): a backlog is spread out, so that live orders keep their processors.
+- [claims-before-deeds](claims-before-deeds.md): after a long cut, partners' orders come first, and certificates overtake.
 
 ## Stations and satellites
 - [orbits-and-passes](orbits-and-passes.md): SGP4 on a grid with curves between, checked against published vectors.

@@ -74,6 +74,8 @@ So reading and forgetting got slower. The layout's number changed, and a mirror 
   and 3.3 s with 35 and 73 ms.
 
 ## Larger and busier
+[Claims before deeds](claims-before-deeds.md) takes this further.
+
 **The large Accord was not run again.** In its place we ran 32 nations of one replica each on one 8-core machine, which swamps it:
 `large --nations 32 --satellites 240 --stations 64 --per-hour 150000 --ends 2400`, with `replicas` set to 1 in the header.
 
