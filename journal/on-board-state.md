@@ -71,3 +71,7 @@ Each segment had a commit of its own, taking turns with those of the orders bein
 Other nations' orders expired too. The radio now goes on receiving during a commit, and all that has arrived shares the next one. What arrived in
 time is loaded even if the contact has ended meanwhile. We considered letting the rules run ahead of the disk altogether, and didn't: an order
 would then run on authority that was not yet saved.
+
+At first such a batch was one event, at one reading of the clock. A review turned that against it. A station that saves up a pass's bits can send
+32 segments of certificates at once, and needs no key for that. They took 1.4 to 1.7 s to check, and another nation's order expired as `missed`
+meanwhile. The clock is now read for each segment, and only the commit is shared (`TestAWindowIsNotMissedBehindSegmentsThatShareACommit`).

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -162,18 +161,18 @@ func (s *Satellite) talk(ctx context.Context, l *link, signOff int64) error {
 
 	// What has arrived is loaded even if the answers can't be sent.
 	var err error
-	answer := func(event func(*onboard.Computer, onboard.Moment) onboard.Output) {
-		if err = cmp.Or(err, s.answer(l, event)); err != nil {
+	answer := func(events ...event) {
+		if err = cmp.Or(err, s.answer(l, events...)); err != nil {
 			closeLink()
 		}
 	}
 	answer((*onboard.Computer).Hail)
 	for segment := range arrived {
-		segments := []*msg.Signed{segment}
+		loads := []event{load(segment)}
 		for range len(arrived) {
-			segments = append(segments, <-arrived)
+			loads = append(loads, load(<-arrived))
 		}
-		answer(load(segments))
+		answer(loads...)
 	}
 	switch {
 	case err != nil || ctx.Err() != nil:
@@ -206,21 +205,12 @@ func (s *Satellite) receive(open context.Context, l *link, openedMs int64, arriv
 	}
 }
 
-// load makes one event of several segments.
-func load(segments []*msg.Signed) func(*onboard.Computer, onboard.Moment) onboard.Output {
-	return func(c *onboard.Computer, m onboard.Moment) onboard.Output {
-		all := onboard.Output{Save: onboard.Disk{}}
-		for _, segment := range segments {
-			out := c.Receive(m, segment)
-			maps.Copy(all.Save, out.Save)
-			all.Log, all.Reports = append(all.Log, out.Log...), append(all.Reports, out.Reports...)
-		}
-		return all
-	}
+func load(segment *msg.Signed) event {
+	return func(c *onboard.Computer, m onboard.Moment) onboard.Output { return c.Receive(m, segment) }
 }
 
-func (s *Satellite) answer(l *link, event func(*onboard.Computer, onboard.Moment) onboard.Output) error {
-	reports, err := s.step(event)
+func (s *Satellite) answer(l *link, events ...event) error {
+	reports, err := s.step(events...)
 	if err != nil {
 		return err
 	}

@@ -1,11 +1,14 @@
 package satellite
 
 import (
+	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/onboard"
 	"accord.example/boreal/internal/wire"
 )
 
@@ -50,4 +53,32 @@ func TestSegmentsAreReceivedWhileTheDiskIsBusy(t *testing.T) {
 	if len(answered) != len(keys.Nations) {
 		t.Errorf("only these nations were answered: %v", answered)
 	}
+}
+
+// A station can save up its bits, and then send a heap of segments that are all signatures to check.
+func TestAWindowIsNotMissedBehindSegmentsThatShareACommit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, keys := launch(t)
+		defer s.disk.Close()
+		s.config.Clock.Set(clock.Setting{Mission: s.config.Charter.Start, Wall: time.Now(), Speed: 1})
+		order := msg.Accord(s.config.Charter.Fingerprint()).Sign(keys.Nations[0], &msg.Segment{
+			Mandate: 1, Commands: []*msg.Command{{Order: 1, Mandate: 1, Start: s.clock.Now() + 1, DurationS: 1}},
+		})
+		if _, err := s.step(load(order)); err != nil {
+			t.Fatal(err)
+		}
+		costly := func(c *onboard.Computer, m onboard.Moment) onboard.Output {
+			<-time.After(100 * time.Millisecond)
+			return c.Receive(m, new(msg.Signed))
+		}
+		if _, err := s.step(slices.Repeat([]event{costly}, waitingSegments)...); err != nil {
+			t.Fatal(err)
+		}
+
+		reports, err := s.step((*onboard.Computer).Hail)
+		report := new(msg.Report)
+		if err != nil || report.UnmarshalVT(reports[0].Signed.Body) != nil || report.Receipts[1].State != msg.State_EXECUTED {
+			t.Errorf("the satellite says %v (%v)", report.Receipts, err)
+		}
+	})
 }

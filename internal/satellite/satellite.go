@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"path/filepath"
 	"sync"
@@ -171,7 +172,7 @@ func (s *Satellite) boot(found bool) error {
 		return s.boot(false)
 	}
 	s.computer, s.disk, s.bootSetMs = computer, disk, now.SetMs
-	return s.commit(out, now.Wall)
+	return s.commit(out.Save, stamp(out.Log, now.Wall))
 }
 
 func newBootID() uint64 {
@@ -180,32 +181,47 @@ func newBootID() uint64 {
 	return binary.BigEndian.Uint64(random[:]) | 1 // never Launch
 }
 
-// step gives the rules one event, and returns its reports once they may be sent.
-func (s *Satellite) step(event func(*onboard.Computer, onboard.Moment) onboard.Output) ([]onboard.Report, error) {
+// An event is something for the rules to take in.
+type event func(*onboard.Computer, onboard.Moment) onboard.Output
+
+// step gives the rules some events, saves them together, and returns their reports once those may
+// be sent. It reads the clock for each, since many segments can take longer to check than a window
+// may be late.
+func (s *Satellite) step(events ...event) (reports []onboard.Report, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.computer == nil {
 		return nil, errDiskFailed
 	}
-	moment, wall := s.moment()
-	out := event(s.computer, moment)
+	save := onboard.Disk{}
+	var log []onboard.Entry
+	for _, event := range events {
+		moment, wall := s.moment()
+		out := event(s.computer, moment)
+		maps.Copy(save, out.Save)
+		log, reports = append(log, stamp(out.Log, wall)...), append(reports, out.Reports...)
+	}
 	s.wake.Ring()
-	if err := s.commit(out, wall); err != nil {
+	if err := s.commit(save, log); err != nil {
 		slog.Error("the satellite falls silent until its disk works", "satellite", s.config.Satellite, "error", err)
 		return nil, errDiskFailed
 	}
-	return out.Reports, nil
+	return reports, nil
 }
 
-// commit saves an event's output. If that fails it drops the computer, whose memory now holds
-// things that the disk may lack.
-func (s *Satellite) commit(out onboard.Output, wall time.Time) error {
-	for i := range out.Log {
-		out.Log[i].WallMs = wall.UnixMilli()
+func stamp(log []onboard.Entry, wall time.Time) []onboard.Entry {
+	for i := range log {
+		log[i].WallMs = wall.UnixMilli()
 	}
-	lines, err := logbook.Lines(out.Log)
+	return log
+}
+
+// commit saves the rules' output. If that fails it drops the computer, whose memory now holds
+// things that the disk may lack.
+func (s *Satellite) commit(save onboard.Disk, log []onboard.Entry) error {
+	lines, err := logbook.Lines(log)
 	if err == nil {
-		err = s.disk.Commit(out.Save, lines)
+		err = s.disk.Commit(save, lines)
 	}
 	if err != nil {
 		s.computer = nil
