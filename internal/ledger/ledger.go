@@ -106,6 +106,7 @@ type Result struct {
 	Short bool         // for a patient Submit: quota is short, and nothing was saved
 	Deed  *escrow.Deed // for Give
 	Reply bool         // for Downlink: the satellite is in safe mode, and waits for a segment
+	Aside bool         // for Downlink: it is not from the lane's boot, so only its executions were believed
 	More  bool         // for Tick: it left work undone
 }
 
@@ -174,7 +175,7 @@ func (l *Ledger) do(c *Command) Result {
 	case *Command_Tick:
 		return Result{More: l.tick(does.Tick)}
 	case *Command_Downlink:
-		return Result{Reply: l.downlink(does.Downlink)}
+		return l.downlink(does.Downlink)
 	case *Command_Timetable:
 		return Result{Err: l.schedule(does.Timetable)}
 	case *Command_Hear:

@@ -15,7 +15,7 @@ import (
 // A satellite may have lost any amount of its disk at a restart. So a receipt that says an
 // order will not run is believed only if it comes from the boot that the order is now being
 // sent to. An older boot's refusal says nothing about what the new one does.
-func (l *Ledger) downlink(d *Downlink) (reply bool) {
+func (l *Ledger) downlink(d *Downlink) Result {
 	report := d.Report
 	ln := &l.lanes[report.Satellite]
 	for _, certificate := range report.Certificates {
@@ -57,7 +57,7 @@ func (l *Ledger) downlink(d *Downlink) (reply bool) {
 		l.saveLane(ln)
 		l.touch(ln)
 	}
-	return !current || !report.Heard || report.WantsTime
+	return Result{Reply: !current || !report.Heard || report.WantsTime, Aside: !current}
 }
 
 // restart voids what a satellite confirmed under its last boot.

@@ -66,7 +66,7 @@ func (ln *line) take(ctx context.Context, d *wire.Downlinked) error {
 
 // commit gives the ledger a report's receipts a few at a time, and returns the result of the last
 // part. Only that part carries ReceiptsThrough, since it lets the satellite forget all the receipts
-// up to there.
+// up to there. None does if the ledger took up the report's boot too late to believe them all.
 func (ln *line) commit(ctx context.Context, report *msg.Report, pass *ledger.Pass) ledger.Result {
 	proposer := ln.courier.node.duties
 	if awaitsReply := !report.Heard || report.WantsTime; !awaitsReply && len(report.Receipts) <= fewReceipts && len(ln.reports) == 0 {
@@ -79,8 +79,12 @@ func (ln *line) commit(ctx context.Context, report *msg.Report, pass *ledger.Pas
 	}
 	rest, through := report.Receipts, report.ReceiptsThrough
 	for ; len(rest) > receiptsAtOnce; rest = rest[receiptsAtOnce:] {
-		if result := send(rest[:receiptsAtOnce], 0); result.Err != nil {
+		result := send(rest[:receiptsAtOnce], 0)
+		if result.Err != nil {
 			return result
+		}
+		if result.Aside {
+			through = 0
 		}
 	}
 	return send(rest, through)

@@ -1,13 +1,17 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
 	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/store"
 	"accord.example/boreal/internal/wire"
 )
 
@@ -50,6 +54,40 @@ func TestATrueReportFromAnImpossibleContactIsRefused(t *testing.T) {
 	for _, start := range []int64{math.MinInt64, -1 << 40, year10000, math.MaxInt64} {
 		if err := ln.take(t.Context(), &wire.Downlinked{ContactStart: start, Report: report}); !errors.Is(err, errImpossibleContact) {
 			t.Errorf("a contact at %d: %v", start, err)
+		}
+	}
+}
+
+// A satellite may forget the outcomes that are confirmed, and would then take their commands anew.
+func TestReceiptsThatTheLedgerPassedOverAreNotConfirmed(t *testing.T) {
+	for name, c := range map[string]struct {
+		firstPartTimed bool
+		confirmed      uint64
+	}{
+		"every part is believed":                  {true, receiptsAtOnce + 1},
+		"the boot is taken up only with the last": {false, 0},
+	} {
+		ln, _ := lineToAStation(t)
+		n, saved := ln.courier.node, store.NewMemory()
+		l, err := ledger.Load(n.charter, 0, saved)
+		if err != nil {
+			t.Fatal(err)
+		}
+		n.duties = newProposer(func(_ context.Context, commands ...*ledger.Command) ([]ledger.Result, error) {
+			batch := &ledger.Batch{Commands: commands}
+			if c.firstPartTimed || l.Version() > 0 {
+				batch.Now = n.charter.Start.Unix()
+			}
+			return l.Apply(saved, batch).Results, nil
+		})
+		go n.duties.run(t.Context())
+
+		receipts := slices.Repeat([]*msg.Receipt{{State: msg.State_EXPIRED}}, receiptsAtOnce+1)
+		if err := ln.commit(t.Context(), &msg.Report{Boot: 7, Receipts: receipts, ReceiptsThrough: receiptsAtOnce + 1}, nil).Err; err != nil {
+			t.Fatal(err)
+		}
+		if s := l.Draft(0, ledger.Contact{End: 600}).Segment; s.Boot != 7 || s.ReceiptsThrough != c.confirmed {
+			t.Errorf("%s: it confirms %d receipts of boot %d, want %d", name, s.ReceiptsThrough, s.Boot, c.confirmed)
 		}
 	}
 }
