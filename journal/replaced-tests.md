@@ -157,3 +157,14 @@ All 400 pass at both commits. From `ae77913` to `7b59848`, fault tests were only
 
 The narrower excuse of `98ddd95` had a review of its own. It is at least as strict as `bc93e37` on every record, and each of its nine
 planted cases failed under some mutation of the auditor.
+
+## A review of the changes from `31f82c4` to `0548275`
+
+- **`TestAForkIsBlamedOnItsOwnerAfterARelayBroughtTheFirstHistory` is as strict as before.** Its owner is now overruled, because a sound one
+  no longer signs a second history for a partner that shows it the first. An overruled owner sends just what every owner used to, so the
+  follower meets the same fork, and the assertions, cuts and limits are unchanged. It passed 10 of 10, and failed with the blame planted on
+  another nation. The sound owner has a test of its own, `TestANationThatLostEntriesOfOneLogAddsNothingToTheOther`.
+- **No check of the auditor changed.** It gained examples of missed cutoffs, which it counts as before, and reworded comments.
+- **No other fault test's limit, timing, workload or seed changed.** The replicas' rig can now slow a disk, and by default doesn't.
+- **The mirror's tests follow its new rule of forgetting by serial,** and are not fault tests. They are looser in one way: an hour's sums
+  are no longer compared if a forgotten claim reached that hour or a later one. `TestAClaimBookedFarAheadKeepsNoForgottenOnesOnDisk` went with the old rule.
