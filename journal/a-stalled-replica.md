@@ -17,3 +17,9 @@ before, and 4 of 17 after. Later, with the machine more loaded still, most runs 
   We did not find out why it saw nothing.
 
 A desk that must not be refused on such a machine should send `if_short: queue`.
+
+## A new leader took one chunk for a backlog
+`TestReplicasThatForgetOrOversleepGiveNoWrongAnswer` failed in about half its runs: an order of 1 J was refused `no_energy` just after an election. Its nation had
+lent the whole hour, and had to borrow. We first suspected the lending rules. A trace showed the new leader giving up on a lender that it heard well.
+Only leaders follow authority, so a new one starts each log afresh. While it committed the first chunk, the lender counted as heard but not caught up with.
+Now only a chunk that stopped short of the log's end shows a backlog. The test is unchanged, and passed 12 of 12.

@@ -158,6 +158,24 @@ func TestALenderStaysAbreastWhileItsDeedIsSlowToCommit(t *testing.T) {
 	})
 }
 
+// Only leaders follow authority, so a new one begins each log with whatever came during the election.
+func TestANewLeaderMayBorrowWhileItTakesInALendersFirstChunk(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, links.Conditions{})
+	r.commitTakes = 2 * (silence + detourAfter)
+	r.announce(1, "during the election")
+	r.startAll().until("the commit has begun", func() (begun bool) {
+		r.write(0, func(store.Store) { begun = r.nations[0].committing > 0 })
+		return begun && r.leader(0).Hears(1)
+	})
+	r.until("it has ended", func() bool {
+		if !r.leader(0).Abreast(1) {
+			t.Fatal("one chunk was taken for a backlog")
+		}
+		return len(r.notices(0, 1)) > 0
+	})
+}
+
 func TestOnlyEditionsThatBearNoTimeAreKeptForLaterReaders(t *testing.T) {
 	r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, links.Conditions{})
 	r.write(0, func(s store.Store) {

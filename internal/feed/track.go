@@ -57,8 +57,8 @@ func (f *Feed) Hears(nation int) bool {
 // it. Until then our picture of its quota is old, and a deed from it would queue
 // behind the backlog. It reads no store.
 func (f *Feed) Abreast(nation int) bool {
-	now, authority := time.Now(), &f.tracks[nation][msg.Log_AUTHORITY]
-	return !f.keeper.damaged.Load() && f.tracks[nation][msg.Log_CLAIMS].abreast(now) && (authority.abreast(now) || !authority.direct(now))
+	now, tracks := time.Now(), &f.tracks[nation]
+	return !f.keeper.damaged.Load() && tracks[msg.Log_CLAIMS].abreast(now) && !tracks[msg.Log_AUTHORITY].inBacklog(now)
 }
 
 // Filled reports whether the mirror has caught up with a partner's claims since this
@@ -86,7 +86,8 @@ type track struct {
 	// holding says that we are still taking in entries from the owner. If that time counted as the
 	// owner's silence, a busy replica would turn to relays, and be sent everything again. Nor
 	// does an owner cease to be abreast meanwhile, or orders that wait for its deed would be refused.
-	holding, heldAbreast bool
+	holding bool
+	heldAt  time.Time
 	// full says that the log's entries are being refused for lack of room, so that holding some is
 	// no sign of news.
 	full bool
@@ -153,13 +154,13 @@ func (t *track) heard(now time.Time, e *chain.Extension, via int, direct bool) (
 func (t *track) hold(now time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.holding, t.heldAbreast = true, now.Before(t.abreastUntil.Add(detourAfter))
+	t.holding, t.heldAt = true, now
 }
 
 func (t *track) release() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.holding, t.heldAbreast = false, false
+	t.holding = false
 }
 
 func (t *track) setFull(full bool) {
@@ -199,7 +200,23 @@ func (t *track) direct(now time.Time) bool { return t.progress(now).Direct }
 func (t *track) abreast(now time.Time) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.heldAbreast && !t.full || now.Before(t.abreastUntil.Add(detourAfter))
+	return t.lasts(t.abreastUntil, now)
+}
+
+// inBacklog reports whether the owner's chunks have been stopping short of its log's end. A first
+// chunk that is still being taken in shows no such thing, and a new leader has one of most logs.
+func (t *track) inBacklog(now time.Time) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.lasts(t.directUntil, now) && !t.lasts(t.abreastUntil, now)
+}
+
+// lasts reports whether a lease is still good. None runs out while entries are held. It needs mu.
+func (t *track) lasts(until, now time.Time) bool {
+	if t.holding && !t.full {
+		now = t.heldAt
+	}
+	return now.Before(until.Add(detourAfter))
 }
 
 func (t *track) progress(now time.Time) Progress {
