@@ -118,11 +118,14 @@ func (l *Ledger) ScheduledTo() int64 { return l.totals.ScheduledTo }
 // last hour on. The slice is the ledger's own.
 func (l *Ledger) Contacts(satellite int) []Contact { return l.lanes[satellite].contacts }
 
+// soonest is the earliest start of a contact that a new command could make.
+func (l *Ledger) soonest() int64 { return l.Now() + l.totals.NoticeS + l.charter.CutoffS }
+
 // usable yields, by start, the contacts that a new command could still be sent through. Their
 // stations are reachable, and their cutoffs are at least a notice away.
 func (l *Ledger) usable(ln *lane) iter.Seq[Contact] {
 	return func(yield func(Contact) bool) {
-		soonest := l.Now() + l.totals.NoticeS + l.charter.CutoffS
+		soonest := l.soonest()
 		for _, c := range ln.contacts {
 			if c.Start >= soonest && !l.unreachable[c.Station] && !yield(c) {
 				return

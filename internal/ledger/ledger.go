@@ -81,6 +81,7 @@ type Ledger struct {
 	outcome *Outcome
 	timed   bool  // whether the batch's proposer knew the time that the replicas agree on
 	doubtS  int64 // how much later than that the true time may be
+	delayS  int64 // how much more notice than usual a grant needs
 	claims  []*msg.Claim
 	stirred []int // satellites where quota came free, and orders are queued
 }
@@ -150,7 +151,7 @@ func (l *Ledger) Apply(s store.Store, batch *Batch) *Outcome {
 	outcome := &Outcome{Results: make([]Result, len(batch.Commands))}
 	l.store, l.outcome = s, outcome
 	l.totals.Batches++
-	l.timed, l.doubtS = batch.Now != 0, batch.DoubtS
+	l.timed, l.doubtS, l.delayS = batch.Now != 0, batch.DoubtS, batch.DelayS
 	l.advance(batch.Now)
 	outcome.Now = l.Now()
 	for i, command := range batch.Commands {
@@ -159,7 +160,7 @@ func (l *Ledger) Apply(s store.Store, batch *Batch) *Outcome {
 	l.serveQueues()
 	logOf(l.self, msg.Log_CLAIMS).AppendClaims(s, l.claims)
 	s.Set(totalsKey, msg.Encode(l.totals))
-	l.store, l.outcome, l.claims = nil, nil, nil
+	l.store, l.outcome, l.claims, l.delayS = nil, nil, nil, 0
 	return outcome
 }
 

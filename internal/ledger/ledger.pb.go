@@ -181,6 +181,7 @@ type Batch struct {
 	Now           int64                  `protobuf:"varint,1,opt,name=now,proto3" json:"now,omitempty"` // the time that most replicas agree on; 0 if the proposer can't tell
 	Commands      []*Command             `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
 	DoubtS        int64                  `protobuf:"varint,3,opt,name=doubt_s,json=doubtS,proto3" json:"doubt_s,omitempty"` // how much later it may really be, if a minority of the clocks is wrong
+	DelayS        int64                  `protobuf:"varint,4,opt,name=delay_s,json=delayS,proto3" json:"delay_s,omitempty"` // how much more notice its grants need, because the log has been slow
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -232,6 +233,13 @@ func (x *Batch) GetCommands() []*Command {
 func (x *Batch) GetDoubtS() int64 {
 	if x != nil {
 		return x.DoubtS
+	}
+	return 0
+}
+
+func (x *Batch) GetDelayS() int64 {
+	if x != nil {
+		return x.DelayS
 	}
 	return 0
 }
@@ -2216,11 +2224,12 @@ var File_internal_ledger_ledger_proto protoreflect.FileDescriptor
 
 const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/ledger/ledger.proto\x12\rboreal.ledger\x1a\x1cinternal/msg/authority.proto\x1a\x19internal/msg/uplink.proto\"f\n" +
+	"\x1cinternal/ledger/ledger.proto\x12\rboreal.ledger\x1a\x1cinternal/msg/authority.proto\x1a\x19internal/msg/uplink.proto\"\x7f\n" +
 	"\x05Batch\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x122\n" +
 	"\bcommands\x18\x02 \x03(\v2\x16.boreal.ledger.CommandR\bcommands\x12\x17\n" +
-	"\adoubt_s\x18\x03 \x01(\x03R\x06doubtS\"\xc0\x05\n" +
+	"\adoubt_s\x18\x03 \x01(\x03R\x06doubtS\x12\x17\n" +
+	"\adelay_s\x18\x04 \x01(\x03R\x06delayS\"\xc0\x05\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12/\n" +
 	"\x06submit\x18\x02 \x01(\v2\x15.boreal.ledger.SubmitH\x00R\x06submit\x12\x18\n" +

@@ -50,6 +50,11 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DelayS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DelayS))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.DoubtS != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DoubtS))
 		i--
@@ -2006,6 +2011,9 @@ func (m *Batch) SizeVT() (n int) {
 	if m.DoubtS != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DoubtS))
 	}
+	if m.DelayS != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DelayS))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2945,6 +2953,25 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DoubtS |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DelayS", wireType)
+			}
+			m.DelayS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DelayS |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -84,10 +84,14 @@ func (l *Ledger) grant(o *Order, p Placement, by string) {
 	asked := o.Request.Acknowledge
 	if asked == Request_IN_TURN || asked == Request_UNSTATED && o.Start > l.Now()+holdBeyondS {
 		l.move(o, msg.State_HELD, &Event{By: by})
-		return
+	} else {
+		l.number(o)
+		l.move(o, msg.State_ACCEPTED, &Event{By: by})
 	}
-	l.number(o)
-	l.move(o, msg.State_ACCEPTED, &Event{By: by})
+	// Waiting for a tick would take a second trip through the log. The answer stays as it was granted.
+	if ln := &l.lanes[p.Satellite]; o.Start < l.pressing(ln) && o.Start < l.reach(ln) {
+		l.move(l.order(o.Serial), msg.State_SEALED, &Event{Pass: l.nextPass(ln)})
+	}
 }
 
 // number gives an order its lane's next number. The held orders before it get

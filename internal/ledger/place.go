@@ -104,7 +104,7 @@ func (l *Ledger) placeOn(ln *lane, r *Request, allowed escrow.Run) Placement {
 		p.Reason = msg.Reason_NO_KEY
 		return p
 	}
-	if p.Range.Start = max(p.Range.Start, l.Earliest(ln.satellite)); p.Range.Len() < r.DurationS || ln.bookings.Len() >= msg.MaxLaneOrders {
+	if p.Range.Start = max(p.Range.Start, l.firstEnd(ln, l.soonest()+l.delayS)); p.Range.Len() < r.DurationS || ln.bookings.Len() >= msg.MaxLaneOrders {
 		p.Reason = msg.Reason_NO_PASS
 		return p
 	}

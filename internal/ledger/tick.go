@@ -66,7 +66,7 @@ func (l *Ledger) tick(t *Tick) (more bool) {
 
 // pressing returns the time before which windows can't wait for another tick. They can go up only
 // through contacts whose cutoffs are close.
-func (l *Ledger) pressing(ln *lane) int64 { return l.firstEnd(ln, l.near()+1) }
+func (l *Ledger) pressing(ln *lane) int64 { return l.firstEnd(ln, l.near()+l.delayS+1) }
 
 // seal commits the nation to sending the orders that start before both the given time and the
 // lane's reach. It expires any whose window came before it could be sealed. It returns how many
@@ -80,11 +80,7 @@ func (l *Ledger) seal(ln *lane, before int64, limit int) int {
 		return 0
 	}
 	due := ln.serials(escrow.Run{Start: ln.unsealedFrom, End: reach}, limit, booking.unsealed)
-	var first *Pass
-	for c := range l.usable(ln) {
-		first = &Pass{Station: int32(c.Station), Start: c.Start}
-		break
-	}
+	first := l.nextPass(ln)
 	for _, serial := range due {
 		if o := l.order(serial); o.Start <= l.Now() {
 			l.expire(o, msg.Reason_NO_PASS)
@@ -94,6 +90,14 @@ func (l *Ledger) seal(ln *lane, before int64, limit int) int {
 	}
 	ln.unsealedFrom = ln.firstStart(ln.unsealedFrom, booking.unsealed)
 	return len(due)
+}
+
+// nextPass is the first contact that a new command could make, or nil.
+func (l *Ledger) nextPass(ln *lane) *Pass {
+	for c := range l.usable(ln) {
+		return &Pass{Station: int32(c.Station), Start: c.Start}
+	}
+	return nil
 }
 
 // reach returns the time before which windows must be sealed now, if each is to have ownChances

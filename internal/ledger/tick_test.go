@@ -89,6 +89,31 @@ func TestGrantsThatOutnumberTicksAreStillSealedByTheirLastCutoff(t *testing.T) {
 	}
 }
 
+func TestAGrantCloseToItsLastCutoffWaitsForNoTick(t *testing.T) {
+	for name, c := range map[string]struct {
+		beforeCutoffS, delayS int64
+		contact               int64 // that it is granted on, counting from the next
+		saved                 msg.State
+	}{
+		"with time to spare":          {100, 0, 1, msg.State_ACCEPTED},
+		"close":                       {25, 0, 1, msg.State_SEALED},
+		"not close, in a slow log":    {100, 60, 1, msg.State_SEALED},
+		"too close for that slow log": {25, 60, 2, msg.State_ACCEPTED},
+	} {
+		f := newFleet(t, 1)
+		start := f.now
+		submit := &ledger.Submit{Request: &ledger.Request{Id: "a", DurationS: 1}}
+		answer := f.Apply(f.store, &ledger.Batch{
+			Now: start + contactEveryS - f.Charter().CutoffS - c.beforeCutoffS, DelayS: c.delayS,
+			Commands: []*ledger.Command{{Does: &ledger.Command_Submit{Submit: submit}}},
+		}).Results[0].Order
+		saved := ledger.Archive{Reader: f.store}.Find("a")
+		if answer.State != msg.State_ACCEPTED || saved.State != c.saved || answer.Start != start+c.contact*contactEveryS+contactS {
+			t.Errorf("%s: it was answered %v at +%d s, and saved as %v", name, answer.State, answer.Start-start, saved.State)
+		}
+	}
+}
+
 func TestATimetableTooLargeToPublishIsRefused(t *testing.T) {
 	const satellites = 1000
 	f := newFleet(t, satellites)

@@ -83,11 +83,13 @@ func (b *borrower) observe(outcome *ledger.Outcome) { b.memory.Observe(outcome.N
 func (b *borrower) borrow(ctx context.Context, s *submission) {
 	w := &waiter{done: make(chan struct{})}
 	lendable := false
-	b.node.look(func(l *ledger.Ledger) {
-		w.shortfalls = l.Shortfalls(s.request, s.sightings)
-		lendable = b.forWaiting(l).WorthWaiting(w.shortfalls)
+	err := s.search(ctx, func() {
+		b.node.look(func(l *ledger.Ledger) {
+			w.shortfalls = l.Shortfalls(s.request, s.sightings)
+			lendable = b.forWaiting(l).WorthWaiting(w.shortfalls)
+		})
 	})
-	if !lendable {
+	if err != nil || !lendable {
 		return
 	}
 	select {

@@ -64,6 +64,7 @@ func (c *courier) run(ctx context.Context) {
 	for {
 		select {
 		case <-c.awake:
+		case <-time.After(2 * tickInterval): // the tick is slow, and grants may have been sealed without it
 		case <-ctx.Done():
 			return
 		}

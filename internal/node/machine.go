@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -19,6 +20,7 @@ type machine struct {
 	charter *charter.Charter
 	nation  int
 	applied func(*ledger.Outcome)
+	timed   func(*ledger.Batch, time.Duration)
 
 	// open keeps db from being replaced. Those who read only the disk hold it instead of mu, so
 	// that they never delay Apply. Whoever needs both takes it first.
@@ -35,7 +37,7 @@ type machine struct {
 }
 
 func newMachine(c *charter.Charter, nation int, applied func(*ledger.Outcome)) *machine {
-	m := &machine{charter: c, nation: nation, applied: applied, changed: make(chan struct{})}
+	m := &machine{charter: c, nation: nation, applied: applied, timed: func(*ledger.Batch, time.Duration) {}, changed: make(chan struct{})}
 	m.tokens.Store(new(ledger.Tokens))
 	return m
 }
@@ -107,7 +109,9 @@ func (m *machine) apply(b *pebble.Batch, batches []*ledger.Batch) (outcomes []*l
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, batch := range batches {
+		began := time.Now()
 		outcomes = append(outcomes, m.ledger.Apply(buffer, batch))
+		m.timed(batch, time.Since(began))
 	}
 	buffer.Flush()
 	defer m.announce()

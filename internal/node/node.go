@@ -84,6 +84,7 @@ type Node struct {
 	borrower *borrower
 	vigil    *vigil
 	metrics  *metrics
+	ration   *ration
 	checkers chan struct{} // a slot for each chunk whose deeds are being checked
 
 	confirmedAt atomic.Pointer[time.Time] // all that was committed by then is applied here
@@ -119,9 +120,11 @@ func Open(config Config) (_ *Node, err error) {
 	n.checkers = make(chan struct{}, checkersAtOnce)
 	n.keys = newKeyring(config.NationKey, config.MandateKeys)
 	n.time = newTimekeeper(config.Clock, config.Replica, len(c.Nations[config.Nation].Replicas))
+	n.ration = newRation()
 	n.machine = newMachine(c, config.Nation, n.applied)
+	n.machine.timed = n.ration.observe
 	n.desks, n.duties = newProposer(n.propose), newProposer(n.propose)
-	n.desks.patience = submitWithin
+	n.desks.patience, n.desks.most = submitWithin, n.ration.batchOrders
 	n.reports = newProposer(n.propose)
 	n.reports.rest = reportsEvery
 	if n.borrower, err = newBorrower(n); err != nil {

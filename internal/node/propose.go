@@ -32,6 +32,7 @@ type proposer struct {
 	propose func(context.Context, ...*ledger.Command) ([]ledger.Result, error)
 	// patience, if set, is the longest that a command waits for its answer.
 	patience time.Duration
+	most     func() int // commands in a batch
 	waiting  chan *call
 	stopped  chan struct{}
 }
@@ -49,7 +50,10 @@ func (c *call) fail(err error) {
 }
 
 func newProposer(propose func(context.Context, ...*ledger.Command) ([]ledger.Result, error)) *proposer {
-	return &proposer{propose: propose, waiting: make(chan *call, maxWaiting), stopped: make(chan struct{})}
+	return &proposer{
+		propose: propose, most: func() int { return batchCommands },
+		waiting: make(chan *call, maxWaiting), stopped: make(chan struct{}),
+	}
 }
 
 // do returns the ledger's answer to a command that is safe to repeat.
@@ -123,7 +127,7 @@ func (p *proposer) run(ctx context.Context) {
 }
 
 func (p *proposer) gather(ctx context.Context) (calls []*call) {
-	for size := 0; len(calls) == 0 || len(p.waiting) > 0 && len(calls) < batchCommands && size < batchBytes; {
+	for size := 0; len(calls) == 0 || len(p.waiting) > 0 && len(calls) < p.most() && size < batchBytes; {
 		select {
 		case c := <-p.waiting:
 			calls, size = append(calls, c), size+c.command.SizeVT()
@@ -166,10 +170,13 @@ func (p *proposer) send(ctx context.Context, calls []*call) {
 // propose commits commands as one batch, trying once.
 func (n *Node) propose(ctx context.Context, commands ...*ledger.Command) ([]ledger.Result, error) {
 	now, doubtS := n.time.agreed()
-	results, err := n.replica.Propose(ctx, msg.Encode(&ledger.Batch{Now: now, DoubtS: doubtS, Commands: commands}))
+	began := time.Now()
+	delayS := int64(n.ration.delay(began).Seconds() * n.config.Clock.Speed())
+	results, err := n.replica.Propose(ctx, msg.Encode(&ledger.Batch{Now: now, DoubtS: doubtS, DelayS: delayS, Commands: commands}))
 	if err != nil {
 		return nil, translate(err)
 	}
+	n.ration.committed(began, time.Now())
 	return results.([]ledger.Result), nil
 }
 

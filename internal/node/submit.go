@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -23,9 +24,9 @@ const (
 
 // Submit gives an order its firm answer, or queues it, borrowing if need be. A
 // refusal is an order too, not an error. It returns within five seconds, and
-// heeds ctx only while it borrows.
+// heeds ctx only while it searches or borrows.
 func (n *Node) Submit(ctx context.Context, r *ledger.Request, by string) (*ledger.Order, error) {
-	s, err := n.prepare(r, by)
+	s, err := n.prepare(ctx, r, by)
 	if err != nil {
 		return nil, err
 	}
@@ -35,20 +36,25 @@ func (n *Node) Submit(ctx context.Context, r *ledger.Request, by string) (*ledge
 // SubmitAll is Submit for several orders. Those that need no borrowing are
 // placed in the order given, unless a batch of them has to be sent again.
 func (n *Node) SubmitAll(ctx context.Context, requests []*ledger.Request, by string) ([]*ledger.Order, []error) {
-	const atOnce = batchCommands / 4
 	orders, errs := make([]*ledger.Order, len(requests)), make([]error, len(requests))
 	submissions := make([]*submission, len(requests))
 	var borrowing sync.WaitGroup
 	defer borrowing.Wait()
-	for first := 0; first < len(requests); first += atOnce {
+	together := make(turns, 1)
+	for next := 0; next < len(requests); {
 		var commands []*ledger.Command
 		var places []int // of each command in requests
-		for i := first; i < min(first+atOnce, len(requests)); i++ {
-			if submissions[i], errs[i] = n.prepare(requests[i], by); errs[i] == nil {
-				commands, places = append(commands, submissions[i].firstTry()), append(places, i)
+		for end := min(next+n.ration.batchOrders(), len(requests)); next < end; next++ {
+			if submissions[next], errs[next] = n.prepare(ctx, requests[next], by); errs[next] == nil {
+				submissions[next].together = together
+				commands, places = append(commands, submissions[next].firstTry()), append(places, next)
 			}
 		}
-		results, err := n.propose(ctx, commands...)
+		var results []ledger.Result
+		var err error
+		if late := n.ration.bulk.take(ctx, func() { results, err = n.propose(ctx, commands...) }); late != nil {
+			err = late
+		}
 		for k, i := range places {
 			if errs[i] = err; err == nil {
 				borrowing.Go(func() { orders[i], errs[i] = submissions[i].finish(ctx, results[k]) })
@@ -66,17 +72,32 @@ type submission struct {
 	by        string
 	sightings []*ledger.Sighting
 	began     time.Time
+	// The orders of a desk's batch queue for the searchers one at a time, so that a lone order
+	// doesn't wait behind them all. It is nil for a lone order.
+	together turns
 }
 
-func (n *Node) prepare(r *ledger.Request, by string) (*submission, error) {
+func (n *Node) prepare(ctx context.Context, r *ledger.Request, by string) (*submission, error) {
 	if err := r.Check(n.charter); err != nil {
 		return nil, err
 	}
 	s := &submission{node: n, request: r, by: by, began: time.Now()}
-	if r.Target != nil {
-		s.sight()
+	if r.Target == nil {
+		return s, nil
 	}
-	return s, nil
+	ctx, cancel := context.WithTimeout(ctx, submitWithin)
+	defer cancel()
+	return s, s.search(ctx, s.sight)
+}
+
+// search does an order's costly work outside the log, in its turn.
+func (s *submission) search(ctx context.Context, work func()) (err error) {
+	searchers := s.node.ration.searchers
+	if s.together == nil {
+		return searchers.take(ctx, work)
+	}
+	late := s.together.take(ctx, func() { err = searchers.take(ctx, work) })
+	return cmp.Or(late, err)
 }
 
 // firstTry saves nothing if the order is short, so that it can be tried again after borrowing.

@@ -1,0 +1,95 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"accord.example/boreal/internal/ledger"
+)
+
+// A grant may have only a second's notice, in which a tick must seal it. So what desks put in
+// a tick's way is bounded by the time that it takes. A count won't do: an order that searches
+// three days for quota costs a hundred times as much as one that fits at once.
+const (
+	// batchTakes is how long the ledger should need for one batch of orders.
+	batchTakes = 10 * time.Millisecond
+	// leastBatch is the smallest limit on a batch, and the smallest batch that is timed.
+	leastBatch = 16
+	// searchersAtOnce bounds the orders that look for a lender or a sighting at one time. They read
+	// the ledger, and every reader that is waiting goes before the next batch is applied.
+	searchersAtOnce = 2
+
+	// The usual notice has room for commits that take quickCommit. After a slower one, and for
+	// slowFor, grants get three times the excess as further notice, up to mostDelay.
+	quickCommit = 100 * time.Millisecond
+	slowFor     = 2 * time.Second
+	mostDelay   = 3 * time.Second
+)
+
+// A ration shares out the replica's time among desks' orders.
+type ration struct {
+	searchers turns
+	bulk      turns        // for the parts of desks' own batches that are in the log
+	orderNs   atomic.Int64 // what an order has lately cost the ledger
+
+	mu      sync.Mutex
+	slowest time.Duration // of the recent commits
+	slowAt  time.Time
+}
+
+func newRation() *ration {
+	return &ration{searchers: make(turns, searchersAtOnce), bulk: make(turns, batchesInFlight)}
+}
+
+// observe is told how long each batch took to apply. Only one goroutine calls it.
+func (r *ration) observe(batch *ledger.Batch, took time.Duration) {
+	if len(batch.Commands) >= leastBatch && batch.Commands[0].GetSubmit() != nil {
+		const memory = 4 // batches
+		eachNs := took.Nanoseconds() / int64(len(batch.Commands))
+		r.orderNs.Add((eachNs - r.orderNs.Load()) / memory)
+	}
+}
+
+// batchOrders is how many orders a batch may have now.
+func (r *ration) batchOrders() int {
+	return int(min(max(batchTakes.Nanoseconds()/max(r.orderNs.Load(), 1), leastBatch), batchCommands))
+}
+
+// committed is told of each batch that this replica proposed.
+func (r *ration) committed(began, ended time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch took := min(ended.Sub(began), mostDelay); {
+	case took >= r.slowest || ended.Sub(r.slowAt) > 2*slowFor:
+		r.slowest, r.slowAt = took, ended
+	case ended.Sub(r.slowAt) > slowFor:
+		r.slowest, r.slowAt = max(took, r.slowest/4), ended
+	}
+}
+
+// delay is how much more notice than usual a grant needs now.
+func (r *ration) delay(now time.Time) time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if now.Sub(r.slowAt) > 2*slowFor {
+		return 0 // a follower may propose nothing for hours
+	}
+	return min(max(3*(r.slowest-quickCommit), 0), mostDelay)
+}
+
+// turns lets as many callers work at once as it has room for, in the order that they came.
+type turns chan struct{}
+
+// take does some work in its turn, unless ctx ends first.
+func (t turns) take(ctx context.Context, work func()) error {
+	select {
+	case t <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	defer func() { <-t }()
+	work()
+	return nil
+}
