@@ -20,7 +20,7 @@ Running the benchmark again was no use: the old code passed six runs of six on a
 They are `TestGrantsThatOutnumberTicksAreStillSealedByTheirLastCutoff` and `TestAFloodOfGrantsLosesNoneOfThem`. The second row is one run each, on a busy machine.
 
 ## The options
-Only the last was built.
+Only the last was built at first. We came back to the second [later](#that-was-not-enough).
 
 - **Turn orders away while sealing is behind.** Being behind is normal after a station fails, when hours of windows come within reach at
   once. The nation would refuse work just when it is needed, and honest desks would pay for a flooding one.
@@ -39,3 +39,31 @@ cut in the middle of a flood can strand orders that it otherwise would not.
 
 A tick now looks at every lane each time, so we gave lanes bounds that let it pass over those with nothing due. With 2,500 satellites an
 idle tick fell from 207 µs to 41.
+
+## That was not enough
+We had assumed that a flood does its harm by its number of grants. An outside check then sent floods that were granted little or nothing,
+but were costly to decide: orders that each need a loan, orders that stay queued, and orders for a place. Honest desks' orders were sealed
+after their last cutoff, and expired as `missed`. There was hardly any backlog of sealing. The tick itself took up to 2.6 s to get through the log.
+
+We guessed that the ledger's thread was full. A profile showed it busy for a sixth of the time. Half to three quarters of a replica's processor went on orders
+asking whether a loan was worth waiting for, thousands at once. Each holds the ledger for reading, and Go's lock lets every waiting
+reader in between two writers. So each batch that was applied waited for thousands of searches.
+
+1. **Two orders search at once,** and a desk's batch sends one at a time to join that queue.
+2. **A batch is limited by what orders have lately cost,** to about 10 ms of the ledger's time. A replica has at most eight in the log.
+
+That left ticks of up to 0.8 s on six crowded cores, against a notice of one second. So we added slack:
+
+3. **A pressing grant is sealed in its own commit,** and waits for no tick. Its answer still says `accepted` or `held`, as it was when granted.
+4. **While commits are slow, grants get more notice,** by three times the excess over 100 ms. A slow nation gives later windows, and keeps them.
+
+The outside check's floods, one run each, with a whole Accord of five nations and the load on six cores:
+
+| the flood's orders | honest orders missed: first version, with two allowances, now | the honest desk's p99, ms: with two allowances, now |
+|---|---|---|
+| stay queued | 8, 9, 0 | 2,645, 457 |
+| need a loan | 110, 34, 0 | 4,057, 1,194 |
+| name a place | 141, 0, 0 | 2,637, 816 |
+
+The floods got through 13 to 32% fewer orders. We did not raise the ordinary notice instead, because a satellite's allowance for a stale
+clock is tied to it.
