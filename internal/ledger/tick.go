@@ -160,7 +160,9 @@ func (l *Ledger) sweep(limit int) (swept int) {
 	l.totals.SweepAfter = l.Now() + escrow.HourS/60
 	for _, value := range scan(l.store, endedPrefix, l.totals.SweptThrough+1) {
 		o := decode(value, new(Order))
-		if o.History[0].At+l.charter.HorizonS+l.totals.Policy.RetentionS > l.Now() {
+		// Most orders end within a horizon of coming, but one that was queued or overdue may end at any time.
+		came, ended := o.History[0].At, o.History[len(o.History)-1].At
+		if max(came+l.charter.HorizonS, ended)+l.totals.Policy.RetentionS > l.Now() {
 			break
 		}
 		l.store.Delete(key(endedPrefix, o.Serial))
@@ -235,7 +237,7 @@ func (l *Ledger) republishStanding() {
 // forgetDays deletes what is past retention of the index by day, the gifts and the audit trail.
 func (l *Ledger) forgetDays(keptFrom int64) {
 	// An order touches no day before the one that it came on, and is swept a horizon
-	// and the retention after that.
+	// and the retention after that, unless it ended late.
 	l.store.DeleteRange(key(dayPrefix), key(dayPrefix, uint64(max((keptFrom-l.charter.HorizonS)/dayS-1, 0))))
 	for k, value := range scan(l.store, giftPrefix) {
 		if (decode(value, new(Gift)).Give.Hour+1)*escrow.HourS <= keptFrom {

@@ -1,0 +1,57 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/msg"
+)
+
+func TestAnOrderThatEndsLateIsKeptForTheWholeRetention(t *testing.T) {
+	const retentionS, lateS = dayS, 5 * dayS // the least retention, and more than that and a horizon
+	submit := func(w *world, r *ledger.Request) *ledger.Order {
+		result := w.do(0, &ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: r}}})
+		w.must(result.Err)
+		return result.Order
+	}
+	for name, runLate := range map[string]func(*world, *ledger.Request){
+		"overdue": func(w *world, r *ledger.Request) {
+			submit(w, r)
+			w.pass(0)
+			w.wait(w.now + lateS)
+		},
+		"long queued": func(w *world, r *ledger.Request) {
+			r.Queue, r.NotAfter, r.EnergyJ = true, w.now+2*lateS, w.charter.Share(0, 0).EnergyJ+1
+			submit(w, r)
+			w.wait(w.now + lateS)
+			w.must(w.give(1, &ledger.Give{Id: "gift", Hour: w.now/hourS + 1, EnergyJ: 1}).Err)
+			w.must(w.hear(0, 1, false))
+			w.pass(0)
+			w.wait(w.now + 2*hourS)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Policy{Policy: &ledger.Policy{RetentionS: retentionS}}}).Err)
+			for n := range w.nations {
+				w.pass(n)
+			}
+			request := &ledger.Request{Id: "a", DurationS: 1}
+			runLate(w, request)
+			w.pass(0)
+			ended := submit(w, request)
+			if ended.State != msg.State_EXECUTED {
+				t.Fatalf("it is %v", ended)
+			}
+
+			w.wait(w.now + retentionS - 1)
+			if again := submit(w, request); again.Serial != ended.Serial {
+				t.Fatalf("within the retention its id made a second order, which is %v", again.State)
+			}
+			w.wait(w.now + hourS)
+			if left := w.orders(0); len(left) > 0 {
+				t.Errorf("past the retention there is still %v", left)
+			}
+		})
+	}
+}
