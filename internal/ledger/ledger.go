@@ -34,7 +34,7 @@ import (
 )
 
 // version is that of the records in the store, and of the rules that write them.
-const version = 4
+const version = 5
 
 const dayS = 24 * escrow.HourS
 

@@ -23,8 +23,8 @@ const (
 )
 
 // Submit gives an order its firm answer, or queues it, borrowing if need be. A
-// refusal is an order too, not an error. It returns within five seconds, and
-// heeds ctx only while it searches or borrows.
+// refusal is an order too, not an error. It returns within five seconds, or ten if it
+// must first find sightings, and heeds ctx only while it searches or borrows.
 func (n *Node) Submit(ctx context.Context, r *ledger.Request, by string) (*ledger.Order, error) {
 	s, err := n.prepare(ctx, r, by)
 	if err != nil {
