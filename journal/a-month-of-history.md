@@ -100,7 +100,11 @@ Three lists of claims still took 1.24 to 1.34 times as long, so we went on.
 more so on day 1. Some of those claims were booked three days earlier, and a day-old nation has none such. So the list reads 256
 bundles instead of 56, and states from three days' pages. Seeking each state with one iterator gave 0.55 ms against 0.11 to 0.16,
 where the scan gives 0.69 against 0.22. That is no nearer, so we dropped it. An index by satellite and day would read only the
-answer. We didn't build it: it is one more record for each claim that a returning nation must take in, to save half a millisecond.
+answer. We didn't build it: it is one more record for each claim that a returning nation must take in, to save about a millisecond.
+
+We guessed that the horizon was the whole cause, and compared day 36 with day 5, once. That list still took 1.47 times as long. So did two
+others of recent claims, 1.36 and 1.48 times, which are no slower than on day 1. A step through the states costs about twice as much in the deeper
+store. [The figures](../docs/performance.md#a-month-of-history) have the rest.
 
 ## Is a checkpoint a snapshot?
 We had argued that the week of log after a checkpoint holds all that is in force, and tested some examples. Now one nation lives
@@ -133,6 +137,9 @@ have the large Accord collect without rest, so a replica now lowers GOGC once mo
 
 With cgo only 436 MiB of the 872 were Go's heap, so the cap does less there. Orders' p99 while a sibling refills was 54 ms in both
 runs at 192, and 18 to 30 at 256. That may be the price. We ran no drill to see what the cap costs.
+
+Four later runs peaked at 790 to 853 MiB. We changed no setting for that. In a profile with cgo 137 MiB of the heap were really live, 100 of them
+the bookings. The rest is garbage and Pebble. That run then lost its leader and failed, on a machine that other work had brought to a load of 1,000.
 
 ## What the benchmark leaves out
 - Partners' claims are copies of the nation's own under their signatures. Only the nation itself gives deeds.
