@@ -29,6 +29,11 @@ var innocent = map[string]func(*scene){
 		sc.own(8000, 5*sec)
 		sc.own(9000, 6*sec)
 	},
+	"a window is reused on the word of a satellite whose machine's clock is ahead": func(sc *scene) {
+		sc.Run.ClockSlack = sec / 10
+		sc.own(9000, sec).exchange(record.Cancel, 5*sec).logs(onboard.Cancelled, "", 20*sec).becomes(record.Cancelled, "")
+		sc.own(9000, 20*sec-sec/20)
+	},
 	"a credit is passed on during the final reading": func(sc *scene) {
 		sc.draft(0, 0, sc.dealt(0, 0, 9000)).with(energy(84_000)).submit(sec)
 		sc.lendLate(1, 2, sc.dealt(0, 1, 9500), 1, 85)

@@ -107,6 +107,15 @@ var planted = []struct {
 		sc.own(9000, sec).exchange(record.Cancel, 5*sec).logs(onboard.Cancelled, "", 20*sec).becomes(record.Cancelled, "")
 		sc.own(9000, 10*sec)
 	}},
+	{"no_overlap", "a sealed window is reused sooner than another machine's clock can explain", "overlaps", func(sc *scene) {
+		sc.Run.ClockSlack = sec / 10
+		sc.own(9000, sec).exchange(record.Cancel, 5*sec).logs(onboard.Cancelled, "", 20*sec).becomes(record.Cancelled, "")
+		sc.own(9000, 20*sec-sec/5)
+	}},
+	{"no_overlap", "on one machine, a sealed window is reused just before the satellite's word", "overlaps", func(sc *scene) {
+		sc.own(9000, sec).exchange(record.Cancel, 5*sec).logs(onboard.Cancelled, "", 20*sec).becomes(record.Cancelled, "")
+		sc.own(9000, 20*sec-sec/20)
+	}},
 	{"no_overlap", "an hour's energy is granted twice", "came to", func(sc *scene) {
 		sc.draft(0, 0, sc.dealt(0, 0, 9000)).with(energy(200_000)).submit(sec)
 		sc.draft(1, 0, sc.dealt(0, 1, 9000)).with(energy(200_000)).submit(sec)

@@ -163,7 +163,7 @@ func (e *evidence) earliestRelease(s *story) time.Duration {
 		after = max(after, e.revocationBegan(s.nation))
 	}
 	if ending := s.endingOnBoard(); ending != nil {
-		after = max(after, e.logged(ending))
+		after = max(after, e.logged(ending)-e.Run.ClockSlack)
 	}
 	return after
 }

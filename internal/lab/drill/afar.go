@@ -124,7 +124,7 @@ func (d *drill) gather(ctx context.Context, spread launch.Spread, r *record.Reco
 		r.Run.PeakReplicaMiB = max(r.Run.PeakReplicaMiB, math.Round(a.PeakReplicaMiB))
 		total.Add(a.Cost)
 	}
-	r.Run.Cost = total
+	r.Run.Cost, r.Run.ClockSlack = total, clockSlack
 	return nil
 }
 

@@ -60,6 +60,9 @@ type Run struct {
 	DeedsRead   time.Duration `json:"deeds_read_ns,omitempty"`   // every deed in the record had been made
 	CreditsRead time.Duration `json:"credits_read_ns,omitempty"` // one that its receiver doesn't list had not arrived
 
+	// ClockSlack is how far the clocks that date the logs may be from the drill's. It is zero on one machine.
+	ClockSlack time.Duration `json:"clock_slack_ns,omitempty"`
+
 	// InventedSky means that the ledgers were told at random which satellite sees a
 	// target. Only the simulator does that.
 	InventedSky bool `json:"-"`
