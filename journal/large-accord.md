@@ -77,3 +77,27 @@ slower, and even refusals had a p99 of 107 ms, so the run can't say whether lend
 
 A rehearsal with 1,000 satellites on seven machines, 14 replicas to each, kept every promise but had a median of 24 ms. A replica of
 32 nations used over a quarter of a core even when its own nation sent few orders.
+
+## The third run
+Before it we profiled a return at full size and [put claims before deeds](claims-before-deeds.md), and [made loans fewer and larger](the-large-tail.md).
+Catch-up fell from 16.4 s to 3.5, `own` p99 from 108 ms to 22.1, and the worst nation's fill rose from 84% to 97.5. We had expected 7 to 9 s, and a
+p99 of a round trip. The machines were quicker too, and their memory had been touched, so we can't say how much is the code's.
+
+A shorter rehearsal on one machine, with 1,000 satellites, had an `own` p99 of 89 ms. There 1.06% of own grants waited a round trip, most of them
+after the cut had healed, and another 2.4% took over 22 ms, nearly all as a crisis began. We could have refused those that wait, at once. That
+would meet the aim, but a desk would rather have a grant in 90 ms than a refusal in 2, so we didn't.
+
+**The drill failed again, with one violation.** Nation 23 could have held at most 74,001 J of one hour, and had claimed 74,200.
+
+| seconds into the run | |
+|---|---|
+| 463.2 | its desk cancels a sealed order of 800 J |
+| 610.2 to 633.8 | eleven orders of 400 to 1,000 J for that hour are refused, for no energy |
+| 637.821 | an order of 400 J is granted, by the drill's clock |
+| 637.828 | the satellite logs the cancellation, by its own machine's clock |
+| 639.4 | another 400 J is granted. Later the last 201 J are lent, and 73,800 J run |
+
+So the ledger kept the quota for 170 s after the request, and freed it within four seconds of the satellite's only word on it. Nothing but that
+word frees a sealed order. For the grant to be right, the satellite's machine must have been ahead of the drill's by 7 ms and the receipt's way home.
+A drill on several machines allows them 100 ms, but the auditor had compared the two clocks exactly. It now allows that, and passes the same record.
+We tried to measure the offset from the record, and could not: nothing in it ties the drill's clock closely to another's. The drill should record the offsets.

@@ -168,3 +168,10 @@ planted cases failed under some mutation of the auditor.
 - **No other fault test's limit, timing, workload or seed changed.** The replicas' rig can now slow a disk, and by default doesn't.
 - **The mirror's tests follow its new rule of forgetting by serial,** and are not fault tests. They are looser in one way: an hour's sums
   are no longer compared if a forgotten claim reached that hour or a later one. `TestAClaimBookedFarAheadKeepsNoForgottenOnesOnDisk` went with the old rule.
+
+## Other machines' clocks, in `within_quota` and `no_overlap`
+
+The [third large run](large-accord.md#the-third-run) failed by 7 ms between two machines' clocks. In a drill on several machines, the auditor now takes a
+satellite's ending to have come up to 100 ms before its log says. A reviewer agreed that the auditor was almost certainly wrong, and that the change is
+as strict as it can be: drills on one machine and the simulator are untouched, and the three new cases caught six mutations of it. The offset
+itself is unproved. No test holds that such a drill sets the allowance, and the new cases are of `no_overlap` only.

@@ -40,3 +40,16 @@ let a station guess ids. The story is `a_serial_is_used_again`.
 reasons, all expired as `no_record`: a satellite that has restarted runs nothing until its next pass. The trial has three satellites, and kills one.
 
 **A full disk** is played by a file size limit of zero, which needs no privileges. Writes fail with EFBIG, not ENOSPC.
+
+## The check from outside, on `071908d` and `d8bffe8`
+It was written from the brief and our documents alone, and holds 26 promises against what its own clients recorded. On the code as it first
+found it, four sorts of flood [starved sealing](sealing-in-a-flood.md). On very slow disks a nation [elected no leader](raft-on-pebble.md#elections-on-slow-disks)
+and a satellite [loaded too little](on-board-state.md#the-uplink-doesnt-wait-for-the-disk). Our own tests had missed all of these.
+
+After the fixes it played eight seeds, with 4.9 million orders and 2,086 faults, and two more after a last fix. Each of its checks caught planted
+violations. It did not repeat the slow disks, which only our own tests cover. Nor did it try power cuts, full disks, lying partners or retention.
+
+One of the eight failed `within_quota`: a cancellation came through between its reading of the orders and of the deeds, and the freed seconds were lent.
+Its correction was too loose, as a reviewer showed with planted loans, and was tightened. A second reviewer found that still a little looser
+than the original, if deeds were also numbered out of turn. That record does show the cancellation first. In one run of ours on an earlier build the
+same thing happened, and its record can't tell which came first, because a deed carries no time.
