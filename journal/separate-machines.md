@@ -136,6 +136,21 @@ can't rule out a small one.
 - Run 8 missed 7 of 3,487 cutoffs, [perhaps only in the logs](missed-cutoffs.md). Runs 7 and 9 missed none.
 - While nations were down, up to 7,183 orders of a run queued in the drill, so the load was not an open loop then.
 
+## Again, after the storage fixes
+
+Runs 10 and 11 had 13 machines of 2 cores: nine replicas, 30 stations on one, 120 satellites on two, and the drill. The load was a crisis of
+about 450 orders a wall second for five minutes. The processes were started by a script, and not by systemd.
+
+| run | program | seed | orders | granted | ran | missed cutoffs | violations |
+|---|---|---|---|---|---|---|---|
+| 10 | `0548275` | 1001 | 135,532 | 39,761 | 85.5% | 0 of 1,737 | 0 |
+| 11 | `e153c8a` | 1102 | 136,525 | 39,550 | 86.5% | 0 of 1,748 | 0 |
+
+Both had the same faults. A replica lost power, and later again while it was isolated. A whole nation lost it twice, and another while it was
+cut off from its partners' replicas. Half the fleet, and then all the stations, lost power and came back wiped. A replica's machine was destroyed and replaced by
+an empty one. At the end all twelve lost power within about two seconds. Every order was answered, the slowest in 7.2 s, and nearly all grants that didn't run ended
+as `no_record`.
+
 ## What is weak
 
 - A restored nation halts for good, unless it was idle. It also answered 17 orders before a partner told it.
