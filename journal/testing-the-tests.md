@@ -51,5 +51,5 @@ violations. It did not repeat the slow disks, which only our own tests cover. No
 
 One of the eight failed `within_quota`: a cancellation came through between its reading of the orders and of the deeds, and the freed seconds were lent.
 Its correction was too loose, as a reviewer showed with planted loans, and was tightened. A second reviewer found that still a little looser
-than the original, if deeds were also numbered out of turn. That record does show the cancellation first. In one run of ours on an earlier build the
+than the original, if deeds were also numbered out of turn. That record does show the cancellation first, and the other nine runs pass the original check. In one run of ours on an earlier build the
 same thing happened, and its record can't tell which came first, because a deed carries no time.
