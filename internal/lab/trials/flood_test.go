@@ -126,20 +126,28 @@ func TestAFloodOfGrantsLosesNoneOfThem(t *testing.T) {
 		return unless(tr.now().After(judged.Add(5*time.Minute)), nil, "the first windows are still ahead")
 	})
 
-	passed, lost := 0, 0
-	for order, err := range tr.desks[0].AllOrders(tr.within(passPatience), client.OrderFilter{To: judged, Paging: client.Paging{Limit: 10_000}}) {
-		tr.must(err)
-		if order.Window == nil {
-			continue
+	// Receipts can take an orbit to come down, so what ran is read from the satellites' own logs.
+	ran := map[uint64]bool{}
+	for satellite := range satellites {
+		for _, entry := range tr.logged(satellite, onboard.Executed) {
+			ran[entry.Command.Order] = true
 		}
-		if passed++; order.State != client.OnBoard && order.State != client.Executed {
+	}
+	due, lost := 0, 0
+	for order, err := range tr.desks[0].AllOrders(tr.within(passPatience), client.OrderFilter{Paging: client.Paging{Limit: 10_000}}) {
+		tr.must(err)
+		isDue := order.Window != nil && order.Window.Start.Before(judged)
+		if isDue {
+			due++
+		}
+		if order.State == client.Expired || isDue && !ran[order.Serial] {
 			if lost++; lost == 1 {
-				t.Errorf("%s is %s %s, and its window began at %v", order.ID, order.State, order.Reason, order.Window.Start)
+				t.Errorf("%s, with the window %v, is %s %s and has not run", order.ID, order.Window, order.State, order.Reason)
 			}
 		}
 	}
-	if lost > 0 || passed < 10_000 {
-		t.Errorf("%d of the %d orders whose windows have come did not reach their satellites", lost, passed)
+	if lost > 0 || due < 50_000 {
+		t.Errorf("%d orders were lost, and the windows of %d have come", lost, due)
 	}
-	t.Logf("%d were sent, and the windows of %d have come", ids.Load(), passed)
+	t.Logf("%d were sent, and the windows of %d have come", ids.Load(), due)
 }
