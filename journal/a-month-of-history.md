@@ -148,3 +148,9 @@ the bookings. The rest is garbage and Pebble. That run then lost its leader and 
 - The files are in the page cache, and there is no delay or cap between the nation and the partner that returns.
 - That partner catches up with one nation, not six, since the others don't run.
 - A search for something rare, with no time given, still reads all history, a bounded page at a time.
+
+## Retention counts from an order's end too
+The sweep counted from an order's arrival, on the guess that every order ends within a horizon of that. One that is queued or overdue need not. With a retention of
+one day, an order that ended after five was forgotten at the next sweep, and its id made a second order. The sweep now also waits a whole retention after the
+ending. It still goes by serial, so a late order holds up those after it, and one that is still open when a later one is swept is kept for ever. We chose to
+keep too much rather than too little.

@@ -75,3 +75,13 @@ would then run on authority that was not yet saved.
 At first such a batch was one event, at one reading of the clock. A review turned that against it. A station that saves up a pass's bits can send
 32 segments of certificates at once, and needs no key for that. They took 1.4 to 1.7 s to check, and another nation's order expired as `missed`
 meanwhile. The clock is now read for each segment, and only the commit is shared (`TestAWindowIsNotMissedBehindSegmentsThatShareACommit`).
+
+## A satellite's two limits
+A satellite keeps 100,000 orders and outcomes of one owner, and reads 256 certificates in a segment. No ledger checked either. So a granted order could find
+no room, and a satellite with an empty disk and more rulings than that could never leave safe mode. We knew this from reading, and no drill met it.
+
+A ledger now refuses a lane's 90,001st open order. A full satellite forgets the cancellations and refusals that their owner has confirmed, and takes no new
+command from an older segment. Rulings go up in instalments, which don't count towards ending safe mode. We built no other option, and measured nothing.
+
+We had assumed that a confirmed receipt was a saved one. A reviewer showed that the last part of a long report could confirm earlier parts that the ledger
+had passed over. It no longer does.

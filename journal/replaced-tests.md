@@ -175,3 +175,10 @@ The [third large run](large-accord.md#the-third-run) failed by 7 ms between two 
 satellite's ending to have come up to 100 ms before its log says. A reviewer agreed that the auditor was almost certainly wrong, and that the change is
 as strict as it can be: drills on one machine and the simulator are untouched, and the three new cases caught six mutations of it. The offset
 itself is unproved. No test holds that such a drill sets the allowance, and the new cases are of `no_overlap` only.
+
+## The flood of grants
+
+The first draft of `TestAFloodOfGrantsLosesNoneOfThem` wanted 50,000 orders to be listed as executed. It failed on the mended code, because receipts take
+up to an orbit to come down. We rewrote it to accept `on_board`, with a floor of 10,000. A reviewer agreed that the draft was wrong, but found
+that weaker: it no longer showed that anything ran. It now does what the reviewer asked. The floor is 50,000 again, no order may expire, and each that was due
+must be in its satellite's log as executed. All 66,431 were, in one run. The figures for the old code are from the weaker form.
