@@ -1,4 +1,4 @@
-.PHONY: test lint generate
+.PHONY: test lint generate console next release figures
 
 test:
 	go test ./...
@@ -10,6 +10,10 @@ lint:
 	go tool staticcheck ./...
 	staticcheck="$$(go tool -n staticcheck)" && cd bench && go vet ./... && "$$staticcheck" ./...
 
+# A made-up next release, for "boreal drill change --next boreal-next".
+next:
+	go run ./internal/lab/launch/launchtest/next boreal-next
+
 # Needs protoc (Debian's protobuf-compiler).
 generate:
 	@protoc --plugin=protoc-gen-go="$$(go tool -n protoc-gen-go)" \
@@ -18,3 +22,15 @@ generate:
 		--go_out=paths=source_relative:. --go-grpc_out=paths=source_relative:. \
 		--go-vtproto_out=paths=source_relative,features=marshal+unmarshal+size:. \
 		$$(find internal -name '*.proto' | sort)
+
+# The console's map library and its data. Needs npm, and Debian's apt-get.
+console:
+	internal/web/console/generate/run.sh
+
+# Static programs for Linux, with checksums, in dist/.
+release:
+	deploy/release.sh dist
+
+# Every figure and plot that docs/ publishes, measured again. It takes hours: see the script.
+figures:
+	bench/figures.sh

@@ -3,13 +3,13 @@ package main
 import (
 	"bufio"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"math"
 	"net"
 	"net/http"
-	"runtime"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -19,17 +19,18 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"accord.example/boreal/bench/postgres"
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/lab/links"
 	"accord.example/boreal/internal/lab/workload"
-	"accord.example/boreal/internal/orbit"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/orbit"
 )
 
 const (
-	// A connection carries one order a round trip, and a hungry desk has about
-	// a hundred in flight at its busiest.
+	// A hungry desk has about a hundred orders in flight at its busiest, and a plan
+	// several hundred. Beyond one a connection, they are pipelined.
 	connectionsInAll = 1120
+	callsAConnection = 32
 	chancesATarget   = 64
 	// lastAnswers is how long after the end the orders in flight are waited for.
 	lastAnswers = 2 * time.Second
@@ -38,6 +39,7 @@ const (
 func crisisCommand() *cobra.Command {
 	var seed uint64
 	var ends float64
+	var asJSON bool
 	command := &cobra.Command{
 		Use:   "crisis [FILE|NAME]",
 		Short: "Play a workload against one central PostgreSQL, over the same links and cuts as a drill",
@@ -60,11 +62,20 @@ func crisisCommand() *cobra.Command {
 			if w.Header.Ends == 0 {
 				return errors.New("the workload doesn't say when it ends: give --ends")
 			}
-			return playCentrally(cmd.Context(), w, cmd.OutOrStdout())
+			report, err := playCentrally(cmd.Context(), w)
+			if err != nil {
+				return err
+			}
+			if asJSON {
+				return json.NewEncoder(cmd.OutOrStdout()).Encode(report)
+			}
+			report.print(cmd.OutOrStdout())
+			return nil
 		},
 	}
 	command.Flags().Uint64Var(&seed, "seed", 1, "of a built-in workload")
 	command.Flags().Float64Var(&ends, "ends", 0, "stop at this mission second, instead of when the workload says")
+	command.Flags().BoolVar(&asJSON, "json", false, "print the report as one line of JSON")
 	return command
 }
 
@@ -75,7 +86,7 @@ type centre struct {
 	sky      *orbit.Sky
 	server   *postgres.Server
 	network  *links.Network
-	idle     []chan *postgres.Session // by nation
+	idle     []chan *postgres.Session // by nation: each session once for each call that it has room for
 	began    time.Time
 
 	cutMu  sync.Mutex
@@ -93,15 +104,15 @@ type answer struct {
 	cancelled bool // or may have been, since a cancellation is unanswered
 }
 
-func playCentrally(ctx context.Context, w *workload.Workload, out io.Writer) error {
+func playCentrally(ctx context.Context, w *workload.Workload) (*centralReport, error) {
 	h := w.Header
 	fleet, err := charter.Draft(h.Size())
 	if err != nil {
-		return err
+		return nil, err
 	}
 	c := &centre{workload: w, charter: fleet, sky: fleet.NewSky(), answers: map[workload.Key]*answer{}}
-	if c.server, err = postgres.Start(ctx, cores(0, runtime.NumCPU()), fleet, int64(math.Ceil(h.Ends/3600))); err != nil {
-		return err
+	if c.server, err = postgres.Start(ctx, "", fleet, int64(math.Ceil(h.Ends/3600))); err != nil {
+		return nil, err
 	}
 	defer c.server.Stop()
 
@@ -110,36 +121,41 @@ func playCentrally(ctx context.Context, w *workload.Workload, out io.Writer) err
 	places.Nations[h.Nations].Replicas = []charter.Replica{{Address: c.server.Address}}
 	conditions := links.Conditions{RTT: time.Duration(h.RTTMs * float64(time.Millisecond)), MbitS: h.MbitS}
 	if c.network, err = links.Start(places, conditions); err != nil {
-		return err
+		return nil, err
 	}
 	defer c.network.Close()
 	if err := c.connect(ctx); err != nil {
-		return err
+		return nil, err
 	}
-	fmt.Fprintf(out, "playing for %.0f s, with %v to the server\n", h.Ends/h.Speed, conditions.RTT)
+	fmt.Fprintf(os.Stderr, "playing for up to %.0f s, with %v to the server\n", h.Ends/h.Speed, conditions.RTT)
 	if err := c.play(ctx); err != nil {
-		return err
+		return nil, err
 	}
-	return c.report(ctx, out)
+	return c.report(ctx)
 }
 
 // connect opens every connection beforehand, so that no order pays for one.
 func (c *centre) connect(ctx context.Context) error {
 	nations := c.workload.Header.Nations
+	sessions := make([]*postgres.Session, connectionsInAll)
 	var connecting errgroup.Group
 	connecting.SetLimit(64)
-	for nation := range nations {
-		idle := make(chan *postgres.Session, connectionsInAll/nations)
-		c.idle = append(c.idle, idle)
-		for range cap(idle) {
-			connecting.Go(func() error {
-				session, err := c.server.Connect(ctx, through(c.network.Proxy(nation)))
-				idle <- session
-				return err
-			})
+	for i := range sessions {
+		connecting.Go(func() (err error) {
+			sessions[i], err = c.server.Connect(ctx, through(c.network.Proxy(i%nations)))
+			return err
+		})
+	}
+	err := connecting.Wait()
+	for range nations {
+		c.idle = append(c.idle, make(chan *postgres.Session, (connectionsInAll/nations+1)*callsAConnection))
+	}
+	for range callsAConnection {
+		for i, session := range sessions {
+			c.idle[i%nations] <- session
 		}
 	}
-	return connecting.Wait()
+	return err
 }
 
 // through dials by way of an HTTP CONNECT proxy. PostgreSQL never speaks first,

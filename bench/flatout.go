@@ -17,8 +17,9 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/client"
 	"accord.example/boreal/internal/lab/launch"
+	"accord.example/boreal/internal/world/charter"
 )
 
 const (
@@ -44,21 +45,21 @@ var (
 
 // A target is a system that is running, ready to be sent orders.
 type target struct {
-	connections int // that suit it
-	connect     func(context.Context) (sender, error)
-	begin       func(context.Context) error            // starts its mission clock; may be nil
-	saved       func(context.Context) ([]grant, error) // nil if it saves nothing
-	stop        func()
+	// The connections that suit it, for single orders and for batches.
+	connections, batchConnections int
+
+	connect func(context.Context) (sender, error)
+	begin   func(context.Context) error            // starts its mission clock; may be nil
+	saved   func(context.Context) ([]grant, error) // nil if it saves nothing
+	stop    func()
 }
 
-// A sender sends one order on its own connection and waits for the answer.
-type sender func(ctx context.Context, id string, satellite int) (grant, error)
+// A sender sends orders on its own connection, several as one batch, and waits for the answers. An
+// order is a grant that has yet to get its window, and a refusal is the zero grant.
+type sender func(ctx context.Context, orders []grant) ([]grant, error)
 
-// These answers are right, but aren't grants.
-var (
-	errRefused    = errors.New("refused")
-	errTurnedAway = errors.New("turned away")
-)
+// errTurnedAway is a right answer, though none of the orders got one.
+var errTurnedAway = errors.New("turned away")
 
 var targets = map[string]func(context.Context) (*target, error){
 	"postgres": startPostgres, "echo": startEcho,
@@ -68,13 +69,16 @@ var targets = map[string]func(context.Context) (*target, error){
 
 func flatOutCommand() *cobra.Command {
 	var duration time.Duration
-	var connections int
+	var connections, batch int
 	command := &cobra.Command{
 		Use:       "flat-out postgres|echo|boreal|boreal-spread",
-		Short:     "Send tiny orders as fast as they are answered, one a request, 80% for 12 satellites",
+		Short:     "Send tiny orders as fast as they are answered, 80% for 12 satellites",
 		ValidArgs: []string{"postgres", "echo", "boreal", "boreal-spread"},
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if batch < 1 || batch > client.MaxBatch || batch > 1 && args[0] == "echo" {
+				return fmt.Errorf("a batch has 1 to %d orders, and the echo takes only 1", client.MaxBatch)
+			}
 			if err := pinLoad(); err != nil {
 				return err
 			}
@@ -86,11 +90,15 @@ func flatOutCommand() *cobra.Command {
 				return err
 			}
 			defer t.stop()
-			return flatOut(cmd.Context(), t, cmp.Or(connections, t.connections), duration, cmd.OutOrStdout())
+			if batch > 1 {
+				t.connections = t.batchConnections
+			}
+			return flatOut(cmd.Context(), t, cmp.Or(connections, t.connections), batch, duration, cmd.OutOrStdout())
 		},
 	}
 	command.Flags().DurationVar(&duration, "for", 20*time.Second, "how long to send")
-	command.Flags().IntVar(&connections, "connections", 0, "orders in flight (default: what suits the target)")
+	command.Flags().IntVar(&connections, "connections", 0, "requests in flight (default: what suits the target)")
+	command.Flags().IntVar(&batch, "batch", 1, "orders in a request")
 	return command
 }
 
@@ -117,7 +125,7 @@ type tally struct {
 	refused, turnedAway int
 }
 
-func flatOut(ctx context.Context, t *target, connections int, duration time.Duration, out io.Writer) error {
+func flatOut(ctx context.Context, t *target, connections, batch int, duration time.Duration, out io.Writer) error {
 	senders := make([]sender, connections)
 	for i := range senders {
 		var err error
@@ -134,7 +142,7 @@ func flatOut(ctx context.Context, t *target, connections int, duration time.Dura
 	deadline := time.Now().Add(duration)
 	sending, sendingCtx := errgroup.WithContext(ctx)
 	for i, send := range senders {
-		sending.Go(func() error { return tallies[i].drive(sendingCtx, send, i, deadline) })
+		sending.Go(func() error { return tallies[i].drive(sendingCtx, send, i, batch, deadline) })
 	}
 	if err := sending.Wait(); err != nil {
 		return err
@@ -145,7 +153,7 @@ func flatOut(ctx context.Context, t *target, connections int, duration time.Dura
 		sum.grants, sum.waits = append(sum.grants, one.grants...), append(sum.waits, one.waits...)
 		sum.refused, sum.turnedAway = sum.refused+one.refused, sum.turnedAway+one.turnedAway
 	}
-	fmt.Fprintf(out, "%d connections for %v: refused %d, turned away %d\nwaits: %v\n", connections, duration, sum.refused, sum.turnedAway, sum.waits)
+	fmt.Fprintf(out, "%d connections, %d orders a request, for %v: refused %d, turned away %d\nwaits: %v\n", connections, batch, duration, sum.refused, sum.turnedAway, sum.waits)
 	unit := "answers"
 	if t.saved != nil {
 		saved, err := t.saved(ctx)
@@ -169,32 +177,41 @@ func outOfRange(g grant) bool {
 	return g.End != g.Start+1 || g.Start < missionStart.Unix() || g.End > notAfter.Unix()
 }
 
-func (t *tally) drive(ctx context.Context, send sender, connection int, deadline time.Time) error {
+func (t *tally) drive(ctx context.Context, send sender, connection, batch int, deadline time.Time) error {
 	random := rand.New(rand.NewPCG(uint64(connection), 0))
-	prefix := "c" + strconv.Itoa(connection) + "-"
-	for n, sent := 0, time.Now(); sent.Before(deadline) && ctx.Err() == nil; n++ {
-		id, satellite := prefix+strconv.Itoa(n), random.IntN(hotSatellites)
-		if random.Float64() >= hotPart {
-			satellite = hotSatellites + random.IntN(fleetSize-hotSatellites)
-		}
-		g, err := send(ctx, id, satellite)
-		answered := time.Now()
-		switch {
-		case errors.Is(err, errRefused):
-			t.refused++
-		case errors.Is(err, errTurnedAway):
-			t.turnedAway++
-		case err != nil:
-			return fmt.Errorf("order %s: %w", id, err)
-		case g.ID != id || g.Satellite != satellite:
-			return fmt.Errorf("order %s for satellite %d was answered with %+v", id, satellite, g)
-		default:
-			t.grants = append(t.grants, g)
-			if answered.Before(deadline) {
-				t.waits = append(t.waits, answered.Sub(sent))
+	prefix, orders := "c"+strconv.Itoa(connection)+"-", make([]grant, batch)
+	for n := 0; time.Now().Before(deadline) && ctx.Err() == nil; n += batch {
+		for i := range orders {
+			orders[i] = grant{ID: prefix + strconv.Itoa(n+i), Satellite: random.IntN(hotSatellites)}
+			if random.Float64() >= hotPart {
+				orders[i].Satellite = hotSatellites + random.IntN(fleetSize-hotSatellites)
 			}
 		}
-		sent = answered
+		sent := time.Now()
+		answers, err := send(ctx, orders)
+		answered := time.Now()
+		switch {
+		case errors.Is(err, errTurnedAway):
+			t.turnedAway += batch
+			continue
+		case err != nil:
+			return fmt.Errorf("order %s: %w", orders[0].ID, err)
+		case len(answers) != batch:
+			return fmt.Errorf("%d orders got %d answers", batch, len(answers))
+		}
+		for i, g := range answers {
+			switch {
+			case g == grant{}:
+				t.refused++
+			case g.ID != orders[i].ID || g.Satellite != orders[i].Satellite:
+				return fmt.Errorf("%+v was answered with %+v", orders[i], g)
+			default:
+				t.grants = append(t.grants, g)
+				if answered.Before(deadline) {
+					t.waits = append(t.waits, answered.Sub(sent))
+				}
+			}
+		}
 	}
 	return ctx.Err()
 }

@@ -25,43 +25,67 @@ func httpSender(ctx context.Context, address, token string) (sender, error) {
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })
 	reader := bufio.NewReader(conn)
-	head := "POST /v1/orders HTTP/1.1\r\nHost: " + address + "\r\nAuthorization: Bearer " + token + "\r\nContent-Type: application/json\r\n"
+	head := " HTTP/1.1\r\nHost: " + address + "\r\nAuthorization: Bearer " + token + "\r\nContent-Type: application/json\r\n"
 	rest := `"not_after":"` + notAfter.Format(time.RFC3339) + `","duration_s":1,"energy_j":1,"storage_mb":1,"acknowledge":"now"}`
 	var body, request []byte
 	var reply bytes.Buffer
-	return func(_ context.Context, id string, satellite int) (grant, error) {
-		body = fmt.Appendf(body[:0], `{"id":"%s","satellite":%d,%s`, id, satellite, rest)
-		request = fmt.Appendf(request[:0], "%sContent-Length: %d\r\n\r\n%s", head, len(body), body)
+	return func(_ context.Context, orders []grant) ([]grant, error) {
+		path, before, after := "/v1/orders", "", ""
+		if len(orders) > 1 {
+			path, before, after = "/v1/batches", `{"orders":[`, "]}"
+		}
+		body = append(body[:0], before...)
+		for _, o := range orders {
+			body = fmt.Appendf(body, `{"id":"%s","satellite":%d,%s,`, o.ID, o.Satellite, rest)
+		}
+		body = append(body[:len(body)-1], after...)
+		request = fmt.Appendf(request[:0], "POST %s%sContent-Length: %d\r\n\r\n%s", path, head, len(body), body)
 		conn.SetDeadline(time.Now().Add(stragglerTimeout))
 		if _, err := conn.Write(request); err != nil {
-			return grant{}, err
+			return nil, err
 		}
 		response, err := http.ReadResponse(reader, nil)
 		if err != nil {
-			return grant{}, err
+			return nil, err
 		}
 		reply.Reset()
 		if _, err := reply.ReadFrom(response.Body); err != nil {
-			return grant{}, err
+			return nil, err
 		}
-		return parseAnswer(response.StatusCode, reply.Bytes())
+		return parseAnswers(response.StatusCode, reply.Bytes())
 	}, nil
 }
 
-func parseAnswer(status int, body []byte) (grant, error) {
-	switch status {
-	case http.StatusConflict:
-		return grant{}, errRefused
-	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
-		return grant{}, errTurnedAway
-	}
-	var order struct {
+type result struct {
+	Status int `json:"status"`
+	Order  struct {
 		ID        string        `json:"id"`
 		Satellite *int          `json:"satellite"`
 		Window    client.Window `json:"window"`
+	} `json:"order"`
+}
+
+func parseAnswers(status int, body []byte) (grants []grant, err error) {
+	batch := struct {
+		Results []result `json:"results"`
+	}{[]result{{Status: status}}}
+	switch status {
+	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
+		return nil, errTurnedAway
+	case http.StatusOK:
+		err = json.Unmarshal(body, &batch)
+	case http.StatusCreated:
+		err = json.Unmarshal(body, &batch.Results[0].Order)
 	}
-	if status != http.StatusCreated || json.Unmarshal(body, &order) != nil || order.Satellite == nil {
-		return grant{}, fmt.Errorf("the answer is %d %s", status, body)
+	for _, r := range batch.Results {
+		switch o := r.Order; {
+		case err == nil && r.Status == http.StatusConflict:
+			grants = append(grants, grant{})
+		case err == nil && r.Status == http.StatusCreated && o.Satellite != nil:
+			grants = append(grants, grant{ID: o.ID, Satellite: *o.Satellite, Start: o.Window.Start.Unix(), End: o.Window.End.Unix()})
+		default:
+			return nil, fmt.Errorf("the answer is %d %.1000s", status, body)
+		}
 	}
-	return grant{ID: order.ID, Satellite: *order.Satellite, Start: order.Window.Start.Unix(), End: order.Window.End.Unix()}, nil
+	return grants, nil
 }

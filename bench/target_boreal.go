@@ -65,7 +65,7 @@ func startBoreal(ctx context.Context, leaderOnly bool) (t *target, err error) {
 		apis = apis[leader : leader+1]
 	}
 	return &target{
-		connections: 4096, stop: stop,
+		connections: 4096, batchConnections: 24, stop: stop,
 		connect: func(ctx context.Context) (sender, error) {
 			connected++
 			return httpSender(ctx, strings.TrimPrefix(apis[connected%len(apis)], "http://"), accord.Token(0))

@@ -66,7 +66,7 @@ func (c *Client) Audit(ctx context.Context, paging Paging) (Page[Act], error) {
 
 // Backup copies a consistent snapshot of the nation's ledger to w.
 func (c *Client) Backup(ctx context.Context, w io.Writer) (written int64, err error) {
-	body, err := c.stream(ctx, "/v1/backup")
+	body, err := c.stream(ctx, "/v1/backup", nil)
 	if err != nil {
 		return 0, err
 	}
@@ -84,4 +84,17 @@ type Overruling struct {
 // a ledger that really is old would grant the same quota twice.
 func (c *Client) Overrule(ctx context.Context, reason string) (Status, error) {
 	return fetch[Status](ctx, c, call{method: http.MethodPost, path: "/v1/overrule", body: Overruling{reason}, once: true})
+}
+
+// A TimeSetting is an administrator's word that the replicas' clocks are right.
+type TimeSetting struct {
+	Now    time.Time `json:"now" doc:"The true mission time, to within five minutes"`
+	Reason string    `json:"reason" doc:"For the audit trail: 1 to 128 bytes"`
+}
+
+// SetTime makes the nation go by its replicas' clocks, which must show about the given time. It
+// undoes a leap that the ledger has followed, or confirms one that it hasn't. Going back cancels
+// the acknowledged orders that were granted at a later time.
+func (c *Client) SetTime(ctx context.Context, now time.Time, reason string) (Status, error) {
+	return fetch[Status](ctx, c, call{method: http.MethodPost, path: "/v1/time", body: TimeSetting{now, reason}, once: true})
 }

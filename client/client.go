@@ -8,7 +8,7 @@
 // calls that are not safe to repeat are sent once only. Only so many calls are
 // under way at a time, and a backlog waits in the client (Config.Window).
 //
-// All times are mission time, unless they say otherwise.
+// All times are mission time, unless they say otherwise. Start with New and Client.Submit.
 package client
 
 import (
@@ -41,7 +41,7 @@ type Config struct {
 	Keys []ed25519.PublicKey
 
 	// HedgeAfter is how long a replica may be silent before a request also goes
-	// to the next one. The default is 150 ms.
+	// to the next one. The default is 150 ms. While answers are slow, it is longer.
 	HedgeAfter time.Duration
 	// Spread sends requests to every live replica in turn. Otherwise they go to the
 	// leader, and to the others only while it has many unanswered.
@@ -49,8 +49,8 @@ type Config struct {
 	// NoRetry gives each call one attempt at each replica at most. With one
 	// endpoint, that shows just what this replica says.
 	NoRetry bool
-	// Window is how many calls may be under way before others wait their turn. One
-	// that later calls have overtaken no longer counts. The default is 1,024, which
+	// Window is how many orders, and how many other calls, may be under way before more
+	// wait their turn. One that later calls have overtaken no longer counts. The default is 1,024, which
 	// allows 20,000 orders a second while an answer takes under 50 ms.
 	Window int
 	// MaxConnections bounds the connections to one replica. The default is 4,096.
@@ -76,9 +76,12 @@ type Client struct {
 	config        Config
 	authorization []string
 	transport     *http.Transport
-	window        *window
 	replicas      []*replica
 	turn          atomic.Uint64 // whom to try first, modulo the number of replicas
+	meanLatency   atomic.Int64  // a moving mean of the time that one takes
+
+	// A backlog of orders holds up no cancellation or read.
+	orderLimiter, otherLimiter *limiter
 }
 
 // New checks config. It connects to nothing yet.
@@ -98,7 +101,8 @@ func New(config Config) (*Client, error) {
 	c := &Client{
 		config:        config,
 		authorization: []string{"Bearer " + config.Token},
-		window:        newWindow(config.Window),
+		orderLimiter:  newLimiter(config.Window),
+		otherLimiter:  newLimiter(config.Window),
 		transport: &http.Transport{
 			DialContext:         (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
 			TLSClientConfig:     pinned(config.Keys),

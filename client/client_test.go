@@ -63,6 +63,9 @@ func TestOnlyACharterKeyIsGivenTheToken(t *testing.T) {
 	if _, err := impostor.Submit(soon(t), Request{}); !errors.Is(err, ErrWrongKey) || asked != 0 {
 		t.Fatalf("with another key pinned: %v, after %d requests", err, asked)
 	}
+	if _, err := connect(t, Config{NoRetry: true}, server.URL).Submit(soon(t), Request{}); err == nil || !strings.Contains(err.Error(), "give the charter") || asked != 0 {
+		t.Fatalf("with no key pinned: %v, after %d requests", err, asked)
+	}
 	if _, err := connect(t, Config{Keys: []ed25519.PublicKey{other, public}}, server.URL).Submit(soon(t), Request{}); err != nil {
 		t.Fatal(err)
 	}

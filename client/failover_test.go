@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -29,7 +30,7 @@ func (g *group) RoundTrip(r *http.Request) (*http.Response, error) {
 	g.asked = append(g.asked, i)
 	g.mu.Unlock()
 	if g.handlers[i] == nil {
-		return nil, errors.New("connection refused")
+		return nil, &net.OpError{Op: "dial", Err: errors.New("connection refused")}
 	}
 	recorder := httptest.NewRecorder()
 	g.handlers[i](recorder, r)
@@ -143,6 +144,29 @@ func TestGivingUpIsNotAFinalProblem(t *testing.T) {
 	})
 }
 
+func TestNoResultOfABatchDeniesAnAttemptInDoubt(t *testing.T) {
+	mixed := func(w http.ResponseWriter, _ *http.Request) {
+		io.WriteString(w, `{"results": [{"status": 409, "order": {"state": "refused"}},
+			{"status": 422, "problem": {"status": 422, "code": "invalid"}}, {"status": 422, "problem": {"status": 422, "code": "id_reused"}}]}`)
+	}
+	for name, test := range map[string]struct {
+		first  http.HandlerFunc
+		status int
+	}{
+		"dead":        {nil, 422},
+		"paused":      {paused, 503},
+		"unavailable": {fail(http.StatusServiceUnavailable, CodeUnavailable), 503},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c, _ := form(t, Config{}, test.first, mixed)
+			r, err := c.SubmitBatch(soon(t), nil)
+			if err != nil || r[0].Status != 409 || r[1].Status != test.status || r[1].Problem.Status != test.status || r[2].Status != 422 {
+				t.Errorf("after a replica that is %s: %+v, %v", name, r, err)
+			}
+		})
+	}
+}
+
 func TestGivingUpTellsWhatAReplicaSaidRatherThanThatAnotherIsDown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		refilling := func(w http.ResponseWriter, _ *http.Request) {
@@ -170,6 +194,24 @@ func TestWhatMustNotHappenTwiceIsSentOnce(t *testing.T) {
 		c, _ := form(t, Config{}, paused, doubtful, doubtful)
 		if _, err := c.CreateToken(soon(t), "desk", Task); err == nil || posts != 1 {
 			t.Errorf("%v after %d posts", err, posts)
+		}
+	})
+}
+
+func TestWhatMustNotHappenTwiceIsSentAgainIfItCertainlyDidNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		answers := []http.HandlerFunc{
+			fail(http.StatusServiceUnavailable, CodeRefilling), fail(http.StatusTooManyRequests, CodeOverloaded),
+			func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "{}") },
+		}
+		c, _ := form(t, Config{}, func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodPost {
+				answers[0](w, r)
+				answers = answers[1:]
+			}
+		})
+		if _, err := c.Propose(t.Context(), Proposal{}); err != nil || len(answers) > 0 {
+			t.Errorf("%v, with %d answers left", err, len(answers))
 		}
 	})
 }
@@ -219,4 +261,27 @@ func TestABusyLeadersLoadIsShared(t *testing.T) {
 			t.Errorf("the replicas got unequal parts: %v", g.asked)
 		}
 	})
+}
+
+func TestNoProblemDeniesAnAttemptThatMayHaveTakenEffect(t *testing.T) {
+	unavailable, overloaded := fail(http.StatusServiceUnavailable, CodeUnavailable), fail(http.StatusTooManyRequests, CodeOverloaded)
+	revoked, malformed := fail(http.StatusUnauthorized, CodeUnauthorized), fail(http.StatusBadRequest, CodeMalformed)
+	for name, test := range map[string]struct {
+		first, second http.HandlerFunc
+		code          string
+	}{
+		"503, then 401":     {unavailable, revoked, ""},
+		"silence, then 401": {paused, revoked, ""},
+		"503, then 429":     {unavailable, overloaded, ""},
+		"dead, then 401":    {nil, revoked, CodeUnauthorized},
+		"429, then 401":     {overloaded, revoked, CodeUnauthorized},
+		"503, then 400":     {unavailable, malformed, CodeMalformed},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c, _ := form(t, Config{NoRetry: true}, test.first, test.second)
+			if _, err := c.Submit(soon(t), Request{ID: "a"}); err == nil || CodeOf(err) != test.code {
+				t.Errorf("%s: got %v with the code %q, want %q", name, err, CodeOf(err), test.code)
+			}
+		})
+	}
 }

@@ -2,7 +2,7 @@ package client
 
 import (
 	"context"
-	"strconv"
+	"net/http"
 	"time"
 )
 
@@ -15,6 +15,13 @@ type Satellite struct {
 	StorageMB  int64   `json:"storage_mb" doc:"An hour's budget for all nations together"`
 	Position   Point   `json:"position" doc:"[longitude, latitude] of the point beneath it"`
 	AltitudeKm float64 `json:"altitude_km"`
+	Retired    bool    `json:"retired,omitzero" doc:"It takes no more orders"`
+
+	Sensor          Sensor `json:"sensor,omitempty" enum:"optical,radar" doc:"Left out for a relay, and for an ideal imager, which needs no light"`
+	SlewS           int64  `json:"slew_s,omitzero" doc:"Every order claims so many seconds before its work"`
+	LeastEnergyJS   int64  `json:"least_j_s,omitzero" doc:"The least energy of a second of work"`
+	LeastStorageMBS int64  `json:"least_mb_s,omitzero" doc:"The least storage of a second of work"`
+	SceneKm         int64  `json:"scene_km,omitzero" doc:"The side of the square that one image covers"`
 }
 
 // A Station is a ground station.
@@ -25,6 +32,15 @@ type Station struct {
 	Position  Point  `json:"position" doc:"[longitude, latitude]"`
 	Antennas  int    `json:"antennas"`
 	Reachable bool   `json:"reachable"`
+
+	Outages []Outage `json:"outages,omitempty" doc:"Those that are not over, for this nation's own stations"`
+}
+
+// An Outage is a span in which a station is closed. Its contacts move to the nation's other antennas.
+type Outage struct {
+	Start  time.Time `json:"start"`
+	End    time.Time `json:"end,omitzero" doc:"Left out: until it is opened again"`
+	Reason string    `json:"reason,omitempty"`
 }
 
 // Quota is who holds what of one satellite, as far as this nation knows.
@@ -90,6 +106,10 @@ type Opportunity struct {
 	End          time.Time `json:"end"`
 	Availability string    `json:"availability" enum:"own,borrow,none" doc:"On this nation's quota, would need borrowing, or can't be had"`
 	Reason       string    `json:"reason,omitempty" doc:"What this nation's own quota lacks"`
+
+	Sensor Sensor    `json:"sensor,omitempty" enum:"optical,radar"`
+	Best   time.Time `json:"best" doc:"When the satellite is nearest to overhead"`
+	View   View      `json:"view" doc:"The geometry at best"`
 }
 
 // A Search describes an order that one might send.
@@ -98,12 +118,23 @@ type Search struct {
 	From, To           time.Time // default: from now, for six hours
 	DurationS          int64     // default 4
 	EnergyJ, StorageMB int64
+	Image
 	Paging
 }
 
 // Satellites lists the fleet.
 func (c *Client) Satellites(ctx context.Context) ([]Satellite, error) {
 	return list[Satellite](ctx, c, "/v1/satellites")
+}
+
+// CloseStation closes one of this nation's stations. The same closing again changes nothing.
+func (c *Client) CloseStation(ctx context.Context, station int, closing Closing) (Station, error) {
+	return fetch[Station](ctx, c, call{method: http.MethodPost, path: pathOf("stations", station, "close"), body: closing})
+}
+
+// OpenStation lifts outages of one of this nation's stations.
+func (c *Client) OpenStation(ctx context.Context, station int, opening Opening) (Station, error) {
+	return fetch[Station](ctx, c, call{method: http.MethodPost, path: pathOf("stations", station, "open"), body: opening})
 }
 
 // Stations lists the ground stations.
@@ -124,10 +155,12 @@ func (c *Client) Passes(ctx context.Context, filter PassFilter) (Page[Pass], err
 	return page[Pass](ctx, c, "/v1/passes", q, filter.Paging)
 }
 
-// Opportunities returns one page of the times when a point can be imaged, earliest first.
+// Opportunities returns one page of the times when a point can be imaged: the earliest
+// first, or with Prefer set to BestAngle the nearest to overhead.
 func (c *Client) Opportunities(ctx context.Context, search Search) (Page[Opportunity], error) {
-	q := query{}.text("lon", strconv.FormatFloat(search.Target[0], 'f', -1, 64)).
-		text("lat", strconv.FormatFloat(search.Target[1], 'f', -1, 64)).span(search.From, search.To).
-		amount("duration_s", search.DurationS).amount("energy_j", search.EnergyJ).amount("storage_mb", search.StorageMB)
+	q := query{}.degrees("lon", &search.Target[0]).degrees("lat", &search.Target[1]).span(search.From, search.To).
+		amount("duration_s", search.DurationS).amount("energy_j", search.EnergyJ).amount("storage_mb", search.StorageMB).
+		text("sensor", string(search.Sensor)).text("prefer", string(search.Prefer)).
+		degrees("min_sun_deg", search.MinSunDeg).degrees("max_off_nadir_deg", search.MaxOffNadirDeg)
 	return page[Opportunity](ctx, c, "/v1/opportunities", q, search.Paging)
 }

@@ -23,6 +23,7 @@ type Deed struct {
 	FundedBy  []DeedID  `json:"funded_by,omitempty" doc:"The credits that the giver needed"`
 	InTransit bool      `json:"in_transit,omitzero" doc:"Debited, and the receiver is not known to have it yet"`
 	Fallen    bool      `json:"fallen,omitzero" doc:"A revocation did not honour it, so it credits nobody"`
+	Taken     time.Time `json:"taken,omitzero" doc:"In lists: when this nation took it in, by the wall clock. At its giver that is the debit, and at its receiver the credit. Left out for a deed that it has only heard of"`
 }
 
 // A DeedID names a deed for good.
@@ -55,7 +56,7 @@ type Gift struct {
 // Policy limits what a nation lends when nobody is there to decide.
 type Policy struct {
 	ReservePercent   int   `json:"reserve_percent" doc:"The part of its charter share that it never lends"`
-	BarredPartners   []int `json:"barred_partners" required:"false"`
+	BarredPartners   []int `json:"barred_partners" required:"false" doc:"Nothing is lent to them, and no order rests on what they give unasked"`
 	BarredSatellites []int `json:"barred_satellites" required:"false"`
 	RetentionS       int64 `json:"retention_s,omitzero" doc:"How long ended orders and deeds are kept, and so how long an id stays a retry. Left out: unchanged"`
 }

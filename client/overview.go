@@ -12,10 +12,10 @@ type Tracks struct {
 	Satellites [][]Point `json:"satellites" doc:"For each satellite, the [longitude, latitude] beneath it at each step"`
 }
 
-// Loans sums the deeds for the present hour and later ones.
+// Loans sums deeds.
 type Loans struct {
 	Loans   []Loan `json:"loans"`
-	Partial bool   `json:"partial,omitzero" doc:"There were too many deeds, and the furthest are left out"`
+	Partial bool   `json:"partial,omitzero" doc:"Some deeds may be left out: there were too many, or this replica has not kept a partner's oldest"`
 }
 
 // A Loan is all that one nation has given another. Quota that went back is a
@@ -36,4 +36,9 @@ func (c *Client) Tracks(ctx context.Context) (Tracks, error) {
 // Loans returns who has lent how much to whom, as far as the nation knows.
 func (c *Client) Loans(ctx context.Context) (Loans, error) {
 	return get[Loans](ctx, c, "/v1/loans", nil)
+}
+
+// LoansBetween sums all the deeds for the whole days that a span touches.
+func (c *Client) LoansBetween(ctx context.Context, from, to time.Time) (Loans, error) {
+	return get[Loans](ctx, c, "/v1/loans", query{}.span(from, to))
 }

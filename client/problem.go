@@ -1,6 +1,9 @@
 package client
 
-import "errors"
+import (
+	"errors"
+	"fmt"
+)
 
 // A Problem is the API's error, in the form of RFC 9457. With a status below
 // 500 it is final, and the request changed nothing.
@@ -11,6 +14,8 @@ type Problem struct {
 	Code   string `json:"code" doc:"What a program should look at"`
 	Detail string `json:"detail" doc:"What is wrong, and what to do about it"`
 	Field  string `json:"field,omitempty" doc:"The field or parameter at fault"`
+	// RetryAfterS is the Retry-After header of a 429, if the replica could tell how long its queue is.
+	RetryAfterS int `json:"retry_after_s,omitzero"`
 }
 
 // The codes of Problems.
@@ -20,6 +25,7 @@ const (
 	CodeForbidden    = "forbidden"    // 403: the token's role is too low
 	CodeNotFound     = "not_found"    // 404
 	CodeConflict     = "conflict"     // 409: well-formed, but the ledger's state does not allow it
+	CodeGone         = "gone"         // 410: a stream can't go on from that event
 	CodeTooLarge     = "too_large"    // 413
 	CodeInvalid      = "invalid"      // 422: a value is out of range
 	CodeIDReused     = "id_reused"    // 422: the id belongs to an order with other contents
@@ -38,4 +44,15 @@ func CodeOf(err error) string {
 		return problem.Code
 	}
 	return ""
+}
+
+// uncertainError is the error of a write that one attempt turned down, when another may have taken
+// effect. It does not wrap the Problem, since a Problem says that nothing has changed. The exceptions
+// are those that every attempt must have met alike.
+func uncertainError(err error) error {
+	switch CodeOf(err) {
+	case CodeMalformed, CodeForbidden, CodeTooLarge, CodeIDReused:
+		return err
+	}
+	return fmt.Errorf("another attempt may have taken effect, though the last was turned down: %v", err)
 }

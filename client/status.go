@@ -19,13 +19,42 @@ type Status struct {
 	RevokedOn   int       `json:"revoked_on,omitzero" doc:"On how many satellites the nation's mandate is revoked"`
 
 	KeyMissingOn   int       `json:"key_missing_on,omitzero" doc:"On how many satellites the nation grants nothing, because its leader lacks the mandate's private key"`
+	ClockAheadS    int64     `json:"clock_ahead_s,omitzero" doc:"How far this replica's machine is ahead of mission_time, if the two disagree"`
 	OverruledUntil time.Time `json:"overruled_until,omitzero" doc:"An administrator has overruled a halt, and nothing halts the nation until then"`
+
+	Life *Life `json:"life,omitempty" doc:"Only if the nation has lost a ledger"`
+
+	OldestOrbitAgeS  int64 `json:"oldest_orbit_age_s" doc:"The list of orbits has each one's"`
+	StaleOrbits      int   `json:"stale_orbits,omitzero" doc:"How many are over three days old"`
+	ClosedSatellites int   `json:"closed_satellites,omitzero" doc:"How many are in a blackout now"`
 
 	Raft      Raft       `json:"raft"`
 	Feeds     Feeds      `json:"feeds" doc:"What this nation has published"`
 	Partners  []Partner  `json:"partners"`
 	AsksSent  uint64     `json:"asks_sent" doc:"By this replica since it started, one for each partner asked"`
 	Incidents []Incident `json:"incidents,omitempty"`
+}
+
+// The states of a Life.
+const (
+	LifeAwaited    = "awaited"    // the ledger was restored, and the partners have yet to vote
+	LifeBegun      = "begun"      // it grants
+	LifeSuperseded = "superseded" // another ledger has taken this one's place
+)
+
+// A Life is how a ledger stands whose nation has lost one.
+type Life struct {
+	State    string    `json:"state" enum:"awaited,begun,superseded"`
+	Key      []byte    `json:"key,omitempty" doc:"While it is awaited: the key that the partners must vote for"`
+	BackupAt time.Time `json:"backup_at,omitzero" doc:"Left out if the ledger was made from nothing"`
+	Began    time.Time `json:"began,omitzero"`
+	Unknown  string    `json:"unknown" doc:"What this ledger can't find out, in words"`
+
+	Mandate          uint32    `json:"mandate,omitzero" doc:"The one with which it began"`
+	FirstSerial      uint64    `json:"first_serial,omitzero" doc:"Orders with lower serials came from the backup"`
+	FrozenUntil      time.Time `json:"frozen_until,omitzero" doc:"Up to then, the nation uses its share of an hour only once every partner has shown that none of it was lent"`
+	Unfenced         int       `json:"unfenced,omitzero" doc:"How many satellites have yet to report the new life. The nation only borrows there"`
+	OpenBackupOrders int       `json:"open_backup_orders,omitzero" doc:"How many still wait for their satellites' word"`
 }
 
 // Raft is one replica's view of its nation's group.
@@ -54,6 +83,9 @@ type Partner struct {
 	Link   string `json:"link" enum:"direct,relayed,none"`
 	AgeMs  int64  `json:"age_ms" doc:"Wall time since the partner last vouched that this view was complete; -1 if it never has"`
 	Feeds  Feeds  `json:"feeds" doc:"What is mirrored here"`
+
+	AsksSent    uint64 `json:"asks_sent" doc:"To this partner, by this replica since it started"`
+	ClockAheadS int64  `json:"clock_ahead_s,omitzero" doc:"How far the time that the partner tells is ahead of ours, if the two disagree"`
 }
 
 // An Incident is one kind of misconduct by one partner, however often it was seen.

@@ -41,6 +41,30 @@ groups:
           summary: The nation has stopped granting. Its ledger is an old copy, or its key is stolen.
           runbook: docs/runbook.md#a-halt
 
+      - alert: BorealClockWrong
+        expr: boreal_clock_ahead_seconds != 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is {{ $value }} s ahead of the time that the nation goes by."
+          runbook: docs/runbook.md#wrong-clocks
+
+      - alert: BorealPartnersClockDisagrees
+        expr: max by (job, partner) (abs(boreal_partner_clock_ahead_seconds)) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The time of {{ $labels.partner }} is {{ $value }} s from the nation's."
+          runbook: docs/runbook.md#wrong-clocks
+
+      - alert: BorealTimeWrong
+        expr: avg by (job) (max by (job, partner) (abs(boreal_partner_clock_ahead_seconds)) > bool 0) > 0.5
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Most partners disagree with the time that the nation goes by. Its orders may be missing their windows.
+          runbook: docs/runbook.md#wrong-clocks
+
       - alert: BorealRevoked
         expr: max by (job) (boreal_revoked_satellites) > 0
         labels: {severity: critical}
@@ -71,6 +95,13 @@ groups:
           summary: "{{ $labels.partner }} has signed or relayed something that no honest nation would."
           runbook: docs/runbook.md#a-stolen-key
 
+      - alert: BorealLentDownToTheFloor
+        expr: sum by (job, borrower) (increase(boreal_asks_at_floor_total[30m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The nation has lent all that it may of some hour across the fleet, and {{ $labels.borrower }} asks for more."
+          runbook: docs/runbook.md#a-raid
+
       - alert: BorealOwnStationUnreachable
         expr: min by (job) (boreal_unreachable_stations{whose="own"}) > 0
         for: 2m
@@ -100,6 +131,28 @@ groups:
           summary: "Saved orders have expired as {{ $labels.reason }}."
           runbook: docs/runbook.md#a-missed-pass
 
+      - alert: BorealStaleOrbits
+        expr: count by (job) (min by (job, satellite) (boreal_orbit_age_seconds) > 3 * 86400)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} satellites are planned by elements that are over three days old."
+          runbook: docs/runbook.md#orbits-and-blackouts
+
+      - alert: BorealOrbitsRefused
+        expr: max by (job) (boreal_refused_orbits) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The pilots' newest elements for {{ $value }} satellites were refused."
+          runbook: docs/runbook.md#orbits-and-blackouts
+
+      - alert: BorealOrdersSpoiled
+        expr: max by (job, reason) (increase(boreal_orders_ended_total{state="expired", reason=~"blackout|new_orbit|no_contact"}[30m])) > 0
+        labels: {severity: info}
+        annotations:
+          summary: "Granted orders have expired as {{ $labels.reason }}."
+          runbook: docs/runbook.md#orbits-and-blackouts
+
       - alert: BorealQuotaShort
         expr: min by (job) (boreal_quota_short_satellites) > 0 and on (job) max by (job) (rate(boreal_orders_ended_total{state="refused", reason=~"no_time|no_energy|no_storage"}[10m])) > 0
         for: 10m
@@ -122,4 +175,19 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Requests of the sort {{ $labels.sort }} are being turned away."
-          runbook: docs/runbook.md#slow-answers
+          runbook: docs/runbook.md#overload
+
+      - alert: BorealSheddingOrders
+        expr: sum by (job) (rate(boreal_admission_turned_away_total[2m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Desks send more orders than the nation can answer, and some must wait and send theirs again."
+          runbook: docs/runbook.md#overload
+
+      - alert: BorealLedgersDiffer
+        expr: sum by (job) (increase(boreal_checksum_disagreements_total[10m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Two replicas have worked out different ledgers from the same commands."
+          runbook: docs/runbook.md#an-upgrade

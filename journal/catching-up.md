@@ -99,3 +99,13 @@ has been shown to help a swamped machine.
   sibling's silence would need rules of its own.
 - **Threads of low priority for the backlog.** A swamped machine would starve them, and the 10 s are a promise.
 - **No write-ahead log for the mirror.** A nation whose replicas all restart during a cut would lose hours of its partners' claims.
+
+## A shorter spread
+The aim became 3 s, and handshakes are now spread too. We played `return` without its revocation both ways, each once on two machines of its own.
+
+| a backlog is spread over | catch-up, s | first loan, s | local p99 meanwhile, and in the whole run, ms |
+|---|---|---|---|
+| 2.5 s | 3.4 | 0.7 | 30, 58 |
+| 1.25 s | 2.1 | 0.8 | 42, 22 |
+
+Neither keeps local orders under 25 ms, and the machines differed by more than the spreads did. Only the shorter one catches up in time. The spread is now 1.6 s, between the two.

@@ -59,3 +59,6 @@ We first let 1,024 notices a second through beside the claims, to keep revocatio
 - **Checking only the deeds that we rest on.** Those rest on others, and a bad one would be found only on board.
 - **Signatures in batches.** A batch accepts some that a satellite refuses.
 - **One record for an order's four states.** The owner would have to sign a second form of its log.
+
+## Since then
+[Deeds have left Raft](deeds-for-their-parties.md), and come with the claims. So the authority log has no long backlog, and no longer yields.

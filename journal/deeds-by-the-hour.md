@@ -1,7 +1,7 @@
 # A deed covers one hour of one satellite
 
 ## The problem
-The design lets a deed cover several hours. Ground and satellite must agree on holdings while seeing different deeds in
+The first plan lets a deed cover several hours. Ground and satellite must agree on holdings while seeing different deeds in
 different orders, a revocation must be able to unpick them, and old ones must be forgotten. With deeds that span hours,
 one late deed ties all its hours together, and through them every deed that rests on it.
 

@@ -16,27 +16,27 @@ damaged store either fail or fall back to an earlier state.
 3. **Two keys.** Each batch sets one to its number and adds one to the other, with a merge. If a batch is missing from the
    middle, the sum falls short of the number.
 
-We built the third (`internal/store/disk/tally.go`), for the ledger and the mirror. A start reads sixteen keys. A ledger
+We built the third (`internal/platform/store/disk/counter.go`), for the ledger and the mirror. A start reads sixteen keys. A ledger
 with a hole is set aside like any corrupt disk, and a mirror is fetched again. Raft's log already checked its own indexes.
 
 The published speeds were measured just before this change. It adds one read and two writes to each batch of orders.
 
-## What the tally does not see
+## What the counter does not see
 The next check swept the manifest with cuts and flipped bits. Dropping a mirror manifest's last record gave 12 panics in 28
 tries ("invariant violation"), in a goroutine of Pebble's, at every start. We first guessed that a log was replayed twice,
 and only taught the replica to drop its mirror after such a crash.
 
 The guess was wrong. A manifest begins with a record that lists the tables, and leaves the last sequence number to the
 second. With just the first, and nothing in its log, Pebble numbers writes from the beginning again. Every old key is then
-"in the future", so the store looks empty, and the tally agrees: 0 of 0. As new writes raise the number, old keys come back
+"in the future", so the store looks empty, and the counter agrees: 0 of 0. As new writes raise the number, old keys come back
 among them. Two with the same number make a compaction panic. The ledger escaped because a state with no applied index is
 refused.
 
 ## Saying how long the manifest was
-Each sync of a manifest now records its length, in the name of an empty file (`internal/store/disk/manifest.go`). A start
+Each sync of a manifest now records its length, in the name of an empty file (`internal/platform/store/disk/manifest.go`). A start
 refuses a manifest whose sound records end sooner, or that has only one. Every cut and a flipped bit in every byte of a
-manifest are refused, and a torn tail past the synced length is not. We chose this over a tally for Raft's log because it
-costs the orders nothing: one more sync of a folder for each flush or compaction. The tally stays, for holes in a write-ahead log.
+manifest are refused, and a torn tail past the synced length is not. We chose this over a counter for Raft's log because it
+costs the orders nothing: one more sync of a folder for each flush or compaction. The counter stays, for holes in a write-ahead log.
 
 We ran the check's two sweeps again, once each, with their seeds. In 217 dropped last records and 289 mixed damages of manifests
 and logs, no replica panicked, lacked an order or was blamed, and no sound disk was called damaged.

@@ -1,12 +1,12 @@
 # The large Accord
 
-Nothing above the brief's size had been run. [docs/scale.md](../docs/scale.md) has the results and the machines. This is how we
+Nothing above the reference size had been run. [docs/scale.md](../docs/scale.md) has the results and the machines. This is how we
 got there.
 
 ## Spreading a drill over machines
 The large Accord needs about 90 cores, and the lab could only start processes on its own machine. We could have copied 5,600
 keys about and sent each machine its faults. Instead every machine derives the same charter from one secret, runs its part, and
-makes the workload's cuts by the clock. It takes no commands. The price is that only cuts and revocations can be played so.
+makes the workload's cuts by the clock. It takes no commands. At first only cuts and revocations could be played so ([now all can](the-large-accord-again.md)).
 
 ## Two short runs
 Each was `large` squeezed into 30 mission minutes, on 31 machines. That is nearly all onset, so fill is low in both.

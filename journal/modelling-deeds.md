@@ -45,3 +45,5 @@ A partner can still carry a backdated deed. We saw three ways to stop that, and 
 - *Have each vote carry a hash tree of the deeds that its voter saw.* That is sound. But each old deed would need its path on the
   uplink, and satellites would have to unpick deeds that they took before the revocation. It would save at most 72 hours of one
   nation's quota, from a thief who also has a partner's key.
+
+We later built [a form of the third](naming-deeds.md).

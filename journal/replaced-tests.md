@@ -107,7 +107,7 @@ We planted a bug for each test below but `b6aecf0`'s, and saw it fail.
 
 - **The full-disk test was wrong, and its bound on tries holds:** with the limit taken out, the new one failed 20 of 20. But nothing
   showed any more that a mirror comes back after a *start* on a full disk. `TestAMirrorComesBackWholeAfterAStartOnAFullDisk` now does.
-- **`TestTheMirrorOutlivesARestart…` had grown weaker.** It sets `Distrust` itself, so no test led from a crash file to an empty mirror.
+- **`TestTheMirrorOutlivesARestart…` had grown weaker.** It sets `StoreCrashed` itself, so no test led from a crash file to an empty mirror.
   `TestAStoresCrashCostsADiskOnlyIfTheOthersServe` now checks that, with real processes.
 - **`f9ddd85` had dropped the longest horizon,** so logs kept for 24 days at most would have passed. It is back beside the 20 days,
   and there the vote must have lapsed.
@@ -119,21 +119,21 @@ It covers `949d77a`, `35195c2`, `56821e4`, `e958acd` and `3de9678`.
 
 - **These are as strict or stricter:** the skew without its cap, the new cases of `runs_once` and `endings_are_true`, and the
   pattern of "no safe mode", where only a name changed.
-- **`rush` and `haunt` crowded out the ground's wrong clocks,** since one clock is wrong at a time. In 200 seeds, nations had 54
+- **`runEarlyAndRestart` and `bringBackLostDisk` crowded out the ground's wrong clocks,** since one clock is wrong at a time. In 200 seeds, nations had 54
   where they had had 113, and stations 51 for 85. The two now strike only in runs without a skew, so skews are drawn as before. We counted 84 and 86.
 - **Restores that are cut off hide a partner's proof.** Plain ones are now 12% of runs, where they were 10% before that change.
 - **`FuzzDownlink` had lost its seed** with receipts that match by serial alone. It has both kinds now.
 - **Two planted bugs were found by 1% of seeds,** so each would be missed by one change in twenty. Each has a fault aimed at it now.
-  `reuseSerials` finds the reused serial in 12 seeds of 203. `hoodwink` finds the old boot's certificates in 8 of 59.
+  `reuseSerials` finds the reused serial in 12 seeds of 203. `hideRulings` finds the old boot's certificates in 8 of 59.
   The other rare ones are the partner's proof, 12 of 214, and the missing resend, 15 of 279. At 5%, 300 seeds miss once in a million or less.
 
 ## A review of that review's changes, and of the tests changed for speed and lending
 
-- **`35159e9` gave the skews back at the cost of `rush` and `haunt`,** which struck in 40% of runs and never beside a skew. In 200 seeds,
+- **`35159e9` gave the skews back at the cost of `runEarlyAndRestart` and `bringBackLostDisk`,** which struck in 40% of runs and never beside a skew. In 200 seeds,
   swapped disks fell from 291 to 106. The two now strike in any run, after its last skew has begun, so they crowd none out.
   That gives 171. All 14 planted bugs are still found, the last by seed 63. This change has had no review of its own.
 - **Restores that are cut off** fell from 12% of runs to 7% (`ae51360`), but all are now aimed. We left that.
-- **`hoodwink`, `reuseSerials` and `66efa36`** only add strictness. No other fault test's limit, timing, workload or seed changed.
+- **`hideRulings`, `reuseSerials` and `66efa36`** only add strictness. No other fault test's limit, timing, workload or seed changed.
 - **Two tests of lending's pace were loosened with its rules,** and are not fault tests. A hungry nation may send 42 asks, not 24,
   with orders 10 s apart and not 2, for the whole hour instead of 95%. An allowance may take 3 s to reopen, not 2.
 
@@ -182,3 +182,32 @@ The first draft of `TestAFloodOfGrantsLosesNoneOfThem` wanted 50,000 orders to b
 up to an orbit to come down. We rewrote it to accept `on_board`, with a floor of 10,000. A reviewer agreed that the draft was wrong, but found
 that weaker: it no longer showed that anything ran. It now does what the reviewer asked. The floor is 50,000 again, no order may expire, and each that was due
 must be in its satellite's log as executed. All 66,431 were, in one run. The figures for the old code are from the weaker form.
+
+## A flood of notices
+
+`TestAFloodOfNoticesIsReadSlowlyAndHoldsUpNobodyElses` waited for the flooder to be blamed, which was [the fault itself](votes-apart-from-bulk.md).
+It now waits for the allowance to be overdrawn, and fails if anyone is blamed. Its flood, its allowance and its other checks are unchanged.
+
+## Grants that don't run
+
+`enough_happened` wanted half of the undisturbed grants to run. [`grants_run`](narrower-excuses.md) replaces that rule, and wants 99 in 100 of each nation's. It no longer
+counts a grant whose only undisturbed contacts came before the last one over its owner's stations. The three cases that tested the old rule play the same scenes,
+and name the new check. One innocent scene, in which a wiped satellite says `no_record`, now has that satellite's boot in its log.
+
+The simulator's own `grants_run` no longer blames a `no_record` of an order that was sealed before its owner's time was set back, since the guarantees say that it ends so.
+
+## A deed that is refused after waiting
+
+`TestADeedThatIsRefusedAfterWaitingWeighsNothing` demanded [the fault itself](attacking-authority.md). `TestADeedThatIsRefusedAfterWaitingStillWeighsUntilItsHourIsOver`
+plays the same two deeds. It wants the refused one out of the slot's list and its weight unchanged, and all weights at nothing once the hour is forgotten.
+
+## Grants that a restart crowds out
+
+`grants_run` blamed a missed order whose satellite had been wiped, on an uplink of 600 bit/s, though the guarantees say that a restart can leave
+[too little room for its deeds](attacking-the-clocks.md#the-seeds). It now leaves out a grant only if its satellite restarted after the order was sent, the order did not
+expire on board, and the satellite's deeds from the contact to the window exceed the owner's share of that contact, at 200 bytes each. With the reference
+uplink and seven equal shares, that takes some 1,700 deeds for a contact of ten minutes. `TestARestartExcusesALaterGrantOnlyIfItsDeedsCannotGoUpAgain` drops each of the three conditions in turn.
+
+`grants_run` also blamed an order that its owner had cancelled, and its satellite too, but that ended as `no_record` because the satellite then lost its disk.
+It now leaves out such an order only if the record shows both the owner's request and the satellite's cancellation
+(`TestAForgottenCancellationIsNoLostGrantIfItWasAskedForAndObeyed`).

@@ -12,8 +12,8 @@ network, the disks and the layer that joins them are its own. It fills the same 
 judges it.
 
 We did not run the real processes under a fake clock. Their goroutines, gRPC and Pebble are not deterministic, so a seed
-would not replay. The price is that `internal/node` and Raft are not tried here, and that the simulator's nation is a
-copy of what a node does, which can drift from it. [Its borrower has.](#its-borrower-is-not-the-nodes)
+would not replay. The price is that `internal/node` and Raft are not tried here, and that whatever the simulator
+copies of a node can drift from it. [Its borrower did.](#its-borrower-was-not-the-nodes)
 
 Choices that mattered:
 - Each seed draws which kinds of fault it has, and how its desks behave. About two runs in five lack any given kind.
@@ -132,7 +132,6 @@ below about one in 10,000, and the sweep before it had one in 20,000.
 On two cores the plain tests take 6 s; 300 seeds take about 45 s on six.
 
 ## What it does not reach
-- The node's own borrower, and lenders' allowances; see below.
 - Nations that lie. The stories and fuzz tests of `ledger`, `escrow` and `onboard` have those.
 - Anything that takes days: retention, trimmed logs, outcomes that a satellite has forgotten.
 - Batches large enough to meet the ledger's limits on work.
@@ -141,22 +140,10 @@ On two cores the plain tests take 6 s; 300 seeds take about 45 s on six.
   restored.
 - A restored nation that lost only refusals does not halt, since no partner ever saw those.
 
-## Its borrower is not the node's
-The node's borrower (`internal/node/borrow.go`) has been changed several times, and the simulator's (`internal/lab/sim/borrow.go`) has
-not kept up. Both plan and answer asks with the real `lending` package, and give through the real ledger. They differ in when they ask, and whom:
-
-| | the node | the simulator |
-|---|---|---|
-| a lender's allowance | paces the rounds, and leaves out lenders that are used up | has none; a round comes 200 ms after its first order |
-| a lender that says it has no more | is remembered (`NoteSpent`), and left in peace | is asked again, since no answer is sent back |
-| an order that is short | borrows once before its last try, or twice after the replica's own stall | borrows up to twice, and is tried after each |
-| that order waits | until the lenders' deeds are in the ledger, or they have failed | for a fixed 600 ms |
-| a lender that fails | is tried up to three times, and then passed over for the next | is neither tried again nor passed over in that round |
-| asks ahead | go every 100 ms if the need is worth the allowance, for all busy satellites | go every second, for each satellite that has any need |
-
-So a seed tries the promises against real deeds, lost and late, which is its purpose: no promise about quota rests on who asks whom. It says
-nothing about the node's number of asks, its waits, or which orders it refuses for want of a loan, and it can't find a bug in the allowance
-or the node's borrower. The tests of `lending`, the trials and the drills have those. We have left the difference as it is.
+## Its borrower was not the node's
+For a long while the simulator had its own copy of the node's borrower, which did not keep up: it had no allowance, got no answers to its
+asks, and waited a fixed 600 ms for a loan. A seed still tried the promises against real deeds, but said nothing of waits or refusals. Both now
+drive package `control` ([simulating-a-workload](simulating-a-workload.md)).
 
 ## After satellites stopped trusting their clocks
 Of 10,080 new seeds on `049b640`, three failed, all by the auditor's mistake ([replaced-tests.md](replaced-tests.md)). One blamed a deed that

@@ -3,7 +3,7 @@
 **The problem.** Every figure that we claim is at 80 ms and 100 Mbit/s between nations, and several promises are about
 cuts. Both must act on real connections, with no root, so `tc` and network namespaces are out.
 
-**Toxiproxy.** The design names it, so we read v2.11.0 first. We didn't run it. Three things don't fit:
+**Toxiproxy.** The first plan names it, so we read v2.11.0 first. We didn't run it. Three things don't fit:
 
 - A proxy has one upstream. The reference size would need one for each nation and each foreign replica or station, which
   is 486 listeners, and every nation would need its own addresses for everyone else.

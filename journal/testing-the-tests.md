@@ -42,7 +42,7 @@ reasons, all expired as `no_record`: a satellite that has restarted runs nothing
 **A full disk** is played by a file size limit of zero, which needs no privileges. Writes fail with EFBIG, not ENOSPC.
 
 ## The check from outside, on `071908d` and `d8bffe8`
-It was written from the brief and our documents alone, and holds 26 promises against what its own clients recorded. On the code as it first
+It was written from the requirements and our documents alone, and holds 26 promises against what its own clients recorded. On the code as it first
 found it, four sorts of flood [starved sealing](sealing-in-a-flood.md). On very slow disks a nation [elected no leader](raft-on-pebble.md#elections-on-slow-disks)
 and a satellite [loaded too little](on-board-state.md#the-uplink-doesnt-wait-for-the-disk). Our own tests had missed all of these.
 

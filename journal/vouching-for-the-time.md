@@ -48,4 +48,4 @@ Whoever passes `--found` is already trusted with more than that.
 
 ## What is left
 A clock that is ahead by less than the leeway starts orders that much early. One that is behind starts them late. Neither
-runs one twice. If most of an owner's replicas have wrong clocks as well, nothing holds.
+runs one twice. What holds if most of an owner's replicas have wrong clocks as well is in [a-nations-time](a-nations-time.md).

@@ -28,7 +28,7 @@ TLS handshakes about 0.04 in all. Mostly we paid for waking up.
 | A calm replica has few threads (`threads`) | Each handover between goroutines woke a spare thread | two, not eight: replicas 4.7 → 3.8 cores, median 9.7 → 3.7 |
 | Claims go with the next heartbeat, not every 50 ms | Each chunk is signed, sent and checked 18 times | with the next two: 3.8 → 3.1 cores, median 3.7 → 1.9, own p99 41 → 16; fill 98.6% before and after |
 | Everyday reports share a commit each 50 ms | They were a quarter of all commits | 21,300 commits → 10,500 |
-| Zeros are written ahead of the Raft log (`disk.Paved`) | A sync of a growing file also saves its length | a bare sync: 0.31 to 0.33 ms → 0.17 to 0.20, and half the processor time |
+| Zeros are written ahead of the Raft log (`disk.ZeroFillLogs`) | A sync of a growing file also saves its length | a bare sync: 0.31 to 0.33 ms → 0.17 to 0.20, and half the processor time |
 | Sockets are read and written as calls that can't block (`socket`) | Any other call wakes the monitor thread | with the next two, idle: the monitor 0.38 → 0.05 cores in the replicas, and 128,000 → 71,000 switches a second |
 | A process sends its heartbeats together | They share a wakeup | |
 | A follower doesn't acknowledge the news of a commit | That was a quarter of Raft's messages | |

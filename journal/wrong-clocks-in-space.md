@@ -29,3 +29,9 @@ never goes back, so the orders in between end as `no_record`. In that drill, a s
 counting those that any restart costs. They were reported truthfully.
 
 Steering keeps orders from being lost. It is not what keeps them from running twice: see [vouching-for-the-time.md](vouching-for-the-time.md).
+
+A suspended machine leaves a satellite behind. When a host paused ours for 15 s, five satellites ran 124 orders 30 mission minutes late, once and in order,
+until stations set them right. To the process, that is a leap of the wall clock. We could expire whatever is due while the wall clock is ahead of the kept time,
+but then one bad time server costs every order until the next contact, which is what steering was built to end. We kept the rule, and state the limit.
+
+In a fast trial on a busy host, owners' messages that are steadily a second late can set a station's right clock back, and then forward again. It seals a plan twice, and drops nobody from it.

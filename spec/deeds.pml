@@ -10,7 +10,10 @@
  * same reason the satellite is checked against everything that it might know.
  *
  * One nation may be revoked, and may be granted its next mandate. Each ruling
- * names any cut that voters could have seen, so the two may differ.
+ * names any cut that voters could have seen, and its inventories any of the deeds
+ * signed so far, so the two may differ. The revoked key may sign new deeds under an
+ * old number. The satellite may get the inventories later than the certificates, or
+ * never. With LATE_LISTS so may each ledger, which makes the search much longer.
  *
  * Each of these names, if defined, plants a mistake that must be found:
  *   REFUND_ON_TIMEOUT    a giver takes back a deed that it hears nothing of
@@ -19,9 +22,9 @@
  *   REUSE_REVOKED        a revoked nation's quota is dealt to another
  *   REFUND_DISOWNED      a ledger takes back a deed that its next mandate disowns
  *   NO_EPOCH_CHECK       the satellite does not fence commands
- * And this one is a limit of the protocol itself, since a cut is only a number:
- *   BACKDATED            a revoked key signs a new deed under an old number, and
- *                        a nation in good standing carries it
+ *   NUMBERS_ONLY         a ruling knows deeds by their numbers alone
+ *   UNSEEN_DEBITS        a deed that no inventory names still debits its giver
+ *   REFUND_UNSEEN        a ledger takes back a deed that no inventory names
  */
 
 #define NATIONS 3
@@ -32,6 +35,7 @@
 
 #define REVOKE 1 /* rulings, as bits */
 #define GRANT  2
+#define LISTS  4 /* and their inventories */
 
 #define NOTHING 0 /* proposals; GIVE + n gives to nation n */
 #define ORDER   1
@@ -46,12 +50,18 @@ typedef Deed {
 }
 
 typedef Nation {
-	byte deeds, rulings; /* what its ledger has committed, as sets */
+	byte deeds;          /* what its ledger has committed, as sets */
+#ifdef LATE_LISTS
+	byte rulings;
+#else
+	byte rulings = LISTS;
+#endif
 	bool claimed;        /* its ledger has an order for the second */
 	byte orderEpoch;
 	bool orderRenewed;
 	bool acknowledged;   /* a desk has been told so */
 	byte proposal;       /* lost in a crash */
+	bool backdates;      /* only within a step */
 	byte numbered = 1    /* deed 1 was for some other satellite */
 }
 
@@ -61,41 +71,57 @@ Nation nation[NATIONS];
 
 byte target, ruled; /* whom the rulings concern, and which have been made */
 byte revokeCut, grantCut, debitsStandTo;
+byte revokeSeen, grantSeen; /* the deeds that each ruling's inventories name, as sets */
 
 /* Scratch, which only means something within one step. */
-hidden byte holder, epoch, d, late, disowned;
-hidden byte i, j, promised, holders, sound, admitted, runs, someDeeds, someRulings;
+hidden byte holder, epoch, d, ended, late, unseen, disowned;
+hidden byte i, j, k, promised, holders, sound, admitted, runs, someDeeds, someRulings;
 
 inline judge(keeper, knownDeeds, knownRulings) {
 	holder = 0; epoch = 0;
 	for (d : 0 .. DEEDS - 1) {
-		late = deed[d].giver == target && !deed[d].renewed &&
+		ended = deed[d].giver == target && !deed[d].renewed;
+		unseen = ended && (knownRulings & LISTS) &&
+			((knownRulings & REVOKE) && !has(revokeSeen, d) || (knownRulings & GRANT) && !has(grantSeen, d));
+#ifdef NUMBERS_ONLY
+		unseen = false;
+#endif
+		late = unseen || ended &&
 			((knownRulings & REVOKE) && deed[d].number > revokeCut ||
 			 (knownRulings & GRANT) && deed[d].number > grantCut);
 		disowned = late && (knownRulings & GRANT) && deed[d].number > debitsStandTo;
 #ifndef REFUND_DISOWNED
 		disowned = disowned && keeper != target;
 #endif
+#ifdef REFUND_UNSEEN
+		disowned = disowned || unseen;
+#elif !defined(UNSEEN_DEBITS)
+		disowned = disowned || unseen && keeper != target;
+#endif
 		if
 		:: has(knownDeeds, d) && !disowned && deed[d].giver == holder && deed[d].epoch == epoch + 1 &&
 		   (!deed[d].renewed || (knownRulings & GRANT)) ->
 			holder = (late -> NOBODY : deed[d].receiver);
 			epoch++;
-			/* No grant comes back by a deed that was signed after a known ruling. */
-			assert(late || deed[d].giver != target || deed[d].renewed || !(deed[d].after & knownRulings))
+			/*
+			 * A deed that was signed after a known ruling credits nobody, unless it is backdated
+			 * and the inventories are missing. With them, it takes nothing from its giver either.
+			 */
+			assert(!ended || !(deed[d].after & knownRulings) ||
+				((knownRulings & LISTS) -> keeper == target && late : late || deed[d].number == 1))
 		:: else
 		fi
 	}
 #ifdef REUSE_REVOKED
 	if
-	:: holder == target && knownRulings == REVOKE -> holder = (target + 1) % NATIONS
+	:: holder == target && (knownRulings & ~LISTS) == REVOKE -> holder = (target + 1) % NATIONS
 	:: else
 	fi
 #endif
 }
 
 #define renewedAt(n) (n == target && (nation[n].rulings & GRANT))
-#define live(n)      (n != target || nation[n].rulings != REVOKE)
+#define live(n)      (n != target || (nation[n].rulings & ~LISTS) != REVOKE)
 
 inline sign(n) {
 	judge(n, nation[n].deeds, nation[n].rulings);
@@ -103,12 +129,9 @@ inline sign(n) {
 	deed[written].giver = n;
 	deed[written].receiver = nation[n].proposal - GIVE;
 	deed[written].epoch = epoch + 1;
-	deed[written].number = nation[n].numbered;
+	deed[written].number = (nation[n].backdates -> 1 : nation[n].numbered);
 	deed[written].renewed = renewedAt(n);
 	deed[written].after = ruled;
-#ifdef BACKDATED
-	deed[written].number = 1;
-#endif
 	written++
 }
 
@@ -157,6 +180,8 @@ active [NATIONS] proctype ledger() {
 	:: d_step { idle(me) -> propose(me, GIVE + (me + 1) % NATIONS) }
 	:: d_step { idle(me) -> propose(me, GIVE + (me + 2) % NATIONS) }
 	:: d_step { !idle(me) -> commit(me) }
+	:: d_step { nation[me].proposal >= GIVE && ruled && me == target && !renewedAt(me) ->
+		nation[me].backdates = true; commit(me); nation[me].backdates = false }
 	:: nation[me].proposal = NOTHING /* a crash */
 	HEAR(0)
 	HEAR(1)
@@ -165,6 +190,9 @@ active [NATIONS] proctype ledger() {
 #endif
 	:: d_step { idle(me) -> nation[me].rulings = nation[me].rulings | ruled & REVOKE }
 	:: d_step { idle(me) -> nation[me].rulings = nation[me].rulings | ruled & GRANT }
+#ifdef LATE_LISTS
+	:: d_step { idle(me) && nation[me].rulings -> nation[me].rulings = nation[me].rulings | LISTS }
+#endif
 	/* The order is cancelled, which frees its quota. */
 	:: d_step { idle(me) -> nation[me].claimed = false; nation[me].acknowledged = false;
 		nation[me].orderEpoch = 0; nation[me].orderRenewed = false }
@@ -175,15 +203,26 @@ active [NATIONS] proctype ledger() {
 	od
 }
 
+/* Picks any of the target's deeds so far. */
+inline takeInventory(seen) {
+	if :: written > 0 && deed[0].giver == target -> seen = seen | 1 :: skip fi;
+	if :: written > 1 && deed[1].giver == target -> seen = seen | 2 :: skip fi;
+#if DEEDS > 2
+	if :: written > 2 && deed[2].giver == target -> seen = seen | 4 :: skip fi;
+#endif
+}
+
 active proctype majority() {
 	atomic {
 		select (target : 0 .. 2);
 		select (revokeCut : 1 .. nation[target].numbered);
+		takeInventory(revokeSeen);
 		ruled = REVOKE
 	}
 	atomic {
 		select (grantCut : 1 .. nation[target].numbered);
 		select (debitsStandTo : 1 .. nation[target].numbered);
+		takeInventory(grantSeen);
 		ruled = REVOKE | GRANT
 	}
 }
@@ -193,7 +232,7 @@ active proctype majority() {
 #define admits(n, itsEpoch, renewed) true
 #else
 #define admits(n, itsEpoch, renewed) \
-	(holder == n && epoch == itsEpoch && (n != target || (renewed -> someRulings & GRANT : !someRulings)))
+	(holder == n && epoch == itsEpoch && (n != target || (renewed -> someRulings & GRANT : !(someRulings & ~LISTS))))
 #endif
 
 inline checkGround() {
@@ -223,7 +262,8 @@ inline checkSatellite() {
 		sound = sound | (nation[i].claimed && holder == i && live(i) && nation[i].orderRenewed == renewedAt(i)) << i
 	}
 	for (someDeeds : 0 .. (1 << written) - 1) {
-		for (someRulings : 0 .. ruled) {
+		for (k : 0 .. 2 * ruled + 1) {
+			someRulings = k / 2 | k % 2 * LISTS;
 			judge(NOBODY, someDeeds, someRulings);
 			runs = 0;
 			for (i : 0 .. NATIONS - 1) {

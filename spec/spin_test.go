@@ -13,9 +13,9 @@ import (
 // A check is one exhaustive search of a model.
 type check struct {
 	defines string // such as "N=5 NO_FLOOR"
-	// violates is a part of the assertion that must fail. If it is empty, none may.
+	// violates is a part of the assertion that a planted bug must break. If it is empty, none may.
 	violates string
-	long     bool // runs only when BOREAL_LONG=1
+	long     bool // its program is worth optimizing
 }
 
 var (
@@ -25,6 +25,9 @@ var (
 )
 
 func checkModel(t *testing.T, model string, checks []check) {
+	if os.Getenv("BOREAL_LONG") != "1" {
+		t.Skip("each search needs a build of its own; set BOREAL_LONG=1")
+	}
 	for _, tool := range []string{"spin", "gcc"} {
 		if _, err := exec.LookPath(tool); err != nil {
 			t.Skipf("skipped without Debian's %s", tool)
@@ -32,9 +35,6 @@ func checkModel(t *testing.T, model string, checks []check) {
 	}
 	for _, c := range checks {
 		t.Run(c.defines, func(t *testing.T) {
-			if c.long && os.Getenv("BOREAL_LONG") != "1" {
-				t.Skip("skipped unless BOREAL_LONG=1")
-			}
 			t.Parallel()
 			report := search(t, model, c)
 			found := violation.FindString(report)

@@ -71,7 +71,7 @@ func Compare(ctx context.Context, config Config, out io.Writer) (err error) {
 
 	var figures [2][]figure
 	for i, n := range nations {
-		if figures[i], err = n.suffer(ctx); err != nil {
+		if figures[i], err = n.measureFaults(ctx); err != nil {
 			return err
 		}
 		n.stop()

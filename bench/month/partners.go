@@ -1,20 +1,21 @@
 package month
 
 import (
+	"crypto/ed25519"
 	"errors"
 
 	"golang.org/x/sync/errgroup"
 
-	"accord.example/boreal/internal/antenna"
-	"accord.example/boreal/internal/chain"
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/escrow"
-	"accord.example/boreal/internal/feed"
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/mirror"
-	"accord.example/boreal/internal/msg"
-	"accord.example/boreal/internal/store"
+	"accord.example/boreal/internal/node/feed"
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/chain"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/mirror"
 	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/antenna"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // partners stands in for the other nations but the absentee. Each publishes its real timetables,
@@ -45,7 +46,7 @@ func newPartners(c *charter.Charter, keys *charter.Keyring, mirrorDir string) (*
 	for nation := range absentee {
 		p.nations = append(p.nations, &partner{planner: antenna.NewPlanner(c, nation), authority: store.NewMemory(), claims: store.NewMemory()})
 	}
-	p.feed, err = feed.Open(feed.Config{Charter: c, Endpoint: endpoint, Key: keys.Nations[self], Dir: mirrorDir})
+	p.feed, err = feed.Open(feed.Config{Charter: c, Endpoint: endpoint, Key: func(*charter.Charter) ed25519.PrivateKey { return keys.Nations[self] }, Dir: mirrorDir})
 	return p, err
 }
 
@@ -86,7 +87,16 @@ func (p *partners) echo(own store.Reader, now, retentionS int64) error {
 		if len(chunk.Entries) == 0 {
 			break
 		}
-		entries, p.echoed = append(entries, chunk.Entries...), p.echoed+uint64(len(chunk.Entries))
+		p.echoed += uint64(len(chunk.Entries))
+		for _, encoded := range chunk.Entries {
+			entry := new(msg.Claims)
+			if err := entry.UnmarshalVT(encoded); err != nil {
+				return err
+			}
+			if len(entry.Claims) > 0 { // its deeds are its own
+				entries = append(entries, msg.Encode(&msg.Claims{Claims: entry.Claims}))
+			}
+		}
 	}
 	if err := p.echoing.Wait(); err != nil {
 		return err

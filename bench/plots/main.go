@@ -1,10 +1,8 @@
-// Plots draws the pictures in docs/performance.md: every measured run against its
-// target, and the slow end of the waits in records that "boreal drill --out" kept.
-// It also draws the one in docs/scale.md, which says how those runs are made.
+// Plots makes the pictures and tables in docs/ from the results that figures.sh keeps.
 //
-//	go -C bench run ./plots runs plots/runs.jsonl ../docs/images/runs.svg
-//	go -C bench run ./plots tails /tmp/baseline /tmp/today ../docs/images/tails.svg
-//	go -C bench run ./plots growth plots/growth.jsonl ../docs/images/growth.png
+//	go -C bench run ./plots runs RESULTS.jsonl... OUT.svg
+//	go -C bench run ./plots growth RESULTS.jsonl OUT.png
+//	go -C bench run ./plots table RESULTS.jsonl
 package main
 
 import (
@@ -27,20 +25,21 @@ var versions = []struct {
 	color color.Color
 }{
 	{"baseline", color.RGBA{R: 213, G: 94, A: 255}},
+	{"previous", color.RGBA{R: 120, G: 120, B: 120, A: 255}},
 	{"today", color.RGBA{G: 114, B: 178, A: 255}},
 }
 
 func main() {
 	var err error
 	switch args := os.Args[1:]; {
-	case len(args) == 3 && args[0] == "runs":
-		err = plotRuns(args[1], args[2])
-	case len(args) == 4 && args[0] == "tails":
-		err = plotTails(args[1:3], args[3])
+	case len(args) >= 3 && args[0] == "runs":
+		err = plotRuns(args[1:len(args)-1], args[len(args)-1])
+	case len(args) == 2 && args[0] == "table":
+		err = printTable(args[1])
 	case len(args) == 3 && args[0] == "growth":
 		err = plotGrowth(args[1], args[2])
 	default:
-		err = errors.New("usage: plots runs RUNS.jsonl OUT.svg, plots tails BASELINE_DIR TODAY_DIR OUT.svg, or plots growth RUNS.jsonl OUT.png")
+		err = errors.New("usage: plots runs RESULTS.jsonl... OUT.svg, plots growth RESULTS.jsonl OUT.png, or plots table RESULTS.jsonl")
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "plots:", err)

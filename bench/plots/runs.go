@@ -1,42 +1,83 @@
 package main
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
 	"gonum.org/v1/plot"
 	"gonum.org/v1/plot/plotter"
+	"gonum.org/v1/plot/vg"
 	"gonum.org/v1/plot/vg/draw"
 
 	"accord.example/boreal/internal/lab/audit"
 	"accord.example/boreal/internal/lab/reference"
 )
 
-// A run is one drill, and the parts of its report that are plotted.
+// A run is one drill, and the parts of its report that are published.
+// Older versions don't report the figures that are pointers.
 type run struct {
 	Version  string `json:"version"`
 	Workload string `json:"workload"`
-	Report   struct {
-		WaitMs audit.ClassWaits `json:"wait_ms"`
-		Fill   reference.Fill   `json:"fill"`
-	} `json:"report"`
+	Seed     uint64 `json:"seed"`
+	Report   *struct {
+		Violations int              `json:"violations"`
+		WaitMs     audit.ClassWaits `json:"wait_ms"`
+		Fill       reference.Fill   `json:"fill"`
+		Ran        float64          `json:"ran"`
+		Needless   *float64         `json:"needless"`
+		LocalP99Ms *float64         `json:"local_p99_ms"`
+		Cores      *float64         `json:"cores"`
+	} `json:"report"` // nil if the drill could not finish
 }
 
-// plotRuns gives each crisis a row, and each run of it a mark. Ten times the
-// orders is left out: its waits are the swamped machine's, and off the scale.
-func plotRuns(from, to string) error {
+// printTable gives each run a row of Markdown.
+func printTable(from string) error {
 	runs, err := readLines[run](from)
 	if err != nil {
 		return err
 	}
-	runs = slices.DeleteFunc(runs, func(r run) bool {
-		return !strings.HasPrefix(r.Workload, "crisis") || r.Workload == "crisis-10x"
-	})
+	slices.SortStableFunc(runs, func(a, b run) int { return strings.Compare(a.Workload, b.Workload) })
+	known := func(format string, figure *float64, scale float64) string {
+		if figure == nil {
+			return ""
+		}
+		return fmt.Sprintf(format, *figure*scale)
+	}
+	fmt.Println("\n| workload, seed | version | worst p99 | local p99 | median: own, borrowed | fill, %: overall, hot, worst nation | needless, % | ran, % | cores | violations |")
+	fmt.Println(strings.Repeat("|---", 10) + "|")
+	for _, r := range runs {
+		fmt.Printf("| `%s` %d | %s | ", r.Workload, r.Seed, r.Version)
+		if r.Report == nil {
+			fmt.Println("did not finish |")
+			continue
+		}
+		waits, fill := r.Report.WaitMs, r.Report.Fill
+		fmt.Printf("%.0f | %s | %.0f, %.0f | %.1f, %.1f, %.1f | %s | %.2f | %s | %d |\n",
+			waits.WorstP99, known("%.0f", r.Report.LocalP99Ms, 1), waits.Own.P50, waits.Borrowed.P50,
+			100*fill.Overall, 100*fill.Hot, 100*fill.WorstNation,
+			known("%.2f", r.Report.Needless, 100), 100*r.Report.Ran, known("%.1f", r.Report.Cores, 1), r.Report.Violations)
+	}
+	return nil
+}
+
+// plotRuns gives each workload a row, and each run of it a mark.
+func plotRuns(from []string, to string) error {
+	var runs []run
+	for _, path := range from {
+		more, err := readLines[run](path)
+		if err != nil {
+			return err
+		}
+		runs = append(runs, more...)
+	}
+	runs = slices.DeleteFunc(runs, func(r run) bool { return r.Report == nil })
 	waits := marks(runs, 100, func(r run) float64 { return r.Report.WaitMs.WorstP99 })
 	waits.X.Label.Text = "worst p99, ms (dashed: the target)"
 	logarithmic(&waits.X, 10, 30, 100, 300, 1000)
-	fill := marks(runs, 95, func(r run) float64 { return 100 * r.Report.Fill.Hot })
+	fill := marks(runs, 97, func(r run) float64 { return 100 * r.Report.Fill.Hot })
 	fill.X.Label.Text = "fill of the hot satellites, %"
+	waits.Legend = plot.NewLegend() // the other panel's serves both
 	return save(to, waits, fill)
 }
 
@@ -63,6 +104,6 @@ func marks(runs []run, target float64, figure func(run) float64) *plot.Plot {
 		p.Legend.Add(version.name, scatter)
 	}
 	p.NominalY(rows...)
-	p.Legend.Top, p.Y.Max = true, top+0.7 // with room for the legend
+	p.Legend.Left, p.Legend.YOffs = true, 4*vg.Centimeter
 	return p
 }

@@ -20,8 +20,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"accord.example/boreal/internal/antenna"
-	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/world/antenna"
+	"accord.example/boreal/internal/world/charter"
 )
 
 var (
@@ -42,8 +42,8 @@ type Server struct {
 	admin   *pgx.Conn
 }
 
-// Start runs a server on the given cores, in taskset's notation, and loads a
-// charter's fleet for a run of some mission hours. The caller must call Stop.
+// Start runs a server on the given cores, in taskset's notation, or on the caller's if none
+// are given. It loads a charter's fleet for a run of some mission hours. The caller must call Stop.
 func Start(ctx context.Context, cores string, c *charter.Charter, hours int64) (*Server, error) {
 	port, err := freePort()
 	if err != nil {
@@ -53,7 +53,11 @@ func Start(ctx context.Context, cores string, c *charter.Charter, hours int64) (
 	if s.folder, err = os.MkdirTemp("", "bench-postgres-"); err != nil {
 		return nil, err
 	}
-	s.process = exec.Command("taskset", "-c", cores, "sh", "-c", serveScript, "serve.sh", s.folder, port)
+	command := []string{"sh", "-c", serveScript, "serve.sh", s.folder, port}
+	if cores != "" {
+		command = append([]string{"taskset", "-c", cores}, command...)
+	}
+	s.process = exec.Command(command[0], command[1:]...)
 	s.process.Stdout, s.process.Stderr = &s.output, &s.output
 	if err := s.process.Start(); err != nil {
 		return nil, errors.Join(err, os.RemoveAll(s.folder))

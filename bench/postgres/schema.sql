@@ -98,6 +98,22 @@ BEGIN
         )) AS free WHERE upper(free) - lower(free) >= duration);
 END $$;
 
+-- may_fit passes over a hopeless chance without queueing for its satellite's row.
+CREATE FUNCTION may_fit(owner int, sat int, not_before bigint, not_after bigint,
+                        duration bigint, energy bigint, storage bigint)
+RETURNS bool LANGUAGE plpgsql AS $$
+DECLARE
+    start bigint;
+BEGIN
+    SELECT greatest(not_before, lane_ends[owner]) INTO start FROM satellites WHERE satellite = sat AND EXISTS (
+        SELECT FROM budgets WHERE satellite = sat AND hour BETWEEN not_before / 3600 AND not_after / 3600
+            AND energy_j >= energy AND storage_mb >= storage);
+    IF start IS NULL OR start + duration > not_after THEN
+        RETURN false;
+    END IF;
+    RETURN first_gap(sat, int8range(start, not_after), duration) IS NOT NULL;
+END $$;
+
 -- book tries an order's chances in turn. A named satellite is a single chance.
 -- A refusal is saved too, so that a retry gets the same answer.
 CREATE PROCEDURE book(owner int, key text, sats int[], not_befores bigint[], not_afters bigint[],
@@ -109,6 +125,12 @@ BEGIN
     IF NOT FOUND THEN
         FOR i IN 1 .. cardinality(sats) LOOP
             sat := sats[i];
+            IF cardinality(sats) > 1 THEN
+                CONTINUE WHEN NOT may_fit(owner, sat, not_befores[i], not_afters[i], duration, energy, storage);
+                -- Let go of the last satellite tried, or two orders could each wait for the other's.
+                SET LOCAL synchronous_commit = off;
+                COMMIT;
+            END IF;
             start := place(owner, key, sat, not_befores[i], not_afters[i], duration, energy, storage, acknowledge);
             EXIT WHEN start IS NOT NULL;
         END LOOP;
@@ -119,6 +141,42 @@ BEGIN
     -- Holding a hot satellite's row through the flush would allow it one order a
     -- flush. So commit without waiting, and then wait on an empty commit behind
     -- it. The log reaches the disk in order, so the answer is still durable.
+    SET LOCAL synchronous_commit = off;
+    COMMIT;
+    PERFORM pg_logical_emit_message(true, '', '');
+END $$;
+
+-- book_all is book for a batch of orders that differ only in id and satellite. It takes one
+-- satellite at a time, in a random order, so that batches seldom queue for the same row.
+-- Only its last commit waits for the disk.
+CREATE PROCEDURE book_all(owner int, keys text[], sats int[], not_before bigint, not_after bigint,
+                          duration bigint, energy bigint, storage bigint, acknowledge bool,
+                          OUT starts bigint[])
+LANGUAGE plpgsql AS $$
+DECLARE
+    places int[];
+    i      int;
+    start  bigint;
+    held   int;
+    salt   bigint := random() * 1e9;
+BEGIN
+    starts := array_fill(0, ARRAY[cardinality(keys)]);
+    SELECT array_agg(n ORDER BY hashint8(sat + salt), sat, n) INTO places FROM unnest(sats) WITH ORDINALITY AS s(sat, n);
+    FOREACH i IN ARRAY places LOOP
+        IF sats[i] <> held THEN
+            SET LOCAL synchronous_commit = off;
+            COMMIT;
+        END IF;
+        held := sats[i];
+        SELECT lower(during) INTO start FROM orders WHERE nation = owner AND id = keys[i];
+        IF NOT FOUND THEN
+            start := place(owner, keys[i], held, not_before, not_after, duration, energy, storage, acknowledge);
+            IF start IS NULL THEN
+                INSERT INTO orders VALUES (owner, keys[i], NULL, NULL, energy, storage);
+            END IF;
+        END IF;
+        starts[i] := coalesce(start, 0);
+    END LOOP;
     SET LOCAL synchronous_commit = off;
     COMMIT;
     PERFORM pg_logical_emit_message(true, '', '');

@@ -19,13 +19,13 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/chain"
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/lab/links"
-	"accord.example/boreal/internal/msg"
-	"accord.example/boreal/internal/replica"
-	"accord.example/boreal/internal/store/disk"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/platform/replica"
+	"accord.example/boreal/internal/platform/store/disk"
+	"accord.example/boreal/internal/rules/chain"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
 )
 
 const (
@@ -83,7 +83,11 @@ type ownClaims struct{ *accord }
 func (ownClaims) Load(*pebble.DB) error { return nil }
 func (ownClaims) Unload()               {}
 
-func (o ownClaims) Apply(b *pebble.Batch, proposals [][]byte) ([]any, error) {
+func (o ownClaims) Prepare(b *pebble.Batch, proposals [][]byte) (replica.Step, error) {
+	return replica.Step{Save: func() ([]any, error) { return o.apply(b, proposals) }}, nil
+}
+
+func (o ownClaims) apply(b *pebble.Batch, proposals [][]byte) ([]any, error) {
 	if len(proposals) > 0 {
 		buffer := disk.NewBuffer(b)
 		writeClaims(buffer, o.charter, self)

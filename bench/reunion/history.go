@@ -3,11 +3,11 @@ package reunion
 import (
 	"math/rand/v2"
 
-	"accord.example/boreal/internal/chain"
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/escrow"
-	"accord.example/boreal/internal/msg"
-	"accord.example/boreal/internal/store"
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/chain"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // These are about what the large drill makes during its cut.
@@ -56,10 +56,10 @@ func writeClaims(s store.Store, c *charter.Charter, nation int) {
 	log.AppendClaims(s, entry)
 }
 
-// draftNotices returns what each nation publishes as authority, with deeds unsigned. Partners
+// draftDealings returns each nation's deeds, unsigned, and its word that others' have come. Partners
 // lend to the hungry, who give some back, so that deeds in one log rest on those in another.
-func draftNotices(c *charter.Charter) (notices [][]*msg.Notice, lastDeeds []uint64, err error) {
-	notices, lastDeeds = make([][]*msg.Notice, len(c.Nations)), make([]uint64, len(c.Nations))
+func draftDealings(c *charter.Charter) (entries [][]*msg.Claims, lastDeeds []uint64, err error) {
+	entries, lastDeeds = make([][]*msg.Claims, len(c.Nations)), make([]uint64, len(c.Nations))
 	book, random := escrow.NewBook(c, escrow.NewMandates(c)), rand.New(rand.NewPCG(1, 2))
 	give := func(giver, receiver int, slot escrow.Slot, gift escrow.Bundle) error {
 		lastDeeds[giver]++
@@ -67,10 +67,10 @@ func draftNotices(c *charter.Charter) (notices [][]*msg.Notice, lastDeeds []uint
 		if err != nil {
 			return err
 		}
-		notices[giver] = append(notices[giver], &msg.Notice{About: &msg.Notice_Deed{Deed: deed.Signed}})
+		entries[giver] = append(entries[giver], &msg.Claims{Deeds: []*msg.Signed{deed.Signed}})
 		if random.IntN(3) == 0 {
 			heard := &msg.Heard{Giver: int32(giver), Deed: lastDeeds[giver]}
-			notices[receiver] = append(notices[receiver], &msg.Notice{About: &msg.Notice_Heard{Heard: heard}})
+			entries[receiver] = append(entries[receiver], &msg.Claims{Heard: []*msg.Heard{heard}})
 		}
 		_, err = book.Add(deed)
 		return err
@@ -87,5 +87,5 @@ func draftNotices(c *charter.Charter) (notices [][]*msg.Notice, lastDeeds []uint
 			err = give(borrower, lender, slot, gift)
 		}
 	}
-	return notices, lastDeeds, err
+	return entries, lastDeeds, err
 }

@@ -2,6 +2,7 @@ package reunion
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -12,12 +13,13 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
-	"accord.example/boreal/internal/chain"
-	"accord.example/boreal/internal/clock"
-	"accord.example/boreal/internal/feed"
-	"accord.example/boreal/internal/msg"
-	"accord.example/boreal/internal/store"
+	"accord.example/boreal/internal/node/feed"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/chain"
 	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // A partner serves its logs with a real feed, from memory. It relays nothing.
@@ -44,26 +46,26 @@ func (a *accord) endpoint(nation, replica int) (*wire.Endpoint, error) {
 
 // startPartners writes their logs, and serves them until ctx ends.
 func (a *accord) startPartners(ctx context.Context) error {
-	notices, lastDeeds, err := draftNotices(a.charter)
+	entries, lastDeeds, err := draftDealings(a.charter)
 	if err != nil {
 		return err
 	}
 	var starting errgroup.Group
-	for nation := self + 1; nation < len(notices); nation++ {
+	for nation := self + 1; nation < len(entries); nation++ {
 		p := &partner{nation: nation, lastDeed: lastDeeds[nation]}
 		a.partners = append(a.partners, p)
-		starting.Go(func() error { return a.startPartner(ctx, p, notices[nation]) })
+		starting.Go(func() error { return a.startPartner(ctx, p, entries[nation]) })
 	}
 	return starting.Wait()
 }
 
-func (a *accord) startPartner(ctx context.Context, p *partner, notices []*msg.Notice) error {
+func (a *accord) startPartner(ctx context.Context, p *partner, entries []*msg.Claims) error {
 	state, key, accord := store.NewMemory(), a.keys.Nations[p.nation], msg.Accord(a.charter.Fingerprint())
-	for _, notice := range notices {
-		if deed := notice.GetDeed(); deed != nil {
+	for _, entry := range entries {
+		for _, deed := range entry.Deeds {
 			deed.Signature = accord.SignBody(key, new(msg.Deed), deed.Body).Signature
 		}
-		chain.Log{Nation: p.nation, Kind: msg.Log_AUTHORITY}.Append(state, msg.Encode(notice))
+		chain.Log{Nation: p.nation, Kind: msg.Log_CLAIMS}.Append(state, msg.Encode(entry))
 	}
 	writeClaims(state, a.charter, p.nation)
 	p.claimsEnd, _ = chain.Log{Nation: p.nation, Kind: msg.Log_CLAIMS}.End(state)
@@ -72,7 +74,7 @@ func (a *accord) startPartner(ctx context.Context, p *partner, notices []*msg.No
 		endpoint, err := a.endpoint(p.nation, replica)
 		if err == nil && p.feed == nil {
 			p.feed, err = feed.Open(feed.Config{
-				Charter: a.charter, Endpoint: endpoint, Key: key, Dir: a.path(fmt.Sprint("partner-", p.nation)), Log: slog.New(slog.DiscardHandler),
+				Charter: a.charter, Endpoint: endpoint, Key: func(*charter.Charter) ed25519.PrivateKey { return key }, Dir: a.path(fmt.Sprint("partner-", p.nation)), Log: slog.New(slog.DiscardHandler),
 				View: func(read func(store.Reader)) { read(state) }, Current: func() bool { return true },
 				Standing: func() feed.Standing { return feed.Sound },
 			})

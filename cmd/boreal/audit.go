@@ -14,7 +14,7 @@ func auditCommand() *cobra.Command {
 	var limit rowLimit
 	cmd := &cobra.Command{Use: "audit", Short: "Show who ordered, cancelled, lent and voted, newest first"}
 	limit.addTo(cmd)
-	return atDesk(cmd, func(ctx context.Context, d *desk, _ []string) error {
+	return clientCommand(cmd, func(ctx context.Context, d *desk, _ []string) error {
 		return showList(d, "WHEN|BY|ACTION|DETAIL", func(a client.Act) []any {
 			return []any{showTime(a.At), a.By, a.Action, a.Detail}
 		}, limit, client.All(limit.paging(), func(paging client.Paging) (client.Page[client.Act], error) { return d.Audit(ctx, paging) }))

@@ -9,19 +9,18 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"accord.example/boreal/internal/durable"
-	"accord.example/boreal/internal/replica"
+	"accord.example/boreal/internal/platform/durable"
 )
 
 func init() { root.AddCommand(backupCommand(), restoreCommand()) }
 
 func backupCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "backup FILE", Short: "Save a consistent copy of the nation's ledger, targets included", Args: cobra.ExactArgs(1)}
-	return atDesk(cmd, func(ctx context.Context, d *desk, args []string) error {
+	return clientCommand(cmd, func(ctx context.Context, d *desk, args []string) error {
 		if _, err := d.Whoami(ctx); err != nil {
 			return err
 		}
-		d.patience.Stop()
+		d.timeout.Stop()
 		// A download that breaks off must not replace the last good backup.
 		part, err := os.CreateTemp(filepath.Dir(args[0]), filepath.Base(args[0])+".part")
 		if err != nil {
@@ -41,32 +40,4 @@ func backupCommand() *cobra.Command {
 		_, err = fmt.Fprintf(d.out, "Saved %d bytes to %s.\n", size, args[0])
 		return err
 	})
-}
-
-func restoreCommand() *cobra.Command {
-	var dir string
-	cmd := &cobra.Command{
-		Use:   "restore BACKUP --data DIR",
-		Short: "Make a replica's disk from a backup",
-		Long: `Make a replica's disk from a file that "boreal backup" wrote. It never replaces one.
-
-This is for a nation that has lost every replica. While any two are left, start
-the third with an empty folder instead: it catches up by itself.`,
-		Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			backup, err := os.Open(args[0])
-			if err != nil {
-				return err
-			}
-			defer backup.Close()
-			if err := replica.Restore(dir, backup); err != nil {
-				return err
-			}
-			cmd.Printf("Restored into %s. Start every replica of the nation, without --found.\n", dir)
-			return nil
-		},
-	}
-	cmd.Flags().StringVar(&dir, "data", "", "the replica's `folder`")
-	needFlags(cmd, "data")
-	return cmd
 }

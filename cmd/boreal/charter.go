@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -11,13 +12,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/orbit"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/orbit"
 )
 
 func init() {
-	root.AddCommand(commandGroup("charter", "Draft, sign and check an Accord's founding file",
-		charterNewCommand(), charterAddSatellitesCommand(), charterSignCommand(), charterCheckCommand()))
+	root.AddCommand(commandGroup("charter", "Draft, sign, check and export an Accord's charter",
+		charterNewCommand(), charterAddSatellitesCommand(), charterSignCommand(), charterCheckCommand(), charterExportCommand(), charterReplicasCommand()))
 }
 
 func charterNewCommand() *cobra.Command {
@@ -108,7 +109,7 @@ func editCharter(cmd *cobra.Command, path string, change func(*charter.Charter) 
 }
 
 func charterAddSatellitesCommand() *cobra.Command {
-	var kindName string
+	var kindName, sensorName string
 	cmd := &cobra.Command{
 		Use:   "add-satellites CHARTER ORBITS",
 		Short: "Add the satellites of a TLE or OMM file to a charter",
@@ -118,7 +119,8 @@ of their kind, which you can then edit under "models".`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			kind, err := charter.ParseKind(kindName)
-			if err != nil {
+			sensor, sensorErr := charter.ParseSensor(sensorName)
+			if err := errors.Join(err, sensorErr); err != nil {
 				return err
 			}
 			entries, err := readOrbits(args[1])
@@ -127,7 +129,11 @@ of their kind, which you can then edit under "models".`,
 			}
 			return editCharter(cmd, args[0], func(c *charter.Charter) error {
 				for _, entry := range entries {
-					c.Satellites = append(c.Satellites, charter.NewSatellite(entry.Name, kind, entry.Elements))
+					satellite := charter.NewSatellite(entry.Name, kind, entry.Elements)
+					if satellite.Pilot = len(c.Satellites) % max(1, len(c.Nations)); sensor != charter.NoSensor {
+						satellite.Equip(sensor)
+					}
+					c.Satellites = append(c.Satellites, satellite)
 				}
 				if err := c.ValidateDraft(); err != nil {
 					return err
@@ -138,7 +144,9 @@ of their kind, which you can then edit under "models".`,
 		},
 	}
 	cmd.Flags().StringVar(&kindName, "kind", "imaging", "imaging or relay")
-	offerWords(cmd, "kind", "imaging", "relay")
+	cmd.Flags().StringVar(&sensorName, "sensor", "", "optical or radar, which also gives imagers a slew and a least cost (default an ideal imager)")
+	completeWith(cmd, "sensor", "optical", "radar")
+	completeWith(cmd, "kind", "imaging", "relay")
 	return cmd
 }
 
@@ -190,7 +198,7 @@ func charterSignCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().StringVar(&keyPath, "key", "", "the nation's private key")
-	needFlags(cmd, "key")
+	requireFlags(cmd, "key")
 	return cmd
 }
 
@@ -201,7 +209,7 @@ func charterCheckCommand() *cobra.Command {
 		Short: "Check that an Accord can run on a charter, and print its fingerprint",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			c, err := charter.Load(args[0])
+			c, err := loadEdition(args[0])
 			if err != nil {
 				return err
 			}
@@ -209,11 +217,11 @@ func charterCheckCommand() *cobra.Command {
 			if asJSON {
 				return json.NewEncoder(cmd.OutOrStdout()).Encode(map[string]any{
 					"name": c.Name, "fingerprint": fingerprint, "warnings": append([]string{}, warnings...),
-					"nations": len(c.Nations), "stations": len(c.Stations), "satellites": len(c.Satellites),
+					"nations": len(c.Nations), "stations": c.StationsInService(), "satellites": len(c.Satellites),
 				})
 			}
 			cmd.Printf("%s is valid and signed by all.\nNations %d, stations %d, satellites %d.\nFingerprint %s\n",
-				c.Name, len(c.Nations), len(c.Stations), len(c.Satellites), fingerprint)
+				c.Name, len(c.Nations), c.StationsInService(), len(c.Satellites), fingerprint)
 			for _, warning := range warnings {
 				cmd.Printf("Warning: %s.\n", warning)
 			}

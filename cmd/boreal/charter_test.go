@@ -6,11 +6,12 @@ import (
 	"testing"
 )
 
+const ternOrbit = `{"OBJECT_NAME": "TERN 1", "EPOCH": "2027-02-01T12:00:00", "MEAN_MOTION": 14.57, "ECCENTRICITY": 0.0012,
+	"INCLINATION": 98.2, "RA_OF_ASC_NODE": 120.5, "ARG_OF_PERICENTER": 90, "MEAN_ANOMALY": 270.25, "BSTAR": 0}`
+
 func TestTwoNationsFoundAnAccordWithoutSharingKeys(t *testing.T) {
 	t.Chdir(t.TempDir())
-	const orbits = `{"OBJECT_NAME": "TERN 1", "EPOCH": "2027-02-01T12:00:00", "MEAN_MOTION": 14.57, "ECCENTRICITY": 0.0012,
-		"INCLINATION": 98.2, "RA_OF_ASC_NODE": 120.5, "ARG_OF_PERICENTER": 90, "MEAN_ANOMALY": 270.25, "BSTAR": 0}`
-	for name, text := range map[string]string{"tern.json": orbits, "skua.json": strings.Replace(orbits, "TERN", "SKUA", 1)} {
+	for name, text := range map[string]string{"tern.json": ternOrbit, "skua.json": strings.Replace(ternOrbit, "TERN", "SKUA", 1)} {
 		if err := os.WriteFile(name, []byte(text), 0o600); err != nil {
 			t.Fatal(err)
 		}

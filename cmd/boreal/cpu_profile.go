@@ -4,8 +4,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"runtime/pprof"
 )
+
+// Nothing reads the heap's profile, and keeping one would cost each of hundreds of processes memory.
+func init() { runtime.MemProfileRate = 0 }
 
 // profileCPU records where a process spends its time, if BOREAL_CPU_PROFILES names
 // a folder. It is set in the environment so that it reaches a drill's processes.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -18,8 +19,8 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/launch/launchtest"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // An operator follows docs/deploy.md. Each machine is an address on loopback,
@@ -189,8 +190,13 @@ func TestAnOperatorRunsANationByHand(t *testing.T) {
 	}
 	o.awaitReady(4)
 
-	t.Log("two replicas are down, and the operator vouches for one")
+	t.Log("one is dead, and another is restarted cleanly")
 	stopWith(o.replicas[0], syscall.SIGKILL)
+	stopWith(o.replicas[1], syscall.SIGTERM)
+	o.startReplica(1, "")
+	o.awaitReady(2, 4)
+
+	t.Log("two replicas are down, and the operator vouches for one")
 	stopWith(o.replicas[1], syscall.SIGKILL)
 	o.startReplica(1, "--vouch")
 	o.awaitReady(2, 4)
@@ -203,10 +209,23 @@ func TestAnOperatorRunsANationByHand(t *testing.T) {
 		stopWith(cmd, syscall.SIGKILL)
 		o.must(os.RemoveAll(filepath.Join(o.disk(replica), "node")))
 	}
-	o.expect("restore aldmark.backup --data disk0/node", "Restored")
+	o.must(os.MkdirAll(filepath.Join(o.dir, "mandates"), 0o700))
+	o.expect("restore aldmark.backup --data disk0/node --new-key mandates/life-1.key", "Restored")
 	for replica := range 3 {
 		o.startReplica(replica, "")
 	}
 	o.awaitReady(1, 2, 4)
 	o.expectKept(o.desk(2), saved)
+
+	t.Log("it has no partners, and so grants itself a new life")
+	status, err := o.desk(2).Status(o.Context())
+	o.must(err)
+	o.expect("status"+asAldmark, "NOT KNOWN")
+	o.expect("amend recover Aldmark --key "+base64.StdEncoding.EncodeToString(status.Life.Key)+asAldmark, "grant a new life to Aldmark")
+	launchtest.Await(o, time.Minute, func(ctx context.Context) error {
+		if status, err = o.desk(2).Status(ctx); err == nil && status.Life.State != client.LifeBegun {
+			return errors.New(status.Halted)
+		}
+		return err
+	})
 }

@@ -7,17 +7,19 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
 )
 
 // A desk is what a client command works with: one nation's API, and a place to
@@ -26,10 +28,10 @@ type desk struct {
 	*client.Client
 	out    io.Writer
 	asJSON bool
-	// patience bounds a command that ends by itself. Those that follow or
+	// timeout bounds a command that ends by itself. Those that follow or
 	// download stop it once they are connected.
-	patience *time.Timer
-	status   *client.Status // fetched on first use
+	timeout *time.Timer
+	status  *client.Status // fetched on first use
 }
 
 type deskFlags struct {
@@ -39,8 +41,9 @@ type deskFlags struct {
 	asJSON                          bool
 }
 
-// atDesk makes cmd a client command.
-func atDesk(cmd *cobra.Command, run func(ctx context.Context, d *desk, args []string) error) *cobra.Command {
+// clientCommand gives cmd the flags that every client command has, and runs it with a desk for the
+// chosen nation.
+func clientCommand(cmd *cobra.Command, run func(ctx context.Context, d *desk, args []string) error) *cobra.Command {
 	var f deskFlags
 	flags := cmd.Flags()
 	flags.StringVar(&f.profile, "profile", "", "the `file` with endpoints and tokens ($BOREAL_PROFILE; default "+client.DefaultProfilePath+")")
@@ -50,7 +53,7 @@ func atDesk(cmd *cobra.Command, run func(ctx context.Context, d *desk, args []st
 	flags.StringVar(&f.token, "token", "", "the token; $BOREAL_TOKEN keeps it out of the process list")
 	flags.DurationVar(&f.timeout, "timeout", 15*time.Second, "how long to keep trying the replicas")
 	flags.BoolVar(&f.asJSON, "json", false, "print JSON, one value a line")
-	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("nation", f.offerNations))
+	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("nation", f.completeNations))
 	if cmd.Args == nil {
 		cmd.Args = cobra.NoArgs
 	}
@@ -66,15 +69,41 @@ func atDesk(cmd *cobra.Command, run func(ctx context.Context, d *desk, args []st
 		defer c.Close()
 		ctx, giveUp := context.WithCancelCause(cmd.Context())
 		defer giveUp(nil)
-		patience := time.AfterFunc(f.timeout, func() { giveUp(fmt.Errorf("gave up after %v", f.timeout)) })
-		defer patience.Stop()
-		return run(ctx, &desk{Client: c, out: cmd.OutOrStdout(), asJSON: f.asJSON, patience: patience}, args)
+		timeout := time.AfterFunc(f.timeout, func() { giveUp(fmt.Errorf("gave up after %v", f.timeout)) })
+		defer timeout.Stop()
+		if !flags.Changed("timeout") {
+			defer time.AfterFunc(time.Second, func() { giveUpIfNobodyListens(ctx, access.Endpoints, giveUp) }).Stop()
+		}
+		d := &desk{Client: c, out: cmd.OutOrStdout(), asJSON: f.asJSON, timeout: timeout}
+		if err := d.lookUpNames(ctx, flags); err != nil {
+			return err
+		}
+		return run(ctx, d, args)
 	}
 	return cmd
 }
 
-// offerNations completes a nation's name from the profile, if there is one.
-func (f *deskFlags) offerNations(*cobra.Command, []string, string) (names []string, _ cobra.ShellCompDirective) {
+// giveUpIfNobodyListens ends a command early if every endpoint refuses connections. An Accord that is
+// only slow, or electing a leader, is waited for.
+func giveUpIfNobodyListens(ctx context.Context, endpoints []string, giveUp func(error)) {
+	for _, endpoint := range endpoints {
+		address := endpoint
+		if parsed, err := url.Parse(endpoint); err == nil && parsed.Host != "" {
+			address = parsed.Host
+		}
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		if err == nil {
+			conn.Close()
+		}
+		if !errors.Is(err, syscall.ECONNREFUSED) {
+			return
+		}
+	}
+	giveUp(errors.New(`no replica is running; start a trial Accord with "boreal up", or give --timeout to wait for one`))
+}
+
+// completeNations completes a nation's name from the profile, if there is one.
+func (f *deskFlags) completeNations(*cobra.Command, []string, string) (names []string, _ cobra.ShellCompDirective) {
 	if profile, err := client.LoadProfile(profilePath(f.profile)); err == nil {
 		for _, access := range profile.Nations {
 			names = append(names, access.Name)
@@ -135,7 +164,7 @@ func accessByCharter(path, nation string) (access client.Access, err error) {
 	if nation == "" {
 		return access, errors.New("--charter needs --nation")
 	}
-	c, err := charter.Load(path)
+	c, err := loadEdition(path)
 	if err != nil {
 		return access, err
 	}
@@ -153,8 +182,8 @@ func isNamed(given, name string, number int) bool {
 	return strings.EqualFold(given, name) || given == strconv.Itoa(number)
 }
 
-// accord returns the status, for its mission time and its nations' names.
-func (d *desk) accord(ctx context.Context) (*client.Status, error) {
+// cachedStatus returns the status, for its mission time and its nations' names.
+func (d *desk) cachedStatus(ctx context.Context) (*client.Status, error) {
 	if d.status == nil {
 		status, err := d.Status(ctx)
 		if err != nil {
@@ -167,7 +196,7 @@ func (d *desk) accord(ctx context.Context) (*client.Status, error) {
 
 // nationNames returns the nations' names by number.
 func (d *desk) nationNames(ctx context.Context) ([]string, error) {
-	status, err := d.accord(ctx)
+	status, err := d.cachedStatus(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -179,8 +208,8 @@ func (d *desk) nationNames(ctx context.Context) ([]string, error) {
 	return names, nil
 }
 
-// needNation takes a name or a number.
-func (d *desk) needNation(ctx context.Context, given string) (int, error) {
+// lookUpNation takes a name or a number.
+func (d *desk) lookUpNation(ctx context.Context, given string) (int, error) {
 	names, err := d.nationNames(ctx)
 	if err != nil {
 		return 0, err
@@ -193,11 +222,11 @@ func (d *desk) needNation(ctx context.Context, given string) (int, error) {
 	return 0, fmt.Errorf("there is no nation %q: the Accord has %s", given, strings.Join(names, ", "))
 }
 
-// findNation is needNation for a flag that may be left out.
-func (d *desk) findNation(ctx context.Context, given string) (*int, error) {
+// optionalNation is lookUpNation for a flag that may be left out.
+func (d *desk) optionalNation(ctx context.Context, given string) (*int, error) {
 	if given == "" {
 		return nil, nil
 	}
-	nation, err := d.needNation(ctx, given)
+	nation, err := d.lookUpNation(ctx, given)
 	return &nation, err
 }

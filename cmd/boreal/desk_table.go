@@ -14,12 +14,12 @@ import (
 	"accord.example/boreal/client"
 )
 
-// A sheet lines up columns.
-type sheet struct{ *tabwriter.Writer }
+// A tableWriter lines up columns.
+type tableWriter struct{ *tabwriter.Writer }
 
-func (d *desk) sheet() sheet { return sheet{tabwriter.NewWriter(d.out, 0, 0, 2, ' ', 0)} }
+func (d *desk) table() tableWriter { return tableWriter{tabwriter.NewWriter(d.out, 0, 0, 2, ' ', 0)} }
 
-func (s sheet) row(cells ...any) {
+func (s tableWriter) row(cells ...any) {
 	texts := make([]string, len(cells))
 	for i, cell := range cells {
 		if texts[i] = printable(fmt.Sprint(cell)); texts[i] == "" {
@@ -29,7 +29,7 @@ func (s sheet) row(cells ...any) {
 	fmt.Fprintln(s, strings.Join(texts, "\t"))
 }
 
-func (s sheet) head(columns string) { fmt.Fprintln(s, strings.ReplaceAll(columns, "|", "\t")) }
+func (s tableWriter) head(columns string) { fmt.Fprintln(s, strings.ReplaceAll(columns, "|", "\t")) }
 
 // printable keeps others' words, such as a partner's reason for a motion, from
 // steering the terminal.
@@ -54,7 +54,7 @@ func showRows[T any](d *desk, columns string, cells func(T) []any, items ...T) e
 		}
 		return nil
 	}
-	s := d.sheet()
+	s := d.table()
 	s.head(columns)
 	for _, item := range items {
 		s.row(cells(item)...)

@@ -38,12 +38,12 @@ func parseWhen(text string, now time.Time) (time.Time, error) {
 	return time.Time{}, fmt.Errorf("%q is not a time. %s", text, strings.ReplaceAll(timeHelp, "\n", " "))
 }
 
-// when reads a time flag. One that was not given is the zero time.
-func (d *desk) when(ctx context.Context, text string) (time.Time, error) {
+// timeFlag reads a time flag. One that was not given is the zero time.
+func (d *desk) timeFlag(ctx context.Context, text string) (time.Time, error) {
 	if text == "" {
 		return time.Time{}, nil
 	}
-	status, err := d.accord(ctx)
+	status, err := d.cachedStatus(ctx)
 	if err != nil {
 		return time.Time{}, err
 	}
@@ -60,8 +60,8 @@ func (s *spanFlags) addTo(cmd *cobra.Command) {
 }
 
 func (d *desk) span(ctx context.Context, s spanFlags) (from, to time.Time, err error) {
-	if from, err = d.when(ctx, s.from); err == nil {
-		to, err = d.when(ctx, s.to)
+	if from, err = d.timeFlag(ctx, s.from); err == nil {
+		to, err = d.timeFlag(ctx, s.to)
 	}
 	return from, to, err
 }
@@ -75,4 +75,12 @@ func showOffset(t, now time.Time) string {
 		return (-offset).String() + " ago"
 	}
 	return "in " + offset.String()
+}
+
+// showLead says how one clock stands to another, such as "90 s ahead of".
+func showLead(aheadS int64) string {
+	if aheadS < 0 {
+		return fmt.Sprintf("%d s behind", -aheadS)
+	}
+	return fmt.Sprintf("%d s ahead of", aheadS)
 }

@@ -14,10 +14,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/lab/drill"
 	"accord.example/boreal/internal/lab/workload"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/world/charter"
 )
 
 func init() { root.AddCommand(drillCommand()) }
@@ -65,6 +65,7 @@ only if every promise held. "boreal workload --help" lists the built-in names.`,
 	flags.BoolVar(&f.asJSON, "json", false, "print only the report, as JSON")
 	flags.StringVar(&f.out, "out", "", "keep the record, the page of plots and every process's output in `DIR`")
 	flags.StringVar(&f.options.DataDir, "data", "", "put the Accord's disks under `DIR` while it runs (default: the temporary folder)")
+	flags.StringVar(&f.options.NextBinary, "next", "", nextUsage)
 	flags.IntVar(&f.options.PinCores, "pin", 0, "give each replica of the busiest nation `N` cores to itself (Linux only)")
 	flags.StringVar(&f.profile, "profile", "", "drive the running Accord that this profile `FILE` leads to")
 	flags.StringVar(&f.charter, "charter", "", "the charter `FILE` of the running Accord")
@@ -74,6 +75,7 @@ only if every promise held. "boreal workload --help" lists the built-in names.`,
 	flags.BoolVar(&f.again, "audit", false, "play nothing: audit again the record in the folder that is given")
 	f.spread.addTo(cmd)
 	cmd.MarkFlagsMutuallyExclusive("hosts", "profile", "audit")
+	cmd.MarkFlagsMutuallyExclusive("hosts", "next") // each machine has its own
 	cmd.MarkFlagsRequiredTogether("profile", "charter")
 	cmd.MarkFlagsMutuallyExclusive("profile", "speed")
 	cmd.MarkFlagsMutuallyExclusive("profile", "pin")
@@ -83,18 +85,21 @@ only if every promise held. "boreal workload --help" lists the built-in names.`,
 	return cmd
 }
 
-// workload reads a file or makes a built-in, with the flags' overrides.
-func (f *drillFlags) workload(cmd *cobra.Command, name string) (*workload.Workload, error) {
-	var w *workload.Workload
+// findWorkload reads a file or makes a built-in.
+func findWorkload(name string, seed uint64) (*workload.Workload, error) {
 	info, err := os.Stat(name)
 	switch builtin := slices.Contains(workload.Names(), name); {
 	case builtin && (err != nil || info.IsDir()):
-		w, err = workload.Generate(name, f.seed)
+		return workload.Generate(name, seed)
 	case errors.Is(err, fs.ErrNotExist):
 		return nil, fmt.Errorf("%q is neither a file nor a built-in workload (see \"boreal workload --help\")", name)
-	default:
-		w, err = workload.ReadFile(name)
 	}
+	return workload.ReadFile(name)
+}
+
+// workload finds one, and applies the flags' overrides.
+func (f *drillFlags) workload(cmd *cobra.Command, name string) (*workload.Workload, error) {
+	w, err := findWorkload(name, f.seed)
 	if err != nil {
 		return nil, err
 	}
@@ -155,7 +160,7 @@ func (f *drillFlags) run(cmd *cobra.Command, w *workload.Workload) (*drill.Resul
 		if err != nil {
 			return nil, err
 		}
-		return drill.Afar(cmd.Context(), w, spread, f.spread.start, f.options)
+		return drill.Distributed(cmd.Context(), w, spread, f.spread.start, f.options)
 	}
 	if f.profile == "" {
 		return drill.Fresh(cmd.Context(), w, f.options)

@@ -1,39 +1,42 @@
 package main
 
 import (
-	"errors"
 	"strconv"
 
 	"github.com/spf13/cobra"
 )
 
-// An optionalNumber is a flag for which 0 and "not given" differ.
-type optionalNumber struct{ value *int }
+// A nameOrNumber is a flag that picks a satellite or a station, and for which 0 and "not given"
+// differ. If it is given a name, clientCommand looks that up before the command runs.
+type nameOrNumber struct {
+	value *int
+	name  string
+}
 
-func (o *optionalNumber) Type() string { return "number" }
+func (o *nameOrNumber) Type() string { return "name" }
 
-func (o *optionalNumber) String() string {
+func (o *nameOrNumber) String() string {
 	if o.value == nil {
 		return ""
 	}
 	return strconv.Itoa(*o.value)
 }
 
-func (o *optionalNumber) Set(text string) error {
-	n, err := strconv.Atoi(text)
-	if err != nil {
-		return errors.New("want a whole number")
+func (o *nameOrNumber) Set(text string) error {
+	if n, err := strconv.Atoi(text); err == nil {
+		*o = nameOrNumber{value: &n}
+	} else {
+		*o = nameOrNumber{name: text}
 	}
-	o.value = &n
 	return nil
 }
 
-// offerWords gives a flag its shell completions.
-func offerWords(cmd *cobra.Command, flag string, words ...string) {
+// completeWith gives a flag its shell completions.
+func completeWith(cmd *cobra.Command, flag string, words ...string) {
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc(flag, cobra.FixedCompletions(words, cobra.ShellCompDirectiveNoFileComp)))
 }
 
-func needFlags(cmd *cobra.Command, names ...string) {
+func requireFlags(cmd *cobra.Command, names ...string) {
 	for _, name := range names {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))
 	}

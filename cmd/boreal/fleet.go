@@ -17,16 +17,17 @@ func init() {
 func quotaCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "quota --satellite N", Short: "Show who holds a satellite's time, energy and storage, and what is free"}
 	cmd.Long = cmd.Short + ".\n\n" + timeHelp
-	satellite := cmd.Flags().Int("satellite", 0, "the satellite")
+	var satellite nameOrNumber
+	cmd.Flags().Var(&satellite, "satellite", "the satellite")
 	from := cmd.Flags().String("from", "", "start with the hour of this `time` (default now)")
 	hours := cmd.Flags().Int("hours", 2, "how many hours")
-	needFlags(cmd, "satellite")
-	return atDesk(cmd, func(ctx context.Context, d *desk, _ []string) error {
-		first, err := d.when(ctx, *from)
+	requireFlags(cmd, "satellite")
+	return clientCommand(cmd, func(ctx context.Context, d *desk, _ []string) error {
+		first, err := d.timeFlag(ctx, *from)
 		if err != nil {
 			return err
 		}
-		quota, err := d.Quota(ctx, *satellite, first, *hours)
+		quota, err := d.Quota(ctx, *satellite.value, first, *hours)
 		if err != nil {
 			return err
 		}
@@ -37,7 +38,7 @@ func quotaCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		s := d.sheet()
+		s := d.table()
 		s.head("HOUR|NATION|SECONDS FREE/HELD|JOULES FREE/HELD|MB FREE/HELD")
 		for _, hour := range quota.Hours {
 			for _, h := range hour.Nations {
@@ -53,7 +54,7 @@ func quotaCommand() *cobra.Command {
 
 func passesCommand() *cobra.Command {
 	var (
-		satellite, station optionalNumber
+		satellite, station nameOrNumber
 		span               spanFlags
 		limit              rowLimit
 	)
@@ -62,7 +63,7 @@ func passesCommand() *cobra.Command {
 	cmd.Flags().Var(&station, "station", "only over this station")
 	span.addTo(cmd)
 	limit.addTo(cmd)
-	return atDesk(cmd, func(ctx context.Context, d *desk, _ []string) error {
+	return clientCommand(cmd, func(ctx context.Context, d *desk, _ []string) error {
 		from, to, err := d.span(ctx, span)
 		if err != nil {
 			return err
@@ -91,11 +92,12 @@ func opportunitiesCommand() *cobra.Command {
 	duration := cmd.Flags().Duration("duration", 4*time.Second, "how long the order would run")
 	cmd.Flags().Int64Var(&search.EnergyJ, "energy", 0, "the `joules` that it would need")
 	cmd.Flags().Int64Var(&search.StorageMB, "storage", 0, "the `megabytes` that it would need")
+	addImageFlags(cmd, &search.Image)
 	span.addTo(cmd)
 	limit.addTo(cmd)
-	needFlags(cmd, "target")
+	requireFlags(cmd, "target")
 	verdicts := map[string]string{"own": "on our quota", "borrow": "needs borrowing", "none": "can't be had"}
-	return atDesk(cmd, func(ctx context.Context, d *desk, _ []string) (err error) {
+	return clientCommand(cmd, func(ctx context.Context, d *desk, _ []string) (err error) {
 		if search.Target, err = parseLonLat(*target); err != nil {
 			return err
 		}
@@ -103,8 +105,9 @@ func opportunitiesCommand() *cobra.Command {
 			return err
 		}
 		search.DurationS = int64(*duration / time.Second)
-		return showList(d, "START|LENGTH|SATELLITE|AVAILABILITY|LACKING", func(o client.Opportunity) []any {
-			return []any{showTime(o.Start), o.End.Sub(o.Start), o.Satellite, verdicts[o.Availability], o.Reason}
+		return showList(d, "START|LENGTH|SATELLITE|SENSOR|OFF NADIR|SUN|AVAILABILITY|LACKING", func(o client.Opportunity) []any {
+			return []any{showTime(o.Start), o.End.Sub(o.Start), o.Satellite, o.Sensor,
+				showDegrees(o.View.OffNadirDeg), showDegrees(o.View.SunElevationDeg), verdicts[o.Availability], o.Reason}
 		}, limit, client.All(limit.paging(), func(paging client.Paging) (client.Page[client.Opportunity], error) {
 			search.Paging = paging
 			return d.Opportunities(ctx, search)
@@ -113,19 +116,19 @@ func opportunitiesCommand() *cobra.Command {
 }
 
 func satellitesCommand() *cobra.Command {
-	return atDesk(&cobra.Command{Use: "satellites", Short: "List the fleet"}, func(ctx context.Context, d *desk, _ []string) error {
+	return clientCommand(&cobra.Command{Use: "satellites", Short: "List the fleet"}, func(ctx context.Context, d *desk, _ []string) error {
 		fleet, err := d.Satellites(ctx)
 		if err != nil {
 			return err
 		}
-		return showRows(d, "SATELLITE|NAME|KIND|OVER|KM|JOULES AN HOUR|MB AN HOUR", func(s client.Satellite) []any {
-			return []any{s.Satellite, s.Name, s.Kind, showLonLat(s.Position), int(s.AltitudeKm), s.EnergyJ, s.StorageMB}
+		return showRows(d, "SATELLITE|NAME|KIND|SENSOR|OVER|KM|JOULES AN HOUR|MB AN HOUR", func(s client.Satellite) []any {
+			return []any{s.Satellite, s.Name, s.Kind, s.Sensor, showLonLat(s.Position), int(s.AltitudeKm), s.EnergyJ, s.StorageMB}
 		}, fleet...)
 	})
 }
 
 func stationsCommand() *cobra.Command {
-	return atDesk(&cobra.Command{Use: "stations", Short: "List the ground stations"}, func(ctx context.Context, d *desk, _ []string) error {
+	return clientCommand(&cobra.Command{Use: "stations", Short: "List the ground stations"}, func(ctx context.Context, d *desk, _ []string) error {
 		stations, err := d.Stations(ctx)
 		if err != nil {
 			return err
@@ -134,8 +137,8 @@ func stationsCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return showRows(d, "STATION|NAME|OWNER|AT|ANTENNAS|REACHABLE", func(s client.Station) []any {
-			return []any{s.Station, s.Name, names[s.Nation], showLonLat(s.Position), s.Antennas, wordIf(s.Reachable, "yes")}
+		return showRows(d, "STATION|NAME|OWNER|AT|ANTENNAS|REACHABLE|OUTAGES", func(s client.Station) []any {
+			return []any{s.Station, s.Name, names[s.Nation], showLonLat(s.Position), s.Antennas, wordIf(s.Reachable, "yes"), wordIf(len(s.Outages) > 0, fmt.Sprint(len(s.Outages)))}
 		}, stations...)
 	})
 }

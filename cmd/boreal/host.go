@@ -15,6 +15,8 @@ import (
 
 func init() { root.AddCommand(hostCommand()) }
 
+const nextUsage = "the `PROGRAM` that the workload's upgrades start (default: this one again)"
+
 // spreadFlags must be the same for the drill and for every machine.
 type spreadFlags struct {
 	launch.Spread
@@ -47,7 +49,7 @@ func hostCommand() *cobra.Command {
 		Short: "Run this machine's part of a drill's Accord",
 		Long: `Run this machine's part of an Accord that is too large for one, until Ctrl-C.
 Give every machine, and "boreal drill", the same --hosts, --start and BOREAL_SECRET.
-Of the workload's file, only the header and the faults are needed here.`,
+Of the workload's file, only the header, the faults and the changes are needed here.`,
 		Example: `  boreal host outline.jsonl --hosts a,b,c --self a --start 2027-01-04T12:00:00Z --data /var/tmp/trial
   boreal drill large --hosts a,b,c --start 2027-01-04T12:00:00Z --out trial`,
 		Args: cobra.ExactArgs(1),
@@ -69,6 +71,7 @@ Of the workload's file, only the header and the faults are needed here.`,
 	f.addTo(cmd)
 	cmd.Flags().StringVar(&f.Self, "self", "", "the `NAME` of this machine among the hosts")
 	cmd.Flags().StringVar(&options.DataDir, "data", "", "an empty `DIR` for the keys, disks and logs")
-	needFlags(cmd, "hosts", "self", "data")
+	cmd.Flags().StringVar(&options.NextBinary, "next", "", nextUsage)
+	requireFlags(cmd, "hosts", "self", "data")
 	return cmd
 }

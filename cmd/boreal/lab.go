@@ -56,17 +56,27 @@ func labCommand() *cobra.Command {
 	crisis := control("crisis", "Send two minutes of orders, most from one nation for a few satellites", cobra.NoArgs)
 	crisis.Flags().StringVarP((*string)(&request.Nation), "nation", "n", "", "the hungry `nation` (default the first)")
 
+	burn := control("burn", "Change a satellite's true speed along its track, and tell nobody", cobra.NoArgs)
+	burn.Flags().StringVar((*string)(&request.Satellite), "satellite", "", "a `satellite`, by name or number")
+	burn.Flags().Float64Var(&request.MS, "m-s", 5, "the change, in m/s; each puts it 11 km further behind every hour")
+	track := control("track", "Have pilots publish their satellites' true orbits", cobra.NoArgs)
+	track.Flags().StringVar((*string)(&request.Satellite), "satellite", "", "only this `satellite`, by name or number")
+
+	restart := onProcess("restart", "Start a killed process, or all of them; one that is running is killed first")
+	restart.Flags().BoolVar(&request.Cleanly, "cleanly", false, "stop a running one with SIGTERM, as an operator would")
+
 	lab := commandGroup("lab", `Break and mend the Accord that "boreal up" is running`,
-		cut, slow, crisis, labStatusCommand(),
+		cut, slow, crisis, burn, track, labStatusCommand(),
 		control("heal [NATION...]", "Undo the cuts and slowdowns that name these nations, or all", cobra.ArbitraryArgs),
 		onProcess("kill", "Kill a process, and keep it down until restart"),
 		onProcess("pause", "Freeze a process until resume"),
 		onProcess("resume", "Wake a paused process, or all of them"),
-		onProcess("restart", "Start a killed process, or all of them; one that is running is killed first"),
+		restart,
 	)
 	lab.Example = `  boreal lab cut Drevland
   boreal lab kill --nation 0 --replica leader
   boreal lab slow --rtt 500ms
+  boreal lab burn --satellite 17 --m-s 5; boreal lab track
   boreal lab heal; boreal lab restart`
 	lab.PersistentFlags().String("profile", "", "the `file` that up wrote ($BOREAL_PROFILE; default "+client.DefaultProfilePath+")")
 	return lab

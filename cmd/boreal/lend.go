@@ -14,7 +14,7 @@ import (
 	"accord.example/boreal/client"
 )
 
-func init() { root.AddCommand(lendCommand(), deedsCommand(), policyCommand()) }
+func init() { root.AddCommand(lendCommand(), deedsCommand(), loansCommand(), policyCommand()) }
 
 func lendCommand() *cobra.Command {
 	var gift client.Gift
@@ -27,17 +27,19 @@ func lendCommand() *cobra.Command {
 	cmd.Flags().StringVar(&gift.ID, "id", "", "the gift's name; the same again is a retry (default random)")
 	to := cmd.Flags().String("to", "", "the `partner`, by name or number")
 	hour := cmd.Flags().String("hour", "", "any `time` in the hour")
-	cmd.Flags().IntVar(&gift.Satellite, "satellite", 0, "the satellite")
+	var satellite nameOrNumber
+	cmd.Flags().Var(&satellite, "satellite", "the satellite")
 	cmd.Flags().Int64Var(&gift.Seconds, "seconds", 0, "how many of the hour's free seconds")
 	cmd.Flags().Int64Var(&gift.EnergyJ, "energy", 0, "how many `joules`")
 	cmd.Flags().Int64Var(&gift.StorageMB, "storage", 0, "how many `megabytes`")
-	needFlags(cmd, "to", "satellite", "hour")
+	requireFlags(cmd, "to", "satellite", "hour")
 	cmd.MarkFlagsOneRequired("seconds", "energy", "storage")
-	return atDesk(cmd, func(ctx context.Context, d *desk, _ []string) (err error) {
-		if gift.Receiver, err = d.needNation(ctx, *to); err != nil {
+	return clientCommand(cmd, func(ctx context.Context, d *desk, _ []string) (err error) {
+		gift.Satellite = *satellite.value
+		if gift.Receiver, err = d.lookUpNation(ctx, *to); err != nil {
 			return err
 		}
-		if gift.Hour, err = d.when(ctx, *hour); err != nil {
+		if gift.Hour, err = d.timeFlag(ctx, *hour); err != nil {
 			return err
 		}
 		names, err := d.nationNames(ctx)
@@ -68,7 +70,7 @@ func deedCells(names []string) func(client.Deed) []any {
 func deedsCommand() *cobra.Command {
 	var (
 		filter    client.DeedFilter
-		satellite optionalNumber
+		satellite nameOrNumber
 		limit     rowLimit
 	)
 	cmd := &cobra.Command{Use: "deeds", Short: "List who has lent what to whom"}
@@ -77,12 +79,12 @@ func deedsCommand() *cobra.Command {
 	cmd.Flags().Var(&satellite, "satellite", "only on this satellite")
 	cmd.Flags().BoolVar(&filter.InTransit, "in-transit", false, "only those that have not arrived yet")
 	limit.addTo(cmd)
-	return atDesk(cmd, func(ctx context.Context, d *desk, _ []string) (err error) {
+	return clientCommand(cmd, func(ctx context.Context, d *desk, _ []string) (err error) {
 		filter.Satellite, filter.Paging = satellite.value, limit.paging()
-		if filter.Giver, err = d.findNation(ctx, *giver); err != nil {
+		if filter.Giver, err = d.optionalNation(ctx, *giver); err != nil {
 			return err
 		}
-		if filter.Receiver, err = d.findNation(ctx, *receiver); err != nil {
+		if filter.Receiver, err = d.optionalNation(ctx, *receiver); err != nil {
 			return err
 		}
 		names, err := d.nationNames(ctx)
@@ -90,6 +92,33 @@ func deedsCommand() *cobra.Command {
 			return err
 		}
 		return showList(d, deedColumns, deedCells(names), limit, d.AllDeeds(ctx, filter))
+	})
+}
+
+func loansCommand() *cobra.Command {
+	var span spanFlags
+	cmd := &cobra.Command{Use: "loans", Short: "Sum up who has lent how much to whom, by whole days; by default from 30 days ago"}
+	span.addTo(cmd)
+	return clientCommand(cmd, func(ctx context.Context, d *desk, _ []string) error {
+		span.from = cmp.Or(span.from, "-720h")
+		from, to, err := d.span(ctx, span)
+		if err != nil {
+			return err
+		}
+		names, err := d.nationNames(ctx)
+		if err != nil {
+			return err
+		}
+		sums, err := d.LoansBetween(ctx, from, to)
+		if err != nil {
+			return err
+		}
+		if sums.Partial {
+			cmd.PrintErrln("This replica lacks some partners' oldest deeds.")
+		}
+		return showRows(d, "GIVER|RECEIVER|DEEDS|SECONDS|JOULES|MB", func(l client.Loan) []any {
+			return []any{names[l.Giver], names[l.Receiver], l.Deeds, l.Seconds, l.EnergyJ, l.StorageMB}
+		}, sums.Loans...)
 	})
 }
 
@@ -101,10 +130,10 @@ func policyCommand() *cobra.Command {
 	}
 	flags := cmd.Flags()
 	reserve := flags.Int("reserve", 0, "the `percent` of our charter share that we never lend")
-	partners := flags.StringSlice("bar-partners", nil, "lend nothing to these `partners`")
+	partners := flags.StringSlice("bar-partners", nil, "lend nothing to these `partners`, and use none of their unasked gifts")
 	satellites := flags.String("bar-satellites", "", "lend nothing on these satellites, as a `list` such as 0-11,40")
 	retention := flags.Duration("retention", 0, "keep ended orders and deeds for this long")
-	return atDesk(cmd, func(ctx context.Context, d *desk, _ []string) error {
+	return clientCommand(cmd, func(ctx context.Context, d *desk, _ []string) error {
 		policy, err := d.Policy(ctx)
 		if err != nil {
 			return err
@@ -115,13 +144,13 @@ func policyCommand() *cobra.Command {
 		if flags.Changed("bar-partners") {
 			policy.BarredPartners = make([]int, len(*partners))
 			for i, name := range *partners {
-				if policy.BarredPartners[i], err = d.needNation(ctx, name); err != nil {
+				if policy.BarredPartners[i], err = d.lookUpNation(ctx, name); err != nil {
 					return err
 				}
 			}
 		}
 		if flags.Changed("bar-satellites") {
-			if policy.BarredSatellites, err = parseNumberList(*satellites); err != nil {
+			if policy.BarredSatellites, err = d.lookUpSatellites(ctx, *satellites); err != nil {
 				return err
 			}
 		}

@@ -12,12 +12,12 @@ import (
 
 func init() {
 	root.AddCommand(commandGroup("order", "Submit, follow and cancel the nation's orders",
-		orderSubmitCommand(), orderGetCommand(), orderListCommand(), orderWatchCommand(), orderCancelCommand(), orderHistoryCommand()))
+		orderSubmitCommand(), orderGetCommand(), orderListCommand(), orderExportCommand(), orderWatchCommand(), orderCancelCommand(), orderPriorityCommand(), orderHistoryCommand()))
 }
 
 func orderGetCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "get ID", Short: "Show one order", Args: cobra.ExactArgs(1)}
-	return atDesk(cmd, func(ctx context.Context, d *desk, args []string) error {
+	return clientCommand(cmd, func(ctx context.Context, d *desk, args []string) error {
 		order, err := d.Order(ctx, args[0])
 		if err != nil {
 			return err
@@ -28,7 +28,7 @@ func orderGetCommand() *cobra.Command {
 
 func orderCancelCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "cancel ID", Short: "Cancel an order; one that is already sealed may still run", Args: cobra.ExactArgs(1)}
-	return atDesk(cmd, func(ctx context.Context, d *desk, args []string) error {
+	return clientCommand(cmd, func(ctx context.Context, d *desk, args []string) error {
 		order, err := d.Cancel(ctx, args[0])
 		if err != nil {
 			return err
@@ -43,9 +43,31 @@ func orderCancelCommand() *cobra.Command {
 	})
 }
 
+func orderPriorityCommand() *cobra.Command {
+	return priorityCommand("Rank a queued order anew", func(ctx context.Context, d *desk, id string, priority int) error {
+		order, err := d.PrioritizeOrder(ctx, id, priority)
+		if err == nil {
+			err = d.showOrder(ctx, order)
+		}
+		if err == nil && order.State != client.Queued {
+			return fmt.Errorf("order %s is not queued, so nothing has changed", id)
+		}
+		return err
+	})
+}
+
+func priorityCommand(short string, rank func(ctx context.Context, d *desk, id string, priority int) error) *cobra.Command {
+	cmd := &cobra.Command{Use: "priority ID --to N", Short: short, Args: cobra.ExactArgs(1)}
+	priority := cmd.Flags().Int("to", 0, priorityHelp)
+	requireFlags(cmd, "to")
+	return clientCommand(cmd, func(ctx context.Context, d *desk, args []string) error { return rank(ctx, d, args[0], *priority) })
+}
+
+const priorityHelp = "from -9 to 9; among the nation's queued orders and campaigns, the highest goes first"
+
 func orderHistoryCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "history ID", Short: "Show who did what to an order, when, why and through which pass", Args: cobra.ExactArgs(1)}
-	return atDesk(cmd, func(ctx context.Context, d *desk, args []string) error {
+	return clientCommand(cmd, func(ctx context.Context, d *desk, args []string) error {
 		order, err := d.Order(ctx, args[0])
 		if err != nil {
 			return err
@@ -56,33 +78,9 @@ func orderHistoryCommand() *cobra.Command {
 	})
 }
 
-func orderListCommand() *cobra.Command {
-	var (
-		satellite optionalNumber
-		span      spanFlags
-		limit     rowLimit
-	)
-	cmd := &cobra.Command{Use: "list", Short: "List orders, newest first"}
-	cmd.Flags().Var(&satellite, "satellite", "only on this satellite")
-	states := stateFlag(cmd)
-	span.addTo(cmd)
-	limit.addTo(cmd)
-	return atDesk(cmd, func(ctx context.Context, d *desk, _ []string) error {
-		from, to, err := d.span(ctx, span)
-		if err != nil {
-			return err
-		}
-		filter := client.OrderFilter{Satellite: satellite.value, States: states(), From: from, To: to, Newest: true, Paging: limit.paging()}
-		return showList(d, "ID|SERIAL|SATELLITE|START|SECONDS|JOULES|MB|LANE|STATE", func(o client.Order) []any {
-			return []any{o.ID, o.Serial, &optionalNumber{o.Satellite}, showStart(o), o.DurationS, o.EnergyJ, o.StorageMB,
-				wordIf(o.LaneNumber > 0, fmt.Sprint(o.LaneNumber)), describeState(o)}
-		}, limit, d.AllOrders(ctx, filter))
-	})
-}
-
 func stateFlag(cmd *cobra.Command) func() []client.State {
 	words := cmd.Flags().StringSlice("state", nil, "only in these `states`")
-	offerWords(cmd, "state", "queued", "held", "accepted", "sealed", "on_board", "executed", "expired", "cancelled", "refused")
+	completeWith(cmd, "state", "queued", "held", "accepted", "sealed", "on_board", "executed", "expired", "cancelled", "refused")
 	return func() (states []client.State) {
 		for _, word := range *words {
 			states = append(states, client.State(word))
@@ -92,19 +90,19 @@ func stateFlag(cmd *cobra.Command) func() []client.State {
 }
 
 func orderWatchCommand() *cobra.Command {
-	var satellite optionalNumber
+	var satellite nameOrNumber
 	cmd := &cobra.Command{Use: "watch [ID]", Short: "Follow one order until it ends, or all of them as they change", Args: cobra.MaximumNArgs(1)}
 	cmd.Flags().Var(&satellite, "satellite", "only on this satellite")
-	return atDesk(cmd, func(ctx context.Context, d *desk, args []string) error {
+	return clientCommand(cmd, func(ctx context.Context, d *desk, args []string) error {
 		// A watch never gives up, so a wrong address must show before it starts.
-		if _, err := d.accord(ctx); err != nil {
+		if _, err := d.cachedStatus(ctx); err != nil {
 			return err
 		}
 		if len(args) == 1 {
 			_, err := d.followOrder(ctx, client.Order{ID: args[0]})
 			return err
 		}
-		d.patience.Stop()
+		d.timeout.Stop()
 		for order, err := range d.Watch(ctx, client.WatchFilter{Satellite: satellite.value}) {
 			if err == nil {
 				err = d.showChange(order)
@@ -119,7 +117,7 @@ func orderWatchCommand() *cobra.Command {
 
 // followOrder prints each change to an order, and returns it as it ended.
 func (d *desk) followOrder(ctx context.Context, last client.Order) (client.Order, error) {
-	d.patience.Stop()
+	d.timeout.Stop()
 	for order, err := range d.Watch(ctx, client.WatchFilter{ID: last.ID}) {
 		if err == nil && describeState(order) != describeState(last) {
 			err = d.showChange(order)
@@ -143,6 +141,9 @@ func (d *desk) showChange(order client.Order) error {
 		last := order.History[n-1]
 		line = showTime(last.At) + "  " + line + wordIf(last.Pass != nil, "  via "+showPass(last.Pass))
 	}
+	if data := order.Data; data != nil && data.State != client.DataOnBoard {
+		line = showTime(data.At) + "  " + order.ID + "  data " + describeData(data)
+	}
 	_, err := fmt.Fprintln(d.out, printable(line))
 	return err
 }
@@ -151,11 +152,11 @@ func (d *desk) showOrder(ctx context.Context, o client.Order) error {
 	if d.asJSON {
 		return d.printJSON(o)
 	}
-	status, err := d.accord(ctx)
+	status, err := d.cachedStatus(ctx)
 	if err != nil {
 		return err
 	}
-	s := d.sheet()
+	s := d.table()
 	s.row("order", fmt.Sprintf("%s (serial %d of %s)", o.ID, o.Serial, status.Name))
 	s.row("state", describeState(o))
 	if o.Advice != "" {
@@ -170,9 +171,22 @@ func (d *desk) showOrder(ctx context.Context, o client.Order) error {
 	if o.Window != nil {
 		s.row("window", showStart(o)+", "+showOffset(o.Window.Start, status.MissionTime))
 	}
-	s.row("needs", fmt.Sprintf("%d s, %d J, %d MB%s", o.DurationS, o.EnergyJ, o.StorageMB, wordIf(o.Borrowed, ", on borrowed quota")))
+	if o.View != nil {
+		s.row("view", showView(*o.View))
+	}
+	slew := wordIf(o.SlewS > 0, fmt.Sprintf(" after a slew of %d s", o.SlewS))
+	s.row("needs", fmt.Sprintf("%d s%s, %d J, %d MB%s", o.DurationS, slew, o.EnergyJ, o.StorageMB, wordIf(o.Borrowed, ", on borrowed quota")))
 	if o.LaneNumber > 0 {
 		s.row("lane", fmt.Sprintf("number %d, under mandate %d", o.LaneNumber, o.Mandate))
+	}
+	if o.Data != nil {
+		s.row("data", describeData(o.Data))
+	}
+	if o.Campaign != "" {
+		s.row("campaign", o.Campaign)
+	}
+	if o.Priority != 0 {
+		s.row("priority", o.Priority)
 	}
 	if o.Note != "" {
 		s.row("note", o.Note)
@@ -182,8 +196,21 @@ func (d *desk) showOrder(ctx context.Context, o client.Order) error {
 
 // describeState is the state with whatever qualifies it, as in "expired (revoked)".
 func describeState(o client.Order) string {
-	remarks := strings.Fields(o.Reason + wordIf(o.Cancelling, " cancelling") + wordIf(o.Overdue, " overdue"))
+	remarks := strings.Fields(o.Reason + " " + string(o.Cause) + wordIf(o.Cancelling, " cancelling") + wordIf(o.Overdue, " overdue"))
+	if o.Spoiled != "" {
+		remarks = append(remarks, "spoiled: "+o.Spoiled)
+	}
 	return string(o.State) + wordIf(len(remarks) > 0, " ("+strings.Join(remarks, ", ")+")")
+}
+
+func describeData(data *client.Data) string {
+	switch data.State {
+	case client.DataDown:
+		return fmt.Sprintf("came down at %s, through station %d", showTime(data.At), *data.Station)
+	case client.DataLost:
+		return "lost. " + data.Why
+	}
+	return "on board"
 }
 
 func showStart(o client.Order) string {

@@ -8,7 +8,7 @@ import (
 )
 
 func init() {
-	root.AddCommand(atDesk(&cobra.Command{
+	root.AddCommand(clientCommand(&cobra.Command{
 		Use: "overrule REASON", Short: "Let a halted nation grant again, for a mission day", Args: cobra.ExactArgs(1),
 		Long: `A nation halts when it is shown its own signature on something that its ledger
 lacks. Either the ledger is an old copy, or a thief has its key.

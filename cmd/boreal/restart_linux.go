@@ -9,16 +9,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// deathSignal is what the parent's death is to send. Only the main thread knows, and
-// that is the one which sets up the program's variables.
+// deathSignal is the signal that this process gets when its parent dies. It is a setting of the main
+// thread alone, so it is read here: package variables are initialized on that thread.
 var deathSignal = func() (signal int32) {
 	_, _, _ = unix.RawSyscall(unix.SYS_PRCTL, unix.PR_GET_PDEATHSIG, uintptr(unsafe.Pointer(&signal)), 0)
 	return signal
 }()
 
-// startOver runs the program again as the same process, so that a replica heals
+// reexec runs the program again as the same process, so that a replica heals
 // whether or not anything would restart it. To its disk and its peers it is a crash.
-func startOver() {
+func reexec() {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	program, err := os.Executable()

@@ -11,13 +11,13 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/satellite"
+	"accord.example/boreal/internal/world/charter"
 )
 
 func init() {
-	runtime.LockOSThread() // satellite.WatchThaws needs the main thread
+	runtime.LockOSThread() // satellite.WatchResumes needs the main thread
 	root.AddCommand(satelliteCommand())
 }
 
@@ -40,16 +40,17 @@ it could run a command twice.`,
 				return errors.New("--key is for one satellite; for several, use --keys")
 			}
 			if clockPath != "" { // or else the clock can't be fast
-				if shared.Thaws, err = satellite.WatchThaws(); err != nil {
+				if shared.Resumes, err = satellite.WatchResumes(); err != nil {
 					return err
 				}
 			}
 			if shared.Clock, err = clock.Open(cmd.Context(), clockPath); err != nil {
 				return err
 			}
-			if shared.Charter, err = charter.Load(charterPath); err != nil {
+			if shared.Charter, err = loadEdition(charterPath); err != nil {
 				return err
 			}
+			shrinkHeap()
 			fleet, ctx := errgroup.WithContext(cmd.Context())
 			for _, name := range names {
 				fleet.Go(func() error { return runSatellite(ctx, shared, name, keyPath, keysDir) })
@@ -65,8 +66,9 @@ it could run a command twice.`,
 	flags.StringVar(&shared.DataDir, "data", "", "the `folder` for their state")
 	flags.StringVar(&shared.LogDir, "log-dir", "", "a `folder` outside --data for their logs of what ran")
 	flags.StringVar(&clockPath, "clock", "", "a trial's clock `file` (default UTC)")
+	flags.StringVar(&shared.TruthPath, "truth", "", "a trial's `file` of drift and burns (default: the charter's orbits, exactly)")
 	flags.BoolVar(&shared.Found, "found", false, "this is their first start ever")
-	needFlags(cmd, "charter", "satellite", "data")
+	requireFlags(cmd, "charter", "satellite", "data")
 	cmd.MarkFlagsOneRequired("key", "keys")
 	cmd.MarkFlagsMutuallyExclusive("key", "keys")
 	return cmd

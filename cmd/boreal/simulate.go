@@ -18,25 +18,43 @@ func init() { root.AddCommand(simulateCommand()) }
 func simulateCommand() *cobra.Command {
 	var first uint64
 	var seeds int
-	var story bool
+	var story, asJSON, physical bool
 	cmd := &cobra.Command{
-		Use:   "simulate",
-		Short: "Run the rules of a small Accord through faults, from a seed",
+		Use:   "simulate [FILE|NAME]",
+		Short: "Run the rules through faults from a seed, or play a workload on them",
 		Long: "Run the real ledger, lending, sealing and on-board rules of a small Accord on a simulated clock,\n" +
 			"network and disks. Each seed brings its own charter, orders and faults, and always the same ones.\n" +
-			"Then all is mended, and the record is audited. A failure prints the command that replays it.",
-		Example: "  boreal simulate --seeds 300\n  boreal simulate --seed 42 --story | less",
-		Args:    cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
+			"Then all is mended, and the record is audited. A failure prints the command that replays it.\n\n" +
+			"Given a workload, play that instead, with the timing of real processes, and print a drill's report.\n" +
+			"Work takes no time there, so the waits are those of the protocol alone. A nation is one machine.",
+		Example: "  boreal simulate --seeds 300\n  boreal simulate --seed 42 --story | less\n  boreal simulate crisis\n  boreal simulate crisis --seed 100 --seeds 20",
+		Args:    cobra.MaximumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
 			if seeds < 1 || story && seeds > 1 {
 				return errors.New("give --seeds of at least 1, and just 1 with --story")
+			}
+			if len(args) == 1 {
+				if story || physical {
+					return errors.New("--story and --physical are for runs without a workload")
+				}
+				if !cmd.Flags().Changed("seed") {
+					first = 1
+				}
+				return simulateWorkload(cmd, args[0], first, seeds, asJSON)
+			}
+			if asJSON {
+				return errors.New("--json is for a workload's report")
 			}
 			if !cmd.Flags().Changed("seed") {
 				first = uint64(rand.Uint32())
 			}
-			out, results := cmd.OutOrStdout(), sim.RunMany(cmd.Context(), first, seeds)
+			out, run := cmd.OutOrStdout(), sim.Run
+			if physical {
+				run = sim.RunPhysical
+			}
+			results := sim.EachSeed(cmd.Context(), first, seeds, func(seed uint64) *sim.Result { return run(seed, nil) })
 			if story {
-				results = slices.Values([]*sim.Result{sim.Run(first, out)})
+				results = slices.Values([]*sim.Result{run(first, out)})
 			}
 			played, failed, tally := 0, 0, map[string]int{}
 			for result := range results {
@@ -59,9 +77,11 @@ func simulateCommand() *cobra.Command {
 			return cmd.Context().Err()
 		},
 	}
-	cmd.Flags().Uint64Var(&first, "seed", 0, "the first seed (default a random one)")
+	cmd.Flags().Uint64Var(&first, "seed", 0, "the first seed (default a random one, or 1 with a workload)")
 	cmd.Flags().IntVar(&seeds, "seeds", 1, "how many seeds to run, counting up from the first")
 	cmd.Flags().BoolVar(&story, "story", false, "tell each step of the run")
+	cmd.Flags().BoolVar(&physical, "physical", false, "fly the physical fleet, with burns, blackouts and pilots that lie")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print only a workload's report as JSON, a line for each seed")
 	return cmd
 }
 

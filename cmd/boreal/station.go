@@ -5,9 +5,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/station"
+	"accord.example/boreal/internal/world/charter"
 )
 
 func init() { root.AddCommand(stationCommand()) }
@@ -26,7 +26,7 @@ with an empty disk is told everything again.`,
 			if config.Clock, err = clock.Open(cmd.Context(), clockPath); err != nil {
 				return err
 			}
-			if config.Charter, err = charter.Load(charterPath); err != nil {
+			if config.Charter, err = loadEdition(charterPath); err != nil {
 				return err
 			}
 			if config.Station, err = config.Charter.FindStation(name); err != nil {
@@ -35,6 +35,7 @@ with an empty disk is told everything again.`,
 			if config.Key, err = charter.LoadKey(keyPath); err != nil {
 				return err
 			}
+			shrinkHeap()
 			s, err := station.Open(config)
 			if err != nil {
 				return err
@@ -55,6 +56,6 @@ with an empty disk is told everything again.`,
 	flags.StringVar(&config.LogDir, "log-dir", "", "a `folder` outside --data for its log of plans and passes")
 	flags.StringVar(&clockPath, "clock", "", "a trial's clock `file` (default UTC)")
 	flags.StringVar(&address, "listen", "", "the `host:port` to listen on (default the charter's)")
-	needFlags(cmd, "charter", "station", "key", "data")
+	requireFlags(cmd, "charter", "station", "key", "data")
 	return cmd
 }

@@ -11,20 +11,20 @@ import (
 )
 
 func init() {
-	partners := atDesk(&cobra.Command{Use: "partners", Short: "Show who is reachable, and how fresh our view of each is"},
+	partners := clientCommand(&cobra.Command{Use: "partners", Short: "Show who is reachable, and how fresh our view of each is"},
 		func(ctx context.Context, d *desk, _ []string) error {
-			status, err := d.accord(ctx)
+			status, err := d.cachedStatus(ctx)
 			if err != nil {
 				return err
 			}
 			return d.showPartners(status.Partners)
 		})
 	partners.AddCommand(partnerOrdersCommand())
-	root.AddCommand(partners, atDesk(&cobra.Command{Use: "status", Short: "Show the whole picture, as this nation sees it"}, showStatus))
+	root.AddCommand(partners, clientCommand(&cobra.Command{Use: "status", Short: "Show the whole picture, as this nation sees it"}, showStatus))
 }
 
 func showStatus(ctx context.Context, d *desk, _ []string) error {
-	status, err := d.accord(ctx)
+	status, err := d.cachedStatus(ctx)
 	if err != nil {
 		return err
 	}
@@ -43,13 +43,19 @@ func showStatus(ctx context.Context, d *desk, _ []string) error {
 	if raft.Leader < 0 {
 		leader = "none leads"
 	}
-	s := d.sheet()
+	s := d.table()
 	s.row("nation", fmt.Sprintf("%s (%d)", status.Name, status.Nation))
 	s.row("mission time", fmt.Sprintf("%s, at %g times real speed", showTime(status.MissionTime), status.Speed))
 	s.row("replicas", fmt.Sprintf("%d; %s in term %d; replica %d answered, having applied %d of %d",
 		raft.Replicas, leader, raft.Term, raft.Replica, raft.Applied, raft.Committed))
 	s.row("orders granted", status.Feeds.Orders)
-	s.row("asks sent", status.AsksSent)
+	if raft.Leader == raft.Replica { // only a leader asks, and each replica counts its own
+		s.row("asks sent", status.AsksSent)
+	}
+	s.row("oldest orbit", showAge(status.OldestOrbitAgeS))
+	if status.ClosedSatellites > 0 {
+		s.row("closed satellites", fmt.Sprintf(`%d; see "boreal blackouts"`, status.ClosedSatellites))
+	}
 	for _, row := range d.fleetRows(ctx, status, names) {
 		s.row(row[0], row[1])
 	}
@@ -70,6 +76,17 @@ func statusWarnings(status *client.Status) (warnings []string) {
 	if status.Halted != "" {
 		warnings = append(warnings, "HALTED: "+status.Halted)
 	}
+	if life := status.Life; life != nil && (life.State != client.LifeBegun || life.FrozenUntil.After(status.MissionTime) || life.OpenBackupOrders+life.Unfenced > 0) {
+		warnings = append(warnings, describeLife(life))
+	}
+	if status.ClockAheadS != 0 {
+		warnings = append(warnings, fmt.Sprintf("CLOCKS DISAGREE: the clock of replica %d is %s the nation's time.", status.Raft.Replica, showLead(status.ClockAheadS)))
+	}
+	for _, partner := range status.Partners {
+		if partner.ClockAheadS != 0 {
+			warnings = append(warnings, fmt.Sprintf("CLOCKS DISAGREE: the time of %s is %s ours.", partner.Name, showLead(partner.ClockAheadS)))
+		}
+	}
 	if !status.OverruledUntil.IsZero() {
 		warnings = append(warnings, "OVERRULED: nothing halts this nation until "+showTime(status.OverruledUntil))
 	}
@@ -78,6 +95,9 @@ func statusWarnings(status *client.Status) (warnings []string) {
 	}
 	if status.RevokedOn > 0 {
 		warnings = append(warnings, fmt.Sprintf(`REVOKED on %d satellites: orders there are refused until the partners grant a new mandate. See "boreal mandates".`, status.RevokedOn))
+	}
+	if status.StaleOrbits > 0 {
+		warnings = append(warnings, fmt.Sprintf(`STALE ORBITS: %d are over three days old, so passes and targets may be missed. See "boreal orbits".`, status.StaleOrbits))
 	}
 	alone := len(status.Partners) > 0
 	for _, partner := range status.Partners {
@@ -100,7 +120,7 @@ func (d *desk) showPartners(partners []client.Partner) error {
 
 func partnerOrdersCommand() *cobra.Command {
 	var (
-		satellite optionalNumber
+		satellite nameOrNumber
 		span      spanFlags
 		limit     rowLimit
 	)
@@ -110,9 +130,9 @@ func partnerOrdersCommand() *cobra.Command {
 	states := stateFlag(cmd)
 	span.addTo(cmd)
 	limit.addTo(cmd)
-	return atDesk(cmd, func(ctx context.Context, d *desk, _ []string) (err error) {
+	return clientCommand(cmd, func(ctx context.Context, d *desk, _ []string) (err error) {
 		filter := client.ClaimFilter{Satellite: satellite.value, States: states(), Paging: limit.paging()}
-		if filter.Nation, err = d.findNation(ctx, *partner); err != nil {
+		if filter.Nation, err = d.optionalNation(ctx, *partner); err != nil {
 			return err
 		}
 		if filter.From, filter.To, err = d.span(ctx, span); err != nil {

@@ -11,14 +11,14 @@ import (
 )
 
 func init() {
-	list := atDesk(&cobra.Command{Use: "list", Short: "List the tokens"}, func(ctx context.Context, d *desk, _ []string) error {
+	list := clientCommand(&cobra.Command{Use: "list", Short: "List the tokens"}, func(ctx context.Context, d *desk, _ []string) error {
 		tokens, err := d.Tokens(ctx)
 		if err != nil {
 			return err
 		}
 		return d.showTokens(tokens...)
 	})
-	revoke := atDesk(&cobra.Command{Use: "revoke NAME", Short: "End a token for good", Args: cobra.ExactArgs(1)},
+	revoke := clientCommand(&cobra.Command{Use: "revoke NAME", Short: "End a token for good", Args: cobra.ExactArgs(1)},
 		func(ctx context.Context, d *desk, args []string) error {
 			token, err := d.RevokeToken(ctx, args[0])
 			if err != nil {
@@ -32,8 +32,8 @@ func init() {
 func tokenCreateCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "create NAME", Short: "Make a token, and print its secret, which can't be had again", Args: cobra.ExactArgs(1)}
 	role := cmd.Flags().String("role", "read", "read, task or administer")
-	offerWords(cmd, "role", "read", "task", "administer")
-	return atDesk(cmd, func(ctx context.Context, d *desk, args []string) error {
+	completeWith(cmd, "role", "read", "task", "administer")
+	return clientCommand(cmd, func(ctx context.Context, d *desk, args []string) error {
 		token, err := d.CreateToken(ctx, args[0], client.Role(*role))
 		if err != nil {
 			return err

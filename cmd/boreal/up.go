@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,31 +17,52 @@ import (
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/lab/controls"
 	"accord.example/boreal/internal/lab/launch"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/orbit"
 )
 
 func init() { root.AddCommand(upCommand()) }
 
 func upCommand() *cobra.Command {
 	var config launch.Config
+	var staleOrbits bool
+	var orbitsPath, charterPath string
 	cmd := &cobra.Command{
 		Use:   "up",
 		Short: "Run a whole Accord on this machine",
 		Long: `Run a whole Accord on this machine: every replica, station and satellite a
 process of its own, with slow links between the nations.
 
+Its imagers are optical or radar, and fly true orbits that drift from the
+published ones. --orbits flies real satellites instead, and --charter any Accord.
+
 The first run founds the Accord in its folder. Ctrl-C stops every process, and
 the next run resumes with all that was saved. Mission time stands still in
 between. The size is fixed at founding; delete the folder to start afresh.`,
 		Example: `  boreal up
-  boreal up --nations 3 --stations 6 --satellites 12 --speed 300`,
+  boreal up --nations 3 --stations 6 --satellites 12 --speed 300
+  boreal up --orbits earth-resources.tle`,
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			for _, name := range []string{"nations", "replicas", "stations", "satellites", "satellites-per-process", "speed"} {
 				if flag := cmd.Flag(name); flag.Changed && flag.Value.String() == "0" {
 					return fmt.Errorf("--%s must be above 0", name)
 				}
 			}
-			return up(cmd.Context(), config, cmd.OutOrStdout())
+			config.Size.Nations, config.Size.Physical = cmp.Or(config.Size.Nations, len(config.Size.Shares)), true
+			config.AnyPorts = !cmd.Flag("port").Changed
+			// A person who types "in two hours" expects today's date.
+			config.Size.Start = time.Now().Truncate(time.Hour)
+			switch {
+			case orbitsPath != "":
+				config.Draft, err = draftOfOrbits(orbitsPath, config.Size)
+			case charterPath != "":
+				config.Draft, err = charter.LoadDraft(charterPath)
+			}
+			if err != nil {
+				return err
+			}
+			return up(cmd.Context(), config, staleOrbits, cmd.OutOrStdout())
 		},
 	}
 	flags := cmd.Flags()
@@ -51,15 +73,47 @@ between. The size is fixed at founding; delete the folder to start afresh.`,
 	flags.IntVar(&config.Size.Stations, "stations", 0, "how many ground stations (default 60)")
 	flags.IntVar(&config.Size.Satellites, "satellites", 0, "how many satellites (default 240)")
 	flags.Int64SliceVar(&config.Size.Shares, "shares", nil, "one whole `weight` a nation, such as 3,1,1; equal if left out")
+	flags.StringVar(&orbitsPath, "orbits", "", "a TLE or OMM `file` of the satellites to fly, as optical and radar imagers in turn")
+	flags.StringVar(&charterPath, "charter", "", "a charter `file`, signed or not, to run with trial keys and this machine's addresses")
+	flags.BoolVar(&staleOrbits, "stale-orbits", false, "let orbits age; without this, pilots publish fresh ones at each midnight of mission time")
 	flags.IntVar(&config.SatellitesPerProcess, "satellites-per-process", 1, "raise this for a fleet of thousands")
 	flags.Float64Var(&config.Speed, "speed", 60, "mission seconds to a real one")
 	flags.DurationVar(&config.Links.RTT, "rtt", 80*time.Millisecond, "the round trip between two nations")
 	flags.Float64Var(&config.Links.MbitS, "mbit", 100, "the cap on each link between two nations, in Mbit/s; 0 is none")
-	flags.IntVar(&config.BasePort, "port", 7400, "the first of the ports to use; 0 finds free ones")
+	flags.IntVar(&config.BasePort, "port", 7400, "the first of the ports to use; 0 finds free ones, and so does the default if it is taken")
+	cmd.MarkFlagsMutuallyExclusive("orbits", "satellites")
+	for _, name := range []string{"orbits", "nations", "replicas", "stations", "satellites", "shares"} {
+		cmd.MarkFlagsMutuallyExclusive("charter", name)
+	}
 	return cmd
 }
 
-func up(ctx context.Context, config launch.Config, out io.Writer) error {
+// draftOfOrbits lays out an Accord for the satellites of a file. Elements are true only for some
+// days, so if the file is not of these days, mission time begins when it was made.
+func draftOfOrbits(path string, size charter.Size) (*charter.Charter, error) {
+	entries, err := readOrbits(path)
+	if err != nil {
+		return nil, err
+	}
+	newest := slices.MaxFunc(entries, func(a, b orbit.Entry) int { return a.Elements.Epoch.Compare(b.Elements.Epoch) }).Elements.Epoch
+	if size.Start.Sub(newest).Abs() > 48*time.Hour {
+		size.Start = newest.Truncate(time.Hour).Add(time.Hour)
+	}
+	size.Satellites = len(entries)
+	c, err := charter.Draft(size)
+	if err != nil {
+		return nil, err
+	}
+	for i, entry := range entries {
+		s := charter.NewSatellite(entry.Name, charter.Imaging, entry.Elements)
+		s.Equip([...]charter.Sensor{charter.Optical, charter.Radar}[i%2])
+		s.Pilot = c.Satellites[i].Pilot
+		c.Satellites[i] = s
+	}
+	return c, nil
+}
+
+func up(ctx context.Context, config launch.Config, staleOrbits bool, out io.Writer) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	program := "boreal"
@@ -74,17 +128,17 @@ func up(ctx context.Context, config launch.Config, out io.Writer) error {
 		return err
 	}
 	defer panel.Close()
+	panel.StaleOrbits = staleOrbits
 
 	screen := newUpScreen(out)
-	config.Size.Nations = cmp.Or(config.Size.Nations, len(config.Size.Shares))
-	// A person who types "in two hours" expects today's date.
-	config.Size.Start = time.Now().Truncate(time.Hour)
-	config.LabURL, config.OnProgress = panel.URL(), screen.progress
+	config.LabURL, config.OnProgress, config.LinksInSubprocess = panel.URL(), screen.progress, true
 	config.OnCrash = func(crash launch.Crash) { screen.event(crash.Error() + "\nIt will be started again.") }
 	screen.say("Starting the Accord in " + config.Dir)
 	accord, err := launch.Start(ctx, config)
 	if err == nil {
 		if err = welcome(ctx, accord, panel.URL(), program, screen); err == nil {
+			go accord.FollowChanges(ctx, 2*time.Second, screen.event)
+			go updateProfiles(ctx, accord, panel.URL())
 			err = panel.Serve(ctx, accord, screen.event)
 		}
 		screen.say("\nStopping...")
@@ -109,7 +163,8 @@ func underGoRun() bool {
 	return string(parent) == "go\n"
 }
 
-// whenOrphaned is for `go run`, which dies of SIGTERM without passing it on.
+// whenOrphaned calls stop when the parent process ends. It is for `go run`, which dies of SIGTERM
+// without passing it on.
 func whenOrphaned(ctx context.Context, stop func()) {
 	defer stop()
 	for parent, tick := os.Getppid(), time.Tick(100*time.Millisecond); os.Getppid() == parent; {

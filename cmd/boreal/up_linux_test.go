@@ -157,6 +157,28 @@ func TestUpRunsAnOrderAndResumesHoweverItEnds(t *testing.T) {
 	}
 }
 
+func TestUpFliesAFileOfOrbitsAndThenItsCharter(t *testing.T) {
+	orbits := filepath.Join(t.TempDir(), "tern.json")
+	if err := os.WriteFile(orbits, []byte(strings.Replace(ternOrbit, "2027", "2024", 1)), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	first := newTerminal(t)
+	cmd, printed := first.up(first.command("up --nations 2 --replicas 1 --stations 4 --speed 900 --port 0 --orbits " + orbits))
+	if !strings.Contains(printed, "Mission time is 2024-02-01T13:00:00Z") {
+		t.Errorf("it should begin when the elements were made:\n%s", printed)
+	}
+	first.expect("satellites", "TERN 1")
+	first.expect("order submit --satellite 0 --wait", "executed")
+	if err := errors.Join(syscall.Kill(-cmd.Process.Pid, syscall.SIGINT), cmd.Wait()); err != nil {
+		t.Fatal(err)
+	}
+
+	second := terminal{t, first.binary, t.TempDir()}
+	second.up(second.command("up --port 0 --charter " + filepath.Join(first.dir, "boreal-data", "charter.yaml")))
+	second.expect("satellites", "TERN 1")
+	second.expect("order submit --satellite 0", "accepted")
+}
+
 func TestUpEndsWithGoRun(t *testing.T) {
 	u := newTerminal(t)
 	cmd, _ := u.up(exec.Command("go", "run", ".", "up", "--nations=1", "--replicas=1", "--stations=1", "--satellites=1", "--port=0", "--dir", u.dir))
@@ -178,6 +200,15 @@ func TestUpExplainsATakenPort(t *testing.T) {
 	if err == nil || !strings.Contains(out, fmt.Sprintf("port %d is taken", port)) || !strings.Contains(out, "--port") || len(u.processes()) > 0 {
 		t.Errorf("got %v:\n%s", err, out)
 	}
+}
+
+func TestUpFindsOtherPortsIfTheUsualOnesAreTaken(t *testing.T) {
+	u := newTerminal(t)
+	if taken, err := net.Listen("tcp", "127.0.0.1:7400"); err == nil { // or else something else has taken it
+		defer taken.Close()
+	}
+	u.up(u.command("up --nations 1 --replicas 1 --stations 1 --satellites 1"))
+	u.expect("status", "Aldmark")
 }
 
 func TestLabBreaksAndMendsTheAccord(t *testing.T) {
@@ -222,6 +253,7 @@ func TestLabBreaksAndMendsTheAccord(t *testing.T) {
 	u.expect("lab heal", "healed")
 	u.expect("lab restart --nation Brennia", "restarted replica")
 	u.expect("lab restart --station 0", "restarted station 0")
+	u.expect("lab restart --station 1 --cleanly", "restarted station 1")
 	u.expect("lab pause --nation 0 --replica all", "paused replica 0 of Aldmark, replica 1")
 	u.expect("lab resume", "resumed")
 	awaitLink("direct")
@@ -230,4 +262,42 @@ func TestLabBreaksAndMendsTheAccord(t *testing.T) {
 		broken := slices.ContainsFunc(s.Nations, func(n controls.NationStatus) bool { return n.Cut || !n.Replicas[0].Ready })
 		return !broken && len(s.Faults)+len(s.Crashes) == 0 && s.Running == s.Processes && s.Crisis.Granted > 0
 	})
+}
+
+// Only a leader asks for quota, so a follower's count would be 0 however much the nation had borrowed.
+func TestOnlyALeadersStatusCountsAsks(t *testing.T) {
+	u := newTerminal(t)
+	u.up(u.command("up --nations 1 --stations 1 --satellites 1 --port 0"))
+	profile, err := client.LoadProfile(filepath.Join(u.dir, client.DefaultProfilePath))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for replica, endpoint := range profile.Nations[0].Endpoints {
+		out := u.expect("status --endpoint "+endpoint+" --token "+profile.Nations[0].Token, "Aldmark")
+		if leads := strings.Contains(out, fmt.Sprintf("replica %d leads", replica)); strings.Contains(out, "asks sent") != leads {
+			t.Errorf("replica %d says:\n%s", replica, out)
+		}
+	}
+}
+
+func TestUpStartsANewcomerAndGivesItAProfile(t *testing.T) {
+	u := newTerminal(t)
+	u.up(u.command("up --nations 1 --replicas 1 --stations 1 --satellites 1 --port 0"))
+	key := func(name string) string {
+		return strings.Fields(u.expect("keys new boreal-data/keys/added/"+name+".key", "key: "))[2]
+	}
+	var addresses []string
+	for range 2 {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		addresses = append(addresses, listener.Addr().String())
+		listener.Close()
+	}
+	if out, _ := u.try("amend uphold"); !strings.Contains(out, "no motion needs upholding") {
+		t.Errorf("with nothing to uphold: %s", out)
+	}
+	u.expect(fmt.Sprintf("amend admit Havnor --key %s --replica %s,%s", key("nation"), strings.Join(addresses, ","), key("replica")), "admit Havnor")
+	launchtest.Await(t, time.Minute, func(context.Context) error { _, err := u.try("-n Havnor roster"); return err })
 }

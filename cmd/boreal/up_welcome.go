@@ -3,9 +3,12 @@ package main
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"math"
+	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -13,8 +16,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/launch"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // welcome readies a started Accord for its user, sets its clock going, and says
@@ -22,17 +26,9 @@ import (
 func welcome(ctx context.Context, accord *launch.Accord, labURL, program string, screen *upScreen) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	var profile client.Profile
-	var path string
-	for _, role := range []client.Role{client.Read, client.Task, client.Administer} {
-		path = filepath.Join(accord.Dir(), fmt.Sprintf("profile-%s.json", role))
-		profile = client.Profile{}
-		if role == client.Administer {
-			path, profile.LabURL = filepath.Join(accord.Dir(), filepath.Base(client.DefaultProfilePath)), labURL
-		}
-		if err := saveProfile(ctx, accord, &profile, path, role); err != nil {
-			return err
-		}
+	profile, path, err := saveProfiles(ctx, accord, labURL)
+	if err = errors.Join(err, os.MkdirAll(accord.AddedKeysDir(), 0o700)); err != nil {
+		return err
 	}
 	satellite := soonestSatellite(ctx, accord, profile.Nations[0])
 	setting, err := accord.Run()
@@ -40,13 +36,13 @@ func welcome(ctx context.Context, accord *launch.Accord, labURL, program string,
 		return err
 	}
 
-	c := accord.Charter
+	c := accord.Edition()
 	var text strings.Builder
 	how := "founded"
 	if accord.Resumed {
 		how = "resumed"
 	}
-	fmt.Fprintf(&text, "\nThe Accord is ready, %s with %d nations, %d stations and %d satellites.\n", how, len(c.Nations), len(c.Stations), len(c.Satellites))
+	fmt.Fprintf(&text, "\nThe Accord is ready, %s with %d nations, %d stations and %d satellites.\n", how, len(c.Nations), c.StationsInService(), len(c.Satellites))
 	fmt.Fprintf(&text, "Mission time is %s, and runs at %g times real speed.\n\n", setting.Mission.Format(time.RFC3339), setting.Speed)
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	for _, access := range profile.Nations {
@@ -66,13 +62,54 @@ func welcome(ctx context.Context, accord *launch.Accord, labURL, program string,
 	return nil
 }
 
+// saveProfiles writes one for each role, and returns the administrators'.
+func saveProfiles(ctx context.Context, accord *launch.Accord, labURL string) (profile client.Profile, path string, _ error) {
+	for _, role := range []client.Role{client.Read, client.Task, client.Administer} {
+		path = filepath.Join(accord.Dir(), fmt.Sprintf("profile-%s.json", role))
+		profile = client.Profile{}
+		if role == client.Administer {
+			path, profile.LabURL = filepath.Join(accord.Dir(), filepath.Base(client.DefaultProfilePath)), labURL
+		}
+		if err := saveProfile(ctx, accord, &profile, path, role); err != nil {
+			return profile, path, err
+		}
+	}
+	return profile, path, nil
+}
+
+// updateProfiles writes them again whenever a nation joins or a replica's API moves, until ctx ends.
+func updateProfiles(ctx context.Context, accord *launch.Accord, labURL string) {
+	endpoints := func() (all []string) {
+		for nation := range accord.Edition().Nations {
+			if accord.Runs(launch.Replica(nation, 0)) {
+				all = append(all, accord.APIs(nation)...)
+			}
+		}
+		return all
+	}
+	saved := endpoints()
+	clock.Every(ctx, time.Second, func() {
+		if now := endpoints(); !slices.Equal(now, saved) {
+			saving, cancel := context.WithTimeout(ctx, 10*time.Second)
+			defer cancel()
+			if _, _, err := saveProfiles(saving, accord, labURL); err == nil { // or else a nation is down
+				saved = now
+			}
+		}
+	})
+}
+
 // saveProfile gives each nation a token of one role. It keeps those of the last
 // run that still work, so that a console stays signed in.
 func saveProfile(ctx context.Context, accord *launch.Accord, profile *client.Profile, path string, role client.Role) error {
 	old, _ := client.LoadProfile(path) // with none, every token is new
-	profile.Nations = make([]client.Access, len(accord.Charter.Nations))
+	nations := accord.Edition().Nations
+	for len(nations) > len(accord.Charter.Nations) && !accord.Runs(launch.Replica(len(nations)-1, 0)) {
+		nations = nations[:len(nations)-1] // a newcomer that is run by hand
+	}
+	profile.Nations = make([]client.Access, len(nations))
 	var making errgroup.Group
-	for n, nation := range accord.Charter.Nations {
+	for n, nation := range nations {
 		access := &profile.Nations[n]
 		*access = client.Access{Nation: n, Name: nation.Name, Endpoints: accord.APIs(n)}
 		making.Go(func() (err error) {
@@ -141,7 +178,7 @@ func soonestSatellite(ctx context.Context, accord *launch.Accord, access client.
 		if err != nil || pass.Start.Unix() > soonest {
 			break
 		}
-		if accord.Charter.Satellites[pass.Satellite].Kind != charter.Imaging || pass.Cutoff.Unix() < sent {
+		if pass.Satellite >= len(accord.Charter.Satellites) || accord.Charter.Satellites[pass.Satellite].Kind != charter.Imaging || pass.Cutoff.Unix() < sent {
 			continue
 		}
 		at, loaded := ran[pass.Satellite]

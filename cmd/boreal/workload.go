@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -20,7 +21,8 @@ func workloadCommand() *cobra.Command {
 		fmt.Fprintf(&long, "  %-15s %s\n", builtin.Name, builtin.About)
 	}
 	var seed uint64
-	scale := workload.Large
+	var describe bool
+	var scale workload.Scale
 	cmd := &cobra.Command{
 		Use:       "workload NAME",
 		Short:     "Write a built-in workload for a drill",
@@ -29,15 +31,26 @@ func workloadCommand() *cobra.Command {
 		Args:      cobra.ExactArgs(1),
 		ValidArgs: workload.Names(),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if describe {
+				line, err := workload.Describe(args[0], seed)
+				if err == nil {
+					_, err = fmt.Fprintln(cmd.OutOrStdout(), line)
+				}
+				return err
+			}
 			var w *workload.Workload
 			var err error
-			switch {
-			case scale == workload.Large:
+			switch usual, scales := map[string]workload.Scale{"large": workload.Large, "large-mixed": workload.LargeMixed}[args[0]]; {
+			case scale == workload.Scale{}:
 				w, err = workload.Generate(args[0], seed)
-			case args[0] == "large":
-				w, err = scale.Generate(seed)
+			case scales:
+				w, err = workload.Scale{
+					Nations: cmp.Or(scale.Nations, usual.Nations), Satellites: cmp.Or(scale.Satellites, usual.Satellites),
+					Stations: cmp.Or(scale.Stations, usual.Stations), PerHour: cmp.Or(scale.PerHour, usual.PerHour),
+					Ends: cmp.Or(scale.Ends, usual.Ends), Mixed: usual.Mixed,
+				}.Generate(seed)
 			default:
-				err = errors.New("only large can be given another size")
+				err = errors.New("only large and large-mixed can be given another size")
 			}
 			if err != nil {
 				return err
@@ -47,10 +60,11 @@ func workloadCommand() *cobra.Command {
 	}
 	flags := cmd.Flags()
 	flags.Uint64Var(&seed, "seed", 1, "chooses the orders, and whom the faults strike")
-	flags.IntVar(&scale.Nations, "nations", scale.Nations, "for large: how many nations")
-	flags.IntVar(&scale.Satellites, "satellites", scale.Satellites, "for large: how many satellites")
-	flags.IntVar(&scale.Stations, "stations", scale.Stations, "for large: how many stations")
-	flags.Float64Var(&scale.PerHour, "per-hour", scale.PerHour, "for large: orders an hour")
-	flags.Float64Var(&scale.Ends, "ends", scale.Ends, "for large: its length, in mission seconds")
+	flags.BoolVar(&describe, "describe", false, "say in one line what the workload is like, instead of writing it")
+	flags.IntVar(&scale.Nations, "nations", 0, "for the large ones: how many nations")
+	flags.IntVar(&scale.Satellites, "satellites", 0, "for the large ones: how many satellites")
+	flags.IntVar(&scale.Stations, "stations", 0, "for the large ones: how many stations")
+	flags.Float64Var(&scale.PerHour, "per-hour", 0, "for the large ones: orders an hour")
+	flags.Float64Var(&scale.Ends, "ends", 0, "for the large ones: their length, in mission seconds")
 	return cmd
 }

@@ -4,13 +4,13 @@ import (
 	"os"
 	"path/filepath"
 
-	"accord.example/boreal/internal/store/disk"
+	"accord.example/boreal/internal/platform/store/disk"
 )
 
 const crashFile = "crash"
 
-// watchCrashes reports whether a store brought the last process down. The panic doesn't say which
-// store, so both the ledger's and the mirror's are then in doubt.
+// watchCrashes reports whether the previous process crashed because of a damaged store. The panic
+// doesn't say which store, so neither the ledger's nor the mirror's can then be trusted.
 func (n *Node) watchCrashes() (storeCrashed bool) {
 	err := os.MkdirAll(n.config.Dir, 0o700)
 	if err == nil {

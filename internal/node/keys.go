@@ -7,9 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // A keyring holds the keys of the nation's mandates. It reads its folder again
@@ -45,32 +43,5 @@ func (k *keyring) find(public ed25519.PublicKey) (ed25519.PrivateKey, error) {
 	if key := k.keys[string(public)]; key != nil {
 		return key, nil
 	}
-	return nil, fmt.Errorf("the key of the nation's mandate (%x) is missing: put it in the --mandate-keys folder, readable only by its owner", public)
-}
-
-// heldKeys returns the public halves of those keys of the nation's later mandates
-// that this replica has.
-func (n *Node) heldKeys() (held [][]byte) {
-	var needed []ed25519.PublicKey
-	n.look(func(l *ledger.Ledger) {
-		for _, ruling := range l.Mandates().Concerning(n.Nation()) {
-			if ruling.Motion.Kind == msg.Motion_GRANT {
-				needed = append(needed, ruling.Motion.Key)
-			}
-		}
-	})
-	for _, public := range needed {
-		if _, err := n.keys.find(public); err == nil {
-			held = append(held, public)
-		}
-	}
-	return held
-}
-
-func (n *Node) sign(draft ledger.Draft) (*msg.Signed, error) {
-	key, err := n.keys.find(draft.Key)
-	if err != nil {
-		return nil, err
-	}
-	return draft.Sign(n.accord, n.charter.Satellites[draft.Segment.Satellite].SealKey, key)
+	return nil, fmt.Errorf("one of the nation's keys (%x) is missing: put it in the --mandate-keys folder, readable only by its owner", public)
 }

@@ -6,15 +6,16 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/world/msg"
 )
 
 type metrics struct {
 	registry                       *prometheus.Registry
 	own, borrowed, refused, queued prometheus.Observer
-	endings, plans                 *prometheus.CounterVec
+	endings, plans, floors         *prometheus.CounterVec
 	slack                          prometheus.Histogram
+	disagreements                  prometheus.Counter
 }
 
 // Metrics returns the replica's measures, for a Prometheus endpoint.
@@ -35,6 +36,12 @@ func newMetrics(n *Node) *metrics {
 		plans: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "boreal_plans_total", Help: "Stations' sealed plans that this replica had booked for, by what became of its segment.",
 		}, []string{"segment"}),
+		floors: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "boreal_asks_at_floor_total", Help: "Partners' asks that would have taken the nation below its floor.",
+		}, []string{"borrower"}),
+		disagreements: prometheus.NewCounter(prometheus.CounterOpts{
+			Name: "boreal_checksum_disagreements_total", Help: "Comparisons in which a sibling's ledger differed from this replica's.",
+		}),
 		slack: prometheus.NewHistogram(prometheus.HistogramOpts{
 			Name:    "boreal_cutoff_slack_seconds",
 			Help:    "Mission time from sending the last segment for a contact until its cutoff. Below zero it was late.",
@@ -44,14 +51,29 @@ func newMetrics(n *Node) *metrics {
 	// A series that first appears at 1 shows Prometheus no increase.
 	m.plans.WithLabelValues(planWords[true])
 	m.plans.WithLabelValues(planWords[false])
+	for _, nation := range n.Charter().Nations {
+		m.floors.WithLabelValues(nation.Name)
+	}
 	for reason := range msg.Reason_name {
 		m.endings.WithLabelValues(msg.State_EXPIRED.Word(), msg.Reason(reason).Word())
 	}
-	m.registry.MustRegister(waits, m.endings, m.plans, m.slack, ledgerCollector{n}, collectors.NewGoCollector(),
+	m.registry.MustRegister(waits, m.endings, m.plans, m.floors, m.slack, m.disagreements, ledgerCollector{n}, collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		prometheus.NewCounterFunc(prometheus.CounterOpts{
 			Name: "boreal_asks_total", Help: "Messages in which this replica asked a partner for quota.",
-		}, func() float64 { return float64(n.borrower.asksSent.Load()) }))
+		}, func() float64 {
+			_, all := n.asksSent()
+			return float64(all)
+		}),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "boreal_admission_limit_orders", Help: "How many orders this replica lets go to work at once. It falls while they meet delay.",
+		}, func() float64 { return float64(n.admission.State().Limit) }),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "boreal_admission_waiting", Help: "Desks' requests that wait for their turn.",
+		}, func() float64 { return float64(n.admission.State().Waiting) }),
+		prometheus.NewCounterFunc(prometheus.CounterOpts{
+			Name: "boreal_admission_turned_away_total", Help: "Desks' requests that were turned away because their turn was too far off.",
+		}, func() float64 { return float64(n.admission.State().TurnedAway) }))
 	return m
 }
 

@@ -3,11 +3,11 @@ package node
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
-	"accord.example/boreal/internal/escrow"
-	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger"
 )
 
-// shortPercent is how little of its share a nation has free where it counts as short.
+// A nation counts as short on a satellite when less than shortPercent of its share is free.
 const shortPercent = 10
 
 func quotaGauge(unit, what string) *prometheus.Desc {
@@ -43,8 +43,8 @@ func (c ledgerCollector) Collect(out chan<- prometheus.Metric) {
 	err := n.Peek(func(l *ledger.Ledger) error {
 		hour = l.Now()/escrow.HourS + 1
 		_, _, queued = l.Counts()
-		for i, station := range n.charter.Stations {
-			if !l.Reachable(i) {
+		for i, station := range l.Charter().Stations {
+			if station.InService() && !l.Reachable(i) {
 				unreachable[station.Nation == n.Nation()]++
 			}
 		}
@@ -59,9 +59,9 @@ func (c ledgerCollector) Collect(out chan<- prometheus.Metric) {
 
 	var free, claimed amounts
 	var short int64
-	for satellite := range n.charter.Satellites {
+	for satellite := range n.Charter().Satellites {
 		n.look(func(l *ledger.Ledger) {
-			left, share := l.Free(satellite, hour), n.charter.Share(satellite, n.Nation())
+			left, share := l.Free(satellite, hour), n.Charter().Share(satellite, n.Nation(), hour)
 			free.add(left)
 			claimed.add(l.Claimed(satellite, hour))
 			if 100*left.Budget.EnergyJ < shortPercent*share.EnergyJ || 100*left.Budget.StorageMB < shortPercent*share.StorageMB {

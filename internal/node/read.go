@@ -6,13 +6,13 @@ import (
 	"errors"
 	"fmt"
 
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/replica"
-	"accord.example/boreal/internal/store"
+	"accord.example/boreal/internal/platform/replica"
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/ledger"
 )
 
 // Barrier returns once this replica has all that was committed before the call.
-func (n *Node) Barrier(ctx context.Context) error { return translate(n.replica.Barrier(ctx)) }
+func (n *Node) Barrier(ctx context.Context) error { return translateRaftError(n.replica.Barrier(ctx)) }
 
 // Read calls read with the ledger, once that has all that was committed before the call. Orders
 // wait meanwhile, so read must be brief. It must keep no reference into the ledger.
@@ -56,23 +56,40 @@ type Status struct {
 	replica.Status
 	Halted   string
 	AsksSent uint64
+	AsksTo   []uint64 // by partner
 }
 
 // Status never waits for other replicas.
 func (n *Node) Status() Status {
-	s := Status{Status: n.replica.Status(), AsksSent: n.borrower.asksSent.Load()}
+	s := Status{Status: n.replica.Status()}
+	s.AsksTo, s.AsksSent = n.asksSent()
 	err := n.Peek(func(l *ledger.Ledger) error {
 		s.Halted = l.Halted()
 		return ignore(l.Ready(), ledger.ErrHalted)
 	})
+	if n.time.tell().Now == 0 {
+		err = errNoTime
+	}
 	if err != nil && s.Ready {
 		s.Ready, s.Waiting = false, err.Error()
 	}
 	return s
 }
 
-// translate turns Raft's errors into this package's.
-func translate(err error) error {
+func (n *Node) asksSent() (to []uint64, all uint64) {
+	partners := n.broker.partners()
+	to = make([]uint64, max(len(partners), len(n.Charter().Nations)))
+	for nation, lender := range partners {
+		if lender != nil {
+			to[nation] = lender.asksSent.Load()
+			all += to[nation]
+		}
+	}
+	return to, all
+}
+
+// translateRaftError turns Raft's errors into this package's.
+func translateRaftError(err error) error {
 	switch {
 	case errors.Is(err, replica.ErrBusy):
 		return ErrOverloaded

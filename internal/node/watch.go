@@ -4,12 +4,18 @@ import (
 	"context"
 	"sync"
 
-	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/rules/ledger"
 )
 
-// Watch returns the orders as they change, for reading only. The channel closes
+// Changes are the orders that one batch changed, for reading only.
+type Changes struct {
+	Batch  uint64
+	Orders []*ledger.Order
+}
+
+// Watch returns the orders as they change. The channel closes
 // when ctx ends, or as soon as a change would be missed.
-func (n *Node) Watch(ctx context.Context) <-chan []*ledger.Order {
+func (n *Node) Watch(ctx context.Context) <-chan Changes {
 	return n.machine.watchers.add(ctx)
 }
 
@@ -18,16 +24,16 @@ const watchBacklog = 1024
 
 type watchers struct {
 	mu  sync.Mutex
-	all map[chan []*ledger.Order]struct{}
+	all map[chan Changes]struct{}
 }
 
-func (w *watchers) add(ctx context.Context) <-chan []*ledger.Order {
+func (w *watchers) add(ctx context.Context) <-chan Changes {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.all == nil {
-		w.all = map[chan []*ledger.Order]struct{}{}
+		w.all = map[chan Changes]struct{}{}
 	}
-	watcher := make(chan []*ledger.Order, watchBacklog)
+	watcher := make(chan Changes, watchBacklog)
 	w.all[watcher] = struct{}{}
 	context.AfterFunc(ctx, func() {
 		w.mu.Lock()
@@ -38,7 +44,7 @@ func (w *watchers) add(ctx context.Context) <-chan []*ledger.Order {
 }
 
 // drop ends a watch. The caller holds mu.
-func (w *watchers) drop(watcher chan []*ledger.Order) {
+func (w *watchers) drop(watcher chan Changes) {
 	if _, ok := w.all[watcher]; ok {
 		delete(w.all, watcher)
 		close(watcher)
@@ -53,8 +59,9 @@ func (w *watchers) dropAll() {
 	}
 }
 
-func (w *watchers) tell(changed []*ledger.Order) {
-	if len(changed) == 0 {
+func (w *watchers) notify(outcome *ledger.Outcome) {
+	changed := Changes{outcome.Version, outcome.Orders()}
+	if len(changed.Orders) == 0 {
 		return
 	}
 	w.mu.Lock()

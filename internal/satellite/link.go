@@ -11,28 +11,27 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"accord.example/boreal/internal/msg"
-	"accord.example/boreal/internal/onboard"
-	"accord.example/boreal/internal/orbit"
+	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/msg"
+	"accord.example/boreal/internal/world/truth"
 )
 
 const (
-	// longestPassS is more than any near-Earth orbit stays in view.
-	longestPassS = 2 * 3600
-	// leastFrameBytes is what even an empty segment costs, so that a flood of
+	// minFrameBytes is what even an empty segment costs, so that a flood of
 	// them is held to the bit rate too.
-	leastFrameBytes = 128
+	minFrameBytes = 128
 	// margin is for a station whose clock is a little ahead, and for the last
 	// reports to land before the station hangs up.
-	margin       = 500 * time.Millisecond
-	leastMarginS = 5
+	margin     = 500 * time.Millisecond
+	minMarginS = 5
 	// waitingSegments bounds what one link brings while the disk is busy.
 	waitingSegments = 32
 )
 
-// A link is one station's radio link. Each station has one at a time.
-type link struct {
+// A radioLink is one station's radio link. Each station has one at a time.
+type radioLink struct {
+	station int
 	stream  wire.Satellite_PassServer
 	uplinks chan *wire.Uplink // closed if the stream fails
 	hangUp  context.CancelFunc
@@ -41,12 +40,9 @@ type link struct {
 // Pass serves a station for one contact.
 func (s *Satellite) Pass(stream wire.Satellite_PassServer) error {
 	caller, _ := wire.Caller(stream.Context())
-	if caller.Role != wire.Station {
-		return status.Error(codes.PermissionDenied, "a satellite speaks only to stations")
-	}
 	ctx, hangUp := context.WithCancel(stream.Context())
 	defer hangUp()
-	l := &link{stream: stream, uplinks: make(chan *wire.Uplink), hangUp: hangUp}
+	l := &radioLink{station: caller.Index, stream: stream, uplinks: make(chan *wire.Uplink), hangUp: hangUp}
 	defer s.register(caller.Index, l)()
 
 	// Both may block in the stream, which only returning from here ends.
@@ -61,7 +57,7 @@ func (s *Satellite) Pass(stream wire.Satellite_PassServer) error {
 	}
 }
 
-func (s *Satellite) serve(ctx context.Context, caller wire.Identity, l *link) error {
+func (s *Satellite) serve(ctx context.Context, caller wire.Identity, l *radioLink) error {
 	// The station reads its clock only after it has our header. So the time from sending the
 	// header until the answer comes bounds how old that reading is.
 	asked := time.Now()
@@ -74,27 +70,28 @@ func (s *Satellite) serve(ctx context.Context, caller wire.Identity, l *link) er
 		return status.Error(codes.Aborted, "the link ended before it named a contact")
 	}
 	contact := first.GetContact()
-	if err := s.checkInView(caller.Index, contact); err != nil {
+	start, end, err := s.audible(caller.Index, contact)
+	if err != nil {
 		return status.Error(codes.InvalidArgument, err.Error())
 	}
 	// The station is a witness to the time. All of one nation's stations count as one witness.
-	if fresh && s.clock.Hear(caller.Nation, first.MissionMs, s.config.Charter.Majority()) {
+	if fresh && s.clock.Hear(caller.Nation, first.MissionMs, s.endpoint.Charter().Majority()) {
 		slog.Warn("the satellite has set its clock by the stations'", "satellite", s.config.Satellite)
 	}
-	marginS := max(leastMarginS, s.clock.Seconds(margin))
-	if now := s.clock.Now(); now < contact.Start-marginS || now >= contact.End {
-		return status.Errorf(codes.FailedPrecondition, "the contact is from %d to %d, and it is %d on board", contact.Start, contact.End, now)
+	marginS := max(minMarginS, s.clock.Seconds(margin))
+	if now := s.clock.Now(); now < contact.Start-marginS || now >= end {
+		return status.Errorf(codes.FailedPrecondition, "the contact is from %d to %d, and it is %d on board", start, end, now)
 	}
-	if !s.clock.SleepUntil(ctx, contact.Start*1000, nil) {
+	if !s.clock.SleepUntil(ctx, start*1000, nil) {
 		return ctx.Err()
 	}
-	if err := s.talk(ctx, l, contact.End-min(marginS, (contact.End-contact.Start)/8)); err != nil {
+	if err := s.talk(ctx, l, end-min(marginS, (end-start)/8)); err != nil {
 		return status.Error(codes.Unavailable, err.Error())
 	}
 	return nil
 }
 
-func (s *Satellite) register(station int, l *link) (unregister func()) {
+func (s *Satellite) register(station int, l *radioLink) (unregister func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if old := s.links[station]; old != nil {
@@ -110,7 +107,7 @@ func (s *Satellite) register(station int, l *link) (unregister func()) {
 	}
 }
 
-func (l *link) listen(ctx context.Context) {
+func (l *radioLink) listen(ctx context.Context) {
 	defer close(l.uplinks)
 	for {
 		uplink, err := l.stream.Recv()
@@ -125,27 +122,24 @@ func (l *link) listen(ctx context.Context) {
 	}
 }
 
-// checkInView stands in for physics: no station can reach a satellite that is
-// below its horizon, whatever it claims.
-func (s *Satellite) checkInView(station int, contact *msg.Contact) error {
+// audible stands in for physics: no station can reach a satellite that is truly
+// below its horizon, whatever it claims. It returns what that leaves of a contact.
+func (s *Satellite) audible(station int, contact *msg.Contact) (start, end int64, err error) {
 	const lastStart = 1 << 38 // far from overflow
 	if contact == nil || int(contact.Station) != station || int(contact.Satellite) != s.config.Satellite ||
 		contact.Start < 0 || contact.Start > lastStart || contact.End <= contact.Start {
-		return errors.New("a link must begin with a contact between this station and this satellite")
+		return 0, 0, errors.New("a link must begin with a contact between this station and this satellite")
 	}
-	site := &s.config.Charter.Stations[station]
-	sites := []orbit.Site{{LonDeg: site.LonDeg, LatDeg: site.LatDeg, MaskDeg: site.MaskDeg}}
-	for _, pass := range s.flight.Passes(sites, contact.Start-longestPassS, contact.Start+leastMarginS) {
-		if contact.End <= pass.End+leastMarginS {
-			return nil
-		}
+	start, end = truth.Audible(s.flight(contact.Start), &s.endpoint.Charter().Stations[station], contact.Start, contact.End)
+	if start == end || start > max(contact.Start, s.clock.Now()) { // the station calls again until it has risen
+		return 0, 0, fmt.Errorf("station %d can't see this satellite from %d to %d", station, contact.Start, contact.End)
 	}
-	return fmt.Errorf("station %d can't see this satellite from %d to %d", station, contact.Start, contact.End)
+	return start, end, nil
 }
 
 // talk takes segments and answers them until it is time to sign off. All that arrive during
 // one commit share the next, so a slow disk delays the answers and not the uplink.
-func (s *Satellite) talk(ctx context.Context, l *link, signOff int64) error {
+func (s *Satellite) talk(ctx context.Context, l *radioLink, signOff int64) error {
 	opened := s.clock.NowMilli()
 	if err := l.stream.Send(new(wire.Downlink)); err != nil {
 		return err
@@ -181,13 +175,12 @@ func (s *Satellite) talk(ctx context.Context, l *link, signOff int64) error {
 		return errors.New("the station hung up")
 	}
 	return s.answer(l, func(c *onboard.Computer, m onboard.Moment) onboard.Output {
-		c.Downlink(signOff - opened/1000)
-		return c.Hail(m)
+		return c.SignOff(m, l.station, opened/1000)
 	})
 }
 
 // receive passes on each segment when its last bit would have come, until the link closes.
-func (s *Satellite) receive(open context.Context, l *link, openedMs int64, arrived chan<- *msg.Signed) {
+func (s *Satellite) receive(open context.Context, l *radioLink, openedMs int64, arrived chan<- *msg.Signed) {
 	defer close(arrived)
 	for bits := int64(0); open.Err() == nil; {
 		select {
@@ -196,8 +189,8 @@ func (s *Satellite) receive(open context.Context, l *link, openedMs int64, arriv
 			if !ok {
 				return
 			}
-			segment := uplink.GetSegment()
-			bits += 8 * int64(max(segment.WireBytes(), leastFrameBytes))
+			segment := uplink.GetSegment().Bare()
+			bits += 8 * int64(max(segment.WireBytes(), minFrameBytes))
 			if s.clock.SleepUntil(open, openedMs+bits*1000/s.config.Charter.UplinkBitS, nil) {
 				arrived <- segment
 			}
@@ -209,7 +202,7 @@ func load(segment *msg.Signed) event {
 	return func(c *onboard.Computer, m onboard.Moment) onboard.Output { return c.Receive(m, segment) }
 }
 
-func (s *Satellite) answer(l *link, events ...event) error {
+func (s *Satellite) answer(l *radioLink, events ...event) error {
 	reports, err := s.step(events...)
 	if err != nil {
 		return err

@@ -6,10 +6,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"accord.example/boreal/internal/clock"
-	"accord.example/boreal/internal/msg"
-	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // An antenna keeps what the satellite sends down.
@@ -25,7 +25,7 @@ func TestSegmentsAreReceivedWhileTheDiskIsBusy(t *testing.T) {
 	defer s.disk.Close()
 	s.config.Clock.Set(clock.Setting{Mission: s.config.Charter.Start, Wall: time.Now(), Speed: 1})
 	ground := antenna{heard: make(chan *wire.Downlink, 100)}
-	l := &link{stream: ground, uplinks: make(chan *wire.Uplink)}
+	l := &radioLink{stream: ground, uplinks: make(chan *wire.Uplink)}
 
 	s.mu.Lock() // as a slow commit holds it
 	ended := make(chan error)

@@ -5,9 +5,9 @@ import (
 	"maps"
 	"slices"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // A Plan is what goes up in one contact. It doesn't change once it is made.
@@ -31,26 +31,33 @@ func (b Booked) bytes() int64 { return int64(b.Segment.WireBytes()) }
 // heldBytes is what a booking takes of the station's memory.
 func heldBytes(b *wire.Booking) int64 { return int64(b.Segment.WireBytes() + b.Larger.WireBytes()) }
 
-// deal decides which bookings go up in a contact. A segment that fits its owner's share of the
-// contact always does. Larger ones take what is left, starting with the one that is smallest
+// makePlan decides which bookings go up in a contact. A segment that fits its owner's share of the
+// contact always does, and then one that fits its UplinkPart. Larger ones take what is left, starting with the one that is smallest
 // for its owner's share. They never take the last quarter of the contact, which a satellite in
 // safe mode needs for every owner's replies.
-func deal(c *charter.Charter, contact *msg.Contact, bookings map[int]*wire.Booking) *Plan {
+func makePlan(c *charter.Charter, contact *msg.Contact, bookings map[int]*wire.Booking) *Plan {
 	capacity := c.UplinkBytes(contact.End - contact.Start)
 	plan := &Plan{Contact: contact, spareBytes: capacity}
 	var greedy []Booked
 	for _, nation := range slices.Sorted(maps.Keys(bookings)) {
-		if b := (Booked{nation, bookings[nation]}); b.bytes() <= c.Part(nation, capacity) {
-			plan.In = append(plan.In, b)
-			plan.spareBytes -= b.bytes()
-		} else {
-			greedy = append(greedy, b)
-		}
+		greedy = append(greedy, Booked{nation, bookings[nation]})
 	}
+	admit := func(part func(nation int) int64) {
+		greedy = slices.DeleteFunc(greedy, func(b Booked) bool {
+			fits := b.bytes() <= min(part(b.Nation), plan.spareBytes)
+			if fits {
+				plan.In, plan.spareBytes = append(plan.In, b), plan.spareBytes-b.bytes()
+			}
+			return fits
+		})
+	}
+	satellite, hour := int(contact.Satellite), contact.Start/hourS
+	admit(func(nation int) int64 { return c.PartOf(satellite, nation, hour, capacity) })
+	admit(func(nation int) int64 { return c.UplinkPart(satellite, nation, contact.Start, capacity) })
 	// Short ones first, so that a contact that is cut short serves the most owners.
 	slices.SortStableFunc(plan.In, func(a, b Booked) int { return cmp.Compare(a.bytes(), b.bytes()) })
 	slices.SortStableFunc(greedy, func(a, b Booked) int {
-		return cmp.Compare(a.bytes()*c.Nations[b.Nation].Share, b.bytes()*c.Nations[a.Nation].Share)
+		return cmp.Compare(a.bytes()*c.Weight(satellite, b.Nation, hour), b.bytes()*c.Weight(satellite, a.Nation, hour))
 	})
 	for _, b := range greedy {
 		if plan.spareBytes-b.bytes() < capacity/4 {

@@ -4,14 +4,16 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/lab/proptest"
 	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // The contact carries 400,000 bytes: 200,000 for nation 0, and 100,000 each for the others.
@@ -105,19 +107,20 @@ func TestLeftoversGoToTheLeastGreedy(t *testing.T) {
 		return p.Reply(now, timetable.Contacts[0], nation, booking(0, bytes).Segment)
 	}
 	expect(t, reply(start-1, 1, 1), ErrNoContact)
+	expect(t, reply(start, 1, 47_251), ErrNoRoom)
 	expect(t, reply(start, 1, 47_250), nil)
-	expect(t, reply(start, 1, 1), ErrNoRoom)
+	expect(t, reply(start, 1, shortBytes+1), ErrNoRoom)
 	expect(t, reply(start, 2, 47_250), nil)
 }
 
 func TestAShareIsSafeFromOtherOwners(t *testing.T) {
 	c := draftCharter(t)
-	rapid.Check(t, func(t *rapid.T) {
+	proptest.Check(t, func(t *rapid.T) {
 		bookings := map[int]*wire.Booking{}
 		for nation := range 3 {
 			bookings[nation] = booking(1, 1000*rapid.IntRange(1, 450).Draw(t, "kilobytes"))
 		}
-		plan := deal(c, timetable.Contacts[0], bookings)
+		plan := makePlan(c, timetable.Contacts[0], bookings)
 		var total int64
 		for _, b := range plan.In {
 			total += b.bytes()
@@ -140,8 +143,8 @@ func TestAFloodOfBookingsFillsOnlyItsOwnersRoom(t *testing.T) {
 	}
 	expect(t, p.Book(0, 2, booking(1, 100)), nil)
 	expectSealed(t, p, cutoff, "[[2/1]]")
-	if p.Seal(24 * hourS); len(p.slots) != 0 || p.waiting[1] != (load{}) {
-		t.Errorf("a day later it still has %d slots, and nation 1 has %v", len(p.slots), p.waiting[1])
+	if p.Seal(24 * hourS); len(p.contacts) != 0 || p.waiting[1] != (countAndBytes{}) {
+		t.Errorf("a day later it still has %d slots, and nation 1 has %v", len(p.contacts), p.waiting[1])
 	}
 }
 
@@ -151,7 +154,7 @@ func TestAStationThatWasDownSealsLate(t *testing.T) {
 	disk := before.Unsaved()
 
 	kept := NewPlanner(before.charter, 0, start, disk)
-	kept.Excuse(start)
+	kept.AllowLateUntil(start)
 	expectSealed(t, kept, start, "[[1/1 late]]")
 	expect(t, kept.Book(start, 2, booking(1, 200)), nil)
 	expectSealed(t, kept, start, "[[1/1 2/1 late]]")
@@ -211,7 +214,47 @@ func TestLargerSegmentsGoUpOnlyInWhatOthersLeave(t *testing.T) {
 	if got, want := fmt.Sprint(sent), "[0:50000 1:90000 2:140000]"; got != want {
 		t.Errorf("it sends %s, want %s", got, want)
 	}
-	if p.Seal(24 * hourS); p.waiting[1] != (load{}) {
+	if p.Seal(24 * hourS); p.waiting[1] != (countAndBytes{}) {
 		t.Errorf("a day later nation 1 is still charged %v", p.waiting[1])
 	}
+}
+
+func TestAnOwnerThatHasUsedUpItsRoomCanStillTellTheTime(t *testing.T) {
+	p := scheduled(t)
+	p.Seal(cutoff)
+	reply := func(bytes int) error {
+		return p.Reply(start, timetable.Contacts[0], 1, &msg.Signed{Body: make([]byte, bytes)})
+	}
+	expect(t, reply(99_990), nil)
+	expect(t, reply(shortBytes+1), ErrNoRoom)
+	for range overdraftBytes / 200 {
+		expect(t, reply(200), nil)
+	}
+	expect(t, reply(200), ErrNoRoom)
+}
+
+func TestALateTimetableDoesNotReplaceALaterOne(t *testing.T) {
+	p := scheduled(t)
+	expect(t, p.Timetable(0, &msg.Timetable{Revision: 1, Contacts: []*msg.Contact{{Start: start + 16, End: end}}}), nil)
+	expect(t, p.Timetable(0, timetable), nil)
+	if plans := p.Seal(start); len(plans) != 1 || plans[0].Contact.Start != start+16 {
+		t.Errorf("the station flies %v", plans)
+	}
+}
+
+func TestAThiefsVersionsEndWithItsKey(t *testing.T) {
+	p := scheduled(t)
+	expect(t, p.Timetable(0, &msg.Timetable{Revision: math.MaxUint32}), nil)
+	for nation := range 2 {
+		expect(t, p.Book(0, nation, booking(math.MaxUint64, 10)), nil)
+	}
+	p.forgetVersions(p.charter.Amended(func(next *charter.Charter) {
+		next.Nations[0].Replicas = slices.Clone(next.Nations[0].Replicas)
+		next.Nations[0].Replicas[1].Key, _ = charter.NewKey()
+	}))
+	expect(t, p.Timetable(0, timetable), nil)
+	for nation := range 2 {
+		expect(t, p.Book(0, nation, booking(7, 10)), nil)
+	}
+	expectSealed(t, p, cutoff, fmt.Sprintf("[[0/7 1/%d]]", uint64(math.MaxUint64)))
 }

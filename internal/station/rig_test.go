@@ -16,14 +16,14 @@ import (
 
 	"google.golang.org/grpc"
 
-	"accord.example/boreal/internal/antenna"
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/clock"
-	"accord.example/boreal/internal/msg"
-	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/satellite"
 	"accord.example/boreal/internal/station"
 	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/antenna"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
 )
 
 const patience = 20 * time.Second
@@ -32,13 +32,14 @@ const patience = 20 * time.Second
 // and disks. Its clock stands still between the times that a test sets, so no
 // test depends on how fast the machine is.
 type rig struct {
-	t       *testing.T
-	charter *charter.Charter
-	keys    *charter.Keyring
-	accord  msg.Accord
-	clock   *clock.Clock
-	contact *msg.Contact
-	dir     string
+	truthPath string
+	t         *testing.T
+	charter   *charter.Charter
+	keys      *charter.Keyring
+	accord    msg.Accord
+	clock     *clock.Clock
+	contact   *msg.Contact
+	dir       string
 }
 
 func must[T any](value T, err error) T {
@@ -119,7 +120,7 @@ func (r *rig) satelliteDir() string { return filepath.Join(r.dir, "satellite") }
 func (r *rig) startSatellite(found bool) (stop func()) {
 	s := must(satellite.Open(satellite.Config{
 		Charter: r.charter, Satellite: int(r.contact.Satellite), Key: r.keys.Satellites[r.contact.Satellite],
-		Clock: r.clock, DataDir: r.satelliteDir(), LogDir: r.dir, Found: found,
+		Clock: r.clock, DataDir: r.satelliteDir(), LogDir: r.dir, Found: found, TruthPath: r.truthPath,
 	}))
 	return r.run(s.Run, must(s.Listen()))
 }

@@ -6,7 +6,8 @@
 // segment within its owner's share of the contact goes up. Nothing that it
 // keeps is precious: its disk only spares absent owners a missed pass.
 //
-// Planner holds the rules, and is pure. Station gives it a clock, a disk and sockets.
+// Start with planner.go, which holds the rules and is pure. station.go gives it a clock and a disk,
+// stream.go serves the owners, and pass.go talks to satellites.
 package station
 
 import (
@@ -20,29 +21,27 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/clock"
-	"accord.example/boreal/internal/logbook"
-	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/platform/logbook"
 	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
 )
 
 const (
-	heartbeatEvery = 500 * time.Millisecond
-	silenceEnds    = 2 * time.Second
-	// comeBackWithin is how long owners are given to attach and book again.
-	comeBackWithin = 3 * time.Second
+	silenceTimeout = 2 * time.Second
+	// reconnectWithin is how long owners are given to attach and book again.
+	reconnectWithin = 3 * time.Second
 	// saveEvery bounds what a crash loses, and what the disk is asked to do.
 	saveEvery = time.Second
 	// maxUnlogged bounds the entries that wait for a stalled disk.
 	maxUnlogged = 4096
-	// envelopeBytes is room for what wraps a segment on the wire.
-	envelopeBytes = 1 << 10
 )
 
 // Config says which station to run, and where.
@@ -66,15 +65,17 @@ type Station struct {
 	config   Config
 	endpoint *wire.Endpoint
 	clock    *clock.Steered
-	limits   []*rate.Limiter // by owner
-	wake     clock.Bell      // the next cutoff may have changed
+	wake     clock.Bell // the next cutoff may have changed
 	unlogged chan func() Entry
-	disk     *logbook.Logbook // nil while it has failed; only record uses it
+	disk     *logbook.Logbook // nil while it has failed; only writeDisk uses it
+
+	ownHeardAt atomic.Pointer[time.Time] // when its own nation's leader last spoke, or it started
 
 	mu      sync.Mutex
 	planner *Planner
-	lines   map[int]*line // by owner
-	passes  map[slotKey]*pass
+	limits  []*rate.Limiter      // by owner
+	streams map[int]*ownerStream // by owner
+	passes  map[contactID]*pass
 }
 
 // Open starts a station from its disk.
@@ -86,24 +87,25 @@ func Open(config Config) (*Station, error) {
 	s := &Station{
 		config: config, endpoint: endpoint, clock: clock.Steer(config.Clock),
 		wake: clock.NewBell(), unlogged: make(chan func() Entry, maxUnlogged),
-		lines: map[int]*line{}, passes: map[slotKey]*pass{},
+		streams: map[int]*ownerStream{}, passes: map[contactID]*pass{},
 	}
-	for range config.Charter.Nations {
-		s.limits = append(s.limits, rate.NewLimiter(ownerBytesS, ownerBytesS))
-	}
+	endpoint.PersistTo(filepath.Join(config.DataDir, fmt.Sprintf("station-%d.changes", config.Station)))
 	saved, err := s.openDisk()
 	if err != nil {
 		return nil, err
 	}
-	s.planner = NewPlanner(config.Charter, config.Station, s.clock.Now(), saved)
-	s.excuse()
+	s.planner = NewPlanner(endpoint.Charter(), config.Station, s.clock.Now(), saved)
+	s.allowLateBookings()
+	s.ownHeardAt.Store(new(time.Now()))
+	endpoint.GuardOwnRoster(s.distrustsRosterFrom)
 	return s, nil
 }
 
 func (s *Station) openDisk() (saved map[string][]byte, err error) {
 	where := logbook.Config{
-		StatePath: filepath.Join(s.config.DataDir, fmt.Sprintf("station-%d.db", s.config.Station)),
-		Format:    DiskFormat,
+		StatePath:  filepath.Join(s.config.DataDir, fmt.Sprintf("station-%d.db", s.config.Station)),
+		Format:     DiskFormat,
+		Migrations: diskMigrations,
 	}
 	if s.config.LogDir != "" {
 		where.LogPath = LogPath(s.config.LogDir, s.config.Station)
@@ -119,19 +121,23 @@ func (s *Station) Listen(address string) (net.Listener, error) { return s.endpoi
 func (s *Station) Run(ctx context.Context, listener net.Listener) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	server := s.endpoint.NewServer(grpc.MaxRecvMsgSize(msg.MaxSegmentBytes+envelopeBytes), grpc.WaitForHandlers(true))
+	server := s.endpoint.NewServer(grpc.WaitForHandlers(true))
 	wire.RegisterStationServer(server, s)
 	recorded := make(chan error)
-	go func() { recorded <- s.record() }()
+	go func() { recorded <- s.writeDisk() }()
 
 	var work sync.WaitGroup
 	work.Go(func() { s.seal(ctx, &work) })
-	work.Go(func() { s.beat(ctx) })
+	work.Go(func() { s.sendHeartbeats(ctx) })
+	work.Go(func() {
+		s.endpoint.FollowCharter(ctx, func(*charter.Charter) {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.followCharter()
+		})
+	})
 	work.Go(func() { <-ctx.Done(); server.Stop() })
 	err := server.Serve(listener)
-	if errors.Is(err, grpc.ErrServerStopped) {
-		err = nil
-	}
 	stop()
 	work.Wait()
 	close(s.unlogged)
@@ -146,14 +152,14 @@ func (s *Station) seal(ctx context.Context, passes *sync.WaitGroup) {
 		now := s.clock.Now()
 		for _, plan := range s.planner.Seal(now) {
 			s.announce(plan)
-			key := slotKey{plan.Contact.Satellite, plan.Contact.Start}
+			key := contactID{plan.Contact.Satellite, plan.Contact.Start}
 			if p := s.passes[key]; p != nil {
 				p.revise(plan)
 				continue
 			}
 			p := newPass(plan)
 			s.passes[key] = p
-			passes.Go(func() { s.fly(ctx, key, p) })
+			passes.Go(func() { s.runPass(ctx, key, p) })
 		}
 		next, ok := s.planner.Next()
 		s.mu.Unlock()
@@ -166,21 +172,29 @@ func (s *Station) seal(ctx context.Context, passes *sync.WaitGroup) {
 
 // announce tells the log, and the owners who booked, what was sealed.
 func (s *Station) announce(plan *Plan) {
-	entry := s.entry(Sealed, plan.Contact)
-	s.log(func() Entry {
-		entry.Late, entry.Plan, entry.LeftOut = plan.Late, describe(plan.In), describe(plan.Out)
-		return entry
-	})
+	at, wallMs := s.clock.Now(), time.Now().UnixMilli()
+	s.log(func() Entry { return plan.Entry(s.config.Station, at, wallMs) })
 	sealed := &wire.Plan{Satellite: plan.Contact.Satellite, ContactStart: plan.Contact.Start}
 	for _, b := range plan.In {
 		sealed.Nations = append(sealed.Nations, int32(b.Nation))
 	}
 	for _, b := range slices.Concat(plan.In, plan.Out) {
-		s.tell(b.Nation, &wire.FromStation{About: &wire.FromStation_Plan{Plan: sealed}})
+		s.send(b.Nation, &wire.FromStation{About: &wire.FromStation_Plan{Plan: sealed}})
 	}
 }
 
-func (s *Station) excuse() { s.planner.Excuse(s.clock.Now() + s.clock.Seconds(comeBackWithin)) }
+func (s *Station) allowLateBookings() {
+	s.planner.AllowLateUntil(s.clock.Now() + s.clock.Seconds(reconnectWithin))
+}
+
+// Entry is the line of a station's log that tells of a plan which it has sealed.
+func (p *Plan) Entry(station int, at, wallMs int64) Entry {
+	c := p.Contact
+	return Entry{
+		Event: Sealed, Station: station, Satellite: int(c.Satellite), Start: c.Start, End: c.End, At: at, WallMs: wallMs,
+		Late: p.Late, Plan: describe(p.In), LeftOut: describe(p.Out),
+	}
+}
 
 func (s *Station) entry(event Event, c *msg.Contact) Entry {
 	return Entry{
@@ -189,8 +203,8 @@ func (s *Station) entry(event Event, c *msg.Contact) Entry {
 	}
 }
 
-// log queues a line for the station's log. It takes a function because describing a plan means
-// decoding its segments, which is left to record so that sealing doesn't wait.
+// log queues a line for the station's log. It takes a function because describing a plan means decoding
+// its segments, which is left to writeDisk so that sealing doesn't wait.
 func (s *Station) log(entry func() Entry) {
 	select {
 	case s.unlogged <- entry:
@@ -199,9 +213,9 @@ func (s *Station) log(entry func() Entry) {
 	}
 }
 
-// record saves the planner's changes and writes the log, until unlogged is closed. Nothing else
+// writeDisk saves the planner's changes and writes the log, until unlogged is closed. Nothing else
 // touches the disk. If the disk fails, the station carries on without it.
-func (s *Station) record() error {
+func (s *Station) writeDisk() error {
 	saves := time.NewTicker(saveEvery)
 	defer saves.Stop()
 	unsaved := map[string][]byte{}

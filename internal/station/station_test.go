@@ -13,11 +13,12 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"accord.example/boreal/internal/clock"
-	"accord.example/boreal/internal/msg"
-	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/station"
 	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/msg"
+	"accord.example/boreal/internal/world/truth"
 )
 
 func (r *rig) expectToRun(command *msg.Command) onboard.Entry {
@@ -38,7 +39,7 @@ func TestABurstGoesUpAtTheBitRateWithItsTargetsHidden(t *testing.T) {
 	o := r.attach(0, r.commands(0, 1000))
 	segment := r.segment(0, onboard.Launch, o.commands)
 	point := &msg.Point{LonDeg: 25.123456, LatDeg: 71.654321}
-	segment.Targets = must(msg.SealTargets(r.charter.Satellites[r.contact.Satellite].SealKey,
+	segment.Targets = must(msg.SealTargets(r.charter.Satellites[r.contact.Satellite].SealKey, segment,
 		&msg.Targets{Targets: []*msg.Target{{Order: 1, Point: point}}}))
 	o.schedule()
 	o.book(segment)
@@ -172,6 +173,27 @@ func TestASatelliteSpeaksOnlyToAStationInContact(t *testing.T) {
 	r.setTime(r.contact.Start)
 	if _, err := r.link(station0, r.keys.Stations[0], r.contact).Recv(); err != nil {
 		t.Errorf("in contact: %v", err)
+	}
+}
+
+func TestASatelliteThatABurnHasDelayedIsHeardOnlyOnceItHasRisen(t *testing.T) {
+	r := newRig(t)
+	r.truthPath = filepath.Join(r.dir, "truth.json")
+	late := truth.Truth{Burns: []truth.Burn{{Satellite: int(r.contact.Satellite), At: r.contact.Start - 4*3600, MS: 20}}} // by two minutes
+	for i, step := range []struct {
+		truth  truth.Truth
+		afterS int64
+		want   codes.Code
+	}{{truth.Truth{}, 0, codes.OK}, {late, 60, codes.InvalidArgument}, {late, 180, codes.OK}} {
+		if err := step.truth.Save(r.truthPath); err != nil {
+			t.Fatal(err)
+		}
+		if r.setTime(r.contact.Start + step.afterS); i == 0 {
+			r.startSatellite(true)
+		}
+		if _, err := r.link(wire.Identity{Role: wire.Station}, r.keys.Stations[0], r.contact).Recv(); status.Code(err) != step.want {
+			t.Errorf("%d s into the contact: got %v, want %v", step.afterS, err, step.want)
+		}
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/rules/ledger"
 )
 
 func (s *server) mountAdministration(r *router) {
@@ -33,9 +33,30 @@ func (s *server) mountAdministration(r *router) {
 	serve(r, route{pattern: "POST /v1/overrule", id: "overrule", role: client.Administer, tag: "administration",
 		summary: "Overrule a halt for a day",
 		details: "Only for a halt that a thief of the nation's key has caused. A ledger that really is old would grant the same quota twice."}, s.overrule)
+	serve(r, route{pattern: "POST /v1/time", id: "set-time", role: client.Administer, tag: "administration",
+		summary: "Make the nation go by its replicas' clocks again",
+		details: "Most of those clocks must show the time that is given. Going back cancels the acknowledged orders that were granted at a later time."}, s.setTime)
+	serve(r, route{pattern: "GET /v1/upgrade", id: "get-upgrade", role: client.Read, gate: s.listGate, tag: "administration",
+		summary: "Show the versions of the nation's rules and programs"}, s.getUpgrade)
+	serve(r, route{pattern: "POST /v1/upgrade/finish", id: "finish-upgrade", role: client.Administer, tag: "administration",
+		summary: "Go by the new program's rules", details: "Every replica must run it. After this none can be rolled back."}, s.finishUpgrade)
 	r.serveRaw(route{pattern: "GET /v1/backup", id: "backup", role: client.Administer, gate: s.backupGate, tag: "administration",
 		summary: "Download a backup", details: "It holds every write that was answered before the request, with the orders' targets."},
-		shape{answers: map[int]answer{http.StatusOK: {meaning: "The backup", contentType: "application/octet-stream"}}}, s.backup)
+		rawOperation{answers: map[int]rawResponse{http.StatusOK: {meaning: "The backup", contentType: "application/octet-stream"}}}, s.backup)
+}
+
+func (s *server) getUpgrade(ctx context.Context, _ *struct{}) (view client.Upgrade, err error) {
+	if err = s.read(ctx, func(l *ledger.Ledger) { view.Rules = int(l.Rules()) }); err == nil {
+		view.Replicas = s.node.Releases(ctx)
+	}
+	return view, err
+}
+
+func (s *server) finishUpgrade(ctx context.Context, _ *struct{}) (client.Upgrade, error) {
+	if err := s.node.FinishUpgrade(ctx, callerOf(ctx).Name); err != nil {
+		return client.Upgrade{}, err
+	}
+	return s.getUpgrade(ctx, nil)
 }
 
 func (s *server) overrule(ctx context.Context, in *struct{ Body client.Overruling }) (client.Status, error) {
@@ -45,8 +66,18 @@ func (s *server) overrule(ctx context.Context, in *struct{ Body client.Overrulin
 	return s.viewStatus(), nil
 }
 
+func (s *server) setTime(ctx context.Context, in *struct{ Body client.TimeSetting }) (client.Status, error) {
+	if wrong := checkTime("now", in.Body.Now); wrong != nil {
+		return client.Status{}, wrong
+	}
+	if err := s.node.SetTime(ctx, toUnix(in.Body.Now), in.Body.Reason, callerOf(ctx).Name); err != nil {
+		return client.Status{}, err
+	}
+	return s.viewStatus(), nil
+}
+
 func viewToken(t *ledger.Token) client.Token {
-	return client.Token{Name: t.Name, Role: roles[t.Role], Created: moment(t.Created), Revoked: t.Revoked}
+	return client.Token{Name: t.Name, Role: roles[t.Role], Created: fromUnix(t.Created), Revoked: t.Revoked}
 }
 
 func (s *server) listTokens(ctx context.Context, _ *struct{}) (page client.Page[client.Token], err error) {
@@ -69,7 +100,7 @@ func (s *server) createToken(ctx context.Context, in *struct{ Body client.TokenR
 	hash := sha256.Sum256([]byte(secret))
 	err := ledger.ErrConflict
 	if name != bootstrapName {
-		token := &ledger.Token{Name: name, Role: rank(in.Body.Role), Hash: hash[:]}
+		token := &ledger.Token{Name: name, Role: ledgerRole(in.Body.Role), Hash: hash[:]}
 		_, err = s.do(ctx, &ledger.Command{Does: &ledger.Command_AddToken{AddToken: token}})
 	}
 	if errors.Is(err, ledger.ErrConflict) {
@@ -110,7 +141,7 @@ func (s *server) revokeToken(ctx context.Context, in *struct {
 // the two lists, and the next page starts just below those.
 func (s *server) audit(ctx context.Context, q *PageQuery) (page client.Page[client.Act], err error) {
 	var actAfter, orderAfter uint64
-	if wrong := q.place(&actAfter, &orderAfter); wrong != nil {
+	if wrong := q.readCursor(&actAfter, &orderAfter); wrong != nil {
 		return page, wrong
 	}
 	err = s.browse(ctx, func(archive ledger.Archive) error {
@@ -132,12 +163,12 @@ func (s *server) audit(ctx context.Context, q *PageQuery) (page client.Page[clie
 				page.Next = cursorAt(act.GetNumber()+1, order.GetSerial()+1)
 				return nil
 			case act != nil && act.AfterOrder >= order.GetSerial():
-				page.Items = append(page.Items, client.Act{At: moment(act.At), By: act.By, Action: act.Kind, Detail: act.What})
+				page.Items = append(page.Items, client.Act{At: fromUnix(act.At), By: act.By, Action: act.Kind, Detail: act.What})
 				act, _ = nextAct()
 			default:
 				first := order.History[0]
 				detail := fmt.Sprintf("order %s, %s", order.Request.Id, first.State.Word())
-				page.Items = append(page.Items, client.Act{At: moment(first.At), By: first.By, Action: "order", Detail: detail})
+				page.Items = append(page.Items, client.Act{At: fromUnix(first.At), By: first.By, Action: "order", Detail: detail})
 				order, _ = nextOrder()
 			}
 		}
@@ -150,21 +181,22 @@ func (s *server) backup(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithTimeout(r.Context(), answerWithin)
 	defer cancel()
 	if err := s.catchUp(ctx); err != nil {
-		writeProblem(w, explain(err))
+		writeProblem(w, toProblem(err))
 		return
 	}
 	w.Header().Set("Content-Type", "application/octet-stream")
-	if err := s.node.Replica().Backup(r.Context(), stream{w}); err != nil {
+	if err := s.node.Replica().Backup(r.Context(), deadlineWriter{w}); err != nil {
 		s.log.Warn("a backup broke off", "error", err)
-		panic(http.ErrAbortHandler) // so that the client can't take half of one for a whole
+		panic(http.ErrAbortHandler) // break the connection, so that the client can't take half a backup for a whole one
 	}
 	s.log.Info("a backup was taken", "by", callerOf(ctx).Name)
 }
 
-// A stream is an answer of any length, to a client that keeps reading.
-type stream struct{ http.ResponseWriter }
+// A deadlineWriter renews the write deadline at each write, so that an answer of any length can go to a
+// client that keeps reading.
+type deadlineWriter struct{ http.ResponseWriter }
 
-func (s stream) Write(data []byte) (int, error) {
+func (s deadlineWriter) Write(data []byte) (int, error) {
 	if err := http.NewResponseController(s.ResponseWriter).SetWriteDeadline(time.Now().Add(writeWithin)); err != nil {
 		return 0, err
 	}

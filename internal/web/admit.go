@@ -8,53 +8,76 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/rules/ledger"
 )
 
-// A gate bounds how many requests of one sort are in flight. It turns the rest
-// away instead of queueing them: a queue would only make every answer late.
+// A gate limits how many requests of one sort are in flight, and so the memory that they hold. Even a
+// full gate admits a token that holds less than an equal share, so that no token can shut out another.
+// With n tokens, that can overfill it to about ln n times its limit.
 type gate struct {
-	sort  string
+	name  string
 	limit int64
-	// lasting is set for requests that may go on for as long as the client reads.
-	lasting              bool
+	// streaming is set for requests that may go on for as long as the client reads.
+	streaming            bool
 	inFlight, turnedAway atomic.Int64
+
+	mu   sync.Mutex
+	held map[string]int64 // by token; only those with any
 }
 
-func (g *gate) enter() bool {
-	if g.inFlight.Add(1) > g.limit {
-		g.leave()
+func (g *gate) enter(token string) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	held, tokens := g.held[token], int64(len(g.held))
+	if held == 0 {
+		tokens++
+	}
+	if g.inFlight.Load() >= g.limit && held >= g.limit/tokens {
 		g.turnedAway.Add(1)
 		return false
 	}
+	g.held[token]++
+	g.inFlight.Add(1)
 	return true
 }
 
-func (g *gate) leave() { g.inFlight.Add(-1) }
+func (g *gate) leave(token string) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.held[token]--; g.held[token] == 0 {
+		delete(g.held, token)
+	}
+	g.inFlight.Add(-1)
+}
 
 // Each sort of request has its own gate. So readers can't crowd out orders, and callers with
 // unknown tokens can't crowd out anyone.
 type gates struct {
-	orderGate, batchGate, plainGate, listGate, watchGate, backupGate, strangerGate *gate
+	orderGate, batchGate, cancelGate, plainGate, listGate, watchGate, backupGate, unknownTokenGate *gate
+	// areaGate is narrow, because cutting a tangled area into scenes can take most of a second.
+	areaGate   *gate
+	exportGate *gate
 
 	all []*gate
 }
 
 func newGates() (g gates) {
-	add := func(sort string, limit int64) *gate {
-		g.all = append(g.all, &gate{sort: sort, limit: limit})
+	add := func(name string, limit int64) *gate {
+		g.all = append(g.all, &gate{name: name, limit: limit, held: map[string]int64{}})
 		return g.all[len(g.all)-1]
 	}
 	g.orderGate, g.batchGate, g.plainGate, g.listGate = add("order", 8192), add("batch", 32), add("plain", 2048), add("list", 16)
-	g.watchGate, g.backupGate, g.strangerGate = add("watch", 256), add("backup", 1), add("stranger", 64)
-	g.watchGate.lasting, g.backupGate.lasting = true, true
+	g.watchGate, g.backupGate, g.unknownTokenGate = add("watch", 256), add("backup", 1), add("stranger", 64)
+	g.cancelGate, g.areaGate, g.exportGate = add("cancel", 4096), add("area", 4), add("export", 2)
+	g.watchGate.streaming, g.backupGate.streaming, g.exportGate.streaming = true, true, true
 	return g
 }
 
-var errOverloaded = overloaded.say("too many requests like this are in flight here; try again in a second, or at another replica")
+var errOverloaded = overloaded.say("this replica has too many requests like this, and has done nothing with this one; send it again after Retry-After")
 
 // admit wraps a handler in its route's checks: the token, the role and the gate. A request that
 // fails one is answered before its body is read.
@@ -62,27 +85,27 @@ func (s *server) admit(to route, handle http.HandlerFunc) http.HandlerFunc {
 	if to.role == "" {
 		return handle
 	}
-	through, needed := cmp.Or(to.gate, s.plainGate), rank(to.role)
+	through, needed := cmp.Or(to.gate, s.plainGate), ledgerRole(to.role)
 	return func(w http.ResponseWriter, r *http.Request) {
 		who, wrong := s.authenticate(r)
 		switch {
 		case wrong != nil:
 		case who.Role < needed:
 			wrong = forbidden.say("this needs the role %s, and the token %s has only %s", to.role, who.Name, roles[who.Role])
-		case !through.enter():
+		case !through.enter(who.Name):
 			wrong = errOverloaded
 		}
 		if wrong != nil {
 			writeProblem(w, wrong)
 			return
 		}
-		defer through.leave()
+		defer through.leave(who.Name)
 
 		if leader := s.node.Replica().Status().Leader; leader >= 0 && s.leaderHints[leader] != nil {
 			w.Header()[client.LeaderHeader] = s.leaderHints[leader]
 		}
 		ctx := context.WithValue(r.Context(), callerKey{}, who)
-		if !through.lasting && !to.hasOwnDeadline {
+		if !through.streaming && !to.hasOwnDeadline {
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithTimeout(ctx, answerWithin)
 			defer cancel()
@@ -103,7 +126,9 @@ func callerOf(ctx context.Context) caller { return ctx.Value(callerKey{}).(calle
 
 var roles = []client.Role{ledger.Token_READ: client.Read, ledger.Token_TASK: client.Task, ledger.Token_ADMINISTER: client.Administer}
 
-func rank(role client.Role) ledger.Token_Role { return ledger.Token_Role(slices.Index(roles, role)) }
+func ledgerRole(role client.Role) ledger.Token_Role {
+	return ledger.Token_Role(slices.Index(roles, role))
+}
 
 // bootstrapName is what the audit trail calls the token that is not in the ledger.
 const bootstrapName = "bootstrap"
@@ -130,20 +155,20 @@ func (s *server) authenticate(r *http.Request) (caller, *problem) {
 	token := s.node.Token(secret)
 	if token == nil {
 		// It may have been made a moment ago, at another replica.
-		if !s.strangerGate.enter() {
+		if !s.unknownTokenGate.enter("") {
 			return caller{}, errOverloaded
 		}
-		defer s.strangerGate.leave()
+		defer s.unknownTokenGate.leave("")
 		ctx, cancel := context.WithTimeout(r.Context(), answerWithin)
 		defer cancel()
 		if err := s.node.Barrier(ctx); err != nil {
-			return caller{}, explain(err)
+			return caller{}, toProblem(err)
 		}
 		token = s.node.Token(secret)
 	}
 	switch {
 	case token == nil:
-		return caller{}, unauthorized.say("that is not a token of %s's: each nation has its own", s.charter.Nations[s.nation].Name)
+		return caller{}, unauthorized.say("that is not a token of %s's: each nation has its own, and a restore voids all but the bootstrap token", s.charter().Nations[s.nation].Name)
 	case token.Revoked:
 		return caller{}, errRevokedToken
 	}
@@ -152,8 +177,8 @@ func (s *server) authenticate(r *http.Request) (caller, *problem) {
 
 var errRevokedToken = unauthorized.say("that token is revoked: ask an administrator for a new one")
 
-// stillLive checks a request's token again, against what the replica knows by now.
-func (s *server) stillLive(ctx context.Context) error {
+// checkNotRevoked checks a request's token again, against what the replica knows by now.
+func (s *server) checkNotRevoked(ctx context.Context) error {
 	if s.node.Token(callerOf(ctx).secret).GetRevoked() {
 		return errRevokedToken
 	}

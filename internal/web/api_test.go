@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/launch/launchtest"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // TestAPI shares one Accord of real processes among its parts. Mission time goes
@@ -28,6 +28,7 @@ func TestAPI(t *testing.T) {
 	t.Run("tokens", a.testTokens)
 	t.Run("read your writes", a.testReadYourWrites)
 	t.Run("partners", a.testPartners)
+	t.Run("loans have arrived", a.testLoansHaveArrived)
 }
 
 type accord struct{ *launch.Accord }
@@ -115,7 +116,7 @@ func (a accord) testBadInput(t *testing.T) {
 		{post, `{"id":"a","target":[0,91],"duration_s":4}`, "422 invalid target"},
 		{post, `{"id":"a","target":[1],"duration_s":4}`, "422 invalid target"},
 		{post, `{"id":"a","target":[null,70],"duration_s":4}`, "422 invalid target"},
-		{post, order(`"target":[0,70]`), "422 invalid satellite"},
+		{post, `{"id":"a","satellite":6,"target":[0,70],"duration_s":4}`, "422 invalid satellite"},
 		{post, order(`"energy_j":-1`), "422 invalid energy_j"},
 		{post, order(`"energy_j":"1"`), "422 invalid energy_j"},
 		{post, order(`"storage_mb":99999999999999999999`), "422 invalid storage_mb"},
@@ -179,19 +180,22 @@ func (a accord) testBadInput(t *testing.T) {
 
 func (a accord) testAnswers(t *testing.T) {
 	later := `"not_before":"` + a.at(5*time.Hour).Format(time.RFC3339) + `"`
+	thatHour := later + `,"not_after":"` + a.at(6*time.Hour).Format(time.RFC3339) + `"`
 	for _, test := range []struct {
 		fields string
 		status int
 		has    string
 	}{
-		{`"id":"first",` + later, 201, `"lane_number":1`},
-		{`"id":"first",` + later, 201, `"lane_number":1`},
-		{`"id":"first","energy_j":1,` + later, 422, `"code":"id_reused"`},
+		{`"id":"first","acknowledge":"now","energy_j":1,` + later, 201, `"lane_number":1`},
+		{`"id":"first","acknowledge":"now","energy_j":1,` + later, 201, `"lane_number":1`},
+		{`"id":"first","acknowledge":"now","energy_j":2,` + later, 422, `"code":"id_reused"`},
 		{`"id":"held","acknowledge":"in_turn"`, 202, `"state":"held"`},
-		{`"id":"queued","energy_j":9999999,"if_short":"queue"`, 202, `"state":"queued"`},
+		{`"id":"queued","energy_j":252000,"if_short":"queue",` + thatHour, 202, `"state":"queued"`},
 		{`"id":"greedy","energy_j":9999999`, 409, `"reason":"no_energy"`},
+		{`"id":"greedy","energy_j":9999999`, 409, `"cause":"too_large"`},
 		{`"id":"greedy","energy_j":9999999`, 409, `"serial":4`},
 		{`"id":"early","not_after":"` + a.at(4*time.Hour).Format(time.RFC3339) + `"`, 409, `before order first`},
+		{`"id":"routine",` + later, 202, `"acknowledge":"in_turn"`},
 	} {
 		r := send(t, a.APIs(0)[0], a.Token(0), "POST /v1/orders", `{"satellite":1,"duration_s":4,`+test.fields+`}`)
 		if r.status != test.status || !strings.Contains(r.body, test.has) {
@@ -319,5 +323,20 @@ func (a accord) testPartners(t *testing.T) {
 	claims := send(t, a.APIs(1)[0], a.Token(1), "GET /v1/claims?limit=1000", "").body
 	if strings.Contains(claims, "secret") || strings.Contains(claims, "12.34") || !strings.Contains(claims, `"serial"`) {
 		t.Errorf("a partner sees %s", claims)
+	}
+}
+
+// A deed comes in the lender's answer, sooner than in its log. An order that rests on it must not show it as in transit.
+func (a accord) testLoansHaveArrived(t *testing.T) {
+	ctx, desk := within(t, 30*time.Second), launchtest.Client(t, a.Accord, 0)
+	for i := range 5 {
+		request := small(fmt.Sprint("long-", i), 1)
+		request.DurationS, request.NotBefore = 60, a.at(time.Duration(50+i)*time.Hour)
+		if order := must(desk.Submit(ctx, request))(t); !order.Borrowed {
+			t.Fatalf("it should have borrowed: %+v", order)
+		}
+		if deeds := must(desk.Deeds(ctx, client.DeedFilter{Receiver: new(0), InTransit: true}))(t); len(deeds.Items) > 0 {
+			t.Fatalf("in transit to the nation that has them: %+v", deeds.Items)
+		}
 	}
 }

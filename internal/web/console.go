@@ -10,7 +10,7 @@ import (
 	"slices"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/web/console"
 )
 
@@ -30,19 +30,21 @@ func (s *server) mountConsole(r *router) {
 	serve(r, route{pattern: "GET /v1/tracks", id: "get-tracks", role: client.Read, gate: s.listGate, tag: "fleet",
 		summary: "Give the fleet's ground tracks for the next 100 minutes"}, s.getTracks)
 	serve(r, route{pattern: "GET /v1/loans", id: "get-loans", role: client.Read, gate: s.listGate, tag: "lending",
-		summary: "Sum up who has lent what to whom, for this hour and later", details: "Deeds that a revocation did not honour are left out."}, s.getLoans)
+		summary: "Sum up who has lent what to whom",
+		details: "With no span it covers this hour and later, without the deeds that a revocation did not honour. " +
+			"With one, it covers all deeds for the whole days that the span touches, by default the last 30."}, s.getLoans)
 	if s.labURL == "" {
 		return
 	}
 	for control, method := range map[string]string{"status": "GET", "cut": "POST", "heal": "POST", "crisis": "POST"} {
-		r.mux.HandleFunc(method+" /v1/lab/"+control, s.admit(route{role: client.Administer, gate: s.listGate}, s.askLab(control)))
+		r.mux.HandleFunc(method+" /v1/lab/"+control, s.admit(route{role: client.Administer, gate: s.listGate}, s.proxyToLab(control)))
 	}
 }
 
 func (s *server) getTracks(context.Context, *struct{}) (client.Tracks, error) {
 	// Starting a step early serves a page whose clock is a little behind ours.
 	from := s.node.Now() - trackStepS
-	tracks := client.Tracks{From: moment(from), StepS: trackStepS, Satellites: make([][]client.Point, len(s.charter.Satellites))}
+	tracks := client.Tracks{From: fromUnix(from), StepS: trackStepS, Satellites: make([][]client.Point, len(s.charter().Satellites))}
 	for satellite := range tracks.Satellites {
 		for step := range int64(trackPoints + 1) {
 			at, err := s.node.Sky().Position(satellite, from+step*trackStepS)
@@ -55,8 +57,11 @@ func (s *server) getTracks(context.Context, *struct{}) (client.Tracks, error) {
 	return tracks, nil
 }
 
-func (s *server) getLoans(ctx context.Context, _ *struct{}) (view client.Loans, err error) {
-	page, err := s.listDeeds(ctx, &deedQuery{PageQuery: PageQuery{Limit: maxLoanDeeds, Cursor: cursorAt(uint64(s.node.Now()/escrow.HourS), 0, 0)}})
+func (s *server) getLoans(ctx context.Context, q *SpanQuery) (view client.Loans, err error) {
+	if *q != (SpanQuery{}) {
+		return s.sumDays(ctx, q)
+	}
+	page, err := s.listDeeds(ctx, &deedQuery{PageQuery: PageQuery{Limit: maxLoanDeeds, Cursor: cursorAt(uint64(s.node.Now()/escrow.HourS), 0, 0, 0)}})
 	loans := map[[2]int]client.Loan{}
 	for _, d := range page.Items {
 		if d.Fallen {
@@ -78,9 +83,9 @@ func (s *server) getLoans(ctx context.Context, _ *struct{}) (view client.Loans, 
 	return view, err
 }
 
-// askLab passes a request on to the lab. Its URL can also kill processes, so
+// proxyToLab passes a request on to the lab. Its URL can also kill processes, so
 // the browser never learns it.
-func (s *server) askLab(control string) http.HandlerFunc {
+func (s *server) proxyToLab(control string) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		request, err := http.NewRequestWithContext(r.Context(), r.Method, s.labURL+"/"+control, http.MaxBytesReader(w, r.Body, maxOrderBytes))
 		var response *http.Response

@@ -10,6 +10,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/go-json-experiment/json"
@@ -20,31 +21,35 @@ var docsTemplate string
 
 // serveDocs publishes the OpenAPI document, and a page made from it that needs
 // no script and nothing from the internet. Every operation must be in by now.
-func serveDocs(mux *http.ServeMux, document *huma.OpenAPI) error {
-	spec, err := json.Marshal(document)
-	if err != nil {
-		return err
+// Each is made when it is first asked for, so that a replica starts sooner.
+func serveDocs(mux *http.ServeMux, document *huma.OpenAPI) {
+	serve := func(pattern, contentType string, render func() ([]byte, error)) {
+		render = sync.OnceValues(render)
+		mux.HandleFunc(pattern, func(w http.ResponseWriter, _ *http.Request) {
+			body, err := render()
+			if err != nil {
+				http.Error(w, err.Error(), http.StatusInternalServerError)
+				return
+			}
+			w.Header().Set("Content-Type", contentType)
+			w.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'")
+			w.Write(body)
+		})
 	}
+	serve("GET /openapi.json", "application/json", func() ([]byte, error) { return json.Marshal(document) })
+	serve("GET /docs", "text/html; charset=utf-8", func() ([]byte, error) { return docsPage(document) })
+}
+
+func docsPage(document *huma.OpenAPI) ([]byte, error) {
 	layout, err := template.New("").Funcs(template.FuncMap{
 		"base": path.Base, "lower": strings.ToLower, "has": slices.Contains[[]string],
 	}).Parse(docsTemplate)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	var page bytes.Buffer
-	if err := layout.Execute(&page, map[string]any{"API": document, "Operations": operationsOf(document), "Problems": kinds}); err != nil {
-		return err
-	}
-	mux.HandleFunc("GET /openapi.json", func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set("Content-Type", "application/json")
-		w.Write(spec)
-	})
-	mux.HandleFunc("GET /docs", func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set("Content-Type", "text/html; charset=utf-8")
-		w.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'")
-		w.Write(page.Bytes())
-	})
-	return nil
+	err = layout.Execute(&page, map[string]any{"API": document, "Operations": operationsOf(document), "Problems": problemKinds})
+	return page.Bytes(), err
 }
 
 // operationsOf lists operations in the order of the document's tags.

@@ -7,18 +7,18 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/escrow"
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/mirror"
-	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/lending"
+	"accord.example/boreal/internal/rules/mirror"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
 )
 
 func (s *server) mountFleet(r *router) {
 	serve(r, route{pattern: "GET /v1/satellites", id: "list-satellites", role: client.Read, tag: "fleet",
 		summary: "List the satellites, and where they are"}, s.listSatellites)
-	serve(r, route{pattern: "GET /v1/stations", id: "list-stations", role: client.Read, tag: "fleet",
-		summary: "List the ground stations"}, s.listStations)
+	s.mountStations(r)
 	serve(r, route{pattern: "GET /v1/satellites/{satellite}/quota", id: "get-quota", role: client.Read, gate: s.listGate, tag: "fleet",
 		summary: "Show who holds what of a satellite", details: "Hours that are over are left out. What partners have claimed is as fresh as the mirror."}, s.getQuota)
 	serve(r, route{pattern: "GET /v1/passes", id: "list-passes", role: client.Read, gate: s.listGate, tag: "fleet",
@@ -29,31 +29,21 @@ func (s *server) mountFleet(r *router) {
 
 func (s *server) listSatellites(context.Context, *struct{}) (page client.Page[client.Satellite], _ error) {
 	now := s.node.Now()
-	for i, satellite := range s.charter.Satellites {
+	for i, satellite := range s.charter().Satellites {
 		at, _ := s.node.Sky().Position(i, now) // one whose orbit has decayed is nowhere
 		page.Items = append(page.Items, client.Satellite{
-			Satellite: i, Name: satellite.Name, Kind: satellite.Kind.String(),
+			Satellite: i, Name: satellite.Name, Kind: satellite.Kind.String(), Retired: satellite.Retired,
 			EnergyJ: satellite.Budget.EnergyJ, StorageMB: satellite.Budget.StorageMB,
 			Position: client.Point{at.LonDeg, at.LatDeg}, AltitudeKm: at.AltitudeKm,
+			Sensor: sensorWords[satellite.Sensor], SlewS: satellite.SlewS, SceneKm: satellite.SceneKm,
+			LeastEnergyJS: satellite.LeastRate.EnergyJ, LeastStorageMBS: satellite.LeastRate.StorageMB,
 		})
 	}
 	return page, nil
 }
 
-func (s *server) listStations(context.Context, *struct{}) (page client.Page[client.Station], err error) {
-	stations, err := s.reachableStations()
-	for i, reachable := range stations {
-		station := s.charter.Stations[i]
-		page.Items = append(page.Items, client.Station{
-			Station: i, Name: station.Name, Nation: station.Nation,
-			Position: client.Point{station.LonDeg, station.LatDeg}, Antennas: station.Antennas, Reachable: reachable,
-		})
-	}
-	return page, err
-}
-
 func (s *server) reachableStations() ([]bool, error) {
-	reachable := make([]bool, len(s.charter.Stations))
+	reachable := make([]bool, len(s.charter().Stations))
 	err := s.peek(func(l *ledger.Ledger) {
 		for i := range reachable {
 			reachable[i] = l.Reachable(i)
@@ -71,7 +61,7 @@ type quotaQuery struct {
 func (s *server) getQuota(ctx context.Context, q *quotaQuery) (client.Quota, error) {
 	quota := client.Quota{Satellite: q.Satellite}
 	from, _, wrong := SpanQuery{From: q.From}.span(s.node.Now(), 0)
-	if wrong := cmp.Or(wrong, checkIndex("satellite", q.Satellite, len(s.charter.Satellites))); wrong != nil {
+	if wrong := cmp.Or(wrong, checkIndex("satellite", q.Satellite, len(s.charter().Satellites))); wrong != nil {
 		return quota, wrong
 	}
 	if err := s.catchUp(ctx); err != nil {
@@ -80,17 +70,24 @@ func (s *server) getQuota(ctx context.Context, q *quotaQuery) (client.Quota, err
 	// One hour at a time, since orders wait while the ledger is being read.
 	for hour := from / escrow.HourS; hour < from/escrow.HourS+q.Hours; hour++ {
 		var holdings []client.Holding
-		err := s.peek(func(l *ledger.Ledger) {
+		var published signedDeeds
+		var err error
+		// No order or deed reaches further, and asking would push the useful hours out of the mirror's cache.
+		slot, near := escrow.Slot{Satellite: q.Satellite, Hour: hour}, hour <= (s.node.Now()+s.charter().HorizonS)/escrow.HourS+1
+		if near && hour >= s.node.Now()/escrow.HourS-1 {
+			published, err = s.signedDeedsIn(slot)
+		}
+		err = cmp.Or(err, s.peek(func(l *ledger.Ledger) {
 			if hour >= l.Now()/escrow.HourS {
-				holdings = viewHoldings(l, q.Satellite, hour)
+				new(lending.Holdings).Read(l, published, slot, func(book *escrow.Book) { holdings = viewHoldings(l, book, q.Satellite, hour) })
 			}
-		})
+		}))
 		if err != nil {
 			return quota, err
 		}
 		for nation := range holdings {
 			h := &holdings[nation]
-			if nation != s.nation {
+			if nation != s.nation && near {
 				if err := s.readMirror(func(m *mirror.Mirror) { h.Claimed = client.Amounts(m.Used(nation, q.Satellite, hour)) }, nation); err != nil {
 					return quota, err
 				}
@@ -101,20 +98,20 @@ func (s *server) getQuota(ctx context.Context, q *quotaQuery) (client.Quota, err
 			}
 		}
 		if holdings != nil {
-			quota.Hours = append(quota.Hours, client.QuotaHour{Hour: moment(hour * escrow.HourS), Nations: holdings})
+			quota.Hours = append(quota.Hours, client.QuotaHour{Hour: fromUnix(hour * escrow.HourS), Nations: holdings})
 		}
 	}
 	return quota, nil
 }
 
-// viewHoldings gives what the ledger knows: what each nation holds, and what its own has claimed.
-func viewHoldings(l *ledger.Ledger, satellite int, hour int64) []client.Holding {
+// viewHoldings gives what each nation holds by a book, and what the ledger's own has claimed.
+func viewHoldings(l *ledger.Ledger, book *escrow.Book, satellite int, hour int64) []client.Holding {
 	holdings := make([]client.Holding, len(l.Charter().Nations))
 	for nation := range holdings {
 		_, live := l.Mandates().Current(nation, satellite)
-		holdings[nation] = client.Holding{Nation: nation, Frozen: !live, Held: amounts(0, l.Book().Balance(satellite, hour, nation))}
+		holdings[nation] = client.Holding{Nation: nation, Frozen: !live, Held: amounts(0, book.Balance(satellite, hour, nation))}
 	}
-	for tenure := range l.Book().Tenures(satellite, escrow.Hour(hour)) {
+	for tenure := range book.Tenures(satellite, escrow.Hour(hour)) {
 		if tenure.Holder != escrow.Nobody {
 			h := &holdings[tenure.Holder]
 			h.Runs = append(h.Runs, viewTenure(tenure))
@@ -131,8 +128,8 @@ func amounts(seconds int64, budget charter.Budget) client.Amounts {
 }
 
 type passQuery struct {
-	Satellite pick `query:"satellite"`
-	Station   pick `query:"station"`
+	Satellite optionalIndex `query:"satellite"`
+	Station   optionalIndex `query:"station"`
 	SpanQuery
 	PageQuery
 }
@@ -150,8 +147,8 @@ func (s *server) listPasses(ctx context.Context, q *passQuery) (page client.Page
 	var first passPlace
 	now := s.node.Now()
 	from, to, wrong := q.span(now, 3*escrow.HourS)
-	if wrong := cmp.Or(wrong, q.Satellite.check("satellite", len(s.charter.Satellites)), q.Station.check("station", len(s.charter.Stations)),
-		q.place(&first[0], &first[1], &first[2])); wrong != nil {
+	if wrong := cmp.Or(wrong, q.Satellite.check("satellite", len(s.charter().Satellites)), q.Station.check("station", len(s.charter().Stations)),
+		q.readCursor(&first[0], &first[1], &first[2])); wrong != nil {
 		return page, wrong
 	}
 	to = min(to, now+2*ledger.ScheduleHours*escrow.HourS)
@@ -160,18 +157,18 @@ func (s *server) listPasses(ctx context.Context, q *passQuery) (page client.Page
 		return page, err
 	}
 	err = s.browse(ctx, func(archive ledger.Archive) error {
-		looks := 0
+		scanned := 0
 		// A contact that is under way may have started in the hour before.
-		for hour := max(from-escrow.HourS, int64(first[0]), s.charter.Start.Unix()) / escrow.HourS; hour*escrow.HourS < to; hour++ {
+		for hour := max(from-escrow.HourS, int64(first[0]), s.charter().Start.Unix()) / escrow.HourS; hour*escrow.HourS < to; hour++ {
 			var contacts []*msg.Contact
-			for nation := range s.charter.Nations {
+			for nation := range s.charter().Nations {
 				contacts = append(contacts, archive.Timetable(nation, hour).GetContacts()...)
 			}
-			if looks > maxLooks {
+			if scanned > maxScanned {
 				page.Next = cursorAt(uint64(hour*escrow.HourS), 0, 0)
 				return nil
 			}
-			looks += len(contacts) + len(s.charter.Nations)
+			scanned += len(contacts) + len(s.charter().Nations)
 			contacts = slices.DeleteFunc(contacts, func(c *msg.Contact) bool {
 				return c.End <= from || c.Start >= to || placeOf(c).compare(first) < 0 ||
 					!q.Satellite.matches(int(c.Satellite)) || !q.Station.matches(int(c.Station))
@@ -183,8 +180,8 @@ func (s *server) listPasses(ctx context.Context, q *passQuery) (page client.Page
 					return nil
 				}
 				page.Items = append(page.Items, client.Pass{
-					Station: int(c.Station), Nation: s.charter.Stations[c.Station].Nation, Antenna: int(c.Antenna), Satellite: int(c.Satellite),
-					Cutoff: moment(c.Start - s.charter.CutoffS), Start: moment(c.Start), End: moment(c.End),
+					Station: int(c.Station), Nation: s.charter().Stations[c.Station].Nation, Antenna: int(c.Antenna), Satellite: int(c.Satellite),
+					Cutoff: fromUnix(c.Start - s.charter().CutoffS), Start: fromUnix(c.Start), End: fromUnix(c.End),
 					Reachable: reachable[c.Station], Segments: ints(archive.Sealing(c).GetNations()),
 				})
 			}

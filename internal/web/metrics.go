@@ -31,9 +31,19 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	emit(gauge, "ready", "Whether this replica can answer.", one[status.Ready], nil)
 	emit(gauge, "halted", "Whether the nation has stopped granting.", one[status.Halted != ""], nil)
 	emit(gauge, "revoked_satellites", "On how many satellites the nation's mandate is revoked.", float64(status.RevokedOn), nil)
+	emit(gauge, "clock_ahead_seconds", "How far this machine's clock is ahead of the nation's time; 0 if they agree.", float64(status.ClockAheadS), nil)
 	emit(gauge, "raft_leader", "Whether this replica leads.", one[raft.Leader == raft.Replica], nil)
 	emit(gauge, "raft_term", "The term, which rises at each election.", float64(raft.Term), nil)
 	emit(gauge, "raft_unapplied_entries", "What is committed and not yet applied here.", float64(raft.Committed)-float64(raft.Applied), nil)
+
+	emit(gauge, "closed_satellites", "How many satellites are in a blackout now.", float64(status.ClosedSatellites), nil)
+	orbits, _ := c.viewOrbits() // none while there is no ledger
+	refused := 0.0
+	for _, o := range orbits {
+		emit(gauge, "orbit_age_seconds", "Mission time since the epoch of the elements in use.", float64(o.AgeS), prometheus.Labels{"satellite": o.Name})
+		refused += one[o.Refused != "" && o.Source != "own"]
+	}
+	emit(gauge, "refused_orbits", "For how many satellites the pilot's newest elements were refused, and the nation has loaded none of its own.", refused, nil)
 
 	incidents := map[int]int{}
 	for _, incident := range status.Incidents {
@@ -42,13 +52,14 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	for _, partner := range status.Partners {
 		labels := prometheus.Labels{"partner": partner.Name}
 		emit(gauge, "partner_reachable", "Whether a partner's news comes in, directly or relayed.", one[partner.Link != "none"], labels)
+		emit(gauge, "partner_clock_ahead_seconds", "How far a partner's time is ahead of the nation's; 0 if they agree.", float64(partner.ClockAheadS), labels)
 		emit(counter, "partner_incidents_total", "How often a partner has misbehaved.", float64(incidents[partner.Nation]), labels)
 		if partner.AgeMs >= 0 {
 			emit(gauge, "feed_lag_seconds", "How old the view of a partner's orders is.", float64(partner.AgeMs)/1000, labels)
 		}
 	}
 	for _, g := range c.gates.all {
-		labels := prometheus.Labels{"sort": g.sort}
+		labels := prometheus.Labels{"sort": g.name}
 		emit(gauge, "api_requests_in_flight", "Clients' requests that are being answered.", float64(g.inFlight.Load()), labels)
 		emit(counter, "api_turned_away_total", "Clients' requests that found their gate full.", float64(g.turnedAway.Load()), labels)
 	}

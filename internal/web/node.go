@@ -4,11 +4,16 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
+	"time"
 
-	"accord.example/boreal/internal/escrow"
-	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/node"
+	"accord.example/boreal/internal/node/admission"
+	"accord.example/boreal/internal/rules/amend"
+	"accord.example/boreal/internal/rules/chartersync"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger"
 )
 
 // do commits a command in the caller's name.
@@ -28,7 +33,7 @@ func (s *server) read(ctx context.Context, read func(*ledger.Ledger)) error {
 
 func (s *server) browse(ctx context.Context, read func(ledger.Archive) error) error {
 	return s.node.Browse(ctx, func(archive ledger.Archive) error {
-		if err := s.stillLive(ctx); err != nil {
+		if err := s.checkNotRevoked(ctx); err != nil {
 			return err
 		}
 		return read(archive)
@@ -39,7 +44,7 @@ func (s *server) catchUp(ctx context.Context) error {
 	if err := s.node.Barrier(ctx); err != nil {
 		return err
 	}
-	return s.stillLive(ctx)
+	return s.checkNotRevoked(ctx)
 }
 
 // peek reads this replica's copy as it is. Orders wait meanwhile.
@@ -50,8 +55,8 @@ func (s *server) peek(read func(*ledger.Ledger)) error {
 // fieldNames has the API's name for each field that the ledger calls otherwise.
 var fieldNames = map[string]string{"to": "receiver", "time": "windows", "retention": "retention_s"}
 
-// explain turns any error into what the client should hear.
-func explain(err error) *problem {
+// toProblem turns any error into what the client should hear.
+func toProblem(err error) *problem {
 	if p, ok := errors.AsType[*problem](err); ok {
 		return p
 	}
@@ -64,15 +69,21 @@ func explain(err error) *problem {
 	switch {
 	case is(ledger.ErrTokenRevoked):
 		return errRevokedToken
+	case is(chartersync.ErrInvalid):
+		return invalid.say("%v", err)
 	case is(ledger.ErrNotFound):
 		return notFound.say("%v", err)
-	case is(ledger.ErrConflict, ledger.ErrNotFree, ledger.ErrRevoked, ledger.ErrNoKey, ledger.ErrNotHalted, escrow.ErrTooManyDeeds):
+	case is(amend.ErrConflict, ledger.ErrConflict, ledger.ErrTooManyCampaigns, ledger.ErrNotFree, ledger.ErrRevoked, ledger.ErrNoKey, ledger.ErrNotHalted, ledger.ErrNotPilot, ledger.ErrCannotSetTime, ledger.ErrCannotGive, node.ErrNotUpgraded, node.ErrNeeded, escrow.ErrTooManyDeeds):
 		return conflict.say("%v", err)
 	case is(ledger.ErrHalted):
 		return halted.say("%v", err)
 	case is(node.ErrOverloaded):
-		return errOverloaded
-	case is(node.ErrUnavailable, ledger.ErrNotReady):
+		p := *errOverloaded
+		if away, ok := errors.AsType[admission.RetryAfter](err); ok {
+			p.RetryAfterS = int(math.Ceil(time.Duration(away).Seconds()))
+		}
+		return &p
+	case is(node.ErrUnavailable, ledger.ErrNotReady, ledger.ErrOrbitsChanged):
 		return unavailable.say("%v; send the same request again, to any replica", err)
 	case is(context.DeadlineExceeded, context.Canceled):
 		return unavailable.say("this replica had no answer in time; send the same request again, to any replica")

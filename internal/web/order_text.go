@@ -24,7 +24,9 @@ func writeOrder(w http.ResponseWriter, status int, o client.Order) {
 
 func isPlainGrant(o *client.Order) bool {
 	return o.Window != nil && o.Satellite != nil && o.Target == nil && o.Reason == "" && o.Advice == "" && o.Note == "" &&
-		len(o.Epochs) == 0 && len(o.History) == 0 && !o.Borrowed && !o.Cancelling && !o.Overdue
+		o.Priority == 0 && o.Campaign == "" &&
+		o.Cause == "" && len(o.Partners) == 0 && len(o.Epochs) == 0 && len(o.History) == 0 && o.Data == nil && o.By == "" && !o.Borrowed && !o.Cancelling && !o.Overdue &&
+		o.Image == client.Image{} && o.SlewS == 0 && o.View == nil && o.NextLight.IsZero() && o.Spoiled == ""
 }
 
 // appendPlainGrant gives the very bytes that writeJSON would; a test holds it to that.

@@ -12,9 +12,9 @@ import (
 // Each field in turn is set and cleared, so one that is added to an Order later is tried too.
 func TestAnOrderIsWrittenAsTheLibraryWould(t *testing.T) {
 	plain := client.Order{
-		ID: "a\"<é\xff", Nation: 2, Serial: 3, State: client.Accepted, Satellite: new(4), NotBefore: moment(5), NotAfter: moment(6),
+		ID: "a\"<é\xff", Nation: 2, Serial: 3, State: client.Accepted, Satellite: new(4), NotBefore: fromUnix(5), NotAfter: fromUnix(6),
 		DurationS: 7, EnergyJ: 8, StorageMB: 9, Acknowledge: client.Now, IfShort: client.Refuse,
-		Window: &client.Window{Start: moment(10), End: moment(11)}, LaneNumber: 12, Mandate: 13,
+		Window: &client.Window{Start: fromUnix(10), End: fromUnix(11)}, LaneNumber: 12, Mandate: 13,
 	}
 	if !isPlainGrant(&plain) {
 		t.Fatal("the plainest grant is left to the library")
@@ -47,8 +47,10 @@ func fill(t *testing.T, v reflect.Value) {
 		v.Set(reflect.New(v.Type().Elem()))
 	case v.Kind() == reflect.Slice:
 		v.Set(reflect.MakeSlice(v.Type(), 1, 1))
-	case v.Type() == reflect.TypeOf(moment(1)):
-		v.Set(reflect.ValueOf(moment(1 << 31)))
+	case v.Type() == reflect.TypeOf(fromUnix(1)):
+		v.Set(reflect.ValueOf(fromUnix(1 << 31)))
+	case v.Kind() == reflect.Struct:
+		fill(t, v.Field(0))
 	default:
 		t.Fatalf("no way to fill a %v", v.Type())
 	}

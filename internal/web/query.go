@@ -9,11 +9,11 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 
-	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/world/msg"
 )
 
-// maxLooks bounds the records that one page goes through, however few match.
-const maxLooks = 250_000
+// maxScanned bounds the records that one page goes through, however few match.
+const maxScanned = 250_000
 
 // The parameters that lists share. Huma sees only exported embedded structs.
 type (
@@ -33,11 +33,11 @@ type (
 	}
 )
 
-// place reads the cursor into the numbers that say where the page starts. Without a cursor it
+// readCursor reads the cursor into the numbers that say where the page starts. Without a cursor it
 // leaves them as they are. The numbers are small enough to be multiplied into times.
-func (q PageQuery) place(numbers ...*uint64) *problem { return q.placeWithBits(48, numbers...) }
+func (q PageQuery) readCursor(numbers ...*uint64) *problem { return q.readCursorBits(48, numbers...) }
 
-func (q PageQuery) placeWithBits(bits int, numbers ...*uint64) *problem {
+func (q PageQuery) readCursorBits(bits int, numbers ...*uint64) *problem {
 	if q.Cursor == "" {
 		return nil
 	}
@@ -68,10 +68,10 @@ func (q SpanQuery) span(defaultFrom, defaultLengthS int64) (from, to int64, wron
 	if wrong := cmp.Or(checkTime("from", q.From.Truncate(time.Second)), checkTime("to", q.To.Truncate(time.Second))); wrong != nil {
 		return 0, 0, wrong
 	}
-	from = cmp.Or(seconds(q.From), defaultFrom)
-	to = cmp.Or(seconds(q.To), from+defaultLengthS)
+	from = cmp.Or(toUnix(q.From), defaultFrom)
+	to = cmp.Or(toUnix(q.To), from+defaultLengthS)
 	if to < from {
-		return 0, 0, invalid.about("to", "give a time after %s", moment(from).Format(time.RFC3339))
+		return 0, 0, invalid.about("to", "give a time after %s", fromUnix(from).Format(time.RFC3339))
 	}
 	return from, to, nil
 }
@@ -83,27 +83,27 @@ func (q StateQuery) states() (states []msg.State) {
 	return states
 }
 
-// A pick is a parameter that names one satellite, station or nation, or by its
+// An optionalIndex is a parameter that names one satellite, station or nation, or by its
 // absence all of them.
-type pick struct {
+type optionalIndex struct {
 	index int
 	given bool
 }
 
-func (pick) Schema(huma.Registry) *huma.Schema { return &huma.Schema{Type: huma.TypeInteger} }
-func (p *pick) Receiver() reflect.Value        { return reflect.ValueOf(&p.index).Elem() }
-func (p *pick) OnParamSet(given bool, _ any)   { p.given = given }
+func (optionalIndex) Schema(huma.Registry) *huma.Schema { return &huma.Schema{Type: huma.TypeInteger} }
+func (p *optionalIndex) Receiver() reflect.Value        { return reflect.ValueOf(&p.index).Elem() }
+func (p *optionalIndex) OnParamSet(given bool, _ any)   { p.given = given }
 
-func (p pick) matches(index int) bool { return !p.given || p.index == index }
+func (p optionalIndex) matches(index int) bool { return !p.given || p.index == index }
 
-func (p pick) check(field string, count int) *problem {
+func (p optionalIndex) check(field string, count int) *problem {
 	if !p.given {
 		return nil
 	}
 	return checkIndex(field, p.index, count)
 }
 
-func (p pick) pointer() *int {
+func (p optionalIndex) pointer() *int {
 	if !p.given {
 		return nil
 	}

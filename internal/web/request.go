@@ -2,13 +2,15 @@ package web
 
 import (
 	"cmp"
+	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // endOfTime is the first second of the year 9000, which leaves room to add to
@@ -27,28 +29,34 @@ func checkRequest(c *charter.Charter, r *client.Request) (*ledger.Request, *prob
 		return nil, wrong
 	}
 	acknowledge, known := acknowledgments[r.Acknowledge]
+	image, wrong := checkImage(r.Image)
 	request := &ledger.Request{
-		Id: r.ID, NotBefore: seconds(r.NotBefore), NotAfter: seconds(r.NotAfter),
+		Id: r.ID, NotBefore: toUnix(r.NotBefore), NotAfter: toUnix(r.NotAfter),
 		DurationS: r.DurationS, EnergyJ: r.EnergyJ, StorageMb: r.StorageMB,
-		Acknowledge: acknowledge, Queue: r.IfShort == client.Queue, Note: r.Note,
+		Acknowledge: acknowledge, Queue: r.IfShort == client.Queue, Note: r.Note, Image: image,
+		Priority: int32(max(math.MinInt32, min(r.Priority, math.MaxInt32))),
 	}
 	switch {
+	case wrong != nil:
+		return nil, wrong
 	case !known:
 		return nil, invalid.about("acknowledge", "give now or in_turn, not %.40q", r.Acknowledge)
 	case r.IfShort != "" && r.IfShort != client.Refuse && r.IfShort != client.Queue:
 		return nil, invalid.about("if_short", "give refuse or queue, not %.40q", r.IfShort)
-	case (r.Satellite == nil) == (r.Target == nil):
-		return nil, invalid.about("satellite", "give a satellite or a target, and not both")
-	case r.Target != nil:
+	case r.Satellite == nil && r.Target == nil:
+		return nil, invalid.about("satellite", "give a satellite, a target, or both")
+	}
+	if r.Target != nil {
 		request.Target = &msg.Point{LonDeg: r.Target[0], LatDeg: r.Target[1]}
-	default:
+	}
+	if r.Satellite != nil {
 		if wrong := checkIndex("satellite", *r.Satellite, len(c.Satellites)); wrong != nil {
 			return nil, wrong
 		}
-		request.Satellite = int32(*r.Satellite)
+		request.Satellite, request.Pinned = int32(*r.Satellite), r.Target != nil
 	}
 	if err := request.Check(c); err != nil {
-		return nil, explain(err)
+		return nil, toProblem(err)
 	}
 	return request, nil
 }
@@ -66,6 +74,9 @@ func checkName(field, name string) *problem {
 	}
 	return nil
 }
+
+// mayNameAnOrder allows the ids that campaigns give too.
+func mayNameAnOrder(id string) bool { return checkName("id", strings.Replace(id, "~", "-", 1)) == nil }
 
 func checkTime(field string, t time.Time) *problem {
 	switch {
@@ -108,16 +119,16 @@ func ints(narrow []int32) []int {
 	return wide
 }
 
-// seconds and moment convert between the API's times and the ledger's. In both
-// the zero value means that none was given.
-func seconds(t time.Time) int64 {
+// toUnix and fromUnix convert between the API's times and the ledger's. In both the zero value means
+// that none was given.
+func toUnix(t time.Time) int64 {
 	if t.IsZero() {
 		return 0
 	}
 	return t.Unix()
 }
 
-func moment(seconds int64) time.Time {
+func fromUnix(seconds int64) time.Time {
 	if seconds == 0 {
 		return time.Time{}
 	}

@@ -29,6 +29,8 @@ type route struct {
 	status  int // of success; by default 200
 	// hasOwnDeadline is set if the handler answers in time by itself, and is spared a timer for each request.
 	hasOwnDeadline bool
+	// resolvesNames is set if the handler turns names into numbers by itself, and is spared a second pass over each body.
+	resolvesNames bool
 }
 
 // A router is where operations are served and described.
@@ -54,8 +56,10 @@ func newRouter(admit func(route, http.HandlerFunc) http.HandlerFunc) *router {
 		RejectUnknownQueryParameters: true,
 		OpenAPI: &huma.OpenAPI{
 			Info: &huma.Info{Title: "Boreal control node", Version: "1",
-				Description: "One nation's door to the fleet. Any replica answers. Times are mission time. Send a token as \"Authorization: Bearer ...\"."},
-			Tags: []*huma.Tag{{Name: "orders"}, {Name: "fleet"}, {Name: "partners"}, {Name: "lending"}, {Name: "mandates"}, {Name: "administration"}},
+				Description: "One nation's door to the fleet. Any replica answers. Times are mission time. Send a token as \"Authorization: Bearer ...\". " +
+					"A request may name a satellite, station or nation wherever it may number one."},
+			Servers: []*huma.Server{{URL: "/", Description: "The replica that serves this document"}},
+			Tags:    []*huma.Tag{{Name: "orders"}, {Name: "campaigns"}, {Name: "fleet"}, {Name: "partners"}, {Name: "lending"}, {Name: "mandates"}, {Name: "administration"}},
 			Components: &huma.Components{Schemas: schemas,
 				SecuritySchemes: map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer"}}},
 		},
@@ -82,6 +86,7 @@ func (r *router) operation(to route) huma.Operation {
 		Method: method, Path: path, OperationID: to.id, Tags: []string{to.tag}, Summary: to.summary, Description: to.details,
 		DefaultStatus: to.status, MaxBodyBytes: maxBodyBytes,
 	}
+	op.Security = []map[string][]string{{}} // which says that it needs none
 	if to.role != "" {
 		op.Security = []map[string][]string{{"token": {}}}
 		op.Description = strings.TrimSpace(fmt.Sprintf("%s Needs the role %s.", to.details, to.role))
@@ -91,35 +96,35 @@ func (r *router) operation(to route) huma.Operation {
 
 // serve adds an operation whose input huma reads and checks against its schema.
 func serve[In, Out any](r *router, to route, handle func(context.Context, *In) (Out, error)) {
-	type answer struct{ Body encoded[Out] }
+	type answer struct{ Body encodedJSON[Out] }
 	huma.Register(r.api, r.operation(to), func(ctx context.Context, in *In) (*answer, error) {
 		out, err := handle(ctx, in)
 		if err != nil {
-			p := explain(err)
+			p := toProblem(err)
 			return nil, huma.ErrorWithHeaders(p, p.headers())
 		}
 		body, err := json.Marshal(out, leniently)
 		if err != nil {
-			return nil, unwritable(err)
+			return nil, encodingProblem(err)
 		}
 		return &answer{body}, nil
 	})
 }
 
-// A shape describes an operation that reads and writes for itself.
-type shape struct {
+// A rawOperation describes an operation that reads and writes for itself.
+type rawOperation struct {
 	body       any
 	parameters []*huma.Param
-	answers    map[int]answer
+	answers    map[int]rawResponse
 }
 
-type answer struct {
+type rawResponse struct {
 	meaning, contentType string // by default JSON
 	body                 any
 }
 
 // serveRaw adds an operation that streams, or can't afford huma's checks.
-func (r *router) serveRaw(to route, form shape, handle http.HandlerFunc) {
+func (r *router) serveRaw(to route, form rawOperation, handle http.HandlerFunc) {
 	content := func(contentType string, body any) map[string]*huma.MediaType {
 		media := &huma.MediaType{}
 		if body != nil {

@@ -5,23 +5,24 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/web/console"
 	"accord.example/boreal/internal/web/stapi"
+	"accord.example/boreal/internal/world/charter"
 )
 
 const (
-	stapiPath = "/stapi"
+	stapiPath = stapi.Path
 	// A search weighs opportunities in rounds until its page is full.
 	searchRound, maxSearchRounds = 100, 30
 )
 
-// A stapiCall is a request at STAPI's door.
+// A stapiCall is a request to one of STAPI's paths.
 type stapiCall struct {
 	*http.Request
 	site  stapi.Site
@@ -42,7 +43,7 @@ func (s *server) mountSTAPI(r *router) {
 
 	// Some clients look for these two at the root of the host, whatever URL they are given.
 	landing := answerSTAPI(http.StatusOK, stapi.JSON, func(c stapiCall) (stapi.Document, error) {
-		return c.site.Landing(s.charter.Nations[s.nation].Name, moment(s.node.Now())), nil
+		return c.site.Landing(s.charter().Nations[s.nation].Name, fromUnix(s.node.Now())), nil
 	})
 	r.mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) {
 		if strings.Contains(r.Header.Get("Accept"), "text/html") {
@@ -63,9 +64,23 @@ func (s *server) mountSTAPI(r *router) {
 	mount("GET", product+"/order-parameters", read, stapi.JSON, fixed(stapi.OrderParameters))
 	mount("POST", product+"/opportunities", list, stapi.GeoJSON, s.searchSTAPI)
 	mount("POST", product+"/orders", route{role: client.Task, gate: s.orderGate, status: http.StatusCreated}, stapi.GeoJSON, s.submitSTAPI)
-	mount("GET", product+"/orders", list, stapi.GeoJSON, s.listSTAPI)
-	mount("GET", stapiPath+"/orders", list, stapi.GeoJSON, s.listSTAPI)
+	mount("GET", product+"/orders", list, stapi.GeoJSON, s.listSTAPI("/products/"+stapi.Product, true, false))
+
+	campaign := stapiPath + "/products/" + stapi.CampaignProduct
+	mount("GET", campaign, read, stapi.JSON, func(c stapiCall) (stapi.Document, error) { return c.site.CampaignProduct(), nil })
+	mount("GET", campaign+"/conformance", read, stapi.JSON, fixed(stapi.CampaignConformance))
+	mount("GET", campaign+"/queryables", read, stapi.JSON, fixed(stapi.CampaignQueryables))
+	mount("GET", campaign+"/order-parameters", read, stapi.JSON, fixed(stapi.CampaignParameters))
+	mount("POST", campaign+"/opportunities", route{role: client.Read, gate: s.areaGate}, stapi.GeoJSON, s.previewSTAPI)
+	mount("POST", campaign+"/orders", route{role: client.Task, gate: s.areaGate, status: http.StatusCreated}, stapi.GeoJSON, s.startSTAPI)
+	mount("GET", campaign+"/orders", list, stapi.GeoJSON, s.listSTAPI("/products/"+stapi.CampaignProduct, false, true))
+
+	mount("GET", stapiPath+"/orders", list, stapi.GeoJSON, s.listSTAPI("", true, true))
 	mount("GET", stapiPath+"/orders/{id}", read, stapi.GeoJSON, func(c stapiCall) (stapi.Document, error) {
+		if id, ok := stapi.CampaignID(c.PathValue("id")); ok {
+			campaign, err := s.getCampaign(c.Context(), &orderPath{ID: id})
+			return c.site.Campaign(campaign), err
+		}
 		order, err := s.findSTAPI(c)
 		if err != nil {
 			return nil, err
@@ -74,6 +89,13 @@ func (s *server) mountSTAPI(r *router) {
 	})
 	mount("GET", stapiPath+"/orders/{id}/statuses", read, stapi.JSON, func(c stapiCall) (stapi.Document, error) {
 		page, wrong := c.page()
+		if id, ok := stapi.CampaignID(c.PathValue("id")); ok {
+			campaign, err := s.getCampaign(c.Context(), &orderPath{ID: id})
+			if err := cmp.Or(wrong, err); err != nil {
+				return nil, err
+			}
+			return c.site.CampaignStatuses(campaign, page.Cursor, page.Limit)
+		}
 		order, err := s.findSTAPI(c)
 		if err := cmp.Or(wrong, err); err != nil {
 			return nil, err
@@ -101,7 +123,7 @@ func answerSTAPI(status int, mediaType string, handle stapiHandler) http.Handler
 		if wrong, ok := errors.AsType[*stapi.InvalidError](err); ok {
 			err = invalid.about(wrong.Field, "%s", wrong.Why)
 		}
-		if p := explain(err); p.Status == http.StatusUnprocessableEntity {
+		if p := toProblem(err); p.Status == http.StatusUnprocessableEntity {
 			writeJSON(w, p.Status, jsonHeader, stapi.Invalid(in, p.Field, p.Detail))
 		} else {
 			writeProblem(w, p)
@@ -109,13 +131,13 @@ func answerSTAPI(status int, mediaType string, handle stapiHandler) http.Handler
 	}
 }
 
-func (c stapiCall) body() ([]byte, error) {
-	body, err := io.ReadAll(io.LimitReader(c.Body, maxOrderBytes+1))
+func (c stapiCall) body(mostBytes int) ([]byte, error) {
+	body, err := io.ReadAll(io.LimitReader(c.Body, int64(mostBytes)+1))
 	switch {
 	case err != nil:
 		return nil, malformed.say("the body broke off: send it again")
-	case len(body) > maxOrderBytes:
-		return nil, tooLarge.say("the body may have at most %d bytes", maxOrderBytes)
+	case len(body) > mostBytes:
+		return nil, tooLarge.say("the body may have at most %d bytes", mostBytes)
 	}
 	return body, nil
 }
@@ -130,32 +152,32 @@ func (c stapiCall) page() (PageQuery, error) {
 	return PageQuery{Limit: limit, Cursor: query.Get("next")}, err
 }
 
-func (s *server) horizon() time.Duration { return time.Duration(s.charter.HorizonS) * time.Second }
+func (s *server) horizon() time.Duration { return time.Duration(s.charter().HorizonS) * time.Second }
+
+func (s *server) hasLeastCost() bool {
+	return slices.ContainsFunc(s.charter().Satellites, func(model charter.Satellite) bool { return model.LeastRate != charter.Budget{} })
+}
 
 func (s *server) searchSTAPI(c stapiCall) (stapi.Document, error) {
-	body, err := c.body()
+	body, err := c.body(maxOrderBytes)
 	if err != nil {
 		return nil, err
 	}
-	search, err := stapi.ParseSearch(body)
+	search, err := stapi.ParseSearch(body, s.hasLeastCost())
 	if err != nil {
 		return nil, err
 	}
 	r := search.Request
-	query := opportunityQuery{
-		Lon: r.Target[0], Lat: r.Target[1], DurationS: r.DurationS, EnergyJ: r.EnergyJ, StorageMB: r.StorageMB,
-		SpanQuery: SpanQuery{From: cmp.Or(r.NotBefore, s.charter.Start), To: cmp.Or(r.NotAfter, moment(endOfTime-1))},
-	}
-	query.Limit = searchRound
+	r.Prefer = client.Earliest // the pages go by time
+	span := SpanQuery{From: cmp.Or(r.NotBefore, s.charter().Start), To: cmp.Or(r.NotAfter, fromUnix(endOfTime-1))}
 	found := client.Page[client.Opportunity]{Next: search.Next}
 	for range maxSearchRounds {
-		query.Cursor = found.Next
-		round, err := s.listOpportunities(c.Context(), &query)
+		round, err := s.opportunities(c.Context(), span, PageQuery{Limit: searchRound, Cursor: found.Next}, r)
 		if err != nil {
 			return nil, err
 		}
 		for _, o := range round.Items {
-			if !search.Wants(o) {
+			if !search.Wants(o) || r.Satellite != nil && *r.Satellite != o.Satellite {
 				continue
 			}
 			if len(found.Items) == search.Limit {
@@ -173,24 +195,24 @@ func (s *server) searchSTAPI(c stapiCall) (stapi.Document, error) {
 
 // submitSTAPI answers 201 for a refusal too: it is saved, and STAPI calls it rejected.
 func (s *server) submitSTAPI(c stapiCall) (stapi.Document, error) {
-	body, err := c.body()
+	body, err := c.body(maxOrderBytes)
 	if err != nil {
 		return nil, err
 	}
-	in, err := stapi.ParseOrder(body, c.Header.Get("Idempotency-Key"))
+	in, err := stapi.ParseOrder(body, c.Header.Get("Idempotency-Key"), s.hasLeastCost())
 	if err != nil {
 		return nil, err
 	}
-	request, wrong := checkRequest(s.charter, &in)
+	request, wrong := checkRequest(s.charter(), &in)
 	if wrong != nil {
 		return nil, wrong
 	}
 	order, err := s.node.Submit(c.Context(), request, callerOf(c.Context()).Name)
 	if err != nil {
-		return nil, explainID(err, in.ID)
+		return nil, toProblemForID(err, in.ID)
 	}
 	c.reply.Set("Location", c.site.OrderURL(in.ID))
-	return c.site.Order(viewOrderWithHistory(order, s.nation, s.node.Now()), s.horizon()), nil
+	return c.site.Order(viewOrderWithHistory(s.charter(), s.node.Sky(), order, s.nation, s.node.Now()), s.horizon()), nil
 }
 
 func (s *server) findSTAPI(c stapiCall) (client.Order, error) {
@@ -199,31 +221,4 @@ func (s *server) findSTAPI(c stapiCall) (client.Order, error) {
 		err = notFound.say("that order names a satellite, and STAPI knows only orders for a place; it is under /v1/orders")
 	}
 	return order, err
-}
-
-// listSTAPI lists the orders that have a target, newest first.
-func (s *server) listSTAPI(c stapiCall) (stapi.Document, error) {
-	query, err := c.page()
-	if err != nil {
-		return nil, err
-	}
-	listing := ledger.Listing{Backward: true}
-	if wrong := query.place(&listing.From); wrong != nil {
-		return nil, wrong
-	}
-	var page client.Page[client.Order]
-	err = s.browse(c.Context(), func(archive ledger.Archive) error {
-		looks := 0
-		for o := range archive.Orders(listing) {
-			if looks++; looks > maxLooks || o.Request.Target != nil && len(page.Items) == query.Limit {
-				page.Next = cursorAt(o.Serial)
-				break
-			}
-			if o.Request.Target != nil {
-				page.Items = append(page.Items, viewOrderWithHistory(o, s.nation, s.node.Now()))
-			}
-		}
-		return nil
-	})
-	return c.site.Orders(page, query.Limit, s.horizon()), err
 }

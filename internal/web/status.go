@@ -8,28 +8,28 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/mirror"
-	"accord.example/boreal/internal/msg"
-	"accord.example/boreal/internal/replica"
+	"accord.example/boreal/internal/platform/replica"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/mirror"
+	"accord.example/boreal/internal/world/msg"
 )
 
 func (s *server) mountHealth(r *router) {
 	r.serveRaw(route{pattern: "GET /healthz", id: "health", tag: "administration", summary: "Say that the process is alive"},
-		shape{answers: map[int]answer{http.StatusOK: {meaning: "Alive, ready or not", body: client.Readiness{}}}},
+		rawOperation{answers: map[int]rawResponse{http.StatusOK: {meaning: "Alive, ready or not", body: client.Readiness{}}}},
 		func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, http.StatusOK, jsonHeader, s.readiness()) })
 	r.serveRaw(route{pattern: "GET /readyz", id: "readiness", tag: "administration", summary: "Say whether this replica can answer",
 		details: "A nation that has halted is ready, since it can still be read."},
-		shape{answers: map[int]answer{
+		rawOperation{answers: map[int]rawResponse{
 			http.StatusOK:                 {meaning: "Ready", body: client.Readiness{}},
 			http.StatusServiceUnavailable: {meaning: "Not ready, and why", body: client.Readiness{}},
-		}}, s.sayIfReady)
+		}}, s.serveReadiness)
 
 	metrics := route{pattern: "GET /metrics", id: "metrics", tag: "administration", summary: "Give metrics to Prometheus"}
 	if !s.loopback {
 		metrics.role = client.Read
 	}
-	r.serveRaw(metrics, shape{answers: map[int]answer{http.StatusOK: {meaning: "The metrics", contentType: "text/plain"}}},
+	r.serveRaw(metrics, rawOperation{answers: map[int]rawResponse{http.StatusOK: {meaning: "The metrics", contentType: "text/plain"}}},
 		s.metricsHandler().ServeHTTP)
 }
 
@@ -38,7 +38,7 @@ func (s *server) readiness() client.Readiness {
 	return client.Readiness{Ready: status.Ready, Leader: status.Role == replica.Leader, Waiting: status.Waiting}
 }
 
-func (s *server) sayIfReady(w http.ResponseWriter, _ *http.Request) {
+func (s *server) serveReadiness(w http.ResponseWriter, _ *http.Request) {
 	readiness, status := s.readiness(), http.StatusOK
 	if !readiness.Ready {
 		status = http.StatusServiceUnavailable
@@ -58,9 +58,10 @@ func (s *server) mountPartners(r *router) {
 }
 
 func (s *server) viewStatus() client.Status {
+	nations := len(s.charter().Nations) // first, since one may be admitted meanwhile
 	now, own := s.node.Status(), s.node.Feed().Partner(s.nation)
 	status := client.Status{
-		Nation: s.nation, Name: s.charter.Nations[s.nation].Name, MissionTime: moment(s.node.Now()), Speed: s.node.Speed(),
+		Nation: s.nation, Name: s.charter().Nations[s.nation].Name, MissionTime: fromUnix(s.node.Now()), Speed: s.node.Speed(),
 		Ready: now.Ready, Waiting: now.Waiting, Halted: now.Halted, AsksSent: now.AsksSent,
 		Raft: client.Raft{
 			Replica: s.node.Endpoint().Self().Index, Replicas: len(s.leaderHints), Leader: now.Leader,
@@ -68,37 +69,62 @@ func (s *server) viewStatus() client.Status {
 		},
 		Feeds: client.Feeds{Authority: own.Authority.Position, Claims: own.Claims.Position},
 	}
-	for nation := range s.charter.Nations {
+	var leadsS []int64
+	status.ClockAheadS, leadsS = s.node.ClockLeads()
+	for nation := range nations {
 		if nation != s.nation {
-			status.Partners = append(status.Partners, s.viewPartner(nation))
+			partner := s.viewPartner(nation)
+			partner.AsksSent = now.AsksTo[nation]
+			partner.ClockAheadS = leadsS[nation]
+			status.Partners = append(status.Partners, partner)
 		}
 	}
 	for _, i := range s.node.Feed().Incidents() {
 		status.Incidents = append(status.Incidents, client.Incident{Nation: i.Nation, Kind: i.Kind, Detail: i.Detail, Count: i.Count, Last: i.Last.UTC()})
 	}
+	s.sumUpFlights(&status)
 	// Without a ledger the replica is not ready, and has said so above.
 	_ = s.peek(func(l *ledger.Ledger) {
 		_, status.Feeds.Orders, _ = l.Counts()
-		status.Feeds.Deeds = l.LastDeed(s.nation)
+		status.Feeds.Deeds = l.LastDeed()
 		for i, partner := range status.Partners {
-			status.Partners[i].Feeds.Deeds = l.LastDeed(partner.Nation)
+			status.Partners[i].Feeds.Deeds = l.Collected(partner.Nation)
 		}
-		for satellite := range s.charter.Satellites {
+		for satellite := range s.charter().Satellites {
 			if _, live := l.Mandates().Current(s.nation, satellite); !live {
 				status.RevokedOn++
 			} else if l.LacksKey(satellite) {
 				status.KeyMissingOn++
 			}
 		}
-		status.OverruledUntil = moment(l.OverruledUntil())
+		status.OverruledUntil, status.Life = fromUnix(l.OverruledUntil()), viewLife(l.Life())
 	})
+	for i, partner := range status.Partners {
+		status.Partners[i].Feeds.Deeds = s.lastDeedSeen(partner.Nation, partner.Feeds.Deeds)
+	}
 	return status
+}
+
+func viewLife(life *ledger.Life) *client.Life {
+	if life == nil {
+		return nil
+	}
+	view := &client.Life{
+		State: client.LifeBegun, Key: life.Awaits, BackupAt: fromUnix(life.BackupAt), Began: fromUnix(life.Began), Unknown: life.Unknown(),
+		Mandate: life.Mandate, FirstSerial: life.FirstSerial, FrozenUntil: fromUnix(life.FrozenUntil), Unfenced: life.Unfenced, OpenBackupOrders: life.OpenOrders,
+	}
+	if life.Superseded {
+		view.State = client.LifeSuperseded
+	} else if life.Awaits != nil {
+		view.State = client.LifeAwaited
+	}
+	return view
 }
 
 func (s *server) viewPartner(nation int) client.Partner {
 	heard := s.node.Feed().Partner(nation)
 	partner := client.Partner{
-		Nation: nation, Name: s.charter.Nations[nation].Name, Link: "none", AgeMs: -1,
+		Nation: nation, Name: s.charter().Nations[nation].Name, Link: "none", AgeMs: -1,
 		Feeds: client.Feeds{
 			Authority: heard.Authority.Position, Claims: heard.Claims.Position,
 			Orders: uint64(heard.Orders),
@@ -116,8 +142,8 @@ func (s *server) viewPartner(nation int) client.Partner {
 }
 
 type claimQuery struct {
-	Nation    pick `query:"nation"`
-	Satellite pick `query:"satellite"`
+	Nation    optionalIndex `query:"nation"`
+	Satellite optionalIndex `query:"satellite"`
 	StateQuery
 	SpanQuery
 	PageQuery
@@ -127,18 +153,18 @@ func (s *server) listClaims(_ context.Context, q *claimQuery) (page client.Claim
 	const serialBits = 63 // a partner chooses its own serials, and may choose huge ones
 	var nation, serial uint64
 	_, _, wrong := q.span(0, endOfTime)
-	if wrong := cmp.Or(wrong, q.Nation.check("nation", len(s.charter.Nations)), q.Satellite.check("satellite", len(s.charter.Satellites)),
-		q.placeWithBits(serialBits, &nation, &serial)); wrong != nil {
+	if wrong := cmp.Or(wrong, q.Nation.check("nation", len(s.charter().Nations)), q.Satellite.check("satellite", len(s.charter().Satellites)),
+		q.readCursorBits(serialBits, &nation, &serial)); wrong != nil {
 		return page, wrong
 	}
 	query := mirror.Query{
-		Nation: q.Nation.pointer(), Satellite: q.Satellite.pointer(), States: q.states(), From: seconds(q.From), To: seconds(q.To),
-		Start: mirror.Place{Nation: int(nation), Serial: serial}, Limit: q.Limit,
+		Nation: q.Nation.pointer(), Satellite: q.Satellite.pointer(), States: q.states(), From: toUnix(q.From), To: toUnix(q.To),
+		Start: mirror.Position{Nation: int(nation), Serial: serial}, Limit: q.Limit,
 	}
 	var claims []mirror.Claim
-	var next *mirror.Place
+	var next *mirror.Position
 	var partners []int
-	for nation := range s.charter.Nations {
+	for nation := range s.charter().Nations {
 		if nation != s.nation && q.Nation.matches(nation) {
 			partners = append(partners, nation)
 			if !s.node.Feed().Hears(nation) {
@@ -179,7 +205,7 @@ func (s *server) readMirror(read func(*mirror.Mirror), partners ...int) error {
 	feed, lacking := s.node.Feed(), -1
 	err := feed.WithMirror(func(m *mirror.Mirror) {
 		lacking = slices.IndexFunc(partners, func(nation int) bool {
-			return nation >= 0 && nation < len(s.charter.Nations) && nation != s.nation && !feed.Filled(nation)
+			return nation >= 0 && nation < len(s.charter().Nations) && nation != s.nation && !feed.Filled(nation)
 		})
 		if lacking < 0 {
 			read(m)
@@ -189,7 +215,7 @@ func (s *server) readMirror(read func(*mirror.Mirror), partners ...int) error {
 	case err != nil:
 		return refilling.say("%v; try another replica", err)
 	case lacking >= 0:
-		return refilling.say("this replica is still catching up with the orders of %s; try another replica", s.charter.Nations[partners[lacking]].Name)
+		return refilling.say("this replica is still catching up with the orders of %s; try another replica", s.charter().Nations[partners[lacking]].Name)
 	}
 	return nil
 }
@@ -197,6 +223,6 @@ func (s *server) readMirror(read func(*mirror.Mirror), partners ...int) error {
 func viewClaim(c mirror.Claim) client.Claim {
 	return client.Claim{
 		Nation: c.Nation, Serial: c.Order, State: stateWords[c.State], Satellite: int(c.Satellite),
-		Start: moment(c.Start), DurationS: c.DurationS, EnergyJ: c.EnergyJ, StorageMB: c.StorageMb,
+		Start: fromUnix(c.Start), DurationS: c.DurationS, EnergyJ: c.EnergyJ, StorageMB: c.StorageMb,
 	}
 }

@@ -18,11 +18,11 @@ import (
 // orders need task, and every other change, like tokens and backups, needs administer.
 func leastRole(method, path string) client.Role {
 	switch {
-	case strings.HasPrefix(path, "/v1/tokens") || path == "/v1/backup":
+	case strings.HasPrefix(path, "/v1/tokens") || path == "/v1/backup" || path == "/v1/roster/heard":
 		return client.Administer
-	case method == "GET":
+	case method == "GET" || path == "/v1/campaigns/preview":
 		return client.Read
-	case strings.HasPrefix(path, "/v1/orders") || path == "/v1/batches":
+	case strings.HasPrefix(path, "/v1/orders") || strings.HasPrefix(path, "/v1/campaigns") || path == "/v1/batches":
 		return client.Task
 	}
 	return client.Administer
@@ -42,7 +42,11 @@ func (a accord) testTokens(t *testing.T) {
 	if err := json.Unmarshal([]byte(send(t, a.APIs(0)[0], "", "GET /openapi.json", "").body), &document); err != nil || len(document.Paths) < 20 {
 		t.Fatalf("the document has %d paths: %v", len(document.Paths), err)
 	}
+	page := send(t, a.APIs(0)[0], "", "GET /docs", "").body
 	for path, operations := range document.Paths {
+		if !strings.Contains(page, path) {
+			t.Errorf("the page of the API lacks %s", path)
+		}
 		for method := range operations {
 			if method = strings.ToUpper(method); !strings.HasPrefix(path, "/v1/") {
 				continue

@@ -5,8 +5,8 @@
 // answered with a 4xx problem has changed nothing, and that what clients can make a replica
 // hold is bounded, so none can starve its sealing.
 //
-// An order's way through the files: admit.go checks its token and finds it room, orders.go
-// handles it, request.go checks its fields, and order_view.go words the answer.
+// To follow an order: admit.go checks its token and limits the requests in flight, orders.go handles it,
+// request.go checks its fields, and order_view.go writes the answer.
 //
 // To add an operation, give it a route in one of the mount methods that newHandler calls. Use
 // serve, or serveRaw if it streams or must be fast; both put it behind admit. What needs no
@@ -26,11 +26,11 @@ import (
 
 	"golang.org/x/net/netutil"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/node"
-	"accord.example/boreal/internal/socket"
+	"accord.example/boreal/internal/platform/socket"
+	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/web/console"
+	"accord.example/boreal/internal/world/charter"
 )
 
 const (
@@ -52,7 +52,7 @@ type Config struct {
 
 type server struct {
 	node    *node.Node
-	charter *charter.Charter
+	charter func() *charter.Charter // a later call may give a later edition, which has all that an earlier one had
 	nation  int
 	log     *slog.Logger
 	labURL  string
@@ -66,7 +66,7 @@ type server struct {
 
 // Serve answers clients until ctx ends. Off loopback it speaks only TLS.
 func Serve(ctx context.Context, n *node.Node, config Config) error {
-	address := cmp.Or(config.Listen, n.Charter().Nations[n.Nation()].Replicas[n.Endpoint().Self().Index].API)
+	address := cmp.Or(config.Listen, n.Endpoint().Charter().Nations[n.Nation()].Replicas[n.Endpoint().Self().Index].API)
 	if address == "" {
 		return errors.New("the charter gives this replica no API address; add one, or pass --api-listen")
 	}
@@ -77,10 +77,6 @@ func Serve(ctx context.Context, n *node.Node, config Config) error {
 	defer listener.Close()
 
 	s := newServer(n, config, listener.Addr().(*net.TCPAddr).IP.IsLoopback())
-	handler, err := s.newHandler()
-	if err != nil {
-		return err
-	}
 	listener = netutil.LimitListener(socket.Listener(listener), maxConnections)
 	if !s.loopback {
 		secure, fingerprint, err := console.ForBrowsers(n.Endpoint().APITLS())
@@ -90,13 +86,13 @@ func Serve(ctx context.Context, n *node.Node, config Config) error {
 		config.Log.Info("browsers are shown a self-signed certificate", "sha256", fingerprint)
 		listener = tls.NewListener(listener, secure)
 	}
-	door := &http.Server{
-		Handler: handler, ReadTimeout: readWithin, WriteTimeout: writeWithin, IdleTimeout: time.Minute, MaxHeaderBytes: 16 << 10,
+	httpServer := &http.Server{
+		Handler: s.newHandler(), ReadTimeout: readWithin, WriteTimeout: writeWithin, IdleTimeout: time.Minute, MaxHeaderBytes: 16 << 10,
 		ErrorLog: slog.NewLogLogger(config.Log.Handler(), slog.LevelWarn),
 	}
 	// Clients take a broken connection to another replica at once, so there is nothing to drain.
-	defer context.AfterFunc(ctx, func() { door.Close() })()
-	if err := door.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+	defer context.AfterFunc(ctx, func() { httpServer.Close() })()
+	if err := httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
@@ -104,10 +100,10 @@ func Serve(ctx context.Context, n *node.Node, config Config) error {
 
 func newServer(n *node.Node, config Config, loopback bool) *server {
 	s := &server{
-		node: n, charter: n.Charter(), nation: n.Nation(), log: config.Log, labURL: config.LabURL,
+		node: n, charter: n.Charter, nation: n.Nation(), log: config.Log, labURL: config.LabURL,
 		bootstrap: bootstrapToken(config.AdminToken), loopback: loopback, gates: newGates(),
 	}
-	for i, replica := range s.charter.Nations[s.nation].Replicas {
+	for i, replica := range n.Endpoint().Charter().Nations[s.nation].Replicas { // a new ledger has no roster yet
 		var hint []string
 		if i != n.Endpoint().Self().Index && replica.API != "" {
 			hint = []string{replica.API}
@@ -117,18 +113,25 @@ func newServer(n *node.Node, config Config, loopback bool) *server {
 	return s
 }
 
-func (s *server) newHandler() (http.Handler, error) {
-	r := newRouter(s.admit)
+func (s *server) newHandler() http.Handler {
+	r := newRouter(func(to route, handle http.HandlerFunc) http.HandlerFunc {
+		return s.admit(to, s.withNamesResolved(to, handle))
+	})
 	s.mountOrders(r)
+	s.mountCampaigns(r)
 	s.mountWatch(r)
 	s.mountFleet(r)
+	s.mountOrbits(r)
 	s.mountPartners(r)
 	s.mountLending(r)
 	s.mountMandates(r)
+	s.mountAmendments(r)
 	s.mountAdministration(r)
+	s.mountRoster(r)
 	s.mountHealth(r)
 	s.mountConsole(r)
 	s.mountSTAPI(r)
 	r.mux.HandleFunc("/", r.unknown)
-	return r, serveDocs(r.mux, r.api.OpenAPI())
+	serveDocs(r.mux, r.api.OpenAPI())
+	return r
 }

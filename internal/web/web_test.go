@@ -17,12 +17,12 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/lab/launch/launchtest"
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/node"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
 )
 
 const testToken = "secret"
@@ -67,11 +67,7 @@ func runUntilEnd(t testing.TB, run func(context.Context) error) {
 
 func startHandler(t testing.TB) (*server, http.Handler) {
 	s := newServer(startNode(t), Config{AdminToken: testToken, Log: slog.New(slog.DiscardHandler)}, true)
-	handler, err := s.newHandler()
-	if err != nil {
-		t.Fatal(err)
-	}
-	return s, handler
+	return s, s.newHandler()
 }
 
 func ask(ctx context.Context, handler http.Handler, method, target, body string) *httptest.ResponseRecorder {
@@ -149,7 +145,7 @@ func TestOverloadIsTurnedAwayUnreadAndSparesTheOtherSorts(t *testing.T) {
 
 func TestEveryReasonHasASentence(t *testing.T) {
 	for number, name := range msg.Reason_name {
-		if reason := msg.Reason(number); reason != msg.Reason_NO_REASON && sentences[reason].what == "" {
+		if reason := msg.Reason(number); reason != msg.Reason_NO_REASON && explanations[reason].what == "" {
 			t.Errorf("%s has none", name)
 		}
 	}
@@ -161,7 +157,7 @@ func FuzzRequest(f *testing.F) {
 	if err != nil {
 		f.Fatal(err)
 	}
-	s := &server{charter: c}
+	s := &server{charter: func() *charter.Charter { return c }}
 	f.Add(`{"id":"a","satellite":17,"not_before":"2027-01-01T01:00:00Z","not_after":"2027-01-01T02:00:00+01:00","duration_s":4,"energy_j":800}`)
 	f.Add(`{"id":"b","target":[18.9,-69.6],"duration_s":4,"storage_mb":400,"acknowledge":"in_turn","if_short":"queue","note":"<é>"}`)
 	f.Fuzz(func(t *testing.T, body string) {
@@ -172,7 +168,7 @@ func FuzzRequest(f *testing.F) {
 			}
 			return
 		}
-		if _, err := json.Marshal(viewOrder(&ledger.Order{Request: request}, 0, 0)); err != nil {
+		if _, err := json.Marshal(viewOrder(c, c.NewSky(), &ledger.Order{Request: request}, 0, 0)); err != nil {
 			t.Fatal(err)
 		}
 	})
@@ -220,7 +216,7 @@ func BenchmarkReadingAnOrder(b *testing.B) {
 		func(_ context.Context, in *struct{ Body client.Request }) (client.Request, error) {
 			return in.Body, nil
 		})
-	r.serveRaw(route{pattern: "POST /raw", id: "raw"}, shape{}, func(w http.ResponseWriter, r *http.Request) {
+	r.serveRaw(route{pattern: "POST /raw", id: "raw"}, rawOperation{}, func(w http.ResponseWriter, r *http.Request) {
 		var in client.Request
 		readJSON(w, r, maxOrderBytes, &in)
 		writeJSON(w, http.StatusOK, jsonHeader, &in)
@@ -235,5 +231,21 @@ func BenchmarkReadingAnOrder(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+func TestAFullGateStillGivesAnotherTokenItsShare(t *testing.T) {
+	g := newGates().listGate
+	enter := func(token string) (n int64) {
+		for g.enter(token) {
+			n++
+		}
+		return n
+	}
+	if greedy, modest := enter("greedy"), enter("modest"); greedy != g.limit || modest != g.limit/2 {
+		t.Errorf("of %d places, one token got %d and the next %d", g.limit, greedy, modest)
+	}
+	if g.leave("greedy"); g.enter("greedy") {
+		t.Error("the greedy token got its place back")
 	}
 }

@@ -4,21 +4,19 @@ import (
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
+
+	"accord.example/boreal/internal/world/msg"
 )
 
 // codec uses a message's generated marshalling where it has some, and
-// reflection for the rest. The bytes are the same either way.
+// reflection for the rest. The bytes are the same either way. It refuses a
+// message that would take too much memory to decode.
 type codec struct{}
-
-type generated interface {
-	MarshalVT() ([]byte, error)
-	UnmarshalVT([]byte) error
-}
 
 func (codec) Name() string { return proto.Name }
 
 func (codec) Marshal(v any) (mem.BufferSlice, error) {
-	message, ok := v.(generated)
+	message, ok := v.(interface{ MarshalVT() ([]byte, error) })
 	if !ok {
 		return encoding.GetCodecV2(proto.Name).Marshal(v)
 	}
@@ -27,11 +25,11 @@ func (codec) Marshal(v any) (mem.BufferSlice, error) {
 }
 
 func (codec) Unmarshal(data mem.BufferSlice, v any) error {
-	message, ok := v.(generated)
+	message, ok := v.(msg.Record)
 	if !ok {
 		return encoding.GetCodecV2(proto.Name).Unmarshal(data, v)
 	}
 	whole := data.MaterializeToBuffer(mem.DefaultBufferPool())
 	defer whole.Free()
-	return message.UnmarshalVT(whole.ReadOnlyData())
+	return msg.Decode(whole.ReadOnlyData(), message)
 }

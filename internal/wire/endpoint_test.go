@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"crypto/tls"
 	"errors"
+	"io"
 	"net"
 	"strings"
 	"syscall"
@@ -17,8 +18,8 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/links"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // A testAccord has two nations of three replicas, two stations and two satellites.
@@ -60,16 +61,16 @@ func (a testAccord) endpoint(id Identity, proxy string) *Endpoint {
 	return e
 }
 
-// A doorman tells who called.
-type doorman struct {
+// A callerRecorder reports who called.
+type callerRecorder struct {
 	UnimplementedSiblingServer
 	callers chan Identity
 }
 
-func (d doorman) Time(ctx context.Context, _ *TimeRequest) (*Reading, error) {
+func (d callerRecorder) Time(ctx context.Context, _ *TimeRequest) (*Reading, error) {
 	caller, _ := Caller(ctx)
 	d.callers <- caller
-	return &Reading{Speed: 60}, nil
+	return &Reading{Era: 60}, nil
 }
 
 // serve puts e at the server's address in the charter, whoever e is.
@@ -79,8 +80,8 @@ func (a testAccord) serve(e *Endpoint) <-chan Identity {
 		a.Fatal(err)
 	}
 	a.charter.Nations[0].Replicas[0].Address = listener.Addr().String()
-	d := doorman{callers: make(chan Identity, 2*maxConnectionsPerCaller)}
-	s := e.NewServer()
+	d := callerRecorder{callers: make(chan Identity, 2*maxConnectionsPerCaller)}
+	s := e.newServer(func(relation) access { return accessOf(a.charter, siblingToReplica) }) // the callerRecorder hears anyone
 	RegisterSiblingServer(s, d)
 	go s.Serve(listener)
 	a.Cleanup(s.Stop)
@@ -123,7 +124,7 @@ func TestNoCallerCanPoseAsAnother(t *testing.T) {
 	station := Identity{Station, 1, 1}
 	_, strangerKey := charter.NewKey()
 	named := func(key ed25519.PrivateKey) tls.Certificate {
-		certificate, err := selfSigned(key, sibling.Self().String(), Version, nil)
+		certificate, err := selfSigned(key, sibling.Self().String(), ownVersion, nil)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -166,19 +167,20 @@ func TestNoCallerCanPoseAsAnother(t *testing.T) {
 }
 
 func TestNoServerCanPoseAsAnother(t *testing.T) {
-	a := newTestAccord(t)
-	genuine := a.endpoint(server, "").certificate.Certificate
-	for name, forge := range map[string]func(*tls.Certificate){
-		"its own certificate":      func(*tls.Certificate) {},
-		"a copy of the right one":  func(c *tls.Certificate) { c.Certificate = genuine },
-		"the right one as a chain": func(c *tls.Certificate) { c.Certificate = append(c.Certificate, genuine...) },
+	for name, forge := range map[string]func(c *tls.Certificate, genuine [][]byte){
+		"its own certificate":      func(*tls.Certificate, [][]byte) {},
+		"a copy of the right one":  func(c *tls.Certificate, genuine [][]byte) { c.Certificate = genuine },
+		"the right one as a chain": func(c *tls.Certificate, genuine [][]byte) { c.Certificate = append(c.Certificate, genuine...) },
 	} {
-		liar := a.endpoint(Identity{Replica, 0, 1}, "")
-		forge(&liar.certificate)
-		callers := a.serve(liar)
-		if err := a.call(a.dial(a.endpoint(partner, ""))); status.Code(err) != codes.Unavailable || len(callers) != 0 {
-			t.Errorf("a sibling with %s was trusted: %v", name, err)
-		}
+		t.Run(name, func(t *testing.T) {
+			a := newTestAccord(t) // of its own, since serve changes a charter that earlier callers still read
+			liar := a.endpoint(Identity{Replica, 0, 1}, "")
+			forge(&liar.certificate, a.endpoint(server, "").certificate.Certificate)
+			callers := a.serve(liar)
+			if err := a.call(a.dial(a.endpoint(partner, ""))); status.Code(err) != codes.Unavailable || len(callers) != 0 {
+				t.Errorf("the sibling was trusted: %v", err)
+			}
+		})
 	}
 }
 
@@ -263,7 +265,9 @@ func TestQuietPeerIsProbed(t *testing.T) {
 	t.Parallel()
 	near, far := net.Pipe()
 	defer near.Close()
-	conn := &watched{Conn: near, probe: func() { far.Write([]byte{1}) }}
+	conn := &probedConn{Conn: near, probe: func() { far.Write([]byte{1}) }}
+	go io.Copy(io.Discard, far)
+	conn.Write([]byte{1})
 	if _, err := conn.Read(make([]byte, 1)); err != nil {
 		t.Error(err)
 	}

@@ -7,7 +7,7 @@ import (
 
 	"google.golang.org/grpc/peer"
 
-	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // Role is the kind of a process.
@@ -41,8 +41,8 @@ func (id Identity) String() string {
 	return "nobody"
 }
 
-// Caller returns who made the call that a server's handler is serving. It
-// says only who they are: the handler decides what they may do.
+// Caller returns who made the call that a server's handler is serving. That
+// caller may use the method, or the handler would not have been called.
 func Caller(ctx context.Context) (Identity, bool) {
 	from, ok := peer.FromContext(ctx)
 	if !ok {
@@ -67,6 +67,9 @@ func lookUp(c *charter.Charter, id Identity) (member, error) {
 		return member{id, r.Address, r.Key}, nil
 	case id.Role == Station && below(id.Index, len(c.Stations)):
 		s := &c.Stations[id.Index]
+		if !s.InService() {
+			return member{}, fmt.Errorf("%v is not in service", id)
+		}
 		return member{Identity{Station, s.Nation, id.Index}, s.Address, s.Key}, nil
 	case id.Role == Satellite && below(id.Index, len(c.Satellites)):
 		s := &c.Satellites[id.Index]
@@ -75,25 +78,27 @@ func lookUp(c *charter.Charter, id Identity) (member, error) {
 	return member{}, fmt.Errorf("the charter has no %v", id)
 }
 
-// holderOf finds the process that a key belongs to. A scan costs less than the
-// handshake that asks for it, and spares each endpoint an index of its own.
-func holderOf(c *charter.Charter, key ed25519.PublicKey) (Identity, bool) {
+// holderOf finds the process that a key belongs to. A nation's roster may list another's key as its
+// own, so the name that the holder gives comes first. A scan costs less than the handshake that asks
+// for it, and spares each endpoint an index of its own.
+func holderOf(c *charter.Charter, key ed25519.PublicKey, name string) (holder Identity, known bool) {
+	consider := func(id Identity, listed ed25519.PublicKey) {
+		if string(listed) == string(key) && (!known || id.String() == name) {
+			holder, known = id, true
+		}
+	}
 	for n := range c.Nations {
 		for r, replica := range c.Nations[n].Replicas {
-			if string(replica.Key) == string(key) {
-				return Identity{Replica, n, r}, true
-			}
+			consider(Identity{Replica, n, r}, replica.Key)
 		}
 	}
 	for i := range c.Stations {
-		if string(c.Stations[i].Key) == string(key) {
-			return Identity{Station, c.Stations[i].Nation, i}, true
+		if s := &c.Stations[i]; s.InService() {
+			consider(Identity{Station, s.Nation, i}, s.Key)
 		}
 	}
 	for i := range c.Satellites {
-		if string(c.Satellites[i].Key) == string(key) {
-			return Identity{Satellite, 0, i}, true
-		}
+		consider(Identity{Satellite, 0, i}, c.Satellites[i].Key)
 	}
-	return Identity{}, false
+	return holder, known
 }

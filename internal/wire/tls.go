@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
@@ -14,18 +15,18 @@ import (
 	"time"
 
 	"google.golang.org/grpc/credentials"
-
-	"accord.example/boreal/internal/charter"
 )
 
 // selfSigned wraps a key in the certificate that TLS needs. Peers look only at
-// the key and the version; the names are for tools such as curl.
-func selfSigned(key ed25519.PrivateKey, name, version string, addresses []string) (tls.Certificate, error) {
+// the key, the name, the version and the extensions; the hosts are for tools such as curl.
+func selfSigned(key ed25519.PrivateKey, name, version string, addresses []string, extensions ...pkix.Extension) (tls.Certificate, error) {
 	template := &x509.Certificate{
 		SerialNumber: big.NewInt(1),
 		Subject:      pkix.Name{CommonName: name, OrganizationalUnit: []string{version}},
 		NotBefore:    time.Unix(0, 0),
 		NotAfter:     time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC), // RFC 5280's "never"
+
+		ExtraExtensions: extensions,
 	}
 	for _, address := range addresses {
 		host, _, _ := net.SplitHostPort(address)
@@ -49,30 +50,51 @@ func provenKey(state tls.ConnectionState) ed25519.PublicKey {
 	return key
 }
 
-// pinned returns a client's credentials, which accept one peer only.
-func pinned(own tls.Certificate, peer member, versions *versionCheck) credentials.TransportCredentials {
-	return credentials.NewTLS(&tls.Config{
-		Certificates:       []tls.Certificate{own},
-		MinVersion:         tls.VersionTLS13,
-		InsecureSkipVerify: true, // there is no chain; VerifyConnection checks the key
-		VerifyConnection: func(state tls.ConnectionState) error {
-			if key := provenKey(state); key == nil || !peer.key.Equal(key) {
-				return fmt.Errorf("%s answers without the key of %v", peer.address, peer)
-			}
-			return versions.admit(peer.Identity, state)
-		},
-	})
+// verify checks that a peer has this member's key and name. The key alone won't do: a nation's roster
+// may list another process's key and address as its own. Calls meant for that nation would then reach
+// the other process, and displace the caller's real calls there.
+func (m member) verify(state tls.ConnectionState) error {
+	if key := provenKey(state); key == nil || !m.key.Equal(key) {
+		return fmt.Errorf("%s answers without the key of %v", m.address, m)
+	}
+	if name := state.PeerCertificates[0].Subject.CommonName; name != m.String() {
+		return fmt.Errorf("%s answers as %.64q, and not as %v", m.address, name, m)
+	}
+	return nil
 }
 
-// admission is a server's credentials. It names each caller once, at the
-// handshake, and counts the connections that each holds.
-type admission struct {
-	credentials.TransportCredentials
-	charter  *charter.Charter
-	versions *versionCheck
+// pinned returns a client's credentials, which accept one peer only.
+func (e *Endpoint) pinned(to Identity) credentials.TransportCredentials {
+	return credentials.NewTLS(e.clientTLS(func(state tls.ConnectionState) error {
+		if e.differs(to, shownMark(state)) {
+			e.briefSoon(to, 0) // it may be refusing us meanwhile
+		}
+		peer, err := lookUp(e.Charter(), to)
+		if err = cmp.Or(err, peer.verify(state)); err != nil {
+			if peer.Role == Replica && !e.abroad(to) {
+				e.refusedSibling.Store(&peer)
+			}
+			return err
+		}
+		return e.versions.check(to, state)
+	}))
+}
 
-	mu   sync.Mutex
-	open map[Identity]int // guarded by mu
+func (e *Endpoint) clientTLS(verify func(tls.ConnectionState) error) *tls.Config {
+	return &tls.Config{
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return e.ownCertificate(), nil },
+		MinVersion:           tls.VersionTLS13,
+		InsecureSkipVerify:   true, // there is no chain; verify checks the key
+		VerifyConnection:     verify,
+	}
+}
+
+// authenticator does a server's handshakes. It names each caller once, and counts the
+// connections that each holds.
+type authenticator struct {
+	tls      credentials.TransportCredentials
+	endpoint *Endpoint
+	open     counter[Identity]
 }
 
 type callerInfo struct {
@@ -82,50 +104,66 @@ type callerInfo struct {
 
 var errStranger = errors.New("the caller's key is not in the charter")
 
-func newAdmission(c *charter.Charter, own tls.Certificate, versions *versionCheck) *admission {
-	return &admission{charter: c, versions: versions, open: map[Identity]int{}, TransportCredentials: credentials.NewTLS(&tls.Config{
-		Certificates:           []tls.Certificate{own},
+func newAuthenticator(e *Endpoint) *authenticator {
+	return &authenticator{endpoint: e, tls: credentials.NewTLS(&tls.Config{
+		GetCertificate:         func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return e.ownCertificate(), nil },
+		NextProtos:             []string{briefProtocol}, // gRPC adds its own
 		MinVersion:             tls.VersionTLS13,
 		ClientAuth:             tls.RequireAnyClientCert,
 		SessionTicketsDisabled: true,
 	})}
 }
 
-func (a *admission) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	conn, auth, err := a.TransportCredentials.ServerHandshake(raw)
+// authenticate shakes hands with a caller. If it fails, raw must be closed.
+func (a *authenticator) authenticate(raw net.Conn) (*authenticatedConn, error) {
+	if err := raw.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return nil, err
+	}
+	conn, auth, err := a.tls.ServerHandshake(raw)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	info := auth.(credentials.TLSInfo)
-	key := provenKey(info.State)
-	caller, known := holderOf(a.charter, key)
+	e, key, name := a.endpoint, provenKey(info.State), info.State.PeerCertificates[0].Subject.CommonName
+	caller, known := holderOf(e.Charter(), key, name)
+	if info.State.NegotiatedProtocol == briefProtocol {
+		return nil, e.serveBrief(conn, caller, shownMark(info.State))
+	}
 	if key == nil || !known {
-		return nil, nil, errors.Join(errStranger, conn.Close())
+		return nil, errStranger
 	}
-	if err := a.versions.admit(caller, info.State); err != nil {
-		return nil, nil, errors.Join(err, conn.Close())
+	if err := e.versions.check(caller, info.State); err != nil {
+		return nil, err
 	}
-	release := sync.OnceFunc(func() { a.count(caller, -1) })
-	if a.count(caller, +1) > maxConnectionsPerCaller {
-		release()
-		return nil, nil, errors.Join(fmt.Errorf("%v has too many connections open", caller), conn.Close())
+	if !a.open.acquire(caller, maxConnectionsPerCaller) {
+		return nil, fmt.Errorf("%v has too many connections open", caller)
 	}
-	return admitted{conn, release}, callerInfo{info, caller}, nil
+	forget := e.track(&connection{peer: member{Identity: caller, key: key}, name: name, raw: raw})
+	return &authenticatedConn{trackedConn{conn, sync.OnceFunc(func() { forget(); a.open.release(caller) })}, callerInfo{info, caller}}, nil
 }
 
-func (a *admission) count(caller Identity, change int) int {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.open[caller] += change
-	return a.open[caller]
+// An authenticatedConn has had its handshake.
+type authenticatedConn struct {
+	trackedConn
+	info callerInfo
 }
 
-type admitted struct {
+// A trackedConn calls release when it is closed.
+type trackedConn struct {
 	net.Conn
 	release func()
 }
 
-func (c admitted) Close() error {
+func (c *trackedConn) Close() error {
 	c.release()
 	return c.Conn.Close()
+}
+
+// preAuthenticated is the credentials of a gRPC server that is given only authenticated connections.
+type preAuthenticated struct {
+	credentials.TransportCredentials
+}
+
+func (preAuthenticated) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	return conn, conn.(*authenticatedConn).info, nil
 }

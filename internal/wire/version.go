@@ -5,34 +5,35 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
+
+	"accord.example/boreal/internal/world/release"
 )
 
-// Version names all that processes send each other: the services, the signed
-// records and the commands in a nation's Raft log. It rises only for a change
-// that an older program would misread. Each side states it in its certificate,
-// so two that differ part at the handshake, before either can act on a word.
-const Version = "3"
+// Each side states its version in its certificate. So two programs that are too far apart fail the
+// handshake, before either acts on a message.
+var ownVersion = strconv.Itoa(release.Version)
 
-// ErrVersion means that a peer's program speaks another Version.
+// ErrVersion means that a peer's program is more than one version from this one.
 var ErrVersion = errors.New("unknown wire version")
 
-// A versionCheck turns away peers of other versions. It also logs that, since
+// A versionCheck turns away peers of distant versions. It also logs that, since
 // callers take any failure to connect for a cut, and try again in silence.
 type versionCheck struct {
 	mu     sync.Mutex
 	logged map[Identity]time.Time // guarded by mu
 }
 
-// admit is for a peer that has a certificate.
-func (v *versionCheck) admit(peer Identity, state tls.ConnectionState) error {
+// check fails if a peer's version is too far from ours. The peer must have a certificate.
+func (v *versionCheck) check(peer Identity, state tls.ConnectionState) error {
 	theirs := strings.Join(state.PeerCertificates[0].Subject.OrganizationalUnit, ",")
-	if theirs == Version {
+	if version, err := strconv.Atoi(theirs); err == nil && release.Speaks(version) {
 		return nil
 	}
-	err := fmt.Errorf("%w: %v speaks %.20q and this program speaks %q; upgrade the older one", ErrVersion, peer, theirs, Version)
+	err := fmt.Errorf("%w: %v speaks %.20q and this program speaks %q; upgrade the older one", ErrVersion, peer, theirs, ownVersion)
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if time.Since(v.logged[peer]) > time.Minute {

@@ -10,7 +10,7 @@
 package wire
 
 import (
-	msg "accord.example/boreal/internal/msg"
+	msg "accord.example/boreal/internal/world/msg"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -25,26 +25,28 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type CertificatesRequest struct {
+type RelayRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Lender        int32                  `protobuf:"varint,1,opt,name=lender,proto3" json:"lender,omitempty"`
+	Ask           *msg.Signed            `protobuf:"bytes,2,opt,name=ask,proto3" json:"ask,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *CertificatesRequest) Reset() {
-	*x = CertificatesRequest{}
+func (x *RelayRequest) Reset() {
+	*x = RelayRequest{}
 	mi := &file_internal_wire_wire_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *CertificatesRequest) String() string {
+func (x *RelayRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*CertificatesRequest) ProtoMessage() {}
+func (*RelayRequest) ProtoMessage() {}
 
-func (x *CertificatesRequest) ProtoReflect() protoreflect.Message {
+func (x *RelayRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_wire_wire_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -56,32 +58,48 @@ func (x *CertificatesRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use CertificatesRequest.ProtoReflect.Descriptor instead.
-func (*CertificatesRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use RelayRequest.ProtoReflect.Descriptor instead.
+func (*RelayRequest) Descriptor() ([]byte, []int) {
 	return file_internal_wire_wire_proto_rawDescGZIP(), []int{0}
 }
 
-type Carried struct {
+func (x *RelayRequest) GetLender() int32 {
+	if x != nil {
+		return x.Lender
+	}
+	return 0
+}
+
+func (x *RelayRequest) GetAsk() *msg.Signed {
+	if x != nil {
+		return x.Ask
+	}
+	return nil
+}
+
+type MotionsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Certificates  []*msg.Certificate     `protobuf:"bytes,1,rep,name=certificates,proto3" json:"certificates,omitempty"` // those about the caller first
+	Known         []byte                 `protobuf:"bytes,1,opt,name=known,proto3" json:"known,omitempty"`                                     // the digest of the last bulletin that the caller took in
+	FlightsAfter  uint64                 `protobuf:"varint,60,opt,name=flights_after,json=flightsAfter,proto3" json:"flights_after,omitempty"` // the last flights_through that it took in
+	Edition       uint32                 `protobuf:"varint,120,opt,name=edition,proto3" json:"edition,omitempty"`                              // of its charter
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Carried) Reset() {
-	*x = Carried{}
+func (x *MotionsRequest) Reset() {
+	*x = MotionsRequest{}
 	mi := &file_internal_wire_wire_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Carried) String() string {
+func (x *MotionsRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Carried) ProtoMessage() {}
+func (*MotionsRequest) ProtoMessage() {}
 
-func (x *Carried) ProtoReflect() protoreflect.Message {
+func (x *MotionsRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_wire_wire_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -93,14 +111,112 @@ func (x *Carried) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Carried.ProtoReflect.Descriptor instead.
-func (*Carried) Descriptor() ([]byte, []int) {
+// Deprecated: Use MotionsRequest.ProtoReflect.Descriptor instead.
+func (*MotionsRequest) Descriptor() ([]byte, []int) {
 	return file_internal_wire_wire_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *Carried) GetCertificates() []*msg.Certificate {
+func (x *MotionsRequest) GetKnown() []byte {
 	if x != nil {
-		return x.Certificates
+		return x.Known
+	}
+	return nil
+}
+
+func (x *MotionsRequest) GetFlightsAfter() uint64 {
+	if x != nil {
+		return x.FlightsAfter
+	}
+	return 0
+}
+
+func (x *MotionsRequest) GetEdition() uint32 {
+	if x != nil {
+		return x.Edition
+	}
+	return 0
+}
+
+type Bulletin struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Notices        []*msg.Notice          `protobuf:"bytes,1,rep,name=notices,proto3" json:"notices,omitempty"` // left out if the caller knows them
+	Digest         []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	Current        bool                   `protobuf:"varint,3,opt,name=current,proto3" json:"current,omitempty"` // the replica has all that its group had committed a moment ago
+	Flights        []*msg.FlightNews      `protobuf:"bytes,60,rep,name=flights,proto3" json:"flights,omitempty"` // they travel in no log
+	FlightsThrough uint64                 `protobuf:"varint,61,opt,name=flights_through,json=flightsThrough,proto3" json:"flights_through,omitempty"`
+	Minutes        *msg.Minutes           `protobuf:"bytes,120,opt,name=minutes,proto3" json:"minutes,omitempty"` // left out with the notices
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Bulletin) Reset() {
+	*x = Bulletin{}
+	mi := &file_internal_wire_wire_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bulletin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bulletin) ProtoMessage() {}
+
+func (x *Bulletin) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_wire_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bulletin.ProtoReflect.Descriptor instead.
+func (*Bulletin) Descriptor() ([]byte, []int) {
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Bulletin) GetNotices() []*msg.Notice {
+	if x != nil {
+		return x.Notices
+	}
+	return nil
+}
+
+func (x *Bulletin) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *Bulletin) GetCurrent() bool {
+	if x != nil {
+		return x.Current
+	}
+	return false
+}
+
+func (x *Bulletin) GetFlights() []*msg.FlightNews {
+	if x != nil {
+		return x.Flights
+	}
+	return nil
+}
+
+func (x *Bulletin) GetFlightsThrough() uint64 {
+	if x != nil {
+		return x.FlightsThrough
+	}
+	return 0
+}
+
+func (x *Bulletin) GetMinutes() *msg.Minutes {
+	if x != nil {
+		return x.Minutes
 	}
 	return nil
 }
@@ -122,7 +238,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_internal_wire_wire_proto_msgTypes[2]
+	mi := &file_internal_wire_wire_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -134,7 +250,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[2]
+	mi := &file_internal_wire_wire_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -147,7 +263,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Cursor) GetNation() int32 {
@@ -183,76 +299,6 @@ func (x *Cursor) GetOtherHead() *msg.Signed {
 		return x.OtherHead
 	}
 	return nil
-}
-
-type Taken struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The last deed that the ask led to, or else the last to this borrower in its
-	// hours, if any. Nothing more is coming for it.
-	LastDeed      uint64  `protobuf:"varint,1,opt,name=last_deed,json=lastDeed,proto3" json:"last_deed,omitempty"`
-	Spent         []int32 `protobuf:"varint,2,rep,packed,name=spent,proto3" json:"spent,omitempty"`                  // the wants, by index, for whose hours it has no more to spare
-	AsksLeft      int32   `protobuf:"zigzag32,3,opt,name=asks_left,json=asksLeft,proto3" json:"asks_left,omitempty"` // how many more asks of this kind the caller may send at once
-	Leader        int32   `protobuf:"zigzag32,4,opt,name=leader,proto3" json:"leader,omitempty"`                     // the replica to ask next time, or -1
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Taken) Reset() {
-	*x = Taken{}
-	mi := &file_internal_wire_wire_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Taken) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Taken) ProtoMessage() {}
-
-func (x *Taken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Taken.ProtoReflect.Descriptor instead.
-func (*Taken) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *Taken) GetLastDeed() uint64 {
-	if x != nil {
-		return x.LastDeed
-	}
-	return 0
-}
-
-func (x *Taken) GetSpent() []int32 {
-	if x != nil {
-		return x.Spent
-	}
-	return nil
-}
-
-func (x *Taken) GetAsksLeft() int32 {
-	if x != nil {
-		return x.AsksLeft
-	}
-	return 0
-}
-
-func (x *Taken) GetLeader() int32 {
-	if x != nil {
-		return x.Leader
-	}
-	return 0
 }
 
 type ToStation struct {
@@ -510,6 +556,7 @@ type FromStation struct {
 	//	*FromStation_Downlinked
 	//	*FromStation_Plan
 	//	*FromStation_Heartbeat
+	//	*FromStation_Expected
 	About         isFromStation_About `protobuf_oneof:"about"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -579,6 +626,15 @@ func (x *FromStation) GetHeartbeat() int64 {
 	return 0
 }
 
+func (x *FromStation) GetExpected() *Expected {
+	if x != nil {
+		if x, ok := x.About.(*FromStation_Expected); ok {
+			return x.Expected
+		}
+	}
+	return nil
+}
+
 type isFromStation_About interface {
 	isFromStation_About()
 }
@@ -595,11 +651,63 @@ type FromStation_Heartbeat struct {
 	Heartbeat int64 `protobuf:"varint,3,opt,name=heartbeat,proto3,oneof"` // the station's mission time
 }
 
+type FromStation_Expected struct {
+	Expected *Expected `protobuf:"bytes,4,opt,name=expected,proto3,oneof"` // once on each stream of its own nation
+}
+
 func (*FromStation_Downlinked) isFromStation_About() {}
 
 func (*FromStation_Plan) isFromStation_About() {}
 
 func (*FromStation_Heartbeat) isFromStation_About() {}
+
+func (*FromStation_Expected) isFromStation_About() {}
+
+// Expected has the contacts that a station has been given, and that are not over. A nation that
+// has lost its ledger plans around them, since its partners count on them.
+type Expected struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Contacts      []*msg.Contact         `protobuf:"bytes,1,rep,name=contacts,proto3" json:"contacts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Expected) Reset() {
+	*x = Expected{}
+	mi := &file_internal_wire_wire_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Expected) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Expected) ProtoMessage() {}
+
+func (x *Expected) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_wire_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Expected.ProtoReflect.Descriptor instead.
+func (*Expected) Descriptor() ([]byte, []int) {
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Expected) GetContacts() []*msg.Contact {
+	if x != nil {
+		return x.Contacts
+	}
+	return nil
+}
 
 // Downlinked is a satellite's Report, as it was signed.
 type Downlinked struct {
@@ -612,7 +720,7 @@ type Downlinked struct {
 
 func (x *Downlinked) Reset() {
 	*x = Downlinked{}
-	mi := &file_internal_wire_wire_proto_msgTypes[8]
+	mi := &file_internal_wire_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +732,7 @@ func (x *Downlinked) String() string {
 func (*Downlinked) ProtoMessage() {}
 
 func (x *Downlinked) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[8]
+	mi := &file_internal_wire_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +745,7 @@ func (x *Downlinked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Downlinked.ProtoReflect.Descriptor instead.
 func (*Downlinked) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Downlinked) GetContactStart() int64 {
@@ -666,7 +774,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_internal_wire_wire_proto_msgTypes[9]
+	mi := &file_internal_wire_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +786,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[9]
+	mi := &file_internal_wire_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +799,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Plan) GetSatellite() int32 {
@@ -729,7 +837,7 @@ type Uplink struct {
 
 func (x *Uplink) Reset() {
 	*x = Uplink{}
-	mi := &file_internal_wire_wire_proto_msgTypes[10]
+	mi := &file_internal_wire_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +849,7 @@ func (x *Uplink) String() string {
 func (*Uplink) ProtoMessage() {}
 
 func (x *Uplink) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[10]
+	mi := &file_internal_wire_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +862,7 @@ func (x *Uplink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Uplink.ProtoReflect.Descriptor instead.
 func (*Uplink) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Uplink) GetAbout() isUplink_About {
@@ -816,7 +924,7 @@ type Downlink struct {
 
 func (x *Downlink) Reset() {
 	*x = Downlink{}
-	mi := &file_internal_wire_wire_proto_msgTypes[11]
+	mi := &file_internal_wire_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +936,7 @@ func (x *Downlink) String() string {
 func (*Downlink) ProtoMessage() {}
 
 func (x *Downlink) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[11]
+	mi := &file_internal_wire_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +949,7 @@ func (x *Downlink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Downlink.ProtoReflect.Descriptor instead.
 func (*Downlink) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Downlink) GetNation() int32 {
@@ -866,7 +974,7 @@ type ServingRequest struct {
 
 func (x *ServingRequest) Reset() {
 	*x = ServingRequest{}
-	mi := &file_internal_wire_wire_proto_msgTypes[12]
+	mi := &file_internal_wire_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +986,7 @@ func (x *ServingRequest) String() string {
 func (*ServingRequest) ProtoMessage() {}
 
 func (x *ServingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[12]
+	mi := &file_internal_wire_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,19 +999,21 @@ func (x *ServingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServingRequest.ProtoReflect.Descriptor instead.
 func (*ServingRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{13}
 }
 
 type Health struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Current       bool                   `protobuf:"varint,1,opt,name=current,proto3" json:"current,omitempty"` // it has all that its group had committed a moment ago
+	Current       bool                   `protobuf:"varint,1,opt,name=current,proto3" json:"current,omitempty"`                                                                               // it has all that its group had committed a moment ago
+	Release       uint32                 `protobuf:"varint,2,opt,name=release,proto3" json:"release,omitempty"`                                                                               // its program's version
+	Checksums     map[uint64][]byte      `protobuf:"bytes,3,rep,name=checksums,proto3" json:"checksums,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // its ledger's latest, by their numbers
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_wire_wire_proto_msgTypes[13]
+	mi := &file_internal_wire_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +1025,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[13]
+	mi := &file_internal_wire_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +1038,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Health) GetCurrent() bool {
@@ -938,7 +1048,21 @@ func (x *Health) GetCurrent() bool {
 	return false
 }
 
-type Shelf struct {
+func (x *Health) GetRelease() uint32 {
+	if x != nil {
+		return x.Release
+	}
+	return 0
+}
+
+func (x *Health) GetChecksums() map[uint64][]byte {
+	if x != nil {
+		return x.Checksums
+	}
+	return nil
+}
+
+type MirrorRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Nation        int32                  `protobuf:"varint,1,opt,name=nation,proto3" json:"nation,omitempty"`
 	Layout        uint32                 `protobuf:"varint,2,opt,name=layout,proto3" json:"layout,omitempty"` // of the caller's mirror
@@ -946,21 +1070,21 @@ type Shelf struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Shelf) Reset() {
-	*x = Shelf{}
-	mi := &file_internal_wire_wire_proto_msgTypes[14]
+func (x *MirrorRequest) Reset() {
+	*x = MirrorRequest{}
+	mi := &file_internal_wire_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Shelf) String() string {
+func (x *MirrorRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Shelf) ProtoMessage() {}
+func (*MirrorRequest) ProtoMessage() {}
 
-func (x *Shelf) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[14]
+func (x *MirrorRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,26 +1095,26 @@ func (x *Shelf) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Shelf.ProtoReflect.Descriptor instead.
-func (*Shelf) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{14}
+// Deprecated: Use MirrorRequest.ProtoReflect.Descriptor instead.
+func (*MirrorRequest) Descriptor() ([]byte, []int) {
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{15}
 }
 
-func (x *Shelf) GetNation() int32 {
+func (x *MirrorRequest) GetNation() int32 {
 	if x != nil {
 		return x.Nation
 	}
 	return 0
 }
 
-func (x *Shelf) GetLayout() uint32 {
+func (x *MirrorRequest) GetLayout() uint32 {
 	if x != nil {
 		return x.Layout
 	}
 	return 0
 }
 
-type Reach struct {
+type MirrorExtent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"` // in that partner's claims log
 	Filled        bool                   `protobuf:"varint,2,opt,name=filled,proto3" json:"filled,omitempty"`     // the mirror has caught up since it was opened
@@ -998,21 +1122,21 @@ type Reach struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Reach) Reset() {
-	*x = Reach{}
-	mi := &file_internal_wire_wire_proto_msgTypes[15]
+func (x *MirrorExtent) Reset() {
+	*x = MirrorExtent{}
+	mi := &file_internal_wire_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Reach) String() string {
+func (x *MirrorExtent) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Reach) ProtoMessage() {}
+func (*MirrorExtent) ProtoMessage() {}
 
-func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[15]
+func (x *MirrorExtent) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,19 +1147,19 @@ func (x *Reach) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Reach.ProtoReflect.Descriptor instead.
-func (*Reach) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{15}
+// Deprecated: Use MirrorExtent.ProtoReflect.Descriptor instead.
+func (*MirrorExtent) Descriptor() ([]byte, []int) {
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{16}
 }
 
-func (x *Reach) GetPosition() uint64 {
+func (x *MirrorExtent) GetPosition() uint64 {
 	if x != nil {
 		return x.Position
 	}
 	return 0
 }
 
-func (x *Reach) GetFilled() bool {
+func (x *MirrorExtent) GetFilled() bool {
 	if x != nil {
 		return x.Filled
 	}
@@ -1052,7 +1176,7 @@ type Records struct {
 
 func (x *Records) Reset() {
 	*x = Records{}
-	mi := &file_internal_wire_wire_proto_msgTypes[16]
+	mi := &file_internal_wire_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1188,7 @@ func (x *Records) String() string {
 func (*Records) ProtoMessage() {}
 
 func (x *Records) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[16]
+	mi := &file_internal_wire_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1201,7 @@ func (x *Records) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Records.ProtoReflect.Descriptor instead.
 func (*Records) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Records) GetKeys() [][]byte {
@@ -1102,7 +1226,7 @@ type TimeRequest struct {
 
 func (x *TimeRequest) Reset() {
 	*x = TimeRequest{}
-	mi := &file_internal_wire_wire_proto_msgTypes[17]
+	mi := &file_internal_wire_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1238,7 @@ func (x *TimeRequest) String() string {
 func (*TimeRequest) ProtoMessage() {}
 
 func (x *TimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[17]
+	mi := &file_internal_wire_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,21 +1251,22 @@ func (x *TimeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeRequest.ProtoReflect.Descriptor instead.
 func (*TimeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{18}
 }
 
-// A Reading is what one replica's mission clock showed.
+// A Reading is what one replica's clocks showed, in mission time; see package timekeeping.
 type Reading struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	MissionMs     int64                  `protobuf:"varint,1,opt,name=mission_ms,json=missionMs,proto3" json:"mission_ms,omitempty"`
-	Speed         float64                `protobuf:"fixed64,2,opt,name=speed,proto3" json:"speed,omitempty"`
+	ClockMs       int64                  `protobuf:"varint,1,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	KeptMs        int64                  `protobuf:"varint,2,opt,name=kept_ms,json=keptMs,proto3" json:"kept_ms,omitempty"`
+	Era           uint64                 `protobuf:"varint,3,opt,name=era,proto3" json:"era,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_internal_wire_wire_proto_msgTypes[18]
+	mi := &file_internal_wire_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1278,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[18]
+	mi := &file_internal_wire_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,19 +1291,26 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{19}
 }
 
-func (x *Reading) GetMissionMs() int64 {
+func (x *Reading) GetClockMs() int64 {
 	if x != nil {
-		return x.MissionMs
+		return x.ClockMs
 	}
 	return 0
 }
 
-func (x *Reading) GetSpeed() float64 {
+func (x *Reading) GetKeptMs() int64 {
 	if x != nil {
-		return x.Speed
+		return x.KeptMs
+	}
+	return 0
+}
+
+func (x *Reading) GetEra() uint64 {
+	if x != nil {
+		return x.Era
 	}
 	return 0
 }
@@ -1187,22 +1319,28 @@ var File_internal_wire_wire_proto protoreflect.FileDescriptor
 
 const file_internal_wire_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/wire.proto\x12\vboreal.wire\x1a\x1cinternal/msg/authority.proto\"\x15\n" +
-	"\x13CertificatesRequest\"B\n" +
-	"\aCarried\x127\n" +
-	"\fcertificates\x18\x01 \x03(\v2\x13.boreal.CertificateR\fcertificates\"\xa8\x01\n" +
+	"\x18internal/wire/wire.proto\x12\vboreal.wire\x1a\"internal/world/msg/amendment.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/flight.proto\"H\n" +
+	"\fRelayRequest\x12\x16\n" +
+	"\x06lender\x18\x01 \x01(\x05R\x06lender\x12 \n" +
+	"\x03ask\x18\x02 \x01(\v2\x0e.boreal.SignedR\x03ask\"e\n" +
+	"\x0eMotionsRequest\x12\x14\n" +
+	"\x05known\x18\x01 \x01(\fR\x05known\x12#\n" +
+	"\rflights_after\x18< \x01(\x04R\fflightsAfter\x12\x18\n" +
+	"\aedition\x18x \x01(\rR\aedition\"\xe8\x01\n" +
+	"\bBulletin\x12(\n" +
+	"\anotices\x18\x01 \x03(\v2\x0e.boreal.NoticeR\anotices\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x18\n" +
+	"\acurrent\x18\x03 \x01(\bR\acurrent\x12,\n" +
+	"\aflights\x18< \x03(\v2\x12.boreal.FlightNewsR\aflights\x12'\n" +
+	"\x0fflights_through\x18= \x01(\x04R\x0eflightsThrough\x12)\n" +
+	"\aminutes\x18x \x01(\v2\x0f.boreal.MinutesR\aminutes\"\xa8\x01\n" +
 	"\x06Cursor\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x1d\n" +
 	"\x03log\x18\x02 \x01(\x0e2\v.boreal.LogR\x03log\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12\"\n" +
 	"\x04head\x18\x04 \x01(\v2\x0e.boreal.SignedR\x04head\x12-\n" +
 	"\n" +
-	"other_head\x18\x05 \x01(\v2\x0e.boreal.SignedR\totherHead\"o\n" +
-	"\x05Taken\x12\x1b\n" +
-	"\tlast_deed\x18\x01 \x01(\x04R\blastDeed\x12\x14\n" +
-	"\x05spent\x18\x02 \x03(\x05R\x05spent\x12\x1b\n" +
-	"\tasks_left\x18\x03 \x01(\x11R\basksLeft\x12\x16\n" +
-	"\x06leader\x18\x04 \x01(\x11R\x06leader\"\xc5\x01\n" +
+	"other_head\x18\x05 \x01(\v2\x0e.boreal.SignedR\totherHead\"\xc5\x01\n" +
 	"\tToStation\x121\n" +
 	"\ttimetable\x18\x01 \x01(\v2\x11.boreal.TimetableH\x00R\ttimetable\x120\n" +
 	"\abooking\x18\x02 \x01(\v2\x14.boreal.wire.BookingH\x00R\abooking\x12*\n" +
@@ -1217,14 +1355,17 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x06larger\x18\x05 \x01(\v2\x0e.boreal.SignedR\x06larger\"O\n" +
 	"\x05Reply\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12(\n" +
-	"\asegment\x18\x02 \x01(\v2\x0e.boreal.SignedR\asegment\"\x9a\x01\n" +
+	"\asegment\x18\x02 \x01(\v2\x0e.boreal.SignedR\asegment\"\xcf\x01\n" +
 	"\vFromStation\x129\n" +
 	"\n" +
 	"downlinked\x18\x01 \x01(\v2\x17.boreal.wire.DownlinkedH\x00R\n" +
 	"downlinked\x12'\n" +
 	"\x04plan\x18\x02 \x01(\v2\x11.boreal.wire.PlanH\x00R\x04plan\x12\x1e\n" +
-	"\theartbeat\x18\x03 \x01(\x03H\x00R\theartbeatB\a\n" +
-	"\x05about\"Y\n" +
+	"\theartbeat\x18\x03 \x01(\x03H\x00R\theartbeat\x123\n" +
+	"\bexpected\x18\x04 \x01(\v2\x15.boreal.wire.ExpectedH\x00R\bexpectedB\a\n" +
+	"\x05about\"7\n" +
+	"\bExpected\x12+\n" +
+	"\bcontacts\x18\x01 \x03(\v2\x0f.boreal.ContactR\bcontacts\"Y\n" +
 	"\n" +
 	"Downlinked\x12#\n" +
 	"\rcontact_start\x18\x01 \x01(\x03R\fcontactStart\x12&\n" +
@@ -1242,37 +1383,45 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\bDownlink\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12&\n" +
 	"\x06report\x18\x02 \x01(\v2\x0e.boreal.SignedR\x06report\"\x10\n" +
-	"\x0eServingRequest\"\"\n" +
+	"\x0eServingRequest\"\xbc\x01\n" +
 	"\x06Health\x12\x18\n" +
-	"\acurrent\x18\x01 \x01(\bR\acurrent\"7\n" +
-	"\x05Shelf\x12\x16\n" +
+	"\acurrent\x18\x01 \x01(\bR\acurrent\x12\x18\n" +
+	"\arelease\x18\x02 \x01(\rR\arelease\x12@\n" +
+	"\tchecksums\x18\x03 \x03(\v2\".boreal.wire.Health.ChecksumsEntryR\tchecksums\x1a<\n" +
+	"\x0eChecksumsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"?\n" +
+	"\rMirrorRequest\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x16\n" +
-	"\x06layout\x18\x02 \x01(\rR\x06layout\";\n" +
-	"\x05Reach\x12\x1a\n" +
+	"\x06layout\x18\x02 \x01(\rR\x06layout\"B\n" +
+	"\fMirrorExtent\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06filled\x18\x02 \x01(\bR\x06filled\"5\n" +
 	"\aRecords\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\"\r\n" +
-	"\vTimeRequest\">\n" +
-	"\aReading\x12\x1d\n" +
-	"\n" +
-	"mission_ms\x18\x01 \x01(\x03R\tmissionMs\x12\x14\n" +
-	"\x05speed\x18\x02 \x01(\x01R\x05speed2\xac\x01\n" +
-	"\aPartner\x12.\n" +
+	"\vTimeRequest\"O\n" +
+	"\aReading\x12\x19\n" +
+	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12\x17\n" +
+	"\akept_ms\x18\x02 \x01(\x03R\x06keptMs\x12\x10\n" +
+	"\x03era\x18\x03 \x01(\x04R\x03era2\xc0\x02\n" +
+	"\aPartner\x126\n" +
+	"\x04Time\x12\x18.boreal.wire.TimeRequest\x1a\x14.boreal.wire.Reading\x12.\n" +
 	"\x06Follow\x12\x13.boreal.wire.Cursor\x1a\r.boreal.Chunk0\x01\x12)\n" +
-	"\x06Borrow\x12\v.boreal.Ask\x1a\x12.boreal.wire.Taken\x12F\n" +
-	"\fCertificates\x12 .boreal.wire.CertificatesRequest\x1a\x14.boreal.wire.Carried2I\n" +
+	"\x06Borrow\x12\v.boreal.Ask\x1a\x0e.boreal.Answer(\x010\x01\x122\n" +
+	"\x05Relay\x12\x19.boreal.wire.RelayRequest\x1a\x0e.boreal.Signed\x12/\n" +
+	"\rBorrowRelayed\x12\x0e.boreal.Signed\x1a\x0e.boreal.Signed\x12=\n" +
+	"\aMotions\x12\x1b.boreal.wire.MotionsRequest\x1a\x15.boreal.wire.Bulletin2I\n" +
 	"\aStation\x12>\n" +
 	"\x06Attach\x12\x16.boreal.wire.ToStation\x1a\x18.boreal.wire.FromStation(\x010\x012C\n" +
 	"\tSatellite\x126\n" +
 	"\x04Pass\x12\x13.boreal.wire.Uplink\x1a\x15.boreal.wire.Downlink(\x010\x012~\n" +
 	"\aSibling\x126\n" +
 	"\x04Time\x12\x18.boreal.wire.TimeRequest\x1a\x14.boreal.wire.Reading\x12;\n" +
-	"\aServing\x12\x1b.boreal.wire.ServingRequest\x1a\x13.boreal.wire.Health2n\n" +
-	"\x06Mirror\x120\n" +
-	"\x06Extent\x12\x12.boreal.wire.Shelf\x1a\x12.boreal.wire.Reach\x122\n" +
-	"\x04Copy\x12\x12.boreal.wire.Shelf\x1a\x14.boreal.wire.Records0\x01B%Z#accord.example/boreal/internal/wireb\x06proto3"
+	"\aServing\x12\x1b.boreal.wire.ServingRequest\x1a\x13.boreal.wire.Health2\x85\x01\n" +
+	"\x06Mirror\x12?\n" +
+	"\x06Extent\x12\x1a.boreal.wire.MirrorRequest\x1a\x19.boreal.wire.MirrorExtent\x12:\n" +
+	"\x04Copy\x12\x1a.boreal.wire.MirrorRequest\x1a\x14.boreal.wire.Records0\x01B%Z#accord.example/boreal/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_wire_proto_rawDescOnce sync.Once
@@ -1286,75 +1435,92 @@ func file_internal_wire_wire_proto_rawDescGZIP() []byte {
 	return file_internal_wire_wire_proto_rawDescData
 }
 
-var file_internal_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_wire_wire_proto_goTypes = []any{
-	(*CertificatesRequest)(nil), // 0: boreal.wire.CertificatesRequest
-	(*Carried)(nil),             // 1: boreal.wire.Carried
-	(*Cursor)(nil),              // 2: boreal.wire.Cursor
-	(*Taken)(nil),               // 3: boreal.wire.Taken
-	(*ToStation)(nil),           // 4: boreal.wire.ToStation
-	(*Booking)(nil),             // 5: boreal.wire.Booking
-	(*Reply)(nil),               // 6: boreal.wire.Reply
-	(*FromStation)(nil),         // 7: boreal.wire.FromStation
-	(*Downlinked)(nil),          // 8: boreal.wire.Downlinked
-	(*Plan)(nil),                // 9: boreal.wire.Plan
-	(*Uplink)(nil),              // 10: boreal.wire.Uplink
-	(*Downlink)(nil),            // 11: boreal.wire.Downlink
-	(*ServingRequest)(nil),      // 12: boreal.wire.ServingRequest
-	(*Health)(nil),              // 13: boreal.wire.Health
-	(*Shelf)(nil),               // 14: boreal.wire.Shelf
-	(*Reach)(nil),               // 15: boreal.wire.Reach
-	(*Records)(nil),             // 16: boreal.wire.Records
-	(*TimeRequest)(nil),         // 17: boreal.wire.TimeRequest
-	(*Reading)(nil),             // 18: boreal.wire.Reading
-	(*msg.Certificate)(nil),     // 19: boreal.Certificate
-	(msg.Log)(0),                // 20: boreal.Log
-	(*msg.Signed)(nil),          // 21: boreal.Signed
-	(*msg.Timetable)(nil),       // 22: boreal.Timetable
-	(*msg.Contact)(nil),         // 23: boreal.Contact
-	(*msg.Ask)(nil),             // 24: boreal.Ask
-	(*msg.Chunk)(nil),           // 25: boreal.Chunk
+	(*RelayRequest)(nil),   // 0: boreal.wire.RelayRequest
+	(*MotionsRequest)(nil), // 1: boreal.wire.MotionsRequest
+	(*Bulletin)(nil),       // 2: boreal.wire.Bulletin
+	(*Cursor)(nil),         // 3: boreal.wire.Cursor
+	(*ToStation)(nil),      // 4: boreal.wire.ToStation
+	(*Booking)(nil),        // 5: boreal.wire.Booking
+	(*Reply)(nil),          // 6: boreal.wire.Reply
+	(*FromStation)(nil),    // 7: boreal.wire.FromStation
+	(*Expected)(nil),       // 8: boreal.wire.Expected
+	(*Downlinked)(nil),     // 9: boreal.wire.Downlinked
+	(*Plan)(nil),           // 10: boreal.wire.Plan
+	(*Uplink)(nil),         // 11: boreal.wire.Uplink
+	(*Downlink)(nil),       // 12: boreal.wire.Downlink
+	(*ServingRequest)(nil), // 13: boreal.wire.ServingRequest
+	(*Health)(nil),         // 14: boreal.wire.Health
+	(*MirrorRequest)(nil),  // 15: boreal.wire.MirrorRequest
+	(*MirrorExtent)(nil),   // 16: boreal.wire.MirrorExtent
+	(*Records)(nil),        // 17: boreal.wire.Records
+	(*TimeRequest)(nil),    // 18: boreal.wire.TimeRequest
+	(*Reading)(nil),        // 19: boreal.wire.Reading
+	nil,                    // 20: boreal.wire.Health.ChecksumsEntry
+	(*msg.Signed)(nil),     // 21: boreal.Signed
+	(*msg.Notice)(nil),     // 22: boreal.Notice
+	(*msg.FlightNews)(nil), // 23: boreal.FlightNews
+	(*msg.Minutes)(nil),    // 24: boreal.Minutes
+	(msg.Log)(0),           // 25: boreal.Log
+	(*msg.Timetable)(nil),  // 26: boreal.Timetable
+	(*msg.Contact)(nil),    // 27: boreal.Contact
+	(*msg.Ask)(nil),        // 28: boreal.Ask
+	(*msg.Chunk)(nil),      // 29: boreal.Chunk
+	(*msg.Answer)(nil),     // 30: boreal.Answer
 }
 var file_internal_wire_wire_proto_depIdxs = []int32{
-	19, // 0: boreal.wire.Carried.certificates:type_name -> boreal.Certificate
-	20, // 1: boreal.wire.Cursor.log:type_name -> boreal.Log
-	21, // 2: boreal.wire.Cursor.head:type_name -> boreal.Signed
-	21, // 3: boreal.wire.Cursor.other_head:type_name -> boreal.Signed
-	22, // 4: boreal.wire.ToStation.timetable:type_name -> boreal.Timetable
-	5,  // 5: boreal.wire.ToStation.booking:type_name -> boreal.wire.Booking
-	6,  // 6: boreal.wire.ToStation.reply:type_name -> boreal.wire.Reply
-	21, // 7: boreal.wire.Booking.segment:type_name -> boreal.Signed
-	21, // 8: boreal.wire.Booking.larger:type_name -> boreal.Signed
-	21, // 9: boreal.wire.Reply.segment:type_name -> boreal.Signed
-	8,  // 10: boreal.wire.FromStation.downlinked:type_name -> boreal.wire.Downlinked
-	9,  // 11: boreal.wire.FromStation.plan:type_name -> boreal.wire.Plan
-	21, // 12: boreal.wire.Downlinked.report:type_name -> boreal.Signed
-	23, // 13: boreal.wire.Uplink.contact:type_name -> boreal.Contact
-	21, // 14: boreal.wire.Uplink.segment:type_name -> boreal.Signed
-	21, // 15: boreal.wire.Downlink.report:type_name -> boreal.Signed
-	2,  // 16: boreal.wire.Partner.Follow:input_type -> boreal.wire.Cursor
-	24, // 17: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
-	0,  // 18: boreal.wire.Partner.Certificates:input_type -> boreal.wire.CertificatesRequest
-	4,  // 19: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
-	10, // 20: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
-	17, // 21: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
-	12, // 22: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
-	14, // 23: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
-	14, // 24: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
-	25, // 25: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
-	3,  // 26: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
-	1,  // 27: boreal.wire.Partner.Certificates:output_type -> boreal.wire.Carried
-	7,  // 28: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
-	11, // 29: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
-	18, // 30: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
-	13, // 31: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
-	15, // 32: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
-	16, // 33: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
-	25, // [25:34] is the sub-list for method output_type
-	16, // [16:25] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	21, // 0: boreal.wire.RelayRequest.ask:type_name -> boreal.Signed
+	22, // 1: boreal.wire.Bulletin.notices:type_name -> boreal.Notice
+	23, // 2: boreal.wire.Bulletin.flights:type_name -> boreal.FlightNews
+	24, // 3: boreal.wire.Bulletin.minutes:type_name -> boreal.Minutes
+	25, // 4: boreal.wire.Cursor.log:type_name -> boreal.Log
+	21, // 5: boreal.wire.Cursor.head:type_name -> boreal.Signed
+	21, // 6: boreal.wire.Cursor.other_head:type_name -> boreal.Signed
+	26, // 7: boreal.wire.ToStation.timetable:type_name -> boreal.Timetable
+	5,  // 8: boreal.wire.ToStation.booking:type_name -> boreal.wire.Booking
+	6,  // 9: boreal.wire.ToStation.reply:type_name -> boreal.wire.Reply
+	21, // 10: boreal.wire.Booking.segment:type_name -> boreal.Signed
+	21, // 11: boreal.wire.Booking.larger:type_name -> boreal.Signed
+	21, // 12: boreal.wire.Reply.segment:type_name -> boreal.Signed
+	9,  // 13: boreal.wire.FromStation.downlinked:type_name -> boreal.wire.Downlinked
+	10, // 14: boreal.wire.FromStation.plan:type_name -> boreal.wire.Plan
+	8,  // 15: boreal.wire.FromStation.expected:type_name -> boreal.wire.Expected
+	27, // 16: boreal.wire.Expected.contacts:type_name -> boreal.Contact
+	21, // 17: boreal.wire.Downlinked.report:type_name -> boreal.Signed
+	27, // 18: boreal.wire.Uplink.contact:type_name -> boreal.Contact
+	21, // 19: boreal.wire.Uplink.segment:type_name -> boreal.Signed
+	21, // 20: boreal.wire.Downlink.report:type_name -> boreal.Signed
+	20, // 21: boreal.wire.Health.checksums:type_name -> boreal.wire.Health.ChecksumsEntry
+	18, // 22: boreal.wire.Partner.Time:input_type -> boreal.wire.TimeRequest
+	3,  // 23: boreal.wire.Partner.Follow:input_type -> boreal.wire.Cursor
+	28, // 24: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
+	0,  // 25: boreal.wire.Partner.Relay:input_type -> boreal.wire.RelayRequest
+	21, // 26: boreal.wire.Partner.BorrowRelayed:input_type -> boreal.Signed
+	1,  // 27: boreal.wire.Partner.Motions:input_type -> boreal.wire.MotionsRequest
+	4,  // 28: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
+	11, // 29: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
+	18, // 30: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
+	13, // 31: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
+	15, // 32: boreal.wire.Mirror.Extent:input_type -> boreal.wire.MirrorRequest
+	15, // 33: boreal.wire.Mirror.Copy:input_type -> boreal.wire.MirrorRequest
+	19, // 34: boreal.wire.Partner.Time:output_type -> boreal.wire.Reading
+	29, // 35: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
+	30, // 36: boreal.wire.Partner.Borrow:output_type -> boreal.Answer
+	21, // 37: boreal.wire.Partner.Relay:output_type -> boreal.Signed
+	21, // 38: boreal.wire.Partner.BorrowRelayed:output_type -> boreal.Signed
+	2,  // 39: boreal.wire.Partner.Motions:output_type -> boreal.wire.Bulletin
+	7,  // 40: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
+	12, // 41: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
+	19, // 42: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
+	14, // 43: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
+	16, // 44: boreal.wire.Mirror.Extent:output_type -> boreal.wire.MirrorExtent
+	17, // 45: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
+	34, // [34:46] is the sub-list for method output_type
+	22, // [22:34] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_wire_proto_init() }
@@ -1372,8 +1538,9 @@ func file_internal_wire_wire_proto_init() {
 		(*FromStation_Downlinked)(nil),
 		(*FromStation_Plan)(nil),
 		(*FromStation_Heartbeat)(nil),
+		(*FromStation_Expected)(nil),
 	}
-	file_internal_wire_wire_proto_msgTypes[10].OneofWrappers = []any{
+	file_internal_wire_wire_proto_msgTypes[11].OneofWrappers = []any{
 		(*Uplink_Contact)(nil),
 		(*Uplink_Segment)(nil),
 	}
@@ -1383,7 +1550,7 @@ func file_internal_wire_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_wire_proto_rawDesc), len(file_internal_wire_wire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   5,
 		},

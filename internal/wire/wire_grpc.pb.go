@@ -10,7 +10,7 @@
 package wire
 
 import (
-	msg "accord.example/boreal/internal/msg"
+	msg "accord.example/boreal/internal/world/msg"
 	context "context"
 	grpc "google.golang.org/grpc"
 	codes "google.golang.org/grpc/codes"
@@ -23,9 +23,12 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Partner_Follow_FullMethodName       = "/boreal.wire.Partner/Follow"
-	Partner_Borrow_FullMethodName       = "/boreal.wire.Partner/Borrow"
-	Partner_Certificates_FullMethodName = "/boreal.wire.Partner/Certificates"
+	Partner_Time_FullMethodName          = "/boreal.wire.Partner/Time"
+	Partner_Follow_FullMethodName        = "/boreal.wire.Partner/Follow"
+	Partner_Borrow_FullMethodName        = "/boreal.wire.Partner/Borrow"
+	Partner_Relay_FullMethodName         = "/boreal.wire.Partner/Relay"
+	Partner_BorrowRelayed_FullMethodName = "/boreal.wire.Partner/BorrowRelayed"
+	Partner_Motions_FullMethodName       = "/boreal.wire.Partner/Motions"
 )
 
 // PartnerClient is the client API for Partner service.
@@ -34,15 +37,20 @@ const (
 //
 // Partner is served by every replica of a control node, to other nations.
 type PartnerClient interface {
+	// Time tells the time that the nation goes by, as kept_ms.
+	Time(ctx context.Context, in *TimeRequest, opts ...grpc.CallOption) (*Reading, error)
 	// Follow streams a log from a position on: the server's own, or one that it
 	// relays. A log with nothing new gets a chunk without entries now and then.
 	Follow(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (grpc.ServerStreamingClient[msg.Chunk], error)
-	// Borrow tells the nation what the caller wants. Quota comes by the
-	// authority log, if at all.
-	Borrow(ctx context.Context, in *msg.Ask, opts ...grpc.CallOption) (*Taken, error)
-	// Certificates is for a caller that is far behind in the authority log, which
-	// has them too. They may be taken in in any order.
-	Certificates(ctx context.Context, in *CertificatesRequest, opts ...grpc.CallOption) (*Carried, error)
+	// Borrow is a standing stream of asks for quota. Answers may come in any order.
+	Borrow(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[msg.Ask, msg.Answer], error)
+	// Relay passes a signed RelayedAsk on to its lender, and returns the signed RelayedAnswer.
+	Relay(ctx context.Context, in *RelayRequest, opts ...grpc.CallOption) (*msg.Signed, error)
+	// BorrowRelayed is the call with which it does so.
+	BorrowRelayed(ctx context.Context, in *msg.Signed, opts ...grpc.CallOption) (*msg.Signed, error)
+	// Motions gives the newest votes and certificates that the nation knows of, whoever signed
+	// them. The authority logs have them too, but perhaps behind a backlog.
+	Motions(ctx context.Context, in *MotionsRequest, opts ...grpc.CallOption) (*Bulletin, error)
 }
 
 type partnerClient struct {
@@ -51,6 +59,16 @@ type partnerClient struct {
 
 func NewPartnerClient(cc grpc.ClientConnInterface) PartnerClient {
 	return &partnerClient{cc}
+}
+
+func (c *partnerClient) Time(ctx context.Context, in *TimeRequest, opts ...grpc.CallOption) (*Reading, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Reading)
+	err := c.cc.Invoke(ctx, Partner_Time_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
 }
 
 func (c *partnerClient) Follow(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (grpc.ServerStreamingClient[msg.Chunk], error) {
@@ -72,20 +90,43 @@ func (c *partnerClient) Follow(ctx context.Context, in *Cursor, opts ...grpc.Cal
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Partner_FollowClient = grpc.ServerStreamingClient[msg.Chunk]
 
-func (c *partnerClient) Borrow(ctx context.Context, in *msg.Ask, opts ...grpc.CallOption) (*Taken, error) {
+func (c *partnerClient) Borrow(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[msg.Ask, msg.Answer], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Taken)
-	err := c.cc.Invoke(ctx, Partner_Borrow_FullMethodName, in, out, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Partner_ServiceDesc.Streams[1], Partner_Borrow_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[msg.Ask, msg.Answer]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Partner_BorrowClient = grpc.BidiStreamingClient[msg.Ask, msg.Answer]
+
+func (c *partnerClient) Relay(ctx context.Context, in *RelayRequest, opts ...grpc.CallOption) (*msg.Signed, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(msg.Signed)
+	err := c.cc.Invoke(ctx, Partner_Relay_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
 	return out, nil
 }
 
-func (c *partnerClient) Certificates(ctx context.Context, in *CertificatesRequest, opts ...grpc.CallOption) (*Carried, error) {
+func (c *partnerClient) BorrowRelayed(ctx context.Context, in *msg.Signed, opts ...grpc.CallOption) (*msg.Signed, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Carried)
-	err := c.cc.Invoke(ctx, Partner_Certificates_FullMethodName, in, out, cOpts...)
+	out := new(msg.Signed)
+	err := c.cc.Invoke(ctx, Partner_BorrowRelayed_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *partnerClient) Motions(ctx context.Context, in *MotionsRequest, opts ...grpc.CallOption) (*Bulletin, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Bulletin)
+	err := c.cc.Invoke(ctx, Partner_Motions_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -98,15 +139,20 @@ func (c *partnerClient) Certificates(ctx context.Context, in *CertificatesReques
 //
 // Partner is served by every replica of a control node, to other nations.
 type PartnerServer interface {
+	// Time tells the time that the nation goes by, as kept_ms.
+	Time(context.Context, *TimeRequest) (*Reading, error)
 	// Follow streams a log from a position on: the server's own, or one that it
 	// relays. A log with nothing new gets a chunk without entries now and then.
 	Follow(*Cursor, grpc.ServerStreamingServer[msg.Chunk]) error
-	// Borrow tells the nation what the caller wants. Quota comes by the
-	// authority log, if at all.
-	Borrow(context.Context, *msg.Ask) (*Taken, error)
-	// Certificates is for a caller that is far behind in the authority log, which
-	// has them too. They may be taken in in any order.
-	Certificates(context.Context, *CertificatesRequest) (*Carried, error)
+	// Borrow is a standing stream of asks for quota. Answers may come in any order.
+	Borrow(grpc.BidiStreamingServer[msg.Ask, msg.Answer]) error
+	// Relay passes a signed RelayedAsk on to its lender, and returns the signed RelayedAnswer.
+	Relay(context.Context, *RelayRequest) (*msg.Signed, error)
+	// BorrowRelayed is the call with which it does so.
+	BorrowRelayed(context.Context, *msg.Signed) (*msg.Signed, error)
+	// Motions gives the newest votes and certificates that the nation knows of, whoever signed
+	// them. The authority logs have them too, but perhaps behind a backlog.
+	Motions(context.Context, *MotionsRequest) (*Bulletin, error)
 	mustEmbedUnimplementedPartnerServer()
 }
 
@@ -117,14 +163,23 @@ type PartnerServer interface {
 // pointer dereference when methods are called.
 type UnimplementedPartnerServer struct{}
 
+func (UnimplementedPartnerServer) Time(context.Context, *TimeRequest) (*Reading, error) {
+	return nil, status.Error(codes.Unimplemented, "method Time not implemented")
+}
 func (UnimplementedPartnerServer) Follow(*Cursor, grpc.ServerStreamingServer[msg.Chunk]) error {
 	return status.Error(codes.Unimplemented, "method Follow not implemented")
 }
-func (UnimplementedPartnerServer) Borrow(context.Context, *msg.Ask) (*Taken, error) {
-	return nil, status.Error(codes.Unimplemented, "method Borrow not implemented")
+func (UnimplementedPartnerServer) Borrow(grpc.BidiStreamingServer[msg.Ask, msg.Answer]) error {
+	return status.Error(codes.Unimplemented, "method Borrow not implemented")
 }
-func (UnimplementedPartnerServer) Certificates(context.Context, *CertificatesRequest) (*Carried, error) {
-	return nil, status.Error(codes.Unimplemented, "method Certificates not implemented")
+func (UnimplementedPartnerServer) Relay(context.Context, *RelayRequest) (*msg.Signed, error) {
+	return nil, status.Error(codes.Unimplemented, "method Relay not implemented")
+}
+func (UnimplementedPartnerServer) BorrowRelayed(context.Context, *msg.Signed) (*msg.Signed, error) {
+	return nil, status.Error(codes.Unimplemented, "method BorrowRelayed not implemented")
+}
+func (UnimplementedPartnerServer) Motions(context.Context, *MotionsRequest) (*Bulletin, error) {
+	return nil, status.Error(codes.Unimplemented, "method Motions not implemented")
 }
 func (UnimplementedPartnerServer) mustEmbedUnimplementedPartnerServer() {}
 func (UnimplementedPartnerServer) testEmbeddedByValue()                 {}
@@ -147,6 +202,24 @@ func RegisterPartnerServer(s grpc.ServiceRegistrar, srv PartnerServer) {
 	s.RegisterService(&Partner_ServiceDesc, srv)
 }
 
+func _Partner_Time_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TimeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PartnerServer).Time(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Partner_Time_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PartnerServer).Time(ctx, req.(*TimeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Partner_Follow_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(Cursor)
 	if err := stream.RecvMsg(m); err != nil {
@@ -158,38 +231,63 @@ func _Partner_Follow_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Partner_FollowServer = grpc.ServerStreamingServer[msg.Chunk]
 
-func _Partner_Borrow_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(msg.Ask)
+func _Partner_Borrow_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(PartnerServer).Borrow(&grpc.GenericServerStream[msg.Ask, msg.Answer]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Partner_BorrowServer = grpc.BidiStreamingServer[msg.Ask, msg.Answer]
+
+func _Partner_Relay_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RelayRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(PartnerServer).Borrow(ctx, in)
+		return srv.(PartnerServer).Relay(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Partner_Borrow_FullMethodName,
+		FullMethod: Partner_Relay_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(PartnerServer).Borrow(ctx, req.(*msg.Ask))
+		return srv.(PartnerServer).Relay(ctx, req.(*RelayRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Partner_Certificates_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(CertificatesRequest)
+func _Partner_BorrowRelayed_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(msg.Signed)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(PartnerServer).Certificates(ctx, in)
+		return srv.(PartnerServer).BorrowRelayed(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Partner_Certificates_FullMethodName,
+		FullMethod: Partner_BorrowRelayed_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(PartnerServer).Certificates(ctx, req.(*CertificatesRequest))
+		return srv.(PartnerServer).BorrowRelayed(ctx, req.(*msg.Signed))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Partner_Motions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(MotionsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PartnerServer).Motions(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Partner_Motions_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PartnerServer).Motions(ctx, req.(*MotionsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -202,12 +300,20 @@ var Partner_ServiceDesc = grpc.ServiceDesc{
 	HandlerType: (*PartnerServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{
-			MethodName: "Borrow",
-			Handler:    _Partner_Borrow_Handler,
+			MethodName: "Time",
+			Handler:    _Partner_Time_Handler,
 		},
 		{
-			MethodName: "Certificates",
-			Handler:    _Partner_Certificates_Handler,
+			MethodName: "Relay",
+			Handler:    _Partner_Relay_Handler,
+		},
+		{
+			MethodName: "BorrowRelayed",
+			Handler:    _Partner_BorrowRelayed_Handler,
+		},
+		{
+			MethodName: "Motions",
+			Handler:    _Partner_Motions_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{
@@ -215,6 +321,12 @@ var Partner_ServiceDesc = grpc.ServiceDesc{
 			StreamName:    "Follow",
 			Handler:       _Partner_Follow_Handler,
 			ServerStreams: true,
+		},
+		{
+			StreamName:    "Borrow",
+			Handler:       _Partner_Borrow_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
 		},
 	},
 	Metadata: "internal/wire/wire.proto",
@@ -230,7 +342,7 @@ const (
 //
 // Station is served by a ground station, to the leader of every nation.
 type StationClient interface {
-	// Attach is one owner's line to the station. A new line replaces the old,
+	// Attach is one owner's stream to the station. A new stream replaces the old,
 	// and the owner sends on it again all that is still of use.
 	Attach(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ToStation, FromStation], error)
 }
@@ -262,7 +374,7 @@ type Station_AttachClient = grpc.BidiStreamingClient[ToStation, FromStation]
 //
 // Station is served by a ground station, to the leader of every nation.
 type StationServer interface {
-	// Attach is one owner's line to the station. A new line replaces the old,
+	// Attach is one owner's stream to the station. A new stream replaces the old,
 	// and the owner sends on it again all that is still of use.
 	Attach(grpc.BidiStreamingServer[ToStation, FromStation]) error
 	mustEmbedUnimplementedStationServer()
@@ -582,9 +694,9 @@ const (
 // Mirror is served by every replica, to the others of its nation, who refill their
 // own mirrors from it. Recent entries they get by Partner.Follow.
 type MirrorClient interface {
-	Extent(ctx context.Context, in *Shelf, opts ...grpc.CallOption) (*Reach, error)
+	Extent(ctx context.Context, in *MirrorRequest, opts ...grpc.CallOption) (*MirrorExtent, error)
 	// Copy streams all that the mirror has of one partner, as it was at one moment.
-	Copy(ctx context.Context, in *Shelf, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Records], error)
+	Copy(ctx context.Context, in *MirrorRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Records], error)
 }
 
 type mirrorClient struct {
@@ -595,9 +707,9 @@ func NewMirrorClient(cc grpc.ClientConnInterface) MirrorClient {
 	return &mirrorClient{cc}
 }
 
-func (c *mirrorClient) Extent(ctx context.Context, in *Shelf, opts ...grpc.CallOption) (*Reach, error) {
+func (c *mirrorClient) Extent(ctx context.Context, in *MirrorRequest, opts ...grpc.CallOption) (*MirrorExtent, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Reach)
+	out := new(MirrorExtent)
 	err := c.cc.Invoke(ctx, Mirror_Extent_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -605,13 +717,13 @@ func (c *mirrorClient) Extent(ctx context.Context, in *Shelf, opts ...grpc.CallO
 	return out, nil
 }
 
-func (c *mirrorClient) Copy(ctx context.Context, in *Shelf, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Records], error) {
+func (c *mirrorClient) Copy(ctx context.Context, in *MirrorRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Records], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Mirror_ServiceDesc.Streams[0], Mirror_Copy_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	x := &grpc.GenericClientStream[Shelf, Records]{ClientStream: stream}
+	x := &grpc.GenericClientStream[MirrorRequest, Records]{ClientStream: stream}
 	if err := x.ClientStream.SendMsg(in); err != nil {
 		return nil, err
 	}
@@ -631,9 +743,9 @@ type Mirror_CopyClient = grpc.ServerStreamingClient[Records]
 // Mirror is served by every replica, to the others of its nation, who refill their
 // own mirrors from it. Recent entries they get by Partner.Follow.
 type MirrorServer interface {
-	Extent(context.Context, *Shelf) (*Reach, error)
+	Extent(context.Context, *MirrorRequest) (*MirrorExtent, error)
 	// Copy streams all that the mirror has of one partner, as it was at one moment.
-	Copy(*Shelf, grpc.ServerStreamingServer[Records]) error
+	Copy(*MirrorRequest, grpc.ServerStreamingServer[Records]) error
 	mustEmbedUnimplementedMirrorServer()
 }
 
@@ -644,10 +756,10 @@ type MirrorServer interface {
 // pointer dereference when methods are called.
 type UnimplementedMirrorServer struct{}
 
-func (UnimplementedMirrorServer) Extent(context.Context, *Shelf) (*Reach, error) {
+func (UnimplementedMirrorServer) Extent(context.Context, *MirrorRequest) (*MirrorExtent, error) {
 	return nil, status.Error(codes.Unimplemented, "method Extent not implemented")
 }
-func (UnimplementedMirrorServer) Copy(*Shelf, grpc.ServerStreamingServer[Records]) error {
+func (UnimplementedMirrorServer) Copy(*MirrorRequest, grpc.ServerStreamingServer[Records]) error {
 	return status.Error(codes.Unimplemented, "method Copy not implemented")
 }
 func (UnimplementedMirrorServer) mustEmbedUnimplementedMirrorServer() {}
@@ -672,7 +784,7 @@ func RegisterMirrorServer(s grpc.ServiceRegistrar, srv MirrorServer) {
 }
 
 func _Mirror_Extent_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(Shelf)
+	in := new(MirrorRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -684,17 +796,17 @@ func _Mirror_Extent_Handler(srv interface{}, ctx context.Context, dec func(inter
 		FullMethod: Mirror_Extent_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(MirrorServer).Extent(ctx, req.(*Shelf))
+		return srv.(MirrorServer).Extent(ctx, req.(*MirrorRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
 func _Mirror_Copy_Handler(srv interface{}, stream grpc.ServerStream) error {
-	m := new(Shelf)
+	m := new(MirrorRequest)
 	if err := stream.RecvMsg(m); err != nil {
 		return err
 	}
-	return srv.(MirrorServer).Copy(m, &grpc.GenericServerStream[Shelf, Records]{ServerStream: stream})
+	return srv.(MirrorServer).Copy(m, &grpc.GenericServerStream[MirrorRequest, Records]{ServerStream: stream})
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.

@@ -1,16 +1,18 @@
-// Package audit holds the record of a drill against each of Boreal's promises,
-// and works out the figures of the drill's report.
+// Package audit checks the record of a drill against each of Boreal's promises, and works out the figures of the
+// drill's report.
 //
-// It shares no decision with the system that it judges. It takes the charter's
-// deal, shares and orbits as given, and replays deeds second by second on plain arrays.
+// It shares no decision with the system that it judges. It takes the charter's deal and shares and the true orbits as
+// given, and replays deeds second by second on plain arrays.
 //
-// A violation is never a guess. A request without an answer may have taken
-// effect or not, and an event is known only to lie between two moments; where
-// that leaves any innocent reading of the record, the audit takes it. The one
+// A violation is never a guess. A request without an answer may have taken effect or not, and an event is known only
+// to lie between two moments; where that leaves any innocent reading of the record, the audit takes it. The one
 // exception is catching up, which a replica has to show in time.
 //
-// A nation that lost the disks of all its replicas at once is judged only on
-// nothing running twice or at once, and on whether it stops granting.
+// A nation that lost the disks of all its replicas at once is judged only on nothing running twice or at once, and on
+// whether it stops granting. If it is granted a new life, that is judged in full: see life.go.
+//
+// Start with the list of checks, in this file. They all read the index in evidence.go. history.go gathers what is
+// known of each order, and outages.go says which failures a fault excuses.
 package audit
 
 import (
@@ -31,11 +33,17 @@ var checks = []check{
 	{"saved_orders_survive", "An answer is never taken back, and a saved order is never lost.", false, savedOrdersSurvive},
 	{"grants_match_requests", "An order gets what a client asked for, and nothing else.", false, grantsMatchRequests},
 	{"targets_in_view", "An order for a point gets a window in which its satellite sees it.", false, targetsInView},
+	{"targets_are_lit", "An optical imager gets a point only while the sun is high enough there.", false, targetsAreLit},
+	{"time_to_slew", "A satellite has time to turn before each order.", false, timeToSlew},
+	{"costs_are_met", "A grant claims at least what its work takes.", false, costsAreMet},
+	{"blackouts_hold", "Nothing is granted or run in a blackout by those who know of it.", false, blackoutsHold},
 	{"orders_end", "A saved order is executed or reported ended, never silently dropped.", true, ordersEnd},
 	{"endings_are_true", "An order reported executed ran; one reported otherwise did not.", true, endingsAreTrue},
+	{"grants_run", "A grant runs unless a fault stands in its way.", true, grantsRun},
 	{"no_overlap", "No two grants overlap in time, energy or storage.", false, noOverlap},
 	{"within_quota", "Nothing is granted beyond its owner's quota.", false, withinQuota},
 	{"cut_off_keeps_granting", "A nation that is cut off goes on granting its own quota.", false, cutOffKeepsGranting},
+	{"working_nations_grant", "A nation that no fault holds down answers, and grants its own quota.", false, workingNationsGrant},
 	{"transfers_are_whole", "A deed moves all or nothing, once, and quotas never sum above capacity.", false, transfersAreWhole},
 	{"stale_never_runs", "A satellite runs no stale epoch, and no mandate that it knows is revoked.", true, staleNeverRuns},
 	{"revocations_hold", "Only a majority revokes, and a nation that knows stops granting.", false, revocationsHold},
@@ -44,6 +52,11 @@ var checks = []check{
 	{"own_orders_at_once", "Every replica shows an owner its latest word on an order.", false, ownOrdersAtOnce},
 	{"partners_within_10s", "Partners see an order within 10 s of being connected.", false, partnersWithin10s},
 	{"lost_ledger_halts", "A nation that has lost its ledger stops granting once it can know.", false, lostLedgerHalts},
+	{"changes_take_effect", "A change that operators make takes effect, and a process that is stopped cleanly comes back.", true, changesTakeEffect},
+	{"one_charter", "Every nation hears of each change within 10 s of being connected, and all end with one charter.", false, oneCharter},
+	{"shares_are_given", "A share changes hands only by its holder's gift, and no sooner.", false, sharesAreGiven},
+	{"fleet_as_chartered", "Nobody who knows better uses a satellite before it is added, or after it is retired.", false, fleetAsChartered},
+	{"new_lives_hold", "A restored nation waits for its partners, its backup's orders end truly, and its former life is fenced.", true, newLivesHold},
 	{"enough_happened", "The drill went as planned, and tried enough to mean something.", false, enoughHappened},
 }
 
@@ -56,10 +69,10 @@ type Finding struct {
 	Examples   []string `json:"examples,omitempty"` // the first few violations
 }
 
-const mostExamples = 10
+const maxExamples = 10
 
 func (f *Finding) violate(format string, args ...any) {
-	if f.Violations++; len(f.Examples) < mostExamples {
+	if f.Violations++; len(f.Examples) < maxExamples {
 		f.Examples = append(f.Examples, fmt.Sprintf(format, args...))
 	}
 }

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"iter"
+	"maps"
 	"math"
 	"slices"
 	"sort"
@@ -10,10 +11,10 @@ import (
 	"accord.example/boreal/internal/lab/record"
 )
 
-// CatchUp is about the slowest return of a link.
+// CatchUp is about the slowest return of a link or a nation.
 type CatchUp struct {
 	// CatchUpS ends when every working replica on each side has all that the
-	// other side had published at the link's return.
+	// other side had published at the return.
 	CatchUpS float64 `json:"catch_up_s"`
 	// These compare orders' waits before and during that catch-up. They cover all nations'
 	// orders, scored or not, except those that were queued. Before has the orders that were due
@@ -28,22 +29,30 @@ type CatchUp struct {
 	LaggardMs Waits `json:"laggard_during_catch_up_ms"`
 }
 
-// A chase is one replica's catching up with one partner's claims.
-type chase struct {
-	span
-	observer, replica, owner int
-	afterCut                 bool // it began at a link's return, and not at a nation's
+// A Return is one moment at which a link or a nation came back, and its slowest catch-up.
+type Return struct {
+	AtS      float64 `json:"at_s"` // wall time since the run began
+	CatchUpS float64 `json:"catch_up_s"`
+	// Laggard was the last nation to have all of a partner's claims, and Partner that partner.
+	Laggard int `json:"laggard"`
+	Partner int `json:"partner"`
 }
 
-// chases yields one for each working replica, every time that it can hear from a partner again.
-func (e *evidence) chases() iter.Seq[chase] {
-	return func(yield func(chase) bool) {
+// A catchUpSpan is one replica's catching up with one partner's claims.
+type catchUpSpan struct {
+	span
+	observer, replica, owner int
+}
+
+// catchUpSpans yields one for each working replica, every time that it can hear from a partner again.
+func (e *evidence) catchUpSpans() iter.Seq[catchUpSpan] {
+	return func(yield func(catchUpSpan) bool) {
 		for owner := range e.pulses {
 			published := e.published(owner)
 			for observer := range e.pulses {
-				for from, afterCut := range e.reunions(owner, observer) {
+				for _, from := range e.reunions(owner, observer) {
 					for replica := range e.Charter.Nations[observer].Replicas {
-						c := chase{span{from, from}, observer, replica, owner, afterCut}
+						c := catchUpSpan{span{from, from}, observer, replica, owner}
 						if c.to = e.caughtUp(c, published.lengthAt(from)); !yield(c) {
 							return
 						}
@@ -54,28 +63,21 @@ func (e *evidence) chases() iter.Seq[chase] {
 	}
 }
 
-// reunions yields when news could travel between two nations again, and whether a cut ended then.
-func (e *evidence) reunions(a, b int) iter.Seq2[time.Duration, bool] {
-	return func(yield func(time.Duration, bool) bool) {
-		cuts, apart := cutBetween(e.Faults, a, b), e.apart[a][b]
-		for _, cut := range cuts {
-			if !apart.touch(cut.to, cut.to) && !yield(cut.to, true) {
-				return
-			}
-		}
-		for _, out := range apart {
-			if a != b && !slices.ContainsFunc(cuts, func(cut span) bool { return cut.to == out.to }) && !yield(out.to, false) {
-				return
-			}
+// reunions returns when news could travel between two nations again, or travel directly again.
+func (e *evidence) reunions(a, b int) (times []time.Duration) {
+	for _, out := range slices.Concat(cutBetween(e.Faults, a, b), e.apart[a][b]) {
+		if a != b && out.to != never && !e.apart[a][b].touch(out.to, out.to) && !slices.Contains(times, out.to) {
+			times = append(times, out.to)
 		}
 	}
+	return times
 }
 
 // caughtUp returns when a replica first showed that it had a partner's claims up to a position.
 // If it never showed that, the result is how long it is known to have failed to: until a new
 // fault struck or the final reading began, whichever came first, or until its last undisturbed
 // pulse if that was later.
-func (e *evidence) caughtUp(c chase, position uint64) time.Duration {
+func (e *evidence) caughtUp(c catchUpSpan, position uint64) time.Duration {
 	pulses := e.pulses[c.observer]
 	if !slices.ContainsFunc(pulses, func(p *record.Pulse) bool { return p.Replica == c.replica }) {
 		return c.from // nobody watched it
@@ -100,14 +102,18 @@ func (e *evidence) caughtUp(c chase, position uint64) time.Duration {
 	return waited
 }
 
-func (e *evidence) catchUp(fates []Fate) CatchUp {
-	var slowest chase
-	for c := range e.chases() {
-		if c.afterCut && c.to-c.from > slowest.to-slowest.from {
+func (e *evidence) slowestCatchUp() (slowest catchUpSpan) {
+	for c := range e.catchUpSpans() {
+		if c.to-c.from > slowest.to-slowest.from {
 			slowest = c
 		}
 	}
-	if slowest == (chase{}) {
+	return slowest
+}
+
+func (e *evidence) catchUp(fates []Fate) CatchUp {
+	slowest := e.slowestCatchUp()
+	if slowest == (catchUpSpan{}) {
 		return CatchUp{}
 	}
 	var before, during, laggard []time.Duration
@@ -123,8 +129,72 @@ func (e *evidence) catchUp(fates []Fate) CatchUp {
 		}
 	}
 	return CatchUp{
-		CatchUpS:    math.Round((slowest.to-slowest.from).Seconds()*1e3) / 1e3,
+		CatchUpS:    inSeconds(slowest.to - slowest.from),
 		BeforeP99Ms: SumUp(before).P99, BeforeN: len(before),
 		DuringP99Ms: SumUp(during).P99, DuringN: len(during), LaggardMs: SumUp(laggard),
 	}
 }
+
+// A Reunion says more of the return that CatchUp is about.
+type Reunion struct {
+	// LocalDuring leaves out the orders that waited for a lender, whose round trip hides the rest.
+	LocalDuring Local `json:"local_during_catch_up"`
+	// FirstLoanS is until a deed that was made since the return had reached a nation from which
+	// its giver had been cut off. It is 0 if none did, and means little unless one was wanted.
+	FirstLoanS float64 `json:"first_loan_s"`
+}
+
+func (h *holdings) reunion(fates []Fate) Reunion {
+	slowest := h.slowestCatchUp()
+	if slowest == (catchUpSpan{}) {
+		return Reunion{}
+	}
+	var meanwhile []Fate
+	for _, fate := range fates {
+		if fate.Scored = true; fate.Due < slowest.to && fate.Due+fate.Wait >= slowest.from {
+			meanwhile = append(meanwhile, fate)
+		}
+	}
+	return Reunion{h.local(meanwhile), inSeconds(h.firstLoan(slowest.from))}
+}
+
+func (e *evidence) firstLoan(back time.Duration) (after time.Duration) {
+	idOf := func(d record.Deed) record.DeedID {
+		return record.DeedID{Giver: d.Giver, Mandate: d.Mandate, Number: d.Number}
+	}
+	reunited, madeSince := map[[2]int]bool{}, map[record.DeedID]bool{}
+	for c := range e.catchUpSpans() {
+		if c.from == back {
+			reunited[[2]int{c.owner, c.observer}] = true
+		}
+	}
+	for _, d := range e.Deeds {
+		if d.ListedBy == d.Giver && d.Taken > back && reunited[[2]int{d.Giver, d.Receiver}] {
+			madeSince[idOf(d)] = true
+		}
+	}
+	for _, d := range e.Deeds {
+		if d.ListedBy == d.Receiver && d.Taken > back && madeSince[idOf(d)] && (after == 0 || d.Taken-back < after) {
+			after = d.Taken - back
+		}
+	}
+	return after
+}
+
+// returns measures the catch-up after every return of a link or a nation, in order.
+func (e *evidence) returns() (returns []Return) {
+	slowest := map[time.Duration]catchUpSpan{}
+	for c := range e.catchUpSpans() {
+		if other, ok := slowest[c.from]; !ok || c.to > other.to {
+			slowest[c.from] = c
+		}
+	}
+	for _, at := range slices.Sorted(maps.Keys(slowest)) {
+		c := slowest[at]
+		returns = append(returns, Return{AtS: inSeconds(at), CatchUpS: inSeconds(c.to - at), Laggard: c.observer, Partner: c.owner})
+	}
+	return returns
+}
+
+// inSeconds is to the millisecond.
+func inSeconds(d time.Duration) float64 { return math.Round(d.Seconds()*1e3) / 1e3 }

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/lab/record"
-	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/station"
 )
 
@@ -32,13 +32,13 @@ func (e *evidence) cutoffs() (all, missed int, examples []string) {
 	for _, grants := range e.grants {
 		for _, s := range grants {
 			c, ok := e.lastChance(s)
-			if !ok || e.cutoff(c) > e.Run.Ended || s.grantedBy > e.cutoff(c)-notice || e.withdrawn(s) {
+			if !ok || e.cutoff(c) > e.Run.Ended || s.grantedBy > e.cutoff(c)-notice || e.withdrawn(s) || e.spoiled(s) {
 				continue
 			}
 			if !slices.ContainsFunc(plans[c], func(segment station.LoggedSegment) bool {
 				return segment.Nation == s.nation && slices.Contains(segment.Orders, s.last.Serial)
 			}) {
-				if !lacking[c] && len(examples) < mostExamples {
+				if !lacking[c] && len(examples) < maxExamples {
 					examples = append(examples, fmt.Sprintf("station %d's plan at %s lacked %v", c.Station, moment(e.cutoff(c)), e.tell(s)))
 				}
 				lacking[c] = true
@@ -51,14 +51,14 @@ func (e *evidence) cutoffs() (all, missed int, examples []string) {
 // lastChance returns the last contact before an order's window at a station that its owner
 // could reach. It returns false if the order got on board in time, or if at that contact's
 // cutoff the owner could still count on a later station.
-func (e *evidence) lastChance(s *story) (record.Contact, bool) {
+func (e *evidence) lastChance(s *orderHistory) (record.Contact, bool) {
 	if s.ran != nil || slices.ContainsFunc(s.onBoard, func(entry *onboard.Entry) bool { return entry.At < s.last.Start }) {
 		return record.Contact{}, false
 	}
 	contacts := e.contacts[s.last.Satellite]
-	contacts = contacts[:sort.Search(len(contacts), func(i int) bool { return contacts[i].End > s.last.Start })]
+	contacts = contacts[:sort.Search(len(contacts), func(i int) bool { return contacts[i].End > e.claimed(s.last.Grant).start })]
 	for i, c := range slices.Backward(contacts) {
-		if cutoff := e.cutoff(c); e.reaches(s.nation, c.Station, cutoff-notice, cutoff) {
+		if cutoff := e.cutoff(c); e.reaches(s.nation, c.Station, cutoff-notice, cutoff) && e.chartered(s.nation, c) {
 			hoped := slices.ContainsFunc(contacts[i+1:], func(later record.Contact) bool {
 				return e.reaches(s.nation, later.Station, cutoff-notice, cutoff-notice)
 			})

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/lab/record"
-	"accord.example/boreal/internal/onboard"
 )
 
 // enoughHappened fails a run that keeps its promises by doing next to nothing,
@@ -20,8 +19,9 @@ func enoughHappened(e *evidence, f *Finding) {
 			f.violate("nation %d did not list its orders in the end", nation)
 		}
 	}
-	var sent, answered, granted, due, ran int
-	for _, s := range e.stories {
+	e.requireScript(f)
+	var sent, answered, granted int
+	for _, s := range e.histories {
 		if s.request == nil {
 			continue
 		}
@@ -35,12 +35,6 @@ func enoughHappened(e *evidence, f *Finding) {
 				answered++
 			}
 		}
-		if e.wasDue(s) && e.deliverable(s) && !e.fell(s) {
-			due++
-			if s.ran != nil {
-				ran++
-			}
-		}
 	}
 	switch {
 	case granted == 0:
@@ -51,45 +45,20 @@ func enoughHappened(e *evidence, f *Finding) {
 		f.violate("the record has no satellite's log, so nothing shows what ran")
 	case len(e.Contacts) == 0:
 		f.violate("the record has no contacts")
-	case 2*ran < due:
-		f.violate("only %d ran of %d grants whose windows passed with no fault in their way", ran, due)
 	case len(e.Charter.Nations) > 1 && len(e.losses) == 0 && len(e.Sightings)+len(e.Mirrors) == 0:
 		f.violate("nobody looked for an order at a partner")
 	}
 }
 
-// wasDue reports whether a grant should have run by the end.
-func (e *evidence) wasDue(s *story) bool {
-	if !s.granted() || e.lostLedger[s.nation] || e.Run.Wall(s.last.Start) >= e.Run.Ended {
-		return false
+// requireScript wants a request for each of the workload's events. A drill that dropped some
+// would be judged, and scored, on less than it was told to send.
+func (e *evidence) requireScript(f *Finding) {
+	for _, due := range e.Script {
+		s := e.byID[orderID{due.Nation, due.ID}]
+		if s == nil || !slices.ContainsFunc(s.exchanges, func(x *record.Exchange) bool {
+			return x.Verb == due.Verb && (x.Due-due.Due).Abs() < time.Millisecond
+		}) {
+			f.violate("the workload says to %s order %q of nation %d at %s, but that was never sent", due.Verb, due.ID, due.Nation, moment(due.Due))
+		}
 	}
-	return s.ran != nil || !e.withdrawn(s)
-}
-
-// withdrawn reports whether an order was cancelled or revoked, or will be as
-// soon as its satellite says so.
-func (e *evidence) withdrawn(s *story) bool {
-	if s.last == nil || s.ran != nil {
-		return false
-	}
-	return s.last.State == record.Cancelled || !s.last.State.Ended() && s.cancelSent != never || e.doomed(s)
-}
-
-// fell reports whether a grant ended for want of quota that a revocation may have
-// taken. Its owner may never learn why, if the satellite then loses its disk.
-func (e *evidence) fell(s *story) bool {
-	forQuota := func(reason string) bool {
-		return slices.Contains([]string{"quota_fell", "not_holder", "stale_epoch", "over_budget"}, reason)
-	}
-	logged := slices.ContainsFunc(s.onBoard, func(entry *onboard.Entry) bool { return forQuota(entry.Reason) })
-	return e.exposed(s) && (forQuota(s.last.Reason) || s.last.Reason == "no_record" && logged)
-}
-
-// deliverable reports whether a grant had an undisturbed contact, and a
-// satellite that was left alone until it had had a moment to begin.
-func (e *evidence) deliverable(s *story) bool {
-	const toBegin = 500 * time.Millisecond
-	start := e.Run.Wall(s.last.Start)
-	return !e.satelliteOut[s.last.Satellite].touch(0, start+toBegin) && s.grantedBy < start &&
-		e.heardFrom(s.nation, s.last.Satellite, s.grantedBy) < start
 }

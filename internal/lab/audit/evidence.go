@@ -7,23 +7,36 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/lab/record"
-	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/rules/onboard"
 )
 
 // evidence is a record, indexed. The checks share it and only read it.
 type evidence struct {
 	*record.Record
 	*outages
+	*changes
 
-	stories  []*story // by when they were first due
-	bySerial map[serial]*story
-	grants   [][]*story         // by satellite, then by window
-	logs     [][]*onboard.Entry // by satellite, as written
-	contacts [][]record.Contact // by satellite, then by end
-	pulses   [][]*record.Pulse  // by nation, then by when they were answered
+	histories []*orderHistory // by when they were first due
+	byID      map[orderID]*orderHistory
+	bySerial  map[serial]*orderHistory
+	grants    [][]*orderHistory  // by satellite, then by window
+	logs      [][]*onboard.Entry // by satellite, as written
+	contacts  [][]record.Contact // by satellite, then by end
+	pulses    [][]*record.Pulse  // by nation, then by when they were answered
+
+	flights []flight // by satellite
+
+	boots [][]time.Duration // by satellite, without its launch
+	// By satellite, and each until the satellite has been set right.
+	restarted, clockInDoubt []spans
 
 	deeds map[deedID]*deed
 	hours map[satelliteHour]*hour // those that some deed is about
+}
+
+type orderID struct {
+	nation int
+	id     string
 }
 
 type serial struct {
@@ -37,11 +50,13 @@ type satelliteHour struct {
 }
 
 func gather(r *record.Record) *evidence {
-	satellites := len(r.Charter.Satellites)
+	satellites, changes := len(r.Charter.Satellites), indexChanges(r)
+	r = withLives(withDowntime(r))
 	e := &evidence{
 		Record:   r,
 		outages:  newOutages(r),
-		grants:   make([][]*story, satellites),
+		changes:  changes,
+		grants:   make([][]*orderHistory, satellites),
 		logs:     make([][]*onboard.Entry, satellites),
 		contacts: make([][]record.Contact, satellites),
 		pulses:   make([][]*record.Pulse, len(r.Charter.Nations)),
@@ -63,7 +78,9 @@ func gather(r *record.Record) *evidence {
 	for _, pulses := range e.pulses {
 		slices.SortFunc(pulses, func(a, b *record.Pulse) int { return cmp.Compare(a.Answered, b.Answered) })
 	}
-	e.gatherStories()
+	e.gatherFlights()
+	e.findSatelliteOutages()
+	e.gatherHistories()
 	e.replayDeeds()
 	return e
 }
@@ -72,6 +89,9 @@ func gather(r *record.Record) *evidence {
 func (e *evidence) logged(entry *onboard.Entry) time.Duration {
 	return e.Run.Logged(entry.WallMs, entry.At)
 }
+
+// lasting is the wall time that some seconds of mission time take.
+func (e *evidence) lasting(missionS int64) time.Duration { return e.Run.Wall(e.Run.Began + missionS) }
 
 // cutoff is when a contact's plan is sealed.
 func (e *evidence) cutoff(c record.Contact) time.Duration {
@@ -91,7 +111,11 @@ func (e *evidence) revocationBegan(nation int) time.Duration {
 
 // votedAgainst reports whether a majority was told to revoke a mandate.
 func (e *evidence) votedAgainst(nation int, mandate uint32) bool {
-	return e.voters(true, nation, mandate) >= e.Charter.Majority()
+	return e.mayCarry(true, nation, mandate)
+}
+
+func (e *evidence) mayCarry(revokes bool, nation int, mandate uint32) bool {
+	return e.voters(revokes, nation, mandate) >= e.majority(revokes, nation, mandate)
 }
 
 func (e *evidence) voters(revokes bool, nation int, mandate uint32) int {

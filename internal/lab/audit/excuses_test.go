@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/lab/record"
+	"accord.example/boreal/internal/rules/onboard"
 )
 
 func (sc *scene) blames(t *testing.T, check, words string) bool {
@@ -69,8 +70,101 @@ func TestAFaultExcusesAWindowOnlyAsItOpens(t *testing.T) {
 			from := sc.Run.Wall(a.Start) + after
 			sc.fault(record.Fault{Do: record.Wipe, Satellites: []int{satellite}, From: from, To: from + sec})
 		}
-		if blamed := sc.blames(t, "enough_happened", "only 3 ran"); blamed == excused {
+		if blamed := sc.blames(t, "grants_run", "did not run"); blamed == excused {
 			t.Errorf("with faults %v into their windows, blamed: %v", after, blamed)
+		}
+	}
+}
+
+// The satellite restarts at 2 s, long before the window. The order is granted at 40 s.
+func TestAnEarlierRestartExcusesNoRecordOnlyIfItWasNotHeardOfAndTheClockWasWrong(t *testing.T) {
+	for _, c := range []struct{ unheard, skewed bool }{{true, true}, {true, false}, {false, true}} {
+		sc := newScene(t)
+		sc.restart(record.Kill, sec, 2*sec)
+		if c.unheard {
+			sc.fault(record.Fault{Do: record.Kill, Stations: []int{0, 1, 2}, From: 0, To: 40 * sec})
+		}
+		if c.skewed {
+			sc.fault(record.Fault{Do: record.Skew, Nations: []int{0}, Replicas: []int{0}, From: 42 * sec, To: 44 * sec})
+		}
+		sc.own(9000, 40*sec).logs(onboard.Cancelled, "", 50*sec).becomes(record.Expired, "no_record")
+		if blamed := sc.blames(t, "endings_are_true", "no restart"); blamed == (c.unheard && c.skewed) {
+			t.Errorf("%+v: blamed: %v", c, blamed)
+		}
+	}
+}
+
+func TestOnlyAWrongClockFreesTheSecondsOfAnOrderWithNoRecord(t *testing.T) {
+	for _, c := range []struct{ skewed, obeyed bool }{{true, true}, {true, false}, {false, true}} {
+		sc := newScene(t)
+		a := sc.own(9000, sec).logs(onboard.Loaded, "", 10*sec)
+		a.cancel(15 * sec)
+		if c.obeyed {
+			a.logs(onboard.Cancelled, "", 20*sec)
+		}
+		a.becomes(record.Expired, "no_record")
+		if c.skewed {
+			sc.fault(record.Fault{Do: record.Skew, Nations: []int{0}, Replicas: []int{0}, From: 0, To: 12 * sec})
+		}
+		sc.own(9000, 30*sec)
+		if blamed := sc.blames(t, "no_overlap", "overlaps"); blamed == (c.skewed && c.obeyed) {
+			t.Errorf("%+v: blamed: %v", c, blamed)
+		}
+	}
+}
+
+// Nation 0 lends to nation 1, which passes the loan on. Nation 0 is revoked, and later loses its ledger.
+func TestAGrantFallsWithADeedOfANationThatLaterLostItsLedger(t *testing.T) {
+	for _, honoured := range []uint64{0, 1} {
+		sc := newScene(t)
+		start := sc.dealt(0, 0, 3000)
+		sc.lend(0, 1, start, 1, 0)
+		sc.lend(1, 2, start, 2, 0)
+		for i := 2; i < len(sc.Deeds); i++ {
+			sc.Deeds[i].FundedBy = []record.DeedID{{Giver: 0, Number: 1}}
+		}
+		sc.order(2, 0, start, sec).logs(onboard.Refused, "not_holder", 20*sec).becomes(record.Expired, "not_holder")
+		sc.revoke(0, 10*sec)
+		sc.honour(honoured)
+		sc.fault(record.Fault{Do: record.Rollback, Nations: []int{0}, Replicas: []int{0, 1, 2}, From: 80 * sec, To: 81 * sec})
+		if blamed := sc.blames(t, "grants_run", "did not run"); blamed != (honoured == 1) {
+			t.Errorf("with %d deeds honoured, blamed is %v", honoured, blamed)
+		}
+	}
+}
+
+func TestAnyDeedMayBeVoidIfItsGiverLostItsLedgerBeforeTheVote(t *testing.T) {
+	sc := newScene(t)
+	sc.borrow(sec).logs(onboard.Refused, "not_holder", 20*sec).becomes(record.Expired, "not_holder")
+	sc.fault(record.Fault{Do: record.Rollback, Nations: []int{1}, Replicas: []int{0, 1, 2}, From: 5 * sec, To: 6 * sec})
+	sc.revoke(1, 10*sec)
+	if sc.honour(1); sc.blames(t, "grants_run", "did not run") {
+		t.Error("the borrower is blamed")
+	}
+}
+
+func TestARefusalIsNotBlamedOnAContactThatWasAddedLater(t *testing.T) {
+	for added, isBlamed := range map[time.Duration]bool{0: true, 19 * sec: true, 21 * sec: false} {
+		sc := newScene(t)
+		for i := range sc.Contacts {
+			sc.Contacts[i].Added = added
+		}
+		sc.draft(0, 0, sc.dealt(0, 0, 9000)).refuse(20 * sec)
+		if blamed := sc.blames(t, "working_nations_grant", "fitted"); blamed != isBlamed {
+			t.Errorf("with contacts added at %v, blamed is %v", added, blamed)
+		}
+	}
+}
+
+func TestAThirdNationsRetiredStationExcusesNoMissedOrder(t *testing.T) {
+	for retirer, isBlamed := range map[int]bool{0: false, 1: true} {
+		sc := newScene(t)
+		sc.Contacts = slices.DeleteFunc(sc.Contacts, func(c record.Contact) bool { return sc.Charter.Stations[c.Station].Nation != 0 })
+		start := sc.dealt(0, 0, 4000)
+		sc.change(record.Change{Do: record.RetireStation, Nation: &retirer, Station: &retirer}, sc.Run.Wall(start)-sec, retirer)
+		sc.order(0, 0, start, sec).becomes(record.Expired, "missed")
+		if blamed := sc.blames(t, "grants_run", "did not run"); blamed != isBlamed {
+			t.Errorf("with a station of nation %d retired, blamed is %v", retirer, blamed)
 		}
 	}
 }

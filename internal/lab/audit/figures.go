@@ -3,11 +3,12 @@ package audit
 import (
 	"iter"
 	"math"
+	"net/http"
 	"slices"
 	"time"
 
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/record"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // Forever stands for the wait of an order that was never answered, since JSON
@@ -38,8 +39,10 @@ type Fate struct {
 	Grant     record.Grant
 	Served    bool // it ran, or is granted and was still ahead at the end
 	Withdrawn bool // it was cancelled or revoked
+	Needless  bool // it was turned down though quota was free; see the type of that name
 
-	story *story
+	history *orderHistory
+	answer  *record.Exchange // the first; nil if there was none
 }
 
 // Waits sums up some waits, in milliseconds of wall time.
@@ -71,6 +74,8 @@ type ClassWaits struct {
 	Queued   Waits   `json:"queued"`
 	WorstP99 float64 `json:"worst_p99"`
 	Max      float64 `json:"max"`
+	// PooledP99 is WorstP99, but a class of under 500 orders is pooled with the others.
+	PooledP99 float64 `json:"pooled_worst_p99"`
 }
 
 // Figures are those of a drill's report that need only the record. Unless they
@@ -86,11 +91,29 @@ type Figures struct {
 	// BorrowedInRoundTrip is the part of borrowed grants that took less than one.
 	BorrowedInRoundTrip float64 `json:"borrowed_in_round_trip"`
 
+	// Waited is the part of orders that took a round trip or more.
+	Waited float64 `json:"waited"`
+	Local
+	Needless
+
+	// LostToCuts counts the due grants that were lost to a cut which could not yet be noticed.
+	// Ran holds them against the Accord, and RanButForCuts leaves them out.
+	LostToCuts    int     `json:"lost_to_cuts"`
+	RanButForCuts float64 `json:"ran_but_for_cuts"`
+
+	// Spoiled counts the due grants that a blackout or a burn stood in the way of, and that did not run.
+	// Ran holds them against the Accord too. RanButForSpoiled leaves out both kinds.
+	Spoiled          int     `json:"spoiled"`
+	RanButForSpoiled float64 `json:"ran_but_for_spoiled"`
+
 	Ran      float64        `json:"ran"`
 	Refusals map[string]int `json:"refusals"` // by reason
 	Expiries map[string]int `json:"expiries"` // by reason
+	// AllExpiries is about the whole run.
+	AllExpiries map[string]int `json:"all_expiries"`
 
-	Asks          uint64 `json:"asks"` // while scored orders were due
+	Asks          uint64 `json:"asks"`               // while scored orders were due
+	MostAsks      uint64 `json:"most_asks_a_second"` // between any two nations, in the whole run
 	Deeds         int    `json:"deeds"`
 	Cutoffs       int    `json:"cutoffs"`
 	MissedCutoffs int    `json:"missed_cutoffs"`
@@ -103,26 +126,32 @@ type Figures struct {
 	// too many calls were unanswered. Their waits include that, but the Accord was
 	// spared their load, so with any of these the run was not an open loop.
 	HeldBackMs Waits `json:"held_back_ms"`
+	// TurnedAway counts the 429s of the whole run.
+	TurnedAway int    `json:"turned_away"`
+	Burst      *Burst `json:"burst,omitempty"`
 
 	CatchUp
-	PeakReplicaMiB float64 `json:"peak_replica_mib"`
+	Reunion
+	Returns        []Return `json:"returns,omitempty"`
+	PeakReplicaMiB float64  `json:"peak_replica_mib"`
+	Cores          float64  `json:"cores"`
 }
 
 func (e *evidence) fates() []Fate {
 	borrowed := e.borrowed()
-	fates := make([]Fate, 0, len(e.stories))
-	for _, s := range e.stories {
+	fates := make([]Fate, 0, len(e.histories))
+	for _, s := range e.histories {
 		if s.request == nil {
 			continue
 		}
 		fate := Fate{
-			Nation: s.nation, ID: s.id, Request: s.request, Due: s.due, Wait: Forever, story: s,
+			Nation: s.nation, ID: s.id, Request: s.request, Due: s.due, Wait: Forever, history: s,
 			Scored: e.Run.ScoreFrom <= s.due && s.due <= e.Run.ScoreTo, Withdrawn: e.withdrawn(s),
 		}
 		answer := s.last
 		for _, x := range s.exchanges {
 			if x.Verb == record.Submit && (x.Order != nil || x.Rejected() && x.Due == s.due) {
-				answer, fate.Wait = x.Order, x.Answered-s.due
+				answer, fate.answer, fate.Wait = x.Order, x, x.Answered-s.due
 				break
 			}
 		}
@@ -138,7 +167,8 @@ func (e *evidence) fates() []Fate {
 		if s.granted() {
 			fate.Grant = s.last.Grant
 			ahead := e.Run.Wall(s.last.Start) >= e.Run.Ended && !s.last.State.Ended() && s.endingOnBoard() == nil && s.final != nil
-			fate.Served = s.ran != nil || s.last.State == record.Executed || ahead && !fate.Withdrawn
+			_, expired := s.expiry() // as no_record, it may have run, but its owner has nothing to show for it
+			fate.Served = !expired && (s.ran != nil || s.last.State == record.Executed || ahead && !fate.Withdrawn && !e.spoiled(s))
 		}
 		fates = append(fates, fate)
 	}
@@ -146,11 +176,11 @@ func (e *evidence) fates() []Fate {
 }
 
 // borrowed finds the grants that a charter share alone could not have covered.
-func (e *evidence) borrowed() map[*story]bool {
-	borrowed := map[*story]bool{}
+func (e *evidence) borrowed() map[*orderHistory]bool {
+	borrowed := map[*orderHistory]bool{}
 	for _, grants := range e.grants {
 		for _, s := range grants {
-			for block := range e.Charter.Deal(s.last.Satellite, s.last.Start, s.last.End()) {
+			for block := range e.dealAt(s.grantedBy).Deal(s.last.Satellite, e.claimed(s.last.Grant).start, s.last.End()) {
 				if block.Nation != s.nation {
 					borrowed[s] = true
 				}
@@ -158,10 +188,8 @@ func (e *evidence) borrowed() map[*story]bool {
 		}
 		for key, charged := range byHour(grants) {
 			for nation, own := range e.byNation(charged) {
-				share := e.Charter.Share(key.satellite, nation)
 				for s, used := range claiming(own) {
-					// An order that uses none of a resource takes nobody past their share of it.
-					if exceeds(charter.Budget{EnergyJ: used.EnergyJ * min(1, s.last.EnergyJ), StorageMB: used.StorageMB * min(1, s.last.StorageMB)}, share) {
+					if exceeds(usedBy(s, used), e.dealAt(s.grantedBy).Share(key.satellite, nation, key.hour)) {
 						borrowed[s] = true
 					}
 				}
@@ -171,30 +199,40 @@ func (e *evidence) borrowed() map[*story]bool {
 	return borrowed
 }
 
+// usedBy leaves out a resource of which an order uses none, since it takes nobody past a limit on that.
+func usedBy(s *orderHistory, used charter.Budget) charter.Budget {
+	return charter.Budget{EnergyJ: used.EnergyJ * min(1, s.last.EnergyJ), StorageMB: used.StorageMB * min(1, s.last.StorageMB)}
+}
+
 func (e *evidence) measure(fates []Fate) Figures {
 	f := Figures{
-		AllOrders: len(fates), Refusals: map[string]int{}, Expiries: map[string]int{},
-		Deeds: len(e.deeds), CatchUp: e.catchUp(fates), PeakReplicaMiB: e.Run.PeakReplicaMiB,
+		AllOrders: len(fates), Refusals: map[string]int{}, Expiries: map[string]int{}, AllExpiries: map[string]int{},
+		Deeds: len(e.deeds), CatchUp: e.catchUp(fates), Returns: e.returns(), PeakReplicaMiB: e.Run.PeakReplicaMiB, Cores: e.Run.Cores,
 	}
-	var waits [Queued + 1][]time.Duration
 	var late, heldBack []time.Duration
-	var quick, due, ran int
+	var quick, waited, due, ran int
 	for _, fate := range fates {
 		f.AllUnanswered += count(fate.Wait == Forever)
-		if fate.story.heldBack > 0 {
-			heldBack = append(heldBack, fate.story.heldBack)
+		if fate.history.heldBack > 0 {
+			heldBack = append(heldBack, fate.history.heldBack)
+		}
+		reason, expired := fate.history.expiry()
+		if expired {
+			f.AllExpiries[reason]++
 		}
 		if !fate.Scored {
 			continue
 		}
-		s := fate.story
+		s := fate.history
 		f.Orders++
 		late = append(late, s.late)
 		f.Granted += count(s.granted())
 		f.Unanswered += count(fate.Wait == Forever)
-		waits[fate.Class] = append(waits[fate.Class], fate.Wait)
 		quick += count(fate.Class == Borrowed && fate.Wait < e.Run.RoundTrip)
+		waited += count(fate.Wait >= e.Run.RoundTrip)
 		if e.wasDue(s) {
+			f.LostToCuts += count(!fate.Served && e.lostToCut(s))
+			f.Spoiled += count(!fate.Served && e.spoiled(s) && !e.lostToCut(s))
 			due++
 			ran += count(fate.Served)
 		}
@@ -204,18 +242,26 @@ func (e *evidence) measure(fates []Fate) Figures {
 		case s.last == nil:
 		case s.last.State == record.Refused:
 			f.Refusals[s.last.Reason]++
-		case s.last.State == record.Expired:
-			f.Expiries[s.last.Reason]++
+		case expired:
+			f.Expiries[reason]++
 		}
 	}
-	w := ClassWaits{Own: SumUp(waits[Own]), Borrowed: SumUp(waits[Borrowed]), Refused: SumUp(waits[Refused]), Queued: SumUp(waits[Queued])}
-	w.WorstP99, w.Max = max(w.Own.P99, w.Borrowed.P99, w.Refused.P99), max(w.Own.Max, w.Borrowed.Max, w.Refused.Max)
+	w := classWaits(fates)
+	f.Waited, f.RanButForCuts = float64(waited)/float64(max(1, f.Orders)), part(ran, due-f.LostToCuts)
+	f.RanButForSpoiled = part(ran, due-f.LostToCuts-f.Spoiled)
+	h := e.newHoldings()
+	f.Local, f.Needless, f.Burst = h.local(fates), h.needless(fates), h.burst(fates)
+	f.Reunion = h.reunion(fates)
 	f.WaitMs, f.BorrowedInRoundTrip, f.Ran = w, part(quick, w.Borrowed.N), part(ran, due)
 	for at, asks := range Asks(e.Pulses) {
 		if e.Run.ScoreFrom <= at && at <= e.Run.ScoreTo+time.Second/2 { // a pulse tells of the time before it
 			f.Asks += asks
 		}
 	}
+	for i := range e.Exchanges {
+		f.TurnedAway += count(e.Exchanges[i].Status == http.StatusTooManyRequests)
+	}
+	f.MostAsks = e.mostAsks()
 	f.SentLateMs, f.HeldBackMs = SumUp(late), SumUp(heldBack)
 	f.Cutoffs, f.MissedCutoffs, f.MissedExamples = e.cutoffs()
 	return f
@@ -239,6 +285,36 @@ func Asks(pulses []record.Pulse) iter.Seq2[time.Duration, uint64] {
 	}
 }
 
+// mostAsks is the most that two nations sent each other within a second, as nearly as pulses tell.
+func (e *evidence) mostAsks() (most uint64) {
+	byPair, counted := map[[2]int][]step[uint64]{}, map[[2]int]*record.Pulse{}
+	for nation, pulses := range e.pulses {
+		for _, p := range pulses {
+			before := counted[[2]int{nation, p.Replica}]
+			counted[[2]int{nation, p.Replica}] = p
+			for partner, asks := range p.AsksTo {
+				if before != nil && before.Asks <= p.Asks && partner < len(before.AsksTo) { // or else it has restarted
+					asks -= min(asks, before.AsksTo[partner])
+				}
+				if pair := [2]int{min(nation, partner), max(nation, partner)}; asks > 0 {
+					byPair[pair] = append(byPair[pair], step[uint64]{p.Answered, asks})
+				}
+			}
+		}
+	}
+	for _, news := range byPair {
+		slices.SortFunc(news, byTime)
+		oldest, sum := 0, uint64(0)
+		for _, n := range news {
+			for sum += n.value; news[oldest].from <= n.from-time.Second; oldest++ {
+				sum -= news[oldest].value
+			}
+			most = max(most, sum)
+		}
+	}
+	return most
+}
+
 func count(yes bool) int {
 	if yes {
 		return 1
@@ -246,7 +322,7 @@ func count(yes bool) int {
 	return 0
 }
 
-// part is 1 of nothing: nothing was missed.
+// part is some divided by all. It is 1 if all is 0, since nothing was missed.
 func part(some, all int) float64 {
 	if all == 0 {
 		return 1

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"maps"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/lab/record"
+	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/station"
 )
 
@@ -22,7 +24,7 @@ func TestWaitsAreClassedByTheCharterAndCountFromWhenDue(t *testing.T) {
 
 	f := sc.audit(t).Figures
 	want := ClassWaits{
-		Own: Waits{2, 10, 1e9, 1e9}, Borrowed: Waits{2, 10, 100, 100}, Refused: Waits{1, 1010, 1010, 1010}, WorstP99: 1e9, Max: 1e9,
+		Own: Waits{2, 10, 1e9, 1e9}, Borrowed: Waits{2, 10, 100, 100}, Refused: Waits{1, 1010, 1010, 1010}, WorstP99: 1e9, Max: 1e9, PooledP99: 1e9,
 	}
 	if f.WaitMs != want {
 		t.Errorf("waits are %+v, want %+v", f.WaitMs, want)
@@ -41,6 +43,54 @@ func TestRanLeavesOutTheCancelledTheRevokedAndThoseAhead(t *testing.T) {
 	sc.order(1, 0, sc.dealt(0, 1, 4000), sec).becomes(record.Expired, "revoked")
 	if got := sc.audit(t).Figures.Ran; got != 0.75 {
 		t.Errorf("ran is %v, want 3 of 4", got)
+	}
+}
+
+func TestNoRecordIsNotCountedAsRunAndEveryExpiryIsReported(t *testing.T) {
+	sc := newScene(t)
+	sc.Run.ScoreFrom = 2 * sec
+	sc.own(1000, sec).becomes(record.Expired, "no_pass")
+	sc.own(2000, 3*sec).run().forgotten()
+	sc.own(2100, 3*sec).run().logs(onboard.Refused, "no_record", 90*sec).becomes(record.Sealed, "") // its receipt is on its way
+	sc.own(2200, 3*sec).run()
+	sc.own(2300, 3*sec).run()
+	f := sc.audit(t).Figures
+	if f.Ran != 0.5 || !maps.Equal(f.Expiries, map[string]int{"no_record": 2}) || !maps.Equal(f.AllExpiries, map[string]int{"no_record": 2, "no_pass": 1}) {
+		t.Errorf("ran is %v, with expiries %v of %v", f.Ran, f.Expiries, f.AllExpiries)
+	}
+}
+
+func TestCatchUpIsMeasuredAtEveryReturn(t *testing.T) {
+	sc := newScene(t)
+	sc.cut(0, 5*sec, 20*sec)
+	// This cut ends while nation 0 is down, so its catch-up begins only when the nation is back.
+	sc.cut(0, 30*sec, 50*sec)
+	sc.fault(record.Fault{Do: record.Pause, Nations: []int{0}, Replicas: []int{0, 1, 2}, From: 40 * sec, To: 57 * sec})
+	sc.mirroring(30*sec, 66*sec)
+	f := sc.audit(t).Figures
+	if r := f.Returns; f.CatchUpS != 6 || len(r) != 2 || r[0].AtS != 20 || r[0].CatchUpS != 0 || r[1] != (Return{AtS: 60, CatchUpS: 6, Laggard: 1}) {
+		t.Errorf("the longest catch-up is %v s, of %+v", f.CatchUpS, r)
+	}
+}
+
+func TestAReturnsFirstLoanIsOneThatCrossedTheOldCut(t *testing.T) {
+	sc := newScene(t)
+	sc.cut(0, 30*sec, 50*sec)
+	sc.mirroring(30*sec, 53*sec)
+	sc.own(9000, 10*sec)
+	sc.own(9100, 51*sec)
+	for i, d := range []struct {
+		giver, receiver int
+		made, arrived   time.Duration
+	}{{1, 0, 29 * sec, 50*sec + 1}, {1, 2, 50*sec + 1, 51 * sec}, {0, 1, 51 * sec, 52 * sec}, {2, 0, 52 * sec, 54 * sec}} {
+		deed := record.Deed{Giver: d.giver, Receiver: d.receiver, Mandate: 1, Number: uint64(i + 1)}
+		deed.ListedBy, deed.Taken = d.giver, d.made
+		sc.Deeds = append(sc.Deeds, deed)
+		deed.ListedBy, deed.Taken = d.receiver, d.arrived
+		sc.Deeds = append(sc.Deeds, deed)
+	}
+	if f := sc.audit(t).Figures; f.FirstLoanS != 2 || f.LocalDuring.LocalOrders != 1 {
+		t.Errorf("the first loan took %v s, and %d local orders came meanwhile", f.FirstLoanS, f.LocalDuring.LocalOrders)
 	}
 }
 
@@ -168,5 +218,19 @@ func BenchmarkAMillionOrders(b *testing.B) {
 		if v := sc.audit(b); v.Violations > 0 {
 			b.Fatalf("%+v", v.Findings)
 		}
+	}
+}
+
+func TestMostAsksCountsBothWaysWithinASecond(t *testing.T) {
+	sc := newScene(t)
+	pulse := func(nation int, at time.Duration, to ...uint64) {
+		sc.Pulses = append(sc.Pulses, record.Pulse{Nation: nation, Answered: at, Claims: make([]uint64, 3), Asks: to[0] + to[1] + to[2], AsksTo: to})
+	}
+	pulse(0, 1*sec, 0, 50, 60)
+	pulse(0, 2*sec, 0, 90, 100)
+	pulse(1, 2500*milli, 25, 0, 50)
+	pulse(0, 2900*milli, 0, 5, 0) // it has restarted
+	if got := sc.audit(t).Figures.MostAsks; got != 40+25+5 {
+		t.Errorf("got %d, want 70", got)
 	}
 }

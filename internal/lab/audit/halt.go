@@ -16,16 +16,24 @@ func lostLedgerHalts(e *evidence, f *Finding) {
 		knew := never
 		for partner := range e.Charter.Nations {
 			broken := union(cutBetween(e.Faults, loss.nation, partner), e.nationOut[partner], e.nationUpset[loss.nation])
-			if told := broken.deadline(loss.to, promised); partner != loss.nation && e.witnessed(loss, partner, told) {
+			if told := broken.deadline(loss.to, promised); partner != loss.nation && e.witnessed(loss, partner, told) && !e.keyReplaced(loss.nation, span{loss.keptTo, told}) {
 				knew = min(knew, told)
 			}
 		}
-		for _, s := range e.stories {
+		for _, s := range e.histories {
 			if s.nation == loss.nation && s.grantedBy != never && s.sent != never && s.sent > knew {
 				f.violate("%v was granted, though its nation could know from %s on that it had lost orders", e.tell(s), moment(knew))
 			}
 		}
 	}
+}
+
+// keyReplaced reports whether a nation's charter key may have been replaced within a span. What the
+// former key signed then proves nothing, since it may be a thief's.
+func (e *evidence) keyReplaced(nation int, during span) bool {
+	return len(e.Charter.Nations[nation].FormerKeys) > 0 && slices.ContainsFunc(e.Votes, func(v record.Vote) bool {
+		return v.Nation == nation && during.from <= v.Sent && v.Sent <= during.to
+	})
 }
 
 // witnessed reports whether a partner was seen to have something that was lost,

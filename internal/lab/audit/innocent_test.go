@@ -1,13 +1,14 @@
 package audit
 
 import (
+	"maps"
 	"net/http"
 	"slices"
 	"testing"
 	"time"
 
 	"accord.example/boreal/internal/lab/record"
-	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/rules/onboard"
 )
 
 // Each of these looks like a violation, and is none.
@@ -59,6 +60,84 @@ var innocent = map[string]func(*scene){
 		sc.own(2000, sec).run().becomes(record.Expired, "no_record").exchange(record.Read, 50*sec).becomes(record.Executed, "")
 		sc.fault(record.Fault{Do: record.Wipe, Satellites: []int{0}, From: 40 * sec, To: 41 * sec})
 	},
+	"a satellite that was down has no record of a window meanwhile": func(sc *scene) {
+		sc.own(2000, sec).forgotten()
+		sc.restart(record.Kill, 30*sec, 40*sec)
+	},
+	"a cut holds up the news of a restart, so that its owner dates it late": func(sc *scene) {
+		sc.restart(record.Kill, 20*sec, 24*sec)
+		sc.cut(0, 20*sec, 40*sec)
+		sc.own(2000, sec).forgotten()
+	},
+	"a satellite refuses an order, and restarts twice before its owner hears": func(sc *scene) {
+		sc.own(9000, sec).logs(onboard.Refused, "missed", 10*sec).becomes(record.Expired, "no_record")
+		sc.restart(record.Kill, 11*sec, 12*sec)
+		sc.restart(record.Kill, 13*sec, 14*sec)
+	},
+	"a satellite whose clock is behind runs late": func(sc *scene) {
+		sc.fault(record.Fault{Do: record.Skew, Satellites: []int{0}, From: 20 * sec, To: 30 * sec, ByS: -600})
+		sc.own(2000, sec).runLate(10 * sec)
+	},
+	"most nations' stations set a satellite's clock back": func(sc *scene) {
+		sc.fault(record.Fault{Do: record.Skew, Stations: []int{0, 1}, From: 5 * sec, To: 30 * sec, ByS: -600})
+		sc.own(2000, sec).runLate(10 * sec)
+	},
+	"a busy host wakes a satellite a little late": func(sc *scene) {
+		a := sc.own(2000, sec)
+		a.logs(onboard.Executed, "", sc.Run.Wall(a.Start)+2*sec).becomes(record.Executed, "")
+	},
+	"one grant in a hundred is missed": func(sc *scene) { sc.miss(1, 100) },
+	"a grant is missed, since its owner was down at its last contacts": func(sc *scene) {
+		sc.fault(record.Fault{Do: record.Kill, Nations: []int{0}, Replicas: []int{0, 1, 2}, From: 60 * sec, To: 80 * sec})
+		sc.own(4700, sec).becomes(record.Expired, "no_pass")
+	},
+	"a grant comes too close to one cutoff, and a fault takes the next contact": func(sc *scene) {
+		sc.fault(record.Fault{Do: record.Kill, Stations: []int{1}, From: 30 * sec, To: 45 * sec})
+		sc.own(2420, 26*sec).becomes(record.Expired, "missed")
+	},
+	"a grant is missed while too few nations can end its satellite's safe mode": func(sc *scene) {
+		sc.restart(record.Kill, 10*sec, 11*sec)
+		sc.fault(record.Fault{Do: record.Kill, Nations: []int{1}, Replicas: []int{0, 1, 2}, From: 5 * sec, To: 70 * sec})
+		sc.fault(record.Fault{Do: record.Kill, Nations: []int{2}, Replicas: []int{0, 1, 2}, From: 5 * sec, To: 70 * sec})
+		sc.own(3300, sec).becomes(record.Expired, "missed")
+	},
+	"a nation refuses its own quota just after a fault": func(sc *scene) {
+		sc.fault(record.Fault{Do: record.Kill, Nations: []int{0}, Replicas: []int{0}, From: 5 * sec, To: 20 * sec})
+		sc.draft(0, 0, sc.dealt(0, 0, 9000)).refuse(30 * sec)
+	},
+	"a nation refuses until it can have heard of its new mandate": func(sc *scene) {
+		sc.revoke(0, 10*sec)
+		sc.reinstate(0, 30*sec)
+		sc.draft(0, 0, sc.dealt(0, 0, 9000)).refuse(40 * sec)
+	},
+	"an order is lost on its way, and then waits 8 s for a loan": func(sc *scene) {
+		a := sc.own(9000, 20*sec).fails(0).submit(23 * sec)
+		a.answer().Due, a.answer().Answered = 20*sec, 31*sec
+	},
+	"an owner's time is set back, and a satellite that restarts gives up its orders": func(sc *scene) {
+		sc.own(9000, sec).forgotten()
+		sc.fault(record.Fault{Do: record.Skew, Nations: []int{0}, Replicas: []int{0, 1, 2}, From: 5 * sec, To: 10 * sec, ByS: 3000})
+		sc.restart(record.Kill, 40*sec, 41*sec)
+	},
+	"a nation refuses what it lent together with a credit that its giver has lost": func(sc *scene) {
+		lostLedger(sc)
+		sc.lend(1, 2, sc.dealt(0, 1, 9000), 1, 84_100)
+		sc.draft(1, 0, sc.dealt(0, 1, 9000)).refuse(40 * sec)
+		sc.lend(0, 1, sc.dealt(0, 0, 9000), 1, 0)
+	},
+	"an overloaded nation never answers an order, but does others": func(sc *scene) {
+		sc.own(9000, 20*sec).fails(http.StatusTooManyRequests).vanishes()
+		sc.own(9000, 29*sec)
+	},
+	"a deed beyond the cut credits nobody, and nor does one that passes it on": func(sc *scene) {
+		start := sc.dealt(0, 1, 9000)
+		sc.Holdings = []record.Holding{sc.holding(0, start)}
+		sc.revoke(1, 10*sec)
+		sc.lend(1, 2, start, 1, 100)
+		sc.lend(2, 0, start, 2, 100)
+		sc.Deeds[2].FundedBy = []record.DeedID{{Giver: 1, Number: 1}}
+	},
+	"a deed is made and goes on board after the lists were read": func(sc *scene) { sc.strayDeed(103 * sec) },
 	"borrowed seconds run": func(sc *scene) { sc.borrow(sec).run() },
 	"energy is lent on by a nation that comes earlier in the lists": func(sc *scene) {
 		sc.lend(2, 0, sc.dealt(0, 2, 9000), 1, 84_000)
@@ -92,7 +171,7 @@ var innocent = map[string]func(*scene){
 			sc.order(0, 0, start, sec).logs(onboard.Refused, "not_holder", 20*sec).
 				logs(onboard.Refused, "no_record", 70*sec).becomes(record.Expired, "no_record")
 		}
-		sc.fault(record.Fault{Do: record.Wipe, Satellites: []int{0}, From: 60 * sec, To: 61 * sec})
+		sc.restart(record.Wipe, 60*sec, 61*sec)
 	},
 	"a cut-off nation refuses what it has lent, or what is behind its lane": func(sc *scene) {
 		sc.cut(0, 5*sec, 60*sec)
@@ -152,7 +231,12 @@ var innocent = map[string]func(*scene){
 }
 
 func TestTheInnocentGoFree(t *testing.T) {
-	for name, play := range innocent {
+	all := maps.Clone(innocent)
+	maps.Copy(all, withinPhysics)
+	maps.Copy(all, withinChanges)
+	maps.Copy(all, withinGifts)
+	maps.Copy(all, withinNewLives)
+	for name, play := range all {
 		t.Run(name, func(t *testing.T) {
 			sc := newScene(t)
 			play(sc)

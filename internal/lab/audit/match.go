@@ -3,15 +3,15 @@ package audit
 import (
 	"slices"
 
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/record"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // grantsMatchRequests wants each order to come from a request that may have
 // taken effect, and each answer to fit the request that it answers.
 func grantsMatchRequests(e *evidence, f *Finding) {
-	for _, s := range e.stories {
-		if s.last == nil || e.lostLedger[s.nation] || s.request == nil && e.Run.Shared {
+	for _, s := range e.histories {
+		if s.last == nil || e.lost(s) || s.request == nil && e.Run.Shared {
 			continue
 		}
 		f.Judged++
@@ -42,6 +42,6 @@ func (e *evidence) fits(o *record.Order, r *record.Request) bool {
 	case r.Satellite == nil && e.Charter.Satellites[o.Satellite].Kind != charter.Imaging:
 		return false
 	}
-	return r.NotBefore <= o.Start && o.End() <= r.NotAfter &&
-		o.DurationS == r.DurationS && o.EnergyJ == r.EnergyJ && o.StorageMB == r.StorageMB
+	cost, able := e.cost(r, o.Satellite)
+	return able && r.NotBefore <= o.Start && o.End() <= r.NotAfter && o.DurationS == r.DurationS && budgetOf(o.Grant) == cost
 }

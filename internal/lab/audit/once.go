@@ -6,15 +6,16 @@ import (
 	"slices"
 	"time"
 
-	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/rules/onboard"
 )
 
-// runsOnce reads only the satellites' logs, and excuses nobody.
+// runsOnce reads the satellites' logs, which date each run by the satellite's own clock and by the
+// wall's. Its one excuse is that a satellite whose clock was set wrong may run late.
 func runsOnce(e *evidence, f *Finding) {
 	// A satellite that wakes this late still runs what was due.
 	const jitter = 2 * time.Second
-	// One whose clock is ahead is held back to this by what the owner has vouched for.
-	leewayS := 22 + max(5, int64(math.Ceil(e.Run.Speed)))
+	// Stations don't correct a clock that is as close as this.
+	behind := max(time.Second/2, e.lasting(5)) + e.Run.ClockSlack
 	type command struct {
 		serial
 		start int64 // only for a nation that lost its ledger, and may use a serial again
@@ -30,7 +31,7 @@ func runsOnce(e *evidence, f *Finding) {
 			ran = append(ran, entry)
 			c := entry.Command
 			key := command{serial: serial{entry.Nation, c.Order}}
-			if e.lostLedger[entry.Nation] {
+			if e.lostSerial(entry.Nation, c.Order) {
 				key.start = c.Start
 			}
 			switch earlier := first[key]; {
@@ -39,8 +40,10 @@ func runsOnce(e *evidence, f *Finding) {
 					moment(e.logged(earlier)), e.window(commandOf(earlier)), moment(e.logged(entry)), e.window(commandOf(entry)))
 			case entry.At < c.Start || e.Run.Wall(entry.At-1) > e.Run.Wall(c.Start)+jitter:
 				f.violate("order %d of nation %d (%s) ran at t=%d", c.Order, entry.Nation, e.window(commandOf(entry)), entry.At-e.Run.Began)
-			case e.logged(entry) < e.Run.Wall(c.Start-leewayS):
+			case e.logged(entry) < e.Run.Wall(c.Start-e.leewayS()):
 				f.violate("order %d of nation %d (%s) ran early, at %s", c.Order, entry.Nation, e.window(commandOf(entry)), moment(e.logged(entry)))
+			case e.logged(entry) > e.Run.Wall(entry.At+1)+behind && !e.clockInDoubt[entry.Satellite].touch(e.Run.Wall(c.Start), e.logged(entry)):
+				f.violate("order %d of nation %d (%s) ran late, at %s", c.Order, entry.Nation, e.window(commandOf(entry)), moment(e.logged(entry)))
 			}
 			first[key] = entry
 		}
@@ -53,3 +56,7 @@ func runsOnce(e *evidence, f *Finding) {
 		}
 	}
 }
+
+// leewayS is how early a satellite whose clock is ahead may start an order. What the owner has
+// vouched for holds it back to that.
+func (e *evidence) leewayS() int64 { return 22 + max(5, int64(math.Ceil(e.Run.Speed))) }

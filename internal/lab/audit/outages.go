@@ -21,8 +21,7 @@ const (
 
 type span struct{ from, to time.Duration }
 
-// spans are the times at which something was out of order. They are sorted,
-// and don't touch.
+// spans are the times at which something was not working. They are sorted, and don't touch.
 type spans []span
 
 func union(parts ...spans) spans {
@@ -78,6 +77,8 @@ type outages struct {
 	replicaOut   map[[2]int]spans // by nation and replica
 	nationOut    []spans          // too few replicas to serve
 	nationUpset  []spans          // any fault on any replica
+	nationSkewed []spans          // a wrong clock on any replica
+	cutOff       []spans          // from some of its partners
 	stationOut   []spans
 	stationUpset []spans   // out, or on a wrong clock
 	satelliteOut []spans   // out, or on a wrong clock
@@ -101,13 +102,19 @@ func newOutages(r *record.Record) *outages {
 	nations, stations, satellites := len(r.Charter.Nations), len(r.Charter.Stations), len(r.Charter.Satellites)
 	o := &outages{
 		replicaOut: map[[2]int]spans{}, lostLedger: make([]bool, nations),
-		nationOut: make([]spans, nations), nationUpset: make([]spans, nations),
+		nationOut: make([]spans, nations), nationUpset: make([]spans, nations), nationSkewed: make([]spans, nations),
+		cutOff:     make([]spans, nations),
 		stationOut: make([]spans, stations), stationUpset: make([]spans, stations),
 		satelliteOut: make([]spans, satellites), diskLost: make([]spans, satellites),
 	}
 	stopped := make([][]record.Fault, nations)
 	for _, f := range r.Faults {
 		during := spans{{f.From, f.To + restart}}
+		for _, i := range f.Nations {
+			if f.Do == record.Cut {
+				o.cutOff[i] = union(o.cutOff[i], spans{{f.From, f.To}})
+			}
+		}
 		for _, i := range f.Stations {
 			o.stationUpset[i] = union(o.stationUpset[i], during)
 			if f.Do != record.Skew {
@@ -130,21 +137,23 @@ func newOutages(r *record.Record) *outages {
 			for _, i := range f.Replicas {
 				o.replicaOut[[2]int{nation, i}] = union(o.replicaOut[[2]int{nation, i}], during)
 			}
+		} else {
+			o.nationSkewed[nation] = union(o.nationSkewed[nation], during)
 		}
 	}
 	for nation, faults := range stopped {
-		o.weighNation(nation, len(r.Charter.Nations[nation].Replicas), faults)
+		o.findNationOutages(r, nation, faults)
 	}
-	o.weighLinks(r.Faults)
+	o.findLinkOutages(r.Faults)
 	return o
 }
 
 func losesDisk(f record.Fault) bool { return f.Do == record.Wipe || f.Do == record.Rollback }
 
-// weighNation looks at each chain of overlapping faults as a whole, because a
-// replica that restarts waits for the others: once half of them have been
-// struck, the nation may be out until the last is back.
-func (o *outages) weighNation(nation, replicas int, faults []record.Fault) {
+// findNationOutages looks at each chain of overlapping faults as a whole, because a replica that restarts waits for
+// the others: once half of them have been struck, the nation may be out until the last is back.
+func (o *outages) findNationOutages(r *record.Record, nation int, faults []record.Fault) {
+	replicas := len(r.Charter.Nations[nation].Replicas)
 	slices.SortFunc(faults, func(a, b record.Fault) int { return cmp.Compare(a.From, b.From) })
 	for len(faults) > 0 {
 		struck, lost := map[int]bool{}, map[int]bool{}
@@ -163,8 +172,10 @@ func (o *outages) weighNation(nation, replicas int, faults []record.Fault) {
 				out.from = min(out.from, f.From)
 			}
 		}
-		if len(lost) >= replicas {
-			o.lostLedger[nation] = true
+		o.lostLedger[nation] = o.lostLedger[nation] || len(lost) >= replicas
+		if len(lost) >= replicas && !slices.ContainsFunc(r.Lives, func(life record.Life) bool {
+			return life.Nation == nation && out.from <= life.LostAt+restart && life.LostAt <= out.to
+		}) {
 			o.losses = append(o.losses, loss{nation, out, keptTo, backAt})
 			out.to = never
 		}
@@ -187,7 +198,7 @@ func cutBetween(faults []record.Fault, a, b int) spans {
 	return union(cut)
 }
 
-func (o *outages) weighLinks(faults []record.Fault) {
+func (o *outages) findLinkOutages(faults []record.Fault) {
 	nations := len(o.nationOut)
 	o.unlinked, o.apart = make([][]spans, nations), make([][]spans, nations)
 	for a := range nations {
@@ -210,5 +221,6 @@ func (o *outages) weighLinks(faults []record.Fault) {
 // way from one time to another. A station needs no replica of its own nation
 // for that, but is given the benefit of the doubt.
 func (e *evidence) reaches(nation, station int, from, to time.Duration) bool {
-	return !e.stationOut[station].touch(from, to) && !e.unlinked[nation][e.Charter.Stations[station].Nation].touch(from, to)
+	return !e.stationOut[station].touch(from, to) && !e.unlinked[nation][e.Charter.Stations[station].Nation].touch(from, to) &&
+		e.knowsStation(nation, station, span{from, to})
 }

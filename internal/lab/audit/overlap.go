@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // noOverlap looks at all that was ever granted, by any nation. Two grants may
@@ -40,10 +40,10 @@ func noOverlap(e *evidence, f *Finding) {
 }
 
 // tainted reports whether a grant lies in an hour that has a deed of a nation that lost its
-// ledger. Quota there may have been given twice.
-func (e *evidence) tainted(s *story) bool {
+// ledger, and went on without a new life. Quota there may have been given twice.
+func (e *evidence) tainted(s *orderHistory) bool {
 	for h := range e.hoursOf(s.last.Grant) {
-		if h.tainted {
+		if h.tainted && len(e.losses) > 0 {
 			return true
 		}
 	}
@@ -52,12 +52,12 @@ func (e *evidence) tainted(s *story) bool {
 
 // caughtOnBoard reports whether the satellite's own checks had to stop a grant.
 // They keep it from running, but it should never have been made.
-func (e *evidence) caughtOnBoard(s *story) bool {
+func (e *evidence) caughtOnBoard(s *orderHistory) bool {
 	switch ending := s.endingOnBoard(); {
 	case ending == nil || e.tainted(s):
 		return false
 	case ending.Reason == "stale_epoch" || ending.Reason == "not_holder" || ending.Reason == "over_budget":
-		return !e.exposed(s)
+		return !e.exposed(s) && !e.undercut(s)
 	default:
 		return slices.Contains([]string{"overlap", "out_of_order", "battery_low", "recorder_full", "malformed"}, ending.Reason)
 	}
@@ -68,8 +68,8 @@ func exceeds(used, limit charter.Budget) bool {
 }
 
 // byHour splits one satellite's grants by the hour that they are charged to.
-func byHour(grants []*story) iter.Seq2[satelliteHour, []*story] {
-	return func(yield func(satelliteHour, []*story) bool) {
+func byHour(grants []*orderHistory) iter.Seq2[satelliteHour, []*orderHistory] {
+	return func(yield func(satelliteHour, []*orderHistory) bool) {
 		for len(grants) > 0 {
 			key, n := satelliteHour{grants[0].last.Satellite, grants[0].last.Start / 3600}, 1
 			for n < len(grants) && grants[n].last.Start/3600 == key.hour {
@@ -84,8 +84,8 @@ func byHour(grants []*story) iter.Seq2[satelliteHour, []*story] {
 }
 
 // byNation splits grants by their owner, and keeps their order.
-func (e *evidence) byNation(grants []*story) [][]*story {
-	owned := make([][]*story, len(e.Charter.Nations))
+func (e *evidence) byNation(grants []*orderHistory) [][]*orderHistory {
+	owned := make([][]*orderHistory, len(e.Charter.Nations))
 	for _, s := range grants {
 		owned[s.nation] = append(owned[s.nation], s)
 	}
@@ -94,13 +94,13 @@ func (e *evidence) byNation(grants []*story) [][]*story {
 
 // claiming yields grants in the order in which they became known. With each comes the energy
 // and storage that it and the earlier ones certainly claimed together at that moment.
-func claiming(grants []*story) iter.Seq2[*story, charter.Budget] {
+func claiming(grants []*orderHistory) iter.Seq2[*orderHistory, charter.Budget] {
 	type change struct {
 		at   time.Duration
 		sign int64
-		*story
+		*orderHistory
 	}
-	return func(yield func(*story, charter.Budget) bool) {
+	return func(yield func(*orderHistory, charter.Budget) bool) {
 		changes := make([]change, 0, len(grants))
 		for _, s := range grants {
 			if s.grantedBy < s.freedAfter {
@@ -115,7 +115,7 @@ func claiming(grants []*story) iter.Seq2[*story, charter.Budget] {
 		for _, c := range changes {
 			used.EnergyJ += c.sign * c.last.EnergyJ
 			used.StorageMB += c.sign * c.last.StorageMB
-			if c.sign > 0 && !yield(c.story, used) {
+			if c.sign > 0 && !yield(c.orderHistory, used) {
 				return
 			}
 		}

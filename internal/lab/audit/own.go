@@ -10,8 +10,8 @@ import (
 // ownOrdersAtOnce wants no answer to be older than one that a client already
 // had when it asked, whichever replicas gave them.
 func ownOrdersAtOnce(e *evidence, f *Finding) {
-	for _, s := range e.stories {
-		if e.lostLedger[s.nation] {
+	for _, s := range e.histories {
+		if e.lost(s) {
 			continue
 		}
 		for i, x := range s.exchanges {

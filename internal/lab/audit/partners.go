@@ -7,14 +7,13 @@ import (
 	"accord.example/boreal/internal/lab/record"
 )
 
-// partnersWithin10s has three witnesses. Pulses cover every change to every
-// order, but are the replicas' own count. Sightings look up real orders as the
-// run goes, and the mirrors list them all at its end.
+// partnersWithin10s uses three sources. Pulses cover every change to every order, but are the replicas' own count.
+// Sightings look up real orders as the run goes, and the mirrors list them all at its end.
 //
-// After a return a replica must have shown in time that it has caught up. It is
-// not enough that it was never seen to lag, since a busy replica is seldom seen.
+// After a return a replica must have shown in time that it has caught up. It is not enough that it was never seen to
+// lag, since a busy replica is seldom seen.
 func partnersWithin10s(e *evidence, f *Finding) {
-	for c := range e.chases() {
+	for c := range e.catchUpSpans() {
 		if c.to-c.from > promised && !e.lostLedger[c.owner] && !e.lostLedger[c.observer] {
 			f.violate("nation %d could be heard again from %s, but replica %d of nation %d had not shown that it had caught up before %s",
 				c.owner, moment(c.from), c.replica, c.observer, moment(c.to))
@@ -30,7 +29,7 @@ func partnersWithin10s(e *evidence, f *Finding) {
 		for i := range m.Claims {
 			shown[m.Claims[i].Serial] = &m.Claims[i]
 		}
-		for _, s := range e.stories {
+		for _, s := range e.histories {
 			if s.nation == m.Owner && s.granted() {
 				e.judgeSight(s, m.Observer, m.Replica, m.Sent, shown[s.last.Serial], f)
 			}
@@ -66,8 +65,8 @@ func (e *evidence) overdue(owner, observer, replica int, known, now time.Duratio
 	return e.apart[owner][observer].deadline(known, promised) < now
 }
 
-func (e *evidence) judgeSight(s *story, observer, replica int, at time.Duration, shown *record.Claim, f *Finding) {
-	if e.lostLedger[s.nation] || e.lostLedger[observer] {
+func (e *evidence) judgeSight(s *orderHistory, observer, replica int, at time.Duration, shown *record.Claim, f *Finding) {
+	if e.lost(s) || e.unrecovered(observer) {
 		return
 	}
 	f.Judged++
@@ -75,7 +74,7 @@ func (e *evidence) judgeSight(s *story, observer, replica int, at time.Duration,
 		f.violate("%v is shown by nation %d as %s", e.tell(s), observer, e.window(shown.Grant))
 		return
 	}
-	for l := range e.looks(s) {
+	for l := range e.observations(s) {
 		lagging := l.Granted() && (shown == nil || l.State.Ended() && !shown.State.Ended())
 		if lagging && e.overdue(s.nation, observer, replica, l.answered, at) {
 			f.violate("%v was %s at %s, but replica %d of nation %d did not show that at %s", e.tell(s), l.State, moment(l.answered), replica, observer, moment(at))

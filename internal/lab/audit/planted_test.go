@@ -2,12 +2,13 @@ package audit
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"accord.example/boreal/internal/lab/record"
-	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/rules/onboard"
 )
 
 func energy(j int64) func(*actor) { return func(a *actor) { a.EnergyJ = j } }
@@ -39,11 +40,13 @@ func retraces(sc *scene, from time.Duration) {
 	}
 }
 
-// Each of these is one violation, planted in a blameless run.
-var planted = []struct {
+// A violation is one that is planted in a blameless run.
+type violation struct {
 	check, what, says string
 	plant             func(*scene)
-}{
+}
+
+var planted = []violation{
 	{"saved_orders_survive", "an order vanishes", "not in its nation's final list", func(sc *scene) { sc.own(9000, sec).vanishes() }},
 	{"saved_orders_survive", "a window moves", "grant changed", func(sc *scene) {
 		sc.own(9000, sec).with(func(a *actor) { a.Start++ }).submit(2 * sec)
@@ -342,9 +345,9 @@ var planted = []struct {
 			sc.own(9000, sec).fails(0).vanishes()
 		}
 	}},
-	{"enough_happened", "most grants fall, though only others borrowed of the revoked", "only 3 ran", bystanderFalls},
+	{"grants_run", "most grants fall, though only others borrowed of the revoked", "4 of its nation's 5", bystanderFalls},
 	{"no_overlap", "a satellite stops a grant, though only others borrowed of the revoked", "not_holder", bystanderFalls},
-	{"enough_happened", "most grants expire", "only 3 ran", func(sc *scene) {
+	{"grants_run", "most grants expire", "4 of its nation's 5", func(sc *scene) {
 		for i := range int64(4) {
 			sc.own(2000+100*i, sec).becomes(record.Expired, "missed")
 		}
@@ -353,7 +356,7 @@ var planted = []struct {
 
 func TestEachPlantedViolationIsCaught(t *testing.T) {
 	tried := map[string]bool{}
-	for _, p := range planted {
+	for _, p := range slices.Concat(planted, nearAnExcuse, againstPhysics, amidChanges, amidGifts, amidNewLives) {
 		tried[p.check] = true
 		t.Run(p.check+"/"+p.what, func(t *testing.T) {
 			sc := newScene(t)

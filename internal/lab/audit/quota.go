@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // withinQuota wants each grant's seconds, energy and storage to have been its
@@ -13,6 +13,7 @@ import (
 // that is revoked.
 func withinQuota(e *evidence, f *Finding) {
 	for _, grants := range e.grants {
+		grants = slices.DeleteFunc(slices.Clone(grants), e.endedBeforeGiving)
 		for _, s := range grants {
 			f.Judged++
 			for second := range e.seconds(s.last.Grant) {
@@ -35,7 +36,7 @@ func withinQuota(e *evidence, f *Finding) {
 
 // hadRightTo reports whether one of a grant's seconds can have been its owner's when it was
 // granted, and stayed so while the grant needed it.
-func (s *story) hadRightTo(t second) bool {
+func (s *orderHistory) hadRightTo(t second) bool {
 	switch {
 	case t.hour == nil:
 		return t.holder == s.nation
@@ -51,12 +52,12 @@ func (s *story) hadRightTo(t second) bool {
 	})
 }
 
-func (e *evidence) withinBudget(key satelliteHour, nation int, grants []*story, f *Finding) {
+func (e *evidence) withinBudget(key satelliteHour, nation int, grants []*orderHistory, f *Finding) {
 	var deeds []*deed
 	if h := e.hours[key]; h != nil && len(grants) > 0 {
 		deeds = slices.DeleteFunc(slices.Clone(h.deeds), func(d *deed) bool { return d.Giver != nation && d.Receiver != nation })
 	}
-	share := e.Charter.Share(key.satellite, nation)
+	share := e.Charter.Share(key.satellite, nation, key.hour)
 	// most is the most that the nation can have held at a moment.
 	most := func(at time.Duration) charter.Budget {
 		held := share
@@ -90,6 +91,6 @@ func (e *evidence) withinBudget(key satelliteHour, nation int, grants []*story, 
 // keepsQuota reports whether an order claimed its quota to the very end of the
 // record. The final lists are read one after another, and one that was live in
 // its list may have ended, and its quota been lent, before the deeds were read.
-func (s *story) keepsQuota() bool {
+func (s *orderHistory) keepsQuota() bool {
 	return s.freedAfter == never && (s.last.State.Ended() || s.endingOnBoard() == nil)
 }

@@ -8,8 +8,8 @@ import (
 	"sort"
 	"time"
 
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/record"
+	"accord.example/boreal/internal/world/charter"
 )
 
 type deedID struct {
@@ -27,6 +27,7 @@ type deed struct {
 	creditedLate bool // its receiver may have got it after that
 	awaited      bool // it arrived only during the final reading
 	applied      bool
+	mayFall      bool // a revocation may leave it crediting nobody
 	madeAfter    time.Duration
 	madeBy       time.Duration
 	arrivedAfter time.Duration // its receiver can't have had it any sooner
@@ -42,7 +43,6 @@ type hour struct {
 	deeds []*deed // in an order in which each giver had what it gave
 	stuck []*deed // no order lets these in
 
-	shaken  bool // some deed is of a revoked mandate, so it may have fallen
 	tainted bool // some deed is of a nation that lost its ledger
 }
 
@@ -139,7 +139,6 @@ func (e *evidence) dateDeeds() {
 func (e *evidence) replay(key satelliteHour, waiting []*deed) *hour {
 	h := e.dealtHour(key)
 	for _, d := range waiting {
-		h.shaken = h.shaken || e.votedAgainst(d.Giver, d.Mandate)
 		h.tainted = h.tainted || e.lostLedger[d.Giver] || e.lostLedger[d.Receiver]
 	}
 	pending := func(id record.DeedID) bool {
@@ -158,6 +157,12 @@ func (e *evidence) replay(key satelliteHour, waiting []*deed) *hour {
 		})
 	}
 	h.stuck = waiting
+	// A number may have been used again after a lost ledger, so credits are looked up within the hour.
+	fallen := map[record.DeedID]bool{}
+	for _, d := range slices.Concat(h.deeds, h.stuck) {
+		d.mayFall = e.mayBeDishonoured(d) || slices.ContainsFunc(d.FundedBy, func(id record.DeedID) bool { return fallen[id] })
+		fallen[record.DeedID{Giver: d.Giver, Mandate: d.Mandate, Number: d.Number}] = d.mayFall
+	}
 	return h
 }
 
@@ -169,7 +174,7 @@ func (e *evidence) dealtHour(key satelliteHour) *hour {
 		}
 	}
 	for nation := range e.Charter.Nations {
-		h.balance = append(h.balance, e.Charter.Share(key.satellite, nation))
+		h.balance = append(h.balance, e.Charter.Share(key.satellite, nation, key.hour))
 	}
 	return h
 }
@@ -221,8 +226,9 @@ type second struct {
 
 func (e *evidence) seconds(g record.Grant) iter.Seq[second] {
 	return func(yield func(second) bool) {
-		h := e.hours[satelliteHour{g.Satellite, g.Start / 3600}]
-		for block := range e.Charter.Deal(g.Satellite, g.Start, g.End()) {
+		claimed := e.claimed(g)
+		h := e.hours[satelliteHour{g.Satellite, claimed.start / 3600}]
+		for block := range e.Charter.Deal(g.Satellite, claimed.start, claimed.end) {
 			for t := block.Start; t < block.End; t++ {
 				if t%3600 == 0 {
 					h = e.hours[satelliteHour{g.Satellite, t / 3600}]
@@ -242,7 +248,7 @@ func (e *evidence) seconds(g record.Grant) iter.Seq[second] {
 // hoursOf yields the hours that a grant touches, if they have deeds.
 func (e *evidence) hoursOf(g record.Grant) iter.Seq[*hour] {
 	return func(yield func(*hour) bool) {
-		for at := g.Start / 3600; at <= (g.End()-1)/3600; at++ {
+		for at := e.claimed(g).start / 3600; at <= (g.End()-1)/3600; at++ {
 			if h := e.hours[satelliteHour{g.Satellite, at}]; h != nil && !yield(h) {
 				return
 			}
@@ -251,13 +257,57 @@ func (e *evidence) hoursOf(g record.Grant) iter.Seq[*hour] {
 }
 
 // exposed reports whether a revocation may have taken quota from under a grant.
-// It can take none from a nation that was given nothing in that hour.
-func (e *evidence) exposed(s *story) bool {
-	received := func(d *deed) bool { return d.Receiver == s.nation }
+// It takes only what a fallen deed had brought the grant's owner.
+func (e *evidence) exposed(s *orderHistory) bool {
+	lost := func(d *deed) bool { return d.Receiver == s.nation && d.mayFall }
 	for h := range e.hoursOf(s.last.Grant) {
-		if h.shaken && slices.ContainsFunc(slices.Concat(h.deeds, h.stuck), received) {
+		if slices.ContainsFunc(h.deeds, lost) || slices.ContainsFunc(h.stuck, lost) {
 			return true
 		}
 	}
 	return false
+}
+
+// undercut reports whether a grant's owner was given a deed that the satellite may rightly refuse, or one
+// that rests on such a deed. That happens if its giver's orders counted on energy or storage that then fell, and
+// the satellite ran them on what the deed gives away.
+func (e *evidence) undercut(s *orderHistory) bool {
+	for h := range e.hoursOf(s.last.Grant) {
+		lost, chainCut := map[record.DeedID]bool{}, map[int]bool{}
+		for _, d := range h.deeds {
+			if chainCut[d.Giver] || slices.ContainsFunc(d.FundedBy, func(id record.DeedID) bool { return lost[id] }) || e.overspent(h, d) {
+				if d.Receiver == s.nation {
+					return true
+				}
+				lost[record.DeedID{Giver: d.Giver, Mandate: d.Mandate, Number: d.Number}], chainCut[d.Giver] = true, true
+			}
+		}
+	}
+	return false
+}
+
+// overspent reports whether a deed's giver had a credit that may have fallen, and ran orders that took
+// more than this deed and its earlier ones left of its charter share.
+func (e *evidence) overspent(h *hour, d *deed) bool {
+	left, shaken := e.Charter.Share(d.Satellite, d.Giver, d.Hour), false
+	for _, other := range h.deeds {
+		shaken = shaken || other.Receiver == d.Giver && other.mayFall && other.budget() != charter.Budget{}
+		if other.Giver == d.Giver && other.Number <= d.Number {
+			left = plus(left, other.budget(), -1)
+		}
+	}
+	if !shaken {
+		return false
+	}
+	var spent charter.Budget
+	for _, s := range e.grants[d.Satellite] {
+		if s.nation == d.Giver && s.ran != nil && s.last.Start/3600 == d.Hour {
+			spent = plus(spent, charter.Budget{EnergyJ: s.last.EnergyJ, StorageMB: s.last.StorageMB}, 1)
+		}
+	}
+	return min(d.EnergyJ, spent.EnergyJ) > 0 && spent.EnergyJ > left.EnergyJ || min(d.StorageMB, spent.StorageMB) > 0 && spent.StorageMB > left.StorageMB
+}
+
+func (d *deed) budget() charter.Budget {
+	return charter.Budget{EnergyJ: d.EnergyJ, StorageMB: d.StorageMB}
 }

@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/record"
-	"accord.example/boreal/internal/onboard"
-	"accord.example/boreal/internal/orbit"
+	"accord.example/boreal/internal/rules/onboard"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/orbit"
 )
 
 const sec = time.Second
@@ -21,7 +21,7 @@ const sec = time.Second
 // satellite passes over each nation's station every 1,200 s.
 type scene struct {
 	*record.Record
-	serials, lanes, deeds [3]uint64
+	serials, lanes, deeds [4]uint64
 }
 
 func newScene(t testing.TB) *scene {
@@ -69,6 +69,12 @@ func (sc *scene) log(satellite int, at time.Duration, entry onboard.Entry) *onbo
 }
 
 func (sc *scene) fault(f record.Fault) { sc.Faults = append(sc.Faults, f) }
+
+// restart stops satellite 0 for a while.
+func (sc *scene) restart(do string, from, to time.Duration) {
+	sc.fault(record.Fault{Do: do, Satellites: []int{0}, From: from, To: to})
+	sc.log(0, to, onboard.Entry{Event: onboard.Booted, Boot: 1, Disk: "kept"})
+}
 
 func (sc *scene) cut(nation int, from, to time.Duration) {
 	sc.fault(record.Fault{Do: record.Cut, Nations: []int{nation}, From: from, To: to})
@@ -247,7 +253,11 @@ func (sc *scene) borrow(at time.Duration) *actor {
 
 // revoke has both partners vote against a nation and see the motion carried.
 func (sc *scene) revoke(nation int, at time.Duration) {
-	motion, voters := record.Motion{Revokes: true, Nation: nation}, []int{(nation + 1) % 3, (nation + 2) % 3}
+	sc.carry(record.Motion{Revokes: true, Nation: nation}, at)
+}
+
+func (sc *scene) carry(motion record.Motion, at time.Duration) {
+	voters := []int{(motion.Nation + 1) % 3, (motion.Nation + 2) % 3}
 	for _, voter := range voters {
 		sc.Votes = append(sc.Votes, record.Vote{Motion: motion, Voter: voter, Sent: at})
 		sc.Certificates = append(sc.Certificates, record.Certificate{Motion: motion, Holder: voter, Seen: at + sec, Voters: voters})

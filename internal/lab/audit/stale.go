@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/rules/onboard"
 )
 
 type mandate struct {
@@ -30,7 +30,7 @@ func staleNeverRuns(e *evidence, f *Finding) {
 				}
 			case entry.Event == onboard.Executed && entry.Command != nil:
 				f.Judged++
-				if why := e.stale(entry, revoked); why != "" && !e.lostLedger[entry.Nation] {
+				if why := e.stale(entry, revoked); why != "" && !e.lostSerial(entry.Nation, entry.Command.Order) {
 					f.violate("order %d of nation %d (mandate %d, %s) ran at %s, %s",
 						entry.Command.Order, entry.Nation, entry.Mandate, e.window(commandOf(entry)), moment(at), why)
 				}
@@ -65,7 +65,7 @@ func (e *evidence) stale(entry *onboard.Entry, revoked map[mandate]bool) string 
 		if t.holder != entry.Nation || t.epoch != epoch {
 			return fmt.Sprintf("with epoch %d for second t=%d, which is nation %d's at epoch %d", epoch, t.at-e.Run.Began, t.holder, t.epoch)
 		}
-		if t.epoch == 0 || !t.hour.shaken {
+		if t.epoch == 0 {
 			continue
 		}
 		for _, d := range t.hour.deeds {
@@ -83,7 +83,7 @@ func (e *evidence) dishonoured(d *deed) bool {
 	beyond := false
 	for _, c := range e.Certificates {
 		if c.Revokes && c.Nation == d.Giver && c.Mandate == d.Mandate && covers(c.Motion, d.Satellite) {
-			if d.Number <= c.HonoursTo {
+			if d.Number <= max(c.HonoursTo, c.HonoursSomeTo) {
 				return false
 			}
 			beyond = true

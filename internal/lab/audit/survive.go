@@ -4,11 +4,11 @@ import (
 	"accord.example/boreal/internal/lab/record"
 )
 
-// savedOrdersSurvive wants every order that was ever shown to be in the final
-// list, and all words on it to agree on what can't change.
+// savedOrdersSurvive wants every order that was ever shown to be in the final list, and all answers about it to agree
+// on what can't change.
 func savedOrdersSurvive(e *evidence, f *Finding) {
-	for _, s := range e.stories {
-		if s.last == nil || e.lostLedger[s.nation] {
+	for _, s := range e.histories {
+		if s.last == nil || e.lost(s) {
 			continue
 		}
 		f.Judged++
@@ -22,9 +22,9 @@ func savedOrdersSurvive(e *evidence, f *Finding) {
 	}
 }
 
-func (e *evidence) takenBack(s *story) (look, string) {
+func (e *evidence) takenBack(s *orderHistory) (observation, string) {
 	last := s.last
-	for l := range e.looks(s) {
+	for l := range e.observations(s) {
 		switch corrected := l.Reason == "no_record"; {
 		case l.Serial != last.Serial:
 			return l, "its serial changed"
@@ -40,7 +40,7 @@ func (e *evidence) takenBack(s *story) (look, string) {
 			return l, "it went back"
 		}
 	}
-	return look{}, ""
+	return observation{}, ""
 }
 
 // progress ranks states. On board is no further than sealed, since a satellite

@@ -1,11 +1,13 @@
 package audit
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
 	"accord.example/boreal/internal/lab/record"
-	"accord.example/boreal/internal/orbit"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/orbit"
 )
 
 const (
@@ -16,42 +18,63 @@ const (
 	roundingDeg = 0.01
 )
 
-// targetsInView wants an order for a point to get a satellite that sees it from
-// the start of the window to its end, and to be run on that point. Only the
-// satellite's position is taken from the system.
+// targetsInView wants an order for a point to get a window in which the point is within its angle,
+// by an orbit that its nation could still believe. If it runs, that must be on that point, and within
+// the angle from where the satellite truly is, unless that is an ideal imager, which never looks.
 func targetsInView(e *evidence, f *Finding) {
 	for satellite, grants := range e.grants {
-		flight := orbit.NewPropagator(e.Charter.Satellites[satellite].Orbit)
 		for _, s := range grants {
-			target := s.target()
-			if target == nil {
+			r := s.aimedRequest()
+			if r == nil {
 				continue
 			}
 			f.Judged++
-			for t := s.last.Start; t <= s.last.End() && !e.Run.InventedSky; t++ {
-				if angle := offNadirDeg(flight, t, *target); angle > reachDeg+roundingDeg {
-					f.violate("%v is for %v, which at t=%d is out of view: %.2f degrees off nadir", e.tell(s), *target, t-e.Run.Began, angle)
-					break
-				}
+			g, limit, planned := s.last.Grant, maxOffNadirDeg(r)+roundingDeg, math.Inf(1)
+			for _, p := range e.believable(s.nation, satellite, span{s.sent, s.grantedBy}) {
+				planned = min(planned, widestDeg(p.Propagator, g, r))
 			}
-			if s.ran != nil && (s.ran.Command.Target == nil || *s.ran.Command.Target != *target) {
-				f.violate("%v is for %v, but ran on %v", e.tell(s), *target, s.ran.Command.Target)
+			if planned > limit && !e.Run.InventedSky {
+				f.violate("%v is for %v, which is then out of view: %.2f degrees off nadir", e.tell(s), *r.Target, planned)
+			}
+			if s.ran == nil {
+				continue
+			}
+			if s.ran.Command.Target == nil || *s.ran.Command.Target != *r.Target {
+				f.violate("%v is for %v, but ran on %v", e.tell(s), *r.Target, s.ran.Command.Target)
+			}
+			if e.Charter.Satellites[satellite].Sensor == charter.NoSensor {
+				continue
+			}
+			if truly := widestDeg(e.flights[satellite].At(g.Start), g, r); truly > limit {
+				f.violate("%v ran, though %v was truly %.2f degrees off nadir", e.tell(s), *r.Target, truly)
 			}
 		}
 	}
 }
 
-// target is that of the request which made the order. If none was answered, it is
-// that of one which may have.
-func (s *story) target() *[2]float64 {
+// aimedRequest is the request which made the order, if that has a target. If none was answered,
+// it is one which may have.
+func (s *orderHistory) aimedRequest() *record.Request {
 	i := slices.IndexFunc(s.exchanges, func(x *record.Exchange) bool { return x.Verb == record.Submit && x.Order != nil })
 	if i < 0 {
 		i = slices.IndexFunc(s.exchanges, func(x *record.Exchange) bool { return x.Verb == record.Submit && !x.Rejected() })
 	}
-	if i < 0 {
+	if i < 0 || s.exchanges[i].Request.Target == nil {
 		return nil
 	}
-	return s.exchanges[i].Request.Target
+	return s.exchanges[i].Request
+}
+
+func maxOffNadirDeg(r *record.Request) float64 {
+	return min(reachDeg, *cmp.Or(r.MaxOffNadirDeg, new(float64(reachDeg))))
+}
+
+// widestDeg is the furthest that a request's target is off nadir at any second of a window.
+func widestDeg(flight *orbit.Propagator, g record.Grant, r *record.Request) (widest float64) {
+	for t := g.Start; t <= g.End(); t++ {
+		widest = max(widest, offNadirDeg(flight, t, *r.Target))
+	}
+	return widest
 }
 
 // offNadirDeg is the angle at a satellite between the Earth's centre and a point

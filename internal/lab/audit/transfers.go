@@ -1,13 +1,14 @@
 package audit
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/record"
-	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/rules/onboard"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // transfersAreWhole wants giver, receiver and satellite to tell the same of
@@ -27,8 +28,7 @@ func transfersAreWhole(e *evidence, f *Finding) {
 		case e.lostLedger[d.Giver] || e.lostLedger[d.Receiver]:
 		case !slices.Contains(d.listedBy, d.Giver) && !e.unread(d.Giver):
 			f.violate("%s was credited, but its giver lists no debit", e.deedName(d.Deed))
-		case !e.unread(d.Receiver) && !e.hours[satelliteHour{d.Satellite, d.Hour}].shaken &&
-			e.apart[d.Giver][d.Receiver].deadline(d.madeBy, promised) < lackedAt && !e.restsOnLostLedger(d):
+		case !e.unread(d.Receiver) && e.apart[d.Giver][d.Receiver].deadline(d.madeBy, promised) < lackedAt && !e.restsOnLostLedger(d):
 			f.violate("%s was debited by %s, but had not arrived at %s", e.deedName(d.Deed), moment(d.madeBy), moment(lackedAt))
 		}
 		for _, id := range d.FundedBy {
@@ -42,7 +42,11 @@ func transfersAreWhole(e *evidence, f *Finding) {
 	}
 	for i := range e.SatelliteLog {
 		if entry := &e.SatelliteLog[i]; entry.Event == onboard.DeedApplied && entry.Deed != nil {
-			e.compareDeed(loggedDeed(entry), "its satellite", f)
+			aboard := loggedDeed(entry)
+			e.compareDeed(aboard, "its satellite", f)
+			if e.unlisted(aboard, e.logged(entry)) {
+				f.violate("%s was on board at %s, but no nation lists it", e.deedName(aboard), moment(e.logged(entry)))
+			}
 		}
 	}
 	for _, key := range e.sortedHours() {
@@ -98,13 +102,24 @@ func (e *evidence) mayBeLost(lender int, d *deed) bool {
 
 func (e *evidence) compareDeed(told *record.Deed, by string, f *Finding) {
 	d := e.deeds[deedID{giver: told.Giver, mandate: told.Mandate, number: told.Number}]
-	if d == nil || e.lostLedger[d.Giver] { // a satellite may have had one since the lists were read
+	if d == nil || e.lostLedger[d.Giver] {
 		return
 	}
 	if told.Receiver != d.Receiver || told.Satellite != d.Satellite || told.Hour != d.Hour ||
 		told.EnergyJ != d.EnergyJ || told.StorageMB != d.StorageMB || !slices.Equal(told.Time, d.Time) {
 		f.violate("nation %d has %s, but %s has %s", d.ListedBy, e.deedName(d.Deed), by, e.deedName(told))
 	}
+}
+
+// unlisted reports whether a deed that a satellite had at some time is missing from a list that
+// should have it. The satellites' logs go on after the lists are read, and those of an Accord
+// with a past tell of deeds that it has since forgotten.
+func (e *evidence) unlisted(d *record.Deed, at time.Duration) bool {
+	if e.named(record.DeedID{Giver: d.Giver, Mandate: d.Mandate, Number: d.Number}) != nil || e.lostLedger[d.Giver] || e.unread(d.Giver) || e.Run.Shared && at < 0 {
+		return false
+	}
+	counted := func(p *record.Pulse) bool { return p.Answered <= e.Run.Read && p.LastDeed >= d.Number }
+	return at+e.Run.ClockSlack <= e.Run.Read || slices.ContainsFunc(e.pulses[d.Giver], counted)
 }
 
 func loggedDeed(entry *onboard.Entry) *record.Deed {
@@ -124,7 +139,7 @@ func (e *evidence) deedName(d *record.Deed) string {
 }
 
 // excess says what is wrong with a holding. It may fall short of the replay
-// only by deeds that were under way as it was read, or if one may have fallen.
+// only by deeds that were under way as it was read, or that may have fallen.
 func (e *evidence) excess(holding record.Holding) string {
 	key := satelliteHour{holding.Satellite, holding.Hour}
 	h := e.hours[key]
@@ -134,7 +149,20 @@ func (e *evidence) excess(holding record.Holding) string {
 	if h.tainted || e.lostLedger[holding.Nation] {
 		return ""
 	}
-	least, most := e.bounds(key, h, holding.Nation)
+	holding.Read = cmp.Or(holding.Read, e.Run.Read)
+	deals := e.dealsFrom(holding.Nation, holding.Read)
+	if slices.ContainsFunc(deals[1:], func(deal *charter.Charter) bool { return e.excessUnder(deal, h, holding) == "" }) {
+		return ""
+	}
+	return e.excessUnder(deals[0], h, holding)
+}
+
+func (e *evidence) excessUnder(deal *charter.Charter, h *hour, holding record.Holding) string {
+	key := satelliteHour{holding.Satellite, holding.Hour}
+	least, most := bounds(deal, key, h, holding.Nation)
+	if e.boundInVain(holding.Nation, span{holding.Read, holding.Read}) {
+		least = hourQuota{}
+	}
 	var held int
 	for t := range eachSecond(holding.Time) {
 		if held++; !most.seconds[t%3600] {
@@ -143,22 +171,22 @@ func (e *evidence) excess(holding record.Holding) string {
 		least.seconds[t%3600], most.seconds[t%3600] = false, false
 	}
 	budget := charter.Budget{EnergyJ: holding.EnergyJ, StorageMB: holding.StorageMB}
-	if exceeds(budget, most.Budget) || !h.shaken && exceeds(least.Budget, budget) {
+	if exceeds(budget, most.Budget) || exceeds(least.Budget, budget) {
 		return fmt.Sprintf("%d J and %d MB, where the deeds come to between %+v and %+v,", budget.EnergyJ, budget.StorageMB, least.Budget, most.Budget)
 	}
-	if t := slices.Index(least.seconds[:], true); t >= 0 && !h.shaken {
+	if t := slices.Index(least.seconds[:], true); t >= 0 {
 		return fmt.Sprintf("%d s but not its second t=%d,", held, key.hour*3600+int64(t)-e.Run.Began)
 	}
 	return ""
 }
 
-// An estate is one nation's quota in one hour.
-type estate struct {
+// An hourQuota is one nation's quota in one hour.
+type hourQuota struct {
 	charter.Budget
 	seconds [3600]bool
 }
 
-func (s *estate) move(d *deed, sign int64) {
+func (s *hourQuota) move(d *deed, sign int64) {
 	s.EnergyJ, s.StorageMB = s.EnergyJ+sign*d.EnergyJ, s.StorageMB+sign*d.StorageMB
 	for t := range eachSecond(d.Time) {
 		s.seconds[t%3600] = sign > 0
@@ -166,10 +194,11 @@ func (s *estate) move(d *deed, sign int64) {
 }
 
 // bounds are the least and the most that a nation can have held when the
-// holdings were read. They differ only by its own deeds that were late or in transit.
-func (e *evidence) bounds(key satelliteHour, h *hour, nation int) (least, most estate) {
-	least.Budget = e.Charter.Share(key.satellite, nation)
-	for block := range e.Charter.Dealt(key.satellite, nation, key.hour*3600, (key.hour+1)*3600) {
+// holdings were read. They differ only by its own deeds that were late, in transit
+// or may have fallen.
+func bounds(deal *charter.Charter, key satelliteHour, h *hour, nation int) (least, most hourQuota) {
+	least.Budget = deal.Share(key.satellite, nation, key.hour)
+	for block := range deal.Dealt(key.satellite, nation, key.hour*3600, (key.hour+1)*3600) {
 		for t := block.Start; t < block.End; t++ {
 			least.seconds[t%3600] = true
 		}
@@ -182,7 +211,7 @@ func (e *evidence) bounds(key satelliteHour, h *hour, nation int) (least, most e
 			}
 		}
 		if d.Receiver == nation {
-			if most.move(d, +1); !d.creditedLate && slices.Contains(d.listedBy, nation) {
+			if most.move(d, +1); !d.creditedLate && !d.mayFall && slices.Contains(d.listedBy, nation) {
 				least.move(d, +1)
 			}
 		}

@@ -72,7 +72,7 @@ func (p *Panel) startCrisis(_ context.Context, r Request) (string, error) {
 	}
 	c := &crisis{tally: CrisisStatus{Running: true, Nation: hungry, Satellites: hot}}
 	p.crisis = c
-	p.crises.Go(func() {
+	p.workers.Go(func() {
 		began := a.Clock().Now()
 		var sending sync.WaitGroup
 		for nation, desk := range desks {

@@ -60,7 +60,7 @@ func (p *Panel) release(matches func(*fault) bool) (undone []*fault, err error) 
 }
 
 func (p *Panel) cut(_ context.Context, r Request) (string, error) {
-	nations, err := r.nations(p.accord.Charter)
+	nations, err := r.nations(p.accord.Edition())
 	if err != nil {
 		return "", err
 	}
@@ -86,7 +86,7 @@ func (p *Panel) cut(_ context.Context, r Request) (string, error) {
 }
 
 func (p *Panel) slow(_ context.Context, r Request) (string, error) {
-	nations, err := r.nations(p.accord.Charter)
+	nations, err := r.nations(p.accord.Edition())
 	if err != nil {
 		return "", err
 	}
@@ -111,7 +111,7 @@ func (p *Panel) slow(_ context.Context, r Request) (string, error) {
 
 // heal undoes the cuts and slowdowns that name any of the nations, or all.
 func (p *Panel) heal(_ context.Context, r Request) (string, error) {
-	nations, err := r.nations(p.accord.Charter)
+	nations, err := r.nations(p.accord.Edition())
 	if err != nil {
 		return "", err
 	}
@@ -148,14 +148,19 @@ func (p *Panel) resume(ctx context.Context, r Request) (string, error) {
 }
 
 // restart starts what was killed. If the request names only running processes,
-// it kills them first.
+// it stops them first.
 func (p *Panel) restart(ctx context.Context, r Request) (string, error) {
 	targets, err := p.revive(ctx, r, killed)
 	if err == nil && len(targets) == 0 {
 		if !r.namesProcess() {
 			return "found nothing killed", nil
 		}
-		if targets, err = p.strike(ctx, r, killed, p.accord.Kill); err == nil {
+		if r.Cleanly {
+			targets, err = p.resolve(ctx, r, "leader")
+			for _, t := range targets {
+				err = errors.Join(err, p.accord.Replace(ctx, t, ""))
+			}
+		} else if targets, err = p.strike(ctx, r, killed, p.accord.Kill); err == nil {
 			_, err = p.release(func(f *fault) bool { return f.kind == killed && slices.Contains(targets, f.process) })
 		}
 	}
@@ -191,7 +196,7 @@ func (p *Panel) revive(ctx context.Context, r Request, k kind) (revived []launch
 }
 
 func (p *Panel) resolve(ctx context.Context, r Request, usual Name) ([]launch.Target, error) {
-	target, err := r.target(p.accord.Charter, usual)
+	target, err := r.target(p.accord.Edition(), usual)
 	if err != nil {
 		return nil, err
 	}
@@ -209,7 +214,7 @@ func (p *Panel) describe(targets ...launch.Target) string {
 func (p *Panel) names(nations []int) string {
 	var names []string
 	for _, nation := range nations {
-		names = append(names, p.accord.Charter.Nations[nation].Name)
+		names = append(names, p.accord.Edition().Nations[nation].Name)
 	}
 	return list(names)
 }

@@ -2,7 +2,7 @@
 // API on loopback, which `boreal lab` uses, and nodes on behalf of their consoles.
 //
 // Its URL holds a secret that is new for each run, and without which it does
-// nothing. Asking twice for a fault is the same as asking once.
+// nothing. Asking twice for a fault is the same as asking once, but for a burn.
 package controls
 
 import (
@@ -25,13 +25,16 @@ import (
 
 // A Panel is the controls of one Accord.
 type Panel struct {
+	// StaleOrbits, if set before Serve, keeps pilots from publishing fresh orbits each day.
+	StaleOrbits bool
+
 	listener net.Listener
 	secret   string
 
 	// Set by Serve.
 	accord  *launch.Accord
 	serving context.Context
-	crises  sync.WaitGroup
+	workers sync.WaitGroup
 
 	mu     sync.Mutex // guards all below, and has controls act one at a time
 	faults []*fault
@@ -58,8 +61,11 @@ func (p *Panel) Close() error { return p.listener.Close() }
 func (p *Panel) Serve(ctx context.Context, accord *launch.Accord, report func(done string)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	p.accord, p.serving = accord, ctx
-	defer p.crises.Wait()
+	defer p.workers.Wait()
 	defer cancel()
+	if !p.StaleOrbits {
+		p.workers.Go(func() { p.trackDaily(report) })
+	}
 
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET /{secret}/status", func(w http.ResponseWriter, r *http.Request) {
@@ -67,7 +73,7 @@ func (p *Panel) Serve(ctx context.Context, accord *launch.Accord, report func(do
 	})
 	for name, control := range map[string]func(context.Context, Request) (string, error){
 		"cut": p.cut, "slow": p.slow, "heal": p.heal, "crisis": p.startCrisis,
-		"kill": p.kill, "pause": p.pause, "resume": p.resume, "restart": p.restart,
+		"kill": p.kill, "pause": p.pause, "resume": p.resume, "restart": p.restart, "burn": p.burn, "track": p.track,
 	} {
 		routes.HandleFunc("POST /{secret}/"+name, func(w http.ResponseWriter, r *http.Request) {
 			var done string

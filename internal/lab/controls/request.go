@@ -10,8 +10,8 @@ import (
 	"strconv"
 	"time"
 
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/launch"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // A Request is the body of every POST. Each control reads the fields that
@@ -30,6 +30,9 @@ type Request struct {
 	Replica   Name `json:"replica,omitempty"` // a number, "leader" or "all"
 	Station   Name `json:"station,omitempty"`
 	Satellite Name `json:"satellite,omitempty"`
+	Cleanly   bool `json:"cleanly,omitempty"` // a restart lets a running process stop by itself
+
+	MS float64 `json:"m_s,omitempty"` // a burn's change of speed along the track
 }
 
 // A Name is a name from the charter, or a number, quoted or not.

@@ -89,7 +89,7 @@ func (r *deedReading) list(ctx context.Context, desks []*desk, filter func(natio
 			if err != nil {
 				return err
 			}
-			if deed := recordedDeed(k.nation, listed); wanted(deed) {
+			if deed := r.recordedDeed(k.nation, listed); wanted(deed) {
 				mu.Lock()
 				other, twice := found[keyOf(deed)]
 				found[keyOf(deed)] = deed
@@ -109,7 +109,7 @@ func (r *deedReading) list(ctx context.Context, desks []*desk, filter func(natio
 func (r *deedReading) seenBy(ctx context.Context, k *desk) (seen []uint64, leaderAnswered bool) {
 	seen = make([]uint64, len(r.desks))
 	for i, replica := range k.replicas {
-		asking, cancel := context.WithTimeout(ctx, glance)
+		asking, cancel := context.WithTimeout(ctx, pollTimeout)
 		status, _ := replica.Status(asking) // one that is down has seen nothing
 		cancel()
 		leaderAnswered = leaderAnswered || status.Ready && status.Raft.Leader == i
@@ -226,12 +226,13 @@ func (r *deedReading) fetchCredits(ctx context.Context, deadline time.Duration) 
 	return began
 }
 
-func recordedDeed(listedBy int, deed client.Deed) record.Deed {
+func (d *drill) recordedDeed(listedBy int, deed client.Deed) record.Deed {
 	var fundedBy []record.DeedID
 	for _, id := range deed.FundedBy {
 		fundedBy = append(fundedBy, record.DeedID(id))
 	}
 	return record.Deed{
+		Taken:    d.run.Dated(deed.Taken),
 		ListedBy: listedBy, FundedBy: fundedBy, Giver: deed.Giver, Mandate: deed.Mandate, Number: deed.Number, Receiver: deed.Receiver,
 		Satellite: deed.Satellite, Hour: deed.Hour.Unix() / 3600, Time: recordedSeconds(deed.Runs), EnergyJ: deed.EnergyJ, StorageMB: deed.StorageMB,
 	}

@@ -12,10 +12,10 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/audit"
 	"accord.example/boreal/internal/lab/record"
 	"accord.example/boreal/internal/lab/workload"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // readRing reads three stand-in nations that never stop passing nation 0's
@@ -25,7 +25,7 @@ func readRing(t *testing.T, alter func(*client.Deed)) (*record.Record, audit.Fin
 	const nations = 3
 	c := signedCharter(t, nations)
 	ring := func(i int) client.Deed {
-		d := client.Deed{Giver: i % nations, Number: uint64(i/nations + 1), Receiver: (i + 1) % nations, Hour: c.Start, EnergyJ: c.Share(0, 0).EnergyJ}
+		d := client.Deed{Giver: i % nations, Number: uint64(i/nations + 1), Receiver: (i + 1) % nations, Hour: c.Start, EnergyJ: c.Share(0, 0, 0).EnergyJ}
 		if i > 0 {
 			d.FundedBy = []client.DeedID{{Giver: (i - 1) % nations, Number: uint64((i-1)/nations + 1)}}
 		}
@@ -66,7 +66,7 @@ func readStandIns(t *testing.T, c *charter.Charter, nations ...http.HandlerFunc)
 		defer server.Close()
 		profile.Nations = append(profile.Nations, client.Access{Nation: nation, Endpoints: []string{server.URL}})
 	}
-	d, err := newDrill(&workload.Workload{Header: workload.Header{Speed: 60}}, c, profile, Options{})
+	d, err := newDrill(&workload.Workload{Header: workload.Header{Speed: 60}}, c, profile, nil, Options{})
 	if err != nil {
 		t.Fatal(err)
 	}

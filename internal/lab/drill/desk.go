@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,7 +19,7 @@ type desk struct {
 	nation   int
 	client   *client.Client   // goes to the leader, and fails over
 	replicas []*client.Client // each makes one attempt at one replica
-	lines    chan struct{}    // holds a token for each request under way
+	limiter  callLimiter
 
 	pulses     []atomic.Pointer[record.Pulse] // the latest, by replica
 	working    atomic.Int64                   // when a replica last said that it takes orders
@@ -48,12 +49,12 @@ func (d *drill) newDesk(access client.Access) (*desk, error) {
 
 const abandoned = "still unanswered when the drill ended"
 
-// purpose is the context key of a half-filled Exchange, which observe completes for each
-// attempt of the call. A call without one stays out of the record.
-type purpose struct{}
+// exchangeKey is the context key of a half-filled Exchange, which observe completes for each attempt of the call. A
+// call without one stays out of the record.
+type exchangeKey struct{}
 
 func (d *drill) observe(ctx context.Context, k *desk, replica int, a client.Attempt) {
-	begun, ok := ctx.Value(purpose{}).(*record.Exchange)
+	begun, ok := ctx.Value(exchangeKey{}).(*record.Exchange)
 	if !ok {
 		return
 	}
@@ -93,14 +94,12 @@ func recordedOrder(o *client.Order) record.Order {
 	return order
 }
 
-// insist makes a call until it has an answer or ctx ends.
+// callUntilAnswered makes a call until it has an answer or ctx ends.
 //
-// The client retries every 50 ms. With all the orders that pile up at a dead nation, that would
-// swamp the machine. So once a nation's pulses show it down, its calls give up, and start again
-// when it is back. A call to a nation that is merely slow is never given up, since dialling
-// again would slow the nation more.
-func (d *drill) insist(ctx context.Context, k *desk, begun record.Exchange, call func(context.Context) (client.Order, error)) (client.Order, error) {
-	begun.Ready = d.now()
+// The client retries every 50 ms. With all the orders that pile up at a dead nation, that would swamp the machine. So
+// once a nation's pulses show it down, its calls give up, and start again when it is back. A call to a nation that is
+// merely slow is never given up, since dialling again would slow the nation more.
+func (d *drill) callUntilAnswered(ctx context.Context, k *desk, begun record.Exchange, call func(context.Context) (client.Order, error)) (client.Order, error) {
 	// The attempts themselves may outlive the record.
 	abandon := func(sent time.Duration) (client.Order, error) {
 		x := begun
@@ -108,21 +107,12 @@ func (d *drill) insist(ctx context.Context, k *desk, begun record.Exchange, call
 		d.note(func(r *record.Record) { r.Exchanges = append(r.Exchanges, x) })
 		return client.Order{}, ctx.Err()
 	}
-	select {
-	case k.lines <- struct{}{}:
-	default:
-		select {
-		case k.lines <- struct{}{}:
-			begun.HeldBack = d.now() - begun.Ready
-		case <-ctx.Done():
-			begun.HeldBack = d.now() - begun.Ready
-			return abandon(d.now())
-		}
+	if ctx.Err() != nil {
+		return abandon(d.now())
 	}
-	defer func() { <-k.lines }()
 	const look = time.Second / 2
 	sent := d.now()
-	for ctx = context.WithValue(ctx, purpose{}, &begun); ; {
+	for ctx = context.WithValue(ctx, exchangeKey{}, &begun); ; {
 		round, giveUp := context.WithCancel(ctx)
 		watchdog := time.AfterFunc(look, func() {
 			await(round, time.Hour, look, func() bool { return d.down(k) })
@@ -140,10 +130,45 @@ func (d *drill) insist(ctx context.Context, k *desk, begun record.Exchange, call
 	}
 }
 
-// linesFor is how many requests a nation may have unanswered before others wait
-// their turn: as many as it is sent in its busiest wall second. Without a limit,
-// an Accord that falls behind is buried under connections and never recovers.
-func (d *drill) linesFor(nation int) int {
+// A callLimiter makes a nation's calls, only so many at a time. The rest wait in a list, where a backlog of any size
+// costs the drill nothing.
+type callLimiter struct {
+	mu      sync.Mutex
+	free    int
+	backlog []func(heldBack bool)
+}
+
+func (l *callLimiter) start(calls *sync.WaitGroup, call func(heldBack bool)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.free == 0 {
+		l.backlog = append(l.backlog, call)
+		return
+	}
+	l.free--
+	calls.Go(func() {
+		call(false)
+		for call = l.next(); call != nil; call = l.next() {
+			call(true)
+		}
+	})
+}
+
+func (l *callLimiter) next() (call func(heldBack bool)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.backlog) == 0 {
+		l.free++
+		return nil
+	}
+	call, l.backlog = l.backlog[0], l.backlog[1:]
+	return call
+}
+
+// maxCallsFor is how many requests a nation may have unanswered before others wait their turn: as many as it is sent
+// in its busiest wall second. Without a limit, an Accord that falls behind is buried under connections and never
+// recovers.
+func (d *drill) maxCallsFor(nation int) int {
 	const least, most = 256, 4096
 	busiest, sent, second := least, 0, time.Duration(0)
 	for _, event := range d.workload.Events {
@@ -160,7 +185,7 @@ func (d *drill) linesFor(nation int) int {
 }
 
 // down reports whether no replica of a nation has lately said that it takes orders.
-func (d *drill) down(k *desk) bool { return d.silence(k) > glance+time.Second }
+func (d *drill) down(k *desk) bool { return d.silence(k) > pollTimeout+time.Second }
 
 func (d *drill) silence(k *desk) time.Duration { return d.now() - time.Duration(k.working.Load()) }
 

@@ -1,45 +1,59 @@
-// Package drill plays a workload against an Accord of real processes, through
-// the public API alone, and keeps a record of all that it sees.
+// Package drill plays a workload against an Accord of real processes, through the public API alone, and keeps a
+// record of all that it sees.
 //
-// It promises to send each order when it is due, whatever became of earlier
-// ones, and to count its wait from then, so that a slow Accord can't slow its
-// own test. It judges nothing itself: package audit does, from the record.
+// It promises to send each order when it is due, whatever became of earlier ones, and to count its wait from then, so
+// that a slow Accord can't slow its own test. It judges nothing itself: package audit does, from the record.
+//
+// Start at Fresh, in start.go, and then play, in this file. send.go sends the orders, faults.go injects the faults,
+// watch.go polls the replicas, read.go takes the final state, and result.go makes the report. distributed.go and
+// host.go do the same across several machines.
 package drill
 
 import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/lab/record"
 	"accord.example/boreal/internal/lab/workload"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/world/charter"
 )
 
-// recovery is how long the drill waits for a nation that no fault holds down:
+// recoveryTimeout is how long the drill waits for a nation that no fault holds down:
 // enough for a restart, and then for the 10 s that partners are promised.
-const recovery = 15 * time.Second
+const recoveryTimeout = 15 * time.Second
 
 // A drill is one playing of a workload.
 type drill struct {
-	workload *workload.Workload
-	charter  *charter.Charter
-	run      record.Run // as it was at the start
-	began    time.Time
-	desks    []*desk // by nation
-	breaker  breaker
-	progress io.Writer
+	workload   *workload.Workload
+	steps      []step
+	charter    *charter.Charter // as founded
+	run        record.Run       // as it was at the start
+	began      time.Time
+	desks      []*desk // by nation, with those that are yet to be admitted
+	breaker    breaker
+	progress   io.Writer
+	processorS func() float64 // what the Accord has used so far; nil if it is elsewhere
+
+	// The watchers look on until the final reading is over.
+	watchers sync.WaitGroup
+	watching context.Context
+
+	admitted atomic.Int32 // nations, so far
+	rulings  int          // so far; only the one queue of amendments uses it
 
 	revoking []revocation // by nation
-	tally    tally
+	tally    progressCounts
 	reading  atomic.Bool // the final reading has begun
 
-	mu     sync.Mutex
-	record *record.Record // nil once it is handed over
+	mu      sync.Mutex
+	record  *record.Record  // nil once it is handed over
+	sequels []record.Motion // the grants that follow from replaced keys
 }
 
 // note adds to the record.
@@ -85,19 +99,28 @@ func await(ctx context.Context, limit, every time.Duration, done func() bool) bo
 
 // play returns the record without the satellites' and stations' logs.
 func (d *drill) play(ctx context.Context) (*record.Record, error) {
-	var watchers, faults, calls sync.WaitGroup
+	var faults, changes, calls sync.WaitGroup
 	watching, stopWatching := context.WithCancel(ctx)
-	defer watchers.Wait()
+	d.watching = watching
+	defer d.watchers.Wait()
 	defer stopWatching()
-	d.watch(watching, &watchers)
+	d.watch(watching)
+
+	cores := d.meterCores(watching)
 
 	breaking, heal := context.WithCancel(ctx)
 	defer heal()
 	for _, event := range d.workload.Events {
-		if event.Fault != nil && d.played(event) {
-			faults.Go(func() { d.suffer(ctx, breaking, event.At, event.Fault) })
+		if event.Fault != nil && !event.Fault.Piloted() && d.played(event) {
+			faults.Go(func() { d.runFault(ctx, breaking, event.At, event.Fault) })
 		}
 	}
+	for _, duty := range Duties(d.workload, d.charter, d.run.Began) {
+		faults.Go(func() { d.pilot(breaking, duty) })
+	}
+	changing, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	d.change(changing, &changes)
 	calling, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	d.send(calling, &calls)
@@ -107,11 +130,18 @@ func (d *drill) play(ctx context.Context) (*record.Record, error) {
 		d.sleepUntil(ctx, ended)
 		heal()
 		faults.Wait()
+		defer time.AfterFunc(recoveryTimeout, giveUp).Stop()
+		changes.Wait()
 	} else {
 		faults.Wait()
+		changes.Wait()
+		if n := len(d.steps); n > 0 {
+			d.sleepUntil(ctx, d.wall(d.steps[n-1].At))
+		}
 		d.awaitEndings(ctx)
 		ended = d.now()
 	}
+	meanCores := cores()
 	d.settle(ctx)
 	hangUp()
 	calls.Wait()
@@ -121,17 +151,46 @@ func (d *drill) play(ctx context.Context) (*record.Record, error) {
 	d.say("reading the final state")
 	d.read(ctx)
 	stopWatching()
-	watchers.Wait()
+	d.watchers.Wait()
+	// A window may have opened just before the end, and a satellite logs it only once its disk has it.
+	const toLog = 2 * time.Second
+	d.sleepUntil(ctx, ended+toLog)
 
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	r := d.record
 	d.record = nil
-	r.Run.Ended, r.Run.Read, r.Run.ScoreTo = ended, read, ended
+	r.Run.Ended, r.Run.Read, r.Run.ScoreTo, r.Run.Cores = ended, read, ended, meanCores
+	dropUnadmitted(r)
 	if score := d.workload.Header.Score; score != nil {
 		r.Run.ScoreFrom, r.Run.ScoreTo = d.wall(score[0]), min(ended, d.wall(score[1]))
 	}
 	return r, ctx.Err()
+}
+
+// meterCores measures the mean use of the processor over the scored span. The function that it
+// returns ends that span, if it is not over yet, and gives the result.
+func (d *drill) meterCores(ctx context.Context) func() float64 {
+	from, to := 0.0, math.Inf(1)
+	if score := d.workload.Header.Score; score != nil {
+		from, to = score[0], score[1]
+	}
+	ctx, end := context.WithCancel(ctx)
+	mean := make(chan float64, 1)
+	go func() {
+		defer close(mean)
+		if d.processorS == nil || !d.sleepUntil(ctx, d.wall(from)) {
+			return
+		}
+		began, beforeS := d.now(), d.processorS()
+		d.sleepUntil(ctx, d.wall(to))
+		length := d.now() - began
+		mean <- math.Round(100*(d.processorS()-beforeS)/length.Seconds()) / 100
+	}()
+	return func() float64 {
+		end()
+		return <-mean
+	}
 }
 
 func (d *drill) played(event workload.Event) bool {
@@ -144,7 +203,7 @@ func (d *drill) played(event workload.Event) bool {
 func (d *drill) settle(ctx context.Context) {
 	const every = 20 * time.Millisecond
 	began := d.now()
-	await(ctx, recovery, every, func() bool { return d.tally.waiting.Load() == 0 })
+	await(ctx, recoveryTimeout, every, func() bool { return d.tally.waiting.Load() == 0 })
 	published := make([]uint64, len(d.desks))
 	for nation, desk := range d.desks {
 		for i := range desk.pulses {
@@ -153,8 +212,8 @@ func (d *drill) settle(ctx context.Context) {
 			}
 		}
 	}
-	await(ctx, began+recovery-d.now(), every, func() bool {
-		for _, desk := range d.desks {
+	await(ctx, began+recoveryTimeout-d.now(), every, func() bool {
+		for _, desk := range d.members() {
 			if !desk.caughtUp(began, published) {
 				return false
 			}

@@ -9,11 +9,11 @@ import (
 	"testing"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/launch/launchtest"
 	"accord.example/boreal/internal/lab/record"
 	"accord.example/boreal/internal/lab/workload"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // requireHeld judges a result, and keeps the record of one that fails.
@@ -42,11 +42,36 @@ func playBuiltin(t *testing.T, name string) (*Result, *Report) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	result, err := Fresh(t.Context(), w, Options{Name: name, Binary: launchtest.Binary(t), DataDir: t.TempDir(), Progress: t.Output()})
+	result, err := Fresh(t.Context(), w, Options{Name: name, Binary: launchtest.Binary(t), NextBinary: nextBinary(t, w), DataDir: t.TempDir(), Progress: t.Output()})
 	if err != nil {
 		t.Fatal(err)
 	}
 	return result, requireHeld(t, result)
+}
+
+// requireTried wants every check of a smoke drill to have had something to judge, but for some.
+func requireTried(t *testing.T, report *Report, but ...string) {
+	t.Helper()
+	for _, check := range report.Checks {
+		if check.Judged == 0 && !slices.Contains(slices.Concat(but, changeChecks, []string{"revocations_hold", "lost_ledger_halts"}), check.Check) {
+			t.Errorf("%s had nothing to judge", check.Check)
+		}
+	}
+}
+
+func TestSmokeOnThePhysicalFleet(t *testing.T) {
+	if os.Getenv("BOREAL_LONG") == "" {
+		t.Skip("it takes half a minute; set BOREAL_LONG=1")
+	}
+	result, report := playBuiltin(t, "physical-smoke")
+	requireTried(t, report)
+	notices := result.Record.Notices
+	if len(notices) != 4 || slices.ContainsFunc(notices, func(n record.Notice) bool { return n.Answered == 0 }) {
+		t.Errorf("pilots should have published two blackouts and two orbits; the record has %+v", notices)
+	}
+	if report.AllExpiries["blackout"] == 0 || report.AllExpiries["new_orbit"]+report.AllExpiries["out_of_view"] == 0 || report.Refusals["no_light"] == 0 {
+		t.Errorf("physics cost too little: expiries %v, refusals %v", report.AllExpiries, report.Refusals)
+	}
 }
 
 func TestSmoke(t *testing.T) {
@@ -55,14 +80,14 @@ func TestSmoke(t *testing.T) {
 		t.Errorf("the drill should have borrowed, cut and killed; it had %d borrowed grants, a catch-up of %v s and faults %+v",
 			report.WaitMs.Borrowed.N, report.CatchUpS, result.Record.Faults)
 	}
-	for _, check := range report.Checks {
-		if check.Judged == 0 && check.Check != "revocations_hold" && check.Check != "lost_ledger_halts" {
-			t.Errorf("%s had nothing to judge", check.Check)
-		}
-	}
+	requireTried(t, report, "targets_are_lit", "time_to_slew", "costs_are_met", "blackouts_hold")
 	// The audit dates deeds and news by these, and would pass anything if they stayed at zero.
 	if !slices.ContainsFunc(result.Record.Pulses, func(p record.Pulse) bool { return p.LastDeed > 0 && slices.Min(p.Claims) > 0 }) {
 		t.Error("no pulse tells of a deed and of every nation's claims")
+	}
+	requireDated(t, result.Record)
+	if report.Cores <= 0 || report.MostAsks == 0 || report.LocalOrders <= report.WaitMs.Own.N {
+		t.Errorf("it used %v cores, at most %d asks a second, and had %d local grants", report.Cores, report.MostAsks, report.LocalOrders)
 	}
 
 	dir := t.TempDir()
@@ -82,6 +107,8 @@ func TestSmoke(t *testing.T) {
 		t.Errorf("the saved record is judged differently:\n%s\n%s", first, second)
 	}
 
+	requirePlantedFaultsFound(t, dir)
+
 	path := filepath.Join(dir, "report.html")
 	if err := report.SavePage(path); err != nil {
 		t.Fatal(err)
@@ -92,11 +119,24 @@ func TestSmoke(t *testing.T) {
 	}
 }
 
+// requireDated wants the dates without which the audit would find few refusals needless.
+func requireDated(t *testing.T, r *record.Record) {
+	t.Helper()
+	if i := slices.IndexFunc(r.Deeds, func(d record.Deed) bool { return d.Taken <= 0 || d.Taken > r.Run.Read+readLimit }); i >= 0 {
+		t.Errorf("a deed is not dated within the run: %+v", r.Deeds[i])
+	}
+	if i := slices.IndexFunc(r.Orders, func(o record.Order) bool {
+		return o.Granted() != (o.Dates.Granted > 0) || (o.LaneNumber > 0) != (o.Dates.Acknowledged > 0) || o.State.Ended() != (o.Dates.Ended > 0)
+	}); i >= 0 {
+		t.Errorf("an order's dates don't fit it: %+v", r.Orders[i])
+	}
+}
+
 func TestAtTheAccordsSize(t *testing.T) {
 	if os.Getenv("BOREAL_LONG") == "" {
-		t.Skip("these take half an hour; set BOREAL_LONG=1")
+		t.Skip("these take most of an hour; set BOREAL_LONG=1")
 	}
-	for _, name := range []string{"calm", "crisis", "cutoff", "return", "chaos"} {
+	for _, name := range []string{"calm", "crisis", "cutoff", "return", "chaos-fixed", "chaos", "change"} {
 		t.Run(name, func(t *testing.T) { playBuiltin(t, name) })
 	}
 }

@@ -17,15 +17,15 @@ import (
 type breaker interface {
 	// prepare comes when a rollback's old disk is to be copied, and at once for
 	// any other fault.
-	prepare(context.Context, *workload.Fault) (strike, error)
+	prepare(context.Context, *workload.Fault) (injector, error)
 }
 
-// A strike injects a fault. If that names the leader, it says which replica it hit.
-type strike func(context.Context) (leader int, undo func() error, err error)
+// An injector injects a fault. If that names the leader, it says which replica it hit.
+type injector func(context.Context) (leader int, undo func() error, err error)
 
-// suffer injects one fault when it is due, undoes it when its time is up, and records both. It
-// undoes it early if breaking ends.
-func (d *drill) suffer(ctx, breaking context.Context, at float64, f *workload.Fault) {
+// runFault injects one fault when it is due, undoes it when its time is up, and records both. It undoes it early if
+// breaking ends.
+func (d *drill) runFault(ctx, breaking context.Context, at float64, f *workload.Fault) {
 	name, _ := json.Marshal(f)
 	hit := func(context.Context) (int, func() error, error) { return 0, d.revoke(ctx, at, f), nil }
 	var noted record.Fault
@@ -63,7 +63,7 @@ func (d *drill) suffer(ctx, breaking context.Context, at float64, f *workload.Fa
 }
 
 func (d *drill) describe(noted *record.Fault, f *workload.Fault, leader int) {
-	noted.Do, noted.Nations = f.Do, f.Nations
+	noted.Do, noted.Nations, noted.ByS = f.Do, f.Nations, f.By
 	switch {
 	case f.Station != nil:
 		noted.Stations = []int{*f.Station}
@@ -85,7 +85,7 @@ func (d *drill) describe(noted *record.Fault, f *workload.Fault, leader int) {
 // labBreaker breaks an Accord that the drill started.
 type labBreaker struct{ accord *launch.Accord }
 
-func (b labBreaker) prepare(ctx context.Context, f *workload.Fault) (strike, error) {
+func (b labBreaker) prepare(ctx context.Context, f *workload.Fault) (injector, error) {
 	var old *launch.Snapshot
 	if f.Do == workload.Rollback {
 		var err error
@@ -153,7 +153,7 @@ type commandBreaker struct {
 	command string
 }
 
-func (b commandBreaker) prepare(ctx context.Context, f *workload.Fault) (strike, error) {
+func (b commandBreaker) prepare(ctx context.Context, f *workload.Fault) (injector, error) {
 	if f.Do == workload.Rollback {
 		if err := b.run(ctx, "copy", *f); err != nil {
 			return nil, err

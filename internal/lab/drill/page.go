@@ -19,11 +19,10 @@ import (
 //go:embed page.html
 var pageText string
 
-var page = template.Must(template.New("page").Funcs(template.FuncMap{"outcome": outcome}).Parse(pageText))
-
 // SavePage writes the report as one HTML page that needs no other file.
 func (r *Report) SavePage(path string) error {
 	return writeFile(path, func(w io.Writer) error {
+		page := template.Must(template.New("page").Funcs(template.FuncMap{"outcome": outcome}).Parse(pageText))
 		return page.Execute(w, map[string]any{
 			"Report": r, "Verdict": r.verdict(), "Lines": r.lines(), "Waits": r.waitRows(),
 			"Header": r.result.Workload.Header, "Plots": r.plots(), "Width": plotWidth, "Height": plotHeight,

@@ -22,7 +22,7 @@ func (d *drill) read(ctx context.Context) {
 	defer cancel()
 	var up []*desk
 	for _, k := range d.desks {
-		if d.silence(k) > recovery/2 {
+		if d.silence(k) > recoveryTimeout/2 {
 			d.note(func(r *record.Record) { r.Run.UnreadNations = append(r.Run.UnreadNations, k.nation) })
 		} else {
 			up = append(up, k)
@@ -31,14 +31,25 @@ func (d *drill) read(ctx context.Context) {
 	if len(up) == 0 {
 		return
 	}
+	if len(d.steps) > 0 {
+		d.readEditions(ctx, up)
+	}
 	d.each(up, "orders", func(k *desk) error {
-		orders, err := collect(k.client.AllOrders(ctx, client.OrderFilter{}), func(o client.Order) record.Order { return recordedOrder(&o) })
+		orders, err := collect(k.client.AllOrders(ctx, client.OrderFilter{History: true}), datedOrder)
 		d.note(func(r *record.Record) { r.Orders = append(r.Orders, orders...) })
 		return err
 	})
 	d.readQuota(ctx, up)
 	d.each(up, "view of a partner", func(k *desk) error { return d.readMirrors(ctx, k) })
 	d.each(up[:1], "contacts", func(k *desk) error { return d.readContacts(ctx, k) })
+}
+
+func datedOrder(o client.Order) record.Order {
+	order := recordedOrder(&o)
+	for _, step := range o.History {
+		order.Dates.Note(step.At.Unix(), record.State(step.State), step.Acknowledged)
+	}
+	return order
 }
 
 // each reads from several nations at once.
@@ -97,10 +108,10 @@ func (d *drill) readHoldings(ctx context.Context, k *desk, satellites []int) err
 // looked for somewhere. In an Accord of ordinary size it also lists its view of
 // each nation that it was cut off from.
 func (d *drill) readMirrors(ctx context.Context, k *desk) error {
-	owners := map[int]bool{(k.nation + 1) % len(d.desks): true}
+	owners := map[int]bool{(k.nation + 1) % len(d.members()): true}
 	for _, e := range d.workload.Events {
 		if f := e.Fault; f != nil && len(d.desks) <= 8 {
-			for owner := range d.desks {
+			for owner := range d.members() {
 				owners[owner] = owners[owner] || slices.Contains(f.Nations, owner) != slices.Contains(f.Nations, k.nation)
 			}
 		}
@@ -147,10 +158,10 @@ func (d *drill) awaitEndings(ctx context.Context) {
 		Newest: true, Paging: client.Paging{Limit: 100},
 	}
 	busy := func(k *desk) bool {
-		if d.silence(k) > recovery {
+		if d.silence(k) > recoveryTimeout {
 			return false // every fault is undone, so it is not coming back
 		}
-		ctx, cancel := context.WithTimeout(ctx, recovery)
+		ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 		defer cancel()
 		for order, err := range k.client.AllOrders(ctx, live) {
 			if err != nil || strings.HasPrefix(order.ID, d.run.IDPrefix) {
@@ -161,5 +172,5 @@ func (d *drill) awaitEndings(ctx context.Context) {
 	}
 	// A nation that was restarted just now has yet to show its pulse.
 	d.settle(ctx)
-	await(ctx, max(d.wall(last+graceS)-d.now(), 0)+recovery, time.Second/2, func() bool { return !slices.ContainsFunc(d.desks, busy) })
+	await(ctx, max(d.wall(last+graceS)-d.now(), 0)+recoveryTimeout, time.Second/2, func() bool { return !slices.ContainsFunc(d.desks, busy) })
 }

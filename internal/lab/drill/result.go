@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"accord.example/boreal/internal/lab/audit"
 	"accord.example/boreal/internal/lab/record"
@@ -54,11 +55,12 @@ type Report struct {
 	Name       string `json:"name"`
 	Violations int    `json:"violations"`
 	audit.Figures
-	Fill       reference.Fill `json:"fill"`
-	NationFill []float64      `json:"nation_fill"`
-	LaterS     float64        `json:"later_s"`
-	HotOrders  int            `json:"hot_orders"`
-	Cost       *record.Cost   `json:"cost,omitempty"`
+	Fill       reference.Fill       `json:"fill"`
+	NationFill []float64            `json:"nation_fill"`
+	LaterS     float64              `json:"later_s"`
+	HotOrders  int                  `json:"hot_orders"`
+	Cost       *record.Cost         `json:"cost,omitempty"`
+	Clocks     []record.ClockOffset `json:"clocks,omitempty"`
 	// GeneratorBehind means that the drill itself sent orders late, which the waits include.
 	GeneratorBehind bool            `json:"generator_behind"`
 	Checks          []audit.Finding `json:"checks"`
@@ -74,7 +76,7 @@ const behindMs = 10
 
 // Judge audits the record and scores it against the reference scheduler.
 func (r *Result) Judge() (*Report, error) {
-	run, c := r.Record.Run, r.Record.Charter
+	run, c := r.Record.Run, r.Record.Charter.Founding()
 	var plan *reference.Plan
 	planned := make(chan error, 1)
 	go func() {
@@ -82,6 +84,10 @@ func (r *Result) Judge() (*Report, error) {
 		plan, err = reference.Schedule(c, shifted(r.Workload, run.Began-c.Start.Unix()), reference.Pooled)
 		planned <- err
 	}()
+	r.Record.Script, r.Record.ChangesDue = r.script(), nil
+	for number, s := range r.Workload.Steps() {
+		r.Record.ChangesDue = append(r.Record.ChangesDue, changeDue(number, s, run.Speed))
+	}
 	verdict, err := audit.Audit(r.Record)
 	if err = errors.Join(err, <-planned); err != nil {
 		return nil, err
@@ -90,7 +96,7 @@ func (r *Result) Judge() (*Report, error) {
 	keys := map[workload.Key]workload.Key{}
 	for _, event := range r.Workload.Events {
 		if o := event.Order; o != nil {
-			keys[workload.Key{Nation: o.Nation, ID: apiID(run.IDPrefix, o.ID)}] = o.Key()
+			keys[workload.Key{Nation: o.Nation, ID: APIID(run.IDPrefix, o.ID)}] = o.Key()
 		}
 	}
 	outcomes := make(map[workload.Key]reference.Outcome, len(verdict.Fates))
@@ -102,10 +108,26 @@ func (r *Result) Judge() (*Report, error) {
 	score := plan.Score(outcomes)
 	return &Report{
 		Name: run.Name, Violations: verdict.Violations, Figures: verdict.Figures, Checks: verdict.Findings,
-		Fill: score.Fill, NationFill: score.Nations, LaterS: score.LaterS, HotOrders: plan.HotOrders, Cost: run.Cost,
+		Fill: score.Fill, NationFill: score.Nations, LaterS: score.LaterS, HotOrders: plan.HotOrders, Cost: run.Cost, Clocks: run.Clocks,
 		GeneratorBehind: verdict.Figures.SentLateMs.P99 > behindMs,
 		result:          r, fates: verdict.Fates, plan: plan, keys: keys,
 	}, nil
+}
+
+// script reads from the workload, apart from the code that plays it, what should have been sent.
+func (r *Result) script() (script []record.Scripted) {
+	run, ends := r.Record.Run, r.Workload.Header.Ends
+	for _, event := range r.Workload.Events {
+		due := time.Duration(event.At / run.Speed * float64(time.Second))
+		switch o, c := event.Order, event.Cancel; {
+		case ends > 0 && event.At > ends:
+		case o != nil:
+			script = append(script, record.Scripted{Verb: record.Submit, Nation: o.Nation, ID: APIID(run.IDPrefix, o.ID), Due: due})
+		case c != nil:
+			script = append(script, record.Scripted{Verb: record.Cancel, Nation: c.Nation, ID: APIID(run.IDPrefix, c.ID), Due: due})
+		}
+	}
+	return script
 }
 
 // shifted is a workload that begins later, since the reference counts from the

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/lab/record"
 	"accord.example/boreal/internal/lab/workload"
+	"accord.example/boreal/internal/rules/escrow"
 )
 
 // A revocation is how the drill's votes on one nation stand. Revocations that
@@ -30,17 +30,17 @@ func (d *drill) revoke(ctx context.Context, at float64, f *workload.Fault) (undo
 	defer r.mu.Unlock()
 	r.depth++
 	voters := slices.DeleteFunc(d.reachablePartners(nation, at), func(voter int) bool { return slices.Contains(r.voted, voter) })
-	if len(voters) > 0 && len(r.voted) < d.charter.Majority() {
+	if len(voters) > 0 && len(r.voted) < d.majority() {
 		r.mandate = max(r.mandate, escrow.FirstMandate, d.mandateOf(ctx, voters[0], nation))
 		voted, err := d.vote(ctx, voters, client.Proposal{Kind: client.Revoke, Nation: nation, Mandate: new(r.mandate), Reason: "drill"})
-		if r.voted = append(r.voted, voted...); len(r.voted) < d.charter.Majority() && err != nil {
+		if r.voted = append(r.voted, voted...); len(r.voted) < d.majority() && err != nil {
 			d.mishap("too few could vote to revoke nation %d: %v", nation, err)
 		}
 	}
 	return func() error {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		if r.depth--; r.depth > 0 || len(r.voted) < d.charter.Majority() {
+		if r.depth--; r.depth > 0 || len(r.voted) < d.majority() {
 			return nil
 		}
 		r.mandate, r.voted = r.mandate+1, nil
@@ -52,7 +52,7 @@ func (d *drill) revoke(ctx context.Context, at float64, f *workload.Fault) (undo
 // leaves too few on one side, all vote, and it carries when the cut heals.
 func (d *drill) reinstate(ctx context.Context, nation int, mandate uint32, at float64) error {
 	voters := d.reachablePartners(nation, at)
-	if len(voters) < d.charter.Majority() {
+	if len(voters) < d.majority() {
 		voters = d.partnersOf(nation)
 	}
 	proposal := client.Proposal{Kind: client.Grant, Nation: nation, Mandate: &mandate, Reason: "drill"}
@@ -65,13 +65,13 @@ func (d *drill) reinstate(ctx context.Context, nation int, mandate uint32, at fl
 		}
 		proposal.DebitsStandTo = &motion.DebitsStandTo
 		voted, err := d.vote(ctx, voters[i+1:], proposal)
-		if 1+len(voted) >= d.charter.Majority() {
+		if 1+len(voted) >= d.majority() {
 			return nil
 		}
 		failures = errors.Join(failures, err)
 		break
 	}
-	if len(d.reachablePartners(nation, at)) < d.charter.Majority() {
+	if len(d.reachablePartners(nation, at)) < d.majority() {
 		return nil // the workload has left too few to vote
 	}
 	return failures
@@ -97,8 +97,8 @@ func (d *drill) vote(ctx context.Context, voters []int, proposal client.Proposal
 func (d *drill) propose(ctx context.Context, voter int, p client.Proposal) (motion client.Motion, err error) {
 	vote := record.Vote{Motion: record.Motion{Revokes: p.Kind == client.Revoke, Nation: p.Nation, Mandate: *p.Mandate}, Voter: voter, Sent: d.now()}
 	d.note(func(r *record.Record) { r.Votes = append(r.Votes, vote) })
-	await(ctx, recovery, 100*time.Millisecond, func() bool {
-		try, cancel := context.WithTimeout(ctx, glance)
+	await(ctx, recoveryTimeout, 100*time.Millisecond, func() bool {
+		try, cancel := context.WithTimeout(ctx, pollTimeout)
 		defer cancel()
 		if motion, err = d.desks[voter].client.Propose(try, p); client.CodeOf(err) == client.CodeConflict {
 			motion, err = d.carried(try, voter, p, err)
@@ -111,7 +111,7 @@ func (d *drill) propose(ctx context.Context, voter int, p client.Proposal) (moti
 	return motion, nil
 }
 
-// carried finds out whether a vote was turned away only because the others had been quicker.
+// carried finds out whether a vote was turned away only because the motion had already carried.
 func (d *drill) carried(ctx context.Context, voter int, p client.Proposal, refusal error) (client.Motion, error) {
 	motions, _ := d.desks[voter].client.Motions(ctx)
 	for _, m := range motions {
@@ -122,9 +122,10 @@ func (d *drill) carried(ctx context.Context, voter int, p client.Proposal, refus
 	return client.Motion{}, refusal
 }
 
-// mandateOf matters only for an Accord with a past. In a fresh one the drill has made every mandate.
+// mandateOf asks one nation for another's newest mandate. That matters only for an Accord that was running before: in
+// a fresh one the drill has made every mandate.
 func (d *drill) mandateOf(ctx context.Context, asked, nation int) (mandate uint32) {
-	ctx, cancel := context.WithTimeout(ctx, glance)
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	mandates, _ := d.desks[asked].client.Mandates(ctx)
 	for _, m := range mandates {
@@ -137,7 +138,7 @@ func (d *drill) mandateOf(ctx context.Context, asked, nation int) (mandate uint3
 
 func (d *drill) partnersOf(nation int) []int {
 	var partners []int
-	for partner := range d.desks {
+	for partner := range d.members() {
 		if partner != nation {
 			partners = append(partners, partner)
 		}

@@ -15,11 +15,12 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/links"
 	"accord.example/boreal/internal/lab/record"
 	"accord.example/boreal/internal/lab/workload"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/release"
 )
 
 // Options may all be left out.
@@ -28,9 +29,10 @@ type Options struct {
 	Progress io.Writer // gets a line every few seconds; must be safe for concurrent use
 
 	// For Fresh.
-	Binary  string // the boreal program; by default, the one that is running
-	DataDir string // where the Accord's disks go, in a new folder that is removed afterwards
-	LogDir  string // gets a copy of every process's output
+	Binary     string // the boreal program; by default, the one that is running
+	NextBinary string // the program that an upgrade starts; by default, the same again
+	DataDir    string // where the Accord's disks go, in a new folder that is removed afterwards
+	LogDir     string // gets a copy of every process's output
 	// PinCores, if set, gives each replica of the nation that sends the most orders
 	// this many cores to itself.
 	PinCores int
@@ -49,6 +51,7 @@ func Fresh(ctx context.Context, w *workload.Workload, options Options) (_ *Resul
 	h := w.Header
 	fmt.Fprintf(cmp.Or(options.Progress, io.Discard), "starting %d nations of %d replicas, %d stations and %d satellites\n", h.Nations, h.Replicas, h.Stations, h.Satellites)
 	config := launchConfig(w, dir, options.Binary)
+	config.LinksInSubprocess = true
 	if options.PinCores != 0 {
 		config.Pin = &launch.Pin{Nation: busiestNation(w), CoresEach: options.PinCores}
 	}
@@ -67,7 +70,7 @@ func Fresh(ctx context.Context, w *workload.Workload, options Options) (_ *Resul
 	for nation := range h.Nations {
 		profile.Nations = append(profile.Nations, client.Access{Nation: nation, Endpoints: accord.APIs(nation), Token: accord.Token(nation)})
 	}
-	d, err := newDrill(w, accord.Charter, profile, options)
+	d, err := newDrill(w, accord.Charter, profile, accord.Spares(), options)
 	if err != nil {
 		return nil, err
 	}
@@ -76,17 +79,23 @@ func Fresh(ctx context.Context, w *workload.Workload, options Options) (_ *Resul
 	if err != nil {
 		return nil, err
 	}
-	d.breaker = labBreaker{accord}
+	d.breaker, d.processorS = labBreaker{accord}, accord.ProcessorSeconds
 	d.begin(setting.Wall, setting.Mission.Unix())
+	operating, stopOperating := context.WithCancel(ctx)
+	restarts := make(chan []record.Change, 1)
+	go func() { restarts <- d.operate(operating, operating, accord, options.NextBinary) }()
 	r, err := d.play(ctx)
+	stopOperating()
+	made := <-restarts
 	if err != nil {
 		return nil, err
 	}
+	r.Changes = append(r.Changes, made...)
 	r.Run.PeakReplicaMiB = math.Round(accord.PeakReplicaMiB())
 	for _, crash := range accord.Crashes() {
 		r.Mishaps = append(r.Mishaps, record.Mishap{At: crash.Wall.Sub(d.began), What: crash.Error()})
 	}
-	if err := errors.Join(accord.Stop(), r.ReadLogs(accord.LogDir())); err != nil {
+	if err := errors.Join(accord.Stop(), r.ReadLogs(accord.LogDir()), noteLoggedBugs(r, accord.LogDir())); err != nil {
 		return nil, err
 	}
 	return &Result{Workload: w, Record: r}, nil
@@ -113,11 +122,17 @@ func launchConfig(w *workload.Workload, dir, binary string) launch.Config {
 		Dir: filepath.Join(dir, "accord"), Binary: binary, Speed: h.Speed,
 		Size:                 h.Size(),
 		Links:                links.Conditions{RTT: roundTrip(h), MbitS: h.MbitS},
+		Burns:                w.Truth(charter.DefaultStart.Unix()).Burns,
 		SatellitesPerProcess: (h.Satellites + mostProcesses - 1) / mostProcesses,
 	}
 	for _, event := range w.Events {
-		if f := event.Fault; f != nil && f.Satellite != nil && !slices.Contains(config.Alone, *f.Satellite) {
+		if f := event.Fault; f != nil && f.Satellite != nil && !f.Piloted() && !slices.Contains(config.Alone, *f.Satellite) {
 			config.Alone = append(config.Alone, *f.Satellite)
+		}
+	}
+	for _, s := range w.Steps() {
+		if config.Spares += sparesFor(s, h); s.Restarts() && s.Satellite != nil && !slices.Contains(config.Alone, *s.Satellite) {
+			config.Alone = append(config.Alone, *s.Satellite)
 		}
 	}
 	return config
@@ -146,10 +161,19 @@ func Running(ctx context.Context, w *workload.Workload, c *charter.Charter, prof
 		return nil, fmt.Errorf("the workload is for %d nations, %d satellites and %d stations, but the charter has %d, %d and %d",
 			h.Nations, h.Satellites, h.Stations, len(c.Nations), len(c.Satellites), len(c.Stations))
 	}
-	if options.FaultCommand == "" && slices.ContainsFunc(w.Events, func(e workload.Event) bool { return e.Fault != nil && e.Fault.Do != workload.Revoke }) {
+	if len(w.Truth(0).Burns) > 0 {
+		return nil, errors.New("the workload has burns, and the drill can't move the satellites of an Accord that it did not start")
+	}
+	if len(w.Steps()) > 0 {
+		return nil, errors.New("the workload has changes, and the drill makes none to an Accord that it did not start")
+	}
+	breaks := func(e workload.Event) bool {
+		return e.Fault != nil && e.Fault.Do != workload.Revoke && !e.Fault.Piloted()
+	}
+	if options.FaultCommand == "" && slices.ContainsFunc(w.Events, breaks) {
 		return nil, errors.New("the workload has faults, and the drill can't break an Accord that it did not start: give --fault-command")
 	}
-	d, err := newDrill(w, c, profile, options)
+	d, err := newDrill(w, c, profile, nil, options)
 	if err != nil {
 		return nil, err
 	}
@@ -179,16 +203,18 @@ func Running(ctx context.Context, w *workload.Workload, c *charter.Charter, prof
 	return &Result{Workload: w, Record: r}, nil
 }
 
-func newDrill(w *workload.Workload, c *charter.Charter, profile client.Profile, options Options) (*drill, error) {
+func newDrill(w *workload.Workload, c *charter.Charter, profile client.Profile, spares []launch.Spare, options Options) (*drill, error) {
 	d := &drill{
-		workload: w, charter: c, progress: cmp.Or(options.Progress, io.Discard), revoking: make([]revocation, len(c.Nations)),
-		run: record.Run{Name: options.Name, Speed: w.Header.Speed, RoundTrip: roundTrip(w.Header)},
+		workload: w, steps: stepsOf(w, spares), charter: c, progress: cmp.Or(options.Progress, io.Discard), revoking: make([]revocation, len(c.Nations)),
+		run: record.Run{Name: options.Name, Release: release.Version, Speed: w.Header.Speed, RoundTrip: roundTrip(w.Header)},
 		// With room for retries and reads, so that growing it stalls no order.
 		record: &record.Record{Charter: c, Exchanges: make([]record.Exchange, 0, len(w.Events)*3/2)},
 	}
-	for nation := range c.Nations {
+	listed := len(profile.Nations)
+	profile = withNewcomers(profile, d.steps)
+	for nation := range len(c.Nations) + len(profile.Nations) - listed {
 		i := slices.IndexFunc(profile.Nations, func(a client.Access) bool { return a.Nation == nation })
-		if i < 0 || len(profile.Nations[i].Endpoints) != len(c.Nations[nation].Replicas) {
+		if i < 0 || nation < len(c.Nations) && len(profile.Nations[i].Endpoints) != len(c.Nations[nation].Replicas) {
 			return nil, fmt.Errorf("the profile must list every replica of nation %d, in the charter's order", nation)
 		}
 		desk, err := d.newDesk(profile.Nations[i])
@@ -203,11 +229,11 @@ func newDrill(w *workload.Workload, c *charter.Charter, profile client.Profile, 
 // begin fixes the workload's time 0 on both clocks.
 func (d *drill) begin(wall time.Time, mission int64) {
 	for _, k := range d.desks {
-		k.lines = make(chan struct{}, d.linesFor(k.nation))
+		k.limiter.free = d.maxCallsFor(k.nation)
 	}
 	now := time.Now()
 	d.began = now.Add(wall.Sub(now)) // with a monotonic reading
-	d.run.BeganUnixMs, d.run.Began = wall.UnixMilli(), mission
+	d.run.BeganUnixMs, d.run.Began, d.run.Truth = wall.UnixMilli(), mission, d.workload.Truth(mission)
 	d.record.Run = d.run
 }
 

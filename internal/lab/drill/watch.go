@@ -4,30 +4,30 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/lab/record"
 	"accord.example/boreal/internal/lab/workload"
+	"accord.example/boreal/internal/platform/clock"
 )
 
-// glance is how long a watcher waits for one answer.
-const glance = 2 * time.Second
+// pollTimeout is how long a watcher waits for one answer.
+const pollTimeout = 2 * time.Second
 
-// watch starts all that looks on while the workload plays. The larger the
-// Accord, the less often each watcher looks, so that together they stay a small load.
-func (d *drill) watch(ctx context.Context, watchers *sync.WaitGroup) {
+// watch starts the watchers, which poll the Accord while the workload plays. The larger the Accord, the less often
+// each one polls, so that together they stay a small load.
+func (d *drill) watch(ctx context.Context) {
 	nations := time.Duration(len(d.desks))
 	every := func(period time.Duration, look func()) {
-		watchers.Go(func() {
+		d.watchers.Go(func() {
 			for wait := rand.N(min(period, time.Second)); clock.Pause(ctx, wait); wait = period {
 				look()
 			}
 		})
 	}
-	revokes := slices.ContainsFunc(d.workload.Events, func(e workload.Event) bool { return e.Fault != nil && e.Fault.Do == workload.Revoke })
+	revokes := slices.ContainsFunc(d.workload.Events, func(e workload.Event) bool { return e.Fault != nil && e.Fault.Do == workload.Revoke }) ||
+		slices.ContainsFunc(d.steps, func(s step) bool { return s.Do == workload.Recover || s.Do == workload.ReplaceKey && s.needsVote() })
 	for _, k := range d.desks {
 		for replica := range k.replicas {
 			every(max(100*time.Millisecond, nations*10*time.Millisecond), func() { d.takePulse(ctx, k, replica) })
@@ -56,7 +56,7 @@ func (d *drill) watch(ctx context.Context, watchers *sync.WaitGroup) {
 }
 
 func (d *drill) takePulse(ctx context.Context, k *desk, replica int) {
-	ctx, cancel := context.WithTimeout(ctx, glance)
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	sent := d.now()
 	status, err := k.replicas[replica].Status(ctx)
@@ -67,10 +67,11 @@ func (d *drill) takePulse(ctx context.Context, k *desk, replica int) {
 		Nation: k.nation, Replica: replica, Sent: sent, Answered: d.now(),
 		Ready: status.Ready, Leader: status.Raft.Leader == replica,
 		Claims: make([]uint64, len(d.desks)), LastDeed: status.Feeds.Deeds, Asks: status.AsksSent,
+		AsksTo: make([]uint64, len(d.desks)),
 	}
 	for _, partner := range status.Partners {
 		if partner.Nation >= 0 && partner.Nation < len(p.Claims) {
-			p.Claims[partner.Nation] = partner.Feeds.Claims
+			p.Claims[partner.Nation], p.AsksTo[partner.Nation] = partner.Feeds.Claims, partner.AsksSent
 		}
 	}
 	p.Claims[k.nation] = status.Feeds.Claims
@@ -86,7 +87,7 @@ func (d *drill) follow(ctx context.Context, observer *desk, owner int, serial ui
 	replica := rand.IntN(len(observer.replicas))
 	for {
 		s := record.Sighting{Observer: observer.nation, Replica: replica, Owner: owner, Serial: serial, Sent: d.now()}
-		looking, cancel := context.WithTimeout(ctx, glance)
+		looking, cancel := context.WithTimeout(ctx, pollTimeout)
 		claim, err := observer.replicas[replica].Claim(looking, owner, serial)
 		cancel()
 		if s.Answered = d.now(); ctx.Err() != nil {
@@ -111,18 +112,25 @@ func recordedClaim(c client.Claim) record.Claim {
 // noteCertificates records each carried motion that is news at a nation. Seen
 // has the cut that each was last recorded with.
 func (d *drill) noteCertificates(ctx context.Context, k *desk, seen map[string]uint64) {
-	ctx, cancel := context.WithTimeout(ctx, glance)
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	motions, _ := k.client.Motions(ctx) // a nation that is down has none to show
 	for _, m := range motions {
-		if cut, known := seen[m.ID]; !m.Carried || known && cut == m.HonoursTo {
+		if cut, known := seen[m.ID]; !m.Carried || m.Kind == client.Appoint || known && cut == m.HonoursTo {
 			continue
 		}
 		seen[m.ID] = m.HonoursTo
 		c := record.Certificate{
 			Motion: record.Motion{Revokes: m.Kind == client.Revoke, Nation: m.Nation, Mandate: m.Mandate, Satellites: m.Satellites},
-			Holder: k.nation, Seen: d.now(), Voters: m.Voters, HonoursTo: m.HonoursTo,
+			Holder: k.nation, Seen: d.now(), Voters: m.Voters, HonoursTo: m.HonoursTo, HonoursSomeTo: m.HonoursSomeTo,
 		}
-		d.note(func(r *record.Record) { r.Certificates = append(r.Certificates, c) })
+		d.note(func(r *record.Record) {
+			r.Certificates = append(r.Certificates, c)
+			if !c.Revokes && slices.ContainsFunc(d.sequels, func(grant record.Motion) bool { return grant.Nation == c.Nation && grant.Mandate == c.Mandate }) {
+				for _, c.Motion = range endedBy(c.Motion) {
+					r.Certificates = append(r.Certificates, c)
+				}
+			}
+		})
 	}
 }

@@ -1,12 +1,13 @@
-// Package launch runs a whole Accord on one machine: every replica, station and
-// satellite a real process with its own sockets and data folder, and the links
-// between nations slowed to order. It breaks them on request, too. Given a
+// Package launch runs a whole Accord on one machine: every replica, station and satellite a real process with its own
+// sockets and data folder, and the links between nations slowed to order. It breaks them on request, too. Given a
 // Spread, it runs one machine's part of an Accord that is too large for one.
 //
-// It promises that no process outlives the launcher, however the launcher ends;
-// that mission time stands still while the Accord is down and never goes back;
-// and that faults nest, so that a process or link recovers only when the last
+// It promises that no process outlives the launcher, however the launcher ends; that mission time stands still while
+// the Accord is down and never goes back; and that faults nest, so that a process or link recovers only when the last
 // fault on it is undone.
+//
+// Begin at Start, in this file. layout.go works out the command lines, process.go keeps one process running, and
+// fault.go breaks things.
 package launch
 
 import (
@@ -17,15 +18,17 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/lab/links"
+	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/satellite"
 	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/truth"
 )
 
 // Config says what to run and where. Only Dir is required.
@@ -36,12 +39,18 @@ type Config struct {
 	// These are fixed when the Accord is founded. To resume, leave them zero or
 	// give them again.
 	Size                 charter.Size
-	SatellitesPerProcess int   // default 1
-	Alone                []int // satellites that get a process of their own anyway, as faults need
+	Draft                *charter.Charter // in place of one laid out by Size. It gets new keys and addresses
+	SatellitesPerProcess int              // default 1
+	Alone                []int            // satellites that get a process of their own anyway, as faults need
+	Spares               int              // how many to lay in, for what is to join during this run
+	Burns                []truth.Burn     // that are known from the start; Burn makes others
 
 	Speed    float64          // of the mission clock; default 60
 	Links    links.Conditions // between any two nations
 	BasePort int              // the first of a run of ports; 0 finds free ones
+	AnyPorts bool             // finds free ones too if that run is taken
+
+	LinksInSubprocess bool // carries the links in a process of their own, for a launcher that will be busy
 
 	Spread *Spread // nil runs the whole Accord here
 
@@ -78,22 +87,24 @@ func (c Crash) Error() string {
 // An Accord is a set of running processes. Its methods are safe for concurrent
 // use.
 type Accord struct {
-	Charter *charter.Charter
-	Resumed bool // false if this start founded it
+	Charter *charter.Charter // as founded; see Edition
+	Resumed bool             // false if this start founded it
 
-	config    Config
-	folder    *folder
-	network   *links.Network
-	clock     *clock.Clock
-	processes []*process
-	hosts     map[wire.Identity]*process
-	ports     *ports
-	stopping  chan struct{}
-	stop      func() error
+	config   Config
+	folder   *folder
+	network  network
+	linksPID int
+	clock    *clock.Clock
+	table    atomic.Pointer[processTable]
+	joining  sync.Mutex // held while the process table is replaced
+	ports    *ports
+	stopping chan struct{}
+	stop     func() error
 
 	peakReplicaKiB atomic.Int64
 
-	mu         sync.Mutex              // guards all below, and the folder's memo
+	mu         sync.Mutex              // guards all below, and the folder's saved state
+	cuts       map[*groupCut]bool      // that are in force
 	crashes    []Crash                 // the last maxCrashes
 	abortStart context.CancelCauseFunc // nil once Start has succeeded
 }
@@ -116,8 +127,9 @@ func Start(ctx context.Context, config Config) (*Accord, error) {
 	a := &Accord{
 		Charter: folder.charter, Resumed: folder.Founded,
 		config: config, folder: folder, clock: clock.Fixed(folder.Clock),
-		stopping: make(chan struct{}), abortStart: abort,
+		stopping: make(chan struct{}), abortStart: abort, cuts: map[*groupCut]bool{},
 	}
+	a.table.Store(&processTable{edition: a.Charter})
 	a.stop = sync.OnceValue(a.shutDown)
 	if err := a.bringUp(ctx); err != nil {
 		return nil, errors.Join(err, a.Stop())
@@ -148,18 +160,34 @@ func (c *Config) complete() (err error) {
 }
 
 func (a *Accord) bringUp(ctx context.Context) (err error) {
-	if a.config.Spread != nil {
-		a.ports = new(ports)
-	} else if a.ports, err = assignPorts(a.Charter, a.config.BasePort); err != nil {
+	a.ports = new(ports)
+	c, err := a.savedEdition()
+	if err == nil && a.config.Spread == nil {
+		release := holdSignedPorts(c)
+		a.ports, err = assignPorts(a.Charter, a.config.BasePort, a.config.AnyPorts)
+		release()
+	}
+	if err == nil {
+		c, err = a.savedEdition() // again, for the new addresses
+	}
+	if err == nil {
+		err = a.prepareSpares()
+	}
+	if err != nil {
 		return err
 	}
 	if err := a.Charter.Save(a.CharterPath()); err != nil {
 		return err
 	}
-	if a.network, err = links.Start(a.Charter, a.config.Links); err != nil {
+	if err := a.startLinks(); err != nil {
 		return err
 	}
-	a.layOut()
+	if c != a.Charter {
+		if err := a.publish(c); err != nil {
+			return err
+		}
+	}
+	a.table.Store(a.layOut(c))
 	if err := a.pin(); err != nil {
 		return err
 	}
@@ -175,6 +203,7 @@ func (a *Accord) bringUp(ctx context.Context) (err error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.folder.Founded, a.abortStart = true, nil
+	a.noteJoined()
 	return a.folder.save()
 }
 
@@ -192,13 +221,12 @@ func (a *Accord) RunAt(wall time.Time) (clock.Setting, error) {
 	}
 	setting.Wall, setting.Speed = time.Now(), a.config.Speed
 	a.folder.Clock = setting
-	// The memo comes first: no process may see a time that a resumed Accord
-	// would not know of.
+	// Save first: no process may see a time that a resumed Accord would not know of.
 	err := a.folder.save()
 	a.mu.Unlock()
 	// A busy disk may have taken seconds over that, so the true start is chosen
 	// only now, and far enough ahead for every process to hear of it in time.
-	setting.Wall = cmp.Or(wall, time.Now().Add(100*time.Millisecond+time.Duration(len(a.processes))*time.Millisecond)).Round(0)
+	setting.Wall = cmp.Or(wall, time.Now().Add(100*time.Millisecond+time.Duration(len(a.processes()))*time.Millisecond)).Round(0)
 	if err == nil {
 		err = setting.Save(a.folder.path(clocksDir, trueClockFile))
 	}
@@ -207,7 +235,7 @@ func (a *Accord) RunAt(wall time.Time) (clock.Setting, error) {
 	}
 	go a.folder.keepAlive(a.stopping)
 	a.clock.Set(setting)
-	for _, p := range a.processes {
+	for _, p := range a.processes() {
 		err = errors.Join(err, p.change(p.retime))
 	}
 	time.Sleep(time.Until(setting.Wall))
@@ -220,8 +248,10 @@ func (a *Accord) Stop() error { return a.stop() }
 
 func (a *Accord) shutDown() error {
 	close(a.stopping)
+	a.joining.Lock()
+	defer a.joining.Unlock()
 	var ending sync.WaitGroup
-	for _, p := range a.processes {
+	for _, p := range a.processes() {
 		ending.Go(p.retire)
 	}
 	ending.Wait()
@@ -247,14 +277,20 @@ func (a *Accord) Clock() *clock.Clock { return a.clock }
 // APIs returns the base URL of each of a nation's replicas.
 func (a *Accord) APIs(nation int) []string {
 	var urls []string
-	for _, replica := range a.Charter.Nations[nation].Replicas {
+	for _, replica := range a.Edition().Nations[nation].Replicas {
 		urls = append(urls, "http://"+replica.API)
 	}
 	return urls
 }
 
 // Token returns a nation's bootstrap token, which has the administer role.
-func (a *Accord) Token(nation int) string { return a.folder.tokens[nation] }
+func (a *Accord) Token(nation int) string {
+	if nation < len(a.folder.tokens) {
+		return a.folder.tokens[nation]
+	}
+	token, _ := os.ReadFile(a.folder.token(nation)) // a nation that has not joined has none
+	return strings.TrimSpace(string(token))
+}
 
 // Dir returns the Accord's folder.
 func (a *Accord) Dir() string { return a.config.Dir }
@@ -309,9 +345,9 @@ type ProcessStatus struct {
 
 // Processes lists the replicas, then the stations, then the satellites' hosts.
 func (a *Accord) Processes() []ProcessStatus {
-	statuses := make([]ProcessStatus, len(a.processes))
-	for i, p := range a.processes {
-		statuses[i] = p.status()
+	var statuses []ProcessStatus
+	for _, p := range a.processes() {
+		statuses = append(statuses, p.status())
 	}
 	return statuses
 }

@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/world/charter"
 )
 
 func gone(pid int) bool { return errors.Is(syscall.Kill(pid, 0), syscall.ESRCH) }
@@ -32,6 +32,7 @@ func TestStopAndResume(t *testing.T) {
 	first.await("the clock to run", func() bool { seen = first.look(Satellite(0), "").Now; return seen > start+60 })
 	pause := first.must(first.Pause(t.Context(), Station(0)))
 	processes := first.Processes()
+	usedS := first.ProcessorSeconds()
 	first.must(nil, first.Stop())
 	for _, p := range processes {
 		if !gone(p.PID) {
@@ -40,6 +41,9 @@ func TestStopAndResume(t *testing.T) {
 	}
 	if err := pause.Undo(); !errors.Is(err, ErrStopped) {
 		t.Errorf("an undo after Stop gave %v", err)
+	}
+	if afterS := first.ProcessorSeconds(); afterS == 0 || afterS < usedS {
+		t.Errorf("the processes had used %v s, and once they were gone %v s", usedS, afterS)
 	}
 	if first.PeakReplicaMiB() < 1 {
 		t.Error("the replicas' memory was forgotten")

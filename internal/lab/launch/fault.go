@@ -10,6 +10,7 @@ import (
 
 	"accord.example/boreal/internal/lab/links"
 	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/truth"
 )
 
 // A Fault is in force from when it is returned until it is undone.
@@ -28,7 +29,44 @@ func (a *Accord) Cut(nations []int, how links.Break) (*Fault, error) {
 	if err != nil {
 		return nil, err
 	}
-	return linkFault(a.network.Cut(ways, how))
+	undo, err := a.network.Cut(ways, how)
+	if err != nil {
+		return nil, err
+	}
+	cut := &groupCut{nations, how, []func(){undo}}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.cuts[cut] = true
+	return linkFault(func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		delete(a.cuts, cut)
+		for _, undo := range cut.undos {
+			undo()
+		}
+	}, nil)
+}
+
+type groupCut struct {
+	nations []int
+	how     links.Break
+	undos   []func()
+}
+
+// extendCuts cuts groups off from the nations that have been admitted since there were so many.
+func (a *Accord) extendCuts(nations int) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for cut := range a.cuts {
+		if now := len(a.Edition().Nations); now > nations {
+			undo, err := a.network.Cut(links.Around(cut.nations, now), cut.how)
+			if err != nil {
+				return err
+			}
+			cut.undos = append(cut.undos, undo)
+		}
+	}
+	return nil
 }
 
 // CutLink cuts the link between two nations, or only what from sends to to.
@@ -48,8 +86,8 @@ func (a *Accord) Slow(nations []int, to links.Conditions) (*Fault, error) {
 		return nil, err
 	}
 	if len(nations) == 0 {
-		for nation := range a.Charter.Nations {
-			ways = append(ways, links.Around([]int{nation}, len(a.Charter.Nations))...)
+		for nation := range a.Edition().Nations {
+			ways = append(ways, links.Around([]int{nation}, len(a.Edition().Nations))...)
 		}
 	}
 	return linkFault(a.network.Slow(ways, to))
@@ -57,11 +95,11 @@ func (a *Accord) Slow(nations []int, to links.Conditions) (*Fault, error) {
 
 func (a *Accord) around(nations []int) ([]links.Way, error) {
 	for _, nation := range nations {
-		if nation < 0 || nation >= len(a.Charter.Nations) {
+		if nation < 0 || nation >= len(a.Edition().Nations) {
 			return nil, fmt.Errorf("the Accord has no nation %d", nation)
 		}
 	}
-	return links.Around(nations, len(a.Charter.Nations)), nil
+	return links.Around(nations, len(a.Edition().Nations)), nil
 }
 
 func linkFault(undo func(), err error) (*Fault, error) {
@@ -118,6 +156,46 @@ func (a *Accord) Skew(ctx context.Context, t Target, byS float64) (*Fault, error
 	})
 }
 
+// Restart stops the target cleanly, and starts it again.
+func (a *Accord) Restart(ctx context.Context, t Target) error {
+	_, err := a.strike(ctx, t, func(p *process, _ int) error {
+		p.end(stopGrace)
+		return nil
+	})
+	return err
+}
+
+// Replace is Restart with another program, or with the Accord's own if binary is empty.
+func (a *Accord) Replace(ctx context.Context, t Target, binary string) error {
+	_, err := a.strike(ctx, t, func(p *process, _ int) error {
+		p.end(stopGrace)
+		p.binary = binary
+		return nil
+	})
+	return err
+}
+
+// Burn changes a satellite's true speed along its track, now and for good.
+func (a *Accord) Burn(satellite int, ms float64) error {
+	if satellite < 0 || satellite >= len(a.Edition().Satellites) {
+		return fmt.Errorf("the Accord has no satellite %d", satellite)
+	}
+	if !(math.Abs(ms) <= truth.MaxBurnMS) {
+		return fmt.Errorf("the burn is %v m/s; it must be within %d either way", ms, truth.MaxBurnMS)
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	t, err := a.Truth()
+	if err != nil {
+		return err
+	}
+	t.Burns = append(t.Burns, truth.Burn{Satellite: satellite, At: a.clock.Now(), MS: ms})
+	return t.Save(a.folder.path(truthFile))
+}
+
+// Truth returns where the satellites really are.
+func (a *Accord) Truth() (truth.Truth, error) { return truth.Load(a.folder.path(truthFile)) }
+
 // strike calls count with +1 for each process of the target, and with -1 to
 // undo that. The process's lock is held.
 func (a *Accord) strike(ctx context.Context, t Target, count func(p *process, by int) error) (*Fault, error) {
@@ -130,7 +208,7 @@ func (a *Accord) strike(ctx context.Context, t Target, count func(p *process, by
 		errs := make([]error, len(targets))
 		var striking sync.WaitGroup
 		for i, t := range targets {
-			p := a.hosts[t.Identity()]
+			p := a.host(t)
 			striking.Go(func() { errs[i] = p.change(func() error { return count(p, by) }) })
 		}
 		striking.Wait()

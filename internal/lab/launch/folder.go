@@ -11,15 +11,18 @@ import (
 	"syscall"
 	"time"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/clock"
-	"accord.example/boreal/internal/durable"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/platform/durable"
+	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // What an Accord's folder holds. Faults touch only dataDir.
 const (
-	memoFile     = "accord.json"
+	stateFile    = "accord.json"
 	charterFile  = "charter.yaml"
+	editionFile  = "edition.yaml"
+	truthFile    = "truth.json"
 	lockFile     = "accord.lock"
 	keysDir      = "keys"
 	dataDir      = "data"
@@ -30,22 +33,24 @@ const (
 	trueClockFile = "true.json" // in clocksDir
 )
 
-const memoVersion = 1
+const stateVersion = 1
 
-// A memo is what the launcher remembers from one run to the next.
-type memo struct {
-	Version int           `json:"version"`
-	Founded bool          `json:"founded"` // every process has had its first start
-	Hosts   [][]int       `json:"hosts"`   // the satellites of each process
-	Clock   clock.Setting `json:"clock"`   // running only while the Accord is up, or if its launcher was killed
+// A savedState is what the launcher remembers from one run to the next.
+type savedState struct {
+	Version int             `json:"version"`
+	Founded bool            `json:"founded"`          // every process has had its first start
+	Hosts   [][]int         `json:"hosts"`            // the satellites of each process
+	Joined  []wire.Identity `json:"joined,omitempty"` // the later processes that have had their first start
+	Clock   clock.Setting   `json:"clock"`            // running only while the Accord is up, or if its launcher was killed
 }
 
 type folder struct {
-	memo
+	savedState
 	dir     string
 	lock    *os.File
 	charter *charter.Charter
 	tokens  []string
+	spares  []Spare
 }
 
 func (f *folder) path(parts ...string) string {
@@ -113,7 +118,7 @@ func (f *folder) claim(ctx context.Context) (err error) {
 	}
 	if _, err := os.Stat(f.path(lockFile)); errors.Is(err, fs.ErrNotExist) {
 		// Founding clears these, so they must not be somebody else's.
-		for _, name := range []string{memoFile, charterFile, keysDir, dataDir, logsDir, clocksDir, snapshotsDir} {
+		for _, name := range []string{stateFile, charterFile, editionFile, truthFile, keysDir, dataDir, logsDir, clocksDir, snapshotsDir} {
 			if _, err := os.Lstat(f.path(name)); err == nil {
 				return fmt.Errorf("%s is not an Accord's folder but has %q in it; choose an empty one", f.dir, name)
 			}
@@ -139,32 +144,32 @@ func (f *folder) claim(ctx context.Context) (err error) {
 }
 
 func (f *folder) load() error {
-	text, err := os.ReadFile(f.path(memoFile))
+	text, err := os.ReadFile(f.path(stateFile))
 	if errors.Is(err, fs.ErrNotExist) {
-		// Founding saves the memo before any process starts.
+		// Founding saves this file before any process starts.
 		if _, err := os.Stat(f.path(dataDir)); err == nil {
-			return fmt.Errorf("%s has data but no %s; put it back, or delete the folder to start afresh", f.dir, memoFile)
+			return fmt.Errorf("%s has data but no %s; put it back, or delete the folder to start afresh", f.dir, stateFile)
 		}
 		return nil
 	}
 	if err == nil {
-		err = json.Unmarshal(text, &f.memo)
+		err = json.Unmarshal(text, &f.savedState)
 	}
-	if err == nil && f.Version != memoVersion {
-		err = fmt.Errorf("its version is %d, and this program understands only %d", f.Version, memoVersion)
+	if err == nil && f.Version != stateVersion {
+		err = fmt.Errorf("its version is %d, and this program understands only %d", f.Version, stateVersion)
 	}
 	if err != nil {
-		return fmt.Errorf("%s: %w", f.path(memoFile), err)
+		return fmt.Errorf("%s: %w", f.path(stateFile), err)
 	}
 	return nil
 }
 
 func (f *folder) save() error {
-	text, err := json.Marshal(f.memo)
+	text, err := json.Marshal(f.savedState)
 	if err != nil {
 		return err
 	}
-	return durable.Replace(f.path(memoFile), append(text, '\n'), 0o600)
+	return durable.Replace(f.path(stateFile), append(text, '\n'), 0o600)
 }
 
 func (f *folder) close() error {

@@ -11,18 +11,19 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/clock"
-	"accord.example/boreal/internal/durable"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/platform/durable"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/truth"
 )
 
 func (f *folder) found(config Config) error {
-	c, keys, tokens, err := draw(config)
+	c, keys, tokens, spares, err := draw(config)
 	if err != nil {
 		return err
 	}
-	f.tokens = tokens
-	for _, dir := range []string{keysDir, dataDir, logsDir} {
+	f.tokens, f.spares = tokens, spares
+	for _, dir := range []string{editionFile, keysDir, dataDir, logsDir} {
 		if err := os.RemoveAll(f.path(dir)); err != nil {
 			return err
 		}
@@ -30,30 +31,38 @@ func (f *folder) found(config Config) error {
 	if err := f.saveSecrets(keys); err != nil {
 		return err
 	}
+	if err := (truth.Truth{Drifts: config.Size.Physical, Burns: config.Burns}).Save(f.path(truthFile)); err != nil {
+		return err
+	}
 	f.charter = c
-	f.memo = memo{
-		Version: memoVersion,
+	f.savedState = savedState{
+		Version: stateVersion,
 		Hosts:   groupSatellites(len(c.Satellites), max(1, config.SatellitesPerProcess), config.Alone),
 		Clock:   clock.Setting{Mission: c.Start},
 	}
 	return f.save()
 }
 
-// draw makes a new Accord's signed charter, its keys and each nation's first token.
-func draw(config Config) (c *charter.Charter, keys *charter.Keyring, tokens []string, err error) {
-	if c, err = charter.Draft(config.Size); err != nil {
-		return nil, nil, nil, err
+// draw makes a new Accord's signed charter, its keys, each nation's first token, and the spares.
+func draw(config Config) (c *charter.Charter, keys *charter.Keyring, tokens []string, spares []Spare, err error) {
+	if c = config.Draft; c == nil {
+		if c, err = charter.Draft(config.Size); err != nil {
+			return nil, nil, nil, nil, err
+		}
 	}
 	secret := rand.Text()
 	if s := config.Spread; s != nil {
 		secret = s.Secret
-		s.place(c, max(1, config.SatellitesPerProcess))
+	}
+	spares = deriveSpares(secret, config.Spares)
+	if s := config.Spread; s != nil {
+		s.place(c, groupSatellites(len(c.Satellites), max(1, config.SatellitesPerProcess), config.Alone), spares)
 	}
 	for nation := range c.Nations {
 		tokens = append(tokens, token(secret, fmt.Sprint("nation ", nation)))
 	}
 	keys = charter.DeriveKeyring(c, secret)
-	return c, keys, tokens, keys.SignAll(c)
+	return c, keys, tokens, spares, keys.SignAll(c)
 }
 
 func (f *folder) saveSecrets(keys *charter.Keyring) error {

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -19,13 +20,20 @@ func boundToParent() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 }
 
-// makeThreadPatient gives the calling thread looser timers and a lower priority, which a child
-// that it forks inherits. Timers that may be a few milliseconds late share their wake-ups. The
-// lower priority lets the launcher, which carries every link, and the user's own commands go
-// first. Both only save time, so it doesn't matter if the kernel refuses.
-func makeThreadPatient() {
-	const slackNs, niceness = 5_000_000, 5
-	_, _, _ = syscall.RawSyscall(syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, slackNs, 0)
+// ownGroup is for a child that ends by itself when the launcher does.
+func ownGroup() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
+
+// loosenThreadTimers lets the timers of a child that the calling thread forks be late, so that they
+// share their wake-ups. Above all it slows the Go runtime's monitor, which polls every 20 µs after a
+// disk call. It only saves time, so it doesn't matter if the kernel refuses.
+func loosenThreadTimers(slack time.Duration) {
+	_, _, _ = syscall.RawSyscall(syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, uintptr(slack), 0)
+}
+
+// lowerThreadPriority likewise lets the launcher go before the child. It stands for the links and
+// the desks, which wouldn't slow down because a replica is busy.
+func lowerThreadPriority() {
+	const niceness = 5
 	if raw, err := syscall.Getpriority(syscall.PRIO_PROCESS, 0); err == nil {
 		_ = syscall.Setpriority(syscall.PRIO_PROCESS, 0, 20-raw+niceness) // the kernel reports 20 less the niceness
 	}
@@ -76,10 +84,10 @@ func confineThread(thread int, cores []int) error {
 	return unix.SchedSetaffinity(thread, &set)
 }
 
-// confineSelf is confineThread for every thread of this process.
-func confineSelf(cores []int) error {
+// confineProcess is confineThread for every thread of a process.
+func confineProcess(pid int, cores []int) error {
 	for range 2 { // again, for any that began meanwhile
-		threads, err := os.ReadDir("/proc/self/task")
+		threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
 		if err != nil {
 			return err
 		}

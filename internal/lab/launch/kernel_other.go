@@ -5,6 +5,7 @@ package launch
 import (
 	"errors"
 	"syscall"
+	"time"
 )
 
 // Only Linux can kill a child with its parent and show what another process is
@@ -13,7 +14,11 @@ import (
 
 func boundToParent() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
 
-func makeThreadPatient() {}
+func ownGroup() *syscall.SysProcAttr { return boundToParent() }
+
+func loosenThreadTimers(time.Duration) {}
+
+func lowerThreadPriority() {}
 
 func hasStopped(int) bool { return true }
 
@@ -23,7 +28,7 @@ func allowedCores() ([]int, error) { return nil, errors.ErrUnsupported }
 
 func confineThread(int, []int) error { return errors.ErrUnsupported }
 
-func confineSelf([]int) error { return errors.ErrUnsupported }
+func confineProcess(int, []int) error { return errors.ErrUnsupported }
 
 func processorSeconds(int) float64 { return 0 }
 

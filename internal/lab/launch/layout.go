@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -12,12 +13,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/charter"
 )
 
-// layOut works out every process's command line.
-func (a *Accord) layOut() {
-	c, f := a.Charter, a.folder
-	a.hosts = map[wire.Identity]*process{}
+// layOut works out the command line of every process of an edition whose key is here. A process that no change has
+// touched is given only the founding charter, and so must hear of all changes from the others.
+func (a *Accord) layOut(c *charter.Charter) *processTable {
+	founding, f, added, all := a.Charter, a.folder, a.addedKeys(), &processTable{edition: c}
 
 	// Hundreds of runtimes that each believe they have the whole machine
 	// spend it looking for work, so each gets only the threads that it can use.
@@ -25,40 +27,71 @@ func (a *Accord) layOut() {
 	if a.crowded() {
 		replicaThreads = 1
 	}
-	add := func(name string, threads int, hosted []wire.Identity, addresses []string, args ...string) {
-		if s := a.config.Spread; s != nil && !s.isHere(addresses[0]) {
+	add := func(name string, p *process, asFounded bool, args ...string) {
+		if s := a.config.Spread; slices.Contains(args, "") || s != nil && !s.isHere(p.addresses[0]) {
 			return
 		}
-		p := &process{
-			accord: a, hosted: hosted, addresses: addresses, threads: threads, unfounded: !a.Resumed,
-			dataDir: f.path(dataDir, name), clockPath: f.path(clocksDir, name+".json"), logPath: f.path(logsDir, name+".log"),
+		p.accord, p.dataDir, p.clockPath, p.logPath = a, f.path(dataDir, name), f.path(clocksDir, name+".json"), f.path(logsDir, name+".log")
+		p.args = append(args, "--charter", a.EditionPath(), "--data", p.dataDir, "--clock", p.clockPath)
+		if asFounded {
+			p.args[len(args)+1] = a.CharterPath()
 		}
-		p.args = append(args, "--charter", a.CharterPath(), "--data", p.dataDir, "--clock", p.clockPath)
-		a.processes = append(a.processes, p)
-		for _, id := range hosted {
-			a.hosts[id] = p
-		}
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		p.unfounded = !f.Founded || p.latecomer && !slices.Contains(f.Joined, p.id())
+		all.processes = append(all.processes, p)
 	}
+	only := func(t Target) []wire.Identity { return []wire.Identity{t.Identity()} }
 	for n, nation := range c.Nations {
 		for r, replica := range nation.Replicas {
-			add(fmt.Sprintf("nation-%d-replica-%d", n, r), replicaThreads, []wire.Identity{Replica(n, r).Identity()},
-				[]string{replica.Address}, a.nodeArgs(n, r)...)
+			p := &process{hosted: only(Replica(n, r)), addresses: []string{replica.Address}, api: replica.API, threads: replicaThreads, latecomer: n >= len(founding.Nations)}
+			key, nationKey, asFounded := added[string(replica.Key)], added[string(nation.FirstKey())], false
+			if !p.latecomer {
+				first := founding.Nations[n].Replicas[r]
+				if nationKey = f.nationKey(n); first.Key.Equal(replica.Key) {
+					key, asFounded = f.replicaKey(n, r), first.Address == replica.Address && first.API == replica.API
+				}
+			}
+			add(fmt.Sprintf("nation-%d-replica-%d", n, r), p, asFounded, append(a.nodeArgs(n, r), "--key", key, "--nation-key", nationKey)...)
 		}
 	}
 	for i, station := range c.Stations {
-		add(fmt.Sprintf("station-%d", i), 1, []wire.Identity{Station(i).Identity()}, []string{station.Address},
-			"station", "--station", strconv.Itoa(i), "--key", f.stationKey(i), "--log-dir", a.LogDir())
+		key, asFounded := added[string(station.Key)], false
+		if i < len(founding.Stations) && founding.Stations[i].Key.Equal(station.Key) {
+			key, asFounded = f.stationKey(i), founding.Stations[i].Address == station.Address
+		}
+		if station.InService() {
+			add(fmt.Sprintf("station-%d", i), &process{hosted: only(Station(i)), addresses: []string{station.Address}, threads: 1}, asFounded,
+				"station", "--station", strconv.Itoa(i), "--key", key, "--log-dir", a.LogDir())
+		}
 	}
-	for _, satellites := range f.Hosts {
-		var hosted []wire.Identity
-		var addresses, numbers []string
+	addSatellites := func(satellites []int, keyFlag, key string) {
+		p := &process{threads: min(len(satellites), 2), latecomer: satellites[0] >= len(founding.Satellites)}
+		var numbers []string
 		for _, i := range satellites {
-			hosted = append(hosted, Satellite(i).Identity())
-			addresses = append(addresses, c.Satellites[i].Address)
+			p.hosted = append(p.hosted, Satellite(i).Identity())
+			p.addresses = append(p.addresses, c.Satellites[i].Address)
 			numbers = append(numbers, strconv.Itoa(i))
 		}
-		add("satellite-"+numbers[0], min(len(satellites), 2), hosted, addresses,
-			"satellite", "--satellite", strings.Join(numbers, ","), "--keys", f.satelliteKeys(), "--log-dir", a.LogDir())
+		add("satellite-"+numbers[0], p, !p.latecomer,
+			"satellite", "--satellite", strings.Join(numbers, ","), keyFlag, key, "--log-dir", a.LogDir(), "--truth", f.path(truthFile))
+	}
+	for _, satellites := range f.Hosts {
+		addSatellites(satellites, "--keys", f.satelliteKeys())
+	}
+	for i := len(founding.Satellites); i < len(c.Satellites); i++ {
+		addSatellites([]int{i}, "--key", added[string(c.Satellites[i].Key)])
+	}
+	all.index()
+	return all
+}
+
+func (c *processTable) index() {
+	c.hosts = map[wire.Identity]*process{}
+	for _, p := range c.processes {
+		for _, id := range p.hosted {
+			c.hosts[id] = p
+		}
 	}
 }
 
@@ -80,7 +113,7 @@ func (a *Accord) nodeArgs(nation, replica int) []string {
 	f := a.folder
 	args := []string{
 		"node", "--nation", strconv.Itoa(nation), "--replica", strconv.Itoa(replica),
-		"--key", f.replicaKey(nation, replica), "--nation-key", f.nationKey(nation), "--mandate-keys", f.mandateKeys(nation),
+		"--mandate-keys", f.mandateKeys(nation),
 		"--admin-token-file", f.token(nation), "--proxy", a.network.Proxy(nation),
 	}
 	timeout := a.config.ElectionTimeout
@@ -102,19 +135,19 @@ func (a *Accord) startAll(ctx context.Context) error {
 	starting, ctx := errgroup.WithContext(ctx)
 	starting.SetLimit(max(8, 2*runtime.GOMAXPROCS(0)))
 	var done atomic.Int64
-	for i := len(a.processes) - 1; i >= 0 && ctx.Err() == nil; i-- {
+	for i := len(a.processes()) - 1; i >= 0 && ctx.Err() == nil; i-- {
 		starting.Go(func() error {
-			if err := a.processes[i].startAndAwait(ctx); err != nil {
+			if err := a.processes()[i].startAndAwait(ctx); err != nil {
 				return err
 			}
-			a.config.OnProgress(Progress{"processes listening", int(done.Add(1)), len(a.processes)})
+			a.config.OnProgress(Progress{"processes listening", int(done.Add(1)), len(a.processes())})
 			return nil
 		})
 	}
 	if err := starting.Wait(); err != nil {
 		return err
 	}
-	if int(done.Load()) < len(a.processes) {
+	if int(done.Load()) < len(a.processes()) {
 		return context.Cause(ctx)
 	}
 	return nil

@@ -1,28 +1,25 @@
 package launch
 
 import (
-	"os"
-
 	"accord.example/boreal/internal/lab/record"
 	"accord.example/boreal/internal/wire"
 )
 
-// Meter reads what the processes that are running here have used, and returns a
+// Meter reads what the processes here have used, and returns a
 // function that tells how much more they have used since.
 func (a *Accord) Meter() func() record.Cost {
-	before := map[int]float64{os.Getpid(): processorSeconds(os.Getpid())}
-	for _, p := range a.Processes() {
-		before[p.PID] = processorSeconds(p.PID)
+	ownS, beforeS := processorSeconds(a.linksPID), map[*process]float64{}
+	for _, p := range a.processes() {
+		beforeS[p] = p.usedS()
 	}
-	since := func(pid int) float64 { return processorSeconds(pid) - before[pid] }
 	partnerBytes, stationBytes := a.network.Carried()
 	return func() record.Cost {
-		cost := record.Cost{LinksS: since(os.Getpid())}
+		cost := record.Cost{LinksS: processorSeconds(a.linksPID) - ownS}
 		cost.PartnerBytes, cost.StationBytes = a.network.Carried()
 		cost.PartnerBytes -= partnerBytes
 		cost.StationBytes -= stationBytes
-		for _, p := range a.Processes() {
-			switch used := since(p.PID); p.Process.Role {
+		for _, p := range a.processes() {
+			switch used := p.usedS() - beforeS[p]; p.id().Role {
 			case wire.Replica:
 				cost.ReplicasS += used
 				cost.BusiestReplicaS = max(cost.BusiestReplicaS, used)
@@ -34,6 +31,27 @@ func (a *Accord) Meter() func() record.Cost {
 		}
 		return cost
 	}
+}
+
+// ProcessorSeconds is what the processes here have used so far, counting those since killed or stopped.
+func (a *Accord) ProcessorSeconds() (usedS float64) {
+	for _, p := range a.processes() {
+		usedS += p.usedS()
+	}
+	return usedS
+}
+
+func (p *process) usedS() (usedS float64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, c := range p.lives {
+		if final := c.usedS.Load(); final != nil {
+			usedS += *final
+		} else {
+			usedS += processorSeconds(c.Pid)
+		}
+	}
+	return usedS
 }
 
 // PeakReplicaMiB returns the most memory that any replica has had resident,

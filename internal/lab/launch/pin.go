@@ -1,6 +1,10 @@
 package launch
 
-import "fmt"
+import (
+	"errors"
+	"fmt"
+	"os"
+)
 
 // A Pin stands in for machines of a known size, for one nation's replicas.
 type Pin struct{ Nation, CoresEach int }
@@ -27,8 +31,8 @@ func (a *Accord) pin() error {
 		return err
 	}
 	for replica := range replicas {
-		p := a.hosts[Replica(pin.Nation, replica).Identity()]
+		p := a.host(Replica(pin.Nation, replica))
 		p.cores, p.threads, cores = cores[:pin.CoresEach], pin.CoresEach, cores[pin.CoresEach:]
 	}
-	return confineSelf(cores)
+	return errors.Join(confineProcess(os.Getpid(), cores), confineProcess(a.linksPID, cores))
 }

@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"syscall"
 
-	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // Free ports are taken below the range from which Linux gives them to outgoing
@@ -34,9 +34,7 @@ func freeBlocks() int {
 
 type ports struct{ claims []net.Listener }
 
-// assignPorts gives everything in the charter an address on loopback. The
-// charter's signatures don't cover addresses, so each run may use new ones.
-func assignPorts(c *charter.Charter, base int) (*ports, error) {
+func addressesIn(c *charter.Charter) []*string {
 	var apis, others []*string
 	for _, nation := range c.Nations {
 		for i := range nation.Replicas {
@@ -49,15 +47,20 @@ func assignPorts(c *charter.Charter, base int) (*ports, error) {
 	for i := range c.Satellites {
 		others = append(others, &c.Satellites[i].Address)
 	}
-	addresses := append(apis, others...)
+	return append(apis, others...)
+}
 
-	p := new(ports)
+// assignPorts gives everything in the charter an address on loopback. The
+// charter's signatures don't cover addresses, so each run may use new ones.
+func assignPorts(c *charter.Charter, base int, orAny bool) (*ports, error) {
+	addresses, p := addressesIn(c), new(ports)
 	var numbers []int
 	var err error
-	if base == 0 {
-		numbers, err = p.findFree(len(addresses))
-	} else {
+	if base != 0 {
 		numbers, err = runFrom(base, len(addresses))
+	}
+	if base == 0 || err != nil && orAny {
+		numbers, err = p.findFree(len(addresses))
 	}
 	if err != nil {
 		return p, err

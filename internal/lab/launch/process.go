@@ -1,6 +1,7 @@
 package launch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -33,31 +35,38 @@ var ErrStopped = errors.New("the Accord has been stopped")
 type process struct {
 	accord                      *Accord
 	hosted                      []wire.Identity
-	addresses                   []string
-	args                        []string
+	latecomer                   bool // the founding charter lacks it
 	threads                     int
 	cores                       []int // nil unless it is pinned
 	dataDir, clockPath, logPath string
 
-	mu            sync.Mutex // guards all below
-	child         *child     // nil while it is down
-	kills, pauses int
-	skewS         float64
-	unfounded     bool // its next start is its first ever
-	retired       bool
+	mu              sync.Mutex // guards all below
+	child           *child     // nil while it is down
+	lives           []*child   // every child that it has had
+	addresses, args []string
+	api             string
+	kills, pauses   int
+	binary          string // if it differs from the Accord's
+	skewS           float64
+	unfounded       bool // its next start is its first ever
+	retired         bool
 }
 
 // A child is one life of a process.
 type child struct {
 	*os.Process
 	paused    bool
-	listening chan struct{}   // closes once it accepts connections
-	alive     context.Context // ends once it has been reaped
+	listening chan struct{}           // closes once it accepts connections
+	alive     context.Context         // ends once it has been reaped
+	usedS     atomic.Pointer[float64] // its processor time, from then on
 }
 
 func (p *process) id() wire.Identity { return p.hosted[0] }
 
 func (p *process) status() ProcessStatus {
+	if p == nil {
+		return ProcessStatus{} // the launcher lacks its key
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	status := ProcessStatus{Process: p.id(), SkewS: p.skewS, DataDir: p.dataDir, Log: p.logPath}
@@ -113,12 +122,15 @@ func (p *process) startAndAwait(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("starting %v: %w", p.id(), err)
 	}
+	if c == nil {
+		return nil // a fault holds it down
+	}
 	select {
 	case <-c.listening:
 		return nil
 	case <-ctx.Done():
 		return context.Cause(ctx)
-	case <-time.After(patience):
+	case <-time.After(readyTimeout):
 		return fmt.Errorf("%v is still not listening; see %s", p.id(), p.logPath)
 	}
 }
@@ -140,7 +152,7 @@ func (p *process) spawn() error {
 	if p.unfounded && p.id().Role != wire.Station {
 		args = append(slices.Clip(args), "--found")
 	}
-	cmd := exec.Command(p.accord.config.Binary, args...)
+	cmd := exec.Command(cmp.Or(p.binary, p.accord.config.Binary), args...)
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(p.threads))
 	if p.id().Role == wire.Replica {
@@ -156,8 +168,17 @@ func (p *process) spawn() error {
 		// The kernel kills the child when the thread that forked it ends, so
 		// keep that thread for as long as the child lives. It ends with us.
 		runtime.LockOSThread()
-		if p.accord.crowded() {
-			makeThreadPatient()
+		const many = 100 // enough to starve the launcher on any machine, once they are busy
+		count, crowded := len(p.accord.processes()), p.accord.crowded()
+		switch {
+		case crowded:
+			loosenThreadTimers(5 * time.Millisecond)
+		case p.cores != nil: // a pinned replica stands for one with a machine of its own
+		case count > min(many, 2*runtime.GOMAXPROCS(0)):
+			loosenThreadTimers(3 * time.Millisecond)
+		}
+		if crowded || count > many {
+			lowerThreadPriority()
 		}
 		var err error
 		if p.cores != nil {
@@ -170,6 +191,7 @@ func (p *process) spawn() error {
 		started <- err
 		if err == nil {
 			_ = cmd.Wait() // ProcessState says how it ended
+			c.usedS.Store(new((cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()).Seconds()))
 		}
 		reaped()
 		p.noteExit(c, cmd.ProcessState.String(), logStart)
@@ -177,13 +199,13 @@ func (p *process) spawn() error {
 	if err := <-started; err != nil {
 		return err
 	}
-	p.child, p.unfounded = c, false
-	go p.awaitListening(c)
+	p.child, p.unfounded, p.lives = c, false, append(p.lives, c)
+	go c.awaitListening(p.addresses)
 	return nil
 }
 
-func (p *process) awaitListening(c *child) {
-	for _, address := range p.addresses {
+func (c *child) awaitListening(addresses []string) {
+	for _, address := range addresses {
 		if poll(c.alive, func() bool {
 			conn, err := net.DialTimeout("tcp", address, time.Second)
 			return err == nil && conn.Close() == nil
@@ -205,7 +227,7 @@ func (p *process) noteExit(c *child, status string, logStart int64) {
 	if !unbidden {
 		return
 	}
-	p.accord.noteCrash(Crash{Process: p.id(), Wall: time.Now(), Status: status, Log: p.logPath, Tail: lastWords(p.logPath, logStart)})
+	p.accord.noteCrash(Crash{Process: p.id(), Wall: time.Now(), Status: status, Log: p.logPath, Tail: logTail(p.logPath, logStart)})
 	for {
 		select {
 		case <-p.accord.stopping:
@@ -218,9 +240,9 @@ func (p *process) noteExit(c *child, status string, logStart int64) {
 	}
 }
 
-// lastWords returns the few lines after offset that best say why a process
-// ended: the start of a panic if there is one, and otherwise the last.
-func lastWords(path string, offset int64) string {
+// logTail returns the few lines after offset that best say why a process ended: the start of a panic if there is one,
+// and otherwise the last.
+func logTail(path string, offset int64) string {
 	const mostBytes, mostLines = 1 << 20, 12
 	file, err := os.Open(path)
 	if err != nil {

@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"accord.example/boreal/internal/wire"
 )
 
 // Readiness is what a replica says of itself.
@@ -18,8 +20,8 @@ type Readiness struct {
 	Waiting string `json:"waiting,omitempty"` // why it isn't ready
 }
 
-// patience is how long a start may go on with no further replica getting ready.
-const patience = 2 * time.Minute
+// readyTimeout is how long a start may go on with no further replica getting ready.
+const readyTimeout = 2 * time.Minute
 
 // asker keeps no connections, so that it can't be left holding one to a dead
 // process, and ignores any proxy in the environment.
@@ -31,7 +33,7 @@ func (a *Accord) Readiness(ctx context.Context, nation int) []Readiness {
 	answers := make([]Readiness, len(urls))
 	var asking sync.WaitGroup
 	for replica, url := range urls {
-		switch status := a.hosts[Replica(nation, replica).Identity()].status(); {
+		switch status := a.host(Replica(nation, replica)).status(); {
 		case status.PID == 0:
 			answers[replica].Waiting = "down"
 		case status.Paused:
@@ -61,19 +63,27 @@ func ask(ctx context.Context, url string) (answer Readiness) {
 }
 
 func (a *Accord) awaitReady(ctx context.Context) error {
-	total, done := len(a.Charter.Nations)*len(a.Charter.Nations[0].Replicas), 0
-	for nation := range a.Charter.Nations {
+	total, done := 0, 0
+	for _, p := range a.processes() {
+		if p.id().Role == wire.Replica {
+			total++
+		}
+	}
+	for nation := range a.Edition().Nations {
 		for replica, url := range a.APIs(nation) {
+			if !a.Runs(Replica(nation, replica)) {
+				continue
+			}
 			a.config.OnProgress(Progress{"replicas ready", done, total})
 			var answer Readiness
-			bounded, cancel := context.WithTimeout(ctx, patience)
+			bounded, cancel := context.WithTimeout(ctx, readyTimeout)
 			err := poll(bounded, func() bool {
 				answer = ask(ctx, url)
 				return answer.Ready
 			})
 			cancel()
 			if errors.Is(err, context.DeadlineExceeded) {
-				p := a.hosts[Replica(nation, replica).Identity()]
+				p := a.host(Replica(nation, replica))
 				return fmt.Errorf("%v is still not ready (%s); see %s", p.id(), answer.Waiting, p.logPath)
 			}
 			if err != nil {
@@ -101,7 +111,7 @@ func (a *Accord) LeaderOf(ctx context.Context, nation int) (int, error) {
 			if answer.Leader && (leader < 0 || answer.Ready) {
 				leader = replica
 			}
-			if status := a.hosts[Replica(nation, replica).Identity()].status(); status.PID != 0 && !status.Paused {
+			if status := a.host(Replica(nation, replica)).status(); status.PID != 0 && !status.Paused {
 				running++
 			}
 		}

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"time"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/world/charter"
 )
 
 func (f *folder) resume(config Config) (err error) {
@@ -20,9 +20,13 @@ func (f *folder) resume(config Config) (err error) {
 	if difference := differs(f.charter, config.Size); difference != "" {
 		return fmt.Errorf("the Accord in %s was founded with %s; leave the size out to resume it, or choose another folder", f.dir, difference)
 	}
+	sameOrbit := func(a, b charter.Satellite) bool { return a.Name == b.Name && a.Orbit.Epoch.Equal(b.Orbit.Epoch) }
+	if config.Draft != nil && !slices.EqualFunc(config.Draft.Satellites, f.charter.Satellites, sameOrbit) {
+		return fmt.Errorf("the Accord in %s was founded with other satellites or orbits; leave the file out to resume it, or choose another folder", f.dir)
+	}
 	hosted := slices.Sorted(slices.Values(slices.Concat(f.Hosts...)))
 	if !slices.Equal(hosted, slices.Concat(groupSatellites(len(f.charter.Satellites), 1, nil)...)) {
-		return fmt.Errorf("%s doesn't list the charter's satellites once each", f.path(memoFile))
+		return fmt.Errorf("%s doesn't list the charter's satellites once each", f.path(stateFile))
 	}
 	for nation := range f.charter.Nations {
 		token, err := os.ReadFile(f.token(nation))

@@ -32,7 +32,7 @@ func (a *Accord) Snapshot(ctx context.Context, t Target) (*Snapshot, error) {
 		return nil, err
 	}
 	for _, t := range targets {
-		p := a.hosts[t.Identity()]
+		p := a.host(t)
 		if err := p.change(func() error { return s.take(p) }); err != nil {
 			return nil, errors.Join(err, s.Discard())
 		}

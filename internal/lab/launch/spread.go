@@ -8,7 +8,7 @@ import (
 	"strconv"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // A Spread lays an Accord out over several machines. Each works out the same
@@ -23,7 +23,7 @@ type Spread struct {
 
 // place deals the processes to the machines in turn. With three machines or
 // more, no two replicas of a nation share one.
-func (s *Spread) place(c *charter.Charter, satellitesPerProcess int) {
+func (s *Spread) place(c *charter.Charter, satelliteHosts [][]int, spares []Spare) {
 	taken := make([]int, len(s.Hosts))
 	on := func(turn int) string {
 		host := turn % len(s.Hosts)
@@ -41,8 +41,15 @@ func (s *Spread) place(c *charter.Charter, satellitesPerProcess int) {
 		c.Stations[i].Address = on(turn)
 		turn++
 	}
-	for i := range c.Satellites {
-		c.Satellites[i].Address = on(turn + i/satellitesPerProcess)
+	for _, together := range satelliteHosts {
+		for _, i := range together {
+			c.Satellites[i].Address = on(turn)
+		}
+		turn++
+	}
+	for i := range spares {
+		spares[i].API, spares[i].Address = on(turn), on(turn)
+		turn++
 	}
 }
 
@@ -61,12 +68,12 @@ func token(secret, purpose string) string {
 }
 
 // Survey returns the charter that Start would found on each machine of a
-// Spread, and the way in to every nation. It starts nothing.
-func Survey(config Config) (*charter.Charter, client.Profile, error) {
+// Spread, the way in to every nation, and the spares. It starts nothing.
+func Survey(config Config) (*charter.Charter, client.Profile, []Spare, error) {
 	var profile client.Profile
-	c, _, tokens, err := draw(config)
+	c, _, tokens, spares, err := draw(config)
 	if err != nil {
-		return nil, profile, err
+		return nil, profile, nil, err
 	}
 	for n, nation := range c.Nations {
 		access := client.Access{Nation: n, Name: nation.Name, Token: tokens[n]}
@@ -75,5 +82,5 @@ func Survey(config Config) (*charter.Charter, client.Profile, error) {
 		}
 		profile.Nations = append(profile.Nations, access)
 	}
-	return c, profile, nil
+	return c, profile, spares, nil
 }

@@ -15,8 +15,8 @@ import (
 	"testing"
 	"time"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // These tests are of the launcher alone, so it runs the test binary in place of
@@ -113,7 +113,7 @@ func (tr trial) undo(fault *Fault) {
 	tr.must(nil, fault.Undo())
 }
 
-func (tr trial) status(t Target) ProcessStatus { return tr.hosts[t.Identity()].status() }
+func (tr trial) status(t Target) ProcessStatus { return tr.host(t).status() }
 
 func (tr trial) await(what string, done func() bool) {
 	tr.Helper()
@@ -128,7 +128,7 @@ func (tr trial) await(what string, done func() bool) {
 func (tr trial) look(t Target, write string) (s shown) {
 	tr.Helper()
 	tr.await("an answer", func() bool {
-		response, err := asker.Get("http://" + tr.hosts[t.Identity()].addresses[0] + "/?write=" + write)
+		response, err := asker.Get("http://" + tr.host(t).addresses[0] + "/?write=" + write)
 		if err != nil {
 			return false
 		}

@@ -42,11 +42,14 @@ func (t Target) Identity() wire.Identity {
 	return wire.Identity{Role: t.role, Nation: t.nation, Index: t.index}
 }
 
+// Runs reports whether a process that is picked by its number is on this machine.
+func (a *Accord) Runs(t Target) bool { return a.host(t) != nil }
+
 // Resolve returns the processes that a target picks now.
 func (a *Accord) Resolve(ctx context.Context, t Target) ([]Target, error) {
-	host, ok := a.hosts[t.Identity()]
+	host := a.host(t)
 	switch {
-	case !ok:
+	case host == nil:
 		return nil, fmt.Errorf("the Accord has no %v", t.Identity())
 	case len(host.hosted) > 1:
 		return nil, fmt.Errorf("%v shares its process with others, and a fault would strike them all", t.Identity())
@@ -58,7 +61,7 @@ func (a *Accord) Resolve(ctx context.Context, t Target) ([]Target, error) {
 		return []Target{Replica(t.nation, leader)}, nil
 	case t.pick == everyReplica:
 		var all []Target
-		for replica := range a.Charter.Nations[t.nation].Replicas {
+		for replica := range a.Edition().Nations[t.nation].Replicas {
 			all = append(all, Replica(t.nation, replica))
 		}
 		return all, nil
@@ -70,9 +73,9 @@ func (a *Accord) Resolve(ctx context.Context, t Target) ([]Target, error) {
 func (a *Accord) Describe(id wire.Identity) string {
 	switch id.Role {
 	case wire.Replica:
-		return fmt.Sprintf("replica %d of %s", id.Index, a.Charter.Nations[id.Nation].Name)
+		return fmt.Sprintf("replica %d of %s", id.Index, a.Edition().Nations[id.Nation].Name)
 	case wire.Station:
-		return fmt.Sprintf("%v (%s)", id, a.Charter.Stations[id.Index].Name)
+		return fmt.Sprintf("%v (%s)", id, a.Edition().Stations[id.Index].Name)
 	}
 	return id.String()
 }

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/platform/clock"
 )
 
 // maxHeldBytes bounds what one direction of a connection has in flight, as a
@@ -21,12 +21,12 @@ type pipe struct {
 	filled, freed clock.Bell
 
 	mu        sync.Mutex // guards all below
-	inFlight  []parcel
+	inFlight  []packet
 	heldBytes int
 }
 
-// A parcel with no bytes is the end of the stream, which travels like the rest.
-type parcel struct {
+// A packet is some bytes in flight. One with none is the end of the stream, which travels like the rest.
+type packet struct {
 	bytes   []byte
 	arrives time.Time
 }
@@ -52,13 +52,13 @@ func (p *pipe) send(ctx context.Context, src io.Reader) {
 			leaves, arrives := p.link.book(n)
 			// Booking only a turn ahead lets small, urgent writes on other
 			// connections in between those of a bulk transfer.
-			if !p.push(ctx, parcel{append([]byte(nil), buffer[:n]...), arrives}) || !clock.Pause(ctx, time.Until(leaves.Add(-turn))) {
+			if !p.push(ctx, packet{append([]byte(nil), buffer[:n]...), arrives}) || !clock.Pause(ctx, time.Until(leaves.Add(-turn))) {
 				return
 			}
 		}
 		if err != nil {
 			_, arrives := p.link.book(0)
-			p.push(ctx, parcel{arrives: arrives})
+			p.push(ctx, packet{arrives: arrives})
 			return
 		}
 		if n == len(buffer) && n < limit {
@@ -79,7 +79,7 @@ func (p *pipe) deliver(ctx context.Context, dst io.Writer) {
 	}
 }
 
-func (p *pipe) push(ctx context.Context, next parcel) bool {
+func (p *pipe) push(ctx context.Context, next packet) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.inFlight = append(p.inFlight, next)
@@ -93,16 +93,16 @@ func (p *pipe) push(ctx context.Context, next parcel) bool {
 	return true
 }
 
-func (p *pipe) pop(ctx context.Context) (parcel, bool) {
+func (p *pipe) pop(ctx context.Context) (packet, bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for len(p.inFlight) == 0 {
 		if !p.await(ctx, p.filled) {
-			return parcel{}, false
+			return packet{}, false
 		}
 	}
 	next := p.inFlight[0]
-	p.inFlight[0] = parcel{}
+	p.inFlight[0] = packet{}
 	p.inFlight = p.inFlight[1:]
 	p.heldBytes -= len(next.bytes)
 	p.freed.Ring()

@@ -12,6 +12,9 @@ type Deed struct {
 	// Awaited, in its receiver's list, means that it had not yet arrived when the
 	// final reading began.
 	Awaited bool `json:"awaited,omitempty"`
+	// Taken is when that nation took it in: the debit in its giver's list, and the
+	// credit in its receiver's. It is zero if the list didn't say.
+	Taken time.Duration `json:"taken_ns,omitempty"`
 	// FundedBy is the credits that it names.
 	FundedBy []DeedID `json:"funded_by,omitempty"`
 
@@ -43,6 +46,8 @@ type Holding struct {
 	Time      []Seconds `json:"time,omitempty"`
 	EnergyJ   int64     `json:"energy_j"`
 	StorageMB int64     `json:"storage_mb"`
+	// Read is set if that was before the run's final reading.
+	Read time.Duration `json:"read,omitempty"`
 }
 
 // A Motion revokes one of a nation's mandates, or grants one.
@@ -68,6 +73,8 @@ type Certificate struct {
 	Seen      time.Duration `json:"seen_ns"`
 	Voters    []int         `json:"voters"`
 	HonoursTo uint64        `json:"honours_to"` // a revocation's last honoured deed
+	// HonoursSomeTo may be higher, if voters had some later deeds ahead of their giver's log.
+	HonoursSomeTo uint64 `json:"honours_some_to,omitempty"`
 }
 
 // A DeedID names a deed.

@@ -12,10 +12,19 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/rules/chartersync"
+	"accord.example/boreal/internal/world/charter"
 )
 
-const charterFile = "charter.yaml"
+const (
+	charterFile = "charter.yaml"
+
+	// The record of a run in which nothing changed may lack these.
+	editionFile  = "edition.yaml" // the charter with its changes
+	changesFile  = "changes.jsonl"
+	editionsFile = "editions.jsonl"
+	livesFile    = "lives.jsonl"
+)
 
 // A list is one of a record's slices, with the file that keeps it.
 type list struct {
@@ -37,6 +46,10 @@ func (r *Record) lists(runs *[]Run) []list {
 		listOf("run.jsonl", runs),
 		listOf("exchanges.jsonl", &r.Exchanges),
 		listOf("faults.jsonl", &r.Faults),
+		listOf(changesFile, &r.Changes),
+		listOf(editionsFile, &r.Editions),
+		listOf(livesFile, &r.Lives),
+		listOf("notices.jsonl", &r.Notices),
 		listOf("votes.jsonl", &r.Votes),
 		listOf("certificates.jsonl", &r.Certificates),
 		listOf("sightings.jsonl", &r.Sightings),
@@ -58,7 +71,14 @@ func (r *Record) Save(dir string) error {
 		return err
 	}
 	var files errgroup.Group
-	files.Go(func() error { return r.Charter.Save(filepath.Join(dir, charterFile)) })
+	files.Go(func() error { return r.Charter.Founding().Save(filepath.Join(dir, charterFile)) })
+	files.Go(func() error {
+		text, err := chartersync.Export(r.Charter)
+		if err != nil {
+			return err
+		}
+		return os.WriteFile(filepath.Join(dir, editionFile), text, 0o644)
+	})
 	for _, l := range r.lists(&[]Run{r.Run}) {
 		files.Go(func() error {
 			file, err := os.Create(filepath.Join(dir, l.file))
@@ -74,6 +94,11 @@ func (r *Record) Save(dir string) error {
 // Load reads what Save wrote.
 func Load(dir string) (*Record, error) {
 	c, err := charter.Load(filepath.Join(dir, charterFile))
+	if amended, missing := charter.Load(filepath.Join(dir, editionFile)); err == nil && !errors.Is(missing, fs.ErrNotExist) {
+		if err = missing; err == nil {
+			c, err = chartersync.Import(amended)
+		}
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%s is not a drill's record: %w", dir, err)
 	}
@@ -81,7 +106,13 @@ func Load(dir string) (*Record, error) {
 	var runs []Run
 	var files errgroup.Group
 	for _, l := range r.lists(&runs) {
-		files.Go(func() error { return readFile(filepath.Join(dir, l.file), l.read) })
+		files.Go(func() error {
+			err := readFile(filepath.Join(dir, l.file), l.read)
+			if errors.Is(err, fs.ErrNotExist) && (l.file == changesFile || l.file == editionsFile || l.file == livesFile) {
+				return nil
+			}
+			return err
+		})
 	}
 	if err := files.Wait(); err != nil {
 		return nil, err

@@ -27,6 +27,14 @@ func (e *Exchange) Rejected() bool {
 	return e.Order == nil && e.Status >= 400 && e.Status < 500 && e.Status != 429
 }
 
+// Scripted is an order or a cancellation that a workload says to send.
+type Scripted struct {
+	Verb   Verb
+	Nation int
+	ID     string
+	Due    time.Duration
+}
+
 // A Verb is what a client asks about an order.
 type Verb string
 
@@ -48,6 +56,10 @@ type Request struct {
 	StorageMB   int64       `json:"storage_mb"`
 	Acknowledge string      `json:"acknowledge,omitempty"`
 	IfShort     string      `json:"if_short,omitempty"`
+
+	Sensor         string   `json:"sensor,omitempty"`
+	MinSunDeg      *float64 `json:"min_sun_deg,omitempty"`
+	MaxOffNadirDeg *float64 `json:"max_off_nadir_deg,omitempty"`
 }
 
 // An Order is an order as its owner showed it.
@@ -61,6 +73,28 @@ type Order struct {
 	Grant      `json:"grant,omitzero"`
 	Mandate    uint32 `json:"mandate,omitempty"`
 	LaneNumber uint64 `json:"lane_number,omitempty"`
+
+	Dates Dates `json:"dates,omitzero"` // only in the final list
+}
+
+// Dates are from an order's history, by its ledger's clock. A step that it never took is zero.
+type Dates struct {
+	Granted      int64 `json:"granted,omitempty"`
+	Acknowledged int64 `json:"acknowledged,omitempty"`
+	Ended        int64 `json:"ended,omitempty"`
+}
+
+// Note takes in the next step of the history.
+func (d *Dates) Note(at int64, state State, acknowledged bool) {
+	if d.Granted == 0 && (state == Held || state == Accepted) {
+		d.Granted = at
+	}
+	if acknowledged {
+		d.Acknowledged = at
+	}
+	if d.Ended == 0 && state.Ended() {
+		d.Ended = at
+	}
 }
 
 // A Grant is what an order claims. It is zero for one that was never granted.

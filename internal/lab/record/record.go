@@ -10,20 +10,28 @@ package record
 import (
 	"time"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/station"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/truth"
 )
 
 // A Record is one run. Its lists may be in any order, except that each
 // satellite's log is in the order in which it was written.
 type Record struct {
 	Run     Run
-	Charter *charter.Charter
+	Charter *charter.Charter // the last edition, which has all that any earlier one had
+
+	// Script is what the workload says to send. It is saved only as the workload itself.
+	Script     []Scripted
+	ChangesDue []Change
 
 	// While the workload played.
 	Exchanges    []Exchange
-	Faults       []Fault
+	Faults       []Fault // but for burns, which are in Run, and blackouts, which are among Notices
+	Changes      []Change
+	Lives        []Life
+	Notices      []Notice
 	Votes        []Vote
 	Certificates []Certificate
 	Sightings    []Sighting
@@ -36,6 +44,7 @@ type Record struct {
 	Holdings []Holding
 	Mirrors  []Mirror
 	Contacts []Contact
+	Editions []Edition
 
 	// Read last, so that they tell of all that the API did.
 	SatelliteLog []onboard.Entry
@@ -48,6 +57,7 @@ type Run struct {
 	BeganUnixMs int64   `json:"began_unix_ms"` // on the clock of the logs' wall_ms
 	Began       int64   `json:"began"`         // the mission time at that moment
 	Speed       float64 `json:"speed"`
+	Release     int     `json:"release,omitempty"`   // of the program that played it
 	IDPrefix    string  `json:"id_prefix,omitempty"` // put before the workload's ids
 
 	RoundTrip time.Duration `json:"round_trip_ns"`
@@ -62,6 +72,11 @@ type Run struct {
 
 	// ClockSlack is how far the clocks that date the logs may be from the drill's. It is zero on one machine.
 	ClockSlack time.Duration `json:"clock_slack_ns,omitempty"`
+	// Clocks has each machine's offset before and after the run, if the Accord was spread over several.
+	Clocks []ClockOffset `json:"clocks,omitempty"`
+
+	// Truth says where the satellites really flew.
+	Truth truth.Truth `json:"truth,omitzero"`
 
 	// InventedSky means that the ledgers were told at random which satellite sees a
 	// target. Only the simulator does that.
@@ -71,8 +86,17 @@ type Run struct {
 	// orders that the drill never sent.
 	Shared         bool    `json:"shared,omitempty"`
 	PeakReplicaMiB float64 `json:"peak_replica_mib,omitempty"`
+	Cores          float64 `json:"cores,omitempty"`          // the mean that the Accord's processes used over the scored span
 	UnreadNations  []int   `json:"unread_nations,omitempty"` // these gave no final reading
 	Cost           *Cost   `json:"cost,omitempty"`           // only of an Accord that was spread over machines
+}
+
+// A ClockOffset is how far a machine's wall clock was ahead of the drill's, at one moment.
+type ClockOffset struct {
+	Host   string        `json:"host"`
+	At     time.Duration `json:"at_ns"`
+	Ahead  time.Duration `json:"ahead_ns"`
+	Within time.Duration `json:"within_ns"` // the most that the measurement can be off
 }
 
 // A Cost is what an Accord used from the run's beginning until Ended.
@@ -120,6 +144,14 @@ func (r *Run) Logged(wallMs, at int64) time.Duration {
 	return time.Duration(wallMs-r.BeganUnixMs) * time.Millisecond
 }
 
+// Dated is the time at which the wall clock showed a date, or zero for no date.
+func (r *Run) Dated(wall time.Time) time.Duration {
+	if wall.UnixMilli() <= 0 {
+		return 0
+	}
+	return wall.Sub(time.UnixMilli(r.BeganUnixMs))
+}
+
 // A Fault is something that was broken on purpose. It had no effect before
 // From, and was undone by To.
 type Fault struct {
@@ -133,6 +165,7 @@ type Fault struct {
 	Satellites []int `json:"satellites,omitempty"`
 
 	DiskFrom   time.Duration `json:"disk_from_ns,omitempty"` // for a rollback, when the old disk was copied
+	ByS        float64       `json:"by_s,omitempty"`         // for a skew, how far ahead the clock was set, in mission seconds
 	MirrorLost bool          `json:"mirror_lost,omitempty"`  // a killed replica kept its ledger, but not its copies of partners' claims
 	Told       bool          `json:"told,omitempty"`         // the drill did not inject it
 }
@@ -171,7 +204,8 @@ type Pulse struct {
 	Leader   bool     `json:"leader,omitempty"`
 	Claims   []uint64 `json:"claims"` // by nation: how far its claims log reaches here
 	LastDeed uint64   `json:"last_deed,omitempty"`
-	Asks     uint64   `json:"asks,omitempty"` // since the process started
+	Asks     uint64   `json:"asks,omitempty"`    // since the process started
+	AsksTo   []uint64 `json:"asks_to,omitempty"` // the same, by partner
 	// Retraced is how far the claims of a restored nation are, byte for byte, those
 	// that it had before. Only the simulator can see that.
 	Retraced uint64 `json:"retraced,omitempty"`
@@ -183,4 +217,7 @@ type Contact struct {
 	Satellite int   `json:"satellite"`
 	Start     int64 `json:"start"`
 	End       int64 `json:"end"`
+	// Added is when its nation made the revision that brought it. It is 0 for a contact of
+	// the first timetable, and where that is not known.
+	Added time.Duration `json:"added,omitempty"`
 }

@@ -10,9 +10,9 @@ import (
 	"time"
 )
 
-// A told fault is one that something other than the drill injected. It is dated
-// by the wall clock, which is all that its maker knows.
-type told struct {
+// An externalFault is one that something other than the drill injected. It is dated by the wall clock, which is all
+// that its maker knows.
+type externalFault struct {
 	Do       string    `json:"do"`
 	From     time.Time `json:"from"`
 	To       time.Time `json:"to"`
@@ -52,7 +52,7 @@ func (r *Record) readFaults(from io.Reader) error {
 }
 
 func (r *Record) parseFault(line []byte) (Fault, error) {
-	var t told
+	var t externalFault
 	decoder := json.NewDecoder(bytes.NewReader(line))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&t); err != nil {

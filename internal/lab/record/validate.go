@@ -30,6 +30,22 @@ func (r *Record) Validate() error {
 	for _, f := range r.Faults {
 		v.fault(f)
 	}
+	for _, c := range r.Changes {
+		v.change(c)
+	}
+	for _, life := range r.Lives {
+		v.nations("a life", life.Nation)
+	}
+	for _, e := range r.Editions {
+		v.nations("an edition", e.Nation)
+	}
+	for _, n := range r.Notices {
+		v.nations("a notice", n.Pilot)
+		v.satellites("a notice", n.Satellite)
+	}
+	for _, burn := range r.Run.Truth.Burns {
+		v.satellites("a burn", burn.Satellite)
+	}
 	for _, vote := range r.Votes {
 		v.nations("a vote", vote.Nation, vote.Voter)
 	}
@@ -63,6 +79,9 @@ func (r *Record) Validate() error {
 	for i := range r.SatelliteLog {
 		e := &r.SatelliteLog[i]
 		v.satellites("a satellite's log", e.Satellite)
+		if e.Deed != nil {
+			v.nations("a satellite's log", e.Nation)
+		}
 		if c := e.Command; c != nil {
 			v.nations("a satellite's log", e.Nation)
 			v.grant("a satellite's log", Grant{Satellite: e.Satellite, Start: c.Start, DurationS: c.DurationS})
@@ -117,6 +136,17 @@ func (v *validator) fault(f Fault) {
 	if v.err == nil && len(f.Replicas) > 0 {
 		v.within("a fault", "replica", len(v.Charter.Nations[f.Nations[0]].Replicas), f.Replicas...)
 	}
+}
+
+// change may name what the charter lacks, since it may never have taken effect.
+func (v *validator) change(c Change) {
+	for _, h := range c.Heard {
+		v.nations("a change", h.Nation)
+	}
+	v.require(c.Nation != nil || c.Satellite != nil, "a change names nothing")
+	v.require(c.Nation != nil || c.Do != AdmitNation && c.Do != GiveShare && c.Do != ReplaceKey && c.Do != FinishUpgrade && c.Replica == nil, "a change lacks its nation")
+	v.require(c.Station != nil || c.Do != AddStation && c.Do != RetireStation, "a change lacks its station")
+	v.require(c.Satellite != nil || c.Do != AddSatellite && c.Do != RetireSatellite, "a change lacks its satellite")
 }
 
 func (v *validator) grant(where string, g Grant) {

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"sort"
 
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/workload"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // A calendar is everything that is booked on one satellite.
@@ -15,19 +15,21 @@ import (
 type calendar struct {
 	charter   *charter.Charter
 	satellite int
+	slewS     int64
+	closed    [][2]int64
 	bookings  []booking                  // in order of time
 	laneEnds  []int64                    // by nation
 	spent     map[int64][]charter.Budget // by hour, then by nation
 }
 
 type booking struct {
-	start, end int64
+	start, end int64 // of its work; its slew comes before
 	order      *workload.Order
 }
 
 func newCalendar(c *charter.Charter, satellite int) *calendar {
 	return &calendar{
-		charter: c, satellite: satellite,
+		charter: c, satellite: satellite, slewS: c.Satellites[satellite].SlewS,
 		laneEnds: make([]int64, len(c.Nations)), spent: map[int64][]charter.Budget{},
 	}
 }
@@ -37,18 +39,23 @@ func (c *calendar) after(t int64) int {
 	return sort.Search(len(c.bookings), func(i int) bool { return c.bookings[i].end > t })
 }
 
-// earliest finds the first start in [from, to) that is behind the owner's lane,
-// free, and within a side's quota. Each obstacle says how far to skip.
-func (c *calendar) earliest(order *workload.Order, quota side, from, to int64) int64 {
-	start := max(from, c.laneEnds[order.Nation])
+// earliest finds the first start in [from, to) that leaves time to slew after the order is
+// loaded and the owner's lane has ended, and is free, open and within a side's quota. Each obstacle
+// says how far to skip.
+func (c *calendar) earliest(order *workload.Order, quota side, loaded, from, to int64) int64 {
+	cost, able := c.cost(order)
+	if !able || loaded == never {
+		return never
+	}
+	start, lengthS := max(from, max(loaded, c.laneEnds[order.Nation])+c.slewS), c.slewS+order.DurationS
 	for start <= to-order.DurationS {
 		nextHour := (start/3600 + 1) * 3600
-		if !c.affords(order, quota, start/3600) {
+		if !c.affords(cost, quota, start/3600) {
 			start = nextHour
 			continue
 		}
 		for start < nextHour && start <= to-order.DurationS {
-			next := c.pastForeignSeconds(quota, c.firstGap(start, order.DurationS), order.DurationS)
+			next := c.pastBlackouts(c.pastForeignSeconds(quota, c.firstGap(start-c.slewS, lengthS), lengthS), lengthS) + c.slewS
 			if next == start {
 				return start
 			}
@@ -60,7 +67,7 @@ func (c *calendar) earliest(order *workload.Order, quota side, from, to int64) i
 
 func (c *calendar) firstGap(start, durationS int64) int64 {
 	for _, b := range c.bookings[c.after(start):] {
-		if b.start >= start+durationS {
+		if b.start-c.slewS >= start+durationS {
 			break
 		}
 		start = b.end
@@ -83,11 +90,11 @@ func (c *calendar) pastForeignSeconds(quota side, start, durationS int64) int64 
 // affords lets a side spend its shares less what its nations have spent. What
 // the other side took from those shares before the cut is gone too, which is why
 // the whole budget is checked as well.
-func (c *calendar) affords(order *workload.Order, quota side, hour int64) bool {
+func (c *calendar) affords(cost charter.Budget, quota side, hour int64) bool {
 	var ours, all charter.Budget
 	spent := c.spent[hour]
 	for nation, member := range quota {
-		left := c.charter.Share(c.satellite, nation)
+		left := c.charter.Share(c.satellite, nation, hour)
 		if spent != nil {
 			left = plus(left, spent[nation], -1)
 		}
@@ -96,7 +103,7 @@ func (c *calendar) affords(order *workload.Order, quota side, hour int64) bool {
 			ours = plus(ours, left, 1)
 		}
 	}
-	return order.EnergyJ <= min(ours.EnergyJ, all.EnergyJ) && order.StorageMB <= min(ours.StorageMB, all.StorageMB)
+	return cost.EnergyJ <= min(ours.EnergyJ, all.EnergyJ) && cost.StorageMB <= min(ours.StorageMB, all.StorageMB)
 }
 
 func plus(a, b charter.Budget, sign int64) charter.Budget {
@@ -109,7 +116,8 @@ func (c *calendar) charge(b booking, sign int64) {
 		c.spent[hour] = make([]charter.Budget, len(c.laneEnds))
 	}
 	spent := &c.spent[hour][b.order.Nation]
-	*spent = plus(*spent, charter.Budget{EnergyJ: b.order.EnergyJ, StorageMB: b.order.StorageMB}, sign)
+	cost, _ := c.cost(b.order)
+	*spent = plus(*spent, cost, sign)
 }
 
 func (c *calendar) book(order *workload.Order, start int64) {

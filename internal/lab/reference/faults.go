@@ -31,6 +31,13 @@ func (s *scheduler) advance(at float64) {
 func (s *scheduler) setClock(at float64) { s.now = s.charter.Start.Unix() + int64(at) }
 
 func (s *scheduler) begin(at float64, f *workload.Fault) {
+	switch f.Do {
+	case workload.Burn:
+		s.burn(*f.Satellite)
+	case workload.Blackout:
+		start, end := f.Closed(at)
+		s.blackOut(*f.Satellite, s.charter.Start.Unix()+start, s.charter.Start.Unix()+end)
+	}
 	if f.Do != workload.Cut && f.Do != workload.CutLink && f.Do != workload.Revoke {
 		return
 	}

@@ -36,10 +36,10 @@ type Score struct {
 	LaterS  float64   // the median of how much later an order starts than in the reference
 }
 
-// tally counts satellite-seconds on both sides, and the reference's grants.
-type tally struct{ servedS, referenceS, referenceGrants int64 }
+// fillCounts counts satellite-seconds on both sides, and the reference's grants.
+type fillCounts struct{ servedS, referenceS, referenceGrants int64 }
 
-func (t *tally) add(durationS int64, served, referenceServed bool) {
+func (t *fillCounts) add(durationS int64, served, referenceServed bool) {
 	if served {
 		t.servedS += durationS
 	}
@@ -49,7 +49,7 @@ func (t *tally) add(durationS int64, served, referenceServed bool) {
 	}
 }
 
-func (t tally) ratio() float64 {
+func (t fillCounts) ratio() float64 {
 	if t.referenceS == 0 {
 		return 1
 	}
@@ -60,8 +60,8 @@ func (t tally) ratio() float64 {
 // not served. One that either side withdrew is left out on both, so that they
 // are compared over the same orders.
 func (p *Plan) Score(outcomes map[workload.Key]Outcome) Score {
-	var overall, hot tally
-	nations := make([]tally, p.header.Nations)
+	var overall, hot fillCounts
+	nations := make([]fillCounts, p.header.Nations)
 	var later []int64
 	for _, first := range p.orders {
 		order := first.Order
@@ -91,12 +91,16 @@ func (p *Plan) Score(outcomes map[workload.Key]Outcome) Score {
 	return score
 }
 
-// findHot marks the 5% of satellites that the most scored orders name, and counts those orders.
+// findHot marks the 5% of satellites that the most scored orders ask for, and counts those orders.
 func (p *Plan) findHot() {
 	asked := make([]int, p.header.Satellites)
 	for _, first := range p.orders {
-		if satellite := first.Order.Satellite; satellite != nil && p.header.Scored(first.At) {
-			asked[*satellite]++
+		satellite, known := p.firstToSee[first.Order]
+		if named := first.Order.Satellite; named != nil {
+			satellite, known = *named, true
+		}
+		if known && p.header.Scored(first.At) {
+			asked[satellite]++
 		}
 	}
 	ranked := make([]int, len(asked))

@@ -1,7 +1,7 @@
 // Package reference is the yardstick for fill: one first-come-first-served
 // scheduler that pools all quota and places each order as early as it can.
 //
-// It has the Accord's contacts, cutoff and lane rule, and during a cut it gives
+// It has the Accord's contacts, cutoff, lane rule and physics, and during a cut it gives
 // each side only its own shares and stations. Nothing else slows it: it has no
 // links to wait for, no uplink to fill and no process to lose. It shares no logic
 // with the ledger or with escrow, so a mistake there can't hide in the yardstick.
@@ -13,9 +13,10 @@ import (
 	"math"
 	"slices"
 
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/workload"
-	"accord.example/boreal/internal/orbit"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/orbit"
+	"accord.example/boreal/internal/world/truth"
 )
 
 // Mode says whose quota an order may use.
@@ -36,6 +37,8 @@ type Plan struct {
 
 	header workload.Header
 	orders []workload.Event // the first sending of each
+	// firstToSee is the imager that an order for a place counts as asking for.
+	firstToSee map[*workload.Order]int
 }
 
 // Schedule plays a workload whose time 0 is the charter's start. Events after
@@ -46,7 +49,8 @@ func Schedule(c *charter.Charter, w *workload.Workload, mode Mode) (*Plan, error
 		return nil, fmt.Errorf("the workload is for %d nations, %d satellites and %d stations, and the charter has %d, %d and %d",
 			h.Nations, h.Satellites, h.Stations, len(c.Nations), len(c.Satellites), len(c.Stations))
 	}
-	s := newScheduler(c, h, mode)
+	steps := w.Steps()
+	s := newScheduler(withRoomFor(c, steps), w, mode)
 	for _, event := range w.Events {
 		if h.Ends > 0 && event.At > h.Ends {
 			break
@@ -57,6 +61,9 @@ func Schedule(c *charter.Charter, w *workload.Workload, mode Mode) (*Plan, error
 			s.submit(event)
 		case event.Cancel != nil:
 			s.cancel(event.Cancel.Key())
+		case event.Change != nil:
+			s.change(steps[0])
+			steps = steps[1:]
 		default:
 			s.begin(event.At, event.Fault)
 		}
@@ -73,7 +80,8 @@ func Schedule(c *charter.Charter, w *workload.Workload, mode Mode) (*Plan, error
 type scheduler struct {
 	charter    *charter.Charter
 	mode       Mode
-	sky        *orbit.Sky
+	truth      truth.Truth
+	sky        *orbit.Sky // the true one, as of now
 	contacts   *contacts
 	satellites []*calendar
 	plan       *Plan
@@ -91,10 +99,12 @@ type waiter struct {
 	turn  int
 }
 
-func newScheduler(c *charter.Charter, h workload.Header, mode Mode) *scheduler {
+func newScheduler(c *charter.Charter, w *workload.Workload, mode Mode) *scheduler {
+	h, flown := w.Header, w.Truth(c.Start.Unix())
+	h.Nations, h.Satellites = len(c.Nations), len(c.Satellites)
 	s := &scheduler{
-		charter: c, mode: mode, sky: c.NewSky(), contacts: newContacts(c),
-		plan:   &Plan{header: h, Outcomes: map[workload.Key]Outcome{}},
+		charter: c, mode: mode, truth: flown, sky: flown.Sky(c, c.Start.Unix()-1), contacts: newContacts(c),
+		plan:   &Plan{header: h, Outcomes: map[workload.Key]Outcome{}, firstToSee: map[*workload.Order]int{}},
 		sides:  divide(h.Nations, nil),
 		queues: make([][]waiter, h.Satellites+1),
 	}
@@ -149,33 +159,38 @@ func (s *scheduler) grant(order *workload.Order) bool {
 const never = math.MaxInt64
 
 func (s *scheduler) earliest(order *workload.Order, satellite int, from, to int64) int64 {
+	if s.charter.Satellites[satellite].Retired {
+		return never
+	}
 	reached := s.sides[order.Nation]
 	quota := reached
 	if s.mode == NeverBorrow {
 		quota = s.alone[order.Nation]
 	}
 	loaded := s.contacts.soonestEnd(satellite, reached, s.now, to)
-	return s.satellites[satellite].earliest(order, quota, max(from, loaded), to)
+	return s.satellites[satellite].earliest(order, quota, loaded, from, to)
 }
 
-// earliestOverTarget looks at ever more chances to see the point, until the next
-// would open after the best start so far. Of equal starts, the first chance wins.
+// earliestOverTarget looks at the chances to see the point, until the next would
+// open after the best start so far. Of equal starts, the first chance wins.
 func (s *scheduler) earliestOverTarget(order *workload.Order, from, to int64) (satellite int, start int64) {
 	start = never
-	for seen, limit := 0, 8; ; seen, limit = limit, 4*limit {
-		chances := s.sky.Opportunities(order.Target[0], order.Target[1], from, to, limit)
-		for _, chance := range chances[seen:] {
-			if chance.Start >= start {
-				return satellite, start
-			}
-			if at := s.earliest(order, chance.Satellite, chance.Start, chance.End); at < start {
-				satellite, start = chance.Satellite, at
-			}
+	for chance := range s.sky.Sightings(order.Target[0], order.Target[1], from, to) {
+		if chance.Start >= start {
+			break
 		}
-		if len(chances) < limit {
-			return satellite, start
+		if _, able := s.satellites[chance.Satellite].cost(order); !able {
+			continue
+		}
+		chance = s.useful(order, chance)
+		if _, known := s.plan.firstToSee[order]; !known && chance.End-chance.Start >= order.DurationS {
+			s.plan.firstToSee[order] = chance.Satellite
+		}
+		if at := s.earliest(order, chance.Satellite, chance.Start, chance.End); at < start {
+			satellite, start = chance.Satellite, at
 		}
 	}
+	return satellite, start
 }
 
 // cancel withdraws an order, unless no contact is left to tell its satellite.
@@ -192,7 +207,7 @@ func (s *scheduler) cancel(key workload.Key) {
 }
 
 func (s *scheduler) pastLastCutoff(satellite, nation int, start int64) bool {
-	return s.contacts.soonestEnd(satellite, s.sides[nation], s.now, start) > start
+	return s.contacts.soonestEnd(satellite, s.sides[nation], s.now, start) > start-s.satellites[satellite].slewS
 }
 
 // serveQueues gives the waiters of queues [from, to) another try, in the order of their arrival.

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"testing"
 
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/workload"
+	"accord.example/boreal/internal/world/charter"
 )
 
 var long = os.Getenv("BOREAL_LONG") != ""
@@ -152,5 +152,38 @@ func TestScore(t *testing.T) {
 	score := plan.Score(outcomes)
 	if want := (Fill{Overall: 0.9, Hot: 0.75, WorstNation: 0.75}); score.Fill != want || score.LaterS != 30 || plan.HotOrders != 280 {
 		t.Errorf("got %+v and %d hot orders, want %+v", score, plan.HotOrders, want)
+	}
+}
+
+// These two are meant to leave a scheduler no excuse. Only an order of `exact`
+// whose satellite has no contact in time, or whose seconds are taken, may be refused.
+func TestExactWindowsFitAndNeedBorrowing(t *testing.T) {
+	for name, least := range map[string]float64{"exact": 0.995, "plans": 1} {
+		w := generate(t, name, 1)
+		plan, served := schedule(t, w, Pooled), 0
+		for _, outcome := range plan.Outcomes {
+			if outcome.Served {
+				served++
+			}
+		}
+		alone := plan.Score(schedule(t, w, NeverBorrow).Outcomes).Fill.Overall
+		if float64(served) < least*float64(len(plan.Outcomes)) || alone > 0.75 {
+			t.Errorf("%s: %d of %d orders are granted, and never borrowing fills %.2f", name, served, len(plan.Outcomes), alone)
+		}
+	}
+}
+
+func TestAnOrderForAPlaceAsksForTheFirstImagerThatSeesIt(t *testing.T) {
+	w := &workload.Workload{Header: workload.Header{Nations: 3, Satellites: 12, Stations: 6}}
+	for i := range 4 {
+		order := &workload.Order{ID: fmt.Sprint(i), Target: &[2]float64{20, 80}, NotBefore: 20_000, NotAfter: 40_000, DurationS: 2}
+		if i == 0 {
+			order.Target, order.Satellite = nil, new(11)
+		}
+		w.Events = append(w.Events, workload.Event{Order: order})
+	}
+	plan := schedule(t, w, Pooled)
+	if first := plan.Outcomes[w.Events[1].Order.Key()]; !first.Served || !plan.Hot[first.Satellite] || plan.HotOrders != 3 {
+		t.Errorf("the first went to %+v, and %d orders asked for the hot satellites %v", first, plan.HotOrders, plan.Hot)
 	}
 }

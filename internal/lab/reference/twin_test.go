@@ -7,10 +7,11 @@ import (
 	"slices"
 	"testing"
 
-	"accord.example/boreal/internal/antenna"
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/workload"
-	"accord.example/boreal/internal/orbit"
+	"accord.example/boreal/internal/world/antenna"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/orbit"
+	"accord.example/boreal/internal/world/truth"
 )
 
 // twin is the reference done the slow, obvious way: it tries every second, marks
@@ -23,15 +24,19 @@ type twin struct {
 	now      float64
 	faults   []fault
 	orders   []*twinOrder
+	truth    truth.Truth
+	closed   map[int][][2]int64 // by satellite
 }
 
 type twinOrder struct {
 	*workload.Order
 	Outcome
-	acknowledged bool
+	acknowledged, lost bool
 }
 
-func (o *twinOrder) queued() bool { return o.IfShort == workload.Queue && o.Outcome == Outcome{} }
+func (o *twinOrder) queued() bool {
+	return o.IfShort == workload.Queue && o.Outcome == Outcome{} && !o.lost
+}
 
 func (tw *twin) origin() int64 { return tw.c.Start.Unix() }
 
@@ -43,7 +48,7 @@ func (tw *twin) reaches(a, b int) bool {
 
 func (tw *twin) canLoad(nation, satellite int, start int64) bool {
 	return slices.ContainsFunc(tw.contacts, func(c antenna.Contact) bool {
-		return c.Satellite == satellite && c.End <= start && float64(c.Start-tw.c.CutoffS-tw.origin()) > tw.now &&
+		return c.Satellite == satellite && c.End <= start-tw.c.Satellites[satellite].SlewS && float64(c.Start-tw.c.CutoffS-tw.origin()) > tw.now &&
 			tw.reaches(nation, tw.c.Stations[c.Station].Nation)
 	})
 }
@@ -52,6 +57,10 @@ func (tw *twin) fits(o *twinOrder, satellite int, start int64) bool {
 	pooled := func(nation int) bool {
 		return nation == o.Nation || tw.mode == Pooled && tw.reaches(o.Nation, nation)
 	}
+	if !tw.possible(o, satellite, start) || tw.closes(satellite, start, o.DurationS) {
+		return false
+	}
+	slewS := tw.c.Satellites[satellite].SlewS
 	var side, all [2]int64
 	count := func(nation int, energyJ, storageMB int64) {
 		all = [2]int64{all[0] + energyJ, all[1] + storageMB}
@@ -64,7 +73,7 @@ func (tw *twin) fits(o *twinOrder, satellite int, start int64) bool {
 			continue
 		}
 		behind := other.Nation == o.Nation && other.acknowledged
-		if start < other.Start+other.DurationS && (behind || other.Start < start+o.DurationS) {
+		if start-slewS < other.Start+other.DurationS && (behind || other.Start-slewS < start+o.DurationS) {
 			return false
 		}
 		if other.Start/3600 == start/3600 {
@@ -72,15 +81,56 @@ func (tw *twin) fits(o *twinOrder, satellite int, start int64) bool {
 		}
 	}
 	for nation := range tw.c.Nations {
-		share := tw.c.Share(satellite, nation)
+		share := tw.c.Share(satellite, nation, 0)
 		count(nation, share.EnergyJ, share.StorageMB)
 	}
-	for block := range tw.c.Deal(satellite, start, start+o.DurationS) {
+	for block := range tw.c.Deal(satellite, start-slewS, start+o.DurationS) {
 		if !pooled(block.Nation) {
 			return false
 		}
 	}
 	return o.EnergyJ <= min(side[0], all[0]) && o.StorageMB <= min(side[1], all[1]) && tw.canLoad(o.Nation, satellite, start)
+}
+
+// possible reports whether a satellite can do the work for its price, and see its target well enough at every second.
+func (tw *twin) possible(o *twinOrder, satellite int, start int64) bool {
+	model := &tw.c.Satellites[satellite]
+	if o.EnergyJ < model.LeastRate.EnergyJ*o.DurationS || o.StorageMB < model.LeastRate.StorageMB*o.DurationS || o.Sensor != "" && o.Sensor != model.Sensor.String() {
+		return false
+	}
+	sun, angle := o.Limits()
+	for t := start; t <= start+o.DurationS && o.Target != nil && model.Sensor != charter.NoSensor; t++ {
+		if tw.sky.OffNadirDeg(satellite, o.Target[0], o.Target[1], t) > angle || model.Sensor == charter.Optical && orbit.SunElevationDeg(o.Target[0], o.Target[1], t) < sun {
+			return false
+		}
+	}
+	return true
+}
+
+func (tw *twin) closes(satellite int, start, durationS int64) bool {
+	return slices.ContainsFunc(tw.closed[satellite], func(c [2]int64) bool { return c[0] < start+durationS && start-tw.c.Satellites[satellite].SlewS < c[1] })
+}
+
+func (tw *twin) manoeuvre(at float64, f *workload.Fault) {
+	satellite := *f.Satellite
+	if tw.sky = tw.truth.Sky(tw.c, tw.origin()+int64(at)); f.Do == workload.Blackout {
+		start, end := f.Closed(at)
+		tw.closed[satellite] = append(tw.closed[satellite], [2]int64{tw.origin() + start, tw.origin() + end})
+	}
+	for _, o := range tw.orders {
+		if !o.Served || o.Outcome.Satellite != satellite || float64(o.Start-tw.origin()) <= at {
+			continue
+		}
+		told := f.Do == workload.Blackout && tw.canLoad(tw.c.Satellites[satellite].Pilot, satellite, o.Start)
+		if told && tw.closes(satellite, o.Start, o.DurationS) || !tw.possible(o, satellite, o.Start) {
+			o.Outcome, o.lost = Outcome{}, true
+		}
+	}
+	for _, o := range tw.orders {
+		if o.queued() && o.Target == nil && *o.Order.Satellite == satellite {
+			tw.grant(o)
+		}
+	}
 }
 
 func (tw *twin) grant(o *twinOrder) {
@@ -164,6 +214,8 @@ func (tw *twin) play(event workload.Event) {
 				tw.grant(other)
 			}
 		}
+	case event.Fault != nil && event.Fault.Piloted():
+		tw.manoeuvre(event.At, event.Fault)
 	case event.Fault != nil:
 		tw.faults = append(tw.faults, fault{event.Fault, event.At + event.Fault.For})
 		for _, o := range tw.orders {
@@ -211,7 +263,32 @@ func jumble(seed uint64) *workload.Workload {
 	return w
 }
 
-func TestScheduleAgreesWithItsNaiveTwin(t *testing.T) {
+// physicalJumble aims more of the orders, at the south in its summer, and adds burns and blackouts.
+func physicalJumble(seed uint64) *workload.Workload {
+	random, w := rand.New(rand.NewPCG(seed, 1)), jumble(seed)
+	w.Header.Fleet = workload.Physical
+	for i, event := range w.Events {
+		switch o := event.Order; {
+		case o != nil && o.Satellite != nil && random.IntN(3) == 0:
+			o.Satellite, o.Target, o.DurationS = nil, &[2]float64{360*random.Float64() - 180, -80}, 1+o.DurationS%20
+			o.Image = workload.Image{Sensor: []string{"", "optical"}[random.IntN(2)], MinSunDeg: new(35 * random.Float64()), MaxOffNadirDeg: new(20 + 25*random.Float64())}
+		case event.Cancel != nil && random.IntN(5) == 0:
+			w.Events[i] = workload.Event{At: event.At, Fault: &workload.Fault{
+				Do: []string{workload.Burn, workload.Blackout}[random.IntN(2)], Satellite: new(random.IntN(2)), MS: 20, Notice: 4000 * random.Float64(), For: 600,
+			}}
+		}
+		if o := event.Order; o != nil {
+			o.EnergyJ, o.StorageMB = max(1, o.EnergyJ), max(1, o.StorageMB)
+		}
+	}
+	return w
+}
+
+func TestScheduleAgreesWithItsNaiveTwin(t *testing.T) { compareWithTwin(t, jumble) }
+
+func TestScheduleObeysPhysicsAsItsNaiveTwinDoes(t *testing.T) { compareWithTwin(t, physicalJumble) }
+
+func compareWithTwin(t *testing.T, jumble func(seed uint64) *workload.Workload) {
 	c := draft(t, jumble(0).Header)
 	var contacts []antenna.Contact
 	for nation := range c.Nations {
@@ -227,7 +304,8 @@ func TestScheduleAgreesWithItsNaiveTwin(t *testing.T) {
 	served, orders := 0, 0
 	for seed := range seeds {
 		w, mode := jumble(seed), [...]Mode{Pooled, Pooled, NeverBorrow}[seed%3]
-		tw := &twin{c: c, mode: mode, sky: c.NewSky(), contacts: contacts}
+		tw := &twin{c: c, mode: mode, contacts: contacts, truth: w.Truth(c.Start.Unix()), closed: map[int][][2]int64{}}
+		tw.sky = tw.truth.Sky(c, 0)
 		for _, event := range w.Events {
 			tw.play(event)
 		}

@@ -5,25 +5,28 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/lab/record"
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/world/msg"
 )
 
-// checkDelivered wants a reason for a grant that never got to run. No promise
-// forbids expiring every order, so without this a stuck uplink would pass. One
-// quiet contact must be enough, even to end safe mode.
+// checkDelivered checks that there is a reason for each grant that never got to run. No promise forbids expiring
+// every order, so without this a stuck uplink would pass. One undisturbed contact must be enough, even to end safe
+// mode.
 func (n *nation) checkDelivered(o *ledger.Order) {
 	sealed := slices.IndexFunc(o.History, func(e *ledger.Event) bool { return e.State == msg.State_SEALED })
 	if sealed < 0 || o.Reason != msg.Reason_MISSED && o.Reason != msg.Reason_NO_RECORD || n.charter.UplinkBitS < ampleBitS ||
-		len(n.record.Votes) > 0 { // a revoked nation doesn't count towards ending safe mode
+		n.astray(int(o.Satellite)) || len(n.record.Votes) > 0 { // a revoked nation doesn't count towards ending safe mode
 		return
+	}
+	if o.SetBackTo != 0 && o.Reason == msg.Reason_NO_RECORD {
+		return // no later boot runs an order that was sealed before its owner's time was set back
 	}
 	const margin = 4 * time.Second
 	run, satellite := &n.record.Run, int(o.Satellite)
 	ended := run.Wall(o.History[len(o.History)-1].At)
 	for _, c := range n.record.Contacts {
 		from, to := run.Wall(c.Start-n.charter.CutoffS)-margin, run.Wall(c.End)
-		if c.Satellite != satellite || c.End > o.Start || from < run.Wall(o.History[sealed].At) {
+		if c.Satellite != satellite || c.End > o.Start-n.record.Charter.Satellites[satellite].SlewS || from < run.Wall(o.History[sealed].At) {
 			continue
 		}
 		disturbs := func(f record.Fault) bool {

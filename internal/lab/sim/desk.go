@@ -7,16 +7,16 @@ import (
 	"strings"
 	"time"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/lab/record"
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
 )
 
-// A habit is how the desks of one run behave. Drawing it for each run, instead of
-// for each order, gives runs that are extreme in different ways.
-type habit struct {
+// A deskProfile is how the desks of one run behave. Drawing it for each run, instead of for each order, gives runs
+// that are extreme in different ways.
+type deskProfile struct {
 	greedy                       *nation
 	inTurn, queue, cancel, aimed float64
 	longestS                     int64
@@ -24,12 +24,15 @@ type habit struct {
 }
 
 func (w *world) planDesks() {
-	w.habit = habit{
+	w.desks = deskProfile{
 		greedy: pick(w, w.nations...), inTurn: pick(w, 0.2, 0.7, 0.95), queue: pick(w, 0, 0.2, 0.5),
 		cancel: pick(w, 0.05, 0.2, 0.5), aimed: pick(w, 0, 0.3), longestS: pick[int64](w, 20, 120, 600), budgetPercent: pick[int64](w, 3, 12, 30),
 	}
+	if w.Physical {
+		w.desks.aimed = pick(w, 0.3, 0.8)
+	}
 	for range w.number(60, 200) {
-		n := pick(w, w.habit.greedy, pick(w, w.nations...))
+		n := pick(w, w.desks.greedy, pick(w, w.nations...))
 		w.after(w.between(opening, w.closing), n.order)
 	}
 	for range pick(w, 0, 10, 40) {
@@ -50,14 +53,18 @@ func (w *world) newID() string {
 	return fmt.Sprint("id-", w.ids)
 }
 
-func (n *nation) order() { n.pursue(n.drawRequest(n.newID(), n.habit)) }
+func (n *nation) order() { n.sendAndFollow(n.drawRequest(n.newID(), n.desks)) }
 
-// pursue sends one order, and later asks after it, repeats it or cancels it.
-func (n *nation) pursue(r *ledger.Request, sightings []*ledger.Sighting) {
+// sendAndFollow sends one order, and later reads it, repeats it or cancels it.
+func (n *nation) sendAndFollow(r *ledger.Request, sightings []*ledger.Sighting) {
 	id := r.Id
 	submit := record.Exchange{Verb: record.Submit, ID: id, Request: requestOf(r)}
 	serve := func(answer func(ledger.Result)) {
-		n.submit(&ledger.Submit{Request: r, Sightings: sightings, Patient: true}, answer)
+		if n.Physical || !n.knows(int(r.Satellite)) {
+			n.admit(r, answer)
+		} else {
+			n.submit(&ledger.Submit{Request: r, Sightings: n.known(sightings), Patient: true}, answer)
+		}
 	}
 	n.call(submit, serve)
 
@@ -67,7 +74,7 @@ func (n *nation) pursue(r *ledger.Request, sightings []*ledger.Sighting) {
 		}
 	}
 	later(0.15, func() { n.call(submit, serve) })
-	later(n.habit.cancel, func() {
+	later(n.desks.cancel, func() {
 		n.call(record.Exchange{Verb: record.Cancel, ID: id}, func(answer func(ledger.Result)) {
 			n.propose(&ledger.Command{Does: &ledger.Command_Cancel{Cancel: id}}, answer)
 		})
@@ -81,9 +88,9 @@ func (n *nation) pursue(r *ledger.Request, sightings []*ledger.Sighting) {
 	}
 }
 
-func (n *nation) drawRequest(id string, h habit) (*ledger.Request, []*ledger.Sighting) {
+func (n *nation) drawRequest(id string, h deskProfile) (*ledger.Request, []*ledger.Sighting) {
 	satellite := pick(n.world, 0, n.random.IntN(len(n.satellites)))
-	budget, reachS := n.charter.Satellites[satellite].Budget, n.charter.HorizonS-escrow.HourS/2
+	budget, reachS := n.record.Charter.Satellites[satellite].Budget, n.charter.HorizonS-escrow.HourS/2
 	r := &ledger.Request{
 		Id: id, Satellite: int32(satellite), DurationS: n.number(1, pick(n.world, 15, h.longestS)), Queue: n.chance(h.queue),
 		EnergyJ: n.number(0, budget.EnergyJ*h.budgetPercent/100), StorageMb: n.number(0, budget.StorageMB*h.budgetPercent/100),
@@ -96,7 +103,11 @@ func (n *nation) drawRequest(id string, h habit) (*ledger.Request, []*ledger.Sig
 		}
 	}
 	r.NotAfter = min(r.NotBefore+n.number(0, pick(n.world, escrow.HourS/2, reachS, reachS, reachS)), n.mission()+reachS) + r.DurationS
-	if !n.chance(h.aimed) {
+	aimed := n.chance(h.aimed)
+	if n.Physical {
+		n.makePhysical(r, aimed)
+	}
+	if !aimed || n.Physical {
 		return r, nil
 	}
 	// The ledger takes the proposer's word for sightings, and so few imagers would
@@ -104,28 +115,11 @@ func (n *nation) drawRequest(id string, h habit) (*ledger.Request, []*ledger.Sig
 	r.Satellite, r.Target = 0, &msg.Point{LonDeg: float64(n.number(-180, 180)), LatDeg: float64(n.number(-90, 90))}
 	var sightings []*ledger.Sighting
 	for start := r.NotBefore; start < r.NotAfter; start += n.number(300, 2400) {
-		if imager := n.random.IntN(len(n.satellites)); n.charter.Satellites[imager].Kind == charter.Imaging {
+		if imager := n.random.IntN(len(n.satellites)); n.record.Charter.Satellites[imager].Kind == charter.Imaging && n.knows(imager) {
 			sightings = append(sightings, &ledger.Sighting{Satellite: int32(imager), Start: start, End: start + n.number(60, 600)})
 		}
 	}
 	return r, sightings
-}
-
-// submit tries an order, and again after borrowing if it is short. Unlike a real node it
-// borrows up to twice, before a last try that saves the answer whatever it is.
-func (n *nation) submit(s *ledger.Submit, answer func(ledger.Result)) {
-	n.propose(&ledger.Command{Does: &ledger.Command_Submit{Submit: s}}, func(r ledger.Result) {
-		if !r.Short {
-			answer(r)
-			return
-		}
-		again := func(patient bool) {
-			n.submit(&ledger.Submit{Request: s.Request, Sightings: s.Sightings, Patient: patient, Again: true}, answer)
-		}
-		if !n.borrow(n.ledger.Shortfalls(s.Request, s.Sightings), func() { again(!s.Again) }) {
-			again(false)
-		}
-	})
 }
 
 // call is a desk's request, tried until it is answered. Each attempt goes on
@@ -192,6 +186,9 @@ func (n *nation) giveByHand(receiver int) {
 		Id: n.newID(), Receiver: int32(receiver),
 		Satellite: int32(pick(n.world, 0, n.random.IntN(len(n.satellites)))), Hour: n.hour() + n.number(0, 2),
 	}
+	if !n.knows(int(gift.Satellite)) {
+		return
+	}
 	free := n.twin.Free(int(gift.Satellite), gift.Hour)
 	part := func(whole int64) int64 { return pick(n.world, 0, n.number(0, whole), whole) }
 	gift.Seconds, gift.EnergyJ, gift.StorageMb = part(free.Time.Len()), part(free.Budget.EnergyJ), part(free.Budget.StorageMB)
@@ -206,8 +203,14 @@ func requestOf(r *ledger.Request) *record.Request {
 	}
 	if r.Target != nil {
 		request.Target = &[2]float64{r.Target.LonDeg, r.Target.LatDeg}
-	} else {
+	}
+	if r.Target == nil || r.Pinned {
 		request.Satellite = new(int(r.Satellite))
+	}
+	if image := r.Image; image != nil {
+		if request.MinSunDeg, request.MaxOffNadirDeg = image.MinSunDeg, image.MaxOffNadirDeg; image.Sensor != 0 {
+			request.Sensor = charter.Sensor(image.Sensor).String()
+		}
 	}
 	if r.Acknowledge != ledger.Request_UNSTATED {
 		request.Acknowledge = strings.ToLower(r.Acknowledge.String())

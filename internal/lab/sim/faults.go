@@ -6,27 +6,31 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/lab/record"
-	"accord.example/boreal/internal/onboard"
-	"accord.example/boreal/internal/store"
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/onboard"
 )
 
 // planFaults gives each run its own mix of faults. If every run had every kind, some kinds
 // would always prevent the situations that others can lead to.
 func (w *world) planFaults() {
 	for _, strike := range []func(length time.Duration){
-		w.cutOff, w.cutOneWay, w.flap, w.roughen, w.jam, w.crashNation, w.crashStation, w.crashSatellite,
+		w.cutOff, w.cutOneWay, w.flap, w.makeLinkLossy, w.jam, w.crashNation, w.crashStation, w.crashSatellite,
 	} {
 		w.plan(strike, opening)
 	}
-	// One clock is wrong at a time, so these two wait for the last skew, or they would crowd it out.
+	// One fault of clocks is in force at a time, so the last two wait for the last skew, or they would crowd it out.
 	lastSkew := w.plan(w.skew, opening)
-	w.plan(w.rush, lastSkew)
-	w.plan(w.haunt, lastSkew)
-	if w.chance(0.24) {
+	w.plan(w.skewInTurn, opening)
+	w.plan(w.runEarlyAndRestart, lastSkew)
+	w.plan(w.bringBackLostDisk, lastSkew)
+	if w.chance(0.24) && !w.recovers() {
 		w.after(w.between(opening, w.closing/2), func() { w.restoreNation(w.between(5*time.Second, hour), w.chance(0.5)) })
 	}
 	if w.chance(0.5) {
-		w.after(w.between(w.closing-hour/3, w.closing-2*time.Second), w.hoodwink)
+		w.after(w.between(w.closing-hour/3, w.closing-2*time.Second), w.hideRulings)
+	}
+	if w.amends() {
+		return
 	}
 	for _, victim := range w.random.Perm(len(w.nations))[:pick(w, 0, 1, 1, 2)] {
 		w.after(w.between(opening, w.closing*2/3), func() { w.revoke(w.nations[victim], 1, w.someSatellites()) })
@@ -45,8 +49,7 @@ func (w *world) plan(strike func(length time.Duration), earliest time.Duration) 
 	return last
 }
 
-// note puts a fault on the record, in the nearest of the auditor's words, and
-// arranges its end.
+// note puts a fault on the record, as the nearest kind that the auditor knows, and schedules its end.
 func (w *world) note(what string, f record.Fault, length time.Duration, mend func()) {
 	f.From, f.To = w.now, w.now+length
 	w.record.Faults = append(w.record.Faults, f)
@@ -68,6 +71,9 @@ func (w *world) cutOff(length time.Duration) {
 }
 
 func (w *world) sever(side, rest []int, length time.Duration) {
+	for newcomer := len(w.nations); newcomer < w.maxNations(); newcomer++ {
+		rest = append(slices.Clip(rest), newcomer)
+	}
 	change := func(by int) {
 		for _, a := range side {
 			for _, b := range rest {
@@ -82,8 +88,19 @@ func (w *world) sever(side, rest []int, length time.Duration) {
 
 func (w *world) cutOneWay(length time.Duration) {
 	a, b := w.twoNations()
-	w.links[a][b].cut++
-	w.note("one-way cuts", record.Fault{Do: record.CutLink, Nations: []int{a, b}}, length, func() { w.links[a][b].cut-- })
+	w.cutLink(a, b, true, length)
+}
+
+// cutLink loses what a sends to b, and unless oneWay is set what b sends to a.
+func (w *world) cutLink(a, b int, oneWay bool, length time.Duration) {
+	change := func(by int) {
+		if w.links[a][b].cut += by; !oneWay {
+			w.links[b][a].cut += by
+		}
+	}
+	change(1)
+	what := map[bool]string{true: "one-way cuts", false: "cut links"}[oneWay]
+	w.note(what, record.Fault{Do: record.CutLink, Nations: []int{a, b}}, length, func() { change(-1) })
 }
 
 func (w *world) flap(length time.Duration) {
@@ -99,7 +116,7 @@ func (w *world) flap(length time.Duration) {
 	w.note("flapping links", record.Fault{Do: record.CutLink, Nations: []int{a, b}}, length, func() {})
 }
 
-func (w *world) roughen(length time.Duration) {
+func (w *world) makeLinkLossy(length time.Duration) {
 	a, b := w.twoNations()
 	change := func(by int) {
 		w.links[a][b].rough += by
@@ -162,14 +179,13 @@ func (w *world) restart(s *satellite, length time.Duration) {
 	w.crashWithDisk("satellites", &s.process, &s.disk, record.Fault{Satellites: []int{s.index}}, length, crash, start)
 }
 
-// hoodwink tries to make a satellite leave safe mode without a ruling that it once had. The
-// satellite loses its disk. Stations then keep back each owner's first replies, and show the
-// owner the satellite's last report from before the loss, so that the owner may leave the
-// ruling out.
-func (w *world) hoodwink() {
+// hideRulings tries to make a satellite leave safe mode without a ruling that it once had. The satellite loses its
+// disk. Stations then keep back each owner's first replies, and show the owner the satellite's last report from
+// before the loss, so that the owner may leave the ruling out.
+func (w *world) hideRulings() {
 	const lies = 3
 	s := w.someSatellite()
-	if s.down || len(w.nations[0].twin.Mandates().Rulings(s.index)) == 0 {
+	if s.down || !w.nations[0].knows(s.index) || len(w.nations[0].twin.Mandates().Rulings(s.index)) == 0 {
 		return
 	}
 	s.advance()

@@ -4,10 +4,10 @@ import (
 	"errors"
 	"time"
 
-	"accord.example/boreal/internal/chain"
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/msg"
-	"accord.example/boreal/internal/store"
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/chain"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // A feed is one log of one nation.
@@ -32,14 +32,16 @@ func (n *nation) copyOf(f feed) store.Reader {
 
 func (n *nation) position(f feed) uint64 {
 	position, _ := chain.Log(f).End(n.copyOf(f))
+	if f.Nation == n.index {
+		position += chain.Log(f).Offset(n.ledger.Charter())
+	}
 	return position
 }
 
-// follow has the nation sent what it lacks of a feed: by its owner, and also by
-// the others if the link to the owner is poor, or the last try brought nothing.
-// A real follower goes by silence alone.
+// follow sends the nation what it lacks of a feed. The owner sends it, and so do the others if the link to the owner
+// is poor or the last try brought nothing. A real follower turns to others only when the owner is silent.
 func (n *nation) follow(f feed) {
-	if n.down || f.Nation == n.index {
+	if n.down || f.Nation == n.index || n.strangers(n.index, f.Nation) {
 		return
 	}
 	owner, have, last := n.nations[f.Nation], n.position(f), n.fetched[f]
@@ -57,35 +59,47 @@ func (n *nation) follow(f feed) {
 		have = n.random.Uint64N(have) // a cursor from long ago
 		delete(n.fetched, f)
 	}
-	if !owner.down && n.links[owner.index][n.index].cut == 0 {
-		n.fetch(f, owner, chain.Log(f).Publish(owner.disk, n.charter, owner.key, have, 0))
+	if !owner.down && !owner.ledger.Dormant() && n.links[owner.index][n.index].cut == 0 {
+		n.fetch(f, owner, chain.Log(f).Publish(owner.disk, owner.ledger.Charter(), owner.key, have, 0), nil)
 	}
 	if !owner.down && n.links[owner.index][n.index] == (link{}) && n.position(f) >= last.end {
 		return
 	}
 	for _, relay := range n.nations {
 		if relay != n && relay != owner && !relay.down && relay.position(f) > n.position(f) {
-			chunk, err := chain.Log(f).Relay(relay.copyOf(f), n.charter, have)
+			chunk, err := chain.Log(f).Relay(relay.copyOf(f), relay.ledger.Charter(), have)
 			must(err)
 			n.Tally["chunks relayed"]++
-			n.fetch(f, relay, chunk)
+			n.fetch(f, relay, chunk, nil)
 		}
 	}
 }
 
-func (n *nation) fetch(f feed, source *nation, chunk *msg.Chunk) {
+// fetch sends the nation a chunk. If that is lost or leaves a gap, missed is called, unless it is nil.
+func (n *nation) fetch(f feed, source *nation, chunk *msg.Chunk, missed func()) {
 	check := func(err error) {
-		if err != nil && !errors.Is(err, chain.ErrGap) && n.whole(f.Nation) {
+		early := errors.Is(err, chain.ErrGap) || (n.amends() || n.gives()) && (errors.Is(err, chain.ErrAhead) || errors.Is(err, chain.ErrFormerKey))
+		if errors.Is(err, chain.ErrAhead) {
+			delete(n.fetched, f) // a real follower keeps the chunk, and takes it as soon as the ruling has come
+		}
+		if early && missed != nil {
+			missed()
+		}
+		if err != nil && !early && n.intact(f.Nation) {
 			n.fail("honest_is_believed", "nation %d refused a chunk of nation %d's %v log: %v", n.index, f.Nation, f.Kind, err)
 		}
 	}
 	n.send(source.index, n.index, n.whileUp(func() {
+		if n.strangers(n.index, f.Nation) {
+			return // it was restored meanwhile, and no stream outlasts that
+		}
 		if f.Kind == msg.Log_CLAIMS {
 			_, refused, err := n.mirror.Accept(f.Nation, chunk)
 			check(errors.Join(refused, err))
 			return
 		}
-		hear := &ledger.Hear{Nation: int32(f.Nation), Chunk: chunk}
+		// A real node checks the head's signature before it proposes. Nobody forges in a lifelike world.
+		hear := &ledger.Hear{Nation: int32(f.Nation), Chunk: chunk, Checked: n.lifelike}
 		n.propose(&ledger.Command{Does: &ledger.Command_Hear{Hear: hear}}, func(r ledger.Result) { check(r.Err) })
-	}), nil)
+	}), missed)
 }

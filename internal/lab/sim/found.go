@@ -3,10 +3,11 @@ package sim
 import (
 	"crypto/ed25519"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/lab/record"
-	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/onboard"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/truth"
 )
 
 // ampleBitS is an uplink that has room for all that a run can send.
@@ -16,7 +17,7 @@ const ampleBitS = 32_000
 // everyone's orders, deeds and faults meet on the same few satellites.
 func (w *world) found() {
 	nations := pick(w, 2, 3, 3, 3, 4, 5)
-	size := charter.Size{Nations: nations, Replicas: 1, Stations: nations + w.random.IntN(3), Satellites: pick(w, 2, 2, 3)}
+	size := charter.Size{Nations: nations, Replicas: 1, Stations: nations + w.random.IntN(3), Satellites: pick(w, 2, 2, 3), Physical: w.Physical}
 	for range nations {
 		size.Shares = append(size.Shares, pick[int64](w, 1, 1, 2, 3))
 	}
@@ -42,20 +43,27 @@ func (w *world) found() {
 
 	// Another part of the orbits gives other passes, and some runs cross midnight.
 	began := c.Start.Unix() + w.number(0, 48*escrow.HourS)
-	w.charter, w.accord = c, c.Fingerprint()
-	w.record = &record.Record{Charter: c, Run: record.Run{Name: "simulation", Began: began, BeganUnixMs: began * 1000, Speed: speed}}
+	w.reachS = c.HorizonS
+	w.open(c, keys, record.Run{Name: "simulation", Began: began, Speed: speed, Truth: truth.Truth{Drifts: w.Physical}})
 	w.tell("shares %v, %d stations, %d satellites, a horizon of %d h, %d bit/s up",
 		size.Shares, size.Stations, size.Satellites, c.HorizonS/escrow.HourS, c.UplinkBitS)
+}
 
+// open starts all that a charter names.
+func (w *world) open(c *charter.Charter, keys *charter.Keyring, run record.Run) {
+	run.BeganUnixMs = run.Began * 1000
+	w.charter, w.accord, w.record = c, c.Fingerprint(), &record.Record{Charter: c, Run: run}
 	for i := range c.Satellites {
 		w.satellites = append(w.satellites, w.launch(onboard.Config{Charter: c, Satellite: i, Key: keys.Satellites[i]}))
 	}
 	for i := range c.Stations {
 		w.stations = append(w.stations, w.newStation(i))
 	}
+	for range w.maxNations() {
+		w.links = append(w.links, make([]link, w.maxNations()))
+	}
 	for i := range c.Nations {
-		w.links = append(w.links, make([]link, nations))
-		w.nations = append(w.nations, w.newNation(i, keys.Nations[i]))
+		w.nations = append(w.nations, w.newNation(c, i, keys.Nations[i]))
 	}
 }
 

@@ -2,19 +2,28 @@ package sim
 
 import (
 	"crypto/sha256"
+	"maps"
+	"slices"
 	"strings"
+	"time"
 
 	"accord.example/boreal/internal/lab/audit"
 	"accord.example/boreal/internal/lab/record"
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/msg"
-	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/onboard"
+	"accord.example/boreal/internal/world/msg"
 )
 
 func (w *world) atRest() bool {
 	for _, n := range w.nations {
+		if life := n.ledger.Life(); life != nil && (life.Awaits != nil || life.Unfenced > 0) {
+			return false // it gets its share back only after a contact with each satellite
+		}
+		if len(n.ledger.ActiveCampaigns()) > 0 && w.intact(n.index) {
+			return false
+		}
 		for o := range n.archive().Orders(ledger.Listing{SkipEnded: true}) {
-			if !o.State.Ended() && w.whole(n.index) {
+			if !o.State.Ended() && w.intact(n.index) {
 				return false
 			}
 		}
@@ -26,19 +35,23 @@ func (w *world) atRest() bool {
 // look inside it, and asks the auditor for the rest.
 func (w *world) judge() {
 	w.record.Run.Ended, w.record.Run.Read = w.now, w.now
-	w.record.Run.InventedSky = true
-	for _, n := range w.nations {
-		for _, c := range n.contacts {
-			w.record.Contacts = append(w.record.Contacts, record.Contact{Station: c.Station, Satellite: c.Satellite, Start: c.Start, End: c.End})
-		}
-	}
+	w.record.Run.InventedSky = !w.Physical
+	w.readContacts()
+	w.padPulses()
 	digest := sha256.New()
 	for _, n := range w.nations {
 		n.compareWithTwin()
 		n.readOrders()
 		n.readDeeds()
-		n.readMirrors()
-		if why := n.ledger.Halted(); why != "" && w.whole(n.index) {
+		n.checkCampaigns()
+		n.checkAmendments()
+		n.checkRosters()
+		n.checkGifts()
+		n.checkLife()
+		for _, owner := range n.partners() {
+			n.readMirror(owner)
+		}
+		if why := n.ledger.Halted(); why != "" && w.intact(n.index) {
 			w.fail("honest_is_believed", "nation %d has halted: %s", n.index, why)
 		} else if why != "" {
 			w.Tally["restored nations halted"]++
@@ -50,6 +63,7 @@ func (w *world) judge() {
 	}
 	digest.Sum(w.Digest[:0])
 	w.checkTargets()
+	w.checkData()
 
 	verdict, err := audit.Audit(w.record)
 	must(err)
@@ -60,18 +74,51 @@ func (w *world) judge() {
 	}
 }
 
+func (w *world) readContacts() {
+	for _, n := range w.nations {
+		for _, hour := range slices.Sorted(maps.Keys(n.timetables)) {
+			for _, c := range n.timetables[hour].Contacts {
+				contact := contactOf(c)
+				contact.Added = n.added[contact]
+				w.record.Contacts = append(w.record.Contacts, contact)
+			}
+		}
+	}
+}
+
+func contactOf(c *msg.Contact) record.Contact {
+	return record.Contact{Station: int(c.Station), Satellite: int(c.Satellite), Start: c.Start, End: c.End}
+}
+
+// noteTimetable keeps a timetable that is about to be committed for the record, and dates what a revision adds.
+func (n *nation) noteTimetable(t *msg.Timetable) {
+	for _, c := range t.Contacts {
+		same := func(was *msg.Contact) bool { return contactOf(was) == contactOf(c) }
+		if t.Revision > 0 && !slices.ContainsFunc(n.timetables[t.Hour].GetContacts(), same) {
+			n.added[contactOf(c)] = n.now
+		}
+	}
+	n.timetables[t.Hour] = t
+}
+
 func (n *nation) readOrders() {
 	for o := range n.archive().Orders(ledger.Listing{}) {
-		n.record.Orders = append(n.record.Orders, *n.orderOf(o))
+		final := n.orderOf(o)
+		for _, step := range o.History {
+			final.Dates.Note(step.At, record.State(step.State.Word()), step.Acknowledges())
+		}
+		n.record.Orders = append(n.record.Orders, *final)
 		n.Tally[strings.TrimSpace("orders "+o.State.Word()+" "+o.Reason.Word())]++
 		if o.Borrowed && o.State == msg.State_EXECUTED {
 			n.Tally["orders executed on borrowed quota"]++
 		}
-		if !n.whole(n.index) {
+		if !n.intact(n.index) {
 			n.checkRanAsItself(o)
 			continue
 		}
-		n.checkDelivered(o)
+		if !n.former(o.Serial) {
+			n.checkDelivered(o)
+		}
 		if !o.State.Ended() {
 			n.fail("comes_to_rest", "order %d of nation %d is still %s, hours after all was mended", o.Serial, n.index, o.State.Word())
 		}
@@ -79,12 +126,13 @@ func (n *nation) readOrders() {
 }
 
 func (n *nation) readDeeds() {
-	for _, signed := range n.archive().Deeds(ledger.DeedPlace{}) {
+	for place, signed := range n.archive().Deeds(ledger.DeedPosition{}) {
 		d, err := n.ledger.Book().Parse(signed)
 		must(err)
 		listed := record.Deed{
 			ListedBy: n.index, Giver: d.ID.Giver, Mandate: d.ID.Mandate, Number: d.ID.Number, Receiver: d.Receiver,
 			Satellite: d.Satellite, Hour: d.Hour, EnergyJ: d.Budget.EnergyJ, StorageMB: d.Budget.StorageMB,
+			Taken: n.record.Run.Dated(time.UnixMilli(place.TakenMs)),
 		}
 		for _, t := range d.Time {
 			listed.Time = append(listed.Time, record.Seconds{Start: t.Start, LengthS: t.Len(), Epoch: t.Epoch})
@@ -96,34 +144,28 @@ func (n *nation) readDeeds() {
 		if d.ID.Giver == n.index {
 			n.Tally["deeds"]++
 		}
-		if n.ledger.InTransit(d) && n.whole(d.ID.Giver, d.Receiver) {
+		if n.lending().InTransit(d) && n.intact(d.ID.Giver, d.Receiver) && !n.nations[d.ID.Giver].former(d.ID.Number) {
 			n.fail("comes_to_rest", "nation %d still has deed %s in transit", n.index, d.ID)
 		}
 	}
 }
 
-func (n *nation) readMirrors() {
-	for _, owner := range n.nations {
-		if owner == n {
-			continue
+func (n *nation) readMirror(owner *nation) {
+	m := record.Mirror{Observer: n.index, Owner: owner.index, Sent: n.now}
+	for o := range owner.archive().Orders(ledger.Listing{}) {
+		if c, ok := n.mirror.Claim(owner.index, o.Serial); ok {
+			m.Claims = append(m.Claims, record.Claim{Serial: c.Order, State: record.State(c.State.Word()), Grant: record.Grant{
+				Satellite: int(c.Satellite), Start: c.Start, DurationS: c.DurationS, EnergyJ: c.EnergyJ, StorageMB: c.StorageMb,
+			}})
 		}
-		m := record.Mirror{Observer: n.index, Owner: owner.index, Sent: n.now}
-		saved, _, _ := owner.ledger.Counts()
-		for serial := range saved {
-			if c, ok := n.mirror.Claim(owner.index, serial+1); ok {
-				m.Claims = append(m.Claims, record.Claim{Serial: c.Order, State: record.State(c.State.Word()), Grant: record.Grant{
-					Satellite: int(c.Satellite), Start: c.Start, DurationS: c.DurationS, EnergyJ: c.EnergyJ, StorageMB: c.StorageMb,
-				}})
-			}
-		}
-		n.record.Mirrors = append(n.record.Mirrors, m)
 	}
+	n.record.Mirrors = append(n.record.Mirrors, m)
 }
 
-// checkTargets wants each order that ran to have pointed where its desk said.
+// checkTargets checks that each order that ran pointed where its desk said.
 func (w *world) checkTargets() {
 	for _, entry := range w.record.SatelliteLog {
-		if entry.Event != onboard.Executed || !w.whole(entry.Nation) {
+		if entry.Event != onboard.Executed || !w.intact(entry.Nation) {
 			continue
 		}
 		o := w.nations[entry.Nation].archive().Order(entry.Command.Order)

@@ -5,8 +5,9 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/lab/record"
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/rules/control"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // someSatellites returns those that a motion names. None means all.
@@ -25,14 +26,14 @@ func (w *world) someSatellites() (satellites []int32) {
 // lose that too.
 func (w *world) revoke(victim *nation, mandate uint32, satellites []int32) {
 	if friend := pick(w, w.nations...); friend != victim && w.chance(0.8) {
-		w.conspire(victim, friend)
+		w.hideDeeds(victim, friend)
 	}
 	motion := &msg.Motion{Kind: msg.Motion_REVOKE, Nation: int32(victim.index), Mandate: mandate, Satellites: satellites}
 	if w.chance(0.1) {
-		w.canvass(motion, w.charter.Majority()-1)
+		w.collectVotes(motion, w.charter.Majority()-1)
 		return
 	}
-	w.canvass(motion, w.charter.Majority()+w.random.IntN(2))
+	w.collectVotes(motion, w.charter.Majority()+w.random.IntN(2))
 	w.soonMaybe(0.7, func() {
 		key := victim.key
 		if w.chance(0.7) {
@@ -42,21 +43,20 @@ func (w *world) revoke(victim *nation, mandate uint32, satellites []int32) {
 		if w.chance(0.3) {
 			satellites = w.someSatellites()
 		}
-		w.canvass(&msg.Motion{
+		w.collectVotes(&msg.Motion{
 			Kind: msg.Motion_GRANT, Nation: int32(victim.index), Mandate: mandate + 1, Satellites: satellites,
-			Key: public(key), DebitsStandTo: pick(w, w.nations...).twin.LastDeed(victim.index),
+			Key: public(key), DebitsStandTo: pick(w, w.nations...).lastDeedOf(victim),
 		}, w.charter.Majority()+w.random.IntN(2))
 		w.soonMaybe(0.3, func() { w.revoke(victim, mandate+1, satellites) })
 	})
 }
 
-// conspire hides a victim's deeds from the voters. Its friend takes them, orders
-// on them and passes them on.
-func (w *world) conspire(victim, friend *nation) {
+// hideDeeds hides a victim's deeds from the voters. Its friend takes them, orders on them and passes them on.
+func (w *world) hideDeeds(victim, friend *nation) {
 	for _, n := range w.nations {
 		if n != victim && n != friend {
-			w.part(victim, n)
-			w.part(friend, n)
+			w.cutPair(victim, n)
+			w.cutPair(friend, n)
 		}
 	}
 	for range 4 {
@@ -68,15 +68,9 @@ func (w *world) conspire(victim, friend *nation) {
 	}
 }
 
-// part cuts the link between two nations for about an hour.
-func (w *world) part(a, b *nation) {
-	change := func(by int) {
-		w.links[a.index][b.index].cut += by
-		w.links[b.index][a.index].cut += by
-	}
-	change(1)
-	f := record.Fault{Do: record.CutLink, Nations: []int{a.index, b.index}}
-	w.note("cut links", f, min(w.between(hour/2, hour), w.closing-w.now), func() { change(-1) })
+// cutPair cuts the link between two nations for about an hour.
+func (w *world) cutPair(a, b *nation) {
+	w.cutLink(a.index, b.index, false, min(w.between(hour/2, hour), w.closing-w.now))
 }
 
 // longestVote is how long voters take to make up their minds.
@@ -88,23 +82,29 @@ func (w *world) soonMaybe(p float64, do func()) {
 	}
 }
 
-// canvass has some nations vote for a motion, its subject last of all.
-func (w *world) canvass(motion *msg.Motion, votes int) {
+// collectVotes has some nations vote for a motion. The nation that it is about is chosen last.
+func (w *world) collectVotes(motion *msg.Motion, votes int) {
 	voters := slices.DeleteFunc(w.random.Perm(len(w.nations)), func(i int) bool { return i == int(motion.Nation) })
 	for _, voter := range append(voters, int(motion.Nation))[:min(votes, len(w.nations))] {
-		w.after(w.between(0, longestVote), func() {
-			w.record.Votes = append(w.record.Votes, record.Vote{Motion: motionOf(motion), Voter: voter, Sent: w.now})
-			w.nations[voter].vote(motion)
-		})
+		w.after(w.between(0, longestVote), func() { w.nations[voter].cast(motion) })
 	}
+}
+
+func (n *nation) cast(motion *msg.Motion) {
+	n.record.Votes = append(n.record.Votes, record.Vote{Motion: motionOf(motion), Voter: n.index, Sent: n.now})
+	n.vote(motion)
 }
 
 // vote tries until the vote is saved.
 func (n *nation) vote(motion *msg.Motion) {
 	saved := false
 	if !n.down {
-		ballot, err := n.ledger.Ballot(motion)
+		heard, _ := control.Heard(n.ledger.Charter(), n.mirror, int(motion.Nation), n.ledger.Now())
+		ballot, inventory, err := n.ledger.Ballot(motion, heard)
 		must(err)
+		for _, part := range inventory {
+			n.propose(part, func(r ledger.Result) { must(r.Err) })
+		}
 		n.propose(&ledger.Command{Does: &ledger.Command_Vote{Vote: n.accord.Sign(n.key, ballot)}}, func(r ledger.Result) {
 			must(r.Err)
 			saved = true
@@ -115,6 +115,30 @@ func (n *nation) vote(motion *msg.Motion) {
 			n.vote(motion)
 		}
 	})
+}
+
+// pollBulletin fetches the certificates of a restored nation, whose log the others may refuse. A real leader polls
+// every partner. Here the rest are left to their logs, which must do by themselves.
+func (n *nation) pollBulletin() {
+	from := n.restored
+	if from == nil || from == n || from.down || !n.connected(n.index, from.index) || n.strangers(n.index, from.index) {
+		return
+	}
+	mandates := n.ledger.Mandates().Clone()
+	for _, notice := range from.ledger.Bulletin() {
+		if ruling, _ := mandates.Add(notice.GetCertificate()); ruling != nil {
+			n.send(from.index, n.index, n.alive(func() {
+				n.propose(&ledger.Command{Does: &ledger.Command_Certificate{Certificate: ruling.Certificate}}, nil)
+			}), nil)
+		}
+	}
+}
+
+func (n *nation) lastDeedOf(giver *nation) uint64 {
+	if giver == n {
+		return n.twin.LastDeed()
+	}
+	return n.mirror.LastDeed(giver.index)
 }
 
 func motionOf(m *msg.Motion) record.Motion {

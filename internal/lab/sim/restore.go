@@ -6,13 +6,13 @@ import (
 	"slices"
 	"time"
 
-	"accord.example/boreal/internal/chain"
-	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/lab/record"
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/msg"
-	"accord.example/boreal/internal/onboard"
-	"accord.example/boreal/internal/store"
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/chain"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/onboard"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // restoreNation brings a whole nation back from a backup. It has then lost orders that it
@@ -24,7 +24,7 @@ import (
 // runs without aimed that test halting on a partner's proof.
 func (w *world) restoreNation(length time.Duration, aimed bool) {
 	const outage = 2 * time.Second
-	n := pick(w, w.habit.greedy, pick(w, w.nations...))
+	n := pick(w, w.desks.greedy, pick(w, w.nations...))
 	backup, f := n.disk.Clone(), record.Fault{Do: record.Rollback, Nations: []int{n.index}, Replicas: []int{0}, DiskFrom: w.now}
 	kept, _, _ := n.twin.Counts()
 	var restore func()
@@ -70,7 +70,7 @@ func (n *nation) aboardSince(serial uint64) (satellite int32, found bool) {
 // halt the nation, its desks use up the lost serials with orders that are easy to grant.
 func (n *nation) reuseSerials(count uint64, satellite int32) {
 	for range count {
-		n.pursue(&ledger.Request{
+		n.sendAndFollow(&ledger.Request{
 			Id: n.newID(), Satellite: satellite, DurationS: 1, Acknowledge: ledger.Request_IN_TURN,
 			NotBefore: n.mission(), NotAfter: n.mission() + n.charter.HorizonS - escrow.HourS/2,
 		}, nil)
@@ -81,13 +81,16 @@ func (n *nation) reuseSerials(count uint64, satellite int32) {
 // own signature on the end of the partner's copy.
 func (n *nation) showHeads() {
 	owner := n.restored
+	if len(n.record.Lives) > 0 {
+		owner = n.nations[n.record.Lives[0].Nation] // whose former lives' heads must not halt it
+	}
 	if owner == nil || owner == n || owner.twin.Halted() != "" {
 		return
 	}
 	for _, f := range []feed{{owner.index, msg.Log_AUTHORITY}, {owner.index, msg.Log_CLAIMS}} {
 		head := chain.Log(f).Head(n.copyOf(f))
 		n.send(n.index, owner.index, owner.whileUp(func() {
-			if chain.Log(f).Lost(owner.disk, n.charter, head) {
+			if chain.Log(f).Lost(owner.disk, owner.ledger.Charter(), head) {
 				owner.propose(&ledger.Command{Does: &ledger.Command_OwnHead{OwnHead: head}}, nil)
 			}
 		}), nil)
@@ -100,12 +103,12 @@ func (n *nation) showHeads() {
 func (n *nation) hasGrounds(incident ledger.Incident) bool {
 	doubt, ok := errors.AsType[*ledger.Doubt](incident.Err)
 	return ok && slices.ContainsFunc(doubt.Credits, func(id escrow.DeedID) bool {
-		return !n.whole(id.Giver) && !bytes.Equal(n.deedBody(id), n.nations[incident.Nation].deedBody(id))
+		return !n.intact(id.Giver) && !bytes.Equal(n.deedBody(id), n.nations[incident.Nation].deedBody(id))
 	})
 }
 
 func (n *nation) deedBody(id escrow.DeedID) []byte {
-	for _, signed := range n.archive().Deeds(ledger.DeedPlace{}) {
+	for _, signed := range n.archive().Deeds(ledger.DeedPosition{}) {
 		if d, err := n.ledger.Book().Parse(signed); err == nil && d.ID == id {
 			return signed.Body
 		}
@@ -114,13 +117,13 @@ func (n *nation) deedBody(id escrow.DeedID) []byte {
 }
 
 func (n *nation) claims() [][]byte {
-	return chain.Log{Nation: n.index, Kind: msg.Log_CLAIMS}.Publish(n.disk, n.charter, n.key, 0, 0).Entries
+	return chain.Log{Nation: n.index, Kind: msg.Log_CLAIMS}.Publish(n.disk, n.ledger.Charter(), n.key, 0, 0).Entries
 }
 
-// retraced is how many entries a restored nation's claims have in common with
-// those that it had before. It may well expire the same orders in the same words.
+// retraced is how many entries a restored nation's claims log has in common with the one that it had before. There
+// can be some after the backup, since it may well expire the same orders again in the same way.
 func (n *nation) retraced() (same uint64) {
-	if n.whole(n.index) {
+	if n.intact(n.index) {
 		return 0
 	}
 	for i, entry := range n.claims() {
@@ -132,8 +135,8 @@ func (n *nation) retraced() (same uint64) {
 	return same
 }
 
-// checkRanAsItself holds even a restored nation to calling an order executed only
-// if it was, and not for the sake of a lost one that had its serial.
+// checkRanAsItself checks that even a restored nation calls an order executed only if it was, and not because a lost
+// order with its serial was.
 func (n *nation) checkRanAsItself(o *ledger.Order) {
 	ran := func(entry onboard.Entry) bool {
 		c := entry.Command
@@ -145,7 +148,7 @@ func (n *nation) checkRanAsItself(o *ledger.Order) {
 	}
 }
 
-// whole reports whether none of some nations has been restored.
-func (w *world) whole(nations ...int) bool {
+// intact reports whether none of some nations has been restored.
+func (w *world) intact(nations ...int) bool {
 	return w.restored == nil || !slices.Contains(nations, w.restored.index)
 }

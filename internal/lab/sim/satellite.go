@@ -7,21 +7,21 @@ import (
 	"math"
 	"slices"
 
-	"accord.example/boreal/internal/escrow"
-	"accord.example/boreal/internal/msg"
-	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/onboard"
+	"accord.example/boreal/internal/world/msg"
+	"accord.example/boreal/internal/world/orbit"
 )
-
-// graceS is two wall seconds, as in a real satellite's process.
-const graceS = 2 * speed
 
 // A satellite does what package satellite does around its Computer.
 type satellite struct {
 	process
 	config    onboard.Config
+	flight    *orbit.Flight
 	disk      onboard.Disk
 	boot      uint64
 	bootSkewS int64
+	edition   int // by its log
 	computer  *onboard.Computer
 
 	loaded       map[loading]bool
@@ -42,6 +42,8 @@ type loading struct {
 
 func (w *world) launch(config onboard.Config) *satellite {
 	s := &satellite{process: process{world: w, index: config.Satellite}, config: config, disk: onboard.Disk{}, loaded: map[loading]bool{}}
+	s.flight = w.record.Run.Truth.Flight(config.Charter, s.index)
+	s.config.Flight = func(t int64) *orbit.Propagator { return s.flight.At(t) }
 	s.start(onboard.Launch)
 	w.every(beat, s.whileUp(s.advance))
 	return s
@@ -53,13 +55,16 @@ func (s *satellite) start(boot uint64) {
 	s.down, s.boot, s.bootSkewS, s.computer = false, boot, s.skewS, computer
 	s.knownAtBoot = nil
 	for _, n := range s.nations {
-		s.knownAtBoot = append(s.knownAtBoot, n.twin.Mandates().Rulings(s.index))
+		if s.knownAtBoot = append(s.knownAtBoot, nil); n.knows(s.index) {
+			s.knownAtBoot[n.index] = n.twin.Mandates().Rulings(s.index)
+		}
 	}
 	s.carryOut(out)
 }
 
+// moment has a grace of two wall seconds, as in a real satellite's process.
 func (s *satellite) moment() onboard.Moment {
-	return onboard.Moment{Now: s.clock(), SetS: s.skewS - s.bootSkewS, GraceS: graceS}
+	return onboard.Moment{Now: s.clock(), SetS: s.skewS - s.bootSkewS, GraceS: 2 * s.secondS()}
 }
 
 func (s *satellite) advance() { s.carryOut(s.computer.Advance(s.moment())) }
@@ -69,7 +74,10 @@ func (s *satellite) hail() []onboard.Report { return s.carryOut(s.computer.Hail(
 func (s *satellite) receive(segment *msg.Signed) []onboard.Report {
 	out := s.computer.Receive(s.moment(), segment)
 	reports := s.carryOut(out)
-	s.checkRulingsAreBack(segment)
+	if s.lifelike {
+		return reports
+	}
+	s.checkRulingsAreBack(segment, out.Log)
 	for _, entry := range out.Log {
 		if entry.Event == onboard.DeedApplied && len(entry.Deed.Time) > 0 && s.chance(0.2) {
 			s.tryStaleCommand(entry)
@@ -83,7 +91,10 @@ func (s *satellite) carryOut(out onboard.Output) []onboard.Report {
 	for _, entry := range out.Log {
 		entry.WallMs = s.record.Run.BeganUnixMs + s.now.Milliseconds()
 		s.record.SatelliteLog = append(s.record.SatelliteLog, entry)
-		if entry.Event == onboard.Loaded {
+		if entry.Event == onboard.Booted || entry.Event == onboard.EditionTaken {
+			s.edition = entry.Edition
+		}
+		if entry.Event == onboard.Loaded && !s.lifelike {
 			s.loaded[loading{s.boot, entry.Nation, entry.Command.Order}] = true
 		}
 		if entry.Event == onboard.Executed && s.afterNextRun != nil {
@@ -95,22 +106,41 @@ func (s *satellite) carryOut(out onboard.Output) []onboard.Report {
 			s.tell("%s", line)
 		}
 	}
-	s.reports = append(s.reports, out.Reports...)
+	if !s.lifelike {
+		s.reports = append(s.reports, out.Reports...)
+	}
 	return out.Reports
 }
 
-// checkRulingsAreBack holds safe mode to its purpose: once it has had an owner's
-// segment for this boot, the satellite has each ruling that the owner knew of.
-func (s *satellite) checkRulingsAreBack(signed *msg.Signed) {
+// checkRulingsAreBack checks that safe mode does its job: once it has had an owner's segment for this boot, the
+// satellite has each ruling that the owner knew of. A segment with only the first of the charter's changes doesn't
+// count, and then the owner must not resume.
+func (s *satellite) checkRulingsAreBack(signed *msg.Signed, log []onboard.Entry) {
 	segment, err := msg.DecodeSegment(signed)
 	must(err)
-	nation := int(segment.Nation)
-	if s.boot == onboard.Launch || segment.Boot != s.boot || len(s.knownAtBoot[nation]) == 0 {
+	if segment.Boot == s.boot && int(segment.Edition) <= s.edition {
+		s.requireRulingsOf(int(segment.Nation), segment.Mandate)
+	}
+	for _, entry := range log {
+		if entry.Event == onboard.OwnerResumed {
+			s.requireRulingsOf(entry.Nation, entry.Mandate)
+		}
+	}
+}
+
+func (s *satellite) requireRulingsOf(nation int, mandate uint32) {
+	if s.formerMandate(nation, mandate) {
+		return // an old site never knew what the new life does, which must still bring it
+	}
+	if s.boot == onboard.Launch || nation >= len(s.knownAtBoot) || len(s.knownAtBoot[nation]) == 0 {
 		return
 	}
 	saved := bytes.Join(slices.Collect(maps.Values(s.disk)), nil)
 	for _, ruling := range s.knownAtBoot[nation] {
-		if !bytes.Contains(saved, msg.Encode(ruling.Motion)) && s.whole(nation) {
+		if s.reborn(nation, int(ruling.Motion.Nation)) && s.nations[nation].twin.Mandates().Closed(ruling.Motion) {
+			continue // a lost ledger kept that from being upheld. No satellite would take it now
+		}
+		if !bytes.Contains(saved, msg.Encode(ruling.Motion)) && s.intact(nation) {
 			s.fail("safe_mode_restores_rulings", "at %v satellite %d counts nation %d as heard, but lacks its ruling %+v",
 				s.now, s.index, nation, motionOf(ruling.Motion))
 		}
@@ -128,12 +158,13 @@ func (s *satellite) tryStaleCommand(applied onboard.Entry) {
 	key, err := n.twin.Mandates().Key(n.index, s.index, mandate)
 	must(err)
 	// A giver's new mandate may have disowned the deed.
-	if n.keys[string(key)] == nil || n.index == applied.Nation && mandate != applied.Mandate {
+	slewS := s.config.Charter.Satellites[s.index].SlewS
+	if seconds.LengthS <= slewS || n.keys[string(key)] == nil || n.index == applied.Nation && mandate != applied.Mandate {
 		return
 	}
 	segment := s.accord.Sign(n.keys[string(key)], &msg.Segment{
 		Nation: int32(n.index), Mandate: mandate, Satellite: int32(s.index), Commands: []*msg.Command{{
-			Order: math.MaxUint32, Mandate: mandate, Start: seconds.Start, DurationS: seconds.LengthS,
+			Order: math.MaxUint32, Mandate: mandate, Start: seconds.Start + slewS, DurationS: seconds.LengthS - slewS,
 			Epochs: []*msg.Stretch{{LengthS: seconds.LengthS, Epoch: seconds.Epoch - 1}},
 		}},
 	})

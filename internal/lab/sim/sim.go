@@ -1,31 +1,34 @@
-// Package sim runs a small Accord in one goroutine, from one seed.
+// Package sim runs an Accord in one goroutine, from one seed. It promises that the same seed gives the same run, down
+// to the last byte of every ledger, for as long as the rules stay the same.
 //
-// The ledger, lending, logs, mirror, antenna planning, sealing and on-board
-// rules are the real ones, with real signatures. The clock, the network, the
-// disks and the thin layer of each process that joins them are simulated. Raft
-// is not in it: a nation is one machine whose batches commit whole or not at all.
+// The ledger, lending, logs, mirror, antenna planning, sealing and on-board rules are the real ones, with real
+// signatures. The clock, the network, the disks and the thin layer of each process that joins them are simulated.
+// Raft is not in it: a nation is one machine whose batches commit whole or not at all.
 //
-// A run has three parts. Desks send orders while things break. Then all is
-// mended, and the Accord must come to rest: every order ended, no quota in
-// transit. Last, the drills' auditor judges the record.
+// Run, in this file, looks for broken promises, in a tiny Accord where all that can go wrong does. A run has three
+// parts. Desks send orders (desk.go) while things break (faults.go). Then all is mended, and the Accord must come to
+// rest: every order ended, no quota in transit. Last, the drills' auditor judges the record (judge.go).
 //
-// It promises that the same seed gives the same run, down to the last byte of
-// every ledger, for as long as the rules stay the same.
+// Play measures. It plays a workload in a lifelike world, where commits, messages and silences take as long as they
+// really do and work takes no time, and gives a drill's report. play.go has its desks, stream.go its logs and
+// play_faults.go its faults.
 package sim
 
 import (
+	"crypto/ed25519"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"runtime/debug"
 	"time"
 
 	"github.com/tidwall/btree"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/lab/record"
-	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // Every time.Duration here is wall time, as the auditor counts it, and every
@@ -39,14 +42,14 @@ const (
 	opening = 2 * time.Second
 	// settling is a little more than news may take once it can travel.
 	settling = 15 * time.Second
-	// patience is how long after the last possible window the Accord may take to
-	// come to rest.
-	patience = 5 * hour
+	// restTimeout is how long after the last possible window the Accord may take to come to rest.
+	restTimeout = 5 * hour
 )
 
 // A Result is how one seed went.
 type Result struct {
 	Seed     uint64
+	Physical bool // it flew the physical fleet
 	Failures []Failure
 	// Tally counts what happened, by a few words for each kind of thing.
 	Tally map[string]int
@@ -59,16 +62,25 @@ type Result struct {
 type Failure struct{ Check, What string }
 
 // Replay is the command that runs the seed again.
-func (r *Result) Replay() string { return fmt.Sprintf("boreal simulate --seed %d", r.Seed) }
+func (r *Result) Replay() string {
+	if r.Physical {
+		return fmt.Sprintf("boreal simulate --physical --seed %d", r.Seed)
+	}
+	return fmt.Sprintf("boreal simulate --seed %d", r.Seed)
+}
 
 // A world is one run.
 type world struct {
+	onEntry func(nation int, entry []byte) // if set, is shown all that each ledger applies
 	*Result
 	random *rand.Rand
 	story  io.Writer
+	// A lifelike world is Play's. In Run's, links, stations and desks' lines misbehave all the
+	// time, and each step is checked.
+	lifelike bool
 
 	now     time.Duration
-	agenda  *btree.BTreeG[event]
+	events  *btree.BTreeG[event]
 	planned uint64
 	closing time.Duration // when desks fall silent, and the last fault is mended
 
@@ -76,12 +88,18 @@ type world struct {
 	accord     msg.Accord
 	links      [][]link // from one nation to another
 	nations    []*nation
-	stations   []*groundStation
+	stations   []*groundStation // the founding ones by number, and then any that were added
 	satellites []*satellite
-	habit      habit
+	reachS     int64 // how far ahead orders can be placed
+	calls      int   // desks' requests that wait for an answer, in a lifelike world
+	desks      deskProfile
 	ids        int
-	restored   *nation // from a backup, if any has been
+	restored   *nation   // from a backup, if any has been
+	oldSites   []*nation // of nations that have lost their ledgers; see keepOldSite
 	skewedTo   time.Duration
+	enacted    int                           // the rulings whose satellites and nations have been started
+	spareKeys  map[string]ed25519.PrivateKey // of those, by public key
+	pledges    map[pledge]int                // their numbers among the record's changes
 
 	record *record.Record
 }
@@ -93,16 +111,25 @@ type event struct {
 }
 
 func newWorld(seed uint64, story io.Writer) *world {
+	msg.CacheOwnSignatures()
 	return &world{
 		Result: &Result{Seed: seed, Tally: map[string]int{}}, random: rand.New(rand.NewPCG(seed, 0)), story: story,
-		agenda: btree.NewBTreeGOptions(
+		events: btree.NewBTreeGOptions(
 			func(a, b event) bool { return a.at < b.at || a.at == b.at && a.number < b.number }, btree.Options{NoLocks: true}),
 	}
 }
 
 // Run plays one seed. If story is not nil, it is told each step.
-func Run(seed uint64, story io.Writer) (result *Result) {
+func Run(seed uint64, story io.Writer) *Result { return newWorld(seed, story).run() }
+
+// RunPhysical is Run on the physical fleet, with burns, blackouts and pilots that lie among the faults.
+func RunPhysical(seed uint64, story io.Writer) *Result {
 	w := newWorld(seed, story)
+	w.Physical = true
+	return w.run()
+}
+
+func (w *world) run() (result *Result) {
 	result = w.Result
 	defer func() {
 		if problem := recover(); problem != nil {
@@ -113,19 +140,33 @@ func Run(seed uint64, story io.Writer) (result *Result) {
 	w.closing = w.between(2*hour, 4*hour)
 	w.planDesks()
 	w.planFaults()
+	w.planCampaigns()
+	w.planAmendments()
+	w.planRosters()
+	w.planGrowth()
+	w.planGifts()
+	w.planRecovery()
+	if w.Physical {
+		w.planPhysics()
+	}
 	w.runUntil(w.closing + settling)
-	w.readHoldings()
-	for limit := w.now + w.wall(w.charter.HorizonS) + patience; !w.atRest() && w.now < limit; {
+	w.finishRulings()
+	w.readHoldings(w.charter.HorizonS/escrow.HourS + 1)
+	for limit := w.now + w.wall(w.charter.HorizonS) + restTimeout; !w.atRest() && w.now < limit; {
 		w.runUntil(w.now + settling)
 	}
+	for _, n := range w.nations {
+		n.claimsAtRest = n.position(feed{n.index, msg.Log_CLAIMS})
+	}
 	w.runUntil(w.now + settling)
+	w.finishRulings() // a gift is pledged as late as the orders in its way end
 	w.judge()
 	return result
 }
 
 func (w *world) after(wait time.Duration, do func()) {
 	w.planned++
-	w.agenda.Set(event{w.now + wait, w.planned, do})
+	w.events.Set(event{w.now + wait, w.planned, do})
 }
 
 // every repeats do for ever, from a moment of its own.
@@ -139,8 +180,8 @@ func (w *world) every(interval time.Duration, do func()) {
 }
 
 func (w *world) runUntil(end time.Duration) {
-	for next, ok := w.agenda.Min(); ok && next.at <= end; next, ok = w.agenda.Min() {
-		w.agenda.PopMin()
+	for next, ok := w.events.Min(); ok && next.at <= end; next, ok = w.events.Min() {
+		w.events.PopMin()
 		w.now = next.at
 		next.do()
 	}
@@ -148,11 +189,14 @@ func (w *world) runUntil(end time.Duration) {
 }
 
 // mission is what a true clock shows.
-func (w *world) mission() int64 { return w.record.Run.Mission(w.now) }
+func (w *world) mission() int64 { return w.record.Run.Mission(max(w.now, 0)) }
 
 func (w *world) wall(seconds int64) time.Duration {
-	return (time.Duration(seconds) * time.Second / speed).Round(time.Millisecond)
+	return w.due(float64(seconds)).Round(time.Millisecond)
 }
+
+// secondS is a wall second in mission seconds.
+func (w *world) secondS() int64 { return int64(math.Ceil(w.record.Run.Speed)) }
 
 func (w *world) hour() int64 { return w.mission() / escrow.HourS }
 

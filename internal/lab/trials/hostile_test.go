@@ -8,10 +8,11 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/chain"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/links"
-	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/chain"
+	"accord.example/boreal/internal/world/msg"
 )
 
 func deed(from int, number uint64, to int, hour time.Time, energyJ int64) *msg.Deed {
@@ -51,7 +52,7 @@ func TestADeedThatIsRepeatedOrComesEarlyCountsOnce(t *testing.T) {
 	tr.give(0, client.Gift{ID: "first", Receiver: 1, Hour: hour, EnergyJ: 1000})
 	second := deed(1, 1, 2, hour, tr.shareJ()+1000)
 	second.FundedBy = []*msg.DeedID{{Giver: 0, Mandate: 1, Number: 1}}
-	im.publish(deedNotice(im.sign(second)), deedNotice(im.sign(second)))
+	im.publishDeeds(im.sign(second), im.sign(second))
 	tr.awaitStatus(2, "the second deed", func(s client.Status) bool { return s.Partners[1].Feeds.Deeds == 1 })
 	if held := tr.held(2, 2, hour); held != had {
 		t.Fatalf("nation 2 holds %+v before the deed that funds it has come", held)
@@ -62,7 +63,7 @@ func TestADeedThatIsRepeatedOrComesEarlyCountsOnce(t *testing.T) {
 
 	// A new leader is sent the whole log again, and then something new.
 	tr.kill(launch.Leader(2))()
-	im.publish(deedNotice(im.sign(deed(1, 2, 2, hour.Add(time.Hour), 1))))
+	im.publishDeeds(im.sign(deed(1, 2, 2, hour.Add(time.Hour), 1)))
 	tr.awaitStatus(2, "the third deed", func(s client.Status) bool { return s.Partners[1].Feeds.Deeds == 2 })
 	if held := tr.held(2, 2, hour); held != had {
 		t.Fatalf("nation 2 holds %+v after the repeat, want %+v", held, had)
@@ -87,18 +88,20 @@ func TestALyingPartnerIsReportedAndHarmsNobodyElse(t *testing.T) {
 		theirSeconds.Time = []*msg.Seconds{{OffsetS: uint32(had.Runs[0].Start.Sub(hour).Seconds()), LengthS: 1, Epoch: 1}}
 		unsigned.Signature[0]++
 		vote := im.sign(&msg.Vote{Voter: liar, Motion: &msg.Motion{Nation: victim, Mandate: 1}})
-		im.publish(
-			deedNotice(im.sign(deed(liar, 1, 0, hour, tr.shareJ()+1))), deedNotice(im.sign(theirSeconds)), deedNotice(unsigned),
-			deedNotice(im.sign(deed(victim, 1, 0, hour, 1))), deedNotice(im.sign(deed(liar, 4, 0, hour, -1))), []byte("\xff\xff\xff"),
-			msg.Encode(&msg.Notice{About: &msg.Notice_Certificate{Certificate: &msg.Certificate{Votes: []*msg.Signed{vote, vote}}}}),
-			deedNotice(im.sign(deed(liar, 5, 0, hour, 7))), // the rest of the log still counts
+		im.publish([]byte("\xff\xff\xff"), msg.Encode(&msg.Notice{About: &msg.Notice_Certificate{Certificate: &msg.Certificate{Votes: []*msg.Signed{vote, vote}}}}))
+		im.publishDeeds(
+			im.sign(deed(liar, 1, 0, hour, tr.shareJ()+1)), im.sign(theirSeconds), unsigned,
+			im.sign(deed(victim, 1, 0, hour, 1)), im.sign(deed(liar, 4, 0, hour, -1)),
+			im.sign(deed(liar, 5, 0, hour, 7)), // the rest of the log still counts
 		)
 		reported(tr, "refused")
 		tr.awaitStatus(0, "the last deed", func(s client.Status) bool { return s.Partners[0].Feeds.Deeds == 5 })
+		// One that had none of the first history could see no fork in the second.
+		tr.awaitStatus(victim, "the last deed", func(s client.Status) bool { return s.Partners[liar].Feeds.Deeds == 5 })
 	})
 	tr.step("a forged head", func(tr trial) {
 		im.change(func() { im.tamper = func(c *msg.Chunk) { c.Head.Signature[0]++ } })
-		im.publish(deedNotice(im.sign(deed(liar, 6, 0, hour.Add(time.Hour), 1))))
+		im.publishDeeds(im.sign(deed(liar, 6, 0, hour.Add(time.Hour), 1)))
 		reported(tr, "forged")
 	})
 	tr.step("a malformed chunk", func(tr trial) {
@@ -107,12 +110,12 @@ func TestALyingPartnerIsReportedAndHarmsNobodyElse(t *testing.T) {
 	})
 	tr.step("a second history", func(tr trial) {
 		im.change(func() {
-			log := chain.Log{Nation: liar, Kind: msg.Log_AUTHORITY}
+			log := chain.Log{Nation: liar, Kind: msg.Log_CLAIMS}
 			end, _ := log.End(im.logs)
 			im.tamper = nil
-			im.logs.DeleteRange([]byte{0}, []byte{0xff})
-			for range end + 1 {
-				log.Append(im.logs, deedNotice(im.sign(deed(liar, 9, 0, hour, tr.shareJ()))))
+			im.logs.DeleteRange(log.Prefix(), store.PrefixEnd(log.Prefix()))
+			for number := range end + 1 {
+				log.AppendDeeds(im.logs, []*msg.Signed{im.sign(deed(liar, number+1, 0, hour, tr.shareJ()))})
 			}
 		})
 		reported(tr, "forked")
@@ -131,6 +134,7 @@ func TestALyingPartnerIsReportedAndHarmsNobodyElse(t *testing.T) {
 // The list of claims goes by nation, so a claim that can't be written, or can't be
 // paged past, would hide those of every later nation.
 func TestAbsurdClaimsHideNobodyElses(t *testing.T) {
+	long(t)
 	const liar, honest = 1, 2
 	tr := start(t, launch.Config{})
 	tr.awaitPartners()
@@ -161,4 +165,30 @@ func TestAbsurdClaimsHideNobodyElses(t *testing.T) {
 	if last.Nation != honest {
 		t.Errorf("the list ends with %+v, before the honest nation's order", last)
 	}
+}
+
+func TestAPartnerWhoseDeedsWaitForEverIsReadNoFurtherThanItsBudget(t *testing.T) {
+	long(t)
+	const liar, deeds, perSlot = 1, 4000, 100
+	tr := start(t, launch.Config{Speed: 1})
+	tr.awaitPartners()
+	im := tr.impersonate(liar, false)
+	for number := range uint64(deeds) {
+		d := deed(liar, number+1, 0, tr.hour(2+int(number/perSlot)), 0)
+		d.FundedBy = slices.Repeat([]*msg.DeedID{{}}, 768) // 1.5 kB in the log, and 20 kB in memory
+		im.publishDeeds(im.sign(d))
+	}
+	stopsShort := func(tr trial) {
+		tr.awaitIncident(0, liar, "refused")
+		tr.awaitStatus(0, "that it stopped short", func(s client.Status) bool { return s.Ready && s.Partners[0].Feeds.Deeds < deeds/2 })
+	}
+	tr.step("at first", stopsShort)
+	tr.kill(launch.AllReplicas(0))()
+	tr.awaitStatus(0, "that it is ready", func(s client.Status) bool { return s.Ready })
+	tr.step("after a restart", stopsShort)
+
+	gift := client.Gift{ID: "honest", Receiver: 0, Hour: tr.hour(2), EnergyJ: 5}
+	had := tr.held(0, 0, gift.Hour)
+	tr.give(2, gift)
+	tr.awaitHeld(0, 0, gift.Hour, plus(had, 1, gift))
 }

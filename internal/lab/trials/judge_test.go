@@ -10,17 +10,17 @@ import (
 
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/lab/launch/launchtest"
-	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/rules/onboard"
 )
 
-// logged returns the lines of a satellite's own log that tell of one kind of event.
-func (tr trial) logged(satellite int, event onboard.Event) (entries []onboard.Entry) {
+// logged returns the lines of a satellite's own log that tell of some kinds of event.
+func (tr trial) logged(satellite int, events ...onboard.Event) (entries []onboard.Entry) {
 	tr.Helper()
 	text, err := os.ReadFile(tr.accord.SatelliteLog(satellite))
 	tr.must(err)
 	for line := range bytes.Lines(text[:bytes.LastIndexByte(text, '\n')+1]) {
 		var entry onboard.Entry
-		if tr.must(json.Unmarshal(line, &entry)); entry.Event == event {
+		if tr.must(json.Unmarshal(line, &entry)); slices.Contains(events, entry.Event) {
 			entries = append(entries, entry)
 		}
 	}
@@ -35,6 +35,9 @@ type orderKey struct {
 func (tr trial) allOrders(ctx context.Context) (map[orderKey]client.Order, error) {
 	orders := map[orderKey]client.Order{}
 	for nation, desk := range tr.desks {
+		if desk == nil { // an impostor has taken its place
+			continue
+		}
 		for order, err := range desk.AllOrders(ctx, client.OrderFilter{}) {
 			if err != nil {
 				return nil, err
@@ -89,7 +92,7 @@ func (tr trial) judge() (granted, ran int) {
 	tr.checkSaved()
 
 	runs := map[orderKey]int{}
-	for satellite := range tr.accord.Charter.Satellites {
+	for satellite := range tr.accord.Edition().Satellites {
 		lastNumber := map[int]uint64{}
 		for _, e := range tr.logged(satellite, onboard.Executed) {
 			key := orderKey{e.Nation, e.Command.Order}

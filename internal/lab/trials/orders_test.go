@@ -9,22 +9,28 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/launch/launchtest"
 	"accord.example/boreal/internal/lab/links"
-	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/rules/onboard"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // load has every nation send orders, each to run as soon as it can, until stop.
-func (tr trial) load() (stop func()) {
+func (tr trial) load() (stop func()) { return tr.loadOn(len(tr.accord.Charter.Satellites)) }
+
+// loadOn is load for the first few satellites.
+func (tr trial) loadOn(satellites int) (stop func()) {
 	ctx, cancel := context.WithCancel(tr.Context())
 	var desks sync.WaitGroup
 	for nation, desk := range tr.desks {
+		if desk == nil {
+			continue
+		}
 		desks.Go(func() {
 			for i, pace := 0, time.Tick(25*time.Millisecond); ctx.Err() == nil; i++ {
 				request := client.Request{
-					ID: fmt.Sprint("load-", i), Satellite: new(i % len(tr.accord.Charter.Satellites)), DurationS: 2, EnergyJ: 20, StorageMB: 1,
+					ID: fmt.Sprint("load-", i), Satellite: new(i % satellites), DurationS: 2, EnergyJ: 20, StorageMB: 1,
 				}
 				if order, err := desk.Submit(ctx, request); err == nil {
 					tr.remember(order)

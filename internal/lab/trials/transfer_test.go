@@ -2,6 +2,8 @@ package trials
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -21,6 +23,17 @@ func (tr trial) give(nation int, gift client.Gift) client.Deed {
 	deed, err := tr.desks[nation].Give(tr.ctx(), gift)
 	tr.must(err)
 	return deed
+}
+
+// deliver gives, and waits until the receiver has the deed. A gift is answered before it is published,
+// so until then no partner need have any sign of it.
+func (tr trial) deliver(nation int, gift client.Gift) {
+	tr.Helper()
+	tr.give(nation, gift)
+	tr.await(func(context.Context) error {
+		known := slices.ContainsFunc(tr.deeds(gift.Receiver, gift.Hour), func(d client.Deed) bool { return d.Giver == nation })
+		return unless(known, nil, "nation %d has no deed of nation %d", gift.Receiver, nation)
+	})
 }
 
 // stall leaves a nation's leader able to take things in, but not to commit them.
@@ -126,4 +139,29 @@ func TestATransferIsWholeAndOnceWhoeverDies(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestABystanderListsEveryDeedAndCommitsOnlyItsOwn(t *testing.T) {
+	tr := start(t, launch.Config{})
+	tr.awaitPartners()
+	var want []string
+	for i, pair := range [][2]int{{giver, receiver}, {giver, receiver}, {receiver, giver}, {receiver, bystander}, {giver, receiver}} {
+		hour := tr.hour(10 + i/3)
+		d := tr.give(pair[0], client.Gift{ID: fmt.Sprint(i), Receiver: pair[1], Hour: hour, EnergyJ: 10})
+		want = append(want, fmt.Sprint(d.Giver, d.Number, pair[1] == bystander))
+	}
+	slices.Sort(want)
+	tr.await(func(ctx context.Context) error {
+		var got []string
+		for d, err := range tr.desks[bystander].AllDeeds(ctx, client.DeedFilter{Paging: client.Paging{Limit: 1}}) {
+			if err != nil {
+				return err
+			}
+			if !d.InTransit {
+				got = append(got, fmt.Sprint(d.Giver, d.Number, !d.Taken.IsZero()))
+			}
+		}
+		slices.Sort(got)
+		return unless(slices.Equal(got, want), nil, "it lists %q, want %q", got, want)
+	})
 }

@@ -22,11 +22,24 @@ func Builtins() []Builtin {
 		{"calm", "7 nations, 240 satellites and 40,000 orders an hour", calm},
 		{"crisis", "80% of orders on 12 satellites, a hunger that moves, one nation cut off", crisis{}.script},
 		{"crisis-tight", "a crisis whose demand about equals the hot satellites' capacity", crisis{perHour: tightPerHour}.script},
+		{"exact", "6,000 orders for nearly exact seconds on a nearly empty fleet", exact},
+		{"plans", "whole plans that each fill a satellite's hour with exact windows", plans},
+		{"region", "a crisis whose orders name places in one region", region},
+		{"random", "traffic whose whole character the seed draws (see --describe)", func(seed uint64) *script { return drawMix(seed).script() }},
+		{"physical", "the crisis by place on the physical fleet, with burns, blackouts and a cut", physical},
+		{"physical-smoke", "smoke on the physical fleet, with a burn and a blackout or two", func(seed uint64) *script { return smoke(seed).madePhysical(0.6, 2) }},
+		{"physical-chaos", "chaos-fixed on the physical fleet, with burns and blackouts on the hot satellites", func(seed uint64) *script { return chaos(seed).madePhysical(0.2, 12) }},
+		{"physical-random", "random on the physical fleet, with burns and blackouts", func(seed uint64) *script { return drawMix(seed).script().madePhysical(0.1, 6) }},
 		{"cutoff", "every station sealing while partners are slow, paused or gone", cutoff},
 		{"return", "a nation is away six hours, is revoked, and returns into a crisis", comeBack},
-		{"chaos", "every kind of fault, overlapping, in a crisis", chaos},
+		{"chaos", "every kind of fault and of change, overlapping, in a crisis", changingChaos},
+		{"chaos-fixed", "the same orders and faults, under a charter that never changes", chaos},
+		{"change", "in a crisis the Accord grows, a share moves, a nation is lost and recovered, and all is upgraded", change},
+		{"change-smoke", "the same in a small Accord", changeSmoke},
 		{"burst", "20,000 orders a wall second for 10 s at one nation, all within its share", burst},
+		{"overload", "six of nine nations send more than a small machine can answer, as another returns", overload},
 		{"large", "32 nations, 5,000 satellites and a million orders an hour, in a crisis", Large.script},
+		{"large-mixed", "that Accord with moving crises, exact ranges, cuts, kills and a burst", LargeMixed.script},
 		{"crisis-10x", "a crisis with ten times the orders", crisis{perHour: 10 * accordPerHour}.script},
 		{"crisis-kill", "a crisis with the hungry nation's leader killed at the peak", crisis{killLeader: true}.script},
 		{"crisis-many", "a crisis with three hungry nations at once", crisis{hungry: 3}.script},
@@ -48,14 +61,31 @@ func Names() []string {
 	return names
 }
 
-// Generate makes a built-in workload. The same name and seed give the same one.
-func Generate(name string, seed uint64) (*Workload, error) {
+func find(name string) (Builtin, error) {
 	for _, builtin := range Builtins() {
 		if builtin.Name == name {
-			return builtin.make(seed).finish(), nil
+			return builtin, nil
 		}
 	}
-	return nil, fmt.Errorf("%w: %q (there are %s)", ErrUnknown, name, strings.Join(Names(), ", "))
+	return Builtin{}, fmt.Errorf("%w: %q (there are %s)", ErrUnknown, name, strings.Join(Names(), ", "))
+}
+
+// Generate makes a built-in workload. The same name and seed give the same one.
+func Generate(name string, seed uint64) (*Workload, error) {
+	builtin, err := find(name)
+	if err != nil {
+		return nil, err
+	}
+	return builtin.make(seed).finish(), nil
+}
+
+// Describe says in one line what Generate would make.
+func Describe(name string, seed uint64) (string, error) {
+	if strings.HasSuffix(name, "random") {
+		return drawMix(seed).String(), nil
+	}
+	builtin, err := find(name)
+	return builtin.About, err
 }
 
 const accordPerHour = 40_000
@@ -63,6 +93,14 @@ const accordPerHour = 40_000
 // accord is the Boreal Accord at its real size.
 func accord(ends float64) Header {
 	return Header{Nations: 7, Satellites: 240, Stations: 60, Speed: 60, RTTMs: 80, MbitS: 100, Ends: ends}
+}
+
+// scoredUntil is the Accord for a workload whose orders stop early, so that most of
+// their windows pass before it ends.
+func scoredUntil(lastOrder, ends float64) Header {
+	header := accord(ends)
+	header.Score = []float64{0, lastOrder}
+	return header
 }
 
 // smoke runs its clock fast, because a satellite is heard only twice an orbit
@@ -73,7 +111,7 @@ func smoke(seed uint64) *script {
 	routine.queuePart = 0.05
 	s.send(routine)
 	s.send(stream{
-		to: s.lastSend(), perHour: 900, habits: urgentHabits,
+		to: s.lastSend(), perHour: 900, styles: urgentStyles,
 		nations: only(3, 0), satellites: only(6, 0, 1),
 	})
 	s.fault(20*minute, Fault{Do: Cut, Nations: []int{2}, For: 20 * minute})
@@ -97,7 +135,7 @@ func cutoff(seed uint64) *script {
 	s := newScript(header, seed)
 	routine := s.routine(accordPerHour * 0.6)
 	s.send(routine)
-	routine.perHour, routine.habits = accordPerHour*0.4, []habit{{1, Now, span{0, 0}, span{20 * minute, 75 * minute}}}
+	routine.perHour, routine.styles = accordPerHour*0.4, []orderStyle{{1, Now, span{0, 0}, span{20 * minute, 75 * minute}}}
 	s.send(routine)
 
 	nations := s.random.Perm(header.Nations)
@@ -142,17 +180,21 @@ func comeBack(seed uint64) *script {
 // orders an hour, so the `now` orders fill the first day and a half. The orders with narrow
 // ranges lie beyond that, so that none of them is refused for being behind the lane's end.
 func burst(seed uint64) *script {
-	const begins, orders = 5 * minute, 200_000
 	s := newScript(accord(45*minute), seed)
-	nation := s.random.IntN(s.Header.Nations)
+	s.burst(s.random.IntN(s.Header.Nations), 5*minute, 200_000)
+	return s
+}
+
+// burst has a nation send so many orders in ten wall seconds.
+func (s *script) burst(nation int, begins float64, orders int) {
 	plans := s.routine(0)
 	plans.targetPart = 0
 	relays := plans
 	relays.satellites = only(s.Header.Satellites, sequence(s.Header.Imagers(), s.Header.Satellites)...)
 	plans.satellites = plans.satellites[:s.Header.Imagers()]
 	var (
-		soon   = habit{acknowledge: Now, width: span{44 * hour, 46 * hour}}
-		narrow = habit{acknowledge: InTurn, lead: span{47 * hour, 71 * hour}, width: span{5 * minute, 20 * minute}}
+		soon   = orderStyle{acknowledge: Now, width: span{44 * hour, 46 * hour}}
+		narrow = orderStyle{acknowledge: InTurn, lead: span{47 * hour, 71 * hour}, width: span{5 * minute, 20 * minute}}
 	)
 	for range orders {
 		at := begins + s.draw(span{0, 10 * s.Header.Speed})
@@ -165,7 +207,6 @@ func burst(seed uint64) *script {
 			s.order(plans, at, nation, soon)
 		}
 	}
-	return s
 }
 
 func sequence(from, to int) []int {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -23,7 +24,7 @@ func generate(t *testing.T, name string, seed uint64) *Workload {
 func TestBuiltinsAreWellFormedAndVaried(t *testing.T) {
 	for _, name := range Names() {
 		t.Run(name, func(t *testing.T) {
-			if (name == "large" || name == "crisis-10x") && os.Getenv("BOREAL_LONG") == "" {
+			if (name == "large" || name == "large-mixed" || name == "crisis-10x") && os.Getenv("BOREAL_LONG") == "" {
 				t.Skip("millions of orders; set BOREAL_LONG=1")
 			}
 			w := generate(t, name, 1)
@@ -45,13 +46,14 @@ func TestBuiltinsAreWellFormedAndVaried(t *testing.T) {
 				}
 			}
 			for _, kind := range []string{Now, InTurn, "retry", "cancel", "narrow", "wide"} {
-				if !seen[kind] {
+				// These are one-sided on purpose, and have tests of their own.
+				if !seen[kind] && name != "exact" && name != "plans" && !strings.HasSuffix(name, "random") {
 					t.Errorf("there is no %s order", kind)
 				}
 			}
 
 			// Every fault and a sample of the rest must survive a trip through a file.
-			w.Events = slices.DeleteFunc(w.Events, func(e Event) bool { return e.Fault == nil && int(e.At)%50 != 0 })
+			w.Events = slices.DeleteFunc(w.Events, func(e Event) bool { return e.Fault == nil && e.Change == nil && int(e.At)%50 != 0 })
 			read, err := Read(bytes.NewReader(text(t, w)))
 			if err != nil || !reflect.DeepEqual(read, w) {
 				t.Errorf("it changed on its way through a file (%v)", err)

@@ -9,7 +9,9 @@ import "math"
 // No nation loses more than one replica's disk, since no group can survive
 // losing a majority of them. No process is struck twice at once, since the format
 // doesn't say what undoing the first fault would then mean.
-func chaos(seed uint64) *script {
+func chaos(seed uint64) *script { return dealChaos(seed).script }
+
+func dealChaos(seed uint64) *dealer {
 	const decks, begins, ends = 3, 20 * minute, 170 * minute
 	s, nations, hot := crisis{}.withCast(seed)
 	d := &dealer{
@@ -28,7 +30,7 @@ func chaos(seed uint64) *script {
 	for i, card := range cards {
 		card(math.Round(begins + gapS*(float64(i)+s.random.Float64())))
 	}
-	return s
+	return d
 }
 
 // A card adds its fault to the script at a time.

@@ -67,7 +67,7 @@ func (c crisis) withCast(seed uint64) (s *script, nations, hot []int) {
 		hunger.image = c.image
 		if c.overflights {
 			hunger.window = s.overflights()
-			hunger.habits = []habit{{weight: 1, acknowledge: InTurn}}
+			hunger.styles = []orderStyle{{weight: 1, acknowledge: InTurn}}
 		}
 		s.send(hunger)
 	}
@@ -77,6 +77,26 @@ func (c crisis) withCast(seed uint64) (s *script, nations, hot []int) {
 		s.fault(s.peak(crisisBegins, moves), Fault{Do: Kill, Nation: &first[0], Replica: new(Leader), For: 20 * minute})
 	}
 	return s, nations, slices.Concat(regions[0], regions[1])
+}
+
+// region is the crisis ordered by place. The hunger passes to another nation and a
+// third is cut off, as in the plain one, but the region stays.
+func region(seed uint64) *script { return regionIn(seed, (*script).someArea) }
+
+func regionIn(seed uint64, someArea func(s *script, sideKm float64) area) *script {
+	const lastOrder, sideKm = 150 * minute, 2000
+	s := newScript(scoredUntil(lastOrder, 4*hour), seed)
+	nations, where := s.random.Perm(s.Header.Nations), someArea(s, sideKm)
+	routine := s.routine(accordPerHour * (1 - hotPart))
+	routine.to = lastOrder
+	s.send(routine)
+	for turn, when := range []span{{crisisBegins, lastOrder / 2}, {lastOrder / 2, lastOrder}} {
+		hunger := s.hunger(when.least, when.most, accordPerHour*hotPart, nations[turn:turn+1], sequence(0, s.Header.Imagers()))
+		hunger.area = &where
+		s.send(hunger)
+	}
+	s.fault(lastOrder/4, Fault{Do: Cut, Nations: nations[2:3], For: lastOrder / 2})
+	return s
 }
 
 // regions chooses two separate sets of imagers, each 5% of the fleet.
@@ -99,8 +119,8 @@ func (s *script) hunger(from, to, perHour float64, hungry, region []int) stream 
 		satellites[satellite] = s.draw(span{0.8, 1.2})
 	}
 	return stream{
-		from: from, to: to, perHour: perHour, habits: urgentHabits,
-		nations: newLottery(nations), satellites: newLottery(satellites),
+		from: from, to: to, perHour: perHour, styles: urgentStyles,
+		nations: newWeightedChoice(nations), satellites: newWeightedChoice(satellites),
 	}
 }
 

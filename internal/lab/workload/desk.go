@@ -17,8 +17,8 @@ const (
 // A span is a range from which a number is drawn evenly.
 type span struct{ least, most float64 }
 
-// A habit is one way in which a desk words an order.
-type habit struct {
+// An orderStyle is one way in which a desk words an order.
+type orderStyle struct {
 	weight      float64
 	acknowledge string
 	lead        span // from sending the order to not_before
@@ -28,7 +28,7 @@ type habit struct {
 // A desk asks for `now` when it wants something soon, and for `in_turn` when it
 // plans ahead, since it knows that an acknowledged order closes its lane.
 var (
-	routineHabits = []habit{
+	routineStyles = []orderStyle{
 		{38, Now, span{0, 10 * minute}, span{2 * hour, 5 * hour}},            // as soon as possible
 		{8, Now, span{0, 0}, span{20 * minute, 75 * minute}},                 // short notice
 		{3, Now, span{60 * minute, 100 * minute}, span{5 * minute, 900}},     // one overflight, soon
@@ -36,7 +36,7 @@ var (
 		{21, InTurn, span{75 * minute, 5 * hour}, span{2 * minute, 600}},     // one overflight
 		{3, InTurn, span{6 * hour, 60 * hour}, span{10 * minute, 10 * hour}}, // the coming days
 	}
-	urgentHabits = []habit{
+	urgentStyles = []orderStyle{
 		{30, Now, span{0, 10 * minute}, span{90 * minute, 3 * hour}},
 		{10, Now, span{0, 0}, span{20 * minute, 75 * minute}},
 		{30, InTurn, span{45 * minute, 2 * hour}, span{30 * minute, 2 * hour}},
@@ -52,25 +52,28 @@ var (
 	typicalRelay = size{10, 60, 50, 5}
 )
 
+func (s *script) duration(of size) int64 { return of.leastS + s.random.Int64N(of.mostS-of.leastS+1) }
+
 // A stream is the orders of one kind that desks send over a stretch of time.
 type stream struct {
 	from, to   float64
 	perHour    float64
-	nations    lottery
-	satellites lottery
-	habits     []habit
+	nations    weightedChoice
+	satellites weightedChoice
+	styles     []orderStyle
 	image      size    // typicalImage if zero
 	targetPart float64 // of wide imaging orders, the part that names a point instead of a satellite
+	area       *area   // if set, every order names a point in it
 	queuePart  float64 // the part that would rather be queued than refused
 	// window, if set, replaces the range that the habit gave.
 	window func(satellite int, at float64) (notBefore, notAfter float64)
 }
 
-// A lottery draws an index in proportion to its weight. It holds running totals.
-type lottery []float64
+// A weightedChoice draws an index in proportion to its weight. It holds running totals.
+type weightedChoice []float64
 
-func newLottery(weights []float64) lottery {
-	totals, sum := make(lottery, len(weights)), 0.0
+func newWeightedChoice(weights []float64) weightedChoice {
+	totals, sum := make(weightedChoice, len(weights)), 0.0
 	for i, weight := range weights {
 		sum += weight
 		totals[i] = sum
@@ -78,7 +81,7 @@ func newLottery(weights []float64) lottery {
 	return totals
 }
 
-func (l lottery) draw(random *rand.Rand) int {
+func (l weightedChoice) draw(random *rand.Rand) int {
 	ticket := random.Float64() * l[len(l)-1]
 	return sort.Search(len(l)-1, func(i int) bool { return l[i] > ticket })
 }
@@ -132,7 +135,7 @@ func (s *script) batch() int {
 
 // send adds a stream's orders, in batches whose rate follows the swell.
 func (s *script) send(st stream) {
-	habits := habitLottery(st.habits)
+	habits := styleChoice(st.styles)
 	gapS := hour * meanBatch / (st.perHour * greatestSwell)
 	for at := st.from; ; {
 		if at += s.random.ExpFloat64() * gapS; at >= st.to {
@@ -143,63 +146,89 @@ func (s *script) send(st stream) {
 		}
 		nation := st.nations.draw(s.random)
 		for range s.batch() {
-			s.order(st, min(at+s.random.Float64(), st.to), nation, st.habits[habits.draw(s.random)])
+			s.order(st, min(at+s.random.Float64(), st.to), nation, st.styles[habits.draw(s.random)])
 		}
 	}
 }
 
-func habitLottery(habits []habit) lottery {
+func styleChoice(habits []orderStyle) weightedChoice {
 	weights := make([]float64, len(habits))
 	for i, h := range habits {
 		weights[i] = h.weight
 	}
-	return newLottery(weights)
+	return newWeightedChoice(weights)
 }
 
 // order adds one order, and the second thoughts that may follow it.
-func (s *script) order(st stream, at float64, nation int, h habit) {
+func (s *script) order(st stream, at float64, nation int, h orderStyle) {
 	satellite := st.satellites.draw(s.random)
-	imaging := satellite < s.Header.Imagers()
+	imaging := satellite < s.Header.Imagers() || satellite >= s.Header.Satellites
 	size := typicalRelay
 	if imaging {
 		size = cmp.Or(st.image, typicalImage)
 	}
-	durationS := size.leastS + s.random.Int64N(size.mostS-size.leastS+1)
+	durationS := s.duration(size)
 	notBefore := at + s.draw(h.lead)
 	notAfter := notBefore + s.draw(h.width) + float64(durationS)
 	if st.window != nil {
 		notBefore, notAfter = st.window(satellite, at)
 	}
-	s.sent[nation]++
-	order := &Order{
-		ID: "o" + strconv.Itoa(s.sent[nation]), Nation: nation, Satellite: &satellite,
-		NotBefore: int64(math.Ceil(notBefore)), NotAfter: int64(math.Ceil(notAfter)),
-		DurationS: durationS, EnergyJ: durationS * size.energyW, StorageMB: durationS * size.storageMBS,
-		Acknowledge: h.acknowledge, IfShort: Refuse,
-	}
-	if imaging && notAfter-notBefore >= hour && s.chance(st.targetPart) {
-		order.Satellite, order.Target = nil, s.point()
+	order := s.newOrder(nation, satellite, size, durationS)
+	order.NotBefore, order.NotAfter = int64(math.Ceil(notBefore)), int64(math.Ceil(notAfter))
+	order.Acknowledge = h.acknowledge
+	switch {
+	case st.area != nil:
+		order.Satellite, order.Target = nil, s.point(*st.area)
+	case imaging && notAfter-notBefore >= hour && s.chance(st.targetPart):
+		order.Satellite, order.Target = nil, s.point(north)
 	}
 	if s.chance(st.queuePart) {
 		order.IfShort = Queue
 	}
 	s.add(Event{At: at, Order: order})
-	s.secondThoughts(at, order)
+	s.secondThoughts(at, order, 0.02)
 }
 
-// point is a place in the northern half of the world, where the Accord's interests lie.
-func (s *script) point() *[2]float64 {
+// newOrder is the nation's next order, in turn and as yet with no range.
+func (s *script) newOrder(nation, satellite int, of size, durationS int64) *Order {
+	s.sent[nation]++
+	return &Order{
+		ID: "o" + strconv.Itoa(s.sent[nation]), Nation: nation, Satellite: &satellite,
+		DurationS: durationS, EnergyJ: durationS * of.energyW, StorageMB: durationS * of.storageMBS,
+		Acknowledge: InTurn, IfShort: Refuse,
+	}
+}
+
+// An area is a part of the world, in degrees.
+type area struct{ longitude, latitude span }
+
+// north is where the Accord's interests lie.
+var north = area{span{-180, 180}, span{20, 78}}
+
+// someArea is a square of the given side, somewhere between 45 and 70 degrees north.
+func (s *script) someArea(sideKm float64) area { return s.square(s.draw(span{45, 70}), sideKm) }
+
+// square is one of the given side, somewhere on a parallel.
+func (s *script) square(latitude, sideKm float64) area {
+	const kmADegree = 111
+	halfHeight := sideKm / kmADegree / 2
+	halfWidth := halfHeight / math.Cos(latitude*math.Pi/180)
+	longitude := s.draw(span{-180 + halfWidth, 180 - halfWidth})
+	return area{span{longitude - halfWidth, longitude + halfWidth}, span{latitude - halfHeight, latitude + halfHeight}}
+}
+
+func (s *script) point(in area) *[2]float64 {
 	hundredths := func(degrees span) float64 { return math.Round(s.draw(degrees)*100) / 100 }
-	return &[2]float64{hundredths(span{-180, 180}), hundredths(span{20, 78})}
+	return &[2]float64{hundredths(in.longitude), hundredths(in.latitude)}
 }
 
-// secondThoughts sends one order in a hundred again and cancels one in fifty.
+// secondThoughts sends one order in a hundred again, and cancels the given part.
 // Some cancellations come too late, and some are followed by a stray retry.
-func (s *script) secondThoughts(at float64, order *Order) {
+func (s *script) secondThoughts(at float64, order *Order, cancelledPart float64) {
 	if s.chance(0.01) {
 		s.add(Event{At: at + s.random.ExpFloat64()*minute, Order: order})
 	}
-	if s.chance(0.02) {
+	if s.chance(cancelledPart) {
 		at += s.Header.Speed + s.random.ExpFloat64()*20*minute
 		s.add(Event{At: at, Cancel: &Cancel{ID: order.ID, Nation: order.Nation}})
 		if s.chance(0.1) {
@@ -238,16 +267,16 @@ func (s *script) routine(perHour float64) stream {
 		}
 	}
 	return stream{
-		to: s.lastSend(), perHour: perHour, habits: routineHabits, targetPart: 0.05,
-		nations: newLottery(nations), satellites: newLottery(satellites),
+		to: s.lastSend(), perHour: perHour, styles: routineStyles, targetPart: 0.05,
+		nations: newWeightedChoice(nations), satellites: newWeightedChoice(satellites),
 	}
 }
 
 // only draws evenly among the chosen of n.
-func only(n int, chosen ...int) lottery {
+func only(n int, chosen ...int) weightedChoice {
 	weights := make([]float64, n)
 	for _, i := range chosen {
 		weights[i] = 1
 	}
-	return newLottery(weights)
+	return newWeightedChoice(weights)
 }

@@ -48,6 +48,7 @@ func Read(r io.Reader) (*Workload, error) {
 	lines := bufio.NewScanner(text)
 	lines.Buffer(nil, maxLineBytes)
 	var w *Workload
+	var c *census
 	number := 1
 	for ; lines.Scan(); number++ {
 		line := bytes.TrimSpace(lines.Bytes())
@@ -56,8 +57,9 @@ func Read(r io.Reader) (*Workload, error) {
 		case w == nil:
 			w = new(Workload)
 			w.Header, err = parseHeader(line)
+			c = newCensus(w.Header)
 		default:
-			err = w.appendLine(line)
+			err = w.appendLine(line, c)
 		}
 		if err != nil {
 			return nil, &LineError{number, err}
@@ -80,11 +82,11 @@ func unzipped(r io.Reader) (io.Reader, error) {
 	return buffered, nil
 }
 
-func (w *Workload) appendLine(line []byte) error {
+func (w *Workload) appendLine(line []byte, c *census) error {
 	if len(w.Events) == maxEvents {
 		return errors.New("too many events")
 	}
-	event, err := parseEvent(line, w.Header)
+	event, err := parseEvent(line, c)
 	if err != nil {
 		return err
 	}

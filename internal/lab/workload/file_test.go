@@ -7,6 +7,8 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+
+	"accord.example/boreal/internal/world/truth"
 )
 
 const header = `{"accord": {"nations": 7, "satellites": 241, "stations": 60, "speed": 60, "rtt_ms": 80, "mbit_s": 100}}` + "\n"
@@ -41,6 +43,32 @@ func TestReadFillsInDefaults(t *testing.T) {
 	}
 	if rollback, skew := w.Events[8].Fault, w.Events[9].Fault; rollback.Age != 300 || skew.By != -30 || skew.For != 60 {
 		t.Errorf("faults are %+v and %+v", rollback, skew)
+	}
+}
+
+const physicalKinds = `{"accord": {"nations": 2, "satellites": 6, "stations": 2, "speed": 60, "fleet": "physical"}}
+{"at": 1, "order": {"id": "a", "nation": 0, "target": [20, 40], "not_before": 0, "not_after": 9000, "duration_s": 2, "energy_j": 400, "storage_mb": 200, "sensor": "optical", "min_sun_deg": 0}}
+{"at": 2.5, "fault": {"do": "blackout", "satellite": 1, "notice": 0, "for": 600}}
+{"at": 3, "fault": {"do": "burn", "satellite": 5, "m_s": -1.5, "for": 60}}`
+
+func TestThePhysicalFleetsFields(t *testing.T) {
+	w, err := Read(strings.NewReader(physicalKinds))
+	if err != nil {
+		t.Fatal(err)
+	}
+	sun, angle := w.Events[0].Order.Limits()
+	start, end := w.Events[1].Fault.Closed(2.5)
+	want := truth.Truth{Drifts: true, Burns: []truth.Burn{{Satellite: 5, At: 103, MS: -1.5}}}
+	if !w.Header.Size().Physical || sun != 0 || angle != 45 || start != 3 || end != 603 || !reflect.DeepEqual(w.Truth(100), want) {
+		t.Errorf("sun %v, angle %v, closed from %d to %d, %+v", sun, angle, start, end, w.Truth(100))
+	}
+	for old, wrong := range map[string]string{
+		`"physical"`: `"reference"`, `"fleet": "physical"`: `"fleet": "real"`, `"optical"`: `"sonar"`, `"target": [20, 40]`: `"satellite": 0`,
+		`"notice": 0, `: ``, `-1.5`: `5000`, `"satellite": 5`: `"station": 0`,
+	} {
+		if _, err := Read(strings.NewReader(strings.Replace(physicalKinds, old, wrong, 1))); err == nil {
+			t.Errorf("%q was taken in place of %q", wrong, old)
+		}
 	}
 }
 
@@ -109,6 +137,7 @@ func TestReadRefusesWithTheLineNumber(t *testing.T) {
 // same after it has been written out again.
 func FuzzRead(f *testing.F) {
 	f.Add([]byte(everyKind))
+	f.Add([]byte(physicalKinds))
 	f.Add(zipped(everyKind))
 	f.Fuzz(func(t *testing.T, file []byte) {
 		w, err := Read(bytes.NewReader(file))

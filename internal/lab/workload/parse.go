@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"math"
 	"slices"
+
+	"accord.example/boreal/internal/world/truth"
 )
 
 // These bounds keep a hostile file from exhausting memory or overflowing a sum.
@@ -58,6 +60,7 @@ func (h Header) check() error {
 		}
 	}
 	return cmp.Or(
+		oneOf("fleet", cmp.Or(h.Fleet, Reference), Reference, Physical),
 		within("nations", h.Nations, 1, maxNations),
 		within("satellites", h.Satellites, 1, maxSatellites),
 		within("stations", h.Stations, 1, maxStations),
@@ -77,7 +80,8 @@ type eventLine struct {
 		ID     string `json:"id"`
 		Nation *int   `json:"nation"`
 	} `json:"cancel"`
-	Fault *faultLine `json:"fault"`
+	Fault  *faultLine `json:"fault"`
+	Change *Change    `json:"change"`
 }
 
 type orderLine struct {
@@ -92,18 +96,21 @@ type orderLine struct {
 	StorageMB   *float64  `json:"storage_mb"`
 	Acknowledge string    `json:"acknowledge"`
 	IfShort     string    `json:"if_short"`
+	Image
 }
 
 type faultLine struct {
 	Fault
-	Age *float64 `json:"age"`
-	By  *float64 `json:"by"`
-	For *float64 `json:"for"`
+	Age    *float64 `json:"age"`
+	By     *float64 `json:"by"`
+	Notice *float64 `json:"notice"`
+	MS     *float64 `json:"m_s"`
+	For    *float64 `json:"for"`
 }
 
 // parseEvent refuses fields that it doesn't know: a misspelt one would quietly
 // change what is played.
-func parseEvent(line []byte, h Header) (Event, error) {
+func parseEvent(line []byte, c *census) (Event, error) {
 	var written eventLine
 	decoder := json.NewDecoder(bytes.NewReader(line))
 	decoder.DisallowUnknownFields()
@@ -116,18 +123,22 @@ func parseEvent(line []byte, h Header) (Event, error) {
 	if err := required("at", written.At, 0, maxSeconds); err != nil {
 		return Event{}, err
 	}
-	if count(written.Order != nil, written.Cancel != nil, written.Fault != nil) != 1 {
-		return Event{}, errors.New("an event has exactly one of order, cancel and fault")
+	if count(written.Order != nil, written.Cancel != nil, written.Fault != nil, written.Change != nil) != 1 {
+		return Event{}, errors.New("an event has exactly one of order, cancel, fault and change")
 	}
 	event := Event{At: *written.At}
 	var err error
 	switch cancel := written.Cancel; {
 	case written.Order != nil:
-		event.Order, err = written.Order.order(h)
+		event.Order, err = written.Order.order(c.Header)
 	case written.Fault != nil:
-		event.Fault, err = written.Fault.fault(h)
+		event.Fault, err = written.Fault.fault(c.founding)
+	case written.Change != nil:
+		if event.Change, err = written.Change, c.check(written.Change); err == nil {
+			c.count(*written.Change)
+		}
 	default:
-		if err = checkKey(cancel.ID, cancel.Nation, h); err == nil {
+		if err = checkKey(cancel.ID, cancel.Nation, c.Header); err == nil {
 			event.Cancel = &Cancel{ID: cancel.ID, Nation: *cancel.Nation}
 		}
 	}
@@ -141,6 +152,7 @@ func (o *orderLine) order(h Header) (*Order, error) {
 	if err := cmp.Or(
 		checkKey(o.ID, o.Nation, h),
 		o.checkPlace(h),
+		o.checkImage(h),
 		required("not_before", o.NotBefore, -maxSeconds, maxSeconds),
 		required("not_after", o.NotAfter, -maxSeconds, maxSeconds),
 		whole("duration_s", o.DurationS, 1, maxSeconds),
@@ -156,7 +168,7 @@ func (o *orderLine) order(h Header) (*Order, error) {
 		// Only the whole seconds inside the range are of use.
 		NotBefore: int64(math.Ceil(*o.NotBefore)), NotAfter: int64(math.Floor(*o.NotAfter)),
 		DurationS: int64(*o.DurationS), EnergyJ: int64(*o.EnergyJ), StorageMB: int64(*o.StorageMB),
-		Acknowledge: acknowledge, IfShort: ifShort,
+		Acknowledge: acknowledge, IfShort: ifShort, Image: o.Image,
 	}
 	if order.NotAfter < order.NotBefore {
 		return nil, errors.New("not_after is before not_before")
@@ -177,6 +189,20 @@ func (o *orderLine) checkPlace(h Header) error {
 		return errors.New("target must be [lon, lat]")
 	}
 	return cmp.Or(within("longitude", o.Target[0], -180, 180), within("latitude", o.Target[1], -90, 90))
+}
+
+func (o *orderLine) checkImage(h Header) error {
+	if o.Image == (Image{}) {
+		return nil
+	}
+	if o.Target == nil || h.Fleet != Physical {
+		return errors.New("sensor, min_sun_deg and max_off_nadir_deg go with a target on the physical fleet")
+	}
+	minSunDeg, maxOffNadirDeg := o.Limits()
+	return cmp.Or(
+		oneOf("sensor", cmp.Or(o.Sensor, "optical"), "optical", "radar"),
+		within("min_sun_deg", minSunDeg, -90, 90), within("max_off_nadir_deg", maxOffNadirDeg, 0, 90),
+	)
 }
 
 func checkKey(id string, nation *int, h Header) error {
@@ -203,6 +229,16 @@ func (f *faultLine) fault(h Header) (*Fault, error) {
 			return nil, err
 		}
 		fault.By = *f.By
+	case Blackout:
+		if err := required("notice", f.Notice, 0, maxSeconds); err != nil {
+			return nil, err
+		}
+		fault.Notice = *f.Notice
+	case Burn:
+		if err := required("m_s", f.MS, -truth.MaxBurnMS, truth.MaxBurnMS); err != nil {
+			return nil, err
+		}
+		fault.MS = *f.MS
 	}
 	return &fault, nil
 }
@@ -226,10 +262,12 @@ func (f *faultLine) checkSubject(h Header) error {
 		return nil
 	case Revoke:
 		return required("nation", f.Nation, 0, h.Nations-1)
+	case Blackout, Burn:
+		return required("satellite", f.Satellite, 0, h.Satellites-1)
 	case Kill, Pause, Wipe, Rollback, Skew:
 		return f.checkProcess(h)
 	}
-	return oneOf("do", f.Do, Cut, CutLink, Kill, Pause, Wipe, Rollback, Skew, Revoke)
+	return oneOf("do", f.Do, Cut, CutLink, Kill, Pause, Wipe, Rollback, Skew, Revoke, Blackout, Burn)
 }
 
 func (f *faultLine) checkProcess(h Header) error {

@@ -1,28 +1,42 @@
 // Package workload reads, writes and invents workloads: what the tasking desks
-// of an Accord send, and what breaks meanwhile.
+// of an Accord send, and what breaks or changes meanwhile.
 //
 // A workload says nothing about how the system works, so one file can be played
 // against any version. A file is JSON Lines, optionally gzipped: a header, then
 // events sorted by time. Times are seconds of mission time since the run began.
 //
 // Read returns only workloads whose nations, stations, satellites and replicas
-// all exist, so that its callers may index by them. A built-in workload depends
+// all exist, from the start or by an earlier change. A built-in workload depends
 // on its name and seed alone.
 package workload
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
+	"math"
 	"time"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/truth"
 )
 
 // Workload is a whole file.
 type Workload struct {
 	Header Header
 	Events []Event // sorted by At
+}
+
+// Truth returns where the satellites really fly, if time 0 is the mission time began.
+func (w *Workload) Truth(began int64) truth.Truth {
+	t := truth.Truth{Drifts: w.Header.Fleet == Physical}
+	for _, event := range w.Events {
+		if f := event.Fault; f != nil && f.Do == Burn && (w.Header.Ends == 0 || event.At <= w.Header.Ends) {
+			t.Burns = append(t.Burns, truth.Burn{Satellite: *f.Satellite, At: began + int64(event.At), MS: f.MS})
+		}
+	}
+	return t
 }
 
 // Header describes the Accord that a workload is played against. Read and
@@ -37,12 +51,19 @@ type Header struct {
 	Shares     []int   `json:"shares,omitempty"`
 	Replicas   int     `json:"replicas,omitempty"`
 	Antennas   int     `json:"antennas,omitempty"` // a station
+	Fleet      string  `json:"fleet,omitempty"`    // Physical, or else the reference fleet
 	// Score is nil, or the first and last moment at which scored orders are sent.
 	Score []float64 `json:"score,omitempty"`
 	// Ends is when to stop. Zero means once every fault is undone and every
 	// order has ended.
 	Ends float64 `json:"ends,omitempty"`
 }
+
+// The values of Header.Fleet.
+const (
+	Reference = "reference"
+	Physical  = "physical"
+)
 
 // Scored reports whether an order first sent at the given time counts.
 func (h Header) Scored(at float64) bool {
@@ -55,6 +76,7 @@ func (h Header) Imagers() int { return h.Satellites * 5 / 6 }
 // Size is the Accord to draft for the workload.
 func (h Header) Size() charter.Size {
 	size := charter.Size{Nations: h.Nations, Replicas: h.Replicas, Stations: h.Stations, Satellites: h.Satellites, Antennas: h.Antennas}
+	size.Physical = h.Fleet == Physical
 	for _, share := range h.Shares {
 		size.Shares = append(size.Shares, int64(share))
 	}
@@ -76,12 +98,13 @@ func (h *Header) fillDefaults() {
 	}
 }
 
-// Event is one line after the header. It has exactly one of Order, Cancel and Fault.
+// Event is one line after the header. It has exactly one of Order, Cancel, Fault and Change.
 type Event struct {
 	At     float64 `json:"at"`
 	Order  *Order  `json:"order,omitempty"`
 	Cancel *Cancel `json:"cancel,omitempty"`
 	Fault  *Fault  `json:"fault,omitempty"`
+	Change *Change `json:"change,omitempty"`
 }
 
 // Key names an order: an id is unique only within its nation.
@@ -104,6 +127,19 @@ type Order struct {
 	StorageMB   int64       `json:"storage_mb"`
 	Acknowledge string      `json:"acknowledge,omitempty"` // Now or InTurn; Read fills in Now
 	IfShort     string      `json:"if_short,omitempty"`    // Refuse or Queue; Read fills in Refuse
+	Image
+}
+
+// An Image narrows what will do for an order with a target, on the physical fleet.
+type Image struct {
+	Sensor         string   `json:"sensor,omitempty"` // "optical" or "radar"
+	MinSunDeg      *float64 `json:"min_sun_deg,omitempty"`
+	MaxOffNadirDeg *float64 `json:"max_off_nadir_deg,omitempty"`
+}
+
+// Limits returns the least sun for an optical image and the widest angle, as given or by default.
+func (i Image) Limits() (minSunDeg, maxOffNadirDeg float64) {
+	return *cmp.Or(i.MinSunDeg, new(10.0)), *cmp.Or(i.MaxOffNadirDeg, new(45.0))
 }
 
 // The values of Order.Acknowledge and Order.IfShort.
@@ -125,6 +161,7 @@ func (o *Order) Request(id string, began int64) client.Request {
 		NotBefore: time.Unix(began+o.NotBefore, 0).UTC(), NotAfter: time.Unix(began+o.NotAfter, 0).UTC(),
 		DurationS: o.DurationS, EnergyJ: o.EnergyJ, StorageMB: o.StorageMB,
 		Acknowledge: client.Acknowledge(o.Acknowledge), IfShort: client.IfShort(o.IfShort),
+		Image: client.Image{Sensor: client.Sensor(o.Sensor), MinSunDeg: o.MinSunDeg, MaxOffNadirDeg: o.MaxOffNadirDeg},
 	}
 }
 
@@ -147,24 +184,42 @@ type Fault struct {
 	Replica   *Replica `json:"replica,omitempty"`
 	Station   *int     `json:"station,omitempty"`
 	Satellite *int     `json:"satellite,omitempty"`
-	Age       float64  `json:"age,omitempty"` // Rollback: how old the disk is
-	By        float64  `json:"by,omitempty"`  // Skew: how far the clock is off
+	Age       float64  `json:"age,omitempty"`    // Rollback: how old the disk is
+	By        float64  `json:"by,omitempty"`     // Skew: how far the clock is off
+	Notice    float64  `json:"notice,omitempty"` // Blackout: how much later it begins
+	MS        float64  `json:"m_s,omitempty"`    // Burn: the change of speed along the track
 	For       float64  `json:"for"`
 }
 
-// MarshalJSON keeps a zero age or skew, which the format requires to be spelt out.
+// Piloted reports whether the fault is something that a satellite's pilot does, and breaks no process.
+func (f *Fault) Piloted() bool { return f.Do == Blackout || f.Do == Burn }
+
+// Closed returns the whole seconds that a blackout closes, if it is announced at a time. No
+// pilot can close a satellite for less than ten minutes.
+func (f *Fault) Closed(at float64) (start, end int64) {
+	start = int64(math.Ceil(at + f.Notice))
+	return start, start + int64(math.Ceil(max(f.For, 10*minute)))
+}
+
+// MarshalJSON keeps a zero age, skew, notice or burn, which the format requires to be spelt out.
 func (f Fault) MarshalJSON() ([]byte, error) {
 	type plain Fault
 	written := struct {
 		plain
-		Age *float64 `json:"age,omitempty"`
-		By  *float64 `json:"by,omitempty"`
+		Age    *float64 `json:"age,omitempty"`
+		By     *float64 `json:"by,omitempty"`
+		Notice *float64 `json:"notice,omitempty"`
+		MS     *float64 `json:"m_s,omitempty"`
 	}{plain: plain(f)}
 	switch f.Do {
 	case Rollback:
 		written.Age = &f.Age
 	case Skew:
 		written.By = &f.By
+	case Blackout:
+		written.Notice = &f.Notice
+	case Burn:
+		written.MS = &f.MS
 	}
 	return json.Marshal(written)
 }
@@ -179,6 +234,8 @@ const (
 	Rollback = "rollback"
 	Skew     = "skew"
 	Revoke   = "revoke"
+	Blackout = "blackout"
+	Burn     = "burn"
 )
 
 // Replica is a replica's number, or Leader, or All.

@@ -1,13 +1,18 @@
 package console_test
 
 import (
+	"compress/gzip"
 	"context"
 	"fmt"
+	"io"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/chromedp/cdproto/browser"
 	"github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
 
@@ -29,6 +34,9 @@ const watchForTrouble = `
 type tab struct{ ctx context.Context }
 
 func openTab(t *testing.T) tab {
+	if os.Getenv("BOREAL_LONG") != "1" {
+		t.Skip("a browser beside an Accord fills two cores for most of a minute; set BOREAL_LONG=1")
+	}
 	path, err := exec.LookPath("chromium")
 	if err != nil {
 		t.Skip("skipped without Debian's chromium")
@@ -99,4 +107,72 @@ func (b tab) press(t *testing.T, selector, keys string) {
 	b.see(t, selector, "")
 	b.eval(t, fmt.Sprintf("document.querySelector(%q).focus()", selector))
 	b.do(t, chromedp.KeyEvent(keys))
+}
+
+// fill gives a form's control a value, as a person's choice or typing would.
+func (b tab) fill(t *testing.T, selector, value string) {
+	t.Helper()
+	b.see(t, selector, "")
+	b.expect(t, fmt.Sprintf(`(e => (e.value = %q, e.dispatchEvent(new Event("change", {bubbles: true})), e.value))(document.querySelector(%q))`, value, selector), value)
+}
+
+// onMap returns the position in the window of a point that is some pixels right of and below the map's middle.
+func (b tab) onMap(t *testing.T, right, down float64) (x, y float64) {
+	t.Helper()
+	_, err := fmt.Sscan(b.eval(t, "(r => `${r.x + r.width / 2} ${r.y + r.height / 2}`)(world.getBoundingClientRect())"), &x, &y)
+	check(t, err)
+	return x + right, y + down
+}
+
+// barriers are all that axe finds, and two things that it doesn't look for. The two rules named are off by default.
+const barriers = `axe.run({rules: {"label-content-name-mismatch": {enabled: true}, "target-size": {enabled: true}}}).then(({violations}) => [
+	...violations.flatMap(v => v.nodes.map(node => v.id + ": " + node.html + " " + node.failureSummary)),
+	document.documentElement.scrollWidth > innerWidth && "the page scrolls sideways",
+	document.querySelector("#top").offsetHeight > innerHeight / 8 && "the header takes over an eighth of the screen",
+].filter(Boolean).join("\n"))`
+
+// inspect checks that the page as it stands is accessible, on a phone and at a desk.
+func (b tab) inspect(t *testing.T) {
+	t.Helper()
+	if b.eval(t, "typeof axe") == "undefined" {
+		file, err := os.Open("testdata/axe.js.gz")
+		check(t, err)
+		defer file.Close()
+		unzipped, err := gzip.NewReader(file)
+		check(t, err)
+		source, err := io.ReadAll(unzipped)
+		check(t, err)
+		b.eval(t, "(() => {"+string(source)+"\n})()")
+	}
+	for _, size := range [][2]int64{{390, 844}, {1400, 900}} {
+		b.do(t, chromedp.EmulateViewport(size[0], size[1]))
+		if found := b.eval(t, barriers); found != "" {
+			t.Errorf("%s, %d pixels wide:\n%s", b.eval(t, "location.hash"), size[0], found)
+		}
+	}
+}
+
+// find types into the page's search, which the slash leads to. The driver, unlike a
+// keyboard, types the slash as well, so that is selected to be typed over.
+func (b tab) find(t *testing.T, keys string) {
+	t.Helper()
+	b.press(t, "main", "/")
+	b.eval(t, "document.activeElement.select()")
+	b.do(t, chromedp.KeyEvent(keys))
+}
+
+// download clicks something, and returns the file that the browser then saves.
+func (b tab) download(t *testing.T, selector, name string) (content []byte) {
+	t.Helper()
+	folder := t.TempDir()
+	_, err := chromedp.Call(b.ctx, browser.SetDownloadBehavior, browser.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: folder})
+	check(t, err)
+	b.click(t, selector)
+	launchtest.Await(t, patience, func(context.Context) error {
+		if content, err = os.ReadFile(filepath.Join(folder, name)); err == nil && len(content) == 0 {
+			return io.ErrUnexpectedEOF
+		}
+		return err
+	})
+	return content
 }

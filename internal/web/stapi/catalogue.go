@@ -1,6 +1,6 @@
-// Package stapi translates between Boreal's own API and the Sensor Tasking API,
-// version 0.1.0. It keeps nothing and decides nothing: a STAPI order is an
-// ordinary order with a target, and package web serves both.
+// Package stapi translates between Boreal's own API and the Sensor Tasking API, version 0.1.0. It keeps
+// nothing and decides nothing: a STAPI order is an ordinary order with a target, or a campaign, and
+// package web serves both APIs. Start with ParseOrder in payload.go.
 package stapi
 
 import "time"
@@ -9,7 +9,9 @@ const (
 	version = "0.1.0"
 	classes = "https://stapi.example.com/v" + version + "/"
 
-	// Product is the id of the only product: an image of a point.
+	// Path is where a replica serves STAPI.
+	Path = "/stapi"
+	// Product is the id of the first product: an image of a point.
 	Product = "imaging"
 
 	// The media types of documents.
@@ -66,58 +68,75 @@ func (s Site) Landing(nation string, now time.Time) Document {
 	}
 }
 
-// Products lists the one product.
+// Products lists both products.
 func (s Site) Products() Document {
-	return Document{"products": []Document{s.Product()}, "links": []Link{s.get("self", "/products", JSON)}}
+	return Document{"products": []Document{s.Product(), s.CampaignProduct()}, "links": []Link{s.get("self", "/products", JSON)}}
 }
 
 // Product describes the product.
 func (s Site) Product() Document {
+	return s.product(Product, ProductConformance(), "An image of a point",
+		"Some seconds on the first imager that sees a point, and on which the nation has or can borrow quota.")
+}
+
+func (s Site) product(id string, conformance Document, title, description string) Document {
+	path := "/products/" + id
 	return Document{
-		"type": "Collection", "stapi_type": "Product", "stapi_version": version,
-		"id": Product, "title": "An image of a point", "license": "proprietary", "keywords": []string{"imaging"},
-		"description": "Some seconds on the first imager that sees a point, and on which the nation has or can borrow quota.",
-		"conformsTo":  ProductConformance()["conformsTo"],
+		"type": "Collection", "stapi_type": "Product", "stapi_version": version, "conformsTo": conformance["conformsTo"],
+		"id": id, "title": title, "description": description, "license": "proprietary", "keywords": []string{"imaging", "optical", "radar"},
 		"links": []Link{
-			s.get("self", productPath, JSON), s.get("conformance", productPath+"/conformance", JSON),
-			s.get("queryables", productPath+"/queryables", JSON), s.get("order-parameters", productPath+"/order-parameters", JSON),
-			s.get("orders", productPath+"/orders", GeoJSON),
-			s.post("opportunities", productPath+"/opportunities", nil), s.post("create-order", productPath+"/orders", nil),
+			s.get("self", path, JSON), s.get("conformance", path+"/conformance", JSON),
+			s.get("queryables", path+"/queryables", JSON), s.get("order-parameters", path+"/order-parameters", JSON),
+			s.get("orders", path+"/orders", GeoJSON),
+			s.post("opportunities", path+"/opportunities", nil), s.post("create-order", path+"/orders", nil),
 		},
 	}
 }
 
 // Queryables is the JSON Schema of what a search's filter may name.
 func Queryables() Document {
-	return schema("Queryables", Document{
-		"satellite":    whole(0, "The imager's number"),
-		"availability": choice("On the nation's own quota, or in need of borrowing", "own", "borrow"),
+	return objectSchema("Queryables", Document{
+		"satellite":    integerSchema(0, "The imager's number"),
+		"availability": enumSchema("On the nation's own quota, or in need of borrowing", "own", "borrow"),
+		"sensor":       enumSchema("The imager's kind", "optical", "radar"),
+		offNadir:       degreesSchema(0, 45, "The angle from straight down, at an opportunity's best"),
+		sunElevation:   degreesSchema(-90, 90, "The sun's height over the target, at an opportunity's best"),
 	})
 }
 
 // OrderParameters is the JSON Schema of an order's order_parameters.
 func OrderParameters() Document {
-	return schema("OrderParameters", Document{
-		"duration_s":  whole(1, "Seconds of imaging. Left out: 4"),
-		"energy_j":    whole(0, "Left out: 200 for each second"),
-		"storage_mb":  whole(0, "Left out: 100 for each second"),
-		"acknowledge": choice("When it takes its place in the nation's lane. Left out: in_turn", "in_turn", "now"),
-		"if_short":    choice("What to do if quota can't be had. Left out: refuse", "refuse", "queue"),
-		"note":        Document{"type": "string", "description": "Free text, which never leaves the nation"},
+	return objectSchema("OrderParameters", Document{
+		"duration_s":        integerSchema(1, "Seconds of imaging. Left out: 4"),
+		"energy_j":          integerSchema(0, "Left out: the least that the imager needs, or 200 for each second in a fleet that has no least"),
+		"storage_mb":        integerSchema(0, "Likewise, or 100 for each second"),
+		"acknowledge":       enumSchema("When it takes its place in the nation's lane. Left out: in_turn", "in_turn", "now"),
+		"if_short":          enumSchema("What to do if quota can't be had. Left out: refuse", "refuse", "queue"),
+		"satellite":         integerSchema(0, "The only imager that may take it. Left out: any"),
+		"sensor":            enumSchema("The kind of imager. Left out: any", "optical", "radar"),
+		"min_sun_deg":       degreesSchema(0, 90, "The sun's least elevation for an optical image. Left out: 10"),
+		"max_off_nadir_deg": degreesSchema(1, 45, "The widest angle from straight down. Left out: 45"),
+		"prefer":            enumSchema("Which window to take. Left out: earliest", "earliest", "best_angle"),
+		"priority":          Document{"type": "integer", "minimum": -9, "maximum": 9, "description": "Among the nation's queued orders and campaigns, the highest goes first"},
+		"note":              Document{"type": "string", "description": "Free text, which never leaves the nation"},
 	})
 }
 
-func schema(title string, properties Document) Document {
+func objectSchema(title string, properties Document) Document {
 	return Document{
 		"$schema": "https://json-schema.org/draft/2020-12/schema", "title": title,
 		"type": "object", "properties": properties, "additionalProperties": false,
 	}
 }
 
-func whole(minimum int, description string) Document {
+func integerSchema(minimum int, description string) Document {
 	return Document{"type": "integer", "minimum": minimum, "description": description}
 }
 
-func choice(description string, words ...string) Document {
+func degreesSchema(minimum, maximum int, description string) Document {
+	return Document{"type": "number", "minimum": minimum, "maximum": maximum, "description": description}
+}
+
+func enumSchema(description string, words ...string) Document {
 	return Document{"type": "string", "enum": words, "description": description}
 }

@@ -22,6 +22,10 @@ type status struct {
 	ReasonCode string    `json:"reason_code,omitempty"`
 	ReasonText string    `json:"reason_text,omitempty"`
 	Links      []Link    `json:"links"`
+	// These are ours. STAPI lets a status have more members.
+	Cause     client.Cause `json:"cause,omitempty"`
+	Partners  []int        `json:"partners,omitempty"`
+	NextLight time.Time    `json:"next_light,omitzero"`
 }
 
 // statusesOf returns an order's history, oldest first.
@@ -32,7 +36,8 @@ func statusesOf(o client.Order) (statuses []status) {
 	for _, event := range o.History {
 		statuses = append(statuses, status{Timestamp: event.At, Code: statusCodes[event.State], ReasonText: event.Why})
 	}
-	statuses[len(statuses)-1].ReasonCode = o.Reason
+	last := &statuses[len(statuses)-1]
+	last.ReasonCode, last.Cause, last.Partners, last.NextLight = o.Reason, o.Cause, o.Partners, o.NextLight
 	return statuses
 }
 
@@ -47,7 +52,9 @@ func (s Site) Order(o client.Order, horizon time.Duration) Document {
 	created, statuses := o.History[0].At, statusesOf(o)
 	opportunity := Document{}
 	if o.Window != nil {
-		opportunity = Document{"product_id": Product, "datetime": interval(o.Window.Start, o.Window.End), "satellite": o.Satellite, "borrowed": o.Borrowed}
+		opportunity = withView(Document{
+			"product_id": Product, "datetime": interval(o.Window.Start, o.Window.End), "satellite": o.Satellite, "borrowed": o.Borrowed,
+		}, o.View)
 	}
 	return Document{
 		"type": "Feature", "stapi_type": "Order", "stapi_version": version, "id": o.ID, "geometry": pointAt(*o.Target),
@@ -56,28 +63,26 @@ func (s Site) Order(o client.Order, horizon time.Duration) Document {
 			"search_parameters": Document{
 				"datetime": interval(cmp.Or(o.NotBefore, created), cmp.Or(o.NotAfter, created.Add(horizon))), "geometry": pointAt(*o.Target),
 			},
-			"order_parameters": Document{
-				"duration_s": o.DurationS, "energy_j": o.EnergyJ, "storage_mb": o.StorageMB,
-				"acknowledge": cmp.Or(o.Acknowledge, client.Now), "if_short": o.IfShort, "note": o.Note,
+			"order_parameters": parameters{
+				DurationS: &o.DurationS, EnergyJ: &o.EnergyJ, StorageMB: &o.StorageMB, Acknowledge: o.Acknowledge, IfShort: o.IfShort, Priority: o.Priority, Note: o.Note, Image: o.Image,
 			},
 		},
 		"links": []Link{s.get("self", orderPath(o.ID), GeoJSON), s.get("monitor", orderPath(o.ID)+"/statuses", JSON)},
 	}
 }
 
-// Orders is one page of orders.
-func (s Site) Orders(page client.Page[client.Order], limit int, horizon time.Duration) Document {
-	var features []Document
-	for _, o := range page.Items {
-		features = append(features, s.Order(o, horizon))
-	}
-	return Document{"type": "FeatureCollection", "features": features, "links": s.pageLinks("/orders", GeoJSON, page.Next, limit)}
+// Orders is one page of the orders of a product, by its path, or of all.
+func (s Site) Orders(path string, page client.Page[Document], limit int) Document {
+	return Document{"type": "FeatureCollection", "features": page.Items, "links": s.pageLinks(path+"/orders", GeoJSON, page.Next, limit)}
 }
 
 // Statuses is one page of an order's history, newest first. A cursor counts from
 // the oldest, so it stays good while the history grows.
 func (s Site) Statuses(o client.Order, cursor string, limit int) (Document, error) {
-	statuses := statusesOf(o)
+	return s.statusPage(o.ID, statusesOf(o), cursor, limit)
+}
+
+func (s Site) statusPage(id string, statuses []status, cursor string, limit int) (Document, error) {
 	if cursor != "" {
 		end, err := strconv.Atoi(cursor)
 		if err != nil || end < 1 || end > len(statuses) {
@@ -90,7 +95,7 @@ func (s Site) Statuses(o client.Order, cursor string, limit int) (Document, erro
 		next, statuses = strconv.Itoa(older), statuses[older:]
 	}
 	slices.Reverse(statuses)
-	return Document{"statuses": statuses, "links": s.pageLinks(orderPath(o.ID)+"/statuses", JSON, next, limit)}, nil
+	return Document{"statuses": statuses, "links": s.pageLinks(orderPath(id)+"/statuses", JSON, next, limit)}, nil
 }
 
 func (s Site) pageLinks(path, mediaType, next string, limit int) []Link {

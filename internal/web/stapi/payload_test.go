@@ -29,7 +29,7 @@ func TestIntervals(t *testing.T) {
 		`null`:                                                       "",
 	} {
 		got := ""
-		if r, err := ParseOrder(body(datetime, ""), ""); err == nil {
+		if r, err := ParseOrder(body(datetime, ""), "", false); err == nil {
 			got = interval(r.NotBefore, r.NotAfter)
 		}
 		if got != want {
@@ -38,19 +38,19 @@ func TestIntervals(t *testing.T) {
 	}
 }
 
-func TestOrdersAreInTurnUnlessTheySayOtherwise(t *testing.T) {
-	r, err := ParseOrder(body(`"../.."`, `, "order_parameters": {"duration_s": 10, "storage_mb": 0}`), "")
-	if err != nil || r.Acknowledge != client.InTurn || r.EnergyJ != 2000 || r.StorageMB != 0 {
+func TestTheDefaultAcknowledgmentIsLeftToTheLedger(t *testing.T) {
+	r, err := ParseOrder(body(`"../.."`, `, "order_parameters": {"duration_s": 10, "storage_mb": 0}`), "", false)
+	if err != nil || r.Acknowledge != "" || r.EnergyJ != 2000 || r.StorageMB != 0 {
 		t.Errorf("got %+v, %v", r, err)
 	}
-	if r, err := ParseOrder(body(`"../.."`, `, "order_parameters": {"acknowledge": "now"}`), ""); err != nil || r.Acknowledge != client.Now {
+	if r, err := ParseOrder(body(`"../.."`, `, "order_parameters": {"acknowledge": "now"}`), "", false); err != nil || r.Acknowledge != client.Now {
 		t.Errorf("got %+v, %v", r, err)
 	}
 }
 
 func TestAnyIdempotencyKeyMakesAnID(t *testing.T) {
 	id := func(key string) string {
-		r, err := ParseOrder(body(`"../.."`, ""), key)
+		r, err := ParseOrder(body(`"../.."`, ""), key, false)
 		if err != nil || !fitForID.MatchString(r.ID) {
 			t.Fatalf("%q gave %q, %v", key, r.ID, err)
 		}
@@ -79,7 +79,7 @@ func TestFilters(t *testing.T) {
 		`{"op": "<", "args": [{"property": "satellite"}, 1]}`:    nil,
 		`{"op": "=", "args": [{"property": "clouds"}, 1]}`:       nil,
 	} {
-		search, err := ParseSearch(body(`"../.."`, `, "filter": `+filter))
+		search, err := ParseSearch(body(`"../.."`, `, "filter": `+filter), false)
 		var got []int
 		for satellite, availability := range []string{"own", "own", "borrow", "none"} {
 			if err == nil && search.Wants(client.Opportunity{Satellite: satellite, Availability: availability}) {
@@ -96,8 +96,8 @@ func FuzzPayload(f *testing.F) {
 	f.Add(body(`"2027-01-01T01:00:00Z/.."`, `, "limit": 3, "order_parameters": {"note": "n"}, "filter": {"op": "or", "args": [`+isOwn+`,`+isAmong+`]}`))
 	f.Add(body(`[null, "2027-01-01T01:00:00Z"]`, `, "filter": {"op": "in", "args": [{"property": "satellite"}, [{}, []]]}`))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		_, orderErr := ParseOrder(body, "")
-		search, err := ParseSearch(body)
+		_, orderErr := ParseOrder(body, "", false)
+		search, err := ParseSearch(body, false)
 		for _, err := range []error{orderErr, err} {
 			if _, ok := errors.AsType[*InvalidError](err); err != nil && !ok {
 				t.Fatalf("%v names no field", err)

@@ -2,7 +2,6 @@ package stapi
 
 import (
 	"fmt"
-	"slices"
 
 	"accord.example/boreal/client"
 )
@@ -14,20 +13,19 @@ type Search struct {
 	Limit   int
 	Next    string
 
-	filter  test
+	filter  predicate
 	payload payload
 }
 
-type test func(client.Opportunity) bool
-
-// ParseSearch reads the body of a search.
-func ParseSearch(body []byte) (search Search, err error) {
-	if search.payload, search.Request, err = parse(body); err != nil {
+// ParseSearch reads the body of a search. See ParseOrder for hasLeastCost.
+func ParseSearch(body []byte, hasLeastCost bool) (search Search, err error) {
+	if search.payload, search.Request, err = parse(body, hasLeastCost); err != nil {
 		return search, err
 	}
 	search.Next = search.payload.Next
 	if search.Limit, err = Limit(search.payload.Limit); err == nil && len(search.payload.Filter) > 0 {
 		search.filter, err = compile(search.payload.Filter)
+		applyFilter(&search.Request, search.payload.Filter)
 	}
 	return search, err
 }
@@ -37,73 +35,28 @@ func (s Search) Wants(o client.Opportunity) bool {
 	return o.Availability != "none" && (s.filter == nil || s.filter(o))
 }
 
-var errFilter = &InvalidError{"filter", `must be CQL2 JSON that joins "=", "<>" and "in" on the product's queryables with "and", "or" and "not"`}
-
-var queryables = map[string]func(client.Opportunity) any{
-	"satellite":    func(o client.Opportunity) any { return float64(o.Satellite) },
-	"availability": func(o client.Opportunity) any { return o.Availability },
-}
-
-// compile refuses what it doesn't understand. To ignore it would offer the
-// client what it had ruled out.
-func compile(value any) (test, error) {
-	expression, _ := value.(map[string]any)
-	op, _ := expression["op"].(string)
-	args, _ := expression["args"].([]any)
-	switch {
-	case (op == "=" || op == "<>" || op == "in") && len(args) == 2:
-		return compare(op, args[0], args[1])
-	case (op == "and" || op == "or") && len(args) > 0, op == "not" && len(args) == 1:
-		tests := make([]test, len(args))
-		for i, arg := range args {
-			var err error
-			if tests[i], err = compile(arg); err != nil {
-				return nil, err
-			}
-		}
-		return func(o client.Opportunity) bool {
-			switch op {
-			case "and":
-				return !slices.ContainsFunc(tests, func(t test) bool { return !t(o) })
-			case "or":
-				return slices.ContainsFunc(tests, func(t test) bool { return t(o) })
-			}
-			return !tests[0](o)
-		}, nil
-	}
-	return nil, errFilter
-}
-
-func compare(op string, left, right any) (test, error) {
-	property, _ := left.(map[string]any)
-	name, _ := property["property"].(string)
-	values, isList := right.([]any)
-	if !isList {
-		values = []any{right}
-	}
-	read, known := queryables[name]
-	if !known || isList != (op == "in") {
-		return nil, errFilter
-	}
-	return func(o client.Opportunity) bool { return slices.Contains(values, read(o)) != (op == "<>") }, nil
-}
-
 // Opportunities is one page of a search's answer. Each opportunity links to the
 // request that orders it.
 func (s Site) Opportunities(search Search, page client.Page[client.Opportunity]) Document {
 	r := search.Request
-	order := func(datetime any) Link {
-		return s.post("create-order", productPath+"/orders", Document{"datetime": datetime, "geometry": pointAt(*r.Target), "order_parameters": parametersOf(r)})
+	order := func(r client.Request, datetime any) Link {
+		return s.post("create-order", productPath+"/orders", Document{"datetime": datetime, "geometry": pointAt(*r.Target), "order_parameters": search.payload.given.with(r)})
 	}
 	var features []Document
 	for _, o := range page.Items {
+		r := r
+		r.Satellite = &o.Satellite
+		properties := Document{"product_id": Product, "datetime": interval(o.Start, o.End), "satellite": o.Satellite, "availability": o.Availability}
+		if o.Sensor != "" {
+			properties["sensor"] = o.Sensor
+		}
 		features = append(features, Document{
 			"type": "Feature", "id": fmt.Sprintf("%d-%d", o.Satellite, o.End.Unix()), "geometry": pointAt(*r.Target),
-			"properties": Document{"product_id": Product, "datetime": interval(o.Start, o.End), "satellite": o.Satellite, "availability": o.Availability},
-			"links":      []Link{order(interval(o.Start, o.End))},
+			"properties": withView(properties, &o.View),
+			"links":      []Link{order(r, interval(o.Start, o.End))},
 		})
 	}
-	links := []Link{order(search.payload.Datetime)}
+	links := []Link{order(r, search.payload.Datetime)}
 	if next := search.payload; page.Next != "" {
 		next.Next = page.Next
 		links = append(links, s.post("next", productPath+"/opportunities", next))

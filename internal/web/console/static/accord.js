@@ -13,9 +13,14 @@ export function open(root, _, signal) {
   let mandates = [];
 
   const hurry = poll(signal, 2000, async () => {
-    const [motions, acts, fresh] = await Promise.all([list('motions'), list('audit', { limit: 30 }), list('mandates')]);
+    const [motions, amendments, acts, fresh] = await Promise.all([list('motions'), list('amendments'), list('audit', { limit: 30 }), list('mandates')]);
     mandates = fresh;
-    show(votes, motionList(motions, motion => cast(`motions/${motion.id}/votes`, {}, `Vote to ${purpose(motion)}?`)));
+    const sign = amendment => cast(`amendments/${amendment.id}/signatures`, {}, `Sign to ${amendment.summary}?`);
+    const vote = motion => cast(`motions/${motion.id}/votes`, {}, `Vote to ${purpose(motion)}?`);
+    // What is open goes first, or years of rulings would hide an urgent vote.
+    show(votes, [false, true].map(carried => [
+      amendmentList(amendments.filter(({ edition }) => !!edition === carried), sign), motionList(motions.filter(motion => motion.carried === carried), vote)]),
+    motions.length + amendments.length === 0 && h('p.empty', 'There is no motion. It takes a majority of nations to revoke a mandate, or to grant the next.'));
     show(trail, trailTable(acts));
   });
   poll(signal, 3000, async () => {
@@ -41,7 +46,8 @@ export function open(root, _, signal) {
     panel('lending', 'Who has lent what', lending, lent), panel('trail', 'Audit trail', trail));
   tick(signal, 500, () => {
     const { replica, replicas, leader, term } = live.status.raft;
-    show(group, `seen from replica ${replica} of ${replicas}; ${leader < 0 ? 'no leader' : `replica ${leader} leads`} in term ${term}; ${plural(live.status.asks_sent, 'ask')} sent`);
+    const asks = leader === replica ? `; ${plural(live.status.asks_sent, 'ask')} sent` : ''; // only a leader asks
+    show(group, `seen from replica ${replica} of ${replicas}; ${leader < 0 ? 'no leader' : `replica ${leader} leads`} in term ${term}${asks}`);
     show(partners, nationTable(mandates));
   });
 }
@@ -80,22 +86,46 @@ function loanTable(loans) {
 }
 
 const purpose = ({ kind, nation, mandate, satellites }) =>
-  `${kind} ${nationName(nation)}’s mandate ${mandate} on ${satellites ? plural(satellites.length, 'satellite') : 'every satellite'}`;
+  `${kind} ${nationName(nation)}${kind === 'appoint' ? ' as the pilot of' : `’s mandate ${mandate} on`} ${satellites ? plural(satellites.length, 'satellite') : 'every satellite'}`;
+
+function whoHasHeard({ heard = [], satellites_heard: satellites = 0 }) {
+  const unaware = nations().filter(nation => !heard.includes(nation)).map(nationName);
+  return h('p.dim', `${unaware.length ? `Not yet heard by ${together(unaware)}` : 'Every nation has heard'}; ${plural(satellites, 'satellite')} reported.`);
+}
 
 function motionList(motions, vote) {
-  if (!motions.length) return h('p.empty', 'There is no motion. It takes a majority of nations to revoke a mandate, or to grant the next.');
-  return motions.toSorted((a, b) => a.carried - b.carried).map(motion => h('article', { 'data-key': motion.id },
+  return motions.map(motion => h('article', { 'data-key': motion.id },
     h('p', motion.carried ? badge('self', 'carried') : badge('borrow', 'open'), h('b', sentence(purpose(motion)))),
     motion.reason && h('p', h('bdi', `“${motion.reason}”`)),
     motion.key && h('p.dim', 'With the key ', h('code', motion.key)),
     motion.satellites && h('p.dim', motion.satellites.map(satelliteName).join(', ')),
     h('p.dim', `${plural(motion.voters.length, 'vote')}, ${motion.needed} needed: ${together(motion.voters.map(nationName))}.`),
+    motion.carried && whoHasHeard(motion),
     !motion.carried && mayAdminister() && !motion.voters.includes(live.status.nation) && h('button', { onclick: () => vote(motion) }, 'Vote for it')));
+}
+
+function amendmentList(amendments, sign) {
+  const tones = { open: 'borrow', signed: 'own', carried: 'self', conflict: 'lost' }, names = some => together(some.map(nationName));
+  return amendments.toReversed().map(amendment => {
+    const { id, state, summary, change, signers, needed, edition } = amendment;
+    const key = (change.replace_key ?? change.admit_nation ?? change.add_satellite)?.key;
+    return h('article', { 'data-key': id },
+      h('p', badge(tones[state], state), h('b', sentence(summary))),
+      change.reason && h('p', h('bdi', `“${change.reason}”`)),
+      key && h('p.dim', 'With the key ', h('code', key)),
+      change.give_share?.satellites?.length > 1 && h('p.dim', change.give_share.satellites.map(satelliteName).join(', ')),
+      change.replace_key?.new_life && !edition && h('p', `This ends any ledger that ${nationName(change.replace_key.nation)} still has, for good. Hear from that nation itself that it wants this.`),
+      amendment.conflict && h('p.wrong', sentence(amendment.conflict)),
+      amendment.waits_for && h('p', `It waits for ${amendment.waits_for}.`),
+      h('p.dim', edition ? `Edition ${edition}${signers?.length ? `, signed by ${names(signers)}` : ''}.` : `${plural(signers.length, 'signature')}, ${needed} needed: ${names(signers)}.`),
+      edition && whoHasHeard(amendment),
+      state === 'open' && mayAdminister() && !signers.includes(live.status.nation) && h('button', { onclick: () => sign(amendment) }, 'Sign it'));
+  });
 }
 
 function trailTable(acts) {
   const incidents = (live.status.incidents ?? []).slice(-5).map(({ nation, detail }) =>
     h('tr', h('td', badge('lost', 'incident')), h('td', nationTag(nation)), h('td.rest', { title: detail }, detail)));
   return table(['When', 'Who', 'What'], [...incidents, ...acts.map(({ at, by, action, detail = '' }) =>
-    h('tr', h('td.time', time(at)), h('td', by), h('td.rest', { title: detail }, h('b', action), ` ${detail.replace(`${action} `, '')}`)))], 'Nobody has done anything yet.');
+    h('tr', h('td.time', time(at)), h('td', by), h('td.rest', { title: detail }, h('b', action), ` ${detail.replace(new RegExp(`^${action} `), '')}`)))], 'Nobody has done anything yet.');
 }

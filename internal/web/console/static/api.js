@@ -19,15 +19,18 @@ export class Problem extends Error {
   get refilling() { return this.code === 'refilling'; }
 }
 
-async function call(path, options) {
+// refusal, given to catch, returns a problem that trying again wouldn't mend, and throws any other.
+export const refusal = problem => problem.final ? problem : Promise.reject(problem);
+
+async function call(path, { isFile, ...options } = {}) {
   const secret = token.get();
   let response, body;
   try {
     response = await fetch(`/v1/${path}`, {
-      ...options, cache: 'no-store', credentials: 'omit', signal: AbortSignal.timeout(8000),
+      ...options, cache: 'no-store', credentials: 'omit', signal: AbortSignal.timeout(isFile ? 600000 : 8000),
       headers: { 'Authorization': `Bearer ${secret}`, 'Content-Type': 'application/json' },
     });
-    body = await response.json();
+    body = await (isFile && response.ok ? response.blob() : response.json());
   } catch {
     throw new Problem(0, 'this replica does not answer');
   }
@@ -40,8 +43,31 @@ export const query = parameters => new URLSearchParams(Object.entries(parameters
 export const get = (path, parameters = {}) => call(`${path}?${query(parameters)}`);
 export const list = async (path, parameters) => (await get(path, parameters)).items;
 export const post = (path, body = {}) => call(path, { method: 'POST', body: JSON.stringify(body) });
+export const put = (path, body) => call(path, { method: 'PUT', body: JSON.stringify(body) });
+export const remove = path => call(path, { method: 'DELETE' });
+
+// A plain link would go without the token, so the page fetches the file and hands it to the browser.
+export async function download(path, parameters) {
+  const href = URL.createObjectURL(await call(`${path}?${query(parameters)}`, { isFile: true }));
+  Object.assign(document.createElement('a'), { href, download: path }).click();
+  URL.revokeObjectURL(href);
+}
 
 export const pause = ms => new Promise(resolve => setTimeout(resolve, ms));
+
+export const freshID = prefix => `${prefix}-${Array.from(crypto.getRandomValues(new Uint8Array(5)), byte => byte.toString(16).padStart(2, '0')).join('')}`;
+
+// insist is a post that outlasts an election. It is only for what is harmless to repeat.
+export async function insist(path, body) {
+  for (let attempt = 1; ; attempt++) {
+    try {
+      return await post(path, body);
+    } catch (problem) {
+      if (problem.final || attempt === 6) throw problem;
+      await pause(500);
+    }
+  }
+}
 
 // What is failing just now: an error for each poll.
 export const failures = new Map();

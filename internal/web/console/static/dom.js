@@ -70,15 +70,27 @@ function update(kept, node) {
   show(kept, [...node.childNodes]);
 }
 
-// A heading that starts with # is over a column of numbers.
+// A heading that starts with # is over a column of numbers, and one with ~ is only for screen readers.
 export function table(headings, rows, empty) {
-  const heading = text => text.startsWith('#') ? h('th.number', text.slice(1)) : h('th', text);
+  const heading = text => text.startsWith('#') ? h('th.number', text.slice(1)) : h('th', text.startsWith('~') ? unseen(text.slice(1)) : text);
   return h('table', h('thead', h('tr', headings.map(heading))),
     h('tbody', rows.length ? rows : h('tr', h('td.empty', { colspan: headings.length }, empty))));
 }
 
-export const panel = (name, title, body, ...tools) => h(`section.panel.${name}`, h('header', h('h2', title), tools), body);
-export const field = (label, control) => h('label', h('span', label), control);
+// What scrolls must take the focus, or the keyboard couldn't scroll it.
+export const scrolling = label => ({ tabindex: 0, role: 'group', 'aria-label': label });
+
+export function panel(name, title, body, ...tools) {
+  const section = h(`section.panel.${name}`, h('header', h('h2', title), tools), body);
+  for (const [key, value] of Object.entries(scrolling(title))) section.querySelector('.scroll')?.setAttribute(key, value);
+  return section;
+}
+
+export const unseen = text => h('span.unseen', text);
+export const legend = (attributes, keys) => h('div.legend', attributes, Object.entries(keys).map(([kind, text]) => h('span', h('i', { class: kind }), text)));
+export const fact = (name, ...value) => [h('dt', name), h('dd', value)];
+export const field = (label, control, kind) => h('label', { class: kind }, h('span', label), control);
+export const numberField = (label, name, attributes) => field(label, h('input', { name, type: 'number', ...attributes }));
 
 // Options are [value, text].
 export const select = (attributes, options, chosen) =>

@@ -20,6 +20,7 @@ export async function connect() {
 export function follow(signal) {
   poll(signal, 1000, readStatus);
   poll(signal, 2000, async () => { live.stations = await list('stations'); });
+  poll(signal, 30000, async () => { live.satellites = await list('satellites'); });
 }
 
 async function readStatus() {
@@ -28,7 +29,7 @@ async function readStatus() {
   if (live.status) {
     const before = orderCounts(live.status);
     orderCounts(status).forEach((count, nation) => {
-      const rate = Math.max(0, count - before[nation]) * 1000 / (atMs - heardAtMs);
+      const rate = Math.max(0, count - (before[nation] ?? count)) * 1000 / (atMs - heardAtMs);
       live.rates[nation] = [...live.rates[nation] ?? [], rate].slice(-historyLength);
     });
   }

@@ -1,19 +1,22 @@
 // Signing in, the frame around every page, and moving between pages.
 
 import * as accord from './accord.js';
+import * as administer from './administer.js';
 import { alarms } from './alarms.js';
 import { pause, token } from './api.js';
-import { field, form, h, show } from './dom.js';
+import * as campaigns from './campaigns.js';
+import { field, form, h, show, unseen } from './dom.js';
 import { openLab } from './lab.js';
 import { connect, follow, linkTo, live, nations, now, stamp, tick } from './live.js';
 import * as map from './map.js';
 import * as orders from './orders.js';
 import * as passes from './passes.js';
+import * as roster from './roster.js';
 import * as satellite from './satellite.js';
 import { nationName, sentence, tint } from './words.js';
 
 // Each has a title, and an open(root, parameters, signal) that lasts until signal aborts.
-const pages = { map, satellite, orders, passes, accord };
+const pages = { map, campaigns, orders, satellite, passes, accord, administer, roster };
 const part = id => document.getElementById(id);
 
 let session = new AbortController();
@@ -87,11 +90,11 @@ function drawFrame() {
   const clock = stamp(now());
   const linkWords = { self: 'this nation', direct: 'reachable', relayed: 'heard through a partner', none: 'out of reach' };
   show(part('top'),
-    h('h1', { style: tint(nation) }, h('img', { src: 'mark.svg', alt: '' }), 'Boreal', h('strong', nationName(nation))),
+    h('h1', { style: tint(nation) }, h('img', { src: 'mark.svg', alt: '' }), h('span', 'Boreal'), h('strong', nationName(nation))),
     h('nav', Object.entries(pages).map(([name, page], i) =>
-      h('a', { href: `#${name}`, 'aria-current': name === current && 'page', 'aria-keyshortcuts': i + 1 }, h('kbd', i + 1), page.title))),
-    h('a.lamps', { href: '#accord', 'aria-label': 'Who is reachable' }, nations().map(n =>
-      h('span', { class: linkTo(n), style: tint(n), title: `${nationName(n)}: ${linkWords[linkTo(n)]}` }, nationName(n).slice(0, 3)))),
+      h('a', { href: `#${name}`, 'aria-current': name === current && 'page', 'aria-keyshortcuts': i + 1 }, h('kbd', { 'aria-hidden': 'true' }, i + 1), page.title))),
+    h('a.lamps', { href: '#accord' }, nations().map(n =>
+      h('span', { class: linkTo(n), style: tint(n), title: `${nationName(n)}: ${linkWords[linkTo(n)]}` }, nationName(n).slice(0, 3), unseen(`${nationName(n).slice(3)}: ${linkWords[linkTo(n)]}.`)))),
     h('div.clock', h('time', clock.slice(11, 19)), h('small', `${clock.slice(0, 10)} · ${speed ? `${speed}×` : 'stopped'}`)),
     h('div.who', h('span', live.me.name), h('small', live.me.role)),
     h('button', { onclick: () => signOut() }, 'Sign out'));
@@ -104,11 +107,18 @@ function drawFrame() {
   document.title = `${grave ? `${grave.title} · ` : ''}${pages[current].title} · ${nationName(nation)} · Boreal`;
 }
 
-// Digits go to pages, and the up and down arrows through a table's rows.
+// Digits go to pages, the slash to a page's search, and the up and down arrows through a table's rows.
 function onKey(event) {
   if (!live.me || event.ctrlKey || event.metaKey || event.altKey || event.target.matches('input, select')) return;
   const page = Object.keys(pages)[event.key - 1];
-  if (page) location.hash = page;
+  if (page) {
+    history.pushState(null, '', `#${page}`);
+    route(); // at once: a hashchange would come later, and the next keys would go to the old page
+  }
+  if (event.key === '/' && part('find')) {
+    event.preventDefault();
+    part('find').focus();
+  }
   const step = { ArrowDown: 'nextElementSibling', ArrowUp: 'previousElementSibling' }[event.key];
   const control = step && event.target.closest('tr')?.[step]?.querySelector('a, button');
   if (control) {

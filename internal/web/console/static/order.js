@@ -1,9 +1,11 @@
 // One order, as it stands and how it got there.
 
-import { get, poll, post } from './api.js';
-import { h, show } from './dom.js';
+import { get, insist, poll, put } from './api.js';
+import { fact, field, h, scrolling, show } from './dom.js';
+import { attempt } from './forms.js';
+import { priorityChoice } from './imaging.js';
 import { address, mayTask } from './live.js';
-import { badge, energy, place, satelliteLink, sentence, spaced, stationName, storage, time, until } from './words.js';
+import { badge, degrees, energy, limits, nationName, place, satelliteLink, sentence, spaced, stationName, storage, time, until } from './words.js';
 
 export const endings = ['executed', 'expired', 'cancelled', 'refused'];
 const stages = [['accepted', 'Granted'], ['sealed', 'Sealed'], ['on_board', 'On board'], ['executed', 'Executed']];
@@ -21,6 +23,8 @@ export const orderLink = order => h('a', { href: address('orders', { order: orde
 
 export const stateOf = order => [
   badge(order.state), order.borrowed && badge('borrow', 'borrowed'), order.cancelling && !endings.includes(order.state) && badge('cancelling'), order.overdue && badge('overdue'),
+  order.cause && badge('none', spaced(order.cause)), order.spoiled && !endings.includes(order.state) && badge('lost', 'spoiled'),
+  order.data && { down: badge('own', 'data down'), lost: badge('lost', 'data lost') }[order.data.state],
 ];
 
 // followOrder keeps root showing an order. It returns the function that says
@@ -43,19 +47,21 @@ export function followOrder(root, signal, onChange) {
     draw();
   });
 
-  async function cancel() {
-    if (!confirm(`Cancel order ${id}?`)) return;
-    complaint = await post(`orders/${encodeURIComponent(id)}/cancel`).then(() => null, problem => sentence(problem.message));
+  async function change(request) {
+    complaint = await attempt(() => request(`orders/${encodeURIComponent(id)}`).then(() => null));
     hurry();
   }
+  const cancel = () => confirm(`Cancel order ${id}?`) && change(path => insist(`${path}/cancel`));
+  const rank = ({ target }) => change(path => put(`${path}/priority`, { priority: +target.value }));
 
   function draw() {
     root.hidden = !id && !complaint;
     show(root,
       h('header', h('h2', 'Order'), h('span.readout.id', id),
         order && mayTask() && !endings.includes(order.state) && !order.cancelling && h('button', { 'data-key': id, onclick: cancel }, 'Cancel order'),
-        h('button', { onclick: () => watch(null), 'aria-label': 'Close' }, '×')),
-      h('div.scroll', complaint && h('p.wrong', { role: 'alert' }, complaint), order && describe(order)));
+        h('button.close', { onclick: () => watch(null), 'aria-label': 'Close' })),
+      h('div.scroll', scrolling('Order'), complaint && h('p.wrong', { role: 'alert' }, complaint), order && describe(order),
+        order?.state === 'queued' && mayTask() && h('div.tools', field('Priority in the queue', priorityChoice({ onchange: rank, 'data-key': `${id} ${order.priority}` }, order.priority)))));
   }
 
   function watch(next, why) {
@@ -67,20 +73,30 @@ export function followOrder(root, signal, onChange) {
   return watch;
 }
 
+function whereabouts({ state, at, station, why }) {
+  if (state === 'down') return `came down at ${time(at)}, through ${stationName(station)}`;
+  return state === 'lost' ? h('span.wrong', `Lost. ${why}`) : 'on board, until a pass has room for it';
+}
+
 function describe(order) {
   const history = order.history ?? [];
   const reached = stages.findLastIndex(([stage]) => history.some(({ state }) => (state === 'held' ? 'accepted' : state) === stage));
-  const fact = (name, ...value) => [h('dt', name), h('dd', value)];
   return [
     h('p.verdict', { role: 'status', 'data-state': order.state }, stateOf(order), order.advice ?? meanings[order.state]),
-    order.window && h('ol.stages', stages.map(([, name], i) => h('li', { class: i <= reached && 'reached' }, name))),
+    order.window && h('ol.stages', stages.map(([, name], i) => h('li', { class: i <= reached && 'reached' }, name)),
+      order.storage_mb > 0 && h('li', { class: order.data?.state === 'down' && 'reached' }, 'Data down')),
     h('dl.facts',
       order.window ? fact('Window', `${time(order.window.start)} for ${order.duration_s} s, ${until(order.window.start)}`)
         : fact('Asked for', `${order.duration_s} s, from ${order.not_before ? time(order.not_before) : 'now'}`, order.not_after && ` to ${time(order.not_after)}`),
       fact('Satellite', satelliteLink(order.satellite), order.lane_number > 0 && `, number ${order.lane_number} in the lane`),
+      order.partners && fact('Held by', order.partners.map(nationName).join(', ')),
       order.target && fact('Target', place(order.target)),
-      fact('Needs', `${energy(order.energy_j)}, ${storage(order.storage_mb)}`),
+      order.view && fact('View', `${degrees(order.view.off_nadir_deg)} off nadir, with the sun at ${degrees(order.view.sun_elevation_deg)}`),
+      limits(order) && fact('Limits', limits(order)),
+      order.data && fact('Data', whereabouts(order.data)),
+      fact('Needs', `${energy(order.energy_j)}, ${storage(order.storage_mb)}`, order.slew_s > 0 && `, ${order.slew_s} s to slew`),
       order.window && fact('Fencing', `mandate ${order.mandate}, epoch ${order.epochs?.map(stretch => stretch.epoch).join(', ') ?? 0}`),
+      order.campaign && fact('Campaign', h('a', { href: address('campaigns', { campaign: order.campaign }) }, order.campaign)),
       order.note && fact('Note', h('bdi.note', order.note))),
     h('ol.history', history.map(event => h('li', h('time', time(event.at)), h('b', spaced(event.state)),
       h('span', `by ${event.by}`, event.pass && `, pass over ${stationName(event.pass.station)}`, event.why !== order.advice && event.why && `. ${event.why}`)))),

@@ -2,8 +2,8 @@
 
 import { list, poll } from './api.js';
 import { field, form, h, panel, select, show, table } from './dom.js';
+import { satelliteChoice } from './forms.js';
 import { live, nations, now, remember, seconds, stamp, tick } from './live.js';
-import { satelliteChoice } from './orders.js';
 import { badge, length, meter, nationName, nationTag, plural, satelliteLink, stationName, time, tint } from './words.js';
 
 export const title = 'Passes';
@@ -36,7 +36,7 @@ export function open(root, parameters, signal) {
     const nowS = now();
     const shown = passes.filter(pass => (!nation.value || pass.nation === +nation.value) && seconds(pass.end) > nowS);
     const sealed = shown.filter(pass => seconds(pass.cutoff) <= nowS).reverse();
-    show(coming, table(['#Cutoff in', '', 'Starts', '#Lasts', 'Satellite', 'Station', ''],
+    show(coming, table(['#Cutoff in', '~Countdown', 'Starts', '#Lasts', 'Satellite', 'Station', '~Reach'],
       shown.filter(pass => seconds(pass.cutoff) > nowS).slice(0, maxRows).map(pass => {
         const leftS = seconds(pass.cutoff) - nowS;
         return row(pass, h('td.number.countdown', { class: leftS < closeS && 'close' }, length(leftS)), h('td', meter(leftS, 3 * closeS, { class: leftS < closeS && 'close' })),

@@ -1,17 +1,18 @@
 // One satellite: who holds which seconds, the orders on them, the passes, and the budgets.
 
 import { get, list, poll } from './api.js';
-import { field, form, h, panel, select, show, svg, table } from './dom.js';
+import { field, form, h, legend, panel, select, show, svg, table } from './dom.js';
+import { satelliteChoice } from './forms.js';
 import { address, live, nations, now, remember, seconds, stamp, tick } from './live.js';
-import { satelliteChoice } from './orders.js';
+import { age, orbitTable } from './orbits.js';
 import { badge, count, energy, length, meter, nationName, nationTag, spaced, stationName, storage, time, tint } from './words.js';
 
 export const title = 'Satellite';
 
 const spans = [[600, '10 minutes'], [1800, '30 minutes'], [3600, '1 hour'], [7200, '2 hours'], [14400, '4 hours']];
 const waiting = 'held,accepted,sealed,on_board';
-const budgetHours = 4;
-const labelsPx = 104, axisPx = 26, passPx = 17, rowPx = 36;
+const budgetHours = 3;
+const narrowestPx = 900, labelsPx = 104, axisPx = 26, passPx = 17, rowPx = 36;
 
 export function open(root, parameters, signal) {
   const move = part => () => {
@@ -21,13 +22,26 @@ export function open(root, parameters, signal) {
   const tools = form('tools', () => {}, field('Satellite', satelliteChoice(parameters.satellite ?? live.lab?.crisis?.satellites[0])),
     field('Span', select({ name: 'span' }, spans, parameters.span ?? 14400)),
     [['Earlier', -0.5], ['Now', 0], ['Later', 0.5]].map(([label, part]) => h('button', { type: 'button', onclick: move(part) }, label)));
-  const chart = h('div.scroll'), budgets = h('div.scroll'), about = h('span.readout');
-  root.append(panel('timeline', 'Timeline', chart, tools, legend()), panel('budgets', 'Energy and storage, claimed of held', budgets, about));
+  const chart = h('div.scroll'), budgets = h('div.scroll'), about = h('p.about'), ages = h('div.scroll');
+  const key = legend({ class: 'end', style: tint(live.status.nation) }, { dealt: 'held by charter', moved: 'came by deed', claim: 'order', ran: 'executed', cutoff: 'cutoff' });
+  root.append(panel('timeline', 'Timeline', [about, chart], tools, key), panel('budgets', 'Energy and storage, claimed of held', budgets),
+    panel('orbits', 'Orbits, the oldest first', ages));
 
   const { satellite, span } = tools.elements;
   let fixedS = +parameters.from || null, view;
   // Following the clock, it moves in steps, since a chart that slides can't be read.
   const startS = () => fixedS ?? Math.floor(now() / (span.value / 4)) * (span.value / 4);
+
+  let orbits = [];
+  poll(signal, 10000, async () => {
+    orbits = await list('orbits');
+    describe();
+  });
+  function describe() {
+    const number = +satellite.value;
+    show(about, facts(live.satellites[number], orbits[number]).filter(Boolean).map(text => h('span', text)));
+    show(ages, orbitTable(orbits, number));
+  }
 
   const ownOrders = orderReader();
   const hurry = poll(signal, 2000, async () => {
@@ -41,13 +55,15 @@ export function open(root, parameters, signal) {
       refilling = problem;
       return nothing;
     };
-    const [quota, passes, orders, claims] = await Promise.all([
+    const [quota, passes, orders, claims, blackouts] = await Promise.all([
       get(`satellites/${number}/quota`, { from: stamp(fromS), hours }).catch(meanwhile({ hours: [] })), list('passes', within),
-      ownOrders(within), list('claims', { ...within, state: `${waiting},executed` }).catch(meanwhile([])),
+      ownOrders(within), list('claims', { ...within, state: `${waiting},executed` }).catch(meanwhile([])), list('blackouts'),
     ]);
-    view = { fromS, toS, hours: quota.hours, passes, claims: [...claims, ...orders.map(order => ({ ...order, start: order.window.start }))] };
-    const { kind, energy_j, storage_mb, altitude_km } = live.satellites[number];
-    show(about, `${kind}, ${Math.round(altitude_km)} km up; ${energy(energy_j)} and ${storage(storage_mb)} an hour for all nations`);
+    view = {
+      fromS, toS, hours: quota.hours, passes, blackouts: blackouts.filter(blackout => blackout.satellite === number),
+      claims: [...claims, ...orders.map(order => ({ ...order, start: order.window.start }))],
+    };
+    describe();
     show(budgets, refilling ? h('p.empty', 'Holdings and partners’ orders show again once this replica has caught up.') : budgetTable(quota.hours.slice(0, budgetHours)));
     draw();
     if (refilling) throw refilling; // for the alarm
@@ -57,13 +73,21 @@ export function open(root, parameters, signal) {
     remember('satellite', { satellite: satellite.value, span: span.value, from: fixedS });
     hurry();
   }
+  const widthPx = () => Math.max(narrowestPx, chart.clientWidth);
   function draw() {
-    if (view) show(chart, timeline(view, chart.clientWidth));
+    if (view) show(chart, timeline(view, widthPx()));
   }
   tools.addEventListener('change', change);
   // Only the line for now moves between polls.
-  tick(signal, 200, () => view && chart.querySelector('.now')?.setAttribute('transform', `translate(${scale(view, chart.clientWidth)(now())})`));
+  tick(signal, 200, () => view && chart.querySelector('.now')?.setAttribute('transform', `translate(${scale(view, widthPx())(now())})`));
 }
+
+const facts = ({ kind, sensor, altitude_km, energy_j, storage_mb, slew_s, scene_km }, orbit) => [
+  `${sensor ?? kind}, ${Math.round(altitude_km)} km up`, scene_km && `scenes of ${scene_km} km`, slew_s && `${slew_s} s to slew`,
+  `${energy(energy_j)} and ${storage(storage_mb)} an hour for all nations`,
+  orbit && `piloted by ${nationName(orbit.pilot)}`, orbit && h('span', { class: orbit.stale && 'hot' }, `its orbit is ${age(orbit.age_s)} old`),
+  orbit?.refused && h('span.hot', `the pilot’s newest elements are refused: ${orbit.refused}`),
+];
 
 // Finding executed orders costs the node a search of whole days, so ask for them
 // only when the chart has moved, or one that was waiting has ended.
@@ -77,11 +101,6 @@ function orderReader() {
     last = { range, waits, ran: isSame ? last.ran : await list('orders', { ...within, state: 'executed', newest: true }) };
     return [...last.ran, ...waits];
   };
-}
-
-function legend() {
-  const key = (kind, text) => h('span', h('i', { class: kind }), text);
-  return h('div.legend.end', { style: tint(live.status.nation) }, key('dealt', 'held by charter'), key('moved', 'came by deed'), key('claim', 'order'), key('ran', 'executed'), key('cutoff', 'cutoff'));
 }
 
 const scale = ({ fromS, toS }, widthPx) => atS => +(labelsPx + (Math.max(fromS, Math.min(toS, atS)) - fromS) / (toS - fromS) * (widthPx - labelsPx - 12)).toFixed(1);
@@ -101,6 +120,7 @@ function timeline(view, widthPx) {
     svg('text.axis', { x: 12, y: axisPx + 13 }, 'Passes'),
     svg('g', tiers.map((tier, i) => tier.map(pass => passBar(pass, x, axisPx + i * passPx)))),
     nations().map(nation => nationRow(nation, view, x, rowsTop + nation * rowPx)),
+    view.blackouts.map(blackout => blackoutBand(blackout, x, rowsTop, heightPx)),
     svg('path.now', { d: `M0 ${axisPx - 4}V${heightPx}`, transform: `translate(${x(now())})` }));
 }
 
@@ -112,6 +132,12 @@ function stack(passes, { fromS, toS }, widthPx) {
     (tiers.find(fits) ?? tiers[tiers.push([]) - 1]).push(pass);
   }
   return tiers;
+}
+
+function blackoutBand({ start, end, reason }, x, top, bottom) {
+  const [left, right] = [x(seconds(start)), x(end ? seconds(end) : Infinity)];
+  return right > left && svg('g.blackout', svg('rect', { x: left, y: top - 8, width: right - left, height: bottom - top + 6 }),
+    svg('text', { x: left + 4, y: top + 4 }, reason ? `closed: ${reason}` : 'closed'));
 }
 
 function passBar(pass, x, top) {

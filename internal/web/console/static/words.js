@@ -5,11 +5,12 @@ import { address, live, now, partner, seconds, stamp } from './live.js';
 
 const palette = ['#5ab8f5', '#f0a35c', '#b79bf7', '#74d69a', '#f287b7', '#dcd66b', '#5fd9d4'];
 
-export const colour = nation => palette[nation] ?? `hsl(${nation * 137.5 % 360} 65% 70%)`;
+export const colour = (nation, percent = 100) => palette[nation] ? palette[nation] + Math.round(2.55 * percent).toString(16).padStart(2, '0')
+  : `hsl(${nation * 137.5 % 360} 65% 70% / ${percent}%)`;
 export const tint = nation => ({ '--nation': colour(nation) });
 export const nationName = nation => (partner(nation) ?? live.status).name ?? `Nation ${nation}`;
 export const satelliteName = satellite => live.satellites[satellite]?.name ?? `satellite ${satellite}`;
-export const stationName = station => live.stations[station]?.name ?? `station ${station}`;
+export const stationName = station => live.stations.find(s => s.station === station)?.name ?? `station ${station}`;
 
 export const nationTag = (nation, text = nationName(nation)) => h('span.nation', { style: tint(nation) }, text);
 export const satelliteLink = satellite => satellite == null ? '–' : h('a', { href: address('satellite', { satellite }) }, satelliteName(satellite));
@@ -18,6 +19,7 @@ export const badge = (kind, text = spaced(kind)) => h('span.badge', { class: kin
 
 export const count = number => number.toLocaleString('en');
 export const plural = (number, noun) => `${count(number)} ${noun}${number === 1 ? '' : 's'}`;
+export const degrees = angle => angle == null ? '–' : `${Math.round(angle)}°`.replace('-', '−');
 export const together = names => new Intl.ListFormat('en-GB').format(names);
 export const sentence = text => text.charAt(0).toUpperCase() + text.slice(1).replace(/[^.]$/, '$&.');
 
@@ -27,6 +29,12 @@ const scaled = (amount, units) => {
 };
 export const energy = energyJ => scaled(energyJ, ['J', 'kJ', 'MJ']);
 export const storage = storageMB => scaled(storageMB, ['MB', 'GB', 'TB']);
+
+export const cost = ({ duration_s, energy_j, storage_mb }) => `${length(duration_s)}, ${energy(energy_j)}, ${storage(storage_mb)}`;
+
+// limits says what an order or a campaign asked of its images.
+export const limits = ({ sensor, min_sun_deg, max_off_nadir_deg }) =>
+  [sensor, min_sun_deg != null && `sun ≥ ${degrees(min_sun_deg)}`, max_off_nadir_deg != null && `off nadir ≤ ${degrees(max_off_nadir_deg)}`].filter(Boolean).join(', ');
 
 // time leaves the date out if it is today's.
 export function time(text) {

@@ -1,0 +1,158 @@
+package sim
+
+import (
+	"slices"
+
+	"accord.example/boreal/internal/lab/record"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
+)
+
+func (n *nation) checkIncidents(incidents []ledger.Incident) {
+	for _, incident := range incidents {
+		if n.intact(n.index, incident.Nation) && !n.hasGrounds(incident) && !n.lied(incident) {
+			n.fail("honest_is_believed", "nation %d blames nation %d: %v", n.index, incident.Nation, incident.Err)
+		}
+	}
+}
+
+// checkBatch looks at each batch as it is applied, which no drill can.
+func (n *nation) checkBatch(outcome *ledger.Outcome) {
+	n.checkIncidents(outcome.Incidents)
+	for _, o := range outcome.Changed {
+		if o.State == msg.State_ON_BOARD && n.intact(n.index) && !n.lifelike {
+			n.checkOnBoard(o.Serial)
+		}
+		if o.Request.Scene != nil {
+			n.recordScene(o)
+		}
+		if n.story != nil {
+			n.tell("nation %d: order %d (%s) is %s %s #%d, satellite %d, t=%d+%d", n.index, o.Serial, o.Request.Id,
+				o.State.Word(), o.Reason.Word(), o.LaneNumber, o.Satellite, max(o.Start-n.record.Run.Began, 0), o.Request.DurationS)
+		}
+	}
+	for _, result := range outcome.Results {
+		if d := result.Deed; d != nil {
+			n.tell("nation %d: deed %s to nation %d, satellite %d, hour %d, %d s, %+v, after %s, funded by %v",
+				n.index, d.ID, d.Receiver, d.Satellite, d.Hour, d.Seconds(), d.Budget, d.After, d.FundedBy)
+		}
+	}
+	for _, slot := range outcome.Credited {
+		if !n.lifelike {
+			n.checkConserved(slot)
+		}
+	}
+	for subject := range n.ledger.Charter().Nations {
+		for _, ruling := range n.ledger.Mandates().Concerning(subject) {
+			if !n.rulingsSeen[ruling.ID] {
+				n.rulingsSeen[ruling.ID] = true
+				n.noteRuling(ruling)
+			}
+		}
+	}
+}
+
+// checkOnBoard checks that an order that is called on board was loaded by the boot that its ledger is now talking to.
+func (n *nation) checkOnBoard(serial uint64) {
+	if o := n.archive().Order(serial); o != nil && o.State == msg.State_ON_BOARD { // its batch may have changed it again
+		boot := n.ledger.Draft(int(o.Satellite), ledger.Contact{End: escrow.HourS}).Segment.Boot
+		if !n.satellites[o.Satellite].loaded[loading{boot, n.index, serial}] {
+			n.fail("on_board_is_true", "at %v nation %d calls order %d on board, but boot %d never loaded it", n.now, n.index, serial, boot)
+		}
+	}
+}
+
+func (n *nation) noteRuling(ruling *escrow.Ruling) {
+	if ruling.Motion.Kind == msg.Motion_APPOINT {
+		n.Tally["appointments of pilots heard"]++
+		return
+	}
+	c := record.Certificate{Motion: motionOf(ruling.Motion), Holder: n.index, Seen: n.now, HonoursTo: ruling.ReadTo, HonoursSomeTo: ruling.Cut}
+	for _, signed := range ruling.Certificate.Votes {
+		vote := new(msg.Vote)
+		must(vote.UnmarshalVT(signed.Body))
+		c.Voters = append(c.Voters, int(vote.Voter))
+	}
+	n.record.Certificates = append(n.record.Certificates, c)
+	for _, implied := range n.impliedBy(ruling.Motion) {
+		also := c
+		also.Motion = implied
+		n.record.Certificates = append(n.record.Certificates, also)
+	}
+	n.tell("nation %d: has the ruling %+v, honouring deeds to %d", n.index, c.Motion, c.HonoursTo)
+}
+
+// checkConserved adds up what each nation believes that it holds, at one instant.
+func (w *world) checkConserved(slot escrow.Slot) {
+	if w.restored != nil {
+		return // the auditor knows which hours that leaves sound
+	}
+	var total charter.Budget
+	var held escrow.Runs
+	for _, n := range w.nations {
+		if slot.Hour < n.twin.Now()/escrow.HourS-1 {
+			return // it has forgotten that hour's deeds
+		}
+		if !n.knows(slot.Satellite) {
+			continue
+		}
+		book := n.twin.Book()
+		if n.twin.Dormant() {
+			continue
+		}
+		total = escrow.Plus(total, book.OwnBudget(slot))
+		own := book.OwnTime(slot)
+		if twice := held.Intersect(own); len(twice) > 0 {
+			w.fail("quota_is_conserved", "at %v nation %d and another both hold %v of satellite %d", w.now, n.index, twice, slot.Satellite)
+		}
+		for _, run := range own {
+			held.Add(run)
+		}
+	}
+	if budget := w.record.Charter.Satellites[slot.Satellite].Budget; !escrow.Covers(budget, total) {
+		w.fail("quota_is_conserved", "at %v the nations hold %+v of %+v, which has %+v", w.now, total, slot, budget)
+	}
+}
+
+func (n *nation) pulse() {
+	if n.now < 0 {
+		return
+	}
+	p := record.Pulse{Nation: n.index, Sent: n.now, Answered: n.now, Ready: true, Leader: true, LastDeed: n.ledger.LastDeed()}
+	p.Retraced, p.AsksTo = n.retraced(), slices.Clone(n.asks)
+	for owner := range n.nations {
+		p.Asks += n.asks[owner]
+		p.Claims = append(p.Claims, n.position(feed{owner, msg.Log_CLAIMS}))
+	}
+	n.record.Pulses = append(n.record.Pulses, p)
+}
+
+// readHoldings comes after the last deed has had time to arrive, and before the
+// ledgers have forgotten the hours that it can be about.
+func (w *world) readHoldings(hours int64) {
+	for satellite := range w.satellites {
+		for hour := w.hour(); hour < w.hour()+hours; hour++ {
+			w.checkConserved(escrow.Slot{Satellite: satellite, Hour: hour})
+			for _, n := range w.nations {
+				n.checkCommitsItsOwn(escrow.Slot{Satellite: satellite, Hour: hour})
+				if !w.lifelike {
+					n.checkKnowsHoldings(escrow.Slot{Satellite: satellite, Hour: hour})
+				}
+				book := n.ledger.Book()
+				balance := book.Balance(satellite, hour, n.index)
+				h := record.Holding{Nation: n.index, Satellite: satellite, Hour: hour, EnergyJ: balance.EnergyJ, StorageMB: balance.StorageMB, Read: w.now}
+				for _, run := range book.Held(satellite, hour, n.index) {
+					h.Time = append(h.Time, record.Seconds{Start: run.Start, LengthS: run.Len()})
+				}
+				w.record.Holdings = append(w.record.Holdings, h)
+			}
+			for _, d := range w.nations[0].ledger.Book().Deeds(satellite, hour) {
+				if d.Standing != escrow.Honoured {
+					w.Tally["deeds "+d.Standing.String()]++
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,259 @@
+package feed
+
+import (
+	"sync"
+	"time"
+
+	"accord.example/boreal/internal/rules/chain"
+	"accord.example/boreal/internal/rules/mirror"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// Progress is how this replica stands with one of a partner's logs.
+type Progress struct {
+	Position uint64
+	// AsOf is the last time, by the owner's clock, at which we had the whole log. It is zero until
+	// the owner has said so to this process.
+	AsOf time.Time
+	// Reachable says that news is coming in. Direct says that it comes from the
+	// owner itself; otherwise Via is the nation that relays it.
+	Reachable, Direct bool
+	Via               int
+}
+
+// A Partner is what this replica hears of another nation. Only the leader hears
+// Authority; on other replicas just its Position moves.
+type Partner struct {
+	Authority, Claims Progress
+	Orders            int64 // in the mirror
+}
+
+// Partner says how fresh our view of a nation is. For our own nation it gives
+// only the positions.
+func (f *Feed) Partner(nation int) Partner {
+	progress := func(kind msg.Log) Progress {
+		log := chain.Log{Nation: nation, Kind: kind}
+		p := f.state(log).progress(time.Now())
+		p.Position = f.end(log)
+		return p
+	}
+	p := Partner{Authority: progress(msg.Log_AUTHORITY)}
+	if nation == f.self.Nation {
+		p.Claims = progress(msg.Log_CLAIMS)
+	} else if f.WithMirror(func(m *mirror.Mirror) { p.Claims, p.Orders = progress(msg.Log_CLAIMS), m.Counts(nation).Total() }) != nil {
+		return Partner{Authority: p.Authority}
+	}
+	return p
+}
+
+// Hears reports whether news of a partner's claims is coming in, and has been up to date at
+// least once. Unlike Partner, it reads no store.
+func (f *Feed) Hears(nation int) bool {
+	claims := f.states[nation][msg.Log_CLAIMS].progress(time.Now())
+	return claims.Reachable && !claims.AsOf.IsZero()
+}
+
+// InTouch reports whether a partner's claims come in directly, so that it is worth asking for a loan.
+// The mirror may still be far behind, since an answer brings all that its deeds rest on. It reads no store.
+func (f *Feed) InTouch(nation int) bool {
+	return !f.mirror.damaged.Load() && f.states[nation][msg.Log_CLAIMS].inTouch(time.Now())
+}
+
+// Relayed reports whether a partner is heard only through a third nation. It goes by when the partner
+// signed its heartbeat, not by when a relay delivered it. So a partner that is cut off from everyone
+// stops being Relayed as soon as it stops being InTouch.
+func (f *Feed) Relayed(nation int) bool {
+	return !f.mirror.damaged.Load() && f.states[nation][msg.Log_CLAIMS].relayed(time.Now())
+}
+
+// Filled reports whether the mirror has caught up with a partner's claims since this
+// process started or the mirror was replaced: with the partner itself, or failing
+// that with all that the nation's replicas have. Until then it may lack claims that
+// it once showed. Ask within WithMirror, before reading. It reads no store.
+func (f *Feed) Filled(nation int) bool { return f.states[nation][msg.Log_CLAIMS].isFilled() }
+
+// unreachableAfter leaves time to find a relay before anyone is told of a cut.
+const unreachableAfter = 1500 * time.Millisecond
+
+// A logState is what this process has heard of one log. It also wakes the streams that pass the log
+// on. Its methods take the time as an argument, and read no clock.
+type logState struct {
+	mu      sync.Mutex
+	changed chan struct{}
+
+	lastHeartbeat *msg.Chunk // the newest heartbeat
+	wallMs        int64      // its time
+	via           int
+	// The next chunk is due from the owner itself by directUntil, and from any source by until.
+	directUntil, until time.Time
+	// holding says that we are still taking in entries from the owner. If that time counted as the
+	// owner's silence, a busy replica would turn to relays, and be sent everything again. The owner also
+	// stays in touch meanwhile, or orders that wait for its deed would be refused.
+	holding bool
+	heldAt  time.Time
+	// full says that the log's entries are being refused for lack of room, so that holding some is
+	// no sign of news.
+	full bool
+
+	// begun is when following began, at a start or after damage. Our copy may have lost entries
+	// before then. filled is set once it has caught up since, and stays set.
+	begun  time.Time
+	filled bool
+
+	headCheckedAt time.Time
+}
+
+// next returns a channel that is closed at the next change.
+func (t *logState) next() <-chan struct{} {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.changed == nil {
+		t.changed = make(chan struct{})
+	}
+	return t.changed
+}
+
+func (t *logState) wake() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.changed != nil {
+		close(t.changed)
+		t.changed = nil
+	}
+}
+
+// heard notes a chunk that has been taken in. It returns how long to wait for the source's next
+// one, or 0 if this one shows no sign of life.
+//
+// A heartbeat on the owner's own connection is live, whatever the owner's clock says. A relay could
+// replay an old one, so its heartbeat counts only if it is newer than the last.
+func (t *logState) heard(now time.Time, e *chain.Extension, via int, direct bool) (lease time.Duration) {
+	defer t.wake()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	stamped := e.Head.WallMs > 0 && (direct || e.Head.WallMs > t.wallMs)
+	if stamped {
+		t.filled = t.filled || direct || e.Head.WallMs >= t.begun.UnixMilli()
+		t.wallMs = e.Head.WallMs
+		t.lastHeartbeat = &msg.Chunk{After: e.Head.Position, Previous: e.Head.Hash, Head: e.Chunk().Head}
+	}
+	switch written := time.UnixMilli(min(t.wallMs, now.UnixMilli())); {
+	case direct && stamped:
+		lease, t.directUntil, t.until = silenceTimeout, now.Add(silenceTimeout), now.Add(silenceTimeout)
+	case direct && (e.Grows() || e.Repeats):
+		lease, t.directUntil, t.until = backlogTimeout, now.Add(backlogTimeout), now.Add(backlogTimeout)
+	case stamped && now.Sub(written) < maxRelayLag:
+		// The relay gets time to turn to another replica. The owner, though, was
+		// last alive when it wrote this, however late it reaches us.
+		lease, t.until = unreachableAfter, written.Add(silenceTimeout)
+	default:
+		return 0
+	}
+	t.via = via
+	return lease
+}
+
+func (t *logState) hold(now time.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.holding, t.heldAt = true, now
+}
+
+func (t *logState) release() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.holding = false
+}
+
+// taking reports whether entries from the owner are being saved.
+func (t *logState) taking() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.holding && !t.full
+}
+
+func (t *logState) setFull(full bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.full = full
+}
+
+// reset takes back all that was heard, since our copy of the log is gone.
+func (t *logState) reset() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.lastHeartbeat, t.wallMs, t.filled = nil, 0, false
+	t.directUntil, t.until = time.Time{}, time.Time{}
+}
+
+func (t *logState) begin(now time.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.begun = now
+}
+
+func (t *logState) fill() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.filled = true
+}
+
+func (t *logState) isFilled() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.filled
+}
+
+func (t *logState) direct(now time.Time) bool { return t.progress(now).Direct }
+
+func (t *logState) inTouch(now time.Time) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.leaseValid(t.directUntil, now)
+}
+
+func (t *logState) relayed(now time.Time) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.leaseValid(t.until, now) && !t.leaseValid(t.directUntil, now)
+}
+
+// leaseValid reports whether a lease is still good. None runs out while entries are held. It needs mu.
+func (t *logState) leaseValid(until, now time.Time) bool {
+	if t.holding && !t.full {
+		now = t.heldAt
+	}
+	return now.Before(until.Add(relayAfter))
+}
+
+func (t *logState) progress(now time.Time) Progress {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	taking := t.holding && !t.full
+	p := Progress{
+		Reachable: taking || now.Before(t.until.Add(unreachableAfter)),
+		Direct:    taking || now.Before(t.directUntil.Add(relayAfter)),
+		Via:       t.via,
+	}
+	if t.wallMs > 0 {
+		p.AsOf = time.UnixMilli(min(t.wallMs, now.UnixMilli()))
+	}
+	return p
+}
+
+// heartbeat returns the newest heartbeat, if any, and whether more can be expected.
+func (t *logState) heartbeat(now time.Time) (stamp *msg.Chunk, reachable bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.lastHeartbeat, now.Before(t.until.Add(relayAfter))
+}
+
+func (t *logState) headCheckDue(now time.Time) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if now.Sub(t.headCheckedAt) < time.Second {
+		return false
+	}
+	t.headCheckedAt = now
+	return true
+}

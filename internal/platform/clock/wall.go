@@ -1,0 +1,62 @@
+package clock
+
+import (
+	"context"
+	"time"
+)
+
+// Pause waits for some wall time. It returns false if ctx ends first.
+func Pause(ctx context.Context, length time.Duration) bool {
+	if length <= 0 {
+		return ctx.Err() == nil
+	}
+	select {
+	case <-time.After(length):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// Every calls do at once and then at each interval of wall time, until ctx ends.
+func Every(ctx context.Context, interval time.Duration, do func()) {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		do()
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// A Bell is a notification channel with a buffer of one. It wakes the goroutine that receives from it.
+// Rings that come while that one is busy count as one, and none is lost.
+type Bell chan struct{}
+
+// NewBell returns one that has not rung.
+func NewBell() Bell { return make(Bell, 1) }
+
+// Ring never blocks.
+func (b Bell) Ring() {
+	select {
+	case b <- struct{}{}:
+	default:
+	}
+}
+
+var started = time.Now()
+
+// UntilBeat returns the time until the next beat. Beats come at every interval since the
+// process started, shifted by a phase. Goroutines that sleep until the same beat share one
+// wake-up.
+func UntilBeat(interval, phase time.Duration) time.Duration {
+	return interval - ((time.Since(started)-phase)%interval+interval)%interval
+}
+
+// UntilCommonBeat is UntilBeat for beats that all processes share, as far as their clocks agree.
+// Nothing may rest on that, but a receiver then wakes once for several senders.
+func UntilCommonBeat(interval, phase time.Duration) time.Duration {
+	return UntilBeat(interval, phase-time.Duration(started.UnixNano())%interval)
+}

@@ -1,0 +1,153 @@
+package escrow
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"slices"
+
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// Aboard says which of a slot's deeds a satellite has, by naming the newest honoured deed of each giver. It is sorted
+// by giver. Each deed names its giver's previous one, so the satellite has the earlier deeds of that mandate too. The
+// exception is a giver that has signed two different chains, and the satellite would take no more of that giver's
+// deeds anyway.
+type Aboard []DeedID
+
+// DeedsHeld returns what a satellite reports of its own book: an Aboard for each hour from the
+// given one on.
+func (b *Book) DeedsHeld(satellite int, fromHour int64) (hours []*msg.DeedsHeld) {
+	for _, slot := range b.Slots() {
+		var aboard Aboard
+		for _, account := range b.pages[slot].accounts {
+			if account.lastHonoured != (DeedID{}) {
+				aboard = append(aboard, account.lastHonoured)
+			}
+		}
+		if slot.Satellite == satellite && slot.Hour >= fromHour && aboard != nil {
+			hours = append(hours, aboard.Record(slot.Hour))
+		}
+	}
+	return hours
+}
+
+// Record is the form in which an hour's Aboard is sent and saved.
+func (a Aboard) Record(hour int64) *msg.DeedsHeld {
+	held := &msg.DeedsHeld{Hour: hour}
+	for _, id := range a {
+		held.Newest = append(held.Newest, id.record())
+	}
+	return held
+}
+
+// Learn adds what a satellite has reported, and says whether any of it was new. All reports
+// must be from the same boot, but they may come in any order.
+func (a *Aboard) Learn(held *msg.DeedsHeld) (news bool) {
+	for _, record := range held.GetNewest() {
+		id := deedID(record)
+		switch i, known := a.find(id.Giver); {
+		case !known:
+			*a, news = slices.Insert(*a, i, id), true
+		case cmp.Or(cmp.Compare(id.Mandate, (*a)[i].Mandate), cmp.Compare(id.Number, (*a)[i].Number)) > 0:
+			(*a)[i], news = id, true
+		}
+	}
+	return news
+}
+
+func (a Aboard) find(giver int) (i int, known bool) {
+	return slices.BinarySearchFunc(a, giver, func(id DeedID, giver int) int { return cmp.Compare(id.Giver, giver) })
+}
+
+func (a Aboard) has(id DeedID) bool {
+	i, known := a.find(id.Giver)
+	return known && id.Mandate == a[i].Mandate && id.Number <= a[i].Number
+}
+
+// Proof returns the deeds that a satellite must still be sent before it can see that a nation
+// holds some seconds and a backing. Each comes after those that it rests on. Quota from the
+// charter needs no proof.
+func (b *Book) Proof(nation int, slot Slot, time Runs, backing Backing, aboard Aboard) (proof []*Deed) {
+	p := b.pages[slot]
+	if p == nil {
+		return nil
+	}
+	var needed deedSet
+	for _, credit := range p.funding(nation, time, backing) {
+		needed.add(credit)
+	}
+	if len(needed) == 0 {
+		return nil
+	}
+	for _, d := range slices.Backward(p.applied) {
+		if needed.has(d) && !aboard.has(d.ID) {
+			proof = append(proof, d)
+			needed.join(d.restsOn)
+		}
+	}
+	slices.Reverse(proof)
+	return proof
+}
+
+// CountFallen is how many of a slot's deeds rulings have made fall, or voided. A Backing from before
+// such a ruling may have counted on a credit that is gone.
+func (b *Book) CountFallen(slot Slot) (fallen int) {
+	if p := b.pages[slot]; p != nil {
+		for _, d := range p.applied {
+			if d.Standing != Honoured {
+				fallen++
+			}
+		}
+	}
+	return fallen
+}
+
+// Replenish extends one of the keeper's backings to as many later deeds as it takes to cover it with
+// honoured credits, or to all. Once it is covered, further deeds make no difference.
+func (b *Book) Replenish(slot Slot, backing Backing) Backing {
+	p := b.pages[slot]
+	if p == nil {
+		return backing
+	}
+	lacking, frozen := backing.Credit, b.frozenFor(b.keeper, slot)
+	for _, d := range p.applied {
+		if Covers(charter.Budget{}, lacking) {
+			break
+		}
+		if d.Receiver == b.keeper && d.Standing == Honoured && (!frozen || b.ForThisLife(d)) {
+			lacking, backing.Deeds = Minus(lacking, d.Budget), max(backing.Deeds, d.index+1)
+		}
+	}
+	return backing
+}
+
+// CountDeeds is how many deeds a slot has applied, which is how many Proof looks at.
+func (b *Book) CountDeeds(slot Slot) int {
+	if p := b.pages[slot]; p != nil {
+		return len(p.applied)
+	}
+	return 0
+}
+
+// MaxProofBytes is a quick upper bound on the UplinkBytes of any proof in a slot.
+func (b *Book) MaxProofBytes(slot Slot) int {
+	if p := b.pages[slot]; p != nil {
+		return p.bytes
+	}
+	return 0
+}
+
+// UplinkBytes is the most that some deeds take of a segment.
+func UplinkBytes(deeds []*Deed) (bytes int) {
+	for _, d := range deeds {
+		bytes += d.uplinkBytes()
+	}
+	return bytes
+}
+
+// uplinkBytes is the same before and after a deed is signed.
+func (d *Deed) uplinkBytes() int {
+	const framingBytes = 8
+	return len(d.Signed.Body) + ed25519.SignatureSize + framingBytes
+}

@@ -1,0 +1,157 @@
+package escrow
+
+import (
+	"slices"
+	"sort"
+)
+
+// HourS is the length of the period that budgets and deeds are kept by.
+const HourS = 3600
+
+// A Run is the seconds from Start up to, but without, End.
+type Run struct{ Start, End int64 }
+
+// Hour returns the seconds of an hour.
+func Hour(hour int64) Run { return Run{hour * HourS, (hour + 1) * HourS} }
+
+// Len is the number of seconds in the run, or 0 if it ends before it starts.
+func (r Run) Len() int64 { return max(r.End-r.Start, 0) }
+
+// Clip returns the part of r that lies inside bounds.
+func (r Run) Clip(bounds Run) Run { return Run{max(r.Start, bounds.Start), min(r.End, bounds.End)} }
+
+// Runs is a set of seconds: rising runs that neither overlap nor touch.
+type Runs []Run
+
+// Len is the number of seconds in the set.
+func (s Runs) Len() (total int64) {
+	for _, r := range s {
+		total += r.Len()
+	}
+	return total
+}
+
+// Add puts r into the set, in place.
+func (s *Runs) Add(r Run) {
+	if r.Len() == 0 {
+		return
+	}
+	runs := *s
+	if n := len(runs); n == 0 || runs[n-1].End < r.Start {
+		*s = append(runs, r)
+		return
+	}
+	first := sort.Search(len(runs), func(i int) bool { return runs[i].End >= r.Start })
+	last := first
+	for ; last < len(runs) && runs[last].Start <= r.End; last++ {
+		r = Run{min(r.Start, runs[last].Start), max(r.End, runs[last].End)}
+	}
+	*s = slices.Replace(runs, first, last, r)
+}
+
+// Remove takes r out of the set, in place.
+func (s *Runs) Remove(r Run) {
+	runs := *s
+	first := runs.firstEndingAfter(r.Start)
+	last := first
+	for last < len(runs) && runs[last].Start < r.End {
+		last++
+	}
+	if first == last || r.Len() == 0 {
+		return
+	}
+	rest := make([]Run, 0, 2)
+	for _, edge := range [2]Run{{runs[first].Start, r.Start}, {r.End, runs[last-1].End}} {
+		if edge.Len() > 0 {
+			rest = append(rest, edge)
+		}
+	}
+	*s = slices.Replace(runs, first, last, rest...)
+}
+
+// Minus returns the seconds of s that are not in other.
+func (s Runs) Minus(other Runs) Runs {
+	rest := make(Runs, 0, len(s))
+	for _, r := range s {
+		for _, hole := range other[other.firstEndingAfter(r.Start):] {
+			if hole.Start >= r.End {
+				break
+			}
+			rest.Add(Run{r.Start, hole.Start})
+			r.Start = hole.End
+		}
+		rest.Add(r)
+	}
+	return rest
+}
+
+// Union returns the seconds that are in either set.
+func (s Runs) Union(other Runs) Runs {
+	both := make(Runs, 0, len(s)+len(other))
+	for len(s)+len(other) > 0 {
+		if len(s) == 0 || len(other) > 0 && other[0].Start < s[0].Start {
+			s, other = other, s
+		}
+		if n := len(both); n > 0 && s[0].Start <= both[n-1].End {
+			both[n-1].End = max(both[n-1].End, s[0].End)
+		} else {
+			both = append(both, s[0])
+		}
+		s = s[1:]
+	}
+	return both
+}
+
+// UnionIn returns the seconds of an hour that are in any of some sets. With many sets it is far
+// quicker than Union, since it copies none.
+func UnionIn(hour int64, sets []Runs) (all Runs) {
+	var edges [HourS + 1]int16 // how many more runs cover a second than the one before
+	bounds := Hour(hour)
+	for _, set := range sets {
+		for _, r := range set.Overlapping(bounds) {
+			r = r.Clip(bounds)
+			edges[r.Start-bounds.Start]++
+			edges[r.End-bounds.Start]--
+		}
+	}
+	var covering int16
+	for offset, change := range &edges {
+		if change == 0 {
+			continue
+		}
+		if second := bounds.Start + int64(offset); covering == 0 {
+			all = append(all, Run{Start: second})
+		} else if covering+change == 0 {
+			all[len(all)-1].End = second
+		}
+		covering += change
+	}
+	return all
+}
+
+// Intersect returns the seconds that are in both sets.
+func (s Runs) Intersect(other Runs) Runs { return s.Minus(s.Minus(other)) }
+
+// Within returns the seconds of s that lie inside bounds.
+func (s Runs) Within(bounds Run) (inside Runs) {
+	for _, r := range s.Overlapping(bounds) {
+		inside.Add(r.Clip(bounds))
+	}
+	return inside
+}
+
+// Overlapping returns the runs of s that have seconds inside bounds, unclipped and not copied.
+func (s Runs) Overlapping(bounds Run) Runs {
+	s = s[s.firstEndingAfter(bounds.Start):]
+	return s[:sort.Search(len(s), func(i int) bool { return s[i].Start >= bounds.End })]
+}
+
+// Covers reports whether every second of r is in the set.
+func (s Runs) Covers(r Run) bool {
+	i := s.firstEndingAfter(r.Start)
+	return i < len(s) && s[i].Start <= r.Start && r.End <= s[i].End
+}
+
+func (s Runs) firstEndingAfter(t int64) int {
+	return sort.Search(len(s), func(i int) bool { return s[i].End > t })
+}

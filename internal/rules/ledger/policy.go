@@ -1,0 +1,75 @@
+package ledger
+
+import (
+	"bytes"
+	"slices"
+
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// DefaultPolicy is a new nation's. It lends to all, and keeps no reserve.
+func DefaultPolicy() *Policy { return &Policy{RetentionS: 30 * dayS} }
+
+// Policy returns what the administrators have set. It is replaced and never changed, so the caller
+// may keep it.
+func (l *Ledger) Policy() *Policy { return l.totals.Policy }
+
+// Terms returns on what terms a nation lends, as it last published them.
+func (l *Ledger) Terms(nation int) *msg.Terms { return l.terms[nation] }
+
+// Reserve is the energy and storage of a slot that a nation never lends.
+func (l *Ledger) Reserve(slot escrow.Slot, nation int) charter.Budget {
+	return escrow.Scale(l.charter.Share(slot.Satellite, nation, slot.Hour), l.terms[nation].ReservePercent, 100)
+}
+
+func (p *Policy) terms() *msg.Terms {
+	return &msg.Terms{ReservePercent: p.ReservePercent, RefusedPartners: p.RefusedPartners, RefusedSatellites: p.RefusedSatellites}
+}
+
+func (l *Ledger) loadTerms(r store.Reader) {
+	l.terms = slices.Repeat([]*msg.Terms{DefaultPolicy().terms()}, len(l.charter.Nations))
+	for k, value := range scan(r, termsPrefix) {
+		l.terms[keyNumber(k, 0)] = decode(value, new(msg.Terms))
+	}
+}
+
+func (l *Ledger) setTerms(nation int, t *msg.Terms) {
+	l.terms[nation] = t
+	l.store.Set(key(termsPrefix, uint64(nation)), msg.Encode(t))
+}
+
+func (l *Ledger) checkTerms(p *msg.Terms) error {
+	outside := func(count int) func(int32) bool {
+		return func(i int32) bool { return i < 0 || int(i) >= count }
+	}
+	switch {
+	case p.ReservePercent < 0 || p.ReservePercent > 100:
+		return invalid("reserve_percent", "give 0 to 100")
+	case len(p.RefusedPartners) > len(l.charter.Nations) || slices.ContainsFunc(p.RefusedPartners, outside(len(l.charter.Nations))):
+		return invalid("refused_partners", "name nations of the charter")
+	case len(p.RefusedSatellites) > len(l.lanes) || slices.ContainsFunc(p.RefusedSatellites, outside(len(l.lanes))):
+		return invalid("refused_satellites", "name satellites of the charter")
+	}
+	return nil
+}
+
+func (l *Ledger) setPolicy(p *Policy, by string) error {
+	if err := l.checkTerms(p.terms()); err != nil {
+		return err
+	}
+	if p.RetentionS < dayS || p.RetentionS > 3650*dayS {
+		return invalid("retention", "give a day to ten years")
+	}
+	if !bytes.Equal(msg.Encode(p), msg.Encode(l.totals.Policy)) {
+		l.totals.Policy = p
+		terms := p.terms()
+		l.setTerms(l.self, terms)
+		l.publish(&msg.Notice{About: &msg.Notice_Terms{Terms: terms}})
+		l.note(by, "policy", "reserve %d%%, no lending to %d partners or on %d satellites, retention %d days",
+			p.ReservePercent, len(p.RefusedPartners), len(p.RefusedSatellites), p.RetentionS/dayS)
+	}
+	return nil
+}

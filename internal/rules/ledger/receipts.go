@@ -1,0 +1,180 @@
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"slices"
+
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// downlink takes in a satellite's report, and says whether it needs an answer before the
+// contact ends.
+//
+// A satellite may have lost any amount of its disk at a restart. So a receipt that says an
+// order will not run is believed only if it comes from the boot that the order is now being
+// sent to. An older boot's refusal says nothing about what the new one does.
+func (l *Ledger) downlink(d *Downlink) Result {
+	report := d.Report
+	ln := &l.lanes[report.Satellite]
+	for _, certificate := range report.Certificates {
+		_ = l.takeCertificate(certificate) // the satellite has checked it too
+	}
+	l.takeReported(report)
+	l.noteMandate(ln, report.Mandate)
+	if mandate, live := l.mandates.Current(l.self, ln.satellite); live &&
+		report.HighestOrderMandate == mandate && report.HighestOrder > l.totals.Orders {
+		l.halt(fmt.Sprintf("satellite %d has seen order %d, but this ledger ends at %d: it is an old copy, or its key is stolen",
+			ln.satellite, report.HighestOrder, l.totals.Orders))
+	}
+
+	// Boot ids are random, so they don't say which of two boots is the later. But a report that
+	// echoes the lane's generation was written after we took up the lane's boot, so its own
+	// boot is the later one.
+	if report.Boot != ln.Boot && report.Generation == ln.Generation && l.timed {
+		l.restart(ln, report)
+	}
+	// A ledger that was restored from an old copy can have a lower generation than its own
+	// earlier segments. Unless it skips past them, it never hears its generation echoed, and
+	// never helps the satellite out of safe mode.
+	if report.Boot != ln.Boot && ln.Generation < report.Generation && report.Generation < math.MaxInt64 {
+		ln.Generation = report.Generation + 1
+		l.saveLane(ln)
+		l.touch(ln)
+	}
+	current := report.Boot == ln.Boot
+	for _, receipt := range report.Receipts {
+		if current && l.believes(report, receipt) || receipt.State == msg.State_EXECUTED {
+			l.receive(ln, receipt, d.Pass)
+		}
+	}
+	freed := false
+	if current {
+		freed = l.timed && l.dateBoot(ln, l.latest()-report.UptimeS)
+		l.writeOffData(ln, report.OldestData)
+		ln.ReceiptsThrough = max(ln.ReceiptsThrough, report.ReceiptsThrough)
+		if !slices.EqualFunc(slices.Concat(ln.CertificatesHeld, ln.BranchesLacking), slices.Concat(report.CertificatesHeld, report.BranchesLacking), bytes.Equal) {
+			l.forgetAboard(ln) // a deed that it has reported may have been struck as a forgery, and the true one must then be sent
+		}
+		ln.CertificatesHeld, ln.BranchesLacking = slices.Clone(report.CertificatesHeld), slices.Clone(report.BranchesLacking)
+		ln.NoticeHeld, ln.EditionHeld = slices.Clone(report.NoticeId), report.Edition
+		l.noteAboard(ln, report.DeedsHeld)
+		l.saveLane(ln)
+		l.touch(ln)
+	}
+	return Result{Reply: !current || !report.Heard || report.WantsTime || freed, Aside: !current}
+}
+
+// dateBoot takes a new upper bound on when the lane's boot began. The satellite holds back the orders that an earlier
+// boot may have run, and dateBoot reports whether the new bound releases any.
+func (l *Ledger) dateBoot(ln *lane, by int64) (freed bool) {
+	was := l.earlierBootsTo(ln)
+	ln.BootedBy = min(ln.BootedBy, by)
+	between := escrow.Run{Start: max(l.earlierBootsTo(ln), l.Now()) + 1, End: was + 1}
+	return len(ln.serials(between, 1, func(b booking) bool { return b.state == msg.State_SEALED })) > 0
+}
+
+// restart takes up a satellite's new boot. The orders that the last boot had on board must be sent again.
+func (l *Ledger) restart(ln *lane, report *msg.Report) {
+	ln.FormerBoot, ln.Boot = ln.Boot, report.Boot
+	ln.BootedBy, ln.ReceiptsThrough = l.latest()-report.UptimeS, 0
+	ln.EarlyTo = max(ln.EarlyTo, l.earlierBootsTo(ln), ln.lastSetBack())
+	ln.Generation++
+	l.forgetAboard(ln)
+	onBoard := func(b booking) bool { return b.state == msg.State_ON_BOARD }
+	for _, serial := range ln.serials(escrow.Run{End: ln.sealedTo}, math.MaxInt, onBoard) {
+		l.move(l.order(serial), msg.State_SEALED, &Event{Kind: Event_RESTARTED})
+	}
+}
+
+// latest is the latest that the true time can be, given how far the replicas' clocks disagree.
+// Boots are dated by it, since dating one too early could run an order twice.
+func (l *Ledger) latest() int64 { return l.Now() + l.doubtS }
+
+// earlierBootsTo returns the latest window start that an earlier boot of the satellite can have
+// run, whatever its clock showed. Every such boot had ended by BootedBy, and its clock was
+// never more than the leeway ahead of this ledger's. The extra quarter covers rounding, and the
+// lag with which replicas read each other's clocks.
+func (l *Ledger) earlierBootsTo(ln *lane) int64 {
+	if ln.BootedBy == 0 {
+		return 0
+	}
+	return ln.BootedBy + (msg.MinLeewayS+l.totals.LeewayS)*5/4
+}
+
+// receive takes a satellite's word on a sealed order.
+func (l *Ledger) receive(ln *lane, receipt *msg.Receipt, pass *Pass) {
+	o := l.archive().Order(receipt.Order)
+	if o == nil {
+		return
+	}
+	if int(o.Satellite) != ln.satellite || o.State < msg.State_SEALED || o.State == msg.State_REFUSED ||
+		o.Start != receipt.Start || o.aheadS() != receipt.AheadS {
+		l.receiveMismatch(ln, o, receipt, pass)
+		return
+	}
+	if o.Mandate != receipt.Mandate {
+		return
+	}
+	if o.State != receipt.State {
+		l.takeState(ln, o, receipt, pass)
+	}
+	if receipt.Data != nil && o.recorded() {
+		l.noteData(o, receipt.Data)
+	}
+}
+
+// takeState moves an order that is in another state than its receipt says.
+func (l *Ledger) takeState(ln *lane, o *Order, receipt *msg.Receipt, pass *Pass) {
+	corrects := o.Reason == msg.Reason_NO_RECORD && receipt.State == msg.State_EXECUTED
+	if !o.sealed() && !corrects {
+		return
+	}
+	state := receipt.State
+	switch state {
+	case msg.State_ON_BOARD, msg.State_CANCELLED:
+	case msg.State_EXECUTED:
+		o.Reason = msg.Reason_NO_REASON
+	case msg.State_EXPIRED:
+		o.Reason = receipt.Reason
+		// A receipt that was written two or more boots ago comes from an old disk, and a boot
+		// in between may have run the order. A cancellation needs no such care, because every
+		// later boot was sent it too.
+		// A backup doesn't know which boots there have been.
+		if receipt.EndedBy != nil && (*receipt.EndedBy != ln.FormerBoot || l.isFormer(o.Serial)) {
+			o.Reason = msg.Reason_NO_RECORD
+		}
+	default:
+		return
+	}
+	if state.Ended() && state != msg.State_EXECUTED && ln.untraceable(o.Start, o.SetBackTo != 0) {
+		state, o.Reason = msg.State_EXPIRED, msg.Reason_NO_RECORD
+	}
+	// A held order can run while its nation is down. Its turn has then come and gone.
+	if mayHaveRun := state == msg.State_EXECUTED || o.Reason == msg.Reason_NO_RECORD; mayHaveRun && o.LaneNumber == 0 && !l.stranded(o) && !l.isFormer(o.Serial) {
+		l.number(o)
+	}
+	o.OffNadirDeg = receipt.OffNadirDeg
+	o.Cancelling = o.Cancelling && !state.Ended()
+	l.move(o, state, &Event{Pass: pass})
+	if o.recorded() {
+		l.awaitData(ln, o)
+	}
+}
+
+// receiveMismatch takes a receipt for a command that had o's serial, but was not o. That happens when the ledger is
+// an old copy, and has reused the serials of orders that it lost.
+func (l *Ledger) receiveMismatch(ln *lane, o *Order, receipt *msg.Receipt, pass *Pass) {
+	if mandate, live := l.mandates.Current(l.self, ln.satellite); live && receipt.Mandate == mandate {
+		l.halt(fmt.Sprintf("satellite %d has had order %d, which this ledger never sent it: it is an old copy, or its key is stolen",
+			ln.satellite, o.Serial))
+	}
+	// The satellite will never answer for o, so once its window is over it ends as no_record.
+	if int(o.Satellite) == ln.satellite && o.Mandate == receipt.Mandate && o.sealed() && o.Window().End <= l.Now() {
+		l.receive(ln, &msg.Receipt{
+			Order: o.Serial, Mandate: o.Mandate, Start: o.Start, AheadS: o.aheadS(), State: msg.State_EXPIRED, Reason: msg.Reason_NO_RECORD,
+		}, pass)
+	}
+}

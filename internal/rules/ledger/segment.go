@@ -1,0 +1,333 @@
+package ledger
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"slices"
+	"sort"
+
+	"accord.example/boreal/internal/rules/amend"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/world/msg"
+)
+
+const (
+	// enquireAfterS is how long after its window an order that still shows as on board is sent
+	// again. That makes the satellite repeat the outcome, in case we confirmed its receipt but
+	// never saved it.
+	enquireAfterS = escrow.HourS
+	// A larger segment may fill 1/largerPart of a contact, so that three owners can each have one.
+	largerPart = 5
+	// envelopeBytes covers a segment's signature and the encryption of its targets.
+	envelopeBytes = 160
+	// maxSegmentCommands stays below what a satellite will decode.
+	maxSegmentCommands = 30_000
+)
+
+// A Draft is a segment before its targets are encrypted and it is signed. It
+// holds only what is committed.
+type Draft struct {
+	Segment *msg.Segment
+	Targets *msg.Targets
+	// Key is that of the segment's mandate.
+	Key ed25519.PublicKey
+	// Whole says that nothing was left out for lack of room.
+	Whole bool
+}
+
+// Revision changes whenever a satellite's segment does.
+func (l *Ledger) Revision(satellite int) uint64 { return l.lanes[satellite].revision }
+
+// OpenContacts returns the contacts that should have the nation's segment by now: the next one over its own stations,
+// the next two dependable ones, and all that are close. It includes those under way, for a station that has lost what
+// it was sent.
+func (l *Ledger) OpenContacts(satellite int) (open []Contact) {
+	near, far, own := l.near(), 0, false
+	for _, c := range l.lanes[satellite].contacts {
+		switch {
+		case c.End <= l.Now() || l.unreachable[c.Station]:
+		case c.Start <= near:
+			open = append(open, c)
+		case !l.dependable(&l.lanes[satellite], c):
+		case far < 2 || !own && l.owns(c):
+			open, far, own = append(open, c), far+1, own || l.owns(c)
+		case own:
+			return open
+		}
+	}
+	return open
+}
+
+// OpensMore returns the time at which OpenContacts may next gain a contact. It holds for as long as ContactsRevision
+// stays the same.
+func (l *Ledger) OpensMore(satellite int) int64 {
+	for _, c := range l.lanes[satellite].contacts {
+		if c.Start > l.near() && !l.unreachable[c.Station] {
+			return l.Now() + c.Start - l.near()
+		}
+	}
+	return maxTime
+}
+
+// ContactsRevision changes with the timetables, the stations within reach, and the notice.
+func (l *Ledger) ContactsRevision() uint64 { return l.contactsRevision }
+
+// Draft writes the nation's segment for a contact.
+func (l *Ledger) Draft(satellite int, c Contact) Draft {
+	return l.draft(&l.lanes[satellite], c, l.roomBytes(satellite, c), l.lanes[satellite].onBoard())
+}
+
+// Larger writes a segment beyond the nation's share, for when Draft had to leave orders out. It
+// goes up only if other owners leave room, so no grant counts on it. The result has no Segment if
+// it could be no larger than the share.
+func (l *Ledger) Larger(satellite int, c Contact) Draft {
+	room := int(min(l.charter.UplinkBytes(c.End-c.Start)/largerPart, msg.MaxSegmentBytes/2))
+	if room <= l.roomBytes(satellite, c) {
+		return Draft{}
+	}
+	return l.draft(&l.lanes[satellite], c, room, l.lanes[satellite].onBoard())
+}
+
+// Answer writes the segment with which to reply to a report during its contact. A satellite with an
+// empty disk may need the certificates in it before it can even check our signature.
+//
+// The report may be a replay from an older boot than the one that will get the reply. So a
+// certificate is left out only if both the report and the lane's boot say that they hold it.
+func (l *Ledger) Answer(report *msg.Report, c Contact) Draft {
+	ln := &l.lanes[report.Satellite]
+	has := ln.onBoard().intersect(onBoard{report.CertificatesHeld, report.BranchesLacking, report.Edition})
+	// A reply gets only what the plan has left of the nation's share.
+	if int(has.edition) < l.amended.Edition() {
+		return l.draft(ln, c, l.roomBytes(ln.satellite, c)/2, has)
+	}
+	if l.overflows(ln, has.rulings, l.roomBytes(ln.satellite, c)/2) {
+		return l.certificatesOnly(ln, report.CertificatesHeld, l.roomBytes(ln.satellite, c)/2)
+	}
+	// This satellite wants only the time. Commands would make the reply slower to send, so that its time would be
+	// older on arrival.
+	if report.Boot == ln.Boot && report.Heard && report.WantsTime {
+		return l.blank(ln, has.rulings)
+	}
+	return l.draft(ln, c, l.roomBytes(ln.satellite, c), has)
+}
+
+// Fits reports whether a draft that was written for one contact will do for another, which saves
+// signing again.
+func (l *Ledger) Fits(d Draft, c Contact) bool {
+	return d.Whole && d.bytes() <= l.roomBytes(int(d.Segment.Satellite), c)
+}
+
+func (d Draft) bytes() int { return d.Segment.SizeVT() + d.Targets.SizeVT() + envelopeBytes }
+
+// blank writes a segment that has no commands.
+func (l *Ledger) blank(ln *lane, certificatesHeld [][]byte) Draft {
+	mandate, _ := l.mandates.Current(l.self, ln.satellite)
+	key, _ := l.mandates.Key(l.self, ln.satellite, mandate)
+	s := &msg.Segment{
+		Nation: int32(l.self), Mandate: mandate, Satellite: int32(ln.satellite),
+		Boot: ln.Boot, Generation: ln.Generation, ReceiptsThrough: ln.ReceiptsThrough,
+		Written: l.Now(), Era: l.Era(), LeewayS: l.totals.LeewayS, EarlierBootsTo: l.earlierBootsTo(ln),
+		Certificates: l.certificates(ln, certificatesHeld), NoticeId: ln.flight.notice.ID(), Edition: uint32(l.amended.Edition()),
+		GiftEdition: l.giftEdition(ln),
+	}
+	if !bytes.Equal(s.NoticeId, ln.NoticeHeld) {
+		s.Notice = ln.flight.signed()
+	}
+	if l.totals.Halted != "" {
+		s.ReceiptsThrough = 0 // the satellite should keep them for the newer disks
+	}
+	return Draft{Segment: s, Targets: new(msg.Targets), Key: key}
+}
+
+// overflows reports whether a satellite lacks more certificates than one segment can bring.
+func (l *Ledger) overflows(ln *lane, certificatesHeld [][]byte, roomBytes int) bool {
+	lacking := &msg.Segment{Certificates: l.certificates(ln, certificatesHeld)}
+	return len(lacking.Certificates) > 1 && (lacking.SizeVT()+envelopeBytes > roomBytes || !lacking.WithinCounts())
+}
+
+// certificatesOnly writes a segment with as many certificates as there is room for, and nothing else. It names the
+// wrong boot on purpose, so that it doesn't count towards ending safe mode. That must wait until the satellite has
+// every certificate that the nation knows.
+func (l *Ledger) certificatesOnly(ln *lane, certificatesHeld [][]byte, roomBytes int) Draft {
+	d := l.blank(ln, certificatesHeld)
+	s, lacking := d.Segment, d.Segment.Certificates
+	s.Boot = ^ln.Boot
+	fitting := sort.Search(len(lacking), func(n int) bool {
+		s.Certificates = lacking[:n+1]
+		return n > 0 && (d.bytes() > roomBytes || !s.WithinCounts())
+	})
+	s.Certificates = lacking[:fitting]
+	return d
+}
+
+// draft writes a segment with as much as there is room for, in this order: the charter's rulings, certificates,
+// orders and inventories. The rulings get at most half, as there can be too many for any one contact.
+func (l *Ledger) draft(ln *lane, c Contact, roomBytes int, has onBoard) (d Draft) {
+	rulings, all := l.rulingsFor(ln, has.edition, roomBytes)
+	if roomBytes -= rulings.SizeVT(); l.overflows(ln, has.rulings, roomBytes) {
+		d = l.certificatesOnly(ln, has.rulings, roomBytes)
+	} else {
+		d = l.draftOrders(ln, c, roomBytes, has.rulings)
+		l.addBranches(&d, ln, has, roomBytes)
+		l.addDeedsAhead(&d, ln, roomBytes)
+		l.addFormerOrders(&d, ln, roomBytes)
+	}
+	d.Segment.Rulings = rulings.Rulings
+	d.Whole = d.Whole && all
+	return d
+}
+
+// rulingsFor returns the charter's rulings that go into a segment, and whether they are all that its satellite lacks.
+func (l *Ledger) rulingsFor(ln *lane, reported uint32, roomBytes int) (part *msg.Segment, all bool) {
+	has := max(int(reported), l.amended.Satellites[ln.satellite].Edition)
+	part = &msg.Segment{Rulings: amend.Since(l.amended, has, roomBytes/2)}
+	return part, has+len(part.Rulings) >= l.amended.Edition()
+}
+
+func (l *Ledger) draftOrders(ln *lane, c Contact, roomBytes int, certificatesHeld [][]byte) Draft {
+	unsent := l.unsent(ln)
+	try := func(load []booking) (d Draft, fits bool) {
+		d = l.blank(ln, certificatesHeld)
+		l.fill(&d, ln, load)
+		fits = d.bytes() <= roomBytes && d.Segment.WithinCounts()
+		d.Whole = fits && len(load) == len(unsent)
+		return d, fits
+	}
+	d, fits := try(unsent)
+	if fits {
+		return d
+	}
+	most := func(from []booking) []booking {
+		return urgent(from, c, sort.Search(len(from), func(n int) bool {
+			_, fits := try(urgent(from, c, n+1))
+			return !fits
+		}))
+	}
+	// The soonest orders go first, however large their proofs, because their grants counted on that. But a partner
+	// can make a gift whose proof fills any contact. So of the later orders, one whose proof would take half the room
+	// is skipped, and holds up none behind it.
+	load := most(unsent)
+	if heavy := roomBytes / 2; (&msg.Segment{Deeds: d.Segment.Deeds}).SizeVT() > heavy {
+		light := slices.DeleteFunc(slices.Clone(unsent), func(b booking) bool {
+			loaded := len(load) > 0 && load[0].Start <= b.Start && b.Start <= load[len(load)-1].Start
+			return !loaded && escrow.UplinkBytes(l.proof(ln, []booking{b})) > heavy
+		})
+		if len(light) < len(unsent) {
+			load = most(light)
+		}
+	}
+	d, _ = try(load)
+	return d
+}
+
+// addDeedsAhead uses the spare room of a draft that had to leave orders out. It adds deeds that the soonest of those
+// orders needs. The satellite keeps them, so a proof that is too large for one contact goes up over several.
+func (l *Ledger) addDeedsAhead(d *Draft, ln *lane, roomBytes int) {
+	if d.Whole {
+		return
+	}
+	s, sent := d.Segment, map[uint64]bool{}
+	for _, command := range s.Commands {
+		sent[command.Order] = true
+	}
+	unsent := l.unsent(ln)
+	next := slices.IndexFunc(unsent, func(b booking) bool { return l.mayRun(b) && !sent[b.serial] })
+	if next < 0 {
+		return
+	}
+	left, needed := roomBytes-d.bytes(), len(s.Deeds)
+	for _, deed := range l.proof(ln, unsent[next:next+1]) {
+		if slices.Contains(s.Deeds[:needed], deed.Signed) {
+			continue
+		}
+		if left -= escrow.UplinkBytes([]*escrow.Deed{deed}); left < 0 || len(s.Deeds) == msg.MaxSegmentDeeds {
+			break
+		}
+		s.Deeds = append(s.Deeds, deed.Signed)
+	}
+	if !s.WithinCounts() {
+		s.Deeds = s.Deeds[:needed]
+	}
+}
+
+// certificates returns those that apply on a lane's satellite, except the ones whose ids are in
+// held, and those that it would refuse as closed.
+func (l *Ledger) certificates(ln *lane, held [][]byte) (lacking []*msg.Certificate) {
+	for _, ruling := range l.mandates.Rulings(ln.satellite) {
+		if !among(held, ruling.ID[:]) && !l.mandates.Closed(ruling.Motion) {
+			lacking = append(lacking, ruling.Certificate)
+		}
+	}
+	return lacking
+}
+
+func among(list [][]byte, wanted []byte) bool {
+	return slices.ContainsFunc(list, func(b []byte) bool { return bytes.Equal(b, wanted) })
+}
+
+// unsent returns the bookings that the satellite has yet to answer for.
+func (l *Ledger) unsent(ln *lane) (unsent []booking) {
+	if l.totals.Halted != "" {
+		return nil // they may have been cancelled in the entries that were lost
+	}
+	for b := range ln.from(0) {
+		if b.Start >= ln.sealedTo || len(unsent) == maxSegmentCommands {
+			break
+		}
+		if b.state == msg.State_SEALED || b.state == msg.State_ON_BOARD && (b.cancelling || l.overdue(b)) {
+			unsent = append(unsent, b)
+		}
+	}
+	return unsent
+}
+
+// overdue reports whether a booking's window is so long past that a segment should ask for its outcome.
+func (l *Ledger) overdue(b booking) bool { return b.End+enquireAfterS < l.Now() }
+
+func (l *Ledger) anyOverdue(ln *lane) bool {
+	for b := range ln.from(0) {
+		if !l.overdue(b) || !b.state.Ended() {
+			return l.overdue(b)
+		}
+	}
+	return false
+}
+
+// urgent picks n bookings. It prefers those that start after the contact, soonest first. Any places
+// left go to the latest of the earlier ones, which are sent only to learn their outcome.
+func urgent(unsent []booking, c Contact, n int) []booking {
+	first, _ := slices.BinarySearchFunc(unsent, c.End, func(b booking, t int64) int { return int(b.Start - t) })
+	last := min(first+n, len(unsent))
+	return unsent[last-n : last]
+}
+
+// fill adds commands to a draft, with their targets and the deeds that they rest on.
+func (l *Ledger) fill(d *Draft, ln *lane, load []booking) {
+	for _, b := range load {
+		d.Segment.Commands = append(d.Segment.Commands, &msg.Command{
+			Order: b.serial, Mandate: b.mandate, LaneNumber: b.number, Start: b.Start, AheadS: int64(b.aheadS), DurationS: b.Len(),
+			EnergyJ: b.budget.EnergyJ, StorageMb: b.budget.StorageMB, Cancel: b.cancelling || ln.untraceable(b.Start, b.setBack),
+			Epochs: l.book.Epochs(ln.satellite, ln.claim(b.Run)),
+		})
+		if b.aimed && l.mayRun(b) {
+			d.Targets.Targets = append(d.Targets.Targets, b.aim().Target(b.serial))
+		}
+	}
+	for _, deed := range l.proof(ln, load) {
+		d.Segment.Deeds = append(d.Segment.Deeds, deed.Signed)
+	}
+}
+
+// mayRun reports whether a booking is sent to be run, and not just for an answer.
+func (l *Ledger) mayRun(b booking) bool { return !b.cancelling && b.Start > l.Now() }
+
+// Sign encrypts a draft's targets to its satellite and signs it, with the
+// private half of its Key.
+func (d Draft) Sign(accord msg.Accord, sealKey []byte, key ed25519.PrivateKey) (*msg.Signed, error) {
+	var err error
+	if d.Segment.Targets, err = msg.SealTargets(sealKey, d.Segment, d.Targets); err != nil {
+		return nil, err
+	}
+	defer func() { d.Segment.Targets = nil }()
+	return accord.Sign(key, d.Segment), nil
+}

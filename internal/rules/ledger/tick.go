@@ -1,0 +1,238 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/world/msg"
+)
+
+const (
+	// tickOrders bounds the orders that one tick changes, since new orders wait
+	// behind it.
+	tickOrders = 512
+	// urgentOrders bounds the further orders that a tick changes because they can't wait for the next one. It is more
+	// than a nation's replicas let into the log between two ticks, so that no flood of grants can outrun sealing.
+	urgentOrders = 32_768
+	// ownChances is how many contacts over the nation's own stations each command should be sealed
+	// in time for. A cut can't take those stations away, and the second contact is for when the
+	// first station is down.
+	ownChances = 2
+	// fallbackSealS is how far ahead orders are sealed if the timetables show too few such contacts.
+	fallbackSealS = 6 * escrow.HourS
+	// feedSlackS is how much longer than the horizon the logs keep their entries. A
+	// partner who skips older ones thus misses only what is about times long past.
+	feedSlackS = 4 * dayS
+	// actRetentionS is the least time for which the audit trail is kept, so that an
+	// administrator can't erase it by shortening the retention.
+	actRetentionS = 366 * dayS
+)
+
+// tick seals, acknowledges and forgets the orders whose time for that has come. It does a bounded
+// amount of work, taking the lanes in turn, and reports whether it left some undone. Once its usual
+// bound is reached, it goes on with only the orders that can't wait.
+func (l *Ledger) tick(t *Tick) (more bool) {
+	if t.NoticeS != l.totals.NoticeS {
+		l.contactsRevision = l.totals.Batches
+	}
+	l.totals.NoticeS, l.totals.Keys = t.NoticeS, t.Keys
+	// A segment can be a whole notice old when it arrives, so satellites need that much leeway.
+	l.totals.LeewayS = max(l.totals.LeewayS, t.NoticeS)
+	if t.Surveyed && !slices.Equal(t.Unreachable, l.totals.Unreachable) {
+		l.setUnreachable(t.Unreachable)
+	}
+	for _, s := range t.Sealings {
+		l.store.Set(key(sealingPrefix, uint64(s.Start), uint64(s.Satellite), uint64(s.Station)), msg.Encode(s))
+	}
+	l.tendReviews()
+	l.tendQueue()
+	work, urgentWork, first := tickOrders, urgentOrders, int(l.totals.NextLane)
+	for i := 0; i < len(l.lanes) && urgentWork > 0; i++ {
+		ln := &l.lanes[(first+i)%len(l.lanes)]
+		if work > 0 {
+			work -= l.seal(ln, maxTime, work)
+			work -= l.acknowledgeDue(ln, work)
+			work -= l.writeOff(ln, work)
+			work -= l.retire(ln, work)
+			if work == 0 {
+				l.totals.NextLane = int32((ln.satellite + 1) % len(l.lanes))
+			}
+		}
+		if work == 0 {
+			urgentWork -= l.seal(ln, l.urgentBefore(ln), urgentWork)
+			urgentWork -= l.acknowledgeDue(ln, urgentWork)
+		}
+	}
+	return work == 0 || l.sweep(work) == work
+}
+
+// urgentBefore returns the time before which windows can't wait for another tick. They can go up only through
+// contacts whose cutoffs are close.
+func (l *Ledger) urgentBefore(ln *lane) int64 { return l.firstEnd(ln, l.near()+l.delayS+1) }
+
+// seal commits the nation to sending the orders that start before both the given time and sealBefore. It expires any
+// whose window came before it could be sealed. It returns how many orders it changed.
+func (l *Ledger) seal(ln *lane, before int64, limit int) int {
+	reach := l.Now() + 1
+	if ln.unsealedFrom < before && l.totals.Halted == "" && !l.LacksKey(ln.satellite) {
+		reach = min(l.sealBefore(ln), before)
+	}
+	if ln.unsealedFrom >= reach {
+		return 0
+	}
+	due := ln.serials(escrow.Run{Start: ln.unsealedFrom, End: reach}, limit, booking.unsealed)
+	first := l.nextPass(ln)
+	for _, serial := range due {
+		if o := l.order(serial); o.Start <= l.Now() {
+			l.expire(o, msg.Reason_NO_PASS)
+		} else if ln.flight.notice.Closes(o.Claim()) { // its review has not got so far
+			l.expire(o, msg.Reason_BLACKOUT)
+		} else {
+			l.move(o, msg.State_SEALED, &Event{Pass: first})
+		}
+	}
+	ln.unsealedFrom = ln.firstStart(ln.unsealedFrom, booking.unsealed)
+	return len(due)
+}
+
+// nextPass is the first contact that a new command could make, or nil.
+func (l *Ledger) nextPass(ln *lane) *Pass {
+	for c := range l.usable(ln, 0) {
+		return &Pass{Station: int32(c.Station), Start: c.Start}
+	}
+	return nil
+}
+
+// sealBefore returns the time before which windows must be sealed now, if each is to have ownChances
+// contacts over the nation's own stations. Later orders stay unsealed, so that the ledger can still
+// cancel them by itself.
+func (l *Ledger) sealBefore(ln *lane) int64 {
+	own := 0
+	for _, c := range ln.contacts[ln.contactsFrom(l.soonest()):] {
+		if l.owns(c) && l.dependable(ln, c) { // in this order, since few are its own
+			if own++; own > ownChances {
+				return c.End + ln.slewS
+			}
+		}
+	}
+	return l.Now() + fallbackSealS
+}
+
+// acknowledgeDue acknowledges the held orders whose last cutoff has come. No new order could be
+// placed before them any more, so moving the lane's end past them costs nothing.
+func (l *Ledger) acknowledgeDue(ln *lane, limit int) int {
+	before := l.Now() + escrow.HourS
+	if ln.heldFrom < before {
+		before = min(before, l.Earliest(ln.satellite))
+	}
+	if ln.heldFrom >= before {
+		return 0
+	}
+	acknowledged := l.acknowledgeHeld(ln, before, limit)
+	ln.heldFrom = ln.firstStart(ln.end, anyBooking)
+	return acknowledged
+}
+
+// retire drops the bookings that have ended, and whose hour is over.
+func (l *Ledger) retire(ln *lane, limit int) int {
+	if ln.bookedFrom >= l.hour()*escrow.HourS {
+		return 0
+	}
+	var over []booking
+	for b := range ln.from(0) {
+		if b.End > l.hour()*escrow.HourS || len(over) == limit {
+			break
+		}
+		if b.state.Ended() {
+			over = append(over, b)
+		}
+	}
+	for _, b := range over {
+		l.store.Delete(key(livePrefix, b.serial))
+		ln.drop(b.serial, b.Start)
+	}
+	ln.bookedFrom = ln.firstStart(0, anyBooking)
+	return len(over)
+}
+
+// startHour runs as each hour begins. It drops what is no longer needed, and once a day publishes again whatever is
+// still in force.
+func (l *Ledger) startHour(was int64) {
+	oldest := l.hour() - 1
+	l.book.Forget(oldest)
+	maps.DeleteFunc(l.givenIn, func(given giverHour, _ map[int]int) bool { return given.hour < oldest })
+	for i := range l.lanes {
+		ln := &l.lanes[i]
+		maps.DeleteFunc(ln.uses, func(hour int64, _ *hourUse) bool { return hour < oldest })
+		maps.DeleteFunc(ln.aboard, func(hour int64, _ escrow.Aboard) bool { return hour < oldest })
+		for len(ln.contacts) > 0 && ln.contacts[0].Start/escrow.HourS < oldest {
+			ln.contacts = ln.contacts[1:]
+		}
+		l.prune(ln)
+		// A segment is written anew if it must ask after an overdue order, and otherwise once a day,
+		// to renew its date. The lanes take turns, or every nation would sign and send all its
+		// segments in one moment.
+		if l.anyOverdue(ln) || int64(i%24) == l.hour()%24 {
+			l.touch(ln)
+		}
+	}
+	l.store.DeleteRange(key(floorPrefix), key(floorPrefix, uint64(l.hour())))
+	l.store.DeleteRange(key(aboardPrefix), key(aboardPrefix, uint64(max(oldest, 0))))
+	l.store.DeleteRange(key(askedPrefix), key(askedPrefix, uint64(max(l.Settled()/escrow.HourS-1, 0))))
+
+	kept := uint64(max(l.Settled()-l.totals.Policy.RetentionS, 0) / escrow.HourS)
+	l.totals.KeptFromHour = max(l.totals.KeptFromHour, int64(kept))
+	l.store.DeleteRange(key(deedPrefix), key(deedPrefix, kept))
+	turnovers.Forget(l.store, int64(kept/24))
+	l.store.DeleteRange(key(timetablePrefix), key(timetablePrefix, kept))
+	l.store.DeleteRange(key(sealingPrefix), key(sealingPrefix, kept*escrow.HourS))
+	feedRetentionS := l.charter.HorizonS + feedSlackS
+	logOf(l.self, msg.Log_CLAIMS).Retain(l.store, l.Settled(), feedRetentionS)
+	for nation := range l.charter.Nations {
+		logOf(nation, msg.Log_AUTHORITY).Retain(l.store, l.Settled(), feedRetentionS)
+	}
+	l.forgetBranches()
+	l.lapseVotes()
+	l.lapseAmendments()
+	l.countAgain()
+	if was/24 != l.hour()/24 {
+		l.republishMotions()
+		l.republishStanding()
+		l.forgetEarly(int64(kept))
+		l.forgetDays(int64(kept) * escrow.HourS)
+	}
+}
+
+// republishStanding publishes again the nation's lending terms, its edition, its last deed, and which deeds it
+// has received. The log keeps only its last week, and a partner that has been away for longer must
+// still find these in it.
+func (l *Ledger) republishStanding() {
+	if value, ok := l.store.Get(key(termsPrefix, uint64(l.self))); ok {
+		l.publish(&msg.Notice{About: &msg.Notice_Terms{Terms: decode(value, new(msg.Terms))}})
+	}
+	l.publishRuling(l.amended.Edition())
+	l.republishDeedNumbers()
+}
+
+// forgetDays deletes what is past retention of the index by day, the gifts and the audit trail.
+func (l *Ledger) forgetDays(keptFrom int64) {
+	// An order touches no day before the one that it came on. Unless it ended late, it is swept when a horizon and
+	// the retention have passed since then.
+	l.store.DeleteRange(key(dayPrefix), key(dayPrefix, uint64(max((keptFrom-l.charter.HorizonS)/dayS-1, 0))))
+	for k, value := range scan(l.store, giftPrefix) {
+		if (decode(value, new(Gift)).Give.Hour+1)*escrow.HourS <= keptFrom {
+			l.store.Delete(k) // its hour has passed, so a late retry can't give again
+		}
+	}
+	var lastOld uint64
+	for act := range records[Act](scan(l.store, actPrefix)) {
+		if act.At >= min(keptFrom, l.Settled()-actRetentionS) {
+			break
+		}
+		lastOld = act.Number
+	}
+	if lastOld > 0 {
+		l.store.DeleteRange(key(actPrefix), key(actPrefix, lastOld+1))
+	}
+}

@@ -1,0 +1,125 @@
+package mirror
+
+import (
+	"cmp"
+	"encoding/binary"
+	"iter"
+	"slices"
+
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// A claimIndex lists some claims by serial. There is one index of all a nation's claims, one for each day and one for
+// each satellite. Each has everything about a claim but its state, so that a query needs no further lookup, which
+// would get slower as the store grows.
+//
+// A store's work depends far more on the number of records than on their size. So the claims that one chunk adds to
+// an index are saved together as a bundle, under its first serial, and are never written again.
+//
+// An order that was queued is published after orders with higher serials, so bundles may interleave. But serials are
+// divided into spans, and no bundle crosses from one into the next. A reader therefore needs to sort only one span at
+// a time.
+type claimIndex struct {
+	prefix []byte
+	span   uint64
+}
+
+// pageSerials is the span of the index of all claims, and of a record of their states.
+const pageSerials = 64
+
+// indexSerials is the span of the indexes by day and by satellite. In a fleet of a few hundred, each satellite has
+// about a dozen claims in such a span.
+const indexSerials = 4096
+
+func (n nation) all() claimIndex { return claimIndex{n.key(partClaims), pageSerials} }
+
+func (n nation) onDay(day int64) claimIndex {
+	return claimIndex{n.key(partDay, uint64(day)), indexSerials}
+}
+
+func (n nation) onSatellite(satellite int32) claimIndex {
+	return claimIndex{n.key(partSatellite, uint64(satellite)), indexSerials}
+}
+
+// An indexEntry is what an index has of a claim.
+type indexEntry struct {
+	serial                                          uint64
+	start, durationS, satellite, energyJ, storageMB int64
+}
+
+func (g indexEntry) claim(state msg.State) *msg.Claim {
+	return &msg.Claim{
+		Order: g.serial, Satellite: int32(g.satellite), Start: g.start, DurationS: g.durationS,
+		EnergyJ: g.energyJ, StorageMb: g.storageMB, State: state,
+	}
+}
+
+func (l claimIndex) key(serial uint64) []byte {
+	return binary.BigEndian.AppendUint64(slices.Clip(l.prefix), serial)
+}
+
+// add saves claims that the index lacks. They must be sorted by serial.
+func (l claimIndex) add(s store.Store, claims []indexEntry) {
+	var bundle []byte
+	for len(claims) > 0 {
+		first := claims[0].serial
+		for bundle = bundle[:0]; len(claims) > 0 && claims[0].serial/l.span == first/l.span; claims = claims[1:] {
+			g := claims[0]
+			bundle = pack(bundle, int64(g.serial-first), g.start, g.durationS, g.satellite, g.energyJ, g.storageMB)
+		}
+		s.Set(l.key(first), bundle)
+	}
+}
+
+// bundles yields the bundles of every span that overlaps a range of serials.
+func (l claimIndex) bundles(r store.Reader, within serials) iter.Seq2[[]byte, []byte] {
+	return r.Scan(l.key(within.first/l.span*l.span), l.key((within.end+l.span-1)/l.span*l.span))
+}
+
+// openBundle appends a bundle's claims, by rising serial.
+func openBundle(to []indexEntry, key, bundle []byte) []indexEntry {
+	for len(bundle) > 0 {
+		var g indexEntry
+		var offset int64
+		bundle = unpack(bundle, &offset, &g.start, &g.durationS, &g.satellite, &g.energyJ, &g.storageMB)
+		g.serial = lastNumber(key) + uint64(offset)
+		to = append(to, g)
+	}
+	return to
+}
+
+// read yields the index's claims within a range, by rising serial.
+func (l claimIndex) read(r store.Reader, within serials) iter.Seq[indexEntry] {
+	return func(yield func(indexEntry) bool) {
+		var span []indexEntry
+		flush := func() bool {
+			slices.SortFunc(span, func(a, b indexEntry) int { return cmp.Compare(a.serial, b.serial) })
+			for _, g := range span {
+				if within.first <= g.serial && g.serial < within.end && !yield(g) {
+					return false
+				}
+			}
+			span = span[:0]
+			return true
+		}
+		for key, bundle := range l.bundles(r, within) {
+			if len(span) > 0 && span[0].serial/l.span != lastNumber(key)/l.span && !flush() {
+				return
+			}
+			span = openBundle(span, key, bundle)
+		}
+		flush()
+	}
+}
+
+// drop deletes the bundles near a range of serials, unless one of their claims stays. Those are deleted by a later
+// call.
+func (l claimIndex) drop(r store.Reader, s store.Store, gone serials, stays func(indexEntry) bool) {
+	var claims []indexEntry
+	for key, bundle := range l.bundles(r, gone) {
+		if claims = openBundle(claims[:0], key, bundle); !slices.ContainsFunc(claims, stays) {
+			s.Delete(key)
+		}
+	}
+}

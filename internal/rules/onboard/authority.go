@@ -1,0 +1,129 @@
+package onboard
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// takeRulings saves the rulings and branches that are new, and expires the waiting commands that they
+// leave without authority.
+func (c *Computer) takeRulings(certificates []*msg.Certificate, branches []*msg.Branch) {
+	news := false
+	for _, certificate := range certificates {
+		ruling, err := c.mandates.Add(certificate)
+		if err != nil || ruling == nil || !ruling.Covers(c.config.Satellite) {
+			continue
+		}
+		news = true
+		c.save(certificatePrefix+escrow.MotionID(ruling.Motion).String(), msg.Encode(ruling.Certificate))
+
+		if ruling.Motion.Kind == msg.Motion_APPOINT {
+			continue
+		}
+		nation, event := int(ruling.Motion.Nation), MandateRevoked
+		c.owners[nation].knowsRulings = false
+		if ruling.Motion.Kind == msg.Motion_GRANT {
+			event = MandateGranted
+			if c.live(nation, ruling.Motion.Mandate) {
+				c.owners[nation].generation = 0 // a stolen key may have raised it out of reach
+			}
+		}
+		c.log(Entry{Event: event, Nation: nation, Mandate: ruling.Motion.Mandate, Cut: ruling.Cut})
+	}
+	if c.takeBranches(branches) || news {
+		c.book.Reconsider()
+		c.fence()
+	}
+}
+
+// takeDeeds applies a segment's deeds. It reports whether any was new, and whether it had to skip one because a
+// deed or certificate that it rests on is not on board.
+func (c *Computer) takeDeeds(deeds []*msg.Signed) (news, incomplete bool) {
+	for _, signed := range deeds {
+		applied, err := c.takeDeed(signed.Bare())
+		news = news || applied
+		incomplete = incomplete || errors.Is(err, escrow.ErrNotYet) || errors.Is(err, escrow.ErrUnknownMandate)
+	}
+	if news {
+		c.fence()
+	}
+	return news, incomplete
+}
+
+func (c *Computer) takeDeed(signed *msg.Signed) (applied bool, err error) {
+	if signed.WireBytes() > escrow.MaxDeedBytes {
+		return false, escrow.ErrTooManyDeeds
+	}
+	d, err := c.book.Open(signed)
+	switch {
+	case err != nil:
+		return false, err
+	case d.Satellite != c.config.Satellite || d.Hour < c.now/escrow.HourS:
+		return false, nil
+	case d.Hour > c.horizon()/escrow.HourS:
+		return false, escrow.ErrNotYet
+	}
+	held := c.book.Deeds(d.Satellite, d.Hour)
+	keepsOut := func(other *escrow.Deed) bool {
+		return other.ID == d.ID && (!other.Unseen() || bytes.Equal(other.Signed.Body, d.Signed.Body))
+	}
+	if slices.ContainsFunc(held, keepsOut) {
+		return false, nil // a repeat, or a fork of which the first is kept
+	}
+	if err := c.checkDeed(d, held); err != nil {
+		return false, err
+	}
+	if _, err := c.book.Add(d); err != nil {
+		return false, err
+	}
+	c.saveDeed(d)
+
+	logged := &LoggedDeed{
+		Number: d.ID.Number, Receiver: d.Receiver, Hour: d.Hour, EnergyJ: d.Budget.EnergyJ, StorageMB: d.Budget.StorageMB,
+	}
+	for _, t := range d.Time {
+		logged.Time = append(logged.Time, LoggedSeconds{Start: t.Start, LengthS: t.Len(), Epoch: t.Epoch})
+	}
+	c.log(Entry{Event: DeedApplied, Nation: d.ID.Giver, Mandate: d.ID.Mandate, Deed: logged})
+	return true, nil
+}
+
+// checkDeed makes the checks on a new deed that only a satellite needs. Unlike a ledger, a satellite keeps no deed
+// waiting for another: every segment brings all the deeds that its commands rest on, except those that this boot has
+// reported having.
+func (c *Computer) checkDeed(d *escrow.Deed, held []*escrow.Deed) error {
+	standing := map[escrow.DeedID]escrow.Standing{} // Waiting for a deed that has not come
+	for _, other := range held {
+		standing[other.ID] = other.Standing
+	}
+	missing := func(id escrow.DeedID) bool { return standing[id] == escrow.Waiting }
+	fell := func(id escrow.DeedID) bool { return standing[id] != escrow.Honoured }
+	switch {
+	case d.After != escrow.DeedID{} && missing(d.After) || slices.ContainsFunc(d.FundedBy, missing):
+		return escrow.ErrNotYet
+	case slices.ContainsFunc(d.FundedBy, fell):
+		return nil // it credits no one
+	}
+	// A nation can't give away what it has already spent. Otherwise two nations could spend one
+	// share in turn, and drain the battery that a third is counting on.
+	left := escrow.Excess(c.book.Balance(d.Satellite, d.Hour, d.ID.Giver), c.used(d.ID.Giver, d.Hour).spent)
+	if !escrow.Covers(left, d.Budget) {
+		return escrow.ErrUnfunded
+	}
+	return nil
+}
+
+// fence expires the waiting commands that have lost their authority. Waiting until their
+// windows open would be too late, since their seconds would be closed to the new holder's
+// commands meanwhile.
+func (c *Computer) fence() {
+	for _, o := range c.waiting.Values() {
+		if reason := c.checkAuthority(o); reason != msg.Reason_NO_REASON {
+			c.expire(o, reason)
+		}
+	}
+}

@@ -1,0 +1,324 @@
+package onboard
+
+import (
+	"errors"
+
+	"github.com/tidwall/btree"
+
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/imaging"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// maxOrders bounds the commands and outcomes kept for one mandate of one owner. Beyond it, new commands go
+// unanswered. An honest owner never reaches it. After makeRoom there are only the orders that are open in its ledger,
+// and those that ran in the last keepWhenFullS or are still on the recorder: six hours of at most one a second.
+const maxOrders = msg.MaxLaneOrders + 25_000
+
+// An order is a command that waits on board, or its outcome. Once it has ended,
+// the exported fields are saved.
+type order struct {
+	Nation     int
+	Mandate    uint32
+	Serial     uint64
+	LaneNumber uint64
+	Start      int64
+	AheadS     int64
+	DurationS  int64
+	Budget     charter.Budget
+
+	State     msg.State
+	Reason    msg.Reason
+	At        int64     // when it took this state
+	Boot      uint64    // in which it did
+	Data      *msg.Data `json:",omitempty"` // once that has left the recorder
+	Confirmed bool      // its owner has saved the newest receipt
+	// OffNadirDeg is where its target truly lay, if the satellite looked.
+	OffNadirDeg *float32 `json:",omitempty"`
+
+	epochs []*msg.Stretch
+	target *imaging.Aim
+}
+
+// A lane is what is known of one mandate of one owner.
+type lane struct {
+	orders   map[uint64]*order        // by serial
+	numbered btree.Map[int64, *order] // waiting and executed, with a lane number, by start
+
+	heard          bool  // a segment has named this boot
+	earlierBootsTo int64 // no earlier boot can have run a command that starts after this
+	forgottenTo    int64 // the latest start whose outcome was dropped
+	// Outcomes were dropped early when this many receipts were confirmed. An older segment, which confirms fewer, may
+	// still hold their commands, so its new commands are ignored.
+	clearedThrough uint64
+
+	era     uint64 // of the owner's time
+	vouched timeBound
+	leewayS int64
+}
+
+// A nationHour is one nation's part of one hour.
+type nationHour struct {
+	nation int
+	hour   int64
+}
+
+type usage struct {
+	claimed charter.Budget // by waiting and executed commands
+	spent   charter.Budget // by executed commands
+}
+
+func (c *Computer) used(nation int, hour int64) usage {
+	if u := c.usage[nationHour{nation, hour}]; u != nil {
+		return *u
+	}
+	return usage{}
+}
+
+func (o *order) hour() int64 { return o.Start / escrow.HourS }
+
+func (c *Computer) laneOf(o *order) *lane { return c.owners[o.Nation].lane(o.Mandate) }
+
+// horizon is the latest start of a command that gets an answer, unless it is a cancellation. A later
+// one may only mean that this clock is behind, so it is neither loaded nor refused, and its owner
+// sends it again.
+func (c *Computer) horizon() int64 { return c.now + c.config.Charter.HorizonS + escrow.HourS }
+
+// takeCommands loads, refuses or cancels each of a segment's commands. If incomplete is set,
+// some of the segment's deeds could not be applied yet.
+func (c *Computer) takeCommands(s *msg.Segment, targets map[uint64]*imaging.Aim, incomplete bool) {
+	owner := &c.owners[s.Nation]
+	if len(owner.lane(s.Mandate).orders)+len(s.Commands) > maxOrders {
+		c.makeRoom(owner, owner.lane(s.Mandate), len(s.Commands))
+	}
+	// Cancellations go first, since they make room for the rest.
+	for _, cancel := range [...]bool{true, false} {
+		for _, command := range s.Commands {
+			if command.Cancel != cancel {
+				continue
+			}
+			lane := owner.lane(command.Mandate)
+			if known := lane.orders[command.Order]; known != nil {
+				c.takeRepeat(known, command)
+			} else if len(lane.orders) < maxOrders && s.ReceiptsThrough >= lane.clearedThrough && (command.Start <= c.horizon() || command.Cancel) {
+				c.takeNew(s, command, targets[command.Order], incomplete)
+			}
+		}
+	}
+}
+
+// takeRepeat handles a command whose serial is already on board. It may cancel the order or
+// bring its lane number.
+func (c *Computer) takeRepeat(o *order, command *msg.Command) {
+	waiting := o.State == msg.State_ON_BOARD
+	switch {
+	case command.Start != o.Start || command.AheadS != o.AheadS:
+		// This is a different order with the same serial. The receipt will show the owner that.
+	case waiting && command.Cancel:
+		c.release(o)
+		c.end(o, Cancelled, msg.State_CANCELLED, msg.Reason_NO_REASON)
+		return
+	case waiting && o.LaneNumber == 0 && command.LaneNumber != 0:
+		if o.LaneNumber = command.LaneNumber; !c.inLaneOrder(o) {
+			c.expire(o, msg.Reason_OUT_OF_ORDER)
+			return
+		}
+		c.laneOf(o).numbered.Set(o.Start, o)
+	}
+	if o.Confirmed { // or else its receipt is still in the queue
+		c.issueReceipt(o)
+	}
+}
+
+// takeNew loads or refuses a command that is not on board. If it can't tell yet, it gives no answer, and the owner
+// sends the command again.
+func (c *Computer) takeNew(s *msg.Segment, command *msg.Command, target *imaging.Aim, incomplete bool) {
+	o := &order{
+		Nation: int(s.Nation), Mandate: command.Mandate, Serial: command.Order, LaneNumber: command.LaneNumber,
+		Start: command.Start, AheadS: command.AheadS, DurationS: command.DurationS,
+		Budget: charter.Budget{EnergyJ: command.EnergyJ, StorageMB: command.StorageMb},
+		epochs: command.Epochs, target: target,
+	}
+	var reason msg.Reason
+	switch {
+	case !c.wellFormed(o):
+		reason, o.epochs = msg.Reason_MALFORMED, nil
+	case c.mayHaveRun(o, c.owners[s.Nation].lane(s.Mandate)):
+		if o.Start > c.now {
+			return // the owner's next segment may lower earlierBootsTo
+		}
+		reason = msg.Reason_NO_RECORD
+	case command.Cancel:
+		c.keep(o)
+		c.end(o, Cancelled, msg.State_CANCELLED, msg.Reason_NO_REASON)
+		return
+	case c.now < o.Start && o.Start <= s.Written:
+		return // its owner thinks that it is past, and so has left out its deeds and target
+	case c.now < o.Start && c.lacksGift(s):
+		return
+	default:
+		reason = c.checkArrival(o)
+	}
+	if incomplete && (reason == msg.Reason_NOT_HOLDER || reason == msg.Reason_OVER_BUDGET) {
+		return // the missing deeds may still come
+	}
+	c.keep(o)
+	if reason != msg.Reason_NO_REASON {
+		c.end(o, Refused, msg.State_EXPIRED, reason)
+		return
+	}
+	for i, stretch := range o.epochs { // copied, to drop any padding that the owner gave them
+		o.epochs[i] = &msg.Stretch{LengthS: stretch.LengthS, Epoch: stretch.Epoch}
+	}
+	o.State, o.At, o.Boot = msg.State_ON_BOARD, c.now, c.boot
+	c.claim(o)
+	c.waiting.Set(o.Start, o)
+	c.logOrder(Loaded, o)
+	c.issueReceipt(o)
+}
+
+func (c *Computer) wellFormed(o *order) bool {
+	return o.Start > c.model().SlewS && o.DurationS > 0 && o.DurationS <= c.config.Charter.HorizonS &&
+		escrow.Covers(o.Budget, charter.Budget{}) && int64(len(o.epochs)) <= c.model().SlewS+o.DurationS
+}
+
+// mayHaveRun reports whether this command could have run already, with its outcome since lost or forgotten. Any
+// boot's clock may have been wrong, so the owner says how far earlier boots can have got. This boot's start time
+// counts too, in case it is the owner's clock that is wrong.
+func (c *Computer) mayHaveRun(o *order, sender *lane) bool {
+	return o.Start <= c.laneOf(o).forgottenTo || c.boot != Launch && o.Start <= max(c.bootedAt, sender.earlierBootsTo)
+}
+
+func (c *Computer) checkArrival(o *order) msg.Reason {
+	if c.live(o.Nation, o.Mandate) && o.Start <= c.now {
+		return msg.Reason_MISSED
+	}
+	if reason := c.checkAuthority(o); reason != msg.Reason_NO_REASON {
+		return reason
+	}
+	switch slewS := c.model().SlewS; {
+	case c.overlaps(o, 0):
+		return msg.Reason_OVERLAP
+	case c.overlaps(o, slewS) || o.Start-slewS < c.now:
+		return msg.Reason_NO_TIME_TO_SLEW
+	case !escrow.Covers(o.Budget, c.model().LeastCost(o.DurationS)):
+		return msg.Reason_UNDER_COST
+	case !c.inLaneOrder(o):
+		return msg.Reason_OUT_OF_ORDER
+	case !c.affords(o, c.used(o.Nation, o.hour()).claimed):
+		return msg.Reason_OVER_BUDGET
+	}
+	return msg.Reason_NO_REASON
+}
+
+// checkAuthority checks the command's mandate, and the holder and epoch of each of its seconds,
+// those of its slew included.
+func (c *Computer) checkAuthority(o *order) msg.Reason {
+	if c.model().Retired {
+		return msg.Reason_RETIRED
+	}
+	if !c.live(o.Nation, o.Mandate) {
+		return msg.Reason_REVOKED
+	}
+	slewS := c.model().SlewS
+	switch err := c.book.Check(c.config.Satellite, o.Nation, o.Start-slewS, slewS+o.DurationS, o.epochs); {
+	case err == nil:
+		return msg.Reason_NO_REASON
+	case errors.Is(err, escrow.ErrStaleEpoch):
+		return msg.Reason_STALE_EPOCH
+	case errors.Is(err, escrow.ErrNotHolder):
+		return msg.Reason_NOT_HOLDER
+	}
+	return msg.Reason_MALFORMED
+}
+
+// affords reports whether the owner's balance covers o on top of what is used.
+func (c *Computer) affords(o *order, used charter.Budget) bool {
+	left := escrow.Excess(c.book.Balance(c.config.Satellite, o.hour(), o.Nation), used)
+	return escrow.Covers(left, o.Budget)
+}
+
+// overlaps reports whether o's window would lie less than gapS from another.
+func (c *Computer) overlaps(o *order, gapS int64) bool {
+	before, after := neighbours(&c.timeline, o.Start)
+	return before != nil && before.Start+before.DurationS+gapS > o.Start || after != nil && after.Start < o.Start+o.DurationS+gapS
+}
+
+// inLaneOrder reports whether windows would still rise with lane numbers. A
+// held order has no number yet.
+func (c *Computer) inLaneOrder(o *order) bool {
+	before, after := neighbours(&c.laneOf(o).numbered, o.Start)
+	return o.LaneNumber == 0 ||
+		(before == nil || before.LaneNumber < o.LaneNumber) && (after == nil || o.LaneNumber < after.LaneNumber)
+}
+
+// neighbours returns the last order that starts before start, and the first that doesn't.
+func neighbours(orders *btree.Map[int64, *order], start int64) (before, after *order) {
+	orders.Descend(start-1, func(_ int64, o *order) bool { before = o; return false })
+	orders.Ascend(start, func(_ int64, o *order) bool { after = o; return false })
+	return before, after
+}
+
+// keep remembers a new order by its serial, and saves the highest serial that its owner has
+// used.
+func (c *Computer) keep(o *order) {
+	c.laneOf(o).orders[o.Serial] = o
+	highest := &c.owners[o.Nation].highest
+	if c.live(o.Nation, o.Mandate) && (o.Mandate > highest.Mandate || o.Serial > highest.Serial) {
+		*highest = highestOrder{Nation: o.Nation, Mandate: o.Mandate, Serial: o.Serial}
+		c.saveJSON(highest.key(), highest)
+	}
+}
+
+// claim sets aside an order's window and amounts.
+func (c *Computer) claim(o *order) {
+	c.timeline.Set(o.Start, o)
+	if o.LaneNumber != 0 {
+		c.laneOf(o).numbered.Set(o.Start, o)
+	}
+	key := nationHour{o.Nation, o.hour()}
+	if c.usage[key] == nil {
+		c.usage[key] = new(usage)
+	}
+	c.usage[key].claimed = escrow.Plus(c.usage[key].claimed, o.Budget)
+}
+
+// release undoes the claim of a waiting order.
+func (c *Computer) release(o *order) {
+	c.waiting.Delete(o.Start)
+	c.timeline.Delete(o.Start)
+	c.laneOf(o).numbered.Delete(o.Start)
+	u := c.usage[nationHour{o.Nation, o.hour()}]
+	u.claimed = escrow.Minus(u.claimed, o.Budget)
+}
+
+func (c *Computer) expire(o *order, reason msg.Reason) {
+	c.release(o)
+	c.end(o, Expired, msg.State_EXPIRED, reason)
+}
+
+// end gives an order its one outcome.
+func (c *Computer) end(o *order, event Event, state msg.State, reason msg.Reason) {
+	o.State, o.Reason, o.At, o.Boot = state, reason, c.now, c.boot
+	c.logOrder(event, o)
+	o.epochs, o.target = nil, nil
+	c.issueReceipt(o)
+	c.saveJSON(o.key(), o)
+}
+
+func (c *Computer) logOrder(event Event, o *order) {
+	logged := &LoggedCommand{
+		Order: o.Serial, LaneNumber: o.LaneNumber, Start: o.Start, DurationS: o.DurationS,
+		EnergyJ: o.Budget.EnergyJ, StorageMB: o.Budget.StorageMB,
+	}
+	start := o.Start - c.model().SlewS
+	for _, stretch := range o.epochs {
+		logged.Epochs = append(logged.Epochs, LoggedSeconds{Start: start, LengthS: stretch.LengthS, Epoch: stretch.Epoch})
+		start += stretch.LengthS
+	}
+	if event == Executed && o.target != nil {
+		logged.Target = &[2]float64{o.target.LonDeg, o.target.LatDeg}
+	}
+	c.log(Entry{Event: event, Nation: o.Nation, Mandate: o.Mandate, Command: logged, Reason: o.Reason.Word()})
+}

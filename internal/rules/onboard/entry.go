@@ -1,0 +1,90 @@
+package onboard
+
+// An Event is what a line of the satellite's log tells of.
+type Event string
+
+const (
+	Booted         Event = "booted"          // Disk says what it woke up with
+	OwnerResumed   Event = "owner_resumed"   // safe mode ended for Nation
+	MandateRevoked Event = "mandate_revoked" // from here on it knows that Nation's Mandate is revoked
+	MandateGranted Event = "mandate_granted" // from here on it knows of Nation's new Mandate
+	DeedApplied    Event = "deed_applied"    // from here on it goes by Deed
+	NoticeTaken    Event = "notice_taken"    // until the next such line or boot, it goes by Notice, which Nation signed
+	EditionTaken   Event = "edition_taken"   // until the next such line or boot, it goes by that Edition of the charter
+	Loaded         Event = "loaded"          // Command passed every check, and waits
+	Refused        Event = "refused"         // Command failed a check on arrival, for Reason; it is reported expired
+	Cancelled      Event = "cancelled"       // Command will never run
+	Expired        Event = "expired"         // Command was waiting and will never run, for Reason
+	Executed       Event = "executed"        // Command ran
+	Downlinked     Event = "downlinked"      // an executed order's Data came down
+	Erased         Event = "erased"          // an executed order's Data grew too old to keep
+	Rejected       Event = "rejected"        // a whole segment was forged or malformed, as Detail says; Nation is -1
+)
+
+// An Entry is one line of a satellite's own log, which is JSON Lines. What a
+// satellite knows at some line is what the lines before it tell, back to the
+// last boot whose disk was lost or rolled back.
+type Entry struct {
+	Satellite int    `json:"satellite"`
+	Boot      uint64 `json:"boot,string"` // 0 from launch until the first restart
+	Event     Event  `json:"event"`
+	At        int64  `json:"at"`                // on-board mission time, in Unix seconds
+	WallMs    int64  `json:"wall_ms,omitempty"` // set by the process, not by the rules
+
+	// The owner of the command or mandate, or the giver of the deed.
+	Nation  int    `json:"nation"`
+	Mandate uint32 `json:"mandate"`
+
+	Command *LoggedCommand `json:"command,omitempty"`
+	Deed    *LoggedDeed    `json:"deed,omitempty"`
+	Data    *LoggedData    `json:"data,omitempty"`
+	Notice  *LoggedNotice  `json:"notice,omitempty"`
+	Edition int            `json:"edition,omitempty"`
+	Cut     uint64         `json:"cut,omitempty"`    // the last deed that a certificate honours
+	Reason  string         `json:"reason,omitempty"` // a msg.Reason's word
+	Disk    string         `json:"disk,omitempty"`   // "launch", "kept" (though it may be old) or "empty"
+	Detail  string         `json:"detail,omitempty"`
+}
+
+// A LoggedCommand is a command as it stood when the entry was made.
+type LoggedCommand struct {
+	Order      uint64          `json:"order"`       // the owner's serial
+	LaneNumber uint64          `json:"lane_number"` // 0 if it came as a held order only
+	Start      int64           `json:"start"`
+	DurationS  int64           `json:"duration_s"`
+	EnergyJ    int64           `json:"energy_j"`
+	StorageMB  int64           `json:"storage_mb"`
+	Epochs     []LoggedSeconds `json:"epochs,omitempty"` // from the start of its slew; none means epoch 0 throughout
+	Target     *[2]float64     `json:"target,omitempty"` // lon and lat; on execution only
+}
+
+// LoggedData is an order's data, as it left the recorder.
+type LoggedData struct {
+	Order   uint64 `json:"order"`
+	At      int64  `json:"at"`
+	Station *int   `json:"station,omitempty"`
+}
+
+// A LoggedDeed is a deed as the satellite applied it.
+type LoggedDeed struct {
+	Number    uint64          `json:"number"`
+	Receiver  int             `json:"receiver"`
+	Hour      int64           `json:"hour"`
+	Time      []LoggedSeconds `json:"time,omitempty"`
+	EnergyJ   int64           `json:"energy_j"`
+	StorageMB int64           `json:"storage_mb"`
+}
+
+// LoggedSeconds is a run of seconds and its epoch.
+type LoggedSeconds struct {
+	Start   int64  `json:"start"` // mission time
+	LengthS int64  `json:"length_s"`
+	Epoch   uint32 `json:"epoch"`
+}
+
+// A LoggedNotice is the part of a flight notice that the satellite acts on.
+type LoggedNotice struct {
+	Appointment uint32     `json:"appointment"`
+	Number      uint64     `json:"number"`
+	Closed      [][2]int64 `json:"closed,omitempty"` // each from a start up to, but without, an end
+}

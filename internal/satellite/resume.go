@@ -1,0 +1,24 @@
+package satellite
+
+import (
+	"time"
+
+	"accord.example/boreal/internal/rules/onboard"
+)
+
+// grace is how late a busy host may wake a satellite for a window. On a fast
+// clock a window lasts some hundredths of a second, and no host is that punctual.
+const grace = 2 * time.Second
+
+// moment tells the rules the time, and how late a command may still start. There is no such
+// grace at real speed. Nor is there any for a window that opened while the process was paused,
+// because a pause stands for a satellite that really was out of action. It needs mu.
+func (s *Satellite) moment() (m onboard.Moment, wall time.Time) {
+	now := s.clock.Read()
+	graceS := s.clock.Seconds(grace) - int64(grace.Seconds())
+	if resumes := s.config.Resumes; resumes != nil {
+		// Asked second, so that it knows of every pause before the reading.
+		graceS = min(graceS, s.clock.Seconds(min(now.Wall.Sub(resumes.Last()), grace)))
+	}
+	return onboard.Moment{Now: now.MissionMs / 1000, SetS: (now.SetMs - s.bootSetMs) / 1000, GraceS: max(graceS, 0)}, now.Wall
+}
