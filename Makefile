@@ -1,4 +1,4 @@
-.PHONY: test lint generate
+.PHONY: test lint promises generate
 
 test:
 	go test ./...
@@ -9,6 +9,11 @@ lint:
 	go vet ./...
 	go tool staticcheck ./...
 	staticcheck="$$(go tool -n staticcheck)" && cd bench && go vet ./... && "$$staticcheck" ./...
+
+# Judges the promises of docs/promises.md from outside. ARGS may choose scenarios and a seed.
+promises:
+	go build -o bin/boreal ./cmd/boreal
+	bench/promises/run bin/boreal $(ARGS)
 
 # Needs protoc (Debian's protobuf-compiler).
 generate:
