@@ -1,0 +1,117 @@
+package ledger_test
+
+import (
+	"slices"
+	"testing"
+
+	"accord.example/boreal/internal/antenna"
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/store"
+)
+
+// A cut-off nation with one antenna for the reference fleet sees some satellites only once or twice
+// in two days. An order that is granted on the strength of a contact must be in that contact's segment.
+func TestAnOrderGoesUpInItsOnlyContactHoweverEarlyThatIs(t *testing.T) {
+	c, _, err := charter.Reference(charter.Size{Stations: 7, Antennas: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	disk := store.NewMemory()
+	l, err := ledger.Load(c, 0, disk)
+	if err != nil {
+		t.Fatal(err)
+	}
+	now := c.Start.Unix()
+	tick := &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: 5, Surveyed: true, Unreachable: []int32{1, 2, 3, 4, 5, 6}}}}
+	planner := antenna.NewPlanner(c, 0)
+	var planned []antenna.Contact
+	advance := func() {
+		var commands []*ledger.Command
+		for hour := max(l.ScheduledTo(), now/hourS); hour <= now/hourS+ledger.ScheduleHours; hour++ {
+			var earlier []antenna.Contact
+			for _, contact := range planned {
+				if contact.Start/hourS >= hour-planner.MemoryHours() {
+					earlier = append(earlier, contact)
+				}
+			}
+			contacts := planner.Hour(hour, earlier)
+			planned = append(planned, contacts...)
+			commands = append(commands, &ledger.Command{Does: &ledger.Command_Timetable{Timetable: antenna.Timetable(hour, contacts)}})
+		}
+		l.Apply(disk, &ledger.Batch{Now: now, Commands: append(commands, tick)})
+	}
+	advance()
+
+	// Each order's window is eight hours after a contact, with no other contact in between.
+	chances := map[*ledger.Order]ledger.Contact{}
+	for satellite := range c.Satellites {
+		contacts := l.Contacts(satellite)
+		if len(contacts) == 0 || contacts[0].Start < now+600 || contacts[0].Start > now+6*hourS || len(contacts) > 1 && contacts[1].Start < contacts[0].End+10*hourS {
+			continue
+		}
+		from := contacts[0].End + 8*hourS
+		r := &ledger.Request{Id: c.Satellites[satellite].Name, Satellite: int32(satellite), NotBefore: from, NotAfter: from + hourS, DurationS: 5, Acknowledge: ledger.Request_NOW}
+		if o := l.Apply(disk, &ledger.Batch{Now: now, Commands: []*ledger.Command{{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: r}}}}}).Results[0].Order; o.GetState() == msg.State_ACCEPTED {
+			chances[o] = contacts[0]
+		}
+	}
+	if len(chances) == 0 {
+		t.Fatal("no order was acknowledged, so there is nothing to check")
+	}
+	sent := map[*ledger.Order]bool{}
+	for ; now < c.Start.Unix()+6*hourS; now += 5 {
+		advance()
+		for o, contact := range chances {
+			if now < contact.Start-c.CutoffS && !sent[o] {
+				sent[o] = len(l.Draft(int(o.Satellite), contact).Segment.Commands) > 0
+			}
+		}
+	}
+	lost := 0
+	for o := range chances {
+		if !sent[o] {
+			lost++
+		}
+	}
+	if lost > 0 {
+		t.Errorf("with no fault, %d of %d acknowledged orders were not in the segment for the only contact before their windows", lost, len(chances))
+	}
+}
+
+func TestAnOrderIsSealedForItsLastChances(t *testing.T) {
+	for name, c := range map[string]struct {
+		own, partners []int64 // the hours with a contact
+		windowHour    int64
+		sealed        bool
+	}{
+		"one own contact, and a window beyond the timetables": {own: []int64{0}, windowHour: 60, sealed: true},
+		"one own contact, and a cut can take the later ones":  {own: []int64{0}, partners: []int64{1, 2, 3, 9}, windowHour: 10, sealed: true},
+		"only a partner's contact":                            {partners: []int64{0}, windowHour: 10, sealed: true},
+		"only a partner's contacts, the third too late":       {partners: []int64{0, 1, 12}, windowHour: 10, sealed: true},
+		"only a partner's contacts, with some to spare":       {partners: []int64{0, 1, 2}, windowHour: 10},
+		"own contacts to spare":                               {own: []int64{0, 1, 2}, windowHour: 10},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			for n, hours := range [][]int64{c.own, c.partners} {
+				w.restore(n, store.NewMemory())
+				for hour := range int64(ledger.ScheduleHours + 1) {
+					timetable := &msg.Timetable{Hour: w.start/hourS + hour}
+					if start := timetable.Hour*hourS + 300; slices.Contains(hours, hour) {
+						timetable.Contacts = []*msg.Contact{{Station: int32(n), Start: start, End: start + 300}}
+					}
+					w.must(w.do(n, &ledger.Command{Does: &ledger.Command_Timetable{Timetable: timetable}}).Err)
+				}
+			}
+			w.must(w.hear(0, 1, false))
+			w.tick(0)
+			w.order(0, &ledger.Request{NotBefore: w.start + c.windowHour*hourS, DurationS: 5})
+			w.tick(0)
+			if o := w.orders(0)[0]; o.Start == 0 || (o.State == msg.State_SEALED) != c.sealed {
+				t.Errorf("it is %s %s", o.State.Word(), o.Reason.Word())
+			}
+		})
+	}
+}
