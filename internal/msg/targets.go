@@ -3,15 +3,21 @@ package msg
 import (
 	"crypto/ecdh"
 	"crypto/hpke"
+	"crypto/sha256"
 	"fmt"
 )
 
-// targetsInfo keeps these ciphertexts apart from any other use of the key.
-var targetsInfo = []byte("boreal targets 1")
+// targetsInfo ties a ciphertext to the sender and the commands of its segment, and keeps it apart
+// from any other use of the key. Otherwise whoever carried it could attach it to a command of
+// their own, and have the satellite image the target for them.
+func targetsInfo(s *Segment) []byte {
+	digest := sha256.Sum256(Encode(&Segment{Nation: s.Nation, Mandate: s.Mandate, Satellite: s.Satellite, Commands: s.Commands}))
+	return append([]byte("boreal targets 2"), digest[:]...)
+}
 
-// SealTargets encrypts targets to a satellite's X25519 seal key, so that the
-// stations that carry them can't read them. No targets take no bytes.
-func SealTargets(satelliteSealKey []byte, t *Targets) ([]byte, error) {
+// SealTargets encrypts the targets of a segment's commands to a satellite's X25519 seal key, so
+// that the stations that carry them can't read them. No targets take no bytes.
+func SealTargets(satelliteSealKey []byte, s *Segment, t *Targets) ([]byte, error) {
 	if len(t.GetTargets()) == 0 {
 		return nil, nil
 	}
@@ -19,20 +25,20 @@ func SealTargets(satelliteSealKey []byte, t *Targets) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the satellite's seal key: %w", err)
 	}
-	return hpke.Seal(key, hpke.HKDFSHA256(), hpke.AES128GCM(), targetsInfo, Encode(t))
+	return hpke.Seal(key, hpke.HKDFSHA256(), hpke.AES128GCM(), targetsInfo(s), Encode(t))
 }
 
-// OpenTargets is the inverse of SealTargets.
-func OpenTargets(satelliteKey *ecdh.PrivateKey, sealed []byte) (*Targets, error) {
+// OpenTargets decrypts a segment's targets. It fails if they were sealed for any other sender or commands.
+func OpenTargets(satelliteKey *ecdh.PrivateKey, s *Segment) (*Targets, error) {
 	t := new(Targets)
-	if len(sealed) == 0 {
+	if len(s.Targets) == 0 {
 		return t, nil
 	}
 	key, err := hpke.NewDHKEMPrivateKey(satelliteKey)
 	if err != nil {
 		return nil, fmt.Errorf("the satellite's seal key: %w", err)
 	}
-	plain, err := hpke.Open(key, hpke.HKDFSHA256(), hpke.AES128GCM(), targetsInfo, sealed)
+	plain, err := hpke.Open(key, hpke.HKDFSHA256(), hpke.AES128GCM(), targetsInfo(s), s.Targets)
 	if err != nil {
 		return nil, fmt.Errorf("can't decrypt the targets: %w", err)
 	}

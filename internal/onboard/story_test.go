@@ -153,7 +153,7 @@ func (s *story) segment(a args) *msg.Signed {
 		}
 	}
 	var err error
-	if segment.Targets, err = msg.SealTargets(s.charter.Satellites[0].SealKey, targets); err != nil {
+	if segment.Targets, err = msg.SealTargets(s.charter.Satellites[0].SealKey, segment, targets); err != nil {
 		a.Fatalf(a.t, "%v", err)
 	}
 	return s.accord.Sign(s.key(int(a.number("signer", int64(nation))), segment.Mandate), segment)

@@ -38,7 +38,7 @@ func TestABurstGoesUpAtTheBitRateWithItsTargetsHidden(t *testing.T) {
 	o := r.attach(0, r.commands(0, 1000))
 	segment := r.segment(0, onboard.Launch, o.commands)
 	point := &msg.Point{LonDeg: 25.123456, LatDeg: 71.654321}
-	segment.Targets = must(msg.SealTargets(r.charter.Satellites[r.contact.Satellite].SealKey,
+	segment.Targets = must(msg.SealTargets(r.charter.Satellites[r.contact.Satellite].SealKey, segment,
 		&msg.Targets{Targets: []*msg.Target{{Order: 1, Point: point}}}))
 	o.schedule()
 	o.book(segment)
