@@ -162,7 +162,7 @@ type OrderFilter struct {
 }
 
 // Submit sends an order and returns its answer. A refusal is an answer, not an
-// error: look at the order's State. Unless an error is a *Problem, the order
+// error: look at the order's State. Unless an error is a *Problem below 500, the order
 // may have been saved, and sending the same request again finds out.
 func (c *Client) Submit(ctx context.Context, request Request) (Order, error) {
 	return fetch[Order](ctx, c, call{method: http.MethodPost, path: "/v1/orders", body: &request})

@@ -3,7 +3,8 @@ package client
 import "errors"
 
 // A Problem is the API's error, in the form of RFC 9457. With a status below
-// 500 it is final, and the request changed nothing.
+// 500 it is final, and the request changed nothing. A write that is told no
+// while another of its attempts may take effect returns an error that is no Problem.
 type Problem struct {
 	Type   string `json:"type" doc:"A URI for the code"`
 	Title  string `json:"title"`

@@ -2,14 +2,17 @@ package node
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/replica"
+	"accord.example/boreal/internal/store"
 )
 
 // stuck is a log that never commits anything.
@@ -56,4 +59,81 @@ func TestAProposerThatStopsAnswersEveryone(t *testing.T) {
 		desks.Wait()
 		order()
 	})
+}
+
+// doubtful returns a proposer whose first proposal is committed, but loses its leader and doesn't
+// learn so. Another command is committed straight afterwards.
+func doubtful(t *testing.T, meanwhile *ledger.Command) (*proposer, *ledger.Ledger) {
+	c, keys, err := charter.Reference(charter.Size{Nations: 3, Stations: 3, Satellites: 1})
+	if err != nil || keys.SignAll(c) != nil {
+		t.Fatal("no charter", err)
+	}
+	disk := store.NewMemory()
+	l, err := ledger.Load(c, 0, disk)
+	if err != nil {
+		t.Fatal(err)
+	}
+	commit := func(commands ...*ledger.Command) []ledger.Result {
+		return l.Apply(disk, &ledger.Batch{Now: c.Start.Unix(), Commands: commands}).Results
+	}
+	if err := commit(addToken("", "desk"))[0].Err; err != nil {
+		t.Fatal(err)
+	}
+	first := true
+	p := newProposer(func(_ context.Context, commands ...*ledger.Command) ([]ledger.Result, error) {
+		results := commit(commands...)
+		if !first {
+			return results, nil
+		}
+		first = false
+		if err := commit(meanwhile)[0].Err; err != nil {
+			t.Error(err)
+		}
+		return nil, translate(replica.ErrUnknownOutcome)
+	})
+	go p.run(t.Context())
+	return p, l
+}
+
+func addToken(by, name string) *ledger.Command {
+	hash := sha256.Sum256([]byte(name))
+	return &ledger.Command{By: by, Does: &ledger.Command_AddToken{AddToken: &ledger.Token{Name: name, Role: ledger.Token_ADMINISTER, Hash: hash[:]}}}
+}
+
+// ErrTokenRevoked becomes a 401, which promises that the request changed nothing.
+func TestNo401ForACommandThatWasApplied(t *testing.T) {
+	p, l := doubtful(t, &ledger.Command{By: "chief", Does: &ledger.Command_RevokeToken{RevokeToken: "desk"}})
+	err := p.do(t.Context(), addToken("desk", "new")).Err
+	if len(l.Tokens()) != 2 {
+		t.Fatal("the command was not applied")
+	}
+	if err != nil && !errors.Is(err, ErrUnavailable) {
+		t.Errorf("the command was applied, and its caller is told %q", err)
+	}
+}
+
+// The second administrator has seen the first policy in force, and has been told that the next is saved.
+func TestAPolicyIsNotAppliedAgainOverALaterOne(t *testing.T) {
+	policy := func(by string, barred ...int32) *ledger.Command {
+		p := ledger.DefaultPolicy()
+		p.ReservePercent, p.RefusedPartners = 10, barred
+		return &ledger.Command{By: by, Does: &ledger.Command_Policy{Policy: p}}
+	}
+	p, l := doubtful(t, policy("second", 2))
+	p.do(t.Context(), policy("first"))
+	if len(l.Policy().RefusedPartners) == 0 {
+		t.Error("the first policy was applied twice, and has undone the second")
+	}
+}
+
+func TestNo429FollowsAnUnknownOutcome(t *testing.T) {
+	answers := []error{replica.ErrUnknownOutcome, replica.ErrBusy}
+	p := newProposer(func(context.Context, ...*ledger.Command) ([]ledger.Result, error) {
+		defer func() { answers = answers[1:] }()
+		return nil, translate(answers[0])
+	})
+	go p.run(t.Context())
+	if err := p.do(t.Context(), new(ledger.Command)).Err; !errors.Is(err, ErrUnavailable) {
+		t.Errorf("a command that may have been applied is answered %q", err)
+	}
 }

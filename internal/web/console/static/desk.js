@@ -94,13 +94,16 @@ export function openDesk(root, parameters, scene, signal) {
   return pick;
 }
 
-// send outlasts an election. The id makes a repeat harmless.
+// send outlasts an election. The id makes a repeat harmless. A no to a repeat
+// doesn't show that an earlier attempt changed nothing, so that one's doubt stands.
 async function send(body) {
+  let doubt;
   for (let attempt = 1; ; attempt++) {
     try {
       return await post('orders', body);
     } catch (problem) {
-      if (problem.final || attempt === 4) throw problem;
+      if (problem.final || attempt === 4) throw doubt ?? problem;
+      if (problem.status !== 429) doubt = problem;
       await pause(500);
     }
   }
