@@ -1,7 +1,7 @@
 package logbook
 
 import (
-	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -12,7 +12,6 @@ import (
 	"os"
 	"runtime/debug"
 	"slices"
-	"syscall"
 
 	"go.etcd.io/bbolt"
 
@@ -31,44 +30,40 @@ var (
 
 const formatKey = "format"
 
-// read trusts nothing in the file. bbolt meets a bad page with a panic, or with
-// a fault in its mapping.
+// read trusts nothing in the file.
 func read(config Config) (state, tail map[string][]byte, err error) {
-	switch info, err := os.Stat(config.StatePath); {
-	case errors.Is(err, fs.ErrNotExist) || err == nil && info.Size() == 0:
+	image, err := os.ReadFile(config.StatePath)
+	switch {
+	case errors.Is(err, fs.ErrNotExist) || err == nil && len(image) == 0:
 		return map[string][]byte{}, nil, nil
 	case err != nil:
 		return nil, nil, err
 	}
+	// A bad page sends an index out of range here, and makes bbolt panic or fault in its mapping.
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("%w: %v", errCorrupt, cause)
 		}
 	}()
-	db, err := bbolt.Open(config.StatePath, 0o600, &bbolt.Options{ReadOnly: true})
-	if errors.As(err, new(syscall.Errno)) {
-		return nil, nil, err // the disk is failing, which says nothing of what is on it
-	} else if err != nil {
-		return nil, nil, fmt.Errorf("%w: %w", errCorrupt, err)
+	buckets, err := openPages(config.StatePath, image)
+	if err != nil {
+		return nil, nil, err
 	}
-	defer db.Close()
-	err = db.View(func(tx *bbolt.Tx) error {
-		label, err := get(tx, labelBucket)
-		if err != nil {
-			return err
-		}
-		if format, ok := label[formatKey]; !ok {
-			return fmt.Errorf("%w: it names no format", errCorrupt)
-		} else if string(format) != config.Format {
-			return fmt.Errorf("%w: it is %q and this program reads %q; run the version that wrote it", ErrFormat, format, config.Format)
-		}
-		if state, err = get(tx, stateBucket); err != nil {
-			return err
-		}
-		tail, err = get(tx, tailBucket)
-		return err
-	})
+	label, _, err := buckets.get(labelBucket)
+	if err != nil {
+		return nil, nil, err
+	}
+	if format, ok := label[formatKey]; !ok {
+		return nil, nil, fmt.Errorf("%w: it names no format", errCorrupt)
+	} else if string(format) != config.Format {
+		return nil, nil, fmt.Errorf("%w: it is %q and this program reads %q; run the version that wrote it", ErrFormat, format, config.Format)
+	}
+	state, stateWhole, stateErr := buckets.get(stateBucket)
+	tail, tailWhole, tailErr := buckets.get(tailBucket)
+	if err = cmp.Or(stateErr, tailErr); err == nil && !(stateWhole && tailWhole) {
+		err = fmt.Errorf("%w: its records are not those that were saved", errCorrupt)
+	}
 	return state, tail, err
 }
 
@@ -107,34 +102,33 @@ func checksum(key, value []byte) []byte {
 	return binary.BigEndian.AppendUint32(nil, crc32.Update(crc32.ChecksumIEEE(key), crc32.IEEETable, value))
 }
 
+// weight is what a stored value adds to its bucket's tally: a count of one, and its checksum. The
+// tally is kept as the bucket's sequence, and shows a record that is missing or from an older page.
+func weight(stored []byte) uint64 {
+	if len(stored) < crc32.Size {
+		return 0
+	}
+	return 1<<32 + uint64(binary.BigEndian.Uint32(stored[len(stored)-crc32.Size:]))
+}
+
 func put(tx *bbolt.Tx, name []byte, changes map[string][]byte) error {
 	bucket, err := tx.CreateBucketIfNotExists(name)
+	if err != nil {
+		return err
+	}
+	tally := bucket.Sequence()
 	for _, key := range slices.Sorted(maps.Keys(changes)) {
-		if err != nil {
-			break
-		}
+		tally -= weight(bucket.Get([]byte(key)))
 		if value := changes[key]; value == nil {
 			err = bucket.Delete([]byte(key))
 		} else {
-			err = bucket.Put([]byte(key), slices.Concat(value, checksum([]byte(key), value)))
+			stored := slices.Concat(value, checksum([]byte(key), value))
+			tally += weight(stored)
+			err = bucket.Put([]byte(key), stored)
+		}
+		if err != nil {
+			return err
 		}
 	}
-	return err
-}
-
-func get(tx *bbolt.Tx, name []byte) (map[string][]byte, error) {
-	bucket := tx.Bucket(name)
-	if bucket == nil {
-		return nil, fmt.Errorf("%w: it has no %s", errCorrupt, name)
-	}
-	values := map[string][]byte{}
-	var last []byte
-	return values, bucket.ForEach(func(key, stored []byte) error {
-		end := len(stored) - crc32.Size
-		if end < 0 || bytes.Compare(key, last) <= 0 || !bytes.Equal(stored[end:], checksum(key, stored[:end])) {
-			return fmt.Errorf("%w: a record in %s fails its checksum", errCorrupt, name)
-		}
-		values[string(key)], last = bytes.Clone(stored[:end]), key
-		return nil
-	})
+	return bucket.SetSequence(tally)
 }

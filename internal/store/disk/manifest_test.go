@@ -19,6 +19,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"accord.example/boreal/internal/knownbug"
 )
 
 type quiet struct{ pebble.Logger }
@@ -120,6 +122,17 @@ func twinKeys() *pebble.DB {
 	must(db.Set([]byte("key0 0"), nil, pebble.Sync))
 	must(db.Flush())
 	return db
+}
+
+func TestAScrubFindsTwoKeysWithOneNumber(t *testing.T) {
+	if knownbug.Open(t, 33, `it found nothing`) {
+		return
+	}
+	db := twinKeys()
+	defer db.Close()
+	if Scrub(db) == nil {
+		t.Error("it found nothing, so the store is kept, and its next compaction panics")
+	}
 }
 
 func TestAScrubFindsDamageThatOpeningDoesNot(t *testing.T) {

@@ -1,0 +1,27 @@
+# Bug 33: one flipped bit hung a start, or dropped a record silently
+
+## How it showed
+With one bit of a page number flipped, a satellite's or station's start never returned, and took all the memory. With one bit of a
+page's count flipped, it started without some of its records, and said nothing.
+
+## Cause
+bbolt has checksums only for its first two pages. We had added one to each record, which can't speak for a record that is never
+reached. And bbolt's cursor believes every page, so it follows one that leads back to itself for ever.
+
+## Fix
+- The logbook reads the file's pages itself (`logbook/pages.go`), within bounds, and each at most once.
+- Each bucket has a tally of its records' number and checksums, which is saved in the same commit. A state that doesn't add up to
+  its tally is set aside like any corrupt one.
+
+Damage to the newest of bbolt's first two pages still gives the commit before. That is an old disk, which both kinds of process allow for.
+
+**Still open:** the reading of a ledger after a crash doesn't see two keys with one sequence number ([the story](holes-in-a-store.md)).
+Pebble's own check passes them, and its public iterators show only one of the two. Reading its tables side by side would find them, and has not been tried.
+
+## Tests
+`TestAFlippedBitInAPageNumberDoesNotHangTheStart`, `TestAFlippedBitInAPageCountLosesNoRecordSilently` and
+`TestTheTallyFollowsOverwritesAndDeletions`. `TestAScrubFindsTwoKeysWithOneNumber` is expected to fail.
+
+## Cost
+One more look-up for each record that a commit changes, which was not measured. We now depend on the layout of bbolt's pages. A state
+from before has no tally, and is set aside.
