@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 
@@ -21,14 +22,14 @@ func backupCommand() *cobra.Command {
 		if _, err := d.Whoami(ctx); err != nil {
 			return err
 		}
-		d.patience.Stop()
+		d.patience.Reset(d.timeout)
 		// A download that breaks off must not replace the last good backup.
 		part, err := os.CreateTemp(filepath.Dir(args[0]), filepath.Base(args[0])+".part")
 		if err != nil {
 			return err
 		}
 		defer os.Remove(part.Name())
-		size, err := d.Backup(ctx, part)
+		size, err := d.Backup(ctx, progress{part, d})
 		if err := errors.Join(err, part.Sync(), part.Close()); err != nil {
 			return err
 		}
@@ -41,6 +42,18 @@ func backupCommand() *cobra.Command {
 		_, err = fmt.Fprintf(d.out, "Saved %d bytes to %s.\n", size, args[0])
 		return err
 	})
+}
+
+// progress renews a desk's patience with each write, and doesn't count the time that our own disk takes.
+type progress struct {
+	io.Writer
+	desk *desk
+}
+
+func (p progress) Write(data []byte) (int, error) {
+	p.desk.patience.Stop()
+	defer p.desk.patience.Reset(p.desk.timeout)
+	return p.Writer.Write(data)
 }
 
 func restoreCommand() *cobra.Command {

@@ -26,11 +26,14 @@ type desk struct {
 	*client.Client
 	out    io.Writer
 	asJSON bool
-	// patience bounds a command that ends by itself. Those that follow or
-	// download stop it once they are connected.
+	// patience bounds a command that ends by itself. Those that follow stop it once they
+	// are connected, and a download gives it another timeout whenever more comes.
 	patience *time.Timer
+	timeout  time.Duration
 	status   *client.Status // fetched on first use
 }
+
+const defaultTimeout = 15 * time.Second
 
 type deskFlags struct {
 	profile, nation, token, charter string
@@ -48,7 +51,7 @@ func atDesk(cmd *cobra.Command, run func(ctx context.Context, d *desk, args []st
 	flags.StringVar(&f.charter, "charter", "", "take endpoints and their keys from this charter `file` ($BOREAL_CHARTER)")
 	flags.StringSliceVar(&f.endpoints, "endpoint", nil, "the replicas' `host:port`s ($BOREAL_ENDPOINT)")
 	flags.StringVar(&f.token, "token", "", "the token; $BOREAL_TOKEN keeps it out of the process list")
-	flags.DurationVar(&f.timeout, "timeout", 15*time.Second, "how long to keep trying the replicas")
+	flags.DurationVar(&f.timeout, "timeout", defaultTimeout, "how long to keep trying the replicas")
 	flags.BoolVar(&f.asJSON, "json", false, "print JSON, one value a line")
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("nation", f.offerNations))
 	if cmd.Args == nil {
@@ -68,7 +71,7 @@ func atDesk(cmd *cobra.Command, run func(ctx context.Context, d *desk, args []st
 		defer giveUp(nil)
 		patience := time.AfterFunc(f.timeout, func() { giveUp(fmt.Errorf("gave up after %v", f.timeout)) })
 		defer patience.Stop()
-		return run(ctx, &desk{Client: c, out: cmd.OutOrStdout(), asJSON: f.asJSON, patience: patience}, args)
+		return run(ctx, &desk{Client: c, out: cmd.OutOrStdout(), asJSON: f.asJSON, patience: patience, timeout: f.timeout}, args)
 	}
 	return cmd
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"reflect"
 	"slices"
 	"time"
 
@@ -116,6 +117,15 @@ func decode(text []byte) (*Charter, error) {
 	case d.Version != Version && (err == nil || d.Version != 0): // another version's fields are no news
 		return nil, versionError(d.Version)
 	case err != nil:
+		return nil, err
+	case !errors.Is(decoder.Decode(new(yaml.Node)), io.EOF):
+		return nil, errors.New("the charter goes on after a line of ---")
+	}
+	var tree yaml.Node
+	if err := yaml.Unmarshal(text, &tree); err != nil {
+		return nil, err
+	}
+	if err := checkNumbers("the charter", tree.Content[0], reflect.ValueOf(d)); err != nil {
 		return nil, err
 	}
 	return d.charter()

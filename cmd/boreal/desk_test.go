@@ -1,0 +1,149 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"accord.example/boreal/client"
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/knownbug"
+	"accord.example/boreal/internal/lab/launch"
+	"accord.example/boreal/internal/lab/launch/launchtest"
+)
+
+// runBoreal runs the program, and returns all that it printed, and whether it exited with 0.
+func runBoreal(t *testing.T, env []string, args ...string) (string, bool) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 65*time.Second)
+	defer cancel()
+	cmd := exec.CommandContext(ctx, launchtest.Binary(t), args...)
+	cmd.Env = env
+	output, err := cmd.CombinedOutput()
+	return string(output), err == nil
+}
+
+func deskOf(a *launch.Accord) []string {
+	return []string{"BOREAL_ENDPOINT=" + strings.Join(a.APIs(0), ","), "BOREAL_TOKEN=" + a.Token(0)}
+}
+
+// docs/guarantees.md: "no_record means that nobody knows whether the order ran".
+func TestWaitDoesNotSayThatAnOrderWithNoRecordDidNotRun(t *testing.T) {
+	order := client.Order{ID: "a", State: client.Accepted, Satellite: new(0), DurationS: 4, LaneNumber: 1}
+	ended := order
+	ended.State, ended.Reason = client.Expired, "no_record"
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case "/v1/orders":
+			json.NewEncoder(w).Encode(order)
+		case "/v1/watch":
+			text, _ := json.Marshal(ended)
+			fmt.Fprintf(w, "event: order\ndata: %s\n\n", text)
+		default:
+			fmt.Fprint(w, "{}")
+		}
+	}))
+	defer node.Close()
+	output, _ := runBoreal(t, []string{"BOREAL_ENDPOINT=" + node.URL, "BOREAL_TOKEN=t"}, "order", "submit", "--satellite", "0", "--wait")
+	if !strings.Contains(output, "no_record") || strings.Contains(output, "did not run") {
+		t.Errorf("it printed:\n%s", output)
+	}
+}
+
+func TestCommandsDoWhatTheirFlagsSay(t *testing.T) {
+	t.Parallel()
+	a := launchtest.Start(t, launch.Config{Speed: 60, Size: charter.Size{Replicas: 1}})
+	c, env := launchtest.Client(t, a, 0), deskOf(a)
+
+	t.Run("flags beside a file are obeyed or refused", func(t *testing.T) {
+		file := filepath.Join(t.TempDir(), "orders.jsonl")
+		if err := os.WriteFile(file, []byte(`{"id":"filed","satellite":3,"duration_s":4}`), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if _, ok := runBoreal(t, env, "order", "submit", "--file", file, "--not-before", "20h", "--acknowledge", "in_turn"); !ok {
+			return
+		}
+		if order, err := c.Order(t.Context(), "filed"); err != nil || order.Window.Start.Before(a.Charter.Start.Add(20*time.Hour)) {
+			t.Errorf("an order for 20 hours on is %s for %v, %v", order.State, order.Window, err)
+		}
+	})
+	// --id: "the same again is a retry". The answer instead advises a new id, which orders twice.
+	t.Run("the same command again is a retry", func(t *testing.T) {
+		submit := func(notBefore string) (string, bool) {
+			return runBoreal(t, env, "order", "submit", "--id", "again", "--satellite", "1", "--not-before", notBefore, "--not-after", "8h")
+		}
+		for try := range 2 {
+			if output, ok := submit("2h"); !ok {
+				t.Errorf("try %d: %s", try+1, output)
+			}
+			sent := a.Clock().Now()
+			launchtest.Await(t, time.Minute, func(context.Context) error {
+				if a.Clock().Now() < sent+6 {
+					return errors.New("the clock has not moved on")
+				}
+				return nil
+			})
+		}
+		if output, ok := submit("5h"); ok {
+			t.Errorf("another time passed for a retry: %s", output)
+		}
+	})
+}
+
+// A replica that is paused, or whose disk hangs, keeps its connections open and says nothing.
+func TestABackupGivesUpOnASilentReplica(t *testing.T) {
+	t.Parallel()
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/backup" {
+			<-r.Context().Done()
+		}
+		fmt.Fprint(w, "{}")
+	}))
+	defer node.Close()
+	began := time.Now()
+	runBoreal(t, []string{"BOREAL_ENDPOINT=" + node.URL, "BOREAL_TOKEN=t"}, "backup", filepath.Join(t.TempDir(), "b"), "--timeout", "2s")
+	if took := time.Since(began); took > time.Minute {
+		t.Errorf("with --timeout 2s, it was still waiting for its first byte after %v", took.Round(time.Second))
+	}
+}
+
+func smallCharter(t *testing.T) *charter.Charter {
+	c, keys, err := charter.Reference(charter.Size{Nations: 2, Replicas: 1, Stations: 2, Satellites: 2, Shares: []int64{2, 1}})
+	if err == nil {
+		err = keys.SignAll(c)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return c
+}
+
+// docs/charter.md: addresses aren't signed, and "a false address gains nothing but silence, since
+// whoever answers must prove the listed key".
+func TestAFalseAddressInTheCharterGetsNoToken(t *testing.T) {
+	if knownbug.Open(t, 58, `a process with no key at all was sent`) {
+		return
+	}
+	var heard atomic.Value
+	impostor := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { heard.Store(r.Header.Get("Authorization")) }))
+	defer impostor.Close()
+	c, path := smallCharter(t), filepath.Join(t.TempDir(), "accord.yaml")
+	c.Nations[0].Replicas[0].API = impostor.Listener.Addr().String() // after the signing
+	if err := c.Save(path); err != nil {
+		t.Fatal(err)
+	}
+	runBoreal(t, []string{"BOREAL_TOKEN=the-secret"}, "status", "--charter", path, "--nation", "0", "--timeout", "2s")
+	if token, _ := heard.Load().(string); token != "" {
+		t.Errorf("a process with no key at all was sent %q", token)
+	}
+}
