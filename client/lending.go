@@ -46,7 +46,7 @@ type Gift struct {
 	Receiver  int       `json:"receiver"`
 	Satellite int       `json:"satellite"`
 	Hour      time.Time `json:"hour" doc:"Any time in the hour"`
-	Windows   []Window  `json:"windows,omitempty" doc:"Exactly these seconds"`
+	Windows   []Window  `json:"windows,omitzero" doc:"Exactly these seconds"`
 	Seconds   int64     `json:"seconds,omitzero" doc:"Or this many, of the node's choice"`
 	EnergyJ   int64     `json:"energy_j,omitzero"`
 	StorageMB int64     `json:"storage_mb,omitzero"`

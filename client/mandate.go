@@ -13,12 +13,15 @@ const (
 
 // A Proposal is a motion as one nation puts it. Nations that propose the same
 // thing have voted for the same motion.
+//
+// Nil Satellites are left out, and so mean all. Build a list from []int{}, which
+// is refused if nothing is added to it.
 type Proposal struct {
 	Kind          string  `json:"kind" enum:"revoke,grant"`
 	Nation        int     `json:"nation" doc:"Whose mandate"`
 	Mandate       *uint32 `json:"mandate,omitempty" doc:"Left out: revoke the present one, or grant the next"`
-	Satellites    []int   `json:"satellites,omitempty" doc:"Left out: all"`
-	Key           []byte  `json:"key,omitempty" doc:"For grant: the new mandate's Ed25519 public key. Left out: the charter's"`
+	Satellites    []int   `json:"satellites,omitzero" doc:"Left out: all. An empty list is refused"`
+	Key           []byte  `json:"key,omitzero" doc:"For grant: the new mandate's Ed25519 public key. Left out: the charter's"`
 	DebitsStandTo *uint64 `json:"debits_stand_to,omitempty" doc:"For grant: the last old deed whose debit stands. Left out: the last one seen here"`
 	Reason        string  `json:"reason,omitempty"`
 }

@@ -42,7 +42,7 @@ type deskFlags struct {
 	asJSON                          bool
 }
 
-// atDesk makes cmd a client command.
+// atDesk makes cmd a client command. Give cmd its own flags first.
 func atDesk(cmd *cobra.Command, run func(ctx context.Context, d *desk, args []string) error) *cobra.Command {
 	var f deskFlags
 	flags := cmd.Flags()
@@ -54,6 +54,7 @@ func atDesk(cmd *cobra.Command, run func(ctx context.Context, d *desk, args []st
 	flags.DurationVar(&f.timeout, "timeout", defaultTimeout, "how long to keep trying the replicas")
 	flags.BoolVar(&f.asJSON, "json", false, "print JSON, one value a line")
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("nation", f.offerNations))
+	flags.VisitAll(readStrictly)
 	if cmd.Args == nil {
 		cmd.Args = cobra.NoArgs
 	}

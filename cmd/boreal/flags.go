@@ -2,9 +2,12 @@ package main
 
 import (
 	"errors"
+	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 )
 
 // An optionalNumber is a flag for which 0 and "not given" differ.
@@ -26,6 +29,43 @@ func (o *optionalNumber) Set(text string) error {
 	}
 	o.value = &n
 	return nil
+}
+
+// mayBeEmpty names the flags for which nothing is a value, and not their default.
+var mayBeEmpty = []string{"note", "reason", "bar-partners", "bar-satellites"}
+
+// A strictValue takes its default only when its flag is left out. An empty one is most often a
+// script's unset variable, and would otherwise mean every satellite, or the profile's first nation.
+type strictValue struct {
+	pflag.Value
+	flag *pflag.Flag
+}
+
+func readStrictly(flag *pflag.Flag) {
+	if flag.Value.Type() == "bool" {
+		return
+	}
+	flag.Value = strictValue{flag.Value, flag}
+	if flag.DefValue == "[]" || flag.DefValue == "0s" {
+		flag.DefValue = "" // the help hides these only for types that it knows
+	}
+}
+
+func (v strictValue) Set(text string) error {
+	_, isList := v.Value.(pflag.SliceValue)
+	switch {
+	case v.flag.Changed && !isList:
+		return errors.New("it is given twice")
+	case text == "" && !slices.Contains(mayBeEmpty, v.flag.Name):
+		return errors.New("it is empty; give a value, or leave the flag out")
+	case !isList && strings.HasPrefix(v.Type(), "int"):
+		n, err := strconv.ParseInt(text, 10, 64) // pflag would read 010 as 8
+		if err != nil {
+			return errors.New("want a whole number")
+		}
+		text = strconv.FormatInt(n, 10)
+	}
+	return v.Value.Set(text)
 }
 
 // offerWords gives a flag its shell completions.

@@ -144,7 +144,10 @@ func policyCommand() *cobra.Command {
 
 // parseNumberList undoes showNumbers.
 func parseNumberList(text string) (numbers []int, err error) {
-	for part := range strings.FieldsFuncSeq(text, func(r rune) bool { return r == ',' }) {
+	if text == "" {
+		return nil, nil
+	}
+	for part := range strings.SplitSeq(text, ",") {
 		firstText, lastText, isRun := strings.Cut(part, "-")
 		if !isRun {
 			lastText = firstText

@@ -37,7 +37,7 @@ var layers = [][]string{
 	{"ledger", "mirror", "onboard"},
 	{"escrow", "chain", "antenna"},
 	{"charter"},
-	{"orbit", "msg", "store", "durable", "knownbug"},
+	{"orbit", "msg", "store", "durable", "strict", "knownbug"},
 	{"client"},
 }
 

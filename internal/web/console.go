@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/go-json-experiment/json"
+
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/web/console"
@@ -95,8 +97,8 @@ func (s *server) askLab(control string) http.HandlerFunc {
 		defer response.Body.Close()
 		body, _ := io.ReadAll(io.LimitReader(response.Body, maxBodyBytes)) // if it is cut short, it won't parse
 		var answer map[string]any
-		switch wrong := decode(body, &answer); {
-		case wrong != nil:
+		switch {
+		case json.Unmarshal(body, &answer) != nil:
 			writeProblem(w, unavailable.say("the lab's answer makes no sense"))
 		case response.StatusCode != http.StatusOK:
 			writeProblem(w, conflict.say("%v", answer["error"]))

@@ -92,7 +92,11 @@ func (r *router) operation(to route) huma.Operation {
 // serve adds an operation whose input huma reads and checks against its schema.
 func serve[In, Out any](r *router, to route, handle func(context.Context, *In) (Out, error)) {
 	type answer struct{ Body encoded[Out] }
-	huma.Register(r.api, r.operation(to), func(ctx context.Context, in *In) (*answer, error) {
+	op := r.operation(to)
+	if _, hasBody := reflect.TypeFor[In]().FieldByName("Body"); !hasBody && op.Method != http.MethodGet {
+		op.Middlewares = huma.Middlewares{refuseFields}
+	}
+	huma.Register(r.api, op, func(ctx context.Context, in *In) (*answer, error) {
 		out, err := handle(ctx, in)
 		if err != nil {
 			p := explain(err)
@@ -104,6 +108,17 @@ func serve[In, Out any](r *router, to route, handle func(context.Context, *In) (
 		}
 		return &answer{body}, nil
 	})
+}
+
+// refuseFields guards a write that reads no body. Otherwise {"vote":"no"} would be a vote for.
+func refuseFields(ctx huma.Context, next func(huma.Context)) {
+	if request, w := humago.Unwrap(ctx); request.ContentLength != 0 {
+		if wrong := readJSON(w, request, maxOrderBytes, new(struct{})); wrong != nil && wrong != errNoBody {
+			writeProblem(w, wrong)
+			return
+		}
+	}
+	next(ctx)
 }
 
 // A shape describes an operation that reads and writes for itself.
