@@ -70,6 +70,9 @@ func (r *Ruling) floor() uint32 {
 	return r.Motion.Mandate
 }
 
+// Ends returns the highest mandate that the ruling ends.
+func (r *Ruling) Ends() uint32 { return r.floor() - 1 }
+
 // Mandates knows under which mandate each nation may command each satellite.
 // Rulings only ever raise a floor or lower a cut, so they can be added in any
 // order, any number of times, with the same result.

@@ -151,7 +151,8 @@ type Segment struct {
 	// the time that the owner has vouched for in written.
 	LeewayS int64 `protobuf:"varint,12,opt,name=leeway_s,json=leewayS,proto3" json:"leeway_s,omitempty"`
 	// So an earlier boot may have run a command that starts up to here, and no other.
-	EarlierBootsTo int64 `protobuf:"varint,13,opt,name=earlier_boots_to,json=earlierBootsTo,proto3" json:"earlier_boots_to,omitempty"`
+	EarlierBootsTo int64       `protobuf:"varint,13,opt,name=earlier_boots_to,json=earlierBootsTo,proto3" json:"earlier_boots_to,omitempty"`
+	OpenVotes      []*OpenVote `protobuf:"bytes,14,rep,name=open_votes,json=openVotes,proto3" json:"open_votes,omitempty"` // at most one for each nation
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -277,6 +278,75 @@ func (x *Segment) GetEarlierBootsTo() int64 {
 	return 0
 }
 
+func (x *Segment) GetOpenVotes() []*OpenVote {
+	if x != nil {
+		return x.OpenVotes
+	}
+	return nil
+}
+
+// An OpenVote says that a segment's sender has voted to end a nation's mandate on the satellite,
+// and has seen no certificate. Others may have made one.
+type OpenVote struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nation        int32                  `protobuf:"varint,1,opt,name=nation,proto3" json:"nation,omitempty"`
+	Mandate       uint32                 `protobuf:"varint,2,opt,name=mandate,proto3" json:"mandate,omitempty"` // the highest that it would end
+	Motion        []byte                 `protobuf:"bytes,3,opt,name=motion,proto3" json:"motion,omitempty"`    // its id, or empty if the sender has voted for several
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OpenVote) Reset() {
+	*x = OpenVote{}
+	mi := &file_internal_msg_uplink_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenVote) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenVote) ProtoMessage() {}
+
+func (x *OpenVote) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_msg_uplink_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenVote.ProtoReflect.Descriptor instead.
+func (*OpenVote) Descriptor() ([]byte, []int) {
+	return file_internal_msg_uplink_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *OpenVote) GetNation() int32 {
+	if x != nil {
+		return x.Nation
+	}
+	return 0
+}
+
+func (x *OpenVote) GetMandate() uint32 {
+	if x != nil {
+		return x.Mandate
+	}
+	return 0
+}
+
+func (x *OpenVote) GetMotion() []byte {
+	if x != nil {
+		return x.Motion
+	}
+	return nil
+}
+
 // A Command is an order as its satellite sees it. Owner, mandate and order
 // name it for good.
 type Command struct {
@@ -299,7 +369,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_msg_uplink_proto_msgTypes[1]
+	mi := &file_internal_msg_uplink_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -311,7 +381,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_uplink_proto_msgTypes[1]
+	mi := &file_internal_msg_uplink_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -324,7 +394,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_msg_uplink_proto_rawDescGZIP(), []int{1}
+	return file_internal_msg_uplink_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Command) GetOrder() uint64 {
@@ -408,7 +478,7 @@ type Stretch struct {
 
 func (x *Stretch) Reset() {
 	*x = Stretch{}
-	mi := &file_internal_msg_uplink_proto_msgTypes[2]
+	mi := &file_internal_msg_uplink_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -420,7 +490,7 @@ func (x *Stretch) String() string {
 func (*Stretch) ProtoMessage() {}
 
 func (x *Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_uplink_proto_msgTypes[2]
+	mi := &file_internal_msg_uplink_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -433,7 +503,7 @@ func (x *Stretch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stretch.ProtoReflect.Descriptor instead.
 func (*Stretch) Descriptor() ([]byte, []int) {
-	return file_internal_msg_uplink_proto_rawDescGZIP(), []int{2}
+	return file_internal_msg_uplink_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Stretch) GetLengthS() int64 {
@@ -459,7 +529,7 @@ type Targets struct {
 
 func (x *Targets) Reset() {
 	*x = Targets{}
-	mi := &file_internal_msg_uplink_proto_msgTypes[3]
+	mi := &file_internal_msg_uplink_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +541,7 @@ func (x *Targets) String() string {
 func (*Targets) ProtoMessage() {}
 
 func (x *Targets) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_uplink_proto_msgTypes[3]
+	mi := &file_internal_msg_uplink_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +554,7 @@ func (x *Targets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Targets.ProtoReflect.Descriptor instead.
 func (*Targets) Descriptor() ([]byte, []int) {
-	return file_internal_msg_uplink_proto_rawDescGZIP(), []int{3}
+	return file_internal_msg_uplink_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Targets) GetTargets() []*Target {
@@ -504,7 +574,7 @@ type Target struct {
 
 func (x *Target) Reset() {
 	*x = Target{}
-	mi := &file_internal_msg_uplink_proto_msgTypes[4]
+	mi := &file_internal_msg_uplink_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +586,7 @@ func (x *Target) String() string {
 func (*Target) ProtoMessage() {}
 
 func (x *Target) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_uplink_proto_msgTypes[4]
+	mi := &file_internal_msg_uplink_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +599,7 @@ func (x *Target) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Target.ProtoReflect.Descriptor instead.
 func (*Target) Descriptor() ([]byte, []int) {
-	return file_internal_msg_uplink_proto_rawDescGZIP(), []int{4}
+	return file_internal_msg_uplink_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Target) GetOrder() uint64 {
@@ -556,7 +626,7 @@ type Point struct {
 
 func (x *Point) Reset() {
 	*x = Point{}
-	mi := &file_internal_msg_uplink_proto_msgTypes[5]
+	mi := &file_internal_msg_uplink_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +638,7 @@ func (x *Point) String() string {
 func (*Point) ProtoMessage() {}
 
 func (x *Point) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_uplink_proto_msgTypes[5]
+	mi := &file_internal_msg_uplink_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +651,7 @@ func (x *Point) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Point.ProtoReflect.Descriptor instead.
 func (*Point) Descriptor() ([]byte, []int) {
-	return file_internal_msg_uplink_proto_rawDescGZIP(), []int{5}
+	return file_internal_msg_uplink_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Point) GetLonDeg() float64 {
@@ -626,7 +696,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_msg_uplink_proto_msgTypes[6]
+	mi := &file_internal_msg_uplink_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +708,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_uplink_proto_msgTypes[6]
+	mi := &file_internal_msg_uplink_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +721,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_msg_uplink_proto_rawDescGZIP(), []int{6}
+	return file_internal_msg_uplink_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Report) GetSatellite() int32 {
@@ -764,7 +834,7 @@ type DeedsHeld struct {
 
 func (x *DeedsHeld) Reset() {
 	*x = DeedsHeld{}
-	mi := &file_internal_msg_uplink_proto_msgTypes[7]
+	mi := &file_internal_msg_uplink_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +846,7 @@ func (x *DeedsHeld) String() string {
 func (*DeedsHeld) ProtoMessage() {}
 
 func (x *DeedsHeld) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_uplink_proto_msgTypes[7]
+	mi := &file_internal_msg_uplink_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +859,7 @@ func (x *DeedsHeld) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeedsHeld.ProtoReflect.Descriptor instead.
 func (*DeedsHeld) Descriptor() ([]byte, []int) {
-	return file_internal_msg_uplink_proto_rawDescGZIP(), []int{7}
+	return file_internal_msg_uplink_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DeedsHeld) GetHour() int64 {
@@ -823,7 +893,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_msg_uplink_proto_msgTypes[8]
+	mi := &file_internal_msg_uplink_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +905,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_uplink_proto_msgTypes[8]
+	mi := &file_internal_msg_uplink_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +918,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_msg_uplink_proto_rawDescGZIP(), []int{8}
+	return file_internal_msg_uplink_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Receipt) GetOrder() uint64 {
@@ -911,7 +981,7 @@ var File_internal_msg_uplink_proto protoreflect.FileDescriptor
 
 const file_internal_msg_uplink_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/msg/uplink.proto\x12\x06boreal\x1a\x1cinternal/msg/authority.proto\"\xbd\x03\n" +
+	"\x19internal/msg/uplink.proto\x12\x06boreal\x1a\x1cinternal/msg/authority.proto\"\xee\x03\n" +
 	"\aSegment\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12\x1c\n" +
@@ -928,7 +998,13 @@ const file_internal_msg_uplink_proto_rawDesc = "" +
 	" \x03(\v2\x0f.boreal.CommandR\bcommands\x12\x18\n" +
 	"\atargets\x18\v \x01(\fR\atargets\x12\x19\n" +
 	"\bleeway_s\x18\f \x01(\x03R\aleewayS\x12(\n" +
-	"\x10earlier_boots_to\x18\r \x01(\x03R\x0eearlierBootsTo\"\xa3\x02\n" +
+	"\x10earlier_boots_to\x18\r \x01(\x03R\x0eearlierBootsTo\x12/\n" +
+	"\n" +
+	"open_votes\x18\x0e \x03(\v2\x10.boreal.OpenVoteR\topenVotes\"T\n" +
+	"\bOpenVote\x12\x16\n" +
+	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x18\n" +
+	"\amandate\x18\x02 \x01(\rR\amandate\x12\x16\n" +
+	"\x06motion\x18\x03 \x01(\fR\x06motion\"\xa3\x02\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12\x1f\n" +
@@ -1029,41 +1105,43 @@ func file_internal_msg_uplink_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_msg_uplink_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_msg_uplink_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_msg_uplink_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_msg_uplink_proto_goTypes = []any{
 	(Reason)(0),         // 0: boreal.Reason
 	(*Segment)(nil),     // 1: boreal.Segment
-	(*Command)(nil),     // 2: boreal.Command
-	(*Stretch)(nil),     // 3: boreal.Stretch
-	(*Targets)(nil),     // 4: boreal.Targets
-	(*Target)(nil),      // 5: boreal.Target
-	(*Point)(nil),       // 6: boreal.Point
-	(*Report)(nil),      // 7: boreal.Report
-	(*DeedsHeld)(nil),   // 8: boreal.DeedsHeld
-	(*Receipt)(nil),     // 9: boreal.Receipt
-	(*Certificate)(nil), // 10: boreal.Certificate
-	(*Signed)(nil),      // 11: boreal.Signed
-	(*DeedID)(nil),      // 12: boreal.DeedID
-	(State)(0),          // 13: boreal.State
+	(*OpenVote)(nil),    // 2: boreal.OpenVote
+	(*Command)(nil),     // 3: boreal.Command
+	(*Stretch)(nil),     // 4: boreal.Stretch
+	(*Targets)(nil),     // 5: boreal.Targets
+	(*Target)(nil),      // 6: boreal.Target
+	(*Point)(nil),       // 7: boreal.Point
+	(*Report)(nil),      // 8: boreal.Report
+	(*DeedsHeld)(nil),   // 9: boreal.DeedsHeld
+	(*Receipt)(nil),     // 10: boreal.Receipt
+	(*Certificate)(nil), // 11: boreal.Certificate
+	(*Signed)(nil),      // 12: boreal.Signed
+	(*DeedID)(nil),      // 13: boreal.DeedID
+	(State)(0),          // 14: boreal.State
 }
 var file_internal_msg_uplink_proto_depIdxs = []int32{
-	10, // 0: boreal.Segment.certificates:type_name -> boreal.Certificate
-	11, // 1: boreal.Segment.deeds:type_name -> boreal.Signed
-	2,  // 2: boreal.Segment.commands:type_name -> boreal.Command
-	3,  // 3: boreal.Command.epochs:type_name -> boreal.Stretch
-	5,  // 4: boreal.Targets.targets:type_name -> boreal.Target
-	6,  // 5: boreal.Target.point:type_name -> boreal.Point
-	9,  // 6: boreal.Report.receipts:type_name -> boreal.Receipt
-	10, // 7: boreal.Report.certificates:type_name -> boreal.Certificate
-	8,  // 8: boreal.Report.deeds_held:type_name -> boreal.DeedsHeld
-	12, // 9: boreal.DeedsHeld.newest:type_name -> boreal.DeedID
-	13, // 10: boreal.Receipt.state:type_name -> boreal.State
-	0,  // 11: boreal.Receipt.reason:type_name -> boreal.Reason
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	11, // 0: boreal.Segment.certificates:type_name -> boreal.Certificate
+	12, // 1: boreal.Segment.deeds:type_name -> boreal.Signed
+	3,  // 2: boreal.Segment.commands:type_name -> boreal.Command
+	2,  // 3: boreal.Segment.open_votes:type_name -> boreal.OpenVote
+	4,  // 4: boreal.Command.epochs:type_name -> boreal.Stretch
+	6,  // 5: boreal.Targets.targets:type_name -> boreal.Target
+	7,  // 6: boreal.Target.point:type_name -> boreal.Point
+	10, // 7: boreal.Report.receipts:type_name -> boreal.Receipt
+	11, // 8: boreal.Report.certificates:type_name -> boreal.Certificate
+	9,  // 9: boreal.Report.deeds_held:type_name -> boreal.DeedsHeld
+	13, // 10: boreal.DeedsHeld.newest:type_name -> boreal.DeedID
+	14, // 11: boreal.Receipt.state:type_name -> boreal.State
+	0,  // 12: boreal.Receipt.reason:type_name -> boreal.Reason
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_msg_uplink_proto_init() }
@@ -1072,14 +1150,14 @@ func file_internal_msg_uplink_proto_init() {
 		return
 	}
 	file_internal_msg_authority_proto_init()
-	file_internal_msg_uplink_proto_msgTypes[8].OneofWrappers = []any{}
+	file_internal_msg_uplink_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_msg_uplink_proto_rawDesc), len(file_internal_msg_uplink_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -15,8 +15,8 @@ type mandate struct {
 
 // staleNeverRuns follows each satellite's log. What it runs must bear the last
 // epoch of its seconds, and rest on no mandate that the log has called revoked.
-// A lost disk excuses forgetting a revocation only if most nations didn't have
-// it yet: safe mode is there to bring it back.
+// A lost disk is no excuse, since safe mode is there to make up for it, unless a
+// nation has lost its ledger too, and so the memory of how it voted.
 func staleNeverRuns(e *evidence, f *Finding) {
 	for satellite, log := range e.logs {
 		revoked := map[mandate]bool{}
@@ -24,7 +24,7 @@ func staleNeverRuns(e *evidence, f *Finding) {
 			switch at := e.logged(entry); {
 			case entry.Event == onboard.MandateRevoked:
 				revoked[mandate{entry.Nation, entry.Mandate}] = true
-			case entry.Event == onboard.Booted && e.diskLost[satellite].touch(at, at):
+			case entry.Event == onboard.Booted && e.diskLost[satellite].touch(at, at) && e.anyLostLedger():
 				for m := range revoked {
 					revoked[m] = e.commonKnowledge(m, at)
 				}
@@ -37,6 +37,15 @@ func staleNeverRuns(e *evidence, f *Finding) {
 			}
 		}
 	}
+}
+
+func (e *evidence) anyLostLedger() bool {
+	for nation := range e.Charter.Nations {
+		if e.lostLedger[nation] {
+			return true
+		}
+	}
+	return false
 }
 
 func (e *evidence) commonKnowledge(m mandate, at time.Duration) bool {

@@ -1,0 +1,92 @@
+package onboard
+
+import (
+	"bytes"
+
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/msg"
+)
+
+// A satellite that restarts may have lost certificates with its disk, and can't tell. So it starts
+// in safe mode, and runs nothing under a mandate until it knows that none of those ended it.
+//
+// Each segment that names this boot was written after the disk was lost. It brings the certificates
+// that its sender has, and the sender's open votes: those for which it has seen no certificate. A
+// certificate needs the votes of a majority. So a mandate stands once, for every motion to end it,
+// those who say that they voted for it and those who have not been heard are no majority together.
+//
+// A revoked nation is heard like any other, since it too may have voted. To claim a vote falsely
+// does no more than to keep silent.
+
+// heard reports whether an owner has shown that it knows of this boot.
+func (c *Computer) heard(nation int) bool { return c.boot == Launch || c.currentLane(nation).heard }
+
+func (c *Computer) currentLane(nation int) *lane {
+	current, _ := c.mandates.Current(nation, c.config.Satellite)
+	return c.owners[nation].lane(current)
+}
+
+// resume ends safe mode for each mandate that is now known to stand.
+func (c *Computer) resume() {
+	if c.boot == Launch {
+		return
+	}
+	unheard, votes := 0, make([][]*msg.OpenVote, len(c.owners))
+	for voter := range c.owners {
+		l := c.currentLane(voter)
+		if !l.heard {
+			unheard++
+		}
+		last := int32(-1) // so that no voter counts twice
+		for _, vote := range l.openVotes {
+			if last < vote.Nation && int(vote.Nation) < len(votes) {
+				votes[vote.Nation], last = append(votes[vote.Nation], vote), vote.Nation
+			}
+		}
+	}
+	majority := c.config.Charter.Majority()
+	if len(c.owners)-unheard < majority {
+		return
+	}
+	for nation := range c.owners {
+		mandate, live := c.mandates.Current(nation, c.config.Satellite)
+		l := c.owners[nation].lane(mandate)
+		l.stands = l.stands || unheard+mostVotesToEnd(mandate, votes[nation]) < majority
+		if live && l.stands && l.heard && !l.resumed {
+			l.resumed = true
+			c.log(Entry{Event: OwnerResumed, Nation: nation, Mandate: mandate})
+		}
+	}
+}
+
+// mostVotesToEnd returns the most of these votes that can be for one motion to end a mandate.
+func mostVotesToEnd(mandate uint32, votes []*msg.OpenVote) (most int) {
+	for _, one := range votes {
+		n := 0
+		for _, other := range votes {
+			if other.Mandate >= mandate && (len(other.Motion) == 0 || bytes.Equal(other.Motion, one.Motion)) {
+				n++
+			}
+		}
+		most = max(most, n)
+	}
+	return most
+}
+
+// outOfSafeMode reports whether an order's mandate is known to stand. If it is on borrowed quota,
+// so must be those under which deeds were made for its hours, since a revocation can fell them.
+func (c *Computer) outOfSafeMode(o *order) bool {
+	if c.boot == Launch {
+		return true
+	}
+	share := c.config.Charter.Share(c.config.Satellite, o.Nation)
+	borrowed := len(o.epochs) > 0 || !escrow.Covers(share, escrow.Plus(c.used(o.Nation, o.hour()).spent, o.Budget))
+	for hour := o.hour(); borrowed && hour*escrow.HourS < o.Start+o.DurationS; hour++ {
+		for _, d := range c.book.Deeds(c.config.Satellite, hour) {
+			if id := d.ID; !c.owners[id.Giver].lane(id.Mandate).stands && c.live(id.Giver, id.Mandate) {
+				return false
+			}
+		}
+	}
+	return c.laneOf(o).resumed
+}

@@ -1,0 +1,26 @@
+# Bug 13: a revoked mandate's command ran after the satellite lost its disk
+
+## How it showed
+Nation 1 voted to revoke nation 0, and was cut off. Nation 2 voted too, made the certificate and took it on board. The satellite then
+lost its disk. Nations 0 and 1 ended its safe mode, and it ran nation 0's order. Nobody lied.
+
+## Cause
+Safe mode ended once any majority was heard, because two majorities share a nation. But that nation has only *voted* for the
+revocation. It need not have seen the certificate.
+
+## Fix
+A segment lists its sender's open votes to end a mandate, which a grant of the next one does too (`votesToEnd` in `ledger/segment.go`).
+Safe mode now ends mandate by mandate (`onboard/safemode.go`): a mandate stands once no motion's voters, together with the nations not
+yet heard, are a majority. Votes are counted by motion, so votes that have not carried stop nobody once enough nations are heard.
+An order on borrowed quota also waits for the mandates under which its hour's deeds were made, since a lost certificate may have felled them.
+
+The auditor's `stale_never_runs` excused this. It now does so only if a nation has lost its ledger as well.
+
+## Tests
+`TestARevocationOutlivesTheSatellitesDisk` and `TestALoanThatARevocationFelledStaysFallenWithoutTheSatellitesDisk` fail without the fix.
+`TestVotesThatHaveNotCarriedKeepNobodyInSafeMode` and `TestFalseVotesDoNoMoreThanSilence` keep it from costing more than it must.
+
+## Cost
+After a restart, each nation with an open vote against a mandate means one more nation to hear before that mandate's orders run.
+Segments to a satellite that has ever restarted grow by 40 bytes for each nation that their sender has an open vote against. To keep that
+bound, several votes against one nation go as one, which counts for any motion. The wire version is 4.

@@ -1,0 +1,23 @@
+# Bug 14: one restart stopped a satellite for everyone, if half the nations were revoked on it
+
+## How it showed
+Two nations of three were revoked. The satellite restarted with its disk intact, and heard all three. Every order of the third
+then expired as `missed`, for good.
+
+## Cause
+Safe mode waited for a majority of all the nations, but counted only those in good standing.
+
+## Fix
+A revoked nation is heard like any other (`onboard/safemode.go`). What safe mode asks of a nation is how it voted, and a revoked one
+may have voted too.
+
+We did not let the nations in good standing be enough by themselves. If they are a minority, the others may have revoked one of them,
+and the certificate may have been on a lost disk: that is [bug 13](bug-13-a-revocation-lost-with-the-disk.md) again. So the satellite still
+waits while a majority of the nations is silent, whatever their standing.
+
+## Tests
+`TestSafeModeEndsThoughMostNationsAreRevoked` and `TestSafeModeEndsOnceAMajorityIsHeardThoughSomeAreRevoked` fail without the fix.
+
+## Cost
+A thief of a revoked nation's key can now answer for that nation in safe mode, and hide how it voted. That helps only another revoked
+nation, whose certificate the satellite has lost and none of the others that it hears knows of or voted for.
