@@ -3,8 +3,6 @@ package escrow
 import (
 	"bytes"
 	"crypto/ed25519"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -32,7 +30,7 @@ var (
 // A Ruling is a motion that a majority has voted for.
 type Ruling struct {
 	// ID is the same for all certificates that say the same.
-	ID     uint64
+	ID     msg.Digest
 	Motion *msg.Motion
 	// Cut is the last deed of the ended mandates that is honoured.
 	Cut uint64
@@ -162,7 +160,7 @@ func (m *Mandates) rule(certificate *msg.Certificate) (*Ruling, error) {
 		return nil, ErrNoMajority
 	}
 	ruling.Cut, ruling.LastHour = Limits(opened)
-	ruling.ID = fingerprint(msg.Encode(&msg.Vote{Motion: ruling.Motion, LastDeedSeen: ruling.Cut, LastHour: ruling.LastHour}))
+	ruling.ID = msg.DigestOf(&msg.Vote{Motion: ruling.Motion, LastDeedSeen: ruling.Cut, LastHour: ruling.LastHour})
 	return ruling, nil
 }
 
@@ -208,12 +206,7 @@ func (m *Mandates) CheckMotion(motion *msg.Motion) error {
 }
 
 // MotionID names a motion by its contents.
-func MotionID(motion *msg.Motion) uint64 { return fingerprint(msg.Encode(motion)) }
-
-func fingerprint(b []byte) uint64 {
-	sum := sha256.Sum256(b)
-	return binary.BigEndian.Uint64(sum[:])
-}
+func MotionID(motion *msg.Motion) msg.Digest { return msg.DigestOf(motion) }
 
 // Current returns the newest mandate that a nation was granted on a satellite,
 // and whether it still stands.

@@ -1,6 +1,8 @@
 package escrow
 
 import (
+	"crypto/ed25519"
+	"crypto/sha256"
 	"errors"
 	"math"
 	"testing"
@@ -170,4 +172,23 @@ func FuzzCertificate(f *testing.F) {
 			t.Fatalf("one voter made the ruling %v, of %d bytes", ruling.Motion, ruling.Certificate.SizeVT())
 		}
 	})
+}
+
+// The hashes of these two motions share their first 64 bits. Finding the pair took two minutes.
+func TestVotesForOneMotionDoNotCarryAnotherWhoseHashBeginsAlike(t *testing.T) {
+	a := small()
+	thief := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)).Public().(ed25519.PublicKey)
+	shown := &msg.Motion{Nation: 2, Mandate: FirstMandate, Reason: "our key is stolen, ticket aYk3u1nN6NE"}
+	hidden := &msg.Motion{Kind: msg.Motion_GRANT, Nation: 0, Mandate: 1<<31 - 1, Key: thief, Reason: "RUOhRtn5MCL"}
+	if one, other := sha256.Sum256(msg.Encode(shown)), sha256.Sum256(msg.Encode(hidden)); [8]byte(one[:]) != [8]byte(other[:]) {
+		t.Fatal("the motions' encoding has changed, and their hashes no longer begin alike")
+	}
+	if MotionID(shown) == MotionID(hidden) {
+		t.Error("two motions have one id")
+	}
+	m := NewMandates(a.Charter)
+	_, err := m.Add(&msg.Certificate{Votes: []*msg.Signed{a.vote(shown, 1, 0, 0), a.vote(hidden, 2, 0, 0)}})
+	if mandate, _ := m.Current(0, 0); !errors.Is(err, ErrMalformed) || mandate != FirstMandate {
+		t.Errorf("one vote has put nation 0 under mandate %d: %v", mandate, err)
+	}
 }

@@ -68,7 +68,7 @@ func FuzzDownlink(f *testing.F) {
 	f.Add(msg.Encode(&msg.Report{Heard: true, ReceiptsThrough: 2, Receipts: []*msg.Receipt{ // the serials alone match
 		{Order: 1, Mandate: 1, State: msg.State_EXECUTED}, {Order: 2, Mandate: 1, State: msg.State_CANCELLED},
 	}}))
-	f.Add(msg.Encode(&msg.Report{Boot: 9, HighestOrder: 5, HighestOrderMandate: 1, Certificates: []*msg.Certificate{{}}, CertificatesHeld: []uint64{3}}))
+	f.Add(msg.Encode(&msg.Report{Boot: 9, HighestOrder: 5, HighestOrderMandate: 1, Certificates: []*msg.Certificate{{}}, CertificatesHeld: [][]byte{{3}}}))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		report := new(msg.Report)
 		if report.UnmarshalVT(body) != nil {

@@ -47,6 +47,10 @@ func key(prefix byte, numbers ...uint64) []byte {
 
 func nameKey(prefix byte, name string) []byte { return append([]byte{prefix}, name...) }
 
+func voteKey(motion msg.Digest, voter int) []byte {
+	return binary.BigEndian.AppendUint64(append(key(votePrefix), motion[:]...), uint64(voter))
+}
+
 // keyNumber returns one of the numbers that a key was made of.
 func keyNumber(k []byte, i int) uint64 { return binary.BigEndian.Uint64(k[1+8*i:]) }
 

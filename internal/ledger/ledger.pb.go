@@ -2081,7 +2081,7 @@ type LaneState struct {
 	Boot             uint64                 `protobuf:"fixed64,2,opt,name=boot,proto3" json:"boot,omitempty"`
 	Generation       uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	ReceiptsThrough  uint64                 `protobuf:"varint,4,opt,name=receipts_through,json=receiptsThrough,proto3" json:"receipts_through,omitempty"`
-	CertificatesHeld []uint64               `protobuf:"fixed64,5,rep,packed,name=certificates_held,json=certificatesHeld,proto3" json:"certificates_held,omitempty"`
+	CertificatesHeld [][]byte               `protobuf:"bytes,5,rep,name=certificates_held,json=certificatesHeld,proto3" json:"certificates_held,omitempty"`
 	BootedBy         int64                  `protobuf:"varint,6,opt,name=booted_by,json=bootedBy,proto3" json:"booted_by,omitempty"`        // boot began no later than this, by the ledger's clock
 	FormerBoot       uint64                 `protobuf:"fixed64,7,opt,name=former_boot,json=formerBoot,proto3" json:"former_boot,omitempty"` // the one that was sent commands before it
 	unknownFields    protoimpl.UnknownFields
@@ -2146,7 +2146,7 @@ func (x *LaneState) GetReceiptsThrough() uint64 {
 	return 0
 }
 
-func (x *LaneState) GetCertificatesHeld() []uint64 {
+func (x *LaneState) GetCertificatesHeld() [][]byte {
 	if x != nil {
 		return x.CertificatesHeld
 	}
@@ -2414,7 +2414,7 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12)\n" +
 	"\x10receipts_through\x18\x04 \x01(\x04R\x0freceiptsThrough\x12+\n" +
-	"\x11certificates_held\x18\x05 \x03(\x06R\x10certificatesHeld\x12\x1b\n" +
+	"\x11certificates_held\x18\x05 \x03(\fR\x10certificatesHeld\x12\x1b\n" +
 	"\tbooted_by\x18\x06 \x01(\x03R\bbootedBy\x12\x1f\n" +
 	"\vformer_boot\x18\a \x01(\x06R\n" +
 	"formerBoot\"S\n" +

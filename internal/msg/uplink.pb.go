@@ -681,8 +681,8 @@ type Report struct {
 	// are numbered anew at each boot, and the last here has receipts_through.
 	Receipts         []*Receipt     `protobuf:"bytes,6,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	ReceiptsThrough  uint64         `protobuf:"varint,7,opt,name=receipts_through,json=receiptsThrough,proto3" json:"receipts_through,omitempty"`
-	Certificates     []*Certificate `protobuf:"bytes,8,rep,name=certificates,proto3" json:"certificates,omitempty"`                                          // those on this owner that its segments lacked
-	CertificatesHeld []uint64       `protobuf:"fixed64,9,rep,packed,name=certificates_held,json=certificatesHeld,proto3" json:"certificates_held,omitempty"` // the ids of all that are on board
+	Certificates     []*Certificate `protobuf:"bytes,8,rep,name=certificates,proto3" json:"certificates,omitempty"`                                 // those on this owner that its segments lacked
+	CertificatesHeld [][]byte       `protobuf:"bytes,9,rep,name=certificates_held,json=certificatesHeld,proto3" json:"certificates_held,omitempty"` // the ids of all that are on board
 	// The highest order under the owner's newest mandate that was ever on board,
 	// which tells a ledger if it has gone back in time.
 	HighestOrder        uint64       `protobuf:"varint,10,opt,name=highest_order,json=highestOrder,proto3" json:"highest_order,omitempty"`
@@ -780,7 +780,7 @@ func (x *Report) GetCertificates() []*Certificate {
 	return nil
 }
 
-func (x *Report) GetCertificatesHeld() []uint64 {
+func (x *Report) GetCertificatesHeld() [][]byte {
 	if x != nil {
 		return x.CertificatesHeld
 	}
@@ -1042,7 +1042,7 @@ const file_internal_msg_uplink_proto_rawDesc = "" +
 	"\breceipts\x18\x06 \x03(\v2\x0f.boreal.ReceiptR\breceipts\x12)\n" +
 	"\x10receipts_through\x18\a \x01(\x04R\x0freceiptsThrough\x127\n" +
 	"\fcertificates\x18\b \x03(\v2\x13.boreal.CertificateR\fcertificates\x12+\n" +
-	"\x11certificates_held\x18\t \x03(\x06R\x10certificatesHeld\x12#\n" +
+	"\x11certificates_held\x18\t \x03(\fR\x10certificatesHeld\x12#\n" +
 	"\rhighest_order\x18\n" +
 	" \x01(\x04R\fhighestOrder\x122\n" +
 	"\x15highest_order_mandate\x18\v \x01(\rR\x13highestOrderMandate\x12\x19\n" +

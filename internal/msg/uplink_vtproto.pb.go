@@ -551,12 +551,12 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.CertificatesHeld) > 0 {
 		for iNdEx := len(m.CertificatesHeld) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CertificatesHeld[iNdEx]))
+			i -= len(m.CertificatesHeld[iNdEx])
+			copy(dAtA[i:], m.CertificatesHeld[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CertificatesHeld[iNdEx])))
+			i--
+			dAtA[i] = 0x4a
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CertificatesHeld)*8))
-		i--
-		dAtA[i] = 0x4a
 	}
 	if len(m.Certificates) > 0 {
 		for iNdEx := len(m.Certificates) - 1; iNdEx >= 0; iNdEx-- {
@@ -975,7 +975,10 @@ func (m *Report) SizeVT() (n int) {
 		}
 	}
 	if len(m.CertificatesHeld) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.CertificatesHeld)*8)) + len(m.CertificatesHeld)*8
+		for _, b := range m.CertificatesHeld {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.HighestOrder != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HighestOrder))
@@ -2372,57 +2375,37 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 			}
 			iNdEx = postIndex
 		case 9:
-			if wireType == 1 {
-				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				m.CertificatesHeld = append(m.CertificatesHeld, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.CertificatesHeld) == 0 {
-					m.CertificatesHeld = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					m.CertificatesHeld = append(m.CertificatesHeld, v)
-				}
-			} else {
+			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CertificatesHeld", wireType)
 			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CertificatesHeld = append(m.CertificatesHeld, make([]byte, postIndex-iNdEx))
+			copy(m.CertificatesHeld[len(m.CertificatesHeld)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 10:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HighestOrder", wireType)

@@ -2,7 +2,6 @@ package onboard
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 
 	"accord.example/boreal/internal/escrow"
@@ -19,7 +18,7 @@ func (c *Computer) takeCertificates(certificates []*msg.Certificate) {
 			continue
 		}
 		news = true
-		c.save(fmt.Sprintf("%s%016x", certificatePrefix, escrow.MotionID(ruling.Motion)), msg.Encode(ruling.Certificate))
+		c.save(certificatePrefix+escrow.MotionID(ruling.Motion).String(), msg.Encode(ruling.Certificate))
 
 		nation, event := int(ruling.Motion.Nation), MandateRevoked
 		c.owners[nation].knowsRulings = false

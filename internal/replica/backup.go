@@ -24,7 +24,7 @@ import (
 
 const (
 	backupLine    = "boreal replica backup %04d\n"
-	backupFormat  = 1
+	backupFormat  = 2
 	blockBytes    = 256 << 10
 	maxBlockBytes = 64 << 20
 )

@@ -45,7 +45,7 @@ type nation struct {
 	borrowing  borrowing
 	atNextWork func() // a crash that waits for a batch with more than a tick in it
 
-	rulingsSeen  map[uint64]bool
+	rulingsSeen  map[msg.Digest]bool
 	formerClaims [][]byte // its log of claims just before it was restored
 }
 
@@ -58,7 +58,7 @@ func (w *world) newNation(index int, key ed25519.PrivateKey) *nation {
 	n := &nation{
 		process: process{world: w, index: index}, key: key, keys: map[string]ed25519.PrivateKey{string(public(key)): key},
 		disk: store.NewMemory(), twinDisk: store.NewMemory(), mirrorDisk: store.NewMemory(),
-		antennas: antenna.NewPlanner(w.charter, index), rulingsSeen: map[uint64]bool{},
+		antennas: antenna.NewPlanner(w.charter, index), rulingsSeen: map[msg.Digest]bool{},
 	}
 	n.twin = n.load(n.twinDisk)
 	n.start()
