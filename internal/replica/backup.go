@@ -39,8 +39,8 @@ func (r *Replica) Backup(ctx context.Context, w io.Writer) error {
 	return r.disk.writeState(ctx, w)
 }
 
-// Restore makes a replica's disk in dir from a backup, and refuses to replace one. Other replicas with empty disks
-// copy it. If they have newer data, it catches up with them like any old disk.
+// Restore makes a replica's disk in dir from a backup, and refuses to replace one. It begins a new history, which
+// replicas with empty disks copy. If a majority is serving when it first starts, it copies theirs instead.
 func Restore(dir string, r io.Reader) error {
 	return restore(vfs.Default, dir, r)
 }

@@ -35,6 +35,7 @@ import (
 // costs one round of probes from the leader.
 type fence struct {
 	session, challenge uint64
+	history            uint64 // zero until the roll call is answered; see history.go
 }
 
 // A stamped message echoes the challenge that its receiver had when Raft made the message. It keeps that echo however
@@ -96,6 +97,8 @@ func (l *loop) receive(from *peer, envelope *replicapb.Envelope, m *raftpb.Messa
 		}
 	}
 	switch {
+	case envelope.Forward != nil && envelope.History != l.history:
+		l.send(from, parcel{refusal: refusalOf(envelope.Forward)})
 	case envelope.Forward != nil:
 		if refusal := l.accept(envelope.Forward); refusal != nil {
 			l.send(from, parcel{refusal: refusal})
@@ -105,7 +108,7 @@ func (l *loop) receive(from *peer, envelope *replicapb.Envelope, m *raftpb.Messa
 	case m == nil:
 	case envelope.Echo != l.challenge:
 		l.send(from, parcel{})
-	case l.node != nil && l.mayHear(m):
+	case l.node != nil && envelope.History == l.history && l.mayHear(m):
 		_ = l.node.Step(m) // only proposals can fail
 	}
 }

@@ -136,7 +136,7 @@ func (l *loop) submitParked() {
 
 // accept appends a proposal as the leader, or says why not.
 func (l *loop) accept(forward *replicapb.Forward) *replicapb.Refusal {
-	refusal := &replicapb.Refusal{EntryId: forward.Entry[:len(entryID{})]}
+	refusal := refusalOf(forward)
 	if l.node == nil {
 		return refusal
 	}
@@ -149,6 +149,10 @@ func (l *loop) accept(forward *replicapb.Forward) *replicapb.Refusal {
 		return refusal
 	}
 	return nil
+}
+
+func refusalOf(forward *replicapb.Forward) *replicapb.Refusal {
+	return &replicapb.Refusal{EntryId: forward.Entry[:len(entryID{})]}
 }
 
 // refused handles a leader's word that it did not append a proposal. Unless the leader was busy, the proposal is tried

@@ -62,7 +62,7 @@ func (l *loop) sendSnapshot(ctx context.Context, to *peer, term uint64) error {
 	if err != nil {
 		return err
 	}
-	if err = stream.Send(&replicapb.Chunk{Term: term}); err == nil {
+	if err = stream.Send(&replicapb.Chunk{Term: term, History: l.disk.log.currentHead().History}); err == nil {
 		err = l.disk.writeState(ctx, chunkWriter{stream, watchdog})
 	}
 	if err == nil || errors.Is(err, io.EOF) { // EOF: the receiver has ended the call, and says why
@@ -86,8 +86,8 @@ func (w chunkWriter) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// Install receives a snapshot. It needs no fence (see fence.go), because a state holds only committed entries, and
-// those are true even if the sender has restarted since.
+// Install receives a snapshot. It needs no challenge (see fence.go), because a state holds only committed entries,
+// and those are true even if the sender has restarted since.
 func (s service) Install(stream replicapb.Replica_InstallServer) error {
 	ctx, d := stream.Context(), s.r.disk
 	from, err := s.caller(ctx)
@@ -102,12 +102,12 @@ func (s service) Install(stream replicapb.Replica_InstallServer) error {
 		return status.Error(codes.Unavailable, "another snapshot is arriving, or the replica has stopped")
 	}
 	defer d.receiving.Unlock()
-	wanted, err := ask(ctx, s.r, func() bool { return s.r.loop.beginSnapshot(first.Term) })
+	wanted, err := ask(ctx, s.r, func() bool { return s.r.loop.beginSnapshot(first.History, first.Term) })
 	if err != nil {
 		return err
 	}
 	if !wanted {
-		return status.Error(codes.Unavailable, "the replica is still calling the roll, or knows of a later leader")
+		return status.Error(codes.Unavailable, "the replica is still calling the roll, is of another history, or knows of a later leader")
 	}
 	defer s.r.post(context.Background(), func() { s.r.loop.copying = false }) // moot if it has stopped
 
@@ -155,8 +155,8 @@ func (s service) copyChunks(to *io.PipeWriter, stream replicapb.Replica_InstallS
 }
 
 // beginSnapshot says whether a snapshot from the leader of a term is worth copying.
-func (l *loop) beginSnapshot(term uint64) bool {
-	l.copying = l.node != nil && term >= l.view.GetTerm()
+func (l *loop) beginSnapshot(history, term uint64) bool {
+	l.copying = l.node != nil && history == l.history && term >= l.view.GetTerm()
 	return l.copying
 }
 

@@ -119,7 +119,8 @@ func (l *loop) stream(ctx context.Context, to *peer) error {
 		case p := <-to.outbox:
 			to.queuedBytes.Add(-p.size)
 			envelope := &replicapb.Envelope{
-				Session: p.session, Challenge: p.challenge, Echo: p.echo, Forward: p.forward, Refusal: p.refusal,
+				Session: p.session, Challenge: p.challenge, Echo: p.echo, History: p.history,
+				Forward: p.forward, Refusal: p.refusal,
 			}
 			if envelope.RaftMessage, err = proto.Marshal(p.Message); err != nil {
 				return err

@@ -68,10 +68,12 @@ type Envelope struct {
 	// What the sender wants echoed.
 	Challenge uint64 `protobuf:"fixed64,2,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	// The receiver's challenge, as the sender knew it when it made the Raft message.
-	Echo          uint64   `protobuf:"fixed64,3,opt,name=echo,proto3" json:"echo,omitempty"`
-	RaftMessage   []byte   `protobuf:"bytes,4,opt,name=raft_message,json=raftMessage,proto3" json:"raft_message,omitempty"`
-	Forward       *Forward `protobuf:"bytes,5,opt,name=forward,proto3" json:"forward,omitempty"`
-	Refusal       *Refusal `protobuf:"bytes,6,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Echo        uint64   `protobuf:"fixed64,3,opt,name=echo,proto3" json:"echo,omitempty"`
+	RaftMessage []byte   `protobuf:"bytes,4,opt,name=raft_message,json=raftMessage,proto3" json:"raft_message,omitempty"`
+	Forward     *Forward `protobuf:"bytes,5,opt,name=forward,proto3" json:"forward,omitempty"`
+	Refusal     *Refusal `protobuf:"bytes,6,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// The sender's history. Terms and indexes mean nothing in another.
+	History       uint64 `protobuf:"fixed64,7,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -146,6 +148,13 @@ func (x *Envelope) GetRefusal() *Refusal {
 		return x.Refusal
 	}
 	return nil
+}
+
+func (x *Envelope) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
 }
 
 // A Forward may be appended only by the leader of its term.
@@ -318,7 +327,10 @@ type Answer struct {
 	// The replica has called the roll and caught up since it started.
 	Settled bool `protobuf:"varint,6,opt,name=settled,proto3" json:"settled,omitempty"`
 	// An operator founded, restored or vouched for this disk.
-	Vouched       bool `protobuf:"varint,7,opt,name=vouched,proto3" json:"vouched,omitempty"`
+	Vouched bool   `protobuf:"varint,7,opt,name=vouched,proto3" json:"vouched,omitempty"`
+	History uint64 `protobuf:"fixed64,8,opt,name=history,proto3" json:"history,omitempty"`
+	// The replica takes part in that history, or its disk has done so. Otherwise it is free to join another.
+	Bound         bool `protobuf:"varint,9,opt,name=bound,proto3" json:"bound,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -402,10 +414,25 @@ func (x *Answer) GetVouched() bool {
 	return false
 }
 
+func (x *Answer) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
+func (x *Answer) GetBound() bool {
+	if x != nil {
+		return x.Bound
+	}
+	return false
+}
+
 type Chunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The sender's term; only in the first chunk.
+	// The sender's term and history; only in the first chunk.
 	Term          uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	History       uint64 `protobuf:"fixed64,3,opt,name=history,proto3" json:"history,omitempty"`
 	Data          []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -448,6 +475,13 @@ func (x *Chunk) GetTerm() uint64 {
 	return 0
 }
 
+func (x *Chunk) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
 func (x *Chunk) GetData() []byte {
 	if x != nil {
 		return x.Data
@@ -468,7 +502,9 @@ type Head struct {
 	// Zero until the disk is first opened.
 	Members uint32 `protobuf:"varint,6,opt,name=members,proto3" json:"members,omitempty"`
 	// The disk was founded or restored, and the log has not moved since.
-	Seed          bool `protobuf:"varint,7,opt,name=seed,proto3" json:"seed,omitempty"`
+	Seed bool `protobuf:"varint,7,opt,name=seed,proto3" json:"seed,omitempty"`
+	// Drawn by each founding and restore, and copied by the disks that join it. Zero on a disk that has joined none.
+	History       uint64 `protobuf:"fixed64,8,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -552,19 +588,27 @@ func (x *Head) GetSeed() bool {
 	return false
 }
 
+func (x *Head) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
 var File_internal_replica_replicapb_replica_proto protoreflect.FileDescriptor
 
 const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
 	"(internal/replica/replicapb/replica.proto\x12\x11boreal.replica.v1\"\x06\n" +
-	"\x04Done\"\xe5\x01\n" +
+	"\x04Done\"\xff\x01\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1c\n" +
 	"\tchallenge\x18\x02 \x01(\x06R\tchallenge\x12\x12\n" +
 	"\x04echo\x18\x03 \x01(\x06R\x04echo\x12!\n" +
 	"\fraft_message\x18\x04 \x01(\fR\vraftMessage\x124\n" +
 	"\aforward\x18\x05 \x01(\v2\x1a.boreal.replica.v1.ForwardR\aforward\x124\n" +
-	"\arefusal\x18\x06 \x01(\v2\x1a.boreal.replica.v1.RefusalR\arefusal\"3\n" +
+	"\arefusal\x18\x06 \x01(\v2\x1a.boreal.replica.v1.RefusalR\arefusal\x12\x18\n" +
+	"\ahistory\x18\a \x01(\x06R\ahistory\"3\n" +
 	"\aForward\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05entry\x18\x02 \x01(\fR\x05entry\"8\n" +
@@ -573,7 +617,7 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x04busy\x18\x02 \x01(\bR\x04busy\":\n" +
 	"\bRollCall\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
-	"\amembers\x18\x02 \x01(\rR\amembers\"\xbc\x01\n" +
+	"\amembers\x18\x02 \x01(\rR\amembers\"\xec\x01\n" +
 	"\x06Answer\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -582,10 +626,13 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12\x18\n" +
 	"\aapplied\x18\x05 \x01(\x04R\aapplied\x12\x18\n" +
 	"\asettled\x18\x06 \x01(\bR\asettled\x12\x18\n" +
-	"\avouched\x18\a \x01(\bR\avouched\"/\n" +
+	"\avouched\x18\a \x01(\bR\avouched\x12\x18\n" +
+	"\ahistory\x18\b \x01(\x06R\ahistory\x12\x14\n" +
+	"\x05bound\x18\t \x01(\bR\x05bound\"I\n" +
 	"\x05Chunk\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xae\x01\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
+	"\ahistory\x18\x03 \x01(\x06R\ahistory\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xc8\x01\n" +
 	"\x04Head\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x1b\n" +
@@ -594,7 +641,8 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"base_index\x18\x04 \x01(\x04R\tbaseIndex\x12\x14\n" +
 	"\x05state\x18\x05 \x01(\tR\x05state\x12\x18\n" +
 	"\amembers\x18\x06 \x01(\rR\amembers\x12\x12\n" +
-	"\x04seed\x18\a \x01(\bR\x04seed2\xcd\x01\n" +
+	"\x04seed\x18\a \x01(\bR\x04seed\x12\x18\n" +
+	"\ahistory\x18\b \x01(\x06R\ahistory2\xcd\x01\n" +
 	"\aReplica\x12>\n" +
 	"\x04Send\x12\x1b.boreal.replica.v1.Envelope\x1a\x17.boreal.replica.v1.Done(\x01\x12B\n" +
 	"\bCallRoll\x12\x1b.boreal.replica.v1.RollCall\x1a\x19.boreal.replica.v1.Answer\x12>\n" +

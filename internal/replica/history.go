@@ -1,0 +1,90 @@
+package replica
+
+// A restore goes on from the backup's last entry, and a second founding from the first, so each uses terms and indexes
+// again that other disks may hold with other contents. Raft would take the two logs for one. So every founding and
+// restore begins a history, with a random id:
+//
+//   - Replicas hear Raft's messages, proposals and snapshots only from their own history, and count only its answers.
+//   - A disk that has taken part in one history never joins another, and is never overwritten by it. Only an operator
+//     knows which is to end. Until then a majority that is serving goes on, and nobody else starts.
+//   - Any other disk joins the history that its roll call shows: it is empty, or just as a founding or a restore left it.
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"accord.example/boreal/internal/replica/replicapb"
+)
+
+func newHistory() uint64 { return max(rand.Uint64(), 1) }
+
+// holdsHistory reports whether a log has anything that a founding or the same backup would not give again.
+func holdsHistory(head *replicapb.Head, last position) bool {
+	return last.index > founding.index && !(head.Seed && last.index == head.BaseIndex)
+}
+
+// chooseHistory says which history the asker is to be part of, or 0 if there is none. If several disks were founded or
+// restored for one start, all askers choose the same one.
+func chooseHistory(answers []*replicapb.Answer, self int) uint64 {
+	if answers[self].Bound {
+		return answers[self].History
+	}
+	const free, seed, bound = 0, 1, 2
+	weight := func(a *replicapb.Answer) int {
+		switch {
+		case a.GetBound():
+			weight := bound
+			for _, other := range answers {
+				if other.GetSettled() && other.History == a.History {
+					weight++
+				}
+			}
+			return weight
+		case a.GetVouched():
+			return seed
+		}
+		return free
+	}
+	best := slices.MaxFunc(answers, func(a, b *replicapb.Answer) int {
+		return cmp.Or(cmp.Compare(weight(a), weight(b)), cmp.Compare(a.GetLastTerm(), b.GetLastTerm()),
+			cmp.Compare(a.GetLastIndex(), b.GetLastIndex()), cmp.Compare(a.GetHistory(), b.GetHistory()))
+	})
+	if weight(best) == free {
+		return 0
+	}
+	return best.History
+}
+
+// join makes this replica part of a history. Raft has not started, so nothing else uses the log or the machine.
+func (l *loop) join(history uint64) error {
+	l.history = history
+	if l.disk.log.currentHead().History == history {
+		return nil
+	}
+	if l.disk.log.last().index > founding.index { // a founded disk is how any log may begin
+		l.config.Log.Warn("dropping the backup that was restored here, to copy the other replicas' history")
+		if err := l.empty(); err != nil {
+			return err
+		}
+	}
+	return l.disk.log.join(history)
+}
+
+// empty replaces the log and the state with those of an empty disk.
+func (l *loop) empty() error {
+	name, at, err := l.disk.createState(func(db *pebble.DB) (position, error) {
+		return position{}, db.Set(appliedKey, position{}.encode(), pebble.NoSync)
+	})
+	if err != nil {
+		return err
+	}
+	if err := l.disk.log.save(&raftpb.Message{Snapshot: describeSnapshot(at, l.config.Members, name)}); err != nil {
+		return err
+	}
+	l.applied = at
+	return l.disk.replaceState(name)
+}
