@@ -168,7 +168,8 @@ inline ask(i, j) {
 #define ENOUGH(i) (COUNT(answered[i]) == N - 1 || COUNT(remembering[i]) >= MAJORITY)
 #endif
 
-/* The first roll call lets the replica in. It calls again while it is behind, and each replaces the floor. */
+/* The first roll call lets the replica in. It calls again while it is behind, and each may replace the floor.
+ * The code heeds only those that lower it, which is like one that is never answered in full. */
 inline heed(i) {
   if
   :: role[i] == starting ->

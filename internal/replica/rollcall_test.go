@@ -1,8 +1,11 @@
 package replica
 
 import (
+	"bytes"
+	"context"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -178,5 +181,79 @@ func TestFoundingIsExplicit(t *testing.T) {
 		g.crash(1)
 		g.start(1, found)
 		g.expect("orders", 0, 0, 1, 2)
+	})
+}
+
+// serves reports whether a replica answers a read within some time.
+func (g *group) serves(member int, within time.Duration) bool {
+	for deadline := time.Now().Add(within); time.Now().Before(deadline); pass(100 * time.Millisecond) {
+		if _, err := g.at(member).read("any"); err == nil {
+			return true
+		}
+	}
+	return false
+}
+
+// keepTicking proposes ten times a second, as a nation's leader always does.
+func (g *group) keepTicking(member int) (stop func()) {
+	ctx, cancel := context.WithCancel(g.Context())
+	var ticking sync.WaitGroup
+	l := g.at(member)
+	ticking.Go(func() {
+		for ; ctx.Err() == nil; pass(100 * time.Millisecond) {
+			_, _ = l.add("ticks")
+		}
+	})
+	return func() { cancel(); ticking.Wait() }
+}
+
+// Each roll call shows a newer entry of the leader's, three times a second. A disk that needs
+// longer than that for an fsync never has the newest, though it keeps up with the log.
+func TestAReplicaWithASlowDiskRejoinsABusyGroup(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		leader, others := g.cast()
+		slow := others[0]
+		defer g.keepTicking(leader)()
+		g.crash(slow)
+		pass(time.Second)
+		g.start(slow, func(c *Config) { c.KeepLogBytes = 1 << 30 }) // virtual time stands still while a compaction waits for a sync
+		g.at(slow).syncTakes.Store(int64(400 * time.Millisecond))
+		defer g.at(slow).syncTakes.Store(0)
+		for deadline := time.Now().Add(time.Minute); !g.at(slow).Status().Ready; pass(100 * time.Millisecond) {
+			if time.Now().After(deadline) {
+				g.Errorf("after a minute it is %+v, and the leader has committed %d", g.at(slow).Status(), g.at(leader).Status().Commit)
+				return
+			}
+		}
+	})
+}
+
+// After a restore the two empty replicas copy the ledger, which takes a minute for a month of orders. They are killed
+// meanwhile. No disk has lost anything.
+func TestARestoreSurvivesARestartOfTheCopyingReplicas(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		g.add(0, "orders", 3)
+		backup := g.backup(0)
+		for _, member := range g.all() {
+			g.crash(member)
+			g.wipe(member)
+		}
+		if err := restore(g.disks[0], "/data", bytes.NewReader(backup)); err != nil {
+			g.Fatal(err)
+		}
+		for _, member := range g.all() {
+			g.start(member)
+		}
+		for seed, tries := g.at(0).disk.log.last(), 0; g.at(0).disk.log.last() == seed && tries < 100_000; tries++ {
+			pass(wireDelay / 4) // until it leads, and the copying begins
+		}
+		g.crash(1)
+		g.crash(2)
+		g.start(1)
+		g.start(2)
+		if !g.serves(1, time.Minute) {
+			g.Fatalf("the restored nation never serves: %+v", g.at(1).Status())
+		}
+		g.expect("orders", 3, g.all()...)
 	})
 }

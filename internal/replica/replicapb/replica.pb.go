@@ -501,7 +501,7 @@ type Head struct {
 	State string `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
 	// Zero until the disk is first opened.
 	Members uint32 `protobuf:"varint,6,opt,name=members,proto3" json:"members,omitempty"`
-	// The disk was founded or restored, and the log has not moved since.
+	// The disk was founded or restored, and knows of no commit since.
 	Seed bool `protobuf:"varint,7,opt,name=seed,proto3" json:"seed,omitempty"`
 	// Drawn by each founding and restore, and copied by the disks that join it. Zero on a disk that has joined none.
 	History       uint64 `protobuf:"fixed64,8,opt,name=history,proto3" json:"history,omitempty"`
