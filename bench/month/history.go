@@ -71,7 +71,10 @@ func (s site) build(ctx context.Context) error {
 		return err
 	}
 	defer os.RemoveAll(s.path(scratchDir))
-	h.replica, err = replica.Open(replica.Config{Dir: s.path(scratchDir), Members: 1, Found: true, Machine: h, Log: slog.New(slog.DiscardHandler)})
+	if err := replica.Found(s.path(scratchDir)); err != nil {
+		return err
+	}
+	h.replica, err = replica.Open(replica.Config{Dir: s.path(scratchDir), Members: 1, Machine: h, Log: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		return err
 	}

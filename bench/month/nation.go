@@ -75,6 +75,9 @@ func (n *nation) own(name string) string { return filepath.Join(n.run, name) }
 func (n *nation) replicaName(i int) string { return fmt.Sprintf("nation-%d-replica-%d", n.number, i) }
 
 func (n *nation) restore(i int) error {
+	if i > 0 { // a second restore would begin another history, and be thrown away
+		return os.CopyFS(n.own(n.replicaName(i)), os.DirFS(n.own(n.replicaName(0))))
+	}
 	backup, err := os.Open(n.path(backupFile))
 	if err != nil {
 		return err
@@ -98,12 +101,12 @@ func (n *nation) spawn(cores int, name string, args ...string) (*exec.Cmd, error
 	return cmd, cmd.Start()
 }
 
-func (n *nation) startReplica(i int, flags ...string) (err error) {
+func (n *nation) startReplica(i int) (err error) {
 	args := []string{
 		"node", "--nation", strconv.Itoa(n.number), "--replica", strconv.Itoa(i), "--admin-token-file", n.own("token"),
 		"--key", n.path(replicaKey(n.number, i)), "--nation-key", n.path(nationKey(n.number)),
 	}
-	n.replicas[i], err = n.spawn(4, n.replicaName(i), append(args, flags...)...)
+	n.replicas[i], err = n.spawn(4, n.replicaName(i), args...)
 	return err
 }
 

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"accord.example/boreal/client"
+	"accord.example/boreal/internal/replica"
 )
 
 // suffer lets the absentee return and empties one replica, both while orders go on, and then crashes all three.
@@ -92,7 +93,7 @@ func (n *nation) catchUp(ctx context.Context, other *nation) ([]time.Duration, e
 		return nil, err
 	}
 	for i := range n.replicas {
-		err = errors.Join(err, n.startReplica(i, "--found"))
+		err = errors.Join(err, replica.Found(n.own(n.replicaName(i))), n.startReplica(i))
 	}
 	if err != nil {
 		return nil, err

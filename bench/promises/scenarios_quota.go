@@ -104,7 +104,8 @@ func secondRestart(r *Play) {
 	r.until(8)
 	r.strike(hit("kill", sibling(first, 1)))()
 	r.until(26)
-	r.strike(hit("kill", sibling(first, 1)))("--vouch")
+	r.strike(hit("kill", sibling(first, 1)))()
+	r.boreal("node", "vouch", "--data", r.disk(sibling(first, 1)))
 	r.until(33)
 	revive()
 }

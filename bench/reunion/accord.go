@@ -94,7 +94,10 @@ func (o ownClaims) Apply(b *pebble.Batch, proposals [][]byte) ([]any, error) {
 }
 
 func (a *accord) backup(ctx context.Context) ([]byte, error) {
-	alone, err := replica.Open(replica.Config{Dir: a.path("scratch"), Members: 1, Found: true, Machine: ownClaims{a}, Log: slog.New(slog.DiscardHandler)})
+	if err := replica.Found(a.path("scratch")); err != nil {
+		return nil, err
+	}
+	alone, err := replica.Open(replica.Config{Dir: a.path("scratch"), Members: 1, Machine: ownClaims{a}, Log: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		return nil, err
 	}

@@ -75,7 +75,7 @@ the third with an empty folder instead: it catches up by itself.`,
 			if err := replica.Restore(dir, backup); err != nil {
 				return err
 			}
-			cmd.Printf("Restored into %s. Start every replica of the nation, without --found.\n", dir)
+			cmd.Printf("Restored into %s. Start every replica of the nation.\n", dir)
 			return nil
 		},
 	}

@@ -39,12 +39,12 @@ func (o *operator) must(err error) {
 	}
 }
 
-func (o *operator) start(unit string, number int, once string) *exec.Cmd {
+func (o *operator) start(unit string, number int) *exec.Cmd {
 	text, err := os.ReadFile(filepath.Join("..", "..", "deploy", unit+".service"))
 	o.must(err)
 	line := regexp.MustCompile(`(?s)ExecStart=/usr/local/bin/boreal (.*?[^\\])\n`).FindSubmatch(text)[1]
 	cmd := o.command(strings.NewReplacer(
-		"\\\n", "", "${NATION}", "0", "${REPLICA}", strconv.Itoa(number), "%i", strconv.Itoa(number), "$ONCE", once,
+		"\\\n", "", "${NATION}", "0", "${REPLICA}", strconv.Itoa(number), "%i", strconv.Itoa(number),
 		"/etc/boreal/", "", "/var/lib/boreal", o.disk(number), "/var/log/boreal", ".",
 	).Replace(string(line)))
 	runtime.LockOSThread() // the child dies with the thread that forks it
@@ -61,8 +61,8 @@ func stopWith(cmd *exec.Cmd, signal os.Signal) {
 
 func (o *operator) disk(machine int) string { return filepath.Join(o.dir, fmt.Sprint("disk", machine)) }
 
-func (o *operator) startReplica(replica int, once string) {
-	o.replicas[replica] = o.start("boreal-node", replica, once)
+func (o *operator) startReplica(replica int) {
+	o.replicas[replica] = o.start("boreal-node", replica)
 }
 
 // move gives each process the address of a machine, as an editor would.
@@ -159,10 +159,11 @@ func TestAnOperatorRunsANationByHand(t *testing.T) {
 	o.expect("keys new . --charter accord.yaml --nation Aldmark --satellites all", "")
 	o.expect("charter sign accord.yaml --key nation-0.key", "")
 	o.must(os.WriteFile(filepath.Join(o.dir, "admin.token"), []byte(firstToken+"\n"), 0o600))
-	o.start("boreal-station@", 0, "")
-	o.start("boreal-satellite@", 0, "")
+	o.start("boreal-station@", 0)
+	o.start("boreal-satellite@", 0)
+	o.expect("node found --data disk0/node", "Founded")
 	for replica := range 3 {
-		o.startReplica(replica, "--found")
+		o.startReplica(replica)
 	}
 	o.awaitReady(1, 2, 3)
 	const asAldmark = " --charter accord.yaml --nation Aldmark --token " + firstToken
@@ -173,7 +174,7 @@ func TestAnOperatorRunsANationByHand(t *testing.T) {
 	t.Log("a rolling restart")
 	for replica := range 3 {
 		stopWith(o.replicas[replica], syscall.SIGTERM)
-		o.startReplica(replica, "")
+		o.startReplica(replica)
 		o.awaitReady(replica + 1)
 	}
 
@@ -181,10 +182,10 @@ func TestAnOperatorRunsANationByHand(t *testing.T) {
 	stopWith(o.replicas[2], syscall.SIGKILL)
 	o.must(os.RemoveAll(o.disk(2)))
 	o.move([3]int{1, 2, 4})
-	o.startReplica(2, "")
+	o.startReplica(2)
 	for replica := range 2 {
 		stopWith(o.replicas[replica], syscall.SIGTERM)
-		o.startReplica(replica, "")
+		o.startReplica(replica)
 		o.awaitReady(replica + 1)
 	}
 	o.awaitReady(4)
@@ -192,7 +193,11 @@ func TestAnOperatorRunsANationByHand(t *testing.T) {
 	t.Log("two replicas are down, and the operator vouches for one")
 	stopWith(o.replicas[0], syscall.SIGKILL)
 	stopWith(o.replicas[1], syscall.SIGKILL)
-	o.startReplica(1, "--vouch")
+	if out, err := o.try("node found --data disk1/node"); err == nil || !strings.Contains(out, "has been founded") {
+		t.Fatalf("founding over a ledger gave %v: %s", err, out)
+	}
+	o.startReplica(1)
+	o.expect("node vouch --data disk1/node", "taken your word")
 	o.awaitReady(2, 4)
 	saved := answers()
 	o.expectKept(o.desk(4), saved)
@@ -205,7 +210,7 @@ func TestAnOperatorRunsANationByHand(t *testing.T) {
 	}
 	o.expect("restore aldmark.backup --data disk0/node", "Restored")
 	for replica := range 3 {
-		o.startReplica(replica, "")
+		o.startReplica(replica)
 	}
 	o.awaitReady(1, 2, 4)
 	o.expectKept(o.desk(2), saved)

@@ -32,8 +32,12 @@ func startGroup(t *testing.T) (group []*Node, keys *charter.Keyring) {
 	}
 	var running sync.WaitGroup
 	for i, key := range keys.Replicas[0] {
+		dir := t.TempDir()
+		if err := replica.Found(dir); err != nil {
+			t.Fatal(err)
+		}
 		n, err := Open(Config{
-			Charter: c, Replica: i, Key: key, NationKey: keys.Nations[0], Dir: t.TempDir(), Found: true,
+			Charter: c, Replica: i, Key: key, NationKey: keys.Nations[0], Dir: dir,
 			Clock: clock.Fixed(clock.Setting{Mission: c.Start}), ElectionTimeout: time.Second, Log: slog.New(slog.DiscardHandler),
 		})
 		if err != nil {

@@ -60,8 +60,12 @@ func loopbackGroup(b *testing.B) (lives []*life) {
 		listeners = append(listeners, listener)
 	}
 	for member, listener := range listeners {
+		dir := b.TempDir()
+		if err := Found(dir); err != nil {
+			b.Fatal(err)
+		}
 		r, err := Open(Config{
-			Dir: b.TempDir(), Self: member, Members: 3, Found: true, Machine: new(orders), Authorize: authorize,
+			Dir: dir, Self: member, Members: 3, Machine: new(orders), Authorize: authorize,
 			Dial: func(to int) (*grpc.ClientConn, error) { return dialAs(member, listeners[to].Addr().String()) },
 			Log:  slog.New(slog.NewTextHandler(b.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})),
 		})

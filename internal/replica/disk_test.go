@@ -115,7 +115,10 @@ func TestNobodyHasVouchedForTheDiskThatReplacesADamagedOne(t *testing.T) {
 		g.crash(others[1])
 		g.damage(others[1], "MANIFEST")
 		g.network.heal()
-		g.start(others[1], func(c *Config) { c.Vouch = true })
+		g.start(others[1])
+		if g.tryVouch(others[1]) == nil {
+			g.Error("the word was taken")
+		}
 		pass(5 * time.Second)
 		if got, err := g.at(others[1]).add("others"); err == nil {
 			g.Fatalf("two replicas that both lack the order went on without it, and answered %d", got)
@@ -125,10 +128,10 @@ func TestNobodyHasVouchedForTheDiskThatReplacesADamagedOne(t *testing.T) {
 	})
 }
 
-func TestFlagsLeftOnDoNotCountForAReplacedDiskAtALaterStart(t *testing.T) {
-	for name, flag := range map[string]func(*Config){
-		"vouch": func(c *Config) { c.Vouch = true },
-		"found": func(c *Config) { c.Found = true },
+func TestFoundingAndVouchingDoNotCountForAReplacedDiskAtALaterStart(t *testing.T) {
+	for name, start := range map[string]func(*group, int){
+		"vouch": func(g *group, member int) { g.start(member); _ = g.tryVouch(member) },
+		"found": func(g *group, member int) { g.start(member, found) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			withGroup(t, 3, func(g *group) {
@@ -139,10 +142,10 @@ func TestFlagsLeftOnDoNotCountForAReplacedDiskAtALaterStart(t *testing.T) {
 				g.crash(leader)
 				g.crash(damaged)
 				g.damage(damaged, "MANIFEST")
-				g.start(damaged, flag)
+				start(g, damaged)
 				g.crash(damaged)
 				g.network.heal()
-				g.start(damaged, flag)
+				start(g, damaged)
 				good := g.disks[leader]
 				if name == "found" { // a founder hears everybody, but would hide that most disks are empty
 					g.wipe(leader)

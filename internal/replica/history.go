@@ -14,7 +14,6 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"accord.example/boreal/internal/replica/replicapb"
@@ -76,9 +75,7 @@ func (l *loop) join(history uint64) error {
 
 // empty replaces the log and the state with those of an empty disk.
 func (l *loop) empty() error {
-	name, at, err := l.disk.createState(func(db *pebble.DB) (position, error) {
-		return position{}, db.Set(appliedKey, position{}.encode(), pebble.NoSync)
-	})
+	name, at, err := l.disk.createState(startAt(position{}))
 	if err != nil {
 		return err
 	}

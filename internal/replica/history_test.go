@@ -150,7 +150,8 @@ func TestHistoriesThatRunSideBySideDoNotMix(t *testing.T) {
 		back := others[0]
 		g.stop(back)
 		g.disks[back] = first[back]
-		g.start(back, vouch)
+		g.start(back)
+		g.vouch(back)
 		g.await("it has started Raft", func() bool { return g.at(back).Status().Role != Starting })
 		held := g.at(back).disk.log.last()
 		g.expectSilence(back)

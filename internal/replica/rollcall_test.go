@@ -145,7 +145,8 @@ func TestOperatorVouchesWhileAReplicaIsDead(t *testing.T) {
 		g.start(1)
 		g.expectSilence(1, 2)
 		g.crash(1)
-		g.start(1, vouch)
+		g.start(1)
+		g.vouch(1)
 		g.expect("orders", 1, 1, 2)
 	})
 }
@@ -162,7 +163,8 @@ func TestLosingMostDisksNeedsAnOperator(t *testing.T) {
 		g.expectSilence(0, 1, 2)
 		g.expectWaiting(0, "most replicas have lost their disks")
 		g.crash(2)
-		g.start(2, vouch)
+		g.start(2)
+		g.vouch(2)
 		g.expect("orders", 1, 0, 1, 2)
 	})
 }

@@ -23,6 +23,7 @@ import (
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/node"
+	"accord.example/boreal/internal/replica"
 )
 
 const testToken = "secret"
@@ -37,8 +38,12 @@ func startNode(t testing.TB) *node.Node {
 	if err != nil {
 		t.Fatal(err)
 	}
+	dir := t.TempDir()
+	if err := replica.Found(dir); err != nil {
+		t.Fatal(err)
+	}
 	n, err := node.Open(node.Config{
-		Charter: c, Key: keys.Replicas[0][0], NationKey: keys.Nations[0], Dir: t.TempDir(), Listen: "127.0.0.1:0", Found: true,
+		Charter: c, Key: keys.Replicas[0][0], NationKey: keys.Nations[0], Dir: dir, Listen: "127.0.0.1:0",
 		Clock: clock.Fixed(clock.Setting{Mission: c.Start, Wall: time.Now()}), Log: slog.New(slog.DiscardHandler),
 	})
 	if err != nil {

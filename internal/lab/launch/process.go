@@ -137,7 +137,12 @@ func (p *process) spawn() error {
 		return err
 	}
 	args := p.args
-	if p.unfounded && p.id().Role != wire.Station {
+	if p.unfounded && p.id().Role == wire.Replica {
+		if out, err := exec.Command(p.accord.config.Binary, "node", "found", "--data", p.dataDir).CombinedOutput(); err != nil {
+			return fmt.Errorf("founding it: %w: %s", err, out)
+		}
+	}
+	if p.unfounded && p.id().Role == wire.Satellite {
 		args = append(slices.Clip(args), "--found")
 	}
 	cmd := exec.Command(p.accord.config.Binary, args...)

@@ -42,6 +42,14 @@ const brokenStations = "LAUNCH_TEST_BROKEN_STATIONS"
 func standIn() error {
 	flag := func(name string) string { return os.Args[slices.Index(os.Args, name)+1] }
 	number := func(name string) int { n, _ := strconv.Atoi(flag(name)); return n }
+	founding := filepath.Join(flag("--data"), "founded")
+	if os.Args[2] == "found" {
+		if err := os.WriteFile(founding, nil, 0o600); err != nil {
+			return err
+		}
+		os.Exit(0)
+	}
+	founded := os.Remove(founding) == nil || slices.Contains(os.Args, "--found")
 	c, charterErr := charter.Load(flag("--charter"))
 	mission, clockErr := clock.Open(context.Background(), flag("--clock"))
 	if err := errors.Join(charterErr, clockErr); err != nil {
@@ -74,7 +82,7 @@ func standIn() error {
 			os.WriteFile(path, disk, 0o600)
 		}
 		leads := os.Args[1] == "node" && number("--replica") == 1
-		json.NewEncoder(w).Encode(shown{Readiness{Ready: true, Leader: leads}, slices.Contains(os.Args, "--found"), mission.Now(), string(disk)})
+		json.NewEncoder(w).Encode(shown{Readiness{Ready: true, Leader: leads}, founded, mission.Now(), string(disk)})
 	})
 	failed := make(chan error)
 	for _, address := range addresses {
