@@ -19,6 +19,7 @@ type Status struct {
 	RevokedOn   int       `json:"revoked_on,omitzero" doc:"On how many satellites the nation's mandate is revoked"`
 
 	KeyMissingOn   int       `json:"key_missing_on,omitzero" doc:"On how many satellites the nation grants nothing, because its leader lacks the mandate's private key"`
+	ClockLeadS     int64     `json:"clock_lead_s,omitzero" doc:"How far this machine's clock is ahead of the nation's time, if they disagree; negative if it is behind"`
 	OverruledUntil time.Time `json:"overruled_until,omitzero" doc:"An administrator has overruled a halt, and nothing halts the nation until then"`
 
 	Raft      Raft       `json:"raft"`

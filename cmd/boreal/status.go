@@ -73,6 +73,9 @@ func statusWarnings(status *client.Status) (warnings []string) {
 	if !status.OverruledUntil.IsZero() {
 		warnings = append(warnings, "OVERRULED: nothing halts this nation until "+showTime(status.OverruledUntil))
 	}
+	if status.ClockLeadS != 0 {
+		warnings = append(warnings, fmt.Sprintf("CLOCK: this machine's is off the nation's time by %+d s. See Wrong clocks in the runbook.", status.ClockLeadS))
+	}
 	if status.KeyMissingOn > 0 {
 		warnings = append(warnings, fmt.Sprintf("NO KEY on %d satellites: orders there are refused until the mandate's private key is in every replica's --mandate-keys folder.", status.KeyMissingOn))
 	}

@@ -65,6 +65,9 @@ func (n *Node) Status() Status {
 		s.Halted = l.Halted()
 		return ignore(l.Ready(), ledger.ErrHalted)
 	})
+	if err == nil && n.time.tell().Now == 0 {
+		err = errNoTime
+	}
 	if err != nil && s.Ready {
 		s.Ready, s.Waiting = false, err.Error()
 	}

@@ -32,7 +32,7 @@ func (s siblingService) Time(ctx context.Context, _ *wire.TimeRequest) (*wire.Re
 	if _, err := s.node.sibling(ctx); err != nil {
 		return nil, status.Error(codes.PermissionDenied, err.Error())
 	}
-	return &wire.Reading{MissionMs: s.node.config.Clock.NowMilli(), Speed: s.node.Speed()}, nil
+	return s.node.time.reading(), nil
 }
 
 // othersServe reports whether the siblings that are current are a majority by themselves.

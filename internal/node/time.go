@@ -2,101 +2,197 @@ package node
 
 import (
 	"context"
-	"slices"
+	"fmt"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/timekeeping"
 	"accord.example/boreal/internal/wire"
 )
 
 const (
-	compareEvery = 250 * time.Millisecond
-	// A reading that took longer than this says little about when it was made.
-	readingTimeout = 250 * time.Millisecond
+	// Siblings' clocks are read every compareEvery. Partners' are read every partnersEvery, or as
+	// often as siblings' while the time is in dispute.
+	compareEvery  = 250 * time.Millisecond
+	partnersEvery = 5 * time.Second
+	// readingTimeout is longer than any round trip on which Raft can work.
+	readingTimeout = 10 * time.Second
+	// timeWithin is how long a proposal waits for the time to be known.
+	timeWithin = 2 * time.Second
 )
 
-// A timekeeper tells the time that a majority of the replicas' clocks have
-// reached. The ledger goes by that, so that one wrong clock, even the leader's,
-// can neither expire orders nor hold up their sealing.
+var errNoTime = fmt.Errorf("%w: it has yet to learn the time from its siblings", ErrUnavailable)
+
+// A timekeeper reads the clocks of this machine, its siblings and its partners. Package timekeeping
+// decides from them what time it is.
 type timekeeper struct {
-	clock *clock.Clock
-	self  int
+	node    *Node
+	steady  *clock.Steered // hears no witness, and only tells a leap from the time that has passed
+	started time.Time
 
-	mu sync.Mutex
-	// A reading is carried forward by the monotonic clock, so it stays good while
-	// its replica is down.
-	readings []reading // by replica
+	mu     sync.Mutex
+	keeper *timekeeping.Keeper
 }
 
-type reading struct {
-	*wire.Reading
-	at time.Time
+// A ledgerTime is a ledger's time and era, to be read without its lock.
+type ledgerTime struct {
+	now int64
+	era uint64
 }
 
-func newTimekeeper(c *clock.Clock, self, replicas int) *timekeeper {
-	return &timekeeper{clock: c, self: self, readings: make([]reading, replicas)}
+func newTimekeeper(n *Node) *timekeeper {
+	t := &timekeeper{
+		node: n, steady: clock.Steer(n.config.Clock), started: time.Now(),
+		keeper: timekeeping.New(len(n.charter.Nations[n.Nation()].Replicas), len(n.charter.Nations)),
+	}
+	t.resume()
+	return t
 }
 
-// agreed returns the latest time that a majority of the clocks have reached, or 0 until a
-// majority has been heard. While a replica is unheard, that may be the reading of a slow clock.
-// We accept this, because a ledger that runs late is safer than one that runs early, and doubtS
-// says how much later the true time may be.
-func (t *timekeeper) agreed() (now, doubtS int64) {
-	times := append(make([]int64, 0, 5), t.clock.NowMilli())
+// with calls use with the locked keeper and the present moment.
+func (t *timekeeper) with(use func(*timekeeping.Keeper, timekeeping.Moment)) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for _, r := range t.readings {
-		if r.Reading != nil {
-			times = append(times, r.MissionMs+int64(r.Speed*time.Since(r.at).Seconds()*1000))
-		}
-	}
-	majority := len(t.readings)/2 + 1
-	if len(times) < majority {
-		return 0, 0
-	}
-	slices.Sort(times)
-	now = times[len(times)-majority] / 1000
-	return now, times[majority-1]/1000 - now
+	dated, steady := t.node.machine.dated.Load(), t.steady.Read()
+	use(t.keeper, timekeeping.Moment{
+		UptimeMs: time.Since(t.started).Milliseconds(), ClockMs: t.node.config.Clock.NowMilli(), SteadyMs: steady.MissionMs - steady.SetMs,
+		Speed: t.node.Speed(), LedgerS: dated.now, Era: dated.era,
+	})
 }
 
-func (t *timekeeper) run(ctx context.Context, dial func(member int) (*grpc.ClientConn, error)) error {
-	var comparing sync.WaitGroup
-	defer comparing.Wait()
-	for member := range len(t.readings) {
-		if member == t.self {
+func (t *timekeeper) tell() (told timekeeping.Time) {
+	t.with(func(k *timekeeping.Keeper, m timekeeping.Moment) { told = k.Tell(m) })
+	return told
+}
+
+// await returns the time once it is known. A batch without one would be decided by the ledger's last
+// time, which may be hours old.
+func (t *timekeeper) await(ctx context.Context) (timekeeping.Time, error) {
+	for until := time.Now().Add(timeWithin); ; {
+		if told := t.tell(); told.Now != 0 {
+			return told, nil
+		} else if time.Now().After(until) || !clock.Pause(ctx, compareEvery/25) {
+			return told, errNoTime
+		}
+	}
+}
+
+func (t *timekeeper) reading() *wire.Reading {
+	var r timekeeping.Reading
+	t.with(func(k *timekeeping.Keeper, m timekeeping.Moment) { r = k.Read(m) })
+	return &wire.Reading{ClockMs: r.ClockMs, KeptMs: r.KeptMs, Speed: r.Speed, Era: r.Era}
+}
+
+func (t *timekeeper) run(ctx context.Context) error {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	n := t.node
+	for member := range n.charter.Nations[n.Nation()].Replicas {
+		if member == n.config.Replica {
 			continue
 		}
-		conn, err := dial(member)
+		conn, err := n.dialSibling(member)
 		if err != nil {
 			return err
 		}
-		comparing.Go(func() {
+		tasks.Go(func() {
 			defer conn.Close()
-			clock.Every(ctx, compareEvery, func() { t.compare(ctx, member, wire.NewSiblingClient(conn)) })
+			clock.Every(ctx, compareEvery, func() { t.readSibling(ctx, member, wire.NewSiblingClient(conn)) })
 		})
 	}
+	for nation, partner := range n.borrower.partners {
+		if partner != nil {
+			tasks.Go(func() { t.followPartner(ctx, nation, partner.replicas) })
+		}
+	}
+	tasks.Go(func() { t.keepMark(ctx) })
+	tasks.Go(func() { t.warn(ctx) })
 	return nil
 }
 
-func (t *timekeeper) compare(ctx context.Context, member int, sibling wire.SiblingClient) {
-	ctx, cancel := context.WithTimeout(ctx, readingTimeout)
-	defer cancel()
-	asked := time.Now()
-	r, err := sibling.Time(ctx, new(wire.TimeRequest))
-	if err != nil || time.Since(asked) > readingTimeout {
-		return
-	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.readings[member] = reading{r, time.Now()}
+type timeClient interface {
+	Time(context.Context, *wire.TimeRequest, ...grpc.CallOption) (*wire.Reading, error)
 }
 
-// Now is the mission time that the replicas agree on, or failing that this one's.
+// fetch passes on a reading with the time that it took, and reports whether it had a kept time.
+func (t *timekeeper) fetch(ctx context.Context, from timeClient, hear func(timekeeping.Moment, *wire.Reading, int64)) bool {
+	ctx, cancel := context.WithTimeout(ctx, readingTimeout)
+	defer cancel()
+	askedMs := time.Since(t.started).Milliseconds()
+	r, err := from.Time(ctx, new(wire.TimeRequest))
+	if err != nil {
+		return false
+	}
+	t.with(func(k *timekeeping.Keeper, m timekeeping.Moment) {
+		// A reading may also have waited here, while this process was paused.
+		if tookMs := m.UptimeMs - askedMs; tookMs <= readingTimeout.Milliseconds() {
+			hear(m, r, tookMs)
+			k.Tell(m) // which sets the kept clock, if this reading was the one that it lacked
+		}
+	})
+	return r.KeptMs != 0
+}
+
+func (t *timekeeper) readSibling(ctx context.Context, member int, sibling timeClient) {
+	t.fetch(ctx, sibling, func(m timekeeping.Moment, r *wire.Reading, tookMs int64) {
+		t.keeper.HearSibling(m, member, timekeeping.Reading{ClockMs: r.ClockMs, KeptMs: r.KeptMs, Speed: r.Speed, Era: r.Era}, tookMs)
+	})
+}
+
+// followPartner keeps to one of a partner's replicas for as long as that gives the time.
+func (t *timekeeper) followPartner(ctx context.Context, nation int, replicas []*grpc.ClientConn) {
+	next, misses := t.node.config.Replica, 0
+	var askedAt time.Time
+	clock.Every(ctx, compareEvery, func() {
+		if time.Since(askedAt) < partnersEvery && (misses == 0 || misses >= len(replicas)) && !t.tell().Disputed {
+			return
+		}
+		askedAt = time.Now()
+		hear := func(m timekeeping.Moment, r *wire.Reading, tookMs int64) {
+			t.keeper.HearPartner(m, nation, r.KeptMs, tookMs)
+		}
+		if t.fetch(ctx, wire.NewPartnerClient(replicas[next%len(replicas)]), hear) {
+			misses = 0
+		} else {
+			next, misses = next+1, misses+1
+		}
+	})
+}
+
+func (s *partnerService) Time(ctx context.Context, _ *wire.TimeRequest) (*wire.Reading, error) {
+	if caller, ok := wire.Caller(ctx); !ok || caller.Role != wire.Replica {
+		return nil, status.Error(codes.PermissionDenied, "only control nodes may ask for the time")
+	}
+	return &wire.Reading{KeptMs: s.node.time.tell().Now * 1000}, nil
+}
+
+// warn logs when this machine's clock and the nation's time part, and when they meet again.
+func (t *timekeeper) warn(ctx context.Context) {
+	apart := false
+	clock.Every(ctx, time.Second, func() {
+		switch leadS := t.node.ClockLeadS(); {
+		case leadS != 0 && !apart:
+			t.node.log.Warn("this machine's clock disagrees with the nation's time", "ahead_s", leadS)
+		case leadS == 0 && apart:
+			t.node.log.Info("this machine's clock agrees with the nation's time again")
+		default:
+			return
+		}
+		apart = !apart
+	})
+}
+
+// ClockLeadS is how far this machine's clock is ahead of Now, or 0 if they agree.
+func (n *Node) ClockLeadS() int64 { return n.time.tell().LeadS }
+
+// Now is the mission time that the nation goes by, or failing that this machine's.
 func (n *Node) Now() int64 {
-	if now, _ := n.time.agreed(); now != 0 {
+	if now := n.time.tell().Now; now != 0 {
 		return now
 	}
 	return n.config.Clock.Now()

@@ -1,39 +1,140 @@
-package node
+package node_test
 
 import (
+	"context"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/clock"
-	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/node"
+	"accord.example/boreal/internal/station"
 )
 
-func TestTheTrueTimeIsWithinTheDoubt(t *testing.T) {
-	for name, c := range map[string]struct {
-		replicas     int
-		aheadS       []int64 // of each sibling that has been heard
-		lagS, doubtS int64
-	}{
-		"one behind, of three":     {3, []int64{-900, 0}, 0, 0},
-		"one ahead, of three":      {3, []int64{900, 0}, 0, 0},
-		"one behind, one unheard":  {3, []int64{-900}, 900, 900},
-		"one ahead, one unheard":   {3, []int64{900}, 0, 900},
-		"two behind, two unheard":  {5, []int64{-900, -600}, 900, 900},
-		"one each way, one silent": {5, []int64{-900, 0, 900}, 0, 0},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			own, err := clock.Open(t.Context(), "")
-			if err != nil {
-				t.Fatal(err)
+// slowRelay passes connections on to an address, each byte late by the delay.
+func slowRelay(from net.Listener, to string, delay *atomic.Int64) {
+	pass := func(to, from net.Conn) {
+		type packet struct {
+			due  time.Time
+			data []byte
+		}
+		packets := make(chan packet, 4096)
+		go func() {
+			defer close(packets)
+			for {
+				data := make([]byte, 32<<10)
+				n, err := from.Read(data)
+				if err != nil {
+					return
+				}
+				packets <- packet{time.Now().Add(time.Duration(delay.Load())), data[:n]}
 			}
-			keeper := newTimekeeper(own, 0, c.replicas)
-			for i, aheadS := range c.aheadS {
-				keeper.readings[i+1] = reading{&wire.Reading{MissionMs: own.NowMilli() + aheadS*1000, Speed: 1}, time.Now()}
+		}()
+		var out io.Writer = to
+		for p := range packets {
+			time.Sleep(time.Until(p.due))
+			if _, err := out.Write(p.data); err != nil {
+				out = io.Discard
+				from.Close()
 			}
-			if now, doubtS := keeper.agreed(); own.Now()-now != c.lagS || doubtS != c.doubtS {
-				t.Errorf("%s: it lags %d s with a doubt of %d s, want %d and %d", name, own.Now()-now, doubtS, c.lagS, c.doubtS)
-			}
-		})
+		}
+		to.Close()
+	}
+	for {
+		in, err := from.Accept()
+		if err != nil {
+			return
+		}
+		if out, err := net.Dial("tcp", to); err != nil {
+			in.Close()
+		} else {
+			go pass(in, out)
+			go pass(out, in)
+		}
+	}
+}
+
+// A nation restarts while a round trip between its replicas takes 300 ms. All clocks are right.
+// It must answer, with a window that is still to come.
+func TestANationThatRestartsOnSlowLinksGrantsNoWindowInThePast(t *testing.T) {
+	if os.Getenv("BOREAL_LONG") == "" {
+		t.Skip("it takes seconds; set BOREAL_LONG=1")
+	}
+	t.Parallel()
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	listen := func(host byte) net.Listener {
+		listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 67, 0, host)})
+		must(err)
+		t.Cleanup(func() { listener.Close() })
+		return listener
+	}
+	c, keys, err := charter.Reference(charter.Size{Nations: 1, Replicas: 3, Stations: 1, Satellites: 1})
+	must(err)
+	var delay atomic.Int64
+	var behind, dirs []string
+	for i := range c.Nations[0].Replicas {
+		front, back := listen(byte(1+i)), listen(byte(11+i))
+		back.Close()
+		c.Nations[0].Replicas[i].Address = front.Addr().String()
+		behind, dirs = append(behind, back.Addr().String()), append(dirs, t.TempDir())
+		go slowRelay(front, behind[i], &delay)
+	}
+	dish, dishDir := listen(21), t.TempDir()
+	c.Stations[0].Address, c.Satellites[0].Address = dish.Addr().String(), "127.0.0.1:1"
+	must(keys.SignAll(c))
+	mission := clock.Fixed(clock.Setting{Mission: c.Start, Wall: time.Now(), Speed: 1000})
+
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	s, err := station.Open(station.Config{Charter: c, Key: keys.Stations[0], Clock: mission, DataDir: dishDir})
+	must(err)
+	running.Go(func() { _ = s.Run(t.Context(), dish) })
+	start := func(found bool) (first *node.Node, stop func()) {
+		ctx, cancel := context.WithCancel(t.Context())
+		var group sync.WaitGroup
+		for i := len(dirs) - 1; i >= 0; i-- {
+			n, err := node.Open(node.Config{
+				Charter: c, Replica: i, Key: keys.Replicas[0][i], NationKey: keys.Nations[0], Dir: dirs[i], Listen: behind[i], Found: found,
+				Clock: mission, ElectionTimeout: 2 * time.Second, Log: slog.New(slog.DiscardHandler),
+			})
+			must(err)
+			group.Go(func() { _ = n.Run(ctx) })
+			first = n
+		}
+		return first, func() { cancel(); group.Wait() }
+	}
+	submit := func(n *node.Node, id string) (o *ledger.Order, sentAt int64) {
+		for until := time.Now().Add(25 * time.Second); o == nil && time.Now().Before(until); time.Sleep(100 * time.Millisecond) {
+			sentAt = mission.Now()
+			o, _ = n.Submit(t.Context(), &ledger.Request{Id: id, DurationS: 5}, "")
+		}
+		return o, sentAt
+	}
+
+	n, stop := start(true)
+	before, _ := submit(n, "before")
+	if stop(); before == nil {
+		t.Fatal("the nation never answered")
+	}
+	delay.Store(int64(150 * time.Millisecond))
+	must(mission.SleepUntil(t.Context(), mission.Now()+3*3600))
+	n, stop = start(false)
+	defer stop()
+	if o, sentAt := submit(n, "after"); o == nil {
+		t.Error("the nation never answered again")
+	} else if o.Start != 0 && o.Start < sentAt {
+		t.Errorf("the order is %s, for a window that opened %v before it was sent", o.State.Word(), time.Duration(sentAt-o.Start)*time.Second)
 	}
 }

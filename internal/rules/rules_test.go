@@ -34,14 +34,14 @@ var layers = [][]string{
 	{"wire", "clock", "logbook", "store/disk"},
 	{"socket"},
 	{"lending"},
-	{"ledger", "mirror", "onboard"},
+	{"ledger", "mirror", "onboard", "timekeeping"},
 	{"escrow", "chain", "antenna"},
 	{"charter"},
 	{"orbit", "msg", "store", "durable", "strict", "knownbug"},
 	{"client"},
 }
 
-var pure = []string{"escrow", "ledger", "lending", "onboard", "chain", "mirror", "antenna"}
+var pure = []string{"escrow", "ledger", "lending", "onboard", "chain", "mirror", "antenna", "timekeeping"}
 
 // harmless are the packages from elsewhere that a pure one may import. Where
 // names are listed, it may use only those.

@@ -61,7 +61,7 @@ func (s *server) viewStatus() client.Status {
 	now, own := s.node.Status(), s.node.Feed().Partner(s.nation)
 	status := client.Status{
 		Nation: s.nation, Name: s.charter.Nations[s.nation].Name, MissionTime: moment(s.node.Now()), Speed: s.node.Speed(),
-		Ready: now.Ready, Waiting: now.Waiting, Halted: now.Halted, AsksSent: now.AsksSent,
+		Ready: now.Ready, Waiting: now.Waiting, Halted: now.Halted, AsksSent: now.AsksSent, ClockLeadS: s.node.ClockLeadS(),
 		Raft: client.Raft{
 			Replica: s.node.Endpoint().Self().Index, Replicas: len(s.leaderHints), Leader: now.Leader,
 			Term: now.Term, Committed: now.Commit, Applied: now.Applied,

@@ -1130,11 +1130,13 @@ func (*TimeRequest) Descriptor() ([]byte, []int) {
 	return file_internal_wire_wire_proto_rawDescGZIP(), []int{17}
 }
 
-// A Reading is what one replica's mission clock showed.
+// A Reading is what one replica's clocks showed; see package timekeeping.
 type Reading struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	MissionMs     int64                  `protobuf:"varint,1,opt,name=mission_ms,json=missionMs,proto3" json:"mission_ms,omitempty"`
+	ClockMs       int64                  `protobuf:"varint,1,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	Speed         float64                `protobuf:"fixed64,2,opt,name=speed,proto3" json:"speed,omitempty"`
+	KeptMs        int64                  `protobuf:"varint,3,opt,name=kept_ms,json=keptMs,proto3" json:"kept_ms,omitempty"` // 0 if it has none
+	Era           uint64                 `protobuf:"varint,4,opt,name=era,proto3" json:"era,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1169,9 +1171,9 @@ func (*Reading) Descriptor() ([]byte, []int) {
 	return file_internal_wire_wire_proto_rawDescGZIP(), []int{18}
 }
 
-func (x *Reading) GetMissionMs() int64 {
+func (x *Reading) GetClockMs() int64 {
 	if x != nil {
-		return x.MissionMs
+		return x.ClockMs
 	}
 	return 0
 }
@@ -1179,6 +1181,20 @@ func (x *Reading) GetMissionMs() int64 {
 func (x *Reading) GetSpeed() float64 {
 	if x != nil {
 		return x.Speed
+	}
+	return 0
+}
+
+func (x *Reading) GetKeptMs() int64 {
+	if x != nil {
+		return x.KeptMs
+	}
+	return 0
+}
+
+func (x *Reading) GetEra() uint64 {
+	if x != nil {
+		return x.Era
 	}
 	return 0
 }
@@ -1254,15 +1270,17 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\aRecords\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\"\r\n" +
-	"\vTimeRequest\">\n" +
-	"\aReading\x12\x1d\n" +
-	"\n" +
-	"mission_ms\x18\x01 \x01(\x03R\tmissionMs\x12\x14\n" +
-	"\x05speed\x18\x02 \x01(\x01R\x05speed2\xac\x01\n" +
+	"\vTimeRequest\"e\n" +
+	"\aReading\x12\x19\n" +
+	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12\x14\n" +
+	"\x05speed\x18\x02 \x01(\x01R\x05speed\x12\x17\n" +
+	"\akept_ms\x18\x03 \x01(\x03R\x06keptMs\x12\x10\n" +
+	"\x03era\x18\x04 \x01(\x04R\x03era2\xe4\x01\n" +
 	"\aPartner\x12.\n" +
 	"\x06Follow\x12\x13.boreal.wire.Cursor\x1a\r.boreal.Chunk0\x01\x12)\n" +
 	"\x06Borrow\x12\v.boreal.Ask\x1a\x12.boreal.wire.Taken\x12F\n" +
-	"\fCertificates\x12 .boreal.wire.CertificatesRequest\x1a\x14.boreal.wire.Carried2I\n" +
+	"\fCertificates\x12 .boreal.wire.CertificatesRequest\x1a\x14.boreal.wire.Carried\x126\n" +
+	"\x04Time\x12\x18.boreal.wire.TimeRequest\x1a\x14.boreal.wire.Reading2I\n" +
 	"\aStation\x12>\n" +
 	"\x06Attach\x12\x16.boreal.wire.ToStation\x1a\x18.boreal.wire.FromStation(\x010\x012C\n" +
 	"\tSatellite\x126\n" +
@@ -1335,23 +1353,25 @@ var file_internal_wire_wire_proto_depIdxs = []int32{
 	2,  // 16: boreal.wire.Partner.Follow:input_type -> boreal.wire.Cursor
 	24, // 17: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
 	0,  // 18: boreal.wire.Partner.Certificates:input_type -> boreal.wire.CertificatesRequest
-	4,  // 19: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
-	10, // 20: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
-	17, // 21: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
-	12, // 22: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
-	14, // 23: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
-	14, // 24: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
-	25, // 25: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
-	3,  // 26: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
-	1,  // 27: boreal.wire.Partner.Certificates:output_type -> boreal.wire.Carried
-	7,  // 28: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
-	11, // 29: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
-	18, // 30: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
-	13, // 31: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
-	15, // 32: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
-	16, // 33: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
-	25, // [25:34] is the sub-list for method output_type
-	16, // [16:25] is the sub-list for method input_type
+	17, // 19: boreal.wire.Partner.Time:input_type -> boreal.wire.TimeRequest
+	4,  // 20: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
+	10, // 21: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
+	17, // 22: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
+	12, // 23: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
+	14, // 24: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
+	14, // 25: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
+	25, // 26: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
+	3,  // 27: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
+	1,  // 28: boreal.wire.Partner.Certificates:output_type -> boreal.wire.Carried
+	18, // 29: boreal.wire.Partner.Time:output_type -> boreal.wire.Reading
+	7,  // 30: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
+	11, // 31: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
+	18, // 32: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
+	13, // 33: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
+	15, // 34: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
+	16, // 35: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
+	26, // [26:36] is the sub-list for method output_type
+	16, // [16:26] is the sub-list for method input_type
 	16, // [16:16] is the sub-list for extension type_name
 	16, // [16:16] is the sub-list for extension extendee
 	0,  // [0:16] is the sub-list for field type_name

@@ -26,6 +26,7 @@ const (
 	Partner_Follow_FullMethodName       = "/boreal.wire.Partner/Follow"
 	Partner_Borrow_FullMethodName       = "/boreal.wire.Partner/Borrow"
 	Partner_Certificates_FullMethodName = "/boreal.wire.Partner/Certificates"
+	Partner_Time_FullMethodName         = "/boreal.wire.Partner/Time"
 )
 
 // PartnerClient is the client API for Partner service.
@@ -43,6 +44,8 @@ type PartnerClient interface {
 	// Certificates is for a caller that is far behind in the authority log, which
 	// has them too. They may be taken in in any order.
 	Certificates(ctx context.Context, in *CertificatesRequest, opts ...grpc.CallOption) (*Carried, error)
+	// Time gives the time that the nation goes by, as kept_ms.
+	Time(ctx context.Context, in *TimeRequest, opts ...grpc.CallOption) (*Reading, error)
 }
 
 type partnerClient struct {
@@ -92,6 +95,16 @@ func (c *partnerClient) Certificates(ctx context.Context, in *CertificatesReques
 	return out, nil
 }
 
+func (c *partnerClient) Time(ctx context.Context, in *TimeRequest, opts ...grpc.CallOption) (*Reading, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Reading)
+	err := c.cc.Invoke(ctx, Partner_Time_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // PartnerServer is the server API for Partner service.
 // All implementations must embed UnimplementedPartnerServer
 // for forward compatibility.
@@ -107,6 +120,8 @@ type PartnerServer interface {
 	// Certificates is for a caller that is far behind in the authority log, which
 	// has them too. They may be taken in in any order.
 	Certificates(context.Context, *CertificatesRequest) (*Carried, error)
+	// Time gives the time that the nation goes by, as kept_ms.
+	Time(context.Context, *TimeRequest) (*Reading, error)
 	mustEmbedUnimplementedPartnerServer()
 }
 
@@ -125,6 +140,9 @@ func (UnimplementedPartnerServer) Borrow(context.Context, *msg.Ask) (*Taken, err
 }
 func (UnimplementedPartnerServer) Certificates(context.Context, *CertificatesRequest) (*Carried, error) {
 	return nil, status.Error(codes.Unimplemented, "method Certificates not implemented")
+}
+func (UnimplementedPartnerServer) Time(context.Context, *TimeRequest) (*Reading, error) {
+	return nil, status.Error(codes.Unimplemented, "method Time not implemented")
 }
 func (UnimplementedPartnerServer) mustEmbedUnimplementedPartnerServer() {}
 func (UnimplementedPartnerServer) testEmbeddedByValue()                 {}
@@ -194,6 +212,24 @@ func _Partner_Certificates_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Partner_Time_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TimeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PartnerServer).Time(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Partner_Time_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PartnerServer).Time(ctx, req.(*TimeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Partner_ServiceDesc is the grpc.ServiceDesc for Partner service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -208,6 +244,10 @@ var Partner_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Certificates",
 			Handler:    _Partner_Certificates_Handler,
+		},
+		{
+			MethodName: "Time",
+			Handler:    _Partner_Time_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -1109,14 +1109,24 @@ func (m *Reading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Era != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Era))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.KeptMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptMs))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Speed != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.Speed))))
 		i--
 		dAtA[i] = 0x11
 	}
-	if m.MissionMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MissionMs))
+	if m.ClockMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockMs))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -1554,11 +1564,17 @@ func (m *Reading) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.MissionMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.MissionMs))
+	if m.ClockMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClockMs))
 	}
 	if m.Speed != 0 {
 		n += 9
+	}
+	if m.KeptMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeptMs))
+	}
+	if m.Era != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Era))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3728,9 +3744,9 @@ func (m *Reading) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MissionMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockMs", wireType)
 			}
-			m.MissionMs = 0
+			m.ClockMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3740,7 +3756,7 @@ func (m *Reading) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.MissionMs |= int64(b&0x7F) << shift
+				m.ClockMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3756,6 +3772,44 @@ func (m *Reading) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Speed = float64(math.Float64frombits(v))
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptMs", wireType)
+			}
+			m.KeptMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Era", wireType)
+			}
+			m.Era = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Era |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

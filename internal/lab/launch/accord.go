@@ -214,6 +214,23 @@ func (a *Accord) RunAt(wall time.Time) (clock.Setting, error) {
 	return setting, err
 }
 
+// Advance lets time pass at once for every process, and leaves the clock standing. They would take
+// a step of a running clock for a fault.
+func (a *Accord) Advance(by time.Duration) error {
+	a.mu.Lock()
+	a.folder.Clock = clock.Setting{Mission: a.clock.Setting().At(time.Now()).Add(by)}
+	setting, err := a.folder.Clock, a.folder.save()
+	a.mu.Unlock()
+	if err = errors.Join(err, setting.Save(a.folder.path(clocksDir, trueClockFile))); err != nil {
+		return err
+	}
+	a.clock.Set(setting)
+	for _, p := range a.processes {
+		err = errors.Join(err, p.change(p.retime))
+	}
+	return err
+}
+
 // Stop ends every process and stops the clock. The folder stays, to be resumed.
 // It may be called more than once.
 func (a *Accord) Stop() error { return a.stop() }

@@ -1,0 +1,120 @@
+package trials
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"accord.example/boreal/client"
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/lab/launch"
+)
+
+// All of a nation's replicas are killed, and start again hours later. Every clock is right.
+func TestTheFirstOrdersAfterAnOutageGetWindowsThatAreStillToCome(t *testing.T) {
+	long(t)
+	const rounds = 4
+	tr := start(t, launch.Config{Size: charter.Size{Nations: 1, Satellites: rounds}, Speed: 3000})
+	for round := range rounds {
+		restart := tr.kill(launch.AllReplicas(0))
+		tr.must(tr.accord.Clock().SleepUntil(t.Context(), tr.now().Unix()+9000))
+		ctx := tr.ctx()
+		var desks sync.WaitGroup
+		for replica := range 3 {
+			desk := tr.replica(0, replica)
+			desks.Go(func() {
+				// Each try has its own id, so an answer is never that of an earlier try.
+				for try := 0; ctx.Err() == nil; try++ {
+					sent := tr.now()
+					o, err := desk.Submit(ctx, client.Request{ID: fmt.Sprintf("a%d-%d-%d", round, replica, try), Satellite: new(round), DurationS: 1})
+					if err != nil {
+						time.Sleep(2 * time.Millisecond)
+						continue
+					}
+					if o.Window != nil && o.Window.Start.Before(sent) {
+						t.Errorf("restart %d: replica %d answers %s, with a window that opened %v before the order was sent", round, replica, o.State, sent.Sub(o.Window.Start))
+					}
+					return
+				}
+				t.Errorf("restart %d: replica %d never answered", round, replica)
+			})
+		}
+		restart()
+		desks.Wait()
+	}
+}
+
+// expectRightTime fails unless a nation's ledger dates a new order by the true time.
+func (tr trial) expectRightTime(nation int, id string) {
+	tr.Helper()
+	tr.granted(nation, during(id, tr.hour(10), 1))
+	var order client.Order
+	tr.await(func(ctx context.Context) (err error) {
+		order, err = tr.desks[nation].Order(ctx, id)
+		return err
+	})
+	if off := order.History[0].At.Sub(tr.now()); off.Abs() > time.Minute {
+		tr.Fatalf("order %s is dated %v from now", id, off)
+	}
+}
+
+// awaitLead waits until a replica has noticed how far its machine's clock is ahead.
+func (tr trial) awaitLead(nation, replica int, leadS int64) {
+	tr.Helper()
+	tr.await(func(ctx context.Context) error {
+		status, err := tr.replica(nation, replica).Status(ctx)
+		return unless(status.ClockLeadS == leadS, err, "replica %d takes its clock to be %d s ahead", replica, status.ClockLeadS)
+	})
+}
+
+func TestABadTimeServerMovesNoLedgerThoughAllItsReplicasRestart(t *testing.T) {
+	const yearS = 365 * 24 * 3600
+	tr := start(t, launch.Config{Size: charter.Size{Nations: 1}})
+	tr.expectRightTime(0, "before")
+	tr.awaitTimeMarks(3)
+	tr.fault(tr.accord.Skew(tr.ctx(), launch.AllReplicas(0), yearS))
+	for replica := range 3 {
+		tr.awaitLead(0, replica, yearS)
+	}
+	tr.expectRightTime(0, "running")
+	tr.kill(launch.AllReplicas(0))()
+	tr.expectRightTime(0, "restarted")
+	tr.checkSaved()
+}
+
+// awaitTimeMarks returns the files in which replicas keep the time across a restart.
+func (tr trial) awaitTimeMarks(count int) (marks []string) {
+	tr.Helper()
+	tr.await(func(context.Context) (err error) {
+		marks, err = filepath.Glob(filepath.Join(tr.accord.Dir(), "data", "*", "time.json"))
+		marks = slices.DeleteFunc(marks, func(path string) bool { // those from before the clock was started
+			var mark clock.Mark
+			text, _ := os.ReadFile(path)
+			_ = json.Unmarshal(text, &mark)
+			_, current := tr.accord.Clock().Carry(mark)
+			return !current
+		})
+		return unless(len(marks) == count, err, "only %v have been saved", marks)
+	})
+	return marks
+}
+
+func TestClocksThatGoWrongInTurnMoveNoLedger(t *testing.T) {
+	const dayS = 24 * 3600
+	tr := start(t, launch.Config{Size: charter.Size{Nations: 1}})
+	tr.expectRightTime(0, "before")
+	tr.awaitTimeMarks(3)
+	tr.fault(tr.accord.Skew(tr.ctx(), launch.Replica(0, 0), dayS))
+	tr.awaitLead(0, 0, dayS)
+	tr.kill(launch.Replica(0, 0))
+	tr.fault(tr.accord.Skew(tr.ctx(), launch.Replica(0, 1), dayS))
+	tr.awaitLead(0, 1, dayS)
+	tr.expectRightTime(0, "after")
+}

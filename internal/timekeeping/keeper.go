@@ -1,0 +1,246 @@
+// Package timekeeping decides what time a nation's ledger is told. It has no clock of its own:
+// readings go in, and the time comes out.
+//
+// Each replica has two clocks. The machine's clock is set from outside, and may leap. The kept
+// clock is set once, and then runs with the machine's monotonic clock. The nation goes by the time
+// that a majority of the kept clocks have reached, so no wrong clock moves it, nor do all of them
+// if they leap together.
+//
+// A kept clock follows a leap of most machines' clocks only on a second opinion: a sibling's kept
+// clock, most of the partners, or an administrator, who begins a new era. If no replica has a kept
+// clock, as when all their machines have restarted, they believe the machines.
+//
+// Nothing waits for a partner, and partners can't move the time by themselves.
+package timekeeping
+
+import "slices"
+
+const (
+	// A sibling's reading counts for only this much longer than the next should take to come.
+	// Otherwise a replica that died with a wrong clock would make a majority with the next clock to
+	// go wrong.
+	siblingFreshMs = 1000
+	partnerFreshMs = 15_000
+
+	// UnknownS is the doubt when nothing says how late it may be.
+	UnknownS = 100 * 365 * 24 * 3600
+)
+
+// A Moment is what a replica can see for itself.
+type Moment struct {
+	UptimeMs int64   // wall time since it started, by the monotonic clock
+	ClockMs  int64   // mission time, by the machine's clock
+	SteadyMs int64   // mission time from any origin, by the monotonic clock
+	Speed    float64 // mission seconds to a wall second
+	LedgerS  int64   // the time of its copy of the ledger
+	Era      uint64  // how often an administrator has set that
+}
+
+// toleranceMs is how far apart two clocks may be and still agree.
+func (m Moment) toleranceMs() int64 { return max(5000, int64(500*m.Speed)) }
+
+// agree reports whether two spans overlap, give or take the tolerance.
+func (m Moment) agree(a, b span) bool {
+	return a.earliest <= b.latest+m.toleranceMs() && b.earliest <= a.latest+m.toleranceMs()
+}
+
+// A Reading is what one replica tells another.
+type Reading struct {
+	ClockMs int64
+	KeptMs  int64 // 0 until that clock is set
+	Speed   float64
+	Era     uint64
+}
+
+// A Time is what a replica dates its proposals with.
+type Time struct {
+	Now    int64 // 0 while it can't tell
+	DoubtS int64 // how much later it may really be
+	Era    uint64
+	// CountedFrom is the time since which the monotonic clock has measured the way to Now.
+	CountedFrom int64
+	// Clocks is what a majority of the machines' clocks agree on, or 0 if none does.
+	Clocks int64
+	// Disputed says that they don't agree on Now.
+	Disputed bool
+	// LeadS is how far this machine's clock is ahead of Now, or 0 if they agree.
+	LeadS int64
+}
+
+// A Keeper is one replica's part in keeping the time. It is not safe for concurrent use.
+type Keeper struct {
+	siblings []heard // by replica
+	partners []heard // by nation
+
+	state    state
+	era      uint64
+	offsetMs int64 // from the monotonic clock to the kept one
+	setToMs  int64 // what the kept clock was last set to
+
+	patientToMs int64 // the uptime until which it waits for the last siblings
+}
+
+type state int
+
+const (
+	unset state = iota
+	// The machines' clocks were behind the ledger when the replica started. The kept clock runs on
+	// from the ledger's time, and so is late by an outage of unknown length.
+	guessed
+	set
+)
+
+// New returns the keeper of a replica that has just started.
+func New(replicas, nations int) *Keeper {
+	return &Keeper{siblings: make([]heard, replicas), partners: make([]heard, nations), patientToMs: siblingFreshMs}
+}
+
+// Resume takes up the kept clock of an earlier process, which showed markedMs then and would show
+// nowMs now.
+func (k *Keeper) Resume(m Moment, era uint64, markedMs, nowMs int64) {
+	k.state, k.era, k.offsetMs, k.setToMs = set, era, nowMs-m.SteadyMs, markedMs
+}
+
+// Read returns the replica's own reading.
+func (k *Keeper) Read(m Moment) Reading {
+	r := Reading{ClockMs: m.ClockMs, Speed: m.Speed, Era: m.Era}
+	if k.state == set && k.era == m.Era {
+		r.KeptMs = m.SteadyMs + k.offsetMs
+	}
+	return r
+}
+
+// HearSibling takes another replica's reading, which took so much wall time to fetch.
+func (k *Keeper) HearSibling(m Moment, replica int, r Reading, tookMs int64) {
+	k.siblings[replica] = heard{r, m.UptimeMs, tookMs, m.UptimeMs + 2*tookMs + siblingFreshMs}
+}
+
+// HearPartner takes the time that another nation says that it goes by.
+func (k *Keeper) HearPartner(m Moment, nation int, nowMs, tookMs int64) {
+	const lastMs = 1 << 50 // far from overflow
+	if 0 < nowMs && nowMs < lastMs {
+		k.partners[nation] = heard{Reading{KeptMs: nowMs, Speed: m.Speed}, m.UptimeMs, tookMs, m.UptimeMs + partnerFreshMs}
+	}
+}
+
+// Tell returns the time.
+func (k *Keeper) Tell(m Moment) Time {
+	if k.era != m.Era {
+		k.state, k.era = unset, m.Era
+	}
+	clocks, kept := append(make([]span, 0, 5), instant(m.ClockMs)), make([]span, 0, 5)
+	// A replica whose two clocks agree lets no slow reading hold it back, if that allows for its time.
+	var sureMs int64
+	if k.state == set && m.agree(instant(m.SteadyMs+k.offsetMs), clocks[0]) {
+		sureMs = m.ClockMs
+	}
+	for _, s := range k.siblings {
+		if s.fresh(m) {
+			clocks = append(clocks, s.now(m, s.ClockMs).from(sureMs))
+			if s.KeptMs != 0 && s.Era == m.Era {
+				kept = append(kept, s.now(m, s.KeptMs).from(sureMs))
+			}
+		}
+	}
+	t, majority := Time{Era: m.Era, Disputed: true}, len(k.siblings)/2+1
+	shown, agreed := vote(m, clocks, majority)
+	enough := len(clocks) >= majority
+	if agreed = agreed && enough; agreed {
+		t.Clocks = shown.earliest / 1000
+	}
+	if k.state == unset && len(kept) == 0 && len(clocks) < len(k.siblings) {
+		if !enough {
+			k.patientToMs = m.UptimeMs + siblingFreshMs
+		}
+		if m.UptimeMs < k.patientToMs {
+			return t // a sibling that is still unheard may have kept the time
+		}
+	}
+	k.steer(m, shown, agreed, kept)
+
+	told, own := shown, instant(m.SteadyMs+k.offsetMs)
+	switch {
+	case !enough && (k.state != set || !m.agree(own, clocks[0])):
+		return t // too few siblings are heard to say which of its two clocks is right
+	case k.state == set:
+		told, _ = vote(m, append(kept, own), majority)
+	case k.state == guessed:
+		told = span{own.earliest, own.earliest + UnknownS*1000}
+	}
+	if k.state != guessed && m.agree(told, instant(shown.earliest)) && m.agree(instant(told.earliest), shown) {
+		told.earliest, t.Disputed = shown.earliest, !agreed // so that small corrections of the clocks count
+	} else {
+		told.latest += m.toleranceMs() // the ledger may have followed such a correction
+	}
+	t.Now = told.earliest / 1000
+	t.DoubtS = max(told.latest, shown.latest, k.accordHasReached(m, told))/1000 - t.Now
+	if !m.agree(instant(told.earliest), clocks[0]) {
+		t.LeadS = m.ClockMs/1000 - t.Now
+	}
+	if t.CountedFrom = t.Now; k.state != unset {
+		t.CountedFrom = min(k.setToMs/1000, t.Now)
+	}
+	return t
+}
+
+// steer sets the kept clock if there is reason to. It is given what the machines' clocks show,
+// and the siblings' kept clocks.
+func (k *Keeper) steer(m Moment, shown span, agreed bool, kept []span) {
+	own, ledgerMs := instant(m.SteadyMs+k.offsetMs), m.LedgerS*1000
+	switch {
+	case agreed && k.state == set && m.agree(own, shown):
+	case agreed && slices.ContainsFunc(kept, func(s span) bool { return m.agree(s, shown) }):
+		k.setTo(m, shown)
+	case k.state != set && len(kept) > 0:
+		k.setTo(m, slices.MinFunc(kept, byEarliest))
+	case k.state != set && shown.latest < ledgerMs-m.toleranceMs():
+		if k.state == unset && agreed {
+			k.state, k.offsetMs, k.setToMs = guessed, ledgerMs-m.SteadyMs, ledgerMs
+		}
+	case k.state != set && agreed:
+		k.setTo(m, shown)
+	case agreed && shown.earliest > own.latest && k.partnersConfirm(m, shown):
+		// Only forward: satellites count on from each time that the ledger has signed.
+		k.setTo(m, shown)
+	}
+	// For the same reason, a kept clock never stays behind the ledger, which would then stand still.
+	if k.state != unset && m.SteadyMs+k.offsetMs < ledgerMs-m.toleranceMs() {
+		k.offsetMs, k.setToMs = ledgerMs-m.SteadyMs, ledgerMs
+	}
+}
+
+func (k *Keeper) setTo(m Moment, to span) {
+	k.state, k.setToMs = set, to.earliest
+	if m.agree(to, instant(m.ClockMs)) {
+		k.setToMs = m.ClockMs // our own reading is fresher than one that has crossed the network
+	}
+	k.offsetMs = k.setToMs - m.SteadyMs
+}
+
+// partnersConfirm reports whether most of the partners go by a time.
+func (k *Keeper) partnersConfirm(m Moment, shown span) bool {
+	confirming := 0
+	for _, p := range k.partners {
+		if p.fresh(m) && m.agree(p.now(m, p.KeptMs), shown) {
+			confirming++
+		}
+	}
+	return confirming > (len(k.partners)-1)/2
+}
+
+// accordHasReached returns the time that a majority of the nations say that they have reached, if
+// that is clearly later than ours, and otherwise 0. So many could revoke this nation anyway.
+func (k *Keeper) accordHasReached(m Moment, ours span) int64 {
+	var later []span
+	for _, p := range k.partners {
+		if theirs := p.now(m, p.KeptMs); p.fresh(m) && theirs.earliest > ours.latest+m.toleranceMs() {
+			later = append(later, theirs)
+		}
+	}
+	majority := len(k.partners)/2 + 1
+	if len(later) < majority {
+		return 0
+	}
+	slices.SortFunc(later, byEarliest)
+	return later[len(later)-majority].latest
+}

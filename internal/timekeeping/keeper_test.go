@@ -1,0 +1,307 @@
+package timekeeping
+
+import (
+	"slices"
+	"testing"
+)
+
+const (
+	began   = 1_800_000_000
+	nations = 7
+	dayS    = 86_400
+	yearS   = 365 * dayS
+)
+
+// A group is one nation's replicas at real speed, and what its partners say.
+type group struct {
+	*testing.T
+	nowMs    int64
+	replicas []*replica
+	partners []int64 // how far ahead each that is heard says that it is
+	ledgerS  int64
+	era      uint64
+}
+
+type replica struct {
+	*Keeper            // nil while it is down
+	startedMs          int64
+	aheadS, steadyLagS int64 // of its machine's clock, and its monotonic one
+}
+
+// newGroup starts replicas whose clocks are so far ahead.
+func newGroup(t *testing.T, aheadS ...int64) *group {
+	g := &group{T: t, nowMs: began * 1000, ledgerS: began}
+	for i, s := range aheadS {
+		g.replicas = append(g.replicas, &replica{aheadS: s})
+		g.replicas[i].Keeper, g.replicas[i].startedMs = New(len(aheadS), nations), g.nowMs
+	}
+	return g
+}
+
+func running(t *testing.T) *group {
+	g := newGroup(t, 0, 0, 0)
+	g.wait(5)
+	return g
+}
+
+func (g *group) start(replicas ...int) {
+	for _, i := range replicas {
+		g.replicas[i].Keeper, g.replicas[i].startedMs = New(len(g.replicas), nations), g.nowMs
+	}
+}
+
+func (g *group) kill(replicas ...int) {
+	for _, i := range replicas {
+		g.replicas[i].Keeper = nil
+	}
+}
+
+func (g *group) skew(aheadS int64, replicas ...int) {
+	for _, i := range replicas {
+		g.replicas[i].aheadS = aheadS
+	}
+}
+
+func (g *group) moment(r *replica) Moment {
+	return Moment{
+		UptimeMs: g.nowMs - r.startedMs, ClockMs: g.nowMs + r.aheadS*1000, SteadyMs: g.nowMs - r.startedMs - r.steadyLagS*1000,
+		Speed: 1, LedgerS: g.ledgerS, Era: g.era,
+	}
+}
+
+func (g *group) tell(i int) Time { return g.replicas[i].Tell(g.moment(g.replicas[i])) }
+
+// wait lets the replicas compare their clocks, and each date a batch, four times a second.
+func (g *group) wait(seconds int64) {
+	for range 4 * seconds {
+		g.nowMs += 250
+		for i, r := range g.replicas {
+			if r.Keeper == nil {
+				continue
+			}
+			for j, sibling := range g.replicas {
+				if j != i && sibling.Keeper != nil {
+					r.HearSibling(g.moment(r), j, sibling.Read(g.moment(sibling)), 0)
+				}
+			}
+			for nation, aheadS := range g.partners {
+				r.HearPartner(g.moment(r), nation+1, g.nowMs+aheadS*1000, 0)
+			}
+			g.ledgerS = max(g.ledgerS, g.tell(i).Now)
+		}
+	}
+}
+
+// outage keeps all the replicas down for a time, and restarts their machines.
+func (g *group) outage(seconds int64) {
+	g.nowMs += seconds * 1000
+	g.start(0, 1, 2)
+}
+
+// expect wants the ledger, and each replica that is up, to be so far ahead of the truth.
+func (g *group) expect(aheadS, doubtS int64) {
+	g.Helper()
+	want := g.nowMs/1000 + aheadS
+	for i, r := range g.replicas {
+		if r.Keeper == nil {
+			continue
+		}
+		if told := g.tell(i); apart(told.Now, want) > 1 || apart(g.ledgerS, want) > 1 || told.DoubtS < doubtS || told.DoubtS > doubtS+6 {
+			g.Errorf("replica %d is %d s ahead with a doubt of %d s, and the ledger %d s; want %d and %d",
+				i, told.Now-g.nowMs/1000, told.DoubtS, g.ledgerS-g.nowMs/1000, aheadS, doubtS)
+		}
+	}
+}
+
+func times(count int, aheadS int64) []int64 { return slices.Repeat([]int64{aheadS}, count) }
+
+func TestTheTrueTimeIsWithinTheDoubt(t *testing.T) {
+	for name, c := range map[string]struct {
+		replicas     int
+		aheadS       []int64 // of each sibling that has been heard
+		lagS, doubtS int64
+	}{
+		"one behind, of three":     {3, []int64{-900, 0}, 0, 0},
+		"one ahead, of three":      {3, []int64{900, 0}, 0, 0},
+		"one behind, one unheard":  {3, []int64{-900}, 900, 900},
+		"one ahead, one unheard":   {3, []int64{900}, 0, 900},
+		"two behind, two unheard":  {5, []int64{-900, -600}, 900, 900},
+		"one each way, one silent": {5, []int64{-900, 0, 900}, 0, 0},
+	} {
+		k, m := New(c.replicas, nations), Moment{UptimeMs: siblingFreshMs, ClockMs: began * 1000, Speed: 1}
+		for i, aheadS := range c.aheadS {
+			k.HearSibling(m, i+1, Reading{ClockMs: m.ClockMs + aheadS*1000, Speed: 1}, 0)
+		}
+		if told := k.Tell(m); began-told.Now != c.lagS || told.DoubtS != c.doubtS {
+			t.Errorf("%s: it lags %d s with a doubt of %d s, want %d and %d", name, began-told.Now, told.DoubtS, c.lagS, c.doubtS)
+		}
+	}
+}
+
+func TestClocksThatGoWrongInTurnMakeNoMajority(t *testing.T) {
+	for _, aheadS := range []int64{-3000, dayS} {
+		g := running(t)
+		g.partners = times(nations-1, aheadS) // they would confirm a majority of the clocks
+		g.skew(aheadS, 0)
+		g.wait(2)
+		g.kill(0)
+		g.wait(2)
+		g.skew(aheadS, 1)
+		g.wait(2)
+		g.expect(0, max(aheadS, 0))
+		g.start(1)
+		g.wait(2)
+		g.expect(0, max(aheadS, 0))
+	}
+}
+
+func TestABadTimeServerMovesNothingThroughARollingRestart(t *testing.T) {
+	for _, partners := range [][]int64{nil, times(6, 0), slices.Concat(times(3, yearS), times(3, 0))} {
+		for _, aheadS := range []int64{-3000, yearS} {
+			g := running(t)
+			g.partners = partners
+			g.skew(aheadS, 0, 1, 2)
+			for i := range g.replicas {
+				g.start(i)
+				g.wait(3)
+				g.expect(0, max(aheadS, 0))
+			}
+			if clockS := g.tell(0).LeadS; clockS != aheadS {
+				t.Errorf("the alarm says that the machine is %d s ahead, want %d", clockS, aheadS)
+			}
+			g.skew(0, 0, 1, 2)
+			g.wait(1)
+			g.expect(0, 0)
+		}
+	}
+}
+
+// A frozen virtual machine's monotonic clock stands still, so to it the true time is a leap.
+func TestATrueLeapNeedsASecondOpinion(t *testing.T) {
+	suspended := func(replicas ...int) *group {
+		g := running(t)
+		g.nowMs += dayS * 1000
+		for _, i := range replicas {
+			g.replicas[i].steadyLagS = dayS
+		}
+		g.wait(2)
+		return g
+	}
+	suspended(0, 1).expect(0, 0)
+
+	g := suspended(0, 1, 2)
+	g.expect(-dayS, dayS)
+	g.partners = times(4, 0)
+	g.wait(1)
+	g.expect(0, 0)
+
+	g = suspended(0, 1, 2)
+	g.ledgerS, g.era = g.tell(0).Clocks, 1
+	g.wait(1)
+	g.expect(0, 0)
+}
+
+func TestOnlyAnAdministratorSetsTheTimeBack(t *testing.T) {
+	g := newGroup(t, yearS, yearS, yearS)
+	g.wait(3)
+	g.skew(0, 0, 1, 2)
+	g.partners = times(nations-1, 0)
+	g.wait(20)
+	g.expect(yearS, 0)
+	g.outage(0)
+	g.wait(20)
+	g.expect(yearS, UnknownS)
+
+	g.partners = times(nations/2, yearS)
+	g.wait(partnerFreshMs / 1000)
+	g.ledgerS, g.era = g.tell(0).Clocks, 1
+	g.wait(1)
+	g.expect(0, 0)
+}
+
+func apart(a, b int64) int64 { return max(a-b, b-a) }
+
+func TestPartnersAloneMoveNothingAndStopNothing(t *testing.T) {
+	for _, aheadS := range []int64{-yearS, -2 * dayS, yearS} {
+		for liars := range nations {
+			g := running(t)
+			g.partners = times(liars, aheadS)
+			doubtS := int64(0)
+			if liars > nations/2 {
+				doubtS = max(aheadS, 0)
+			}
+			g.wait(3)
+			g.expect(0, doubtS)
+			g.outage(3 * dayS)
+			g.wait(1)
+			g.expect(0, doubtS)
+		}
+	}
+}
+
+func TestSlowReadingsCountWithMoreDoubt(t *testing.T) {
+	const tookMs = 8000
+	k, m := New(3, nations), Moment{ClockMs: began * 1000, Speed: 1, LedgerS: began - dayS}
+	for sibling := 1; sibling < 3; sibling++ {
+		k.HearSibling(m, sibling, Reading{ClockMs: m.ClockMs - tookMs/2, Speed: 1}, tookMs)
+	}
+	k.Tell(m)
+	if told := k.Tell(m); told.Now != began || told.DoubtS != tookMs/2/1000 {
+		t.Errorf("it is %d s ahead with a doubt of %d s, want 0 and 4", told.Now-began, told.DoubtS)
+	}
+}
+
+func TestAReplicaThatHearsNoSiblingAfterAStartTellsNoTime(t *testing.T) {
+	g := running(t)
+	g.kill(1, 2)
+	g.start(0)
+	if g.wait(5); g.tell(0).Now != 0 {
+		t.Errorf("it tells %+v", g.tell(0))
+	}
+}
+
+func TestTwoMachinesThatRestartWrongWaitForTheThirdsKeptTime(t *testing.T) {
+	g := running(t)
+	g.skew(yearS, 0, 1, 2)
+	g.start(0, 1)
+	for _, i := range []int{0, 1} { // they happen to hear each other first
+		r, other := g.replicas[i], g.replicas[1-i]
+		r.HearSibling(g.moment(r), 1-i, other.Read(g.moment(other)), 0)
+		g.ledgerS = max(g.ledgerS, g.tell(i).Now)
+	}
+	g.wait(2)
+	g.expect(0, yearS)
+}
+
+func TestMachinesThatAllRestartBehindOwnUpToTheDoubt(t *testing.T) {
+	g := running(t)
+	g.skew(-900, 0, 1, 2)
+	g.outage(600)
+	g.wait(20)
+	g.expect(-600, UnknownS) // they are behind the ledger, which runs on
+	g.skew(0, 0, 1, 2)
+	g.wait(1)
+	g.expect(0, 0)
+
+	g.partners = times(4, 0)
+	g.skew(-900, 0, 1, 2)
+	g.outage(3600)
+	g.wait(1)
+	g.expect(-900, 900) // only the partners can show it
+	g.skew(0, 0, 1, 2)
+	g.wait(1)
+	g.expect(0, 0)
+}
+
+func TestOnlyTimeThatNoMonotonicClockMeasuredIsUncounted(t *testing.T) {
+	g := running(t)
+	g.wait(100)
+	if from := g.tell(0).CountedFrom; from > began+1 {
+		t.Errorf("a replica that has run all along counts from %d s after its start", from-began)
+	}
+	g.outage(dayS)
+	back := g.nowMs / 1000
+	if g.wait(5); g.tell(0).CountedFrom < back {
+		t.Errorf("it says that it has counted %d s of an outage", back-g.tell(0).CountedFrom)
+	}
+}
