@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/onboard"
@@ -56,5 +57,18 @@ func TestAnAccompliceWithABackdatedDeedCausesNoWrongAnswer(t *testing.T) {
 	w.pass(0)
 	if o := w.orders(0)[0]; len(ran) != 1 || ran[0] != 2 || o.State != msg.State_EXPIRED || o.Reason != msg.Reason_STALE_EPOCH {
 		t.Errorf("the orders of nations %v ran, and nation 0's is %v %v; want only nation 2's, and the other reported stale", ran, o.State, o.Reason)
+	}
+}
+
+func TestAnAccompliceCannotUseABackdatedDeed(t *testing.T) {
+	if knownbug.Open(t, 48, `the thief took the second`) {
+		return
+	}
+	w, backdated := reinstated(t)
+	w.uplink(2, w.accord.Sign(w.keys.Nations[2], &msg.Segment{Nation: 2, Mandate: escrow.FirstMandate, Deeds: []*msg.Signed{backdated}}))
+	w.wait(w.start + 2*hourS)
+	w.pass(0)
+	if o := w.orders(0)[0]; o.State != msg.State_EXECUTED {
+		t.Errorf("the thief took the second of an acknowledged order, which is %v %v", o.State, o.Reason)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
 )
@@ -109,4 +110,44 @@ func TestNothingOutlivesItsRetention(t *testing.T) {
 	if count := left(100, acts)[0]; count > 0 {
 		t.Errorf("%d acts are older than a year", count)
 	}
+}
+
+func TestAListByTimeHasEveryOrderThatIsKept(t *testing.T) {
+	if knownbug.Open(t, 34, `the list for .* lacks it`) {
+		return
+	}
+	listed := func(w *world, during escrow.Run) bool {
+		for _, o := range w.archive(0).Search(ledger.Search{During: &during, HorizonS: w.charter.HorizonS}) {
+			if o != nil {
+				return true
+			}
+		}
+		return false
+	}
+	t.Run("it ended late", func(t *testing.T) {
+		w := newWorld(t)
+		w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Policy{Policy: &ledger.Policy{RetentionS: 3 * dayS}}}).Err)
+		window := w.order(0, &ledger.Request{DurationS: 5}).Window()
+		w.pass(0)
+		w.wait(w.now + 8*dayS)
+		w.pass(0)
+		w.wait(w.now + dayS)
+		if o := w.orders(0)[0]; o.GetState() != msg.State_EXECUTED {
+			t.Fatalf("it is %v", o)
+		}
+		if !listed(w, window) {
+			t.Error("one day into a retention of three, the list for its window lacks it")
+		}
+	})
+	t.Run("it is still queued", func(t *testing.T) {
+		w := newWorld(t)
+		w.order(0, &ledger.Request{NotAfter: w.now + 10*dayS, DurationS: 5, EnergyJ: w.charter.Share(0, 0).EnergyJ + 1, Queue: true})
+		w.wait(w.now + 4*dayS)
+		if o := w.orders(0)[0]; o.GetState() != msg.State_QUEUED {
+			t.Fatalf("it is %v", o)
+		}
+		if !listed(w, escrow.Run{Start: w.now, End: w.now + dayS}) {
+			t.Error("it waits for a window in the next six days, and the list for the next day lacks it")
+		}
+	})
 }

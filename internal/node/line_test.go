@@ -1,14 +1,18 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"math"
+	"os"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
 
 	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/store"
@@ -89,5 +93,27 @@ func TestReceiptsThatTheLedgerPassedOverAreNotConfirmed(t *testing.T) {
 		if s := l.Draft(0, ledger.Contact{End: 600}).Segment; s.Boot != 7 || s.ReceiptsThrough != c.confirmed {
 			t.Errorf("%s: it confirms %d receipts of boot %d, want %d", name, s.ReceiptsThrough, s.Boot, c.confirmed)
 		}
+	}
+}
+
+// The leader calls every station, a partner's too, and each line decodes what it is sent before it
+// checks the satellite's signature. A line also queues 64 such messages, and a nation has nine stations.
+func TestAStationsForgedReportCostsTheLeaderLittleMemory(t *testing.T) {
+	if os.Getenv("BOREAL_LONG") != "1" {
+		t.Skip("set BOREAL_LONG=1 to run it")
+	}
+	if knownbug.Open(t, 55, `a forged report of \d+ MiB took \d{3,} MiB`) {
+		return
+	}
+	ln, _ := lineToAStation(t)
+	emptyReceipt := []byte{6<<3 | 2, 0}
+	forged := &msg.Signed{Body: bytes.Repeat(emptyReceipt, (wire.MaxMessageBytes-1024)/2)}
+
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	err := ln.take(t.Context(), &wire.Downlinked{Report: forged})
+	runtime.ReadMemStats(&after)
+	if spent := after.TotalAlloc - before.TotalAlloc; err == nil || spent > 64<<20 {
+		t.Errorf("a forged report of %d MiB took %d MiB, and gave: %v", len(forged.Body)>>20, spent>>20, err)
 	}
 }

@@ -4,12 +4,15 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"os"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"accord.example/boreal/internal/knownbug"
 )
 
 func (g *group) expectWaiting(member int, words string) {
@@ -257,5 +260,30 @@ func TestARestoreSurvivesARestartOfTheCopyingReplicas(t *testing.T) {
 			g.Fatalf("the restored nation never serves: %+v", g.at(1).Status())
 		}
 		g.expect("orders", 3, g.all()...)
+	})
+}
+
+// One replica has been dead for ten minutes, in which the other two have committed everything together. One of those
+// restarts, with its disk as it left it.
+func TestAReplicaRestartsWhileAnotherIsLongDead(t *testing.T) {
+	if os.Getenv("BOREAL_LONG") != "1" {
+		t.Skip("set BOREAL_LONG=1 to run it")
+	}
+	if knownbug.Open(t, 32, `two replicas of three are up with sound disks, and give no answer`) {
+		return
+	}
+	withGroup(t, 3, func(g *group) {
+		g.crash(0)
+		g.awaitReady(1, 2)
+		for range 10 {
+			g.add(1, "orders", 1)
+			pass(time.Minute)
+		}
+		g.crash(1)
+		g.start(1)
+		if pass(time.Minute); !g.at(1).Status().Ready {
+			g.Fatalf("two replicas of three are up with sound disks, and give no answer: %+v", g.at(1).Status())
+		}
+		g.expect("orders", 10, 1, 2)
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/wire"
 )
@@ -213,5 +214,32 @@ func TestLargerSegmentsGoUpOnlyInWhatOthersLeave(t *testing.T) {
 	}
 	if p.Seal(24 * hourS); p.waiting[1] != (load{}) {
 		t.Errorf("a day later nation 1 is still charged %v", p.waiting[1])
+	}
+}
+
+// A station that was down until after the cutoff gets its bookings one by one, and seals after
+// each. Nation 2's share of the contact is 100,000 bytes.
+func TestAShareIsSafeFromOtherOwnersAtAStationThatWasDown(t *testing.T) {
+	if knownbug.Open(t, 36, `bytes don't go up`) {
+		return
+	}
+	greedy := booking(1, 1)
+	greedy.Larger = booking(1, 300_000).Segment
+	for name, c := range map[string]struct {
+		first *wire.Booking // nation 0's
+		bytes int           // nation 2's
+	}{
+		"both fill their shares":   {booking(1, 200_000), 100_000},
+		"the other one wants more": {greedy, 30_000},
+	} {
+		p := NewPlanner(draftCharter(t), 0, cutoff+1, nil)
+		expect(t, p.Timetable(cutoff+1, timetable), nil)
+		expect(t, p.Book(cutoff+1, 0, c.first), nil)
+		p.Seal(cutoff + 1)
+		err := p.Book(cutoff+1, 2, booking(1, c.bytes))
+		plans := p.Seal(cutoff + 1)
+		if len(plans) != 1 || !slices.ContainsFunc(plans[0].In, func(b Booked) bool { return b.Nation == 2 }) {
+			t.Errorf("%s: nation 2's %d bytes don't go up: %v", name, c.bytes, err)
+		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/onboard"
 	"accord.example/boreal/internal/station"
@@ -221,5 +222,48 @@ func TestASatelliteRunsOnTimeThroughAJumpInItsClock(t *testing.T) {
 	r.await("the window", false, func() bool { return len(slices.Concat(r.onBoard(onboard.Executed), r.onBoard(onboard.Expired))) > 0 })
 	if ran := r.onBoard(onboard.Executed); len(ran) != 1 || running.At(time.UnixMilli(ran[0].WallMs+1)).Unix() < commands[0].Start {
 		t.Errorf("the order ran early or not at all: %+v", ran)
+	}
+}
+
+// The shares add up to the whole contact, but the satellite signs off five seconds before its end.
+func TestEveryShareOfAFullContactGoesUp(t *testing.T) {
+	if os.Getenv("BOREAL_LONG") != "1" {
+		t.Skip("set BOREAL_LONG=1 to run it")
+	}
+	if knownbug.Open(t, 36, `[0-2] of the 3 sealed segments got on board`) {
+		return
+	}
+	r := newRig(t)
+	r.startStation(r.clock)
+	r.startSatellite(true)
+	share := int(r.charter.Part(2, r.charter.UplinkBytes(r.contact.End-r.contact.Start)))
+	for nation := range 3 {
+		o := r.attach(nation, r.commands(nation, 1))
+		if nation == 0 {
+			o.schedule()
+		}
+		// The padding stands for a share's worth of deeds. Nation 2's segment is the longest.
+		segment := r.segment(nation, onboard.Launch, o.commands)
+		segment.Deeds = []*msg.Signed{{Body: make([]byte, share-300+50*nation)}}
+		if signed := o.sign(segment); signed.WireBytes() > share {
+			t.Fatalf("%d bytes are more than the share", signed.WireBytes())
+		}
+		o.send(&wire.ToStation{About: &wire.ToStation_Booking{Booking: &wire.Booking{
+			Satellite: r.contact.Satellite, ContactStart: r.contact.Start, Version: 1, Segment: o.sign(segment),
+		}}})
+	}
+	r.await("the bookings", false, func() bool { return len(r.stationDisk()) > 3*share })
+	r.setTime(r.contact.Start - r.charter.CutoffS)
+	r.await("the plan", false, func() bool { return len(r.atStation(station.Sealed)) > 0 })
+	if plan := r.atStation(station.Sealed)[0].Plan; len(plan) != 3 {
+		t.Fatalf("the station sealed %+v", plan)
+	}
+	r.setTime(r.contact.Start)
+	r.await("the end of the pass", false, func() bool {
+		r.setTime(min(r.clock.Now()+1, r.contact.End))
+		return len(r.atStation(station.Passed)) > 0
+	})
+	if loaded := len(r.onBoard(onboard.Loaded)); loaded != 3 {
+		t.Errorf("%d of the 3 sealed segments got on board", loaded)
 	}
 }

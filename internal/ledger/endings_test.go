@@ -1,0 +1,100 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"accord.example/boreal/internal/knownbug"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/onboard"
+)
+
+// Partners, STAPI and every desk that goes by the state are told that the order expired.
+func TestAnOrderThatRanIsNotReportedExpired(t *testing.T) {
+	if knownbug.Open(t, 70, `the order ran, and is expired \(no_record\)`) {
+		return
+	}
+	w := newWorld(t)
+	ran := false
+	w.onEntry = func(e onboard.Entry) { ran = ran || e.Event == onboard.Executed }
+	order := w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 15, EnergyJ: 100})
+	w.pass(0)
+	if w.wait(order.Start + 60); !ran {
+		t.Fatal("the order did not run")
+	}
+	w.reboot(onboard.Disk{})
+	w.pass(0)
+	if o := w.orders(0)[0]; o.State == msg.State_EXPIRED {
+		t.Errorf("the order ran, and is %s (%s)", o.State.Word(), o.Reason.Word())
+	}
+}
+
+// The satellite dies in the first of the order's 15 seconds, and comes back with its disk.
+func TestAnOrderThatWasCutShortIsNotReportedExecuted(t *testing.T) {
+	if knownbug.Open(t, 26, `dead for all of the window, and the order is executed`) {
+		return
+	}
+	w := newWorld(t)
+	order := w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 15, EnergyJ: 100})
+	w.pass(0)
+	w.wait(order.Start)
+	w.now += 600
+	w.reboot(w.disk)
+	w.pass(0)
+	if o := w.orders(0)[0]; o.State == msg.State_EXECUTED || !o.State.Ended() {
+		t.Errorf("the satellite was dead for all of the window, and the order is %s", o.State.Word())
+	}
+}
+
+// The satellite restarts with an empty disk an hour before the window, and is next heard after it.
+func TestAWindowThatOpenedAfterTheRestartIsKnownNotToHaveRun(t *testing.T) {
+	if knownbug.Open(t, 25, `yet it is expired \(no_record\)`) {
+		return
+	}
+	w := newWorld(t)
+	order := w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 15})
+	w.pass(0)
+	w.wait(w.now + 60)
+	w.reboot(onboard.Disk{})
+	w.wait(order.Start + hourS)
+	w.pass(0)
+	if o := w.orders(0)[0]; o.State != msg.State_EXPIRED || o.Reason == msg.Reason_NO_RECORD {
+		t.Errorf("no boot can have run it, yet it is %s (%s)", o.State.Word(), o.Reason.Word())
+	}
+}
+
+// The two other nations revoke nation 0 after its command has gone up, and reach the satellite only after the window.
+func TestARevokedNationsCommandNeverRuns(t *testing.T) {
+	if knownbug.Open(t, 72, `a command ran an hour after`) {
+		return
+	}
+	w := newWorld(t)
+	order := w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 15})
+	w.pass(0)
+	w.carry(w.motion(msg.Motion_REVOKE, 1, 0))
+	w.onEntry = func(e onboard.Entry) {
+		if e.Event == onboard.Executed {
+			t.Error("a command ran an hour after its mandate was revoked")
+		}
+	}
+	w.wait(order.Start + 60)
+}
+
+func TestAnOrderStartsInItsWindowThoughTheSatellitesClockIsALittleAhead(t *testing.T) {
+	if knownbug.Open(t, 73, `it started \d+ s before its window`) {
+		return
+	}
+	w := newWorld(t)
+	w.skewS = 10
+	w.reboot(w.disk)
+	order := w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 4})
+	for _, n := range []int{0, 1, 2, 0} {
+		w.pass(n)
+	}
+	w.onEntry = func(e onboard.Entry) {
+		if early := order.Start - (e.At - w.skewS); e.Event == onboard.Executed && early > 0 {
+			t.Errorf("it started %d s before its window", early)
+		}
+	}
+	w.wait(order.Start + 60)
+}

@@ -1,0 +1,93 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"accord.example/boreal/internal/knownbug"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/msg"
+)
+
+// Nation 0 asks for nothing, bars nation 2 by policy, and orders well within its charter share.
+func TestAnUnaskedGiftSpoilsNoOrderWithinTheCharterShare(t *testing.T) {
+	if knownbug.Open(t, 53, `the orders ended .*not_holder`) {
+		return
+	}
+	w := newWorld(t)
+	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Policy{Policy: &ledger.Policy{RefusedPartners: []int32{2}, RetentionS: 30 * 86400}}}).Err)
+	hour := w.start/hourS + 1
+	gift := &msg.Deed{Id: &msg.DeedID{Giver: 2, Mandate: 1, Number: 1}, Receiver: 0, Hour: hour}
+	for _, run := range w.nations[2].Book().Held(0, hour, 2) {
+		gift.Time = append(gift.Time, &msg.Seconds{OffsetS: uint32(run.Start % hourS), LengthS: uint32(run.Len()), Epoch: 1})
+	}
+	w.forge(2, msg.Encode(&msg.Notice{About: &msg.Notice_Deed{Deed: w.accord.Sign(w.keys.Nations[2], gift)}}))
+	w.must(w.hear(0, 2, false))
+	gift.Time = nil // the satellite gets an empty deed under the same number
+	w.uplink(2, w.accord.Sign(w.keys.Nations[2], &msg.Segment{Nation: 2, Mandate: 1, Deeds: []*msg.Signed{w.accord.Sign(w.keys.Nations[2], gift)}}))
+	for range 40 {
+		w.order(0, &ledger.Request{NotBefore: hour * hourS, DurationS: 10})
+	}
+	w.pass(0)
+	w.wait(w.start + 3*hourS)
+	w.pass(0)
+	tally := map[string]int{}
+	for _, o := range w.orders(0) {
+		tally[o.State.Word()+" "+o.Reason.Word()]++
+	}
+	if tally["executed "] != 40 {
+		t.Errorf("the orders ended %v", tally)
+	}
+}
+
+// Nation 2 is revoked, and still publishes contacts that never happen.
+func TestNoGrantCountsOnARevokedNationsContacts(t *testing.T) {
+	if knownbug.Open(t, 53, `orders with no deadline ended .*missed`) {
+		return
+	}
+	w := newWorld(t)
+	revoke := w.motion(msg.Motion_REVOKE, 0, 2)
+	w.voteFor(0, revoke)
+	w.voteFor(1, revoke)
+	w.must(w.hear(0, 1, false))
+	hour := w.start/hourS + 14
+	fake := &msg.Timetable{Hour: hour}
+	for s := int64(0); s < hourS; s += 60 {
+		fake.Contacts = append(fake.Contacts, &msg.Contact{Station: 2, Start: hour*hourS + s, End: hour*hourS + s + 30})
+	}
+	w.forge(2, msg.Encode(&msg.Notice{About: &msg.Notice_Timetable{Timetable: fake}}))
+	w.must(w.hear(0, 2, false))
+	w.now = hour*hourS + 700 // just after nation 0's real contact
+	w.tick(0)
+	for range 20 {
+		w.order(0, &ledger.Request{DurationS: 10})
+	}
+	for w.now < hour*hourS+hourS+300 { // its next real contact
+		w.wait(w.now + 20)
+	}
+	w.pass(0)
+	tally := map[string]int{}
+	for _, o := range w.orders(0) {
+		tally[o.State.Word()+" "+o.Reason.Word()]++
+	}
+	if tally["expired missed"] > 0 {
+		t.Errorf("orders with no deadline ended %v", tally)
+	}
+}
+
+// A thief of nation 0's first key signs a log of its own, long after that mandate was replaced.
+func TestTheKeyOfAMandateThatHasEndedHaltsNobody(t *testing.T) {
+	if knownbug.Open(t, 59, `the stolen key halted the nation`) {
+		return
+	}
+	w, _ := reinstated(t)
+	forged := w.nations[0].store.Clone()
+	for range 100 {
+		authority(0).Append(forged, msg.Encode(new(msg.Notice)))
+	}
+	end, _ := authority(0).End(forged)
+	head := authority(0).Publish(forged, w.charter, w.keys.Nations[0], end, 0).Head
+	w.do(0, &ledger.Command{Does: &ledger.Command_OwnHead{OwnHead: head}})
+	if why := w.nations[0].Halted(); why != "" {
+		t.Errorf("the stolen key halted the nation: %s", why)
+	}
+}

@@ -1,0 +1,83 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"accord.example/boreal/internal/knownbug"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/msg"
+)
+
+// submit sends a request just as it is.
+func (w *world) submit(n int, r *ledger.Request) *ledger.Order {
+	result := w.do(n, &ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: r}}})
+	w.must(result.Err)
+	return result.Order
+}
+
+func TestAnOrdersReasonIsTrue(t *testing.T) {
+	if knownbug.Open(t, 22, `it is refused no_time, and the same|no_energy, though its hour had`) {
+		return
+	}
+	t.Run("energy is lacking, not seconds", func(t *testing.T) {
+		w := newWorld(t)
+		hour, share := w.now/hourS+2, w.charter.Share(0, 0).EnergyJ
+		w.order(0, &ledger.Request{NotBefore: hour * hourS, DurationS: 1, EnergyJ: share, Acknowledge: ledger.Request_IN_TURN})
+		// The range begins in the hour before, just after the nation's last seconds there.
+		before := w.nations[0].Free(0, hour-1).Time
+		from := max(before[len(before)-1].End-4, before[len(before)-1].Start)
+		o := w.order(0, &ledger.Request{NotBefore: from, NotAfter: (hour + 1) * hourS, DurationS: 10, EnergyJ: 1, Acknowledge: ledger.Request_IN_TURN})
+		without := w.order(0, &ledger.Request{NotBefore: from, NotAfter: (hour + 1) * hourS, DurationS: 10, Acknowledge: ledger.Request_IN_TURN})
+		if o.Reason == msg.Reason_NO_TIME && without.Start != 0 {
+			t.Errorf("it is refused no_time, and the same order without energy is granted %s", w.clock(without.Start))
+		}
+	})
+	t.Run("the lane has closed, and the energy has come", func(t *testing.T) {
+		w := newWorld(t)
+		hour, share := w.now/hourS+2, w.charter.Share(0, 0).EnergyJ
+		w.submit(0, &ledger.Request{Id: "a", NotBefore: hour * hourS, NotAfter: (hour + 1) * hourS, DurationS: 5, EnergyJ: share + 1, Queue: true})
+		w.submit(0, &ledger.Request{Id: "later", NotBefore: (hour + 2) * hourS, DurationS: 5, Acknowledge: ledger.Request_NOW})
+		w.must(w.give(1, &ledger.Give{Id: "gift", Hour: hour, EnergyJ: share}).Err)
+		w.must(w.hear(0, 1, false))
+		for w.now < (hour+1)*hourS {
+			w.wait(w.now + 600)
+		}
+		if o := w.archive(0).Find("a"); o.Reason == msg.Reason_NO_ENERGY {
+			t.Errorf("it is %s no_energy, though its hour had the energy from two hours before", o.State.Word())
+		}
+	})
+}
+
+// The log is slow, so the next contact is too close. The later windows lack energy, which partners have.
+func TestAnOrderIsNotRefusedForQuotaThatNobodyIsAskedFor(t *testing.T) {
+	if knownbug.Open(t, 22, `finds nothing lacking`) {
+		return
+	}
+	w := newWorld(t)
+	w.now = w.start + hourS + 300 - w.charter.CutoffS - 6 // six seconds before a cutoff; the notice is five
+	w.tick(0)
+	l, saved := w.nations[0].Ledger, w.nations[0].store
+	share := w.charter.Share(0, 0).EnergyJ
+	if o := w.order(0, &ledger.Request{NotBefore: w.start + 2*hourS, NotAfter: w.start + 3*hourS, DurationS: 1, EnergyJ: share}); o.Start == 0 {
+		t.Fatalf("it was not granted: %v", o)
+	}
+	request := &ledger.Request{Id: "late", NotAfter: w.start + 3*hourS, DurationS: 1, EnergyJ: 1, Acknowledge: ledger.Request_IN_TURN}
+	submit := &ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: request, Patient: true}}}
+	result := l.Apply(saved, &ledger.Batch{Now: w.now, DelayS: 3, Commands: []*ledger.Command{submit}}).Results[0]
+	w.must(result.Err)
+	if result.Short && len(l.Shortfalls(request, nil)) == 0 {
+		t.Error("the ledger calls the order short of quota, and the search for loans finds nothing lacking")
+	}
+}
+
+// To save an order is to acknowledge it, unless its desk asks for something else.
+func TestALaterOrderRunsFirstOnlyIfTheDeskAskedForThat(t *testing.T) {
+	if knownbug.Open(t, 23, `the later order runs first`) {
+		return
+	}
+	w := newWorld(t)
+	first := w.submit(0, &ledger.Request{Id: "first", NotBefore: w.now + 7*hourS, DurationS: 1})
+	if second := w.submit(0, &ledger.Request{Id: "second", DurationS: 1}); second.Start != 0 && second.Start < first.Start {
+		t.Errorf("the later order runs first, at %s, and the earlier one at %s", w.clock(second.Start), w.clock(first.Start))
+	}
+}

@@ -1,0 +1,147 @@
+package ledger_test
+
+import (
+	"slices"
+	"testing"
+
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/knownbug"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/store"
+)
+
+// lateDeed has nation 0 give some seconds and energy to nation 1 after the votes to revoke
+// it, and then get its next mandate. Nobody lies, and in the end all have heard everything.
+func lateDeed(t *testing.T) (w *world, hour int64) {
+	w = newWorld(t)
+	hour = w.start/hourS + 9
+	revoke, grant := w.motion(msg.Motion_REVOKE, 1, 0), w.motion(msg.Motion_GRANT, 1, 0)
+	for _, motion := range []*msg.Motion{revoke, grant} {
+		w.voteFor(1, motion)
+		w.voteFor(2, motion)
+	}
+	w.must(w.give(0, &ledger.Give{Receiver: 1, Hour: hour, Seconds: 87, EnergyJ: 1000}).Err)
+	for range 3 {
+		for pair := range nations * nations {
+			if n, from := pair/nations, pair%nations; n != from {
+				w.must(w.hear(n, from, false))
+			}
+		}
+	}
+	return w, hour
+}
+
+func TestHonestNationsAgreeOnWhatAReinstatedNationHolds(t *testing.T) {
+	if knownbug.Open(t, 44, `nation \d believes that nation 0 has`) {
+		return
+	}
+	w, hour := lateDeed(t)
+	own := w.nations[0].Book()
+	for n := 1; n < nations; n++ {
+		book := w.nations[n].Book()
+		if !slices.Equal(book.Held(0, hour, 0), own.Held(0, hour, 0)) || book.Balance(0, hour, 0) != own.Balance(0, hour, 0) {
+			t.Errorf("nation %d believes that nation 0 has %d s and %+v, but it has %d s and %+v",
+				n, book.Held(0, hour, 0).Len(), book.Balance(0, hour, 0), own.Held(0, hour, 0).Len(), own.Balance(0, hour, 0))
+		}
+	}
+}
+
+func TestATransferThatMeetsARevocationIsAllOrNothing(t *testing.T) {
+	if knownbug.Open(t, 44, `a deed was debited and never credited`) {
+		return
+	}
+	w, hour := lateDeed(t)
+	var seconds, energyJ, dealtJ int64
+	for n, nation := range w.nations {
+		seconds += nation.Book().Held(0, hour, n).Len()
+		energyJ += nation.Book().Balance(0, hour, n).EnergyJ
+		dealtJ += w.charter.Share(0, n).EnergyJ
+	}
+	if seconds != hourS || energyJ != dealtJ {
+		t.Errorf("with nothing in transit the nations hold %d of %d s and %d of %d J: a deed was debited and never credited",
+			seconds, hourS, energyJ, dealtJ)
+	}
+}
+
+// Nation 0 shows its partners different deeds under one number. Nations 1 and 2 are honest.
+func TestADeedThatWasNotCreditedIsNotShownAsArrived(t *testing.T) {
+	if knownbug.Open(t, 45, `is told that they arrived, but nation 2 gained`) {
+		return
+	}
+	w := newWorld(t)
+	hour, share := w.start/hourS+2, w.charter.Share(0, 1).EnergyJ
+	before := w.nations[0].store.Clone()
+	tell := func(n int, energyJ int64, from *store.Memory) {
+		w.restore(0, from)
+		w.must(w.give(0, &ledger.Give{Id: "a", Receiver: 1, Hour: hour, EnergyJ: energyJ}).Err)
+		w.must(w.hear(n, 0, false))
+	}
+	tell(1, 1000, before)
+	tell(2, 1, before)
+
+	passed := w.give(1, &ledger.Give{Id: "b", Receiver: 2, Hour: hour, EnergyJ: share + 500})
+	own := w.give(1, &ledger.Give{Id: "c", Receiver: 2, Hour: hour, Seconds: 10})
+	w.must(passed.Err)
+	w.must(own.Err)
+	heldS := w.nations[2].Book().Held(0, hour, 2).Len()
+	w.must(w.hear(2, 1, false))
+	w.must(w.hear(1, 2, false))
+
+	book := w.nations[2].Book()
+	if gained := book.Held(0, hour, 2).Len() - heldS; gained != 10 && !w.nations[1].InTransit(own.Deed) {
+		t.Errorf("nation 1 gave 10 of its own seconds and is told that they arrived, but nation 2 gained %d", gained)
+	}
+	if gained := escrow.Minus(book.Balance(0, hour, 2), w.charter.Share(0, 2)).EnergyJ; gained == 0 && !w.nations[1].InTransit(passed.Deed) {
+		t.Errorf("nation 1 gave %d J and is told that they arrived, but nation 2 gained none", share+500)
+	}
+}
+
+// Nation 2 shows each partner a log of its own, in which it lends that partner the same seconds.
+func TestALenderThatLendsTwiceGetsOnlyOneOrderAcknowledged(t *testing.T) {
+	if knownbug.Open(t, 49, `two honest nations have acknowledged orders`) {
+		return
+	}
+	w := newWorld(t)
+	hour, backup := w.start/hourS+2, w.nations[2].store.Clone()
+	lent := w.nations[2].Book().Held(0, hour, 2)[0]
+	var orders [2]*ledger.Order
+	for n := range orders {
+		w.restore(2, backup)
+		w.must(w.give(2, &ledger.Give{Receiver: int32(n), Hour: hour, Time: []*msg.Span{{Start: lent.Start, End: lent.End}}}).Err)
+		w.must(w.hear(n, 2, false))
+	}
+	for range 2 { // the two honest nations are in touch throughout
+		w.must(w.hear(0, 1, false))
+		w.must(w.hear(1, 0, false))
+	}
+	for n := range orders {
+		orders[n] = w.submit(n, &ledger.Request{Id: "borrower", NotBefore: lent.Start, NotAfter: lent.End, DurationS: lent.Len(), Acknowledge: ledger.Request_NOW})
+	}
+	if orders[0].LaneNumber != 0 && orders[1].LaneNumber != 0 {
+		t.Errorf("two honest nations have acknowledged orders at %s", w.clock(lent.Start))
+	}
+}
+
+// A deed for an hour that is over skips the limit on a slot's deeds, and is kept for the whole retention.
+func TestDeedsForPastHoursAreBoundedToo(t *testing.T) {
+	if knownbug.Open(t, 56, `the ledger has \d+ deeds of one partner`) {
+		return
+	}
+	w := newWorld(t)
+	w.wait(w.start + 3*hourS)
+	for number := range uint64(8 * escrow.MaxDeeds) {
+		id := &msg.DeedID{Giver: 2, Mandate: escrow.FirstMandate, Number: number + 1}
+		deed := w.accord.Sign(w.keys.Nations[2], &msg.Deed{Id: id, Receiver: 0, Hour: w.start / hourS, EnergyJ: w.charter.Satellites[0].Budget.EnergyJ})
+		w.forge(2, msg.Encode(&msg.Notice{About: &msg.Notice_Deed{Deed: deed}}))
+	}
+	w.must(w.hear(0, 2, false))
+	w.wait(w.start + 29*24*hourS)
+	kept := 0
+	for range (ledger.Archive{Reader: w.nations[0].store}).Deeds(ledger.DeedPlace{}) {
+		kept++
+	}
+	if kept > escrow.MaxDeeds {
+		t.Errorf("after 29 days the ledger has %d deeds of one partner for one hour of one satellite, each for its whole budget", kept)
+	}
+}

@@ -1,0 +1,74 @@
+package web
+
+import (
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"accord.example/boreal/client"
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/knownbug"
+)
+
+// An opportunity that is under way is clipped to the present. So once the clock has moved, it sorts
+// after the cursor again.
+func TestPagesOfOpportunitiesRepeatNothingWhileTheClockRuns(t *testing.T) {
+	if os.Getenv("BOREAL_LONG") != "1" {
+		t.Skip("set BOREAL_LONG=1 to run it")
+	}
+	if knownbug.Open(t, 34, `page \d repeats satellite`) {
+		return
+	}
+	d := startLoneNation(t, charter.Size{Nations: 1, Stations: 3}, 0)
+	seen, cursor := map[string]int{}, ""
+	for page := range 10 {
+		found, status, text := answerTo[client.Page[client.Opportunity]](t, d, "GET", "/v1/opportunities?lon=15&lat=80&limit=2&cursor="+cursor, "")
+		if status != 200 || found.Next == "" {
+			t.Fatalf("page %d: %d %s", page, status, text)
+		}
+		for _, o := range found.Items {
+			name := fmt.Sprintf("satellite %d until %s", o.Satellite, o.End.Format(time.TimeOnly))
+			if first, ok := seen[name]; ok {
+				t.Errorf("page %d repeats %s, from page %d", page, name, first)
+			} else {
+				seen[name] = page
+			}
+		}
+		cursor = found.Next
+		d.clock.Set(clock.Setting{Mission: d.start.Add(time.Duration(page+1) * 2 * time.Second), Wall: time.Now()})
+		time.Sleep(300 * time.Millisecond)
+	}
+}
+
+// docs/api.md: "Unknown fields and parameters are errors".
+func TestNoParameterIsSilentlyDropped(t *testing.T) {
+	if knownbug.Open(t, 34, `an order with an unknown parameter got 20|leaves out an order`) {
+		return
+	}
+	d := startLoneNation(t, charter.Size{Nations: 1, Stations: 3, Satellites: 6}, 0)
+	const order = `{"id":"a","satellite":0,"duration_s":4}`
+	if _, status, _ := answerTo[client.Order](t, d, "POST", "/v1/orders?if_short=queue", order); status != 422 && status != 400 {
+		t.Errorf("an order with an unknown parameter got %d", status)
+	}
+	saved, _, _ := answerTo[client.Order](t, d, "POST", "/v1/orders", order)
+	target := "/v1/orders?state=cancelled&state=queued,held,accepted,sealed,refused,expired"
+	if page, status, _ := answerTo[client.Page[client.Order]](t, d, "GET", target, ""); status == 200 && len(page.Items) == 0 {
+		t.Errorf("%s leaves out an order that is %s", target, saved.State)
+	}
+}
+
+// docs/stapi.md: "Any other filter gets 422". This one rules out nothing, though it names an imager.
+func TestASTAPIFilterThatCanNeverMatchIsRefused(t *testing.T) {
+	if knownbug.Open(t, 34, `the filter <> .* got 200`) {
+		return
+	}
+	d := startLoneNation(t, charter.Size{Nations: 1, Stations: 3, Satellites: 6}, 0)
+	for _, args := range []string{`{"property":"satellite"},"3"`, `{"property":"availability"},"Borrow"`} {
+		body := `{"datetime":"../..","geometry":{"type":"Point","coordinates":[18.9,69.6]},"filter":{"op":"<>","args":[` + args + `]}}`
+		if _, status, _ := answerTo[map[string]any](t, d, "POST", "/stapi/products/imaging/opportunities", body); status != 422 {
+			t.Errorf("the filter <> %s got %d", args, status)
+		}
+	}
+}
