@@ -15,6 +15,7 @@ import (
 	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/node"
+	"accord.example/boreal/internal/replica"
 	"accord.example/boreal/internal/station"
 )
 
@@ -105,8 +106,11 @@ func TestANationThatRestartsOnSlowLinksGrantsNoWindowInThePast(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		var group sync.WaitGroup
 		for i := len(dirs) - 1; i >= 0; i-- {
+			if found {
+				must(replica.Found(dirs[i]))
+			}
 			n, err := node.Open(node.Config{
-				Charter: c, Replica: i, Key: keys.Replicas[0][i], NationKey: keys.Nations[0], Dir: dirs[i], Listen: behind[i], Found: found,
+				Charter: c, Replica: i, Key: keys.Replicas[0][i], NationKey: keys.Nations[0], Dir: dirs[i], Listen: behind[i],
 				Clock: mission, ElectionTimeout: 2 * time.Second, Log: slog.New(slog.DiscardHandler),
 			})
 			must(err)
