@@ -108,7 +108,7 @@ func (l *loop) receive(from *peer, envelope *replicapb.Envelope, m *raftpb.Messa
 	case m == nil:
 	case envelope.Echo != l.challenge:
 		l.send(from, parcel{})
-	case l.node != nil && envelope.History == l.history && l.mayHear(m):
+	case l.node != nil && envelope.History == l.history && l.mayHear(m) && l.canTake(m):
 		_ = l.node.Step(m) // only proposals can fail
 	}
 }
