@@ -13,15 +13,18 @@ import (
 // When the process's own clock jumps, a Steered clock ignores the jump and carries on at the
 // old pace. It is set only by witnesses, which are other processes that say what time they
 // have. That takes either a quorum of them, or one that agrees with the process's own clock. So
-// neither that clock nor a minority of liars can move it alone.
+// neither that clock nor a minority of liars can move it alone. A suspension of the machine is no
+// jump: that time has really passed.
 type Steered struct {
-	own *Clock
+	own       *Clock
+	suspended func() time.Duration // how long the machine has been, in all
 
 	mu        sync.Mutex
 	setting   Setting       // of own, at the last reading
 	readAt    time.Time     // of the last reading
 	carryMs   int64         // added to own
 	jumped    time.Duration // how far own has been set forward, in all
+	slept     time.Duration // what suspended said at the last jump
 	witnesses map[int]*witness
 	moved     chan struct{} // closed, and replaced, when witnesses move it
 }
@@ -39,7 +42,10 @@ const confirmBehind = time.Second
 
 // Steer returns a clock that starts out agreeing with own.
 func Steer(own *Clock) *Steered {
-	return &Steered{own: own, setting: own.Setting(), readAt: time.Now(), witnesses: map[int]*witness{}, moved: make(chan struct{})}
+	return &Steered{
+		own: own, suspended: suspended, slept: suspended(), setting: own.Setting(), readAt: time.Now(),
+		witnesses: map[int]*witness{}, moved: make(chan struct{}),
+	}
 }
 
 // Now returns mission time in Unix seconds.
@@ -58,7 +64,7 @@ type Reading struct {
 	Wall      time.Time
 	MissionMs int64
 	// SetMs is how far the clock has been set forward since Steer, by anyone. The
-	// rest of MissionMs rises with the monotonic clock alone.
+	// rest of MissionMs rises only as time really passes.
 	SetMs int64
 }
 
@@ -82,6 +88,11 @@ func (s *Steered) read() (ownMs int64) {
 	jump := time.Duration((setting.SkewS - s.setting.SkewS) * float64(time.Second))
 	if setting.Speed > 0 && setting.Speed == s.setting.Speed {
 		jump = own.Sub(s.setting.At(s.readAt.Round(0).Add(now.Sub(s.readAt))))
+	}
+	if setting.Speed > 0 && jump > time.Second { // the monotonic clock stands still in a suspension
+		slept := s.suspended()
+		jump -= time.Duration(float64(slept-s.slept) * setting.Speed)
+		s.slept = slept
 	}
 	if s.jumped += jump; setting.Speed > 0 && jump.Abs() > time.Second {
 		s.carryMs -= jump.Milliseconds()

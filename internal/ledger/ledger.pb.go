@@ -2084,8 +2084,11 @@ type LaneState struct {
 	CertificatesHeld [][]byte               `protobuf:"bytes,5,rep,name=certificates_held,json=certificatesHeld,proto3" json:"certificates_held,omitempty"`
 	BootedBy         int64                  `protobuf:"varint,6,opt,name=booted_by,json=bootedBy,proto3" json:"booted_by,omitempty"`        // boot began no later than this, by the ledger's clock
 	FormerBoot       uint64                 `protobuf:"fixed64,7,opt,name=former_boot,json=formerBoot,proto3" json:"former_boot,omitempty"` // the one that was sent commands before it
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The highest watch_s in that boot's reports, and the latest that it can have been when that came.
+	ReportedWatchS int64 `protobuf:"varint,20,opt,name=reported_watch_s,json=reportedWatchS,proto3" json:"reported_watch_s,omitempty"`
+	ReportedBy     int64 `protobuf:"varint,21,opt,name=reported_by,json=reportedBy,proto3" json:"reported_by,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LaneState) Reset() {
@@ -2163,6 +2166,20 @@ func (x *LaneState) GetBootedBy() int64 {
 func (x *LaneState) GetFormerBoot() uint64 {
 	if x != nil {
 		return x.FormerBoot
+	}
+	return 0
+}
+
+func (x *LaneState) GetReportedWatchS() int64 {
+	if x != nil {
+		return x.ReportedWatchS
+	}
+	return 0
+}
+
+func (x *LaneState) GetReportedBy() int64 {
+	if x != nil {
+		return x.ReportedBy
 	}
 	return 0
 }
@@ -2405,7 +2422,7 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"nextQueued\x12'\n" +
 	"\x0foverruled_until\x18\x1e \x01(\x03R\x0eoverruledUntil\x12\x12\n" +
 	"\x04keys\x18\x1f \x03(\fR\x04keys\x12\x19\n" +
-	"\bleeway_s\x18  \x01(\x03R\aleewayS\"\xf6\x01\n" +
+	"\bleeway_s\x18  \x01(\x03R\aleewayS\"\xc1\x02\n" +
 	"\tLaneState\x12\x1f\n" +
 	"\vlast_number\x18\x01 \x01(\x04R\n" +
 	"lastNumber\x12\x12\n" +
@@ -2417,7 +2434,10 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\x11certificates_held\x18\x05 \x03(\fR\x10certificatesHeld\x12\x1b\n" +
 	"\tbooted_by\x18\x06 \x01(\x03R\bbootedBy\x12\x1f\n" +
 	"\vformer_boot\x18\a \x01(\x06R\n" +
-	"formerBoot\"S\n" +
+	"formerBoot\x12(\n" +
+	"\x10reported_watch_s\x18\x14 \x01(\x03R\x0ereportedWatchS\x12\x1f\n" +
+	"\vreported_by\x18\x15 \x01(\x03R\n" +
+	"reportedBy\"S\n" +
 	"\x04Gift\x12'\n" +
 	"\x04give\x18\x01 \x01(\v2\x13.boreal.ledger.GiveR\x04give\x12\"\n" +
 	"\x04deed\x18\x02 \x01(\v2\x0e.boreal.SignedR\x04deedB'Z%accord.example/boreal/internal/ledgerb\x06proto3"

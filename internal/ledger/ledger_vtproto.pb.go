@@ -1896,6 +1896,20 @@ func (m *LaneState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReportedBy != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReportedBy))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.ReportedWatchS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReportedWatchS))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.FormerBoot != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FormerBoot))
@@ -2836,6 +2850,12 @@ func (m *LaneState) SizeVT() (n int) {
 	}
 	if m.FormerBoot != 0 {
 		n += 9
+	}
+	if m.ReportedWatchS != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReportedWatchS))
+	}
+	if m.ReportedBy != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReportedBy))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7590,6 +7610,44 @@ func (m *LaneState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FormerBoot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportedWatchS", wireType)
+			}
+			m.ReportedWatchS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReportedWatchS |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportedBy", wireType)
+			}
+			m.ReportedBy = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReportedBy |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -50,6 +50,9 @@ func (l *Ledger) downlink(d *Downlink) Result {
 	if current {
 		if l.timed {
 			ln.BootedBy = min(ln.BootedBy, l.latest()-report.UptimeS)
+			if ln.ReportedBy == 0 || report.WatchS > ln.ReportedWatchS {
+				ln.ReportedWatchS, ln.ReportedBy = report.WatchS, l.latest()
+			}
 		}
 		ln.ReceiptsThrough = max(ln.ReceiptsThrough, report.ReceiptsThrough)
 		ln.CertificatesHeld = slices.Clone(report.CertificatesHeld)
@@ -64,6 +67,7 @@ func (l *Ledger) downlink(d *Downlink) Result {
 func (l *Ledger) restart(ln *lane, boot uint64) {
 	ln.FormerBoot, ln.Boot = ln.Boot, boot
 	ln.BootedBy, ln.ReceiptsThrough = l.latest(), 0
+	ln.ReportedWatchS, ln.ReportedBy = 0, 0
 	ln.Generation++
 	l.forgetAboard(ln)
 	onBoard := func(b booking) bool { return b.state == msg.State_ON_BOARD }

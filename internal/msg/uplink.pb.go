@@ -153,6 +153,10 @@ type Segment struct {
 	// So an earlier boot may have run a command that starts up to here, and no other.
 	EarlierBootsTo int64       `protobuf:"varint,13,opt,name=earlier_boots_to,json=earlierBootsTo,proto3" json:"earlier_boots_to,omitempty"`
 	OpenVotes      []*OpenVote `protobuf:"bytes,14,rep,name=open_votes,json=openVotes,proto3" json:"open_votes,omitempty"` // at most one for each nation
+	// The owner had this boot's report with that watch_s by this time at the latest, if it has had
+	// any. So the satellite can tell how late it may be.
+	ReportedWatchS int64 `protobuf:"varint,15,opt,name=reported_watch_s,json=reportedWatchS,proto3" json:"reported_watch_s,omitempty"`
+	ReportedBy     int64 `protobuf:"varint,16,opt,name=reported_by,json=reportedBy,proto3" json:"reported_by,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -283,6 +287,20 @@ func (x *Segment) GetOpenVotes() []*OpenVote {
 		return x.OpenVotes
 	}
 	return nil
+}
+
+func (x *Segment) GetReportedWatchS() int64 {
+	if x != nil {
+		return x.ReportedWatchS
+	}
+	return 0
+}
+
+func (x *Segment) GetReportedBy() int64 {
+	if x != nil {
+		return x.ReportedBy
+	}
+	return 0
 }
 
 // An OpenVote says that a segment's sender has voted to end a nation's mandate on the satellite,
@@ -688,7 +706,8 @@ type Report struct {
 	HighestOrder        uint64       `protobuf:"varint,10,opt,name=highest_order,json=highestOrder,proto3" json:"highest_order,omitempty"`
 	HighestOrderMandate uint32       `protobuf:"varint,11,opt,name=highest_order_mandate,json=highestOrderMandate,proto3" json:"highest_order_mandate,omitempty"`
 	UptimeS             int64        `protobuf:"varint,12,opt,name=uptime_s,json=uptimeS,proto3" json:"uptime_s,omitempty"`       // this boot has lasted at least so long
-	WantsTime           bool         `protobuf:"varint,13,opt,name=wants_time,json=wantsTime,proto3" json:"wants_time,omitempty"` // its clock is well ahead of what the owner has vouched for
+	WantsTime           bool         `protobuf:"varint,13,opt,name=wants_time,json=wantsTime,proto3" json:"wants_time,omitempty"` // its clock is well off what the owner has vouched for
+	WatchS              int64        `protobuf:"varint,14,opt,name=watch_s,json=watchS,proto3" json:"watch_s,omitempty"`          // how long this boot has lasted, as measured on board
 	DeedsHeld           []*DeedsHeld `protobuf:"bytes,20,rep,name=deeds_held,json=deedsHeld,proto3" json:"deeds_held,omitempty"`  // for each hour that has any, rising
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -813,6 +832,13 @@ func (x *Report) GetWantsTime() bool {
 		return x.WantsTime
 	}
 	return false
+}
+
+func (x *Report) GetWatchS() int64 {
+	if x != nil {
+		return x.WatchS
+	}
+	return 0
 }
 
 func (x *Report) GetDeedsHeld() []*DeedsHeld {
@@ -981,7 +1007,7 @@ var File_internal_msg_uplink_proto protoreflect.FileDescriptor
 
 const file_internal_msg_uplink_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/msg/uplink.proto\x12\x06boreal\x1a\x1cinternal/msg/authority.proto\"\xee\x03\n" +
+	"\x19internal/msg/uplink.proto\x12\x06boreal\x1a\x1cinternal/msg/authority.proto\"\xb9\x04\n" +
 	"\aSegment\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12\x1c\n" +
@@ -1000,7 +1026,10 @@ const file_internal_msg_uplink_proto_rawDesc = "" +
 	"\bleeway_s\x18\f \x01(\x03R\aleewayS\x12(\n" +
 	"\x10earlier_boots_to\x18\r \x01(\x03R\x0eearlierBootsTo\x12/\n" +
 	"\n" +
-	"open_votes\x18\x0e \x03(\v2\x10.boreal.OpenVoteR\topenVotes\"T\n" +
+	"open_votes\x18\x0e \x03(\v2\x10.boreal.OpenVoteR\topenVotes\x12(\n" +
+	"\x10reported_watch_s\x18\x0f \x01(\x03R\x0ereportedWatchS\x12\x1f\n" +
+	"\vreported_by\x18\x10 \x01(\x03R\n" +
+	"reportedBy\"T\n" +
 	"\bOpenVote\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12\x16\n" +
@@ -1030,7 +1059,7 @@ const file_internal_msg_uplink_proto_rawDesc = "" +
 	"\x05point\x18\x02 \x01(\v2\r.boreal.PointR\x05point\"9\n" +
 	"\x05Point\x12\x17\n" +
 	"\alon_deg\x18\x01 \x01(\x01R\x06lonDeg\x12\x17\n" +
-	"\alat_deg\x18\x02 \x01(\x01R\x06latDeg\"\x8b\x04\n" +
+	"\alat_deg\x18\x02 \x01(\x01R\x06latDeg\"\xa4\x04\n" +
 	"\x06Report\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x16\n" +
 	"\x06nation\x18\x02 \x01(\x05R\x06nation\x12\x12\n" +
@@ -1048,7 +1077,8 @@ const file_internal_msg_uplink_proto_rawDesc = "" +
 	"\x15highest_order_mandate\x18\v \x01(\rR\x13highestOrderMandate\x12\x19\n" +
 	"\buptime_s\x18\f \x01(\x03R\auptimeS\x12\x1d\n" +
 	"\n" +
-	"wants_time\x18\r \x01(\bR\twantsTime\x120\n" +
+	"wants_time\x18\r \x01(\bR\twantsTime\x12\x17\n" +
+	"\awatch_s\x18\x0e \x01(\x03R\x06watchS\x120\n" +
 	"\n" +
 	"deeds_held\x18\x14 \x03(\v2\x11.boreal.DeedsHeldR\tdeedsHeld\"G\n" +
 	"\tDeedsHeld\x12\x12\n" +

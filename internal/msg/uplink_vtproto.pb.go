@@ -50,6 +50,18 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReportedBy != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReportedBy))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.ReportedWatchS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReportedWatchS))
+		i--
+		dAtA[i] = 0x78
+	}
 	if len(m.OpenVotes) > 0 {
 		for iNdEx := len(m.OpenVotes) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.OpenVotes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -524,6 +536,11 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xa2
 		}
 	}
+	if m.WatchS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WatchS))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.WantsTime {
 		i--
 		if m.WantsTime {
@@ -806,6 +823,12 @@ func (m *Segment) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.ReportedWatchS != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReportedWatchS))
+	}
+	if m.ReportedBy != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReportedBy))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -991,6 +1014,9 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.WantsTime {
 		n += 2
+	}
+	if m.WatchS != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WatchS))
 	}
 	if len(m.DeedsHeld) > 0 {
 		for _, e := range m.DeedsHeld {
@@ -1416,6 +1442,44 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportedWatchS", wireType)
+			}
+			m.ReportedWatchS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReportedWatchS |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportedBy", wireType)
+			}
+			m.ReportedBy = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReportedBy |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2483,6 +2547,25 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WantsTime = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WatchS", wireType)
+			}
+			m.WatchS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WatchS |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DeedsHeld", wireType)

@@ -67,7 +67,7 @@ func TestStateStopsGrowing(t *testing.T) {
 		now := g.start + hour*escrow.HourS
 		gift := &msg.Deed{Id: &msg.DeedID{Giver: 1, Mandate: 1, Number: uint64(hour + 1)}, Hour: now / escrow.HourS, EnergyJ: 1}
 		take(c.Receive(Moment{Now: now}, g.sign(&msg.Segment{
-			Written: now, ReceiptsThrough: through,
+			Written: now, ReportedWatchS: now - g.start, ReportedBy: now, ReceiptsThrough: through,
 			Deeds:    []*msg.Signed{g.accord.Sign(g.keys.Nations[1], gift)},
 			Commands: []*msg.Command{g.command(uint64(hour*1200 + 1))},
 		})))

@@ -17,7 +17,7 @@ import (
 // TestStories plays the transcripts in testdata; -rewrite writes them afresh.
 // Times are hours:minutes:seconds since launch. The steps are:
 //
-//	send nation=N [mandate=] [boot=] [signer=] [written=] [generation=] [forgetful] [keep=NAME]
+//	send nation=N [mandate=] [boot=] [signer=] [written=] [generation=] [forgetful] [answers] [keep=NAME]
 //	  run|cancel order=N at=T [for=] [lane=] [energy=] [storage=] [epoch=] [mandate=] [target=(LON,LAT)]
 //	  carry NAME...
 //	replay NAME
@@ -26,7 +26,8 @@ import (
 //	hail | wait until=T | oversleep until=T [grace=] | snapshot | reboot disk=kept|old|empty [at=T]
 //
 // A segment names the current boot and, unless it is forgetful, confirms all
-// the receipts that its owner has been sent.
+// the receipts that its owner has been sent. One that answers was written as a
+// report of this very moment came.
 func TestStories(t *testing.T) {
 	datadriven.Walk(t, "testdata/stories", func(t *testing.T, path string) {
 		s := &story{ground: newGround(t), disk: Disk{}, named: map[string]any{}, seen: map[int]uint64{}}
@@ -132,6 +133,9 @@ func (s *story) segment(a args) *msg.Signed {
 	}
 	if !a.HasArg("forgetful") {
 		segment.ReceiptsThrough = s.seen[nation]
+	}
+	if a.HasArg("answers") {
+		segment.ReportedWatchS, segment.ReportedBy = s.computer.watch.uptimeS, segment.Written
 	}
 	targets := new(msg.Targets)
 	for text := range strings.Lines(a.Input) {

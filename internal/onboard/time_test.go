@@ -60,3 +60,51 @@ func TestAnOrderRunsThoughItsOwnerIsDownForHalfADay(t *testing.T) {
 	}
 	expectOutcome(t, c, lastContact.SetS+silentS/driftDivisor+1, Executed)
 }
+
+// clockBehind restarts the satellite with its clock behind, and loads an order of 20 seconds for
+// each of nations 0 and 1, one after the other. Both owners sign the true time.
+func clockBehind(t *testing.T, g *ground, behindS int64) (c *Computer, start int64) {
+	const boot = 1
+	now, start := g.start+600, g.start+1200
+	c, _ = g.boot(t, boot, now-behindS, nil)
+	for nation := range int32(2) {
+		c.Receive(Moment{Now: now - behindS}, g.sign(&msg.Segment{Nation: nation, Boot: boot, Written: now, Commands: []*msg.Command{
+			{Order: 1, Mandate: 1, LaneNumber: 1, Start: start + 20*int64(nation), DurationS: 20},
+		}}))
+	}
+	return c, start
+}
+
+func started(out Output) bool { return len(out.Log) > 0 && out.Log[0].Event == Executed }
+
+// The satellite holds its owner's signature that the window closed minutes ago.
+func TestAnOrderIsNotRunLongAfterItsOwnersSignedTime(t *testing.T) {
+	c, start := clockBehind(t, newGround(t), 300)
+	if started(c.Advance(Moment{Now: start})) {
+		t.Error("an order of 20 s ran 300 s late by the time that its owner had signed")
+	}
+}
+
+// Stations set the clock right while nation 0's order is running. It was within the leeway throughout.
+func TestTwoOwnersOrdersNeverRunAtOnce(t *testing.T) {
+	const behindS = 15
+	c, start := clockBehind(t, newGround(t), behindS)
+	first := started(c.Advance(Moment{Now: start}))
+	second := started(c.Advance(Moment{Now: start + 20, SetS: behindS}))
+	if !first {
+		t.Fatal("nation 0's order did not run")
+	}
+	if second {
+		t.Errorf("nation 1's order started %d s into the 20 s of nation 0's", 20-behindS)
+	}
+}
+
+// A fast trial's host wakes the satellite within its grace, but long after the window opened.
+func TestNoGraceReachesBeyondTheLeeway(t *testing.T) {
+	for lateS, want := range map[int64]bool{msg.LeastLeewayS: true, msg.LeastLeewayS + 1: false} {
+		c, start := clockBehind(t, newGround(t), 0)
+		if got := c.Advance(Moment{Now: start + lateS, GraceS: 118}); started(got) != want {
+			t.Errorf("%d s late, the satellite logged %+v", lateS, got.Log)
+		}
+	}
+}

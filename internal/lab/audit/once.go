@@ -13,7 +13,7 @@ import (
 func runsOnce(e *evidence, f *Finding) {
 	// A satellite that wakes this late still runs what was due.
 	const jitter = 2 * time.Second
-	// One whose clock is ahead is held back to this by what the owner has vouched for.
+	// One whose clock is wrong is held to this by what the owner has vouched for.
 	leewayS := 22 + max(5, int64(math.Ceil(e.Run.Speed)))
 	type command struct {
 		serial
@@ -41,6 +41,8 @@ func runsOnce(e *evidence, f *Finding) {
 				f.violate("order %d of nation %d (%s) ran at t=%d", c.Order, entry.Nation, e.window(commandOf(entry)), entry.At-e.Run.Began)
 			case e.logged(entry) < e.Run.Wall(c.Start-leewayS):
 				f.violate("order %d of nation %d (%s) ran early, at %s", c.Order, entry.Nation, e.window(commandOf(entry)), moment(e.logged(entry)))
+			case e.logged(entry) > e.Run.Wall(c.Start+leewayS*5/4): // replicas read each other's clocks with some lag
+				f.violate("order %d of nation %d (%s) ran late, at %s", c.Order, entry.Nation, e.window(commandOf(entry)), moment(e.logged(entry)))
 			}
 			first[key] = entry
 		}

@@ -260,6 +260,11 @@ var planted = []struct {
 		ran := &sc.SatelliteLog[len(sc.SatelliteLog)-1]
 		ran.WallMs = sc.Run.BeganUnixMs + sc.Run.Wall(ran.At-300).Milliseconds()
 	}},
+	{"runs_once", "late, by a clock that is behind", "ran late", func(sc *scene) {
+		sc.own(2000, sec).run()
+		ran := &sc.SatelliteLog[len(sc.SatelliteLog)-1]
+		ran.WallMs = sc.Run.BeganUnixMs + sc.Run.Wall(ran.At+300).Milliseconds()
+	}},
 	{"runs_once", "long after its window", "ran at t=", func(sc *scene) { sc.own(2000, sec).logs(onboard.Executed, "", 50*sec).becomes(record.Executed, "") }},
 
 	{"acknowledgment_order", "the later answer has the earlier window", "acknowledged first", func(sc *scene) {

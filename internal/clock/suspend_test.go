@@ -1,0 +1,32 @@
+package clock
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// On waking, the system's time has leapt and the monotonic clock has not. Only the kernel's count
+// of suspensions tells that from a clock that was set.
+func TestASuspensionIsTimeThatPassed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		setting := Setting{Mission: time.Unix(1_800_000_000, 0), Wall: time.Now(), Speed: 1}
+		own := Fixed(setting)
+		s := Steer(own)
+		slept := s.slept
+		s.suspended = func() time.Duration { return slept }
+		before := s.Read()
+		expectFiveMinutes := func(after string) {
+			if now := s.Read(); now.MissionMs-before.MissionMs != 300_000 || now.SetMs != 0 {
+				t.Errorf("after %s, the clock has moved by %d ms, of which %d count as set", after, now.MissionMs-before.MissionMs, now.SetMs)
+			}
+		}
+
+		slept, setting.SkewS = slept+5*time.Minute, 300
+		own.Set(setting)
+		expectFiveMinutes("a suspension of five minutes")
+		setting.SkewS += 3600
+		own.Set(setting)
+		expectFiveMinutes("that and a leap of an hour")
+	})
+}

@@ -1,0 +1,34 @@
+# Bug 12: a satellite whose clock was behind ran orders late
+
+## How it showed
+A satellite restarted five minutes behind. It ran an order of 4 s five minutes late, and logged it as on time. When stations set a clock
+forward during one owner's order, the next owner's started before that had ended. A suspended machine woke up behind in the same way, and in a fast
+trial any order could start two wall seconds late.
+
+## Cause
+Owners bounded the time only from below, which keeps orders from running early. Nothing bounded it from above. Overlap was judged by the clock, which
+can be set. And `clock.Steered` took a suspension for a leap, since the monotonic clock stands still in one.
+
+## Fix
+- Each segment says by when its owner had the boot's newest report. That, and the uptime since, is the latest that it can be (`onboard/time.go`). An order
+  starts only if this *ceiling* is within the leeway of its window, and is otherwise `missed`. The satellite asks for the time when half of that is used.
+  The segment's own date would not have been enough: one that was booked twenty minutes ago shows nothing to a clock that is five behind.
+- An owner whose clock was once ahead loses nothing after it answers a newer report, whatever a station replays.
+- The ceiling holds in a fast trial too, so a busy host's grace ends at the leeway. Within that, orders whose windows a late host
+  wakes up to are still started together. To miss them instead would lose orders at every hundredth of a second of delay.
+- An order doesn't start until the one before has ended, by uptime.
+- On Linux, `clock.Steered` counts the time that the kernel says the machine was suspended. A hypervisor that stops all of a guest's clocks still leaves
+  it behind, until an owner's next segment shows that.
+- The auditor's `runs_once` judged lateness by the satellite's own clock. It now goes by the true one as well.
+
+## Tests
+These fail without the fix: `TestASatelliteThatStartsBehindRunsNothingLate` (real processes), `TestRulesThatStartBehindRunNothingLate`,
+`TestAStaleSegmentLetsNothingRunLate`, `TestAnOrderIsNotRunLongAfterItsOwnersSignedTime`, `TestTwoOwnersOrdersNeverRunAtOnce`,
+`TestNoGraceReachesBeyondTheLeeway` and `TestASuspensionIsTimeThatPassed`, which feigns the kernel's count.
+The stories `a-window-past-for-its-owner` and `an-empty-disk-and-a-wrong-clock` expected runs that were 34 and 10 minutes late. They now expect
+`missed`, and go on to show an order that runs once the time is right.
+
+## Cost
+Orders that would have run late are missed. After a restart, one of the satellite's reports must reach the owner's ledger within the leeway, as one
+reply already had to reach the satellite. While an owner's replicas disagree on the time, that doubt counts against the leeway. At 60 times real speed a
+host may be 1.3 s late, not 2 s. A segment grows by about 11 bytes, and a report by 4.
