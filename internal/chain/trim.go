@@ -3,9 +3,14 @@ package chain
 import (
 	"encoding/binary"
 
+	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/store"
 )
+
+// KeepS is how long a log's owner and its relays keep its entries: the horizon and four days. A
+// partner who skips older ones thus misses only what is about times long past.
+func KeepS(c *charter.Charter) int64 { return c.HorizonS + 4*24*3600 }
 
 // Retain drops the entries that are older than keepS mission seconds. Entries
 // bear no time, so it also notes where the log ends now: call it about once a

@@ -18,6 +18,7 @@ type ending int
 const (
 	refused ending = iota // it broke, or the source had nothing fresh
 	silent
+	slow // silent, on a line that is busy
 	lied
 )
 
@@ -27,6 +28,9 @@ type route struct {
 	nations  []stop
 	rest     time.Duration // between rounds that found nothing
 	patience time.Duration // for a source's first word
+	grace    time.Duration // for a chunk that is overdue while its line is busy
+	// untilLevel is set for a relay that is followed on the side, only for as long as it has entries.
+	untilLevel bool
 
 	at, tried int  // the nation, and how many of its replicas have failed
 	passed    int  // nations that have failed in this round
@@ -48,10 +52,13 @@ func (r *route) failed(how ending) (wait time.Duration) {
 	if how == lied {
 		wait = heartbeatEvery
 	}
+	if how == slow {
+		r.grace *= 2
+	}
 	here := &r.nations[r.at]
 	here.replica = (here.replica + 1) % here.replicas
 	r.tried++
-	r.timedOut = r.timedOut || how == silent
+	r.timedOut = r.timedOut || how == silent || how == slow
 	// After a refusal, the same nation's next replica is tried. Silence or a lie is likely to be
 	// the same at all its replicas, so other nations come first.
 	if r.tried < here.replicas && (how == refused || len(r.nations) == 1) {

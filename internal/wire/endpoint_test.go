@@ -279,3 +279,24 @@ func FuzzTunnelAnswer(f *testing.F) {
 		}
 	})
 }
+
+// The server's ping may be far behind in a backlog, and the server gives up on a caller that says nothing.
+func TestALineThatOnlyHearsAlsoSpeaks(t *testing.T) {
+	t.Parallel()
+	near, far := net.Pipe()
+	defer near.Close()
+	conn := &watched{Conn: near, probe: func() { far.Close() }}
+	go func() {
+		for began := time.Now(); time.Since(began) < 10*deadAfter; time.Sleep(10 * time.Millisecond) {
+			if _, err := far.Write([]byte{1}); err != nil {
+				return
+			}
+		}
+	}()
+	for began := time.Now(); time.Since(began) < 4*deadAfter; {
+		if _, err := conn.Read(make([]byte, 1)); err != nil {
+			return
+		}
+	}
+	t.Error("it never probed")
+}
