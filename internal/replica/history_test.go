@@ -146,7 +146,6 @@ func TestHistoriesThatRunSideBySideDoNotMix(t *testing.T) {
 		first := g.forkHistory()
 		leader, others := g.cast()
 		g.add(leader, "later", 200)
-		pass(time.Second) // the log is compacted, so the leader would send a snapshot
 		back := others[0]
 		g.stop(back)
 		g.disks[back] = first[back]
@@ -154,6 +153,10 @@ func TestHistoriesThatRunSideBySideDoNotMix(t *testing.T) {
 		g.vouch(back)
 		g.await("it has started Raft", func() bool { return g.at(back).Status().Role != Starting })
 		held := g.at(back).disk.log.last()
+		l := g.at(leader).loop
+		if l.sendSnapshot(g.Context(), l.peers[back], 100) == nil {
+			g.Error("it took a snapshot")
+		}
 		g.expectSilence(back)
 		if now := g.at(back).disk.log.last(); now != held {
 			g.Errorf("its log went from %v to %v", held, now)

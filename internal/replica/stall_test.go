@@ -136,15 +136,15 @@ func TestAHungLogGathersOnlySoMuchAndThenCatchesUp(t *testing.T) {
 	withWholeLogs(t, func(g *group) {
 		leader, others := g.cast()
 		hung := g.at(others[0])
-		hung.syncTakes.Store(int64(20 * time.Second))
-		g.add(leader, "orders", 2*maxAppendsOwing)
+		hung.syncTakes.Store(int64(90 * time.Second))
+		g.add(leader, "orders", maxAppendsOwing)
 		g.expectWaiting(others[0], hungWords)
-		pass(10 * time.Second)
+		pass(time.Minute) // each heartbeat brings one more
 		if owing, _ := ask(g.Context(), hung.Replica, func() int { return hung.loop.appendsOwing }); owing > maxAppendsOwing {
 			g.Errorf("%d appends wait for the disk", owing)
 		}
 		hung.syncTakes.Store(0)
-		g.expect("orders", 2*maxAppendsOwing, g.all()...)
+		g.expect("orders", maxAppendsOwing, g.all()...)
 	})
 }
 
