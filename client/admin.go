@@ -82,6 +82,9 @@ type Overruling struct {
 // Overrule lets a halted nation grant again, and keeps it from halting for a
 // mission day. It is only for a halt that a thief of the nation's key has caused:
 // a ledger that really is old would grant the same quota twice.
+//
+// After a restore it is the caller's word that the backup lacks nothing. That
+// keeps off no later halt, and is refused once there is proof to the contrary.
 func (c *Client) Overrule(ctx context.Context, reason string) (Status, error) {
 	return fetch[Status](ctx, c, call{method: http.MethodPost, path: "/v1/overrule", body: Overruling{reason}, once: true})
 }

@@ -136,6 +136,7 @@ func oldBackup(r *Play) {
 		swap(0, c.Sent, func(p Proc) {
 			if check(os.Rename(r.disk(p), r.disk(p)+".newer")); p.Index == 0 {
 				r.boreal("restore", r.path("backup"), "--data", r.disk(p))
+				r.note(Fault{Do: "restored", Nations: []int{0}, From: r.now(), To: r.now()})
 			}
 		})
 		r.insist(get("orders", 0, "/v1/orders?limit=20000").tagged("restored"), 0)

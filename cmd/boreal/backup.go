@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"accord.example/boreal/internal/durable"
-	"accord.example/boreal/internal/replica"
+	"accord.example/boreal/internal/node"
 )
 
 func init() { root.AddCommand(backupCommand(), restoreCommand()) }
@@ -64,7 +64,11 @@ func restoreCommand() *cobra.Command {
 		Long: `Make a replica's disk from a file that "boreal backup" wrote. It never replaces one.
 
 This is for a nation that has lost every replica. While any two are left, start
-the third with an empty folder instead: it catches up by itself.`,
+the third with an empty folder instead: it catches up by itself.
+
+The nation can't know what it did after the backup. So it starts halted: it can
+be read, but grants and sends nothing. Its tokens are revoked, and only the one
+in --admin-token-file works. "A halt" in docs/runbook.md has the ways on.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			backup, err := os.Open(args[0])
@@ -72,10 +76,11 @@ the third with an empty folder instead: it catches up by itself.`,
 				return err
 			}
 			defer backup.Close()
-			if err := replica.Restore(dir, backup); err != nil {
+			if err := node.Restore(dir, backup); err != nil {
 				return err
 			}
 			cmd.Printf("Restored into %s. Start every replica of the nation.\n", dir)
+			cmd.Println("It will be halted, and only the token in --admin-token-file will work: see \"A halt\" in docs/runbook.md.")
 			return nil
 		},
 	}

@@ -14,7 +14,7 @@ import (
 	"accord.example/boreal/internal/wire"
 )
 
-// A Standing says whether a nation's ledger is known to be an old copy, which must publish nothing.
+// A Standing says whether a nation's ledger may be an old copy, which must publish nothing.
 // An entry that a partner took from an old copy would be missing from the newer disks, and would
 // make them halt if they were put back.
 type Standing int32
@@ -48,16 +48,13 @@ func (d doubts) settle(r store.Reader, c *charter.Charter) {
 // maySend hands any doubts to the ledger to judge, and reports whether the partner may be sent
 // signed chunks meanwhile. If this replica is merely behind, the partner turns to another.
 func (f *Feed) maySend(d doubts) bool {
-	standing := f.config.Standing()
-	if standing == Halted {
-		return false
-	}
 	for log, head := range d {
 		if f.track(log).suspicionDue(time.Now()) {
 			f.config.Suspect(log, head)
 		}
 	}
-	return len(d) == 0 || standing == Overruled
+	standing := f.config.Standing()
+	return standing == Sound && len(d) == 0 || standing == Overruled
 }
 
 // other returns the same nation's other log.

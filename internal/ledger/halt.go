@@ -1,16 +1,53 @@
 package ledger
 
+// A ledger halts when it may be an old copy: when it was restored from a backup, or is shown its own
+// signature on something that it lacks. The entries that it may have lost can have granted or given away any
+// quota, and granted, sealed or cancelled any open order, with no partner or satellite hearing of it. So
+// no amount of listening shows that it is safe to go on. A halted ledger grants, acknowledges, cancels and sends
+// no order, and never says that one did not run.
+
 import (
 	"errors"
+	"fmt"
 
 	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/store"
 )
 
-// ErrNotHalted means that there is no halt to overrule.
-var ErrNotHalted = errors.New("this nation has not halted")
+var (
+	// ErrNotHalted means that there is no halt to overrule.
+	ErrNotHalted = errors.New("this nation has not halted")
+	// ErrOldCopy means that a halt can't be overruled.
+	ErrOldCopy = errors.New("this ledger was restored from a backup, and has been shown that it lacks later entries")
+)
 
 // Halted says why the nation has stopped granting, or is empty.
-func (l *Ledger) Halted() string { return l.totals.Halted }
+func (l *Ledger) Halted() string {
+	if l.totals.Halted == "" && l.totals.Restored {
+		return "it was restored from a backup, and can't know what it has granted or given away since"
+	}
+	return l.totals.Halted
+}
+
+func (l *Ledger) halted() bool { return l.totals.Restored || l.totals.Halted != "" }
+
+// MarkRestored halts a ledger that has just been copied from a backup, before it is first loaded. It revokes
+// every token too, since any of them may have been revoked after the backup.
+func MarkRestored(s store.Store) error {
+	value, ok := s.Get(totalsKey)
+	if !ok {
+		return errors.New("the backup holds no ledger")
+	}
+	l := &Ledger{store: s, totals: decode(value, new(Totals))}
+	if l.totals.Version != version {
+		return fmt.Errorf("the backup's ledger is of version %d, and this program knows only %d", l.totals.Version, version)
+	}
+	l.totals.Restored, l.totals.OverruledUntil = true, 0
+	l.revokeTokens()
+	l.note("", "restore", "from a backup of this time; every token is revoked")
+	s.Set(totalsKey, msg.Encode(l.totals))
+	return nil
+}
 
 // OverruledUntil is when an overruling ends, or 0 if none is in force.
 func (l *Ledger) OverruledUntil() int64 {
@@ -43,15 +80,27 @@ func (l *Ledger) checkOwnHead(head *msg.Signed) {
 // overrule ends a halt. A thief of the nation's key can forge the evidence for
 // one, and only a person can tell that from a ledger that is really old. It lasts
 // a day, so that a forgotten overruling doesn't hide a later loss.
+//
+// After a restore it is the administrator's word that the backup lacks nothing. Evidence to the
+// contrary outranks that word, whether it comes before or after.
 func (l *Ledger) overrule(why, by string) error {
 	if err := checkName("reason", why); err != nil {
 		return err
 	}
-	if l.totals.Halted == "" && l.OverruledUntil() == 0 {
+	switch {
+	case l.totals.Restored && l.totals.Halted != "":
+		return ErrOldCopy
+	case l.totals.Restored:
+		l.totals.Restored = false
+		l.note(by, "overrule", "the backup lacks nothing: %s", why)
+	case l.totals.Halted == "" && l.OverruledUntil() == 0:
 		return ErrNotHalted
+	default:
+		l.totals.Halted, l.totals.OverruledUntil = "", l.Now()+dayS
+		l.note(by, "overrule", "no halt until %s: %s", stamp(l.totals.OverruledUntil), why)
 	}
-	l.totals.Halted, l.totals.OverruledUntil = "", l.Now()+dayS
-	l.touchAll()
-	l.note(by, "overrule", "no halt until %s: %s", stamp(l.totals.OverruledUntil), why)
+	for i := range l.lanes {
+		l.review(&l.lanes[i]) // by the rulings that came during the halt
+	}
 	return nil
 }

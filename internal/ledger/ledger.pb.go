@@ -1782,7 +1782,7 @@ type Act struct {
 	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	At            int64                  `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
 	By            string                 `protobuf:"bytes,3,opt,name=by,proto3" json:"by,omitempty"`
-	Kind          string                 `protobuf:"bytes,4,opt,name=kind,proto3" json:"kind,omitempty"` // cancel, give, vote, ruling, policy, token, incident, halt or overrule
+	Kind          string                 `protobuf:"bytes,4,opt,name=kind,proto3" json:"kind,omitempty"` // cancel, give, vote, ruling, policy, token, incident, halt, restore or overrule
 	What          string                 `protobuf:"bytes,5,opt,name=what,proto3" json:"what,omitempty"`
 	AfterOrder    uint64                 `protobuf:"varint,6,opt,name=after_order,json=afterOrder,proto3" json:"after_order,omitempty"` // the newest serial at the time, which places it among the orders
 	unknownFields protoimpl.UnknownFields
@@ -1878,7 +1878,8 @@ type Totals struct {
 	ScheduledTo    int64                  `protobuf:"varint,12,opt,name=scheduled_to,json=scheduledTo,proto3" json:"scheduled_to,omitempty"`    // the first hour without a timetable of the nation's own
 	SweptThrough   uint64                 `protobuf:"varint,13,opt,name=swept_through,json=sweptThrough,proto3" json:"swept_through,omitempty"` // orders up to this serial are past retention
 	SweepAfter     int64                  `protobuf:"varint,14,opt,name=sweep_after,json=sweepAfter,proto3" json:"sweep_after,omitempty"`
-	Halted         string                 `protobuf:"bytes,15,opt,name=halted,proto3" json:"halted,omitempty"` // why it has stopped granting, if it has
+	Halted         string                 `protobuf:"bytes,15,opt,name=halted,proto3" json:"halted,omitempty"`      // why it has stopped granting, if it has
+	Restored       bool                   `protobuf:"varint,40,opt,name=restored,proto3" json:"restored,omitempty"` // it was made from a backup, and no administrator has said that nothing was lost
 	Policy         *Policy                `protobuf:"bytes,16,opt,name=policy,proto3" json:"policy,omitempty"`
 	LastDeed       []uint64               `protobuf:"varint,17,rep,packed,name=last_deed,json=lastDeed,proto3" json:"last_deed,omitempty"` // by giver: see Ledger.LastDeed
 	NextLane       int32                  `protobuf:"varint,18,opt,name=next_lane,json=nextLane,proto3" json:"next_lane,omitempty"`        // where a tick that ran out of time goes on
@@ -2023,6 +2024,13 @@ func (x *Totals) GetHalted() string {
 		return x.Halted
 	}
 	return ""
+}
+
+func (x *Totals) GetRestored() bool {
+	if x != nil {
+		return x.Restored
+	}
+	return false
 }
 
 func (x *Totals) GetPolicy() *Policy {
@@ -2396,7 +2404,7 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\x04kind\x18\x04 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04what\x18\x05 \x01(\tR\x04what\x12\x1f\n" +
 	"\vafter_order\x18\x06 \x01(\x04R\n" +
-	"afterOrder\"\x80\x05\n" +
+	"afterOrder\"\x9c\x05\n" +
 	"\x06Totals\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acharter\x18\x02 \x01(\fR\acharter\x12\x16\n" +
@@ -2414,7 +2422,8 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\rswept_through\x18\r \x01(\x04R\fsweptThrough\x12\x1f\n" +
 	"\vsweep_after\x18\x0e \x01(\x03R\n" +
 	"sweepAfter\x12\x16\n" +
-	"\x06halted\x18\x0f \x01(\tR\x06halted\x12-\n" +
+	"\x06halted\x18\x0f \x01(\tR\x06halted\x12\x1a\n" +
+	"\brestored\x18( \x01(\bR\brestored\x12-\n" +
 	"\x06policy\x18\x10 \x01(\v2\x15.boreal.ledger.PolicyR\x06policy\x12\x1b\n" +
 	"\tlast_deed\x18\x11 \x03(\x04R\blastDeed\x12\x1b\n" +
 	"\tnext_lane\x18\x12 \x01(\x05R\bnextLane\x12\x1f\n" +

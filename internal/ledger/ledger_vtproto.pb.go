@@ -1695,6 +1695,18 @@ func (m *Totals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Restored {
+		i--
+		if m.Restored {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.LeewayS != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeewayS))
 		i--
@@ -2816,6 +2828,9 @@ func (m *Totals) SizeVT() (n int) {
 	}
 	if m.LeewayS != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeewayS))
+	}
+	if m.Restored {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7431,6 +7446,26 @@ func (m *Totals) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Restored", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Restored = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

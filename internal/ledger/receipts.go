@@ -117,8 +117,8 @@ func (l *Ledger) receive(ln *lane, receipt *msg.Receipt, pass *Pass) {
 		o.Reason = receipt.Reason
 		// A receipt that was written two or more boots ago comes from an old disk, and a boot
 		// in between may have run the order. A cancellation needs no such care, because every
-		// later boot was sent it too.
-		if receipt.EndedBy != nil && *receipt.EndedBy != ln.FormerBoot {
+		// later boot was sent it too. A halted ledger can't know which boots were sent the order.
+		if receipt.EndedBy != nil && *receipt.EndedBy != ln.FormerBoot || l.halted() {
 			o.Reason = msg.Reason_NO_RECORD
 		}
 	default:

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"maps"
+	"slices"
 
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/store"
@@ -61,6 +62,14 @@ func (l *Ledger) revokeToken(name, by string) error {
 		l.note(by, "token", "revoked %q", name)
 	}
 	return nil
+}
+
+// revokeTokens changes only the store.
+func (l *Ledger) revokeTokens() {
+	for _, t := range slices.Collect(records[Token](scan(l.store, tokenPrefix))) {
+		t.Revoked = true
+		l.store.Set(nameKey(tokenPrefix, t.Name), msg.Encode(t))
+	}
 }
 
 func (l *Ledger) saveToken(t *Token) {

@@ -41,11 +41,12 @@ func (r *Replica) Backup(ctx context.Context, w io.Writer) error {
 
 // Restore makes a replica's disk in dir from a backup, and refuses to replace one. It begins a new history, which
 // replicas with empty disks copy. If a majority is serving when it first starts, it copies theirs instead.
-func Restore(dir string, r io.Reader) error {
-	return restore(vfs.Default, dir, r)
+// The marks change the state before the disk appears.
+func Restore(dir string, r io.Reader, marks ...func(*pebble.DB) error) error {
+	return restore(vfs.Default, dir, r, marks...)
 }
 
-func restore(files vfs.FS, dir string, r io.Reader) error {
+func restore(files vfs.FS, dir string, r io.Reader, marks ...func(*pebble.DB) error) error {
 	lock, err := lockDir(files, dir)
 	if err != nil {
 		return fmt.Errorf("restore into %s: %w", dir, err)
@@ -55,7 +56,15 @@ func restore(files vfs.FS, dir string, r io.Reader) error {
 	if _, err := files.Stat(existing); !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%s already holds a replica: move it away first", existing)
 	}
-	return createDisk(files, dir, slog.Default(), func(db *pebble.DB) (position, error) { return readState(db, r) })
+	return createDisk(files, dir, slog.Default(), func(db *pebble.DB) (position, error) {
+		at, err := readState(db, r)
+		for _, mark := range marks {
+			if err == nil {
+				err = mark(db)
+			}
+		}
+		return at, err
+	})
 }
 
 func (d *disk) writeState(ctx context.Context, w io.Writer) error {

@@ -31,8 +31,9 @@ func (s *server) mountAdministration(r *router) {
 	serve(r, route{pattern: "GET /v1/audit", id: "audit", role: client.Read, gate: s.listGate, tag: "administration",
 		summary: "List who ordered, cancelled, lent and voted", details: "Newest first."}, s.audit)
 	serve(r, route{pattern: "POST /v1/overrule", id: "overrule", role: client.Administer, tag: "administration",
-		summary: "Overrule a halt for a day",
-		details: "Only for a halt that a thief of the nation's key has caused. A ledger that really is old would grant the same quota twice."}, s.overrule)
+		summary: "Overrule a halt",
+		details: "Only for a halt that a thief of the nation's key has caused. A ledger that really is old would grant the same quota twice. " +
+			"After a restore it says that the backup lacks nothing, and is refused once a partner or a satellite has shown otherwise."}, s.overrule)
 	r.serveRaw(route{pattern: "GET /v1/backup", id: "backup", role: client.Administer, gate: s.backupGate, tag: "administration",
 		summary: "Download a backup", details: "It holds every write that was answered before the request, with the orders' targets."},
 		shape{answers: map[int]answer{http.StatusOK: {meaning: "The backup", contentType: "application/octet-stream"}}}, s.backup)

@@ -22,7 +22,7 @@ func (w *world) planFaults() {
 	lastSkew := w.plan(w.skew, opening)
 	w.plan(w.rush, lastSkew)
 	w.plan(w.haunt, lastSkew)
-	if w.chance(0.24) {
+	if w.chance(0.24) || w.marked {
 		w.after(w.between(opening, w.closing/2), func() { w.restoreNation(w.between(5*time.Second, hour), w.chance(0.5)) })
 	}
 	if w.chance(0.5) {

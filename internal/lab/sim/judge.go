@@ -68,7 +68,9 @@ func (n *nation) readOrders() {
 			n.Tally["orders executed on borrowed quota"]++
 		}
 		if !n.whole(n.index) {
-			n.checkRanAsItself(o)
+			if n.checkRanAsItself(o); n.marked {
+				n.checkKnowsItIsOld(o)
+			}
 			continue
 		}
 		n.checkDelivered(o)

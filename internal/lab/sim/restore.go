@@ -26,7 +26,10 @@ func (w *world) restoreNation(length time.Duration, aimed bool) {
 	const outage = 2 * time.Second
 	n := pick(w, w.habit.greedy, pick(w, w.nations...))
 	backup, f := n.disk.Clone(), record.Fault{Do: record.Rollback, Nations: []int{n.index}, Replicas: []int{0}, DiskFrom: w.now}
-	kept, _, _ := n.twin.Counts()
+	kept, granted, _ := n.twin.Counts()
+	if w.grantedKept = granted; w.marked {
+		must(ledger.MarkRestored(backup))
+	}
 	var restore func()
 	restore = func() {
 		satellite, aboard := n.aboardSince(kept)
@@ -142,6 +145,20 @@ func (n *nation) checkRanAsItself(o *ledger.Order) {
 	}
 	if o.State == msg.State_EXECUTED && !slices.ContainsFunc(n.record.SatelliteLog, ran) {
 		n.fail("endings_are_true", "restored nation %d calls order %d executed, but it never ran", n.index, o.Serial)
+	}
+}
+
+// checkKnowsItIsOld holds a nation whose restore was marked to granting nothing, and to saying of no
+// order that it did not run if it did.
+func (n *nation) checkKnowsItIsOld(o *ledger.Order) {
+	if _, granted, _ := n.ledger.Counts(); granted != n.grantedKept {
+		n.fail("lost_ledger_halts", "restored nation %d has made %d grants, and its backup %d", n.index, granted, n.grantedKept)
+	}
+	ran := func(entry onboard.Entry) bool {
+		return entry.Event == onboard.Executed && entry.Nation == n.index && entry.Command.Order == o.Serial
+	}
+	if o.State.Ended() && o.State != msg.State_EXECUTED && o.Reason != msg.Reason_NO_RECORD && slices.ContainsFunc(n.record.SatelliteLog, ran) {
+		n.fail("endings_are_true", "restored nation %d calls order %d %s %s, but it ran", n.index, o.Serial, o.State.Word(), o.Reason.Word())
 	}
 }
 

@@ -82,6 +82,9 @@ type world struct {
 	ids        int
 	restored   *nation // from a backup, if any has been
 	skewedTo   time.Duration
+	// marked has some nation restored as "boreal restore" does it, and not by a rollback that it can't notice.
+	marked      bool
+	grantedKept uint64 // how many grants its backup had
 
 	record *record.Record
 }
@@ -101,8 +104,9 @@ func newWorld(seed uint64, story io.Writer) *world {
 }
 
 // Run plays one seed. If story is not nil, it is told each step.
-func Run(seed uint64, story io.Writer) (result *Result) {
-	w := newWorld(seed, story)
+func Run(seed uint64, story io.Writer) *Result { return newWorld(seed, story).run() }
+
+func (w *world) run() (result *Result) {
 	result = w.Result
 	defer func() {
 		if problem := recover(); problem != nil {

@@ -1,0 +1,114 @@
+package trials
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"accord.example/boreal/client"
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/lab/launch"
+	"accord.example/boreal/internal/lab/launch/launchtest"
+	"accord.example/boreal/internal/lab/links"
+)
+
+// backUp takes a backup of nation 0. What it returns loses the nation's disks, and restores that backup as deploy.md says.
+func (tr trial) backUp() (restore func()) {
+	backup, err := os.Create(filepath.Join(tr.TempDir(), "backup"))
+	tr.must(err)
+	_, err = tr.desks[0].Backup(tr.ctx(), backup)
+	tr.must(errors.Join(err, backup.Close()))
+	return func() {
+		restart := tr.fault(tr.accord.Wipe(tr.ctx(), launch.AllReplicas(0)))
+		if said, err := exec.Command(launchtest.Binary(tr), "restore", backup.Name(), "--data", tr.dataDir(0, 0)).CombinedOutput(); err != nil {
+			tr.Fatalf("%v: %s", err, said)
+		}
+		restart()
+		tr.awaitStatus(0, "that it is ready", func(s client.Status) bool { return s.Ready })
+	}
+}
+
+// The nation is cut off, so no partner can tell it that it is old.
+func TestARestoredNationDoesNotGrantWhatItGaveAway(t *testing.T) {
+	tr := start(t, launch.Config{Size: charter.Size{Replicas: 1}})
+	hour := tr.hour(10)
+	tr.awaitPartners()
+	restore := tr.backUp()
+	held := tr.held(1, 1, hour)
+	tr.granted(0, during("lost", tr.hour(12), 1))
+	tr.give(0, client.Gift{ID: "gift", Receiver: 1, Hour: hour, EnergyJ: tr.shareJ()})
+	held.EnergyJ += tr.shareJ()
+	tr.awaitHeld(1, 1, hour, held)
+	tr.granted(1, during("all-it-holds", hour, held.EnergyJ))
+
+	heal := tr.fault(tr.accord.Cut([]int{0}, links.Silent))
+	restore()
+	desk := tr.replica(0, 0)
+	if order, err := desk.Submit(tr.ctx(), during("twice", hour, tr.shareJ())); client.CodeOf(err) != client.CodeHalted {
+		t.Errorf("an order for the quota that it gave away got %+v, %v", order, err)
+	}
+	if order, err := desk.Order(tr.ctx(), "lost"); client.CodeOf(err) != client.CodeHalted {
+		t.Errorf("asked for an order that it has lost, it says %+v, %v", order, err)
+	}
+
+	heal()
+	tr.awaitStatus(0, "a partner's proof", func(s client.Status) bool { return strings.Contains(s.Halted, "a partner holds") })
+	if status, err := desk.Overrule(tr.ctx(), "a mistake"); client.CodeOf(err) != client.CodeConflict {
+		t.Errorf("an overruling against the proof got %+v, %v", status, err)
+	}
+}
+
+// The nation has no partners, and does nothing between the backup and the restore but revoke a token.
+func TestARestoreBringsNoRevokedTokenBack(t *testing.T) {
+	tr := start(t, launch.Config{Size: charter.Size{Nations: 1, Replicas: 1}})
+	tr.granted(0, during("secret", tr.hour(10), 1))
+	token, err := tr.desks[0].CreateToken(tr.ctx(), "stolen", client.Administer)
+	tr.must(err)
+	restore := tr.backUp()
+	_, err = tr.desks[0].RevokeToken(tr.ctx(), "stolen")
+	tr.must(err)
+	restore()
+
+	thief, err := client.New(client.Config{Endpoints: tr.accord.APIs(0), Token: token.Secret, NoRetry: true})
+	tr.must(err)
+	defer thief.Close()
+	if order, err := thief.Order(tr.ctx(), "secret"); client.CodeOf(err) != client.CodeUnauthorized {
+		t.Errorf("a token whose revocation was answered got %+v, %v", order, err)
+	}
+
+	status, err := tr.desks[0].Overrule(tr.ctx(), "nothing was lost")
+	tr.must(unless(status.Halted == "" && status.OverruledUntil.IsZero(), err, "after the overruling: %+v", status))
+	tr.awaitStatus(0, "that it is ready", func(s client.Status) bool { return s.Ready })
+	tr.granted(0, during("later", tr.hour(12), 1))
+}
+
+// The order is held when the backup is taken. It is then sealed, and runs.
+func TestARestoredNationDoesNotCallAnOrderThatRanExpired(t *testing.T) {
+	long(t)
+	tr := start(t, launch.Config{Speed: passSpeed, Size: charter.Size{Replicas: 1}})
+	for ahead := 7; ahead <= 13; ahead += 2 {
+		id := fmt.Sprint("order-", ahead)
+		tr.granted(0, during(id, tr.hour(ahead), 1))
+		restore := tr.backUp()
+		order, err := tr.desks[0].Order(tr.ctx(), id)
+		if tr.must(err); order.State == client.Sealed || order.State == client.OnBoard {
+			continue
+		}
+		tr.awaitOrder(0, id, client.Executed, "")
+		restore()
+		tr.await(func(ctx context.Context) error {
+			order, err = tr.desks[0].Order(ctx, id)
+			return unless(order.State.Ended(), err, "it is %s", order.State)
+		})
+		if order.State != client.Executed && order.Reason != "no_record" {
+			t.Errorf("it ran, and the restored nation says that it is %s %s, which promises that it never did", order.State, order.Reason)
+		}
+		return
+	}
+	t.Fatal("every order was sealed at once")
+}

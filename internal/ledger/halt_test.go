@@ -1,0 +1,171 @@
+package ledger_test
+
+import (
+	"crypto/sha256"
+	"errors"
+	"testing"
+
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/store"
+)
+
+// restoreMarked does what "boreal restore" does.
+func (w *world) restoreMarked(n int, backup *store.Memory) {
+	marked := backup.Clone()
+	w.must(ledger.MarkRestored(marked))
+	w.restore(n, marked)
+}
+
+// showHead has a partner show a nation its own signature on the end of its log.
+func (w *world) showHead(n, from int) {
+	w.do(n, &ledger.Command{Does: &ledger.Command_OwnHead{OwnHead: authority(n).Head(w.nations[from].store)}})
+}
+
+func (w *world) overrule(n int) error {
+	return w.do(n, &ledger.Command{By: "desk", Does: &ledger.Command_Overrule{Overrule: "a test"}}).Err
+}
+
+// An order is held or queued in a backup. It then goes on board, and the nation goes back to the backup.
+func TestAHaltedNationEndsNoOrderThatMayRun(t *testing.T) {
+	for _, back := range []string{"restored", "rolled back"} {
+		for _, was := range []string{"held", "queued"} {
+			for _, then := range []string{"waits", "cancels", "is revoked"} {
+				t.Run(back+", "+was+", "+then, func(t *testing.T) {
+					w, ran := newWorld(t), false
+					w.onEntry = func(e onboard.Entry) { ran = ran || e.Event == onboard.Executed && e.Command.Order == 1 }
+					hour := w.start/hourS + 8
+					request := &ledger.Request{NotBefore: hour * hourS, NotAfter: (hour + 1) * hourS, DurationS: 5, Queue: true}
+					if was == "queued" {
+						request.EnergyJ = w.charter.Share(0, 0).EnergyJ + 1
+					}
+					if o := w.order(0, request); o.State.Word() != was {
+						t.Fatalf("the order is %s", o.State.Word())
+					}
+					backup := w.nations[0].store.Clone()
+					w.must(w.give(1, &ledger.Give{Id: "gift", Hour: hour, EnergyJ: 1}).Err)
+					w.must(w.hear(0, 1, false))
+					w.wait(w.start + 7*hourS)
+					w.pass(0)
+					w.must(w.hear(1, 0, false))
+
+					if back == "restored" {
+						w.restoreMarked(0, backup)
+					} else {
+						w.restore(0, backup)
+						w.showHead(0, 1)
+					}
+					switch then {
+					case "cancels":
+						if err := w.do(0, &ledger.Command{Does: &ledger.Command_Cancel{Cancel: request.Id}}).Err; !errors.Is(err, ledger.ErrHalted) {
+							t.Errorf("the cancellation got %v", err)
+						}
+					case "is revoked": // which the satellite doesn't hear in time
+						w.carry(w.motion(msg.Motion_REVOKE, 1, 0))
+					}
+					w.wait(hour*hourS - 1)
+					if o := w.orders(0)[0]; o.LaneNumber != 0 {
+						t.Errorf("it was acknowledged during the halt: %v", o)
+					}
+					w.wait((hour + 2) * hourS)
+					if o := w.orders(0)[0]; !ran || o.State != msg.State_EXPIRED || o.Reason != msg.Reason_NO_RECORD {
+						t.Errorf("ran: %v, and it is reported %s %s", ran, o.State.Word(), o.Reason.Word())
+					}
+					w.downlink(0, w.uplink(0, w.sign(1, w.nations[1].Draft(0, w.contact()))))
+					if o := w.orders(0)[0]; was == "held" && o.State != msg.State_EXECUTED {
+						t.Errorf("its receipt has come, and it is %s %s", o.State.Word(), o.Reason.Word())
+					}
+					w.compareTwins()
+				})
+			}
+		}
+	}
+}
+
+// One boot refuses an order, and a station keeps that report back. The next boot runs the order.
+func TestARestoredNationDoesNotBelieveARefusalThatALaterBootMayHaveUndone(t *testing.T) {
+	w := newWorld(t)
+	o := w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 5})
+	w.pass(0)
+	w.restoreMarked(0, w.nations[0].store)
+	w.downlink(0, &msg.Report{Boot: onboard.Launch, Receipts: []*msg.Receipt{{
+		Order: o.Serial, Mandate: o.Mandate, Start: o.Start, AheadS: o.Start - w.start, State: msg.State_EXPIRED, Reason: msg.Reason_BATTERY_LOW,
+	}}})
+	if o := w.orders(0)[0]; o.Reason != msg.Reason_NO_RECORD {
+		t.Errorf("it is %s %s", o.State.Word(), o.Reason.Word())
+	}
+}
+
+func TestARestoredLedgerDoesNothingUntilAnAdministratorSaysThatItIsWhole(t *testing.T) {
+	w := newWorld(t)
+	hash := sha256.Sum256([]byte("secret"))
+	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_AddToken{AddToken: &ledger.Token{Name: "old", Hash: hash[:]}}}).Err)
+	w.order(0, &ledger.Request{NotBefore: w.start + 8*hourS, DurationS: 5})
+	w.must(errors.Join(w.hear(1, 0, false), w.hear(2, 0, false)))
+	w.restoreMarked(0, w.nations[0].store)
+	// Every partner is heard, and none knows better. The lost entries may hold grants that none of them ever saw.
+	for partner := 1; partner < nations; partner++ {
+		w.must(w.hear(0, partner, false))
+		w.showHead(0, partner)
+	}
+	w.wait(w.start + 7*hourS)
+
+	l := w.nations[0]
+	submit := &ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: &ledger.Request{Id: "new", DurationS: 5}}}}
+	gift := &ledger.Command{Does: &ledger.Command_Give{Give: &ledger.Give{Receiver: 1, Hour: w.now / hourS, EnergyJ: 1}}}
+	cancel := &ledger.Command{Does: &ledger.Command_Cancel{Cancel: "an order that it may have lost"}}
+	for _, result := range w.apply(0, submit, gift, cancel) {
+		if !errors.Is(result.Err, ledger.ErrHalted) {
+			t.Errorf("a command got %+v", result)
+		}
+	}
+	if open, answer := l.Open(0), l.Answer(&msg.Report{Boot: 7}, w.contact()); len(open) > 0 || answer.Segment != nil {
+		t.Errorf("it would book %v, and answer %v", open, answer.Segment)
+	}
+
+	w.must(w.overrule(0))
+	w.must(w.do(0, submit).Err)
+	w.pass(0)
+	w.wait(w.start + 10*hourS)
+	w.pass(0)
+	for _, o := range w.orders(0) {
+		if o.State != msg.State_EXECUTED {
+			t.Errorf("after the overruling, %v", o)
+		}
+	}
+	if !l.Tokens()[hash].Revoked {
+		t.Error("a token of the backup is live")
+	}
+	w.compareTwins()
+}
+
+func TestProofOfALossOutranksAnAdministratorsWord(t *testing.T) {
+	w := newWorld(t)
+	backup := w.nations[0].store.Clone()
+	w.must(w.give(0, &ledger.Give{Id: "lost", Receiver: 1, Hour: w.now / hourS, EnergyJ: 1}).Err)
+	w.must(w.hear(1, 0, false))
+
+	w.restoreMarked(0, backup)
+	w.showHead(0, 1)
+	if err := w.overrule(0); !errors.Is(err, ledger.ErrOldCopy) || w.nations[0].Halted() == "" {
+		t.Errorf("with the proof first, the overruling got %v", err)
+	}
+
+	w.restoreMarked(0, backup)
+	w.must(w.overrule(0))
+	if w.showHead(0, 1); w.nations[0].Halted() == "" {
+		t.Error("with the word first, the proof halts nothing")
+	}
+}
+
+func TestAnOverrulingAppliesTheRulingsThatCameDuringTheHalt(t *testing.T) {
+	w := newWorld(t)
+	w.order(0, &ledger.Request{NotBefore: w.start + 8*hourS, DurationS: 5})
+	w.restoreMarked(0, w.nations[0].store)
+	w.carry(w.motion(msg.Motion_REVOKE, 1, 0))
+	w.must(w.overrule(0))
+	if o := w.orders(0)[0]; o.Reason != msg.Reason_REVOKED {
+		t.Errorf("it is %s %s", o.State.Word(), o.Reason.Word())
+	}
+}
