@@ -61,7 +61,8 @@ func (c *courier) run(ctx context.Context) {
 	for _, line := range c.lines {
 		lines.Go(func() { line.run(ctx) })
 	}
-	for {
+	for ctx.Err() == nil {
+		c.node.watchdog.cameRound(supplying)
 		select {
 		case <-c.awake:
 		case <-time.After(2 * tickInterval): // the tick is slow, and grants may have been sealed without it
@@ -69,7 +70,10 @@ func (c *courier) run(ctx context.Context) {
 			return
 		}
 		for _, satellite := range c.round() {
-			c.supply(satellite)
+			if ctx.Err() == nil {
+				c.node.watchdog.cameRound(supplying)
+				c.supply(satellite)
+			}
 		}
 	}
 }

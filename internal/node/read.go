@@ -71,6 +71,9 @@ func (n *Node) Status() Status {
 	if err != nil && s.Ready {
 		s.Ready, s.Waiting = false, err.Error()
 	}
+	if d, stuck := n.watchdog.stuck(); stuck && s.Ready && s.Role == replica.Leader {
+		s.Ready, s.Waiting = false, fmt.Sprint("it leads, but is stuck in ", d)
+	}
 	return s
 }
 

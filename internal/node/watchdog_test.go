@@ -1,0 +1,91 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/replica"
+)
+
+// leaderOf waits for a replica to lead, and to have told its ledger the time.
+func leaderOf(t *testing.T, group []*Node) (leader *Node) {
+	t.Helper()
+	until(t, "one leads", func() (ticked bool) {
+		if i := slices.IndexFunc(group, func(n *Node) bool { return n.Status().Role == replica.Leader }); i >= 0 {
+			leader = group[i]
+			leader.look(func(l *ledger.Ledger) { ticked = l.ScheduledTo() > 0 })
+		}
+		return ticked && leader.Status().Ready
+	})
+	return leader
+}
+
+// giveAJoule commits a debit, whose deed the leader must then sign.
+func giveAJoule(t *testing.T, n *Node) {
+	t.Helper()
+	gift := &ledger.Give{Receiver: 1, Hour: n.Now()/escrow.HourS + 10, EnergyJ: 1}
+	until(t, "a gift is committed", func() bool {
+		deed, _ := n.give(t.Context(), []*ledger.Give{gift})
+		return deed > 0
+	})
+}
+
+func allSigned(n *Node) (signed bool) {
+	n.look(func(l *ledger.Ledger) { signed = l.LastDeed(n.Nation()) > 0 && len(l.Unsigned()) == 0 })
+	return signed
+}
+
+func TestSigningEndsWithItsTermThoughDeedsAreUnsigned(t *testing.T) {
+	t.Parallel()
+	group, _ := startGroup(t)
+	leader := leaderOf(t, group)
+	leader.keys.mu.Lock() // so that the deed stays unsigned
+	defer leader.keys.mu.Unlock()
+	giveAJoule(t, leader)
+
+	term, end := context.WithCancel(t.Context())
+	end()
+	returned := make(chan struct{}, 1)
+	go func() { leader.signDeeds(term); returned <- struct{}{} }()
+	until(t, "it returns", func() bool { return len(returned) > 0 })
+}
+
+func TestALeaderWhoseDutyIsStuckGivesUpTheLead(t *testing.T) {
+	t.Parallel()
+	group, _ := startGroup(t)
+	stuck := leaderOf(t, group)
+	stuck.keys.mu.Lock() // as when the folder of keys is on a disk that hangs
+	release := sync.OnceFunc(stuck.keys.mu.Unlock)
+	defer release()
+	giveAJoule(t, stuck)
+	until(t, "a sibling has signed the deed", func() bool { return allSigned(stuck) })
+
+	// Its old term's duties have still not ended, so a new term's can't begin.
+	elect := func() {
+		from := stuck.replica.Status().Term
+		until(t, "it is elected again", func() bool {
+			for _, n := range group {
+				if n != stuck {
+					n.replica.HandOverTo(t.Context(), stuck.config.Replica)
+				}
+			}
+			return stuck.replica.Status().Term > from
+		})
+	}
+	elect()
+	giveAJoule(t, stuck)
+	until(t, "a sibling has signed the next deed", func() bool { return allSigned(stuck) })
+
+	release()
+	until(t, "it leads again, with every duty running", func() bool {
+		if stuck.replica.Status().Role != replica.Leader {
+			elect()
+		}
+		status := stuck.Status()
+		return status.Role == replica.Leader && status.Ready
+	})
+}
