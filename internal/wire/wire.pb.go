@@ -858,6 +858,95 @@ func (x *Downlink) GetReport() *msg.Signed {
 	return nil
 }
 
+type ProbeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeRequest) Reset() {
+	*x = ProbeRequest{}
+	mi := &file_internal_wire_wire_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeRequest) ProtoMessage() {}
+
+func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_wire_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
+func (*ProbeRequest) Descriptor() ([]byte, []int) {
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{12}
+}
+
+// Reached says how many answered a replica. It is empty if that replica should not lead now.
+type Reached struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stations      int32                  `protobuf:"varint,1,opt,name=stations,proto3" json:"stations,omitempty"`
+	Partners      int32                  `protobuf:"varint,2,opt,name=partners,proto3" json:"partners,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reached) Reset() {
+	*x = Reached{}
+	mi := &file_internal_wire_wire_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reached) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reached) ProtoMessage() {}
+
+func (x *Reached) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_wire_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reached.ProtoReflect.Descriptor instead.
+func (*Reached) Descriptor() ([]byte, []int) {
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Reached) GetStations() int32 {
+	if x != nil {
+		return x.Stations
+	}
+	return 0
+}
+
+func (x *Reached) GetPartners() int32 {
+	if x != nil {
+		return x.Partners
+	}
+	return 0
+}
+
 type ServingRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -866,7 +955,7 @@ type ServingRequest struct {
 
 func (x *ServingRequest) Reset() {
 	*x = ServingRequest{}
-	mi := &file_internal_wire_wire_proto_msgTypes[12]
+	mi := &file_internal_wire_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +967,7 @@ func (x *ServingRequest) String() string {
 func (*ServingRequest) ProtoMessage() {}
 
 func (x *ServingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[12]
+	mi := &file_internal_wire_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +980,7 @@ func (x *ServingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServingRequest.ProtoReflect.Descriptor instead.
 func (*ServingRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{14}
 }
 
 type Health struct {
@@ -903,7 +992,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_wire_wire_proto_msgTypes[13]
+	mi := &file_internal_wire_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +1004,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[13]
+	mi := &file_internal_wire_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +1017,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Health) GetCurrent() bool {
@@ -948,7 +1037,7 @@ type Shelf struct {
 
 func (x *Shelf) Reset() {
 	*x = Shelf{}
-	mi := &file_internal_wire_wire_proto_msgTypes[14]
+	mi := &file_internal_wire_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +1049,7 @@ func (x *Shelf) String() string {
 func (*Shelf) ProtoMessage() {}
 
 func (x *Shelf) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[14]
+	mi := &file_internal_wire_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +1062,7 @@ func (x *Shelf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shelf.ProtoReflect.Descriptor instead.
 func (*Shelf) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Shelf) GetNation() int32 {
@@ -1000,7 +1089,7 @@ type Reach struct {
 
 func (x *Reach) Reset() {
 	*x = Reach{}
-	mi := &file_internal_wire_wire_proto_msgTypes[15]
+	mi := &file_internal_wire_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1101,7 @@ func (x *Reach) String() string {
 func (*Reach) ProtoMessage() {}
 
 func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[15]
+	mi := &file_internal_wire_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1114,7 @@ func (x *Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reach.ProtoReflect.Descriptor instead.
 func (*Reach) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Reach) GetPosition() uint64 {
@@ -1052,7 +1141,7 @@ type Records struct {
 
 func (x *Records) Reset() {
 	*x = Records{}
-	mi := &file_internal_wire_wire_proto_msgTypes[16]
+	mi := &file_internal_wire_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1153,7 @@ func (x *Records) String() string {
 func (*Records) ProtoMessage() {}
 
 func (x *Records) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[16]
+	mi := &file_internal_wire_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1166,7 @@ func (x *Records) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Records.ProtoReflect.Descriptor instead.
 func (*Records) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Records) GetKeys() [][]byte {
@@ -1102,7 +1191,7 @@ type TimeRequest struct {
 
 func (x *TimeRequest) Reset() {
 	*x = TimeRequest{}
-	mi := &file_internal_wire_wire_proto_msgTypes[17]
+	mi := &file_internal_wire_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1203,7 @@ func (x *TimeRequest) String() string {
 func (*TimeRequest) ProtoMessage() {}
 
 func (x *TimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[17]
+	mi := &file_internal_wire_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1216,7 @@ func (x *TimeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeRequest.ProtoReflect.Descriptor instead.
 func (*TimeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{19}
 }
 
 // A Reading is what one replica's clocks showed; see package timekeeping.
@@ -1143,7 +1232,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_internal_wire_wire_proto_msgTypes[18]
+	mi := &file_internal_wire_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1244,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[18]
+	mi := &file_internal_wire_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1257,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Reading) GetClockMs() int64 {
@@ -1257,7 +1346,11 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x05about\"J\n" +
 	"\bDownlink\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12&\n" +
-	"\x06report\x18\x02 \x01(\v2\x0e.boreal.SignedR\x06report\"\x10\n" +
+	"\x06report\x18\x02 \x01(\v2\x0e.boreal.SignedR\x06report\"\x0e\n" +
+	"\fProbeRequest\"A\n" +
+	"\aReached\x12\x1a\n" +
+	"\bstations\x18\x01 \x01(\x05R\bstations\x12\x1a\n" +
+	"\bpartners\x18\x02 \x01(\x05R\bpartners\"\x10\n" +
 	"\x0eServingRequest\"\"\n" +
 	"\x06Health\x12\x18\n" +
 	"\acurrent\x18\x01 \x01(\bR\acurrent\"7\n" +
@@ -1284,10 +1377,11 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\aStation\x12>\n" +
 	"\x06Attach\x12\x16.boreal.wire.ToStation\x1a\x18.boreal.wire.FromStation(\x010\x012C\n" +
 	"\tSatellite\x126\n" +
-	"\x04Pass\x12\x13.boreal.wire.Uplink\x1a\x15.boreal.wire.Downlink(\x010\x012~\n" +
+	"\x04Pass\x12\x13.boreal.wire.Uplink\x1a\x15.boreal.wire.Downlink(\x010\x012\xb8\x01\n" +
 	"\aSibling\x126\n" +
 	"\x04Time\x12\x18.boreal.wire.TimeRequest\x1a\x14.boreal.wire.Reading\x12;\n" +
-	"\aServing\x12\x1b.boreal.wire.ServingRequest\x1a\x13.boreal.wire.Health2n\n" +
+	"\aServing\x12\x1b.boreal.wire.ServingRequest\x1a\x13.boreal.wire.Health\x128\n" +
+	"\x05Probe\x12\x19.boreal.wire.ProbeRequest\x1a\x14.boreal.wire.Reached2n\n" +
 	"\x06Mirror\x120\n" +
 	"\x06Extent\x12\x12.boreal.wire.Shelf\x1a\x12.boreal.wire.Reach\x122\n" +
 	"\x04Copy\x12\x12.boreal.wire.Shelf\x1a\x14.boreal.wire.Records0\x01B%Z#accord.example/boreal/internal/wireb\x06proto3"
@@ -1304,7 +1398,7 @@ func file_internal_wire_wire_proto_rawDescGZIP() []byte {
 	return file_internal_wire_wire_proto_rawDescData
 }
 
-var file_internal_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_wire_wire_proto_goTypes = []any{
 	(*CertificatesRequest)(nil), // 0: boreal.wire.CertificatesRequest
 	(*Carried)(nil),             // 1: boreal.wire.Carried
@@ -1318,60 +1412,64 @@ var file_internal_wire_wire_proto_goTypes = []any{
 	(*Plan)(nil),                // 9: boreal.wire.Plan
 	(*Uplink)(nil),              // 10: boreal.wire.Uplink
 	(*Downlink)(nil),            // 11: boreal.wire.Downlink
-	(*ServingRequest)(nil),      // 12: boreal.wire.ServingRequest
-	(*Health)(nil),              // 13: boreal.wire.Health
-	(*Shelf)(nil),               // 14: boreal.wire.Shelf
-	(*Reach)(nil),               // 15: boreal.wire.Reach
-	(*Records)(nil),             // 16: boreal.wire.Records
-	(*TimeRequest)(nil),         // 17: boreal.wire.TimeRequest
-	(*Reading)(nil),             // 18: boreal.wire.Reading
-	(*msg.Certificate)(nil),     // 19: boreal.Certificate
-	(msg.Log)(0),                // 20: boreal.Log
-	(*msg.Signed)(nil),          // 21: boreal.Signed
-	(*msg.Timetable)(nil),       // 22: boreal.Timetable
-	(*msg.Contact)(nil),         // 23: boreal.Contact
-	(*msg.Ask)(nil),             // 24: boreal.Ask
-	(*msg.Chunk)(nil),           // 25: boreal.Chunk
+	(*ProbeRequest)(nil),        // 12: boreal.wire.ProbeRequest
+	(*Reached)(nil),             // 13: boreal.wire.Reached
+	(*ServingRequest)(nil),      // 14: boreal.wire.ServingRequest
+	(*Health)(nil),              // 15: boreal.wire.Health
+	(*Shelf)(nil),               // 16: boreal.wire.Shelf
+	(*Reach)(nil),               // 17: boreal.wire.Reach
+	(*Records)(nil),             // 18: boreal.wire.Records
+	(*TimeRequest)(nil),         // 19: boreal.wire.TimeRequest
+	(*Reading)(nil),             // 20: boreal.wire.Reading
+	(*msg.Certificate)(nil),     // 21: boreal.Certificate
+	(msg.Log)(0),                // 22: boreal.Log
+	(*msg.Signed)(nil),          // 23: boreal.Signed
+	(*msg.Timetable)(nil),       // 24: boreal.Timetable
+	(*msg.Contact)(nil),         // 25: boreal.Contact
+	(*msg.Ask)(nil),             // 26: boreal.Ask
+	(*msg.Chunk)(nil),           // 27: boreal.Chunk
 }
 var file_internal_wire_wire_proto_depIdxs = []int32{
-	19, // 0: boreal.wire.Carried.certificates:type_name -> boreal.Certificate
-	20, // 1: boreal.wire.Cursor.log:type_name -> boreal.Log
-	21, // 2: boreal.wire.Cursor.head:type_name -> boreal.Signed
-	21, // 3: boreal.wire.Cursor.other_head:type_name -> boreal.Signed
-	22, // 4: boreal.wire.ToStation.timetable:type_name -> boreal.Timetable
+	21, // 0: boreal.wire.Carried.certificates:type_name -> boreal.Certificate
+	22, // 1: boreal.wire.Cursor.log:type_name -> boreal.Log
+	23, // 2: boreal.wire.Cursor.head:type_name -> boreal.Signed
+	23, // 3: boreal.wire.Cursor.other_head:type_name -> boreal.Signed
+	24, // 4: boreal.wire.ToStation.timetable:type_name -> boreal.Timetable
 	5,  // 5: boreal.wire.ToStation.booking:type_name -> boreal.wire.Booking
 	6,  // 6: boreal.wire.ToStation.reply:type_name -> boreal.wire.Reply
-	21, // 7: boreal.wire.Booking.segment:type_name -> boreal.Signed
-	21, // 8: boreal.wire.Booking.larger:type_name -> boreal.Signed
-	21, // 9: boreal.wire.Reply.segment:type_name -> boreal.Signed
+	23, // 7: boreal.wire.Booking.segment:type_name -> boreal.Signed
+	23, // 8: boreal.wire.Booking.larger:type_name -> boreal.Signed
+	23, // 9: boreal.wire.Reply.segment:type_name -> boreal.Signed
 	8,  // 10: boreal.wire.FromStation.downlinked:type_name -> boreal.wire.Downlinked
 	9,  // 11: boreal.wire.FromStation.plan:type_name -> boreal.wire.Plan
-	21, // 12: boreal.wire.Downlinked.report:type_name -> boreal.Signed
-	23, // 13: boreal.wire.Uplink.contact:type_name -> boreal.Contact
-	21, // 14: boreal.wire.Uplink.segment:type_name -> boreal.Signed
-	21, // 15: boreal.wire.Downlink.report:type_name -> boreal.Signed
+	23, // 12: boreal.wire.Downlinked.report:type_name -> boreal.Signed
+	25, // 13: boreal.wire.Uplink.contact:type_name -> boreal.Contact
+	23, // 14: boreal.wire.Uplink.segment:type_name -> boreal.Signed
+	23, // 15: boreal.wire.Downlink.report:type_name -> boreal.Signed
 	2,  // 16: boreal.wire.Partner.Follow:input_type -> boreal.wire.Cursor
-	24, // 17: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
+	26, // 17: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
 	0,  // 18: boreal.wire.Partner.Certificates:input_type -> boreal.wire.CertificatesRequest
-	17, // 19: boreal.wire.Partner.Time:input_type -> boreal.wire.TimeRequest
+	19, // 19: boreal.wire.Partner.Time:input_type -> boreal.wire.TimeRequest
 	4,  // 20: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
 	10, // 21: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
-	17, // 22: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
-	12, // 23: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
-	14, // 24: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
-	14, // 25: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
-	25, // 26: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
-	3,  // 27: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
-	1,  // 28: boreal.wire.Partner.Certificates:output_type -> boreal.wire.Carried
-	18, // 29: boreal.wire.Partner.Time:output_type -> boreal.wire.Reading
-	7,  // 30: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
-	11, // 31: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
-	18, // 32: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
-	13, // 33: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
-	15, // 34: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
-	16, // 35: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
-	26, // [26:36] is the sub-list for method output_type
-	16, // [16:26] is the sub-list for method input_type
+	19, // 22: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
+	14, // 23: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
+	12, // 24: boreal.wire.Sibling.Probe:input_type -> boreal.wire.ProbeRequest
+	16, // 25: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
+	16, // 26: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
+	27, // 27: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
+	3,  // 28: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
+	1,  // 29: boreal.wire.Partner.Certificates:output_type -> boreal.wire.Carried
+	20, // 30: boreal.wire.Partner.Time:output_type -> boreal.wire.Reading
+	7,  // 31: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
+	11, // 32: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
+	20, // 33: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
+	15, // 34: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
+	13, // 35: boreal.wire.Sibling.Probe:output_type -> boreal.wire.Reached
+	17, // 36: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
+	18, // 37: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
+	27, // [27:38] is the sub-list for method output_type
+	16, // [16:27] is the sub-list for method input_type
 	16, // [16:16] is the sub-list for extension type_name
 	16, // [16:16] is the sub-list for extension extendee
 	0,  // [0:16] is the sub-list for field type_name
@@ -1403,7 +1501,7 @@ func file_internal_wire_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_wire_proto_rawDesc), len(file_internal_wire_wire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   5,
 		},

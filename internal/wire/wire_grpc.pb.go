@@ -469,6 +469,7 @@ var Satellite_ServiceDesc = grpc.ServiceDesc{
 const (
 	Sibling_Time_FullMethodName    = "/boreal.wire.Sibling/Time"
 	Sibling_Serving_FullMethodName = "/boreal.wire.Sibling/Serving"
+	Sibling_Probe_FullMethodName   = "/boreal.wire.Sibling/Probe"
 )
 
 // SiblingClient is the client API for Sibling service.
@@ -479,6 +480,8 @@ const (
 type SiblingClient interface {
 	Time(ctx context.Context, in *TimeRequest, opts ...grpc.CallOption) (*Reading, error)
 	Serving(ctx context.Context, in *ServingRequest, opts ...grpc.CallOption) (*Health, error)
+	// Probe has the replica call every station and partner, for a leader that reaches few of them.
+	Probe(ctx context.Context, in *ProbeRequest, opts ...grpc.CallOption) (*Reached, error)
 }
 
 type siblingClient struct {
@@ -509,6 +512,16 @@ func (c *siblingClient) Serving(ctx context.Context, in *ServingRequest, opts ..
 	return out, nil
 }
 
+func (c *siblingClient) Probe(ctx context.Context, in *ProbeRequest, opts ...grpc.CallOption) (*Reached, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Reached)
+	err := c.cc.Invoke(ctx, Sibling_Probe_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // SiblingServer is the server API for Sibling service.
 // All implementations must embed UnimplementedSiblingServer
 // for forward compatibility.
@@ -517,6 +530,8 @@ func (c *siblingClient) Serving(ctx context.Context, in *ServingRequest, opts ..
 type SiblingServer interface {
 	Time(context.Context, *TimeRequest) (*Reading, error)
 	Serving(context.Context, *ServingRequest) (*Health, error)
+	// Probe has the replica call every station and partner, for a leader that reaches few of them.
+	Probe(context.Context, *ProbeRequest) (*Reached, error)
 	mustEmbedUnimplementedSiblingServer()
 }
 
@@ -532,6 +547,9 @@ func (UnimplementedSiblingServer) Time(context.Context, *TimeRequest) (*Reading,
 }
 func (UnimplementedSiblingServer) Serving(context.Context, *ServingRequest) (*Health, error) {
 	return nil, status.Error(codes.Unimplemented, "method Serving not implemented")
+}
+func (UnimplementedSiblingServer) Probe(context.Context, *ProbeRequest) (*Reached, error) {
+	return nil, status.Error(codes.Unimplemented, "method Probe not implemented")
 }
 func (UnimplementedSiblingServer) mustEmbedUnimplementedSiblingServer() {}
 func (UnimplementedSiblingServer) testEmbeddedByValue()                 {}
@@ -590,6 +608,24 @@ func _Sibling_Serving_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Sibling_Probe_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ProbeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SiblingServer).Probe(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Sibling_Probe_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SiblingServer).Probe(ctx, req.(*ProbeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Sibling_ServiceDesc is the grpc.ServiceDesc for Sibling service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -604,6 +640,10 @@ var Sibling_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Serving",
 			Handler:    _Sibling_Serving_Handler,
+		},
+		{
+			MethodName: "Probe",
+			Handler:    _Sibling_Probe_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

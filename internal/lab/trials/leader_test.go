@@ -3,12 +3,19 @@ package trials
 import (
 	"context"
 	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"accord.example/boreal/client"
+	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/launch"
+	"accord.example/boreal/internal/lab/launch/launchtest"
+	"accord.example/boreal/internal/lab/links"
 )
 
 // A leader loses its majority while it is lending, and is then elected again. It must take up
@@ -43,4 +50,82 @@ func TestALeaderThatIsElectedAgainTakesUpItsDuties(t *testing.T) {
 	}
 	tr.granted(giver, during("after", tr.hour(3), 1))
 	tr.awaitOrder(giver, "after", client.Executed, "")
+}
+
+// startAstray starts an Accord in which replica 0 of nation 0 can be led astray: it is then restarted with
+// a charter in which some addresses lead nowhere. The lab itself cuts links only between nations.
+func startAstray(t *testing.T, config launch.Config) (tr trial, leadAstray func(spoil func(*charter.Charter))) {
+	dir := t.TempDir()
+	wrapper, astray := filepath.Join(dir, "boreal"), filepath.Join(dir, "astray.yaml")
+	script := fmt.Sprintf("#!/bin/sh\nif [ \"$1-$3-$5\" = node-0-0 ] && [ -e %[1]q ]; then exec %[2]q \"$@\" --charter %[1]q; fi\nexec %[2]q \"$@\"\n",
+		astray, launchtest.Binary(t))
+	// A child that another test forks meanwhile would hold the file open for writing, and so keep it from running.
+	write := exec.Command("sh", "-c", `cat >"$0" && chmod 700 "$0"`, wrapper)
+	write.Stdin = strings.NewReader(script)
+	if err := write.Run(); err != nil {
+		t.Fatal(err)
+	}
+	config.Binary = wrapper
+	tr = start(t, config)
+	return tr, func(spoil func(*charter.Charter)) {
+		c, err := charter.Load(tr.accord.CharterPath())
+		tr.must(err)
+		spoil(c)
+		tr.must(c.Save(astray))
+		tr.kill(launch.Replica(0, 0))()
+		// A leader that is killed is followed by the first replica that has all of the log.
+		for leader := -1; leader != 0; {
+			tr.awaitStatus(0, "that it is ready", func(s client.Status) bool { return s.Ready })
+			if leader = tr.leader(0); leader != 0 {
+				restart := tr.kill(launch.Replica(0, leader))
+				leader = tr.leader(0)
+				restart()
+			}
+		}
+	}
+}
+
+// The other two replicas reach everything, so the nation must go on granting orders and running them.
+func TestALeaderThatReachesNoStationMakesWay(t *testing.T) {
+	long(t)
+	tr, leadAstray := startAstray(t, launch.Config{Speed: passSpeed, Size: charter.Size{Nations: 1, Stations: 3}})
+	tr.granted(0, during("before", tr.hour(10), 1))
+	leadAstray(func(c *charter.Charter) {
+		for station := range c.Stations {
+			c.Stations[station].Address = fmt.Sprint("127.0.0.1:", 1+station)
+		}
+	})
+	tr.awaitOrder(0, "before", client.Executed, "")
+	tr.granted(0, during("after", tr.hour(8), 1))
+}
+
+// Only the leader takes in partners' deeds and votes.
+func TestALeaderThatReachesNoPartnerMakesWay(t *testing.T) {
+	tr, leadAstray := startAstray(t, launch.Config{Size: charter.Size{Nations: 2}})
+	leadAstray(func(c *charter.Charter) {
+		for replica := range c.Nations[1].Replicas {
+			c.Nations[1].Replicas[replica].Address = fmt.Sprint("127.0.0.1:", 1+replica)
+		}
+	})
+	gift := client.Gift{ID: "heard", Receiver: 0, Hour: tr.hour(20), EnergyJ: 7}
+	had := tr.held(0, 0, gift.Hour)
+	tr.give(1, gift)
+	tr.awaitHeld(0, 0, gift.Hour, plus(had, 1, gift))
+}
+
+// No sibling is better placed, neither during the cut nor as it heals.
+func TestANationThatIsCutOffAsAWholeKeepsItsLeader(t *testing.T) {
+	long(t)
+	tr := start(t, launch.Config{ElectionTimeout: 3 * time.Second}) // so that a busy machine causes no election
+	for _, how := range []links.Break{links.Silent, links.Reset} {
+		tr.awaitPartners()
+		heal := tr.fault(tr.accord.Cut([]int{0}, how))
+		tr.awaitStatus(0, "that it has been cut off for several probes", func(s client.Status) bool { return s.Partners[0].AgeMs > 8000 })
+		heal()
+	}
+	tr.awaitPartners()
+	for replica := range 3 {
+		log, err := os.ReadFile(tr.process(launch.Replica(0, replica).Identity()).Log)
+		tr.must(unless(!strings.Contains(string(log), "makes way"), err, "replica %d made way:\n%s", replica, log))
+	}
 }

@@ -1,0 +1,218 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/status"
+
+	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/wire"
+)
+
+// Only the leader talks to the stations and hears the partners' authority. So one that has lost its
+// way to them, but not to its siblings, must make way for a sibling that hasn't. Three things keep
+// the lead from going round and round:
+//
+//   - It goes only to a replica that is strictly better placed, by one order that all of them share. So
+//     while the network stays as it is, the lead never comes back, and a nation that is cut off as a
+//     whole keeps its leader.
+//   - That order is coarse. While most of the others answer, a station or a partner that answers only
+//     followers changes nothing.
+//   - A replica that has made way does not offer to lead for a while, and for longer each time. That
+//     bounds what can be done by a liar that is all there is to reach.
+const (
+	reachEvery = 250 * time.Millisecond
+	// probeWithin allows for a handshake on a slow link.
+	probeWithin = 2 * time.Second
+	// probeEvery is how often the siblings are asked while nothing changes.
+	probeEvery = 3 * time.Second
+
+	leastHoldOff, mostHoldOff = time.Minute, time.Hour
+)
+
+// A portion is how many of the stations, or of the partners, a replica reaches.
+type portion int
+
+const (
+	none portion = iota
+	some
+	enough // half or more
+)
+
+func portionOf(reached, all int) portion {
+	switch {
+	case 2*reached >= all:
+		return enough
+	case reached > 0:
+		return some
+	}
+	return none
+}
+
+// A reach is how well a replica is placed to lead.
+type reach struct{ stations, partners portion }
+
+var fullReach = reach{enough, enough}
+
+// beats puts the stations first, since without them no order runs.
+func (r reach) beats(other reach) bool {
+	return cmp.Or(cmp.Compare(r.stations, other.stations), cmp.Compare(r.partners, other.partners)) > 0
+}
+
+func (n *Node) reachOf(r *wire.Reached) reach {
+	return reach{portionOf(int(r.GetStations()), len(n.charter.Stations)), portionOf(int(r.GetPartners()), len(n.charter.Nations)-1)}
+}
+
+// heard counts those that the leader hears anyway, which costs nothing.
+func (n *Node) heard(courier *courier) *wire.Reached {
+	heard := new(wire.Reached)
+	for _, line := range courier.lines {
+		if line.silence() < unreachableAfter {
+			heard.Stations++
+		}
+	}
+	for nation := range n.charter.Nations {
+		if nation != n.Nation() && n.feed.Direct(nation) {
+			heard.Partners++
+		}
+	}
+	return heard
+}
+
+// makeWayIfCutOff runs for one term.
+func (n *Node) makeWayIfCutOff(ctx context.Context, courier *courier) {
+	asked, askedAt := fullReach, time.Now()
+	for wait := unreachableAfter; clock.Pause(ctx, wait); wait = reachEvery {
+		own := n.reachOf(n.heard(courier))
+		if own == fullReach || !asked.beats(own) && time.Since(askedAt) < probeEvery {
+			continue
+		}
+		sibling, theirs := n.betterPlaced(ctx, own)
+		// After a cut has healed, new calls get through before the old lines are back. So the
+		// leader makes the same calls as its sibling did, and makes them later.
+		if sibling >= 0 && theirs.beats(n.reachOf(n.probe(ctx))) && theirs.beats(n.reachOf(n.heard(courier))) && ctx.Err() == nil {
+			n.log.Warn("a sibling reaches stations or partners that this leader can't, so it makes way", "sibling", sibling)
+			n.replica.HandOverTo(ctx, sibling)
+			if !clock.Pause(ctx, probeEvery) {
+				n.holdOff.begin(time.Now())
+			}
+		}
+		asked, askedAt = own, time.Now()
+	}
+}
+
+// betterPlaced returns the first sibling to say that it beats a reach, or -1.
+func (n *Node) betterPlaced(ctx context.Context, than reach) (sibling int, theirs reach) {
+	ctx, stop := context.WithTimeout(ctx, 2*probeWithin)
+	defer stop()
+	var asking sync.WaitGroup
+	var first sync.Once
+	sibling = -1
+	for member := range n.charter.Nations[n.Nation()].Replicas {
+		if member == n.config.Replica {
+			continue
+		}
+		asking.Go(func() {
+			conn, err := n.dialSibling(member)
+			if err != nil {
+				return
+			}
+			defer conn.Close()
+			if reached, err := wire.NewSiblingClient(conn).Probe(ctx, new(wire.ProbeRequest)); err == nil && n.reachOf(reached).beats(than) {
+				first.Do(func() { sibling, theirs = member, n.reachOf(reached); stop() })
+			}
+		})
+	}
+	asking.Wait()
+	return sibling, theirs
+}
+
+func (s siblingService) Probe(ctx context.Context, _ *wire.ProbeRequest) (*wire.Reached, error) {
+	n := s.node
+	if _, err := n.sibling(ctx); err != nil {
+		return nil, status.Error(codes.PermissionDenied, err.Error())
+	}
+	if _, stuck := n.watchdog.stuck(); stuck || !n.current() || n.holdOff.lasts(time.Now()) {
+		return new(wire.Reached), nil
+	}
+	return n.probe(ctx), nil
+}
+
+// probe counts the stations and partners that complete a new handshake. It opens no stream, since
+// at a station that would replace the leader's. It stops once more answers would change nothing.
+func (n *Node) probe(ctx context.Context) *wire.Reached {
+	ctx, stop := context.WithTimeout(ctx, probeWithin)
+	defer stop()
+	var stations, partners atomic.Int32
+	counted := func() *wire.Reached { return &wire.Reached{Stations: stations.Load(), Partners: partners.Load()} }
+	var calling sync.WaitGroup
+	call := func(whom wire.Identity, count func()) {
+		calling.Go(func() {
+			if n.answers(ctx, whom) {
+				if count(); n.reachOf(counted()) == fullReach {
+					stop()
+				}
+			}
+		})
+	}
+	for station := range n.charter.Stations {
+		call(wire.Identity{Role: wire.Station, Index: station}, func() { stations.Add(1) })
+	}
+	for nation, partner := range n.charter.Nations {
+		count := sync.OnceFunc(func() { partners.Add(1) })
+		for index := range partner.Replicas {
+			if nation != n.Nation() {
+				call(wire.Identity{Role: wire.Replica, Nation: nation, Index: index}, count)
+			}
+		}
+	}
+	calling.Wait()
+	return counted()
+}
+
+// answers reports whether one try at a new connection succeeds before ctx ends.
+func (n *Node) answers(ctx context.Context, whom wire.Identity) bool {
+	conn, err := n.endpoint.Dial(whom)
+	if err != nil {
+		return false
+	}
+	defer conn.Close()
+	conn.Connect()
+	for {
+		state := conn.GetState()
+		if state == connectivity.Ready || state == connectivity.TransientFailure || !conn.WaitForStateChange(ctx, state) {
+			return state == connectivity.Ready
+		}
+	}
+}
+
+// A holdOff is the time for which a replica that has made way does not offer to lead. Raft may
+// still elect it, so a nation is never without a leader for this.
+type holdOff struct {
+	mu     sync.Mutex
+	length time.Duration
+	until  time.Time
+}
+
+// begin doubles the length, unless the last one ended long ago.
+func (h *holdOff) begin(now time.Time) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if now.Sub(h.until) > mostHoldOff {
+		h.length = 0
+	}
+	h.length = min(max(2*h.length, leastHoldOff), mostHoldOff)
+	h.until = now.Add(h.length)
+}
+
+func (h *holdOff) lasts(now time.Time) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return now.Before(h.until)
+}

@@ -1,0 +1,77 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/wire"
+)
+
+func referenceNode(t *testing.T) *Node {
+	c, _, err := charter.Reference(charter.Size{Nations: 7, Stations: 60, Satellites: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &Node{charter: c}
+}
+
+// Whatever part of the Accord each replica reaches, no chain of hand-overs leads back to its start.
+func TestTheLeadNeverGoesRoundInACircle(t *testing.T) {
+	n := referenceNode(t)
+	all := map[reach]bool{}
+	for stations := range int32(61) {
+		for partners := range int32(7) {
+			all[n.reachOf(&wire.Reached{Stations: stations, Partners: partners})] = true
+		}
+	}
+	for a := range all {
+		if a.beats(a) {
+			t.Errorf("%v beats itself", a)
+		}
+		for b := range all {
+			for c := range all {
+				if a.beats(b) && b.beats(c) && !a.beats(c) {
+					t.Errorf("%v beats %v, which beats %v, but the first does not beat the last", a, b, c)
+				}
+			}
+		}
+	}
+}
+
+func TestWhenALeaderMakesWay(t *testing.T) {
+	n := referenceNode(t)
+	for name, c := range map[string]struct {
+		leader, sibling [2]int32 // stations and partners
+		makesWay        bool
+	}{
+		"it reaches no station":                               {[2]int32{0, 6}, [2]int32{9, 0}, true},
+		"it reaches only its own stations":                    {[2]int32{9, 0}, [2]int32{60, 6}, true},
+		"it reaches no partner, and a station shuns siblings": {[2]int32{60, 0}, [2]int32{59, 6}, true},
+		"all are cut off alike":                               {[2]int32{9, 0}, [2]int32{9, 0}, false},
+		"a nation and all its stations answer only followers": {[2]int32{51, 5}, [2]int32{60, 6}, false},
+	} {
+		leader := n.reachOf(&wire.Reached{Stations: c.leader[0], Partners: c.leader[1]})
+		if got := n.reachOf(&wire.Reached{Stations: c.sibling[0], Partners: c.sibling[1]}).beats(leader); got != c.makesWay {
+			t.Errorf("%s: it makes way: %v", name, got)
+		}
+	}
+}
+
+// The liar is all that there is to reach, and always answers every replica but the leader.
+func TestALiarMovesTheLeadOnlyAFewTimesAnHour(t *testing.T) {
+	var holdOffs [3]holdOff
+	leader, moves, start := 0, 0, time.Now()
+	for now := start; now.Sub(start) < 24*time.Hour; now = now.Add(probeEvery) {
+		for sibling := range holdOffs {
+			if sibling != leader && !holdOffs[sibling].lasts(now) {
+				holdOffs[leader].begin(now)
+				leader, moves = sibling, moves+1
+				break
+			}
+		}
+	}
+	if moves > 3*24 {
+		t.Errorf("the lead moved %d times in a day", moves)
+	}
+}
