@@ -89,7 +89,7 @@ func startAstray(t *testing.T, config launch.Config) (tr trial, leadAstray func(
 func TestALeaderThatReachesNoStationMakesWay(t *testing.T) {
 	long(t)
 	tr, leadAstray := startAstray(t, launch.Config{Speed: passSpeed, Size: charter.Size{Nations: 1, Stations: 3}})
-	tr.granted(0, during("before", tr.hour(10), 1))
+	tr.granted(0, during("before", tr.hour(8), 1))
 	leadAstray(func(c *charter.Charter) {
 		for station := range c.Stations {
 			c.Stations[station].Address = fmt.Sprint("127.0.0.1:", 1+station)

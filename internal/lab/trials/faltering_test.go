@@ -1,0 +1,92 @@
+package trials
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"accord.example/boreal/client"
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/lab/launch"
+	"accord.example/boreal/internal/lab/links"
+	"accord.example/boreal/internal/wire"
+)
+
+// Asks have connections of their own, which may come back later than the feeds' do.
+func TestALenderThatIsHeardAgainAfterACutCanBeAsked(t *testing.T) {
+	long(t)
+	tr := start(t, launch.Config{Speed: 1, Size: charter.Size{Nations: 2, Replicas: 1}, Links: links.Conditions{RTT: 20 * time.Millisecond}})
+	awaitLink := func(direct bool) {
+		tr.await(func(ctx context.Context) error {
+			status, err := tr.desks[0].Status(ctx)
+			return unless(err == nil && (status.Partners[0].Link == "direct") == direct, err, "the link is %+v", status.Partners)
+		})
+	}
+	const rounds = 30
+	first, refused := tr.hour(10), 0
+	for round := range rounds {
+		heal := tr.fault(tr.accord.Cut([]int{0}, links.Reset))
+		awaitLink(false)
+		heal()
+		awaitLink(true)
+		request := during(fmt.Sprint("order-", round), first.Add(time.Duration(2*round)*time.Hour), tr.shareJ()*11/10)
+		if order := tr.submit(0, request); order.Window == nil {
+			refused++
+		}
+	}
+	if refused > 0 {
+		t.Errorf("%d of %d orders were refused for good, though the lender was heard directly and had the quota", refused, rounds)
+	}
+}
+
+// This is what a busy host does to the lending trials now and then.
+func TestALenderThatStandsStillForAMomentStillLends(t *testing.T) {
+	t.Parallel()
+	for name, orderAfter := range map[string]time.Duration{"while it is being asked": 0, "before it is asked": 1200 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			tr := start(t, launch.Config{Size: charter.Size{Nations: 2, Replicas: 1}, Links: links.Conditions{RTT: 80 * time.Millisecond}})
+			tr.awaitPartners()
+			tr.granted(0, during("before", tr.hour(8), tr.shareJ()*3/2))
+			<-time.After(4 * time.Second) // so that no stall of the borrower's own, at its start, makes it patient
+			pause, err := tr.accord.Pause(tr.ctx(), launch.AllReplicas(1))
+			tr.must(err)
+			defer time.AfterFunc(1800*time.Millisecond, func() { _ = pause.Undo() }).Stop()
+			<-time.After(orderAfter)
+			if order := tr.submit(0, during("meanwhile", tr.hour(12), tr.shareJ()*3/2)); order.State != client.Held {
+				t.Errorf("the order is %s %s", order.State, order.Reason)
+			}
+		})
+	}
+}
+
+// The lender is heard all the while, but its deed takes longer than all the tries of one ask. So it is on a starved machine.
+func TestAnOrderIsNotRefusedWhileItsLoanIsOnItsWay(t *testing.T) {
+	tr := start(t, launch.Config{Size: charter.Size{Nations: 2, Replicas: 1}})
+	tr.awaitPartners()
+	im, hour := tr.impersonate(1, false), tr.hour(10)
+	im.change(func() { im.taken = &wire.Taken{LastDeed: 1, AsksLeft: 50} })
+	tr.awaitStatus(0, "the impostor is heard", func(s client.Status) bool { return s.Partners[0].Link == "direct" })
+	const deedTakes = 6 * time.Second // and so outlasts one call of the desk's too
+	defer time.AfterFunc(deedTakes, func() { im.publish(deedNotice(im.sign(deed(1, 1, 0, hour, tr.shareJ())))) }).Stop()
+	tr.granted(0, during("slow", hour, tr.shareJ()*3/2))
+}
+
+func TestAReplicaThatHasJustStartedWaitsToHearItsLenders(t *testing.T) {
+	tr := start(t, launch.Config{Size: charter.Size{Nations: 2, Replicas: 1}, Links: links.Conditions{RTT: 300 * time.Millisecond}})
+	tr.awaitPartners()
+	tr.granted(0, during("before", tr.hour(8), tr.shareJ()*3/2))
+	tr.kill(launch.AllReplicas(0))()
+	tr.granted(0, during("at-once", tr.hour(12), tr.shareJ()*3/2))
+}
+
+func TestALenderThatOnlyPromisesCannotPutOffARefusalForEver(t *testing.T) {
+	long(t)
+	tr := start(t, launch.Config{Size: charter.Size{Nations: 2, Replicas: 1}})
+	tr.awaitPartners()
+	im := tr.impersonate(1, false)
+	im.change(func() { im.taken = &wire.Taken{LastDeed: 1 << 60, AsksLeft: 50} })
+	tr.awaitStatus(0, "the impostor is heard", func(s client.Status) bool { return s.Partners[0].Link == "direct" })
+	order, err := tr.desks[0].Submit(tr.within(2*patience), during("in-vain", tr.hour(10), tr.shareJ()*3/2))
+	tr.must(unless(order.State == client.Refused, err, "the order is %s", order.State))
+}

@@ -1,0 +1,51 @@
+package node
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestALenderThatIsBackAlreadyIsStillInDoubtForThePlanThatMissedIt(t *testing.T) {
+	heard := false
+	v := newVigil(2, 0, func(nation int) bool { return nation == 1 && heard })
+	began := time.Now()
+	v.hears(1)
+	heard = true
+	if v.beat(); !slices.Equal(v.doubted(began), []int{1}) {
+		t.Errorf("in doubt: %v", v.doubted(began))
+	}
+	if later := v.doubted(time.Now().Add(time.Millisecond)); len(later) > 0 {
+		t.Errorf("in doubt for a later plan: %v", later)
+	}
+}
+
+func TestALenderThatStaysSilentIsSoonNoLongerInDoubt(t *testing.T) {
+	v, began := newVigil(2, 0, func(int) bool { return false }), time.Now()
+	for beat := range hearAgainBeats + 1 {
+		if v.hears(1); (len(v.doubted(began)) > 0) != (beat < hearAgainBeats) {
+			t.Fatalf("in doubt after %d beats: %v", beat, v.doubted(began))
+		}
+		v.beat()
+	}
+}
+
+func TestALenderThatKeepsFalteringHoldsUpRefusalsOnlyPartOfTheTime(t *testing.T) {
+	v, began := newVigil(2, 0, func(nation int) bool { return nation == 1 }), time.Now()
+	var heldUp time.Duration
+	for now := began; now.Sub(began) < 10*time.Minute; now = now.Add(vigilEvery) {
+		v.beat()
+		v.faltered(1, now)
+		if doubted := v.doubted(now); len(doubted) > 0 {
+			for range 100 { // orders that wait together
+				v.charge(doubted, now, now.Add(vigilEvery))
+			}
+			heldUp += vigilEvery
+		} else if now.Sub(began) < mostPatience {
+			t.Fatalf("it was given up on after %v", now.Sub(began))
+		}
+	}
+	if heldUp > mostPatience+2*time.Minute+vigilEvery {
+		t.Errorf("it held refusals up for %v of ten minutes", heldUp)
+	}
+}
