@@ -1,0 +1,27 @@
+# Bug 16: a leader that could not reach the stations or the partners stopped its nation
+
+## How it showed
+One replica of three lost its way to the stations, and kept that to its siblings. While it led, no order went up, and new ones were refused
+`no_pass`. With its way to the partners lost, the nation heard no deed and no vote. The other two replicas reached everything.
+
+## Cause
+Only the leader talks to the stations and commits the partners' authority, but Raft asks only whether it reaches its siblings.
+
+## Fix
+`node/reach.go`. A replica reaches none, some, or half and more of the stations, and likewise of the partners. A leader that hears less than half of either
+asks its siblings to make a new handshake with each. If one does better, stations first, and the leader's own later try does not, it hands the lead to that one.
+
+- The lead moves only up one order that all replicas share. So it can't go round in a circle when each reaches a different part, and a nation that
+  is cut off as a whole keeps its leader.
+- A liar that answers only followers changes nothing while half of the others answer.
+- A liar that tips the balance, as the only partner does, can move the lead. But a replica that has made way does not offer to lead for a minute,
+  then two, and so on up to an hour. That comes to fewer than three hand-overs an hour over a day. Elections are not affected.
+
+We did not hand over to whoever reaches more. One station could then move the lead at will.
+
+## Tests
+`TestALeaderThatReachesNoStationMakesWay`, `TestALeaderThatReachesNoPartnerMakesWay`, `TestANationThatIsCutOffAsAWholeKeepsItsLeader`, and those of `node/reach_test.go`.
+
+## Cost
+Siblings have a new call, `Probe`. While a nation hears less than half of the stations or partners, each follower tries a handshake with all of them
+every 3 to 5 s. A leader that reaches half of the stations keeps the lead, though a sibling may reach all.
