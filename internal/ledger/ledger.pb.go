@@ -824,6 +824,7 @@ type Order struct {
 	BackingJ      int64 `protobuf:"varint,15,opt,name=backing_j,json=backingJ,proto3" json:"backing_j,omitempty"`
 	BackingMb     int64 `protobuf:"varint,16,opt,name=backing_mb,json=backingMb,proto3" json:"backing_mb,omitempty"`
 	BackingDeeds  int32 `protobuf:"varint,17,opt,name=backing_deeds,json=backingDeeds,proto3" json:"backing_deeds,omitempty"`
+	GivenUp       bool  `protobuf:"varint,24,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"` // it ended as NO_RECORD without its satellite's word, which may still come
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -975,6 +976,13 @@ func (x *Order) GetBackingDeeds() int32 {
 		return x.BackingDeeds
 	}
 	return 0
+}
+
+func (x *Order) GetGivenUp() bool {
+	if x != nil {
+		return x.GivenUp
+	}
+	return false
 }
 
 type Advice struct {
@@ -2302,7 +2310,7 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\bSighting\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\x03R\x03end\"\xe9\x04\n" +
+	"\x03end\x18\x03 \x01(\x03R\x03end\"\x84\x05\n" +
 	"\x05Order\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x120\n" +
 	"\arequest\x18\x02 \x01(\v2\x16.boreal.ledger.RequestR\arequest\x12#\n" +
@@ -2325,7 +2333,8 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\tbacking_j\x18\x0f \x01(\x03R\bbackingJ\x12\x1d\n" +
 	"\n" +
 	"backing_mb\x18\x10 \x01(\x03R\tbackingMb\x12#\n" +
-	"\rbacking_deeds\x18\x11 \x01(\x05R\fbackingDeeds\"L\n" +
+	"\rbacking_deeds\x18\x11 \x01(\x05R\fbackingDeeds\x12\x19\n" +
+	"\bgiven_up\x18\x18 \x01(\bR\agivenUp\"L\n" +
 	"\x06Advice\x12\x1f\n" +
 	"\vcould_start\x18\x01 \x01(\x03R\n" +
 	"couldStart\x12!\n" +

@@ -706,6 +706,18 @@ func (m *Order) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.GivenUp {
+		i--
+		if m.GivenUp {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.BackingDeeds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackingDeeds))
 		i--
@@ -2417,6 +2429,9 @@ func (m *Order) SizeVT() (n int) {
 	}
 	if m.BackingDeeds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackingDeeds))
+	}
+	if m.GivenUp {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4713,6 +4728,26 @@ func (m *Order) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GivenUp", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.GivenUp = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -102,16 +102,14 @@ func (l *Ledger) receive(ln *lane, receipt *msg.Receipt, pass *Pass) {
 		l.receiveAnothers(ln, o, receipt, pass)
 		return
 	}
-	if o.Mandate != receipt.Mandate || o.State == receipt.State {
-		return
-	}
-	corrects := o.Reason == msg.Reason_NO_RECORD && receipt.State == msg.State_EXECUTED
-	if !o.sealed() && !corrects {
+	advances := o.sealed() && o.State != receipt.State
+	corrects := o.Reason == msg.Reason_NO_RECORD && receipt.State == msg.State_EXECUTED || o.GivenUp && receipt.State.Ended()
+	if o.Mandate != receipt.Mandate || !advances && !corrects {
 		return
 	}
 	switch receipt.State {
-	case msg.State_ON_BOARD, msg.State_CANCELLED:
-	case msg.State_EXECUTED:
+	case msg.State_ON_BOARD:
+	case msg.State_EXECUTED, msg.State_CANCELLED:
 		o.Reason = msg.Reason_NO_REASON
 	case msg.State_EXPIRED:
 		o.Reason = receipt.Reason
@@ -128,7 +126,7 @@ func (l *Ledger) receive(ln *lane, receipt *msg.Receipt, pass *Pass) {
 	if mayHaveRun := receipt.State == msg.State_EXECUTED || o.Reason == msg.Reason_NO_RECORD; mayHaveRun && o.LaneNumber == 0 {
 		l.number(o)
 	}
-	o.Cancelling = o.Cancelling && !receipt.State.Ended()
+	o.Cancelling, o.GivenUp = o.Cancelling && !receipt.State.Ended(), false
 	l.move(o, receipt.State, &Event{Pass: pass})
 }
 

@@ -1,0 +1,19 @@
+# Bug 24: a sealed order never ended
+
+## How it showed
+An order whose satellite was never heard again was still `sealed` or `on_board` 60 days after its window. So was one that
+its nation could not send or ask after, being halted or without its key.
+
+## Cause
+Only a receipt could end a sealed order.
+
+## Fix
+Seven days after its window the ledger gives the order up: it ends `expired no_record`, which says that it may have run. The order remembers
+that this was not the satellite's word. So any receipt that would have ended it before still does, be it `executed`, `cancelled` or `expired` with a reason.
+
+## Tests
+`TestAnOrderEndsThoughItsSatelliteIsNeverHeardAgain` and `TestALateReceiptCorrectsAnOrderThatWasGivenUp`.
+
+## Cost
+`no_record` could change only to `executed`. Now one that the ledger gave by itself can change to any ending. An order that was given up is no longer
+sent to ask after it, so if it never got on board it stays `no_record`. An order's record has one more field.
