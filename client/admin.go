@@ -79,6 +79,18 @@ type Overruling struct {
 	Reason string `json:"reason" doc:"For the audit trail: 1 to 128 bytes"`
 }
 
+// A TimeSetting says what the time really is.
+type TimeSetting struct {
+	Now    time.Time `json:"now" doc:"By a clock that you trust. The replicas' clocks must be within five minutes of it"`
+	Reason string    `json:"reason" doc:"For the audit trail: 1 to 128 bytes"`
+}
+
+// SetTime makes the nation go by its replicas' clocks, which must show about the given time. It
+// does nothing if the nation goes by them already.
+func (c *Client) SetTime(ctx context.Context, now time.Time, reason string) (Status, error) {
+	return fetch[Status](ctx, c, call{method: http.MethodPost, path: "/v1/time", body: TimeSetting{now, reason}})
+}
+
 // Overrule lets a halted nation grant again, and keeps it from halting for a
 // mission day. It is only for a halt that a thief of the nation's key has caused:
 // a ledger that really is old would grant the same quota twice.

@@ -32,6 +32,10 @@ func (l *Ledger) schedule(t *msg.Timetable) error {
 	if t.Hour < l.totals.ScheduledTo {
 		return nil
 	}
+	if next := l.firstUnscheduled(t.Hour); next > t.Hour { // it was scheduled before the time was set back
+		l.totals.ScheduledTo = next
+		return nil
+	}
 	notice := &msg.Notice{About: &msg.Notice_Timetable{Timetable: t}}
 	if notice.SizeVT() > chain.MaxEntryBytes {
 		return errors.New("the nation has more contacts in an hour than it can publish")
@@ -39,13 +43,21 @@ func (l *Ledger) schedule(t *msg.Timetable) error {
 	if err := l.addTimetable(l.self, t); err != nil {
 		return err
 	}
-	l.totals.ScheduledTo = t.Hour + 1
+	l.totals.ScheduledTo = l.firstUnscheduled(t.Hour + 1)
 	l.publish(notice)
 	return nil
 }
 
+// firstUnscheduled returns the first hour, from a given one on, without a timetable of the nation's own.
+func (l *Ledger) firstUnscheduled(hour int64) int64 {
+	for l.archive().Timetable(l.self, hour) != nil {
+		hour++
+	}
+	return hour
+}
+
 func (l *Ledger) addTimetable(nation int, t *msg.Timetable) error {
-	if t.Hour < l.hour()-1 {
+	if t.Hour < l.Settled()/escrow.HourS-1 {
 		return nil
 	}
 	if err := l.checkTimetable(nation, t); err != nil {
@@ -56,7 +68,9 @@ func (l *Ledger) addTimetable(nation int, t *msg.Timetable) error {
 		return errors.New("a second timetable for one hour")
 	}
 	l.store.Set(k, msg.Encode(t))
-	l.indexTimetable(t)
+	if t.Hour >= l.hour()-1 {
+		l.indexTimetable(t)
+	}
 	return nil
 }
 

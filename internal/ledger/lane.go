@@ -48,6 +48,7 @@ type booking struct {
 	state          msg.State
 	aimed          bool // it has a target
 	cancelling     bool
+	setBack        bool // the ledger's time was set back after it was sealed
 }
 
 func (b booking) unsealed() bool { return b.state == msg.State_HELD || b.state == msg.State_ACCEPTED }
@@ -122,7 +123,7 @@ func anyBooking(booking) bool { return true }
 func (ln *lane) put(o *Order) {
 	b := booking{
 		Run: o.Window(), serial: o.Serial, number: o.LaneNumber, budget: o.Request.Budget(),
-		mandate: o.Mandate, aheadS: int32(o.aheadS()), state: o.State, cancelling: o.Cancelling,
+		mandate: o.Mandate, aheadS: int32(o.aheadS()), state: o.State, cancelling: o.Cancelling, setBack: o.SetBackTo != 0,
 		backing: escrow.Backing{Credit: charter.Budget{EnergyJ: o.BackingJ, StorageMB: o.BackingMb}, Deeds: int(o.BackingDeeds)},
 	}
 	if target := o.Request.Target; target != nil {

@@ -71,7 +71,7 @@ func (x Request_Acknowledge) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Request_Acknowledge.Descriptor instead.
 func (Request_Acknowledge) EnumDescriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{2, 0}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{3, 0}
 }
 
 type Event_Kind int32
@@ -123,7 +123,7 @@ func (x Event_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Kind.Descriptor instead.
 func (Event_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{7, 0}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{8, 0}
 }
 
 type Token_Role int32
@@ -172,7 +172,7 @@ func (x Token_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Token_Role.Descriptor instead.
 func (Token_Role) EnumDescriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{17, 0}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{18, 0}
 }
 
 // A Batch is one entry of the Raft log.
@@ -180,8 +180,10 @@ type Batch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Now           int64                  `protobuf:"varint,1,opt,name=now,proto3" json:"now,omitempty"` // the time that most replicas agree on; 0 if the proposer can't tell
 	Commands      []*Command             `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
-	DoubtS        int64                  `protobuf:"varint,3,opt,name=doubt_s,json=doubtS,proto3" json:"doubt_s,omitempty"` // how much later it may really be, if a minority of the clocks is wrong
-	DelayS        int64                  `protobuf:"varint,4,opt,name=delay_s,json=delayS,proto3" json:"delay_s,omitempty"` // how much more notice its grants need, because the log has been slow
+	DoubtS        int64                  `protobuf:"varint,3,opt,name=doubt_s,json=doubtS,proto3" json:"doubt_s,omitempty"`                 // how much later it may really be, if a minority of the clocks is wrong
+	DelayS        int64                  `protobuf:"varint,4,opt,name=delay_s,json=delayS,proto3" json:"delay_s,omitempty"`                 // how much more notice its grants need, because the log has been slow
+	Era           uint64                 `protobuf:"varint,40,opt,name=era,proto3" json:"era,omitempty"`                                    // that of now; see SetTime
+	CountedFrom   int64                  `protobuf:"varint,41,opt,name=counted_from,json=countedFrom,proto3" json:"counted_from,omitempty"` // a monotonic clock has measured the way from here to now
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -244,6 +246,20 @@ func (x *Batch) GetDelayS() int64 {
 	return 0
 }
 
+func (x *Batch) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *Batch) GetCountedFrom() int64 {
+	if x != nil {
+		return x.CountedFrom
+	}
+	return 0
+}
+
 // A Command is one event for the ledger. Each is safe to repeat, except a Give
 // without an id.
 type Command struct {
@@ -266,6 +282,7 @@ type Command struct {
 	//	*Command_RevokeToken
 	//	*Command_Overrule
 	//	*Command_Certificate
+	//	*Command_SetTime
 	Does          isCommand_Does `protobuf_oneof:"does"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -450,6 +467,15 @@ func (x *Command) GetCertificate() *msg.Certificate {
 	return nil
 }
 
+func (x *Command) GetSetTime() *SetTime {
+	if x != nil {
+		if x, ok := x.Does.(*Command_SetTime); ok {
+			return x.SetTime
+		}
+	}
+	return nil
+}
+
 type isCommand_Does interface {
 	isCommand_Does()
 }
@@ -517,6 +543,10 @@ type Command_Certificate struct {
 	Certificate *msg.Certificate `protobuf:"bytes,16,opt,name=certificate,proto3,oneof"`
 }
 
+type Command_SetTime struct {
+	SetTime *SetTime `protobuf:"bytes,40,opt,name=set_time,json=setTime,proto3,oneof"`
+}
+
 func (*Command_Submit) isCommand_Does() {}
 
 func (*Command_Cancel) isCommand_Does() {}
@@ -547,6 +577,69 @@ func (*Command_Overrule) isCommand_Does() {}
 
 func (*Command_Certificate) isCommand_Does() {}
 
+func (*Command_SetTime) isCommand_Does() {}
+
+// SetTime is an administrator's setting of the time, and the only way to set it back.
+type SetTime struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	To            int64                  `protobuf:"varint,1,opt,name=to,proto3" json:"to,omitempty"`
+	Era           uint64                 `protobuf:"varint,2,opt,name=era,proto3" json:"era,omitempty"` // how often the time had been set before
+	Why           string                 `protobuf:"bytes,3,opt,name=why,proto3" json:"why,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetTime) Reset() {
+	*x = SetTime{}
+	mi := &file_internal_ledger_ledger_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetTime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetTime) ProtoMessage() {}
+
+func (x *SetTime) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_ledger_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetTime.ProtoReflect.Descriptor instead.
+func (*SetTime) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SetTime) GetTo() int64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *SetTime) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *SetTime) GetWhy() string {
+	if x != nil {
+		return x.Why
+	}
+	return ""
+}
+
 // A Request is an order as its desk wrote it.
 type Request struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -567,7 +660,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[2]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -579,7 +672,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[2]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -592,7 +685,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{2}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Request) GetId() string {
@@ -687,7 +780,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[3]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +792,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[3]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +805,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{3}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Submit) GetRequest() *Request {
@@ -754,7 +847,7 @@ type Sighting struct {
 
 func (x *Sighting) Reset() {
 	*x = Sighting{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[4]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +859,7 @@ func (x *Sighting) String() string {
 func (*Sighting) ProtoMessage() {}
 
 func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[4]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +872,7 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
 func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{4}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Sighting) GetSatellite() int32 {
@@ -824,14 +917,15 @@ type Order struct {
 	BackingJ      int64 `protobuf:"varint,15,opt,name=backing_j,json=backingJ,proto3" json:"backing_j,omitempty"`
 	BackingMb     int64 `protobuf:"varint,16,opt,name=backing_mb,json=backingMb,proto3" json:"backing_mb,omitempty"`
 	BackingDeeds  int32 `protobuf:"varint,17,opt,name=backing_deeds,json=backingDeeds,proto3" json:"backing_deeds,omitempty"`
-	GivenUp       bool  `protobuf:"varint,24,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"` // it ended as NO_RECORD without its satellite's word, which may still come
+	GivenUp       bool  `protobuf:"varint,24,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`         // it ended as NO_RECORD without its satellite's word, which may still come
+	SetBackTo     int64 `protobuf:"varint,40,opt,name=set_back_to,json=setBackTo,proto3" json:"set_back_to,omitempty"` // if the ledger's time was set back after it was sealed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[5]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +937,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[5]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +950,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{5}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Order) GetSerial() uint64 {
@@ -985,6 +1079,13 @@ func (x *Order) GetGivenUp() bool {
 	return false
 }
 
+func (x *Order) GetSetBackTo() int64 {
+	if x != nil {
+		return x.SetBackTo
+	}
+	return 0
+}
+
 type Advice struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CouldStart    int64                  `protobuf:"varint,1,opt,name=could_start,json=couldStart,proto3" json:"could_start,omitempty"`   // the first window that it could have had without not_after; 0 if none
@@ -995,7 +1096,7 @@ type Advice struct {
 
 func (x *Advice) Reset() {
 	*x = Advice{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[6]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1108,7 @@ func (x *Advice) String() string {
 func (*Advice) ProtoMessage() {}
 
 func (x *Advice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[6]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1121,7 @@ func (x *Advice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advice.ProtoReflect.Descriptor instead.
 func (*Advice) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{6}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Advice) GetCouldStart() int64 {
@@ -1051,7 +1152,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[7]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1164,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[7]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +1177,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{7}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Event) GetKind() Event_Kind {
@@ -1124,7 +1225,7 @@ type Pass struct {
 
 func (x *Pass) Reset() {
 	*x = Pass{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[8]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1237,7 @@ func (x *Pass) String() string {
 func (*Pass) ProtoMessage() {}
 
 func (x *Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[8]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1250,7 @@ func (x *Pass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pass.ProtoReflect.Descriptor instead.
 func (*Pass) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{8}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Pass) GetStation() int32 {
@@ -1181,7 +1282,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[9]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1294,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[9]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1307,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{9}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Tick) GetNoticeS() int64 {
@@ -1257,7 +1358,7 @@ type Sealing struct {
 
 func (x *Sealing) Reset() {
 	*x = Sealing{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[10]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1370,7 @@ func (x *Sealing) String() string {
 func (*Sealing) ProtoMessage() {}
 
 func (x *Sealing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[10]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1383,7 @@ func (x *Sealing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sealing.ProtoReflect.Descriptor instead.
 func (*Sealing) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{10}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Sealing) GetStation() int32 {
@@ -1324,7 +1425,7 @@ type Downlink struct {
 
 func (x *Downlink) Reset() {
 	*x = Downlink{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[11]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1437,7 @@ func (x *Downlink) String() string {
 func (*Downlink) ProtoMessage() {}
 
 func (x *Downlink) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[11]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1450,7 @@ func (x *Downlink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Downlink.ProtoReflect.Descriptor instead.
 func (*Downlink) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{11}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Downlink) GetReport() *msg.Report {
@@ -1380,7 +1481,7 @@ type Hear struct {
 
 func (x *Hear) Reset() {
 	*x = Hear{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[12]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1493,7 @@ func (x *Hear) String() string {
 func (*Hear) ProtoMessage() {}
 
 func (x *Hear) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[12]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1506,7 @@ func (x *Hear) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hear.ProtoReflect.Descriptor instead.
 func (*Hear) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{12}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Hear) GetNation() int32 {
@@ -1449,7 +1550,7 @@ type Give struct {
 
 func (x *Give) Reset() {
 	*x = Give{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[13]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1461,7 +1562,7 @@ func (x *Give) String() string {
 func (*Give) ProtoMessage() {}
 
 func (x *Give) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[13]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1474,7 +1575,7 @@ func (x *Give) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Give.ProtoReflect.Descriptor instead.
 func (*Give) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{13}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Give) GetId() string {
@@ -1550,7 +1651,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[14]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1663,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[14]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1676,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{14}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Publish) GetSignatures() []*Signature {
@@ -1595,7 +1696,7 @@ type Signature struct {
 
 func (x *Signature) Reset() {
 	*x = Signature{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[15]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1607,7 +1708,7 @@ func (x *Signature) String() string {
 func (*Signature) ProtoMessage() {}
 
 func (x *Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[15]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1620,7 +1721,7 @@ func (x *Signature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signature.ProtoReflect.Descriptor instead.
 func (*Signature) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{15}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Signature) GetDeed() uint64 {
@@ -1652,7 +1753,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[16]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1765,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[16]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1778,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{16}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Policy) GetReservePercent() int64 {
@@ -1721,7 +1822,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[17]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +1834,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[17]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,7 +1847,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{17}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Token) GetName() string {
@@ -1790,7 +1891,7 @@ type Act struct {
 	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	At            int64                  `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
 	By            string                 `protobuf:"bytes,3,opt,name=by,proto3" json:"by,omitempty"`
-	Kind          string                 `protobuf:"bytes,4,opt,name=kind,proto3" json:"kind,omitempty"` // cancel, give, vote, ruling, policy, token, incident, halt, restore or overrule
+	Kind          string                 `protobuf:"bytes,4,opt,name=kind,proto3" json:"kind,omitempty"` // cancel, give, vote, ruling, policy, token, time, incident, halt, restore or overrule
 	What          string                 `protobuf:"bytes,5,opt,name=what,proto3" json:"what,omitempty"`
 	AfterOrder    uint64                 `protobuf:"varint,6,opt,name=after_order,json=afterOrder,proto3" json:"after_order,omitempty"` // the newest serial at the time, which places it among the orders
 	unknownFields protoimpl.UnknownFields
@@ -1799,7 +1900,7 @@ type Act struct {
 
 func (x *Act) Reset() {
 	*x = Act{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[18]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1811,7 +1912,7 @@ func (x *Act) String() string {
 func (*Act) ProtoMessage() {}
 
 func (x *Act) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[18]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1824,7 +1925,7 @@ func (x *Act) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Act.ProtoReflect.Descriptor instead.
 func (*Act) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{18}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Act) GetNumber() uint64 {
@@ -1895,13 +1996,17 @@ type Totals struct {
 	OverruledUntil int64                  `protobuf:"varint,30,opt,name=overruled_until,json=overruledUntil,proto3" json:"overruled_until,omitempty"` // nothing halts the nation before then
 	Keys           [][]byte               `protobuf:"bytes,31,rep,name=keys,proto3" json:"keys,omitempty"`                                            // as in the last Tick
 	LeewayS        int64                  `protobuf:"varint,32,opt,name=leeway_s,json=leewayS,proto3" json:"leeway_s,omitempty"`                      // the most that any segment has allowed
+	Era            uint64                 `protobuf:"varint,50,opt,name=era,proto3" json:"era,omitempty"`                                             // how often an administrator has set the time
+	LeaptS         int64                  `protobuf:"varint,51,opt,name=leapt_s,json=leaptS,proto3" json:"leapt_s,omitempty"`                         // how much of now is leaps that may yet be undone
+	LeaptAt        int64                  `protobuf:"varint,52,opt,name=leapt_at,json=leaptAt,proto3" json:"leapt_at,omitempty"`                      // the last of them
+	KeptFromHour   int64                  `protobuf:"varint,53,opt,name=kept_from_hour,json=keptFromHour,proto3" json:"kept_from_hour,omitempty"`     // deeds for earlier hours are forgotten
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[19]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1913,7 +2018,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[19]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1926,7 +2031,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{19}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Totals) GetVersion() uint32 {
@@ -2090,6 +2195,34 @@ func (x *Totals) GetLeewayS() int64 {
 	return 0
 }
 
+func (x *Totals) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *Totals) GetLeaptS() int64 {
+	if x != nil {
+		return x.LeaptS
+	}
+	return 0
+}
+
+func (x *Totals) GetLeaptAt() int64 {
+	if x != nil {
+		return x.LeaptAt
+	}
+	return 0
+}
+
+func (x *Totals) GetKeptFromHour() int64 {
+	if x != nil {
+		return x.KeptFromHour
+	}
+	return 0
+}
+
 // LaneState is what the ledger knows of one satellite, apart from its orders.
 type LaneState struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -2103,13 +2236,14 @@ type LaneState struct {
 	// The highest watch_s in that boot's reports, and the latest that it can have been when that came.
 	ReportedWatchS int64 `protobuf:"varint,20,opt,name=reported_watch_s,json=reportedWatchS,proto3" json:"reported_watch_s,omitempty"`
 	ReportedBy     int64 `protobuf:"varint,21,opt,name=reported_by,json=reportedBy,proto3" json:"reported_by,omitempty"`
+	EarlyTo        int64 `protobuf:"varint,40,opt,name=early_to,json=earlyTo,proto3" json:"early_to,omitempty"` // see lane.untraceable
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LaneState) Reset() {
 	*x = LaneState{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[20]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2121,7 +2255,7 @@ func (x *LaneState) String() string {
 func (*LaneState) ProtoMessage() {}
 
 func (x *LaneState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[20]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2134,7 +2268,7 @@ func (x *LaneState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneState.ProtoReflect.Descriptor instead.
 func (*LaneState) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{20}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LaneState) GetLastNumber() uint64 {
@@ -2200,6 +2334,13 @@ func (x *LaneState) GetReportedBy() int64 {
 	return 0
 }
 
+func (x *LaneState) GetEarlyTo() int64 {
+	if x != nil {
+		return x.EarlyTo
+	}
+	return 0
+}
+
 // A Gift is what a Give with an id came to.
 type Gift struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2211,7 +2352,7 @@ type Gift struct {
 
 func (x *Gift) Reset() {
 	*x = Gift{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[21]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2223,7 +2364,7 @@ func (x *Gift) String() string {
 func (*Gift) ProtoMessage() {}
 
 func (x *Gift) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[21]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2236,7 +2377,7 @@ func (x *Gift) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gift.ProtoReflect.Descriptor instead.
 func (*Gift) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{21}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Gift) GetGive() *Give {
@@ -2257,12 +2398,14 @@ var File_internal_ledger_ledger_proto protoreflect.FileDescriptor
 
 const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/ledger/ledger.proto\x12\rboreal.ledger\x1a\x1cinternal/msg/authority.proto\x1a\x19internal/msg/uplink.proto\"\x7f\n" +
+	"\x1cinternal/ledger/ledger.proto\x12\rboreal.ledger\x1a\x1cinternal/msg/authority.proto\x1a\x19internal/msg/uplink.proto\"\xb4\x01\n" +
 	"\x05Batch\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x122\n" +
 	"\bcommands\x18\x02 \x03(\v2\x16.boreal.ledger.CommandR\bcommands\x12\x17\n" +
 	"\adoubt_s\x18\x03 \x01(\x03R\x06doubtS\x12\x17\n" +
-	"\adelay_s\x18\x04 \x01(\x03R\x06delayS\"\xc0\x05\n" +
+	"\adelay_s\x18\x04 \x01(\x03R\x06delayS\x12\x10\n" +
+	"\x03era\x18( \x01(\x04R\x03era\x12!\n" +
+	"\fcounted_from\x18) \x01(\x03R\vcountedFrom\"\xf5\x05\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12/\n" +
 	"\x06submit\x18\x02 \x01(\v2\x15.boreal.ledger.SubmitH\x00R\x06submit\x12\x18\n" +
@@ -2280,8 +2423,13 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\tadd_token\x18\r \x01(\v2\x14.boreal.ledger.TokenH\x00R\baddToken\x12#\n" +
 	"\frevoke_token\x18\x0e \x01(\tH\x00R\vrevokeToken\x12\x1c\n" +
 	"\boverrule\x18\x0f \x01(\tH\x00R\boverrule\x127\n" +
-	"\vcertificate\x18\x10 \x01(\v2\x13.boreal.CertificateH\x00R\vcertificateB\x06\n" +
-	"\x04does\"\x96\x03\n" +
+	"\vcertificate\x18\x10 \x01(\v2\x13.boreal.CertificateH\x00R\vcertificate\x123\n" +
+	"\bset_time\x18( \x01(\v2\x16.boreal.ledger.SetTimeH\x00R\asetTimeB\x06\n" +
+	"\x04does\"=\n" +
+	"\aSetTime\x12\x0e\n" +
+	"\x02to\x18\x01 \x01(\x03R\x02to\x12\x10\n" +
+	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x10\n" +
+	"\x03why\x18\x03 \x01(\tR\x03why\"\x96\x03\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
 	"\tsatellite\x18\x02 \x01(\x05R\tsatellite\x12%\n" +
@@ -2310,7 +2458,7 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\bSighting\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\x03R\x03end\"\x84\x05\n" +
+	"\x03end\x18\x03 \x01(\x03R\x03end\"\xa4\x05\n" +
 	"\x05Order\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x120\n" +
 	"\arequest\x18\x02 \x01(\v2\x16.boreal.ledger.RequestR\arequest\x12#\n" +
@@ -2334,7 +2482,8 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\n" +
 	"backing_mb\x18\x10 \x01(\x03R\tbackingMb\x12#\n" +
 	"\rbacking_deeds\x18\x11 \x01(\x05R\fbackingDeeds\x12\x19\n" +
-	"\bgiven_up\x18\x18 \x01(\bR\agivenUp\"L\n" +
+	"\bgiven_up\x18\x18 \x01(\bR\agivenUp\x12\x1e\n" +
+	"\vset_back_to\x18( \x01(\x03R\tsetBackTo\"L\n" +
 	"\x06Advice\x12\x1f\n" +
 	"\vcould_start\x18\x01 \x01(\x03R\n" +
 	"couldStart\x12!\n" +
@@ -2413,7 +2562,7 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\x04kind\x18\x04 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04what\x18\x05 \x01(\tR\x04what\x12\x1f\n" +
 	"\vafter_order\x18\x06 \x01(\x04R\n" +
-	"afterOrder\"\x9c\x05\n" +
+	"afterOrder\"\x88\x06\n" +
 	"\x06Totals\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acharter\x18\x02 \x01(\fR\acharter\x12\x16\n" +
@@ -2440,7 +2589,11 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"nextQueued\x12'\n" +
 	"\x0foverruled_until\x18\x1e \x01(\x03R\x0eoverruledUntil\x12\x12\n" +
 	"\x04keys\x18\x1f \x03(\fR\x04keys\x12\x19\n" +
-	"\bleeway_s\x18  \x01(\x03R\aleewayS\"\xc1\x02\n" +
+	"\bleeway_s\x18  \x01(\x03R\aleewayS\x12\x10\n" +
+	"\x03era\x182 \x01(\x04R\x03era\x12\x17\n" +
+	"\aleapt_s\x183 \x01(\x03R\x06leaptS\x12\x19\n" +
+	"\bleapt_at\x184 \x01(\x03R\aleaptAt\x12$\n" +
+	"\x0ekept_from_hour\x185 \x01(\x03R\fkeptFromHour\"\xdc\x02\n" +
 	"\tLaneState\x12\x1f\n" +
 	"\vlast_number\x18\x01 \x01(\x04R\n" +
 	"lastNumber\x12\x12\n" +
@@ -2455,7 +2608,8 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"formerBoot\x12(\n" +
 	"\x10reported_watch_s\x18\x14 \x01(\x03R\x0ereportedWatchS\x12\x1f\n" +
 	"\vreported_by\x18\x15 \x01(\x03R\n" +
-	"reportedBy\"S\n" +
+	"reportedBy\x12\x19\n" +
+	"\bearly_to\x18( \x01(\x03R\aearlyTo\"S\n" +
 	"\x04Gift\x12'\n" +
 	"\x04give\x18\x01 \x01(\v2\x13.boreal.ledger.GiveR\x04give\x12\"\n" +
 	"\x04deed\x18\x02 \x01(\v2\x0e.boreal.SignedR\x04deedB'Z%accord.example/boreal/internal/ledgerb\x06proto3"
@@ -2473,87 +2627,89 @@ func file_internal_ledger_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ledger_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_ledger_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_ledger_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_ledger_ledger_proto_goTypes = []any{
 	(Request_Acknowledge)(0), // 0: boreal.ledger.Request.Acknowledge
 	(Event_Kind)(0),          // 1: boreal.ledger.Event.Kind
 	(Token_Role)(0),          // 2: boreal.ledger.Token.Role
 	(*Batch)(nil),            // 3: boreal.ledger.Batch
 	(*Command)(nil),          // 4: boreal.ledger.Command
-	(*Request)(nil),          // 5: boreal.ledger.Request
-	(*Submit)(nil),           // 6: boreal.ledger.Submit
-	(*Sighting)(nil),         // 7: boreal.ledger.Sighting
-	(*Order)(nil),            // 8: boreal.ledger.Order
-	(*Advice)(nil),           // 9: boreal.ledger.Advice
-	(*Event)(nil),            // 10: boreal.ledger.Event
-	(*Pass)(nil),             // 11: boreal.ledger.Pass
-	(*Tick)(nil),             // 12: boreal.ledger.Tick
-	(*Sealing)(nil),          // 13: boreal.ledger.Sealing
-	(*Downlink)(nil),         // 14: boreal.ledger.Downlink
-	(*Hear)(nil),             // 15: boreal.ledger.Hear
-	(*Give)(nil),             // 16: boreal.ledger.Give
-	(*Publish)(nil),          // 17: boreal.ledger.Publish
-	(*Signature)(nil),        // 18: boreal.ledger.Signature
-	(*Policy)(nil),           // 19: boreal.ledger.Policy
-	(*Token)(nil),            // 20: boreal.ledger.Token
-	(*Act)(nil),              // 21: boreal.ledger.Act
-	(*Totals)(nil),           // 22: boreal.ledger.Totals
-	(*LaneState)(nil),        // 23: boreal.ledger.LaneState
-	(*Gift)(nil),             // 24: boreal.ledger.Gift
-	(*msg.Timetable)(nil),    // 25: boreal.Timetable
-	(*msg.Signed)(nil),       // 26: boreal.Signed
-	(*msg.Certificate)(nil),  // 27: boreal.Certificate
-	(*msg.Point)(nil),        // 28: boreal.Point
-	(msg.State)(0),           // 29: boreal.State
-	(msg.Reason)(0),          // 30: boreal.Reason
-	(*msg.Stretch)(nil),      // 31: boreal.Stretch
-	(*msg.Report)(nil),       // 32: boreal.Report
-	(*msg.Chunk)(nil),        // 33: boreal.Chunk
-	(*msg.Span)(nil),         // 34: boreal.Span
+	(*SetTime)(nil),          // 5: boreal.ledger.SetTime
+	(*Request)(nil),          // 6: boreal.ledger.Request
+	(*Submit)(nil),           // 7: boreal.ledger.Submit
+	(*Sighting)(nil),         // 8: boreal.ledger.Sighting
+	(*Order)(nil),            // 9: boreal.ledger.Order
+	(*Advice)(nil),           // 10: boreal.ledger.Advice
+	(*Event)(nil),            // 11: boreal.ledger.Event
+	(*Pass)(nil),             // 12: boreal.ledger.Pass
+	(*Tick)(nil),             // 13: boreal.ledger.Tick
+	(*Sealing)(nil),          // 14: boreal.ledger.Sealing
+	(*Downlink)(nil),         // 15: boreal.ledger.Downlink
+	(*Hear)(nil),             // 16: boreal.ledger.Hear
+	(*Give)(nil),             // 17: boreal.ledger.Give
+	(*Publish)(nil),          // 18: boreal.ledger.Publish
+	(*Signature)(nil),        // 19: boreal.ledger.Signature
+	(*Policy)(nil),           // 20: boreal.ledger.Policy
+	(*Token)(nil),            // 21: boreal.ledger.Token
+	(*Act)(nil),              // 22: boreal.ledger.Act
+	(*Totals)(nil),           // 23: boreal.ledger.Totals
+	(*LaneState)(nil),        // 24: boreal.ledger.LaneState
+	(*Gift)(nil),             // 25: boreal.ledger.Gift
+	(*msg.Timetable)(nil),    // 26: boreal.Timetable
+	(*msg.Signed)(nil),       // 27: boreal.Signed
+	(*msg.Certificate)(nil),  // 28: boreal.Certificate
+	(*msg.Point)(nil),        // 29: boreal.Point
+	(msg.State)(0),           // 30: boreal.State
+	(msg.Reason)(0),          // 31: boreal.Reason
+	(*msg.Stretch)(nil),      // 32: boreal.Stretch
+	(*msg.Report)(nil),       // 33: boreal.Report
+	(*msg.Chunk)(nil),        // 34: boreal.Chunk
+	(*msg.Span)(nil),         // 35: boreal.Span
 }
 var file_internal_ledger_ledger_proto_depIdxs = []int32{
 	4,  // 0: boreal.ledger.Batch.commands:type_name -> boreal.ledger.Command
-	6,  // 1: boreal.ledger.Command.submit:type_name -> boreal.ledger.Submit
-	12, // 2: boreal.ledger.Command.tick:type_name -> boreal.ledger.Tick
-	14, // 3: boreal.ledger.Command.downlink:type_name -> boreal.ledger.Downlink
-	25, // 4: boreal.ledger.Command.timetable:type_name -> boreal.Timetable
-	15, // 5: boreal.ledger.Command.hear:type_name -> boreal.ledger.Hear
-	16, // 6: boreal.ledger.Command.give:type_name -> boreal.ledger.Give
-	17, // 7: boreal.ledger.Command.publish:type_name -> boreal.ledger.Publish
-	26, // 8: boreal.ledger.Command.vote:type_name -> boreal.Signed
-	26, // 9: boreal.ledger.Command.own_head:type_name -> boreal.Signed
-	19, // 10: boreal.ledger.Command.policy:type_name -> boreal.ledger.Policy
-	20, // 11: boreal.ledger.Command.add_token:type_name -> boreal.ledger.Token
-	27, // 12: boreal.ledger.Command.certificate:type_name -> boreal.Certificate
-	28, // 13: boreal.ledger.Request.target:type_name -> boreal.Point
-	0,  // 14: boreal.ledger.Request.acknowledge:type_name -> boreal.ledger.Request.Acknowledge
-	5,  // 15: boreal.ledger.Submit.request:type_name -> boreal.ledger.Request
-	7,  // 16: boreal.ledger.Submit.sightings:type_name -> boreal.ledger.Sighting
-	5,  // 17: boreal.ledger.Order.request:type_name -> boreal.ledger.Request
-	29, // 18: boreal.ledger.Order.state:type_name -> boreal.State
-	30, // 19: boreal.ledger.Order.reason:type_name -> boreal.Reason
-	31, // 20: boreal.ledger.Order.epochs:type_name -> boreal.Stretch
-	10, // 21: boreal.ledger.Order.history:type_name -> boreal.ledger.Event
-	9,  // 22: boreal.ledger.Order.advice:type_name -> boreal.ledger.Advice
-	7,  // 23: boreal.ledger.Order.sightings:type_name -> boreal.ledger.Sighting
-	1,  // 24: boreal.ledger.Event.kind:type_name -> boreal.ledger.Event.Kind
-	29, // 25: boreal.ledger.Event.state:type_name -> boreal.State
-	11, // 26: boreal.ledger.Event.pass:type_name -> boreal.ledger.Pass
-	13, // 27: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
-	32, // 28: boreal.ledger.Downlink.report:type_name -> boreal.Report
-	11, // 29: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
-	33, // 30: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
-	34, // 31: boreal.ledger.Give.time:type_name -> boreal.Span
-	18, // 32: boreal.ledger.Publish.signatures:type_name -> boreal.ledger.Signature
-	2,  // 33: boreal.ledger.Token.role:type_name -> boreal.ledger.Token.Role
-	19, // 34: boreal.ledger.Totals.policy:type_name -> boreal.ledger.Policy
-	16, // 35: boreal.ledger.Gift.give:type_name -> boreal.ledger.Give
-	26, // 36: boreal.ledger.Gift.deed:type_name -> boreal.Signed
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	7,  // 1: boreal.ledger.Command.submit:type_name -> boreal.ledger.Submit
+	13, // 2: boreal.ledger.Command.tick:type_name -> boreal.ledger.Tick
+	15, // 3: boreal.ledger.Command.downlink:type_name -> boreal.ledger.Downlink
+	26, // 4: boreal.ledger.Command.timetable:type_name -> boreal.Timetable
+	16, // 5: boreal.ledger.Command.hear:type_name -> boreal.ledger.Hear
+	17, // 6: boreal.ledger.Command.give:type_name -> boreal.ledger.Give
+	18, // 7: boreal.ledger.Command.publish:type_name -> boreal.ledger.Publish
+	27, // 8: boreal.ledger.Command.vote:type_name -> boreal.Signed
+	27, // 9: boreal.ledger.Command.own_head:type_name -> boreal.Signed
+	20, // 10: boreal.ledger.Command.policy:type_name -> boreal.ledger.Policy
+	21, // 11: boreal.ledger.Command.add_token:type_name -> boreal.ledger.Token
+	28, // 12: boreal.ledger.Command.certificate:type_name -> boreal.Certificate
+	5,  // 13: boreal.ledger.Command.set_time:type_name -> boreal.ledger.SetTime
+	29, // 14: boreal.ledger.Request.target:type_name -> boreal.Point
+	0,  // 15: boreal.ledger.Request.acknowledge:type_name -> boreal.ledger.Request.Acknowledge
+	6,  // 16: boreal.ledger.Submit.request:type_name -> boreal.ledger.Request
+	8,  // 17: boreal.ledger.Submit.sightings:type_name -> boreal.ledger.Sighting
+	6,  // 18: boreal.ledger.Order.request:type_name -> boreal.ledger.Request
+	30, // 19: boreal.ledger.Order.state:type_name -> boreal.State
+	31, // 20: boreal.ledger.Order.reason:type_name -> boreal.Reason
+	32, // 21: boreal.ledger.Order.epochs:type_name -> boreal.Stretch
+	11, // 22: boreal.ledger.Order.history:type_name -> boreal.ledger.Event
+	10, // 23: boreal.ledger.Order.advice:type_name -> boreal.ledger.Advice
+	8,  // 24: boreal.ledger.Order.sightings:type_name -> boreal.ledger.Sighting
+	1,  // 25: boreal.ledger.Event.kind:type_name -> boreal.ledger.Event.Kind
+	30, // 26: boreal.ledger.Event.state:type_name -> boreal.State
+	12, // 27: boreal.ledger.Event.pass:type_name -> boreal.ledger.Pass
+	14, // 28: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
+	33, // 29: boreal.ledger.Downlink.report:type_name -> boreal.Report
+	12, // 30: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
+	34, // 31: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
+	35, // 32: boreal.ledger.Give.time:type_name -> boreal.Span
+	19, // 33: boreal.ledger.Publish.signatures:type_name -> boreal.ledger.Signature
+	2,  // 34: boreal.ledger.Token.role:type_name -> boreal.ledger.Token.Role
+	20, // 35: boreal.ledger.Totals.policy:type_name -> boreal.ledger.Policy
+	17, // 36: boreal.ledger.Gift.give:type_name -> boreal.ledger.Give
+	27, // 37: boreal.ledger.Gift.deed:type_name -> boreal.Signed
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_ledger_proto_init() }
@@ -2577,6 +2733,7 @@ func file_internal_ledger_ledger_proto_init() {
 		(*Command_RevokeToken)(nil),
 		(*Command_Overrule)(nil),
 		(*Command_Certificate)(nil),
+		(*Command_SetTime)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2584,7 +2741,7 @@ func file_internal_ledger_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ledger_ledger_proto_rawDesc), len(file_internal_ledger_ledger_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

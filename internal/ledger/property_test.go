@@ -28,14 +28,19 @@ type walk struct {
 	disputed bool // a mandate has been put to the vote
 }
 
+func newWalk(t *rapid.T) *walk {
+	w := &walk{world: newWorld(t), ran: map[[2]uint64]int{}, disks: []onboard.Disk{{}}}
+	w.onEntry = func(e onboard.Entry) {
+		if e.Event == onboard.Executed {
+			w.ran[[2]uint64{uint64(e.Nation), e.Command.Order}]++
+		}
+	}
+	return w
+}
+
 func TestPromisesHoldOnAnyWalk(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		w := &walk{world: newWorld(t), ran: map[[2]uint64]int{}, disks: []onboard.Disk{{}}}
-		w.onEntry = func(e onboard.Entry) {
-			if e.Event == onboard.Executed {
-				w.ran[[2]uint64{uint64(e.Nation), e.Command.Order}]++
-			}
-		}
+		w := newWalk(t)
 		w.onOutcome = func(n int, outcome *ledger.Outcome) {
 			for _, incident := range outcome.Incidents {
 				t.Fatalf("nation %d blames honest nation %d: %v", n, incident.Nation, incident.Err)
@@ -59,7 +64,7 @@ func TestPromisesHoldOnAnyWalk(t *testing.T) {
 
 func (w *walk) step(t *rapid.T, n int) {
 	partner := (n + rapid.IntRange(1, nations-1).Draw(t, "partner")) % nations
-	soon := w.now + 900*rapid.Int64Range(0, 16).Draw(t, "quarters ahead")
+	soon := w.now + w.nations[n].leadS + 900*rapid.Int64Range(0, 16).Draw(t, "quarters ahead")
 	energyJ := w.charter.Share(0, n).EnergyJ * rapid.Int64Range(0, 6).Draw(t, "fifths") / 5
 	steps := []string{"order", "order", "order", "order", "give", "give", "hear", "hear", "pass", "pass", "wait", "wait", "cancel", "delay", "deliver", "reboot", "vote", "cut"}
 	switch steps[rapid.Uint16().Draw(t, "step")%uint16(len(steps))] {
@@ -141,7 +146,9 @@ func (w *walk) check() {
 		var lane []*ledger.Order
 		for _, o := range w.orders(n) {
 			w.checkOutcome(n, o)
-			if !o.State.Claims() && o.Reason != msg.Reason_NO_RECORD {
+			// The time was set back, and its window is beyond the horizon. No satellite has it any more.
+			stranded := o.SetBackTo != 0 && o.Start > o.SetBackTo+w.charter.HorizonS
+			if !o.State.Claims() && (o.Reason != msg.Reason_NO_RECORD || stranded) {
 				continue
 			}
 			if len(claimed.Within(o.Window())) > 0 {

@@ -68,6 +68,9 @@ func (l *Ledger) restart(ln *lane, boot uint64) {
 	ln.FormerBoot, ln.Boot = ln.Boot, boot
 	ln.BootedBy, ln.ReceiptsThrough = l.latest(), 0
 	ln.ReportedWatchS, ln.ReportedBy = 0, 0
+	if l.Era() > 0 {
+		ln.EarlyTo = max(ln.EarlyTo, ln.lastSetBack())
+	}
 	ln.Generation++
 	l.forgetAboard(ln)
 	onBoard := func(b booking) bool { return b.state == msg.State_ON_BOARD }
@@ -122,12 +125,16 @@ func (l *Ledger) receive(ln *lane, receipt *msg.Receipt, pass *Pass) {
 	default:
 		return
 	}
+	state := receipt.State
+	if state.Ended() && state != msg.State_EXECUTED && ln.untraceable(o.Start, o.SetBackTo != 0) {
+		state, o.Reason = msg.State_EXPIRED, msg.Reason_NO_RECORD
+	}
 	// A held order can run while its nation is down. Its turn has then come and gone.
-	if mayHaveRun := receipt.State == msg.State_EXECUTED || o.Reason == msg.Reason_NO_RECORD; mayHaveRun && o.LaneNumber == 0 {
+	if mayHaveRun := receipt.State == msg.State_EXECUTED || o.Reason == msg.Reason_NO_RECORD; mayHaveRun && o.LaneNumber == 0 && !l.stranded(o) {
 		l.number(o)
 	}
 	o.Cancelling, o.GivenUp = o.Cancelling && !receipt.State.Ended(), false
-	l.move(o, receipt.State, &Event{Pass: pass})
+	l.move(o, state, &Event{Pass: pass})
 }
 
 // receiveAnothers takes a receipt for a command that had o's serial, but was not o. That

@@ -28,6 +28,7 @@ import (
 //	pass | uplink keep=NAME | downlink NAME | unreachable [stations=(N,...)]
 //	snapshot | reboot [empty|old] | skew by=S | lag by=S
 //	backup | restore | show-head from=N | overrule
+//	leap hours=H | stand-still until=T | set-time
 //
 // A pass is a whole contact, at any time. An uplink is half of one: the report
 // is kept until a downlink delivers it.
@@ -101,6 +102,12 @@ func (s *story) step(a args) error {
 		return s.tellVote(n, a)
 	case "overrule":
 		return s.do(n, &ledger.Command{By: "desk", Does: &ledger.Command_Overrule{Overrule: "the key is stolen"}}).Err
+	case "leap":
+		s.leap(n, a.number("hours", 0)*hourS)
+	case "stand-still":
+		s.standStill(n, a.time("until"))
+	case "set-time":
+		return s.setTime(n)
 	case "retain":
 		return s.do(n, &ledger.Command{Does: &ledger.Command_Policy{Policy: &ledger.Policy{RetentionS: a.number("days", 0) * 24 * hourS}}}).Err
 	case "show-head":

@@ -59,6 +59,7 @@ type nation struct {
 	store, twin *store.Memory
 	unreachable []int32
 	keys        [][]byte
+	leadS       int64 // how far ahead of the truth its time has leapt
 }
 
 var founding = sync.OnceValues(func() (*charter.Charter, *charter.Keyring) {
@@ -105,7 +106,12 @@ func (w *world) restore(n int, from *store.Memory) {
 }
 
 func (w *world) apply(n int, commands ...*ledger.Command) []ledger.Result {
-	nation, entry := w.nations[n], msg.Encode(&ledger.Batch{Now: w.now - w.lagS, DoubtS: w.lagS, Commands: commands})
+	nation := w.nations[n]
+	return w.commit(n, &ledger.Batch{Now: w.now + nation.leadS - w.lagS, DoubtS: w.lagS, Era: nation.Era(), Commands: commands})
+}
+
+func (w *world) commit(n int, batch *ledger.Batch) []ledger.Result {
+	nation, entry := w.nations[n], msg.Encode(batch)
 	decoded := func() *ledger.Batch {
 		batch := new(ledger.Batch)
 		w.must(batch.UnmarshalVT(entry))
@@ -144,7 +150,8 @@ func (w *world) tick(n int) {
 	const hoursAhead = 12
 	nation := w.nations[n]
 	var commands []*ledger.Command
-	for hour := max(nation.ScheduledTo(), w.now/hourS); hour <= w.now/hourS+hoursAhead; hour++ {
+	now := (w.now + nation.leadS) / hourS
+	for hour := max(nation.ScheduledTo(), now); hour <= now+hoursAhead; hour++ {
 		start := hour*hourS + 300 + int64(n)*1200
 		timetable := &msg.Timetable{Hour: hour, Contacts: []*msg.Contact{{Station: int32(n), Start: start, End: start + 300}}}
 		commands = append(commands, &ledger.Command{Does: &ledger.Command_Timetable{Timetable: timetable}})

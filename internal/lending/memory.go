@@ -26,6 +26,7 @@ type Memory struct {
 	charter *charter.Charter
 
 	mu      sync.Mutex
+	now     int64
 	recent  [][]seen // by satellite, oldest first
 	stirred map[int]struct{}
 	spent   map[source]remark
@@ -64,6 +65,11 @@ func NewMemory(c *charter.Charter) *Memory {
 func (m *Memory) Observe(now int64, demand []ledger.Demand) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if now < m.now { // the time has been set back
+		clear(m.recent)
+		clear(m.spent)
+	}
+	m.now = now
 	for _, d := range demand {
 		recent := m.recent[d.Satellite]
 		if len(recent) >= 2*remembered {

@@ -151,8 +151,10 @@ type Segment struct {
 	// the time that the owner has vouched for in written.
 	LeewayS int64 `protobuf:"varint,12,opt,name=leeway_s,json=leewayS,proto3" json:"leeway_s,omitempty"`
 	// So an earlier boot may have run a command that starts up to here, and no other.
-	EarlierBootsTo int64       `protobuf:"varint,13,opt,name=earlier_boots_to,json=earlierBootsTo,proto3" json:"earlier_boots_to,omitempty"`
-	OpenVotes      []*OpenVote `protobuf:"bytes,14,rep,name=open_votes,json=openVotes,proto3" json:"open_votes,omitempty"` // at most one for each nation
+	EarlierBootsTo int64 `protobuf:"varint,13,opt,name=earlier_boots_to,json=earlierBootsTo,proto3" json:"earlier_boots_to,omitempty"`
+	// How often the owner's time has been set. The times of an earlier era no longer count.
+	Era       uint64      `protobuf:"varint,40,opt,name=era,proto3" json:"era,omitempty"`
+	OpenVotes []*OpenVote `protobuf:"bytes,14,rep,name=open_votes,json=openVotes,proto3" json:"open_votes,omitempty"` // at most one for each nation
 	// The owner had this boot's report with that watch_s by this time at the latest, if it has had
 	// any. So the satellite can tell how late it may be.
 	ReportedWatchS int64 `protobuf:"varint,15,opt,name=reported_watch_s,json=reportedWatchS,proto3" json:"reported_watch_s,omitempty"`
@@ -278,6 +280,13 @@ func (x *Segment) GetLeewayS() int64 {
 func (x *Segment) GetEarlierBootsTo() int64 {
 	if x != nil {
 		return x.EarlierBootsTo
+	}
+	return 0
+}
+
+func (x *Segment) GetEra() uint64 {
+	if x != nil {
+		return x.Era
 	}
 	return 0
 }
@@ -1007,7 +1016,7 @@ var File_internal_msg_uplink_proto protoreflect.FileDescriptor
 
 const file_internal_msg_uplink_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/msg/uplink.proto\x12\x06boreal\x1a\x1cinternal/msg/authority.proto\"\xb9\x04\n" +
+	"\x19internal/msg/uplink.proto\x12\x06boreal\x1a\x1cinternal/msg/authority.proto\"\xcb\x04\n" +
 	"\aSegment\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12\x1c\n" +
@@ -1024,7 +1033,8 @@ const file_internal_msg_uplink_proto_rawDesc = "" +
 	" \x03(\v2\x0f.boreal.CommandR\bcommands\x12\x18\n" +
 	"\atargets\x18\v \x01(\fR\atargets\x12\x19\n" +
 	"\bleeway_s\x18\f \x01(\x03R\aleewayS\x12(\n" +
-	"\x10earlier_boots_to\x18\r \x01(\x03R\x0eearlierBootsTo\x12/\n" +
+	"\x10earlier_boots_to\x18\r \x01(\x03R\x0eearlierBootsTo\x12\x10\n" +
+	"\x03era\x18( \x01(\x04R\x03era\x12/\n" +
 	"\n" +
 	"open_votes\x18\x0e \x03(\v2\x10.boreal.OpenVoteR\topenVotes\x12(\n" +
 	"\x10reported_watch_s\x18\x0f \x01(\x03R\x0ereportedWatchS\x12\x1f\n" +

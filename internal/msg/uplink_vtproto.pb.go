@@ -50,6 +50,13 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Era != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Era))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.ReportedBy != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReportedBy))
 		i--
@@ -829,6 +836,9 @@ func (m *Segment) SizeVT() (n int) {
 	if m.ReportedBy != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReportedBy))
 	}
+	if m.Era != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Era))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1476,6 +1486,25 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReportedBy |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Era", wireType)
+			}
+			m.Era = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Era |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

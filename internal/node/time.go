@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/timekeeping"
 	"accord.example/boreal/internal/wire"
 )
@@ -185,6 +186,30 @@ func (t *timekeeper) warn(ctx context.Context) {
 		}
 		apart = !apart
 	})
+}
+
+// SetTime makes the nation go by its machines' clocks, however far ahead or behind they are. The
+// administrator must say what the time is too, so that no wrong clocks are taken unseen.
+func (n *Node) SetTime(ctx context.Context, stated int64, why, by string) error {
+	const typingTakes = 30 * time.Second
+	if err := n.Barrier(ctx); err != nil {
+		return err
+	}
+	told, err := n.time.await(ctx)
+	switch offS := told.Clocks - stated; {
+	case err != nil:
+		return err
+	case told.Clocks == 0:
+		return fmt.Errorf("%w: no majority of the replicas' clocks is heard to agree", ErrUnavailable)
+	case max(offS, -offS) > max(300, int64(typingTakes.Seconds()*n.Speed())):
+		return fmt.Errorf("%w: the replicas' clocks show %s; mend them first, if that is wrong",
+			ledger.ErrCannotSetTime, time.Unix(told.Clocks, 0).UTC().Format(time.RFC3339))
+	case !told.Disputed:
+		return nil // it goes by them already
+	}
+	set := &ledger.SetTime{To: told.Clocks, Era: told.Era, Why: why}
+	_, err = n.Do(ctx, &ledger.Command{By: by, Does: &ledger.Command_SetTime{SetTime: set}})
+	return err
 }
 
 // ClockLeadS is how far this machine's clock is ahead of Now, or 0 if they agree.

@@ -92,6 +92,9 @@ func TestABadTimeServerMovesNoLedgerThoughAllItsReplicasRestart(t *testing.T) {
 // awaitTimeMarks returns the files in which replicas keep the time across a restart.
 func (tr trial) awaitTimeMarks(count int) (marks []string) {
 	tr.Helper()
+	if _, ok := tr.accord.Clock().Mark(0); !ok {
+		tr.Skip("this system does not name its boot")
+	}
 	tr.await(func(context.Context) (err error) {
 		marks, err = filepath.Glob(filepath.Join(tr.accord.Dir(), "data", "*", "time.json"))
 		marks = slices.DeleteFunc(marks, func(path string) bool { // those from before the clock was started
@@ -116,5 +119,46 @@ func TestClocksThatGoWrongInTurnMoveNoLedger(t *testing.T) {
 	tr.kill(launch.Replica(0, 0))
 	tr.fault(tr.accord.Skew(tr.ctx(), launch.Replica(0, 1), dayS))
 	tr.awaitLead(0, 1, dayS)
+	tr.expectRightTime(0, "after")
+}
+
+func TestAnAdministratorUndoesALeap(t *testing.T) {
+	const yearS = 365 * 24 * 3600
+	tr := start(t, launch.Config{Size: charter.Size{Nations: 2}})
+	tr.granted(0, during("kept", tr.hour(9), 1))
+	marks := tr.awaitTimeMarks(6)
+	restart := tr.kill(launch.AllReplicas(0))
+	for _, mark := range marks { // as if the machines had restarted too
+		tr.must(os.Remove(mark))
+	}
+	mend := tr.fault(tr.accord.Skew(tr.ctx(), launch.AllReplicas(0), yearS))
+	restart()
+	tr.granted(0, during("astray", tr.hour(yearS/3600+40), 1))
+	if _, err := tr.desks[0].SetTime(tr.ctx(), tr.now(), "too soon"); err == nil {
+		t.Fatal("the time was set while the clocks were still wrong")
+	}
+	mend()
+	for replica := range 3 {
+		tr.awaitLead(0, replica, -yearS)
+	}
+	tr.await(func(ctx context.Context) error {
+		_, err := tr.desks[0].SetTime(ctx, tr.now(), "the clocks are mended")
+		return err
+	})
+	for replica := range 3 {
+		tr.awaitLead(0, replica, 0)
+	}
+	for _, id := range []string{"kept", "astray"} {
+		_, err := tr.desks[0].Order(tr.ctx(), id)
+		tr.must(err)
+	}
+	theirs := tr.granted(1, during("theirs", tr.hour(10), 1))
+	tr.await(func(ctx context.Context) error {
+		_, err := tr.desks[0].Claim(ctx, 1, theirs.Serial)
+		return err
+	})
+	if order, err := tr.desks[0].Order(tr.ctx(), "astray"); err != nil || order.State != client.Cancelled && !order.Cancelling {
+		t.Errorf("the order for next year is %s (%v)", order.State, err)
+	}
 	tr.expectRightTime(0, "after")
 }
