@@ -123,7 +123,7 @@ func (x Event_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Kind.Descriptor instead.
 func (Event_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{8, 0}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type Token_Role int32
@@ -172,7 +172,7 @@ func (x Token_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Token_Role.Descriptor instead.
 func (Token_Role) EnumDescriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{18, 0}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{19, 0}
 }
 
 // A Batch is one entry of the Raft log.
@@ -283,6 +283,7 @@ type Command struct {
 	//	*Command_Overrule
 	//	*Command_Certificate
 	//	*Command_SetTime
+	//	*Command_Resight
 	Does          isCommand_Does `protobuf_oneof:"does"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -476,6 +477,15 @@ func (x *Command) GetSetTime() *SetTime {
 	return nil
 }
 
+func (x *Command) GetResight() *Resight {
+	if x != nil {
+		if x, ok := x.Does.(*Command_Resight); ok {
+			return x.Resight
+		}
+	}
+	return nil
+}
+
 type isCommand_Does interface {
 	isCommand_Does()
 }
@@ -547,6 +557,10 @@ type Command_SetTime struct {
 	SetTime *SetTime `protobuf:"bytes,40,opt,name=set_time,json=setTime,proto3,oneof"`
 }
 
+type Command_Resight struct {
+	Resight *Resight `protobuf:"bytes,20,opt,name=resight,proto3,oneof"`
+}
+
 func (*Command_Submit) isCommand_Does() {}
 
 func (*Command_Cancel) isCommand_Does() {}
@@ -578,6 +592,8 @@ func (*Command_Overrule) isCommand_Does() {}
 func (*Command_Certificate) isCommand_Does() {}
 
 func (*Command_SetTime) isCommand_Does() {}
+
+func (*Command_Resight) isCommand_Does() {}
 
 // SetTime is an administrator's setting of the time, and the only way to set it back.
 type SetTime struct {
@@ -772,8 +788,11 @@ type Submit struct {
 	// point may differ between replicas.
 	Sightings []*Sighting `protobuf:"bytes,2,rep,name=sightings,proto3" json:"sightings,omitempty"`
 	// If quota is short, save nothing: the proposer will try again.
-	Patient       bool `protobuf:"varint,3,opt,name=patient,proto3" json:"patient,omitempty"`
-	Again         bool `protobuf:"varint,4,opt,name=again,proto3" json:"again,omitempty"` // this is such a second try, and no new demand
+	Patient bool `protobuf:"varint,3,opt,name=patient,proto3" json:"patient,omitempty"`
+	Again   bool `protobuf:"varint,4,opt,name=again,proto3" json:"again,omitempty"` // this is such a second try, and no new demand
+	// The target may have better sightings than these. Unless it is granted, save
+	// nothing and count no demand: the proposer will look further.
+	Partial       bool `protobuf:"varint,5,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -836,6 +855,66 @@ func (x *Submit) GetAgain() bool {
 	return false
 }
 
+func (x *Submit) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
+// Resight replaces the sightings of an order for a place, if it is still queued.
+type Resight struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Serial        uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	Sightings     []*Sighting            `protobuf:"bytes,2,rep,name=sightings,proto3" json:"sightings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Resight) Reset() {
+	*x = Resight{}
+	mi := &file_internal_ledger_ledger_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Resight) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Resight) ProtoMessage() {}
+
+func (x *Resight) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_ledger_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Resight.ProtoReflect.Descriptor instead.
+func (*Resight) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Resight) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *Resight) GetSightings() []*Sighting {
+	if x != nil {
+		return x.Sightings
+	}
+	return nil
+}
+
 type Sighting struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Satellite     int32                  `protobuf:"varint,1,opt,name=satellite,proto3" json:"satellite,omitempty"`
@@ -847,7 +926,7 @@ type Sighting struct {
 
 func (x *Sighting) Reset() {
 	*x = Sighting{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[5]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +938,7 @@ func (x *Sighting) String() string {
 func (*Sighting) ProtoMessage() {}
 
 func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[5]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +951,7 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
 func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{5}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Sighting) GetSatellite() int32 {
@@ -925,7 +1004,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[6]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1016,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[6]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1029,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{6}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Order) GetSerial() uint64 {
@@ -1096,7 +1175,7 @@ type Advice struct {
 
 func (x *Advice) Reset() {
 	*x = Advice{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[7]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1187,7 @@ func (x *Advice) String() string {
 func (*Advice) ProtoMessage() {}
 
 func (x *Advice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[7]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1200,7 @@ func (x *Advice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advice.ProtoReflect.Descriptor instead.
 func (*Advice) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{7}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Advice) GetCouldStart() int64 {
@@ -1152,7 +1231,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[8]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1243,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[8]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1256,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{8}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Event) GetKind() Event_Kind {
@@ -1225,7 +1304,7 @@ type Pass struct {
 
 func (x *Pass) Reset() {
 	*x = Pass{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[9]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1316,7 @@ func (x *Pass) String() string {
 func (*Pass) ProtoMessage() {}
 
 func (x *Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[9]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1329,7 @@ func (x *Pass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pass.ProtoReflect.Descriptor instead.
 func (*Pass) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{9}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Pass) GetStation() int32 {
@@ -1282,7 +1361,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[10]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1373,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[10]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1386,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{10}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Tick) GetNoticeS() int64 {
@@ -1358,7 +1437,7 @@ type Sealing struct {
 
 func (x *Sealing) Reset() {
 	*x = Sealing{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[11]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1449,7 @@ func (x *Sealing) String() string {
 func (*Sealing) ProtoMessage() {}
 
 func (x *Sealing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[11]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1462,7 @@ func (x *Sealing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sealing.ProtoReflect.Descriptor instead.
 func (*Sealing) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{11}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Sealing) GetStation() int32 {
@@ -1425,7 +1504,7 @@ type Downlink struct {
 
 func (x *Downlink) Reset() {
 	*x = Downlink{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[12]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1516,7 @@ func (x *Downlink) String() string {
 func (*Downlink) ProtoMessage() {}
 
 func (x *Downlink) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[12]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1529,7 @@ func (x *Downlink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Downlink.ProtoReflect.Descriptor instead.
 func (*Downlink) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{12}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Downlink) GetReport() *msg.Report {
@@ -1481,7 +1560,7 @@ type Hear struct {
 
 func (x *Hear) Reset() {
 	*x = Hear{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[13]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1572,7 @@ func (x *Hear) String() string {
 func (*Hear) ProtoMessage() {}
 
 func (x *Hear) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[13]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1585,7 @@ func (x *Hear) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hear.ProtoReflect.Descriptor instead.
 func (*Hear) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{13}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Hear) GetNation() int32 {
@@ -1550,7 +1629,7 @@ type Give struct {
 
 func (x *Give) Reset() {
 	*x = Give{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[14]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1641,7 @@ func (x *Give) String() string {
 func (*Give) ProtoMessage() {}
 
 func (x *Give) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[14]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1654,7 @@ func (x *Give) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Give.ProtoReflect.Descriptor instead.
 func (*Give) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{14}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Give) GetId() string {
@@ -1651,7 +1730,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[15]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1742,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[15]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1755,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{15}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Publish) GetSignatures() []*Signature {
@@ -1696,7 +1775,7 @@ type Signature struct {
 
 func (x *Signature) Reset() {
 	*x = Signature{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[16]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1708,7 +1787,7 @@ func (x *Signature) String() string {
 func (*Signature) ProtoMessage() {}
 
 func (x *Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[16]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1721,7 +1800,7 @@ func (x *Signature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signature.ProtoReflect.Descriptor instead.
 func (*Signature) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{16}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Signature) GetDeed() uint64 {
@@ -1753,7 +1832,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[17]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1765,7 +1844,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[17]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1778,7 +1857,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{17}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Policy) GetReservePercent() int64 {
@@ -1822,7 +1901,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[18]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1834,7 +1913,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[18]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1847,7 +1926,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{18}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Token) GetName() string {
@@ -1900,7 +1979,7 @@ type Act struct {
 
 func (x *Act) Reset() {
 	*x = Act{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[19]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1912,7 +1991,7 @@ func (x *Act) String() string {
 func (*Act) ProtoMessage() {}
 
 func (x *Act) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[19]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1925,7 +2004,7 @@ func (x *Act) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Act.ProtoReflect.Descriptor instead.
 func (*Act) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{19}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Act) GetNumber() uint64 {
@@ -2006,7 +2085,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[20]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2018,7 +2097,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[20]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2031,7 +2110,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{20}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Totals) GetVersion() uint32 {
@@ -2243,7 +2322,7 @@ type LaneState struct {
 
 func (x *LaneState) Reset() {
 	*x = LaneState{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[21]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2255,7 +2334,7 @@ func (x *LaneState) String() string {
 func (*LaneState) ProtoMessage() {}
 
 func (x *LaneState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[21]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2268,7 +2347,7 @@ func (x *LaneState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneState.ProtoReflect.Descriptor instead.
 func (*LaneState) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{21}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LaneState) GetLastNumber() uint64 {
@@ -2352,7 +2431,7 @@ type Gift struct {
 
 func (x *Gift) Reset() {
 	*x = Gift{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[22]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2364,7 +2443,7 @@ func (x *Gift) String() string {
 func (*Gift) ProtoMessage() {}
 
 func (x *Gift) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[22]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2377,7 +2456,7 @@ func (x *Gift) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gift.ProtoReflect.Descriptor instead.
 func (*Gift) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{22}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Gift) GetGive() *Give {
@@ -2405,7 +2484,7 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\adoubt_s\x18\x03 \x01(\x03R\x06doubtS\x12\x17\n" +
 	"\adelay_s\x18\x04 \x01(\x03R\x06delayS\x12\x10\n" +
 	"\x03era\x18( \x01(\x04R\x03era\x12!\n" +
-	"\fcounted_from\x18) \x01(\x03R\vcountedFrom\"\xf5\x05\n" +
+	"\fcounted_from\x18) \x01(\x03R\vcountedFrom\"\xa9\x06\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12/\n" +
 	"\x06submit\x18\x02 \x01(\v2\x15.boreal.ledger.SubmitH\x00R\x06submit\x12\x18\n" +
@@ -2424,7 +2503,8 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\frevoke_token\x18\x0e \x01(\tH\x00R\vrevokeToken\x12\x1c\n" +
 	"\boverrule\x18\x0f \x01(\tH\x00R\boverrule\x127\n" +
 	"\vcertificate\x18\x10 \x01(\v2\x13.boreal.CertificateH\x00R\vcertificate\x123\n" +
-	"\bset_time\x18( \x01(\v2\x16.boreal.ledger.SetTimeH\x00R\asetTimeB\x06\n" +
+	"\bset_time\x18( \x01(\v2\x16.boreal.ledger.SetTimeH\x00R\asetTime\x122\n" +
+	"\aresight\x18\x14 \x01(\v2\x16.boreal.ledger.ResightH\x00R\aresightB\x06\n" +
 	"\x04does\"=\n" +
 	"\aSetTime\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12\x10\n" +
@@ -2449,12 +2529,16 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\vAcknowledge\x12\f\n" +
 	"\bUNSTATED\x10\x00\x12\a\n" +
 	"\x03NOW\x10\x01\x12\v\n" +
-	"\aIN_TURN\x10\x02\"\xa1\x01\n" +
+	"\aIN_TURN\x10\x02\"\xbb\x01\n" +
 	"\x06Submit\x120\n" +
 	"\arequest\x18\x01 \x01(\v2\x16.boreal.ledger.RequestR\arequest\x125\n" +
 	"\tsightings\x18\x02 \x03(\v2\x17.boreal.ledger.SightingR\tsightings\x12\x18\n" +
 	"\apatient\x18\x03 \x01(\bR\apatient\x12\x14\n" +
-	"\x05again\x18\x04 \x01(\bR\x05again\"P\n" +
+	"\x05again\x18\x04 \x01(\bR\x05again\x12\x18\n" +
+	"\apartial\x18\x05 \x01(\bR\apartial\"X\n" +
+	"\aResight\x12\x16\n" +
+	"\x06serial\x18\x01 \x01(\x04R\x06serial\x125\n" +
+	"\tsightings\x18\x02 \x03(\v2\x17.boreal.ledger.SightingR\tsightings\"P\n" +
 	"\bSighting\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x10\n" +
@@ -2627,7 +2711,7 @@ func file_internal_ledger_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ledger_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_ledger_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_ledger_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_ledger_ledger_proto_goTypes = []any{
 	(Request_Acknowledge)(0), // 0: boreal.ledger.Request.Acknowledge
 	(Event_Kind)(0),          // 1: boreal.ledger.Event.Kind
@@ -2637,79 +2721,82 @@ var file_internal_ledger_ledger_proto_goTypes = []any{
 	(*SetTime)(nil),          // 5: boreal.ledger.SetTime
 	(*Request)(nil),          // 6: boreal.ledger.Request
 	(*Submit)(nil),           // 7: boreal.ledger.Submit
-	(*Sighting)(nil),         // 8: boreal.ledger.Sighting
-	(*Order)(nil),            // 9: boreal.ledger.Order
-	(*Advice)(nil),           // 10: boreal.ledger.Advice
-	(*Event)(nil),            // 11: boreal.ledger.Event
-	(*Pass)(nil),             // 12: boreal.ledger.Pass
-	(*Tick)(nil),             // 13: boreal.ledger.Tick
-	(*Sealing)(nil),          // 14: boreal.ledger.Sealing
-	(*Downlink)(nil),         // 15: boreal.ledger.Downlink
-	(*Hear)(nil),             // 16: boreal.ledger.Hear
-	(*Give)(nil),             // 17: boreal.ledger.Give
-	(*Publish)(nil),          // 18: boreal.ledger.Publish
-	(*Signature)(nil),        // 19: boreal.ledger.Signature
-	(*Policy)(nil),           // 20: boreal.ledger.Policy
-	(*Token)(nil),            // 21: boreal.ledger.Token
-	(*Act)(nil),              // 22: boreal.ledger.Act
-	(*Totals)(nil),           // 23: boreal.ledger.Totals
-	(*LaneState)(nil),        // 24: boreal.ledger.LaneState
-	(*Gift)(nil),             // 25: boreal.ledger.Gift
-	(*msg.Timetable)(nil),    // 26: boreal.Timetable
-	(*msg.Signed)(nil),       // 27: boreal.Signed
-	(*msg.Certificate)(nil),  // 28: boreal.Certificate
-	(*msg.Point)(nil),        // 29: boreal.Point
-	(msg.State)(0),           // 30: boreal.State
-	(msg.Reason)(0),          // 31: boreal.Reason
-	(*msg.Stretch)(nil),      // 32: boreal.Stretch
-	(*msg.Report)(nil),       // 33: boreal.Report
-	(*msg.Chunk)(nil),        // 34: boreal.Chunk
-	(*msg.Span)(nil),         // 35: boreal.Span
+	(*Resight)(nil),          // 8: boreal.ledger.Resight
+	(*Sighting)(nil),         // 9: boreal.ledger.Sighting
+	(*Order)(nil),            // 10: boreal.ledger.Order
+	(*Advice)(nil),           // 11: boreal.ledger.Advice
+	(*Event)(nil),            // 12: boreal.ledger.Event
+	(*Pass)(nil),             // 13: boreal.ledger.Pass
+	(*Tick)(nil),             // 14: boreal.ledger.Tick
+	(*Sealing)(nil),          // 15: boreal.ledger.Sealing
+	(*Downlink)(nil),         // 16: boreal.ledger.Downlink
+	(*Hear)(nil),             // 17: boreal.ledger.Hear
+	(*Give)(nil),             // 18: boreal.ledger.Give
+	(*Publish)(nil),          // 19: boreal.ledger.Publish
+	(*Signature)(nil),        // 20: boreal.ledger.Signature
+	(*Policy)(nil),           // 21: boreal.ledger.Policy
+	(*Token)(nil),            // 22: boreal.ledger.Token
+	(*Act)(nil),              // 23: boreal.ledger.Act
+	(*Totals)(nil),           // 24: boreal.ledger.Totals
+	(*LaneState)(nil),        // 25: boreal.ledger.LaneState
+	(*Gift)(nil),             // 26: boreal.ledger.Gift
+	(*msg.Timetable)(nil),    // 27: boreal.Timetable
+	(*msg.Signed)(nil),       // 28: boreal.Signed
+	(*msg.Certificate)(nil),  // 29: boreal.Certificate
+	(*msg.Point)(nil),        // 30: boreal.Point
+	(msg.State)(0),           // 31: boreal.State
+	(msg.Reason)(0),          // 32: boreal.Reason
+	(*msg.Stretch)(nil),      // 33: boreal.Stretch
+	(*msg.Report)(nil),       // 34: boreal.Report
+	(*msg.Chunk)(nil),        // 35: boreal.Chunk
+	(*msg.Span)(nil),         // 36: boreal.Span
 }
 var file_internal_ledger_ledger_proto_depIdxs = []int32{
 	4,  // 0: boreal.ledger.Batch.commands:type_name -> boreal.ledger.Command
 	7,  // 1: boreal.ledger.Command.submit:type_name -> boreal.ledger.Submit
-	13, // 2: boreal.ledger.Command.tick:type_name -> boreal.ledger.Tick
-	15, // 3: boreal.ledger.Command.downlink:type_name -> boreal.ledger.Downlink
-	26, // 4: boreal.ledger.Command.timetable:type_name -> boreal.Timetable
-	16, // 5: boreal.ledger.Command.hear:type_name -> boreal.ledger.Hear
-	17, // 6: boreal.ledger.Command.give:type_name -> boreal.ledger.Give
-	18, // 7: boreal.ledger.Command.publish:type_name -> boreal.ledger.Publish
-	27, // 8: boreal.ledger.Command.vote:type_name -> boreal.Signed
-	27, // 9: boreal.ledger.Command.own_head:type_name -> boreal.Signed
-	20, // 10: boreal.ledger.Command.policy:type_name -> boreal.ledger.Policy
-	21, // 11: boreal.ledger.Command.add_token:type_name -> boreal.ledger.Token
-	28, // 12: boreal.ledger.Command.certificate:type_name -> boreal.Certificate
+	14, // 2: boreal.ledger.Command.tick:type_name -> boreal.ledger.Tick
+	16, // 3: boreal.ledger.Command.downlink:type_name -> boreal.ledger.Downlink
+	27, // 4: boreal.ledger.Command.timetable:type_name -> boreal.Timetable
+	17, // 5: boreal.ledger.Command.hear:type_name -> boreal.ledger.Hear
+	18, // 6: boreal.ledger.Command.give:type_name -> boreal.ledger.Give
+	19, // 7: boreal.ledger.Command.publish:type_name -> boreal.ledger.Publish
+	28, // 8: boreal.ledger.Command.vote:type_name -> boreal.Signed
+	28, // 9: boreal.ledger.Command.own_head:type_name -> boreal.Signed
+	21, // 10: boreal.ledger.Command.policy:type_name -> boreal.ledger.Policy
+	22, // 11: boreal.ledger.Command.add_token:type_name -> boreal.ledger.Token
+	29, // 12: boreal.ledger.Command.certificate:type_name -> boreal.Certificate
 	5,  // 13: boreal.ledger.Command.set_time:type_name -> boreal.ledger.SetTime
-	29, // 14: boreal.ledger.Request.target:type_name -> boreal.Point
-	0,  // 15: boreal.ledger.Request.acknowledge:type_name -> boreal.ledger.Request.Acknowledge
-	6,  // 16: boreal.ledger.Submit.request:type_name -> boreal.ledger.Request
-	8,  // 17: boreal.ledger.Submit.sightings:type_name -> boreal.ledger.Sighting
-	6,  // 18: boreal.ledger.Order.request:type_name -> boreal.ledger.Request
-	30, // 19: boreal.ledger.Order.state:type_name -> boreal.State
-	31, // 20: boreal.ledger.Order.reason:type_name -> boreal.Reason
-	32, // 21: boreal.ledger.Order.epochs:type_name -> boreal.Stretch
-	11, // 22: boreal.ledger.Order.history:type_name -> boreal.ledger.Event
-	10, // 23: boreal.ledger.Order.advice:type_name -> boreal.ledger.Advice
-	8,  // 24: boreal.ledger.Order.sightings:type_name -> boreal.ledger.Sighting
-	1,  // 25: boreal.ledger.Event.kind:type_name -> boreal.ledger.Event.Kind
-	30, // 26: boreal.ledger.Event.state:type_name -> boreal.State
-	12, // 27: boreal.ledger.Event.pass:type_name -> boreal.ledger.Pass
-	14, // 28: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
-	33, // 29: boreal.ledger.Downlink.report:type_name -> boreal.Report
-	12, // 30: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
-	34, // 31: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
-	35, // 32: boreal.ledger.Give.time:type_name -> boreal.Span
-	19, // 33: boreal.ledger.Publish.signatures:type_name -> boreal.ledger.Signature
-	2,  // 34: boreal.ledger.Token.role:type_name -> boreal.ledger.Token.Role
-	20, // 35: boreal.ledger.Totals.policy:type_name -> boreal.ledger.Policy
-	17, // 36: boreal.ledger.Gift.give:type_name -> boreal.ledger.Give
-	27, // 37: boreal.ledger.Gift.deed:type_name -> boreal.Signed
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	8,  // 14: boreal.ledger.Command.resight:type_name -> boreal.ledger.Resight
+	30, // 15: boreal.ledger.Request.target:type_name -> boreal.Point
+	0,  // 16: boreal.ledger.Request.acknowledge:type_name -> boreal.ledger.Request.Acknowledge
+	6,  // 17: boreal.ledger.Submit.request:type_name -> boreal.ledger.Request
+	9,  // 18: boreal.ledger.Submit.sightings:type_name -> boreal.ledger.Sighting
+	9,  // 19: boreal.ledger.Resight.sightings:type_name -> boreal.ledger.Sighting
+	6,  // 20: boreal.ledger.Order.request:type_name -> boreal.ledger.Request
+	31, // 21: boreal.ledger.Order.state:type_name -> boreal.State
+	32, // 22: boreal.ledger.Order.reason:type_name -> boreal.Reason
+	33, // 23: boreal.ledger.Order.epochs:type_name -> boreal.Stretch
+	12, // 24: boreal.ledger.Order.history:type_name -> boreal.ledger.Event
+	11, // 25: boreal.ledger.Order.advice:type_name -> boreal.ledger.Advice
+	9,  // 26: boreal.ledger.Order.sightings:type_name -> boreal.ledger.Sighting
+	1,  // 27: boreal.ledger.Event.kind:type_name -> boreal.ledger.Event.Kind
+	31, // 28: boreal.ledger.Event.state:type_name -> boreal.State
+	13, // 29: boreal.ledger.Event.pass:type_name -> boreal.ledger.Pass
+	15, // 30: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
+	34, // 31: boreal.ledger.Downlink.report:type_name -> boreal.Report
+	13, // 32: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
+	35, // 33: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
+	36, // 34: boreal.ledger.Give.time:type_name -> boreal.Span
+	20, // 35: boreal.ledger.Publish.signatures:type_name -> boreal.ledger.Signature
+	2,  // 36: boreal.ledger.Token.role:type_name -> boreal.ledger.Token.Role
+	21, // 37: boreal.ledger.Totals.policy:type_name -> boreal.ledger.Policy
+	18, // 38: boreal.ledger.Gift.give:type_name -> boreal.ledger.Give
+	28, // 39: boreal.ledger.Gift.deed:type_name -> boreal.Signed
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_ledger_proto_init() }
@@ -2734,6 +2821,7 @@ func file_internal_ledger_ledger_proto_init() {
 		(*Command_Overrule)(nil),
 		(*Command_Certificate)(nil),
 		(*Command_SetTime)(nil),
+		(*Command_Resight)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2741,7 +2829,7 @@ func file_internal_ledger_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ledger_ledger_proto_rawDesc), len(file_internal_ledger_ledger_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -31,6 +31,7 @@ const (
 // A ration shares out the replica's time among desks' orders.
 type ration struct {
 	searchers turns
+	surveys   turns        // for lone orders' first search of all their sightings, before they queue for the searchers
 	bulk      turns        // for the parts of desks' own batches that are in the log
 	orderNs   atomic.Int64 // what an order has lately cost the ledger
 
@@ -40,7 +41,7 @@ type ration struct {
 }
 
 func newRation() *ration {
-	return &ration{searchers: make(turns, searchersAtOnce), bulk: make(turns, batchesInFlight)}
+	return &ration{searchers: make(turns, searchersAtOnce), surveys: make(turns, searchersAtOnce), bulk: make(turns, batchesInFlight)}
 }
 
 // observe is told how long each batch took to apply. Only one goroutine calls it.
@@ -84,6 +85,9 @@ type turns chan struct{}
 
 // take does some work in its turn, unless ctx ends first.
 func (t turns) take(ctx context.Context, work func()) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
 	select {
 	case t <- struct{}{}:
 	case <-ctx.Done():

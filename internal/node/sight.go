@@ -1,0 +1,197 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/lending"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/orbit"
+)
+
+const (
+	// A place may be seen thousands of times within the horizon. An order brings the ledger
+	// fewSightings of those, or up to freeSightings that have room, since other orders may get there first.
+	fewSightings  = 16
+	freeSightings = 64
+	// sightingsAtALook bounds one look at the ledger, since orders wait meanwhile.
+	sightingsAtALook = 64
+	// resightEvery is the shortest time in which the queue is gone through.
+	resightEvery = time.Second
+)
+
+// A prospect is what a sighting offers an order. A higher one is nearer to a grant.
+type prospect int
+
+const (
+	tooBrief prospect = iota
+	barred            // by a revocation, or for want of a key
+	noPass
+	behindLane
+	short          // it lacks only quota
+	lendableLately // by a partner that has only just gone silent
+	lendable
+	free
+)
+
+// A sighter picks the sightings that an order for a place brings to the ledger. The ledger can't
+// find them itself, since floating point may differ between replicas.
+type sighter struct {
+	node    *Node
+	request *ledger.Request
+	allowed escrow.Run
+	found   []orbit.Opportunity // earliest first
+	whole   bool                // there are no more
+	// offered has those that were picked as free. The ledger may ask for more notice than a look at it
+	// does, so an order could otherwise be sent back to the same ones for ever.
+	offered map[orbit.Opportunity]bool
+}
+
+func (n *Node) newSighter(r *ledger.Request) *sighter {
+	allowed := r.Range(n.Now()+n.charter.CutoffS, n.charter.HorizonS)
+	return &sighter{node: n, request: r, allowed: allowed, offered: map[orbit.Opportunity]bool{}}
+}
+
+// first returns the earliest few sightings, whatever they offer.
+func (s *sighter) first() (sightings []*ledger.Sighting) {
+	s.findMore()
+	for _, o := range s.found {
+		sightings = append(sightings, sightingOf(o))
+	}
+	return sightings
+}
+
+// findMore finds about as many sightings again as it has.
+func (s *sighter) findMore() {
+	from, limit, target := s.allowed.Start, max(len(s.found), fewSightings), s.request.Target
+	var begun []orbit.Opportunity // the sky gives these again, clipped
+	if len(s.found) > 0 {
+		from = s.found[len(s.found)-1].Start
+		begun = slices.DeleteFunc(slices.Clone(s.found), func(o orbit.Opportunity) bool { return o.End <= from })
+	}
+	more := s.node.sky.Opportunities(target.LonDeg, target.LatDeg, from, s.allowed.End, limit+len(begun))
+	s.whole = len(more) < limit+len(begun)
+	s.found = append(s.found, slices.DeleteFunc(more, func(o orbit.Opportunity) bool {
+		return slices.ContainsFunc(begun, func(b orbit.Opportunity) bool { return b.Satellite == o.Satellite && o.Start < b.End })
+	})...)
+}
+
+// best returns the earliest sightings of those that have the best prospect, and that prospect. Unless
+// it is free, every sighting in the order's range has been looked at.
+func (s *sighter) best(ctx context.Context) (sightings []*ledger.Sighting, best prospect, err error) {
+	var picked, again []orbit.Opportunity
+	for next := 0; next < len(s.found) || !s.whole && best < free; {
+		if next == len(s.found) {
+			s.findMore()
+		}
+		some := s.found[next:min(next+sightingsAtALook, len(s.found))]
+		next += len(some)
+		err := s.node.Peek(func(l *ledger.Ledger) error {
+			for _, o := range some {
+				loansMatter := best < lendable || best == lendable && len(picked) < fewSightings
+				switch p := s.judge(l, sightingOf(o), loansMatter); {
+				case p == free && s.offered[o]:
+					again = append(again, o)
+				case p > best:
+					best, picked = p, append(picked[:0], o)
+				case p == best && (len(picked) < fewSightings || p == free && len(picked) < freeSightings):
+					picked = append(picked, o)
+				}
+			}
+			return ctx.Err()
+		})
+		if err != nil {
+			return nil, 0, err
+		}
+		if len(picked) == freeSightings {
+			break
+		}
+	}
+	for _, o := range append(picked, again[:min(len(again), fewSightings)]...) {
+		if sightings = append(sightings, sightingOf(o)); best == free {
+			s.offered[o] = true
+		}
+	}
+	return sightings, best, nil
+}
+
+// judge returns a sighting's prospect. It takes a while to tell whether anyone could lend, so that is optional.
+func (s *sighter) judge(l *ledger.Ledger, sighting *ledger.Sighting, withLoans bool) prospect {
+	n, r := s.node, s.request
+	if sighting.End-sighting.Start < r.DurationS {
+		return tooBrief
+	}
+	p := l.Place(r, []*ledger.Sighting{sighting})
+	switch {
+	case p.Satellite < 0:
+		return tooBrief
+	case p.Reason == msg.Reason_NO_REASON:
+		return free
+	case p.Reason == msg.Reason_BEHIND_LANE:
+		return behindLane
+	case p.Reason == msg.Reason_NO_PASS:
+		return noPass
+	case !p.Short():
+		return barred
+	case !withLoans:
+		return short
+	}
+	lends := func(reachable func(nation int) bool) bool {
+		view := n.Lending(l)
+		view.Reachable = reachable
+		return lending.NewRound(view).Add([]ledger.Demand{{Placement: p, DurationS: r.DurationS, Budget: r.Budget()}})
+	}
+	switch {
+	case !lends(n.vigil.expected):
+		return short
+	case !lends(n.feed.Abreast):
+		return lendableLately
+	}
+	return lendable
+}
+
+func sightingOf(o orbit.Opportunity) *ledger.Sighting {
+	return &ledger.Sighting{Satellite: int32(o.Satellite), Start: o.Start, End: o.End}
+}
+
+// resightQueue goes round the queued orders for places, oldest first, while this replica leads. The
+// ledger knows only a few sightings of each, which pass or fill up while others come free.
+func (n *Node) resightQueue(ctx context.Context) {
+	clock.Every(ctx, resightEvery, func() {
+		for serial := uint64(0); ctx.Err() == nil; {
+			var o *ledger.Order
+			if n.look(func(l *ledger.Ledger) { o = l.NextQueuedForAPlace(serial) }); o == nil {
+				return
+			}
+			serial = o.Serial
+			clock.Pause(ctx, n.resight(ctx, o)) // so that this takes at most half a processor
+		}
+	})
+}
+
+// resight gives a queued order other sightings, if they offer more than its own. The ledger then
+// grants it, or borrowForQueue asks for what it lacks. It returns how long the search took.
+func (n *Node) resight(ctx context.Context, o *ledger.Order) (took time.Duration) {
+	s, has := n.newSighter(o.Request), tooBrief
+	var better []*ledger.Sighting
+	_ = n.ration.searchers.take(ctx, func() {
+		began := time.Now()
+		n.look(func(l *ledger.Ledger) {
+			for _, sighting := range o.Sightings {
+				has = max(has, s.judge(l, sighting, true))
+			}
+		})
+		if sightings, best, err := s.best(ctx); err == nil && best > has && best >= short {
+			better = sightings
+		}
+		took = time.Since(began)
+	})
+	if better != nil {
+		n.duties.do(ctx, &ledger.Command{Does: &ledger.Command_Resight{Resight: &ledger.Resight{Serial: o.Serial, Sightings: better}}})
+	}
+	return took
+}

@@ -1,0 +1,83 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/replica"
+)
+
+func TestSightingsThatAreFoundInStepsAreThoseOfOneSearch(t *testing.T) {
+	c, _, err := charter.Reference(charter.Size{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	n, day := &Node{sky: c.NewSky()}, escrow.Run{Start: c.Start.Unix(), End: c.Start.Unix() + 24*escrow.HourS}
+	for _, latDeg := range []float64{0, 65, 80, 90} {
+		s := &sighter{node: n, request: &ledger.Request{Target: &msg.Point{LonDeg: 15, LatDeg: latDeg}}, allowed: day}
+		for !s.whole {
+			s.findMore()
+		}
+		if want := n.sky.Opportunities(15, latDeg, day.Start, day.End, 1<<30); !slices.Equal(s.found, want) {
+			t.Errorf("at %v° it found %d, and there are %d", latDeg, len(s.found), len(want))
+		}
+	}
+}
+
+func TestOrdersThatAreSavedAreAnsweredWithoutASearch(t *testing.T) {
+	c, keys, err := charter.Reference(charter.Size{Nations: 1, Replicas: 1, Stations: 1, Satellites: 2})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.Nations[0].Replicas[0].Address, c.Stations[0].Address = "127.0.0.1:1", "127.0.0.1:1"
+	if err := keys.SignAll(c); err != nil {
+		t.Fatal(err)
+	}
+	dir := t.TempDir()
+	if err := replica.Found(dir); err != nil {
+		t.Fatal(err)
+	}
+	n, err := Open(Config{
+		Charter: c, Key: keys.Replicas[0][0], NationKey: keys.Nations[0], Dir: dir, Listen: "127.0.0.1:0",
+		Clock: clock.Fixed(clock.Setting{Mission: c.Start, Wall: time.Now()}), Log: slog.New(slog.DiscardHandler),
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { _ = n.Run(t.Context()) })
+	var batch []*ledger.Request
+	for i := range 3 {
+		batch = append(batch, &ledger.Request{Id: fmt.Sprint("o", i), Target: &msg.Point{LonDeg: 15, LatDeg: 70}, DurationS: 4})
+	}
+	send := func() {
+		t.Helper()
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		for {
+			_, errs := n.SubmitAll(ctx, batch, "")
+			if !slices.ContainsFunc(errs, func(err error) bool { return err != nil }) {
+				return
+			}
+			if !clock.Pause(ctx, 20*time.Millisecond) {
+				t.Fatal(errs)
+			}
+		}
+	}
+	send()
+	for range searchersAtOnce {
+		n.ration.searchers <- struct{}{}
+	}
+	send()
+}
