@@ -45,7 +45,7 @@ func (n *nation) borrow(shortfalls []ledger.Demand, then func()) bool {
 
 func (n *nation) borrowForQueue() {
 	if n.now < n.closing {
-		for shortfalls := range n.ledger.Queued() {
+		for _, shortfalls := range n.ledger.Queued(0) {
 			n.borrow(shortfalls, func() {})
 		}
 	}
