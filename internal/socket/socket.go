@@ -6,19 +6,7 @@
 // this package reads and writes them with raw system calls, which the runtime doesn't watch.
 //
 // It promises connections that behave as the ones they were made from.
+//
+// It also has the listener that every server uses, which keeps room for those who prove who they
+// are, however many strangers call (lobby.go).
 package socket
-
-import "net"
-
-// Listener returns one whose connections are Quiet.
-func Listener(l net.Listener) net.Listener { return listener{l} }
-
-type listener struct{ net.Listener }
-
-func (l listener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return Quiet(conn), nil
-}

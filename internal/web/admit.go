@@ -65,6 +65,9 @@ func (s *server) admit(to route, handle http.HandlerFunc) http.HandlerFunc {
 	through, needed := cmp.Or(to.gate, s.plainGate), rank(to.role)
 	return func(w http.ResponseWriter, r *http.Request) {
 		who, wrong := s.authenticate(r)
+		if wrong == nil {
+			welcome(w, r)
+		}
 		switch {
 		case wrong != nil:
 		case who.Role < needed:

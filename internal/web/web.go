@@ -16,15 +16,12 @@ package web
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
 	"time"
-
-	"golang.org/x/net/netutil"
 
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/ledger"
@@ -81,22 +78,23 @@ func Serve(ctx context.Context, n *node.Node, config Config) error {
 	if err != nil {
 		return err
 	}
-	listener = netutil.LimitListener(socket.Listener(listener), maxConnections)
+	callers := visits{Listener: socket.Lobby(listener, maxConnections)}
 	if !s.loopback {
 		secure, fingerprint, err := console.ForBrowsers(n.Endpoint().APITLS())
 		if err != nil {
 			return err
 		}
 		config.Log.Info("browsers are shown a self-signed certificate", "sha256", fingerprint)
-		listener = tls.NewListener(listener, secure)
+		callers.secure = secure
 	}
 	door := &http.Server{
-		Handler: handler, ReadTimeout: readWithin, WriteTimeout: writeWithin, IdleTimeout: time.Minute, MaxHeaderBytes: 16 << 10,
+		Handler: oneRequestForStrangers(handler), ConnContext: withVisit, DisableGeneralOptionsHandler: true,
+		ReadTimeout: readWithin, WriteTimeout: writeWithin, IdleTimeout: time.Minute, MaxHeaderBytes: 16 << 10,
 		ErrorLog: slog.NewLogLogger(config.Log.Handler(), slog.LevelWarn),
 	}
 	// Clients take a broken connection to another replica at once, so there is nothing to drain.
 	defer context.AfterFunc(ctx, func() { door.Close() })()
-	if err := door.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+	if err := door.Serve(callers); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil

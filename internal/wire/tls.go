@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/socket"
 )
 
 // selfSigned wraps a key in the certificate that TLS needs. Peers look only at
@@ -110,6 +111,7 @@ func (a *admission) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInf
 		release()
 		return nil, nil, errors.Join(fmt.Errorf("%v has too many connections open", caller), conn.Close())
 	}
+	socket.Admit(raw)
 	return admitted{conn, release}, callerInfo{info, caller}, nil
 }
 

@@ -1,0 +1,88 @@
+package web
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"accord.example/boreal/internal/charter"
+)
+
+func dialAPI(t *testing.T, address string) net.Conn {
+	t.Helper()
+	conn, err := net.Dial("tcp", address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { conn.Close() })
+	conn.SetDeadline(time.Now().Add(time.Minute))
+	return conn
+}
+
+func liveMiB() int {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int((stats.HeapAlloc + stats.StackInuse) >> 20)
+}
+
+// A thirty-second of the connections that a replica takes may have a thirty-second of a GiB, and as
+// much again for noise.
+func TestCallersWithoutATokenCannotFillAReplicasMemory(t *testing.T) {
+	address := startLoneNation(t, charter.Size{Nations: 1, Stations: 3, Satellites: 6}, 0).listen(t)
+	const letters, health = "abcdefghijklmnopqrstuvwxyz0123456789", "GET /healthz HTTP/1.1\r\nHost: x\r\n"
+	head := []byte(health)
+	for i := 0; len(head) < 19_000; i++ { // thousands of empty headers, and no end to them
+		head = append(head, letters[i%36], letters[i/36%36], letters[i/1296], ':', '\n')
+	}
+	for name, first := range map[string]string{
+		"at once": "", "after a request": health + "\r\n", "after one that net/http answers itself": "OPTIONS * HTTP/1.1\r\nHost: x\r\n\r\n",
+	} {
+		t.Run(name, func(t *testing.T) {
+			before := liveMiB()
+			var conns []net.Conn
+			for range maxConnections / 32 {
+				conn := dialAPI(t, address)
+				conn.Write(append([]byte(first), head...))
+				conns = append(conns, conn)
+			}
+			// The replica is done with a connection when it hangs up. If it doesn't, look while it waits.
+			until := time.Now().Add(readWithin / 2)
+			for _, conn := range conns {
+				conn.SetReadDeadline(until)
+				io.Copy(io.Discard, conn)
+			}
+			if grown := liveMiB() - before; grown > 64 {
+				t.Errorf("%d connections with no token took %d MiB", len(conns), grown)
+			}
+		})
+	}
+}
+
+func TestOnlyATokenKeepsAConnectionOpen(t *testing.T) {
+	address := startLoneNation(t, charter.Size{Nations: 1, Stations: 3, Satellites: 6}, 0).listen(t)
+	const order = `{"id":"a","satellite":0,"duration_s":4}`
+	for _, test := range []struct {
+		request, token, body string
+		status               int
+		kept                 bool
+	}{
+		{"GET /healthz", "", "", 200, false},
+		{"GET /v1/whoami", "wrong", "", 401, false},
+		{"GET /v1/whoami", testToken, "", 200, true},
+		{"POST /v1/orders", testToken, strings.Repeat("\n ", 2*maxHeaderLines) + order, 201, true},
+	} {
+		conn := dialAPI(t, address)
+		fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", test.request, test.token, len(test.body), test.body)
+		answer, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		if err != nil || answer.StatusCode != test.status || answer.Close == test.kept {
+			t.Errorf("%s with the token %q got %+v, %v", test.request, test.token, answer, err)
+		}
+	}
+}

@@ -1,0 +1,45 @@
+package wire
+
+import (
+	"net"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+)
+
+// Connections count against the server's limit before their handshake, so they need no key. A
+// sibling must get in without waiting for them to time out, or they would only be opened again.
+func TestSilentConnectionsDoNotShutOutASibling(t *testing.T) {
+	a := newTestAccord(t)
+	e := a.endpoint(server, "")
+	listener, err := e.Listen("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	address := listener.Addr().String()
+	a.charter.Nations[0].Replicas[0].Address = address
+	// As if the strangers came back the moment that they timed out.
+	s := e.NewServer(grpc.ConnectionTimeout(time.Hour))
+	RegisterSiblingServer(s, doorman{callers: make(chan Identity, 3)})
+	go s.Serve(listener)
+	t.Cleanup(s.Stop)
+
+	early := a.dial(a.endpoint(Identity{Replica, 0, 1}, ""))
+	if err := a.call(early, grpc.WaitForReady(true)); err != nil {
+		t.Fatal(err)
+	}
+	for range maxConnections + 100 {
+		conn, err := net.Dial("tcp", address)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+	}
+	if err := a.call(a.dial(a.endpoint(Identity{Replica, 0, 2}, "")), grpc.WaitForReady(true)); err != nil {
+		t.Errorf("a sibling's call came to: %v", err)
+	}
+	if err := a.call(early); err != nil {
+		t.Errorf("the sibling that was there first: %v", err)
+	}
+}
