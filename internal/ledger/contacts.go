@@ -79,9 +79,16 @@ func (l *Ledger) checkTimetable(nation int, t *msg.Timetable) error {
 		return errors.New("a timetable for an hour that is too far ahead")
 	}
 	const mostPerAntenna = 60
-	counts := map[int32]int{}
+	// Lists' cursors and stations' reports know a contact by these three.
+	type name struct {
+		station, satellite int32
+		start              int64
+	}
+	counts, named := map[int32]int{}, map[name]int{}
 	for _, c := range t.Contacts {
+		id := name{c.Station, c.Satellite, c.Start}
 		counts[c.Station]++
+		named[id]++
 		switch stations := l.charter.Stations; {
 		case c.Station < 0 || int(c.Station) >= len(stations) || stations[c.Station].Nation != nation:
 			return errors.New("a contact at a station that is not its nation's")
@@ -91,6 +98,8 @@ func (l *Ledger) checkTimetable(nation int, t *msg.Timetable) error {
 			return errors.New("a contact outside its timetable's hour")
 		case counts[c.Station] > mostPerAntenna*stations[c.Station].Antennas:
 			return errors.New("more contacts than a station has antennas for")
+		case named[id] > 1:
+			return errors.New("one contact twice")
 		}
 	}
 	return nil
