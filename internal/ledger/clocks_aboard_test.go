@@ -25,6 +25,56 @@ func TestRulesThatStartBehindRunNothingLate(t *testing.T) {
 	w.expectToRun(0, 0)
 }
 
+// The satellite starts a month ahead, and is set right a minute later.
+func TestASatelliteThatStartedAheadWorksOnceItIsSetRight(t *testing.T) {
+	w := newWorld(t)
+	w.skewS = 30 * dayS
+	w.reboot(w.disk)
+	w.wait(w.now + 60)
+	w.skewS = 0
+	w.expectToRun(0, 0, 1, 2)
+	w.wait(w.now + dayS)
+	w.expectToRun(0, 0, 1, 2)
+}
+
+// The segment that completes the majority has the deed that its command needs.
+func TestTimeGoesBackOnBoardInTimeForASegmentsDeeds(t *testing.T) {
+	w := newWorld(t)
+	logged := w.logged(0)
+	hour := w.start/hourS + 1
+	w.must(w.give(1, &ledger.Give{Id: "loan", Receiver: 0, Hour: hour, EnergyJ: 1000}).Err)
+	w.must(w.hear(0, 1, false))
+	w.skewS = 30 * dayS
+	w.reboot(w.disk)
+	w.skewS = 0
+	w.order(0, &ledger.Request{NotBefore: hour * hourS, DurationS: 1, EnergyJ: w.charter.Share(0, 0).EnergyJ + 1})
+	w.passes(1, 0)
+	if w.wait(w.now + 2*hourS); logged[onboard.Executed] != 1 {
+		t.Errorf("the satellite logged %v", logged)
+	}
+}
+
+// The order runs a little early. The next boot has an empty disk, and a clock that is far ahead at
+// first. Once that is set right, the window is still to come by every clock.
+func TestTimeThatGoesBackOnBoardRunsNothingTwice(t *testing.T) {
+	w := newWorld(t)
+	logged := w.logged(0)
+	w.skewS = 20
+	w.reboot(w.disk)
+	o := w.order(0, &ledger.Request{NotBefore: w.now + hourS, DurationS: 1})
+	w.passes(0, 1)
+	w.wait(o.Start - 19)
+	w.skewS = 30 * dayS
+	w.reboot(onboard.Disk{})
+	w.skewS = 0
+	w.passes(0, 1, 2)
+	w.wait(w.now + hourS)
+	if logged[onboard.Executed] != 1 {
+		t.Errorf("the satellite logged %v", logged)
+	}
+	w.expectToRun(0, 0)
+}
+
 // The owner hears of the restart, but its segment goes up only at the next contact. The time at which
 // that was written is then long past, by the satellite's clock too.
 func TestAStaleSegmentLetsNothingRunLate(t *testing.T) {

@@ -146,7 +146,7 @@ func (c *Computer) restoreOutcome(key string, value []byte) error {
 	if o.State == msg.State_EXECUTED {
 		c.claim(o)
 		c.spend(o)
-		c.now = max(c.now, o.Start) // or a clock set back would run a lane out of order
+		c.now = max(c.now, o.Start) // until most owners say that it is earlier
 	}
 	if !o.Confirmed {
 		c.issueReceipt(o)
@@ -154,8 +154,9 @@ func (c *Computer) restoreOutcome(key string, value []byte) error {
 	return nil
 }
 
-// past returns a time that has passed by an owner's clock as well as by ours. Old records are
-// dropped by it, so that one clock that leaps ahead can't make the satellite forget them early.
+// past returns a time that has passed by an owner's clock as well as by ours, and that most owners
+// allow for. Old records are dropped by it, so that clocks that leap ahead can't make the satellite
+// forget them early.
 func (c *Computer) past() int64 { return min(c.now, c.lastWritten) }
 
 // compact drops, once an hour, what can no longer decide anything.

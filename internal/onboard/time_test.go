@@ -108,3 +108,57 @@ func TestNoGraceReachesBeyondTheLeeway(t *testing.T) {
 		}
 	}
 }
+
+// The satellite and nation 0 are both a year ahead, and an order of that year drains the battery.
+// Both are then set right.
+func TestAnOrderThatRanAheadOfTimeStopsNobodyElse(t *testing.T) {
+	const boot, yearS = 1, 365 * 24 * escrow.HourS
+	g := newGround(t)
+	g.charter.Satellites[0].BatteryJ, g.charter.Satellites[0].RecorderMB, g.charter.Satellites[0].RetentionS = 50, 25, 300
+	c, _ := g.boot(t, boot, g.start+yearS, nil)
+	send := func(m Moment, nation int32, written int64, commands ...*msg.Command) Output {
+		return c.Receive(m, g.sign(&msg.Segment{Nation: nation, Boot: boot, Written: written, Commands: commands}))
+	}
+	early := g.command(1)
+	early.Start += yearS
+	send(Moment{Now: g.start + yearS}, 1, g.start)
+	send(Moment{Now: g.start + yearS}, 0, g.start+yearS, early)
+	expectOutcome(t, c, 0, Executed)
+
+	right := Moment{Now: g.command(1).Start, SetS: -yearS}
+	others := g.command(200)
+	others.Start += 20
+	if log := send(right, 1, right.Now, others).Log; len(log) > 0 {
+		t.Errorf("while it could not tell the time, the satellite logged %+v", log)
+	}
+	send(right, 2, right.Now)
+	send(right, 1, right.Now, others)
+	expectOutcome(t, c, right.SetS, Executed)
+}
+
+// Order 2 runs by a clock that is ahead within the leeway. Order 1 comes once that is set right.
+func TestTimeThatGoesBackRunsNoLaneOutOfOrder(t *testing.T) {
+	const aheadS = 15
+	g := newGround(t)
+	c, _ := g.boot(t, Launch, g.start, nil)
+	c.Receive(Moment{Now: g.start}, g.sign(&msg.Segment{Commands: []*msg.Command{g.command(2)}}))
+	expectOutcome(t, c, aheadS, Executed)
+	out := c.Receive(Moment{Now: g.command(2).Start - aheadS}, g.sign(&msg.Segment{Commands: []*msg.Command{g.command(1)}}))
+	if len(out.Log) != 1 || out.Log[0].Event != Refused {
+		t.Errorf("the satellite logged %+v", out.Log)
+	}
+}
+
+// One owner's word and a leap of the clock must not drop the deeds that fence that owner.
+func TestALeapAndALiarMakeTheSatelliteForgetNoDeed(t *testing.T) {
+	const yearS = 365 * 24 * escrow.HourS
+	g := newGround(t)
+	c, _ := g.boot(t, Launch, g.start, nil)
+	gift := &msg.Deed{Id: &msg.DeedID{Giver: 1, Mandate: 1, Number: 1}, Hour: g.start / escrow.HourS, EnergyJ: 1}
+	c.Receive(Moment{Now: g.start}, g.sign(&msg.Segment{Deeds: []*msg.Signed{g.accord.Sign(g.keys.Nations[1], gift)}}))
+	leapt := Moment{Now: g.start + yearS, SetS: yearS}
+	c.Receive(leapt, g.sign(&msg.Segment{Nation: 1, Written: leapt.Now}))
+	if c.Advance(leapt); len(c.book.Slots()) != 1 {
+		t.Error("the deed is gone")
+	}
+}

@@ -85,11 +85,21 @@ func (e *evidence) fell(s *story) bool {
 	return e.exposed(s) && (forQuota(s.last.Reason) || s.last.Reason == "no_record" && logged)
 }
 
-// deliverable reports whether a grant had an undisturbed contact, and a
-// satellite that was left alone until it had had a moment to begin.
+// deliverable reports whether a grant had an undisturbed contact, and a satellite that was left
+// alone from the grant until it had had a moment to begin. One that was struck before must since
+// have had a contact with every nation.
 func (e *evidence) deliverable(s *story) bool {
 	const toBegin = 500 * time.Millisecond
-	start := e.Run.Wall(s.last.Start)
-	return !e.satelliteOut[s.last.Satellite].touch(0, start+toBegin) && s.grantedBy < start &&
-		e.heardFrom(s.nation, s.last.Satellite, s.grantedBy) < start
+	start, satellite := e.Run.Wall(s.last.Start), s.last.Satellite
+	for _, out := range e.satelliteOut[satellite] {
+		if out.from > start+toBegin {
+			break
+		}
+		for nation := range e.Charter.Nations {
+			if e.heardFrom(nation, satellite, out.to) >= s.sent {
+				return false
+			}
+		}
+	}
+	return s.grantedBy < start && e.heardFrom(s.nation, satellite, s.grantedBy) < start
 }

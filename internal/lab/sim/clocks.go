@@ -74,8 +74,10 @@ func (w *world) setWrong(p *process, f record.Fault, byS int64, length time.Dura
 	if w.now <= w.skewedTo {
 		return false
 	}
-	// Time in a ledger or on board never goes back, so it stays ahead until the truth has caught up.
-	lingers := w.wall(max(byS, 0))
+	var lingers time.Duration
+	if len(f.Satellites) == 0 { // time in a ledger never goes back, so it stays ahead until the truth has caught up
+		lingers = w.wall(max(byS, 0))
+	}
 	f.Do, p.skewS, w.skewedTo = record.Skew, byS, w.now+length+lingers
 	w.after(length, func() { p.skewS = 0 })
 	w.note("wrong clocks", f, length+lingers, func() {})

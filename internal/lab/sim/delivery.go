@@ -14,8 +14,7 @@ import (
 // quiet contact must be enough, even to end safe mode.
 func (n *nation) checkDelivered(o *ledger.Order) {
 	sealed := slices.IndexFunc(o.History, func(e *ledger.Event) bool { return e.State == msg.State_SEALED })
-	if sealed < 0 || o.Reason != msg.Reason_MISSED && o.Reason != msg.Reason_NO_RECORD || n.charter.UplinkBitS < ampleBitS ||
-		len(n.record.Votes) > 0 { // a revoked nation doesn't count towards ending safe mode
+	if sealed < 0 || o.Reason != msg.Reason_MISSED && o.Reason != msg.Reason_NO_RECORD || n.charter.UplinkBitS < ampleBitS {
 		return
 	}
 	const margin = 4 * time.Second
@@ -28,6 +27,8 @@ func (n *nation) checkDelivered(o *ledger.Order) {
 		}
 		disturbs := func(f record.Fault) bool {
 			switch {
+			case f.Do == record.Skew && slices.Contains(f.Satellites, satellite):
+				return f.To >= run.Wall(o.History[sealed].At) // a leap ends what is on board, however far off its window
 			case f.To < from:
 				return false
 			case slices.Contains(f.Satellites, satellite), f.Do == record.Skew && slices.Contains(f.Nations, n.index):

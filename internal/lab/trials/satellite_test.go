@@ -20,16 +20,17 @@ func TestASatelliteThatStartsBehindRunsNothingLate(t *testing.T) {
 	const leewayS = 80
 	tr := start(t, launch.Config{Speed: 60})
 	tr.awaitPartners()
-	passes, err := tr.desks[0].Passes(tr.ctx(), client.PassFilter{Satellite: new(0)})
+	passes, err := tr.desks[0].Passes(tr.ctx(), client.PassFilter{})
 	tr.must(err)
 	next := slices.IndexFunc(passes.Items, func(p client.Pass) bool { return p.Cutoff.After(tr.now().Add(4 * time.Minute)) })
 	if next < 0 {
-		t.Fatal("the satellite has no contact")
+		t.Fatal("there is no contact")
 	}
 	pass := passes.Items[next]
-	order := tr.granted(0, client.Request{ID: "order", Satellite: new(0), NotBefore: pass.End, DurationS: 5, Acknowledge: client.Now})
-	restart := tr.kill(launch.Satellite(0))
-	tr.fault(tr.accord.Skew(tr.ctx(), launch.Satellite(0), -300))
+	satellite := pass.Satellite
+	order := tr.granted(0, client.Request{ID: "order", Satellite: &satellite, NotBefore: pass.End, DurationS: 5, Acknowledge: client.Now})
+	restart := tr.kill(launch.Satellite(satellite))
+	tr.fault(tr.accord.Skew(tr.ctx(), launch.Satellite(satellite), -300))
 	launchtest.Await(tr, passPatience, func(context.Context) error {
 		return unless(tr.now().After(pass.Cutoff.Add(-2*time.Minute)), nil, "the contact is not near")
 	})
@@ -37,7 +38,7 @@ func TestASatelliteThatStartsBehindRunsNothingLate(t *testing.T) {
 
 	var e onboard.Entry
 	launchtest.Await(tr, passPatience, func(context.Context) error {
-		if ends := slices.Concat(tr.logged(0, onboard.Executed), tr.logged(0, onboard.Expired), tr.logged(0, onboard.Refused)); len(ends) > 0 {
+		if ends := slices.Concat(tr.logged(satellite, onboard.Executed), tr.logged(satellite, onboard.Expired), tr.logged(satellite, onboard.Refused)); len(ends) > 0 {
 			e = ends[0]
 			return nil
 		}

@@ -1,0 +1,78 @@
+package satellite
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/onboard"
+)
+
+// lastReport gives the satellite one event, and returns its last report to nation 0.
+func lastReport(t *testing.T, s *Satellite, e event) *msg.Report {
+	t.Helper()
+	reports, err := s.step(e)
+	if err != nil {
+		t.Fatal(err)
+	}
+	report := new(msg.Report)
+	for _, r := range reports {
+		if r.Nation == 0 {
+			report.Reset()
+			if err := report.UnmarshalVT(r.Signed.Body); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	return report
+}
+
+func uplink(s *Satellite, keys *charter.Keyring, segment *msg.Segment) event {
+	segment.Mandate = 1
+	return load(msg.Accord(s.config.Charter.Fingerprint()).Sign(keys.Nations[segment.Nation], segment))
+}
+
+// lastReceipt is the newest receipt, or an empty one.
+func lastReceipt(report *msg.Report) *msg.Receipt {
+	if n := len(report.Receipts); n > 0 {
+		return report.Receipts[n-1]
+	}
+	return new(msg.Receipt)
+}
+
+// The satellite starts with its clock a year ahead, and the stations set it right within seconds.
+func TestASatelliteWhoseClockIsSetRightWorksAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, keys, err := charter.Reference(charter.Size{Nations: 3, Stations: 3, Satellites: 6})
+		if err != nil {
+			t.Fatal(err)
+		}
+		setting := clock.Setting{Mission: c.Start, Wall: time.Now(), Speed: 1}
+		right := clock.Fixed(setting)
+		setting.SkewS = 365 * 24 * 3600
+		s, err := Open(Config{Charter: c, Key: keys.Satellites[0], Clock: clock.Fixed(setting), DataDir: t.TempDir()})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer func() { s.disk.Close() }()
+		for range 2 {
+			s.clock.Hear(0, right.NowMilli(), 2)
+			s.clock.Hear(1, right.NowMilli(), 2)
+			<-time.After(2 * time.Second)
+		}
+		if s.clock.Now() != right.Now() {
+			t.Fatal("the stations did not set the clock")
+		}
+
+		boot, start := lastReport(t, s, (*onboard.Computer).Hail).Boot, c.Start.Unix()+600
+		lastReport(t, s, uplink(s, keys, &msg.Segment{Nation: 1, Boot: boot, Written: right.Now()}))
+		lastReport(t, s, uplink(s, keys, &msg.Segment{Boot: boot, Written: right.Now(), Commands: []*msg.Command{{Order: 1, Mandate: 1, Start: start, DurationS: 1}}}))
+		s.clock.SleepUntil(t.Context(), start*1000, nil)
+		if last := lastReceipt(lastReport(t, s, (*onboard.Computer).Hail)); last.State != msg.State_EXECUTED {
+			t.Errorf("ten minutes later an order is %s (%s), as will be all for a year", last.State.Word(), last.Reason.Word())
+		}
+	})
+}
