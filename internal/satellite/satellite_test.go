@@ -22,7 +22,7 @@ func launch(t *testing.T) (*Satellite, *charter.Keyring) {
 	}
 	s, err := Open(Config{
 		Charter: c, Key: keys.Satellites[0], Clock: clock.Fixed(clock.Setting{Mission: c.Start}),
-		DataDir: t.TempDir(), LogDir: t.TempDir(), Found: true,
+		DataDir: founded(t), LogDir: t.TempDir(),
 	})
 	if err != nil {
 		t.Fatal(err)

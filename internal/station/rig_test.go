@@ -117,9 +117,14 @@ func (r *rig) startStation(own *clock.Clock) (stop func()) {
 func (r *rig) satelliteDir() string { return filepath.Join(r.dir, "satellite") }
 
 func (r *rig) startSatellite(found bool) (stop func()) {
+	if found {
+		if err := satellite.Found(r.satelliteDir(), int(r.contact.Satellite)); err != nil {
+			r.t.Fatal(err)
+		}
+	}
 	s := must(satellite.Open(satellite.Config{
 		Charter: r.charter, Satellite: int(r.contact.Satellite), Key: r.keys.Satellites[r.contact.Satellite],
-		Clock: r.clock, DataDir: r.satelliteDir(), LogDir: r.dir, Found: found,
+		Clock: r.clock, DataDir: r.satelliteDir(), LogDir: r.dir,
 	}))
 	return r.run(s.Run, must(s.Listen()))
 }

@@ -136,16 +136,18 @@ func (p *process) spawn() error {
 	if err != nil {
 		return err
 	}
-	args := p.args
-	if p.unfounded && p.id().Role == wire.Replica {
-		if out, err := exec.Command(p.accord.config.Binary, "node", "found", "--data", p.dataDir).CombinedOutput(); err != nil {
+	if p.unfounded && p.id().Role != wire.Station {
+		founding := []string{p.args[0], "found", "--data", p.dataDir}
+		if p.id().Role == wire.Satellite {
+			for _, id := range p.hosted {
+				founding = append(founding, "--satellite", strconv.Itoa(id.Index))
+			}
+		}
+		if out, err := exec.Command(p.accord.config.Binary, founding...).CombinedOutput(); err != nil {
 			return fmt.Errorf("founding it: %w: %s", err, out)
 		}
 	}
-	if p.unfounded && p.id().Role == wire.Satellite {
-		args = append(slices.Clip(args), "--found")
-	}
-	cmd := exec.Command(p.accord.config.Binary, args...)
+	cmd := exec.Command(p.accord.config.Binary, p.args...)
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(p.threads))
 	if p.id().Role == wire.Replica {

@@ -49,7 +49,7 @@ func standIn() error {
 		}
 		os.Exit(0)
 	}
-	founded := os.Remove(founding) == nil || slices.Contains(os.Args, "--found")
+	founded := os.Remove(founding) == nil
 	c, charterErr := charter.Load(flag("--charter"))
 	mission, clockErr := clock.Open(context.Background(), flag("--clock"))
 	if err := errors.Join(charterErr, clockErr); err != nil {
