@@ -32,6 +32,7 @@ type satellite struct {
 	segments []*msg.Signed
 	reports  []onboard.Report
 	decoys   map[int][]onboard.Report // by nation, to be sent down in place of its next replies
+	decoyed  []int64                  // the starts of the contacts in which that was done
 }
 
 type loading struct {
