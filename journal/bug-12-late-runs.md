@@ -19,7 +19,8 @@ can be set. And `clock.Steered` took a suspension for a leap, since the monotoni
 - An order doesn't start until the one before has ended, by uptime.
 - On Linux, `clock.Steered` counts the time that the kernel says the machine was suspended. A hypervisor that stops all of a guest's clocks still leaves
   it behind, until an owner's next segment shows that.
-- The auditor's `runs_once` judged lateness by the satellite's own clock. It now goes by the true one as well.
+- The auditor's `runs_once` judged lateness by the satellite's own clock. It now goes by the true one as well, unless most of the
+  owner's clocks have been wrong too (seed 1310764): the ceiling is only as good as its owner's word.
 
 ## Tests
 These fail without the fix: `TestASatelliteThatStartsBehindRunsNothingLate` (real processes), `TestRulesThatStartBehindRunNothingLate`,

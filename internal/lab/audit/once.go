@@ -6,10 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"accord.example/boreal/internal/lab/record"
 	"accord.example/boreal/internal/onboard"
 )
 
-// runsOnce reads only the satellites' logs, and excuses nobody.
+// runsOnce reads the satellites' logs, and excuses no second run.
 func runsOnce(e *evidence, f *Finding) {
 	// A satellite that wakes this late still runs what was due.
 	const jitter = 2 * time.Second
@@ -41,7 +42,7 @@ func runsOnce(e *evidence, f *Finding) {
 				f.violate("order %d of nation %d (%s) ran at t=%d", c.Order, entry.Nation, e.window(commandOf(entry)), entry.At-e.Run.Began)
 			case e.logged(entry) < e.Run.Wall(c.Start-leewayS):
 				f.violate("order %d of nation %d (%s) ran early, at %s", c.Order, entry.Nation, e.window(commandOf(entry)), moment(e.logged(entry)))
-			case e.logged(entry) > e.Run.Wall(c.Start+leewayS*5/4): // replicas read each other's clocks with some lag
+			case e.logged(entry) > e.Run.Wall(c.Start+leewayS*5/4) && !e.ownerWasWrong(entry): // replicas read each other's clocks with some lag
 				f.violate("order %d of nation %d (%s) ran late, at %s", c.Order, entry.Nation, e.window(commandOf(entry)), moment(e.logged(entry)))
 			}
 			first[key] = entry
@@ -54,4 +55,18 @@ func runsOnce(e *evidence, f *Finding) {
 			}
 		}
 	}
+}
+
+// ownerWasWrong reports whether one fault had set most of an owner's clocks wrong, and another its
+// satellite's, before an order ran. Lateness is bounded by the owner's word, and nothing on board
+// could then know better.
+func (e *evidence) ownerWasWrong(ran *onboard.Entry) bool {
+	var owner, satellite bool
+	for _, f := range e.Faults {
+		if f.Do == record.Skew && f.From <= e.logged(ran) {
+			owner = owner || slices.Contains(f.Nations, ran.Nation) && 2*len(f.Replicas) > len(e.Charter.Nations[ran.Nation].Replicas)
+			satellite = satellite || slices.Contains(f.Satellites, ran.Satellite)
+		}
+	}
+	return owner && satellite
 }
