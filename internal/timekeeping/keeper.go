@@ -44,6 +44,9 @@ func (m Moment) agree(a, b span) bool {
 	return a.earliest <= b.latest+m.toleranceMs() && b.earliest <= a.latest+m.toleranceMs()
 }
 
+// behindLedger reports whether a clock is clearly wrong, by a time that the ledger has already reached.
+func (m Moment) behindLedger(s span) bool { return s.latest < m.LedgerS*1000-m.toleranceMs() }
+
 // A Reading is what one replica tells another.
 type Reading struct {
 	ClockMs int64
@@ -84,7 +87,7 @@ type state int
 
 const (
 	unset state = iota
-	// The machines' clocks were behind the ledger when the replica started. The kept clock runs on
+	// Every clock that it knows of is behind the ledger. The kept clock runs on
 	// from the ledger's time, and so is late by an outage of unknown length.
 	guessed
 	set
@@ -137,8 +140,8 @@ func (k *Keeper) Tell(m Moment) Time {
 	for _, s := range k.siblings {
 		if s.fresh(m) {
 			clocks = append(clocks, s.now(m, s.ClockMs).from(sureMs))
-			if s.KeptMs != 0 && s.Era == m.Era {
-				kept = append(kept, s.now(m, s.KeptMs).from(sureMs))
+			if theirs := s.now(m, s.KeptMs); s.KeptMs != 0 && s.Era == m.Era && !m.behindLedger(theirs) {
+				kept = append(kept, theirs.from(sureMs))
 			}
 		}
 	}
@@ -186,16 +189,19 @@ func (k *Keeper) Tell(m Moment) Time {
 // steer sets the kept clock if there is reason to. It is given what the machines' clocks show,
 // and the siblings' kept clocks.
 func (k *Keeper) steer(m Moment, shown span, agreed bool, kept []span) {
-	own, ledgerMs := instant(m.SteadyMs+k.offsetMs), m.LedgerS*1000
+	if k.state != unset && m.behindLedger(instant(m.SteadyMs+k.offsetMs)) {
+		k.guess(m) // or the ledger would stand still, while satellites count on
+	}
+	own := instant(m.SteadyMs + k.offsetMs)
 	switch {
 	case agreed && k.state == set && m.agree(own, shown):
 	case agreed && slices.ContainsFunc(kept, func(s span) bool { return m.agree(s, shown) }):
 		k.setTo(m, shown)
 	case k.state != set && len(kept) > 0:
 		k.setTo(m, slices.MinFunc(kept, byEarliest))
-	case k.state != set && shown.latest < ledgerMs-m.toleranceMs():
+	case k.state != set && m.behindLedger(shown):
 		if k.state == unset && agreed {
-			k.state, k.offsetMs, k.setToMs = guessed, ledgerMs-m.SteadyMs, ledgerMs
+			k.guess(m)
 		}
 	case k.state != set && agreed:
 		k.setTo(m, shown)
@@ -203,10 +209,11 @@ func (k *Keeper) steer(m Moment, shown span, agreed bool, kept []span) {
 		// Only forward: satellites count on from each time that the ledger has signed.
 		k.setTo(m, shown)
 	}
-	// For the same reason, a kept clock never stays behind the ledger, which would then stand still.
-	if k.state != unset && m.SteadyMs+k.offsetMs < ledgerMs-m.toleranceMs() {
-		k.offsetMs, k.setToMs = ledgerMs-m.SteadyMs, ledgerMs
-	}
+}
+
+func (k *Keeper) guess(m Moment) {
+	k.state, k.setToMs = guessed, m.LedgerS*1000
+	k.offsetMs = k.setToMs - m.SteadyMs
 }
 
 func (k *Keeper) setTo(m Moment, to span) {
@@ -214,6 +221,7 @@ func (k *Keeper) setTo(m Moment, to span) {
 	if m.agree(to, instant(m.ClockMs)) {
 		k.setToMs = m.ClockMs // our own reading is fresher than one that has crossed the network
 	}
+	k.setToMs = max(k.setToMs, m.LedgerS*1000)
 	k.offsetMs = k.setToMs - m.SteadyMs
 }
 

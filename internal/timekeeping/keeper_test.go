@@ -1,6 +1,7 @@
 package timekeeping
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 )
@@ -303,5 +304,53 @@ func TestOnlyTimeThatNoMonotonicClockMeasuredIsUncounted(t *testing.T) {
 	back := g.nowMs / 1000
 	if g.wait(5); g.tell(0).CountedFrom < back {
 		t.Errorf("it says that it has counted %d s of an outage", back-g.tell(0).CountedFrom)
+	}
+}
+
+// After a power cut a replica's copy of the ledger can be old, until it has replayed its log.
+func TestALedgerThatCatchesUpLateStillShowsThatTheClocksAreBehind(t *testing.T) {
+	g := running(t)
+	stoppedS := g.ledgerS
+	g.skew(-900, 0, 1, 2)
+	g.outage(600)
+	g.ledgerS -= 3600
+	g.wait(1)
+	g.ledgerS = stoppedS
+	g.wait(20)
+	g.expect(-601, UnknownS)
+}
+
+// Replicas die and return, clocks go wrong in any number, and a minority of the nations lies. All that
+// holds is that some replica with a kept clock stays up.
+func TestTheTimeIsRightWhileAnyReplicaStaysUp(t *testing.T) {
+	for seed := range uint64(300) {
+		random, g := rand.New(rand.NewPCG(seed, 0)), running(t)
+		wrongS := []int64{0, 0, -3000, 900, yearS}
+		for range 60 {
+			i := random.IntN(3)
+			switch random.IntN(4) {
+			case 0:
+				g.skew(wrongS[random.IntN(len(wrongS))], i)
+			case 1:
+				g.partners = times(random.IntN(nations/2+1), wrongS[random.IntN(len(wrongS))])
+			case 2:
+				if g.replicas[(i+1)%3].Keeper != nil || g.replicas[(i+2)%3].Keeper != nil {
+					g.kill(i)
+				}
+			default:
+				if g.replicas[i].Keeper == nil {
+					g.start(i)
+				}
+			}
+			g.wait(1)
+			for i, r := range g.replicas {
+				if r.Keeper == nil {
+					continue
+				}
+				if told, truth := g.tell(i), g.nowMs/1000; g.ledgerS > truth || told.Now != 0 && (told.Now != truth || told.DoubtS < 0) {
+					t.Fatalf("seed %d: at %d the ledger has %d, and replica %d tells %+v", seed, truth, g.ledgerS, i, told)
+				}
+			}
+		}
 	}
 }
