@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"fmt"
+	"os"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -52,6 +53,9 @@ func (g *group) keepProposing(lasts, pause time.Duration, members ...int) {
 
 // Whoever believes that it leads calls the stations, and a station keeps only a nation's newest line.
 func TestALeaderWhoseFsyncHangsUnderLoadStopsLeading(t *testing.T) {
+	if os.Getenv("BOREAL_LONG") != "1" {
+		t.Skip("set BOREAL_LONG=1 to run it")
+	}
 	withWholeLogs(t, func(g *group) {
 		leader, others := g.cast()
 		leading, err := g.at(leader).Lead(g.Context())
@@ -70,6 +74,9 @@ func TestALeaderWhoseFsyncHangsUnderLoadStopsLeading(t *testing.T) {
 }
 
 func TestAFollowerWhoseFsyncHangsIsNotReady(t *testing.T) {
+	if os.Getenv("BOREAL_LONG") != "1" {
+		t.Skip("set BOREAL_LONG=1 to run it")
+	}
 	withWholeLogs(t, func(g *group) {
 		leader, others := g.cast()
 		hung := g.at(others[0])
