@@ -17,6 +17,8 @@ asks its siblings to make a new handshake with each. If one does better, station
 - A liar that tips the balance, as the only partner does, can move the lead. But a replica that has made way does not offer to lead for a minute,
   then two, and so on up to an hour. That comes to fewer than three hand-overs an hour over a day. Elections are not affected.
 
+A leader that loses every station at once waits four seconds before it tells the ledger, so that no order is refused `no_pass` during the hand-over.
+
 We did not hand over to whoever reaches more. One station could then move the lead at will.
 
 ## Tests
@@ -24,4 +26,5 @@ We did not hand over to whoever reaches more. One station could then move the le
 
 ## Cost
 Siblings have a new call, `Probe`. While a nation hears less than half of the stations or partners, each follower tries a handshake with all of them
-every 3 to 5 s. A leader that reaches half of the stations keeps the lead, though a sibling may reach all.
+every 3 to 5 s. A leader that reaches half of the stations keeps the lead, though a sibling may reach all. A nation that really loses
+all stations, its own too, goes on granting for 4.6 s, not 1.2 s.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +26,7 @@ type courier struct {
 	awake clock.Bell
 
 	redialled atomic.Bool // a station may have lost what it was sent
+	deafTicks int         // in a row, with no station heard; only survey uses it
 
 	mu       sync.Mutex
 	sealings []*ledger.Sealing
@@ -110,6 +112,13 @@ func (c *courier) survey() *ledger.Tick {
 	}
 	// A new leader has yet to call them all, and keeps its predecessor's view till then.
 	tick.Surveyed = len(tick.Unreachable) == 0 || time.Since(c.began) > 2*unreachableAfter
+	// A cut leaves a nation its own stations. When all fall silent at once, the fault is probably this
+	// replica's, and no order is refused for it until a sibling has had time to take over.
+	if slices.ContainsFunc(c.lines, func(ln *line) bool { return ln.silence() < unreachableAfter/2 }) {
+		c.deafTicks = 0
+	} else if c.deafTicks++; c.deafTicks <= int(makeWayWithin/tickInterval) {
+		tick.Surveyed = false
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	tick.Sealings, c.sealings = c.sealings, nil

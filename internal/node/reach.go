@@ -30,6 +30,8 @@ const (
 	reachEvery = 250 * time.Millisecond
 	// probeWithin allows for a handshake on a slow link.
 	probeWithin = 2 * time.Second
+	// makeWayWithin is what a hand-over takes once the stations are missed, if calls to them time out.
+	makeWayWithin = 2 * probeWithin
 	// probeEvery is how often the siblings are asked while nothing changes.
 	probeEvery = 3 * time.Second
 

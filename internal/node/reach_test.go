@@ -58,6 +58,26 @@ func TestWhenALeaderMakesWay(t *testing.T) {
 	}
 }
 
+func TestALeaderThatLosesEveryStationGivesASiblingTimeBeforeItSaysSo(t *testing.T) {
+	n := referenceNode(t)
+	n.vigil = newVigil(len(n.charter.Nations), 0, func(int) bool { return false })
+	c := newCourier(n)
+	c.began = c.began.Add(-time.Hour)
+	c.lines[0].lastHeard = time.Now().Add(time.Hour) // however slowly this test runs
+	if tick := c.survey(); !tick.Surveyed || len(tick.Unreachable) != len(c.lines)-1 {
+		t.Errorf("with one station left, as after a cut, it reports %v", tick)
+	}
+	c.lines[0].lastHeard = time.Time{}
+	for range makeWayWithin / tickInterval {
+		if c.survey().Surveyed {
+			t.Fatal("orders would be refused while a sibling may be about to take over")
+		}
+	}
+	if !c.survey().Surveyed {
+		t.Error("orders would go on being granted, with no station to take them up")
+	}
+}
+
 // The liar is all that there is to reach, and always answers every replica but the leader.
 func TestALiarMovesTheLeadOnlyAFewTimesAnHour(t *testing.T) {
 	var holdOffs [3]holdOff
