@@ -19,12 +19,15 @@ asks its siblings to make a new handshake with each. If one does better, station
 
 A leader that loses every station at once waits four seconds before it tells the ledger, so that no order is refused `no_pass` during the hand-over.
 
+The replica that made way then follows, and would refuse every order that needs a loan. So a follower that misses a partner asks its leader which it hears.
+If the leader hears a lender that could help, the follower tells the desk to try another replica.
+
 We did not hand over to whoever reaches more. One station could then move the lead at will.
 
 ## Tests
 `TestALeaderThatReachesNoStationMakesWay`, `TestALeaderThatReachesNoPartnerMakesWay`, `TestANationThatIsCutOffAsAWholeKeepsItsLeader`, and those of `node/reach_test.go`.
 
 ## Cost
-Siblings have a new call, `Probe`. While a nation hears less than half of the stations or partners, each follower tries a handshake with all of them
+Siblings have a new call, `Probe`, and `Health` has a new field. While a nation hears less than half of the stations or partners, each follower tries a handshake with all of them
 every 3 to 5 s. A leader that reaches half of the stations keeps the lead, though a sibling may reach all. A nation that really loses
 all stations, its own too, goes on granting for 4.6 s, not 1.2 s.

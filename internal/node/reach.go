@@ -194,6 +194,60 @@ func (n *Node) answers(ctx context.Context, whom wire.Identity) bool {
 	}
 }
 
+func (n *Node) lendersHeard() (lenders []int32) {
+	for nation := range n.charter.Nations {
+		if nation != n.Nation() && n.feed.Abreast(nation) {
+			lenders = append(lenders, int32(nation))
+		}
+	}
+	return lenders
+}
+
+func (n *Node) missesLenders() bool { return len(n.lendersHeard()) < len(n.charter.Nations)-1 }
+
+// compareLenders has a follower that misses some partners ask its leader which it hears. A replica that
+// has made way is such a follower, and must not refuse orders as if its nation were cut off.
+func (n *Node) compareLenders(ctx context.Context) {
+	siblings := map[int]wire.SiblingClient{}
+	for member := range n.charter.Nations[n.Nation()].Replicas {
+		if member == n.config.Replica {
+			continue
+		}
+		if conn, err := n.dialSibling(member); err == nil {
+			defer conn.Close()
+			siblings[member] = wire.NewSiblingClient(conn)
+		}
+	}
+	clock.Every(ctx, confirmEvery, func() {
+		var health *wire.Health
+		var err error
+		status := n.replica.Status()
+		if leader := siblings[status.Leader]; leader != nil && n.missesLenders() {
+			ctx, cancel := context.WithTimeout(ctx, healthTimeout)
+			defer cancel()
+			health, err = leader.Serving(ctx, new(wire.ServingRequest))
+		}
+		if err == nil && status.Leader >= 0 {
+			n.vigil.noteLeaderHears(health.GetLenders())
+			n.comparedIn.Store(status.Term)
+		}
+	})
+}
+
+// leaderHearsMore reports whether the leader can ask a partner that this replica can't. After an
+// election it first waits for the new leader's word.
+func (n *Node) leaderHearsMore(ctx context.Context) bool {
+	for {
+		status := n.replica.Status()
+		if status.Leader == n.config.Replica || !n.missesLenders() {
+			return false
+		}
+		if status.Term == n.comparedIn.Load() || !clock.Pause(ctx, confirmEvery/10) {
+			return n.vigil.leaderHearsMore()
+		}
+	}
+}
+
 // A holdOff is the time for which a replica that has made way does not offer to lead. Raft may
 // still elect it, so a nation is never without a leader for this.
 type holdOff struct {

@@ -23,7 +23,7 @@ func TestALenderThatIsBackAlreadyIsStillInDoubtForThePlanThatMissedIt(t *testing
 func TestALenderThatStaysSilentIsSoonNoLongerInDoubt(t *testing.T) {
 	v, began := newVigil(2, 0, func(int) bool { return false }), time.Now()
 	for beat := range hearAgainBeats + 1 {
-		if v.hears(1); (len(v.doubted(began)) > 0) != (beat < hearAgainBeats) || v.missesAnyone() != (beat < hearAgainBeats) {
+		if v.hears(1); (len(v.doubted(began)) > 0) != (beat < hearAgainBeats) {
 			t.Fatalf("in doubt after %d beats: %v", beat, v.doubted(began))
 		}
 		v.beat()

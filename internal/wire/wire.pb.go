@@ -985,7 +985,8 @@ func (*ServingRequest) Descriptor() ([]byte, []int) {
 
 type Health struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Current       bool                   `protobuf:"varint,1,opt,name=current,proto3" json:"current,omitempty"` // it has all that its group had committed a moment ago
+	Current       bool                   `protobuf:"varint,1,opt,name=current,proto3" json:"current,omitempty"`        // it has all that its group had committed a moment ago
+	Lenders       []int32                `protobuf:"varint,2,rep,packed,name=lenders,proto3" json:"lenders,omitempty"` // the partners that it could ask for quota now
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1025,6 +1026,13 @@ func (x *Health) GetCurrent() bool {
 		return x.Current
 	}
 	return false
+}
+
+func (x *Health) GetLenders() []int32 {
+	if x != nil {
+		return x.Lenders
+	}
+	return nil
 }
 
 type Shelf struct {
@@ -1351,9 +1359,10 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\aReached\x12\x1a\n" +
 	"\bstations\x18\x01 \x01(\x05R\bstations\x12\x1a\n" +
 	"\bpartners\x18\x02 \x01(\x05R\bpartners\"\x10\n" +
-	"\x0eServingRequest\"\"\n" +
+	"\x0eServingRequest\"<\n" +
 	"\x06Health\x12\x18\n" +
-	"\acurrent\x18\x01 \x01(\bR\acurrent\"7\n" +
+	"\acurrent\x18\x01 \x01(\bR\acurrent\x12\x18\n" +
+	"\alenders\x18\x02 \x03(\x05R\alenders\"7\n" +
 	"\x05Shelf\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\rR\x06layout\";\n" +

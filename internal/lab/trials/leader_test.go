@@ -111,6 +111,19 @@ func TestALeaderThatReachesNoPartnerMakesWay(t *testing.T) {
 	had := tr.held(0, 0, gift.Hour)
 	tr.give(1, gift)
 	tr.awaitHeld(0, 0, gift.Hour, plus(had, 1, gift))
+
+	// It follows now, and must not take its own lost link for its nation's.
+	request := during("borrowed", tr.hour(10), tr.shareJ()*3/2)
+	for _, replica := range []int{1, 2} {
+		tr.await(func(ctx context.Context) error {
+			status, err := tr.replica(0, replica).Status(ctx)
+			return unless(err == nil && status.Partners[0].Link == "direct" && status.Partners[0].AgeMs >= 0, err, "replica %d does not hear the lender", replica)
+		})
+	}
+	if order, err := tr.replica(0, 0).Submit(tr.ctx(), request); !noAnswer(err) {
+		t.Fatalf("the replica that is astray says that the order is %s %s, %v", order.State, order.Reason, err)
+	}
+	tr.granted(0, request)
 }
 
 // No sibling is better placed, neither during the cut nor as it heals.
