@@ -102,7 +102,14 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 // A ClaimPage is part of the list of partners' orders.
 type ClaimPage struct {
 	Page[Claim]
-	Unheard []int `json:"unheard,omitempty" doc:"Partners that this replica does not hear now. They may have orders that it can't list"`
+	Unheard []int     `json:"unheard,omitempty" doc:"Partners that this replica does not hear now, or whose news is over 5 s old. They may have orders that it can't list"`
+	Partial []Partial `json:"partial,omitempty" doc:"Partners whose older orders this replica may lack, after a snapshot or past the retention"`
+}
+
+// A Partial says how far back a list of one partner's orders is whole.
+type Partial struct {
+	Nation    int       `json:"nation"`
+	WholeFrom time.Time `json:"whole_from" doc:"No order is missing whose window starts then or later"`
 }
 
 // Claims returns one page of partners' orders from a replica's mirror.
@@ -112,7 +119,7 @@ func (c *Client) Claims(ctx context.Context, filter ClaimFilter) (ClaimPage, err
 	return fetch[ClaimPage](ctx, c, pageCall("/v1/claims", q, filter.Paging))
 }
 
-// AllClaims goes through every page.
+// AllClaims goes through every page. Only Claims says whose orders may be missing.
 func (c *Client) AllClaims(ctx context.Context, filter ClaimFilter) iter.Seq2[Claim, error] {
 	return All(filter.Paging, func(paging Paging) (Page[Claim], error) {
 		filter.Paging = paging

@@ -3,6 +3,9 @@ package main
 import (
 	"context"
 	"fmt"
+	"maps"
+	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -125,8 +128,24 @@ func partnerOrdersCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return showList(d, "PARTNER|SERIAL|SATELLITE|START|SECONDS|JOULES|MB|STATE", func(c client.Claim) []any {
+		doubts := map[string]bool{}
+		claims := client.All(filter.Paging, func(paging client.Paging) (client.Page[client.Claim], error) {
+			filter.Paging = paging
+			page, err := d.Claims(ctx, filter)
+			for _, nation := range page.Unheard {
+				doubts[fmt.Sprintf("%s is not heard, and may have newer orders.", printable(names[nation]))] = true
+			}
+			for _, p := range page.Partial {
+				doubts[fmt.Sprintf("%s may have more orders before %s.", printable(names[p.Nation]), showTime(p.WholeFrom))] = true
+			}
+			return page.Page, err
+		})
+		err = showList(d, "PARTNER|SERIAL|SATELLITE|START|SECONDS|JOULES|MB|STATE", func(c client.Claim) []any {
 			return []any{names[c.Nation], c.Serial, c.Satellite, showTime(c.Start), c.DurationS, c.EnergyJ, c.StorageMB, c.State}
-		}, limit, d.AllClaims(ctx, filter))
+		}, limit, claims)
+		for _, doubt := range slices.Sorted(maps.Keys(doubts)) {
+			fmt.Fprintln(os.Stderr, doubt)
+		}
+		return err
 	})
 }

@@ -70,6 +70,11 @@ func (l Log) Join(chunk, next *msg.Chunk) bool {
 //
 // The reader r must hold only what is committed, and must not change meanwhile.
 func (l Log) Publish(r store.Reader, c *charter.Charter, key ed25519.PrivateKey, after uint64, wallMs int64) *msg.Chunk {
+	return l.PublishLagging(r, c, key, after, wallMs, 0)
+}
+
+// PublishLagging is Publish for a reader r that may lack what was committed in the lagMs before wallMs.
+func (l Log) PublishLagging(r store.Reader, c *charter.Charter, key ed25519.PrivateKey, after uint64, wallMs int64, lagMs uint32) *msg.Chunk {
 	end := l.end(r)
 	head := &msg.Head{Nation: int32(l.Nation), Log: l.Kind}
 	chunk := &msg.Chunk{After: end.position, Previous: end.hash[:]}
@@ -86,7 +91,7 @@ func (l Log) Publish(r store.Reader, c *charter.Charter, key ed25519.PrivateKey,
 	}
 	head.Position, head.Hash = last.position, last.hash[:]
 	if last == end {
-		head.WallMs = wallMs
+		head.WallMs, head.LagMs = wallMs, lagMs
 	}
 	chunk.Head = msg.Accord(c.Fingerprint()).Sign(key, head)
 	return chunk

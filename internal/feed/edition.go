@@ -56,12 +56,15 @@ func (p *press) share(now time.Time, grown <-chan struct{}, after uint64) *editi
 func (f *Feed) write(e *edition, log chain.Log, doubts doubts, after uint64) {
 	// Read first, so that a pause can only make the stamp older than the truth.
 	wallMs := time.Now().UnixMilli()
-	if e.current = f.config.Current(); !e.current {
+	var lagMs uint32
+	if e.current = f.config.Current(); e.current {
+		lagMs = uint32(max(wallMs-f.config.Confirmed().UnixMilli(), 0))
+	} else {
 		wallMs = 0
 	}
 	f.view(log, func(r store.Reader) {
 		doubts.settle(r, f.config.Charter)
-		e.chunk = log.Publish(r, f.config.Charter, f.config.Key, after, wallMs)
+		e.chunk = log.PublishLagging(r, f.config.Charter, f.config.Key, after, wallMs, lagMs)
 		e.end, _ = log.End(r)
 	})
 	if entries := uint64(len(e.chunk.GetEntries())); entries > 0 && after+entries < e.end {

@@ -1255,7 +1255,9 @@ type Head struct {
 	WallMs   int64                  `protobuf:"varint,5,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"` // when this was the log's end; 0 if it never was, for the signer
 	// If set, this is a checkpoint: the owner has dropped the log up to position,
 	// all of it written by this mission time, and a reader may start here.
-	TrimmedAt     int64 `protobuf:"varint,6,opt,name=trimmed_at,json=trimmedAt,proto3" json:"trimmed_at,omitempty"`
+	TrimmedAt int64 `protobuf:"varint,6,opt,name=trimmed_at,json=trimmedAt,proto3" json:"trimmed_at,omitempty"`
+	// How long before wall_ms the signer last made sure that it had all that its nation had committed.
+	LagMs         uint32 `protobuf:"varint,7,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1328,6 +1330,13 @@ func (x *Head) GetWallMs() int64 {
 func (x *Head) GetTrimmedAt() int64 {
 	if x != nil {
 		return x.TrimmedAt
+	}
+	return 0
+}
+
+func (x *Head) GetLagMs() uint32 {
+	if x != nil {
+		return x.LagMs
 	}
 	return 0
 }
@@ -1681,7 +1690,7 @@ const file_internal_msg_authority_proto_rawDesc = "" +
 	"\x05state\x18\a \x01(\x0e2\r.boreal.StateR\x05state\x12\x1f\n" +
 	"\x03was\x18\b \x01(\x0e2\r.boreal.StateR\x03was\"/\n" +
 	"\x06Claims\x12%\n" +
-	"\x06claims\x18\x01 \x03(\v2\r.boreal.ClaimR\x06claims\"\xa5\x01\n" +
+	"\x06claims\x18\x01 \x03(\v2\r.boreal.ClaimR\x06claims\"\xbc\x01\n" +
 	"\x04Head\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x1d\n" +
 	"\x03log\x18\x02 \x01(\x0e2\v.boreal.LogR\x03log\x12\x1a\n" +
@@ -1689,7 +1698,8 @@ const file_internal_msg_authority_proto_rawDesc = "" +
 	"\x04hash\x18\x04 \x01(\fR\x04hash\x12\x17\n" +
 	"\awall_ms\x18\x05 \x01(\x03R\x06wallMs\x12\x1d\n" +
 	"\n" +
-	"trimmed_at\x18\x06 \x01(\x03R\ttrimmedAt\"w\n" +
+	"trimmed_at\x18\x06 \x01(\x03R\ttrimmedAt\x12\x15\n" +
+	"\x06lag_ms\x18\a \x01(\rR\x05lagMs\"w\n" +
 	"\x05Chunk\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x18\n" +
 	"\aentries\x18\x02 \x03(\fR\aentries\x12\"\n" +

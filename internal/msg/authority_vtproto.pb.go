@@ -1046,6 +1046,11 @@ func (m *Head) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LagMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LagMs))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.TrimmedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrimmedAt))
 		i--
@@ -1770,6 +1775,9 @@ func (m *Head) SizeVT() (n int) {
 	}
 	if m.TrimmedAt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TrimmedAt))
+	}
+	if m.LagMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LagMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4348,6 +4356,25 @@ func (m *Head) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TrimmedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LagMs", wireType)
+			}
+			m.LagMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LagMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -23,6 +23,9 @@ func (n *Node) current() bool {
 	return confirmed != nil && time.Since(*confirmed) < currentFor && n.replica.Status().Ready
 }
 
+// confirmed is when the last barrier that succeeded began. There has been one if current has held.
+func (n *Node) confirmed() time.Time { return *n.confirmedAt.Load() }
+
 func (n *Node) keepCurrent(ctx context.Context) {
 	clock.Every(ctx, confirmEvery, func() {
 		if asked := time.Now(); n.replica.Barrier(ctx) == nil {

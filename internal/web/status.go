@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
+	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/mirror"
 	"accord.example/boreal/internal/msg"
@@ -146,7 +147,16 @@ func (s *server) listClaims(_ context.Context, q *claimQuery) (page client.Claim
 			}
 		}
 	}
-	if err := s.readMirror(func(m *mirror.Mirror) { claims, next = m.Page(query) }, partners...); err != nil {
+	err := s.readMirror(func(m *mirror.Mirror) {
+		claims, next = m.Page(query)
+		for _, nation := range partners {
+			// A window that touches the span may start up to an hour before it.
+			if whole := m.WholeFrom(nation); whole > max(query.From-escrow.HourS, s.charter.Start.Unix()) {
+				page.Partial = append(page.Partial, client.Partial{Nation: nation, WholeFrom: moment(min(whole, endOfTime))})
+			}
+		}
+	}, partners...)
+	if err != nil {
 		return page, err
 	}
 	page.Items = make([]client.Claim, len(claims))
@@ -165,13 +175,21 @@ func (s *server) getClaim(_ context.Context, in *struct {
 }) (client.Claim, error) {
 	var claim *msg.Claim
 	var ok bool
+	// Asked before the look, since the order may come in between.
+	neverHeard := s.isPartner(in.Nation) && s.node.Feed().Partner(in.Nation).Claims.AsOf.IsZero()
 	if err := s.readMirror(func(m *mirror.Mirror) { claim, ok = m.Claim(in.Nation, in.Serial) }, in.Nation); err != nil {
 		return client.Claim{}, err
 	}
-	if !ok {
-		return client.Claim{}, notFound.say("this replica has seen no order %d of a partner %d; only those that were granted are published", in.Serial, in.Nation)
+	if !ok && neverHeard {
+		return client.Claim{}, refilling.say("this replica has not heard %s since its start, and may have lost that order; try another replica", s.charter.Nations[in.Nation].Name)
+	} else if !ok {
+		return client.Claim{}, notFound.say("this replica has no order %d of a partner %d: it was not granted, has not arrived yet, or is older than what is kept", in.Serial, in.Nation)
 	}
 	return viewClaim(mirror.Claim{Nation: in.Nation, Claim: claim}), nil
+}
+
+func (s *server) isPartner(nation int) bool {
+	return nation >= 0 && nation < len(s.charter.Nations) && nation != s.nation
 }
 
 // readMirror refuses while the mirror may lack some partners' claims that the nation has seen.
@@ -179,7 +197,7 @@ func (s *server) readMirror(read func(*mirror.Mirror), partners ...int) error {
 	feed, lacking := s.node.Feed(), -1
 	err := feed.WithMirror(func(m *mirror.Mirror) {
 		lacking = slices.IndexFunc(partners, func(nation int) bool {
-			return nation >= 0 && nation < len(s.charter.Nations) && nation != s.nation && !feed.Filled(nation)
+			return s.isPartner(nation) && !feed.Filled(nation)
 		})
 		if lacking < 0 {
 			read(m)
