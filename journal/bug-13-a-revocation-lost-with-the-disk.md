@@ -13,14 +13,16 @@ A segment lists its sender's open votes to end a mandate, which a grant of the n
 Safe mode now ends mandate by mandate (`onboard/safemode.go`): a mandate stands once no motion's voters, together with the nations not
 yet heard, are a majority. Votes are counted by motion, so votes that have not carried stop nobody once enough nations are heard.
 An order on borrowed quota also waits for the mandates under which its hour's deeds were made, since a lost certificate may have felled them.
+A vote that lapses is still listed until every partner's log has been read past that time (`ledger/lapsed.go`), since the voter may have been cut off all along.
 
 The auditor's `stale_never_runs` excused this. It now does so only if a nation has lost its ledger as well.
 
 ## Tests
-`TestARevocationOutlivesTheSatellitesDisk` and `TestALoanThatARevocationFelledStaysFallenWithoutTheSatellitesDisk` fail without the fix.
-`TestVotesThatHaveNotCarriedKeepNobodyInSafeMode` and `TestFalseVotesDoNoMoreThanSilence` keep it from costing more than it must.
+`TestARevocationOutlivesTheSatellitesDisk`, `TestARevocationOutlivesTheSatellitesDiskAndTheVote` and `TestALoanThatARevocationFelledStaysFallenWithoutTheSatellitesDisk` fail without the fix.
+`TestVotesThatHaveNotCarriedKeepNobodyInSafeMode`, `TestALapsedVoteIsForgottenOnceAllPartnersAreHeard` and `TestFalseVotesDoNoMoreThanSilence` keep it from costing more than it must.
 
 ## Cost
 After a restart, each nation with an open vote against a mandate means one more nation to hear before that mandate's orders run.
+That lasts 33 days from a vote that doesn't carry, and longer while some partner is not heard.
 Segments to a satellite that has ever restarted grow by 40 bytes for each nation that their sender has an open vote against. To keep that
 bound, several votes against one nation go as one, which counts for any motion. The wire version is 4.

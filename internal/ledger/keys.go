@@ -29,6 +29,7 @@ const (
 	timetablePrefix = 't' // hour, nation: Timetable
 	unsignedPrefix  = 'u' // number: the key of an own deed that is not published yet
 	votePrefix      = 'v' // motion, voter: Signed vote
+	lapsedPrefix    = 'w' // motion: the nation's own lapsed Signed vote, until it is known not to have carried
 	dayPrefix       = 'y' // day, serial: a glance at an ended order that touches the day
 )
 

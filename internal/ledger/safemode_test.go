@@ -131,3 +131,32 @@ func TestSafeModeEndsOnceAMajorityIsHeardThoughSomeAreRevoked(t *testing.T) {
 		w.expectToRun(2, heard...)
 	}
 }
+
+// The voter stays cut off until its vote has lapsed.
+func TestARevocationOutlivesTheSatellitesDiskAndTheVote(t *testing.T) {
+	w := newWorld(t)
+	logged := w.logged(0)
+	w.revokeUnseen(msg.Motion_REVOKE, logged)
+	for _, day := range []int64{31, 40} {
+		w.wait(w.start + day*dayS)
+	}
+	w.reboot(onboard.Disk{})
+	w.order(0, &ledger.Request{NotBefore: w.now + hourS, DurationS: 1})
+	w.passes(0, 1)
+	w.wait(w.now + 3*hourS)
+	if w.compareTwins(); len(w.nations[1].Motions()) > 0 || logged[onboard.Loaded] == 0 || logged[onboard.Executed] > 0 {
+		t.Errorf("of a mandate that the satellite had known to be revoked, it logged %v", logged)
+	}
+}
+
+func TestALapsedVoteIsForgottenOnceAllPartnersAreHeard(t *testing.T) {
+	w := newWorld(t)
+	w.voteFor(1, w.motion(msg.Motion_REVOKE, 1, 0))
+	w.wait(w.start + 40*dayS)
+	w.must(w.hear(1, 0, false))
+	w.must(w.hear(1, 2, false))
+	w.wait(w.now + hourS)
+	w.reboot(onboard.Disk{})
+	w.expectToRun(0, 0, 1)
+	w.compareTwins()
+}
