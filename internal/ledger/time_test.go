@@ -149,7 +149,9 @@ func TestATimeThatWasTakenBackVouchesForNothing(t *testing.T) {
 	w.leap(0, 4*hourS)
 	kept := w.sign(0, w.nations[0].Draft(0, w.contact()))
 	w.must(w.setTime(0))
+	w.wait(w.now + 60)
 	w.order(0, &ledger.Request{Id: "a", DurationS: 1, NotBefore: w.now + 2*hourS})
+	w.pass(0)
 	w.pass(0)
 	o := w.orders(0)[0]
 	if o.State != msg.State_ON_BOARD {

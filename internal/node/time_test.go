@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -131,6 +132,9 @@ func TestANationThatRestartsOnSlowLinksGrantsNoWindowInThePast(t *testing.T) {
 	before, _ := submit(n, "before")
 	if stop(); before == nil {
 		t.Fatal("the nation never answered")
+	}
+	for _, dir := range dirs { // as if the machines had restarted too, so that only siblings can give the time
+		must(os.RemoveAll(filepath.Join(dir, "time.json")))
 	}
 	delay.Store(int64(150 * time.Millisecond))
 	must(mission.SleepUntil(t.Context(), mission.Now()+3*3600))
