@@ -86,7 +86,7 @@ func (t *timekeeper) await(ctx context.Context) (timekeeping.Time, error) {
 func (t *timekeeper) reading() *wire.Reading {
 	var r timekeeping.Reading
 	t.with(func(k *timekeeping.Keeper, m timekeeping.Moment) { r = k.Read(m) })
-	return &wire.Reading{ClockMs: r.ClockMs, KeptMs: r.KeptMs, Speed: r.Speed, Era: r.Era}
+	return &wire.Reading{ClockMs: r.ClockMs, KeptMs: r.KeptMs, Speed: r.Speed, Era: r.Era, CountedFromMs: r.CountedFromMs}
 }
 
 func (t *timekeeper) run(ctx context.Context) error {
@@ -141,7 +141,9 @@ func (t *timekeeper) fetch(ctx context.Context, from timeClient, hear func(timek
 
 func (t *timekeeper) readSibling(ctx context.Context, member int, sibling timeClient) {
 	t.fetch(ctx, sibling, func(m timekeeping.Moment, r *wire.Reading, tookMs int64) {
-		t.keeper.HearSibling(m, member, timekeeping.Reading{ClockMs: r.ClockMs, KeptMs: r.KeptMs, Speed: r.Speed, Era: r.Era}, tookMs)
+		t.keeper.HearSibling(m, member, timekeeping.Reading{
+			ClockMs: r.ClockMs, KeptMs: r.KeptMs, Speed: r.Speed, Era: r.Era, CountedFromMs: r.CountedFromMs,
+		}, tookMs)
 	})
 }
 

@@ -53,6 +53,8 @@ type Reading struct {
 	KeptMs  int64 // 0 until that clock is set
 	Speed   float64
 	Era     uint64
+	// CountedFromMs is the time since which monotonic clocks have measured the way to KeptMs.
+	CountedFromMs int64
 }
 
 // A Time is what a replica dates its proposals with.
@@ -75,10 +77,10 @@ type Keeper struct {
 	siblings []heard // by replica
 	partners []heard // by nation
 
-	state    state
-	era      uint64
-	offsetMs int64 // from the monotonic clock to the kept one
-	setToMs  int64 // what the kept clock was last set to
+	state         state
+	era           uint64
+	offsetMs      int64 // from the monotonic clock to the kept one
+	countedFromMs int64 // as in a Reading
 
 	patientToMs int64 // the uptime until which it waits for the last siblings
 }
@@ -101,14 +103,14 @@ func New(replicas, nations int) *Keeper {
 // Resume takes up the kept clock of an earlier process, which showed markedMs then and would show
 // nowMs now.
 func (k *Keeper) Resume(m Moment, era uint64, markedMs, nowMs int64) {
-	k.state, k.era, k.offsetMs, k.setToMs = set, era, nowMs-m.SteadyMs, markedMs
+	k.state, k.era, k.offsetMs, k.countedFromMs = set, era, nowMs-m.SteadyMs, markedMs
 }
 
 // Read returns the replica's own reading.
 func (k *Keeper) Read(m Moment) Reading {
 	r := Reading{ClockMs: m.ClockMs, Speed: m.Speed, Era: m.Era}
 	if k.state == set && k.era == m.Era {
-		r.KeptMs = m.SteadyMs + k.offsetMs
+		r.KeptMs, r.CountedFromMs = m.SteadyMs+k.offsetMs, k.countedFromMs
 	}
 	return r
 }
@@ -129,7 +131,7 @@ func (k *Keeper) HearPartner(m Moment, nation int, nowMs, tookMs int64) {
 // Tell returns the time.
 func (k *Keeper) Tell(m Moment) Time {
 	if k.era != m.Era {
-		k.state, k.era = unset, m.Era
+		k.state, k.era, k.countedFromMs = unset, m.Era, 0
 	}
 	clocks, kept := append(make([]span, 0, 5), instant(m.ClockMs)), make([]span, 0, 5)
 	// A replica whose two clocks agree lets no slow reading hold it back, if that allows for its time.
@@ -138,10 +140,10 @@ func (k *Keeper) Tell(m Moment) Time {
 		sureMs = m.ClockMs
 	}
 	for _, s := range k.siblings {
-		if s.fresh(m) {
+		if s.fresh(m) && s.Era == m.Era {
 			clocks = append(clocks, s.now(m, s.ClockMs).from(sureMs))
-			if theirs := s.now(m, s.KeptMs); s.KeptMs != 0 && s.Era == m.Era && !m.behindLedger(theirs) {
-				kept = append(kept, theirs.from(sureMs))
+			if theirs := s.now(m, s.KeptMs); s.KeptMs != 0 && !m.behindLedger(theirs) {
+				kept, k.countedFromMs = append(kept, theirs.from(sureMs)), max(k.countedFromMs, s.CountedFromMs)
 			}
 		}
 	}
@@ -181,7 +183,7 @@ func (k *Keeper) Tell(m Moment) Time {
 		t.LeadS = m.ClockMs/1000 - t.Now
 	}
 	if t.CountedFrom = t.Now; k.state != unset {
-		t.CountedFrom = min(k.setToMs/1000, t.Now)
+		t.CountedFrom = min(k.countedFromMs/1000, t.Now)
 	}
 	return t
 }
@@ -194,7 +196,7 @@ func (k *Keeper) steer(m Moment, shown span, agreed bool, kept []span) {
 	}
 	own := instant(m.SteadyMs + k.offsetMs)
 	switch {
-	case agreed && k.state == set && m.agree(own, shown):
+	case k.state == set && (agreed && m.agree(own, shown) || m.agree(own, instant(m.ClockMs))):
 	case agreed && slices.ContainsFunc(kept, func(s span) bool { return m.agree(s, shown) }):
 		k.setTo(m, shown)
 	case k.state != set && len(kept) > 0:
@@ -204,25 +206,23 @@ func (k *Keeper) steer(m Moment, shown span, agreed bool, kept []span) {
 			k.guess(m)
 		}
 	case k.state != set && agreed:
-		k.setTo(m, shown)
+		k.countedFromMs = k.setTo(m, shown)
 	case agreed && shown.earliest > own.latest && k.partnersConfirm(m, shown):
 		// Only forward: satellites count on from each time that the ledger has signed.
-		k.setTo(m, shown)
+		k.countedFromMs = k.setTo(m, shown)
 	}
 }
 
-func (k *Keeper) guess(m Moment) {
-	k.state, k.setToMs = guessed, m.LedgerS*1000
-	k.offsetMs = k.setToMs - m.SteadyMs
-}
+func (k *Keeper) guess(m Moment) { k.state, k.offsetMs = guessed, m.LedgerS*1000-m.SteadyMs }
 
-func (k *Keeper) setTo(m Moment, to span) {
-	k.state, k.setToMs = set, to.earliest
-	if m.agree(to, instant(m.ClockMs)) {
-		k.setToMs = m.ClockMs // our own reading is fresher than one that has crossed the network
+// setTo sets the kept clock, and returns what it then shows.
+func (k *Keeper) setTo(m Moment, to span) (ms int64) {
+	if ms = to.earliest; m.agree(to, instant(m.ClockMs)) {
+		ms = m.ClockMs // our own reading is fresher than one that has crossed the network
 	}
-	k.setToMs = max(k.setToMs, m.LedgerS*1000)
-	k.offsetMs = k.setToMs - m.SteadyMs
+	ms = max(ms, m.LedgerS*1000)
+	k.state, k.offsetMs = set, ms-m.SteadyMs
+	return ms
 }
 
 // partnersConfirm reports whether most of the partners go by a time.

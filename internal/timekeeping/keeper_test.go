@@ -354,3 +354,31 @@ func TestTheTimeIsRightWhileAnyReplicaStaysUp(t *testing.T) {
 		}
 	}
 }
+
+// Each wakes with readings from before the suspension, and finds both its own clocks far ahead of them.
+func TestMachinesThatWakeTogetherDoNotPullEachOtherBack(t *testing.T) {
+	g := running(t)
+	g.nowMs += dayS * 1000
+	for i, r := range g.replicas {
+		r.startedMs += dayS * 1000
+		r.steadyLagS = -dayS
+		g.tell(i)
+	}
+	g.wait(1)
+	g.expect(0, 0)
+	if from := g.tell(0).CountedFrom; from > began+1 {
+		t.Errorf("it counts only from %d s after its start", from-began)
+	}
+}
+
+func TestReadingsFromBeforeTheTimeWasSetDoNotCount(t *testing.T) {
+	g := newGroup(t, yearS, yearS, yearS)
+	g.wait(3)
+	g.skew(0, 0, 1, 2)
+	g.ledgerS, g.era = g.nowMs/1000, 1
+	if told := g.tell(0); told.Now != 0 {
+		t.Errorf("it tells a time that is %d s ahead", told.Now-g.nowMs/1000)
+	}
+	g.wait(1)
+	g.expect(0, 0)
+}

@@ -1234,6 +1234,7 @@ type Reading struct {
 	Speed         float64                `protobuf:"fixed64,2,opt,name=speed,proto3" json:"speed,omitempty"`
 	KeptMs        int64                  `protobuf:"varint,3,opt,name=kept_ms,json=keptMs,proto3" json:"kept_ms,omitempty"` // 0 if it has none
 	Era           uint64                 `protobuf:"varint,4,opt,name=era,proto3" json:"era,omitempty"`
+	CountedFromMs int64                  `protobuf:"varint,5,opt,name=counted_from_ms,json=countedFromMs,proto3" json:"counted_from_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1292,6 +1293,13 @@ func (x *Reading) GetKeptMs() int64 {
 func (x *Reading) GetEra() uint64 {
 	if x != nil {
 		return x.Era
+	}
+	return 0
+}
+
+func (x *Reading) GetCountedFromMs() int64 {
+	if x != nil {
+		return x.CountedFromMs
 	}
 	return 0
 }
@@ -1372,12 +1380,13 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\aRecords\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\"\r\n" +
-	"\vTimeRequest\"e\n" +
+	"\vTimeRequest\"\x8d\x01\n" +
 	"\aReading\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12\x14\n" +
 	"\x05speed\x18\x02 \x01(\x01R\x05speed\x12\x17\n" +
 	"\akept_ms\x18\x03 \x01(\x03R\x06keptMs\x12\x10\n" +
-	"\x03era\x18\x04 \x01(\x04R\x03era2\xe4\x01\n" +
+	"\x03era\x18\x04 \x01(\x04R\x03era\x12&\n" +
+	"\x0fcounted_from_ms\x18\x05 \x01(\x03R\rcountedFromMs2\xe4\x01\n" +
 	"\aPartner\x12.\n" +
 	"\x06Follow\x12\x13.boreal.wire.Cursor\x1a\r.boreal.Chunk0\x01\x12)\n" +
 	"\x06Borrow\x12\v.boreal.Ask\x1a\x12.boreal.wire.Taken\x12F\n" +

@@ -1206,6 +1206,11 @@ func (m *Reading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CountedFromMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CountedFromMs))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Era != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Era))
 		i--
@@ -1705,6 +1710,9 @@ func (m *Reading) SizeVT() (n int) {
 	}
 	if m.Era != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Era))
+	}
+	if m.CountedFromMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CountedFromMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4152,6 +4160,25 @@ func (m *Reading) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Era |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CountedFromMs", wireType)
+			}
+			m.CountedFromMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CountedFromMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
