@@ -24,10 +24,11 @@ Disks that are all rolled back by hand carry no mark. That is bug 71.
 ## Tests
 `TestARestoredNationDoesNotGrantWhatItGaveAway`, `TestARestoreBringsNoRevokedTokenBack` and `TestARestoredNationDoesNotCallAnOrderThatRanExpired` on real processes;
 `TestAHaltedNationEndsNoOrderThatMayRun` and the rest of `ledger/halt_test.go`; `TestARestoredNationGrantsNothingAndEndsNothingFalsely` in the simulator.
-The scenario `old-backup` now allows a restored nation no grant at all. On seed 31 it made none, and no ending was false. The 22 overlaps that
+The scenario `old-backup` now allows a restored nation no grant at all. On seeds 31 and 77 it made none, and no ending was false. The 22 and 5 overlaps that
 were left were all of the other nation, whose disks that scenario rolls back by hand.
 
 ## Cost
 Even an idle nation needs an administrator after a restore, and new tokens. One that has been shown a loss can't be overruled. During a halt
 that a thief has forged, orders end `no_record` where they used to have a reason. To a satellite, a restored nation is one that is down: it may have lost a vote,
-so it doesn't count towards the majority that ends safe mode. In an Accord of two, a satellite that restarts then runs nothing for the partner either. The ledger's version is 6.
+so it doesn't count towards the majority that ends safe mode. A satellite that restarts then runs nothing for the partner in an Accord of two, nor for
+a nation whose revocation the restored one's vote could have carried. The ledger's version is 6.

@@ -7,6 +7,7 @@ import (
 	"accord.example/boreal/internal/lab/record"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/onboard"
 )
 
 // checkDelivered wants a reason for a grant that never got to run. No promise
@@ -30,6 +31,8 @@ func (n *nation) checkDelivered(o *ledger.Order) {
 			switch {
 			case f.Do == record.Skew && slices.Contains(f.Satellites, satellite):
 				return f.To >= run.Wall(o.History[sealed].At) // a leap ends what is on board, however far off its window
+			case n.marked && f.Do == record.Rollback && len(f.Nations) > 0 && n.restarted(satellite, to):
+				return f.From <= to // to satellites that nation is down for good, and ending safe mode may need its word
 			case f.To < from:
 				return false
 			case slices.Contains(f.Satellites, satellite), f.Do == record.Skew && slices.Contains(f.Nations, n.index):
@@ -43,4 +46,11 @@ func (n *nation) checkDelivered(o *ledger.Order) {
 			return
 		}
 	}
+}
+
+// restarted reports whether a satellite has booted since its launch, by some time.
+func (w *world) restarted(satellite int, by time.Duration) bool {
+	return slices.ContainsFunc(w.record.SatelliteLog, func(e onboard.Entry) bool {
+		return e.Satellite == satellite && e.Event == onboard.Booted && e.Boot != onboard.Launch && w.record.Run.Logged(e.WallMs, e.At) <= by
+	})
 }
