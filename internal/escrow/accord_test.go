@@ -62,8 +62,10 @@ func (a accord) certify(motion *msg.Motion, cut uint64) *msg.Certificate {
 // show gives a book a deed or a certificate, as ground and satellite do.
 func show(b *Book, record any) error {
 	if certificate, ok := record.(*msg.Certificate); ok {
-		_, err := b.mandates.Add(certificate)
-		b.Reconsider()
+		ruling, err := b.mandates.Add(certificate)
+		if ruling != nil {
+			b.Reconsider(ruling)
+		}
 		return err
 	}
 	d, err := b.Parse(record.(*msg.Signed))

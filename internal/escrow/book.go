@@ -85,42 +85,48 @@ func (b *Book) KeepFor(nation int) { b.keeper = nation }
 // Add takes in a deed. It returns the deeds that this lets it apply: none for a
 // repeat, and several if others were waiting for this one.
 func (b *Book) Add(d *Deed) (applied []*Deed, err error) {
+	applied, _, err = b.add(d, false)
+	return applied, err
+}
+
+// Take is Add for a caller that saves waiting deeds. It also returns those that were waiting for
+// this one and have now been refused. The caller must delete them.
+func (b *Book) Take(d *Deed) (applied, refused []*Deed, err error) { return b.add(d, false) }
+
+// Restore puts back a deed that a book has kept. Given a slot's deeds in the order in which they
+// came, it makes the same book again, whatever rulings have come since.
+func (b *Book) Restore(d *Deed) { _, _, _ = b.add(d, true) }
+
+func (b *Book) add(d *Deed, restored bool) (applied, refused []*Deed, err error) {
 	slot := Slot{d.Satellite, d.Hour}
 	p := b.pages[slot]
 	if p == nil {
 		p = newPage(b, slot)
 	}
-	applied, err = p.add(d)
+	applied, refused, err = p.add(d, restored)
 	if len(p.byID) > 0 {
 		b.pages[slot] = p
 	}
 	if slices.ContainsFunc(applied, func(d *Deed) bool { return d.Loan && d.Receiver == b.keeper }) {
 		b.lentIn[slot] = struct{}{}
 	}
-	return applied, err
+	return applied, refused, err
 }
 
-// Reconsider judges every deed again, after a new ruling. It returns the slots
-// in which something changed, in order.
-func (b *Book) Reconsider() (changed []Slot) {
-	for _, slot := range b.Slots() {
-		if b.pages[slot].replay() {
-			changed = append(changed, slot)
+// Reconsider judges again the deeds that some new rulings bear on. It neither drops a deed
+// nor takes in one that was refused, so no ruling undoes a debit of the book's keeper.
+func (b *Book) Reconsider(rulings ...*Ruling) {
+	for slot, p := range b.pages {
+		if slices.ContainsFunc(rulings, func(r *Ruling) bool { return p.offered[r.Motion.Nation].deeds > 0 && r.Covers(slot.Satellite) }) {
+			p.replay()
 		}
 	}
-	return changed
 }
 
 // Forget drops the deeds of hours before the given one.
 func (b *Book) Forget(beforeHour int64) {
 	maps.DeleteFunc(b.pages, func(slot Slot, _ *page) bool { return slot.Hour < beforeHour })
 	maps.DeleteFunc(b.lentIn, func(slot Slot, _ struct{}) bool { return slot.Hour < beforeHour })
-}
-
-// Drop forgets the deeds of one slot.
-func (b *Book) Drop(slot Slot) {
-	delete(b.pages, slot)
-	delete(b.lentIn, slot)
 }
 
 // Slots returns those that have deeds, by hour and then satellite.

@@ -1,7 +1,7 @@
 package ledger
 
 import (
-	"cmp"
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -16,15 +16,13 @@ import (
 func (l *Ledger) loadDeeds(r store.Reader) {
 	l.book = escrow.NewBook(l.charter, l.mandates)
 	l.book.KeepFor(l.self)
-	l.givenIn = map[giverHour]map[int]bool{}
 	own := map[uint64]*escrow.Deed{}
 	for _, value := range scan(r, deedPrefix, uint64(max(l.hour()-1, 0))) {
 		d := l.parseDeed(value)
 		if d.ID.Giver == l.self {
 			own[d.ID.Number] = d
 		}
-		l.noteGiven(d)
-		_, _ = l.book.Add(d) // one that is refused was reported when it came
+		l.book.Restore(d)
 	}
 	for k, deedKey := range scan(r, unsignedPrefix) {
 		d := own[keyNumber(k, 0)]
@@ -45,43 +43,25 @@ func (l *Ledger) loadDeeds(r store.Reader) {
 	}
 }
 
-// reloadDeeds rebuilds the slots whose deeds a ruling may judge differently. It reads them from the
-// store, as a start does, because the book forgets a deed that it has refused. Judging only what is
-// in memory could make a replica that has restarted differ from one that hasn't.
-func (l *Ledger) reloadDeeds(ruling *escrow.Ruling) {
-	own := map[uint64]*escrow.Deed{}
-	for given, satellites := range l.givenIn {
-		for satellite := range satellites {
-			if given.giver != int(ruling.Motion.Nation) || !ruling.Covers(satellite) {
-				continue
-			}
-			l.book.Drop(escrow.Slot{Satellite: satellite, Hour: given.hour})
-			first := key(deedPrefix, uint64(given.hour), uint64(satellite))
-			for _, value := range l.store.Scan(first, store.PrefixEnd(first)) {
-				d := l.parseDeed(value)
-				if d.ID.Giver == l.self {
-					own[d.ID.Number] = d
-				}
-				_, _ = l.book.Add(d)
-			}
+// addDeed puts a deed into the book. The store keeps only the deeds that the book keeps, or a
+// replica that restarts would judge again one that the others have refused.
+func (l *Ledger) addDeed(d *escrow.Deed) (applied []*escrow.Deed, err error) {
+	applied, refused, err := l.book.Take(d)
+	if len(refused) == 0 {
+		return applied, err
+	}
+	var keys [][]byte
+	first := key(deedPrefix, uint64(d.Hour), uint64(d.Satellite))
+	for k, value := range l.store.Scan(first, store.PrefixEnd(first)) {
+		body := decode(value, new(msg.Signed)).Body
+		if slices.ContainsFunc(refused, func(d *escrow.Deed) bool { return bytes.Equal(d.Signed.Body, body) }) {
+			keys = append(keys, bytes.Clone(k))
 		}
 	}
-	for i, d := range l.unsigned {
-		l.unsigned[i] = cmp.Or(own[d.ID.Number], d)
+	for _, k := range keys {
+		l.store.Delete(k)
 	}
-}
-
-type giverHour struct {
-	giver int
-	hour  int64
-}
-
-func (l *Ledger) noteGiven(d *escrow.Deed) {
-	given := giverHour{d.ID.Giver, d.Hour}
-	if l.givenIn[given] == nil {
-		l.givenIn[given] = map[int]bool{}
-	}
-	l.givenIn[given][d.Satellite] = true
+	return applied, err
 }
 
 func (l *Ledger) parseDeed(value []byte) *escrow.Deed {
@@ -93,9 +73,6 @@ func (l *Ledger) parseDeed(value []byte) *escrow.Deed {
 }
 
 func (l *Ledger) saveDeed(d *escrow.Deed) (deedKey []byte) {
-	if d.Hour >= l.hour()-1 {
-		l.noteGiven(d)
-	}
 	l.totals.Records++
 	deedKey = key(deedPrefix, uint64(d.Hour), uint64(d.Satellite), l.totals.Records)
 	l.store.Set(deedKey, msg.Encode(d.Signed))
@@ -129,7 +106,7 @@ func (l *Ledger) takeDeed(giver int, signed *msg.Signed, checked bool) (*escrow.
 		l.saveDeed(d) // only for the record
 		return d, nil
 	}
-	applied, err := l.book.Add(d)
+	applied, err := l.addDeed(d)
 	if errors.Is(err, escrow.ErrUnfunded) && len(d.FundedBy) > 0 {
 		const mostNamed = 32
 		return nil, &Doubt{d.ID, d.FundedBy[:min(len(d.FundedBy), mostNamed)]}

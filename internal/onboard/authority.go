@@ -11,13 +11,13 @@ import (
 // takeCertificates saves the rulings that are new, and expires the waiting commands that they
 // leave without authority.
 func (c *Computer) takeCertificates(certificates []*msg.Certificate) {
-	news := false
+	var news []*escrow.Ruling
 	for _, certificate := range certificates {
 		ruling, err := c.mandates.Add(certificate)
 		if err != nil || ruling == nil || !ruling.Covers(c.config.Satellite) {
 			continue
 		}
-		news = true
+		news = append(news, ruling)
 		c.save(certificatePrefix+escrow.MotionID(ruling.Motion).String(), msg.Encode(ruling.Certificate))
 
 		nation, event := int(ruling.Motion.Nation), MandateRevoked
@@ -30,8 +30,8 @@ func (c *Computer) takeCertificates(certificates []*msg.Certificate) {
 		}
 		c.log(Entry{Event: event, Nation: nation, Mandate: ruling.Motion.Mandate, Cut: ruling.Cut})
 	}
-	if news {
-		c.book.Reconsider()
+	if len(news) > 0 {
+		c.book.Reconsider(news...)
 		c.fence()
 	}
 }

@@ -116,9 +116,7 @@ func (c *Computer) restoreDeed(key string, value []byte) error {
 		return err
 	}
 	c.deedKeys[d.Hour] = append(c.deedKeys[d.Hour], key)
-	// A later ruling may have left the deed unfunded. It then credits no one,
-	// in the book or out of it.
-	_, _ = c.book.Add(d)
+	c.book.Restore(d)
 	return nil
 }
 

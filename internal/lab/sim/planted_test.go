@@ -62,8 +62,8 @@ var bugs = []bug{{
 	foundBy: []string{"endings_are_true"},
 }, {
 	name: "credit twice", file: "ledger/deeds.go",
-	old: "applied, err := l.book.Add(d)",
-	new: `applied, err := l.book.Add(d)
+	old: "applied, err := l.addDeed(d)",
+	new: `applied, err := l.addDeed(d)
 		if again := *d; d.Receiver == l.self && d.ID.Number%5 == 0 {
 			again.ID.Mandate, again.After, again.Time = 99, escrow.DeedID{}, nil
 			l.book.Add(&again)
