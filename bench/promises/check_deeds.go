@@ -52,7 +52,9 @@ func checkWholeTransfers(f *Facts, v *Finding) {
 				for _, n := range h.Nations {
 					if q.Nation == c.Nation && len(earlier[slot]) == len(after[slot]) {
 						want := f.held(slot, n.Nation, after[slot])
-						v.expect(n.Held == want, "%v: nation %d shows that nation %d holds %+v, but the deeds come to %+v", slot, c.Nation, n.Nation, n.Held, want)
+						most := want.plus(passedOn(n.Nation, after[slot]), 1)
+						seconds := want.Seconds <= n.Held.Seconds && n.Held.Seconds <= most.Seconds
+						v.expect(seconds && want.within(n.Held) && n.Held.within(most), "%v: nation %d shows that nation %d holds %+v, but the deeds come to %+v", slot, c.Nation, n.Nation, n.Held, want)
 					}
 				}
 			}

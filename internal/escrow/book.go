@@ -157,8 +157,8 @@ func (b *Book) Deeds(satellite int, hour int64) []*Deed {
 	return nil
 }
 
-// Balance is a nation's energy and storage for an hour, claimed or not. It is
-// negative if the nation has passed on what a fallen deed brought it.
+// Balance is a nation's energy and storage for an hour, claimed or not. It can be
+// negative only if a fallen deed gave more than the nation had.
 func (b *Book) Balance(satellite int, hour int64, nation int) charter.Budget {
 	share := b.charter.Share(satellite, nation)
 	if p := b.pages[Slot{satellite, hour}]; p != nil {
@@ -166,6 +166,15 @@ func (b *Book) Balance(satellite int, hour int64, nation int) charter.Budget {
 		return Minus(Plus(share, account.credits), account.debits)
 	}
 	return share
+}
+
+// Unspent is the part of a nation's Balance that deeds brought it, and that it has not passed on.
+func (b *Book) Unspent(slot Slot, nation int) charter.Budget {
+	if p := b.pages[slot]; p != nil {
+		account := &p.accounts[nation]
+		return Minus(account.credits, Minus(account.debits, account.fromShare))
+	}
+	return charter.Budget{}
 }
 
 // Held returns a nation's seconds in an hour, claimed or not.

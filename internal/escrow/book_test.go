@@ -62,7 +62,7 @@ func (h *history) give(t *rapid.T, giver int) {
 	}
 	h.numbers[giver]++
 	receiver := (giver + rapid.IntRange(1, nations-1).Draw(t, "receiver")) % nations
-	d, err := book.Draft(DeedID{giver, mandate, h.numbers[giver]}, receiver, h.slot, gift, charter.Budget{})
+	d, err := book.draft(DeedID{giver, mandate, h.numbers[giver]}, receiver, h.slot, gift, charter.Budget{}, rapid.Bool().Draw(t, "loan"))
 	if err == nil {
 		_, err = book.Add(d)
 	}
@@ -113,6 +113,26 @@ func TestNoTwoNationsBelieveInTheSameQuota(t *testing.T) {
 		}
 		if budget := h.Satellites[h.slot.Satellite].Budget; !Covers(budget, sum) {
 			t.Fatalf("the nations believe in %v, of %v", sum, budget)
+		}
+	})
+}
+
+// A receiver that is cut off may go on granting on a deed that has fallen.
+func TestNoRulingGivesANationQuota(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		h := drawHistory(t)
+		for nation, book := range h.books {
+			for _, record := range h.records {
+				_, rules := record.(*msg.Certificate)
+				had, held := book.Balance(0, h.slot.Hour, nation), book.Held(0, h.slot.Hour, nation)
+				if err := show(book, record); err != nil {
+					t.Fatal(err)
+				}
+				has, gained := book.Balance(0, h.slot.Hour, nation), book.Held(0, h.slot.Hour, nation).Minus(held)
+				if rules && (!Covers(had, has) || len(gained) > 0) || !Covers(has, charter.Budget{}) {
+					t.Fatalf("nation %d had %v, has %v, and gained the seconds %v", nation, had, has, gained)
+				}
+			}
 		}
 	})
 }

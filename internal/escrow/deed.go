@@ -34,7 +34,7 @@ const (
 	// Honoured means that it debits its giver and credits its receiver.
 	Honoured
 	// Fallen means that it came after a revocation's cut, or is funded by a deed that
-	// did. It debits its giver and credits no one.
+	// did. It credits no one. It debits its giver, except for what it passed on of fallen deeds.
 	Fallen
 	// Void means that its giver's next mandate disowned it, or that it is for an hour
 	// beyond a ruling's LastHour. It does nothing.
@@ -57,6 +57,9 @@ type Deed struct {
 	Signed    *msg.Signed
 	// Standing is set by the Book that holds the deed.
 	Standing Standing
+	// unspent is the part of Budget that its receiver's deeds have not passed on. No ruling changes it,
+	// unless it voids one of those.
+	unspent charter.Budget
 	// awaits is a deed that this one still waits for. It is remembered because a page can have
 	// hundreds of waiting deeds after a network cut, too many to check afresh at each arrival.
 	awaits *DeedID

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"slices"
 
+	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/msg"
 )
 
@@ -73,7 +74,10 @@ func (b *Book) Proof(nation int, slot Slot, time Runs, backing Backing, aboard A
 		return nil
 	}
 	needed := map[DeedID]bool{}
-	for _, credit := range p.funding(nation, time, backing) {
+	funds := funding{page: p, nation: nation, worth: func(d *Deed) charter.Budget { return d.Budget }}
+	funds.pickSeconds(time)
+	funds.pickBudget(p.applied[:min(backing.Deeds, len(p.applied))], backing.Credit)
+	for _, credit := range funds.credits {
 		needed[credit.ID] = true
 	}
 	if len(needed) == 0 {

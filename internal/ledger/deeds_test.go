@@ -3,8 +3,11 @@ package ledger_test
 import (
 	"testing"
 
+	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/lending"
+	"accord.example/boreal/internal/mirror"
 	"accord.example/boreal/internal/msg"
 )
 
@@ -112,4 +115,122 @@ func TestARulingNeverRefundsANationsOwnDebit(t *testing.T) {
 			w.clock(lent.Start), lender.State, borrower.State)
 	}
 	w.compareTwins()
+}
+
+type noClaims struct{}
+
+func (noClaims) Used(int, int, int64) mirror.Use     { return mirror.Use{} }
+func (noClaims) Claimed(int, int, int64) escrow.Runs { return nil }
+
+// returnLoans does what a leader does by itself every five seconds.
+func (w *world) returnLoans(n int) {
+	view := lending.View{
+		Ledger: w.nations[n].Ledger, Mirror: noClaims{}, Memory: lending.NewMemory(w.charter), Reachable: func(int) bool { return true },
+	}
+	for _, slot := range w.nations[n].Book().Loans() {
+		for _, gift := range view.Returns(slot) {
+			w.must(w.give(n, gift).Err)
+		}
+	}
+}
+
+// Nation 2 lends to nation 0 after the votes to revoke it were cast. Nation 0 uses none of it, and
+// its leader sends it back by itself. The loan then falls, and so does its return.
+func TestGivingBackALoanThatFallsCostsNoneOfTheCharterShare(t *testing.T) {
+	w := newWorld(t)
+	hour, share := w.start/hourS+9, w.charter.Share(0, 0)
+	if o := w.orderExactly(0, "own", w.dealtBlock(0, hour), 1000); o.State != msg.State_ACCEPTED || o.Borrowed {
+		t.Fatalf("the order within the charter share is %v %v", o.State, o.Reason)
+	}
+	motion := w.motion(msg.Motion_REVOKE, 1, 2)
+	w.voteFor(1, motion)
+	w.voteFor(0, motion)
+
+	w.must(w.give(2, &ledger.Give{Receiver: 0, Hour: hour, EnergyJ: share.EnergyJ, StorageMb: share.StorageMB}).Err)
+	w.must(w.hear(0, 2, false))
+	w.returnLoans(0)
+	w.spreadNews()
+
+	if held := w.nations[0].Book().Balance(0, hour, 0); !escrow.Covers(held, share) {
+		t.Errorf("nation 0 gave away nothing of its own, and holds %+v of its share of %+v", held, share)
+	}
+	if o := w.findOrder(0, "own"); o.State.Ended() {
+		t.Errorf("its acknowledged order, which used no loan, is %v %v", o.State, o.Reason)
+	}
+}
+
+// The same on purpose. Nation 2 waits until its own vote would revoke it, lends nation 0 every
+// hour unasked, and votes once the loans have come back.
+func TestAPartnerCannotWipeOutAnothersShareWithUnaskedLoans(t *testing.T) {
+	w := newWorld(t)
+	first, share := w.start/hourS+2, w.charter.Share(0, 0)
+	honest := w.castBallot(1, w.motion(msg.Motion_REVOKE, 1, 2))
+	const hours = 70
+	for hour := first; hour < first+hours; hour++ {
+		w.must(w.give(2, &ledger.Give{Receiver: 0, Hour: hour, EnergyJ: share.EnergyJ, StorageMb: share.StorageMB}).Err)
+	}
+	w.must(w.hear(0, 2, false))
+	w.returnLoans(0)
+	w.forgeCertificate(2, honest, 0)
+	w.spreadNews()
+
+	empty := 0
+	for hour := first; hour < first+hours; hour++ {
+		if w.nations[0].FreeBudget(0, hour) == (charter.Budget{}) {
+			empty++
+		}
+	}
+	o := w.order(0, &ledger.Request{NotBefore: first * hourS, NotAfter: (first + hours) * hourS, DurationS: 1, EnergyJ: 1})
+	if empty > 0 || o.Start == 0 {
+		t.Errorf("nation 0 has no orders and never asked for a loan, yet has nothing in %d of %d hours; an order of 1 J is %v %v",
+			empty, hours, o.State, o.Reason)
+	}
+}
+
+// Nation 0 has given a loan back before it lends some of its own share to nation 1.
+func TestALoanThatWasGivenBackFellsNoLaterDeed(t *testing.T) {
+	w := newWorld(t)
+	hour, shareJ := w.start/hourS+9, w.charter.Share(0, 0).EnergyJ
+	honest := w.castBallot(1, w.motion(msg.Motion_REVOKE, 1, 2))
+	w.must(w.give(2, &ledger.Give{Receiver: 0, Hour: hour, EnergyJ: shareJ}).Err)
+	w.must(w.hear(0, 2, false))
+	w.returnLoans(0)
+	w.must(w.give(0, &ledger.Give{Receiver: 1, Hour: hour, EnergyJ: 1000}).Err)
+	w.forgeCertificate(2, honest, 0)
+	w.spreadNews()
+	for n := range 2 {
+		book := w.nations[n].Book()
+		if giverJ, receiverJ := book.Balance(0, hour, 0).EnergyJ, book.Balance(0, hour, 1).EnergyJ; giverJ != shareJ-1000 || receiverJ != w.charter.Share(0, 1).EnergyJ+1000 {
+			t.Errorf("nation %d finds that the giver of 1000 J has %d J and the receiver %d J, of shares of %d J", n, giverJ, receiverJ, shareJ)
+		}
+	}
+	w.compareTwins()
+}
+
+// Nation 0 lends nation 2's loan on to nation 1, which may give it back.
+func TestALoanThatWasLentOnIsNotGivenBackFromTheCharterShare(t *testing.T) {
+	for _, comesBack := range []bool{false, true} {
+		w := newWorld(t)
+		hour := w.start/hourS + 9
+		honest, lent := w.castBallot(1, w.motion(msg.Motion_REVOKE, 1, 2)), w.dealtBlock(2, hour)
+		for _, hop := range [][2]int{{2, 0}, {0, 1}} {
+			w.must(w.give(hop[0], &ledger.Give{Receiver: int32(hop[1]), Hour: hour, EnergyJ: 1000, Time: []*msg.Span{{Start: lent.Start, End: lent.End}}}).Err)
+			w.spreadNews()
+		}
+		if comesBack {
+			w.returnLoans(1)
+			w.spreadNews()
+		}
+		w.returnLoans(0)
+		if lenderJ := w.nations[0].Book().Balance(0, hour, 2).EnergyJ; comesBack && lenderJ != w.charter.Share(0, 2).EnergyJ {
+			t.Errorf("the loan has not got back to its lender, which has %d J", lenderJ)
+		}
+		w.forgeCertificate(2, honest, 0)
+		w.spreadNews()
+		for n := range 2 {
+			if held := w.nations[n].Book().Balance(0, hour, n); held != w.charter.Share(0, n) {
+				t.Errorf("it comes back: %t; nation %d holds %+v of its share of %+v", comesBack, n, held, w.charter.Share(0, n))
+			}
+		}
+	}
 }

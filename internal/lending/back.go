@@ -85,6 +85,9 @@ func (v View) Returns(slot escrow.Slot) (gifts []*ledger.Give) {
 		return nil
 	}
 	free := l.Free(slot.Satellite, slot.Hour)
+	// What it has lent on goes back only once it has come back. Paid from the nation's own share, it
+	// would be lost if the loan then fell.
+	free.Budget = escrow.Least(free.Budget, l.Book().Unspent(slot, self))
 	for lender, debt := range v.owed(slot) {
 		gift := escrow.Bundle{Time: debt.Time.Intersect(free.Time), Budget: escrow.Least(escrow.NotNegative(debt.Budget), free.Budget)}
 		// Seconds alone are not worth a deed to a lender that has no budget to use them.
