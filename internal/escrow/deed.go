@@ -85,7 +85,7 @@ func (b *Book) Open(signed *msg.Signed) (*Deed, error) {
 		if deed, err = b.parse(record, signed.Bare()); err != nil {
 			return nil, err
 		}
-		return b.mandates.Key(deed.ID.Giver, deed.Satellite, deed.ID.Mandate)
+		return b.mandates.Signer(deed.ID.Giver, deed.Satellite, deed.ID.Mandate, signed, record)
 	})
 	if err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package escrow
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -18,10 +19,13 @@ const FirstMandate = 1
 // carries its certificate.
 const MaxReasonBytes = 200
 
+// VoteLifeHours is how long a vote waits for a majority.
+const VoteLifeHours = 30 * 24
+
 var (
 	// ErrUnknownMandate means that no certificate seen so far grants the mandate.
 	ErrUnknownMandate = errors.New("no known certificate grants that mandate")
-	// ErrNoMajority means that a certificate lacks votes.
+	// ErrNoMajority means that a certificate lacks votes, or that some had lapsed before the others were cast.
 	ErrNoMajority = errors.New("fewer than a majority of nations voted for it")
 	// ErrMalformed means that a record makes no sense under the charter.
 	ErrMalformed = errors.New("malformed")
@@ -156,12 +160,26 @@ func (m *Mandates) rule(certificate *msg.Certificate) (*Ruling, error) {
 			ruling.Certificate.Votes = append(ruling.Certificate.Votes, signed.Bare())
 		}
 	}
-	if len(opened) < m.charter.Majority() {
+	if !stoodTogether(opened, m.charter.Majority()) {
 		return nil, ErrNoMajority
 	}
 	ruling.Cut, ruling.LastHour = Limits(opened)
 	ruling.ID = msg.DigestOf(&msg.Vote{Motion: ruling.Motion, LastDeedSeen: ruling.Cut, LastHour: ruling.LastHour})
 	return ruling, nil
+}
+
+// stoodTogether reports whether a majority had voted before the first of them lapsed. It goes by
+// the votes' own dates, since a true certificate may be heard of any time later.
+func stoodTogether(votes []*msg.Vote, majority int) bool {
+	return slices.ContainsFunc(votes, func(first *msg.Vote) bool {
+		voters := map[int32]bool{}
+		for _, vote := range votes {
+			if vote.LastHour >= first.LastHour && uint64(vote.LastHour-first.LastHour) <= VoteLifeHours {
+				voters[vote.Voter] = true
+			}
+		}
+		return len(voters) >= majority
+	})
 }
 
 // OpenVote checks a vote's signature and its motion.
@@ -197,6 +215,12 @@ func (m *Mandates) CheckMotion(motion *msg.Motion) error {
 	case len(motion.Reason) > MaxReasonBytes:
 		return malformed(fmt.Sprintf("its reason is longer than %d bytes", MaxReasonBytes))
 	}
+	if n := len(motion.Continues); n > 0 {
+		covered := cmp.Or(len(motion.Satellites), len(m.charter.Satellites))
+		if motion.Kind != msg.Motion_GRANT || n != 1 && n != covered || slices.Min(motion.Continues) < FirstMandate || slices.Max(motion.Continues) > motion.Mandate {
+			return malformed("only a grant continues a mandate: an earlier one, on all its satellites or on each")
+		}
+	}
 	for i, satellite := range motion.Satellites {
 		if !within(satellite, len(m.charter.Satellites)) || i > 0 && satellite <= motion.Satellites[i-1] {
 			return malformed("its satellites must exist, in rising order")
@@ -211,36 +235,14 @@ func MotionID(motion *msg.Motion) msg.Digest { return msg.DigestOf(motion) }
 // Current returns the newest mandate that a nation was granted on a satellite,
 // and whether it still stands.
 func (m *Mandates) Current(nation, satellite int) (mandate uint32, live bool) {
-	mandate, floor := uint32(FirstMandate), uint32(FirstMandate)
+	mandate = FirstMandate
 	for _, r := range m.rulings[nation] {
-		if !r.Covers(satellite) {
-			continue
-		}
-		floor = max(floor, r.floor())
-		if r.Motion.Kind == msg.Motion_GRANT {
+		if r.Motion.Kind == msg.Motion_GRANT && r.Covers(satellite) {
 			mandate = max(mandate, r.Motion.Mandate)
 		}
 	}
-	return mandate, mandate >= floor
-}
-
-// Key returns the key of a mandate, revoked or not.
-func (m *Mandates) Key(nation, satellite int, mandate uint32) (ed25519.PublicKey, error) {
-	if mandate == FirstMandate {
-		return m.charter.Nations[nation].Key, nil
-	}
-	var key []byte
-	for _, r := range m.rulings[nation] {
-		grants := r.Motion.Kind == msg.Motion_GRANT && r.Motion.Mandate == mandate && r.Covers(satellite)
-		// Should majorities grant one mandate twice, all must still pick the same key.
-		if grants && (key == nil || bytes.Compare(r.Motion.Key, key) < 0) {
-			key = r.Motion.Key
-		}
-	}
-	if key == nil {
-		return nil, ErrUnknownMandate
-	}
-	return key, nil
+	earliest := m.Continues(nation, satellite, mandate)
+	return mandate, !slices.ContainsFunc(m.rulings[nation], func(r *Ruling) bool { return r.EndsMandate(satellite, mandate, earliest) })
 }
 
 // Rulings returns all that apply on a satellite.
@@ -262,8 +264,9 @@ func (m *Mandates) Concerning(nation int) []*Ruling { return m.rulings[nation] }
 // that this one rests on.
 func (m *Mandates) standing(d *Deed) Standing {
 	id, late, disowned := d.ID, false, false
+	earliest := m.Continues(id.Giver, d.Satellite, id.Mandate)
 	for _, r := range m.rulings[id.Giver] {
-		if r.Covers(d.Satellite) && id.Mandate < r.floor() {
+		if r.EndsMandate(d.Satellite, id.Mandate, earliest) {
 			if d.Hour > r.LastHour {
 				return Void
 			}

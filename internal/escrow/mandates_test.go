@@ -192,3 +192,27 @@ func TestVotesForOneMotionDoNotCarryAnotherWhoseHashBeginsAlike(t *testing.T) {
 		t.Errorf("one vote has put nation 0 under mandate %d: %v", mandate, err)
 	}
 }
+
+// Nation 2 was revoked on satellite 1 alone when the votes for its next mandate were cast.
+func TestAGrantLiftsOnlyTheRevocationsThatItsVotersKnewOf(t *testing.T) {
+	a := small()
+	known, voter := a.revocation(2), NewMandates(a.Charter)
+	known.Satellites = []int32{1}
+	_, err := voter.Add(a.certify(known, 0))
+	must(t, err)
+	certificates := []*msg.Certificate{a.certify(known, 0), a.certify(voter.Bind(a.grant(2, 0)), 0), a.certify(a.revocation(2), 0)}
+	for _, order := range [][]int{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}} {
+		book := a.newBook()
+		d, err := book.Draft(DeedID{2, FirstMandate + 1, 1}, 0, a.slot, Bundle{Budget: charter.Budget{EnergyJ: 1}}, charter.Budget{})
+		must(t, err)
+		_, err = book.Add(d)
+		must(t, err)
+		for _, i := range order {
+			must(t, show(book, certificates[i]))
+		}
+		_, first := book.mandates.Current(2, 0)
+		if _, second := book.mandates.Current(2, 1); first || !second || d.Standing != Fallen {
+			t.Errorf("in the order %v, it commands satellite 0: %t, and satellite 1: %t, and its deed is %v", order, first, second, d.Standing)
+		}
+	}
+}

@@ -3,9 +3,11 @@ package ledger_test
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 
 	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
 )
@@ -68,4 +70,148 @@ func TestALapsedVoteCanBeCastAgain(t *testing.T) {
 		t.Error("the second vote did not count")
 	}
 	w.compareTwins()
+}
+
+// A change of nation 2's key has all but one of its votes when the partners revoke nation 2. Its
+// own vote, which a cut has held up, then carries the older motion.
+func TestVotesFromBeforeARevocationDoNotUndoIt(t *testing.T) {
+	w := newWorld(t)
+	grant := w.motion(msg.Motion_GRANT, 1, 2)
+	w.voteFor(1, grant)
+	w.must(w.hear(0, 1, false))
+	w.must(w.hear(2, 1, false))
+	w.voteFor(2, grant)
+
+	w.wait(w.start + hourS)
+	revoke := w.motion(msg.Motion_REVOKE, 1, 2)
+	w.voteFor(0, revoke)
+	w.voteFor(1, revoke)
+	w.must(w.hear(0, 1, false))
+	w.must(w.hear(1, 0, false))
+	if _, live := w.nations[0].Mandates().Current(2, 0); live {
+		t.Fatal("nation 2 was not revoked")
+	}
+
+	w.wait(w.start + 6*hourS)
+	w.spreadNews()
+	for n := range 2 {
+		if mandate, live := w.nations[n].Mandates().Current(2, 0); live {
+			t.Errorf("nobody has voted since the revocation, yet at nation %d the revoked nation commands again, under mandate %d", n, mandate)
+		}
+	}
+}
+
+// A motion to grant mandate 2 names a key that nobody has, and lacks a vote that a cut holds up. So
+// it is proposed again with the right key, and carries. When the late vote comes, both have carried,
+// and deeds have been signed with the right key.
+func TestALateVoteDoesNotChangeTheKeyOfAMandateInUse(t *testing.T) {
+	w := newWorld(t)
+	hour, right := w.start/hourS+9, w.motion(msg.Motion_GRANT, 1, 0)
+	wrong := &msg.Motion{Kind: msg.Motion_GRANT, Nation: 0, Mandate: right.Mandate, Key: slices.Clone(right.Key)}
+	wrong.Key[0] = 0
+	w.voteFor(1, wrong)
+	w.must(w.hear(2, 1, false))
+	w.voteFor(2, wrong)
+
+	w.voteFor(1, right)
+	w.voteFor(0, right)
+	w.must(w.hear(0, 1, false))
+	w.nations[0].keys = [][]byte{right.Key}
+	w.tick(0)
+	w.must(w.give(0, &ledger.Give{Receiver: 2, Hour: hour, EnergyJ: 1000}).Err)
+
+	var incidents []ledger.Incident
+	w.onOutcome = func(_ int, outcome *ledger.Outcome) { incidents = append(incidents, outcome.Incidents...) }
+	w.spreadNews()
+	debited := w.charter.Share(0, 0).EnergyJ - w.nations[0].Book().Balance(0, hour, 0).EnergyJ
+	credited := w.nations[2].Book().Balance(0, hour, 2).EnergyJ - w.charter.Share(0, 2).EnergyJ
+	if debited != credited || len(incidents) > 0 {
+		t.Errorf("%d J were debited and %d J credited; honest nations are blamed for %v; nation 0 lacks its key: %t",
+			debited, credited, incidents, w.nations[0].LacksKey(0))
+	}
+}
+
+func certify(w *world, n int, votes ...*msg.Signed) error {
+	return w.do(n, &ledger.Command{Does: &ledger.Command_Certificate{Certificate: &msg.Certificate{Votes: votes}}}).Err
+}
+
+func TestALapsedVoteRevokesNobody(t *testing.T) {
+	w := newWorld(t)
+	motion := w.motion(msg.Motion_REVOKE, 1, 0)
+	w.voteFor(1, motion)
+	w.must(w.hear(2, 1, false))
+	kept := w.nations[2].Motions()[0].Votes[1]
+	w.wait(w.start + 200*dayS)
+	if len(w.nations[1].Motions()) != 0 {
+		t.Fatal("the vote has not lapsed")
+	}
+	ballot, err := w.nations[2].Ballot(motion)
+	w.must(err)
+	_ = certify(w, 0, kept, w.accord.Sign(w.keys.Nations[2], ballot))
+	if _, live := w.nations[0].Mandates().Current(0, 0); !live {
+		t.Error("one nation revoked another with a vote that had lapsed 170 days before")
+	}
+}
+
+// Nation 2 is revoked within the hour of the votes for its new key, and later reinstated.
+func TestOnlyVotersThatKnowOfARevocationLiftIt(t *testing.T) {
+	w := newWorld(t)
+	expect := func(mandate uint32, live bool) {
+		t.Helper()
+		w.spreadNews()
+		for n := range nations {
+			if m, l := w.nations[n].Mandates().Current(2, 0); m != mandate || l != live {
+				t.Fatalf("at nation %d, mandate %d is live: %t; want %d and %t", n, m, l, mandate, live)
+			}
+		}
+	}
+	grant, revoke := w.motion(msg.Motion_GRANT, 1, 2), w.motion(msg.Motion_REVOKE, 1, 2)
+	w.voteFor(1, grant)
+	w.voteFor(2, grant)
+	w.voteFor(1, revoke)
+	expect(2, true)
+	w.voteFor(0, revoke)
+	expect(2, false)
+
+	grant.Mandate++
+	w.carry(grant)
+	expect(3, true)
+	revoke.Reason = "the first mandate, once more"
+	w.carry(revoke)
+	expect(3, true)
+	w.compareTwins()
+}
+
+func TestANationVotesAMandateToOneKeyAndLiftsNoUnknownRevocation(t *testing.T) {
+	w := newWorld(t)
+	l, first, second := w.nations[1], w.motion(msg.Motion_GRANT, 1, 0), w.motion(msg.Motion_GRANT, 1, 0)
+	if l.CheckVote(first) == nil {
+		t.Error("it would vote to lift a revocation that there is not")
+	}
+	first = l.Propose(first, false, false)
+	w.must(l.CheckVote(first))
+	w.voteFor(1, first)
+
+	second.Key = w.charter.Nations[0].Key
+	if l.CheckVote(l.Propose(second, true, false)) == nil {
+		t.Error("it would vote mandate 2 to a second key")
+	}
+	if second = l.Propose(second, false, false); second.Mandate != first.Mandate+1 || l.CheckVote(second) != nil {
+		t.Errorf("it proposes the second key for mandate %d: %v", second.Mandate, l.CheckVote(second))
+	}
+}
+
+// Nation 2 dates its own vote back to the day of the lapsed one.
+func TestALapsedVoteRevokesNobodyWithABackdatedOne(t *testing.T) {
+	if knownbug.Open(t, 43, `revoked with a lapsed vote`) {
+		return
+	}
+	w := newWorld(t)
+	lapsed := w.castBallot(1, w.motion(msg.Motion_REVOKE, 1, 0))
+	w.wait(w.start + 200*dayS)
+	w.forgeCertificate(2, lapsed, 0)
+	w.must(w.hear(0, 2, false))
+	if _, live := w.nations[0].Mandates().Current(0, 0); !live {
+		t.Error("nation 0 was revoked with a lapsed vote")
+	}
 }

@@ -491,6 +491,9 @@ type Motion struct {
 	Key           []byte                 `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`                                             // GRANT: the key of the new mandate
 	DebitsStandTo uint64                 `protobuf:"varint,6,opt,name=debits_stand_to,json=debitsStandTo,proto3" json:"debits_stand_to,omitempty"` // GRANT: the last old deed whose debit stands
 	Reason        string                 `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
+	// GRANT: the earliest mandate that the new one carries on, so that to revoke it, or any since, ends
+	// the new one too. There is one for all the satellites or one for each. None means its own number.
+	Continues     []uint32 `protobuf:"varint,8,rep,packed,name=continues,proto3" json:"continues,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -572,6 +575,13 @@ func (x *Motion) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *Motion) GetContinues() []uint32 {
+	if x != nil {
+		return x.Continues
+	}
+	return nil
 }
 
 // A Vote is one nation's yes, signed with that nation's charter key.
@@ -1631,7 +1641,7 @@ const file_internal_msg_authority_proto_rawDesc = "" +
 	"\aSeconds\x12\x19\n" +
 	"\boffset_s\x18\x01 \x01(\rR\aoffsetS\x12\x19\n" +
 	"\blength_s\x18\x02 \x01(\rR\alengthS\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\rR\x05epoch\"\xf4\x01\n" +
+	"\x05epoch\x18\x03 \x01(\rR\x05epoch\"\x92\x02\n" +
 	"\x06Motion\x12'\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x13.boreal.Motion.KindR\x04kind\x12\x16\n" +
 	"\x06nation\x18\x02 \x01(\x05R\x06nation\x12\x18\n" +
@@ -1641,7 +1651,8 @@ const file_internal_msg_authority_proto_rawDesc = "" +
 	"satellites\x12\x10\n" +
 	"\x03key\x18\x05 \x01(\fR\x03key\x12&\n" +
 	"\x0fdebits_stand_to\x18\x06 \x01(\x04R\rdebitsStandTo\x12\x16\n" +
-	"\x06reason\x18\a \x01(\tR\x06reason\"\x1d\n" +
+	"\x06reason\x18\a \x01(\tR\x06reason\x12\x1c\n" +
+	"\tcontinues\x18\b \x03(\rR\tcontinues\"\x1d\n" +
 	"\x04Kind\x12\n" +
 	"\n" +
 	"\x06REVOKE\x10\x00\x12\t\n" +

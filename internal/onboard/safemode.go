@@ -51,7 +51,7 @@ func (c *Computer) resume() {
 	for nation := range c.owners {
 		mandate, live := c.mandates.Current(nation, c.config.Satellite)
 		l := c.owners[nation].lane(mandate)
-		l.stands = l.stands || unheard+mostVotesToEnd(mandate, votes[nation]) < majority
+		l.stands = l.stands || unheard+mostVotesToEnd(c.mandates.Continues(nation, c.config.Satellite, mandate), votes[nation]) < majority
 		if live && l.stands && l.heard && !l.resumed {
 			l.resumed = true
 			c.log(Entry{Event: OwnerResumed, Nation: nation, Mandate: mandate})

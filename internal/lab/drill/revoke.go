@@ -43,19 +43,21 @@ func (d *drill) revoke(ctx context.Context, at float64, f *workload.Fault) (undo
 		if r.depth--; r.depth > 0 || len(r.voted) < d.charter.Majority() {
 			return nil
 		}
+		revokers := r.voted
 		r.mandate, r.voted = r.mandate+1, nil
-		return d.reinstate(ctx, nation, r.mandate, at+f.For)
+		return d.reinstate(ctx, nation, r.mandate, revokers, at+f.For)
 	}
 }
 
 // reinstate has one partner word the motion, and the others repeat it. If a cut
-// leaves too few on one side, all vote, and it carries when the cut heals.
-func (d *drill) reinstate(ctx context.Context, nation int, mandate uint32, at float64) error {
+// leaves too few on one side, or has kept the revocation from them, those who voted for that
+// vote again, and it carries when the cut heals.
+func (d *drill) reinstate(ctx context.Context, nation int, mandate uint32, revokers []int, at float64) error {
 	voters := d.reachablePartners(nation, at)
-	if len(voters) < d.charter.Majority() {
-		voters = d.partnersOf(nation)
+	if len(voters) < d.charter.Majority() || !d.knowsRevoked(ctx, voters[0], nation, mandate-1) {
+		voters = revokers
 	}
-	proposal := client.Proposal{Kind: client.Grant, Nation: nation, Mandate: &mandate, Reason: "drill"}
+	proposal := client.Proposal{Kind: client.Grant, Nation: nation, Mandate: &mandate, Reinstates: true, Reason: "drill"}
 	var failures error
 	for i, first := range voters {
 		motion, err := d.propose(ctx, first, proposal)
@@ -75,6 +77,13 @@ func (d *drill) reinstate(ctx context.Context, nation int, mandate uint32, at fl
 		return nil // the workload has left too few to vote
 	}
 	return failures
+}
+
+func (d *drill) knowsRevoked(ctx context.Context, voter, nation int, mandate uint32) bool {
+	ctx, cancel := context.WithTimeout(ctx, glance)
+	defer cancel()
+	mandates, _ := d.desks[voter].client.Mandates(ctx)
+	return slices.ContainsFunc(mandates, func(m client.Mandate) bool { return m.Nation == nation && m.Mandate == mandate && m.Revoked })
 }
 
 // vote returns those who did.

@@ -1,0 +1,126 @@
+package escrow
+
+import (
+	"crypto/ed25519"
+	"slices"
+
+	"accord.example/boreal/internal/msg"
+)
+
+// Votes can take days to meet, so a grant may carry after a revocation that its voters never knew
+// of. It must not lift that one. So a grant says which earlier mandates it continues: those that its
+// voters did not know to be revoked. A revocation of any of them ends it too, whichever comes first.
+
+// continues returns the earliest mandate that a grant continues on a satellite that it covers.
+func continues(grant *msg.Motion, satellite int) uint32 {
+	switch {
+	case len(grant.Continues) == 0:
+		return grant.Mandate
+	case len(grant.Continues) == 1:
+		return grant.Continues[0]
+	case len(grant.Satellites) == 0:
+		return grant.Continues[satellite]
+	}
+	i, _ := slices.BinarySearch(grant.Satellites, int32(satellite))
+	return grant.Continues[i]
+}
+
+func (r *Ruling) grants(mandate uint32, satellite int) bool {
+	return r.Motion.Kind == msg.Motion_GRANT && r.Motion.Mandate == mandate && r.Covers(satellite)
+}
+
+// Continues returns the earliest mandate whose revocation would end the given one.
+func (m *Mandates) Continues(nation, satellite int, mandate uint32) (earliest uint32) {
+	for _, r := range m.rulings[nation] {
+		if r.grants(mandate, satellite) {
+			earliest = max(earliest, continues(r.Motion, satellite))
+		}
+	}
+	if earliest == 0 {
+		return mandate
+	}
+	return earliest
+}
+
+// EndsMandate reports whether the ruling ends a mandate, which continues an earlier one or itself.
+func (r *Ruling) EndsMandate(satellite int, mandate, continues uint32) bool {
+	if r.Motion.Kind == msg.Motion_REVOKE {
+		mandate = continues
+	}
+	return mandate < r.floor() && r.Covers(satellite)
+}
+
+// Bind returns a well-formed motion as one may vote for it who knows of just these rulings, and has
+// voted for some open motions. That is the motion itself, unless it would lift some other revocation.
+func (m *Mandates) Bind(motion *msg.Motion, votedFor ...*msg.Motion) *msg.Motion {
+	if motion.Kind != msg.Motion_GRANT {
+		return motion
+	}
+	known := slices.Clone(m.rulings[motion.Nation])
+	for _, open := range votedFor {
+		if open.Nation == motion.Nation {
+			known = append(known, &Ruling{Motion: open})
+		}
+	}
+	var earliest []uint32
+	changed := false
+	for satellite := range m.charter.Satellites {
+		if !(&Ruling{Motion: motion}).Covers(satellite) {
+			continue
+		}
+		unrevoked, stated := uint32(FirstMandate), continues(motion, satellite)
+		for _, r := range known {
+			if r.Motion.Kind == msg.Motion_REVOKE && r.Covers(satellite) {
+				unrevoked = max(unrevoked, r.floor())
+			}
+		}
+		earliest, changed = append(earliest, min(unrevoked, stated)), changed || unrevoked < stated
+	}
+	if !changed {
+		return motion
+	}
+	if slices.Min(earliest) == slices.Max(earliest) {
+		earliest = earliest[:1]
+	}
+	bound := new(msg.Motion)
+	_ = bound.UnmarshalVT(msg.Encode(motion))
+	bound.Continues = earliest
+	return bound
+}
+
+// Keys returns the keys of a mandate, revoked or not, in the order in which they came. There are
+// several only if majorities have granted it twice. All are then good, since any may be in use.
+func (m *Mandates) Keys(nation, satellite int, mandate uint32) (keys []ed25519.PublicKey) {
+	if mandate == FirstMandate {
+		return []ed25519.PublicKey{m.charter.Nations[nation].Key}
+	}
+	for _, r := range m.rulings[nation] {
+		if r.grants(mandate, satellite) {
+			keys = append(keys, r.Motion.Key)
+		}
+	}
+	return keys
+}
+
+// Key returns the first of a mandate's Keys.
+func (m *Mandates) Key(nation, satellite int, mandate uint32) (ed25519.PublicKey, error) {
+	keys := m.Keys(nation, satellite, mandate)
+	if len(keys) == 0 {
+		return nil, ErrUnknownMandate
+	}
+	return keys[0], nil
+}
+
+// Signer returns the one of a mandate's Keys with which to check a signed record of some kind.
+func (m *Mandates) Signer(nation, satellite int, mandate uint32, signed *msg.Signed, kind msg.Record) (ed25519.PublicKey, error) {
+	keys := m.Keys(nation, satellite, mandate)
+	if len(keys) == 0 {
+		return nil, ErrUnknownMandate
+	}
+	for _, key := range keys[1:] {
+		if m.accord.Verifies(key, kind, signed) {
+			return key, nil
+		}
+	}
+	return keys[0], nil
+}

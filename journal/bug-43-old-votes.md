@@ -1,0 +1,29 @@
+# Bug 43: old votes undid a revocation, changed a key in use, or revoked a nation
+
+## How it showed
+1. A change of key lacked one vote when its nation was revoked. The late vote carried it, and the nation commanded again.
+2. Mandate 2 was proposed with a wrong key, and again with the right one. When a late vote carried the first too, the lower key won, and honest deeds counted as forged.
+3. A vote that had lapsed 170 days before went into a certificate.
+
+## Cause
+Nothing in a grant said what its voters knew, so any grant of a higher number lifted any revocation. A mandate had one key, chosen afresh at each ruling.
+And only ledgers let votes lapse: a certificate was not checked for it.
+
+## Fix
+1. A grant says which earlier mandates it *continues*: those that its voters did not know to be revoked. A revocation of any of them ends it too. That is in the
+   motion, so all certificates for it agree, in any order. A nation votes to lift only a revocation that it has heard of or voted for. Dates would not do, since votes have only hours.
+2. A nation won't vote one mandate to two keys, and a new proposal takes the next number, which ends the mistaken one for good. If two do carry, as when one voter
+   lies, both keys are good: a majority chose each, and either may be in use.
+3. A certificate needs a majority whose votes are dated within 30 days of each other.
+
+**What is left.** A liar whose vote was the only one lacking can date it back. The result is byte for byte a certificate that was made in time and reached nobody, which a nation that
+was cut off, or a satellite with an empty disk, must accept. To refuse it by the receiver's clock would let a true revocation lapse.
+
+## Tests
+`TestVotesFromBeforeARevocationDoNotUndoIt`, `TestOnlyVotersThatKnowOfARevocationLiftIt`, `TestAGrantLiftsOnlyTheRevocationsThatItsVotersKnewOf`,
+`TestALateVoteDoesNotChangeTheKeyOfAMandateInUse`, `TestANationVotesAMandateToOneKeyAndLiftsNoUnknownRevocation` and `TestALapsedVoteRevokesNobody`.
+`TestALapsedVoteRevokesNobodyWithABackdatedOne` is expected to fail. The grant in `spec/deeds.pml` follows its revocation, and is judged as before.
+
+## Cost
+A grant that is proposed before its revocation has carried must be proposed again, unless it says `reinstates`. A revocation that carries late ends a key that was changed meanwhile.
+Motions have a new field, of 3 bytes, or one for each satellite if the nation was revoked on only some. A drill reinstates across a cut with the votes of those who revoked.
