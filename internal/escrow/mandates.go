@@ -31,50 +31,6 @@ var (
 	ErrMalformed = errors.New("malformed")
 )
 
-// A Ruling is a motion that a majority has voted for.
-type Ruling struct {
-	// ID is the same for all certificates that say the same.
-	ID     msg.Digest
-	Motion *msg.Motion
-	// Cut is the last deed of the ended mandates that is honoured.
-	Cut uint64
-	// LastHour is the last hour for which a deed of the ended mandates counts at all. Their
-	// keys can still sign new deeds under old numbers. Without this limit, a thief could go on
-	// giving the nation's future quota away.
-	LastHour    int64
-	Certificate *msg.Certificate
-}
-
-// Limits returns the Cut and LastHour that some votes come to. The cut is the highest deed that
-// any voter saw, since that voter may have granted orders on it. The hour is the median of the
-// voters' (the later one, if there are two), so that no single voter can void honest deeds by
-// naming an early hour.
-func Limits(votes []*msg.Vote) (cut uint64, lastHour int64) {
-	hours := make([]int64, len(votes))
-	for i, vote := range votes {
-		cut, hours[i] = max(cut, vote.LastDeedSeen), vote.LastHour
-	}
-	slices.Sort(hours)
-	return cut, hours[len(hours)/2]
-}
-
-// Covers reports whether the ruling applies on a satellite.
-func (r *Ruling) Covers(satellite int) bool {
-	_, named := slices.BinarySearch(r.Motion.Satellites, int32(satellite))
-	return named || len(r.Motion.Satellites) == 0
-}
-
-// floor is the lowest mandate that the ruling leaves standing.
-func (r *Ruling) floor() uint32 {
-	if r.Motion.Kind == msg.Motion_REVOKE {
-		return r.Motion.Mandate + 1
-	}
-	return r.Motion.Mandate
-}
-
-// Ends returns the highest mandate that the ruling ends.
-func (r *Ruling) Ends() uint32 { return r.floor() - 1 }
-
 // Mandates knows under which mandate each nation may command each satellite.
 // Rulings only ever raise a floor or lower a cut, so they can be added in any
 // order, any number of times, with the same result.
@@ -99,8 +55,8 @@ func (m *Mandates) Clone() *Mandates {
 	return &clone
 }
 
-// Add checks a certificate and takes it in. The ruling is nil if it says
-// nothing new; otherwise each Book that uses m must Reconsider.
+// Add checks a certificate and takes it in, merged with the known one for its motion. The
+// ruling is nil if it says nothing new; otherwise each Book that uses m must Reconsider.
 func (m *Mandates) Add(certificate *msg.Certificate) (*Ruling, error) {
 	if m.holds(certificate) {
 		return nil, nil
@@ -112,14 +68,14 @@ func (m *Mandates) Add(certificate *msg.Certificate) (*Ruling, error) {
 	known := m.rulings[ruling.Motion.Nation]
 	id := MotionID(ruling.Motion)
 	i := slices.IndexFunc(known, func(r *Ruling) bool { return MotionID(r.Motion) == id })
-	switch {
-	case i < 0:
+	if i < 0 {
 		m.rulings[ruling.Motion.Nation] = append(known, ruling)
-	case ruling.Cut < known[i].Cut, ruling.Cut == known[i].Cut && ruling.LastHour < known[i].LastHour:
-		known[i] = ruling
-	default:
+		return ruling, nil
+	}
+	if ruling = merge(m.charter.Majority(), known[i], ruling); ruling.ID == known[i].ID {
 		return nil, nil
 	}
+	known[i] = ruling
 	return ruling, nil
 }
 
@@ -142,11 +98,10 @@ func (m *Mandates) holds(certificate *msg.Certificate) bool {
 // rule checks a certificate's votes, and returns the ruling that they make.
 func (m *Mandates) rule(certificate *msg.Certificate) (*Ruling, error) {
 	votes := certificate.GetVotes()
-	if len(votes) > len(m.charter.Nations) {
-		return nil, fmt.Errorf("%w certificate: more votes than nations", ErrMalformed)
+	if len(votes) > mostVotesEach*len(m.charter.Nations) {
+		return nil, fmt.Errorf("%w certificate: too many votes", ErrMalformed)
 	}
-	ruling := &Ruling{Certificate: new(msg.Certificate)}
-	var opened []*msg.Vote
+	ruling, signedBy := &Ruling{Certificate: new(msg.Certificate)}, map[int32]int{}
 	for _, signed := range votes {
 		vote, err := m.OpenVote(signed)
 		if err != nil {
@@ -155,31 +110,15 @@ func (m *Mandates) rule(certificate *msg.Certificate) (*Ruling, error) {
 		if ruling.Motion != nil && MotionID(vote.Motion) != MotionID(ruling.Motion) {
 			return nil, fmt.Errorf("%w certificate: its votes are for different motions", ErrMalformed)
 		}
-		if !slices.ContainsFunc(opened, func(other *msg.Vote) bool { return other.Voter == vote.Voter }) {
-			ruling.Motion, opened = vote.Motion, append(opened, vote)
-			ruling.Certificate.Votes = append(ruling.Certificate.Votes, signed.Bare())
+		if signedBy[vote.Voter]++; signedBy[vote.Voter] > mostVotesEach {
+			return nil, fmt.Errorf("%w certificate: too many votes of nation %d", ErrMalformed, vote.Voter)
 		}
+		ruling.include(vote, signed)
 	}
-	if !stoodTogether(opened, m.charter.Majority()) {
+	if !stoodTogether(ruling.votes, m.charter.Majority()) {
 		return nil, ErrNoMajority
 	}
-	ruling.Cut, ruling.LastHour = Limits(opened)
-	ruling.ID = msg.DigestOf(&msg.Vote{Motion: ruling.Motion, LastDeedSeen: ruling.Cut, LastHour: ruling.LastHour})
-	return ruling, nil
-}
-
-// stoodTogether reports whether a majority had voted before the first of them lapsed. It goes by
-// the votes' own dates, since a true certificate may be heard of any time later.
-func stoodTogether(votes []*msg.Vote, majority int) bool {
-	return slices.ContainsFunc(votes, func(first *msg.Vote) bool {
-		voters := map[int32]bool{}
-		for _, vote := range votes {
-			if vote.LastHour >= first.LastHour && uint64(vote.LastHour-first.LastHour) <= VoteLifeHours {
-				voters[vote.Voter] = true
-			}
-		}
-		return len(voters) >= majority
-	})
+	return merge(m.charter.Majority(), ruling), nil
 }
 
 // OpenVote checks a vote's signature and its motion.
