@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -161,7 +162,9 @@ func (l *Ledger) follow(d *escrow.Deed) bool {
 	}
 	l.store.Set(k, binary.BigEndian.AppendUint64(nil, d.ID.Number))
 	switch newest, _ := l.mandates.Current(d.ID.Giver, d.Satellite); {
-	case opensMandate, d.ID.Number == *last+1:
+	case opensMandate:
+		*last = max(d.ID.Number, l.lastOfLiveMandates(d.ID.Giver))
+	case d.ID.Number == *last+1:
 		*last = d.ID.Number
 	case d.ID.Mandate == newest:
 		*last = max(*last, d.ID.Number)
@@ -169,9 +172,29 @@ func (l *Ledger) follow(d *escrow.Deed) bool {
 	return true
 }
 
+// lastOfLiveMandates returns the highest number that a giver has used under any mandate that still
+// stands on some satellite. A new mandate's first deed may have waited for its key while those went on.
+func (l *Ledger) lastOfLiveMandates(giver int) (last uint64) {
+	live := map[uint64]bool{}
+	for satellite := range l.lanes {
+		if mandate, stands := l.mandates.Current(giver, satellite); stands {
+			live[uint64(mandate)] = true
+		}
+	}
+	for k, value := range l.store.Scan(key(sequencePrefix, uint64(giver)), key(sequencePrefix, uint64(giver)+1)) {
+		if live[keyNumber(k, 1)] {
+			last = max(last, binary.BigEndian.Uint64(value))
+		}
+	}
+	return last
+}
+
 // LastDeed says how far the nation has seen a giver's deeds. For an honest giver, it is the highest
 // number seen.
 func (l *Ledger) LastDeed(giver int) uint64 { return l.totals.LastDeed[giver] }
 
 // InTransit reports whether a deed's receiver has yet to say that it has it.
-func (l *Ledger) InTransit(d *escrow.Deed) bool { return d.ID.Number > l.heard[d.Receiver][d.ID.Giver] }
+func (l *Ledger) InTransit(d *escrow.Deed) bool {
+	_, unsigned := slices.BinarySearchFunc(l.unsigned, d.ID.Number, func(own *escrow.Deed, n uint64) int { return cmp.Compare(own.ID.Number, n) })
+	return unsigned && d.ID.Giver == l.self || d.ID.Number > l.heard[d.Receiver][d.ID.Giver]
+}

@@ -78,8 +78,13 @@ var founding = sync.OnceValues(func() (*charter.Charter, *charter.Keyring) {
 var laterKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 
 func newWorld(t failer) *world {
+	c, keys := founding()
+	return newWorldOf(t, c, keys)
+}
+
+func newWorldOf(t failer, c *charter.Charter, keys *charter.Keyring) *world {
 	w := &world{t: t, disk: onboard.Disk{}, onOutcome: func(int, *ledger.Outcome) {}, onEntry: func(onboard.Entry) {}}
-	w.charter, w.keys = founding()
+	w.charter, w.keys = c, keys
 	w.accord, w.start, w.now = w.charter.Fingerprint(), w.charter.Start.Unix(), w.charter.Start.Unix()
 	for n := range w.nations {
 		w.restore(n, store.NewMemory())

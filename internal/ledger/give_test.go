@@ -1,0 +1,80 @@
+package ledger_test
+
+import (
+	"errors"
+	"testing"
+
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/msg"
+)
+
+// A deed waits for its signature while no leader has its mandate's key, or the nation is down.
+func TestReplicasAgreeOnADeedThatWaitedPastTheRetention(t *testing.T) {
+	w := newWorld(t)
+	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Policy{Policy: &ledger.Policy{RetentionS: dayS}}}).Err)
+	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Give{Give: &ledger.Give{Id: "gift", Receiver: 1, Hour: w.now / hourS, EnergyJ: 1}}}).Err)
+	w.wait(w.now + dayS + 2*hourS)
+	w.give(0, &ledger.Give{Id: "next", Receiver: 1, Hour: w.now / hourS, EnergyJ: 1}) // which signs all that wait
+	_, running := authority(0).End(w.nations[0].store)
+	if _, restarted := authority(0).End(w.nations[0].twin); string(running) != string(restarted) {
+		t.Errorf("the nation's log ends in %.4x at a replica that kept running, and in %.4x at one that restarted", running, restarted)
+	}
+}
+
+// Nation 0 has a second mandate on satellite 0 alone. It gives there, and then gets a leader without that key.
+func TestAMissingKeyHoldsUpNoOtherMandatesDeeds(t *testing.T) {
+	c, keys, err := charter.Reference(charter.Size{Nations: nations, Stations: nations, Satellites: 2})
+	if err != nil || keys.SignAll(c) != nil {
+		t.Fatal("there is no charter: ", err)
+	}
+	w := newWorldOf(t, c, keys)
+	hour, grant := w.start/hourS+2, w.motion(msg.Motion_GRANT, 1, 0)
+	grant.Satellites = []int32{0}
+	w.carry(grant)
+	hold := func(keys ...[]byte) { w.nations[0].keys = keys; w.tick(0) }
+	gainedJ := func(satellite int) int64 {
+		w.spreadNews()
+		return escrow.Minus(w.nations[1].Book().Balance(satellite, hour, 1), c.Share(satellite, 1)).EnergyJ
+	}
+	hold(grant.Key)
+	stuck := w.do(0, &ledger.Command{Does: &ledger.Command_Give{Give: &ledger.Give{Receiver: 1, Hour: hour, EnergyJ: 5}}})
+	w.must(stuck.Err)
+	hold()
+
+	w.must(w.give(0, &ledger.Give{Receiver: 1, Satellite: 1, Hour: hour, EnergyJ: 7}).Err)
+	if first, second := gainedJ(0), gainedJ(1); first != 0 || second != 7 || !w.nations[0].InTransit(stuck.Deed) {
+		t.Fatalf("without the key, %d of 5 J and %d of 7 J came; the first deed is in transit: %t", first, second, w.nations[0].InTransit(stuck.Deed))
+	}
+
+	hold(grant.Key)
+	w.give(0, new(ledger.Give)) // which gives nothing, and signs what waits
+	if first, seen := gainedJ(0), w.nations[1].LastDeed(0); first != 5 || seen != 2 {
+		t.Errorf("with the key, %d of 5 J came, and the receiver would vote that it has seen %d of 2 deeds", first, seen)
+	}
+	w.compareTwins()
+}
+
+// The key of mandate 2 is lost for good while a deed waits for it, and mandate 3 has the charter's key.
+func TestNoDeedComesAfterOneThatCannotBeSigned(t *testing.T) {
+	w := newWorld(t)
+	hour, grant := w.start/hourS+2, w.motion(msg.Motion_GRANT, 1, 0)
+	w.carry(grant)
+	w.nations[0].keys = [][]byte{grant.Key}
+	w.tick(0)
+	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Give{Give: &ledger.Give{Receiver: 1, Hour: hour, EnergyJ: 5}}}).Err)
+	w.nations[0].keys = nil
+	w.tick(0)
+	w.carry(&msg.Motion{Kind: msg.Motion_GRANT, Mandate: grant.Mandate + 1, Key: w.charter.Nations[0].Key})
+
+	if err := w.give(0, &ledger.Give{Receiver: 1, Hour: hour, EnergyJ: 7}).Err; !errors.Is(err, ledger.ErrNoKey) {
+		t.Errorf("a gift of the same hour, which would wait for ever: %v", err)
+	}
+	w.must(w.give(0, &ledger.Give{Receiver: 1, Hour: hour + 1, EnergyJ: 7}).Err)
+	w.spreadNews()
+	if gainedJ := w.nations[1].Book().Balance(0, hour+1, 1).EnergyJ - w.charter.Share(0, 1).EnergyJ; gainedJ != 7 {
+		t.Errorf("%d of 7 J of the next hour came", gainedJ)
+	}
+	w.compareTwins()
+}
