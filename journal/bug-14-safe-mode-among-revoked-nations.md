@@ -15,7 +15,8 @@ We did not let the nations in good standing be enough by themselves. If they are
 and the certificate may have been on a lost disk: that is [bug 13](bug-13-a-revocation-lost-with-the-disk.md) again. So the satellite still
 waits while a majority of the nations is silent, whatever their standing.
 
-The simulator's `grants_run` excused every run that had a vote. It no longer does. That excuse had also covered the contacts in which the fault
+The simulator's `grants_run` excused every run that had a vote. It now excuses only a satellite that has been told of an open vote: if a majority
+has voted and no certificate shows, safe mode rightly lasts (seed 1322226). The old excuse had also covered the contacts in which the fault
 `hoodwink` makes a station withhold replies (seed 1310113), so those now count as disturbed.
 
 ## Tests

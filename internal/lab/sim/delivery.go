@@ -15,7 +15,8 @@ import (
 // quiet contact must be enough, even to end safe mode.
 func (n *nation) checkDelivered(o *ledger.Order) {
 	sealed := slices.IndexFunc(o.History, func(e *ledger.Event) bool { return e.State == msg.State_SEALED })
-	if sealed < 0 || o.Reason != msg.Reason_MISSED && o.Reason != msg.Reason_NO_RECORD || n.charter.UplinkBitS < ampleBitS {
+	if sealed < 0 || o.Reason != msg.Reason_MISSED && o.Reason != msg.Reason_NO_RECORD || n.charter.UplinkBitS < ampleBitS ||
+		n.satellites[o.Satellite].sawOpenVotes {
 		return
 	}
 	const margin = 4 * time.Second

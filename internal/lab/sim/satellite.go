@@ -27,6 +27,7 @@ type satellite struct {
 	loaded       map[loading]bool
 	knownAtBoot  [][]*escrow.Ruling // by nation
 	afterNextRun func()
+	sawOpenVotes bool // which may rightly keep a mandate in safe mode
 
 	// All that ever went over the air, for stations to replay.
 	segments []*msg.Signed
@@ -106,6 +107,7 @@ func (s *satellite) checkRulingsAreBack(signed *msg.Signed) {
 	segment, err := msg.DecodeSegment(signed)
 	must(err)
 	nation := int(segment.Nation)
+	s.sawOpenVotes = s.sawOpenVotes || len(segment.OpenVotes) > 0
 	if s.boot == onboard.Launch || segment.Boot != s.boot || len(s.knownAtBoot[nation]) == 0 {
 		return
 	}
