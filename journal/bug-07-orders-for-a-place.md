@@ -22,5 +22,5 @@ A few sightings can now grant an order, but never refuse it (`node/sight.go`).
 
 ## Cost
 The ledger has a new command and a new field, and so a new version. An order for a place that doesn't fit in its first sixteen sightings takes one more commit, and one that
-borrows takes up to two more. In a batch it is placed after the orders that fit at once, as one that borrows always was. One that fits nowhere costs a search of its whole range: about 15 ms
-for 72 hours at 65° north. While orders for places are queued, the leader spends up to half a processor on them, and takes twice that time for each to go round.
+borrows takes up to two more. In a batch it is placed after the orders that fit at once, as one that borrows always was. One that fits nowhere costs a search of its whole range: a batch of 1,000 such,
+for 72 hours at 65° north, took 20 to 30 s on two busy cores. While orders for places are queued, the leader spends up to half a processor on them, and takes twice that time for each to go round.
