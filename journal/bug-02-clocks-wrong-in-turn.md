@@ -18,4 +18,4 @@ The rules are in the pure package `timekeeping`.
 `TestTheTrueTimeIsWithinTheDoubt` has moved to the new package, with the same cases.
 
 ## Cost
-A replica that hears too few siblings, and whose two clocks disagree, answers 503. Replicas' readings have two more fields.
+A replica that hears too few siblings for a majority answers 503 after 10 s, or at once if its two clocks disagree. Replicas' readings have three more fields.

@@ -21,6 +21,8 @@ const (
 	// go wrong.
 	siblingFreshMs = 1000
 	partnerFreshMs = 15_000
+	// A replica that hears too few siblings goes on for this long by its own two clocks, if they agree.
+	aloneForMs = 10_000
 
 	// UnknownS is the doubt when nothing says how late it may be.
 	UnknownS = 100 * 365 * 24 * 3600
@@ -82,6 +84,7 @@ type Keeper struct {
 	offsetMs      int64 // from the monotonic clock to the kept one
 	countedFromMs int64 // as in a Reading
 
+	trustedToMs int64 // the kept time until which it can do without its siblings
 	patientToMs int64 // the uptime until which it waits for the last siblings
 }
 
@@ -131,7 +134,7 @@ func (k *Keeper) HearPartner(m Moment, nation int, nowMs, tookMs int64) {
 // Tell returns the time.
 func (k *Keeper) Tell(m Moment) Time {
 	if k.era != m.Era {
-		k.state, k.era, k.countedFromMs = unset, m.Era, 0
+		k.state, k.era, k.countedFromMs, k.trustedToMs = unset, m.Era, 0, 0
 	}
 	clocks, kept := append(make([]span, 0, 5), instant(m.ClockMs)), make([]span, 0, 5)
 	// A replica whose two clocks agree lets no slow reading hold it back, if that allows for its time.
@@ -165,10 +168,12 @@ func (k *Keeper) Tell(m Moment) Time {
 
 	told, own := shown, instant(m.SteadyMs+k.offsetMs)
 	switch {
-	case !enough && (k.state != set || !m.agree(own, clocks[0])):
-		return t // too few siblings are heard to say which of its two clocks is right
+	case !enough && (sureMs == 0 || k.state != set || own.earliest >= k.trustedToMs):
+		return t
 	case k.state == set:
-		told, _ = vote(m, append(kept, own), majority)
+		if told, _ = vote(m, append(kept, own), majority); enough && m.agree(own, instant(told.earliest)) {
+			k.trustedToMs = own.earliest + int64(aloneForMs*max(m.Speed, 1))
+		}
 	case k.state == guessed:
 		told = span{own.earliest, own.earliest + UnknownS*1000}
 	}

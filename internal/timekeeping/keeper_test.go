@@ -382,3 +382,17 @@ func TestReadingsFromBeforeTheTimeWasSetDoNotCount(t *testing.T) {
 	g.wait(1)
 	g.expect(0, 0)
 }
+
+func TestOneMachineWhoseClocksBothLeapMovesNothing(t *testing.T) {
+	g := running(t)
+	g.skew(dayS, 0)
+	g.replicas[0].startedMs -= dayS * 1000 // so its siblings' readings seem stale too
+	g.ledgerS = max(g.ledgerS, g.tell(0).Now)
+	g.wait(1)
+	g.expect(0, 0)
+
+	g.kill(1, 2)
+	if g.wait(2); g.tell(0).Now != 0 {
+		t.Errorf("once it is alone, it tells %+v", g.tell(0))
+	}
+}
