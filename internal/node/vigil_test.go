@@ -21,8 +21,12 @@ func TestALenderThatIsBackAlreadyIsStillInDoubtForThePlanThatMissedIt(t *testing
 }
 
 func TestALenderThatStaysSilentIsSoonNoLongerInDoubt(t *testing.T) {
-	v, began := newVigil(2, 0, func(int) bool { return false }), time.Now()
+	heard := true
+	v, began := newVigil(2, 0, func(int) bool { return heard }), time.Now()
+	v.beat()
+	heard = false
 	for beat := range hearAgainBeats + 1 {
+		v.beatAt, v.stalledAt = time.Now().Add(time.Hour), time.Time{} // no stall, however slowly this test runs
 		if v.hears(1); (len(v.doubted(began)) > 0) != (beat < hearAgainBeats) {
 			t.Fatalf("in doubt after %d beats: %v", beat, v.doubted(began))
 		}
@@ -47,5 +51,16 @@ func TestALenderThatKeepsFalteringHoldsUpRefusalsOnlyPartOfTheTime(t *testing.T)
 	}
 	if heldUp > mostPatience+2*time.Minute+vigilEvery {
 		t.Errorf("it held refusals up for %v of ten minutes", heldUp)
+	}
+}
+
+func TestSilenceDoesNotCountAgainstALenderWhileThisReplicaIsStarved(t *testing.T) {
+	v := newVigil(2, 0, func(int) bool { return false })
+	for range 10 * hearAgainBeats {
+		v.beatAt = time.Now().Add(-3 * vigilEvery)
+		v.beat()
+	}
+	if !v.expected(1) {
+		t.Error("the lender counts as cut off")
 	}
 }

@@ -73,7 +73,8 @@ func TestALeaderWhoseDutyIsStuckGivesUpTheLead(t *testing.T) {
 					n.replica.HandOverTo(t.Context(), stuck.config.Replica)
 				}
 			}
-			return stuck.replica.Status().Term > from
+			status := stuck.replica.Status()
+			return status.Term > from || status.Role == replica.Leader
 		})
 	}
 	elect()
