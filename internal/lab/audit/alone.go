@@ -96,9 +96,11 @@ func (e *evidence) plainRoom(lane *laneUse, answer *record.Exchange) (start int6
 		lent := false
 		if h := e.hours[satelliteHour{lane.satellite, g.Start / 3600}]; h != nil {
 			lent = slices.Max(h.epoch[g.Start%3600:][:g.DurationS]) > 0
-			for _, d := range h.deeds {
+			// A deed is stuck if it passed on one that a restored nation lost. Its debit stands all the same.
+			for _, d := range slices.Concat(h.deeds, h.stuck) {
 				if d.Giver == lane.nation {
 					need.EnergyJ, need.StorageMB = need.EnergyJ+d.EnergyJ, need.StorageMB+d.StorageMB
+					lent = lent || slices.ContainsFunc(d.Time, func(s record.Seconds) bool { return s.Start < g.End() && g.Start < s.Start+s.LengthS })
 				}
 			}
 		}
