@@ -24,4 +24,9 @@ Pebble's own check passes them, and its public iterators show only one of the tw
 
 ## Cost
 One more look-up for each record that a commit changes, which was not measured. We now depend on the layout of bbolt's pages. A state
-from before has no tally, and is set aside.
+from before has no tally, so the satellite's and the station's formats have risen, and it is refused.
+
+## Review
+Of 135,000 single flips in two files, one still lost a commit silently, beside those in the newest of the first two pages. A record's offset led out of its page and into an older
+commit's list of buckets, whose tally was true. A page is now read only up to its end (`TestAFlippedBitInAnOffsetLeadsToNoOlderCommit`).
+The station's format had not been raised, so a sound state from before was called corrupt.

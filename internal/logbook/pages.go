@@ -14,6 +14,7 @@ import (
 // The layout of bbolt's file, which has been fixed since its version 2.
 const (
 	pageFlagsAt, pageCountAt, pageHeaderBytes = 8, 10, 16
+	pageOverflowAt                            = 12 // how many more pages it takes up
 	branchPage, leafPage                      = 1, 2
 	elementBytes                              = 16
 	bucketTallyAt, bucketHeaderBytes          = 8, 16
@@ -78,7 +79,10 @@ func (p *pages) follow(number uint64, visit func(key, value []byte) error) error
 		return fmt.Errorf("%w: page %d is missing, or is reached twice", errCorrupt, number)
 	}
 	p.visited[number] = true
-	return p.walk(p.image[number*p.size:], visit)
+	// Beyond its end lie older commits' pages, which would pass every check.
+	page := p.image[number*p.size:]
+	end := (1 + uint64(native.Uint32(page[pageOverflowAt:]))) * p.size
+	return p.walk(page[:end:end], visit)
 }
 
 func (p *pages) walk(page []byte, visit func(key, value []byte) error) (err error) {

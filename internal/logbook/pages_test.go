@@ -126,3 +126,29 @@ func TestTheTallyFollowsOverwritesAndDeletions(t *testing.T) {
 		t.Errorf("%d records came back, of %d", len(state), len(want))
 	}
 }
+
+// Older commits' pages lie about in the file, each with a tally that is true of its own records.
+func TestAFlippedBitInAnOffsetLeadsToNoOlderCommit(t *testing.T) {
+	config, size := in(t.TempDir()), os.Getpagesize()
+	l, _, err := Open(config)
+	must(t, err)
+	defer l.Close()
+	damagedConfig := config
+	damagedConfig.StatePath += ".damaged"
+	for records := 1; records <= 8; records++ {
+		must(t, l.Commit(outcome(records), nil))
+		good := contents(t, config.StatePath)
+		for page := 2 * size; page < len(good); page += size {
+			const secondOffsetAt = pageHeaderBytes + elementBytes + 4 // the state's, in the page that lists the buckets
+			for flip := uint32(size); int(flip) < len(good); flip *= 2 {
+				damaged := bytes.Clone(good)
+				offset := damaged[page+secondOffsetAt:]
+				native.PutUint32(offset, native.Uint32(offset)^flip)
+				must(t, os.WriteFile(damagedConfig.StatePath, damaged, 0o600))
+				if state, _, err := read(damagedConfig); err == nil && len(state) != records {
+					t.Fatalf("with one bit of page %d flipped, it read %d records of %d", page/size, len(state), records)
+				}
+			}
+		}
+	}
+}
