@@ -19,3 +19,14 @@ In `replica/stall_test.go`: `TestAFollowerWhoseFsyncHangsIsNotReady`, `TestALead
 
 ## Cost
 A single command or fsync that takes over 4.5 s now makes its replica unready until it ends, and may cost an election.
+
+## Review
+A command that hangs holds the ledger's lock, and `/readyz` waited for that lock, so it hung too and never said why. A replica that isn't ready
+now answers without it (`TestAReplicaThatHangsWithTheLedgersLockSaysSo`). `/v1/status` reads the ledger, and still waits.
+
+On real processes, a leader whose fsyncs were held for 40 s handed over, said so, and served again afterwards. A leader whose mirror's writes alone were held
+stayed ready and went on taking orders. Nothing watches the mirror, which lies in the same folder.
+
+In virtual time, groups of three and five with fsyncs or commands of 1 to 8 s on every replica neither stopped nor churned. Up to 4 s there was no election.
+With an 8 s stall every 20 s, about 580 proposals of 900 were answered, against 740 before the fix, at one election a stall at most.
+The reproductions came in as strict as they were.

@@ -3,8 +3,11 @@ package node
 import (
 	"log/slog"
 	"net"
+	"os"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,7 +17,9 @@ import (
 )
 
 // startGroup runs the first nation's three replicas, on real sockets and disks.
-func startGroup(t *testing.T) (group []*Node, keys *charter.Keyring) {
+func startGroup(t *testing.T) ([]*Node, *charter.Keyring) { return startGroupWith(t, time.Second) }
+
+func startGroupWith(t *testing.T, electionTimeout time.Duration) (group []*Node, keys *charter.Keyring) {
 	c, keys, err := charter.Reference(charter.Size{Nations: 2, Replicas: 3, Stations: 2, Satellites: 1})
 	if err != nil {
 		t.Fatal(err)
@@ -38,7 +43,7 @@ func startGroup(t *testing.T) (group []*Node, keys *charter.Keyring) {
 		}
 		n, err := Open(Config{
 			Charter: c, Replica: i, Key: key, NationKey: keys.Nations[0], Dir: dir,
-			Clock: clock.Fixed(clock.Setting{Mission: c.Start}), ElectionTimeout: time.Second, Log: slog.New(slog.DiscardHandler),
+			Clock: clock.Fixed(clock.Setting{Mission: c.Start}), ElectionTimeout: electionTimeout, Log: slog.New(slog.DiscardHandler),
 		})
 		if err != nil {
 			t.Fatal(err)
@@ -78,4 +83,28 @@ func TestAFollowerThatFallsBehindStopsVouchingForItsFeed(t *testing.T) {
 	})
 	release()
 	until(t, "it has caught up", slow.current)
+}
+
+// A read that hangs in the middle of a command keeps the ledger's lock.
+func TestAReplicaThatHangsWithTheLedgersLockSaysSo(t *testing.T) {
+	if os.Getenv("BOREAL_LONG") != "1" {
+		t.Skip("set BOREAL_LONG=1 to run it")
+	}
+	group, _ := startGroupWith(t, 300*time.Millisecond)
+	until(t, "all are current", func() bool { return !slices.ContainsFunc(group, func(n *Node) bool { return !n.current() }) })
+	hung := group[slices.IndexFunc(group, func(n *Node) bool { return n.replica.Status().Role != replica.Leader })]
+
+	hung.machine.mu.Lock()
+	defer hung.machine.mu.Unlock()
+	var said atomic.Bool
+	until(t, "it says that its disk hangs", func() bool {
+		if !hung.replica.Status().Ready {
+			go func() {
+				if strings.Contains(hung.Readiness().Waiting, "stopped answering") {
+					said.Store(true)
+				}
+			}()
+		}
+		return said.Load()
+	})
 }

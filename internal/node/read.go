@@ -77,6 +77,15 @@ func (n *Node) Status() Status {
 	return s
 }
 
+// Readiness is Status for a probe. A replica that isn't ready leaves the ledger alone, since a hung
+// disk may be holding its lock.
+func (n *Node) Readiness() replica.Status {
+	if s := n.replica.Status(); !s.Ready {
+		return s
+	}
+	return n.Status().Status
+}
+
 // translate turns Raft's errors into this package's.
 func translate(err error) error {
 	switch {

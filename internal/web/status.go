@@ -35,7 +35,7 @@ func (s *server) mountHealth(r *router) {
 }
 
 func (s *server) readiness() client.Readiness {
-	status := s.node.Status()
+	status := s.node.Readiness()
 	return client.Readiness{Ready: status.Ready, Leader: status.Role == replica.Leader, Waiting: status.Waiting}
 }
 
