@@ -119,11 +119,13 @@ func (a *accord) startNation(ctx context.Context) error {
 	backup, err := a.backup(ctx)
 	err = errors.Join(err, os.WriteFile(a.path("token"), []byte(token), 0o600), charter.SaveKey(a.path("nation.key"), a.keys.Nations[self]),
 		clock.Setting{Mission: a.charter.Start.Add(cutS * time.Second), Wall: time.Now(), Speed: 10}.Save(a.path("clock")))
+	// One restore is copied to all, since each would begin a history of its own, and all but one be thrown away.
+	err = errors.Join(err, replica.Restore(a.path("restored"), bytes.NewReader(backup)))
 	for i := 0; err == nil && i < replicas; i++ {
 		data := a.path(fmt.Sprint("replica-", i))
 		log, logErr := os.Create(data + ".log")
 		desk, deskErr := client.New(client.Config{Endpoints: []string{a.charter.Nations[self].Replicas[i].API}, Token: token, NoRetry: true})
-		if err = errors.Join(logErr, deskErr, replica.Restore(data, bytes.NewReader(backup)), charter.SaveKey(data+".key", a.keys.Replicas[self][i])); err != nil {
+		if err = errors.Join(logErr, deskErr, os.CopyFS(data, os.DirFS(a.path("restored"))), charter.SaveKey(data+".key", a.keys.Replicas[self][i])); err != nil {
 			break
 		}
 		process := exec.Command("taskset", "--cpu-list", fmt.Sprintf("%d-%d", i*a.Cores, (i+1)*a.Cores-1),
