@@ -23,3 +23,11 @@ In `replica/history_test.go`. These fail without the fix: `TestADiskFromBeforeAR
 ## Cost
 The replica's disk format is now 3, and the wire version has risen. An envelope is 9 bytes longer. Mixed disks need an operator.
 A backup that is restored on every replica is now copied from one to the others all the same.
+
+## Review
+The fix brought one fault. If the restored disk was lost before anybody had copied it, and the backup was restored again while the others ran on,
+the new disk was called foreign, and the operator was told to move away the only data. It now names the replicas to restart
+(`TestASecondRestoreNamesTheReplicasThatWaitForTheFirst`).
+
+No test failed when Raft's messages were heard across histories. `TestHistoriesThatRunSideBySideDoNotMix` now does.
+`bench/reunion` restored on every replica, so two began by copying. It now restores once. It and `bench/month` (one day against two) ran to their ends.

@@ -22,3 +22,11 @@ The word is refused for an empty disk, and beside one that was set aside.
 ## Cost
 The command line changed: a unit that still passes either flag fails to start, and names it. A replica looks for the file five times a second.
 Vouching no longer needs a restart.
+
+## Review
+Founding beside empty, silent and full disks, on one replica and on all, and words that were early, late or rolled back, lost nothing.
+But see [bug 31](bug-31-replicas-that-never-rejoin.md#review).
+
+The tests that passed a flag had to change, and keep their faults and their checks. Two had become weaker: an empty disk is refused a word anyway, so they passed
+without the rule about disks that were set aside. `TestFoundingAndVouchingAreRefusedBesideADiskThatWasSetAside` now holds that rule,
+and `TestAWordEndsWhenTheReplicaServes` another that had no test. The operator's test founds one replica, as `deploy.md` says; the launcher founds all.

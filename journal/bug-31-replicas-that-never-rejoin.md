@@ -17,3 +17,10 @@ A founded or restored disk says so until it has saved the news of a commit, whic
 
 ## Cost
 One more fsync after a founding or a restore.
+
+## Review
+The second fix brought a wrong answer. A restored replica that died after it was copied, but before it saved the news of a commit, went on saying that empty disks
+were no loss. If its siblings later came back empty, the nation served without their orders. Once a majority has joined such a disk, it now speaks only while a majority's
+disks still bear its history (`TestARestoredDiskThatWasCopiedDoesNotHideLostDisks`). That is one more field in a roll call's answer.
+
+A disk that is just as a founding or a restore left it, beside empty ones, can't be told from a first start, and starts.

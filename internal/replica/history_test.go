@@ -2,11 +2,14 @@ package replica
 
 import (
 	"bytes"
+	"context"
 	"fmt"
+	"net"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc"
 )
 
 // forkHistory has a group save five orders after a backup, lose its disks, and go on from the backup.
@@ -147,6 +150,7 @@ func TestHistoriesThatRunSideBySideDoNotMix(t *testing.T) {
 		leader, others := g.cast()
 		g.add(leader, "later", 200)
 		back := others[0]
+		term := g.at(leader).Status().Term
 		g.stop(back)
 		g.disks[back] = first[back]
 		g.start(back)
@@ -160,6 +164,9 @@ func TestHistoriesThatRunSideBySideDoNotMix(t *testing.T) {
 		g.expectSilence(back)
 		if now := g.at(back).disk.log.last(); now != held {
 			g.Errorf("its log went from %v to %v", held, now)
+		}
+		if heard, now := g.at(back).Status().Leader, g.at(leader).Status().Term; heard != -1 || now != term {
+			g.Errorf("it follows replica %d, and the others' term went from %d to %d", heard, term, now)
 		}
 		g.expect("orders", 3, leader, others[1])
 	})
@@ -206,5 +213,77 @@ func TestBackupsRestoredOnEveryReplicaMakeOneHistoryFromTheNewest(t *testing.T) 
 				g.expect("orders", 3, g.all()...)
 			})
 		})
+	}
+}
+
+// The restored replica hands over its ledger and dies before it hears of a commit. The others save an order, and then
+// come back empty, as when their volumes aren't mounted.
+func TestARestoredDiskThatWasCopiedDoesNotHideLostDisks(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		g.add(0, "orders", 3)
+		g.restoreAtFirst(g.backup(0))
+		for seed, tries := g.at(0).disk.log.last(), 0; g.at(0).disk.log.last() == seed && tries < 100_000; tries++ {
+			pass(wireDelay / 4) // until it leads, and the copying begins
+		}
+		uncommitted := g.copyDisk(0)
+		g.awaitReady(g.all()...)
+		g.crash(0)
+		g.disks[0] = uncommitted
+		g.awaitReady(1, 2)
+		g.add(1, "orders", 1)
+		g.crash(1)
+		g.crash(2)
+		of1, of2 := g.disks[1], g.disks[2]
+		g.wipe(1)
+		g.wipe(2)
+		for _, member := range g.all() {
+			g.start(member)
+		}
+		g.expectSilence(g.all()...)
+		g.expectWaiting(0, "most replicas have lost their disks")
+		g.crash(1)
+		g.crash(2)
+		g.disks[1], g.disks[2] = of1, of2
+		g.start(1)
+		g.start(2)
+		g.expect("orders", 4, g.all()...)
+	})
+}
+
+// The restored disk is lost before anybody has a copy, and the backup is restored again while the others run on.
+func TestASecondRestoreNamesTheReplicasThatWaitForTheFirst(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		g.add(0, "orders", 3)
+		backup := g.backup(0)
+		g.restoreAtFirst(backup, func(c *Config) { // it answers, but reaches nobody
+			c.Dial = func(int) (*grpc.ClientConn, error) {
+				return dialAs(0, "passthrough:///nowhere", grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) { return nil, net.ErrClosed }))
+			}
+		})
+		g.await("the others have joined", func() bool {
+			return g.at(1).disk.log.currentHead().History != 0 && g.at(2).disk.log.currentHead().History != 0
+		})
+		g.crash(0)
+		g.restoreAt(0, backup)
+		g.start(0)
+		g.expectWaiting(0, "restart replicas [1 2]")
+		for _, member := range []int{1, 2} {
+			g.crash(member)
+			g.start(member)
+		}
+		g.expect("orders", 3, g.all()...)
+	})
+}
+
+// restoreAtFirst starts the group anew, from a backup on replica 0 and empty disks on the rest.
+func (g *group) restoreAtFirst(backup []byte, options ...func(*Config)) {
+	for _, member := range g.all() {
+		g.crash(member)
+		g.wipe(member)
+	}
+	g.restoreAt(0, backup)
+	g.start(0, options...)
+	for _, member := range g.all()[1:] {
+		g.start(member)
 	}
 }

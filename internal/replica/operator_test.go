@@ -108,3 +108,36 @@ func TestFoundingReplacesNoLedger(t *testing.T) {
 		g.expect("orders", 1, 0)
 	})
 }
+
+func TestAWordEndsWhenTheReplicaServes(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		g.crash(0)
+		g.crash(1)
+		g.start(1)
+		g.vouch(1)
+		g.awaitReady(1, 2)
+		g.crash(2)
+		g.wipe(0)
+		g.wipe(2)
+		g.start(0)
+		g.start(2)
+		g.expectSilence(0, 1, 2)
+	})
+}
+
+func TestFoundingAndVouchingAreRefusedBesideADiskThatWasSetAside(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		g.add(0, "orders", 1)
+		g.crash(0)
+		g.damage(0, "MANIFEST")
+		g.start(0)
+		g.expect("orders", 1, 0)
+		if err := g.tryVouch(0); err == nil || !strings.Contains(err.Error(), "set aside") {
+			g.Errorf("vouching gave %v", err)
+		}
+		g.stop(0)
+		if err := foundDisk(g.disks[0], "/data"); err == nil || !strings.Contains(err.Error(), "set aside") {
+			g.Errorf("founding gave %v", err)
+		}
+	})
+}

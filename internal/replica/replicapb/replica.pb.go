@@ -330,7 +330,9 @@ type Answer struct {
 	Vouched bool   `protobuf:"varint,7,opt,name=vouched,proto3" json:"vouched,omitempty"`
 	History uint64 `protobuf:"fixed64,8,opt,name=history,proto3" json:"history,omitempty"`
 	// The replica takes part in that history, or its disk has done so. Otherwise it is free to join another.
-	Bound         bool `protobuf:"varint,9,opt,name=bound,proto3" json:"bound,omitempty"`
+	Bound bool `protobuf:"varint,9,opt,name=bound,proto3" json:"bound,omitempty"`
+	// It was founded or restored here, and a majority has since joined its history. Other disks may have gone on without it.
+	Followed      bool `protobuf:"varint,10,opt,name=followed,proto3" json:"followed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -424,6 +426,13 @@ func (x *Answer) GetHistory() uint64 {
 func (x *Answer) GetBound() bool {
 	if x != nil {
 		return x.Bound
+	}
+	return false
+}
+
+func (x *Answer) GetFollowed() bool {
+	if x != nil {
+		return x.Followed
 	}
 	return false
 }
@@ -617,7 +626,7 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x04busy\x18\x02 \x01(\bR\x04busy\":\n" +
 	"\bRollCall\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
-	"\amembers\x18\x02 \x01(\rR\amembers\"\xec\x01\n" +
+	"\amembers\x18\x02 \x01(\rR\amembers\"\x88\x02\n" +
 	"\x06Answer\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -628,7 +637,9 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\asettled\x18\x06 \x01(\bR\asettled\x12\x18\n" +
 	"\avouched\x18\a \x01(\bR\avouched\x12\x18\n" +
 	"\ahistory\x18\b \x01(\x06R\ahistory\x12\x14\n" +
-	"\x05bound\x18\t \x01(\bR\x05bound\"I\n" +
+	"\x05bound\x18\t \x01(\bR\x05bound\x12\x1a\n" +
+	"\bfollowed\x18\n" +
+	" \x01(\bR\bfollowed\"I\n" +
 	"\x05Chunk\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\ahistory\x18\x03 \x01(\x06R\ahistory\x12\x12\n" +
