@@ -51,3 +51,27 @@ func TestAnOrderForAPlaceGoesByItsNewestSightings(t *testing.T) {
 	resight(b, 6) // a former leader's, which comes late
 	expect("b", msg.State_HELD, 5)
 }
+
+// In one batch quota comes free, an order is queued, and a partner's contacts open an earlier hour to it.
+// An older order has left that satellite's queue, of which only a replica that kept running has a trace.
+func TestAReplicaThatRestartedTriesTheQueueWhenTheOthersDo(t *testing.T) {
+	w := newWorld(t)
+	w.wait(w.start + 900) // after the nation's own contact of this hour
+	share := w.charter.Share(0, 0).EnergyJ
+	cancel := func(id string) *ledger.Command { return &ledger.Command{Does: &ledger.Command_Cancel{Cancel: id}} }
+	w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 1, EnergyJ: share})
+	freed := w.order(0, &ledger.Request{NotBefore: w.start + 10*hourS, DurationS: 1})
+	gone := w.order(0, &ledger.Request{DurationS: 1, EnergyJ: share + 1, Queue: true})
+	w.must(w.do(0, cancel(gone.Request.Id)).Err)
+
+	queued := &ledger.Request{Id: "queued", NotAfter: w.start + 2*hourS, DurationS: 1, EnergyJ: 1, Queue: true, Acknowledge: ledger.Request_IN_TURN}
+	contacts := authority(1).Publish(w.nations[1].store, w.charter, w.keys.Nations[1], 0, 0)
+	w.apply(0, cancel(freed.Request.Id),
+		&ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: queued}}},
+		&ledger.Command{Does: &ledger.Command_Hear{Hear: &ledger.Hear{Nation: 1, Chunk: contacts}}})
+	running, restarted := w.archive(0).Find("queued"), ledger.Archive{Reader: w.nations[0].twin}.Find("queued")
+	if running.History[0].State != msg.State_QUEUED || running.State != restarted.State {
+		t.Fatalf("it came as %v, and is %v at a replica that kept running and %v at one that restarted", running.History[0].State, running.State, restarted.State)
+	}
+	w.compareTwins()
+}
