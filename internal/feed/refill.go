@@ -50,12 +50,14 @@ func (fo *follower) refillAndFollow(ctx context.Context) {
 
 	position, grew := fo.feed.end(fo.log), time.Now()
 	for clock.Pause(ctx, refillEvery) && !fo.track.isFilled() {
-		if now := fo.feed.end(fo.log); now != position {
+		level, all, vouched := fo.refill(ctx)
+		// On a busy machine one chunk can take longer to save than a quiet spell lasts.
+		if taking, now := fo.track.taking(), fo.feed.end(fo.log); taking || now != position {
 			position, grew = now, time.Now()
 		}
 		quiet := time.Since(grew) > quietAfter
 		overdue := time.Since(begun) > longestRefill && fo.feed.config.Current()
-		if level, all, vouched := fo.refill(ctx); level && (vouched || all && quiet || overdue) {
+		if level && (vouched || all && quiet || overdue) {
 			fo.track.fill()
 		}
 	}
