@@ -98,6 +98,14 @@ func TestCommandsDoWhatTheirFlagsSay(t *testing.T) {
 			t.Errorf("another time passed for a retry: %s", output)
 		}
 	})
+	// The first command leaves what "2h" would have, had it taken 40 wall seconds to get through.
+	t.Run("so it is if the first took long to get through", func(t *testing.T) {
+		for _, notBefore := range []string{"1h20m", "2h"} {
+			if output, ok := runBoreal(t, env, "order", "submit", "--id", "slow", "--satellite", "2", "--not-before", notBefore, "--timeout", "1m"); !ok {
+				t.Errorf("with %s: %s", notBefore, output)
+			}
+		}
+	})
 }
 
 // A replica that is paused, or whose disk hangs, keeps its connections open and says nothing.
