@@ -18,3 +18,7 @@ same rule counts partners' contacts. While a starting nation is still writing it
 ## Cost
 On a satellite that the nation seldom sees, far orders are sealed earlier, so cancelling one needs the satellite's word. Nothing changes
 where it has three contacts of its own in two days.
+
+## Review
+`reach` was read against own stations that are down, timetables that come late, and windows beyond the timetables. Nothing broke. Putting the six hours back, for
+own contacts or for partners', fails a test. No existing test was changed.

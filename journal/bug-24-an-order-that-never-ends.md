@@ -17,3 +17,9 @@ that this was not the satellite's word. So any receipt that would have ended it 
 ## Cost
 `no_record` could change only to `executed`. Now one that the ledger gave by itself can change to any ending. An order that was given up is no longer
 sent to ask after it, so if it never got on board it stays `no_record`. An order's record has one more field.
+
+## Review
+Nothing broke. The order's hour is a week past, so its quota can't be used again, and a receipt for an order that has been swept is ignored. Partners' mirrors take the
+step from `expired` to `cancelled`. That a leap of the time gives up no order had no test, and now has `TestALeapOfTheTimeGivesUpNoOrder`.
+The rewritten tests are stricter than the reproductions: they fix the day and the ending. P19 had been widened to any `no_record` and any receipt. It now allows another
+ending than `executed` only where the nation gave the `no_record` by itself. The check `saved` was never widened.

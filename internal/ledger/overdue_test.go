@@ -70,3 +70,13 @@ func TestALateReceiptCorrectsAnOrderThatWasGivenUp(t *testing.T) {
 		})
 	}
 }
+
+func TestALeapOfTheTimeGivesUpNoOrder(t *testing.T) {
+	w := newWorld(t)
+	w.order(0, &ledger.Request{DurationS: 5})
+	w.pass(0)
+	w.leap(0, yearS)
+	if o := w.orders(0)[0]; o.State.Ended() {
+		t.Errorf("it is %s %s", o.State.Word(), o.Reason.Word())
+	}
+}
