@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 
+	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/store"
 )
@@ -28,6 +29,9 @@ func (l *Ledger) Halted() string {
 	}
 	return l.totals.Halted
 }
+
+// Restored reports whether the ledger came from a backup, and no administrator has vouched for it.
+func (l *Ledger) Restored() bool { return l.totals.Restored }
 
 func (l *Ledger) halted() bool { return l.totals.Restored || l.totals.Halted != "" }
 
@@ -82,16 +86,18 @@ func (l *Ledger) checkOwnHead(head *msg.Signed) {
 // a day, so that a forgotten overruling doesn't hide a later loss.
 //
 // After a restore it is the administrator's word that the backup lacks nothing. Evidence to the
-// contrary outranks that word, whether it comes before or after.
+// contrary outranks that word, whether it comes before or after. Nor can it be put down to a thief
+// until every hour has passed for which lost entries can have granted or given quota.
 func (l *Ledger) overrule(why, by string) error {
 	if err := checkName("reason", why); err != nil {
 		return err
 	}
+	vouchedLately := l.totals.VouchedAt != 0 && l.Now() < l.totals.VouchedAt+l.charter.HorizonS+escrow.HourS
 	switch {
-	case l.totals.Restored && l.totals.Halted != "":
+	case l.totals.Halted != "" && (l.totals.Restored || vouchedLately):
 		return ErrOldCopy
 	case l.totals.Restored:
-		l.totals.Restored = false
+		l.totals.Restored, l.totals.VouchedAt = false, l.Now()
 		l.note(by, "overrule", "the backup lacks nothing: %s", why)
 	case l.totals.Halted == "" && l.OverruledUntil() == 0:
 		return ErrNotHalted

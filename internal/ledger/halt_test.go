@@ -157,6 +157,31 @@ func TestProofOfALossOutranksAnAdministratorsWord(t *testing.T) {
 	if w.showHead(0, 1); w.nations[0].Halted() == "" {
 		t.Error("with the word first, the proof halts nothing")
 	}
+
+	// The same command again must not pass for the overruling of a thief, while the lost entries can hold quota.
+	w.wait(w.now + w.charter.HorizonS)
+	if err := w.overrule(0); !errors.Is(err, ledger.ErrOldCopy) || w.nations[0].Halted() == "" {
+		t.Errorf("after the proof, a second overruling got %v", err)
+	}
+	w.wait(w.now + hourS)
+	w.must(w.overrule(0))
+	w.compareTwins()
+}
+
+// The order is held in the backup, and runs. The restored nation gives it up before any receipt comes.
+func TestAReceiptForAnOrderThatTheBackupNeverSealedIsProofOfALoss(t *testing.T) {
+	w := newWorld(t)
+	w.order(0, &ledger.Request{NotBefore: w.start + 8*hourS, DurationS: 5})
+	backup := w.nations[0].store.Clone()
+	w.wait(w.start + 7*hourS)
+	w.pass(0)
+	w.restoreMarked(0, backup)
+	w.wait(w.start + 10*hourS)
+	w.must(w.overrule(0))
+	w.pass(0)
+	if o := w.orders(0)[0]; o.State != msg.State_EXECUTED || w.nations[0].Halted() == "" {
+		t.Errorf("the order is %s, and the halt %q", o.State.Word(), w.nations[0].Halted())
+	}
 }
 
 func TestAnOverrulingAppliesTheRulingsThatCameDuringTheHalt(t *testing.T) {

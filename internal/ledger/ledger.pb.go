@@ -2066,8 +2066,9 @@ type Totals struct {
 	ScheduledTo    int64                  `protobuf:"varint,12,opt,name=scheduled_to,json=scheduledTo,proto3" json:"scheduled_to,omitempty"`    // the first hour without a timetable of the nation's own
 	SweptThrough   uint64                 `protobuf:"varint,13,opt,name=swept_through,json=sweptThrough,proto3" json:"swept_through,omitempty"` // orders up to this serial are past retention
 	SweepAfter     int64                  `protobuf:"varint,14,opt,name=sweep_after,json=sweepAfter,proto3" json:"sweep_after,omitempty"`
-	Halted         string                 `protobuf:"bytes,15,opt,name=halted,proto3" json:"halted,omitempty"`      // why it has stopped granting, if it has
-	Restored       bool                   `protobuf:"varint,40,opt,name=restored,proto3" json:"restored,omitempty"` // it was made from a backup, and no administrator has said that nothing was lost
+	Halted         string                 `protobuf:"bytes,15,opt,name=halted,proto3" json:"halted,omitempty"`                         // why it has stopped granting, if it has
+	Restored       bool                   `protobuf:"varint,40,opt,name=restored,proto3" json:"restored,omitempty"`                    // it was made from a backup, and no administrator has said that nothing was lost
+	VouchedAt      int64                  `protobuf:"varint,41,opt,name=vouched_at,json=vouchedAt,proto3" json:"vouched_at,omitempty"` // when one last said so
 	Policy         *Policy                `protobuf:"bytes,16,opt,name=policy,proto3" json:"policy,omitempty"`
 	LastDeed       []uint64               `protobuf:"varint,17,rep,packed,name=last_deed,json=lastDeed,proto3" json:"last_deed,omitempty"` // by giver: see Ledger.LastDeed
 	NextLane       int32                  `protobuf:"varint,18,opt,name=next_lane,json=nextLane,proto3" json:"next_lane,omitempty"`        // where a tick that ran out of time goes on
@@ -2223,6 +2224,13 @@ func (x *Totals) GetRestored() bool {
 		return x.Restored
 	}
 	return false
+}
+
+func (x *Totals) GetVouchedAt() int64 {
+	if x != nil {
+		return x.VouchedAt
+	}
+	return 0
 }
 
 func (x *Totals) GetPolicy() *Policy {
@@ -2646,7 +2654,7 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\x04kind\x18\x04 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04what\x18\x05 \x01(\tR\x04what\x12\x1f\n" +
 	"\vafter_order\x18\x06 \x01(\x04R\n" +
-	"afterOrder\"\x88\x06\n" +
+	"afterOrder\"\xa7\x06\n" +
 	"\x06Totals\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acharter\x18\x02 \x01(\fR\acharter\x12\x16\n" +
@@ -2665,7 +2673,9 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\vsweep_after\x18\x0e \x01(\x03R\n" +
 	"sweepAfter\x12\x16\n" +
 	"\x06halted\x18\x0f \x01(\tR\x06halted\x12\x1a\n" +
-	"\brestored\x18( \x01(\bR\brestored\x12-\n" +
+	"\brestored\x18( \x01(\bR\brestored\x12\x1d\n" +
+	"\n" +
+	"vouched_at\x18) \x01(\x03R\tvouchedAt\x12-\n" +
 	"\x06policy\x18\x10 \x01(\v2\x15.boreal.ledger.PolicyR\x06policy\x12\x1b\n" +
 	"\tlast_deed\x18\x11 \x03(\x04R\blastDeed\x12\x1b\n" +
 	"\tnext_lane\x18\x12 \x01(\x05R\bnextLane\x12\x1f\n" +

@@ -1920,6 +1920,13 @@ func (m *Totals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.VouchedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VouchedAt))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.Restored {
 		i--
 		if m.Restored {
@@ -3145,6 +3152,9 @@ func (m *Totals) SizeVT() (n int) {
 	}
 	if m.Restored {
 		n += 3
+	}
+	if m.VouchedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.VouchedAt))
 	}
 	if m.Era != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Era))
@@ -8199,6 +8209,25 @@ func (m *Totals) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Restored = bool(v != 0)
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VouchedAt", wireType)
+			}
+			m.VouchedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VouchedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Era", wireType)

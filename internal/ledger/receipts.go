@@ -110,6 +110,9 @@ func (l *Ledger) receive(ln *lane, receipt *msg.Receipt, pass *Pass) {
 	if o.Mandate != receipt.Mandate || !advances && !corrects {
 		return
 	}
+	if o.GivenUp && !slices.ContainsFunc(o.History, func(e *Event) bool { return e.State == msg.State_SEALED }) {
+		l.haltForUnsent(ln, receipt) // it was sealed in entries that are lost
+	}
 	switch receipt.State {
 	case msg.State_ON_BOARD:
 	case msg.State_EXECUTED, msg.State_CANCELLED:
@@ -140,14 +143,18 @@ func (l *Ledger) receive(ln *lane, receipt *msg.Receipt, pass *Pass) {
 // receiveAnothers takes a receipt for a command that had o's serial, but was not o. That
 // happens when the ledger is an old copy, and has given the serials that it lost to new orders.
 func (l *Ledger) receiveAnothers(ln *lane, o *Order, receipt *msg.Receipt, pass *Pass) {
-	if mandate, live := l.mandates.Current(l.self, ln.satellite); live && receipt.Mandate == mandate {
-		l.halt(fmt.Sprintf("satellite %d has had order %d, which this ledger never sent it: it is an old copy, or its key is stolen",
-			ln.satellite, o.Serial))
-	}
+	l.haltForUnsent(ln, receipt)
 	// The satellite will never answer for o, so nobody can say more of it than this.
 	if int(o.Satellite) == ln.satellite && o.Mandate == receipt.Mandate && o.sealed() && o.Window().End <= l.Now() {
 		l.receive(ln, &msg.Receipt{
 			Order: o.Serial, Mandate: o.Mandate, Start: o.Start, AheadS: o.aheadS(), State: msg.State_EXPIRED, Reason: msg.Reason_NO_RECORD,
 		}, pass)
+	}
+}
+
+func (l *Ledger) haltForUnsent(ln *lane, receipt *msg.Receipt) {
+	if mandate, live := l.mandates.Current(l.self, ln.satellite); live && receipt.Mandate == mandate {
+		l.halt(fmt.Sprintf("satellite %d has had order %d, which this ledger never sent it: it is an old copy, or its key is stolen",
+			ln.satellite, receipt.Order))
 	}
 }

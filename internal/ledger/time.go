@@ -72,6 +72,7 @@ func (l *Ledger) setBack(to int64, by string) {
 	t := l.totals
 	t.Now, t.LeaptS, t.LeaptAt = to, max(to-l.Settled(), 0), to
 	t.SweepAfter, t.OverruledUntil = 0, min(t.OverruledUntil, to+dayS)
+	t.VouchedAt = min(t.VouchedAt, to)
 	// Partners have turned down the timetables that were so far ahead.
 	l.store.DeleteRange(key(timetablePrefix, uint64(l.hour()+2*ScheduleHours+1)), key(timetablePrefix+1))
 	t.ScheduledTo = l.firstUnscheduled(l.hour())
