@@ -32,8 +32,8 @@ func (n *nation) checkDelivered(o *ledger.Order) {
 			switch {
 			case f.Do == record.Skew && slices.Contains(f.Satellites, satellite):
 				return f.To >= run.Wall(o.History[sealed].At) // a leap ends what is on board, however far off its window
-			case n.marked && f.Do == record.Rollback && len(f.Nations) > 0 && n.restarted(satellite, to):
-				return f.From <= to // to satellites that nation is down for good, and ending safe mode may need its word
+			case n.marked && len(n.nations) == 2 && f.Do == record.Rollback && len(f.Nations) > 0 && n.restarted(satellite, to):
+				return f.From <= to // the restored nation is down for good, and the other alone is no majority to end safe mode
 			case f.To < from:
 				return false
 			case slices.Contains(f.Satellites, satellite), f.Do == record.Skew && slices.Contains(f.Nations, n.index):
