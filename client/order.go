@@ -67,6 +67,8 @@ const (
 	Expired   State = "expired"
 	Cancelled State = "cancelled"
 	Refused   State = "refused"
+	// Unknown is what a nation that was restored from a backup says of an order that was open then.
+	Unknown State = "unknown"
 )
 
 // Ended reports whether nothing more will happen to an order in this state.
@@ -79,7 +81,7 @@ type Order struct {
 	ID     string `json:"id"`
 	Nation int    `json:"nation"`
 	Serial uint64 `json:"serial" doc:"The number by which partners and satellites know the order"`
-	State  State  `json:"state" enum:"queued,held,accepted,sealed,on_board,executed,expired,cancelled,refused"`
+	State  State  `json:"state" enum:"queued,held,accepted,sealed,on_board,executed,expired,cancelled,refused,unknown"`
 	Reason string `json:"reason,omitempty" doc:"Why it was refused, is queued or expired, such as no_time or revoked"`
 	Advice string `json:"advice,omitempty" doc:"The reason as a sentence, with what would work"`
 

@@ -24,11 +24,27 @@ Disks that are all rolled back by hand carry no mark. That is bug 71.
 ## Tests
 `TestARestoredNationDoesNotGrantWhatItGaveAway`, `TestARestoreBringsNoRevokedTokenBack` and `TestARestoredNationDoesNotCallAnOrderThatRanExpired` on real processes;
 `TestAHaltedNationEndsNoOrderThatMayRun` and the rest of `ledger/halt_test.go`; `TestARestoredNationGrantsNothingAndEndsNothingFalsely` in the simulator.
-The scenario `old-backup` now allows a restored nation no grant at all. On seeds 31 and 77 it made none, and no ending was false. The 22 and 5 overlaps that
-were left were all of the other nation, whose disks that scenario rolls back by hand.
+The scenario `old-backup` now allows a restored nation no grant at all. On seeds 31 and 77 it made none, and no ending was false.
 
 ## Cost
 Even an idle nation needs an administrator after a restore, and new tokens. One that has been shown a loss can't be overruled. During a halt
 that a thief has forged, orders end `no_record` where they used to have a reason. To a satellite, a restored nation is one that is down: it may have lost a vote,
 so it doesn't count towards the majority that ends safe mode. A satellite that restarts then runs nothing for the partner in an Accord of two, nor for
 a nation whose revocation the restored one's vote could have carried. The ledger's version is 6.
+
+## Review
+Every violation that was left in `old-backup` was traced. Not all were bug 71's.
+- **A restored nation said that it held quota that it had given away:** 3 of 9 violations of `quota_sum` on seed 31. The other 6 went away without the
+  nation that was rolled back by hand, which went on saying so after it had halted. A halted nation now answers 503 for quota and opportunities.
+- **It showed an order as standing whose cancellation had been answered,** and whose seconds had gone to another: 1 of 18 overlaps on seed 77. It now shows
+  the backup's open orders as `unknown`, a new state in the API (`TestARestoredNationDoesNotShowACancelledOrderAsStanding`). STAPI has no such status, and shows the last dated one.
+- **`boreal overrule` twice beat the proof of a loss,** since the second passed for the overruling of a thief. That is now refused for a horizon and an hour, which is
+  as far as lost grants can reach. So a thief who forges a halt just after a restore stops the nation for that long.
+- **A receipt for an order that the backup never sealed halted nothing** once the order had been given up (`TestAReceiptForAnOrderThatTheBackupNeverSealedIsProofOfALoss`).
+
+After that, seed 77 broke only `no_overlap`, 8 times, each by a grant of the nation that was rolled back by hand, before it could know. In that time it can still break `quota_sum` too.
+A wrong overruling during a cut still grants quota twice: nothing can check that word.
+
+The check `no_record` excused every order of a ledger that stayed old. It now excuses only those that ended during its halt, and has a plant. The simulator's excuse
+for a restarted satellite was needed in 6 of 300 runs with a restore, all in Accords of two, and is now confined to those. `TestAnAdministratorCanOverruleAHalt` has all that
+left `TestANationRestoredFromAnOldBackupHalts`, and the rewritten reproduction asks more than the first did. Taking out the mark, the revoking of tokens or either rule on endings fails a test.

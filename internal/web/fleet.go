@@ -74,7 +74,7 @@ func (s *server) getQuota(ctx context.Context, q *quotaQuery) (client.Quota, err
 	if wrong := cmp.Or(wrong, checkIndex("satellite", q.Satellite, len(s.charter.Satellites))); wrong != nil {
 		return quota, wrong
 	}
-	if err := s.catchUp(ctx); err != nil {
+	if err := s.catchUpOnQuota(ctx); err != nil {
 		return quota, err
 	}
 	// One hour at a time, since orders wait while the ledger is being read.

@@ -42,6 +42,17 @@ func (s *server) catchUp(ctx context.Context) error {
 	return s.stillLive(ctx)
 }
 
+// catchUpOnQuota fails for a halted nation, whose book may still show as its own what it has given away.
+func (s *server) catchUpOnQuota(ctx context.Context) error {
+	if err := s.catchUp(ctx); err != nil {
+		return err
+	}
+	if why := s.node.Status().Halted; why != "" {
+		return halted.say("this nation can't say who holds what, so ask a partner: %s", why)
+	}
+	return nil
+}
+
 // peek reads this replica's copy as it is. Orders wait meanwhile.
 func (s *server) peek(read func(*ledger.Ledger)) error {
 	return s.node.Peek(func(l *ledger.Ledger) error { read(l); return nil })

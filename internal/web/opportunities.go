@@ -36,7 +36,7 @@ func (s *server) listOpportunities(ctx context.Context, q *opportunityQuery) (pa
 	request := &ledger.Request{
 		Id: "trial", Target: &msg.Point{LonDeg: q.Lon, LatDeg: q.Lat}, DurationS: q.DurationS, EnergyJ: q.EnergyJ, StorageMb: q.StorageMB,
 	}
-	if err := cmp.Or(request.Check(s.charter), s.catchUp(ctx)); err != nil {
+	if err := cmp.Or(request.Check(s.charter), s.catchUpOnQuota(ctx)); err != nil {
 		return page, err
 	}
 

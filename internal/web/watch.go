@@ -85,7 +85,7 @@ func (s *server) watch(w http.ResponseWriter, r *http.Request) {
 			if filter.id != "" {
 				steps = len(o.History)
 			}
-			data, _ := json.Marshal(viewOrderWithHistory(o, s.nation, s.node.Now()), leniently)
+			data, _ := json.Marshal(s.doubted(viewOrderWithHistory(o, s.nation, s.node.Now())), leniently)
 			fmt.Fprintf(out, "event: order\ndata: %s\n\n", data)
 		}
 		if http.NewResponseController(w).Flush() != nil {

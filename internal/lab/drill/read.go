@@ -73,6 +73,9 @@ func recordedSeconds(runs []client.Run) (seconds []record.Seconds) {
 
 func (d *drill) readHoldings(ctx context.Context, k *desk, satellites []int) error {
 	const hours = 4
+	if status, err := k.client.Status(ctx); err == nil && status.Halted != "" {
+		return nil // it doesn't say what it holds
+	}
 	for _, satellite := range satellites {
 		quota, err := k.client.Quota(ctx, satellite, time.Time{}, hours)
 		if err != nil {

@@ -55,11 +55,39 @@ func TestARestoredNationDoesNotGrantWhatItGaveAway(t *testing.T) {
 	if order, err := desk.Order(tr.ctx(), "lost"); client.CodeOf(err) != client.CodeHalted {
 		t.Errorf("asked for an order that it has lost, it says %+v, %v", order, err)
 	}
+	if quota, err := desk.Quota(tr.ctx(), 0, hour, 1); client.CodeOf(err) != client.CodeHalted {
+		t.Errorf("asked who holds what it gave away, it says %+v, %v", quota, err)
+	}
+	if page, err := desk.Opportunities(tr.ctx(), client.Search{}); client.CodeOf(err) != client.CodeHalted {
+		t.Errorf("asked on whose quota a place can be imaged, it says %+v, %v", page, err)
+	}
 
 	heal()
 	tr.awaitStatus(0, "a partner's proof", func(s client.Status) bool { return strings.Contains(s.Halted, "a partner holds") })
 	if status, err := desk.Overrule(tr.ctx(), "a mistake"); client.CodeOf(err) != client.CodeConflict {
 		t.Errorf("an overruling against the proof got %+v, %v", status, err)
+	}
+}
+
+func TestARestoredNationDoesNotShowACancelledOrderAsStanding(t *testing.T) {
+	tr := start(t, launch.Config{Size: charter.Size{Nations: 1, Replicas: 1}})
+	request := during("withdrawn", tr.hour(30), 1)
+	tr.granted(0, request)
+	restore := tr.backUp()
+	_, err := tr.desks[0].Cancel(tr.ctx(), request.ID)
+	tr.must(err)
+	restore()
+
+	got, err := tr.desks[0].Order(tr.ctx(), request.ID)
+	tr.must(err)
+	again, err := tr.desks[0].Submit(tr.ctx(), request)
+	tr.must(err)
+	page, err := tr.desks[0].Orders(tr.ctx(), client.OrderFilter{})
+	tr.must(err)
+	for how, order := range map[string]client.Order{"read": got, "sent again": again, "listed": page.Items[0]} {
+		if order.State != client.Unknown {
+			t.Errorf("%s, it is %s", how, order.State)
+		}
 	}
 }
 

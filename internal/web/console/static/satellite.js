@@ -35,10 +35,11 @@ export function open(root, parameters, signal) {
     const within = { satellite: number, from: stamp(fromS), to: stamp(toS), limit: 5000 };
     const hours = Math.max(budgetHours, Math.ceil(toS / 3600) - Math.floor(fromS / 3600));
     // Passes and our own orders don't come from the mirror, so they are drawn while it refills.
-    let refilling;
+    let refilling, halted;
     const meanwhile = nothing => problem => {
-      if (!problem.refilling) throw problem;
-      refilling = problem;
+      if (problem.refilling) refilling = problem;
+      else if (problem.code === 'halted') halted = true;
+      else throw problem;
       return nothing;
     };
     const [quota, passes, orders, claims] = await Promise.all([
@@ -48,7 +49,8 @@ export function open(root, parameters, signal) {
     view = { fromS, toS, hours: quota.hours, passes, claims: [...claims, ...orders.map(order => ({ ...order, start: order.window.start }))] };
     const { kind, energy_j, storage_mb, altitude_km } = live.satellites[number];
     show(about, `${kind}, ${Math.round(altitude_km)} km up; ${energy(energy_j)} and ${storage(storage_mb)} an hour for all nations`);
-    show(budgets, refilling ? h('p.empty', 'Holdings and partners’ orders show again once this replica has caught up.') : budgetTable(quota.hours.slice(0, budgetHours)));
+    const missing = halted ? 'A halted nation can’t say who holds what.' : refilling && 'Holdings and partners’ orders show again once this replica has caught up.';
+    show(budgets, missing ? h('p.empty', missing) : budgetTable(quota.hours.slice(0, budgetHours)));
     draw();
     if (refilling) throw refilling; // for the alarm
   });
