@@ -206,6 +206,8 @@ func (k *Keeper) steer(m Moment, shown span, agreed bool, kept []span) {
 		k.setTo(m, shown)
 	case k.state != set && len(kept) > 0:
 		k.setTo(m, slices.MinFunc(kept, byEarliest))
+	case k.state == guessed && shown.latest < own.earliest-m.toleranceMs():
+		// The clocks are still behind, though they may have passed a ledger that stands still.
 	case k.state != set && m.behindLedger(shown):
 		if k.state == unset && agreed {
 			k.guess(m)

@@ -396,3 +396,14 @@ func TestOneMachineWhoseClocksBothLeapMovesNothing(t *testing.T) {
 		t.Errorf("once it is alone, it tells %+v", g.tell(0))
 	}
 }
+
+// The ledger stands still, as it does while disks hang, until the slow clocks have passed it.
+func TestClocksThatWereBehindTheLedgerAreNotBelievedForOvertakingIt(t *testing.T) {
+	g := running(t)
+	g.skew(-900, 0, 1, 2)
+	g.outage(600)
+	g.wait(5)
+	g.nowMs += 400_000
+	g.wait(2)
+	g.expect(-600, UnknownS)
+}
