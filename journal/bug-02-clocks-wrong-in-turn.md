@@ -19,3 +19,7 @@ The rules are in the pure package `timekeeping`.
 
 ## Cost
 A replica that hears too few siblings for a majority answers 503 after 10 s, or at once if its two clocks disagree. Replicas' readings have three more fields.
+
+## Review
+Reading the keeper for stale readings, pauses and old marks found no way to make a majority of clocks that were wrong in turn.
+`TestTheTrueTimeIsWithinTheDoubt` has the same six cases and the same exact answers as before it moved.

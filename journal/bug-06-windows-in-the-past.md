@@ -19,3 +19,8 @@ and with real processes `TestTheFirstOrdersAfterAnOutageGetWindowsThatAreStillTo
 ## Cost
 After a start, a command waits up to 2 s for the time, and then gets 503. If all the machines have restarted and a sibling is
 unheard, the others wait a second for it.
+
+## Review
+The slow-links test is stricter than its reproduction, since it now demands an answer. The outage test waits for the same 9,000 s by the mission
+clock. The dropped reproductions asked the same of a batch without a time, and of a restart of all replicas.
+A nation that is really late, and has neither partners nor an administrator to confirm it, still grants windows that have passed; they end `missed`.

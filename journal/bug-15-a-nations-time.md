@@ -34,3 +34,12 @@ no longer followed. It now moves the Accord's true clock by the same steps, and 
 New fields in batches, orders, lanes and segments, a new command and route, and a call between nations, which each replica makes to each
 partner every 5 s. After all of a nation's machines have restarted, records are kept longer by the length of the outage, for 30 days.
 A true leap, as when all the machines are frozen, needs partners or an administrator. Until then the nation is late.
+
+## Review
+Two faults followed a `set-time`, and are mended. One order that a leap had dated stopped the sweep of all later orders for as long as the leap was,
+so the disk would fill (`TestOrdersThatALeapDatedHoldUpNoRetention`). An order that was queued in a leap of over 68 years, such as one era of NTP, halted the nation once it ran
+(`TestAnOrderThatWasQueuedInALongLeapHaltsNothing`). [Bug 104](bug-104-days-of-doubt.md) is new, and open. All else that forgets records goes by `Settled`, or allows for the leap.
+
+The walk let any stranded `no_record` order overlap others. It now allows that only of one that never ran. A stranded order that did run shows a window
+later than those of the orders after it, although it ran before them. `TestANationAwayForLongerThanTheLogsReachMissesNothingInForce` checks what it did.
+The reproduction of one wrong time could never pass, and its successor checks more.

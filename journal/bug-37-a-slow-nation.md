@@ -24,3 +24,11 @@ until partners are heard would let their silence stop a nation. Satellites that 
 
 ## Cost
 A lying majority of the nations can raise the doubt, and so cost a nation its orders on satellites that restart meanwhile. So many could revoke it anyway.
+
+## Review
+Clocks that were known to be behind were believed, with no doubt, once they had overtaken a ledger that stood still. They must now reach the guess,
+which runs on (`TestClocksThatWereBehindTheLedgerAreNotBelievedForOvertakingIt`).
+
+The bug also has a mirror image, which is open. A nation and a satellite are ahead, and an order runs early while the nation is down. If the nation comes back
+with right clocks after an outage that is longer than the leap, its ledger only goes forward, and sends the order to an empty boot again.
+It can't tell such a leap from an earlier outage. `TestNoOrderRunsTwiceThoughAnOutageHidesAWholeLeap` is expected to fail.

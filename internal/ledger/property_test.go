@@ -146,8 +146,8 @@ func (w *walk) check() {
 		var lane []*ledger.Order
 		for _, o := range w.orders(n) {
 			w.checkOutcome(n, o)
-			// The time was set back, and its window is beyond the horizon. No satellite has it any more.
-			stranded := o.SetBackTo != 0 && o.Start > o.SetBackTo+w.charter.HorizonS
+			// The time was set back, and its window is beyond the horizon. Its seconds are free only if it never ran.
+			stranded := o.SetBackTo != 0 && o.Start > o.SetBackTo+w.charter.HorizonS && w.ran[[2]uint64{uint64(n), o.Serial}] == 0
 			if !o.State.Claims() && (o.Reason != msg.Reason_NO_RECORD || stranded) {
 				continue
 			}

@@ -32,6 +32,15 @@ func (l *Ledger) Era() uint64 { return l.totals.Era }
 // Settled is the time by which records are forgotten: Now, less the leaps that may yet be undone.
 func (l *Ledger) Settled() int64 { return l.totals.Now - l.totals.LeaptS }
 
+// noLaterThan returns the time from which a record's retention counts. A date that is still to come
+// was given by a time that has since been set back, and would hold up the sweep of all later records.
+func (l *Ledger) noLaterThan(dated int64) int64 {
+	if dated > l.Now() {
+		return l.totals.LeaptAt
+	}
+	return dated
+}
+
 // advance moves the ledger's time forward, if now is later.
 func (l *Ledger) advance(now, countedFrom int64) {
 	t, was := l.totals, l.hour()

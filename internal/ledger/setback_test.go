@@ -1,0 +1,101 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/knownbug"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/onboard"
+)
+
+func TestOrdersThatALeapDatedHoldUpNoRetention(t *testing.T) {
+	w := newWorld(t)
+	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Policy{Policy: &ledger.Policy{RetentionS: dayS}}}).Err)
+	refuse := func() { w.order(0, &ledger.Request{DurationS: 1, EnergyJ: 1 << 30}) }
+	w.leap(0, yearS)
+	refuse()
+	w.must(w.setTime(0))
+	refuse()
+
+	if w.wait(w.now + w.charter.HorizonS + dayS - 1); len(w.orders(0)) != 2 {
+		t.Errorf("within the retention there is only %v", w.orders(0))
+	}
+	if w.wait(w.now + hourS); len(w.orders(0)) > 0 {
+		t.Errorf("past the retention there is still %v", w.orders(0))
+	}
+	for _, o := range (ledger.Archive{Reader: w.nations[0].store}).Search(ledger.Search{During: &escrow.Run{End: w.now + 2*yearS}}) {
+		if o != nil {
+			t.Errorf("a list by time still has %v", o)
+		}
+	}
+}
+
+// A time server that counts in the wrong era of NTP is 136 years ahead.
+func TestAnOrderThatWasQueuedInALongLeapHaltsNothing(t *testing.T) {
+	w := newWorld(t)
+	w.leap(0, 1<<32)
+	w.order(0, &ledger.Request{Id: "a", DurationS: 1, Queue: true, EnergyJ: w.charter.Share(0, 0).EnergyJ + 1})
+	w.must(w.setTime(0))
+	w.must(w.give(1, &ledger.Give{Id: "gift", Hour: w.now/hourS + 1, EnergyJ: 1}).Err)
+	w.must(w.hear(0, 1, false))
+	w.pass(0)
+	w.wait(w.now + 2*hourS)
+	w.pass(0)
+	if o := w.orders(0)[0]; o.State != msg.State_EXECUTED || w.nations[0].Halted() != "" {
+		t.Errorf("the order is %s, and the halt %q", o.State.Word(), w.nations[0].Halted())
+	}
+}
+
+// A nation and a satellite are ahead. The nation's clocks are mended in an outage that is longer than
+// the leap, so its ledger only goes forward, and nobody sets the time.
+func TestNoOrderRunsTwiceThoughAnOutageHidesAWholeLeap(t *testing.T) {
+	if knownbug.Open(t, 37, `it ran 2 times`) {
+		return
+	}
+	const aheadS = 900
+	w, runs := newWorld(t), 0
+	w.onEntry = func(e onboard.Entry) {
+		if e.Event == onboard.Executed {
+			runs++
+		}
+	}
+	o := w.order(0, &ledger.Request{Id: "a", DurationS: 1, NotBefore: w.now + 2*hourS})
+	w.leap(0, aheadS)
+	w.skewS = aheadS
+	w.pass(0)
+	w.standStill(0, o.Start-aheadS+1)
+
+	w.nations[0].leadS, w.skewS = 0, 0
+	w.reboot(onboard.Disk{})
+	w.pass(0)
+	w.pass(1)
+	if w.wait(w.now + hourS); runs != 1 {
+		t.Errorf("it ran %d times", runs)
+	}
+}
+
+// The nation's time is right, but its machines' clocks say for days that it may be a year later.
+func TestOrdersStillRunAfterDaysOfDoubt(t *testing.T) {
+	if knownbug.Open(t, 104, `it is expired, missed`) {
+		return
+	}
+	w := newWorld(t)
+	pass := func() {
+		w.tick(0)
+		report := w.uplink(0, w.sign(0, w.nations[0].Draft(0, w.contact())))
+		downlink := &ledger.Command{Does: &ledger.Command_Downlink{Downlink: &ledger.Downlink{Report: report, Pass: new(ledger.Pass)}}}
+		w.commit(0, &ledger.Batch{Now: w.now, DoubtS: yearS, Commands: []*ledger.Command{downlink}})
+	}
+	for day := range 6 {
+		w.order(0, &ledger.Request{DurationS: 1})
+		pass()
+		pass()
+		w.wait(w.now + dayS)
+		pass()
+		if o := w.orders(0)[day]; o.State != msg.State_EXECUTED {
+			t.Fatalf("on day %d it is %s, %s", day, o.State.Word(), o.Reason.Word())
+		}
+	}
+}
