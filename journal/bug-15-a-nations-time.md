@@ -38,7 +38,7 @@ A true leap, as when all the machines are frozen, needs partners or an administr
 ## Review
 Two faults followed a `set-time`, and are mended. One order that a leap had dated stopped the sweep of all later orders for as long as the leap was,
 so the disk would fill (`TestOrdersThatALeapDatedHoldUpNoRetention`). An order that was queued in a leap of over 68 years, such as one era of NTP, halted the nation once it ran
-(`TestAnOrderThatWasQueuedInALongLeapHaltsNothing`). [Bug 104](bug-104-days-of-doubt.md) is new, and open. All else that forgets records goes by `Settled`, or allows for the leap.
+(`TestAnOrderThatWasQueuedInALongLeapHaltsNothing`). [Bug 104](bug-104-days-of-doubt.md) is new, and open. Votes apart, all else that forgets records goes by `Settled`, or allows for the leap.
 
 The walk let any stranded `no_record` order overlap others. It now allows that only of one that never ran. A stranded order that did run shows a window
 later than those of the orders after it, although it ran before them. `TestANationAwayForLongerThanTheLogsReachMissesNothingInForce` checks what it did.
