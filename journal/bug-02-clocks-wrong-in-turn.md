@@ -23,3 +23,4 @@ A replica that hears too few siblings for a majority answers 503 after 10 s, or 
 ## Review
 Reading the keeper for stale readings, pauses and old marks found no way to make a majority of clocks that were wrong in turn.
 `TestTheTrueTimeIsWithinTheDoubt` has the same six cases and the same exact answers as before it moved.
+`TestClocksThatGoWrongInTurnMakeNoMajority` passed with readings that never expire, because the kept clocks hid that. It now checks the majority itself.

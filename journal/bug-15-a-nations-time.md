@@ -43,3 +43,4 @@ so the disk would fill (`TestOrdersThatALeapDatedHoldUpNoRetention`). An order t
 The walk let any stranded `no_record` order overlap others. It now allows that only of one that never ran. A stranded order that did run shows a window
 later than those of the orders after it, although it ran before them. `TestANationAwayForLongerThanTheLogsReachMissesNothingInForce` checks what it did.
 The reproduction of one wrong time could never pass, and its successor checks more.
+`TestAnAdministratorUndoesALeap` fails if `Settled` ignores leaps, and the test of a bad time server fails if `time.json` is ignored.
