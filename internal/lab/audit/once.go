@@ -58,12 +58,18 @@ func runsOnce(e *evidence, f *Finding) {
 }
 
 // ownerWasWrong reports whether one fault had set most of an owner's clocks wrong, and another its
-// satellite's, before an order ran. Lateness is bounded by the owner's word, and nothing on board
-// could then know better.
+// satellite's, during the boot in which an order ran. Lateness is bounded by the owner's word to that
+// boot, and nothing on board could then know better.
 func (e *evidence) ownerWasWrong(ran *onboard.Entry) bool {
 	var owner, satellite bool
+	var booted time.Duration
+	for _, entry := range e.logs[ran.Satellite] {
+		if entry.Event == onboard.Booted && entry.Boot == ran.Boot {
+			booted = e.logged(entry)
+		}
+	}
 	for _, f := range e.Faults {
-		if f.Do == record.Skew && f.From <= e.logged(ran) {
+		if f.Do == record.Skew && f.From <= e.logged(ran) && f.To >= booted {
 			owner = owner || slices.Contains(f.Nations, ran.Nation) && 2*len(f.Replicas) > len(e.Charter.Nations[ran.Nation].Replicas)
 			satellite = satellite || slices.Contains(f.Satellites, ran.Satellite)
 		}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/lab/record"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
@@ -16,7 +17,7 @@ import (
 func (n *nation) checkDelivered(o *ledger.Order) {
 	sealed := slices.IndexFunc(o.History, func(e *ledger.Event) bool { return e.State == msg.State_SEALED })
 	if sealed < 0 || o.Reason != msg.Reason_MISSED && o.Reason != msg.Reason_NO_RECORD || n.charter.UplinkBitS < ampleBitS ||
-		n.satellites[o.Satellite].sawOpenVotes {
+		n.satellites[o.Satellite].mayDoubt(n.index, o.Start) {
 		return
 	}
 	const margin = 4 * time.Second
@@ -31,7 +32,8 @@ func (n *nation) checkDelivered(o *ledger.Order) {
 		disturbs := func(f record.Fault) bool {
 			switch {
 			case f.Do == record.Skew && slices.Contains(f.Satellites, satellite):
-				return f.To >= run.Wall(o.History[sealed].At) // a leap ends what is on board, however far off its window
+				// A leap ends what is on board, however far off its window.
+				return f.From <= max(ended, to)+margin && (f.To >= from || n.endedDuring(f, o))
 			case n.marked && len(n.nations) == 2 && f.Do == record.Rollback && len(f.Nations) > 0 && n.restarted(satellite, to):
 				return f.From <= to // the restored nation is down for good, and the other alone is no majority to end safe mode
 			case f.To < from:
@@ -53,5 +55,23 @@ func (n *nation) checkDelivered(o *ledger.Order) {
 func (w *world) restarted(satellite int, by time.Duration) bool {
 	return slices.ContainsFunc(w.record.SatelliteLog, func(e onboard.Entry) bool {
 		return e.Satellite == satellite && e.Event == onboard.Booted && e.Boot != onboard.Launch && w.record.Run.Logged(e.WallMs, e.At) <= by
+	})
+}
+
+// endedDuring reports whether its satellite gave up on an order while a fault lasted.
+func (n *nation) endedDuring(f record.Fault, o *ledger.Order) bool {
+	return slices.ContainsFunc(n.record.SatelliteLog, func(e onboard.Entry) bool {
+		at := n.record.Run.Logged(e.WallMs, e.At)
+		return (e.Event == onboard.Expired || e.Event == onboard.Refused) && e.Nation == n.index && e.Command.Order == o.Serial &&
+			f.From-time.Millisecond <= at && at <= f.To
+	})
+}
+
+// mayDoubt reports whether open votes may rightly keep an order in safe mode. They must be against its
+// owner, or against a nation that gave quota that it may rest on.
+func (s *satellite) mayDoubt(owner int, start int64) bool {
+	return s.votedAgainst[owner] || slices.ContainsFunc(s.record.SatelliteLog, func(e onboard.Entry) bool {
+		return e.Event == onboard.DeedApplied && e.Satellite == s.index && s.votedAgainst[e.Nation] &&
+			(e.Deed.Hour == start/escrow.HourS || e.Deed.Hour == start/escrow.HourS+1)
 	})
 }

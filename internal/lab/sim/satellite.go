@@ -27,7 +27,7 @@ type satellite struct {
 	loaded       map[loading]bool
 	knownAtBoot  [][]*escrow.Ruling // by nation
 	afterNextRun func()
-	sawOpenVotes bool // which may rightly keep a mandate in safe mode
+	votedAgainst map[int]bool // the nations against which it has been told of an open vote
 
 	// All that ever went over the air, for stations to replay.
 	segments []*msg.Signed
@@ -44,6 +44,7 @@ type loading struct {
 
 func (w *world) launch(config onboard.Config) *satellite {
 	s := &satellite{process: process{world: w, index: config.Satellite}, config: config, disk: onboard.Disk{}, loaded: map[loading]bool{}}
+	s.votedAgainst = map[int]bool{}
 	s.start(onboard.Launch)
 	w.every(beat, s.whileUp(s.advance))
 	return s
@@ -107,7 +108,9 @@ func (s *satellite) checkRulingsAreBack(signed *msg.Signed) {
 	segment, err := msg.DecodeSegment(signed)
 	must(err)
 	nation := int(segment.Nation)
-	s.sawOpenVotes = s.sawOpenVotes || len(segment.OpenVotes) > 0
+	for _, vote := range segment.OpenVotes {
+		s.votedAgainst[int(vote.Nation)] = true
+	}
 	if s.boot == onboard.Launch || segment.Boot != s.boot || len(s.knownAtBoot[nation]) == 0 {
 		return
 	}
