@@ -20,3 +20,7 @@ ran in all three. Also `TestASatelliteThatHasFlownCannotBeFounded` and `TestAnOl
 
 ## Cost
 A command line with `--found` is refused. The launcher runs one more command for each satellite's process, at the first start.
+
+## Review
+A second founding with no trace of the first is open: `TestASatelliteThatIsFoundedTwiceRunsNoCancelledOrder`. So is a folder that is put back within ten minutes of its founding,
+if the log is gone too. A launch is by definition a start that asks nobody, so the only cure is not to found, and the unit in `deploy/` doesn't.

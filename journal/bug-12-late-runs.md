@@ -33,3 +33,11 @@ The stories `a-window-past-for-its-owner` and `an-empty-disk-and-a-wrong-clock` 
 Orders that would have run late are missed. After a restart, one of the satellite's reports must reach the owner's ledger within the leeway, as one
 reply already had to reach the satellite. While an owner's replicas disagree on the time, that doubt counts against the leeway. At 60 times real speed a
 host may be 1.3 s late, not 2 s. A segment grows by about 11 bytes, and a report by 4.
+
+## Review
+An owner's ceiling binds only its own orders, and moves the time on board only with a majority and the clock. A thin uplink doesn't raise it, since it is dated by the downlink.
+Two parts stay open, with expected failures: `TestALateHostStartsNoTwoOrdersTogether` and `TestASatelliteThatWasFrozenRunsNothingLate`.
+After a restart, the way of the best report counts against a late host's 1.3 s, and can take half of it before the satellite asks again.
+
+The two stories did expect late runs, and still show that nothing runs twice. `late` and `TestStateStopsGrowing` gave times that no owner would, and check the same as before.
+The auditor excused a late run for ever once the owner's and the satellite's clocks had been wrong. Both must now have been so during that boot.

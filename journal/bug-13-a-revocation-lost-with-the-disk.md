@@ -26,3 +26,7 @@ After a restart, each nation with an open vote against a mandate means one more 
 That lasts 33 days from a vote that doesn't carry, and longer while some partner is not heard.
 Segments to a satellite that has ever restarted grow by 40 bytes for each nation that their sender has an open vote against. To keep that
 bound, several votes against one nation go as one, which counts for any motion. The wire version is 4.
+
+## Review
+False votes, replays and new keys did no more than silence does. A voter that hides its vote still defeats the rule, which `TestARevocationOutlivesTheDiskThoughAVoterHidesItsVote`
+shows as an expected failure. The story `an-old-disk` only logs a line earlier: two nations had been heard by then.

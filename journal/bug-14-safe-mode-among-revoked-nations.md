@@ -25,3 +25,8 @@ has voted and no certificate shows, safe mode rightly lasts (seed 1322226). The 
 ## Cost
 A thief of a revoked nation's key can now answer for that nation in safe mode, and hide how it voted. That helps only another revoked
 nation, whose certificate the satellite has lost and none of the others that it hears knows of or voted for.
+
+## Review
+The wait for a silent majority is needed, and `TestSafeModeEndsThoughTheRevokedNationsAreSilent` shows it as an expected failure.
+One open vote excused every nation's orders on a satellite in `grants_run`. It must now be against the order's owner or a nation that gave quota in its hour.
+The excuse for withheld replies covers only the contact in which they were, and stays.

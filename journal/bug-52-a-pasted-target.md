@@ -19,3 +19,6 @@ owner's key could still have replayed every ciphertext that stations had recorde
 ## Cost
 No bytes on the uplink. Each end encodes and hashes the commands once more, in segments that have targets. The ciphertext's label is now
 `boreal targets 2`, so a node and a satellite from either side of this change can't exchange targets.
+
+## Review
+Nothing broke. What the hash leaves out (the boot, the times, the deeds) lets a ciphertext serve only the same owner's same commands. Other tests changed only in their calls.

@@ -153,7 +153,7 @@ func (c *Computer) restoreOutcome(key string, value []byte) error {
 }
 
 // past returns a time that has passed by an owner's clock as well as by ours, and that most owners
-// allow for. Old records are dropped by it, so that clocks that leap ahead can't make the satellite
+// vouch for. Old records are dropped by it, so that clocks that leap ahead can't make the satellite
 // forget them early.
 func (c *Computer) past() int64 { return min(c.now, c.lastWritten) }
 

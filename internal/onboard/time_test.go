@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/msg"
 )
 
@@ -161,4 +162,80 @@ func TestALeapAndALiarMakeTheSatelliteForgetNoDeed(t *testing.T) {
 	if c.Advance(leapt); len(c.book.Slots()) != 1 {
 		t.Error("the deed is gone")
 	}
+}
+
+// Order 2 runs a year ahead, and the owner's time is set back. Order 1 had not come on board by then.
+func TestALeapThatIsUndoneRunsNoLaneOutOfOrder(t *testing.T) {
+	const yearS = 365 * 24 * escrow.HourS
+	g := newGround(t)
+	c, _ := g.boot(t, Launch, g.start, nil)
+	ahead := g.command(2)
+	ahead.Start += yearS
+	c.Receive(Moment{Now: g.start + yearS, SetS: yearS}, g.sign(&msg.Segment{Written: g.start + yearS, Commands: []*msg.Command{ahead}}))
+	expectOutcome(t, c, yearS, Executed)
+
+	const laterS = 700
+	before, after := g.command(1), g.command(3)
+	before.Start, after.Start = before.Start+600, after.Start+600
+	log := c.Receive(Moment{Now: g.start + laterS}, g.sign(&msg.Segment{
+		Era: 1, Written: g.start + laterS, ReportedWatchS: laterS, ReportedBy: g.start + laterS, Commands: []*msg.Command{before, after},
+	})).Log
+	if len(log) != 2 || log[0].Event != Refused || log[1].Event != Loaded {
+		t.Fatalf("the satellite logged %+v", log)
+	}
+	expectOutcome(t, c, 0, Executed)
+}
+
+// In a fast trial, the host wakes the satellite only when two windows have opened.
+func TestALateHostStartsNoTwoOrdersTogether(t *testing.T) {
+	if knownbug.Open(t, 12, `both started at`) {
+		return
+	}
+	c, start := clockBehind(t, newGround(t), 0)
+	if log := c.Advance(Moment{Now: start + 20, GraceS: 118}).Log; len(log) == 2 && log[0].Event == Executed && log[1].Event == Executed {
+		t.Errorf("two owners' orders of 20 s both started at %d", log[0].At)
+	}
+}
+
+// A hypervisor stops all of the satellite's clocks for five minutes, so its next moment shows nothing of that.
+func TestASatelliteThatWasFrozenRunsNothingLate(t *testing.T) {
+	if knownbug.Open(t, 12, `started 300 s late`) {
+		return
+	}
+	const frozenS = 300
+	c, start := clockBehind(t, newGround(t), 0)
+	trueTime := start + frozenS
+	if started(c.Advance(Moment{Now: trueTime - frozenS})) {
+		t.Errorf("the order started %d s late", trueTime-start)
+	}
+}
+
+// The satellite starts a year ahead. Nation 1's station holds its first report to nation 0 for three
+// hours, so nation 0's ceiling allows for nation 1's lie.
+func TestADelayedReportAndALiarMakeTheSatelliteForgetNoDeed(t *testing.T) {
+	const boot, yearS, heldS = 1, 365 * 24 * escrow.HourS, 3 * escrow.HourS
+	g := newGround(t)
+	c, _ := g.boot(t, Launch, g.start, nil)
+	gift := &msg.Deed{Id: &msg.DeedID{Giver: 1, Mandate: 1, Number: 1}, Hour: (g.start+heldS)/escrow.HourS + 1, EnergyJ: 1}
+	disk := c.Receive(Moment{Now: g.start}, g.sign(&msg.Segment{Deeds: []*msg.Signed{g.accord.Sign(g.keys.Nations[1], gift)}})).Save
+	c, _ = g.boot(t, boot, g.start+yearS, disk)
+	later := Moment{Now: g.start + yearS + heldS}
+	c.Receive(later, g.sign(&msg.Segment{Boot: boot, Written: g.start + heldS, ReportedBy: g.start + heldS}))
+	c.Receive(later, g.sign(&msg.Segment{Nation: 1, Boot: boot, Written: g.start + 2*heldS}))
+	if c.Advance(later); len(c.book.Slots()) != 1 {
+		t.Error("the deed is gone")
+	}
+}
+
+// The clock leaps after a restart, and is set right before any owner has been heard.
+func TestTheFirstOwnerToBeHeardAfterALeapLosesNoOrder(t *testing.T) {
+	const boot = 1
+	g := newGround(t)
+	c, _ := g.boot(t, boot, g.start, nil)
+	c.Advance(Moment{Now: g.start + escrow.HourS, SetS: escrow.HourS})
+	first := g.sign(&msg.Segment{Boot: boot, Written: g.start, Commands: []*msg.Command{g.command(1)}})
+	for _, segment := range []*msg.Signed{first, g.sign(&msg.Segment{Nation: 1, Boot: boot, Written: g.start}), first} {
+		c.Receive(Moment{Now: g.start}, segment)
+	}
+	expectOutcome(t, c, 0, Executed)
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/onboard"
 )
@@ -38,31 +39,44 @@ func TestASatelliteIsLaunchedOnlyOnce(t *testing.T) {
 			return errors.Join(os.RemoveAll(c.DataDir), Found(c.DataDir, 0))
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			s, keys := launch(t)
-			start := s.clock.Now() + 600
-			original := uplink(s, keys, &msg.Segment{Commands: []*msg.Command{{Order: 1, Mandate: 1, Start: start, DurationS: 1}}})
-			lastReport(t, s, original)
-			cancel := uplink(s, keys, &msg.Segment{Commands: []*msg.Command{{Order: 1, Mandate: 1, Start: start, DurationS: 1, Cancel: true}}})
-			if got := lastReceipt(lastReport(t, s, cancel)).State; got != msg.State_CANCELLED {
-				t.Fatalf("the order is %v", got)
-			}
-			config := s.config
-			if err := errors.Join(s.disk.Close(), lose(&config)); err != nil {
-				t.Fatal(err)
-			}
+		t.Run(name, func(t *testing.T) { expectNoSecondLaunch(t, lose) })
+	}
+}
 
-			again, err := Open(config)
-			if err != nil {
-				t.Fatal(err)
-			}
-			defer again.disk.Close()
-			lastReport(t, again, original)
-			again.config.Clock.Set(clock.Setting{Mission: time.Unix(start, 0)})
-			if report := lastReport(t, again, (*onboard.Computer).Hail); lastReceipt(report).State == msg.State_EXECUTED {
-				t.Errorf("boot %d ran an order that was reported cancelled", report.Boot)
-			}
-		})
+// Nothing is left that shows the first launch.
+func TestASatelliteThatIsFoundedTwiceRunsNoCancelledOrder(t *testing.T) {
+	if knownbug.Open(t, 4, `ran an order that was reported cancelled`) {
+		return
+	}
+	expectNoSecondLaunch(t, func(c *Config) error {
+		c.LogDir = ""
+		return errors.Join(os.RemoveAll(c.DataDir), Found(c.DataDir, 0))
+	})
+}
+
+func expectNoSecondLaunch(t *testing.T, lose func(*Config) error) {
+	s, keys := launch(t)
+	start := s.clock.Now() + 600
+	original := uplink(s, keys, &msg.Segment{Commands: []*msg.Command{{Order: 1, Mandate: 1, Start: start, DurationS: 1}}})
+	lastReport(t, s, original)
+	cancel := uplink(s, keys, &msg.Segment{Commands: []*msg.Command{{Order: 1, Mandate: 1, Start: start, DurationS: 1, Cancel: true}}})
+	if got := lastReceipt(lastReport(t, s, cancel)).State; got != msg.State_CANCELLED {
+		t.Fatalf("the order is %v", got)
+	}
+	config := s.config
+	if err := errors.Join(s.disk.Close(), lose(&config)); err != nil {
+		t.Fatal(err)
+	}
+
+	again, err := Open(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer again.disk.Close()
+	lastReport(t, again, original)
+	again.config.Clock.Set(clock.Setting{Mission: time.Unix(start, 0)})
+	if report := lastReport(t, again, (*onboard.Computer).Hail); lastReceipt(report).State == msg.State_EXECUTED {
+		t.Errorf("boot %d ran an order that was reported cancelled", report.Boot)
 	}
 }
 
