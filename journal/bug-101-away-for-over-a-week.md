@@ -14,3 +14,7 @@ None yet. Owners could sign checkpoints ahead of time, for relays to keep. Until
 
 ## Cost
 None.
+
+## Review
+The description holds, and one direct contact does cure it. It was too narrow: a replica with an empty mirror is as far behind as can be. If no sibling
+has the mirror either, it gets none of a partner's orders through a relay that has begun to trim that log. The partner is then listed as `unheard`.

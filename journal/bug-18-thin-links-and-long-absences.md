@@ -28,4 +28,13 @@ since on a bare one gRPC has the kernel drop a connection whose window is full f
 
 ## Cost
 Six more days of log in each mirror: some 370 MiB at the reference load, going by the table in [mirroring-claims.md](mirroring-claims.md). A replica
-whose stream is stuck, while its connection carries other streams, is left after 30 s instead of 0.6 s; relays are tried meanwhile as before. No format changed.
+whose reads hang, while its connection carries other streams, is left after 3 s instead of 0.6 s; relays are tried meanwhile as before. No format changed.
+
+## Review
+The fix broke the 10 s promise in one case. A replica whose reads of its ledger hang still relays a third nation's claims from its mirror, so its line stays busy.
+A reader with no other way to that nation then waited the 30 s for its orders, where it had turned to a sibling in 0.6 s. Only the sender can tell this from a thin link,
+so it now ends a stream when a read of its own store takes 3 s (`TestAReplicaWhoseLedgerHangsIsLeftThoughItStillRelays`). A paused replica's line
+is silent, so it gets no grace. An owner that trickles on purpose holds back only its own news, and a relay that does is followed on the side.
+
+The changed tests are as strict as before. The two of refilling trim at the same edge of the new retention. The rig's listeners are now the kind that a replica uses,
+and its bare ones had a timeout that no replica has. The absence is 167 hours instead of 26, and fails if relays keep a day.

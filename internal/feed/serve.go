@@ -22,6 +22,7 @@ const heartbeatEvery = 200 * time.Millisecond
 var (
 	errNotCurrent = status.Error(codes.Unavailable, "this replica is out of touch with its group")
 	errNoSource   = status.Error(codes.Unavailable, "this replica does not hear that log either")
+	errStuck      = status.Error(codes.Unavailable, "this replica's disk does not answer")
 )
 
 // An allowance is how much one partner may make us read and sign.
@@ -43,6 +44,15 @@ type outlet struct {
 	allowance *allowance
 	at        uint64 // how far the partner has the log
 	backlog   backlog
+	alarm     *time.Timer // ends the stream; it runs only during a read
+}
+
+// read reports whether a read of our own store ended in time. If not, the stream is over. The
+// partner can't be left to notice: while our line is busy, it takes a stuck stream for a thin link.
+func (o *outlet) read(work func()) bool {
+	o.alarm.Reset(backlogSilence)
+	work()
+	return o.alarm.Stop()
 }
 
 // awaitTurn holds the next chunk back until it is due.
@@ -77,22 +87,37 @@ func (f *Feed) Follow(cursor *wire.Cursor, stream grpc.ServerStreamingServer[msg
 	out := &outlet{stream: stream, allowance: f.callers[caller.Nation][log.Kind], at: cursor.After}
 	select {
 	case out.allowance.streams <- struct{}{}:
-		defer func() { <-out.allowance.streams }()
 	default:
 		return status.Error(codes.ResourceExhausted, "your nation has too many streams open here")
 	}
+	ended := make(chan error, 2)
+	out.alarm = time.AfterFunc(time.Hour, func() { ended <- errStuck })
+	out.alarm.Stop()
+	go func() {
+		err := f.serve(ctx, caller.Nation, log, cursor, out)
+		<-out.allowance.streams // a read that hangs keeps its place, so that few can
+		ended <- err
+	}()
+	return <-ended
+}
+
+func (f *Feed) serve(ctx context.Context, caller int, log chain.Log, cursor *wire.Cursor, out *outlet) error {
 	if log.Kind == msg.Log_CLAIMS {
 		// It fails only for a caller that can't unpack, who then gets plain bytes.
 		_ = grpc.SetSendCompressor(ctx, packingName)
 		// Only partners' backlogs are spread out. A sibling that is refilling its mirror can show
 		// no claims until it has them all, so it gets them at full speed.
-		if caller.Nation != f.self.Nation {
-			out.backlog = newBacklog(time.Now(), out.at, f.end(log), log.Nation != f.self.Nation)
+		if caller != f.self.Nation {
+			var end uint64
+			if !out.read(func() { end = f.end(log) }) {
+				return errStuck
+			}
+			out.backlog = newBacklog(time.Now(), out.at, end, log.Nation != f.self.Nation)
 		}
 	}
 	// The header tells the caller that we are alive, while a large first chunk
 	// crosses a slow link.
-	if err := stream.SendHeader(nil); err != nil {
+	if err := out.stream.SendHeader(nil); err != nil {
 		return err
 	}
 	if log.Nation == f.self.Nation {
@@ -114,7 +139,10 @@ func (f *Feed) publish(ctx context.Context, log chain.Log, doubts doubts, out *o
 		if len(doubts) == 0 {
 			e = f.presses[log.Kind].share(time.Now(), grown, out.at)
 		}
-		e.once.Do(func() { f.write(e, log, doubts, out.at) })
+		write := func() { f.write(e, log, doubts, out.at) }
+		if !out.read(func() { e.once.Do(write) }) {
+			return errStuck
+		}
 		if e.chunk == nil {
 			return errNotCurrent
 		}
@@ -149,8 +177,10 @@ func (f *Feed) relay(ctx context.Context, log chain.Log, out *outlet) error {
 		heartbeat, reachable := track.heartbeat(time.Now())
 		var chunk *msg.Chunk
 		err := errNoState
-		f.view(log, func(r store.Reader) { chunk, err = log.Relay(r, f.config.Charter, out.at) })
-		switch {
+		relay := func(r store.Reader) { chunk, err = log.Relay(r, f.config.Charter, out.at) }
+		switch inTime := out.read(func() { f.view(log, relay) }); {
+		case !inTime:
+			return errStuck
 		case errors.Is(err, errNoState):
 			return errNoSource
 		case err != nil:
