@@ -25,3 +25,14 @@ The last used to rest on a race, and now holds its strangers for good. `TestAFlo
 
 ## Cost
 Health probes and the console's files take a new connection each, unless theirs has shown a token. Failed TLS handshakes at the API are no longer logged.
+
+## Review
+The 160 MiB are what strangers are charged, and less than they take. Five bytes make TLS set aside 16 KiB for a record, which nobody paid for:
+8,000 strangers took 364 MiB of live memory at the API, and the lobby had room for more. They now pay for that buffer
+(`TestAStrangerPaysForTheBufferThatItIsReadInto`), and five kinds of flood then took 200 to 260 MiB.
+
+No test failed if a connection was never admitted, at either port, since gRPC simply dials again. `TestSilentConnectionsDoNotShutOutASibling` now checks that
+the first connection stays up, and `TestAConnectionThatHasShownATokenMakesWayForNobody` does so at the API.
+
+The reshaped reproductions are as strict: the silent connections never time out, and a connection may take 128 KiB where it had 200. The first form of the silent one passes too.
+`socket_test.go` changed only a call. Scrapes of `/metrics` work, on a new connection each. Nothing bounds the processor time of handshakes.

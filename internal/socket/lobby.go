@@ -11,6 +11,8 @@ import (
 const (
 	// A stranger is charged this for its buffers and stack, and a byte for each that it sends.
 	strangerBytes = 16 << 10
+	// It is also charged for a read buffer beyond this. Five bytes make TLS set aside a whole record's.
+	usualBufferBytes = 4 << 10
 	// lobbyBytes holds the 8,192 orders that a replica allows in flight, should all connect at once.
 	lobbyBytes = 160 << 20
 )
@@ -55,7 +57,7 @@ func (l *lobby) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := &guest{Conn: Quiet(conn), lobby: l, from: addressOf(conn)}
+	g := &guest{Conn: Quiet(conn), lobby: l, from: addressOf(conn), bufferBytes: usualBufferBytes}
 	l.mu.Lock()
 	for l.open >= l.most && len(l.strangers) == 0 && !l.closed {
 		l.left.Wait()
@@ -143,12 +145,18 @@ type guest struct {
 	arrival uint64
 	place   *list.Element // nil once it is admitted or gone
 	bytes   int
+	// bufferBytes is the largest buffer that it has paid for. Only reads use it.
+	bufferBytes int
 	// discharged spares the reads of an admitted connection the lobby's lock.
 	discharged atomic.Bool
 	closing    sync.Once
 }
 
 func (g *guest) Read(p []byte) (int, error) {
+	if !g.discharged.Load() && len(p) > g.bufferBytes {
+		hangUp(g.lobby.charge(g, len(p)-g.bufferBytes))
+		g.bufferBytes = len(p)
+	}
 	n, err := g.Conn.Read(p)
 	if n > 0 && !g.discharged.Load() {
 		hangUp(g.lobby.charge(g, n))

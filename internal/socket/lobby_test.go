@@ -85,6 +85,24 @@ func TestOnlyStrangersBytesAreBounded(t *testing.T) {
 	}
 }
 
+// TLS sets a record's worth aside as soon as a caller announces one, and waits.
+func TestAStrangerPaysForTheBufferThatItIsReadInto(t *testing.T) {
+	l := newTestLobby(t, 5)
+	buffer := make([]byte, lobbyBytes/4)
+	var strangers []net.Conn
+	for range 4 {
+		near, far := l.arrive(1)
+		far.Write([]byte{0})
+		near.Read(buffer)
+		strangers = append(strangers, near)
+	}
+	for i, conn := range strangers {
+		if isOpen(conn) != (i > 0) {
+			t.Errorf("stranger %d is open: %v", i, isOpen(conn))
+		}
+	}
+}
+
 func TestALobbyFullOfMembersWaitsForOneToLeave(t *testing.T) {
 	l := newTestLobby(t, 1)
 	member, _ := l.arrive(1)

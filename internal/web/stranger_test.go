@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/socket"
 )
 
 func dialAPI(t *testing.T, address string) net.Conn {
@@ -85,4 +86,27 @@ func TestOnlyATokenKeepsAConnectionOpen(t *testing.T) {
 			t.Errorf("%s with the token %q got %+v, %v", test.request, test.token, answer, err)
 		}
 	}
+}
+
+func TestAConnectionThatHasShownATokenMakesWayForNobody(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	handler := startLoneNation(t, charter.Size{Nations: 1, Stations: 3, Satellites: 6}, 0).handler
+	door := &http.Server{Handler: oneRequestForStrangers(handler), ConnContext: withVisit}
+	go door.Serve(visits{Listener: socket.Lobby(listener, 2)})
+	defer door.Close()
+	greet := func(who string, conn net.Conn) {
+		fmt.Fprintf(conn, "HEAD /v1/whoami HTTP/1.1\r\nHost: 127.0.0.1\r\nAuthorization: Bearer %s\r\n\r\n", testToken)
+		if answer, err := http.ReadResponse(bufio.NewReader(conn), nil); err != nil || answer.StatusCode != 200 {
+			t.Fatalf("%s got %+v, %v", who, answer, err)
+		}
+	}
+	address := listener.Addr().String()
+	first := dialAPI(t, address)
+	greet("the first desk", first)
+	dialAPI(t, address) // a stranger, who takes the last place
+	greet("the second desk", dialAPI(t, address))
+	greet("the first desk, on its old connection,", first)
 }

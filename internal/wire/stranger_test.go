@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
 )
 
 // Connections count against the server's limit before their handshake, so they need no key. A
@@ -39,7 +40,8 @@ func TestSilentConnectionsDoNotShutOutASibling(t *testing.T) {
 	if err := a.call(a.dial(a.endpoint(Identity{Replica, 0, 2}, "")), grpc.WaitForReady(true)); err != nil {
 		t.Errorf("a sibling's call came to: %v", err)
 	}
-	if err := a.call(early); err != nil {
-		t.Errorf("the sibling that was there first: %v", err)
+	// A call alone would not tell, since it dials again.
+	if state, err := early.GetState(), a.call(early); state != connectivity.Ready || err != nil {
+		t.Errorf("the sibling that was there first was %v: %v", state, err)
 	}
 }
