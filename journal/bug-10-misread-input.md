@@ -29,3 +29,9 @@ Go can't tell a nil list from one that was left out, so nil `Satellites` in a `P
 ## Cost
 Clients that send `null` for a field that they mean to leave out now get 422, and scripts may not repeat a flag to override it. Each order's body
 is searched once for the word `null`; we did not measure that.
+
+## Review
+The README's tour, `boreal policy`, the console's tests and STAPI's conformance tests all still work, and no misread act was found. The test fails without
+`strict`. It asks for a refusal and no trace, which is stricter than the reproductions, since they also allowed a request to do what it said.
+
+The rule has one exception: in an order, an empty `acknowledge` or `if_short`, and the zero time of year 1, still count as left out. None of them names another choice.

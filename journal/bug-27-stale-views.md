@@ -21,3 +21,8 @@ up to 3 s before. Look-ups and lists didn't ask what the mirror might lack.
 ## Cost
 A new field in signed heads, and one in the API. Ages read up to half a second higher, since replicas make sure twice a second. A partner whose wall clock is over 5 s behind
 is always listed as unheard. A replica that restarts while cut off can't say 404 about a partner's order until it hears that partner.
+
+## Review
+Nothing broke. No test showed that a node hands its last confirmation to its feed; `TestAReplicasHeartbeatsSayHowLongAgoItLastMadeSure` now does.
+A wrong wall clock, the partner's behind or ours ahead, makes a list say `unheard` when it need not, and nothing but lists asks that question.
+The test of a backlog waits for a view that is 5 s old, where the reproduction slept for 15 s. That is stricter, and it fails without the fix.

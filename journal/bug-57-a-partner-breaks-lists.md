@@ -16,3 +16,7 @@ and blames its nation.
 
 ## Cost
 None that we know of. An honest timetable has no contact twice.
+
+## Review
+An honest timetable can't have a contact twice: the planner starts a satellite's next contact at least 20 minutes after its last one ends.
+Both tests fail without their fix, and nothing broke.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"log/slog"
 	"net"
 	"os"
@@ -13,7 +14,9 @@ import (
 
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/replica"
+	"accord.example/boreal/internal/wire"
 )
 
 // startGroup runs the first nation's three replicas, on real sockets and disks.
@@ -83,6 +86,30 @@ func TestAFollowerThatFallsBehindStopsVouchingForItsFeed(t *testing.T) {
 	})
 	release()
 	until(t, "it has caught up", slow.current)
+}
+
+func TestAReplicasHeartbeatsSayHowLongAgoItLastMadeSure(t *testing.T) {
+	group, keys := startGroup(t)
+	endpoint, err := wire.NewEndpoint(group[0].charter, wire.Identity{Role: wire.Replica, Nation: 1}, keys.Replicas[1][0], "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	line, err := endpoint.Dial(wire.Identity{Role: wire.Replica})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer line.Close()
+	until(t, "a head gives its lag", func() bool {
+		ctx, hangUp := context.WithCancel(t.Context())
+		defer hangUp()
+		stream, err := wire.NewPartnerClient(line).Follow(ctx, &wire.Cursor{Log: msg.Log_CLAIMS})
+		if err != nil {
+			return false
+		}
+		chunk, _ := stream.Recv()
+		head := new(msg.Head)
+		return head.UnmarshalVT(chunk.GetHead().GetBody()) == nil && head.LagMs > 0
+	})
 }
 
 // A read that hangs in the middle of a command keeps the ledger's lock.
