@@ -30,3 +30,5 @@ nation, whose certificate the satellite has lost and none of the others that it 
 The wait for a silent majority is needed, and `TestSafeModeEndsThoughTheRevokedNationsAreSilent` shows it as an expected failure.
 One open vote excused every nation's orders on a satellite in `grants_run`. It must now be against the order's owner or a nation that gave quota in its hour.
 The excuse for withheld replies covers only the contact in which they were, and stays.
+Taking out the old excuse had left a false alarm (seed 1401010). A ruling voided a deed that its receiver had already spent on board, so the satellite refused
+that nation's gift, and a third's order that rested on it was missed. The energy was really gone. The check now excuses an hour in which a ruling came after such a deed and a run.
