@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"log/slog"
-	"net"
 	"os"
 	"slices"
 	"strings"
@@ -14,6 +13,7 @@ import (
 
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/lab/ports/portstest"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/replica"
 	"accord.example/boreal/internal/wire"
@@ -28,14 +28,8 @@ func startGroupWith(t *testing.T, electionTimeout time.Duration) (group []*Node,
 		t.Fatal(err)
 	}
 	for n := range c.Nations {
-		for i := range c.Nations[n].Replicas {
-			// No outgoing connection takes a port on a loopback host of its own.
-			free, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 61, byte(n), byte(i+1))})
-			if err != nil {
-				t.Fatal(err)
-			}
-			c.Nations[n].Replicas[i].Address = free.Addr().String()
-			free.Close()
+		for i, address := range portstest.Addresses(t, len(c.Nations[n].Replicas)) {
+			c.Nations[n].Replicas[i].Address = address
 		}
 	}
 	var running sync.WaitGroup

@@ -14,6 +14,7 @@ import (
 
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/lab/ports/portstest"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/node"
 	"accord.example/boreal/internal/replica"
@@ -85,12 +86,12 @@ func TestANationThatRestartsOnSlowLinksGrantsNoWindowInThePast(t *testing.T) {
 	c, keys, err := charter.Reference(charter.Size{Nations: 1, Replicas: 3, Stations: 1, Satellites: 1})
 	must(err)
 	var delay atomic.Int64
-	var behind, dirs []string
+	var dirs []string
+	behind := portstest.Addresses(t, len(c.Nations[0].Replicas))
 	for i := range c.Nations[0].Replicas {
-		front, back := listen(byte(1+i)), listen(byte(11+i))
-		back.Close()
+		front := listen(byte(1 + i))
 		c.Nations[0].Replicas[i].Address = front.Addr().String()
-		behind, dirs = append(behind, back.Addr().String()), append(dirs, t.TempDir())
+		dirs = append(dirs, t.TempDir())
 		go slowRelay(front, behind[i], &delay)
 	}
 	dish, dishDir := listen(21), t.TempDir()

@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,6 +18,7 @@ import (
 	"accord.example/boreal/internal/antenna"
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/lab/ports/portstest"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/onboard"
 	"accord.example/boreal/internal/satellite"
@@ -58,22 +58,13 @@ func newRig(t *testing.T) *rig {
 	long := contacts[slices.IndexFunc(contacts, func(c antenna.Contact) bool { return c.End-c.Start >= 480 })]
 	r := &rig{t: t, charter: c, keys: keys, dir: t.TempDir()}
 	r.contact = &msg.Contact{Satellite: int32(long.Satellite), Start: long.Start, End: long.End}
-	c.Stations[0].Address, c.Satellites[long.Satellite].Address = freeAddress(), freeAddress()
+	free := portstest.Addresses(t, 2)
+	c.Stations[0].Address, c.Satellites[long.Satellite].Address = free[0], free[1]
 	if err := keys.SignAll(c); err != nil {
 		t.Fatal(err)
 	}
 	r.accord, r.clock = c.Fingerprint(), clock.Fixed(clock.Setting{Mission: time.Unix(long.Start-600, 0)})
 	return r
-}
-
-var hosts atomic.Uint32
-
-// freeAddress is on a loopback host of its own, where no outgoing connection
-// takes the port while a process restarts.
-func freeAddress() string {
-	listener := must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 60, byte(hosts.Add(1)%250+1))}))
-	defer listener.Close()
-	return listener.Addr().String()
 }
 
 func (r *rig) setTime(mission int64) { r.clock.Set(clock.Setting{Mission: time.Unix(mission, 0)}) }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -20,6 +19,7 @@ import (
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/lab/launch/launchtest"
+	"accord.example/boreal/internal/lab/ports/portstest"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/node"
@@ -92,12 +92,7 @@ func ask(ctx context.Context, handler http.Handler, method, target, body string)
 
 func TestOffLoopbackThereIsOnlyTLS(t *testing.T) {
 	n := startNode(t)
-	probe, err := net.Listen("tcp", ":0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	port := fmt.Sprint(":", probe.Addr().(*net.TCPAddr).Port)
-	probe.Close()
+	port := strings.TrimPrefix(portstest.Addresses(t, 1)[0], "127.0.0.1")
 	runUntilEnd(t, func(ctx context.Context) error {
 		return Serve(ctx, n, Config{Listen: "0.0.0.0" + port, AdminToken: testToken, Log: slog.New(slog.DiscardHandler)})
 	})

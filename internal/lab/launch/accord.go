@@ -24,6 +24,7 @@ import (
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/lab/links"
+	"accord.example/boreal/internal/lab/ports"
 	"accord.example/boreal/internal/satellite"
 	"accord.example/boreal/internal/wire"
 )
@@ -87,7 +88,7 @@ type Accord struct {
 	clock     *clock.Clock
 	processes []*process
 	hosts     map[wire.Identity]*process
-	ports     *ports
+	ports     *ports.Claim
 	stopping  chan struct{}
 	stop      func() error
 
@@ -149,7 +150,7 @@ func (c *Config) complete() (err error) {
 
 func (a *Accord) bringUp(ctx context.Context) (err error) {
 	if a.config.Spread != nil {
-		a.ports = new(ports)
+		a.ports = new(ports.Claim)
 	} else if a.ports, err = assignPorts(a.Charter, a.config.BasePort); err != nil {
 		return err
 	}
@@ -248,7 +249,7 @@ func (a *Accord) shutDown() error {
 	if a.network != nil {
 		a.network.Close()
 	}
-	a.ports.release()
+	a.ports.Release()
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.folder.Clock = stopped
