@@ -69,7 +69,7 @@ func (w *watchdog) stuck() (_ duty, stuck bool) {
 // watchDuties gives up the lead whenever a duty is stuck. It belongs to no term, and never takes
 // the ledger's lock, since either may be what is stuck.
 func (n *Node) watchDuties(ctx context.Context) {
-	warned := false
+	warned, offers, members := false, 0, len(n.charter.Nations[n.Nation()].Replicas)
 	clock.Every(ctx, watchdogEvery, func() {
 		if status := n.replica.Status(); status.Role != replica.Leader || !status.Ready {
 			return
@@ -79,8 +79,10 @@ func (n *Node) watchDuties(ctx context.Context) {
 		if stuck && !warned {
 			n.log.Error("a duty of the leader is stuck, so it gives up the lead; restart this replica", "duty", d.String())
 		}
-		if warned = stuck; stuck {
-			n.replica.HandOver(ctx)
+		if warned = stuck; stuck && members > 1 {
+			// Each sibling has its turn, or two that are stuck could keep the lead between them.
+			n.replica.HandOverTo(ctx, (n.config.Replica+1+offers%(members-1))%members)
+			offers++
 		}
 	})
 }

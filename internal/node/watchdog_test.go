@@ -90,3 +90,54 @@ func TestALeaderWhoseDutyIsStuckGivesUpTheLead(t *testing.T) {
 		return status.Role == replica.Leader && status.Ready
 	})
 }
+
+// stickInSigning has a replica whose keys are locked lead until it hangs in signing a deed.
+func stickInSigning(t *testing.T, group []*Node, stuck *Node) {
+	t.Helper()
+	until(t, "it has led, and hangs", func() bool {
+		for _, n := range group {
+			n.replica.HandOverTo(t.Context(), stuck.config.Replica)
+		}
+		unsigned := false
+		stuck.look(func(l *ledger.Ledger) { unsigned = len(l.Unsigned()) > 0 })
+		if !unsigned && stuck.replica.Status().Role == replica.Leader {
+			giveAJoule(t, stuck)
+		}
+		stuck.watchdog.mu.Lock()
+		defer stuck.watchdog.mu.Unlock()
+		return unsigned && stuck.watchdog.missed[signing] > watchdogEvery
+	})
+}
+
+// Or it would turn down the lead for good, even from a leader that reaches no station.
+func TestAReplicaWhoseStuckDutyHasEndedOffersToLeadAgain(t *testing.T) {
+	t.Parallel()
+	group, _ := startGroup(t)
+	slow := leaderOf(t, group)
+	slow.keys.mu.Lock()
+	release := sync.OnceFunc(slow.keys.mu.Unlock)
+	defer release()
+	stickInSigning(t, group, slow)
+	until(t, "it has given up the lead", func() bool { return slow.replica.Status().Role != replica.Leader })
+	release()
+	until(t, "it no longer counts as stuck", func() bool { _, stuck := slow.watchdog.stuck(); return !stuck })
+}
+
+// A replica that is stuck still follows well, so the log does not show which sibling would do better.
+func TestTwoStuckReplicasDoNotKeepTheLeadBetweenThem(t *testing.T) {
+	t.Parallel()
+	group, _ := startGroup(t)
+	leaderOf(t, group)
+	for _, stuck := range group[1:] {
+		stuck.keys.mu.Lock()
+		defer stuck.keys.mu.Unlock()
+	}
+	for _, stuck := range group[1:] {
+		stickInSigning(t, group, stuck)
+	}
+	for _, stuck := range group[1:] {
+		stuck.watchdog.led(stuckAfter)
+	}
+	giveAJoule(t, group[0])
+	until(t, "the sound replica has signed the deed", func() bool { return allSigned(group[0]) })
+}
