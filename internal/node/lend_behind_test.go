@@ -1,0 +1,65 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/wire"
+)
+
+// The borrower refuses an order for good on a no, so a follower must not say one that its nation has taken back.
+func TestALenderCatchesUpBeforeItSaysNo(t *testing.T) {
+	t.Parallel()
+	group, keys := startGroup(t)
+	leader := leaderOf(t, group)
+	behind := group[(leader.config.Replica+1)%len(group)]
+	refuse := func(partners ...int32) {
+		until(t, "the policy is set", func() bool {
+			policy := &ledger.Policy{RefusedPartners: partners, RetentionS: 48 * escrow.HourS}
+			_, err := leader.Do(t.Context(), &ledger.Command{Does: &ledger.Command_Policy{Policy: policy}})
+			return err == nil
+		})
+	}
+	refuse(1)
+
+	// It can still be read, but applies nothing after the next order.
+	behind.machine.watchers.mu.Lock()
+	release := sync.OnceFunc(behind.machine.watchers.mu.Unlock)
+	defer release()
+	until(t, "an order is saved", func() bool {
+		_, err := leader.Submit(t.Context(), &ledger.Request{Id: "last", DurationS: 1, Queue: true}, "")
+		return err == nil
+	})
+	until(t, "it is stuck behind that order", func() bool { return !behind.current() })
+	refuse()
+
+	endpoint, err := wire.NewEndpoint(leader.charter, wire.Identity{Role: wire.Replica, Nation: 1}, keys.Replicas[1][0], "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	conn, err := endpoint.Dial(behind.endpoint.Self())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	lends := func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		ask := &msg.Ask{Wants: []*msg.Want{{Hour: leader.Now()/escrow.HourS + 10, EnergyJ: 1}}}
+		taken, err := wire.NewPartnerClient(conn).Borrow(ctx, ask, grpc.WaitForReady(true))
+		if err == nil && taken.LastDeed == 0 {
+			t.Fatal("it said no by a policy that no longer holds")
+		}
+		return err == nil
+	}
+	lends()
+	release()
+	until(t, "it lends", lends)
+}
