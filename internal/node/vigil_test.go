@@ -64,3 +64,20 @@ func TestSilenceDoesNotCountAgainstALenderWhileThisReplicaIsStarved(t *testing.T
 		t.Error("the lender counts as cut off")
 	}
 }
+
+func TestALenderThatCannotHearUsIsInDoubtNoLongerThanASilentOne(t *testing.T) {
+	v, began := newVigil(2, 0, func(nation int) bool { return nation == 1 }), time.Now()
+	v.beat()
+	v.noteDeaf(1, true)
+	for beat := range hearAgainBeats + 1 {
+		v.beatAt, v.stalledAt = time.Now().Add(time.Hour), time.Time{} // no stall, however slowly this test runs
+		v.faltered(1, time.Now())
+		if want := beat < hearAgainBeats; v.hears(1) != want || (len(v.doubted(began)) > 0) != want {
+			t.Fatalf("after %d beats, it is asked: %v, and in doubt: %v", beat, v.hears(1), v.doubted(began))
+		}
+		v.beat()
+	}
+	if v.noteDeaf(1, false); !v.hears(1) {
+		t.Error("it is not asked once it hears us again")
+	}
+}

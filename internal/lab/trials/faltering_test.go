@@ -90,3 +90,16 @@ func TestALenderThatOnlyPromisesCannotPutOffARefusalForEver(t *testing.T) {
 	order, err := tr.desks[0].Submit(tr.within(2*patience), during("in-vain", tr.hour(10), tr.shareJ()*3/2))
 	tr.must(unless(order.State == client.Refused, err, "the order is %s", order.State))
 }
+
+// Its heartbeats must not keep it in doubt for the 20 s that a lender gets which can be called.
+func TestALenderThatIsHeardButCannotHearCountsAsSilent(t *testing.T) {
+	long(t)
+	tr := start(t, launch.Config{Size: charter.Size{Nations: 2, Replicas: 1}})
+	tr.awaitPartners()
+	im := tr.impersonate(1, false)
+	im.publish(deedNotice(im.sign(deed(1, 1, 0, tr.hour(20), 1))))
+	tr.awaitStatus(0, "the impostor is heard", func(s client.Status) bool { return s.Partners[0].Link == "direct" && s.Partners[0].Feeds.Deeds > 0 })
+	im.goDeaf()
+	order, err := tr.desks[0].Submit(tr.within(19*time.Second), during("unheard", tr.hour(10), tr.shareJ()*3/2))
+	tr.must(unless(order.State == client.Refused, err, "the order is %s", order.State))
+}

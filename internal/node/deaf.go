@@ -1,0 +1,48 @@
+package node
+
+import (
+	"context"
+	"sync"
+
+	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/wire"
+)
+
+// checkHearing tells a lender that is slow from one that can't hear us, each time that an ask has had no answer in time.
+// When a link is cut one way, the lender's heartbeats go on arriving for some seconds, and would keep it in doubt.
+// So they don't count until one of its replicas has completed a new handshake, which needs no disk and no majority.
+func (b *borrower) checkHearing(ctx context.Context, lender int) {
+	n := b.node
+	for {
+		select {
+		case <-b.partners[lender].unanswered:
+		case <-ctx.Done():
+			return
+		}
+		n.vigil.noteDeaf(lender, true)
+		calls, stop := whileHeard(ctx, lender, n.feed.Abreast)
+		var calling sync.WaitGroup
+		for index := range b.partners[lender].replicas {
+			calling.Go(func() {
+				defer stop()
+				for calls.Err() == nil && !n.answers(calls, wire.Identity{Role: wire.Replica, Nation: lender, Index: index}) {
+					clock.Pause(calls, askTimeout/4)
+				}
+			})
+		}
+		calling.Wait()
+		n.vigil.noteDeaf(lender, false)
+		clock.Pause(ctx, askTimeout) // or a lender that is only slow would count as deaf all the time
+	}
+}
+
+// whileHeard returns a context that ends once a lender is no longer heard.
+func whileHeard(ctx context.Context, lender int, hears func(nation int) bool) (context.Context, context.CancelFunc) {
+	heard, stop := context.WithCancel(ctx)
+	go clock.Every(heard, askTimeout/10, func() {
+		if !hears(lender) {
+			stop()
+		}
+	})
+	return heard, stop
+}
