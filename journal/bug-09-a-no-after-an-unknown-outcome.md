@@ -20,8 +20,12 @@ shared a commit with its token's revocation was cast and answered 401.
 ## Tests
 `TestNo401ForACommandThatWasApplied`, `TestNo429FollowsAnUnknownOutcome` and `TestAPolicyIsNotAppliedAgainOverALaterOne` in `node`;
 `client/doubt_test.go`; and with real processes `TestAGiftThatAPausedReplicaMayStillGiveIsNotReportedRefused` and `TestNo401ForAVoteThatWasCast`.
-The console's change has no test.
+A step of the console's `TestShift` covers its form.
 
 ## Cost
 A command that is in flight during a slow election now gets 503, where the replica tried twice more; the client sends it again. A true no,
 even for an invalid value, is reported as unknown if another attempt of the same call got no answer, and may take 5 s. The next call gets the plain no.
+
+## Review
+Reading the proposer, the client and the batch's answer found no other no that follows an unknown outcome. The console's change had no test, and now has.
+The tests of the gift, the 401 and the 429 are stricter than the reproductions: each fails on any final no, where those wanted one kind of no, or its harm.
