@@ -14,3 +14,6 @@ It goes on where it left off, and begins again at the queue's end.
 
 ## Cost
 With more than 2,048 queued, the oldest are no longer asked for every second. A full queue of 50,000 takes 25 s or more to go round.
+
+## Review
+Nothing was found against the fix. The test allowed 45 s, and is back at the reproduction's 30. The case of 2,000 orders, which it leaves out, was a control that needs no fix.

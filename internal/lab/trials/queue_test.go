@@ -10,6 +10,7 @@ import (
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/launch"
+	"accord.example/boreal/internal/lab/launch/launchtest"
 	"accord.example/boreal/internal/lab/links"
 )
 
@@ -41,7 +42,7 @@ func TestAQueuedOrderIsBorrowedForBehindOthersThatNobodyCanHelp(t *testing.T) {
 	tr.must(tr.accord.Clock().SleepUntil(tr.within(time.Minute), tr.now().Add(time.Hour).Unix()))
 	heal()
 	tr.awaitPartners()
-	tr.await(func(ctx context.Context) error {
+	launchtest.Await(tr, 30*time.Second, func(ctx context.Context) error {
 		o, err := tr.desks[0].Order(ctx, "a")
 		return unless(o.Window != nil, err, "after the cut it is %s", o.State)
 	})
