@@ -22,5 +22,14 @@ A few sightings can now grant an order, but never refuse it (`node/sight.go`).
 
 ## Cost
 The ledger has a new command and a new field, and so a new version. An order for a place that doesn't fit in its first sixteen sightings takes one more commit, and one that
-borrows takes up to two more. In a batch it is placed after the orders that fit at once, as one that borrows always was. One that fits nowhere costs a search of its whole range: a batch of 1,000 such,
+borrows takes up to two more. One that fits nowhere costs a search of its whole range: a batch of 1,000 such,
 for 72 hours at 65° north, took 20 to 30 s on two busy cores. While orders for places are queued, the leader spends up to half a processor on them, and takes twice that time for each to go round.
+
+## Review
+- The fix placed an order that needed a further search behind later ones of its batch. That is [mended](bug-23-a-batch-in-turn.md).
+- `TestReplicasAgreeOnOrdersForPlaces` plays random partial tries, `Resight`s and cancellations on three satellites, against a replica that restarts
+  before every batch. They agreed in 2,000 runs. The simulator still sends neither command.
+- With 400 hopeless orders for places queued, and two nations of three replicas on two cores, 20 other orders were each answered within 12 ms, all ran, and the leader stayed.
+- `TestAQueuedOrderForAPlaceIsGrantedOnceThePartnersAreBack` allowed 30 s, and is back at the reproduction's 15. `…WhileOwnQuotaSeesIt` is stricter than the
+  reproduction, which gave the queue 3 s more. The tests that send an order again after 5 s do what a desk does after a 503, and allow no refusal.
+  The reproduction of a lone order near the pole is like `TestAnOrderForAPlaceIsGrantedInAnyOfItsSightings`; it was run once more, and passes.

@@ -792,7 +792,10 @@ type Submit struct {
 	Again   bool `protobuf:"varint,4,opt,name=again,proto3" json:"again,omitempty"` // this is such a second try, and no new demand
 	// The target may have better sightings than these. Unless it is granted, save
 	// nothing and count no demand: the proposer will look further.
-	Partial       bool `protobuf:"varint,5,opt,name=partial,proto3" json:"partial,omitempty"`
+	Partial bool `protobuf:"varint,5,opt,name=partial,proto3" json:"partial,omitempty"`
+	// It comes after the batch's earlier orders. If one of those was short, and so
+	// is still to be decided, save nothing.
+	InTurn        bool `protobuf:"varint,6,opt,name=in_turn,json=inTurn,proto3" json:"in_turn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -858,6 +861,13 @@ func (x *Submit) GetAgain() bool {
 func (x *Submit) GetPartial() bool {
 	if x != nil {
 		return x.Partial
+	}
+	return false
+}
+
+func (x *Submit) GetInTurn() bool {
+	if x != nil {
+		return x.InTurn
 	}
 	return false
 }
@@ -2537,13 +2547,14 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\vAcknowledge\x12\f\n" +
 	"\bUNSTATED\x10\x00\x12\a\n" +
 	"\x03NOW\x10\x01\x12\v\n" +
-	"\aIN_TURN\x10\x02\"\xbb\x01\n" +
+	"\aIN_TURN\x10\x02\"\xd4\x01\n" +
 	"\x06Submit\x120\n" +
 	"\arequest\x18\x01 \x01(\v2\x16.boreal.ledger.RequestR\arequest\x125\n" +
 	"\tsightings\x18\x02 \x03(\v2\x17.boreal.ledger.SightingR\tsightings\x12\x18\n" +
 	"\apatient\x18\x03 \x01(\bR\apatient\x12\x14\n" +
 	"\x05again\x18\x04 \x01(\bR\x05again\x12\x18\n" +
-	"\apartial\x18\x05 \x01(\bR\apartial\"X\n" +
+	"\apartial\x18\x05 \x01(\bR\apartial\x12\x17\n" +
+	"\ain_turn\x18\x06 \x01(\bR\x06inTurn\"X\n" +
 	"\aResight\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x125\n" +
 	"\tsightings\x18\x02 \x03(\v2\x17.boreal.ledger.SightingR\tsightings\"P\n" +

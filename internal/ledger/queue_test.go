@@ -1,8 +1,12 @@
 package ledger_test
 
 import (
+	"fmt"
 	"testing"
 
+	"pgregory.net/rapid"
+
+	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
 )
@@ -74,4 +78,55 @@ func TestAReplicaThatRestartedTriesTheQueueWhenTheOthersDo(t *testing.T) {
 		t.Fatalf("it came as %v, and is %v at a replica that kept running and %v at one that restarted", running.History[0].State, running.State, restarted.State)
 	}
 	w.compareTwins()
+}
+
+// The lines of queued orders are only in memory, and a replica that has restarted makes its own.
+func TestReplicasAgreeOnOrdersForPlaces(t *testing.T) {
+	const satellites, hours = 3, 3
+	c, keys, err := charter.Reference(charter.Size{Nations: nations, Stations: nations, Satellites: satellites})
+	if err != nil || keys.SignAll(c) != nil {
+		t.Fatal("no charter", err)
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		w, ids := newWorldOf(t, c, keys), 0
+		for range 30 {
+			upTo := func(most int, what string) int { return rapid.IntRange(0, most).Draw(t, what) }
+			batch := &ledger.Batch{Now: w.now}
+			for range 1 + upTo(3, "commands") {
+				var sightings []*ledger.Sighting
+				for range 1 + upTo(2, "sightings") {
+					start := w.start + int64(3+upTo(hours-1, "hour"))*hourS
+					sightings = append(sightings, &ledger.Sighting{Satellite: int32(upTo(satellites-1, "satellite")), Start: start, End: start + hourS})
+				}
+				command := new(ledger.Command)
+				switch upTo(3, "kind") {
+				case 0, 1:
+					ids++
+					r := &ledger.Request{
+						Id: fmt.Sprint(ids), Target: &msg.Point{}, DurationS: 1, EnergyJ: c.Share(0, 0).EnergyJ, Queue: true, Acknowledge: ledger.Request_IN_TURN,
+					}
+					command.Does = &ledger.Command_Submit{Submit: &ledger.Submit{Request: r, Sightings: sightings, Partial: upTo(3, "partial") == 3, InTurn: true}}
+				case 2:
+					command.Does = &ledger.Command_Resight{Resight: &ledger.Resight{Serial: uint64(upTo(ids, "serial")), Sightings: sightings}}
+				case 3:
+					command.Does = &ledger.Command_Cancel{Cancel: fmt.Sprint(upTo(ids, "id"))}
+				}
+				batch.Commands = append(batch.Commands, command)
+			}
+			if upTo(9, "untimed") == 9 {
+				batch.Now = 0
+			}
+			short := false
+			for i, result := range w.commit(0, batch) {
+				if short && batch.Commands[i].GetSubmit() != nil && result.Order != nil {
+					t.Fatalf("%v was saved while one before it was undecided", result.Order)
+				}
+				short = short || result.Short
+			}
+			if upTo(4, "wait") == 4 {
+				w.wait(w.now + 900)
+			}
+			w.compareTwins()
+		}
+	})
 }

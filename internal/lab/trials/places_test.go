@@ -1,9 +1,11 @@
 package trials
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -140,8 +142,30 @@ func TestAQueuedOrderForAPlaceIsGrantedOnceThePartnersAreBack(t *testing.T) {
 	if err := errors.Join(a.Clock().SleepUntil(ctx, request.NotBefore.Add(4*time.Hour).Unix()), cut.Undo()); err != nil {
 		t.Fatal(err)
 	}
-	launchtest.Await(t, 30*time.Second, func(ctx context.Context) error {
+	launchtest.Await(t, 15*time.Second, func(ctx context.Context) error {
 		order, err := c.Order(ctx, request.ID)
 		return unless(order.Window != nil, err, "the order is %s: %s", order.State, order.Advice)
 	})
+}
+
+// Each order needs a search of the whole horizon, and together they need more time than one request
+// has. It runs by itself, since it keeps a processor busy.
+func TestABatchThatIsSentAgainIsAnsweredInTheEnd(t *testing.T) {
+	a, c := startSeven(t, 240, 1)
+	cutOffFirst(t, a, c)
+	var batch []client.Request
+	for i := range client.MaxBatch {
+		batch = append(batch, imageOf(fmt.Sprint("o", i), client.Point{10 + float64(i)/50, 65}))
+		batch[i].DurationS = 30 // a nation's blocks are 20 s
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	results, err := c.SubmitBatch(ctx, batch)
+	if err != nil {
+		saved, _ := c.Orders(t.Context(), client.OrderFilter{Paging: client.Paging{Limit: client.MaxBatch}})
+		t.Fatalf("after a minute of tries, %d of %d orders are saved, and the desk has no answer: %v", len(saved.Items), len(batch), err)
+	}
+	if !slices.IsSortedFunc(results, func(a, b client.Result) int { return cmp.Compare(a.Order.Serial, b.Order.Serial) }) {
+		t.Error("the orders were not decided in turn")
+	}
 }

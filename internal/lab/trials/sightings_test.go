@@ -1,11 +1,13 @@
 package trials
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -163,11 +165,14 @@ func TestOrdersForOnePlaceThatComeTogetherAreGrantedIfQuotaIsFree(t *testing.T) 
 			for i := range count {
 				requests = append(requests, ofThePort(fmt.Sprint("o", i)))
 			}
-			refused := map[msg.Reason]int{}
-			for _, o := range send(a, requests) {
+			refused, orders := map[msg.Reason]int{}, send(a, requests)
+			for _, o := range orders {
 				if o.Start == 0 {
 					refused[o.Reason]++
 				}
+			}
+			if name == "in a batch" && !slices.IsSortedFunc(orders, func(a, b *ledger.Order) int { return cmp.Compare(a.Serial, b.Serial) }) {
+				t.Error("those that needed a further search were not decided in turn")
 			}
 			if next := a.submit(ofThePort("next")); len(refused) > 0 && next.Start != 0 {
 				t.Errorf("of %d orders these were refused for good: %v; yet the same order is granted straight afterwards", count, refused)
@@ -253,26 +258,5 @@ func TestAQueuedOrderForAPlaceIsGrantedWhenQuotaComes(t *testing.T) {
 	granted := a.holds(15*time.Second, func(l *ledger.Ledger) bool { _, _, queued := l.Counts(); return queued == 0 })
 	if fresh := a.submit(request("fresh")); !granted {
 		t.Errorf("15 s after the quota came the order is still queued; the same order sent anew is %s", fresh.State.Word())
-	}
-}
-
-// Each order needs a search of the whole horizon, and together they need more time than one request has.
-func TestABatchThatIsSentAgainIsAnsweredInTheEnd(t *testing.T) {
-	a := startAlone(t)
-	var batch []*ledger.Request
-	for i := range 1000 {
-		batch = append(batch, ofThePort(fmt.Sprint("o", i)))
-		batch[i].Target, batch[i].DurationS = &msg.Point{LonDeg: 10 + float64(i)/50, LatDeg: 65}, 30 // a nation's blocks are 20 s
-	}
-	for before, saved := uint64(0), uint64(0); ; before = saved {
-		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second) // as in the API
-		_, errs := a.SubmitAll(ctx, batch, "")
-		if cancel(); errors.Join(errs...) == nil {
-			return
-		}
-		mustNotFail(t, a.Read(t.Context(), func(l *ledger.Ledger) error { saved, _, _ = l.Counts(); return nil }))
-		if saved == before {
-			t.Fatalf("%d orders are saved, and another try saved no more", saved)
-		}
 	}
 }

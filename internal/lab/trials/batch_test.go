@@ -1,0 +1,59 @@
+package trials
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"accord.example/boreal/client"
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/lab/launch"
+)
+
+func TestABatchIsDecidedInTurn(t *testing.T) {
+	tr := start(t, launch.Config{Speed: 1, Size: charter.Size{Replicas: 1, Stations: 6, Satellites: 4}})
+	tr.awaitPartners()
+	began, c := tr.accord.Charter.Start, tr.desks[0]
+	submit := func(tr trial, batch []client.Request) {
+		results, err := c.SubmitBatch(tr.ctx(), batch)
+		tr.must(err)
+		for i, result := range results {
+			if o := result.Order; o == nil || o.LaneNumber == 0 {
+				tr.Fatalf("order %d of the batch got %+v, %v", i, o, result.Problem)
+			} else if i > 0 && o.Serial < results[i-1].Order.Serial {
+				tr.Fatalf("order %d of the batch was saved before the one ahead of it", i)
+			}
+		}
+	}
+
+	// The first must borrow. The second fits at once, and would close the lane on it.
+	pair := func(satellite int) []client.Request {
+		return []client.Request{
+			{ID: fmt.Sprint("first", satellite), Satellite: &satellite, DurationS: 60, NotAfter: began.Add(4 * time.Hour)},
+			{ID: fmt.Sprint("second", satellite), Satellite: &satellite, DurationS: 4, NotBefore: began.Add(5 * time.Hour)},
+		}
+	}
+	tr.step("one by one", func(tr trial) {
+		for one := range slices.Chunk(pair(0), 1) {
+			submit(tr, one)
+		}
+	})
+	tr.step("in a batch", func(tr trial) { submit(tr, pair(1)) })
+
+	// The last borrows together with the first, and then finds its loan behind the lane's end.
+	tr.step("when a loan comes too early", func(tr trial) {
+		batch := append(pair(2), client.Request{ID: "third", Satellite: new(2), DurationS: 60, Acknowledge: client.Now})
+		submit(tr, batch)
+	})
+
+	tr.step("when many borrow", func(tr trial) {
+		var batch []client.Request
+		for i := range 100 {
+			batch = append(batch, client.Request{
+				ID: fmt.Sprint("many", i), Satellite: new(3), DurationS: []int64{60, 4}[i%2], NotBefore: began.Add(3 * time.Hour), Acknowledge: client.Now,
+			})
+		}
+		submit(tr, batch)
+	})
+}
