@@ -234,3 +234,25 @@ func TestALoanThatWasLentOnIsNotGivenBackFromTheCharterShare(t *testing.T) {
 		}
 	}
 }
+
+// A top-up is a return too. Nation 2 has lent all it had, so that its cushion wants filling.
+func TestALoanThatWasLentOnIsNotToppedUpFromTheCharterShare(t *testing.T) {
+	w := newWorld(t)
+	hour, share := w.start/hourS+9, w.charter.Share(0, 2)
+	honest, lent := w.castBallot(1, w.motion(msg.Motion_REVOKE, 1, 2)), w.dealtBlock(2, hour)
+	for _, hop := range [][2]int{{2, 0}, {0, 1}} {
+		w.must(w.give(hop[0], &ledger.Give{Receiver: int32(hop[1]), Hour: hour, EnergyJ: share.EnergyJ, Back: true, Time: []*msg.Span{{Start: lent.Start, End: lent.End}}}).Err)
+		w.spreadNews()
+	}
+	w.must(w.give(2, &ledger.Give{Receiver: 0, Hour: hour, StorageMb: 1}).Err)
+	w.spreadNews()
+	view := lending.View{Ledger: w.nations[0].Ledger, Mirror: noClaims{}, Memory: lending.NewMemory(w.charter), Reachable: func(int) bool { return true }}
+	for _, gift := range view.TopUps(0) {
+		w.must(w.give(0, gift).Err)
+	}
+	w.forgeCertificate(2, honest, 0)
+	w.spreadNews()
+	if held := w.nations[0].Book().Balance(0, hour, 0); held != w.charter.Share(0, 0) {
+		t.Errorf("nation 0 holds %+v of its share of %+v", held, w.charter.Share(0, 0))
+	}
+}

@@ -26,7 +26,7 @@ func (v View) TopUps(satellite int) (gifts []*ledger.Give) {
 		if !v.hasBorrowed(self, slot) {
 			continue
 		}
-		idle := v.idleBudget(slot)
+		idle := escrow.Least(v.idleBudget(slot), l.Book().Unspent(slot, self)) // as in Returns
 		if idle == (charter.Budget{}) || v.deedsGiven(slot) >= mostTopUps {
 			continue
 		}
