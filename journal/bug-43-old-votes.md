@@ -13,7 +13,7 @@ And only ledgers let votes lapse: a certificate was not checked for it.
 1. A grant says which earlier mandates it *continues*: those that its voters did not know to be revoked. A revocation of any of them ends it too. That is in the
    motion, so all certificates for it agree, in any order. A nation votes to lift only a revocation that it has heard of or voted for. Dates would not do, since votes have only hours.
 2. A nation won't vote one mandate to two keys, and a new proposal takes the next number, which ends the mistaken one for good. If two do carry, as when one voter
-   lies, both keys are good: a majority chose each, and either may be in use.
+   lies, both keys are good: a majority chose each, and either may be in use. A revocation that the voters of either did not know of ends the mandate.
 3. A certificate needs a majority whose votes are dated within 30 days of each other.
 
 **What is left.** A liar whose vote was the only one lacking can date it back. The result is byte for byte a certificate that was made in time and reached nobody, which a nation that
@@ -27,3 +27,13 @@ was cut off, or a satellite with an empty disk, must accept. To refuse it by the
 ## Cost
 A grant that is proposed before its revocation has carried must be proposed again, unless it says `reinstates`. A revocation that carries late ends a key that was changed meanwhile.
 Motions have a new field, of 3 bytes, or one for each satellite if the nation was revoked on only some. A drill reinstates across a cut with the votes of those who revoked.
+
+## Review
+Two things broke, and are mended.
+- **A reinstatement revived a stolen key.** A change of key lacked only the thief's vote, the nation was revoked and then reinstated under the same number, and the thief voted. Both keys were good, and
+  the mandate stood. Now it stands only if each of its keys was granted in knowledge of the revocation (`TestAReinstatementRevivesNoOtherKeyOfItsMandate`). The cost is that such a vote
+  ends the reinstatement, and the next mandate must be granted.
+- **Lapsed votes still set a ruling's limits.** Of seven nations, a liar with two lapsed votes could add them to a true certificate, and void all the deeds of the ended mandates. Votes that had
+  lapsed before there was a majority are now left out (`TestLapsedVotesVoidNoHonestDeeds`, `TestRulingsAgreeHoweverFarApartTheirVotesAre`).
+
+The drill's change is right: a partner that has not heard of a revocation now refuses to lift it, and the drill still needs a majority and reports a mishap without one.

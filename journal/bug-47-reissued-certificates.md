@@ -19,3 +19,7 @@ While a motion has no majority without the liar, its vote still sets the cut. Th
 ## Cost
 A certificate may have every nation's vote, and two of a liar's. With more votes than a majority, a deed that too few of the voters saw falls, as it did before whenever
 some nation counted a majority without them. The signatures of a reissued certificate are still checked, like those of any other notice.
+
+## Review
+Merging was tried with votes that are months apart, in any order, and against a replica that has only the saved certificates (`TestRulingsAgreeHoweverFarApartTheirVotesAre`).
+It let lapsed votes lower the limits, which is mended under [bug 43](bug-43-old-votes.md). A liar whose vote is needed still sets the cut, which gains it nothing over not voting.

@@ -1,6 +1,7 @@
 package escrow
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"slices"
 
@@ -29,15 +30,21 @@ func (r *Ruling) grants(mandate uint32, satellite int) bool {
 	return r.Motion.Kind == msg.Motion_GRANT && r.Motion.Mandate == mandate && r.Covers(satellite)
 }
 
-// Continues returns the earliest mandate whose revocation would end the given one.
+// Continues returns the earliest mandate whose revocation would end the given one. A mandate with
+// several keys outlives a revocation only if each was granted by voters who knew of it.
 func (m *Mandates) Continues(nation, satellite int, mandate uint32) (earliest uint32) {
+	earliest = mandate
 	for _, r := range m.rulings[nation] {
-		if r.grants(mandate, satellite) {
-			earliest = max(earliest, continues(r.Motion, satellite))
+		if !r.grants(mandate, satellite) {
+			continue
 		}
-	}
-	if earliest == 0 {
-		return mandate
+		var ofKey uint32
+		for _, other := range m.rulings[nation] {
+			if other.grants(mandate, satellite) && bytes.Equal(other.Motion.Key, r.Motion.Key) {
+				ofKey = max(ofKey, continues(other.Motion, satellite))
+			}
+		}
+		earliest = min(earliest, ofKey)
 	}
 	return earliest
 }

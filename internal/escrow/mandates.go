@@ -115,9 +115,10 @@ func (m *Mandates) rule(certificate *msg.Certificate) (*Ruling, error) {
 		}
 		ruling.include(vote, signed)
 	}
-	if !stoodTogether(ruling.votes, m.charter.Majority()) {
+	if !slices.ContainsFunc(ruling.votes, func(first *msg.Vote) bool { return ruling.stoodWith(first, false) >= m.charter.Majority() }) {
 		return nil, ErrNoMajority
 	}
+	ruling.dropLapsed(m.charter.Majority())
 	return merge(m.charter.Majority(), ruling), nil
 }
 

@@ -1,6 +1,7 @@
 package escrow
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -76,18 +77,31 @@ func merge(majority int, rulings ...*Ruling) *Ruling {
 	return merged
 }
 
-// stoodTogether reports whether a majority had voted before the first of them lapsed. It goes by
-// the votes' own dates, since a true certificate may be heard of any time later.
-func stoodTogether(votes []*msg.Vote, majority int) bool {
-	return slices.ContainsFunc(votes, func(first *msg.Vote) bool {
-		voters := map[int32]bool{}
-		for _, vote := range votes {
-			if vote.LastHour >= first.LastHour && uint64(vote.LastHour-first.LastHour) <= VoteLifeHours {
-				voters[vote.Voter] = true
-			}
+// stoodWith counts the voters that voted from the date of one vote until it lapsed. It goes by the
+// votes' own dates, since a true certificate may be heard of any time later.
+func (r *Ruling) stoodWith(first *msg.Vote, orVotedTwice bool) int {
+	voted, stood := map[int32]bool{}, map[int32]bool{}
+	for _, vote := range r.votes {
+		if orVotedTwice && voted[vote.Voter] || vote.LastHour >= first.LastHour && uint64(vote.LastHour-first.LastHour) <= VoteLifeHours {
+			stood[vote.Voter] = true
 		}
-		return len(voters) >= majority
-	})
+		voted[vote.Voter] = true
+	}
+	return len(stood)
+}
+
+// dropLapsed leaves out the votes that had lapsed before there was a majority, or a liar could add
+// them to a true certificate and lower its limits. A voter with two votes may have a third that merge
+// has left out, so it counts at any date. Then a merged certificate has nothing to drop.
+func (r *Ruling) dropLapsed(majority int) {
+	for {
+		oldest := slices.MinFunc(r.votes, func(a, b *msg.Vote) int { return cmp.Compare(a.LastHour, b.LastHour) })
+		if r.stoodWith(oldest, true) >= majority {
+			return
+		}
+		i := slices.Index(r.votes, oldest)
+		r.votes, r.Certificate.Votes = slices.Delete(r.votes, i, i+1), slices.Delete(r.Certificate.Votes, i, i+1)
+	}
 }
 
 // Covers reports whether the ruling applies on a satellite.

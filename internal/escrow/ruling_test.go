@@ -1,10 +1,12 @@
 package escrow
 
 import (
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
 
+	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/msg"
 )
 
@@ -41,4 +43,73 @@ func TestRulingsAreFewAndAgreeWhateverVotersSign(t *testing.T) {
 			t.Fatalf("one honours to deed %d and hour %d, the other to %d and %d", one.Cut, one.LastHour, other.Cut, other.LastHour)
 		}
 	})
+}
+
+// Two of seven nations voted for a motion that lapsed. When it is put again and carries, a third
+// adds their old votes to the certificate, with a lie of its own.
+func TestLapsedVotesVoidNoHonestDeeds(t *testing.T) {
+	a := accordOf(t, 7)
+	const now, then, liar = 10_000, 10_000 - 2*VoteLifeHours, 5
+	motion, m := a.revocation(6), NewMandates(a.Charter)
+	var votes []*msg.Signed
+	for voter := range a.Majority() {
+		votes = append(votes, a.vote(motion, voter, 9, now))
+	}
+	for _, more := range [][]*msg.Signed{nil, {a.vote(motion, 0, 0, then), a.vote(motion, 1, 0, then), a.vote(motion, liar, 0, then)}} {
+		_, err := m.Add(&msg.Certificate{Votes: append(more, votes...)})
+		must(t, err)
+	}
+	if r := m.Concerning(6)[0]; r.Cut != 9 || r.LastHour != now {
+		t.Errorf("lapsed votes made it honour deeds to number %d and hour %d, not 9 and %d", r.Cut, r.LastHour, now)
+	}
+}
+
+// Anyone's votes may be months apart. A replica that restarts has only the rulings that it saved.
+func TestRulingsAgreeHoweverFarApartTheirVotesAre(t *testing.T) {
+	a := accordOf(t, 5)
+	motion := a.revocation(4)
+	rapid.Check(t, func(t *rapid.T) {
+		var hearers, restarted [2]*Mandates
+		for n := range hearers {
+			hearers[n], restarted[n] = NewMandates(a.Charter), NewMandates(a.Charter)
+		}
+		hear := func(n int, certificate *msg.Certificate) bool {
+			ruling, _ := hearers[n].Add(certificate)
+			if ruling == nil {
+				return false
+			}
+			for _, m := range []*Mandates{restarted[n], NewMandates(a.Charter)} {
+				if again, err := m.Add(ruling.Certificate); again == nil || again.ID != ruling.ID || len(again.votes) != len(ruling.votes) {
+					t.Fatalf("a ruling's own certificate gives another: %v", err)
+				}
+			}
+			return true
+		}
+		for range rapid.IntRange(1, 6).Draw(t, "certificates") {
+			certificate := new(msg.Certificate)
+			for _, voter := range rapid.Permutation([]int{0, 1, 2, 3, 4, 3, 4}).Draw(t, "voters")[:rapid.IntRange(3, 7).Draw(t, "votes")] {
+				hour := rapid.Int64Range(0, 6).Draw(t, "fortnight") * VoteLifeHours / 2
+				certificate.Votes = append(certificate.Votes, a.vote(motion, voter, rapid.Uint64Range(0, 9).Draw(t, "seen"), hour))
+			}
+			hear(rapid.IntRange(0, 1).Draw(t, "hearer"), certificate)
+		}
+		for news := true; news; {
+			news = false
+			for n, m := range hearers {
+				for _, r := range m.Concerning(4) {
+					news = hear(1-n, r.Certificate) || news
+				}
+			}
+		}
+		if !slices.EqualFunc(hearers[0].Concerning(4), hearers[1].Concerning(4), func(a, b *Ruling) bool { return a.ID == b.ID }) {
+			t.Fatal("two nations that have heard each other disagree")
+		}
+	})
+}
+
+func accordOf(t *testing.T, size int) accord {
+	c, keys, err := charter.Reference(charter.Size{Nations: size, Stations: size, Satellites: 1})
+	must(t, err)
+	must(t, keys.SignAll(c))
+	return accord{Charter: c, keys: keys}
 }
