@@ -13,10 +13,13 @@ The leader put all the signatures in one proposal, which was too large. The hour
 - Order is kept within each mandate, which is all that partners ask. A deed without its key holds up only its own mandate's, and shows as in transit. The nation gives
   no more in that slot meanwhile, since those deeds would wait for it. Different keys get different mandates ([bug 43](bug-43-old-votes.md)).
 
-A deed that was overtaken shows as arrived from when it is published, if a later one has arrived, since a receiver reports only the highest number. Bug 45 has the same cause.
-
 ## Tests
 `TestALongQueueOfUnsignedDeedsIsPublished`, `TestReplicasAgreeOnADeedThatWaitedPastTheRetention`, `TestAMissingKeyHoldsUpNoOtherMandatesDeeds` and `TestNoDeedComesAfterOneThatCannotBeSigned`.
 
 ## Cost
 A long queue takes a commit for each 1,024 deeds. A nation's log may have deeds of different mandates out of the order of their numbers.
+
+## Review
+**The fix brought a wrong answer, which is mended.** A deed that another mandate's had overtaken showed as arrived as soon as it was published, since a receiver reported one number for each giver.
+It now reports one for each mandate, and a giver repeats each mandate's last deed daily (`TestAnOvertakenDeedIsInTransitUntilItArrives`). That changes the `Heard` notice and two of the store's keys.
+It also ends an old fault, that deeds which had arrived showed as in transit after a new mandate, so the test of checkpoints has lost its excuse for that.

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -35,12 +34,9 @@ func (l *Ledger) loadDeeds(r store.Reader) {
 		}
 	}
 
-	l.heard = make([][]uint64, len(l.charter.Nations))
-	for receiver := range l.heard {
-		l.heard[receiver] = make([]uint64, len(l.charter.Nations))
-	}
+	l.heard = map[route]uint64{}
 	for k, value := range scan(r, heardPrefix) {
-		l.heard[keyNumber(k, 0)][keyNumber(k, 1)] = decode(value, new(msg.Heard)).Deed
+		l.heard[route{int(keyNumber(k, 0)), int(keyNumber(k, 1)), uint32(keyNumber(k, 2))}] = decode(value, new(msg.Heard)).Deed
 	}
 }
 
@@ -129,18 +125,18 @@ func (l *Ledger) isPast(signed *msg.Signed) bool {
 	return err == nil && d.Hour < l.hour()-1
 }
 
-// takeLastDeed learns the number of a giver's last deed. Each nation repeats that deed daily, for
+// takeLastDeed learns the number of a mandate's last deed. Each nation repeats that deed daily, for
 // partners that have skipped to a checkpoint and so never saw it.
-func (l *Ledger) takeLastDeed(giver int, signed *msg.Signed) error {
+func (l *Ledger) takeLastDeed(giver int, signed *msg.Signed) (*escrow.Deed, error) {
 	d, err := l.book.Open(signed.Bare())
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if d.ID.Giver != giver {
-		return fmt.Errorf("deed %s is in the log of another nation", d.ID)
+		return nil, fmt.Errorf("deed %s is in the log of another nation", d.ID)
 	}
 	l.follow(d)
-	return nil
+	return d, nil
 }
 
 // follow records a deed as its giver's latest, and reports false if its number is not above the one
@@ -193,8 +189,13 @@ func (l *Ledger) lastOfLiveMandates(giver int) (last uint64) {
 // number seen.
 func (l *Ledger) LastDeed(giver int) uint64 { return l.totals.LastDeed[giver] }
 
+// A route is the deeds of one giver and mandate to one receiver. They arrive in the order of their numbers.
+type route struct {
+	receiver, giver int
+	mandate         uint32
+}
+
 // InTransit reports whether a deed's receiver has yet to say that it has it.
 func (l *Ledger) InTransit(d *escrow.Deed) bool {
-	_, unsigned := slices.BinarySearchFunc(l.unsigned, d.ID.Number, func(own *escrow.Deed, n uint64) int { return cmp.Compare(own.ID.Number, n) })
-	return unsigned && d.ID.Giver == l.self || d.ID.Number > l.heard[d.Receiver][d.ID.Giver]
+	return d.ID.Number > l.heard[route{d.Receiver, d.ID.Giver, d.ID.Mandate}]
 }

@@ -29,7 +29,7 @@ func FuzzHear(f *testing.F) {
 	for _, notice := range []*msg.Notice{
 		{About: &msg.Notice_Timetable{Timetable: &msg.Timetable{Hour: hour + 20, Contacts: []*msg.Contact{{Station: 1, Start: (hour + 20) * hourS, End: (hour+20)*hourS + 9}}}}},
 		{About: &msg.Notice_LastDeed{LastDeed: new(msg.Signed)}},
-		{About: &msg.Notice_Heard{Heard: &msg.Heard{Giver: 2, Deed: 7}}},
+		{About: &msg.Notice_Heard{Heard: &msg.Heard{Giver: 2, Mandate: 1, Deed: 7}}},
 		{About: &msg.Notice_Terms{Terms: &msg.Terms{ReservePercent: 5, RefusedPartners: []int32{0}}}},
 		{About: &msg.Notice_Certificate{Certificate: &msg.Certificate{Votes: []*msg.Signed{{}}}}},
 	} {

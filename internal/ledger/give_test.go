@@ -25,18 +25,14 @@ func TestReplicasAgreeOnADeedThatWaitedPastTheRetention(t *testing.T) {
 
 // Nation 0 has a second mandate on satellite 0 alone. It gives there, and then gets a leader without that key.
 func TestAMissingKeyHoldsUpNoOtherMandatesDeeds(t *testing.T) {
-	c, keys, err := charter.Reference(charter.Size{Nations: nations, Stations: nations, Satellites: 2})
-	if err != nil || keys.SignAll(c) != nil {
-		t.Fatal("there is no charter: ", err)
-	}
-	w := newWorldOf(t, c, keys)
+	w := newWorldOfTwoSatellites(t)
 	hour, grant := w.start/hourS+2, w.motion(msg.Motion_GRANT, 1, 0)
 	grant.Satellites = []int32{0}
 	w.carry(grant)
 	hold := func(keys ...[]byte) { w.nations[0].keys = keys; w.tick(0) }
 	gainedJ := func(satellite int) int64 {
 		w.spreadNews()
-		return escrow.Minus(w.nations[1].Book().Balance(satellite, hour, 1), c.Share(satellite, 1)).EnergyJ
+		return escrow.Minus(w.nations[1].Book().Balance(satellite, hour, 1), w.charter.Share(satellite, 1)).EnergyJ
 	}
 	hold(grant.Key)
 	stuck := w.do(0, &ledger.Command{Does: &ledger.Command_Give{Give: &ledger.Give{Receiver: 1, Hour: hour, EnergyJ: 5}}})
@@ -77,4 +73,44 @@ func TestNoDeedComesAfterOneThatCannotBeSigned(t *testing.T) {
 		t.Errorf("%d of 7 J of the next hour came", gainedJ)
 	}
 	w.compareTwins()
+}
+
+// The receiver has the later deed of another mandate, and says so, before the earlier one is signed.
+func TestAnOvertakenDeedIsInTransitUntilItArrives(t *testing.T) {
+	w := newWorldOfTwoSatellites(t)
+	hour, grant := w.start/hourS+2, w.motion(msg.Motion_GRANT, 1, 0)
+	grant.Satellites = []int32{0}
+	w.carry(grant)
+	hold := func(keys ...[]byte) { w.nations[0].keys = keys; w.tick(0) }
+	hold(grant.Key)
+	overtaken := w.do(0, &ledger.Command{Does: &ledger.Command_Give{Give: &ledger.Give{Receiver: 1, Hour: hour, EnergyJ: 5}}})
+	w.must(overtaken.Err)
+	hold()
+	later := w.give(0, &ledger.Give{Receiver: 1, Satellite: 1, Hour: hour, EnergyJ: 7})
+	w.must(later.Err)
+	w.spreadNews()
+
+	hold(grant.Key)
+	w.give(0, new(ledger.Give)) // which gives nothing, and signs what waits
+	w.must(w.hear(2, 0, false))
+	for _, n := range []int{0, 2} {
+		if l := w.nations[n]; !l.InTransit(overtaken.Deed) || l.InTransit(later.Deed) {
+			t.Errorf("nation %d shows as in transit the deed that has not come: %t, and the one that has: %t", n, l.InTransit(overtaken.Deed), l.InTransit(later.Deed))
+		}
+	}
+	w.spreadNews()
+	for n, nation := range w.nations {
+		if nation.InTransit(overtaken.Deed) || w.load(n, nation.store).InTransit(overtaken.Deed) {
+			t.Errorf("it has come, and nation %d shows it as in transit", n)
+		}
+	}
+	w.compareTwins()
+}
+
+func newWorldOfTwoSatellites(t *testing.T) *world {
+	c, keys, err := charter.Reference(charter.Size{Nations: nations, Stations: nations, Satellites: 2})
+	if err != nil || keys.SignAll(c) != nil {
+		t.Fatal("there is no charter: ", err)
+	}
+	return newWorldOf(t, c, keys)
 }

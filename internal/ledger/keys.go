@@ -12,13 +12,14 @@ import (
 // The layout of the store. A key is a prefix and big-endian numbers, or a
 // prefix and a name. Package chain has the prefix 'f'.
 const (
+	lastDeedPrefix  = 'D' // mandate: the Signed deed that the nation published last under it
 	actPrefix       = 'a' // number: Act
 	aboardPrefix    = 'b' // hour, satellite: DeedsHeld by the lane's boot
 	rulingPrefix    = 'c' // record: Certificate
 	deedPrefix      = 'd' // hour, satellite, record: Signed deed
 	endedPrefix     = 'e' // serial: Order
 	giftPrefix      = 'g' // id: Gift
-	heardPrefix     = 'h' // receiver, giver: Heard
+	heardPrefix     = 'h' // receiver, giver, mandate: Heard
 	idPrefix        = 'i' // id: serial
 	tokenPrefix     = 'k' // name: Token
 	lanePrefix      = 'l' // satellite: LaneState
@@ -33,10 +34,7 @@ const (
 	dayPrefix       = 'y' // day, serial: a glance at an ended order that touches the day
 )
 
-var (
-	totalsKey   = []byte{'T'}
-	lastDeedKey = []byte{'D'} // the Signed deed that the nation published last
-)
+var totalsKey = []byte{'T'}
 
 func key(prefix byte, numbers ...uint64) []byte {
 	k := append(make([]byte, 0, 1+8*len(numbers)), prefix)

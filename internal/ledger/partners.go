@@ -3,6 +3,8 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"accord.example/boreal/internal/chain"
 	"accord.example/boreal/internal/charter"
@@ -52,18 +54,20 @@ func (l *Ledger) hear(h *Hear) error {
 		return err
 	}
 	var faults []error
-	owesWord := false
+	owesWord := map[uint32]uint64{} // by mandate
 	for _, entry := range entries {
 		owed, err := l.take(nation, entry, h.Checked)
 		if err != nil {
 			faults = append(faults, err)
 		}
-		owesWord = owesWord || owed
+		if owed != nil {
+			owesWord[owed.ID.Mandate] = max(owesWord[owed.ID.Mandate], owed.ID.Number)
+		}
 	}
-	if owesWord {
-		heard := &msg.Heard{Giver: int32(nation), Deed: l.totals.LastDeed[nation]}
-		l.noteHeard(l.self, heard)
-		l.mention(&msg.Notice{About: &msg.Notice_Heard{Heard: heard}})
+	for _, mandate := range slices.Sorted(maps.Keys(owesWord)) {
+		if heard := (&msg.Heard{Giver: int32(nation), Mandate: mandate, Deed: owesWord[mandate]}); l.noteHeard(l.self, heard) {
+			l.mention(&msg.Notice{About: &msg.Notice_Heard{Heard: heard}})
+		}
 	}
 	l.countAgain()
 	if len(faults) > 0 {
@@ -87,44 +91,54 @@ func SignedDeeds(c *charter.Charter, mandates *escrow.Mandates, chunk *msg.Chunk
 	return true
 }
 
-// take acts on one notice. It says whether we owe its publisher a Heard notice, which tells it that
-// its deeds to us have arrived.
-func (l *Ledger) take(nation int, entry []byte, checked bool) (owed bool, err error) {
+// take acts on one notice. It returns a deed if we owe its publisher a Heard notice, which tells it that
+// its deeds to us have arrived up to that one.
+func (l *Ledger) take(nation int, entry []byte, checked bool) (owed *escrow.Deed, err error) {
 	notice := new(msg.Notice)
 	if err := notice.UnmarshalVT(entry); err != nil {
-		return false, fmt.Errorf("a malformed notice: %w", err)
+		return nil, fmt.Errorf("a malformed notice: %w", err)
 	}
 	switch about := notice.About.(type) {
 	case *msg.Notice_Deed:
 		d, err := l.takeDeed(nation, about.Deed, checked)
-		return d != nil && d.Receiver == l.self, err
+		if d == nil || d.Receiver != l.self {
+			return nil, err
+		}
+		return d, nil
 	case *msg.Notice_LastDeed:
-		err := l.takeLastDeed(nation, about.LastDeed)
-		return l.heard[l.self][nation] < l.totals.LastDeed[nation], err
+		return l.takeLastDeed(nation, about.LastDeed)
 	case *msg.Notice_Vote:
 		_, err := l.tally(nation, about.Vote)
-		return false, err
+		return nil, err
 	case *msg.Notice_Certificate:
-		return false, l.rule(about.Certificate)
+		return nil, l.rule(about.Certificate)
 	case *msg.Notice_Timetable:
-		return false, l.addTimetable(nation, about.Timetable)
+		return nil, l.addTimetable(nation, about.Timetable)
 	case *msg.Notice_Terms:
 		if err := l.checkTerms(about.Terms); err != nil {
-			return false, err
+			return nil, err
 		}
 		l.setTerms(nation, about.Terms)
 	case *msg.Notice_Heard:
 		if giver := about.Heard.GetGiver(); giver < 0 || int(giver) >= len(l.charter.Nations) {
-			return false, errors.New("it has heard from no nation of the charter")
+			return nil, errors.New("it has heard from no nation of the charter")
 		}
 		l.noteHeard(nation, about.Heard)
 	}
-	return false, nil // a kind from a later version is no fault
+	return nil, nil // a kind from a later version is no fault
 }
 
-func (l *Ledger) noteHeard(receiver int, heard *msg.Heard) {
-	if heard.Deed > l.heard[receiver][heard.Giver] {
-		l.heard[receiver][heard.Giver] = heard.Deed
-		l.store.Set(key(heardPrefix, uint64(receiver), uint64(heard.Giver)), msg.Encode(&msg.Heard{Deed: heard.Deed}))
+// noteHeard reports whether the notice is news. One for a mandate that nobody was granted is none, or
+// a partner could fill the store with them.
+func (l *Ledger) noteHeard(receiver int, heard *msg.Heard) bool {
+	way := route{receiver, int(heard.Giver), heard.Mandate}
+	granted := func(r *escrow.Ruling) bool {
+		return r.Motion.Kind == msg.Motion_GRANT && r.Motion.Mandate == way.mandate
 	}
+	if heard.Deed <= l.heard[way] || way.mandate != escrow.FirstMandate && !slices.ContainsFunc(l.mandates.Concerning(way.giver), granted) {
+		return false
+	}
+	l.heard[way] = heard.Deed
+	l.store.Set(key(heardPrefix, uint64(receiver), uint64(way.giver), uint64(way.mandate)), msg.Encode(&msg.Heard{Giver: heard.Giver, Mandate: heard.Mandate, Deed: heard.Deed}))
+	return true
 }

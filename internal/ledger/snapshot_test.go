@@ -80,7 +80,7 @@ func (w *world) liveTwice(random *rand.Rand) {
 
 	w.must(w.hear(1, 0, false))
 	for _, signed := range w.archive(1).Deeds(ledger.DeedPlace{}) {
-		if d, _ := w.nations[1].Book().Parse(signed); d.ID.Giver == 1 && w.counted(1) && w.nations[1].InTransit(d) {
+		if d, _ := w.nations[1].Book().Parse(signed); d.ID.Giver == 1 && w.nations[1].InTransit(d) {
 			w.t.Fatalf("to its giver, deed %s is still in transit", d.ID)
 		}
 	}
@@ -186,7 +186,7 @@ func (w *world) inForce(r reader) (facts []string) {
 	for hour := w.now / hourS; hour <= (w.now+w.charter.HorizonS)/hourS; hour++ {
 		at, deeds := w.clock(hour*hourS), []string(nil)
 		for _, d := range r.Book().Deeds(0, hour) {
-			deeds = append(deeds, fmt.Sprint(d.ID, w.counted(d.ID.Giver) && r.InTransit(d)))
+			deeds = append(deeds, fmt.Sprint(d.ID, r.InTransit(d)))
 		}
 		say("at %s the deeds are %v", at, slices.Sorted(slices.Values(deeds)))
 		say("at %s it has %v free, and the epochs are %v", at, r.Free(0, hour), r.Book().Epochs(0, escrow.Hour(hour)))

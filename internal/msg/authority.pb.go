@@ -828,12 +828,13 @@ func (x *Timetable) GetContacts() []*Contact {
 	return nil
 }
 
-// Heard says that the publisher has taken in a giver's deeds up to a number,
-// so that none of those is still in transit to it.
+// Heard says that the publisher has taken in a giver's deeds of one mandate up to a number,
+// so that none of those is still in transit to it. Deeds of other mandates may come later.
 type Heard struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Giver         int32                  `protobuf:"varint,1,opt,name=giver,proto3" json:"giver,omitempty"`
 	Deed          uint64                 `protobuf:"varint,2,opt,name=deed,proto3" json:"deed,omitempty"`
+	Mandate       uint32                 `protobuf:"varint,3,opt,name=mandate,proto3" json:"mandate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -878,6 +879,13 @@ func (x *Heard) GetGiver() int32 {
 func (x *Heard) GetDeed() uint64 {
 	if x != nil {
 		return x.Deed
+	}
+	return 0
+}
+
+func (x *Heard) GetMandate() uint32 {
+	if x != nil {
+		return x.Mandate
 	}
 	return 0
 }
@@ -1672,10 +1680,11 @@ const file_internal_msg_authority_proto_rawDesc = "" +
 	"\aantenna\x18\x05 \x01(\x05R\aantenna\"L\n" +
 	"\tTimetable\x12\x12\n" +
 	"\x04hour\x18\x01 \x01(\x03R\x04hour\x12+\n" +
-	"\bcontacts\x18\x02 \x03(\v2\x0f.boreal.ContactR\bcontacts\"1\n" +
+	"\bcontacts\x18\x02 \x03(\v2\x0f.boreal.ContactR\bcontacts\"K\n" +
 	"\x05Heard\x12\x14\n" +
 	"\x05giver\x18\x01 \x01(\x05R\x05giver\x12\x12\n" +
-	"\x04deed\x18\x02 \x01(\x04R\x04deed\"\x8a\x01\n" +
+	"\x04deed\x18\x02 \x01(\x04R\x04deed\x12\x18\n" +
+	"\amandate\x18\x03 \x01(\rR\amandate\"\x8a\x01\n" +
 	"\x05Terms\x12'\n" +
 	"\x0freserve_percent\x18\x01 \x01(\x03R\x0ereservePercent\x12)\n" +
 	"\x10refused_partners\x18\x02 \x03(\x05R\x0frefusedPartners\x12-\n" +

@@ -622,6 +622,11 @@ func (m *Heard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Mandate != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Mandate))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Deed != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Deed))
 		i--
@@ -1585,6 +1590,9 @@ func (m *Heard) SizeVT() (n int) {
 	}
 	if m.Deed != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Deed))
+	}
+	if m.Mandate != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Mandate))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3431,6 +3439,25 @@ func (m *Heard) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Deed |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Mandate", wireType)
+			}
+			m.Mandate = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Mandate |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
