@@ -22,3 +22,6 @@ the console's ETags name its own files, and a STAPI order id may be 128 bits of 
 
 ## Cost
 A motion's id is 64 digits, to be pasted. A report grows by 26 bytes for each ruling on board. Reports, and the formats of a replica's disk, a backup and a satellite's disk, have changed.
+
+## Review
+Every use of a motion's or a ruling's id was read, on the ground and on board, and nothing broke. The changed tests changed only in the type of the id.

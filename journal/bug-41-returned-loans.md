@@ -23,3 +23,14 @@ The outside check expected the whole debit of a fallen return, and now allows fo
 
 ## Cost
 A return names its loans, at about 10 bytes each, and so falls whole if any of them does. Deeds keep their form, but are judged by another rule, on the ground and on board.
+
+## Review
+**Broken and mended:** a top-up of a lender's cushion is a return too, and was still paid from the charter share once the loan had been lent on. It is now limited to
+what is left of the credits (`TestALoanThatWasLentOnIsNotToppedUpFromTheCharterShare`). A deed that names one fallen credit still falls whole, which is bug 44.
+
+The random histories only gained loans, and hold over 15,000 cases each. The outside check was wrong to want a fallen return's whole debit, but its replacement took
+anything from that to none, and so would have passed this bug. It is now exact for seconds, and for budget wherever the nation had one credit and was not revoked itself.
+Elsewhere it still has only bounds, since the list of deeds doesn't say which funded which.
+
+The auditor now charges a cut-off nation for its deeds that rest on a lost one. That is no excuse: its ledger did debit them, and in an hour that no lost ledger touched such a deed is a violation by itself.
+`TestTheInnocentGoFree` has gained the case, which fails without that change.

@@ -19,3 +19,7 @@ Sparing only the nation's own deeds would have kept the debit, but left them wai
 
 ## Cost
 A ruling reads no deeds from the store. Refusing a deed that has waited reads its slot once, and that deed is no longer listed.
+
+## Review
+We compared by reading a book that is restored with one that is judged again, for deeds that wait, are refused or come after the ruling. Whether a deed is ready never depends on a ruling,
+so both apply the same deeds in the same order. Nothing broke. The planted bug of the simulator and the helpers of the tests changed only in their calls.

@@ -51,10 +51,10 @@ func checkWholeTransfers(f *Facts, v *Finding) {
 				slot := Slot{q.Quota.Satellite, h.Hour}
 				for _, n := range h.Nations {
 					if q.Nation == c.Nation && len(earlier[slot]) == len(after[slot]) {
-						want := f.held(slot, n.Nation, after[slot])
-						most := want.plus(passedOn(n.Nation, after[slot]), 1)
-						seconds := want.Seconds <= n.Held.Seconds && n.Held.Seconds <= most.Seconds
-						v.expect(seconds && want.within(n.Held) && n.Held.within(most), "%v: nation %d shows that nation %d holds %+v, but the deeds come to %+v", slot, c.Nation, n.Nation, n.Held, want)
+						debited := f.held(slot, n.Nation, after[slot])
+						least, most := f.passedOn(n.Nation, after[slot])
+						want, most := debited.plus(least, 1), debited.plus(most, 1)
+						v.expect(n.Held.Seconds == want.Seconds && want.within(n.Held) && n.Held.within(most), "%v: nation %d shows that nation %d holds %+v, but the deeds come to %+v", slot, c.Nation, n.Nation, n.Held, want)
 					}
 				}
 			}

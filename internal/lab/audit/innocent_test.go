@@ -101,6 +101,12 @@ var innocent = map[string]func(*scene){
 		sc.own(9000, 11*sec)
 		sc.draft(0, 0, sc.dealt(0, 0, 8000)).refuse(12 * sec)
 	},
+	"a cut-off nation refuses what it has lent along with a credit that was lost": func(sc *scene) {
+		lostLedger(sc)
+		sc.cut(1, 50*sec, 90*sec)
+		sc.lend(1, 0, sc.dealt(0, 0, 20000), 2, 84_000)
+		sc.draft(1, 0, sc.dealt(0, 1, 20000)).refuse(60 * sec)
+	},
 	"news takes 9 s from a link's return": func(sc *scene) {
 		sc.cut(0, 5*sec, 50*sec)
 		sc.sight(sc.own(9000, 6*sec), 1, 59*sec, false)
