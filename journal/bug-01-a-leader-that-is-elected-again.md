@@ -22,3 +22,12 @@ from another goroutine, so the followers saw a healthy leader.
 
 ## Cost
 None in formats or protocols. A leader that takes over 10 s for one tick is replaced, even if it is only slow.
+
+## Review
+Two faults were found in the watchdog. Each has a test that failed before it was mended.
+- Two stuck replicas passed the lead between them for ever, and the sound third never got it, since a stuck replica follows as well as any.
+  The lead is now offered to each sibling in turn (`TestTwoStuckReplicasDoNotKeepTheLeadBetweenThem`).
+- A replica counted as stuck until it next led, even if its duty had ended. It therefore turned down the lead from a leader that reached no station.
+  It now stops counting as stuck when its term's duties have returned (`TestAReplicaWhoseStuckDutyHasEndedOffersToLeadAgain`).
+
+If every replica is stuck, the lead keeps going round until one recovers or is restarted.

@@ -31,3 +31,9 @@ We did not hand over to whoever reaches more. One station could then move the le
 Siblings have a new call, `Probe`, and `Health` has a new field. While a nation hears less than half of the stations or partners, each follower tries a handshake with all of them
 every 3 to 5 s. A leader that reaches half of the stations keeps the lead, though a sibling may reach all. A nation that really loses
 all stations, its own too, goes on granting for 4.6 s, not 1.2 s.
+
+## Review
+Both trials of making way fail when the leader doesn't, so the reproduction is as strict without its fixed wait. No leader made way in a cut-down `chaos` drill, where none had reason to.
+A replica that had once been stuck never offered to lead again, which is mended under [bug 1](bug-01-a-leader-that-is-elected-again.md).
+
+The hold-off has a price, which was read and not tried: a leader that loses its stations keeps the lead for as long as every live sibling is holding off.

@@ -27,3 +27,12 @@ and `TestAReplicaThatHasJustStartedWaitsToHearItsLenders`. The bounds: `TestALen
 In the first four seconds of a real cut, and the first six of a replica that starts during one, an order that only the other side could help waits for its
 refusal. Behind a lender that promises and never gives, such an order waits for about half a minute. An ask that gets nothing costs the lender a
 round trip to its siblings. No format or protocol changes.
+
+## Review
+- **The fix brought a stall.** On a link that is cut one way, the lender's heartbeats go on arriving for some seconds, and kept it in doubt though no ask reached it.
+  The scenario `chaos`, seed 1, had a refusal wait 5.2 s, which broke `no_stall`. Now, after an ask has timed out, being heard counts for nothing until a replica of the lender completes
+  a new handshake (`node/deaf.go`). A lender that is only slow does, and keeps its patience. `TestALenderThatIsHeardButCannotHearCountsAsSilent` fails without this, and `no_stall` held
+  in that scenario with it. It costs at most one round of handshakes a second with a lender whose asks time out.
+- A lender's catching up before a no had no test. `TestALenderCatchesUpBeforeItSaysNo` fails without it. Asks that come together share one such round trip.
+- An order that fits its nation's own quota never gets as far as these waits. With the drill `chaos` cut down to 12 satellites, 22,000 orders and its faults on nations, every promise held, and the longest wait that
+  `cut_off_keeps_granting` judged was 3.5 s of the 10 that it allows.

@@ -35,3 +35,13 @@ Those above.
 
 ## Cost
 The spread drill takes 32 s longer.
+
+## Review
+Each changed test is as strict as it was, or stricter.
+- The spread drill's 40 s come before its workload begins, and nothing that it judges has changed.
+- The ledger's rot is tried with the same orders. An order in the next hour would rightly have been granted.
+- The trial of hanging up fails when a hang-up is made to refuse the order. It still fails if the answer comes first.
+- The others add a wait before an unchanged check, and `awaitPartners` and the revocation trial ask for more than they did.
+
+One more cause was found. Tests in `node`, `web`, `station` and `feed` let the kernel pick a port, closed it, and listened there later. Another socket could be given it
+meanwhile, and one run failed with "address already in use". They now claim ports as the launcher does, below those that the kernel gives out (`lab/ports`).
