@@ -16,3 +16,7 @@ The rule goes by the queue itself, which is the same on every replica.
 
 ## Cost
 While any order is queued, a batch looks at the list of each satellite on which quota came free, even if that is empty.
+
+## Review
+We read the rest of what the ledger keeps only in memory for the same fault: the lanes' ends and bounds, the free seconds, contacts, votes, lapsed votes
+and the satellites that wait to have their queues tried. We found no other way for a restart to change a decision.

@@ -16,3 +16,8 @@ The three seconds don't run while a chunk is being taken in. They are also judge
 
 ## Cost
 A starved replica says `refilling` for longer.
+
+## Review
+The fix counted only chunks from the partner itself. One that came through a third nation still passed for silence while it was being saved.
+Both count now (`TestAMirrorThatIsSlowToSaveDoesNotTakeARelayForSilent`). A chunk that takes over three seconds to cross a thin link is still
+not news until it has come; lists then name the partner as `unheard`.
