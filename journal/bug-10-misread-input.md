@@ -34,4 +34,5 @@ is searched once for the word `null`; we did not measure that.
 The README's tour, `boreal policy`, the console's tests and STAPI's conformance tests all still work, and no misread act was found. The test fails without
 `strict`. It asks for a refusal and no trace, which is stricter than the reproductions, since they also allowed a request to do what it said.
 
-The rule has one exception: in an order, an empty `acknowledge` or `if_short`, and the zero time of year 1, still count as left out. None of them names another choice.
+An empty `acknowledge` or `if_short`, and the zero time of year 1, still counted as left out, so a deadline in year 1 was none. A body that has one is now refused.
+In the query of a list, which changes nothing, they still count as left out.

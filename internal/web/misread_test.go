@@ -56,6 +56,12 @@ func TestAFieldTakesItsDefaultOnlyByBeingLeftOut(t *testing.T) {
 		{"POST", "/v1/orders", `{"id":"a","satellite":0,"duration_s":4,"not_before":null}`},
 		{"POST", "/v1/orders", `{"id":"b","satellite":0,"duration_s":4,"energy_j":null}`},
 		{"POST", "/v1/orders", `{"id":"c","satellite":null,"target":[18.9,69.6],"duration_s":4}`},
+		{"POST", "/v1/orders", `{"id":"e","satellite":0,"duration_s":4,"acknowledge":""}`},
+		{"POST", "/v1/orders", `{"id":"f","satellite":0,"duration_s":4,"if_short":""}`},
+		{"POST", "/v1/orders", `{"id":"g","satellite":0,"duration_s":4,"not_before":"0001-01-01T00:00:00Z"}`},
+		{"POST", "/v1/orders", `{"id":"h","satellite":0,"duration_s":4,"not_after":"0001-01-01T01:00:00+01:00"}`},
+		{"POST", stapiOrders, place("[18.9,69.6]", `,"order_parameters":{"acknowledge":""}`)},
+		{"POST", stapiOrders, `{"datetime":"../0001-01-01T00:00:00Z","geometry":{"type":"Point","coordinates":[18.9,69.6]}}`},
 		{"POST", "/v1/orders/kept/cancel", `{"dry_run":true}`},
 		{"POST", "/v1/batches", `{}`},
 		{"POST", stapiOrders, place("[null,69.6]", "")},
@@ -81,6 +87,10 @@ func TestWhatIsPlainIsStillTaken(t *testing.T) {
 	d := startLoneNation(t, charter.Size{Nations: 3, Stations: 3, Satellites: 6}, 1)
 	if order, _, text := answerTo[client.Order](t, d, "POST", "/v1/orders", `{"id":"null","satellite":0,"duration_s":4,"note":"null"}`); order.Note != "null" {
 		t.Errorf("an order called null got %s", text)
+	}
+	plain := `{"id":"null","satellite":0,"duration_s":4,"note":"","if_short":"queue","not_after":"2027-01-01T09:00:00Z"}`
+	if request := new(client.Request); decode([]byte(plain), request) != nil || request.IfShort != client.Queue || request.NotAfter.Hour() != 9 {
+		t.Errorf("an order with an empty note is read as %+v", request)
 	}
 	if _, status, text := answerTo[client.Order](t, d, "POST", "/v1/orders/null/cancel", `{}`); status != 200 {
 		t.Errorf("the console's cancellation got %d %s", status, text)
