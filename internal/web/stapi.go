@@ -189,8 +189,22 @@ func (s *server) submitSTAPI(c stapiCall) (stapi.Document, error) {
 	if err != nil {
 		return nil, explainID(err, in.ID)
 	}
+	view := s.doubted(viewOrderWithHistory(order, s.nation, s.node.Now()))
+	if err := checkKnown(view); err != nil {
+		return nil, err
+	}
 	c.reply.Set("Location", c.site.OrderURL(in.ID))
-	return c.site.Order(viewOrderWithHistory(order, s.nation, s.node.Now()), s.horizon()), nil
+	return c.site.Order(view, s.horizon()), nil
+}
+
+// checkKnown fails for an order that a restored nation can't speak for, since STAPI has no status that says so.
+func checkKnown(orders ...client.Order) error {
+	for _, o := range orders {
+		if o.State == client.Unknown {
+			return halted.say("this nation was restored from a backup, and can't know what has become of order %q", o.ID)
+		}
+	}
+	return nil
 }
 
 func (s *server) findSTAPI(c stapiCall) (client.Order, error) {
@@ -198,7 +212,7 @@ func (s *server) findSTAPI(c stapiCall) (client.Order, error) {
 	if err == nil && order.Target == nil {
 		err = notFound.say("that order names a satellite, and STAPI knows only orders for a place; it is under /v1/orders")
 	}
-	return order, err
+	return order, cmp.Or(err, checkKnown(order))
 }
 
 // listSTAPI lists the orders that have a target, newest first.
@@ -220,10 +234,10 @@ func (s *server) listSTAPI(c stapiCall) (stapi.Document, error) {
 				break
 			}
 			if o.Request.Target != nil {
-				page.Items = append(page.Items, viewOrderWithHistory(o, s.nation, s.node.Now()))
+				page.Items = append(page.Items, s.doubted(viewOrderWithHistory(o, s.nation, s.node.Now())))
 			}
 		}
-		return nil
+		return checkKnown(page.Items...)
 	})
 	return c.site.Orders(page, query.Limit, s.horizon()), err
 }

@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/charter"
@@ -88,6 +91,40 @@ func TestARestoredNationDoesNotShowACancelledOrderAsStanding(t *testing.T) {
 		if order.State != client.Unknown {
 			t.Errorf("%s, it is %s", how, order.State)
 		}
+	}
+	if page, err := tr.replica(0, 0).Orders(tr.ctx(), client.OrderFilter{States: []client.State{client.Cancelled}}); client.CodeOf(err) != client.CodeHalted {
+		t.Errorf("asked for its cancelled orders, it says %+v, %v", page, err)
+	}
+}
+
+func TestARestoredNationGivesSTAPINoStatusOfTheBackups(t *testing.T) {
+	tr := start(t, launch.Config{Size: charter.Size{Nations: 1, Replicas: 1, Satellites: 6}})
+	ask := func(method, path, body string) (status int, text string) {
+		request, err := http.NewRequestWithContext(tr.ctx(), method, tr.accord.APIs(0)[0]+"/stapi"+path, strings.NewReader(body))
+		tr.must(err)
+		request.Header = http.Header{"Authorization": {"Bearer " + tr.accord.Token(0)}, "Idempotency-Key": {"place"}}
+		answer, err := http.DefaultClient.Do(request)
+		tr.must(err)
+		defer answer.Body.Close()
+		said, err := io.ReadAll(answer.Body)
+		tr.must(err)
+		return answer.StatusCode, string(said)
+	}
+	const orders = "/products/imaging/orders"
+	body := fmt.Sprintf(`{"datetime":"%s/..","geometry":{"type":"Point","coordinates":[18.9,69.6]}}`, tr.hour(10).Format(time.RFC3339))
+	tr.await(func(context.Context) error {
+		status, text := ask("POST", orders, body)
+		return unless(status == http.StatusCreated, nil, "the order got %s", text)
+	})
+	tr.backUp()()
+	for _, call := range [][3]string{{"POST", orders, body}, {"GET", orders}, {"GET", "/orders/place"}, {"GET", "/orders/place/statuses"}} {
+		tr.await(func(context.Context) error {
+			status, text := ask(call[0], call[1], call[2])
+			if status < 300 {
+				t.Fatalf("%v got %s", call, text)
+			}
+			return unless(strings.Contains(text, "can't know what has become"), nil, "%v got %s", call, text)
+		})
 	}
 }
 

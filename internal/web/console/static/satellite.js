@@ -44,7 +44,7 @@ export function open(root, parameters, signal) {
     };
     const [quota, passes, orders, claims] = await Promise.all([
       get(`satellites/${number}/quota`, { from: stamp(fromS), hours }).catch(meanwhile({ hours: [] })), list('passes', within),
-      ownOrders(within), list('claims', { ...within, state: `${waiting},executed` }).catch(meanwhile([])),
+      ownOrders(within).catch(meanwhile([])), list('claims', { ...within, state: `${waiting},executed` }).catch(meanwhile([])),
     ]);
     view = { fromS, toS, hours: quota.hours, passes, claims: [...claims, ...orders.map(order => ({ ...order, start: order.window.start }))] };
     const { kind, energy_j, storage_mb, altitude_km } = live.satellites[number];
