@@ -37,13 +37,15 @@ Every violation that was left in `old-backup` was traced. Not all were bug 71's.
 - **A restored nation said that it held quota that it had given away:** 3 of 9 violations of `quota_sum` on seed 31. The other 6 went away without the
   nation that was rolled back by hand, which went on saying so after it had halted. A halted nation now answers 503 for quota and opportunities.
 - **It showed an order as standing whose cancellation had been answered,** and whose seconds had gone to another: 1 of 18 overlaps on seed 77. It now shows
-  the backup's open orders as `unknown`, a new state in the API (`TestARestoredNationDoesNotShowACancelledOrderAsStanding`). STAPI has no such status, and shows the last dated one.
+  the backup's open orders as `unknown`, a new state in the API (`TestARestoredNationDoesNotShowACancelledOrderAsStanding`). STAPI has no such status, so it says 503
+  (`TestARestoredNationGivesSTAPINoStatusOfTheBackups`), and so does a list that is filtered by state.
 - **`boreal overrule` twice beat the proof of a loss,** since the second passed for the overruling of a thief. That is now refused for a horizon and an hour, which is
   as far as lost grants can reach. So a thief who forges a halt just after a restore stops the nation for that long.
 - **A receipt for an order that the backup never sealed halted nothing** once the order had been given up (`TestAReceiptForAnOrderThatTheBackupNeverSealedIsProofOfALoss`).
 
 After that, seed 77 broke only `no_overlap`, 8 times, each by a grant of the nation that was rolled back by hand, before it could know. In that time it can still break `quota_sum` too.
-A wrong overruling during a cut still grants quota twice: nothing can check that word.
+A wrong overruling during a cut still grants quota twice: nothing can check that word (`TestAWrongOverrulingGrantsNoQuotaTwice`, under bug 71).
+The satellite that a restored nation keeps in safe mode is open too: `TestASatelliteLeavesSafeModeThoughItNeedsARestoredNation`.
 
 The check `no_record` excused every order of a ledger that stayed old. It now excuses only those that ended during its halt, and has a plant. The simulator's excuse
 for a restarted satellite was needed in 6 of 300 runs with a restore, all in Accords of two, and is now confined to those. `TestAnAdministratorCanOverruleAHalt` has all that

@@ -24,3 +24,4 @@ were no loss. If its siblings later came back empty, the nation served without t
 disks still bear its history (`TestARestoredDiskThatWasCopiedDoesNotHideLostDisks`). That is one more field in a roll call's answer.
 
 A disk that is just as a founding or a restore left it, beside empty ones, can't be told from a first start, and starts.
+That is a case of bug 71 (`TestAnUntouchedRestoredDiskDoesNotHideLostDisks`).

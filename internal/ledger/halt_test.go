@@ -5,6 +5,7 @@ import (
 	"errors"
 	"testing"
 
+	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/onboard"
@@ -192,5 +193,54 @@ func TestAnOverrulingAppliesTheRulingsThatCameDuringTheHalt(t *testing.T) {
 	w.must(w.overrule(0))
 	if o := w.orders(0)[0]; o.Reason != msg.Reason_REVOKED {
 		t.Errorf("it is %s %s", o.State.Word(), o.Reason.Word())
+	}
+}
+
+// The nation is cut off, so no proof of the loss can come.
+func TestAWrongOverrulingGrantsNoQuotaTwice(t *testing.T) {
+	if knownbug.Open(t, 71, `both nations have granted the same energy`) {
+		return
+	}
+	w := newWorld(t)
+	hour, share := w.start/hourS+2, w.charter.Share(0, 0).EnergyJ
+	backup := w.nations[0].store.Clone()
+	w.must(w.give(0, &ledger.Give{Id: "lost", Receiver: 1, Hour: hour, EnergyJ: share}).Err)
+	w.must(w.hear(1, 0, false))
+	theirs := w.order(1, &ledger.Request{NotBefore: hour * hourS, NotAfter: (hour + 1) * hourS, DurationS: 1, EnergyJ: w.charter.Share(0, 1).EnergyJ + share})
+
+	w.restoreMarked(0, backup)
+	if w.overrule(0) != nil {
+		return
+	}
+	if ours := w.order(0, &ledger.Request{NotBefore: hour * hourS, NotAfter: (hour + 1) * hourS, DurationS: 1, EnergyJ: share}); ours.Start != 0 && theirs.Start != 0 {
+		t.Error("both nations have granted the same energy")
+	}
+}
+
+// Nation 1 has been shown a loss, so it can never be overruled. With nation 2 silent, as in an Accord of two, there is no majority without it.
+func TestASatelliteLeavesSafeModeThoughItNeedsARestoredNation(t *testing.T) {
+	if knownbug.Open(t, 5, `the satellite is still in safe mode`) {
+		return
+	}
+	w := newWorld(t)
+	backup := w.nations[1].store.Clone()
+	w.must(w.give(1, &ledger.Give{Id: "lost", Hour: w.now / hourS, EnergyJ: 1}).Err)
+	w.must(w.hear(0, 1, false))
+	w.restoreMarked(1, backup)
+	w.showHead(1, 0)
+	w.reboot(w.disk)
+	logged := w.logged(0)
+	w.passes(0)
+	for _, report := range w.record(w.satellite.Hail(w.moment(w.now))) {
+		if body := new(msg.Report); report.Nation == 1 {
+			w.must(body.UnmarshalVT(report.Signed.Body))
+			w.downlink(1, body)
+			if answer := w.nations[1].Answer(body, w.contact()); answer.Segment != nil {
+				w.uplink(1, w.sign(1, answer))
+			}
+		}
+	}
+	if logged[onboard.OwnerResumed] == 0 {
+		t.Error("the satellite is still in safe mode")
 	}
 }

@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc"
+
+	"accord.example/boreal/internal/knownbug"
 )
 
 // forkHistory has a group save five orders after a backup, lose its disks, and go on from the backup.
@@ -286,4 +288,46 @@ func (g *group) restoreAtFirst(backup []byte, options ...func(*Config)) {
 	for _, member := range g.all()[1:] {
 		g.start(member)
 	}
+}
+
+// One disk goes back to just after the restore, and the others come back empty.
+func TestAnUntouchedRestoredDiskDoesNotHideLostDisks(t *testing.T) {
+	if knownbug.Open(t, 71, `it reads 3 of the 4 saved orders`) {
+		return
+	}
+	withGroup(t, 3, func(g *group) {
+		g.add(0, "orders", 3)
+		backup := g.backup(0)
+		g.restoreAtFirst(backup)
+		g.awaitReady(g.all()...)
+		g.add(0, "orders", 1)
+		g.restoreAtFirst(backup)
+		if got, answered := g.tryRead(0, "orders"); answered && got != 4 {
+			g.Errorf("it reads %d of the 4 saved orders", got)
+		}
+	})
+}
+
+func TestAWrongWordLosesNoOrder(t *testing.T) {
+	if knownbug.Open(t, 71, `it reads 3 of the 4 saved orders`) {
+		return
+	}
+	withGroup(t, 3, func(g *group) {
+		g.add(0, "orders", 3)
+		g.expect("orders", 3, g.all()...)
+		old := g.copyDisk(0)
+		g.add(0, "orders", 1)
+		for _, member := range g.all() {
+			g.crash(member)
+			g.wipe(member)
+		}
+		g.disks[0] = old
+		for _, member := range g.all() {
+			g.start(member)
+		}
+		g.vouch(0)
+		if got, answered := g.tryRead(0, "orders"); answered && got != 4 {
+			g.Errorf("it reads %d of the 4 saved orders", got)
+		}
+	})
 }

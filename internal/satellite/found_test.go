@@ -54,6 +54,18 @@ func TestASatelliteThatIsFoundedTwiceRunsNoCancelledOrder(t *testing.T) {
 	})
 }
 
+// The folder goes back to how it was between the founding and the launch, and the log is gone.
+func TestAFolderThatIsPutBackJustAfterItsFoundingRunsNoCancelledOrder(t *testing.T) {
+	if knownbug.Open(t, 4, `ran an order that was reported cancelled`) {
+		return
+	}
+	copied := founded(t)
+	expectNoSecondLaunch(t, func(c *Config) error {
+		c.LogDir, c.DataDir = "", copied
+		return nil
+	})
+}
+
 func expectNoSecondLaunch(t *testing.T, lose func(*Config) error) {
 	s, keys := launch(t)
 	start := s.clock.Now() + 600
