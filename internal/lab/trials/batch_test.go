@@ -57,3 +57,20 @@ func TestABatchIsDecidedInTurn(t *testing.T) {
 		submit(tr, batch)
 	})
 }
+
+// Both orders of each pair must borrow energy, and the satellite has enough for only one.
+func TestALoanIsSoughtFirstForTheOrderThatComesFirstInItsBatch(t *testing.T) {
+	tr := start(t, launch.Config{Speed: 1, Size: charter.Size{Replicas: 1, Stations: 6, Satellites: 8}})
+	tr.awaitPartners()
+	hour := tr.hour(5)
+	for satellite := range tr.accord.Charter.Satellites {
+		shareJ := tr.accord.Charter.Share(satellite, 0).EnergyJ
+		batch := []client.Request{during(fmt.Sprint("first", satellite), hour, shareJ*5/2), during(fmt.Sprint("second", satellite), hour, shareJ*11/10)}
+		batch[0].Satellite, batch[1].Satellite = &satellite, &satellite
+		results, err := tr.desks[0].SubmitBatch(tr.ctx(), batch)
+		tr.must(err)
+		if first, second := results[0].Order, results[1].Order; first.Window == nil || second.Window != nil {
+			t.Errorf("on satellite %d the first is %s %s, and the second %s %s", satellite, first.State, first.Reason, second.State, second.Reason)
+		}
+	}
+}
