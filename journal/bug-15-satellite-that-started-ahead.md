@@ -42,3 +42,6 @@ We tried leaps that were undone, with wipes, replays and liars. Four things brok
 
 The simulator's `grants_run` excused every order that was sealed before a satellite's clock was set right, even by a fault that began after the order had ended.
 Outside its contact, the fault must now have been in force when the satellite gave the order up. The story `late` changed only in a comment.
+
+Seed 710005054 then showed that such an owner still lost a contact, since nobody asked it again once the time had gone back. Now the satellite does, once
+(`TestAnOwnerWhoseCommandsWerePutOffIsAskedAgainInTheSameContact`). That costs one more reply, and only after a leap.

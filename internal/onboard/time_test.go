@@ -1,6 +1,7 @@
 package onboard
 
 import (
+	"slices"
 	"testing"
 
 	"accord.example/boreal/internal/escrow"
@@ -238,4 +239,23 @@ func TestTheFirstOwnerToBeHeardAfterALeapLosesNoOrder(t *testing.T) {
 		c.Receive(Moment{Now: g.start}, segment)
 	}
 	expectOutcome(t, c, 0, Executed)
+}
+
+// An owner replies with its commands only to a report that says that it has not been heard.
+func TestAnOwnerWhoseCommandsWerePutOffIsAskedAgainInTheSameContact(t *testing.T) {
+	const boot = 1
+	g := newGround(t)
+	c, _ := g.boot(t, boot, g.start+escrow.HourS, nil)
+	asks := func(segment *msg.Segment) (asks int) {
+		for _, r := range c.Receive(Moment{Now: g.start, SetS: -escrow.HourS}, g.sign(segment)).Reports {
+			if report := new(msg.Report); r.Nation == 0 && report.UnmarshalVT(r.Signed.Body) == nil && !report.Heard {
+				asks++
+			}
+		}
+		return asks
+	}
+	first, second := &msg.Segment{Boot: boot, Written: g.start, Commands: []*msg.Command{g.command(1)}}, &msg.Segment{Nation: 1, Boot: boot, Written: g.start}
+	if got := []int{asks(first), asks(second), asks(second)}; !slices.Equal(got, []int{0, 1, 0}) {
+		t.Errorf("it was asked %v times, want once, as soon as a majority had given the time", got)
+	}
 }
