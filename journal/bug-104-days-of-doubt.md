@@ -1,6 +1,6 @@
 # Bug 104: days of large doubt make all of a nation's orders miss
 
-Open.
+Open. It came with the fix of bug 12, which stays: an order that runs late and is logged as on time is worse than one that is truly reported `missed`.
 
 ## How it showed
 A ledger had the right time, and a doubt of a year. From the fifth day on, every order was `missed`.

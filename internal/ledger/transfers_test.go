@@ -145,3 +145,31 @@ func TestDeedsForPastHoursAreBoundedToo(t *testing.T) {
 		t.Errorf("after 29 days the ledger has %d deeds of one partner for one hour of one satellite, each for its whole budget", kept)
 	}
 }
+
+// Nation 0 gives nation 1 all its energy for an hour, and runs an order on a loan from nation 2. The loan
+// then falls, before the satellite has seen the gift. Nation 1 has had no dealings with nation 2.
+func TestAGiftIsGoodThoughItsGiverSpentALoanThatFell(t *testing.T) {
+	if knownbug.Open(t, 105, `the order on the gift is expired`) {
+		return
+	}
+	w := newWorld(t)
+	hour, shareJ := w.start/hourS+2, w.charter.Share(0, 0).EnergyJ
+	w.must(w.give(0, &ledger.Give{Receiver: 1, Hour: hour, EnergyJ: shareJ}).Err)
+	w.must(w.hear(1, 0, false))
+	revoke := w.motion(msg.Motion_REVOKE, 1, 2)
+	w.voteFor(0, revoke)
+	w.voteFor(1, revoke)
+	w.must(w.give(2, &ledger.Give{Receiver: 0, Hour: hour, EnergyJ: shareJ}).Err)
+	w.must(w.hear(0, 2, false))
+	spent := w.order(0, &ledger.Request{NotBefore: hour * hourS, DurationS: 1, EnergyJ: shareJ})
+	w.pass(0)
+	w.wait(spent.Start + 60)
+
+	w.must(w.hear(1, 0, false))
+	onGift := w.order(1, &ledger.Request{NotBefore: hour*hourS + 2400, NotAfter: (hour + 1) * hourS, DurationS: 1, EnergyJ: 2 * shareJ})
+	w.pass(1)
+	w.wait(onGift.Start + 60)
+	if w.pass(1); w.orders(1)[0].State != msg.State_EXECUTED {
+		t.Errorf("the order on the gift is %s, %s", w.orders(1)[0].State.Word(), w.orders(1)[0].Reason.Word())
+	}
+}
