@@ -71,3 +71,51 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [testing-the-tests](testing-the-tests.md): planted mistakes, and which test found each.
 - [replaced-tests](replaced-tests.md): each fault test that was replaced, and its review.
 - [two-drills-at-once](two-drills-at-once.md): CI plays two full-size drills side by side.
+
+## Bugs
+One file for each that was fixed or tried. [The README](../README.md#known-issues) lists those that are open.
+- [work-that-did-not-land](work-that-did-not-land.md): where the mending began, and leads that have not been tried.
+- [Bug 1](bug-01-a-leader-that-is-elected-again.md): a leader that was elected again never resumed its duties.
+- [Bug 2](bug-02-clocks-wrong-in-turn.md): two clocks that were wrong one after the other made orders run twice.
+- [Bug 3](bug-03-histories-that-mix.md): disks from before and after a restore mixed.
+- [Bug 4](bug-04-flags-left-on.md): a replica's `--vouch` or `--found` was left on.
+- [Bug 4, on board](bug-04-satellite-founding.md): `--found` left on ran a cancelled order.
+- [Bug 5](bug-05-a-restore-knows-that-it-is-one.md): a restored nation started out as if nothing were lost.
+- [Bug 6](bug-06-windows-in-the-past.md): after all replicas restarted, orders got windows in the past.
+- [Bug 7](bug-07-orders-for-a-place.md): orders for a place were refused while the nation's own quota was free.
+- [Bug 8](bug-08-the-only-contact.md): an acknowledged order was never sent up.
+- [Bug 9](bug-09-a-no-after-an-unknown-outcome.md): a final no could follow an unknown outcome.
+- [Bug 10](bug-10-misread-input.md): input was misread on acts that can't be undone.
+- [Bug 11](bug-11-whole-hashes.md): votes were matched by a 64-bit id.
+- [Bug 12](bug-12-late-runs.md): a satellite whose clock was behind ran orders late.
+- [Bug 13](bug-13-a-revocation-lost-with-the-disk.md): a revoked mandate's command ran after the satellite lost its disk.
+- [Bug 14](bug-14-safe-mode-among-revoked-nations.md): one restart stopped a satellite for everyone, if half the nations were revoked on it.
+- [Bug 15, on the ground](bug-15-a-nations-time.md): one wrong time was for ever, and deleted saved orders.
+- [Bug 15, on board](bug-15-satellite-that-started-ahead.md): a satellite that started ahead stayed useless once it was set right.
+- [Bug 16](bug-16-a-leader-that-reaches-nobody.md): a leader that could not reach the stations or the partners stopped its nation.
+- [Bug 17](bug-17-hung-disks.md): a hung disk went unnoticed.
+- [Bug 18](bug-18-thin-links-and-long-absences.md): a thin link never caught up, and a relay kept only a day.
+- [Bug 19](bug-19-a-lender-that-blinks.md): an order was refused for good because a lender blinked.
+- [Bug 20](bug-20-tests-that-fail-now-and-then.md): tests that failed now and then.
+- [Bug 23, in part](bug-23-a-batch-in-turn.md): a batch was not decided in turn.
+- [Bug 24](bug-24-an-order-that-never-ends.md): a sealed order never ended.
+- [Bug 27](bug-27-stale-views.md): a stale or short view of partners passed for complete.
+- [Bug 29](bug-29-the-back-of-the-queue.md): only the oldest 2,048 queued orders were borrowed for.
+- [Bug 30](bug-30-a-batch-that-is-sent-again.md): a batch of orders for places was never answered.
+- [Bug 31](bug-31-replicas-that-never-rejoin.md): a slow disk never rejoined, and a restart stranded a restore.
+- [Bug 33](bug-33-a-flipped-bit-in-a-page.md): one flipped bit hung a start, or dropped a record silently.
+- [Bug 35](bug-35-the-command-line-misreads.md): the command line misread, and hung.
+- [Bug 37](bug-37-a-slow-nation.md): orders ran twice if all of an owner's replicas were behind.
+- [Bug 41](bug-41-returned-loans.md): giving back a loan that later fell cost the borrower its own share.
+- [Bug 42](bug-42-own-debits.md): a ruling refunded a nation's own debit.
+- [Bug 43](bug-43-old-votes.md): old votes undid a revocation, changed a key in use, or revoked a nation.
+- [Bug 46](bug-46-unsigned-deeds.md): unsigned deeds jammed.
+- [Bug 47](bug-47-reissued-certificates.md): one voter stalled every ledger by reissuing a certificate, or raised its cut.
+- [Bug 50](bug-50-strangers-stop-a-replica.md): callers with no key or token could stop a replica.
+- [Bug 52](bug-52-a-pasted-target.md): a partner could have a satellite image another's secret target.
+- [Bug 57](bug-57-a-partner-breaks-lists.md): a partner could make one list panic, and another endless.
+- [Bug 101](bug-101-away-for-over-a-week.md): away for over a week, a nation hears nothing through a relay (open).
+- [Bug 102](bug-102-replicas-differ-over-the-queue.md): a replica that had restarted could differ from the others.
+- [Bug 103](bug-103-a-slow-mirror-calls-itself-filled.md): a mirror that was slow to save called itself filled.
+- [Bug 104](bug-104-days-of-doubt.md): days of large doubt make all of a nation's orders miss.
+- [Bug 105](bug-105-a-gift-after-a-fallen-loan.md): a satellite refuses an honest gift, once its giver has spent a loan that fell.
