@@ -17,6 +17,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -114,6 +115,35 @@ func TestAWatchOutlivesItsConnection(t *testing.T) {
 	}
 	if !reflect.DeepEqual(seen, []State{Sealed, Executed}) {
 		t.Errorf("saw %v", seen)
+	}
+}
+
+func TestAWatchDoesNotSkipChangesInSilence(t *testing.T) {
+	for name, end := range map[string]func(*http.Request){
+		"the replica hangs up":    func(*http.Request) {},
+		"the replica goes silent": func(r *http.Request) { <-r.Context().Done() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			var streams atomic.Int64
+			c := connect(t, Config{}, serve(t, func(w http.ResponseWriter, r *http.Request) {
+				if r.URL.Path == "/v1/watch" {
+					fmt.Fprintf(w, "event: order\ndata: {\"id\":\"%d\"}\n\n", streams.Add(1))
+					w.(http.Flusher).Flush()
+					end(r)
+				}
+			}))
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			var last error
+			for order, err := range c.Watch(ctx, WatchFilter{}) {
+				if last = err; err == nil && order.ID != "1" {
+					t.Fatal("it went on with another stream, and gave no sign of the gap")
+				}
+			}
+			if !errors.Is(last, ErrWatchBroke) {
+				t.Errorf("it ended with %v", last)
+			}
+		})
 	}
 }
 
