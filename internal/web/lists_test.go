@@ -44,9 +44,6 @@ func TestPagesOfOpportunitiesRepeatNothingWhileTheClockRuns(t *testing.T) {
 
 // docs/api.md: "Unknown fields and parameters are errors".
 func TestNoParameterIsSilentlyDropped(t *testing.T) {
-	if knownbug.Open(t, 34, `an order with an unknown parameter got 20|leaves out an order`) {
-		return
-	}
 	d := startLoneNation(t, charter.Size{Nations: 1, Stations: 3, Satellites: 6}, 0)
 	const order = `{"id":"a","satellite":0,"duration_s":4}`
 	if _, status, _ := answerTo[client.Order](t, d, "POST", "/v1/orders?if_short=queue", order); status != 422 && status != 400 {
@@ -56,6 +53,16 @@ func TestNoParameterIsSilentlyDropped(t *testing.T) {
 	target := "/v1/orders?state=cancelled&state=queued,held,accepted,sealed,refused,expired"
 	if page, status, _ := answerTo[client.Page[client.Order]](t, d, "GET", target, ""); status == 200 && len(page.Items) == 0 {
 		t.Errorf("%s leaves out an order that is %s", target, saved.State)
+	}
+	for _, target := range []string{
+		"/v1/orders?satellite=1&satellite=0", "/v1/orders?satellite=", "/v1/orders?state=", "/v1/orders?newest", "/v1/orders?satellite=1;limit=1",
+		"/v1/orders?satellite=%zz", "/v1/orders?to=0001-01-01T00:00:00Z", "/v1/passes?to=0001-01-01T01:00:00.5%2B01:00",
+		"/v1/satellites/0/quota?from=0001-01-01T00:00:00Z", "/v1/backup?since=1", "/v1/status?nation=1",
+		"/stapi/orders?limit=1&limit=2", "/stapi/orders?status=accepted",
+	} {
+		if _, status, _ := answerTo[any](t, d, "GET", target, ""); status != 422 && status != 400 {
+			t.Errorf("%s got %d", target, status)
+		}
 	}
 }
 

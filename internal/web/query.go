@@ -2,7 +2,11 @@ package web
 
 import (
 	"cmp"
+	"fmt"
+	"maps"
+	"net/url"
 	"reflect"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -32,6 +36,33 @@ type (
 		States []string `query:"state" enum:"queued,held,accepted,sealed,on_board,executed,expired,cancelled,refused" doc:"Separated by commas"`
 	}
 )
+
+// checkQuery refuses a query of which some part would be dropped: one that can't be parsed, or has a
+// parameter that is unknown, repeated, or would pass for left out. An empty cursor is the first page's.
+func checkQuery(raw string, known ...string) *problem {
+	if raw == "" {
+		return nil
+	}
+	query, err := url.ParseQuery(raw)
+	if err != nil {
+		return malformed.say("the query can't be read: %.100s", err)
+	}
+	for _, name := range slices.Sorted(maps.Keys(query)) {
+		value := query.Get(name)
+		at, err := time.Parse(time.RFC3339, value)
+		switch {
+		case !slices.Contains(known, name):
+			return invalid.about(fmt.Sprintf("%.40s", name), "there is no such parameter here")
+		case len(query[name]) > 1:
+			return invalid.about(name, "give it only once")
+		case value == "" && name != "cursor" && name != "next":
+			return invalid.about(name, "give it a value, or leave it out")
+		case (name == "from" || name == "to") && err == nil && at.Truncate(time.Second).IsZero():
+			return invalid.about(name, "give a time during the mission, or leave it out")
+		}
+	}
+	return nil
+}
 
 // place reads the cursor into the numbers that say where the page starts. Without a cursor it
 // leaves them as they are. The numbers are small enough to be multiplied into times.

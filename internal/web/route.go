@@ -51,7 +51,6 @@ func newRouter(admit func(route, http.HandlerFunc) http.HandlerFunc) *router {
 	schemas.RegisterTypeAlias(reflect.TypeFor[problem](), reflect.TypeFor[client.Problem]())
 	r.api = humago.New(r, huma.Config{
 		Formats: map[string]huma.Format{"application/json": jsonFormat, "json": jsonFormat}, DefaultFormat: "application/json",
-		RejectUnknownQueryParameters: true,
 		OpenAPI: &huma.OpenAPI{
 			Info: &huma.Info{Title: "Boreal control node", Version: "1",
 				Description: "One nation's door to the fleet. Any replica answers. Times are mission time. Send a token as \"Authorization: Bearer ...\"."},
@@ -70,7 +69,28 @@ func (r *router) HandleFunc(pattern string, handler func(http.ResponseWriter, *h
 	if !ok {
 		panic("no route says who may " + pattern)
 	}
+	if method, path, _ := strings.Cut(pattern, " "); strings.HasPrefix(path, "/v1/") { // probes and scrapers may add what they like
+		handler = checkingQuery(r.api.OpenAPI().Paths[path], method, handler)
+	}
 	r.mux.HandleFunc(pattern, r.admit(to, handler))
+}
+
+// checkingQuery lets through only the parameters that an operation is described with.
+func checkingQuery(path *huma.PathItem, method string, next http.HandlerFunc) http.HandlerFunc {
+	operations := map[string]*huma.Operation{http.MethodGet: path.Get, http.MethodPost: path.Post, http.MethodPut: path.Put, http.MethodDelete: path.Delete}
+	var known []string
+	for _, parameter := range operations[method].Parameters {
+		if parameter.In == "query" {
+			known = append(known, parameter.Name)
+		}
+	}
+	return func(w http.ResponseWriter, request *http.Request) {
+		if wrong := checkQuery(request.URL.RawQuery, known...); wrong != nil {
+			writeProblem(w, wrong)
+			return
+		}
+		next(w, request)
+	}
 }
 
 func (r *router) ServeHTTP(w http.ResponseWriter, request *http.Request) { r.mux.ServeHTTP(w, request) }

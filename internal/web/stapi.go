@@ -32,7 +32,17 @@ type stapiHandler func(stapiCall) (stapi.Document, error)
 
 func (s *server) mountSTAPI(r *router) {
 	mount := func(method, path string, to route, mediaType string, handle stapiHandler) {
-		r.mux.HandleFunc(method+" "+path, s.admit(to, answerSTAPI(cmp.Or(to.status, http.StatusOK), mediaType, handle)))
+		var known []string
+		if method == http.MethodGet {
+			known = []string{"limit", "next"}
+		}
+		checked := func(c stapiCall) (stapi.Document, error) {
+			if wrong := checkQuery(c.URL.RawQuery, known...); wrong != nil {
+				return nil, wrong
+			}
+			return handle(c)
+		}
+		r.mux.HandleFunc(method+" "+path, s.admit(to, answerSTAPI(cmp.Or(to.status, http.StatusOK), mediaType, checked)))
 	}
 	fixed := func(document func() stapi.Document) stapiHandler {
 		return func(stapiCall) (stapi.Document, error) { return document(), nil }

@@ -50,8 +50,6 @@ func (s *server) parseWatchFilter(query url.Values) (f watchFilter, _ *problem) 
 				return f, invalid.about(name, "give a whole number")
 			}
 			f.satellite = pick{index, true}
-		default:
-			return f, invalid.say("there is no parameter %.40q; give id or satellite", name)
 		}
 	}
 	return f, f.satellite.check("satellite", len(s.charter.Satellites))
