@@ -68,9 +68,6 @@ func TestNoParameterIsSilentlyDropped(t *testing.T) {
 
 // docs/stapi.md: "Any other filter gets 422". This one rules out nothing, though it names an imager.
 func TestASTAPIFilterThatCanNeverMatchIsRefused(t *testing.T) {
-	if knownbug.Open(t, 34, `the filter <> .* got 200`) {
-		return
-	}
 	d := startLoneNation(t, charter.Size{Nations: 1, Stations: 3, Satellites: 6}, 0)
 	for _, args := range []string{`{"property":"satellite"},"3"`, `{"property":"availability"},"Borrow"`} {
 		body := `{"datetime":"../..","geometry":{"type":"Point","coordinates":[18.9,69.6]},"filter":{"op":"<>","args":[` + args + `]}}`

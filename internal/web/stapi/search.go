@@ -2,6 +2,7 @@ package stapi
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"accord.example/boreal/client"
@@ -39,9 +40,24 @@ func (s Search) Wants(o client.Opportunity) bool {
 
 var errFilter = &InvalidError{"filter", `must be CQL2 JSON that joins "=", "<>" and "in" on the product's queryables with "and", "or" and "not"`}
 
-var queryables = map[string]func(client.Opportunity) any{
-	"satellite":    func(o client.Opportunity) any { return float64(o.Satellite) },
-	"availability": func(o client.Opportunity) any { return o.Availability },
+var queryables = map[string]struct {
+	read   func(client.Opportunity) any
+	fits   func(value any) bool
+	values string // what fits, in words
+}{
+	"satellite": {
+		read: func(o client.Opportunity) any { return float64(o.Satellite) },
+		fits: func(value any) bool {
+			number, ok := value.(float64)
+			return ok && number >= 0 && number == math.Trunc(number)
+		},
+		values: "whole numbers",
+	},
+	"availability": {
+		read:   func(o client.Opportunity) any { return o.Availability },
+		fits:   func(value any) bool { return value == "own" || value == "borrow" },
+		values: `"own" or "borrow"`,
+	},
 }
 
 // compile refuses what it doesn't understand. To ignore it would offer the
@@ -81,11 +97,16 @@ func compare(op string, left, right any) (test, error) {
 	if !isList {
 		values = []any{right}
 	}
-	read, known := queryables[name]
+	queryable, known := queryables[name]
 	if !known || isList != (op == "in") {
 		return nil, errFilter
 	}
-	return func(o client.Opportunity) bool { return slices.Contains(values, read(o)) != (op == "<>") }, nil
+	for _, value := range values {
+		if !queryable.fits(value) {
+			return nil, &InvalidError{"filter", fmt.Sprintf("must compare %s with %s", name, queryable.values)}
+		}
+	}
+	return func(o client.Opportunity) bool { return slices.Contains(values, queryable.read(o)) != (op == "<>") }, nil
 }
 
 // Opportunities is one page of a search's answer. Each opportunity links to the
