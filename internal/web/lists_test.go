@@ -1,6 +1,8 @@
 package web
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"os"
 	"testing"
@@ -9,19 +11,17 @@ import (
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/clock"
-	"accord.example/boreal/internal/knownbug"
+	"accord.example/boreal/internal/lab/launch/launchtest"
 )
 
-// An opportunity that is under way is clipped to the present. So once the clock has moved, it sorts
-// after the cursor again.
+// An opportunity that is under way is clipped to the present. Once the clock has moved, it must not
+// sort after the cursor again.
 func TestPagesOfOpportunitiesRepeatNothingWhileTheClockRuns(t *testing.T) {
 	if os.Getenv("BOREAL_LONG") != "1" {
 		t.Skip("set BOREAL_LONG=1 to run it")
 	}
-	if knownbug.Open(t, 34, `page \d repeats satellite`) {
-		return
-	}
 	d := startLoneNation(t, charter.Size{Nations: 1, Stations: 3}, 0)
+	whole, _, _ := answerTo[client.Page[client.Opportunity]](t, d, "GET", "/v1/opportunities?lon=15&lat=80&limit=20", "")
 	seen, cursor := map[string]int{}, ""
 	for page := range 10 {
 		found, status, text := answerTo[client.Page[client.Opportunity]](t, d, "GET", "/v1/opportunities?lon=15&lat=80&limit=2&cursor="+cursor, "")
@@ -38,7 +38,18 @@ func TestPagesOfOpportunitiesRepeatNothingWhileTheClockRuns(t *testing.T) {
 		}
 		cursor = found.Next
 		d.clock.Set(clock.Setting{Mission: d.start.Add(time.Duration(page+1) * 2 * time.Second), Wall: time.Now()})
-		time.Sleep(300 * time.Millisecond)
+		launchtest.Await(t, time.Minute, func(context.Context) error {
+			if d.node.Now() < d.start.Unix()+int64(page+1)*2 {
+				return errors.New("the clock has not moved")
+			}
+			return nil
+		})
+	}
+	for _, o := range whole.Items {
+		name := fmt.Sprintf("satellite %d until %s", o.Satellite, o.End.Format(time.TimeOnly))
+		if _, ok := seen[name]; !ok && o.End.Unix() >= d.node.Now()+4 {
+			t.Errorf("no page has %s", name)
+		}
 	}
 }
 

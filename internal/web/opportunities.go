@@ -26,41 +26,53 @@ type opportunityQuery struct {
 	PageQuery
 }
 
-func (s *server) listOpportunities(ctx context.Context, q *opportunityQuery) (page client.Page[client.Opportunity], err error) {
-	var start, satellite uint64
+func (s *server) listOpportunities(ctx context.Context, q *opportunityQuery) (client.Page[client.Opportunity], error) {
+	page, _, err := s.findOpportunities(ctx, q)
+	return page, err
+}
+
+// findOpportunities also returns, for each item, the cursor of a page that starts with it.
+//
+// An opportunity that is under way is shown as starting now. So that it keeps its place while the
+// clock runs, every page sorts them as they were at the origin, which is where the first page began.
+func (s *server) findOpportunities(ctx context.Context, q *opportunityQuery) (page client.Page[client.Opportunity], cursors []string, err error) {
 	now := s.node.Now()
 	from, to, wrong := q.span(now, 6*escrow.HourS)
-	if wrong := cmp.Or(wrong, q.place(&start, &satellite)); wrong != nil {
-		return page, wrong
+	from = max(from, now)
+	origin, start, satellite := uint64(from), uint64(0), uint64(0)
+	if wrong := cmp.Or(wrong, q.place(&origin, &start, &satellite)); wrong != nil {
+		return page, nil, wrong
 	}
 	request := &ledger.Request{
 		Id: "trial", Target: &msg.Point{LonDeg: q.Lon, LatDeg: q.Lat}, DurationS: q.DurationS, EnergyJ: q.EnergyJ, StorageMb: q.StorageMB,
 	}
 	if err := cmp.Or(request.Check(s.charter), s.catchUpOnQuota(ctx)); err != nil {
-		return page, err
+		return page, nil, err
 	}
 
 	// The search clips an opportunity to the start of its range. Searching from a second before
 	// the cursor makes those that were already under way start before the cursor, so that they
-	// are skipped below and not listed twice.
-	seen := s.node.Sky().Opportunities(q.Lon, q.Lat, max(from, now, int64(start)-1), min(to, now+s.charter.HorizonS), maxOpportunities)
+	// are skipped below and not listed twice. No opportunity lasts an hour, so an old cursor costs little.
+	seen := s.node.Sky().Opportunities(q.Lon, q.Lat, max(int64(origin), int64(start)-1, from-escrow.HourS), min(to, now+s.charter.HorizonS), maxOpportunities)
 	order := func(a, b orbit.Opportunity) int {
 		return cmp.Or(cmp.Compare(a.Start, b.Start), a.Satellite-b.Satellite)
 	}
 	slices.SortFunc(seen, order)
 	for _, o := range seen {
-		if o.End-o.Start < q.DurationS || order(o, orbit.Opportunity{Start: int64(start), Satellite: int(satellite)}) < 0 {
+		if o.End-max(o.Start, from) < q.DurationS || order(o, orbit.Opportunity{Start: int64(start), Satellite: int(satellite)}) < 0 {
 			continue
 		}
+		cursor := cursorAt(origin, uint64(o.Start), uint64(o.Satellite))
 		if len(page.Items) == min(q.Limit, 1000) {
-			page.Next = cursorAt(uint64(o.Start), uint64(o.Satellite))
+			page.Next = cursor
 			break
 		}
+		o.Start, cursors = max(o.Start, from), append(cursors, cursor)
 		if err := s.peek(func(l *ledger.Ledger) { page.Items = append(page.Items, s.weigh(l, request, o)) }); err != nil {
-			return page, err
+			return page, nil, err
 		}
 	}
-	return page, nil
+	return page, cursors, nil
 }
 
 // weigh says what an order would get if this were its only opportunity. That

@@ -160,16 +160,16 @@ func (s *server) searchSTAPI(c stapiCall) (stapi.Document, error) {
 	found := client.Page[client.Opportunity]{Next: search.Next}
 	for range maxSearchRounds {
 		query.Cursor = found.Next
-		round, err := s.listOpportunities(c.Context(), &query)
+		round, cursors, err := s.findOpportunities(c.Context(), &query)
 		if err != nil {
 			return nil, err
 		}
-		for _, o := range round.Items {
+		for i, o := range round.Items {
 			if !search.Wants(o) {
 				continue
 			}
 			if len(found.Items) == search.Limit {
-				found.Next = cursorAt(uint64(o.Start.Unix()), uint64(o.Satellite))
+				found.Next = cursors[i]
 				return c.site.Opportunities(search, found), nil
 			}
 			found.Items = append(found.Items, o)
