@@ -8,7 +8,6 @@ import (
 	"pgregory.net/rapid"
 
 	"accord.example/boreal/internal/escrow"
-	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
 )
@@ -113,9 +112,6 @@ func TestNothingOutlivesItsRetention(t *testing.T) {
 }
 
 func TestAListByTimeHasEveryOrderThatIsKept(t *testing.T) {
-	if knownbug.Open(t, 34, `the list for .* lacks it`) {
-		return
-	}
 	listed := func(w *world, during escrow.Run) bool {
 		for _, o := range w.archive(0).Search(ledger.Search{During: &during, HorizonS: w.charter.HorizonS}) {
 			if o != nil {
@@ -148,6 +144,10 @@ func TestAListByTimeHasEveryOrderThatIsKept(t *testing.T) {
 		}
 		if !listed(w, escrow.Run{Start: w.now, End: w.now + dayS}) {
 			t.Error("it waits for a window in the next six days, and the list for the next day lacks it")
+		}
+		w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Cancel{Cancel: w.orders(0)[0].Request.Id}}).Err)
+		if !listed(w, escrow.Run{Start: w.now - hourS, End: w.now}) {
+			t.Error("it was cancelled, and the list for the last hour of its wait lacks it")
 		}
 	})
 }
