@@ -23,6 +23,7 @@ const (
 	idPrefix        = 'i' // id: serial
 	tokenPrefix     = 'k' // name: Token
 	lanePrefix      = 'l' // satellite: LaneState
+	stragglerPrefix = 'm' // serial: nothing; the order ended after the sweep had passed it
 	sequencePrefix  = 'n' // giver, mandate: the number of its last deed
 	livePrefix      = 'o' // serial: Order, while it is queued or uses quota
 	termsPrefix     = 'p' // nation: Terms

@@ -55,3 +55,27 @@ func TestAnOrderThatEndsLateIsKeptForTheWholeRetention(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOrderThatTheSweepPassedIsForgottenInItsTurn(t *testing.T) {
+	w := newWorld(t)
+	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Policy{Policy: &ledger.Policy{RetentionS: dayS}}}).Err)
+	tooMuch := w.charter.Share(0, 0).EnergyJ + 1
+	w.order(0, &ledger.Request{NotAfter: w.now + 10*dayS, DurationS: 1, EnergyJ: tooMuch, Queue: true})
+	w.order(0, &ledger.Request{DurationS: 1, EnergyJ: tooMuch})
+	w.wait(w.now + 5*dayS)
+	left := w.orders(0)
+	if len(left) != 1 || left[0].State != msg.State_QUEUED {
+		t.Fatalf("the nation has %v", left)
+	}
+	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Cancel{Cancel: left[0].Request.Id}}).Err)
+	w.wait(w.now + dayS - 1)
+	if len(w.orders(0)) != 1 {
+		t.Fatal("it was forgotten within the retention")
+	}
+	w.wait(w.now + hourS)
+	for _, prefix := range []byte("oeiym") { // orders, ids, days and stragglers
+		for range w.nations[0].store.Scan([]byte{prefix}, []byte{prefix + 1}) {
+			t.Errorf("past the retention there is still a record under %q", prefix)
+		}
+	}
+}
