@@ -104,6 +104,7 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 30](bug-30-a-batch-that-is-sent-again.md): a batch of orders for places was never answered.
 - [Bug 31](bug-31-replicas-that-never-rejoin.md): a slow disk never rejoined, and a restart stranded a restore.
 - [Bug 33](bug-33-a-flipped-bit-in-a-page.md): one flipped bit hung a start, or dropped a record silently.
+- [Bug 34](bug-34-lists-and-watches.md): lists and watches lost things silently.
 - [Bug 35](bug-35-the-command-line-misreads.md): the command line misread, and hung.
 - [Bug 37](bug-37-a-slow-nation.md): orders ran twice if all of an owner's replicas were behind.
 - [Bug 41](bug-41-returned-loans.md): giving back a loan that later fell cost the borrower its own share.

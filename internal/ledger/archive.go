@@ -67,6 +67,25 @@ func (a Archive) Acts(from uint64) iter.Seq[*Act] {
 	return records[Act](a.numbered(key(actPrefix), from, true))
 }
 
+// Submissions yields the audit trail's lines about orders, whether those are kept or forgotten. Each has its
+// order's serial for a number. They come newest first, from a serial or from 0 for the newest.
+func (a Archive) Submissions(from uint64) iter.Seq[*Act] {
+	kept := func(yield func(*Act) bool) {
+		for o := range a.Orders(Listing{From: from, Backward: true}) {
+			if !yield(o.submission()) {
+				return
+			}
+		}
+	}
+	forgotten := records[Act](a.numbered(key(submittedPrefix), from, true))
+	return store.Merge([]iter.Seq[*Act]{kept, forgotten}, true, (*Act).GetNumber)
+}
+
+func (o *Order) submission() *Act {
+	first := o.History[0]
+	return &Act{Number: o.Serial, At: first.At, By: first.By, Kind: "order", What: "order " + o.Request.Id + ", " + first.State.Word()}
+}
+
 // A DeedPlace is where a deed stands in the archive. The zero place is the first.
 type DeedPlace struct {
 	Hour      int64

@@ -21,6 +21,7 @@ const (
 	giftPrefix      = 'g' // id: Gift
 	heardPrefix     = 'h' // receiver, giver, mandate: Heard
 	idPrefix        = 'i' // id: serial
+	submittedPrefix = 'j' // serial: Act, the audit trail's line about an order that is forgotten
 	tokenPrefix     = 'k' // name: Token
 	lanePrefix      = 'l' // satellite: LaneState
 	stragglerPrefix = 'm' // serial: nothing; the order ended after the sweep had passed it

@@ -1,6 +1,11 @@
 package ledger
 
-import "accord.example/boreal/internal/escrow"
+import (
+	"sort"
+
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/msg"
+)
 
 // actRetentionS is the least time for which the audit trail is kept, so that an
 // administrator can't erase it by shortening the retention.
@@ -34,12 +39,14 @@ func (l *Ledger) sweep(limit int) (swept int) {
 }
 
 // forgetIfDue deletes an ended order if it is past retention, and reports whether it was.
+// Only its line in the audit trail stays.
 func (l *Ledger) forgetIfDue(o *Order) bool {
 	// Most orders end within a horizon of coming, but one that was queued or overdue may end at any time.
 	came, ended := l.noLaterThan(o.History[0].At), l.noLaterThan(o.History[len(o.History)-1].At)
 	if max(came+l.charter.HorizonS, ended)+l.totals.Policy.RetentionS > l.Settled() {
 		return false
 	}
+	l.store.Set(key(submittedPrefix, o.Serial), msg.Encode(o.submission()))
 	l.store.Delete(key(endedPrefix, o.Serial))
 	l.store.Delete(nameKey(idPrefix, o.Request.Id))
 	for k := range glanceAt(o, l.charter.HorizonS).days() {
@@ -55,14 +62,25 @@ func (l *Ledger) forgetDays(keptFrom int64) {
 			l.store.Delete(k) // its hour has passed, so a late retry can't give again
 		}
 	}
+	young := func(act *Act) bool { return l.noLaterThan(act.At) >= min(keptFrom, l.Settled()-actRetentionS) }
 	var lastOld uint64
 	for act := range records[Act](scan(l.store, actPrefix)) {
-		if l.noLaterThan(act.At) >= min(keptFrom, l.Settled()-actRetentionS) {
+		if young(act) {
 			break
 		}
 		lastOld = act.Number
 	}
 	if lastOld > 0 {
 		l.store.DeleteRange(key(actPrefix), key(actPrefix, lastOld+1))
+	}
+	// A day's orders are too many to read. They came in the order of their serials, so all before an old one are old.
+	firstYoung := sort.Search(int(l.totals.SweptThrough)+1, func(serial int) bool {
+		for act := range records[Act](scan(l.store, submittedPrefix, uint64(serial))) {
+			return young(act)
+		}
+		return true
+	})
+	if firstYoung > 0 {
+		l.store.DeleteRange(key(submittedPrefix), key(submittedPrefix, uint64(firstYoung)))
 	}
 }

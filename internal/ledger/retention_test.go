@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"slices"
 	"testing"
 
 	"accord.example/boreal/internal/ledger"
@@ -76,6 +77,35 @@ func TestAnOrderThatTheSweepPassedIsForgottenInItsTurn(t *testing.T) {
 	for _, prefix := range []byte("oeiym") { // orders, ids, days and stragglers
 		for range w.nations[0].store.Scan([]byte{prefix}, []byte{prefix + 1}) {
 			t.Errorf("past the retention there is still a record under %q", prefix)
+		}
+	}
+}
+
+func TestTheAuditTrailHasEachOrderForAYear(t *testing.T) {
+	w := newWorld(t)
+	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Policy{Policy: &ledger.Policy{RetentionS: dayS}}}).Err)
+	trail := func(afterDays int64) (lines []string) {
+		w.wait(w.now + afterDays*dayS)
+		for act := range w.archive(0).Submissions(0) {
+			lines = append(lines, act.String())
+		}
+		return lines
+	}
+	refuse := func(count int) {
+		for range count {
+			w.order(0, &ledger.Request{DurationS: 1, EnergyJ: w.charter.Share(0, 0).EnergyJ + 1})
+		}
+	}
+	refuse(5)
+	trail(10)
+	refuse(3)
+	all := trail(0)
+	if len(all) != 8 || len(w.orders(0)) != 3 {
+		t.Fatalf("the nation keeps %d orders, and its trail is %v", len(w.orders(0)), all)
+	}
+	for _, step := range []struct{ days, lines int64 }{{10, 8}, {345, 8}, {5, 3}, {10, 0}} {
+		if got := trail(step.days); !slices.Equal(got, all[:step.lines]) {
+			t.Errorf("after %d days the trail is %v", (w.now-w.start)/dayS, got)
 		}
 	}
 }

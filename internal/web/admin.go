@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
-	"fmt"
 	"iter"
 	"net/http"
 	"slices"
@@ -116,9 +115,8 @@ func (s *server) revokeToken(ctx context.Context, in *struct {
 	return view, err
 }
 
-// audit merges the ledger's acts with its orders, newest first. Orders have no acts of their
-// own, since an order's record already says who sent it. The cursor has a number for each of
-// the two lists, and the next page starts just below those.
+// audit merges the ledger's acts with its lines about orders, newest first. The cursor has a
+// number for each of the two lists, and the next page starts just below those.
 func (s *server) audit(ctx context.Context, q *PageQuery) (page client.Page[client.Act], err error) {
 	var actAfter, orderAfter uint64
 	if wrong := q.place(&actAfter, &orderAfter); wrong != nil {
@@ -127,34 +125,36 @@ func (s *server) audit(ctx context.Context, q *PageQuery) (page client.Page[clie
 	err = s.browse(ctx, func(archive ledger.Archive) error {
 		nextAct, stopActs := iter.Pull(archive.Acts(actAfter))
 		defer stopActs()
-		nextOrder, stopOrders := iter.Pull(archive.Orders(ledger.Listing{From: orderAfter, Backward: true}))
+		nextOrder, stopOrders := iter.Pull(archive.Submissions(orderAfter))
 		defer stopOrders()
 		act, _ := nextAct()
 		order, _ := nextOrder()
 		if act != nil && act.Number == actAfter {
 			act, _ = nextAct()
 		}
-		if order != nil && order.Serial == orderAfter {
+		if order != nil && order.Number == orderAfter {
 			order, _ = nextOrder()
 		}
 		for act != nil || order != nil {
 			switch {
 			case len(page.Items) == q.Limit:
-				page.Next = cursorAt(act.GetNumber()+1, order.GetSerial()+1)
+				page.Next = cursorAt(act.GetNumber()+1, order.GetNumber()+1)
 				return nil
-			case act != nil && act.AfterOrder >= order.GetSerial():
-				page.Items = append(page.Items, client.Act{At: moment(act.At), By: act.By, Action: act.Kind, Detail: act.What})
+			case act != nil && act.AfterOrder >= order.GetNumber():
+				page.Items = append(page.Items, viewAct(act))
 				act, _ = nextAct()
 			default:
-				first := order.History[0]
-				detail := fmt.Sprintf("order %s, %s", order.Request.Id, first.State.Word())
-				page.Items = append(page.Items, client.Act{At: moment(first.At), By: first.By, Action: "order", Detail: detail})
+				page.Items = append(page.Items, viewAct(order))
 				order, _ = nextOrder()
 			}
 		}
 		return nil
 	})
 	return page, err
+}
+
+func viewAct(act *ledger.Act) client.Act {
+	return client.Act{At: moment(act.At), By: act.By, Action: act.Kind, Detail: act.What}
 }
 
 func (s *server) backup(w http.ResponseWriter, r *http.Request) {

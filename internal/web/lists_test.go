@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"testing"
 	"time"
 
@@ -17,9 +16,6 @@ import (
 // An opportunity that is under way is clipped to the present. Once the clock has moved, it must not
 // sort after the cursor again.
 func TestPagesOfOpportunitiesRepeatNothingWhileTheClockRuns(t *testing.T) {
-	if os.Getenv("BOREAL_LONG") != "1" {
-		t.Skip("set BOREAL_LONG=1 to run it")
-	}
 	d := startLoneNation(t, charter.Size{Nations: 1, Stations: 3}, 0)
 	whole, _, _ := answerTo[client.Page[client.Opportunity]](t, d, "GET", "/v1/opportunities?lon=15&lat=80&limit=20", "")
 	seen, cursor := map[string]int{}, ""
