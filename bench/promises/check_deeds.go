@@ -32,6 +32,11 @@ func checkWholeTransfers(f *Facts, v *Finding) {
 			}
 		}
 	}
+	type holding struct {
+		Slot
+		nation, deeds int
+	}
+	shown := map[holding]Amounts{} // the deeds may leave a range, but those who have the same deeds must agree
 	for _, c := range f.tagged("deeds", "final") {
 		if f.oldLedger(c.Nation) {
 			continue
@@ -55,6 +60,10 @@ func checkWholeTransfers(f *Facts, v *Finding) {
 						least, most := f.passedOn(n.Nation, after[slot])
 						want, most := debited.plus(least, 1), debited.plus(most, 1)
 						v.expect(n.Held.Seconds == want.Seconds && want.within(n.Held) && n.Held.within(most), "%v: nation %d shows that nation %d holds %+v, but the deeds come to %+v", slot, c.Nation, n.Nation, n.Held, want)
+						key := holding{slot, n.Nation, len(after[slot])}
+						other, seen := shown[key]
+						v.expect(!seen || other == n.Held, "%v: nation %d shows that nation %d holds %+v, and another shows %+v", slot, c.Nation, n.Nation, n.Held, other)
+						shown[key] = n.Held
 					}
 				}
 			}

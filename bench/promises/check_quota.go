@@ -258,6 +258,41 @@ func checkTrueRefusals(f *Facts, v *Finding) {
 	}
 }
 
+// checkPlaces: an order for a place is not turned down while some imager sees it well, on seconds of the nation's own.
+func checkPlaces(f *Facts, v *Finding) {
+	sky := orbits(f.Charter)
+	f.turnedDown(func(l *Life, t *Try, _ bool) {
+		if l.Request.Target == nil || f.wasRevoked(l, t) {
+			return
+		}
+		s, own := f.ownSighting(sky, l, t)
+		v.expect(own == 0, "%v was turned down (%s) by %v, though its own quota on satellite %d saw the place at t=%d", l, t.Order.Reason, t.Call, s, own-missionStart)
+	})
+}
+
+// ownSighting finds a window on the nation's own untouched share that has the order's place within 40 degrees of nadir.
+func (f *Facts) ownSighting(sky []Orbit, l *Life, t *Try) (satellite int, start Stamp) {
+	req := l.Request
+	for s, o := range sky[:f.imagers()] {
+		for from := max(req.NotBefore, f.mission(t.Call.Got)); from < req.NotAfter; from += 10 {
+			to := from
+			for to+10 <= req.NotAfter && max(o.offNadir(to, req.Target), o.offNadir(to+10, req.Target)) < 40 {
+				to += 10
+			}
+			if to == from {
+				continue
+			}
+			there := *l
+			there.Request.Satellite, there.Request.NotBefore, there.Request.NotAfter = &s, from, to
+			if own := f.room(&there, t).Own; own != 0 {
+				return s, own
+			}
+			from = to
+		}
+	}
+	return 0, 0
+}
+
 var (
 	admitsPartners = regexp.MustCompile(`partner|lend|loan|borrow|own quota|nation's quota|nation holds`)
 	admitsBudgets  = regexp.MustCompile(`energy|storage`)
