@@ -37,3 +37,6 @@ Two things broke, and are mended.
   lapsed before there was a majority are now left out (`TestLapsedVotesVoidNoHonestDeeds`, `TestRulingsAgreeHoweverFarApartTheirVotesAre`).
 
 The drill's change is right: a partner that has not heard of a revocation now refuses to lift it, and the drill still needs a majority and reports a mishap without one.
+
+Seed 720005880 then raised a false alarm. A revocation ended a later mandate that continued the revoked one, so its deed rightly fell, and the auditor knew only of
+the earlier number. A record now says what each grant continues (`TestARevocationFellsALaterMandatesDeedOnlyIfItsGrantContinuesTheRevokedOne`).

@@ -89,9 +89,20 @@ func (e *evidence) revocationBegan(nation int) time.Duration {
 	return first
 }
 
-// votedAgainst reports whether a majority was told to revoke a mandate.
+// votedAgainst reports whether a majority was told to revoke a mandate, or one that its grant continues.
 func (e *evidence) votedAgainst(nation int, mandate uint32) bool {
-	return e.voters(true, nation, mandate) >= e.Charter.Majority()
+	earliest := mandate
+	for _, c := range e.Certificates {
+		if !c.Revokes && c.Nation == nation && c.Mandate == mandate && len(c.Continues) > 0 {
+			earliest = min(earliest, slices.Min(c.Continues))
+		}
+	}
+	for ; earliest <= mandate; earliest++ {
+		if e.voters(true, nation, earliest) >= e.Charter.Majority() {
+			return true
+		}
+	}
+	return false
 }
 
 func (e *evidence) voters(revokes bool, nation int, mandate uint32) int {

@@ -63,6 +63,24 @@ func TestAnOverdueDeedIsExcusedOnlyIfItMayRestOnAFork(t *testing.T) {
 	}
 }
 
+// Nation 1's first mandate is revoked, and an order on a loan under its second is refused on board.
+func TestARevocationFellsALaterMandatesDeedOnlyIfItsGrantContinuesTheRevokedOne(t *testing.T) {
+	for _, continues := range [][]uint32{nil, {2}, {1}} {
+		sc := newScene(t)
+		sc.borrow(sec).logs(onboard.Refused, "not_holder", 20*sec).becomes(record.Expired, "not_holder")
+		for i := range sc.Deeds {
+			sc.Deeds[i].Mandate = 2
+		}
+		for _, voter := range []int{0, 2} {
+			sc.Votes = append(sc.Votes, record.Vote{Motion: record.Motion{Revokes: true, Nation: 1, Mandate: 1}, Voter: voter, Sent: 10 * sec})
+		}
+		sc.Certificates = append(sc.Certificates, record.Certificate{Motion: record.Motion{Nation: 1, Mandate: 2, Continues: continues}})
+		if blamed := sc.blames(t, "no_overlap", "had no room for it"); blamed == slices.Contains(continues, 1) {
+			t.Errorf("with a grant that continues %v, blamed: %v", continues, blamed)
+		}
+	}
+}
+
 func TestAFaultExcusesAWindowOnlyAsItOpens(t *testing.T) {
 	for after, excused := range map[time.Duration]bool{400 * time.Millisecond: true, 600 * time.Millisecond: false} {
 		sc := newScene(t)

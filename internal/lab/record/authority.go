@@ -51,6 +51,8 @@ type Motion struct {
 	Nation     int    `json:"nation"`
 	Mandate    uint32 `json:"mandate"`
 	Satellites []int  `json:"satellites,omitempty"` // none means all
+	// Continues, for a grant, is the earliest mandate on each satellite whose revocation ends this one too.
+	Continues []uint32 `json:"continues,omitempty"`
 }
 
 // A Vote is one that a nation was told to cast. It may have, even if it never

@@ -118,7 +118,7 @@ func (n *nation) vote(motion *msg.Motion) {
 }
 
 func motionOf(m *msg.Motion) record.Motion {
-	motion := record.Motion{Revokes: m.Kind == msg.Motion_REVOKE, Nation: int(m.Nation), Mandate: m.Mandate}
+	motion := record.Motion{Revokes: m.Kind == msg.Motion_REVOKE, Nation: int(m.Nation), Mandate: m.Mandate, Continues: m.Continues}
 	for _, satellite := range m.Satellites {
 		motion.Satellites = append(motion.Satellites, int(satellite))
 	}
