@@ -119,3 +119,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 103](bug-103-a-slow-mirror-calls-itself-filled.md): a mirror that was slow to save called itself filled.
 - [Bug 104](bug-104-days-of-doubt.md): days of large doubt make all of a nation's orders miss.
 - [Bug 105](bug-105-a-gift-after-a-fallen-loan.md): a satellite refuses an honest gift, once its giver has spent a loan that fell.
+- [Bug 106](bug-106-a-replica-that-hears-no-partner.md): a replica that can call no partner doesn't get their orders from its siblings.

@@ -13,6 +13,7 @@ import (
 
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/launch/launchtest"
 	"accord.example/boreal/internal/lab/links"
@@ -124,6 +125,27 @@ func TestALeaderThatReachesNoPartnerMakesWay(t *testing.T) {
 		t.Fatalf("the replica that is astray says that the order is %s %s, %v", order.State, order.Reason, err)
 	}
 	tr.granted(0, request)
+}
+
+// Its siblings hear the partner, so the nation is connected.
+func TestAReplicaThatReachesNoPartnerGetsTheirOrdersFromItsSiblings(t *testing.T) {
+	long(t)
+	if knownbug.Open(t, 106, `after 10s: the replica that is astray does not show the order`) {
+		return
+	}
+	tr, leadAstray := startAstray(t, launch.Config{Size: charter.Size{Nations: 2}})
+	leadAstray(func(c *charter.Charter) {
+		for replica := range c.Nations[1].Replicas {
+			c.Nations[1].Replicas[replica].Address = fmt.Sprint("127.0.0.1:", 1+replica)
+		}
+	})
+	astray := tr.replica(0, 0)
+	tr.await(func(ctx context.Context) error { _, err := astray.Claims(ctx, client.ClaimFilter{}); return err }) // its mirror is filled
+	order := tr.granted(1, during("later", tr.hour(20), 1))
+	launchtest.Await(tr, 10*time.Second, func(ctx context.Context) error {
+		_, err := astray.Claim(ctx, 1, order.Serial)
+		return unless(err == nil, nil, "the replica that is astray does not show the order: %v", err)
+	})
 }
 
 // No sibling is better placed, neither during the cut nor as it heals.
