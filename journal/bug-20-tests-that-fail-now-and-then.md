@@ -45,3 +45,6 @@ Each changed test is as strict as it was, or stricter.
 
 One more cause was found. Tests in `node`, `web`, `station` and `feed` let the kernel pick a port, closed it, and listened there later. Another socket could be given it
 meanwhile, and one run failed with "address already in use". They now claim ports as the launcher does, below those that the kernel gives out (`lab/ports`).
+
+Simulated seed 720007694 was a false alarm of `enough_happened`. Its only undisturbed grant had been cancelled on board, as its owner asked, and ended `no_record`
+because the satellite lost its disk before the receipt came down. Such a grant is no longer due (`TestAGrantIsNotDueOnlyIfItsSatelliteCancelledItAsItsOwnerAsked`).

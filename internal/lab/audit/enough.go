@@ -67,12 +67,14 @@ func (e *evidence) wasDue(s *story) bool {
 }
 
 // withdrawn reports whether an order was cancelled or revoked, or will be as
-// soon as its satellite says so.
+// soon as its satellite says so. The satellite may have cancelled it, and lost its disk before saying so.
 func (e *evidence) withdrawn(s *story) bool {
 	if s.last == nil || s.ran != nil {
 		return false
 	}
-	return s.last.State == record.Cancelled || !s.last.State.Ended() && s.cancelSent != never || e.doomed(s)
+	ending := s.endingOnBoard()
+	obeyed := ending != nil && ending.Event == onboard.Cancelled
+	return s.last.State == record.Cancelled || s.cancelSent != never && (obeyed || !s.last.State.Ended()) || e.doomed(s)
 }
 
 // fell reports whether a grant ended for want of quota that a revocation may have

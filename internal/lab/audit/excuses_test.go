@@ -81,6 +81,26 @@ func TestARevocationFellsALaterMandatesDeedOnlyIfItsGrantContinuesTheRevokedOne(
 	}
 }
 
+func TestAGrantIsNotDueOnlyIfItsSatelliteCancelledItAsItsOwnerAsked(t *testing.T) {
+	for _, c := range []struct{ asked, obeyed bool }{{true, true}, {true, false}, {false, true}} {
+		sc := newScene(t)
+		for satellite := range 4 {
+			a := sc.order(0, satellite, sc.dealt(satellite, 0, 2000), sec)
+			if c.asked {
+				a.exchange(record.Cancel, 5*sec)
+			}
+			if c.obeyed {
+				a.logs(onboard.Cancelled, "", 20*sec)
+			}
+			a.becomes(record.Expired, "no_record")
+			sc.fault(record.Fault{Do: record.Wipe, Satellites: []int{satellite}, From: 60 * sec, To: 61 * sec})
+		}
+		if blamed := sc.blames(t, "enough_happened", "only 3 ran"); blamed == (c.asked && c.obeyed) {
+			t.Errorf("%+v: blamed: %v", c, blamed)
+		}
+	}
+}
+
 func TestAFaultExcusesAWindowOnlyAsItOpens(t *testing.T) {
 	for after, excused := range map[time.Duration]bool{400 * time.Millisecond: true, 600 * time.Millisecond: false} {
 		sc := newScene(t)
