@@ -33,7 +33,7 @@ const LeaderHeader = "Boreal-Leader"
 
 // Config says where a nation's replicas are, and how to treat them.
 type Config struct {
-	// Endpoints are URLs, or host:port, which means HTTP on loopback and HTTPS elsewhere.
+	// Endpoints are URLs, or host:port, which means HTTPS, or HTTP on loopback if there are no Keys.
 	Endpoints []string
 	Token     string
 	// Keys are the replicas' keys from the charter. An HTTPS endpoint must prove
@@ -110,7 +110,7 @@ func New(config Config) (*Client, error) {
 		},
 	}
 	for i, endpoint := range config.Endpoints {
-		base, err := parseEndpoint(endpoint)
+		base, err := parseEndpoint(endpoint, len(config.Keys) > 0)
 		if err != nil {
 			return nil, err
 		}
@@ -122,7 +122,7 @@ func New(config Config) (*Client, error) {
 // Close drops the idle connections.
 func (c *Client) Close() { c.transport.CloseIdleConnections() }
 
-func parseEndpoint(endpoint string) (*url.URL, error) {
+func parseEndpoint(endpoint string, hasKeys bool) (*url.URL, error) {
 	full, bare := endpoint, !strings.Contains(endpoint, "://")
 	if bare {
 		full = "https://" + endpoint
@@ -133,7 +133,7 @@ func parseEndpoint(endpoint string) (*url.URL, error) {
 	}
 	address, _ := netip.ParseAddr(base.Hostname())
 	switch loopback := address.IsLoopback() || base.Hostname() == "localhost"; {
-	case loopback && bare:
+	case loopback && bare && !hasKeys:
 		base.Scheme = "http"
 	case !loopback && base.Scheme == "http":
 		return nil, fmt.Errorf("endpoint %q would send the token in the clear: use https off loopback", endpoint)

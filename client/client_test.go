@@ -36,7 +36,7 @@ func TestEndpoints(t *testing.T) {
 		"":                     "refused",
 	} {
 		got := "refused"
-		if base, err := parseEndpoint(endpoint); err == nil {
+		if base, err := parseEndpoint(endpoint, false); err == nil {
 			got = base.Scheme
 		}
 		if got != want {

@@ -147,7 +147,8 @@ func accessByCharter(path, nation string) (access client.Access, err error) {
 		return access, err
 	}
 	for _, replica := range c.Nations[access.Nation].Replicas {
-		access.Endpoints = append(access.Endpoints, replica.API)
+		// Addresses aren't signed, so none may choose to go without the proof of a key.
+		access.Endpoints = append(access.Endpoints, "https://"+replica.API)
 		access.Keys = append(access.Keys, replica.Key)
 	}
 	return access, nil

@@ -17,7 +17,6 @@ import (
 
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/launch/launchtest"
 )
@@ -139,9 +138,6 @@ func smallCharter(t *testing.T) *charter.Charter {
 // docs/charter.md: addresses aren't signed, and "a false address gains nothing but silence, since
 // whoever answers must prove the listed key".
 func TestAFalseAddressInTheCharterGetsNoToken(t *testing.T) {
-	if knownbug.Open(t, 58, `a process with no key at all was sent`) {
-		return
-	}
 	var heard atomic.Value
 	impostor := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { heard.Store(r.Header.Get("Authorization")) }))
 	defer impostor.Close()

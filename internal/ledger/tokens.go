@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/store"
@@ -20,6 +21,22 @@ type Tokens map[[sha256.Size]byte]*Token
 // may be kept and read at any time.
 func (l *Ledger) Tokens() Tokens { return l.tokens }
 
+// Bootstrap is what people call the token that a replica is started with.
+const Bootstrap = "bootstrap"
+
+// BootstrapToken is in the ledger only once it is revoked. Its name ends in a part of its
+// hash, so that revoking one leaves the next alone: a new one is always a way back in.
+func BootstrapToken(secret string) *Token {
+	hash := sha256.Sum256([]byte(secret))
+	return &Token{Name: fmt.Sprintf("%s#%x", Bootstrap, hash[:8]), Role: Token_ADMINISTER, Hash: hash[:]}
+}
+
+// Shown is a token's name as it is shown and recorded.
+func Shown(name string) string {
+	shown, _, _ := strings.Cut(name, "#")
+	return shown
+}
+
 func (l *Ledger) loadTokens(r store.Reader) {
 	l.tokens, l.revoked = Tokens{}, map[string]bool{}
 	for _, value := range scan(r, tokenPrefix) {
@@ -29,6 +46,9 @@ func (l *Ledger) loadTokens(r store.Reader) {
 }
 
 func (l *Ledger) addToken(t *Token, by string) error {
+	if t.Revoked {
+		return l.revokeBootstrap(t, by)
+	}
 	if err := checkName("name", t.Name); err != nil {
 		return err
 	}
@@ -61,6 +81,24 @@ func (l *Ledger) revokeToken(name, by string) error {
 		l.saveToken(t)
 		l.note(by, "token", "revoked %q", name)
 	}
+	return nil
+}
+
+// revokeBootstrap ignores maxTokens, or a thief could keep the token by making others.
+func (l *Ledger) revokeBootstrap(t *Token, by string) error {
+	if Shown(t.Name) != Bootstrap || len(t.Hash) != sha256.Size {
+		return invalid("name", "only a bootstrap token is revoked by its hash")
+	}
+	if l.revoked[t.Name] {
+		return nil
+	}
+	if same := l.tokens[[sha256.Size]byte(t.Hash)]; same != nil { // the file held another token's secret
+		if err := l.revokeToken(same.Name, by); err != nil {
+			return err
+		}
+	}
+	l.saveToken(&Token{Name: t.Name, Role: t.Role, Hash: t.Hash, Created: l.Now(), Revoked: true})
+	l.note(by, "token", "revoked %q", Bootstrap)
 	return nil
 }
 

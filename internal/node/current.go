@@ -19,8 +19,13 @@ const (
 // moment ago. Being ready is not enough: a follower with a slow disk or link
 // hears its leader, and is not told how far behind it is.
 func (n *Node) current() bool {
+	return n.ConfirmedWithin(currentFor) && n.replica.Status().Ready
+}
+
+// ConfirmedWithin reports whether the replica is known to have all that its group had committed that long ago.
+func (n *Node) ConfirmedWithin(age time.Duration) bool {
 	confirmed := n.confirmedAt.Load()
-	return confirmed != nil && time.Since(*confirmed) < currentFor && n.replica.Status().Ready
+	return confirmed != nil && time.Since(*confirmed) < age
 }
 
 // confirmed is when the last barrier that succeeded began. There has been one if current has held.

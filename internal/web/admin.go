@@ -56,7 +56,7 @@ func (s *server) setTime(ctx context.Context, in *struct{ Body client.TimeSettin
 }
 
 func viewToken(t *ledger.Token) client.Token {
-	return client.Token{Name: t.Name, Role: roles[t.Role], Created: moment(t.Created), Revoked: t.Revoked}
+	return client.Token{Name: ledger.Shown(t.Name), Role: roles[t.Role], Created: moment(t.Created), Revoked: t.Revoked}
 }
 
 func (s *server) listTokens(ctx context.Context, _ *struct{}) (page client.Page[client.Token], err error) {
@@ -78,7 +78,7 @@ func (s *server) createToken(ctx context.Context, in *struct{ Body client.TokenR
 	secret := "boreal_" + rand.Text()
 	hash := sha256.Sum256([]byte(secret))
 	err := ledger.ErrConflict
-	if name != bootstrapName {
+	if name != ledger.Bootstrap {
 		token := &ledger.Token{Name: name, Role: rank(in.Body.Role), Hash: hash[:]}
 		_, err = s.do(ctx, &ledger.Command{Does: &ledger.Command_AddToken{AddToken: token}})
 	}
@@ -95,8 +95,8 @@ func (s *server) createToken(ctx context.Context, in *struct{ Body client.TokenR
 func (s *server) revokeToken(ctx context.Context, in *struct {
 	Name string `path:"name"`
 }) (client.Token, error) {
-	if in.Name == bootstrapName {
-		return client.Token{}, conflict.say("the bootstrap token is not in the ledger: restart the replicas without --admin-token-file, or with another")
+	if in.Name == ledger.Bootstrap {
+		return s.revokeBootstrap(ctx)
 	}
 	if wrong := checkName("name", in.Name); wrong != nil {
 		return client.Token{}, wrong
@@ -104,10 +104,28 @@ func (s *server) revokeToken(ctx context.Context, in *struct {
 	if _, err := s.do(ctx, &ledger.Command{Does: &ledger.Command_RevokeToken{RevokeToken: in.Name}}); err != nil {
 		return client.Token{}, err
 	}
-	var view client.Token
+	return s.viewTokenCalled(in.Name)
+}
+
+// revokeBootstrap revokes the token that this replica was started with.
+func (s *server) revokeBootstrap(ctx context.Context) (client.Token, error) {
+	if s.bootstrap == nil {
+		return client.Token{}, notFound.say("this replica was started without a bootstrap token; if another has one, ask that")
+	}
+	if callerOf(ctx).Token == s.bootstrap {
+		return client.Token{}, conflict.say("the nation might be left with no administrator: make a token with the role administer, and revoke this one with that")
+	}
+	revoked := &ledger.Token{Name: s.bootstrap.Name, Role: s.bootstrap.Role, Hash: s.bootstrap.Hash, Revoked: true}
+	if _, err := s.do(ctx, &ledger.Command{Does: &ledger.Command_AddToken{AddToken: revoked}}); err != nil {
+		return client.Token{}, err
+	}
+	return s.viewTokenCalled(revoked.Name)
+}
+
+func (s *server) viewTokenCalled(name string) (view client.Token, _ error) {
 	err := s.peek(func(l *ledger.Ledger) {
 		for _, token := range l.Tokens() {
-			if token.Name == in.Name {
+			if token.Name == name {
 				view = viewToken(token)
 			}
 		}
@@ -169,7 +187,7 @@ func (s *server) backup(w http.ResponseWriter, r *http.Request) {
 		s.log.Warn("a backup broke off", "error", err)
 		panic(http.ErrAbortHandler) // so that the client can't take half of one for a whole
 	}
-	s.log.Info("a backup was taken", "by", callerOf(ctx).Name)
+	s.log.Info("a backup was taken", "by", ledger.Shown(callerOf(ctx).Name))
 }
 
 // A stream is an answer of any length, to a client that keeps reading.

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/ledger"
@@ -90,8 +91,28 @@ func (s *server) admit(to route, handle http.HandlerFunc) http.HandlerFunc {
 			ctx, cancel = context.WithTimeout(ctx, answerWithin)
 			defer cancel()
 		}
+		if to.role == client.Read && !to.evenCutOff {
+			if err := s.checkInTouch(ctx); err != nil {
+				writeProblem(w, explain(err))
+				return
+			}
+		}
 		handle(w, r.WithContext(ctx))
 	}
+}
+
+// trustTokensFor is how long a replica that has lost its majority goes by the tokens that it knows.
+// It outlasts several elections.
+const trustTokensFor = 10 * time.Second
+
+// checkInTouch bounds how long a revoked token can read what needs no barrier, such as partners' orders.
+func (s *server) checkInTouch(ctx context.Context) error {
+	if s.node.ConfirmedWithin(trustTokensFor) {
+		return s.stillLive(ctx)
+	}
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	return s.catchUp(ctx)
 }
 
 // A caller is the token that a request was admitted with.
@@ -108,29 +129,25 @@ var roles = []client.Role{ledger.Token_READ: client.Read, ledger.Token_TASK: cli
 
 func rank(role client.Role) ledger.Token_Role { return ledger.Token_Role(slices.Index(roles, role)) }
 
-// bootstrapName is what the audit trail calls the token that is not in the ledger.
-const bootstrapName = "bootstrap"
-
 func bootstrapToken(secret string) *ledger.Token {
 	if secret = strings.TrimSpace(secret); secret == "" {
 		return nil
 	}
-	hash := sha256.Sum256([]byte(secret))
-	return &ledger.Token{Name: bootstrapName, Role: ledger.Token_ADMINISTER, Hash: hash[:]}
+	return ledger.BootstrapToken(secret)
 }
 
 // authenticate goes by what this replica knows, which costs no round trip. A
 // revocation that it has not heard of yet is caught later: by the ledger for a
-// write, and after the barrier for a read.
+// write, and for a read after the barrier, or by checkInTouch.
 func (s *server) authenticate(r *http.Request) (caller, *problem) {
 	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") || secret == "" {
 		return caller{}, unauthorized.say(`send a token of this nation's, as "Authorization: Bearer TOKEN"`)
 	}
-	if hash := sha256.Sum256([]byte(secret)); subtle.ConstantTimeCompare(hash[:], s.bootstrap.GetHash()) == 1 {
+	token := s.node.Token(secret)
+	if hash := sha256.Sum256([]byte(secret)); !token.GetRevoked() && subtle.ConstantTimeCompare(hash[:], s.bootstrap.GetHash()) == 1 {
 		return caller{s.bootstrap, secret}, nil
 	}
-	token := s.node.Token(secret)
 	if token == nil {
 		// It may have been made a moment ago, at another replica.
 		if !s.strangerGate.enter() {

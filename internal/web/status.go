@@ -26,7 +26,7 @@ func (s *server) mountHealth(r *router) {
 			http.StatusServiceUnavailable: {meaning: "Not ready, and why", body: client.Readiness{}},
 		}}, s.sayIfReady)
 
-	metrics := route{pattern: "GET /metrics", id: "metrics", tag: "administration", summary: "Give metrics to Prometheus"}
+	metrics := route{pattern: "GET /metrics", id: "metrics", evenCutOff: true, tag: "administration", summary: "Give metrics to Prometheus"}
 	if !s.loopback {
 		metrics.role = client.Read
 	}
@@ -48,7 +48,7 @@ func (s *server) sayIfReady(w http.ResponseWriter, _ *http.Request) {
 }
 
 func (s *server) mountPartners(r *router) {
-	serve(r, route{pattern: "GET /v1/status", id: "status", role: client.Read, tag: "partners",
+	serve(r, route{pattern: "GET /v1/status", id: "status", role: client.Read, evenCutOff: true, tag: "partners",
 		summary: "Show the Accord as this replica sees it", details: "It needs no majority, and may lag the leader."},
 		func(context.Context, *struct{}) (client.Status, error) { return s.viewStatus(), nil })
 	serve(r, route{pattern: "GET /v1/claims", id: "list-claims", role: client.Read, gate: s.listGate, tag: "partners",

@@ -41,7 +41,8 @@ func (v secureVisit) ConnectionState() tls.ConnectionState {
 // visits is a lobby, with TLS if there is a config.
 type visits struct {
 	net.Listener
-	secure *tls.Config
+	secure  *tls.Config
+	orClear bool // each client chooses whether to use it
 }
 
 func (l visits) Accept() (net.Conn, error) {
@@ -49,6 +50,8 @@ func (l visits) Accept() (net.Conn, error) {
 	switch {
 	case err != nil:
 		return nil, err
+	case l.orClear:
+		return &visit{Conn: &eitherWay{Conn: conn, secure: l.secure}, socket: conn}, nil
 	case l.secure != nil:
 		return secureVisit{&visit{Conn: tls.Server(conn, l.secure), socket: conn}}, nil
 	}

@@ -2,8 +2,11 @@ package web_test
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"os"
 	"regexp"
 	"slices"
 	"strings"
@@ -11,6 +14,8 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/launch/launchtest"
 )
 
@@ -113,4 +118,64 @@ func (a accord) testTokens(t *testing.T) {
 			t.Errorf("a revoked token got %v", err)
 		}
 	}
+}
+
+func TestTheBootstrapTokenCanBeRevoked(t *testing.T) {
+	t.Parallel()
+	a := accord{launchtest.Start(t, launch.Config{Speed: 1, Size: charter.Size{Nations: 1}})}
+	ctx, first := within(t, time.Minute), launchtest.Client(t, a.Accord, 0)
+	if _, err := first.RevokeToken(ctx, "bootstrap"); client.CodeOf(err) != client.CodeConflict {
+		t.Fatalf("the only administrator revoked itself, and got %v", err)
+	}
+	chief := must(client.New(client.Config{Endpoints: a.APIs(0), Token: must(first.CreateToken(ctx, "chief", client.Administer))(t).Secret}))(t)
+	defer chief.Close()
+	for range 2 {
+		if token := must(chief.RevokeToken(ctx, "bootstrap"))(t); token.Name != "bootstrap" || !token.Revoked {
+			t.Errorf("the answer is %+v", token)
+		}
+	}
+	for _, api := range a.APIs(0) {
+		for request, body := range map[string]string{"POST /v1/tokens": `{"name":"thief","role":"administer"}`, "GET /v1/orders": ""} {
+			launchtest.Await(t, 20*time.Second, func(context.Context) error {
+				r := send(t, api, a.Token(0), request, body)
+				if r.status == 503 {
+					return fmt.Errorf("%s got %s", request, r.body)
+				} else if r.status != 401 {
+					t.Errorf("%s with the revoked token got %d", request, r.status)
+				}
+				return nil
+			})
+		}
+	}
+}
+
+// For all that the replica knows, the two others have revoked the token.
+func TestAReplicaWithoutAMajoritySoonShowsOnlyItsStatus(t *testing.T) {
+	if os.Getenv("BOREAL_LONG") == "" {
+		t.Skip("set BOREAL_LONG=1 to run it")
+	}
+	t.Parallel()
+	a := accord{launchtest.Start(t, launch.Config{Speed: 1, Size: charter.Size{Nations: 1}})}
+	ctx := within(t, 2*time.Minute)
+	secret := must(a.only(t, 0, 0, a.Token(0)).CreateToken(ctx, "desk", client.Read))(t).Secret
+	await := func(status int, paths ...string) {
+		t.Helper()
+		for _, path := range paths {
+			launchtest.Await(t, 30*time.Second, func(context.Context) error {
+				if r := send(t, a.APIs(0)[0], secret, "GET "+path, ""); r.status != status {
+					return fmt.Errorf("%s got %d, not %d", path, r.status, status)
+				}
+				return nil
+			})
+		}
+	}
+	await(200, "/v1/claims", "/v1/satellites")
+	first := must(a.Kill(ctx, launch.Replica(0, 1)))(t)
+	last := must(a.Kill(ctx, launch.Replica(0, 2)))(t)
+	await(503, "/v1/claims", "/v1/satellites")
+	await(200, "/v1/status", "/metrics")
+	if err := errors.Join(first.Undo(), last.Undo()); err != nil {
+		t.Fatal(err)
+	}
+	await(200, "/v1/claims", "/v1/satellites")
 }

@@ -78,9 +78,9 @@ func Serve(ctx context.Context, n *node.Node, config Config) error {
 	if err != nil {
 		return err
 	}
-	callers := visits{Listener: socket.Lobby(listener, maxConnections)}
+	callers := visits{Listener: socket.Lobby(listener, maxConnections), secure: n.Endpoint().APITLS(), orClear: s.loopback}
 	if !s.loopback {
-		secure, fingerprint, err := console.ForBrowsers(n.Endpoint().APITLS())
+		secure, fingerprint, err := console.ForBrowsers(callers.secure)
 		if err != nil {
 			return err
 		}

@@ -117,6 +117,27 @@ func TestOffLoopbackThereIsOnlyTLS(t *testing.T) {
 	}
 }
 
+func TestOnLoopbackAReplicaProvesItsKeyToWhoeverHasKeys(t *testing.T) {
+	n, address := startNode(t), portstest.Addresses(t, 1)[0]
+	runUntilEnd(t, func(ctx context.Context) error {
+		return Serve(ctx, n, Config{Listen: address, AdminToken: testToken, Log: slog.New(slog.DiscardHandler)})
+	})
+	whoami := func(keys ...ed25519.PublicKey) error {
+		c, err := client.New(client.Config{Endpoints: []string{address}, Token: testToken, Keys: keys, NoRetry: true})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer c.Close()
+		_, err = c.Whoami(t.Context())
+		return err
+	}
+	launchtest.Await(t, 20*time.Second, func(context.Context) error { return whoami() })
+	launchtest.Await(t, 20*time.Second, func(context.Context) error { return whoami(n.Charter().Nations[0].Replicas[0].Key) })
+	if whoami(n.Charter().Nations[0].Key) == nil {
+		t.Error("the token went to a server that had proved none of the keys")
+	}
+}
+
 func TestOverloadIsTurnedAwayUnreadAndSparesTheOtherSorts(t *testing.T) {
 	s, handler := startHandler(t)
 	s.orderGate.limit = 1

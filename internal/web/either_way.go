@@ -1,0 +1,53 @@
+package web
+
+import (
+	"crypto/tls"
+	"io"
+	"net"
+)
+
+// tlsHandshake is the first byte of a TLS connection, and of no HTTP request.
+const tlsHandshake = 0x16
+
+// eitherWay is a connection on loopback, which is in the clear unless the client begins with TLS.
+// One that has the address from a charter does, since it must know who answers before it shows a token.
+type eitherWay struct {
+	net.Conn // the socket, which has the deadlines and is what is closed
+	secure   *tls.Config
+	chosen   net.Conn // set by the first read, which comes before any other read or write
+}
+
+func (c *eitherWay) Read(p []byte) (int, error) {
+	if c.chosen == nil {
+		first := make([]byte, 1)
+		if _, err := io.ReadFull(c.Conn, first); err != nil {
+			return 0, err
+		}
+		if c.chosen = (&rewound{c.Conn, first}); first[0] == tlsHandshake {
+			c.chosen = tls.Server(c.chosen, c.secure)
+		}
+	}
+	return c.chosen.Read(p)
+}
+
+func (c *eitherWay) Write(p []byte) (int, error) {
+	if c.chosen == nil {
+		return c.Conn.Write(p)
+	}
+	return c.chosen.Write(p)
+}
+
+// rewound gives again what has been read from a connection.
+type rewound struct {
+	net.Conn
+	read []byte
+}
+
+func (c *rewound) Read(p []byte) (int, error) {
+	if len(c.read) == 0 {
+		return c.Conn.Read(p)
+	}
+	n := copy(p, c.read)
+	c.read = c.read[n:]
+	return n, nil
+}
