@@ -15,16 +15,18 @@ reached. And bbolt's cursor believes every page, so it follows one that leads ba
 
 Damage to the newest of bbolt's first two pages still gives the commit before. That is an old disk, which both kinds of process allow for.
 
-**Still open:** the reading of a ledger after a crash doesn't see two keys with one sequence number ([the story](holes-in-a-store.md)).
-Pebble's own check passes them, and its public iterators show only one of the two. Reading its tables side by side would find them, and has not been tried.
+The reading of a ledger after a crash didn't see two keys with one sequence number ([the story](holes-in-a-store.md)).
+Pebble's own check passes them, and its public iterators show only one of the two. It now also reads side by side each two tables
+whose keys and numbers overlap (`internal/store/disk/twins.go`), and holds only those two open.
 
 ## Tests
 `TestAFlippedBitInAPageNumberDoesNotHangTheStart`, `TestAFlippedBitInAPageCountLosesNoRecordSilently` and
-`TestTheTallyFollowsOverwritesAndDeletions`. `TestAScrubFindsTwoKeysWithOneNumber` is expected to fail.
+`TestTheTallyFollowsOverwritesAndDeletions`. For the ledger, `TestAScrubFindsTwoKeysWithOneNumber` and `TestAScrubFindsNoTwinsInASoundStore`.
 
 ## Cost
 One more look-up for each record that a commit changes, which was not measured. We now depend on the layout of bbolt's pages. A state
-from before has no tally, so the satellite's and the station's formats have risen, and it is refused.
+from before has no tally, so the satellite's and the station's formats have risen, and it is refused. A start after a store's
+crash reads overlapping tables again, which was not measured either.
 
 ## Review
 Of 135,000 single flips in two files, one still lost a commit silently, beside those in the newest of the first two pages. A record's offset led out of its page and into an older

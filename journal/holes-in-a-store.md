@@ -45,7 +45,7 @@ and logs, no replica panicked, lacked an order or was blamed, and no sound disk 
 A panic doesn't say which store caused it. So after any crash in Pebble, or over a damaged record, the next start drops the
 mirror, and asks the siblings whether a majority is serving without it. If so, the ledger is set aside as well. If not, it is
 read from end to end and kept unless that fails, so a bug that crashes every replica empties none. That reading checks
-checksums and levels. We tried it on two keys with one number, and it does not see them.
+checksums and levels. We tried it on two keys with one number, and it did not see them, until it also compared tables (bug 33).
 
 ## Healing in one start
 An outside check zeroed part of a ledger's table and started the replica by hand. It panicked while loading, and healed only at a second

@@ -32,10 +32,14 @@ func blamesStore(words string) bool {
 	return strings.Contains(message, store.ErrDamaged.Error()) || strings.Contains(stack, "cockroachdb/pebble")
 }
 
-// Scrub reads all of a store, and checks its checksums and the order of its keys.
+// Scrub reads all of a store, and checks its checksums, the order of its keys, and that none has a twin.
+// The store must have just been opened, so that all its keys are in tables.
 func Scrub(db *pebble.DB) (err error) {
 	defer recoverAs(&err)
-	return db.CheckLevels(nil)
+	if err := db.CheckLevels(nil); err != nil {
+		return err
+	}
+	return findTwins(db)
 }
 
 func recoverAs(err *error) {

@@ -19,8 +19,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-
-	"accord.example/boreal/internal/knownbug"
 )
 
 type quiet struct{ pebble.Logger }
@@ -125,9 +123,6 @@ func twinKeys() *pebble.DB {
 }
 
 func TestAScrubFindsTwoKeysWithOneNumber(t *testing.T) {
-	if knownbug.Open(t, 33, `it found nothing`) {
-		return
-	}
 	db := twinKeys()
 	defer db.Close()
 	if Scrub(db) == nil {
