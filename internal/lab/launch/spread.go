@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"net"
+	"net/netip"
 	"strconv"
 
 	"accord.example/boreal/client"
@@ -71,7 +72,11 @@ func Survey(config Config) (*charter.Charter, client.Profile, error) {
 	for n, nation := range c.Nations {
 		access := client.Access{Nation: n, Name: nation.Name, Token: tokens[n]}
 		for _, replica := range nation.Replicas {
-			access.Endpoints, access.Keys = append(access.Endpoints, replica.API), append(access.Keys, replica.Key)
+			endpoint := replica.API
+			if at, err := netip.ParseAddrPort(endpoint); err == nil && at.Addr().IsLoopback() {
+				endpoint = "http://" + endpoint // like any drill on one machine; the address is the caller's own
+			}
+			access.Endpoints, access.Keys = append(access.Endpoints, endpoint), append(access.Keys, replica.Key)
 		}
 		profile.Nations = append(profile.Nations, access)
 	}
