@@ -91,7 +91,7 @@ func (s *server) admit(to route, handle http.HandlerFunc) http.HandlerFunc {
 			ctx, cancel = context.WithTimeout(ctx, answerWithin)
 			defer cancel()
 		}
-		if to.role == client.Read && !to.evenCutOff {
+		if to.role == client.Read && !to.skipsTouchCheck {
 			if err := s.checkInTouch(ctx); err != nil {
 				writeProblem(w, explain(err))
 				return

@@ -29,8 +29,9 @@ type route struct {
 	status  int // of success; by default 200
 	// hasOwnDeadline is set if the handler answers in time by itself, and is spared a timer for each request.
 	hasOwnDeadline bool
-	// evenCutOff is set for what operators need just when a replica has no majority.
-	evenCutOff bool
+	// skipsTouchCheck is set for what operators need just when a replica has no majority, and if
+	// the handler calls checkInTouch itself, after a refusal that says more.
+	skipsTouchCheck bool
 }
 
 // A router is where operations are served and described.

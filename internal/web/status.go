@@ -26,7 +26,7 @@ func (s *server) mountHealth(r *router) {
 			http.StatusServiceUnavailable: {meaning: "Not ready, and why", body: client.Readiness{}},
 		}}, s.sayIfReady)
 
-	metrics := route{pattern: "GET /metrics", id: "metrics", evenCutOff: true, tag: "administration", summary: "Give metrics to Prometheus"}
+	metrics := route{pattern: "GET /metrics", id: "metrics", skipsTouchCheck: true, tag: "administration", summary: "Give metrics to Prometheus"}
 	if !s.loopback {
 		metrics.role = client.Read
 	}
@@ -48,13 +48,13 @@ func (s *server) sayIfReady(w http.ResponseWriter, _ *http.Request) {
 }
 
 func (s *server) mountPartners(r *router) {
-	serve(r, route{pattern: "GET /v1/status", id: "status", role: client.Read, evenCutOff: true, tag: "partners",
+	serve(r, route{pattern: "GET /v1/status", id: "status", role: client.Read, skipsTouchCheck: true, tag: "partners",
 		summary: "Show the Accord as this replica sees it", details: "It needs no majority, and may lag the leader."},
 		func(context.Context, *struct{}) (client.Status, error) { return s.viewStatus(), nil })
-	serve(r, route{pattern: "GET /v1/claims", id: "list-claims", role: client.Read, gate: s.listGate, tag: "partners",
+	serve(r, route{pattern: "GET /v1/claims", id: "list-claims", role: client.Read, skipsTouchCheck: true, gate: s.listGate, tag: "partners",
 		summary: "List partners' orders", details: "By nation and serial, from this replica's mirror. The status says how fresh that is. " +
 			"A replica whose mirror has yet to catch up after a start answers 503."}, s.listClaims)
-	serve(r, route{pattern: "GET /v1/claims/{nation}/{serial}", id: "get-claim", role: client.Read, tag: "partners",
+	serve(r, route{pattern: "GET /v1/claims/{nation}/{serial}", id: "get-claim", role: client.Read, skipsTouchCheck: true, tag: "partners",
 		summary: "Get one order of a partner's"}, s.getClaim)
 }
 
@@ -124,7 +124,7 @@ type claimQuery struct {
 	PageQuery
 }
 
-func (s *server) listClaims(_ context.Context, q *claimQuery) (page client.ClaimPage, _ error) {
+func (s *server) listClaims(ctx context.Context, q *claimQuery) (page client.ClaimPage, _ error) {
 	const serialBits = 63 // a partner chooses its own serials, and may choose huge ones
 	var nation, serial uint64
 	_, _, wrong := q.span(0, endOfTime)
@@ -156,8 +156,11 @@ func (s *server) listClaims(_ context.Context, q *claimQuery) (page client.Claim
 			}
 		}
 	}, partners...)
+	if err == nil {
+		err = s.checkInTouch(ctx)
+	}
 	if err != nil {
-		return page, err
+		return client.ClaimPage{}, err
 	}
 	page.Items = make([]client.Claim, len(claims))
 	for i, claim := range claims {
@@ -169,7 +172,7 @@ func (s *server) listClaims(_ context.Context, q *claimQuery) (page client.Claim
 	return page, nil
 }
 
-func (s *server) getClaim(_ context.Context, in *struct {
+func (s *server) getClaim(ctx context.Context, in *struct {
 	Nation int    `path:"nation"`
 	Serial uint64 `path:"serial"`
 }) (client.Claim, error) {
@@ -178,6 +181,9 @@ func (s *server) getClaim(_ context.Context, in *struct {
 	// Asked before the look, since the order may come in between.
 	neverHeard := s.isPartner(in.Nation) && s.node.Feed().Partner(in.Nation).Claims.AsOf.IsZero()
 	if err := s.readMirror(func(m *mirror.Mirror) { claim, ok = m.Claim(in.Nation, in.Serial) }, in.Nation); err != nil {
+		return client.Claim{}, err
+	}
+	if err := s.checkInTouch(ctx); err != nil {
 		return client.Claim{}, err
 	}
 	if !ok && neverHeard {

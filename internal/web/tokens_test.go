@@ -172,7 +172,7 @@ func TestAReplicaWithoutAMajoritySoonShowsOnlyItsStatus(t *testing.T) {
 	await(200, "/v1/claims", "/v1/satellites")
 	first := must(a.Kill(ctx, launch.Replica(0, 1)))(t)
 	last := must(a.Kill(ctx, launch.Replica(0, 2)))(t)
-	await(503, "/v1/claims", "/v1/satellites")
+	await(503, "/v1/claims", "/v1/claims/1/1", "/v1/satellites")
 	await(200, "/v1/status", "/metrics")
 	if err := errors.Join(first.Undo(), last.Undo()); err != nil {
 		t.Fatal(err)
