@@ -46,6 +46,9 @@ func (l *Ledger) forgetIfDue(o *Order) bool {
 	if max(came+l.charter.HorizonS, ended)+l.totals.Policy.RetentionS > l.Settled() {
 		return false
 	}
+	if l.live(o) {
+		return false // its satellite's word could bring it back, after another order had taken its id
+	}
 	l.store.Set(key(submittedPrefix, o.Serial), msg.Encode(o.submission()))
 	l.store.Delete(key(endedPrefix, o.Serial))
 	l.store.Delete(nameKey(idPrefix, o.Request.Id))

@@ -6,6 +6,7 @@ import (
 
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/onboard"
 )
 
 func TestAnOrderThatEndsLateIsKeptForTheWholeRetention(t *testing.T) {
@@ -108,4 +109,46 @@ func TestTheAuditTrailHasEachOrderForAYear(t *testing.T) {
 			t.Errorf("after %d days the trail is %v", (w.now-w.start)/dayS, got)
 		}
 	}
+}
+
+// An order that waited for days can end as no_record long before its window, and keeps its place until then.
+// If it were forgotten meanwhile, its satellite's word would bring it back, to be forgotten again with another's id.
+func TestForgettingAnOrderFreesNoOtherOrdersID(t *testing.T) {
+	w := newWorld(t)
+	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Policy{Policy: &ledger.Policy{RetentionS: dayS}}}).Err)
+	request := &ledger.Request{Id: "a", NotAfter: w.now + 30*dayS, DurationS: 1, EnergyJ: w.charter.Share(0, 0).EnergyJ + 1, Queue: true}
+	submit := func() *ledger.Order {
+		result := w.do(0, &ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: request}}})
+		w.must(result.Err)
+		return result.Order
+	}
+	submit()
+	w.wait(w.now + 5*dayS)
+	for hour := w.nations[0].ScheduledTo(); hour <= w.now/hourS+11+ledger.ScheduleHours; hour++ { // so few contacts are left that it is sealed early
+		w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Timetable{Timetable: &msg.Timetable{Hour: hour}}}).Err)
+	}
+	w.must(w.give(1, &ledger.Give{Id: "gift", Hour: w.now/hourS + 48, EnergyJ: 1}).Err)
+	w.must(w.hear(0, 1, false))
+	w.wait(w.now + 11*hourS)
+	first := submit()
+	receive := func(state msg.State, reason msg.Reason) {
+		w.downlink(0, &msg.Report{Boot: onboard.Launch, Receipts: []*msg.Receipt{{
+			Order: first.Serial, Mandate: first.Mandate, Start: first.Start, AheadS: first.Start - w.start, State: state, Reason: reason,
+		}}})
+		if o := w.archive(0).Order(first.Serial); o.GetState() != state {
+			t.Fatalf("it is %v", o)
+		}
+	}
+	receive(msg.State_EXPIRED, msg.Reason_NO_RECORD)
+	w.wait(w.now + dayS + hourS)
+	if again := submit(); again.Serial != first.Serial {
+		t.Error("while it may still run, its id made a second order")
+	}
+	w.wait(first.Start + 1)
+	receive(msg.State_EXECUTED, msg.Reason_NO_REASON)
+	w.wait(w.now + dayS + hourS)
+	for _, o := range w.orders(0) {
+		t.Errorf("order %d is %v, and its id finds %v", o.Serial, o.State, w.archive(0).Find(o.Request.Id))
+	}
+	w.compareTwins()
 }
