@@ -40,3 +40,8 @@ The drill's change is right: a partner that has not heard of a revocation now re
 
 Seed 720005880 then raised a false alarm. A revocation ended a later mandate that continued the revoked one, so its deed rightly fell, and the auditor knew only of
 the earlier number. A record now says what each grant continues (`TestARevocationFellsALaterMandatesDeedOnlyIfItsGrantContinuesTheRevokedOne`).
+
+On review the old check was wrong: without the change that seed fails. But the new one excused too much. After a revocation on some satellites and a grant
+on all, it took the new mandate for revoked everywhere. It now goes satellite by satellite, as the rule does
+(`TestARevocationFellsALaterMandatesDeedOnlyOnASatelliteWhereItIsContinued`). A record has no keys, so if one key is granted twice, the auditor still goes by
+the grant that continues more.

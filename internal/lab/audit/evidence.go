@@ -89,30 +89,45 @@ func (e *evidence) revocationBegan(nation int) time.Duration {
 	return first
 }
 
-// votedAgainst reports whether a majority was told to revoke a mandate, or one that its grant continues.
-func (e *evidence) votedAgainst(nation int, mandate uint32) bool {
+// votedAgainst reports whether a majority was told to revoke a mandate, or one that its grant continues on a satellite.
+func (e *evidence) votedAgainst(nation int, mandate uint32, satellite int) bool {
 	earliest := mandate
 	for _, c := range e.Certificates {
-		if !c.Revokes && c.Nation == nation && c.Mandate == mandate && len(c.Continues) > 0 {
-			earliest = min(earliest, slices.Min(c.Continues))
+		if !c.Revokes && c.Nation == nation && c.Mandate == mandate && covers(c.Motion, satellite) {
+			earliest = min(earliest, continues(c.Motion, satellite))
 		}
 	}
-	for ; earliest <= mandate; earliest++ {
-		if e.voters(true, nation, earliest) >= e.Charter.Majority() {
+	for ; earliest < mandate; earliest++ {
+		if e.voters(true, nation, earliest, satellite) >= e.Charter.Majority() {
 			return true
 		}
 	}
-	return false
+	return e.voters(true, nation, mandate) >= e.Charter.Majority()
 }
 
-func (e *evidence) voters(revokes bool, nation int, mandate uint32) int {
+// voters counts those who were told to vote for such a motion, on any satellite or on all that are given.
+func (e *evidence) voters(revokes bool, nation int, mandate uint32, on ...int) int {
 	var voters []int
 	for _, v := range e.Votes {
-		if v.Revokes == revokes && v.Nation == nation && v.Mandate == mandate && !slices.Contains(voters, v.Voter) {
+		elsewhere := slices.ContainsFunc(on, func(satellite int) bool { return !covers(v.Motion, satellite) })
+		if v.Revokes == revokes && v.Nation == nation && v.Mandate == mandate && !elsewhere && !slices.Contains(voters, v.Voter) {
 			voters = append(voters, v.Voter)
 		}
 	}
 	return len(voters)
+}
+
+// continues returns the earliest mandate that a grant continues on a satellite that it covers.
+func continues(grant record.Motion, satellite int) uint32 {
+	switch {
+	case len(grant.Continues) == 0:
+		return grant.Mandate
+	case len(grant.Continues) == 1:
+		return grant.Continues[0]
+	case len(grant.Satellites) == 0:
+		return grant.Continues[satellite]
+	}
+	return grant.Continues[slices.Index(grant.Satellites, satellite)]
 }
 
 func covers(m record.Motion, satellite int) bool {

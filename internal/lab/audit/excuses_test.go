@@ -81,6 +81,31 @@ func TestARevocationFellsALaterMandatesDeedOnlyIfItsGrantContinuesTheRevokedOne(
 	}
 }
 
+// Nation 1's first mandate is revoked on one satellite, and its second is granted on all.
+func TestARevocationFellsALaterMandatesDeedOnlyOnASatelliteWhereItIsContinued(t *testing.T) {
+	for _, c := range []struct {
+		revokedOn int
+		continues uint32 // on satellite 0, where the loan is
+		fell      bool
+	}{{0, 1, true}, {0, 2, false}, {1, 1, false}} {
+		sc := newScene(t)
+		sc.borrow(sec).logs(onboard.Refused, "not_holder", 20*sec).becomes(record.Expired, "not_holder")
+		for i := range sc.Deeds {
+			sc.Deeds[i].Mandate = 2
+		}
+		for _, voter := range []int{0, 2} {
+			revocation := record.Motion{Revokes: true, Nation: 1, Mandate: 1, Satellites: []int{c.revokedOn}}
+			sc.Votes = append(sc.Votes, record.Vote{Motion: revocation, Voter: voter, Sent: 10 * sec})
+		}
+		continues := slices.Repeat([]uint32{1}, len(sc.Charter.Satellites))
+		continues[0] = c.continues
+		sc.Certificates = append(sc.Certificates, record.Certificate{Motion: record.Motion{Nation: 1, Mandate: 2, Continues: continues}})
+		if blamed := sc.blames(t, "no_overlap", "had no room for it"); blamed == c.fell {
+			t.Errorf("%+v: blamed: %v", c, blamed)
+		}
+	}
+}
+
 func TestAGrantIsNotDueOnlyIfItsSatelliteCancelledItAsItsOwnerAsked(t *testing.T) {
 	for _, c := range []struct{ asked, obeyed bool }{{true, true}, {true, false}, {false, true}} {
 		sc := newScene(t)

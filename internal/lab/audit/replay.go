@@ -139,7 +139,7 @@ func (e *evidence) dateDeeds() {
 func (e *evidence) replay(key satelliteHour, waiting []*deed) *hour {
 	h := e.dealtHour(key)
 	for _, d := range waiting {
-		h.shaken = h.shaken || e.votedAgainst(d.Giver, d.Mandate)
+		h.shaken = h.shaken || e.votedAgainst(d.Giver, d.Mandate, key.satellite)
 		h.tainted = h.tainted || e.lostLedger[d.Giver] || e.lostLedger[d.Receiver]
 	}
 	pending := func(id record.DeedID) bool {

@@ -190,7 +190,7 @@ func (e *evidence) doomed(s *story) bool {
 	if s.last == nil || s.ran != nil || s.last.State == record.Executed {
 		return false
 	}
-	return s.last.Reason == "revoked" || s.granted() && e.votedAgainst(s.nation, s.last.Mandate)
+	return s.last.Reason == "revoked" || s.granted() && e.votedAgainst(s.nation, s.last.Mandate, s.last.Satellite)
 }
 
 // told is an order's story in one line. It is put together only if it is printed.
