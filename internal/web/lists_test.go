@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -82,4 +84,29 @@ func TestASTAPIFilterThatCanNeverMatchIsRefused(t *testing.T) {
 			t.Errorf("the filter <> %s got %d", args, status)
 		}
 	}
+}
+
+func TestTheAuditTrailOutlivesTheRetention(t *testing.T) {
+	if os.Getenv("BOREAL_LONG") != "1" {
+		t.Skip("set BOREAL_LONG=1 to run it")
+	}
+	d := startLoneNation(t, charter.Size{Nations: 1, Stations: 3, Satellites: 6}, 0)
+	answerTo[any](t, d, "PUT", "/v1/policy", `{"reserve_percent":0,"retention_s":86400}`)
+	answerTo[any](t, d, "POST", "/v1/orders", `{"id":"a","satellite":0,"duration_s":4,"energy_j":2000000000}`)
+	listed := func(context.Context) error {
+		page, _, text := answerTo[client.Page[client.Act]](t, d, "GET", "/v1/audit", "")
+		if !slices.ContainsFunc(page.Items, func(a client.Act) bool { return a.Action == "order" }) {
+			return fmt.Errorf("the audit trail lacks the order: %s", text)
+		}
+		return nil
+	}
+	launchtest.Await(t, time.Minute, listed)
+	d.clock.Set(clock.Setting{Mission: d.start, Wall: time.Now(), Speed: 10_000})
+	launchtest.Await(t, 5*time.Minute, func(context.Context) error {
+		if _, status, _ := answerTo[client.Order](t, d, "GET", "/v1/orders/a", ""); status != 404 {
+			return errors.New("the order is still kept")
+		}
+		return nil
+	})
+	launchtest.Await(t, time.Minute, listed)
 }
