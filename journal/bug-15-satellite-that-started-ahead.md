@@ -45,3 +45,8 @@ Outside its contact, the fault must now have been in force when the satellite ga
 
 Seed 710005054 then showed that such an owner still lost a contact, since nobody asked it again once the time had gone back. Now the satellite does, once
 (`TestAnOwnerWhoseCommandsWerePutOffIsAskedAgainInTheSameContact`). That costs one more reply, and only after a leap.
+
+That change was reviewed by reading, and its test fails without it. It makes no loop: commands are put off only while the time may go back, and asked for only
+once it can't. It runs nothing twice, since the report names the same boot, and so changes only what the reply holds. A liar whose word makes the majority can
+give it and take it back, and so have an honest owner asked again. Each turn takes two of the liar's own segments, which a station bounds, and the owner
+has by then been heard. So at worst the owner loses the rest of a contact that it lost anyway before.

@@ -48,3 +48,5 @@ meanwhile, and one run failed with "address already in use". They now claim port
 
 Simulated seed 720007694 was a false alarm of `enough_happened`. Its only undisturbed grant had been cancelled on board, as its owner asked, and ended `no_record`
 because the satellite lost its disk before the receipt came down. Such a grant is no longer due (`TestAGrantIsNotDueOnlyIfItsSatelliteCancelledItAsItsOwnerAsked`).
+On review the old check was wrong, and the new one is as strict otherwise: it wants both the owner's request and the satellite's own log of the cancellation,
+and never excuses an order that ran.

@@ -37,3 +37,22 @@ None of this was measured.
 - **The sweep** writes one record more for each order, and deletes one more for each day that the order touches.
 - **Availability:** whoever watches many orders must start again after a failover.
 - **Formats:** the ledger has two more kinds of key, and the cursor of opportunities has three numbers.
+
+## Review
+We tried late receipts, reloaded twins, time that leaps or is set back, and every caller: the console in a browser, the command line, the client, `bench/`
+and STAPI's specification. None sends what is now refused, and only `order watch` follows many orders.
+
+One thing broke, and is mended. An order that had waited for days could end as `no_record` long before its window, and be forgotten while it still had
+its place. Its satellite's word then brought it back, and the new list had it forgotten a second time. That freed the id of a later order, whose retry would
+have made another. An order is now kept while it has its place (`TestForgettingAnOrderFreesNoOtherOrdersID`).
+
+An order has at most 367 entries in the index by day, so the work of a batch stays bounded. It is large only if many queued orders end together after a
+wait or a leap of months, which we did not measure. The figures for the disk follow from 5.7 million orders in 33 days, but `deploy.md` had left them out of
+what to give a replica.
+
+The changed tests:
+- `TestUnderASteadyLoadEveryKindOfRecordLevelsOff` was wrong to want the trail level within its year. It now wants exactly one more line for each order, and
+  then everything level after the year. That is as strict.
+- The test of opportunities is stricter: it waits for the clock, and also wants none left out. The fuzz seed only follows the cursor's new form.
+- The watch's test uses stand-in replicas, and fails without the fix. The first reproduction, with a paused follower, passes too.
+- The audit trail's test had stopped short of the API. The first reproduction is back, as `TestTheAuditTrailOutlivesTheRetention`.
