@@ -32,3 +32,6 @@ crash reads overlapping tables again, which was not measured either.
 Of 135,000 single flips in two files, one still lost a commit silently, beside those in the newest of the first two pages. A record's offset led out of its page and into an older
 commit's list of buckets, whose tally was true. A page is now read only up to its end (`TestAFlippedBitInAnOffsetLeadsToNoOlderCommit`).
 The station's format had not been raised, so a sound state from before was called corrupt.
+
+The search for twins called no sound store damaged, with virtual tables, tables that hold only a range's deletion, and keys written again after
+a compaction to the last level. No store here ingests tables.

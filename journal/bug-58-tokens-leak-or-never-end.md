@@ -25,3 +25,12 @@ A revocation ends the secret of the replica that answers. Where the replicas' fi
 ## Cost
 A replica with no majority no longer shows the fleet or partners' orders after ten seconds, or at all if it has had none since its start. A nation that is cut off from
 its partners loses nothing. Each read hashes its token once more, and a bootstrap token's commands are 17 bytes longer in Raft's log. Neither was measured.
+
+## Review
+One thing broke. Over TLS on loopback, STAPI's links began with `http://`, so a client that followed one showed its token without
+the proof. They now keep the request's scheme (`TestOnLoopbackLinksKeepTheSchemeOfTheirRequest`). `docs/api.md` still said that partners' orders need no majority.
+
+With 7,000 callers that were silent, or stopped at three points of a handshake, both kinds of client were answered within 5 ms. The heap, with the callers' own
+sockets, levelled off at 204 MiB, and one that stopped was closed after ten seconds. A nation that was cut off from its partner still listed and granted after twelve seconds.
+`boreal up` resumes with a revoked bootstrap token while its profiles last, and otherwise with a new secret in the file. A restore from before a revocation
+revives the old secret if it is still in the file, so the runbook asks for a new one. The existing tests changed only in their calls and marks.

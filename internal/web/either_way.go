@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
+	"net/http"
 )
 
 // tlsHandshake is the first byte of a TLS connection, and of no HTTP request.
@@ -35,6 +36,17 @@ func (c *eitherWay) Write(p []byte) (int, error) {
 		return c.Conn.Write(p)
 	}
 	return c.chosen.Write(p)
+}
+
+// overTLS is needed because net/http asks a connection about TLS before its client has chosen.
+func overTLS(r *http.Request) bool {
+	if v, ok := r.Context().Value(visitKey{}).(*visit); ok {
+		if either, ok := v.Conn.(*eitherWay); ok {
+			_, secure := either.chosen.(*tls.Conn)
+			return secure
+		}
+	}
+	return r.TLS != nil
 }
 
 // rewound gives again what has been read from a connection.

@@ -97,7 +97,7 @@ func (s *server) mountSTAPI(r *router) {
 func answerSTAPI(status int, mediaType string, handle stapiHandler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		scheme, in := "http://", "query"
-		if r.TLS != nil {
+		if overTLS(r) {
 			scheme = "https://"
 		}
 		if r.Method == http.MethodPost {
