@@ -115,6 +115,7 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 50](bug-50-strangers-stop-a-replica.md): callers with no key or token could stop a replica.
 - [Bug 52](bug-52-a-pasted-target.md): a partner could have a satellite image another's secret target.
 - [Bug 57](bug-57-a-partner-breaks-lists.md): a partner could make one list panic, and another endless.
+- [Bug 58](bug-58-tokens-leak-or-never-end.md): tokens leaked, or could not be ended.
 - [Bug 101](bug-101-away-for-over-a-week.md): away for over a week, a nation hears nothing through a relay (open).
 - [Bug 102](bug-102-replicas-differ-over-the-queue.md): a replica that had restarted could differ from the others.
 - [Bug 103](bug-103-a-slow-mirror-calls-itself-filled.md): a mirror that was slow to save called itself filled.
