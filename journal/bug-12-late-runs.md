@@ -41,3 +41,7 @@ After a restart, the way of the best report counts against a late host's 1.3 s, 
 
 The two stories did expect late runs, and still show that nothing runs twice. `late` and `TestStateStopsGrowing` gave times that no owner would, and check the same as before.
 The auditor excused a late run for ever once the owner's and the satellite's clocks had been wrong. Both must now have been so during that boot.
+
+The outside check then found two orders `missed` with no fault in force (`satellite-clocks`, seed 505). Each began just as another ended, on a satellite whose clock had been
+corrected by a whole number of seconds. Readings jitter by a millisecond, so that number flickered by one, and each step forward looked like an overlap. It now
+changes only when it is a whole second off (`TestAClockThatWasCorrectedDoesNotSeemToBeSetAtEveryReading`).

@@ -3,7 +3,9 @@ package satellite
 import (
 	"context"
 	"errors"
+	"maps"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -106,5 +108,24 @@ func TestLyingStationsCannotBringAnOrderForward(t *testing.T) {
 	moment, _ := s.moment()
 	if log := s.computer.Advance(moment).Log; moment.Now != start || len(log) != 1 || log[0].Event != onboard.Expired {
 		t.Errorf("%d s before the window by its clock, the satellite logged %+v", start-moment.Now, log)
+	}
+}
+
+// To the rules, a clock that is set forward by a second makes an order that begins as another ends overlap it.
+func TestAClockThatWasCorrectedDoesNotSeemToBeSetAtEveryReading(t *testing.T) {
+	s, _ := standingStill(t)
+	setting := clock.Setting{Mission: s.config.Charter.Start, Wall: time.Now(), Speed: 1}
+	s.config.Clock.Set(setting)
+	s.bootSetMs = s.clock.Read().SetMs + 400_000 // it booted so far ahead
+	seen := map[int64]bool{}
+	for _, jitter := range []time.Duration{-100, 100, -100, 100} {
+		nudged := setting
+		nudged.Mission = setting.Mission.Add(jitter * time.Millisecond)
+		s.config.Clock.Set(nudged)
+		m, _ := s.moment()
+		seen[m.SetS] = true
+	}
+	if len(seen) != 1 || !seen[-400] {
+		t.Errorf("it has been set by %v s, want -400", slices.Sorted(maps.Keys(seen)))
 	}
 }

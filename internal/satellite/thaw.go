@@ -1,6 +1,7 @@
 package satellite
 
 import (
+	"math"
 	"time"
 
 	"accord.example/boreal/internal/onboard"
@@ -20,5 +21,9 @@ func (s *Satellite) moment() (m onboard.Moment, wall time.Time) {
 		// Asked second, so that it knows of every pause before the reading.
 		graceS = min(graceS, s.clock.Seconds(min(now.Wall.Sub(thaws.Last()), grace)))
 	}
-	return onboard.Moment{Now: now.MissionMs / 1000, SetS: (now.SetMs - s.bootSetMs) / 1000, GraceS: max(graceS, 0)}, now.Wall
+	// Readings jitter, so the whole seconds must not follow each one: a step forward costs an order that begins as another ends.
+	if setS := float64(now.SetMs-s.bootSetMs) / 1000; math.Abs(setS-float64(s.setS)) >= 1 {
+		s.setS = int64(math.Round(setS))
+	}
+	return onboard.Moment{Now: now.MissionMs / 1000, SetS: s.setS, GraceS: max(graceS, 0)}, now.Wall
 }
