@@ -45,3 +45,8 @@ The auditor excused a late run for ever once the owner's and the satellite's clo
 The outside check then found two orders `missed` with no fault in force (`satellite-clocks`, seed 505). Each began just as another ended, on a satellite whose clock had been
 corrected by a whole number of seconds. Readings jitter by a millisecond, so that number flickered by one, and each step forward looked like an overlap. It now
 changes only when it is a whole second off (`TestAClockThatWasCorrectedDoesNotSeemToBeSetAtEveryReading`).
+
+That change was reviewed by reading, and nothing broke. The whole seconds stay less than one from the true amount, as they did when truncated, so the worst error in uptime
+is the same, and so are the bounds on a run that is early, late or repeated. A step forward of under two seconds can go unseen and let two orders overlap by that much.
+That was so before only around zero, and by under a second elsewhere; but witnesses move the clock by five seconds or more, so only a slewed host clock takes such steps.
+A clock that really is set or slewed forward while an order runs still costs the one that begins as it ends. The test passed 400 times in 400, eight at once on four cores, and fails with the truncation put back.
