@@ -37,3 +37,7 @@ Both trials of making way fail when the leader doesn't, so the reproduction is a
 A replica that had once been stuck never offered to lead again, which is mended under [bug 1](bug-01-a-leader-that-is-elected-again.md).
 
 The hold-off has a price, which was read and not tried: a leader that loses its stations keeps the lead for as long as every live sibling is holding off.
+
+**Still open.** The outside check (`deaf-leaders`, seed 404) got one untrue `no_pass`. Its leader had lost only the foreign stations, which looks like a cut, so the ledger went without
+them until a sibling had taken over, some 2 s later. To wait for the siblings' word would lengthen the time in which a nation that really is cut off grants orders that can't go up.
+That has not been tried. `TestALeaderThatLosesTheForeignStationsRefusesNothingThatASiblingCouldSendUp` is expected to fail.

@@ -67,7 +67,7 @@ var scenarios = []Scenario{
 		Accord: three, Cores: 2, Drain: 28, Script: satelliteClocks},
 	{Name: "slow-nation", About: "all of a nation's clocks fall behind, and satellites come back empty and behind too",
 		Accord: three, Cores: 2, Drain: 32, Script: slowNation},
-	{Name: "deaf-leaders", About: "one leader reaches no station and another no partner, while their siblings reach them all",
+	{Name: "deaf-leaders", About: "one leader reaches no foreign station and another no partner, while their siblings reach them all",
 		Accord: three, Cores: 2, Drain: 28, Script: deafLeaders},
 	{Name: "mixed-disks", About: "disks from before and after a restore run side by side",
 		Accord: three, Cores: 2, Drain: 28, Script: mixedDisks},

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/wire"
 )
 
@@ -75,6 +76,25 @@ func TestALeaderThatLosesEveryStationGivesASiblingTimeBeforeItSaysSo(t *testing.
 	}
 	if !c.survey().Surveyed {
 		t.Error("orders would go on being granted, with no station to take them up")
+	}
+}
+
+// Only its siblings can say whether the nation is cut off, or just this replica. None has been asked.
+func TestALeaderThatLosesTheForeignStationsRefusesNothingThatASiblingCouldSendUp(t *testing.T) {
+	if knownbug.Open(t, 16, `orders would be refused for want of \d+ stations`) {
+		return
+	}
+	n := referenceNode(t)
+	n.vigil = newVigil(len(n.charter.Nations), 0, func(int) bool { return false })
+	c := newCourier(n)
+	c.began = c.began.Add(-time.Hour)
+	for station, line := range c.lines {
+		if n.charter.Stations[station].Nation == 0 {
+			line.lastHeard = time.Now().Add(time.Hour)
+		}
+	}
+	if tick := c.survey(); tick.Surveyed && len(tick.Unreachable) > 0 {
+		t.Errorf("orders would be refused for want of %d stations that a sibling may reach", len(tick.Unreachable))
 	}
 }
 
