@@ -20,7 +20,7 @@ type Request struct {
 	DurationS   int64       `json:"duration_s"`
 	EnergyJ     int64       `json:"energy_j" required:"false"`
 	StorageMB   int64       `json:"storage_mb" required:"false"`
-	Acknowledge Acknowledge `json:"acknowledge,omitempty" enum:"now,in_turn" doc:"Left out: now, unless the order can't start within six hours"`
+	Acknowledge Acknowledge `json:"acknowledge,omitempty" enum:"now,in_turn" doc:"Left out: now"`
 	IfShort     IfShort     `json:"if_short,omitempty" enum:"refuse,queue" doc:"What to do if quota can't be had. Left out: refuse"`
 	Note        string      `json:"note,omitempty" doc:"Free text of at most 512 bytes, which never leaves the nation"`
 }

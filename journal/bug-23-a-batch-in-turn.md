@@ -1,6 +1,6 @@
-# Bug 23, in part: a batch was not decided in turn
+# Bug 23: a later order ran first, though the desk never asked for that
 
-The other part, that an order is only held if `acknowledge` is left out, is still open. See the README.
+There were two ways: a batch that was not decided in turn, which comes first here, and [the default of `acknowledge`](#the-default).
 
 ## How it showed
 Two orders for one satellite were both granted when sent one by one. In a batch the first was refused `behind_lane`, behind the second.
@@ -28,3 +28,12 @@ they were sent one by one. If that takes over 5 s it gets 503, and goes on from 
 - **Held,** with real processes: 1,000 orders that all borrow; 1,000 with one id; and a cut-off nation's 1,000, every other one beyond its quota, sent again after four hang-ups.
   Of 1,000 that contend for energy, 308 were granted in a batch and 308 one by one. A halted nation and a revoked token were only read through.
 - **Cost:** 500 pairs that each contend for the same seconds took 4 s, since each refusal takes a commit.
+
+## The default
+- **How it showed.** With `acknowledge` left out, an order seven hours ahead was saved, and the next one for its satellite ran before it.
+- **Cause.** The ledger held such an order if it was over six hours off, so that it would not close its lane by accident. STAPI and the console held every order.
+- **Fix.** The rule is gone. Left out, `acknowledge` is `now` in the API, the command line, STAPI and the console. The API fills it in, so a retry may spell it out.
+  The auditor and the outside check now reject any `held` order that didn't ask for `in_turn`.
+- **Tests.** `TestALaterOrderRunsFirstOnlyIfTheDeskAskedForThat`, `TestOrdersAreAcknowledgedNowUnlessTheySayOtherwise` and the tour's order `far`.
+  Tests that relied on the old default to get a held order now ask for `in_turn`, and expect what they did before.
+- **Cost.** An order for days ahead closes its nation's lane on that satellite until then, unless it says `in_turn`. The refusal `behind_lane` names that order and says so.

@@ -134,7 +134,7 @@ func TestUpRunsAnOrderAndResumesHoweverItEnds(t *testing.T) {
 
 	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGKILL, syscall.SIGTERM} {
 		id := "before-" + strconv.Itoa(int(signal))
-		u.expect("order submit --satellite 1 --not-before 30h --not-after 40h --id "+id, "held")
+		u.expect("order submit --satellite 1 --not-before 30h --not-after 40h --acknowledge in_turn --id "+id, "held")
 		u.expect("lab pause --station 1", "paused station 1")
 		var before, after client.Status
 		u.decode("status", &before)

@@ -13,6 +13,9 @@ func busyWorld(t failer) *world {
 	w := newWorld(t)
 	for i, id := range []string{"near", "far"} {
 		request := &ledger.Request{Id: id, NotBefore: w.now + hourS + int64(i)*10*hourS, DurationS: 10, EnergyJ: 100}
+		if id == "far" {
+			request.Acknowledge = ledger.Request_IN_TURN
+		}
 		w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: request}}}).Err)
 	}
 	w.pass(0)

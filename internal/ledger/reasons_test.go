@@ -72,9 +72,6 @@ func TestAnOrderIsNotRefusedForQuotaThatNobodyIsAskedFor(t *testing.T) {
 
 // To save an order is to acknowledge it, unless its desk asks for something else.
 func TestALaterOrderRunsFirstOnlyIfTheDeskAskedForThat(t *testing.T) {
-	if knownbug.Open(t, 23, `the later order runs first`) {
-		return
-	}
 	w := newWorld(t)
 	first := w.submit(0, &ledger.Request{Id: "first", NotBefore: w.now + 7*hourS, DurationS: 1})
 	if second := w.submit(0, &ledger.Request{Id: "second", DurationS: 1}); second.Start != 0 && second.Start < first.Start {

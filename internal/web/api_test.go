@@ -186,6 +186,7 @@ func (a accord) testAnswers(t *testing.T) {
 	}{
 		{`"id":"first",` + later, 201, `"lane_number":1`},
 		{`"id":"first",` + later, 201, `"lane_number":1`},
+		{`"id":"first","acknowledge":"now",` + later, 201, `"lane_number":1`},
 		{`"id":"first","energy_j":1,` + later, 422, `"code":"id_reused"`},
 		{`"id":"held","acknowledge":"in_turn"`, 202, `"state":"held"`},
 		{`"id":"queued","energy_j":9999999,"if_short":"queue"`, 202, `"state":"queued"`},

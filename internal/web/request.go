@@ -16,7 +16,7 @@ import (
 const endOfTime = 221_845_392_000
 
 var acknowledgments = map[client.Acknowledge]ledger.Request_Acknowledge{
-	"": ledger.Request_UNSTATED, client.Now: ledger.Request_NOW, client.InTurn: ledger.Request_IN_TURN,
+	"": ledger.Request_NOW, client.Now: ledger.Request_NOW, client.InTurn: ledger.Request_IN_TURN,
 }
 
 // checkRequest refuses what is wrong with an order whenever it is sent.

@@ -35,7 +35,7 @@ func (e *evidence) fits(o *record.Order, r *record.Request) bool {
 		return !o.Granted() && o.Reason != ""
 	case !o.Granted():
 		return o.State == record.Expired || o.State == record.Cancelled
-	case o.State == record.Held && r.Acknowledge == "now", o.State == record.Accepted && o.LaneNumber == 0:
+	case o.State == record.Held && r.Acknowledge != "in_turn", o.State == record.Accepted && o.LaneNumber == 0:
 		return false
 	case r.Satellite != nil && *r.Satellite != o.Satellite:
 		return false

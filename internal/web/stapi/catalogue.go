@@ -101,7 +101,7 @@ func OrderParameters() Document {
 		"duration_s":  whole(1, "Seconds of imaging. Left out: 4"),
 		"energy_j":    whole(0, "Left out: 200 for each second"),
 		"storage_mb":  whole(0, "Left out: 100 for each second"),
-		"acknowledge": choice("When it takes its place in the nation's lane. Left out: in_turn", "in_turn", "now"),
+		"acknowledge": choice("When it takes its place in the nation's lane. Left out: now", "now", "in_turn"),
 		"if_short":    choice("What to do if quota can't be had. Left out: refuse", "refuse", "queue"),
 		"note":        Document{"type": "string", "description": "Free text, which never leaves the nation"},
 	})

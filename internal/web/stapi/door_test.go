@@ -136,7 +136,7 @@ func TestDoor(t *testing.T) {
 	span := func(d time.Duration) string { return "../" + accord.Charter.Start.Add(d).Format(time.RFC3339) }
 	place := object{"type": "Point", "coordinates": []any{15.0, 80.0}}
 	search := func(limit int) []any {
-		return v.gather(t, with(linkOf(product, "opportunities"), object{"datetime": span(12 * time.Hour), "geometry": place, "limit": limit}), "OpportunityCollection", "features")
+		return v.gather(t, with(linkOf(product, "opportunities"), object{"datetime": span(12 * time.Hour), "geometry": place, "limit": limit, "order_parameters": object{"acknowledge": "in_turn"}}), "OpportunityCollection", "features")
 	}
 	found := search(1000)
 	if len(found) < 8 {

@@ -19,7 +19,7 @@ export function openDesk(root, parameters, scene, signal) {
   const number = (name, label, value, min, max, step) => field(label, h('input', { name, type: 'number', required: true, value, min, max, step }));
   const request = form('request', values => pick([+values.lon, +values.lat]),
     number('lat', 'Latitude', parameters.lat, -90, 90, 'any'), number('lon', 'Longitude', parameters.lon, -180, 180, 'any'),
-    field('Acknowledge', select({ name: 'acknowledge' }, [['in_turn', 'in turn'], ['now', 'now']])),
+    field('Acknowledge', select({ name: 'acknowledge' }, [['now', 'now'], ['in_turn', 'in turn']])),
     number('duration_s', 'Seconds', 4, 1, 3600), number('energy_j', 'Energy, J', 800, 0, 2e9), number('storage_mb', 'Storage, MB', 400, 0, 2e9),
     field('Note', h('input', { name: 'note', maxlength: 128, autocomplete: 'off' })),
     field('If short', select({ name: 'if_short' }, [['refuse', 'refuse'], ['queue', 'queue']])), h('button', 'Search'));
