@@ -38,6 +38,10 @@ A replica that had once been stuck never offered to lead again, which is mended 
 
 The hold-off has a price, which was read and not tried: a leader that loses its stations keeps the lead for as long as every live sibling is holding off.
 
-**Still open.** The outside check (`deaf-leaders`, seed 404) got one untrue `no_pass`. Its leader had lost only the foreign stations, which looks like a cut, so the ledger went without
-them until a sibling had taken over, some 2 s later. To wait for the siblings' word would lengthen the time in which a nation that really is cut off grants orders that can't go up.
-That has not been tried. `TestALeaderThatLosesTheForeignStationsRefusesNothingThatASiblingCouldSendUp` is expected to fail.
+## A leader that loses only the foreign stations
+- **How it showed.** The outside check (`deaf-leaders`, seed 404) got one untrue `no_pass`. The loss looks like a cut, so the ledger went without those stations until a sibling had taken over, some 2 s later.
+- **Fix.** To keep the loss from the ledger would have a nation that really is cut off grant orders that can't go up. So the leader reports it at once, but as `provisional`
+  until it has asked its siblings. Meanwhile the ledger grants what the remaining stations can take up. It saves no refusal that the others might have prevented, and the desk gets 503.
+- **Tests.** `TestNoOrderIsRefusedForStationsThatOnlyTheLeaderMayHaveLost` and `TestALeaderThatLosesTheForeignStationsRefusesNothingThatASiblingCouldSendUp`.
+  The second first demanded that the loss be kept from the ledger. It now demands both halves: no grant counts on those stations, and no refusal does.
+- **Cost.** At the start of a real cut, and after an election during one, refusals wait for the siblings' probes: about 2 s if calls time out. `Tick` and the ledger's totals have a new field.

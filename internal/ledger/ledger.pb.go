@@ -1359,12 +1359,14 @@ func (x *Pass) GetStart() int64 {
 // A Tick lets the ledger seal, acknowledge and expire, and says what the leader
 // sees of the stations.
 type Tick struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NoticeS       int64                  `protobuf:"varint,1,opt,name=notice_s,json=noticeS,proto3" json:"notice_s,omitempty"` // how long a segment may need to reach a station
-	Surveyed      bool                   `protobuf:"varint,2,opt,name=surveyed,proto3" json:"surveyed,omitempty"`              // whether unreachable is known
-	Unreachable   []int32                `protobuf:"varint,3,rep,packed,name=unreachable,proto3" json:"unreachable,omitempty"`
-	Sealings      []*Sealing             `protobuf:"bytes,4,rep,name=sealings,proto3" json:"sealings,omitempty"` // since the last tick
-	Keys          [][]byte               `protobuf:"bytes,5,rep,name=keys,proto3" json:"keys,omitempty"`         // the later mandates' public keys whose private halves the leader has
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	NoticeS     int64                  `protobuf:"varint,1,opt,name=notice_s,json=noticeS,proto3" json:"notice_s,omitempty"` // how long a segment may need to reach a station
+	Surveyed    bool                   `protobuf:"varint,2,opt,name=surveyed,proto3" json:"surveyed,omitempty"`              // whether unreachable is known
+	Unreachable []int32                `protobuf:"varint,3,rep,packed,name=unreachable,proto3" json:"unreachable,omitempty"`
+	Sealings    []*Sealing             `protobuf:"bytes,4,rep,name=sealings,proto3" json:"sealings,omitempty"` // since the last tick
+	Keys        [][]byte               `protobuf:"bytes,5,rep,name=keys,proto3" json:"keys,omitempty"`         // the later mandates' public keys whose private halves the leader has
+	// The leader has lost many stations, and doesn't yet know whether a sibling reaches them.
+	Provisional   bool `protobuf:"varint,16,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1432,6 +1434,13 @@ func (x *Tick) GetKeys() [][]byte {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *Tick) GetProvisional() bool {
+	if x != nil {
+		return x.Provisional
+	}
+	return false
 }
 
 // A Sealing is a station's word on whose segments made a contact's cutoff.
@@ -2073,6 +2082,7 @@ type Totals struct {
 	Records        uint64                 `protobuf:"varint,9,opt,name=records,proto3" json:"records,omitempty"` // deeds and certificates, which are saved in the order that they came
 	NoticeS        int64                  `protobuf:"varint,10,opt,name=notice_s,json=noticeS,proto3" json:"notice_s,omitempty"`
 	Unreachable    []int32                `protobuf:"varint,11,rep,packed,name=unreachable,proto3" json:"unreachable,omitempty"`
+	Provisional    bool                   `protobuf:"varint,116,opt,name=provisional,proto3" json:"provisional,omitempty"`                      // as in the last Tick that was surveyed
 	ScheduledTo    int64                  `protobuf:"varint,12,opt,name=scheduled_to,json=scheduledTo,proto3" json:"scheduled_to,omitempty"`    // the first hour without a timetable of the nation's own
 	SweptThrough   uint64                 `protobuf:"varint,13,opt,name=swept_through,json=sweptThrough,proto3" json:"swept_through,omitempty"` // orders up to this serial are past retention
 	SweepAfter     int64                  `protobuf:"varint,14,opt,name=sweep_after,json=sweepAfter,proto3" json:"sweep_after,omitempty"`
@@ -2199,6 +2209,13 @@ func (x *Totals) GetUnreachable() []int32 {
 		return x.Unreachable
 	}
 	return nil
+}
+
+func (x *Totals) GetProvisional() bool {
+	if x != nil {
+		return x.Provisional
+	}
+	return false
 }
 
 func (x *Totals) GetScheduledTo() int64 {
@@ -2604,13 +2621,14 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\tRESTARTED\x10\x03\"6\n" +
 	"\x04Pass\x12\x18\n" +
 	"\astation\x18\x01 \x01(\x05R\astation\x12\x14\n" +
-	"\x05start\x18\x02 \x01(\x03R\x05start\"\xa7\x01\n" +
+	"\x05start\x18\x02 \x01(\x03R\x05start\"\xc9\x01\n" +
 	"\x04Tick\x12\x19\n" +
 	"\bnotice_s\x18\x01 \x01(\x03R\anoticeS\x12\x1a\n" +
 	"\bsurveyed\x18\x02 \x01(\bR\bsurveyed\x12 \n" +
 	"\vunreachable\x18\x03 \x03(\x05R\vunreachable\x122\n" +
 	"\bsealings\x18\x04 \x03(\v2\x16.boreal.ledger.SealingR\bsealings\x12\x12\n" +
-	"\x04keys\x18\x05 \x03(\fR\x04keys\"q\n" +
+	"\x04keys\x18\x05 \x03(\fR\x04keys\x12 \n" +
+	"\vprovisional\x18\x10 \x01(\bR\vprovisional\"q\n" +
 	"\aSealing\x12\x18\n" +
 	"\astation\x18\x01 \x01(\x05R\astation\x12\x1c\n" +
 	"\tsatellite\x18\x02 \x01(\x05R\tsatellite\x12\x14\n" +
@@ -2665,7 +2683,7 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\x04kind\x18\x04 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04what\x18\x05 \x01(\tR\x04what\x12\x1f\n" +
 	"\vafter_order\x18\x06 \x01(\x04R\n" +
-	"afterOrder\"\xa7\x06\n" +
+	"afterOrder\"\xc9\x06\n" +
 	"\x06Totals\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acharter\x18\x02 \x01(\fR\acharter\x12\x16\n" +
@@ -2678,7 +2696,8 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\arecords\x18\t \x01(\x04R\arecords\x12\x19\n" +
 	"\bnotice_s\x18\n" +
 	" \x01(\x03R\anoticeS\x12 \n" +
-	"\vunreachable\x18\v \x03(\x05R\vunreachable\x12!\n" +
+	"\vunreachable\x18\v \x03(\x05R\vunreachable\x12 \n" +
+	"\vprovisional\x18t \x01(\bR\vprovisional\x12!\n" +
 	"\fscheduled_to\x18\f \x01(\x03R\vscheduledTo\x12#\n" +
 	"\rswept_through\x18\r \x01(\x04R\fsweptThrough\x12\x1f\n" +
 	"\vsweep_after\x18\x0e \x01(\x03R\n" +

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -113,5 +114,31 @@ func TestAnOrderIsSealedForItsLastChances(t *testing.T) {
 				t.Errorf("it is %s %s", o.State.Word(), o.Reason.Word())
 			}
 		})
+	}
+}
+
+// The leader may be alone in having lost the stations. Until it knows, nothing is decided that rests on either answer.
+func TestNoOrderIsRefusedForStationsThatOnlyTheLeaderMayHaveLost(t *testing.T) {
+	w := newWorld(t)
+	var all []int32
+	for station := range w.charter.Stations {
+		all = append(all, int32(station))
+	}
+	try := func(id string, unreachable []int32, provisional bool) ledger.Result {
+		w.do(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: 5, Surveyed: true, Unreachable: unreachable, Provisional: provisional}}})
+		request := &ledger.Request{Id: id, NotAfter: w.now + 5*hourS, DurationS: 1}
+		return w.do(0, &ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: request}}})
+	}
+	if got := try("first", all, true); !errors.Is(got.Err, ledger.ErrNotReady) {
+		t.Errorf("before the siblings have answered, the order is %v (%v)", got.Order, got.Err)
+	}
+	if got := try("first", nil, false); got.Order.GetState() != msg.State_ACCEPTED {
+		t.Errorf("once a sibling has taken over, it is %v (%v)", got.Order, got.Err)
+	}
+	if got := try("second", all[1:], true); got.Order.GetState() != msg.State_ACCEPTED {
+		t.Errorf("one that the nation's own station can take up is %v (%v)", got.Order, got.Err)
+	}
+	if got := try("third", all, false); got.Order.GetReason() != msg.Reason_NO_PASS {
+		t.Errorf("in a real cut, an order is %v (%v)", got.Order, got.Err)
 	}
 }

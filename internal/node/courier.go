@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +26,9 @@ type courier struct {
 
 	redialled atomic.Bool // a station may have lost what it was sent
 	deafTicks int         // in a row, with no station heard; only survey uses it
+	// unbeaten is the portion of the stations that the leader reached when it last found that no sibling
+	// would take over. It is nil until then, and again once the leader reaches enough.
+	unbeaten atomic.Pointer[portion]
 
 	mu       sync.Mutex
 	sealings []*ledger.Sealing
@@ -114,15 +116,28 @@ func (c *courier) survey() *ledger.Tick {
 	tick.Surveyed = len(tick.Unreachable) == 0 || time.Since(c.began) > 2*unreachableAfter
 	// A cut leaves a nation its own stations. When all fall silent at once, the fault is probably this
 	// replica's, and no order is refused for it until a sibling has had time to take over.
-	if slices.ContainsFunc(c.lines, func(ln *line) bool { return ln.silence() < unreachableAfter/2 }) {
+	lively := c.heardWithin(unreachableAfter / 2)
+	if lively > 0 {
 		c.deafTicks = 0
 	} else if c.deafTicks++; c.deafTicks <= int(makeWayWithin/tickInterval) {
 		tick.Surveyed = false
 	}
+	// When only most do, it may be a cut. So no grant counts on them, and no refusal either, until the siblings have answered.
+	own, unbeaten := portionOf(lively, len(c.lines)), c.unbeaten.Load()
+	tick.Provisional = len(tick.Unreachable) > 0 && own < enough && (unbeaten == nil || own < *unbeaten)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	tick.Sealings, c.sealings = c.sealings, nil
 	return tick
+}
+
+func (c *courier) heardWithin(d time.Duration) (stations int) {
+	for _, line := range c.lines {
+		if line.silence() < d {
+			stations++
+		}
+	}
+	return stations
 }
 
 // sealed keeps a station's plan for the next tick to save. It is only for the record, so one that

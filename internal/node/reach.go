@@ -73,12 +73,7 @@ func (n *Node) reachOf(r *wire.Reached) reach {
 
 // heard counts those that the leader hears anyway, which costs nothing.
 func (n *Node) heard(courier *courier) *wire.Reached {
-	heard := new(wire.Reached)
-	for _, line := range courier.lines {
-		if line.silence() < unreachableAfter {
-			heard.Stations++
-		}
-	}
+	heard := &wire.Reached{Stations: int32(courier.heardWithin(unreachableAfter))}
 	for nation := range n.charter.Nations {
 		if nation != n.Nation() && n.feed.Direct(nation) {
 			heard.Partners++
@@ -92,6 +87,9 @@ func (n *Node) makeWayIfCutOff(ctx context.Context, courier *courier) {
 	asked, askedAt := fullReach, time.Now()
 	for wait := unreachableAfter; clock.Pause(ctx, wait); wait = reachEvery {
 		own := n.reachOf(n.heard(courier))
+		if own.stations == enough {
+			courier.unbeaten.Store(nil)
+		}
 		if own == fullReach || !asked.beats(own) && time.Since(askedAt) < probeEvery {
 			continue
 		}
@@ -106,6 +104,9 @@ func (n *Node) makeWayIfCutOff(ctx context.Context, courier *courier) {
 			}
 		}
 		asked, askedAt = own, time.Now()
+		if ctx.Err() == nil {
+			courier.unbeaten.Store(&own.stations)
+		}
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/wire"
 )
 
@@ -81,9 +80,6 @@ func TestALeaderThatLosesEveryStationGivesASiblingTimeBeforeItSaysSo(t *testing.
 
 // Only its siblings can say whether the nation is cut off, or just this replica. None has been asked.
 func TestALeaderThatLosesTheForeignStationsRefusesNothingThatASiblingCouldSendUp(t *testing.T) {
-	if knownbug.Open(t, 16, `orders would be refused for want of \d+ stations`) {
-		return
-	}
 	n := referenceNode(t)
 	n.vigil = newVigil(len(n.charter.Nations), 0, func(int) bool { return false })
 	c := newCourier(n)
@@ -93,8 +89,13 @@ func TestALeaderThatLosesTheForeignStationsRefusesNothingThatASiblingCouldSendUp
 			line.lastHeard = time.Now().Add(time.Hour)
 		}
 	}
-	if tick := c.survey(); tick.Surveyed && len(tick.Unreachable) > 0 {
+	if tick := c.survey(); !tick.Surveyed || len(tick.Unreachable) == 0 {
+		t.Error("orders would be granted that count on stations which nobody may reach")
+	} else if !tick.Provisional {
 		t.Errorf("orders would be refused for want of %d stations that a sibling may reach", len(tick.Unreachable))
+	}
+	if c.unbeaten.Store(new(some)); c.survey().Provisional {
+		t.Error("no order can be refused, though no sibling does better")
 	}
 }
 
