@@ -1,19 +1,18 @@
-# Bug 106: a replica that can call no partner doesn't get their orders from its siblings
-
-Open. No fix has been tried.
+# Bug 106: a replica that can call no partner didn't get their orders from its siblings
 
 ## How it showed
 The scenario `deaf-leaders` of the outside check broke P13 257 times. One replica could call no partner, and its siblings could. It made way as leader,
 but went on without partners' new orders. Its lists named them as `unheard`, and a look-up said 404.
 
 ## Cause
-A mirror draws on its siblings only until it is filled. From then on it follows the partner or a third nation, and nobody else.
+A mirror drew on its siblings only until it was filled. From then on it followed the partner or a third nation, and nobody else.
 
 ## Fix
-None. Siblings already serve partners' logs, so they could be relays like any other.
+Siblings already served partners' logs. They are now relays like any other, and the first to be tried (`feed/follow.go`). Two siblings that follow
+each other don't keep a silent partner alive, since a relayed heartbeat counts only from when its owner signed it.
 
 ## Tests
-`TestAReplicaThatReachesNoPartnerGetsTheirOrdersFromItsSiblings` is expected to fail. The outside check excused such a replica for a while, and no longer does.
+`TestAReplicaThatReachesNoPartnerGetsTheirOrdersFromItsSiblings`, and the scenario `deaf-leaders`. The outside check excused such a replica for a while, and no longer does.
 
 ## Cost
-None.
+While a partner is silent, each replica asks its siblings for that log twice a second. A paused sibling delays the turn to a third nation by 0.6 s, or up to 3 s after a long silence.

@@ -13,7 +13,6 @@ import (
 
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/launch/launchtest"
 	"accord.example/boreal/internal/lab/links"
@@ -130,9 +129,6 @@ func TestALeaderThatReachesNoPartnerMakesWay(t *testing.T) {
 // Its siblings hear the partner, so the nation is connected.
 func TestAReplicaThatReachesNoPartnerGetsTheirOrdersFromItsSiblings(t *testing.T) {
 	long(t)
-	if knownbug.Open(t, 106, `after 10s: the replica that is astray does not show the order`) {
-		return
-	}
 	tr, leadAstray := startAstray(t, launch.Config{Size: charter.Size{Nations: 2}})
 	leadAstray(func(c *charter.Charter) {
 		for replica := range c.Nations[1].Replicas {
