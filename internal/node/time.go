@@ -157,7 +157,7 @@ func (t *timekeeper) followPartner(ctx context.Context, nation int, replicas []*
 		}
 		askedAt = time.Now()
 		hear := func(m timekeeping.Moment, r *wire.Reading, tookMs int64) {
-			t.keeper.HearPartner(m, nation, r.KeptMs, tookMs)
+			t.keeper.HearPartner(m, nation, r.KeptMs, r.ClockMs, tookMs)
 		}
 		if t.fetch(ctx, wire.NewPartnerClient(replicas[next%len(replicas)]), hear) {
 			misses = 0
@@ -171,7 +171,8 @@ func (s *partnerService) Time(ctx context.Context, _ *wire.TimeRequest) (*wire.R
 	if caller, ok := wire.Caller(ctx); !ok || caller.Role != wire.Replica {
 		return nil, status.Error(codes.PermissionDenied, "only control nodes may ask for the time")
 	}
-	return &wire.Reading{KeptMs: s.node.time.tell().Now * 1000}, nil
+	told := s.node.time.tell()
+	return &wire.Reading{KeptMs: told.Now * 1000, ClockMs: told.LatestS * 1000}, nil
 }
 
 // warn logs when this machine's clock and the nation's time part, and when they meet again.

@@ -15,11 +15,12 @@ const (
 // A group is one nation's replicas at real speed, and what its partners say.
 type group struct {
 	*testing.T
-	nowMs    int64
-	replicas []*replica
-	partners []int64 // how far ahead each that is heard says that it is
-	ledgerS  int64
-	era      uint64
+	nowMs       int64
+	replicas    []*replica
+	partners    []int64 // how far ahead each that is heard says that it is
+	theirDoubtS int64
+	ledgerS     int64
+	era         uint64
 }
 
 type replica struct {
@@ -30,7 +31,7 @@ type replica struct {
 
 // newGroup starts replicas whose clocks are so far ahead.
 func newGroup(t *testing.T, aheadS ...int64) *group {
-	g := &group{T: t, nowMs: began * 1000, ledgerS: began}
+	g := &group{T: t, nowMs: began * 1000, ledgerS: began, theirDoubtS: UnknownS}
 	for i, s := range aheadS {
 		g.replicas = append(g.replicas, &replica{aheadS: s})
 		g.replicas[i].Keeper, g.replicas[i].startedMs = New(len(aheadS), nations), g.nowMs
@@ -85,7 +86,7 @@ func (g *group) wait(seconds int64) {
 				}
 			}
 			for nation, aheadS := range g.partners {
-				r.HearPartner(g.moment(r), nation+1, g.nowMs+aheadS*1000, 0)
+				r.HearPartner(g.moment(r), nation+1, g.nowMs+aheadS*1000, g.nowMs+(aheadS+g.theirDoubtS)*1000, 0)
 			}
 			g.ledgerS = max(g.ledgerS, g.tell(i).Now)
 		}

@@ -13,7 +13,10 @@
 // Nothing waits for a partner, and partners can't move the time by themselves.
 package timekeeping
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 const (
 	// A sibling's reading counts for only this much longer than the next should take to come.
@@ -64,6 +67,9 @@ type Time struct {
 	Now    int64 // 0 while it can't tell
 	DoubtS int64 // how much later it may really be
 	Era    uint64
+	// LatestS is the latest that it may be by the nation's own clocks. Partners are told this and not the
+	// doubt, or nations whose machines had all been frozen would go on reassuring each other.
+	LatestS int64
 	// CountedFrom is the time since which the monotonic clock has measured the way to Now.
 	CountedFrom int64
 	// Clocks is what a majority of the machines' clocks agree on, or 0 if none does.
@@ -83,6 +89,9 @@ type Keeper struct {
 	era           uint64
 	offsetMs      int64 // from the monotonic clock to the kept one
 	countedFromMs int64 // as in a Reading
+
+	// How far the machines' clocks are ahead of the time that it tells, and since which uptime.
+	leadMs, leadSinceMs int64
 
 	trustedToMs int64 // the kept time until which it can do without its siblings
 	patientToMs int64 // the uptime until which it waits for the last siblings
@@ -123,11 +132,14 @@ func (k *Keeper) HearSibling(m Moment, replica int, r Reading, tookMs int64) {
 	k.siblings[replica] = heard{r, m.UptimeMs, tookMs, m.UptimeMs + 2*tookMs + siblingFreshMs}
 }
 
-// HearPartner takes the time that another nation says that it goes by.
-func (k *Keeper) HearPartner(m Moment, nation int, nowMs, tookMs int64) {
+// HearPartner takes the time that another nation says that it goes by, and the latest that its own clocks allow.
+func (k *Keeper) HearPartner(m Moment, nation int, nowMs, latestMs, tookMs int64) {
 	const lastMs = 1 << 50 // far from overflow
 	if 0 < nowMs && nowMs < lastMs {
-		k.partners[nation] = heard{Reading{KeptMs: nowMs, Speed: m.Speed}, m.UptimeMs, tookMs, m.UptimeMs + partnerFreshMs}
+		if latestMs < nowMs || latestMs > lastMs {
+			latestMs = lastMs
+		}
+		k.partners[nation] = heard{Reading{KeptMs: nowMs, ClockMs: latestMs, Speed: m.Speed}, m.UptimeMs, tookMs, m.UptimeMs + partnerFreshMs}
 	}
 }
 
@@ -183,7 +195,11 @@ func (k *Keeper) Tell(m Moment) Time {
 		told.latest += m.toleranceMs() // the ledger may have followed such a correction
 	}
 	t.Now = told.earliest / 1000
-	t.DoubtS = max(told.latest, shown.latest, k.accordHasReached(m, told))/1000 - t.Now
+	t.LatestS = max(told.latest, shown.latest)/1000 + 1
+	if leadMs := shown.latest - told.earliest; !m.agree(instant(leadMs), instant(k.leadMs)) {
+		k.leadMs, k.leadSinceMs = leadMs, m.UptimeMs
+	}
+	t.DoubtS = max(told.latest, min(shown.latest, k.accordHasNotPassed(m)), k.accordHasReached(m, told))/1000 - t.Now
 	if !m.agree(instant(told.earliest), clocks[0]) {
 		t.LeadS = m.ClockMs/1000 - t.Now
 	}
@@ -258,4 +274,22 @@ func (k *Keeper) accordHasReached(m Moment, ours span) int64 {
 	}
 	slices.SortFunc(later, byEarliest)
 	return later[len(later)-majority].latest
+}
+
+// accordHasNotPassed returns a time that a majority of the nations say that it is not yet. That shows
+// machines whose clocks have leapt to be wrong, and not to have been frozen. What partners said
+// before the leap doesn't count, since a freeze would have kept that from growing old.
+func (k *Keeper) accordHasNotPassed(m Moment) int64 {
+	var bounds []int64
+	for _, p := range k.partners {
+		if p.fresh(m) && p.cameMs-p.tookMs > k.leadSinceMs {
+			bounds = append(bounds, p.now(m, p.ClockMs).latest)
+		}
+	}
+	majority := len(k.partners)/2 + 1
+	if len(bounds) < majority {
+		return math.MaxInt64
+	}
+	slices.Sort(bounds)
+	return bounds[majority-1]
 }

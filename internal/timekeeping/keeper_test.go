@@ -131,6 +131,38 @@ func TestPartnersAloneMoveNothingAndStopNothing(t *testing.T) {
 	}
 }
 
+func TestAMajorityOfTheNationsEndsTheDoubtThatALeapBrings(t *testing.T) {
+	for name, c := range map[string]struct {
+		partners            int
+		theirDoubtS, doubtS int64
+	}{
+		"a majority is sure":       {nations/2 + 1, 0, 0},
+		"too few are heard":        {nations / 2, 0, yearS},
+		"all are in doubt as well": {nations - 1, yearS, yearS},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := running(t)
+			g.partners, g.theirDoubtS = times(c.partners, 0), c.theirDoubtS
+			g.skew(yearS, 0, 1, 2)
+			g.wait(3)
+			g.expect(0, c.doubtS)
+			if told := g.tell(0); told.LatestS < told.Now+yearS {
+				t.Error("it passes on what partners said as its own word")
+			}
+		})
+	}
+}
+
+func TestWhatPartnersSaidBeforeAFreezeEndsNoDoubt(t *testing.T) {
+	g := running(t)
+	g.partners, g.theirDoubtS = times(nations-1, 0), 0
+	g.wait(3)
+	g.partners = nil
+	g.skew(900, 0, 1, 2) // all that frozen machines can see of it
+	g.wait(1)
+	g.expect(0, 900)
+}
+
 func TestSlowReadingsCountWithMoreDoubt(t *testing.T) {
 	const tookMs = 8000
 	k, m := New(3, nations), Moment{ClockMs: began * 1000, Speed: 1, LedgerS: began - dayS}

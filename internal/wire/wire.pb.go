@@ -1230,7 +1230,7 @@ func (*TimeRequest) Descriptor() ([]byte, []int) {
 // A Reading is what one replica's clocks showed; see package timekeeping.
 type Reading struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClockMs       int64                  `protobuf:"varint,1,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	ClockMs       int64                  `protobuf:"varint,1,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"` // for a partner, the latest that the nation's own clocks allow
 	Speed         float64                `protobuf:"fixed64,2,opt,name=speed,proto3" json:"speed,omitempty"`
 	KeptMs        int64                  `protobuf:"varint,3,opt,name=kept_ms,json=keptMs,proto3" json:"kept_ms,omitempty"` // 0 if it has none
 	Era           uint64                 `protobuf:"varint,4,opt,name=era,proto3" json:"era,omitempty"`
