@@ -82,7 +82,7 @@ type Order struct {
 	Nation int    `json:"nation"`
 	Serial uint64 `json:"serial" doc:"The number by which partners and satellites know the order"`
 	State  State  `json:"state" enum:"queued,held,accepted,sealed,on_board,executed,expired,cancelled,refused,unknown"`
-	Reason string `json:"reason,omitempty" doc:"Why it was refused, is queued or expired, such as no_time or revoked"`
+	Reason string `json:"reason,omitempty" doc:"Why it was refused, is queued or expired, such as no_time or revoked. An expired order did not run, unless this is no_record or cut_short"`
 	Advice string `json:"advice,omitempty" doc:"The reason as a sentence, with what would work"`
 
 	Satellite   *int        `json:"satellite,omitempty" doc:"The one named, or the one chosen for the target"`

@@ -38,9 +38,17 @@ func deskOf(a *launch.Accord) []string {
 
 // docs/guarantees.md: "no_record means that nobody knows whether the order ran".
 func TestWaitDoesNotSayThatAnOrderWithNoRecordDidNotRun(t *testing.T) {
+	expectNoDenial(t, "no_record")
+}
+
+func TestWaitDoesNotSayThatAnOrderThatWasCutShortDidNotRun(t *testing.T) {
+	expectNoDenial(t, "cut_short")
+}
+
+func expectNoDenial(t *testing.T, reason string) {
 	order := client.Order{ID: "a", State: client.Accepted, Satellite: new(0), DurationS: 4, LaneNumber: 1}
 	ended := order
-	ended.State, ended.Reason = client.Expired, "no_record"
+	ended.State, ended.Reason = client.Expired, reason
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case "/v1/orders":
@@ -54,7 +62,7 @@ func TestWaitDoesNotSayThatAnOrderWithNoRecordDidNotRun(t *testing.T) {
 	}))
 	defer node.Close()
 	output, _ := runBoreal(t, []string{"BOREAL_ENDPOINT=" + node.URL, "BOREAL_TOKEN=t"}, "order", "submit", "--satellite", "0", "--wait")
-	if !strings.Contains(output, "no_record") || strings.Contains(output, "did not run") {
+	if !strings.Contains(output, reason) || strings.Contains(output, "did not run") {
 		t.Errorf("it printed:\n%s", output)
 	}
 }

@@ -66,6 +66,7 @@ type Reading struct {
 	// SetMs is how far the clock has been set forward since Steer, by anyone. The
 	// rest of MissionMs rises only as time really passes.
 	SetMs int64
+	Slept time.Duration // changes with each suspension of the machine
 }
 
 // Read is NowMilli, for those who need more.
@@ -73,7 +74,7 @@ func (s *Steered) Read() Reading {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	ownMs := s.read()
-	return Reading{s.readAt, ownMs + s.carryMs, s.jumped.Milliseconds() + s.carryMs}
+	return Reading{s.readAt, ownMs + s.carryMs, s.jumped.Milliseconds() + s.carryMs, s.slept}
 }
 
 // Seconds returns how much mission time passes in a span of wall time.

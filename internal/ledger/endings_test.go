@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"maps"
 	"testing"
 
 	"accord.example/boreal/internal/knownbug"
@@ -31,9 +32,6 @@ func TestAnOrderThatRanIsNotReportedExpired(t *testing.T) {
 
 // The satellite dies in the first of the order's 15 seconds, and comes back with its disk.
 func TestAnOrderThatWasCutShortIsNotReportedExecuted(t *testing.T) {
-	if knownbug.Open(t, 26, `dead for all of the window, and the order is executed`) {
-		return
-	}
 	w := newWorld(t)
 	order := w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 15, EnergyJ: 100})
 	w.pass(0)
@@ -41,8 +39,48 @@ func TestAnOrderThatWasCutShortIsNotReportedExecuted(t *testing.T) {
 	w.now += 600
 	w.reboot(w.disk)
 	w.pass(0)
-	if o := w.orders(0)[0]; o.State == msg.State_EXECUTED || !o.State.Ended() {
-		t.Errorf("the satellite was dead for all of the window, and the order is %s", o.State.Word())
+	if o := w.orders(0)[0]; o.State != msg.State_EXPIRED || o.Reason != msg.Reason_CUT_SHORT {
+		t.Errorf("the satellite was dead for all of the window, and the order is %s (%s)", o.State.Word(), o.Reason.Word())
+	}
+	if claimed := w.nations[0].Claimed(0, order.Start/hourS); claimed.Budget.EnergyJ != 100 {
+		t.Errorf("it has spent its energy, yet the hour's orders claim %+v", claimed)
+	}
+}
+
+func TestAnOrderIsExecutedOnlyOnceItsWindowIsOver(t *testing.T) {
+	w := newWorld(t)
+	order := w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 15})
+	w.pass(0)
+	w.wait(order.Start + 14)
+	w.pass(0)
+	if o := w.orders(0)[0]; o.State != msg.State_ON_BOARD {
+		t.Errorf("with a second to go, it is %s", o.State.Word())
+	}
+	w.wait(order.Start + 15)
+	w.reboot(w.disk)
+	w.pass(0)
+	if o := w.orders(0)[0]; o.State != msg.State_EXECUTED || o.Reason != msg.Reason_NO_REASON {
+		t.Errorf("at its end, it is %s (%s)", o.State.Word(), o.Reason.Word())
+	}
+}
+
+// The satellite finishes the order, and comes back with no disk, then with a copy from while it ran, and then with the newest.
+func TestEachBetterRecordOfARunCorrectsItsEnding(t *testing.T) {
+	w := newWorld(t)
+	order := w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 15})
+	w.pass(0)
+	w.wait(order.Start + 5)
+	running := maps.Clone(w.disk)
+	w.wait(order.Start + 600)
+	for _, step := range []struct {
+		disk onboard.Disk
+		want msg.Reason
+	}{{onboard.Disk{}, msg.Reason_NO_RECORD}, {running, msg.Reason_CUT_SHORT}, {w.disk, msg.Reason_NO_REASON}, {running, msg.Reason_NO_REASON}} {
+		w.reboot(step.disk)
+		w.pass(0)
+		if o := w.orders(0)[0]; !o.State.Ended() || o.Reason != step.want || (o.State == msg.State_EXECUTED) != (step.want == msg.Reason_NO_REASON) {
+			t.Fatalf("it is %s (%s), want the reason %q", o.State.Word(), o.Reason.Word(), step.want.Word())
+		}
 	}
 }
 

@@ -148,7 +148,7 @@ func (w *walk) check() {
 			w.checkOutcome(n, o)
 			// The time was set back, and its window is beyond the horizon. Its seconds are free only if it never ran.
 			stranded := o.SetBackTo != 0 && o.Start > o.SetBackTo+w.charter.HorizonS && w.ran[[2]uint64{uint64(n), o.Serial}] == 0
-			if !o.State.Claims() && (o.Reason != msg.Reason_NO_RECORD || stranded) {
+			if !o.State.Claims() && (!o.Reason.MayHaveRun() || stranded) {
 				continue
 			}
 			if len(claimed.Within(o.Window())) > 0 {
@@ -174,12 +174,12 @@ func (w *walk) check() {
 
 func (w *walk) checkOutcome(n int, o *ledger.Order) {
 	runs := w.ran[[2]uint64{uint64(n), o.Serial}]
-	mayHaveRun := o.State == msg.State_SEALED || o.State == msg.State_ON_BOARD || o.State == msg.State_EXECUTED || o.Reason == msg.Reason_NO_RECORD
-	if runs > 1 || runs == 1 && !mayHaveRun {
+	mayHaveRun := o.State == msg.State_SEALED || o.State == msg.State_ON_BOARD || o.State == msg.State_EXECUTED || o.Reason.MayHaveRun()
+	if runs > 1 || runs == 1 && !mayHaveRun || runs == 0 && o.Reason == msg.Reason_CUT_SHORT {
 		w.t.Fatalf("the satellite ran this %d times: %v", runs, o)
 	}
 	// Without a revocation, ground and satellite never disagree on who may do what.
-	if !w.disputed && o.Reason >= msg.Reason_QUOTA_FELL && o.Reason != msg.Reason_MISSED && o.Reason != msg.Reason_NO_RECORD {
+	if !w.disputed && o.Reason >= msg.Reason_QUOTA_FELL && o.Reason != msg.Reason_MISSED && !o.Reason.MayHaveRun() {
 		w.t.Fatalf("nation %d granted what the satellite refused: %v", n, o)
 	}
 }

@@ -43,7 +43,7 @@ func (l *Ledger) downlink(d *Downlink) Result {
 	}
 	current := report.Boot == ln.Boot
 	for _, receipt := range report.Receipts {
-		if current || receipt.State == msg.State_EXECUTED {
+		if current || started(receipt) {
 			l.receive(ln, receipt, d.Pass)
 		}
 	}
@@ -94,6 +94,12 @@ func (l *Ledger) earlierBootsTo(ln *lane) int64 {
 	return ln.BootedBy + (msg.LeastLeewayS+l.totals.LeewayS)*5/4
 }
 
+// started reports whether a receipt says that its order began to run. That stays true whatever any
+// other boot says or does.
+func started(r *msg.Receipt) bool {
+	return r.State == msg.State_EXECUTED || r.State == msg.State_EXPIRED && r.Reason == msg.Reason_CUT_SHORT
+}
+
 // receive moves a sealed order to the state that its satellite reports.
 func (l *Ledger) receive(ln *lane, receipt *msg.Receipt, pass *Pass) {
 	o := l.archive().Order(receipt.Order)
@@ -106,7 +112,8 @@ func (l *Ledger) receive(ln *lane, receipt *msg.Receipt, pass *Pass) {
 		return
 	}
 	advances := o.sealed() && o.State != receipt.State
-	corrects := o.Reason == msg.Reason_NO_RECORD && receipt.State == msg.State_EXECUTED || o.GivenUp && receipt.State.Ended()
+	// An old disk may know of an order's start and not of its end, so even cut_short can be corrected.
+	corrects := o.Reason.MayHaveRun() && started(receipt) && receipt.Reason != o.Reason || o.GivenUp && receipt.State.Ended()
 	if o.Mandate != receipt.Mandate || !advances && !corrects {
 		return
 	}
@@ -122,18 +129,18 @@ func (l *Ledger) receive(ln *lane, receipt *msg.Receipt, pass *Pass) {
 		// A receipt that was written two or more boots ago comes from an old disk, and a boot
 		// in between may have run the order. A cancellation needs no such care, because every
 		// later boot was sent it too. A halted ledger can't know which boots were sent the order.
-		if receipt.EndedBy != nil && *receipt.EndedBy != ln.FormerBoot || l.halted() {
+		if !started(receipt) && (receipt.EndedBy != nil && *receipt.EndedBy != ln.FormerBoot || l.halted()) {
 			o.Reason = msg.Reason_NO_RECORD
 		}
 	default:
 		return
 	}
 	state := receipt.State
-	if state.Ended() && state != msg.State_EXECUTED && ln.untraceable(o.Start, o.SetBackTo != 0) {
+	if state.Ended() && !started(receipt) && ln.untraceable(o.Start, o.SetBackTo != 0) {
 		state, o.Reason = msg.State_EXPIRED, msg.Reason_NO_RECORD
 	}
 	// A held order can run while its nation is down. Its turn has then come and gone.
-	if mayHaveRun := receipt.State == msg.State_EXECUTED || o.Reason == msg.Reason_NO_RECORD; mayHaveRun && o.LaneNumber == 0 && !l.stranded(o) {
+	if mayHaveRun := started(receipt) || o.Reason.MayHaveRun(); mayHaveRun && o.LaneNumber == 0 && !l.stranded(o) {
 		l.number(o)
 	}
 	o.Cancelling, o.GivenUp = o.Cancelling && !receipt.State.Ended(), false

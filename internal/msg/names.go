@@ -11,6 +11,10 @@ func (s State) Ended() bool { return s >= State_EXECUTED }
 // Claims reports whether an order in this state uses up quota.
 func (s State) Claims() bool { return s >= State_HELD && s <= State_EXECUTED }
 
+// MayHaveRun reports whether an order that expired for this reason may have run, wholly or in part.
+// For any other reason it certainly did not.
+func (r Reason) MayHaveRun() bool { return r == Reason_NO_RECORD || r == Reason_CUT_SHORT }
+
 // Word is the reason's name in the API and in logs, such as "no_energy", or
 // empty if there is none.
 func (r Reason) Word() string {

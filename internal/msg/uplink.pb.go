@@ -23,7 +23,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Reason is why an order was refused, or ended without running.
+// Reason is why an order was refused, or expired.
 type Reason int32
 
 const (
@@ -50,6 +50,7 @@ const (
 	Reason_MISSED        Reason = 16 // its window passed, and it certainly did not run
 	Reason_NO_RECORD     Reason = 17 // its window passed before this boot, and no outcome is on disk
 	Reason_MALFORMED     Reason = 18
+	Reason_CUT_SHORT     Reason = 20 // it started, and the satellite has no record of having run it to its end
 )
 
 // Enum value maps for Reason.
@@ -75,6 +76,7 @@ var (
 		16: "MISSED",
 		17: "NO_RECORD",
 		18: "MALFORMED",
+		20: "CUT_SHORT",
 	}
 	Reason_value = map[string]int32{
 		"NO_REASON":     0,
@@ -97,6 +99,7 @@ var (
 		"MISSED":        16,
 		"NO_RECORD":     17,
 		"MALFORMED":     18,
+		"CUT_SHORT":     20,
 	}
 )
 
@@ -1103,7 +1106,7 @@ const file_internal_msg_uplink_proto_rawDesc = "" +
 	"\bended_by\x18\x06 \x01(\x06H\x00R\aendedBy\x88\x01\x01\x12\x14\n" +
 	"\x05start\x18\a \x01(\x03R\x05start\x12\x17\n" +
 	"\aahead_s\x18\b \x01(\x03R\x06aheadSB\v\n" +
-	"\t_ended_by*\xba\x02\n" +
+	"\t_ended_by*\xc9\x02\n" +
 	"\x06Reason\x12\r\n" +
 	"\tNO_REASON\x10\x00\x12\v\n" +
 	"\aNO_TIME\x10\x01\x12\r\n" +
@@ -1130,7 +1133,8 @@ const file_internal_msg_uplink_proto_rawDesc = "" +
 	"\n" +
 	"\x06MISSED\x10\x10\x12\r\n" +
 	"\tNO_RECORD\x10\x11\x12\r\n" +
-	"\tMALFORMED\x10\x12B$Z\"accord.example/boreal/internal/msgb\x06proto3"
+	"\tMALFORMED\x10\x12\x12\r\n" +
+	"\tCUT_SHORT\x10\x14B$Z\"accord.example/boreal/internal/msgb\x06proto3"
 
 var (
 	file_internal_msg_uplink_proto_rawDescOnce sync.Once

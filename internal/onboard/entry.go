@@ -13,7 +13,8 @@ const (
 	Refused        Event = "refused"         // Command failed a check on arrival, for Reason; it is reported expired
 	Cancelled      Event = "cancelled"       // Command will never run
 	Expired        Event = "expired"         // Command was waiting and will never run, for Reason
-	Executed       Event = "executed"        // Command ran
+	Executed       Event = "executed"        // Command started
+	Finished       Event = "finished"        // Command ran to its end, unless there is a Reason
 	Rejected       Event = "rejected"        // a whole segment was forged or malformed, as Detail says; Nation is -1
 )
 

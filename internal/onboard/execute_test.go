@@ -35,7 +35,9 @@ func TestHardwareLimits(t *testing.T) {
 			var got []string
 			note := func(out Output) {
 				for _, e := range out.Log {
-					got = append(got, strings.TrimPrefix(string(e.Event)+e.Reason, string(Expired)))
+					if e.Event != Finished {
+						got = append(got, strings.TrimPrefix(string(e.Event)+e.Reason, string(Expired)))
+					}
 				}
 			}
 			runUntil(c, g.start+700, note)
@@ -125,5 +127,33 @@ func TestConfirmedCancellationsMakeRoomAndStayCancelled(t *testing.T) {
 	})
 	if len(ran) != 1 || ran[0] != fresh.Order {
 		t.Errorf("orders %v ran, want only %d", ran, fresh.Order)
+	}
+}
+
+func TestAnOrderIsCutShortByAPauseInItsWindow(t *testing.T) {
+	for pausedAt, want := range map[int64]msg.Reason{0: msg.Reason_NO_REASON, 10: msg.Reason_CUT_SHORT, 19: msg.Reason_CUT_SHORT, 21: msg.Reason_NO_REASON} {
+		g := newGround(t)
+		c, start := clockBehind(t, g, 0)
+		for s := range int64(22) {
+			c.Advance(Moment{Now: start + s, Paused: s == pausedAt})
+		}
+		receipts := g.open(t, c.Hail(Moment{Now: start + 22}).Reports[0]).Receipts
+		if r := receipts[len(receipts)-1]; r.Reason != want || (r.State == msg.State_EXECUTED) != (want == msg.Reason_NO_REASON) {
+			t.Errorf("after a pause that ended %d s into its 20, the order is reported %v", pausedAt, r)
+		}
+	}
+}
+
+func TestSettingTheClockFinishesNoOrderEarly(t *testing.T) {
+	const behindS = 15
+	c, start := clockBehind(t, newGround(t), behindS)
+	c.Advance(Moment{Now: start})
+	for _, e := range c.Advance(Moment{Now: start + 20, SetS: behindS}).Log {
+		if e.Event == Finished {
+			t.Errorf("an order of 20 s was finished after %d", 20-behindS)
+		}
+	}
+	if next, _ := c.Next(); next != start+20+behindS {
+		t.Errorf("it is to be finished %d s after its start, by the clock", next-start)
 	}
 }

@@ -205,7 +205,7 @@ func TestOnceAndTruthfully(t *testing.T) {
 				r.Fatalf("order %d never ended", serial)
 			case ran[serial] > 1:
 				r.Fatalf("order %d ran %d times", serial, ran[serial])
-			case receipt.Reason != msg.Reason_NO_RECORD && (receipt.State == msg.State_EXECUTED) != (ran[serial] == 1):
+			case receipt.Reason != msg.Reason_NO_RECORD && (receipt.State == msg.State_EXECUTED || receipt.Reason == msg.Reason_CUT_SHORT) != (ran[serial] == 1):
 				r.Fatalf("order %d ran %d times, and was reported %v", serial, ran[serial], receipt)
 			}
 		}

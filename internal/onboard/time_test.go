@@ -18,6 +18,8 @@ func expectOutcome(t *testing.T, c *Computer, setS int64, want Event) {
 	}
 	if log := c.Advance(Moment{Now: start, SetS: setS}).Log; len(log) != 1 || log[0].Event != want {
 		t.Errorf("the satellite logged %+v, want %s", log, want)
+	} else if want == Executed {
+		expectOutcome(t, c, setS, Finished)
 	}
 }
 
@@ -193,7 +195,7 @@ func TestALateHostStartsNoTwoOrdersTogether(t *testing.T) {
 		return
 	}
 	c, start := clockBehind(t, newGround(t), 0)
-	if log := c.Advance(Moment{Now: start + 20, GraceS: 118}).Log; len(log) == 2 && log[0].Event == Executed && log[1].Event == Executed {
+	if log := c.Advance(Moment{Now: start + 20, GraceS: 118}).Log; len(log) > 1 && log[0].Event == Executed && log[len(log)-1].Event == Executed {
 		t.Errorf("two owners' orders of 20 s both started at %d", log[0].At)
 	}
 }

@@ -71,6 +71,8 @@ func TestASatelliteWhoseClockIsSetRightWorksAgain(t *testing.T) {
 		lastReport(t, s, uplink(s, keys, &msg.Segment{Nation: 1, Boot: boot, Written: right.Now()}))
 		lastReport(t, s, uplink(s, keys, &msg.Segment{Boot: boot, Written: right.Now(), Commands: []*msg.Command{{Order: 1, Mandate: 1, Start: start, DurationS: 1}}}))
 		s.clock.SleepUntil(t.Context(), start*1000, nil)
+		lastReport(t, s, (*onboard.Computer).Advance)
+		s.clock.SleepUntil(t.Context(), (start+1)*1000, nil)
 		if last := lastReceipt(lastReport(t, s, (*onboard.Computer).Hail)); last.State != msg.State_EXECUTED {
 			t.Errorf("ten minutes later an order is %s (%s), as will be all for a year", last.State.Word(), last.Reason.Word())
 		}

@@ -87,6 +87,8 @@ func expectNoSecondLaunch(t *testing.T, lose func(*Config) error) {
 	defer again.disk.Close()
 	lastReport(t, again, original)
 	again.config.Clock.Set(clock.Setting{Mission: time.Unix(start, 0)})
+	lastReport(t, again, (*onboard.Computer).Advance)
+	again.config.Clock.Set(clock.Setting{Mission: time.Unix(start+1, 0)})
 	if report := lastReport(t, again, (*onboard.Computer).Hail); lastReceipt(report).State == msg.State_EXECUTED {
 		t.Errorf("boot %d ran an order that was reported cancelled", report.Boot)
 	}

@@ -17,13 +17,15 @@ const grace = 2 * time.Second
 func (s *Satellite) moment() (m onboard.Moment, wall time.Time) {
 	now := s.clock.Read()
 	graceS := s.clock.Seconds(grace) - int64(grace.Seconds())
+	paused := now.Slept != s.last.Slept
 	if thaws := s.config.Thaws; thaws != nil {
-		// Asked second, so that it knows of every pause before the reading.
-		graceS = min(graceS, s.clock.Seconds(min(now.Wall.Sub(thaws.Last()), grace)))
+		thawed := thaws.Last() // asked second, so that it knows of every pause before the reading
+		graceS, paused = min(graceS, s.clock.Seconds(min(now.Wall.Sub(thawed), grace))), paused || thawed.After(s.last.Wall)
 	}
+	s.last = now
 	// Readings jitter, so the whole seconds must not follow each one: a step forward costs an order that begins as another ends.
 	if setS := float64(now.SetMs-s.bootSetMs) / 1000; math.Abs(setS-float64(s.setS)) >= 1 {
 		s.setS = int64(math.Round(setS))
 	}
-	return onboard.Moment{Now: now.MissionMs / 1000, SetS: s.setS, GraceS: max(graceS, 0)}, now.Wall
+	return onboard.Moment{Now: now.MissionMs / 1000, SetS: s.setS, GraceS: max(graceS, 0), Paused: paused}, now.Wall
 }

@@ -71,7 +71,7 @@ var planted = []struct {
 	{"targets_in_view", "the point is straight down, through the Earth", "out of view", func(sc *scene) { sc.aimed(9000, 2950) }},
 	{"targets_in_view", "another point is imaged", "but ran on", func(sc *scene) {
 		sc.aimed(2000, 0).run()
-		sc.SatelliteLog[len(sc.SatelliteLog)-1].Command.Target = &[2]float64{1, 2}
+		sc.SatelliteLog[len(sc.SatelliteLog)-2].Command.Target = &[2]float64{1, 2}
 	}},
 
 	{"orders_end", "an unsealed order outlives its window", "could have been ended", func(sc *scene) { sc.own(2000, sec) }},
@@ -257,13 +257,29 @@ var planted = []struct {
 	}},
 	{"runs_once", "early, by a clock that is ahead", "ran early", func(sc *scene) {
 		sc.own(2000, sec).run()
-		ran := &sc.SatelliteLog[len(sc.SatelliteLog)-1]
+		ran := &sc.SatelliteLog[len(sc.SatelliteLog)-2]
 		ran.WallMs = sc.Run.BeganUnixMs + sc.Run.Wall(ran.At-300).Milliseconds()
 	}},
 	{"runs_once", "late, by a clock that is behind", "ran late", func(sc *scene) {
 		sc.own(2000, sec).run()
-		ran := &sc.SatelliteLog[len(sc.SatelliteLog)-1]
+		ran := &sc.SatelliteLog[len(sc.SatelliteLog)-2]
 		ran.WallMs = sc.Run.BeganUnixMs + sc.Run.Wall(ran.At+300).Milliseconds()
+	}},
+	{"endings_are_true", "executed though it only started", "never finished it", func(sc *scene) {
+		a := sc.own(2000, sec)
+		a.logs(onboard.Executed, "", sc.Run.Wall(a.Start)).becomes(record.Executed, "")
+	}},
+	{"endings_are_true", "finished as it started", "before its time", func(sc *scene) {
+		a := sc.own(2000, sec)
+		a.logs(onboard.Executed, "", sc.Run.Wall(a.Start)).logs(onboard.Finished, "", sc.Run.Wall(a.Start)).becomes(record.Executed, "")
+	}},
+	{"endings_are_true", "cut short though it finished", "but its satellite finished it", func(sc *scene) {
+		sc.own(2000, sec).run().becomes(record.Expired, "cut_short")
+	}},
+	{"endings_are_true", "cut short though it never started", "never started", func(sc *scene) { sc.own(2000, sec).becomes(record.Expired, "cut_short") }},
+	{"endings_are_true", "cut short with no fault", "nothing had stopped", func(sc *scene) {
+		a := sc.own(2000, sec)
+		a.logs(onboard.Executed, "", sc.Run.Wall(a.Start)).becomes(record.Expired, "cut_short")
 	}},
 	{"runs_once", "long after its window", "ran at t=", func(sc *scene) { sc.own(2000, sec).logs(onboard.Executed, "", 50*sec).becomes(record.Executed, "") }},
 

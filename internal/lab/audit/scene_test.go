@@ -195,7 +195,7 @@ func (a *actor) logs(event onboard.Event, reason string, at time.Duration) *acto
 }
 
 func (a *actor) run() *actor {
-	return a.logs(onboard.Executed, "", a.sc.Run.Wall(a.Start)).becomes(record.Executed, "")
+	return a.logs(onboard.Executed, "", a.sc.Run.Wall(a.Start)).logs(onboard.Finished, "", a.sc.Run.Wall(a.End())).becomes(record.Executed, "")
 }
 
 func (sc *scene) sight(a *actor, observer int, at time.Duration, shown bool) {

@@ -23,6 +23,7 @@ type story struct {
 
 	last *record.Order // the latest word on it; nil if there never was any
 	ran  *onboard.Entry
+	done *onboard.Entry // its satellite's word that it ran to its end
 
 	request      *record.Request // the first that was sent
 	due, sent    time.Duration   // of that request; never for an order that nobody sent
@@ -91,6 +92,8 @@ func (e *evidence) gatherStories() {
 			s.onBoard = append(s.onBoard, entry)
 			if entry.Event == onboard.Executed {
 				s.ran = entry
+			} else if entry.Event == onboard.Finished && entry.Reason == "" {
+				s.done = entry
 			}
 		}
 	}
@@ -172,7 +175,7 @@ func (s *story) granted() bool { return s.last != nil && s.last.Granted() }
 
 // freed reports whether the order ended, and certainly without running.
 func (s *story) freed() bool {
-	return s.last.State == record.Cancelled || s.last.State == record.Expired && s.last.Reason != "no_record"
+	return s.last.State == record.Cancelled || s.last.State == record.Expired && s.last.Reason != "no_record" && s.last.Reason != "cut_short"
 }
 
 // endingOnBoard is the satellite's first word that the order will not run.

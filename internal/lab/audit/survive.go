@@ -25,7 +25,7 @@ func savedOrdersSurvive(e *evidence, f *Finding) {
 func (e *evidence) takenBack(s *story) (look, string) {
 	last := s.last
 	for l := range e.looks(s) {
-		switch corrected := l.Reason == "no_record"; {
+		switch corrected := l.Reason == "no_record" || l.Reason == "cut_short" && last.State == record.Executed; {
 		case l.Serial != last.Serial:
 			return l, "its serial changed"
 		case l.Granted() && (l.Grant != last.Grant || l.Mandate != last.Mandate):

@@ -45,10 +45,9 @@ func (e *evidence) untruth(s *story, l look) string {
 	case !l.State.Ended():
 		return ""
 	case l.State == record.Executed:
-		if s.ran == nil {
-			return "was reported executed, but is not in its satellite's log"
-		}
-		return ""
+		return e.notExecuted(s)
+	case l.State == record.Expired && l.Reason == "cut_short":
+		return e.notCutShort(s, l)
 	case s.ran != nil && l.Reason == "no_record" && e.diskLost[s.ran.Satellite].touch(e.logged(s.ran), l.answered):
 		return ""
 	case s.ran != nil:
@@ -61,6 +60,31 @@ func (e *evidence) untruth(s *story, l look) string {
 		return "was reported revoked, but nobody had voted for that"
 	case e.wasSealed(s) && s.endingOnBoard() == nil:
 		return "was sealed, and ended without its satellite's word"
+	}
+	return ""
+}
+
+func (e *evidence) notExecuted(s *story) string {
+	const roundingS = 3
+	switch {
+	case s.ran == nil:
+		return "was reported executed, but is not in its satellite's log"
+	case s.done == nil || s.done.Boot != s.ran.Boot:
+		return "was reported executed, but its satellite never finished it"
+	case e.logged(s.done)-e.logged(s.ran) < e.Run.Wall(commandOf(s.ran).End())-e.Run.Wall(s.ran.At+roundingS):
+		return "was reported executed, but its satellite finished it before its time"
+	}
+	return ""
+}
+
+func (e *evidence) notCutShort(s *story, l look) string {
+	switch {
+	case s.ran == nil:
+		return "was reported cut short, but never started"
+	case s.done != nil && !e.diskLost[s.ran.Satellite].touch(e.logged(s.done), l.answered):
+		return "was reported cut short, but its satellite finished it"
+	case !e.satelliteOut[s.ran.Satellite].touch(e.logged(s.ran), l.answered):
+		return "was reported cut short, but nothing had stopped its satellite"
 	}
 	return ""
 }

@@ -157,7 +157,7 @@ func (n *nation) checkKnowsItIsOld(o *ledger.Order) {
 	ran := func(entry onboard.Entry) bool {
 		return entry.Event == onboard.Executed && entry.Nation == n.index && entry.Command.Order == o.Serial
 	}
-	if o.State.Ended() && o.State != msg.State_EXECUTED && o.Reason != msg.Reason_NO_RECORD && slices.ContainsFunc(n.record.SatelliteLog, ran) {
+	if o.State.Ended() && o.State != msg.State_EXECUTED && !o.Reason.MayHaveRun() && slices.ContainsFunc(n.record.SatelliteLog, ran) {
 		n.fail("endings_are_true", "restored nation %d calls order %d %s %s, but it ran", n.index, o.Serial, o.State.Word(), o.Reason.Word())
 	}
 }

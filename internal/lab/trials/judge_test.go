@@ -88,8 +88,13 @@ func (tr trial) judge() (granted, ran int) {
 	})
 	tr.checkSaved()
 
-	runs := map[orderKey]int{}
+	runs, finishes := map[orderKey]int{}, map[orderKey]int{}
 	for satellite := range tr.accord.Charter.Satellites {
+		for _, e := range tr.logged(satellite, onboard.Finished) {
+			if e.Reason == "" {
+				finishes[orderKey{e.Nation, e.Command.Order}]++
+			}
+		}
 		lastNumber := map[int]uint64{}
 		for _, e := range tr.logged(satellite, onboard.Executed) {
 			key := orderKey{e.Nation, e.Command.Order}
@@ -108,7 +113,14 @@ func (tr trial) judge() (granted, ran int) {
 	for key, o := range orders {
 		endings[strings.TrimSpace(string(o.State)+" "+o.Reason)]++
 		// No trial loses a satellite's disk, so even no_record means that it did not run.
-		if want := map[client.State]int{client.Executed: 1}[o.State]; runs[key] != want {
+		want := map[client.State]int{client.Executed: 1}[o.State]
+		if finishes[key] != want {
+			tr.Errorf("this ran to its end %d times: %+v", finishes[key], o)
+		}
+		if o.Reason == "cut_short" {
+			want = 1
+		}
+		if runs[key] != want {
 			tr.Errorf("this ran %d times: %+v", runs[key], o)
 		}
 		if o.Window != nil {
