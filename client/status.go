@@ -78,6 +78,7 @@ type Claim struct {
 	Nation    int       `json:"nation"`
 	Serial    uint64    `json:"serial"`
 	State     State     `json:"state"`
+	Reason    string    `json:"reason,omitempty" enum:"no_record,cut_short" doc:"Only for an expired order that may have run. Any other expired one did not"`
 	Satellite int       `json:"satellite"`
 	Start     time.Time `json:"start"`
 	DurationS int64     `json:"duration_s"`

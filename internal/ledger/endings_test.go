@@ -8,6 +8,7 @@ import (
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/store"
 )
 
 // Partners, STAPI and every desk that goes by the state are told that the order expired.
@@ -86,9 +87,6 @@ func TestEachBetterRecordOfARunCorrectsItsEnding(t *testing.T) {
 
 // The satellite restarts with an empty disk an hour before the window, and is next heard after it.
 func TestAWindowThatOpenedAfterTheRestartIsKnownNotToHaveRun(t *testing.T) {
-	if knownbug.Open(t, 25, `yet it is expired \(no_record\)`) {
-		return
-	}
 	w := newWorld(t)
 	order := w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 15})
 	w.pass(0)
@@ -98,6 +96,49 @@ func TestAWindowThatOpenedAfterTheRestartIsKnownNotToHaveRun(t *testing.T) {
 	w.pass(0)
 	if o := w.orders(0)[0]; o.State != msg.State_EXPIRED || o.Reason == msg.Reason_NO_RECORD {
 		t.Errorf("no boot can have run it, yet it is %s (%s)", o.State.Word(), o.Reason.Word())
+	}
+}
+
+// The satellite restarts with an empty disk just before the window. Its last boot's clock may have been ahead.
+func TestAWindowWithinTheLeewayOfARestartStaysInDoubt(t *testing.T) {
+	w := newWorld(t)
+	order := w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 15})
+	w.pass(0)
+	w.wait(order.Start - msg.LeastLeewayS)
+	w.reboot(onboard.Disk{})
+	w.wait(order.Start + hourS)
+	w.pass(0)
+	if o := w.orders(0)[0]; o.Reason != msg.Reason_NO_RECORD {
+		t.Errorf("it is %s (%s)", o.State.Word(), o.Reason.Word())
+	}
+}
+
+// Nation 1's order is given up after a week. Its satellite then says what became of it.
+func TestPartnersSeeWhetherAnExpiredOrderMayHaveRun(t *testing.T) {
+	for want, awakeForS := range map[string]int64{"expired ": -600, "expired cut_short": 1, "executed ": 600} {
+		w := newWorld(t)
+		partner := w.newReader(w.nations[0].store, store.NewMemory())
+		expect := func(want string) {
+			t.Helper()
+			w.catchUp(partner, 1)
+			if c, _ := partner.mirror.Claim(1, 1); c.GetState().Word()+" "+c.GetDoubt().Word() != want {
+				t.Errorf("a partner sees %v, want %q", c, want)
+			}
+		}
+		order := w.order(1, &ledger.Request{NotBefore: w.start + hourS, DurationS: 15})
+		w.pass(1)
+		expect("on_board ")
+		if w.wait(order.Start + awakeForS); awakeForS < 0 { // it only oversleeps
+			w.record(w.satellite.Advance(w.moment(order.Start + 600)))
+			w.now = order.Start + 600
+		}
+		w.reboot(w.disk)
+		w.wait(w.start + 4*dayS)
+		expect("on_board ")
+		w.wait(w.start + 8*dayS)
+		expect("expired no_record")
+		w.pass(1)
+		expect(want)
 	}
 }
 

@@ -47,10 +47,10 @@ type glance struct {
 	start, durationS, satellite, energyJ, storageMB int64
 }
 
-func (g glance) claim(state msg.State) *msg.Claim {
+func (g glance) claim(s standing) *msg.Claim {
 	return &msg.Claim{
 		Order: g.serial, Satellite: int32(g.satellite), Start: g.start, DurationS: g.durationS,
-		EnergyJ: g.energyJ, StorageMb: g.storageMB, State: state,
+		EnergyJ: g.energyJ, StorageMb: g.storageMB, State: stateOf(s), Doubt: doubtOf(s),
 	}
 }
 

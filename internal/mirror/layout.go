@@ -12,7 +12,7 @@ import (
 
 // Layout is the version of the keys and values below. A mirror with another is
 // thrown away and fetched again.
-const Layout = 4
+const Layout = 5
 
 // A nation makes the keys of one nation's claims. Each is 'm', the nation's number, one of the
 // parts below, and the numbers that the part's comment names before its colon.
@@ -21,7 +21,7 @@ type nation int
 const (
 	partClaims     = 'c' // serial: a bundle of claims
 	partDay        = 'd' // day, serial: a bundle of the claims that touch the day
-	partStates     = 'e' // page: the states of its claims, as last published
+	partStates     = 'e' // page: the standings of its claims, as last published
 	partHour       = 'h' // hour: the serials of its claims, and how many are open
 	partUse        = 'i' // hour, satellite: a Use, then the claimed runs
 	partSatellite  = 's' // satellite, serial: a bundle of its claims

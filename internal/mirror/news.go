@@ -72,7 +72,7 @@ func (m *Mirror) digest(sh *shelf, entries [][]byte) *news {
 				n.refused = fmt.Errorf("%w: order %d %s", ErrBadClaim, c.Order, why)
 			} else if why == "" && sh.summary.keeps(c.Order, c.Start, m.charter.HorizonS) {
 				n.add(c)
-				if sh.pages.set(m.saved, sh.nation, c.Order, c.State) == msg.State_STATE_UNKNOWN {
+				if sh.pages.set(m.saved, sh.nation, c.Order, standingOf(c)) == lacked {
 					n.lacked = append(n.lacked, glance{c.Order, c.Start, c.DurationS, int64(c.Satellite), c.EnergyJ, c.StorageMb})
 				}
 			}
@@ -116,6 +116,8 @@ func fault(c *charter.Charter, claim *msg.Claim) string {
 		return "has an impossible serial"
 	case !published(claim.State), claim.Was != msg.State_STATE_UNKNOWN && !published(claim.Was):
 		return "is in no state that a granted order can have"
+	case claim.Doubt != msg.Doubt_NO_DOUBT && (claim.State != msg.State_EXPIRED || msg.Doubt_name[int32(claim.Doubt)] == ""):
+		return "has a doubt that no order in its state can have"
 	case claim.Start < 0 || claim.Start > lastSecond || claim.DurationS < 1 || claim.DurationS > hourS:
 		return "has an impossible window"
 	case claim.EnergyJ < 0 || claim.EnergyJ > budget.EnergyJ || claim.StorageMb < 0 || claim.StorageMb > budget.StorageMB:

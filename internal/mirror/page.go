@@ -48,8 +48,8 @@ func (m *Mirror) Claim(of int, serial uint64) (*msg.Claim, bool) {
 		return nil, false
 	}
 	for g := range nation(of).all().read(m.saved, serials{serial, serial + 1}) {
-		state := msg.State(nation(of).states(m.saved, serial/pageSerials)[serial%pageSerials])
-		if state != msg.State_STATE_UNKNOWN {
+		state := nation(of).states(m.saved, serial/pageSerials)[serial%pageSerials]
+		if state != lacked {
 			return g.claim(state), true
 		}
 	}
@@ -84,7 +84,7 @@ func (m *Mirror) search(of nation, q Query) iter.Seq2[uint64, *msg.Claim] {
 		for g := range m.candidates(of, q) {
 			var claim *msg.Claim
 			if q.touches(g) {
-				if state := states.of(g.serial); q.wants(state) {
+				if state := states.of(g.serial); q.wants(stateOf(state)) {
 					claim = g.claim(state)
 				}
 			}

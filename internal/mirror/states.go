@@ -8,8 +8,18 @@ import (
 	"accord.example/boreal/internal/store"
 )
 
-// states are those of one page of serials. The unknown state marks a claim that the mirror lacks.
-type states [pageSerials]byte
+// A standing is a claim's state in the low four bits, and its doubt above them.
+type standing = byte
+
+// lacked marks a claim that the mirror doesn't have.
+const lacked standing = 0
+
+func standingOf(c *msg.Claim) standing { return standing(c.State) | standing(c.Doubt)<<4 }
+func stateOf(s standing) msg.State     { return msg.State(s & 15) }
+func doubtOf(s standing) msg.Doubt     { return msg.Doubt(s >> 4) }
+
+// states are the standings of one page of serials.
+type states [pageSerials]standing
 
 func (n nation) states(r store.Reader, page uint64) *states {
 	saved := new(states)
@@ -42,8 +52,8 @@ type cachedPage struct {
 	changed bool
 }
 
-// set returns the state that a claim had.
-func (c *pageCache) set(r store.Reader, n nation, serial uint64, to msg.State) (was msg.State) {
+// set returns the standing that a claim had.
+func (c *pageCache) set(r store.Reader, n nation, serial uint64, to standing) (was standing) {
 	if c.pages == nil {
 		c.pages = map[uint64]*cachedPage{}
 		for key := range r.ScanBack(n.key(partStates), n.key(partStates+1)) {
@@ -62,7 +72,7 @@ func (c *pageCache) set(r store.Reader, n nation, serial uint64, to msg.State) (
 	if !page.changed {
 		page.changed, c.changed = true, append(c.changed, number)
 	}
-	was, page.states[serial%pageSerials] = msg.State(page.states[serial%pageSerials]), byte(to)
+	was, page.states[serial%pageSerials] = page.states[serial%pageSerials], to
 	return was
 }
 
@@ -94,7 +104,7 @@ type stateScan struct {
 	states states
 }
 
-func (s *stateScan) of(serial uint64) msg.State {
+func (s *stateScan) of(serial uint64) standing {
 	page := serial / pageSerials
 	if s.next == nil || page > s.page+mostSkippedPages {
 		s.close()
@@ -105,9 +115,9 @@ func (s *stateScan) of(serial uint64) msg.State {
 		s.step()
 	}
 	if s.page > page {
-		return msg.State_STATE_UNKNOWN
+		return lacked
 	}
-	return msg.State(s.states[serial%pageSerials])
+	return s.states[serial%pageSerials]
 }
 
 func (s *stateScan) step() {

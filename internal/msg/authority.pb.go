@@ -96,6 +96,56 @@ func (State) EnumDescriptor() ([]byte, []int) {
 	return file_internal_msg_authority_proto_rawDescGZIP(), []int{0}
 }
 
+// A Doubt says that an expired order may have run. Partners are told no other reasons.
+type Doubt int32
+
+const (
+	Doubt_NO_DOUBT        Doubt = 0
+	Doubt_DOUBT_NO_RECORD Doubt = 1
+	Doubt_DOUBT_CUT_SHORT Doubt = 2
+)
+
+// Enum value maps for Doubt.
+var (
+	Doubt_name = map[int32]string{
+		0: "NO_DOUBT",
+		1: "DOUBT_NO_RECORD",
+		2: "DOUBT_CUT_SHORT",
+	}
+	Doubt_value = map[string]int32{
+		"NO_DOUBT":        0,
+		"DOUBT_NO_RECORD": 1,
+		"DOUBT_CUT_SHORT": 2,
+	}
+)
+
+func (x Doubt) Enum() *Doubt {
+	p := new(Doubt)
+	*p = x
+	return p
+}
+
+func (x Doubt) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Doubt) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_msg_authority_proto_enumTypes[1].Descriptor()
+}
+
+func (Doubt) Type() protoreflect.EnumType {
+	return &file_internal_msg_authority_proto_enumTypes[1]
+}
+
+func (x Doubt) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Doubt.Descriptor instead.
+func (Doubt) EnumDescriptor() ([]byte, []int) {
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{1}
+}
+
 type Log int32
 
 const (
@@ -126,11 +176,11 @@ func (x Log) String() string {
 }
 
 func (Log) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_msg_authority_proto_enumTypes[1].Descriptor()
+	return file_internal_msg_authority_proto_enumTypes[2].Descriptor()
 }
 
 func (Log) Type() protoreflect.EnumType {
-	return &file_internal_msg_authority_proto_enumTypes[1]
+	return &file_internal_msg_authority_proto_enumTypes[2]
 }
 
 func (x Log) Number() protoreflect.EnumNumber {
@@ -139,7 +189,7 @@ func (x Log) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Log.Descriptor instead.
 func (Log) EnumDescriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{1}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{2}
 }
 
 type Motion_Kind int32
@@ -172,11 +222,11 @@ func (x Motion_Kind) String() string {
 }
 
 func (Motion_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_msg_authority_proto_enumTypes[2].Descriptor()
+	return file_internal_msg_authority_proto_enumTypes[3].Descriptor()
 }
 
 func (Motion_Kind) Type() protoreflect.EnumType {
-	return &file_internal_msg_authority_proto_enumTypes[2]
+	return &file_internal_msg_authority_proto_enumTypes[3]
 }
 
 func (x Motion_Kind) Number() protoreflect.EnumNumber {
@@ -1116,7 +1166,7 @@ func (*Notice_Terms) isNotice_About() {}
 func (*Notice_LastDeed) isNotice_About() {}
 
 // A Claim is what partners may know of a granted order. It is published whole
-// when the order is granted and whenever its state changes.
+// when the order is granted and whenever its state or doubt changes.
 type Claim struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Order         uint64                 `protobuf:"varint,1,opt,name=order,proto3" json:"order,omitempty"` // the owner's serial number for it
@@ -1126,7 +1176,8 @@ type Claim struct {
 	EnergyJ       int64                  `protobuf:"varint,5,opt,name=energy_j,json=energyJ,proto3" json:"energy_j,omitempty"`
 	StorageMb     int64                  `protobuf:"varint,6,opt,name=storage_mb,json=storageMb,proto3" json:"storage_mb,omitempty"`
 	State         State                  `protobuf:"varint,7,opt,name=state,proto3,enum=boreal.State" json:"state,omitempty"`
-	Was           State                  `protobuf:"varint,8,opt,name=was,proto3,enum=boreal.State" json:"was,omitempty"` // its state as last published; STATE_UNKNOWN the first time
+	Was           State                  `protobuf:"varint,8,opt,name=was,proto3,enum=boreal.State" json:"was,omitempty"`     // its state as last published; STATE_UNKNOWN the first time
+	Doubt         Doubt                  `protobuf:"varint,9,opt,name=doubt,proto3,enum=boreal.Doubt" json:"doubt,omitempty"` // only if it has expired
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1215,6 +1266,13 @@ func (x *Claim) GetWas() State {
 		return x.Was
 	}
 	return State_STATE_UNKNOWN
+}
+
+func (x *Claim) GetDoubt() Doubt {
+	if x != nil {
+		return x.Doubt
+	}
+	return Doubt_NO_DOUBT
 }
 
 // Claims is one entry of a nation's claims log.
@@ -1697,7 +1755,7 @@ const file_internal_msg_authority_proto_rawDesc = "" +
 	"\x05heard\x18\x05 \x01(\v2\r.boreal.HeardH\x00R\x05heard\x12%\n" +
 	"\x05terms\x18\x06 \x01(\v2\r.boreal.TermsH\x00R\x05terms\x12-\n" +
 	"\tlast_deed\x18\a \x01(\v2\x0e.boreal.SignedH\x00R\blastDeedB\a\n" +
-	"\x05about\"\xf0\x01\n" +
+	"\x05about\"\x95\x02\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x1c\n" +
 	"\tsatellite\x18\x02 \x01(\x05R\tsatellite\x12\x14\n" +
@@ -1708,7 +1766,8 @@ const file_internal_msg_authority_proto_rawDesc = "" +
 	"\n" +
 	"storage_mb\x18\x06 \x01(\x03R\tstorageMb\x12#\n" +
 	"\x05state\x18\a \x01(\x0e2\r.boreal.StateR\x05state\x12\x1f\n" +
-	"\x03was\x18\b \x01(\x0e2\r.boreal.StateR\x03was\"/\n" +
+	"\x03was\x18\b \x01(\x0e2\r.boreal.StateR\x03was\x12#\n" +
+	"\x05doubt\x18\t \x01(\x0e2\r.boreal.DoubtR\x05doubt\"/\n" +
 	"\x06Claims\x12%\n" +
 	"\x06claims\x18\x01 \x03(\v2\r.boreal.ClaimR\x06claims\"\xbc\x01\n" +
 	"\x04Head\x12\x16\n" +
@@ -1751,7 +1810,11 @@ const file_internal_msg_authority_proto_rawDesc = "" +
 	"\bEXECUTED\x10\x06\x12\v\n" +
 	"\aEXPIRED\x10\a\x12\r\n" +
 	"\tCANCELLED\x10\b\x12\v\n" +
-	"\aREFUSED\x10\t* \n" +
+	"\aREFUSED\x10\t*?\n" +
+	"\x05Doubt\x12\f\n" +
+	"\bNO_DOUBT\x10\x00\x12\x13\n" +
+	"\x0fDOUBT_NO_RECORD\x10\x01\x12\x13\n" +
+	"\x0fDOUBT_CUT_SHORT\x10\x02* \n" +
 	"\x03Log\x12\r\n" +
 	"\tAUTHORITY\x10\x00\x12\n" +
 	"\n" +
@@ -1769,60 +1832,62 @@ func file_internal_msg_authority_proto_rawDescGZIP() []byte {
 	return file_internal_msg_authority_proto_rawDescData
 }
 
-var file_internal_msg_authority_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_internal_msg_authority_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
 var file_internal_msg_authority_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_msg_authority_proto_goTypes = []any{
 	(State)(0),          // 0: boreal.State
-	(Log)(0),            // 1: boreal.Log
-	(Motion_Kind)(0),    // 2: boreal.Motion.Kind
-	(*Signed)(nil),      // 3: boreal.Signed
-	(*Deed)(nil),        // 4: boreal.Deed
-	(*DeedID)(nil),      // 5: boreal.DeedID
-	(*Seconds)(nil),     // 6: boreal.Seconds
-	(*Motion)(nil),      // 7: boreal.Motion
-	(*Vote)(nil),        // 8: boreal.Vote
-	(*Certificate)(nil), // 9: boreal.Certificate
-	(*Contact)(nil),     // 10: boreal.Contact
-	(*Timetable)(nil),   // 11: boreal.Timetable
-	(*Heard)(nil),       // 12: boreal.Heard
-	(*Terms)(nil),       // 13: boreal.Terms
-	(*Notice)(nil),      // 14: boreal.Notice
-	(*Claim)(nil),       // 15: boreal.Claim
-	(*Claims)(nil),      // 16: boreal.Claims
-	(*Head)(nil),        // 17: boreal.Head
-	(*Chunk)(nil),       // 18: boreal.Chunk
-	(*Ask)(nil),         // 19: boreal.Ask
-	(*Want)(nil),        // 20: boreal.Want
-	(*Span)(nil),        // 21: boreal.Span
+	(Doubt)(0),          // 1: boreal.Doubt
+	(Log)(0),            // 2: boreal.Log
+	(Motion_Kind)(0),    // 3: boreal.Motion.Kind
+	(*Signed)(nil),      // 4: boreal.Signed
+	(*Deed)(nil),        // 5: boreal.Deed
+	(*DeedID)(nil),      // 6: boreal.DeedID
+	(*Seconds)(nil),     // 7: boreal.Seconds
+	(*Motion)(nil),      // 8: boreal.Motion
+	(*Vote)(nil),        // 9: boreal.Vote
+	(*Certificate)(nil), // 10: boreal.Certificate
+	(*Contact)(nil),     // 11: boreal.Contact
+	(*Timetable)(nil),   // 12: boreal.Timetable
+	(*Heard)(nil),       // 13: boreal.Heard
+	(*Terms)(nil),       // 14: boreal.Terms
+	(*Notice)(nil),      // 15: boreal.Notice
+	(*Claim)(nil),       // 16: boreal.Claim
+	(*Claims)(nil),      // 17: boreal.Claims
+	(*Head)(nil),        // 18: boreal.Head
+	(*Chunk)(nil),       // 19: boreal.Chunk
+	(*Ask)(nil),         // 20: boreal.Ask
+	(*Want)(nil),        // 21: boreal.Want
+	(*Span)(nil),        // 22: boreal.Span
 }
 var file_internal_msg_authority_proto_depIdxs = []int32{
-	5,  // 0: boreal.Deed.id:type_name -> boreal.DeedID
-	6,  // 1: boreal.Deed.time:type_name -> boreal.Seconds
-	5,  // 2: boreal.Deed.after:type_name -> boreal.DeedID
-	5,  // 3: boreal.Deed.funded_by:type_name -> boreal.DeedID
-	2,  // 4: boreal.Motion.kind:type_name -> boreal.Motion.Kind
-	7,  // 5: boreal.Vote.motion:type_name -> boreal.Motion
-	3,  // 6: boreal.Certificate.votes:type_name -> boreal.Signed
-	10, // 7: boreal.Timetable.contacts:type_name -> boreal.Contact
-	3,  // 8: boreal.Notice.deed:type_name -> boreal.Signed
-	3,  // 9: boreal.Notice.vote:type_name -> boreal.Signed
-	9,  // 10: boreal.Notice.certificate:type_name -> boreal.Certificate
-	11, // 11: boreal.Notice.timetable:type_name -> boreal.Timetable
-	12, // 12: boreal.Notice.heard:type_name -> boreal.Heard
-	13, // 13: boreal.Notice.terms:type_name -> boreal.Terms
-	3,  // 14: boreal.Notice.last_deed:type_name -> boreal.Signed
+	6,  // 0: boreal.Deed.id:type_name -> boreal.DeedID
+	7,  // 1: boreal.Deed.time:type_name -> boreal.Seconds
+	6,  // 2: boreal.Deed.after:type_name -> boreal.DeedID
+	6,  // 3: boreal.Deed.funded_by:type_name -> boreal.DeedID
+	3,  // 4: boreal.Motion.kind:type_name -> boreal.Motion.Kind
+	8,  // 5: boreal.Vote.motion:type_name -> boreal.Motion
+	4,  // 6: boreal.Certificate.votes:type_name -> boreal.Signed
+	11, // 7: boreal.Timetable.contacts:type_name -> boreal.Contact
+	4,  // 8: boreal.Notice.deed:type_name -> boreal.Signed
+	4,  // 9: boreal.Notice.vote:type_name -> boreal.Signed
+	10, // 10: boreal.Notice.certificate:type_name -> boreal.Certificate
+	12, // 11: boreal.Notice.timetable:type_name -> boreal.Timetable
+	13, // 12: boreal.Notice.heard:type_name -> boreal.Heard
+	14, // 13: boreal.Notice.terms:type_name -> boreal.Terms
+	4,  // 14: boreal.Notice.last_deed:type_name -> boreal.Signed
 	0,  // 15: boreal.Claim.state:type_name -> boreal.State
 	0,  // 16: boreal.Claim.was:type_name -> boreal.State
-	15, // 17: boreal.Claims.claims:type_name -> boreal.Claim
-	1,  // 18: boreal.Head.log:type_name -> boreal.Log
-	3,  // 19: boreal.Chunk.head:type_name -> boreal.Signed
-	20, // 20: boreal.Ask.wants:type_name -> boreal.Want
-	21, // 21: boreal.Want.time:type_name -> boreal.Span
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	1,  // 17: boreal.Claim.doubt:type_name -> boreal.Doubt
+	16, // 18: boreal.Claims.claims:type_name -> boreal.Claim
+	2,  // 19: boreal.Head.log:type_name -> boreal.Log
+	4,  // 20: boreal.Chunk.head:type_name -> boreal.Signed
+	21, // 21: boreal.Ask.wants:type_name -> boreal.Want
+	22, // 22: boreal.Want.time:type_name -> boreal.Span
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_msg_authority_proto_init() }
@@ -1844,7 +1909,7 @@ func file_internal_msg_authority_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_msg_authority_proto_rawDesc), len(file_internal_msg_authority_proto_rawDesc)),
-			NumEnums:      3,
+			NumEnums:      4,
 			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -953,6 +953,11 @@ func (m *Claim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Doubt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Doubt))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Was != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Was))
 		i--
@@ -1765,6 +1770,9 @@ func (m *Claim) SizeVT() (n int) {
 	}
 	if m.Was != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Was))
+	}
+	if m.Doubt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Doubt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4221,6 +4229,25 @@ func (m *Claim) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Was |= State(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Doubt", wireType)
+			}
+			m.Doubt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Doubt |= Doubt(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -13,7 +13,26 @@ func (s State) Claims() bool { return s >= State_HELD && s <= State_EXECUTED }
 
 // MayHaveRun reports whether an order that expired for this reason may have run, wholly or in part.
 // For any other reason it certainly did not.
-func (r Reason) MayHaveRun() bool { return r == Reason_NO_RECORD || r == Reason_CUT_SHORT }
+func (r Reason) MayHaveRun() bool { return r.Doubt() != Doubt_NO_DOUBT }
+
+// Doubt is as much of a reason as partners are told.
+func (r Reason) Doubt() Doubt {
+	switch r {
+	case Reason_NO_RECORD:
+		return Doubt_DOUBT_NO_RECORD
+	case Reason_CUT_SHORT:
+		return Doubt_DOUBT_CUT_SHORT
+	}
+	return Doubt_NO_DOUBT
+}
+
+// Word is the word of the doubt's reason, or empty if there is none.
+func (d Doubt) Word() string {
+	if d == Doubt_NO_DOUBT {
+		return ""
+	}
+	return strings.ToLower(strings.TrimPrefix(d.String(), "DOUBT_"))
+}
 
 // Word is the reason's name in the API and in logs, such as "no_energy", or
 // empty if there is none.

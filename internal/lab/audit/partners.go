@@ -75,6 +75,10 @@ func (e *evidence) judgeSight(s *story, observer, replica int, at time.Duration,
 		f.violate("%v is shown by nation %d as %s", e.tell(s), observer, e.window(shown.Grant))
 		return
 	}
+	if shown != nil && shown.State == record.Expired && shown.Reason == "" && (s.ran != nil || s.last.State.Ended() && !s.freed()) {
+		f.violate("%v may have run, but nation %d shows it as expired, with no doubt", e.tell(s), observer)
+		return
+	}
 	for l := range e.looks(s) {
 		lagging := l.Granted() && (shown == nil || l.State.Ended() && !shown.State.Ended())
 		if lagging && e.overdue(s.nation, observer, replica, l.answered, at) {

@@ -313,6 +313,9 @@ var planted = []struct {
 	}},
 
 	{"partners_within_10s", "not there after 11 s", "did not show", func(sc *scene) { sc.sight(sc.own(9000, sec), 1, 12*sec, false) }},
+	{"partners_within_10s", "the doubt is hidden", "with no doubt", func(sc *scene) {
+		sc.sight(sc.own(2000, sec).becomes(record.Expired, "no_record"), 1, 60*sec, true)
+	}},
 	{"partners_within_10s", "no news through a third nation", "did not show", func(sc *scene) {
 		sc.fault(record.Fault{Do: record.CutLink, Nations: []int{0, 1}, To: 50 * sec})
 		sc.sight(sc.own(9000, sec), 1, 12*sec, false)

@@ -114,6 +114,7 @@ type Sighting struct {
 type Claim struct {
 	Serial uint64 `json:"serial"`
 	State  State  `json:"state"`
+	Reason string `json:"reason,omitempty"`
 	Grant
 }
 

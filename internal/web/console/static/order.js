@@ -19,8 +19,11 @@ const meanings = {
 
 export const orderLink = order => h('a', { href: address('orders', { order: order.id }), title: order.id }, order.id);
 
+// An order that expired for one of these reasons is not known not to have run.
+export const mayHaveRun = order => ['no_record', 'cut_short'].includes(order.reason);
+
 export const stateOf = order => [
-  badge(order.state), order.borrowed && badge('borrow', 'borrowed'), order.cancelling && !endings.includes(order.state) && badge('cancelling'), order.overdue && badge('overdue'),
+  badge(order.state), mayHaveRun(order) && badge('doubt', 'may have run'), order.borrowed && badge('borrow', 'borrowed'), order.cancelling && !endings.includes(order.state) && badge('cancelling'), order.overdue && badge('overdue'),
 ];
 
 // followOrder keeps root showing an order. It returns the function that says

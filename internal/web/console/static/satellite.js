@@ -3,6 +3,7 @@
 import { get, list, poll } from './api.js';
 import { field, form, h, panel, select, show, svg, table } from './dom.js';
 import { address, live, nations, now, remember, seconds, stamp, tick } from './live.js';
+import { mayHaveRun } from './order.js';
 import { satelliteChoice } from './orders.js';
 import { badge, count, energy, length, meter, nationName, nationTag, spaced, stationName, storage, time, tint } from './words.js';
 
@@ -42,11 +43,12 @@ export function open(root, parameters, signal) {
       else throw problem;
       return nothing;
     };
-    const [quota, passes, orders, claims] = await Promise.all([
+    const [quota, passes, orders, claims, expired] = await Promise.all([
       get(`satellites/${number}/quota`, { from: stamp(fromS), hours }).catch(meanwhile({ hours: [] })), list('passes', within),
       ownOrders(within).catch(meanwhile([])), list('claims', { ...within, state: `${waiting},executed` }).catch(meanwhile([])),
+      list('claims', { ...within, state: 'expired' }).catch(meanwhile([])),
     ]);
-    view = { fromS, toS, hours: quota.hours, passes, claims: [...claims, ...orders.map(order => ({ ...order, start: order.window.start }))] };
+    view = { fromS, toS, hours: quota.hours, passes, claims: [...claims, ...expired.filter(mayHaveRun), ...orders.map(order => ({ ...order, start: order.window.start }))] };
     const { kind, energy_j, storage_mb, altitude_km } = live.satellites[number];
     show(about, `${kind}, ${Math.round(altitude_km)} km up; ${energy(energy_j)} and ${storage(storage_mb)} an hour for all nations`);
     const missing = halted ? 'A halted nation can’t say who holds what.' : refilling && 'Holdings and partners’ orders show again once this replica has caught up.';
@@ -76,14 +78,15 @@ function orderReader() {
     const waits = await list('orders', { ...within, state: waiting, newest: true });
     const ids = new Set(waits.map(order => order.id));
     const isSame = range === last.range && last.waits.every(order => ids.has(order.id));
-    last = { range, waits, ran: isSame ? last.ran : await list('orders', { ...within, state: 'executed', newest: true }) };
+    const ended = state => list('orders', { ...within, state, newest: true });
+    last = { range, waits, ran: isSame ? last.ran : [...await ended('executed'), ...(await ended('expired')).filter(order => order.window && mayHaveRun(order))] };
     return [...last.ran, ...waits];
   };
 }
 
 function legend() {
   const key = (kind, text) => h('span', h('i', { class: kind }), text);
-  return h('div.legend.end', { style: tint(live.status.nation) }, key('dealt', 'held by charter'), key('moved', 'came by deed'), key('claim', 'order'), key('ran', 'executed'), key('cutoff', 'cutoff'));
+  return h('div.legend.end', { style: tint(live.status.nation) }, key('dealt', 'held by charter'), key('moved', 'came by deed'), key('claim', 'order'), key('ran', 'executed'), key('doubt', 'may have run'), key('cutoff', 'cutoff'));
 }
 
 const scale = ({ fromS, toS }, widthPx) => atS => +(labelsPx + (Math.max(fromS, Math.min(toS, atS)) - fromS) / (toS - fromS) * (widthPx - labelsPx - 12)).toFixed(1);
@@ -139,8 +142,8 @@ function nationRow(nation, { fromS, toS, hours, claims }, x, top) {
     isFrozen && svg('text.wrong', { x: 12, y: top + rowPx / 2 + 11 }, 'frozen'),
     svg('path.dealt', { d: runs(false) }), svg('path.moved', { d: runs(true) }),
     claims.filter(claim => claim.nation === nation).map(claim => {
-      const mark = svg('path', { class: claim.state === 'executed' ? 'ran' : 'claim', d: box(claim.start, claim.duration_s, 11, 2) },
-        svg('title', `${claim.id ?? `${nationName(nation)}’s order ${count(claim.serial)}`}: ${spaced(claim.state)}, ${time(claim.start)} for ${claim.duration_s} s`));
+      const mark = svg('path', { class: claim.state === 'executed' ? 'ran' : mayHaveRun(claim) ? 'doubt' : 'claim', d: box(claim.start, claim.duration_s, 11, 2) },
+        svg('title', `${claim.id ?? `${nationName(nation)}’s order ${count(claim.serial)}`}: ${spaced(claim.state)}${mayHaveRun(claim) ? ` (${spaced(claim.reason)}), and may have run` : ''}, ${time(claim.start)} for ${claim.duration_s} s`));
       // There may be hundreds. The keyboard reaches them on the page of orders.
       return claim.id ? svg('a', { href: address('orders', { satellite: claim.satellite, order: claim.id }), tabindex: -1 }, mark) : mark;
     }));
