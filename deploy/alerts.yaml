@@ -94,7 +94,7 @@ groups:
           runbook: docs/runbook.md#a-missed-pass
 
       - alert: BorealOrdersMissTheirWindows
-        expr: max by (job, reason) (increase(boreal_orders_ended_total{state="expired", reason=~"missed|no_pass|no_record|cut_short"}[30m])) > 0
+        expr: max by (job, reason) (increase(boreal_orders_ended_total{state="expired", reason=~"missed|no_pass|no_key|no_record|cut_short"}[30m])) > 0
         labels: {severity: warning}
         annotations:
           summary: "Saved orders have expired as {{ $labels.reason }}."

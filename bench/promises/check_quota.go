@@ -240,7 +240,8 @@ func checkTrueRefusals(f *Facts, v *Finding) {
 			v.expect(false, "%v was turned down (%s) by %v, though its own quota had t=%d", l, reason, t.Call, room.Own-missionStart)
 			return
 		}
-		untrue := map[string]bool{"revoked": true, "no_energy": room.Energy, "no_storage": room.Storage,
+		untrue := map[string]bool{"revoked": true, "lane_full": l.Request.Satellite != nil && len(f.OnSat[[2]int{l.Nation, *l.Request.Satellite}]) < 90_000,
+			"no_energy": room.Energy, "no_storage": room.Storage,
 			"no_pass": room.Contact && !f.overloaded(l.sent(), t.Call.Got), "behind_lane": room.NoLane}[reason]
 		for at := max(l.Request.NotBefore, f.mission(t.Call.Got+5)); reason == "not_visible" && at+60 < l.Request.NotAfter; at += 20 {
 			for _, o := range sky[:f.imagers()] {

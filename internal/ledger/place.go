@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/msg"
 )
@@ -31,10 +33,12 @@ func (p Placement) beats(other Placement) bool {
 func (p Placement) nearness() int {
 	switch {
 	case p.Reason == msg.Reason_NO_REASON:
+		return 6
+	case p.Reason == msg.Reason_NO_ENERGY, p.Reason == msg.Reason_NO_STORAGE:
 		return 5
-	case p.Short():
+	case p.Reason == msg.Reason_NO_TIME:
 		return 4
-	case p.Reason == msg.Reason_BEHIND_LANE:
+	case p.Reason == msg.Reason_BEHIND_LANE, p.Reason == msg.Reason_LANE_FULL:
 		return 3
 	case p.Reason == msg.Reason_NO_PASS:
 		return 2
@@ -104,8 +108,12 @@ func (l *Ledger) placeOn(ln *lane, r *Request, allowed escrow.Run) Placement {
 		p.Reason = msg.Reason_NO_KEY
 		return p
 	}
-	if p.Range.Start = max(p.Range.Start, l.firstEnd(ln, l.soonest()+l.delayS)); p.Range.Len() < r.DurationS || ln.bookings.Len() >= msg.MaxLaneOrders {
+	if p.Range.Start = max(p.Range.Start, l.firstEnd(ln, l.soonest()+l.delayS)); p.Range.Len() < r.DurationS {
 		p.Reason = msg.Reason_NO_PASS
+		return p
+	}
+	if ln.bookings.Len() >= msg.MaxLaneOrders {
+		p.Reason = msg.Reason_LANE_FULL
 		return p
 	}
 	if p.Range.Start = max(p.Range.Start, ln.end); p.Range.Len() < r.DurationS {
@@ -135,32 +143,68 @@ func (l *Ledger) placeOn(ln *lane, r *Request, allowed escrow.Run) Placement {
 }
 
 // firstFit finds the first free seconds that start in an hour with enough energy and storage left.
-// A window may run on into the next hour. If there is none, it says what was lacking.
+// If there are none, it says what was lacking.
 func (l *Ledger) firstFit(ln *lane, r *Request, within escrow.Run) (start int64, lack msg.Reason) {
-	for hour := within.Start / escrow.HourS; hour*escrow.HourS+r.DurationS <= within.End; hour++ {
-		free, bounds := l.freeBudget(ln, hour), escrow.Hour(hour)
-		if !escrow.Covers(free, r.Budget()) {
-			if lack == msg.Reason_NO_REASON {
-				lack = msg.Reason_NO_STORAGE
-				if free.EnergyJ < r.EnergyJ {
-					lack = msg.Reason_NO_ENERGY
-				}
-			}
-			continue
-		}
-		lack = msg.Reason_NO_TIME
-		for _, run := range l.freeTime(ln, hour) {
-			if run.End == bounds.End && run.Clip(within).Len() < r.DurationS {
-				if next := l.freeTime(ln, hour+1); len(next) > 0 && next[0].Start == bounds.End {
-					run.End = next[0].End
-				}
-			}
-			if run = run.Clip(within); run.Len() >= r.DurationS {
-				return run.Start, msg.Reason_NO_REASON
+	first, last := within.Start/escrow.HourS, (within.End-r.DurationS)/escrow.HourS
+	affordable := false
+	for hour := first; hour <= last; hour++ {
+		if l.budgetLack(ln, r, hour) == msg.Reason_NO_REASON {
+			if start, affordable = l.firstSeconds(ln, r, within, hour), true; start != 0 {
+				return start, msg.Reason_NO_REASON
 			}
 		}
 	}
-	return 0, lack
+	// Seconds are to blame only if no hour has them.
+	for hour := first; hour <= last; hour++ {
+		if lack = l.budgetLack(ln, r, hour); lack != msg.Reason_NO_REASON && (!affordable || l.firstSeconds(ln, r, within, hour) != 0) {
+			return 0, lack
+		}
+	}
+	return 0, msg.Reason_NO_TIME
+}
+
+// budgetLack says whether an hour lacks a request's energy or its storage.
+func (l *Ledger) budgetLack(ln *lane, r *Request, hour int64) msg.Reason {
+	switch free := l.freeBudget(ln, hour); {
+	case free.EnergyJ < r.EnergyJ:
+		return msg.Reason_NO_ENERGY
+	case free.StorageMB < r.StorageMb:
+		return msg.Reason_NO_STORAGE
+	}
+	return msg.Reason_NO_REASON
+}
+
+// firstSeconds returns the start of the first free window that opens in an hour, or 0. It may run on
+// into the next hour.
+func (l *Ledger) firstSeconds(ln *lane, r *Request, within escrow.Run, hour int64) int64 {
+	bounds := escrow.Hour(hour)
+	for _, run := range l.freeTime(ln, hour) {
+		if run.End == bounds.End && run.Clip(within).Len() < r.DurationS {
+			if next := l.freeTime(ln, hour+1); len(next) > 0 && next[0].Start == bounds.End {
+				run.End = next[0].End
+			}
+		}
+		if run = run.Clip(within); run.Len() >= r.DurationS {
+			return run.Start
+		}
+	}
+	return 0
+}
+
+// hasQuota reports whether the nation's free quota would cover a request, if passes and lanes were no matter.
+func (l *Ledger) hasQuota(r *Request, sightings []*Sighting) bool {
+	allowed := r.Range(l.Now(), l.charter.HorizonS)
+	if r.Target == nil {
+		sightings = []*Sighting{{Satellite: r.Satellite, End: maxTime}}
+	}
+	return slices.ContainsFunc(sightings, func(s *Sighting) bool {
+		seen := allowed.Clip(escrow.Run{Start: s.Start, End: s.End})
+		if seen.Len() < r.DurationS {
+			return false
+		}
+		_, lack := l.firstFit(&l.lanes[s.Satellite], r, seen)
+		return lack == msg.Reason_NO_REASON
+	})
 }
 
 // advise works out what would have helped an order that has no window.

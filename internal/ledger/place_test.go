@@ -44,7 +44,7 @@ func TestALaneTakesNoMoreOrdersThanItsSatelliteKeeps(t *testing.T) {
 		}
 	}
 	results := w.nations[0].Apply(w.nations[0].store, &ledger.Batch{Now: w.now, Commands: submits}).Results
-	if last, next := results[msg.MaxLaneOrders-1].Order, results[msg.MaxLaneOrders].Order; last.State != msg.State_HELD || next.Reason != msg.Reason_NO_PASS {
+	if last, next := results[msg.MaxLaneOrders-1].Order, results[msg.MaxLaneOrders].Order; last.State != msg.State_HELD || next.Reason != msg.Reason_LANE_FULL {
 		t.Errorf("the last that fits is %v, and the next %v %v", last.State, next.State, next.Reason)
 	}
 }

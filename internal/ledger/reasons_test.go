@@ -1,6 +1,8 @@
 package ledger_test
 
 import (
+	"crypto/ed25519"
+	"errors"
 	"testing"
 
 	"accord.example/boreal/internal/knownbug"
@@ -16,9 +18,6 @@ func (w *world) submit(n int, r *ledger.Request) *ledger.Order {
 }
 
 func TestAnOrdersReasonIsTrue(t *testing.T) {
-	if knownbug.Open(t, 22, `it is refused no_time, and the same|no_energy, though its hour had`) {
-		return
-	}
 	t.Run("energy is lacking, not seconds", func(t *testing.T) {
 		w := newWorld(t)
 		hour, share := w.now/hourS+2, w.charter.Share(0, 0).EnergyJ
@@ -44,6 +43,63 @@ func TestAnOrdersReasonIsTrue(t *testing.T) {
 		}
 		if o := w.archive(0).Find("a"); o.Reason == msg.Reason_NO_ENERGY {
 			t.Errorf("it is %s no_energy, though its hour had the energy from two hours before", o.State.Word())
+		} else if o.State != msg.State_EXPIRED || o.Reason != msg.Reason_BEHIND_LANE || o.Advice.GetBehindOrder() != "later" {
+			t.Errorf("it is %s %s, behind %q", o.State.Word(), o.Reason.Word(), o.Advice.GetBehindOrder())
+		}
+		w.compareTwins()
+	})
+	for name, want := range map[string]msg.Reason{"the energy has come, and no station answers": msg.Reason_NO_PASS, "the energy never comes": msg.Reason_NO_ENERGY} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			hour, share := w.now/hourS+2, w.charter.Share(0, 0).EnergyJ
+			w.submit(0, &ledger.Request{Id: "a", NotBefore: hour * hourS, NotAfter: (hour + 1) * hourS, DurationS: 5, EnergyJ: share + 1, Queue: true})
+			if want == msg.Reason_NO_PASS {
+				w.nations[0].unreachable = []int32{0, 1, 2}
+				w.tick(0)
+				w.must(w.give(1, &ledger.Give{Id: "gift", Hour: hour, EnergyJ: share}).Err)
+				w.must(w.hear(0, 1, false))
+			}
+			for w.now < (hour+1)*hourS {
+				w.wait(w.now + 60)
+			}
+			if o := w.archive(0).Find("a"); o.State != msg.State_EXPIRED || o.Reason != want {
+				t.Errorf("it is %s %s", o.State.Word(), o.Reason.Word())
+			}
+			w.compareTwins()
+		})
+	}
+	t.Run("one sighting lacks seconds, and a later one only energy", func(t *testing.T) {
+		w := newWorld(t)
+		hour, share := w.now/hourS+2, w.charter.Share(0, 0).EnergyJ
+		w.order(0, &ledger.Request{NotBefore: (hour + 1) * hourS, DurationS: 1, EnergyJ: share})
+		theirs := w.nations[1].Free(0, hour).Time[0]
+		sightings := []*ledger.Sighting{{Start: theirs.Start, End: theirs.End}, {Start: (hour + 1) * hourS, End: (hour + 2) * hourS}}
+		if p := w.nations[0].Place(&ledger.Request{Target: new(msg.Point), DurationS: 5, EnergyJ: 1}, sightings); p.Reason != msg.Reason_NO_ENERGY {
+			t.Errorf("the reason is %s", p.Reason.Word())
+		}
+	})
+	t.Run("there are passes, and the nation is down", func(t *testing.T) {
+		w := newWorld(t)
+		order := w.order(0, &ledger.Request{NotBefore: w.now + 10*hourS, DurationS: 5})
+		w.wait(order.Start + 60)
+		if o := w.orders(0)[0]; o.State != msg.State_EXPIRED || o.Reason != msg.Reason_MISSED {
+			t.Errorf("it is %s %s", o.State.Word(), o.Reason.Word())
+		}
+	})
+	t.Run("there are passes, and the key is lost", func(t *testing.T) {
+		w := newWorld(t)
+		for _, kind := range []msg.Motion_Kind{msg.Motion_REVOKE, msg.Motion_GRANT} {
+			w.carry(w.motion(kind, 1, 0))
+			w.must(errors.Join(w.hear(0, 1, false), w.hear(0, 2, false)))
+		}
+		w.nations[0].keys = [][]byte{laterKey.Public().(ed25519.PublicKey)}
+		w.tick(0)
+		order := w.order(0, &ledger.Request{NotBefore: w.now + 10*hourS, DurationS: 5})
+		for w.nations[0].keys = nil; w.now <= order.Start; {
+			w.wait(w.now + hourS)
+		}
+		if o := w.orders(0)[0]; o.State != msg.State_EXPIRED || o.Reason != msg.Reason_NO_KEY {
+			t.Errorf("it is %s %s", o.State.Word(), o.Reason.Word())
 		}
 	})
 }

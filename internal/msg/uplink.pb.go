@@ -37,8 +37,10 @@ const (
 	Reason_NOT_VISIBLE Reason = 6  // no imager sees the target in that range
 	Reason_QUOTA_FELL  Reason = 7  // it stood on a deed that a revocation did not honour
 	Reason_NO_KEY      Reason = 19 // the nation lacks the private key of its mandate
+	Reason_LANE_FULL   Reason = 21 // the nation has as many orders open on the satellite as that keeps
 	// From either.
 	Reason_REVOKED Reason = 8
+	Reason_MISSED  Reason = 16 // its window passed, and it certainly did not run
 	// From the satellite.
 	Reason_STALE_EPOCH   Reason = 9
 	Reason_NOT_HOLDER    Reason = 10
@@ -47,7 +49,6 @@ const (
 	Reason_OVERLAP       Reason = 13
 	Reason_BATTERY_LOW   Reason = 14
 	Reason_RECORDER_FULL Reason = 15
-	Reason_MISSED        Reason = 16 // its window passed, and it certainly did not run
 	Reason_NO_RECORD     Reason = 17 // its window passed before this boot, and no outcome is on disk
 	Reason_MALFORMED     Reason = 18
 	Reason_CUT_SHORT     Reason = 20 // it started, and the satellite has no record of having run it to its end
@@ -65,7 +66,9 @@ var (
 		6:  "NOT_VISIBLE",
 		7:  "QUOTA_FELL",
 		19: "NO_KEY",
+		21: "LANE_FULL",
 		8:  "REVOKED",
+		16: "MISSED",
 		9:  "STALE_EPOCH",
 		10: "NOT_HOLDER",
 		11: "OVER_BUDGET",
@@ -73,7 +76,6 @@ var (
 		13: "OVERLAP",
 		14: "BATTERY_LOW",
 		15: "RECORDER_FULL",
-		16: "MISSED",
 		17: "NO_RECORD",
 		18: "MALFORMED",
 		20: "CUT_SHORT",
@@ -88,7 +90,9 @@ var (
 		"NOT_VISIBLE":   6,
 		"QUOTA_FELL":    7,
 		"NO_KEY":        19,
+		"LANE_FULL":     21,
 		"REVOKED":       8,
+		"MISSED":        16,
 		"STALE_EPOCH":   9,
 		"NOT_HOLDER":    10,
 		"OVER_BUDGET":   11,
@@ -96,7 +100,6 @@ var (
 		"OVERLAP":       13,
 		"BATTERY_LOW":   14,
 		"RECORDER_FULL": 15,
-		"MISSED":        16,
 		"NO_RECORD":     17,
 		"MALFORMED":     18,
 		"CUT_SHORT":     20,
@@ -1106,7 +1109,7 @@ const file_internal_msg_uplink_proto_rawDesc = "" +
 	"\bended_by\x18\x06 \x01(\x06H\x00R\aendedBy\x88\x01\x01\x12\x14\n" +
 	"\x05start\x18\a \x01(\x03R\x05start\x12\x17\n" +
 	"\aahead_s\x18\b \x01(\x03R\x06aheadSB\v\n" +
-	"\t_ended_by*\xc9\x02\n" +
+	"\t_ended_by*\xd8\x02\n" +
 	"\x06Reason\x12\r\n" +
 	"\tNO_REASON\x10\x00\x12\v\n" +
 	"\aNO_TIME\x10\x01\x12\r\n" +
@@ -1119,8 +1122,11 @@ const file_internal_msg_uplink_proto_rawDesc = "" +
 	"\n" +
 	"QUOTA_FELL\x10\a\x12\n" +
 	"\n" +
-	"\x06NO_KEY\x10\x13\x12\v\n" +
-	"\aREVOKED\x10\b\x12\x0f\n" +
+	"\x06NO_KEY\x10\x13\x12\r\n" +
+	"\tLANE_FULL\x10\x15\x12\v\n" +
+	"\aREVOKED\x10\b\x12\n" +
+	"\n" +
+	"\x06MISSED\x10\x10\x12\x0f\n" +
 	"\vSTALE_EPOCH\x10\t\x12\x0e\n" +
 	"\n" +
 	"NOT_HOLDER\x10\n" +
@@ -1129,9 +1135,7 @@ const file_internal_msg_uplink_proto_rawDesc = "" +
 	"\fOUT_OF_ORDER\x10\f\x12\v\n" +
 	"\aOVERLAP\x10\r\x12\x0f\n" +
 	"\vBATTERY_LOW\x10\x0e\x12\x11\n" +
-	"\rRECORDER_FULL\x10\x0f\x12\n" +
-	"\n" +
-	"\x06MISSED\x10\x10\x12\r\n" +
+	"\rRECORDER_FULL\x10\x0f\x12\r\n" +
 	"\tNO_RECORD\x10\x11\x12\r\n" +
 	"\tMALFORMED\x10\x12\x12\r\n" +
 	"\tCUT_SHORT\x10\x14B$Z\"accord.example/boreal/internal/msgb\x06proto3"

@@ -131,7 +131,7 @@ func (s *sighter) judge(l *ledger.Ledger, sighting *ledger.Sighting, withLoans b
 		return tooBrief
 	case p.Reason == msg.Reason_NO_REASON:
 		return free
-	case p.Reason == msg.Reason_BEHIND_LANE:
+	case p.Reason == msg.Reason_BEHIND_LANE, p.Reason == msg.Reason_LANE_FULL:
 		return behindLane
 	case p.Reason == msg.Reason_NO_PASS:
 		return noPass
