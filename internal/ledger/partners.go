@@ -82,7 +82,7 @@ func (l *Ledger) hear(h *Hear) error {
 func SignedDeeds(c *charter.Charter, mandates *escrow.Mandates, chunk *msg.Chunk) bool {
 	book := escrow.NewBook(c, mandates)
 	for _, entry := range chunk.Entries {
-		if notice := new(msg.Notice); notice.UnmarshalVT(entry) == nil && notice.GetDeed() != nil {
+		if notice := new(msg.Notice); msg.Decode(entry, notice) == nil && notice.GetDeed() != nil {
 			if _, err := book.Open(notice.GetDeed()); err != nil {
 				return false
 			}
@@ -95,7 +95,7 @@ func SignedDeeds(c *charter.Charter, mandates *escrow.Mandates, chunk *msg.Chunk
 // its deeds to us have arrived up to that one.
 func (l *Ledger) take(nation int, entry []byte, checked bool) (owed *escrow.Deed, err error) {
 	notice := new(msg.Notice)
-	if err := notice.UnmarshalVT(entry); err != nil {
+	if err := msg.Decode(entry, notice); err != nil {
 		return nil, fmt.Errorf("a malformed notice: %w", err)
 	}
 	switch about := notice.About.(type) {

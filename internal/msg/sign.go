@@ -63,7 +63,7 @@ func (a Accord) SignBody(key ed25519.PrivateKey, kind Record, body []byte) *Sign
 // it. The signer reads r, and must treat it as hostile. So must the caller,
 // unless Open returns nil.
 func (a Accord) Open(s *Signed, r Record, signer func() (ed25519.PublicKey, error)) error {
-	if err := r.UnmarshalVT(s.GetBody()); err != nil {
+	if err := Decode(s.GetBody(), r); err != nil {
 		return fmt.Errorf("malformed %s: %w", r.ProtoReflect().Descriptor().Name(), err)
 	}
 	key, err := signer()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
@@ -31,6 +32,8 @@ const (
 	timetableHours = 6
 	// messagesPerSecond is far above what a station has to say to one owner.
 	messagesPerSecond = 500
+	// waitingBytes bounds the reports of one station that have yet to be taken in.
+	waitingBytes = 2 * wire.MaxAnswerBytes
 )
 
 // A line is the leader's stream to one station.
@@ -40,6 +43,7 @@ type line struct {
 	awake   clock.Bell
 	replies chan *wire.Reply
 	reports chan *wire.Downlinked
+	room    *semaphore.Weighted // in bytes, for reports
 
 	ticksLeft int // only reachable uses it
 
@@ -64,7 +68,7 @@ type booked struct {
 func newLine(c *courier, station int) *line {
 	return &line{
 		courier: c, station: station, awake: clock.NewBell(),
-		replies: make(chan *wire.Reply, 64), reports: make(chan *wire.Downlinked, 64),
+		replies: make(chan *wire.Reply, 64), reports: make(chan *wire.Downlinked, 64), room: semaphore.NewWeighted(waitingBytes),
 	}
 }
 
@@ -250,10 +254,7 @@ func (ln *line) receive(ctx context.Context, stream wire.Station_AttachClient) e
 		case *wire.FromStation_Plan:
 			ln.takePlan(about.Plan)
 		case *wire.FromStation_Downlinked:
-			select {
-			case ln.reports <- about.Downlinked:
-			default: // the satellite will say it again
-			}
+			ln.queue(about.Downlinked)
 		}
 	}
 	return nil

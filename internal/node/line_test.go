@@ -5,14 +5,12 @@ import (
 	"context"
 	"errors"
 	"math"
-	"os"
 	"runtime"
 	"slices"
 	"testing"
 	"time"
 
 	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/store"
@@ -99,12 +97,6 @@ func TestReceiptsThatTheLedgerPassedOverAreNotConfirmed(t *testing.T) {
 // The leader calls every station, a partner's too, and each line decodes what it is sent before it
 // checks the satellite's signature. A line also queues 64 such messages, and a nation has nine stations.
 func TestAStationsForgedReportCostsTheLeaderLittleMemory(t *testing.T) {
-	if os.Getenv("BOREAL_LONG") != "1" {
-		t.Skip("set BOREAL_LONG=1 to run it")
-	}
-	if knownbug.Open(t, 55, `a forged report of \d+ MiB took \d{3,} MiB`) {
-		return
-	}
 	ln, _ := lineToAStation(t)
 	emptyReceipt := []byte{6<<3 | 2, 0}
 	forged := &msg.Signed{Body: bytes.Repeat(emptyReceipt, (wire.MaxMessageBytes-1024)/2)}
@@ -115,5 +107,16 @@ func TestAStationsForgedReportCostsTheLeaderLittleMemory(t *testing.T) {
 	runtime.ReadMemStats(&after)
 	if spent := after.TotalAlloc - before.TotalAlloc; err == nil || spent > 64<<20 {
 		t.Errorf("a forged report of %d MiB took %d MiB, and gave: %v", len(forged.Body)>>20, spent>>20, err)
+	}
+}
+
+func TestAStationsWaitingReportsAreBoundedByTheirBytes(t *testing.T) {
+	ln, _ := lineToAStation(t)
+	large := &wire.Downlinked{Report: &msg.Signed{Body: make([]byte, 1<<20)}}
+	for range cap(ln.reports) {
+		ln.queue(large)
+	}
+	if waiting := len(ln.reports); waiting == 0 || waiting > 8 {
+		t.Errorf("%d reports of 1 MiB wait", waiting)
 	}
 }

@@ -41,8 +41,6 @@ const (
 	saveEvery = time.Second
 	// maxUnlogged bounds the entries that wait for a stalled disk.
 	maxUnlogged = 4096
-	// envelopeBytes is room for what wraps a segment on the wire.
-	envelopeBytes = 1 << 10
 )
 
 // Config says which station to run, and where.
@@ -119,7 +117,7 @@ func (s *Station) Listen(address string) (net.Listener, error) { return s.endpoi
 func (s *Station) Run(ctx context.Context, listener net.Listener) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	server := s.endpoint.NewServer(grpc.MaxRecvMsgSize(msg.MaxSegmentBytes+envelopeBytes), grpc.WaitForHandlers(true))
+	server := s.endpoint.NewServer(grpc.WaitForHandlers(true))
 	wire.RegisterStationServer(server, s)
 	recorded := make(chan error)
 	go func() { recorded <- s.record() }()
@@ -129,9 +127,6 @@ func (s *Station) Run(ctx context.Context, listener net.Listener) error {
 	work.Go(func() { s.beat(ctx) })
 	work.Go(func() { <-ctx.Done(); server.Stop() })
 	err := server.Serve(listener)
-	if errors.Is(err, grpc.ErrServerStopped) {
-		err = nil
-	}
 	stop()
 	work.Wait()
 	close(s.unlogged)

@@ -39,7 +39,7 @@ func (g *gate) leave() { g.inFlight.Add(-1) }
 // Each sort of request has its own gate. So readers can't crowd out orders, and callers with
 // unknown tokens can't crowd out anyone.
 type gates struct {
-	orderGate, batchGate, plainGate, listGate, watchGate, backupGate, strangerGate *gate
+	orderGate, batchGate, plainGate, listGate, changeGate, watchGate, backupGate, strangerGate *gate
 
 	all []*gate
 }
@@ -51,6 +51,7 @@ func newGates() (g gates) {
 	}
 	g.orderGate, g.batchGate, g.plainGate, g.listGate = add("order", 8192), add("batch", 32), add("plain", 2048), add("list", 16)
 	g.watchGate, g.backupGate, g.strangerGate = add("watch", 256), add("backup", 1), add("stranger", 64)
+	g.changeGate = add("change", 16)
 	g.watchGate.lasting, g.backupGate.lasting = true, true
 	return g
 }
@@ -64,10 +65,13 @@ func (s *server) admit(to route, handle http.HandlerFunc) http.HandlerFunc {
 		return handle
 	}
 	through, needed := cmp.Or(to.gate, s.plainGate), rank(to.role)
+	if to.gate == nil && to.role == client.Administer && !strings.HasPrefix(to.pattern, "GET ") {
+		through = s.changeGate // its body may be large
+	}
 	return func(w http.ResponseWriter, r *http.Request) {
 		who, wrong := s.authenticate(r)
 		if wrong == nil {
-			welcome(w, r)
+			welcome(w, r, s.kept, who.Name)
 		}
 		switch {
 		case wrong != nil:

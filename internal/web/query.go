@@ -19,11 +19,24 @@ import (
 // maxLooks bounds the records that one page goes through, however few match.
 const maxLooks = 250_000
 
+// A page ends early, with a cursor, at pageItems or once its records come to pageBytes as they are
+// stored. Showing them takes thirty times as much.
+const (
+	pageItems = 10_000
+	pageBytes = 512 << 10
+)
+
+// Resolve is called by huma for every list.
+func (q *PageQuery) Resolve(huma.Context) []error {
+	q.Limit = min(q.Limit, pageItems)
+	return nil
+}
+
 // The parameters that lists share. Huma sees only exported embedded structs.
 type (
 	// PageQuery picks a page.
 	PageQuery struct {
-		Limit  int    `query:"limit" minimum:"1" maximum:"50000" default:"100"`
+		Limit  int    `query:"limit" minimum:"1" maximum:"50000" default:"100" doc:"A page may have fewer, and still have a next"`
 		Cursor string `query:"cursor" maxLength:"100" doc:"The next of the page before"`
 	}
 	// SpanQuery narrows a list to what touches a span of time.

@@ -103,7 +103,7 @@ func (r *router) operation(to route) huma.Operation {
 	method, path, _ := strings.Cut(to.pattern, " ")
 	op := huma.Operation{
 		Method: method, Path: path, OperationID: to.id, Tags: []string{to.tag}, Summary: to.summary, Description: to.details,
-		DefaultStatus: to.status, MaxBodyBytes: maxBodyBytes,
+		DefaultStatus: to.status, MaxBodyBytes: maxChangeBytes,
 	}
 	if to.role != "" {
 		op.Security = []map[string][]string{{"token": {}}}

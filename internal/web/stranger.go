@@ -1,12 +1,14 @@
 package web
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
 	"io"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 
 	"accord.example/boreal/internal/socket"
@@ -24,11 +26,14 @@ type visit struct {
 	net.Conn          // in the clear
 	socket   net.Conn // the lobby's
 	known    atomic.Bool
+	leave    func() // gives its token's place back
+	// awaited is set while a request after the first has yet to reach its handler.
+	awaited atomic.Bool
 
-	// Only reads use these.
-	lines      int
-	inLine     bool
-	pastHeader bool
+	// Only reads use these, and betweenRequests while there is none.
+	lines, laterLines int
+	inLine            bool
+	pastHeader        bool
 }
 
 // A secureVisit tells net/http that its requests came over TLS.
@@ -59,13 +64,18 @@ func (l visits) Accept() (net.Conn, error) {
 }
 
 func (v *visit) Read(p []byte) (int, error) {
-	if v.lines > maxHeaderLines {
+	if v.lines > maxHeaderLines || v.awaited.Load() && v.laterLines > maxHeaderLines {
 		return 0, errTooManyLines // net/http may have passed over the first
 	}
 	n, err := v.Conn.Read(p)
 	if clear, ok := errors.AsType[tls.RecordHeaderError](err); ok && clear.Conn != nil {
 		io.WriteString(v.socket, "HTTP/1.0 400 Bad Request\r\n\r\nThis port speaks only HTTPS.\n") // a courtesy
 		return 0, io.EOF
+	}
+	// A later header may have begun in net/http's buffer, so we can't tell where it ends. But if
+	// net/http reads again before it calls the handler, all these lines were the header's.
+	if v.awaited.Load() {
+		v.laterLines += bytes.Count(p[:n], []byte{'\n'})
 	}
 	for i := 0; i < n && !v.pastHeader; i++ {
 		switch p[i] {
@@ -85,27 +95,82 @@ func (v *visit) Read(p []byte) (int, error) {
 
 type visitKey struct{}
 
-func withVisit(ctx context.Context, conn net.Conn) context.Context {
+func visitOf(conn net.Conn) *visit {
 	if secure, ok := conn.(secureVisit); ok {
-		conn = secure.visit
+		return secure.visit
 	}
-	return context.WithValue(ctx, visitKey{}, conn)
+	return conn.(*visit)
+}
+
+func withVisit(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(ctx, visitKey{}, visitOf(conn))
+}
+
+// betweenRequests has the lines of each later header counted, and notes a connection's end.
+func betweenRequests(conn net.Conn, state http.ConnState) {
+	switch v := visitOf(conn); state {
+	case http.StateIdle:
+		v.laterLines = 0
+		v.awaited.Store(true)
+	case http.StateClosed:
+		if v.leave != nil {
+			v.leave()
+		}
+	}
 }
 
 // oneRequestForStrangers closes a connection after the answer, unless welcome is called.
 func oneRequestForStrangers(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !r.Context().Value(visitKey{}).(*visit).known.Load() {
+		v := r.Context().Value(visitKey{}).(*visit)
+		v.awaited.Store(false)
+		if !v.known.Load() || len(r.Header) > maxHeaderLines {
 			w.Header().Set("Connection", "close")
+		}
+		if len(r.Header) > maxHeaderLines {
+			writeProblem(w, malformed.say("the header may have at most %d lines", maxHeaderLines))
+			return
 		}
 		next.ServeHTTP(w, r)
 	})
 }
 
-// welcome says that a request has shown a live token.
-func welcome(w http.ResponseWriter, r *http.Request) {
-	if v, ok := r.Context().Value(visitKey{}).(*visit); ok && !v.known.Swap(true) {
-		socket.Admit(v.socket)
+// keptConnections counts the connections that each token keeps open between requests.
+type keptConnections struct {
+	most int
+
+	mu      sync.Mutex
+	byToken map[string]int // guarded by mu
+}
+
+func newKeptConnections() *keptConnections {
+	return &keptConnections{most: maxConnections / 4, byToken: map[string]int{}}
+}
+
+// change reports whether a token has room for so many more, and if so counts them.
+func (k *keptConnections) change(token string, by int) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.byToken[token]+by > k.most {
+		return false
+	}
+	if k.byToken[token] += by; k.byToken[token] == 0 {
+		delete(k.byToken, token)
+	}
+	return true
+}
+
+// welcome says that a request has shown a live token. It will be answered, but its connection is kept
+// only if the token has room for it.
+func welcome(w http.ResponseWriter, r *http.Request, kept *keptConnections, token string) {
+	v, ok := r.Context().Value(visitKey{}).(*visit)
+	if !ok || v.known.Load() {
+		return
+	}
+	socket.Admit(v.socket)
+	if kept.change(token, +1) {
+		v.leave = func() { kept.change(token, -1) }
+		v.known.Store(true)
 		w.Header().Del("Connection")
 	}
 }

@@ -59,6 +59,7 @@ type server struct {
 	// leaderHints holds the value of client.LeaderHeader for each replica.
 	leaderHints [][]string
 	gates
+	kept *keptConnections
 }
 
 // Serve answers clients until ctx ends. Off loopback it speaks only TLS.
@@ -88,7 +89,7 @@ func Serve(ctx context.Context, n *node.Node, config Config) error {
 		callers.secure = secure
 	}
 	door := &http.Server{
-		Handler: oneRequestForStrangers(handler), ConnContext: withVisit, DisableGeneralOptionsHandler: true,
+		Handler: oneRequestForStrangers(handler), ConnContext: withVisit, ConnState: betweenRequests, DisableGeneralOptionsHandler: true,
 		ReadTimeout: readWithin, WriteTimeout: writeWithin, IdleTimeout: time.Minute, MaxHeaderBytes: 16 << 10,
 		ErrorLog: slog.NewLogLogger(config.Log.Handler(), slog.LevelWarn),
 	}
@@ -103,7 +104,7 @@ func Serve(ctx context.Context, n *node.Node, config Config) error {
 func newServer(n *node.Node, config Config, loopback bool) *server {
 	s := &server{
 		node: n, charter: n.Charter(), nation: n.Nation(), log: config.Log, labURL: config.LabURL,
-		bootstrap: bootstrapToken(config.AdminToken), loopback: loopback, gates: newGates(),
+		bootstrap: bootstrapToken(config.AdminToken), loopback: loopback, gates: newGates(), kept: newKeptConnections(),
 	}
 	for i, replica := range s.charter.Nations[s.nation].Replicas {
 		var hint []string

@@ -4,11 +4,14 @@ import (
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
+
+	"accord.example/boreal/internal/msg"
 )
 
 // codec uses a message's generated marshalling where it has some, and
-// reflection for the rest. The bytes are the same either way.
-type codec struct{}
+// reflection for the rest. The bytes are the same either way. Unless the other side is
+// trusted, it refuses a message that would take too much memory to decode.
+type codec struct{ trusted bool }
 
 type generated interface {
 	MarshalVT() ([]byte, error)
@@ -26,12 +29,15 @@ func (codec) Marshal(v any) (mem.BufferSlice, error) {
 	return mem.BufferSlice{mem.SliceBuffer(data)}, err
 }
 
-func (codec) Unmarshal(data mem.BufferSlice, v any) error {
+func (c codec) Unmarshal(data mem.BufferSlice, v any) error {
 	message, ok := v.(generated)
 	if !ok {
 		return encoding.GetCodecV2(proto.Name).Unmarshal(data, v)
 	}
 	whole := data.MaterializeToBuffer(mem.DefaultBufferPool())
 	defer whole.Free()
+	if record, ok := v.(msg.Record); ok && !c.trusted {
+		return msg.Decode(whole.ReadOnlyData(), record)
+	}
 	return message.UnmarshalVT(whole.ReadOnlyData())
 }

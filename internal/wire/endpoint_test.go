@@ -57,6 +57,10 @@ func (a testAccord) endpoint(id Identity, proxy string) *Endpoint {
 	if err != nil {
 		a.Fatal(err)
 	}
+	// These tests are of who is taken for whom, so all may call the doorman.
+	for r := range e.accesses {
+		e.accesses[r].trusted, e.accesses[r].calls = true, 8
+	}
 	return e
 }
 

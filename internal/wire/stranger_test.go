@@ -21,7 +21,8 @@ func TestSilentConnectionsDoNotShutOutASibling(t *testing.T) {
 	address := listener.Addr().String()
 	a.charter.Nations[0].Replicas[0].Address = address
 	// As if the strangers came back the moment that they timed out.
-	s := e.NewServer(grpc.ConnectionTimeout(time.Hour))
+	s := e.NewServer()
+	s.handshakeWithin = time.Hour
 	RegisterSiblingServer(s, doorman{callers: make(chan Identity, 3)})
 	go s.Serve(listener)
 	t.Cleanup(s.Stop)

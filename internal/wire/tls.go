@@ -15,7 +15,6 @@ import (
 
 	"google.golang.org/grpc/credentials"
 
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/socket"
 )
 
@@ -65,15 +64,12 @@ func pinned(own tls.Certificate, peer member, versions *versionCheck) credential
 	})
 }
 
-// admission is a server's credentials. It names each caller once, at the
-// handshake, and counts the connections that each holds.
+// An admission names each caller of a server once, at the handshake, and counts the connections
+// that each holds.
 type admission struct {
-	credentials.TransportCredentials
-	charter  *charter.Charter
-	versions *versionCheck
-
-	mu   sync.Mutex
-	open map[Identity]int // guarded by mu
+	endpoint *Endpoint
+	tls      credentials.TransportCredentials
+	open     counter[Identity]
 }
 
 type callerInfo struct {
@@ -83,51 +79,52 @@ type callerInfo struct {
 
 var errStranger = errors.New("the caller's key is not in the charter")
 
-func newAdmission(c *charter.Charter, own tls.Certificate, versions *versionCheck) *admission {
-	return &admission{charter: c, versions: versions, open: map[Identity]int{}, TransportCredentials: credentials.NewTLS(&tls.Config{
-		Certificates:           []tls.Certificate{own},
+func newAdmission(e *Endpoint) *admission {
+	return &admission{endpoint: e, tls: credentials.NewTLS(&tls.Config{
+		Certificates:           []tls.Certificate{e.certificate},
 		MinVersion:             tls.VersionTLS13,
 		ClientAuth:             tls.RequireAnyClientCert,
 		SessionTicketsDisabled: true,
 	})}
 }
 
-func (a *admission) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	conn, auth, err := a.TransportCredentials.ServerHandshake(raw)
+func (a *admission) admit(raw net.Conn) (*admitted, error) {
+	conn, auth, err := a.tls.ServerHandshake(raw)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	info := auth.(credentials.TLSInfo)
+	e, info := a.endpoint, auth.(credentials.TLSInfo)
 	key := provenKey(info.State)
-	caller, known := holderOf(a.charter, key)
+	caller, known := holderOf(e.charter, key)
 	if key == nil || !known {
-		return nil, nil, errors.Join(errStranger, conn.Close())
+		return nil, errors.Join(errStranger, conn.Close())
 	}
-	if err := a.versions.admit(caller, info.State); err != nil {
-		return nil, nil, errors.Join(err, conn.Close())
+	if err := e.versions.admit(caller, info.State); err != nil {
+		return nil, errors.Join(err, conn.Close())
 	}
-	release := sync.OnceFunc(func() { a.count(caller, -1) })
-	if a.count(caller, +1) > maxConnectionsPerCaller {
-		release()
-		return nil, nil, errors.Join(fmt.Errorf("%v has too many connections open", caller), conn.Close())
+	if !a.open.acquire(caller, e.accesses[relationOf(caller, e.Self())].connections) {
+		return nil, errors.Join(fmt.Errorf("%v has too many connections open", caller), conn.Close())
 	}
 	socket.Admit(raw)
-	return admitted{conn, release}, callerInfo{info, caller}, nil
-}
-
-func (a *admission) count(caller Identity, change int) int {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.open[caller] += change
-	return a.open[caller]
+	return &admitted{conn, callerInfo{info, caller}, sync.OnceFunc(func() { a.open.release(caller) })}, nil
 }
 
 type admitted struct {
 	net.Conn
+	info    callerInfo
 	release func()
 }
 
-func (c admitted) Close() error {
+func (c *admitted) Close() error {
 	c.release()
 	return c.Conn.Close()
+}
+
+// alreadyAdmitted is the credentials of a gRPC server whose connections have had their handshakes.
+type alreadyAdmitted struct {
+	credentials.TransportCredentials
+}
+
+func (alreadyAdmitted) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	return conn, conn.(*admitted).info, nil
 }
