@@ -151,7 +151,9 @@ func (l *loop) awaitRetry(ctx context.Context, p *peer, err error) bool {
 }
 
 // Register adds the service that the other replicas call.
-func (r *Replica) Register(s grpc.ServiceRegistrar) { replicapb.RegisterReplicaServer(s, service{r: r}) }
+func (r *Replica) Register(s grpc.ServiceRegistrar) {
+	replicapb.RegisterReplicaServer(s, service{r: r})
+}
 
 type service struct {
 	replicapb.UnimplementedReplicaServer
