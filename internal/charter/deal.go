@@ -28,7 +28,13 @@ func (c *Charter) Part(nation int, whole int64) int64 {
 
 // UplinkBytes is what a contact of some length can carry, for all owners together.
 // An owner sizes its segment by its Part of this, and the station seals by the same.
-func (c *Charter) UplinkBytes(lengthS int64) int64 { return lengthS * c.UplinkBitS / 8 }
+func (c *Charter) UplinkBytes(lengthS int64) int64 {
+	return (lengthS - SignOffS(lengthS)) * c.UplinkBitS / 8
+}
+
+// SignOffS is the most by which a satellite stops listening before the end of a contact of some
+// length. At real speed it needs only a few of those seconds, and the rest are slack for making the link.
+func SignOffS(lengthS int64) int64 { return lengthS / 8 }
 
 // Deal yields, in order, the blocks that cover [from, to), clipped to it.
 // Neighbouring blocks belong to different nations.

@@ -65,7 +65,7 @@ type nation struct {
 var founding = sync.OnceValues(func() (*charter.Charter, *charter.Keyring) {
 	c, keys, err := charter.Reference(charter.Size{Nations: nations, Stations: nations, Satellites: 1})
 	if err == nil {
-		c.UplinkBitS = 1000
+		c.UplinkBitS = 1141 // 1,000 bit/s over the whole of a 300 s contact
 		err = keys.SignAll(c)
 	}
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/onboard"
 	"accord.example/boreal/internal/orbit"
@@ -88,7 +89,7 @@ func (s *Satellite) serve(ctx context.Context, caller wire.Identity, l *link) er
 	if !s.clock.SleepUntil(ctx, contact.Start*1000, nil) {
 		return ctx.Err()
 	}
-	if err := s.talk(ctx, l, contact.End-min(marginS, (contact.End-contact.Start)/8)); err != nil {
+	if err := s.talk(ctx, l, contact.End-min(marginS, charter.SignOffS(contact.End-contact.Start))); err != nil {
 		return status.Error(codes.Unavailable, err.Error())
 	}
 	return nil

@@ -34,9 +34,14 @@ func heldBytes(b *wire.Booking) int64 { return int64(b.Segment.WireBytes() + b.L
 // deal decides which bookings go up in a contact. A segment that fits its owner's share of the
 // contact always does. Larger ones take what is left, starting with the one that is smallest
 // for its owner's share. They never take the last quarter of the contact, which a satellite in
-// safe mode needs for every owner's replies.
-func deal(c *charter.Charter, contact *msg.Contact, bookings map[int]*wire.Booking) *Plan {
+// safe mode needs for every owner's replies. If more bookings may come, nothing is known to be
+// left, and they take nothing.
+func deal(c *charter.Charter, contact *msg.Contact, bookings map[int]*wire.Booking, moreMayCome bool) *Plan {
 	capacity := c.UplinkBytes(contact.End - contact.Start)
+	keptBytes := capacity / 4
+	if moreMayCome {
+		keptBytes = capacity
+	}
 	plan := &Plan{Contact: contact, spareBytes: capacity}
 	var greedy []Booked
 	for _, nation := range slices.Sorted(maps.Keys(bookings)) {
@@ -53,14 +58,14 @@ func deal(c *charter.Charter, contact *msg.Contact, bookings map[int]*wire.Booki
 		return cmp.Compare(a.bytes()*c.Nations[b.Nation].Share, b.bytes()*c.Nations[a.Nation].Share)
 	})
 	for _, b := range greedy {
-		if plan.spareBytes-b.bytes() < capacity/4 {
+		if plan.spareBytes-b.bytes() < keptBytes {
 			plan.Out = append(plan.Out, b)
 			continue
 		}
 		plan.In = append(plan.In, b)
 		plan.spareBytes -= b.bytes()
 	}
-	plan.enlarge(capacity / 4)
+	plan.enlarge(keptBytes)
 	return plan
 }
 

@@ -10,13 +10,12 @@ import (
 	"pgregory.net/rapid"
 
 	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/wire"
 )
 
 // The contact carries 400,000 bytes: 200,000 for nation 0, and 100,000 each for the others.
-const start, cutoff, end = 3000, 2910, 3100
+const start, cutoff, end = 3000, 2910, 3114
 
 var timetable = &msg.Timetable{Contacts: []*msg.Contact{{Start: start, End: end}}}
 
@@ -118,7 +117,7 @@ func TestAShareIsSafeFromOtherOwners(t *testing.T) {
 		for nation := range 3 {
 			bookings[nation] = booking(1, 1000*rapid.IntRange(1, 450).Draw(t, "kilobytes"))
 		}
-		plan := deal(c, timetable.Contacts[0], bookings)
+		plan := deal(c, timetable.Contacts[0], bookings, false)
 		var total int64
 		for _, b := range plan.In {
 			total += b.bytes()
@@ -220,9 +219,6 @@ func TestLargerSegmentsGoUpOnlyInWhatOthersLeave(t *testing.T) {
 // A station that was down until after the cutoff gets its bookings one by one, and seals after
 // each. Nation 2's share of the contact is 100,000 bytes.
 func TestAShareIsSafeFromOtherOwnersAtAStationThatWasDown(t *testing.T) {
-	if knownbug.Open(t, 36, `bytes don't go up`) {
-		return
-	}
 	greedy := booking(1, 1)
 	greedy.Larger = booking(1, 300_000).Segment
 	for name, c := range map[string]struct {
@@ -241,5 +237,19 @@ func TestAShareIsSafeFromOtherOwnersAtAStationThatWasDown(t *testing.T) {
 		if len(plans) != 1 || !slices.ContainsFunc(plans[0].In, func(b Booked) bool { return b.Nation == 2 }) {
 			t.Errorf("%s: nation 2's %d bytes don't go up: %v", name, c.bytes, err)
 		}
+	}
+}
+
+func TestAnOwnerThatBooksAgainDuringAContactGoesLast(t *testing.T) {
+	p := NewPlanner(draftCharter(t), 0, start, nil)
+	expect(t, p.Timetable(start, timetable), nil)
+	expect(t, p.Book(start, 0, booking(1, 10)), nil)
+	expect(t, p.Book(start, 2, booking(1, 100_000)), nil)
+	flown, sent := newPass(p.Seal(start)[0]), map[int]*msg.Signed{}
+	flown.next(sent)
+	expect(t, p.Book(start, 0, booking(2, 20)), nil)
+	flown.revise(p.Seal(start)[0])
+	if first, second := flown.next(sent), flown.next(sent); first.WireBytes() != 100_000 || second.WireBytes() != 20 {
+		t.Errorf("it sent %d bytes, and then %d", first.WireBytes(), second.WireBytes())
 	}
 }

@@ -14,7 +14,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"accord.example/boreal/internal/clock"
-	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/onboard"
 	"accord.example/boreal/internal/station"
@@ -225,13 +224,10 @@ func TestASatelliteRunsOnTimeThroughAJumpInItsClock(t *testing.T) {
 	}
 }
 
-// The shares add up to the whole contact, but the satellite signs off five seconds before its end.
+// The satellite signs off five seconds before the end of the contact, so the shares must add up to less.
 func TestEveryShareOfAFullContactGoesUp(t *testing.T) {
 	if os.Getenv("BOREAL_LONG") != "1" {
 		t.Skip("set BOREAL_LONG=1 to run it")
-	}
-	if knownbug.Open(t, 36, `[0-2] of the 3 sealed segments got on board`) {
-		return
 	}
 	r := newRig(t)
 	r.startStation(r.clock)
