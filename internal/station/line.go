@@ -136,7 +136,6 @@ func (s *Station) reply(now int64, nation int, reply *wire.Reply) error {
 		}
 		err := s.planner.Reply(now, p.plan.Contact, nation, reply.Segment)
 		if err == nil {
-			p.replies = append(p.replies, reply.Segment.Bare())
 			p.more.Ring()
 		}
 		if !errors.Is(err, ErrNoContact) {

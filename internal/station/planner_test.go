@@ -102,6 +102,7 @@ func TestLeftoversGoToTheLeastGreedy(t *testing.T) {
 
 	// Each may reply with its share of the 189,000 bytes that are left.
 	reply := func(now int64, nation, bytes int) error {
+		defer p.NextReply(timetable.Contacts[0])
 		return p.Reply(now, timetable.Contacts[0], nation, booking(0, bytes).Segment)
 	}
 	expect(t, reply(start-1, 1, 1), ErrNoContact)

@@ -1,0 +1,77 @@
+package station
+
+import (
+	"slices"
+
+	"accord.example/boreal/internal/msg"
+)
+
+// A satellite runs an owner's orders only near a time that the owner has signed, and only a reply
+// that goes up promptly is fresh enough. Anyone can make the satellite ask an owner again, and can keep
+// the antenna busy for as long as its own share lasts. So a reply that is still waiting gives way to
+// its owner's next, and costs nothing. And the brief ones, which give just the time, go first
+// and have an allowance of their own, which longer ones can't use up.
+
+// briefBytes is enough for a segment that has no commands or certificates.
+const briefBytes = 512
+
+// A reply waits for the antenna. Each owner has at most a brief one and a longer one.
+type reply struct {
+	nation  int
+	brief   bool
+	segment *msg.Signed
+}
+
+func isBrief(signed *msg.Signed) bool {
+	if signed.WireBytes() > briefBytes {
+		return false
+	}
+	segment, err := msg.DecodeSegment(signed)
+	return err == nil && len(segment.Commands) == 0
+}
+
+// Reply finds room for an owner's reply in a contact that is under way, and keeps it for NextReply.
+func (p *Planner) Reply(now int64, contact *msg.Contact, nation int, segment *msg.Signed) error {
+	s := p.slots[slotKey{contact.Satellite, contact.Start}]
+	if s == nil || s.plan == nil || now < contact.Start || now >= contact.End {
+		return ErrNoContact
+	}
+	if segment.WireBytes() == 0 {
+		return ErrMalformed
+	}
+	brief := isBrief(segment)
+	i := slices.IndexFunc(s.replies, func(r reply) bool { return r.nation == nation && r.brief == brief })
+	switch {
+	case !brief:
+		var unsent load
+		if i >= 0 {
+			unsent = load{1, int64(s.replies[i].segment.WireBytes())}
+		}
+		if !p.squeezeIn(s, nation, int64(segment.WireBytes()), unsent) {
+			return ErrNoRoom
+		}
+	case i >= 0:
+	case s.briefs[nation] == maxExtras:
+		return ErrNoRoom
+	default:
+		s.briefs[nation]++
+	}
+	if r := (reply{nation, brief, segment.Bare()}); i >= 0 {
+		s.replies[i] = r
+	} else {
+		s.replies = append(s.replies, r)
+	}
+	return nil
+}
+
+// NextReply hands over the reply that should go up next in a contact, or nil.
+func (p *Planner) NextReply(contact *msg.Contact) *msg.Signed {
+	s := p.slots[slotKey{contact.Satellite, contact.Start}]
+	if s == nil || len(s.replies) == 0 {
+		return nil
+	}
+	i := max(slices.IndexFunc(s.replies, func(r reply) bool { return r.brief }), 0)
+	segment := s.replies[i].segment
+	s.replies = slices.Delete(s.replies, i, i+1)
+	return segment
+}
