@@ -11,13 +11,15 @@ import (
 // takeCertificates saves the rulings that are new, and expires the waiting commands that they
 // leave without authority.
 func (c *Computer) takeCertificates(certificates []*msg.Certificate) {
-	var news []*escrow.Ruling
+	news := false
 	for _, certificate := range certificates {
+		c.meanwhile()
 		ruling, err := c.mandates.Add(certificate)
 		if err != nil || ruling == nil || !ruling.Covers(c.config.Satellite) {
 			continue
 		}
-		news = append(news, ruling)
+		news = true
+		c.book.Reconsider(ruling)
 		c.save(certificatePrefix+escrow.MotionID(ruling.Motion).String(), msg.Encode(ruling.Certificate))
 
 		nation, event := int(ruling.Motion.Nation), MandateRevoked
@@ -30,8 +32,7 @@ func (c *Computer) takeCertificates(certificates []*msg.Certificate) {
 		}
 		c.log(Entry{Event: event, Nation: nation, Mandate: ruling.Motion.Mandate, Cut: ruling.Cut})
 	}
-	if len(news) > 0 {
-		c.book.Reconsider(news...)
+	if news {
 		c.fence()
 	}
 }
@@ -41,6 +42,7 @@ func (c *Computer) takeCertificates(certificates []*msg.Certificate) {
 func (c *Computer) takeDeeds(deeds []*msg.Signed) (incomplete bool) {
 	news := false
 	for _, signed := range deeds {
+		c.meanwhile()
 		applied, err := c.takeDeed(signed.Bare())
 		news = news || applied
 		incomplete = incomplete || errors.Is(err, escrow.ErrNotYet) || errors.Is(err, escrow.ErrUnknownMandate)

@@ -1,14 +1,17 @@
 package satellite
 
 import (
+	"bytes"
 	"os"
+	"slices"
 	"testing"
+	"time"
 
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/escrow"
-	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/onboard"
 )
 
 // standingStill starts imager 0 of seven nations, on a clock that stands still.
@@ -36,9 +39,6 @@ func signedBy(s *Satellite, keys *charter.Keyring, segment *msg.Segment) *msg.Si
 // A satellite falls silent when its log can't be written, and the log is never trimmed. So what a
 // partner can add to it should at least be no more than it sends.
 func TestARefusedSegmentDoesNotSwellTheLog(t *testing.T) {
-	if knownbug.Open(t, 56, `added \d+ bytes to the log`) {
-		return
-	}
 	s, keys := standingStill(t)
 	c, sent := s.config.Charter, 0
 	for serial := range uint64(4) {
@@ -58,5 +58,100 @@ func TestARefusedSegmentDoesNotSwellTheLog(t *testing.T) {
 	}
 	if info.Size() > int64(sent) {
 		t.Errorf("four refused commands in %d bytes added %d bytes to the log", sent, info.Size())
+	}
+}
+
+// A window opens after every hundred of a partner's deeds. The clock stands still but for those steps,
+// and so gives no grace.
+func TestWindowsOpenOnTimeWhileASegmentIsChecked(t *testing.T) {
+	s, keys := standingStill(t)
+	c, start := s.config.Charter, s.clock.Now()
+	honest := new(msg.Segment)
+	for block := range c.Dealt(0, 0, start+20, start+600) {
+		for second := block.Start; second < block.End && len(honest.Commands) < 5; second++ {
+			serial := uint64(len(honest.Commands) + 1)
+			honest.Commands = append(honest.Commands, &msg.Command{Order: serial, Mandate: 1, LaneNumber: serial, Start: second, DurationS: 1})
+		}
+	}
+	hostile := &msg.Segment{Nation: 1, Deeds: slices.Repeat([]*msg.Signed{{Body: []byte{1}}}, 1000)}
+
+	steps := int64(0)
+	config := onboard.Config{Charter: c, Key: keys.Satellites[0], Meanwhile: func() {
+		if steps++; steps%100 == 0 {
+			s.config.Clock.Set(clock.Setting{Mission: time.Unix(honest.Commands[0].Start+steps/100-1, 0)})
+		}
+		s.runDue()
+	}}
+	var err error
+	if s.computer, _, err = onboard.Boot(config, onboard.Launch, start, nil); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := s.step(load(signedBy(s, keys, honest)), load(signedBy(s, keys, hostile))); err != nil {
+		t.Fatal(err)
+	}
+	log, err := os.ReadFile(LogPath(s.config.LogDir, 0))
+	if ran := bytes.Count(log, []byte(onboard.Executed)); err != nil || ran != len(honest.Commands) {
+		t.Errorf("%d of %d orders ran: %v", ran, len(honest.Commands), err)
+	}
+}
+
+// A partner asks for 72 hours in a row, thousands of times in one segment that fits its share of
+// an eight-minute contact. The segment also has a deed that rests on a missing one, so the
+// satellite keeps no refusal, and the same bytes cost it as much each time.
+func TestAPartnersSegmentMakesNobodyElseMissAWindow(t *testing.T) {
+	if os.Getenv("BOREAL_LONG") != "1" {
+		t.Skip("set BOREAL_LONG=1 to run it")
+	}
+	s, keys := standingStill(t)
+	c, start := s.config.Charter, s.clock.Now()
+
+	honest := new(msg.Segment)
+	for block := range c.Dealt(0, 0, start+20, start+600) {
+		for second := block.Start; second < block.End && len(honest.Commands) < 5; second++ {
+			serial := uint64(len(honest.Commands) + 1)
+			honest.Commands = append(honest.Commands, &msg.Command{Order: serial, Mandate: 1, LaneNumber: serial, Start: second, DurationS: 1})
+		}
+	}
+	if _, err := s.step(load(signedBy(s, keys, honest))); err != nil {
+		t.Fatal(err)
+	}
+
+	hostile := &msg.Segment{Nation: 1, Deeds: []*msg.Signed{msg.Accord(c.Fingerprint()).Sign(keys.Nations[1], &msg.Deed{
+		Id: &msg.DeedID{Giver: 1, Mandate: 1, Number: 2}, After: &msg.DeedID{Giver: 1, Mandate: 1, Number: 1}, Receiver: 2, Hour: start/escrow.HourS + 1,
+	})}}
+	long := &msg.Command{Mandate: 1, Start: start + 3600, DurationS: c.HorizonS}
+	share := int(c.Part(1, c.UplinkBytes(480)))
+	for range (share - 300) / (long.SizeVT() + 2) {
+		hostile.Commands = append(hostile.Commands, long)
+	}
+	signed := signedBy(s, keys, hostile)
+	if signed.WireBytes() > share {
+		t.Fatalf("the segment has %d bytes, and the share is %d", signed.WireBytes(), share)
+	}
+
+	// At real speed, the segment comes two seconds before the first window.
+	first, last := honest.Commands[0].Start, honest.Commands[4].Start
+	s.config.Clock.Set(clock.Setting{Mission: time.Unix(first-2, 0), Wall: time.Now(), Speed: 1})
+	go s.fly(t.Context())
+	began := time.Now()
+	if _, err := s.step(load(signed)); err != nil {
+		t.Fatal(err)
+	}
+	took := time.Since(began)
+	s.clock.SleepUntil(t.Context(), (last+1)*1000, nil)
+
+	reports, err := s.step((*onboard.Computer).Hail)
+	report := new(msg.Report)
+	if err != nil || report.UnmarshalVT(reports[0].Signed.Body) != nil {
+		t.Fatal(err)
+	}
+	ran := 0
+	for _, receipt := range report.Receipts {
+		if receipt.State == msg.State_EXECUTED {
+			ran++
+		}
+	}
+	if ran != len(honest.Commands) {
+		t.Errorf("%d of nation 0's %d orders ran: nation 1's segment of %d bytes held the satellite for %v", ran, len(honest.Commands), signed.WireBytes(), took)
 	}
 }
