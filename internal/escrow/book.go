@@ -177,6 +177,16 @@ func (b *Book) Unspent(slot Slot, nation int) charter.Budget {
 	return charter.Budget{}
 }
 
+// Moved returns the seconds of a slot that have changed hands, even if they have come back.
+func (b *Book) Moved(slot Slot) (moved Runs) {
+	if p := b.pages[slot]; p != nil {
+		for _, t := range p.moved {
+			moved.Add(t.Run)
+		}
+	}
+	return moved
+}
+
 // Held returns a nation's seconds in an hour, claimed or not.
 func (b *Book) Held(satellite int, hour int64, nation int) (held Runs) {
 	var moved []Tenure

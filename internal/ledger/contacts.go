@@ -145,16 +145,24 @@ func (l *Ledger) Contacts(satellite int) []Contact { return l.lanes[satellite].c
 func (l *Ledger) soonest() int64 { return l.Now() + l.totals.NoticeS + l.charter.CutoffS }
 
 // usable yields, by start, the contacts that a new command could still be sent through. Their
-// stations are reachable, and their cutoffs are at least a notice away.
+// stations can be counted on, and their cutoffs are at least a notice away.
 func (l *Ledger) usable(ln *lane) iter.Seq[Contact] {
 	return func(yield func(Contact) bool) {
 		soonest := l.soonest()
 		for _, c := range ln.contacts {
-			if c.Start >= soonest && !l.unreachable[c.Station] && !yield(c) {
+			if c.Start >= soonest && l.countsOn(ln, c) && !yield(c) {
 				return
 			}
 		}
 	}
+}
+
+// countsOn reports whether a contact's station is reachable, and of a nation that has not been
+// revoked on that satellite. One that has been has no reason left to keep its timetable.
+func (l *Ledger) countsOn(ln *lane, c Contact) bool {
+	nation := l.charter.Stations[c.Station].Nation
+	_, live := l.mandates.Current(nation, ln.satellite)
+	return !l.unreachable[c.Station] && (live || nation == l.self)
 }
 
 // Earliest is the first second at which a new order could run on a satellite:

@@ -10,9 +10,6 @@ import (
 
 // Nation 0 asks for nothing, bars nation 2 by policy, and orders well within its charter share.
 func TestAnUnaskedGiftSpoilsNoOrderWithinTheCharterShare(t *testing.T) {
-	if knownbug.Open(t, 53, `the orders ended .*not_holder`) {
-		return
-	}
 	w := newWorld(t)
 	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Policy{Policy: &ledger.Policy{RefusedPartners: []int32{2}, RetentionS: 30 * 86400}}}).Err)
 	hour := w.start/hourS + 1
@@ -41,9 +38,6 @@ func TestAnUnaskedGiftSpoilsNoOrderWithinTheCharterShare(t *testing.T) {
 
 // Nation 2 is revoked, and still publishes contacts that never happen.
 func TestNoGrantCountsOnARevokedNationsContacts(t *testing.T) {
-	if knownbug.Open(t, 53, `orders with no deadline ended .*missed`) {
-		return
-	}
 	w := newWorld(t)
 	revoke := w.motion(msg.Motion_REVOKE, 0, 2)
 	w.voteFor(0, revoke)

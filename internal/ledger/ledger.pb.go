@@ -795,7 +795,9 @@ type Submit struct {
 	Partial bool `protobuf:"varint,5,opt,name=partial,proto3" json:"partial,omitempty"`
 	// It comes after the batch's earlier orders. If one of those was short, and so
 	// is still to be decided, save nothing.
-	InTurn        bool `protobuf:"varint,6,opt,name=in_turn,json=inTurn,proto3" json:"in_turn,omitempty"`
+	InTurn bool `protobuf:"varint,6,opt,name=in_turn,json=inTurn,proto3" json:"in_turn,omitempty"`
+	// Other sightings may have room on the nation's own quota, so it is short if these need a partner's.
+	OwnQuota      bool `protobuf:"varint,19,opt,name=own_quota,json=ownQuota,proto3" json:"own_quota,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -868,6 +870,13 @@ func (x *Submit) GetPartial() bool {
 func (x *Submit) GetInTurn() bool {
 	if x != nil {
 		return x.InTurn
+	}
+	return false
+}
+
+func (x *Submit) GetOwnQuota() bool {
+	if x != nil {
+		return x.OwnQuota
 	}
 	return false
 }
@@ -1572,7 +1581,10 @@ type Hear struct {
 	Chunk  *msg.Chunk             `protobuf:"bytes,2,opt,name=chunk,proto3" json:"chunk,omitempty"`
 	// The proposer has checked the signatures of its head and of every deed in it.
 	// Orders would wait on all replicas while they did it again.
-	Checked       bool `protobuf:"varint,3,opt,name=checked,proto3" json:"checked,omitempty"`
+	Checked bool `protobuf:"varint,3,opt,name=checked,proto3" json:"checked,omitempty"`
+	// The places in the chunk of timetables that the orbits rule out. That takes floating point, on
+	// which replicas might differ.
+	OutOfSight    []int32 `protobuf:"varint,9,rep,packed,name=out_of_sight,json=outOfSight,proto3" json:"out_of_sight,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1626,6 +1638,13 @@ func (x *Hear) GetChecked() bool {
 		return x.Checked
 	}
 	return false
+}
+
+func (x *Hear) GetOutOfSight() []int32 {
+	if x != nil {
+		return x.OutOfSight
+	}
+	return nil
 }
 
 // Give debits unclaimed quota. With an id it is a person's gift, made whole or
@@ -2564,14 +2583,15 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\vAcknowledge\x12\f\n" +
 	"\bUNSTATED\x10\x00\x12\a\n" +
 	"\x03NOW\x10\x01\x12\v\n" +
-	"\aIN_TURN\x10\x02\"\xd4\x01\n" +
+	"\aIN_TURN\x10\x02\"\xf1\x01\n" +
 	"\x06Submit\x120\n" +
 	"\arequest\x18\x01 \x01(\v2\x16.boreal.ledger.RequestR\arequest\x125\n" +
 	"\tsightings\x18\x02 \x03(\v2\x17.boreal.ledger.SightingR\tsightings\x12\x18\n" +
 	"\apatient\x18\x03 \x01(\bR\apatient\x12\x14\n" +
 	"\x05again\x18\x04 \x01(\bR\x05again\x12\x18\n" +
 	"\apartial\x18\x05 \x01(\bR\apartial\x12\x17\n" +
-	"\ain_turn\x18\x06 \x01(\bR\x06inTurn\"X\n" +
+	"\ain_turn\x18\x06 \x01(\bR\x06inTurn\x12\x1b\n" +
+	"\town_quota\x18\x13 \x01(\bR\bownQuota\"X\n" +
 	"\aResight\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x125\n" +
 	"\tsightings\x18\x02 \x03(\v2\x17.boreal.ledger.SightingR\tsightings\"P\n" +
@@ -2636,11 +2656,13 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\anations\x18\x04 \x03(\x05R\anations\"[\n" +
 	"\bDownlink\x12&\n" +
 	"\x06report\x18\x01 \x01(\v2\x0e.boreal.ReportR\x06report\x12'\n" +
-	"\x04pass\x18\x02 \x01(\v2\x13.boreal.ledger.PassR\x04pass\"]\n" +
+	"\x04pass\x18\x02 \x01(\v2\x13.boreal.ledger.PassR\x04pass\"\x7f\n" +
 	"\x04Hear\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12#\n" +
 	"\x05chunk\x18\x02 \x01(\v2\r.boreal.ChunkR\x05chunk\x12\x18\n" +
-	"\achecked\x18\x03 \x01(\bR\achecked\"\xee\x01\n" +
+	"\achecked\x18\x03 \x01(\bR\achecked\x12 \n" +
+	"\fout_of_sight\x18\t \x03(\x05R\n" +
+	"outOfSight\"\xee\x01\n" +
 	"\x04Give\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\breceiver\x18\x02 \x01(\x05R\breceiver\x12\x1c\n" +

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"accord.example/boreal/internal/antenna"
 	"accord.example/boreal/internal/chain"
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/escrow"
@@ -55,7 +56,12 @@ func (l *Ledger) hear(h *Hear) error {
 	}
 	var faults []error
 	owesWord := map[uint32]uint64{} // by mandate
-	for _, entry := range entries {
+	for i, entry := range entries {
+		// The entries that are new are the chunk's last.
+		if _, found := slices.BinarySearch(h.OutOfSight, int32(len(h.Chunk.Entries)-len(entries)+i)); found {
+			faults = append(faults, errors.New("a contact while its satellite is out of its station's sight"))
+			continue
+		}
 		owed, err := l.take(nation, entry, h.Checked)
 		if err != nil {
 			faults = append(faults, err)
@@ -89,6 +95,16 @@ func SignedDeeds(c *charter.Charter, mandates *escrow.Mandates, chunk *msg.Chunk
 		}
 	}
 	return true
+}
+
+// OutOfSight returns the places in a chunk of the timetables that have a contact which can't happen.
+func OutOfSight(c *charter.Charter, chunk *msg.Chunk) (places []int32) {
+	for i, entry := range chunk.Entries {
+		if notice := new(msg.Notice); notice.UnmarshalVT(entry) == nil && antenna.OutOfSight(c, notice.GetTimetable()) {
+			places = append(places, int32(i))
+		}
+	}
+	return places
 }
 
 // take acts on one notice. It returns a deed if we owe its publisher a Heard notice, which tells it that

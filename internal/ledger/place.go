@@ -14,6 +14,8 @@ type Placement struct {
 	Range  escrow.Run
 	Start  int64
 	Reason msg.Reason // NO_REASON if it has a window
+	// OnDeeds says that the window needs quota that a partner gave.
+	OnDeeds bool
 }
 
 // Short reports whether more quota is all that it lacks.
@@ -49,11 +51,21 @@ func (p Placement) nearness() int {
 }
 
 // Place finds the earliest window for a request that has passed its Check: on
-// its satellite, or during one of the sightings of its target.
+// its satellite, or during one of the sightings of its target. It takes the nation's own quota if that has any.
 func (l *Ledger) Place(r *Request, sightings []*Sighting) Placement {
+	p := l.place(r, sightings, anyQuota)
+	if p.OnDeeds = p.Reason == msg.Reason_NO_REASON && l.restsOnDeeds(r, p); p.OnDeeds {
+		if own := l.place(r, sightings, ownQuota); own.Reason == msg.Reason_NO_REASON {
+			return own
+		}
+	}
+	return p
+}
+
+func (l *Ledger) place(r *Request, sightings []*Sighting, q quota) Placement {
 	allowed := r.Range(l.Now(), l.charter.HorizonS)
 	if r.Target == nil {
-		return l.placeOn(&l.lanes[r.Satellite], r, allowed)
+		return l.placeOn(&l.lanes[r.Satellite], r, allowed, q)
 	}
 	best := Placement{Satellite: -1, Reason: msg.Reason_NOT_VISIBLE}
 	for _, s := range sightings {
@@ -61,7 +73,7 @@ func (l *Ledger) Place(r *Request, sightings []*Sighting) Placement {
 			continue
 		}
 		if seen := allowed.Clip(escrow.Run{Start: s.Start, End: s.End}); seen.Len() >= r.DurationS {
-			if p := l.placeOn(&l.lanes[s.Satellite], r, seen); p.beats(best) {
+			if p := l.placeOn(&l.lanes[s.Satellite], r, seen, q); p.beats(best) {
 				best = p
 			}
 		}
@@ -98,7 +110,7 @@ func (l *Ledger) Shortfalls(r *Request, sightings []*Sighting) (shortfalls []Dem
 
 // placeOn finds the earliest window on one satellite. Free quota is not enough: the last contact
 // before the window must also have room to carry the order up, with its deeds.
-func (l *Ledger) placeOn(ln *lane, r *Request, allowed escrow.Run) Placement {
+func (l *Ledger) placeOn(ln *lane, r *Request, allowed escrow.Run, q quota) Placement {
 	p := Placement{Satellite: ln.satellite, Range: allowed}
 	if _, live := l.mandates.Current(l.self, ln.satellite); !live {
 		p.Reason = msg.Reason_REVOKED
@@ -124,7 +136,7 @@ func (l *Ledger) placeOn(ln *lane, r *Request, allowed escrow.Run) Placement {
 	// because each try costs a walk over the hour's deeds.
 	strideS := int64(150)
 	for rest := p.Range; rest.Len() >= r.DurationS; {
-		if p.Start, p.Reason = l.firstFit(ln, r, rest); p.Reason != msg.Reason_NO_REASON {
+		if p.Start, p.Reason = l.firstFit(ln, r, rest, q); p.Reason != msg.Reason_NO_REASON {
 			return p
 		}
 		switch last, until, known := l.lastContact(ln, p.Start); {
@@ -144,19 +156,19 @@ func (l *Ledger) placeOn(ln *lane, r *Request, allowed escrow.Run) Placement {
 
 // firstFit finds the first free seconds that start in an hour with enough energy and storage left.
 // If there are none, it says what was lacking.
-func (l *Ledger) firstFit(ln *lane, r *Request, within escrow.Run) (start int64, lack msg.Reason) {
+func (l *Ledger) firstFit(ln *lane, r *Request, within escrow.Run, q quota) (start int64, lack msg.Reason) {
 	first, last := within.Start/escrow.HourS, (within.End-r.DurationS)/escrow.HourS
 	affordable := false
 	for hour := first; hour <= last; hour++ {
-		if l.budgetLack(ln, r, hour) == msg.Reason_NO_REASON {
-			if start, affordable = l.firstSeconds(ln, r, within, hour), true; start != 0 {
+		if l.budgetLack(ln, r, hour, q) == msg.Reason_NO_REASON {
+			if start, affordable = l.firstSeconds(ln, r, within, hour, q), true; start != 0 {
 				return start, msg.Reason_NO_REASON
 			}
 		}
 	}
 	// Seconds are to blame only if no hour has them.
 	for hour := first; hour <= last; hour++ {
-		if lack = l.budgetLack(ln, r, hour); lack != msg.Reason_NO_REASON && (!affordable || l.firstSeconds(ln, r, within, hour) != 0) {
+		if lack = l.budgetLack(ln, r, hour, q); lack != msg.Reason_NO_REASON && (!affordable || l.firstSeconds(ln, r, within, hour, q) != 0) {
 			return 0, lack
 		}
 	}
@@ -164,8 +176,8 @@ func (l *Ledger) firstFit(ln *lane, r *Request, within escrow.Run) (start int64,
 }
 
 // budgetLack says whether an hour lacks a request's energy or its storage.
-func (l *Ledger) budgetLack(ln *lane, r *Request, hour int64) msg.Reason {
-	switch free := l.freeBudget(ln, hour); {
+func (l *Ledger) budgetLack(ln *lane, r *Request, hour int64, q quota) msg.Reason {
+	switch free := l.budgetOf(q, ln, hour); {
 	case free.EnergyJ < r.EnergyJ:
 		return msg.Reason_NO_ENERGY
 	case free.StorageMB < r.StorageMb:
@@ -176,11 +188,11 @@ func (l *Ledger) budgetLack(ln *lane, r *Request, hour int64) msg.Reason {
 
 // firstSeconds returns the start of the first free window that opens in an hour, or 0. It may run on
 // into the next hour.
-func (l *Ledger) firstSeconds(ln *lane, r *Request, within escrow.Run, hour int64) int64 {
+func (l *Ledger) firstSeconds(ln *lane, r *Request, within escrow.Run, hour int64, q quota) int64 {
 	bounds := escrow.Hour(hour)
-	for _, run := range l.freeTime(ln, hour) {
+	for _, run := range l.timeOf(q, ln, hour) {
 		if run.End == bounds.End && run.Clip(within).Len() < r.DurationS {
-			if next := l.freeTime(ln, hour+1); len(next) > 0 && next[0].Start == bounds.End {
+			if next := l.timeOf(q, ln, hour+1); len(next) > 0 && next[0].Start == bounds.End {
 				run.End = next[0].End
 			}
 		}
@@ -202,7 +214,7 @@ func (l *Ledger) hasQuota(r *Request, sightings []*Sighting) bool {
 		if seen.Len() < r.DurationS {
 			return false
 		}
-		_, lack := l.firstFit(&l.lanes[s.Satellite], r, seen)
+		_, lack := l.firstFit(&l.lanes[s.Satellite], r, seen, anyQuota)
 		return lack == msg.Reason_NO_REASON
 	})
 }
@@ -218,7 +230,7 @@ func (l *Ledger) advise(r *Request, p Placement) *Advice {
 		advice.BehindOrder = l.order(ln.last().serial).Request.Id
 	}
 	if r.Target == nil {
-		advice.CouldStart = l.placeOn(ln, r, escrow.Run{Start: p.Range.Start, End: l.horizon()}).Start
+		advice.CouldStart = l.placeOn(ln, r, escrow.Run{Start: p.Range.Start, End: l.horizon()}, anyQuota).Start
 	}
 	return advice
 }

@@ -39,7 +39,7 @@ func TestALaneTakesNoMoreOrdersThanItsSatelliteKeeps(t *testing.T) {
 		w.must(w.give(1, gift).Err)
 		w.must(w.hear(0, 1, false))
 		for range w.nations[0].Free(0, hour).Time.Len() {
-			request := &ledger.Request{Id: fmt.Sprint(len(submits)), NotBefore: hour * hourS, DurationS: 1, Acknowledge: ledger.Request_IN_TURN}
+			request := &ledger.Request{Id: fmt.Sprint(len(submits)), NotBefore: hour * hourS, NotAfter: (hour + 1) * hourS, DurationS: 1, Acknowledge: ledger.Request_IN_TURN}
 			submits = append(submits, &ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: request}}})
 		}
 	}

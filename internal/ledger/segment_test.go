@@ -75,12 +75,13 @@ func (w *world) submitFrom(notBefore int64) {
 	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: request}}}).Err)
 }
 
-// Nobody can refuse a gift, and an order takes the first free seconds whoever gave
-// them. This proof fits the last contact before the window, but not a shorter one.
+// Nobody can refuse a gift, and an order takes it if nothing else is in its
+// range. This proof fits the last contact before the window, but not a shorter one.
 func TestAGiftWithAHugeProofDoesNotBlockTheLane(t *testing.T) {
 	w := newWorld(t)
 	gifted := w.heavyGift(100)
-	w.submitFrom(gifted.Start)
+	request := &ledger.Request{Id: "on the gift", NotBefore: gifted.Start, NotAfter: gifted.Start + 1, DurationS: 1}
+	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: request}}}).Err)
 	w.submitFrom(w.nations[0].Free(0, gifted.Start/hourS).Time[3].Start)
 
 	w.tick(0)

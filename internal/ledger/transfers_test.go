@@ -161,7 +161,7 @@ func TestAGiftIsGoodThoughItsGiverSpentALoanThatFell(t *testing.T) {
 	w.voteFor(1, revoke)
 	w.must(w.give(2, &ledger.Give{Receiver: 0, Hour: hour, EnergyJ: shareJ}).Err)
 	w.must(w.hear(0, 2, false))
-	spent := w.order(0, &ledger.Request{NotBefore: hour * hourS, DurationS: 1, EnergyJ: shareJ})
+	spent := w.order(0, &ledger.Request{NotBefore: hour * hourS, NotAfter: (hour + 1) * hourS, DurationS: 1, EnergyJ: shareJ})
 	w.pass(0)
 	w.wait(spent.Start + 60)
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -35,6 +36,7 @@ const (
 	short          // it lacks only quota
 	lendableLately // by a partner that has only just gone silent
 	lendable
+	given // it has room, but only on quota that a partner gave
 	free
 )
 
@@ -46,14 +48,14 @@ type sighter struct {
 	allowed escrow.Run
 	found   []orbit.Opportunity // earliest first
 	whole   bool                // there are no more
-	// offered has those that were picked as free. The ledger may ask for more notice than a look at it
+	// offered has those that were picked as given or free, and which. The ledger may ask for more notice than a look at it
 	// does, so an order could otherwise be sent back to the same ones for ever.
-	offered map[orbit.Opportunity]bool
+	offered map[orbit.Opportunity]prospect
 }
 
 func (n *Node) newSighter(r *ledger.Request) *sighter {
 	allowed := r.Range(n.Now()+n.charter.CutoffS, n.charter.HorizonS)
-	return &sighter{node: n, request: r, allowed: allowed, offered: map[orbit.Opportunity]bool{}}
+	return &sighter{node: n, request: r, allowed: allowed, offered: map[orbit.Opportunity]prospect{}}
 }
 
 // first returns the earliest few sightings, whatever they offer.
@@ -94,11 +96,11 @@ func (s *sighter) best(ctx context.Context) (sightings []*ledger.Sighting, best 
 			for _, o := range some {
 				loansMatter := best < lendable || best == lendable && len(picked) < fewSightings
 				switch p := s.judge(l, sightingOf(o), loansMatter); {
-				case p == free && s.offered[o]:
+				case p >= given && s.offered[o] == given || p == free && s.offered[o] == free:
 					again = append(again, o)
 				case p > best:
 					best, picked = p, append(picked[:0], o)
-				case p == best && (len(picked) < fewSightings || p == free && len(picked) < freeSightings):
+				case p == best && (len(picked) < fewSightings || p >= given && len(picked) < freeSightings):
 					picked = append(picked, o)
 				}
 			}
@@ -107,13 +109,13 @@ func (s *sighter) best(ctx context.Context) (sightings []*ledger.Sighting, best 
 		if err != nil {
 			return nil, 0, err
 		}
-		if len(picked) == freeSightings {
+		if best == free && len(picked) == freeSightings {
 			break
 		}
 	}
 	for _, o := range append(picked, again[:min(len(again), fewSightings)]...) {
-		if sightings = append(sightings, sightingOf(o)); best == free {
-			s.offered[o] = true
+		if sightings = append(sightings, sightingOf(o)); best >= given {
+			s.offered[o] = min(best, cmp.Or(s.offered[o], free))
 		}
 	}
 	return sightings, best, nil
@@ -129,6 +131,8 @@ func (s *sighter) judge(l *ledger.Ledger, sighting *ledger.Sighting, withLoans b
 	switch {
 	case p.Satellite < 0:
 		return tooBrief
+	case p.OnDeeds:
+		return given
 	case p.Reason == msg.Reason_NO_REASON:
 		return free
 	case p.Reason == msg.Reason_BEHIND_LANE, p.Reason == msg.Reason_LANE_FULL:

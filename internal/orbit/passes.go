@@ -1,6 +1,9 @@
 package orbit
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // A Site is a place with an antenna.
 type Site struct {
@@ -21,8 +24,7 @@ type Pass struct {
 func (p *Propagator) Passes(sites []Site, from, to int64) []Pass {
 	views, near := make([]view, len(sites)), make([]float64, len(sites))
 	for i, site := range sites {
-		views[i].place, views[i].up = ground(site.LonDeg, site.LatDeg)
-		views[i].sinMask = math.Sin(site.MaskDeg * degree)
+		views[i] = site.view()
 		near[i] = p.nearCos(&views[i])
 	}
 	var passes []Pass
@@ -43,4 +45,16 @@ func (p *Propagator) Passes(sites []Site, from, to int64) []Pass {
 		after = by
 	}
 	return passes
+}
+
+// InView reports whether a site sees the satellite at each of some times, as Passes would have it.
+func (p *Propagator) InView(site Site, times ...int64) bool {
+	v, tr := site.view(), track{propagator: p}
+	return !slices.ContainsFunc(times, func(t int64) bool { return !(tr.margin(&v, t) >= 0) })
+}
+
+func (s Site) view() (v view) {
+	v.place, v.up = ground(s.LonDeg, s.LatDeg)
+	v.sinMask = math.Sin(s.MaskDeg * degree)
+	return v
 }

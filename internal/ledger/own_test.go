@@ -1,0 +1,83 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/msg"
+)
+
+// falseLoan has nation 2 lend nation 0 something, and show the satellite a deed that gives only some
+// of that energy under the same number.
+func (w *world) falseLoan(give *ledger.Give, shownJ int64) {
+	lent := w.give(2, give)
+	w.must(lent.Err)
+	w.must(w.hear(0, 2, false))
+	shown := &msg.Deed{Id: &msg.DeedID{Giver: 2, Mandate: 1, Number: lent.Deed.ID.Number}, Hour: give.Hour, EnergyJ: shownJ}
+	w.bringUp(2, w.accord.Sign(w.keys.Nations[2], shown))
+}
+
+func (w *world) bringUp(n int, deed *msg.Signed) {
+	w.uplink(n, w.accord.Sign(w.keys.Nations[n], &msg.Segment{Nation: int32(n), Mandate: 1, Deeds: []*msg.Signed{deed}}))
+}
+
+func (w *world) runAll(hours int64) {
+	for end := w.now + hours*hourS; w.now < end; w.wait(w.now + hourS) {
+		w.pass(0)
+	}
+	w.pass(0)
+	for _, o := range w.orders(0) {
+		if o.State != msg.State_EXECUTED {
+			w.t.Fatalf("order %d is %s %s", o.Serial, o.State.Word(), o.Reason.Word())
+		}
+	}
+	w.compareTwins()
+}
+
+// The orders need more energy than the nation has in the gift's hour, but fit its share of the next.
+func TestUnaskedEnergySpoilsNoOrderWithinTheCharterShare(t *testing.T) {
+	w := newWorld(t)
+	hour, shareJ := w.start/hourS+1, w.charter.Share(0, 0).EnergyJ
+	w.falseLoan(&ledger.Give{Hour: hour, EnergyJ: shareJ}, 0)
+	for range 40 {
+		w.order(0, &ledger.Request{NotBefore: hour * hourS, DurationS: 10, EnergyJ: shareJ / 30})
+	}
+	w.runAll(4)
+}
+
+// Nation 0 gives back a loan that it never asked for, and the lender brings that deed up.
+func TestGivingBackAFalseLoanCostsNoneOfTheShareOnBoard(t *testing.T) {
+	w := newWorld(t)
+	hour, shareJ := w.start/hourS+1, w.charter.Share(0, 0).EnergyJ
+	w.falseLoan(&ledger.Give{Hour: hour, EnergyJ: shareJ}, 1)
+	back := w.give(0, &ledger.Give{Receiver: 2, Hour: hour, EnergyJ: shareJ, Back: true})
+	w.must(back.Err)
+	w.bringUp(2, w.accord.SignBody(w.keys.Nations[0], new(msg.Deed), back.Deed.Signed.Body))
+	w.order(0, &ledger.Request{NotBefore: hour * hourS, NotAfter: (hour + 1) * hourS, DurationS: 10, EnergyJ: shareJ})
+	w.runAll(3)
+}
+
+func TestAnOrderForAPlaceTakesAGiftOnlyWhenNoOtherSightingIsLeft(t *testing.T) {
+	w := newWorld(t)
+	hour := w.start/hourS + 1
+	gift, own := w.nations[2].Free(0, hour).Time[1], w.nations[0].Free(0, hour+1).Time[1]
+	w.falseLoan(&ledger.Give{Hour: hour, Time: []*msg.Span{{Start: gift.Start, End: gift.End}}}, 0)
+	submit := func(id string, ownQuota bool, seen ...escrow.Run) ledger.Result {
+		request := &ledger.Request{Id: id, Target: new(msg.Point), DurationS: 1, Acknowledge: ledger.Request_IN_TURN}
+		s := &ledger.Submit{Request: request, Partial: true, OwnQuota: ownQuota}
+		for _, run := range seen {
+			s.Sightings = append(s.Sightings, &ledger.Sighting{Start: run.Start, End: run.End})
+		}
+		return w.do(0, &ledger.Command{Does: &ledger.Command_Submit{Submit: s}})
+	}
+	if result := submit("more to come", true, gift); !result.Short {
+		t.Errorf("with sightings still to be looked at, it got %v", result)
+	}
+	if o := submit("both", false, gift, own).Order; o.GetStart() != own.Start {
+		t.Errorf("with a later sighting on its own seconds, it got %v", o)
+	}
+	if o := submit("only that", false, gift).Order; o.GetStart() != gift.Start {
+		t.Errorf("with no other sighting, it got %v", o)
+	}
+}

@@ -1,0 +1,40 @@
+# Bug 53: a partner could make another nation's orders expire
+
+## How it showed
+In four ways, each against orders within their owner's share.
+
+1. **Replies.** After a satellite's restart, a partner sent it rubbish in the owner's name, and the owner's orders were `missed`.
+2. **One segment** of commands for 72 hours each held a satellite for 8 s, and others' windows passed.
+3. **An unasked gift.** Orders were put on it, and its giver then showed the satellite another deed under that number, or was revoked. The scenario `revoke` lost 4 to 7 orders so.
+4. **Invented contacts.** Orders were granted on their strength, even after the partner's revocation.
+
+## Cause
+1. The satellite answers such rubbish with a report, and the owner replies. A station took 16 replies from each owner, and sent them in turn, behind the partner's long one. All were stale by then.
+2. Checking a command takes as long as its window is, and the satellite read its clock only between segments.
+3. An order took the first free seconds, whoever gave them. And a deed that passed a credit on was paid from its giver's share if the satellite's copy of that credit was smaller,
+   so merely giving back a false loan cost a nation its own quota.
+4. A ledger checked only a timetable's form.
+
+## Fix
+1. A reply that still waits gives way to its owner's next, and costs nothing. Those that only give the time go first, and have their own allowance (`station/replies.go`).
+2. The satellite starts due orders between the certificates, deeds and commands of a segment, since signatures alone can take most of a second. And it checks one segment's commands
+   for no more seconds than the horizon has.
+3. An order takes quota that a deed brought only if its whole range has no room on the nation's own (`ledger/own.go`). That needs no record of asks, and a deed's word that it is a loan counts for nothing.
+   A deed says how much of it comes out of its credits. If a book's credits are smaller, the deed falls, and that much is not taken from the share.
+4. The proposer checks a partner's timetables against the orbits. No new grant counts on a revoked nation's stations, though segments still go there for earlier grants.
+
+Two things remain, and are limits of their own. An order that doesn't fit its nation's share may rest on a liar's deed, asked for or not, which is bug 49.
+And a partner in good standing can publish a true pass and not keep it, as any station can drop what it carries.
+
+## Tests
+1. `TestAPartnerCannotKeepAnOwnersTimeFromASatellite`, `TestRepliesThatNeverWentUpCostTheirOwnerNothing`, `TestLongRepliesLeaveRoomForTheTime`.
+2. `TestAPartnersSegmentMakesNobodyElseMissAWindow`, `TestWindowsOpenOnTimeWhileASegmentIsChecked`, `TestASegmentIsCheckedForNoMoreSecondsThanThereAre`.
+3. `TestAnUnaskedGiftSpoilsNoOrderWithinTheCharterShare`, `TestUnaskedEnergySpoilsNoOrderWithinTheCharterShare`, `TestGivingBackAFalseLoanCostsNoneOfTheShareOnBoard`,
+   `TestAnOrderForAPlaceTakesAGiftOnlyWhenNoOtherSightingIsLeft`, `TestAnOrderForAPlaceLooksBeyondAnUnaskedGift`.
+4. `TestNoGrantCountsOnARevokedNationsContacts`, `TestAnInventedContactIsLeftOut`, `TestNoPlannedContactIsOutOfSight`.
+
+## Cost
+- An order with a wide range may run later than a gift or a loan would allow, and move its lane that far. Seconds that were lent and came back count as a partner's too.
+- An order that rests on a deed is searched for twice. One for a place, with more sightings than the first few, may take a second trip through Raft.
+- A revocation takes that nation's stations from new grants, so earliest windows can be later.
+- Deeds, and the commands `Submit` and `Hear`, have new fields, so the wire version rose.
