@@ -75,19 +75,19 @@ func (n *nation) submit(s *ledger.Submit, answer func(*ledger.Order)) {
 	case result.Short:
 		s.Again = true
 		shortfalls := n.ledger.Shortfalls(s.Request, s.Sightings)
-		if !n.allowance.Waiting(n.nowMs, n.view).WorthWaiting(shortfalls) {
+		if !n.view.WorthWaiting(shortfalls) {
 			n.submit(s, answer)
 			return
 		}
 		if len(n.waiting) == 0 {
-			n.after(max(n.allowance.WaitMs(n.nowMs), 1), n.round)
+			n.after(1, n.round)
 		}
 		n.shortfalls, n.waiting = append(n.shortfalls, shortfalls), append(n.waiting, func() { n.submit(s, answer) })
 	}
 }
 
 func (n *nation) round() {
-	round := lending.NewRound(n.allowance.Waiting(n.nowMs, n.view))
+	round := lending.NewRound(n.view)
 	for i, shortfalls := range n.shortfalls {
 		round.Add(shortfalls)
 		n.after(2*n.oneWayMs()+5, n.waiting[i])
@@ -119,14 +119,19 @@ func (n *nation) ask(asks map[int]*msg.Ask) {
 			continue
 		}
 		n.asks++
-		n.allowance.Sent(n.nowMs, lender.index, ask.Ahead)
+		if ask.Ahead {
+			n.allowance.Sent(n.nowMs, lender.index)
+		}
 		n.after(n.oneWayMs(), func() {
-			left := lender.allowance.Heard(n.nowMs, n.index, ask.Ahead)
+			left := math.MaxInt32
+			if ask.Ahead {
+				left = int(math.Floor(lender.allowance.Heard(n.nowMs, n.index)))
+			}
 			gifts, spent := lender.view.Answer(n.index, ask)
 			lender.give(gifts)
 			n.after(n.oneWayMs(), func() {
 				n.view.Memory.NoteSpent(n.now(), lender.index, ask, spent)
-				n.allowance.Told(n.nowMs, lender.index, ask.Ahead, int32(math.Floor(left)))
+				n.allowance.Told(n.nowMs, lender.index, int32(left))
 			})
 		})
 	}

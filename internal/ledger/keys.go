@@ -13,6 +13,7 @@ import (
 // prefix and a name. Package chain has the prefix 'f'.
 const (
 	lastDeedPrefix  = 'D' // mandate: the Signed deed that the nation published last under it
+	floorPrefix     = 'F' // hour, kind of satellite: FloorCount
 	actPrefix       = 'a' // number: Act
 	aboardPrefix    = 'b' // hour, satellite: DeedsHeld by the lane's boot
 	rulingPrefix    = 'c' // record: Certificate

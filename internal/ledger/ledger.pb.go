@@ -172,7 +172,7 @@ func (x Token_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Token_Role.Descriptor instead.
 func (Token_Role) EnumDescriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{19, 0}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{20, 0}
 }
 
 // A Batch is one entry of the Raft log.
@@ -1660,7 +1660,9 @@ type Give struct {
 	Seconds       int64                  `protobuf:"varint,6,opt,name=seconds,proto3" json:"seconds,omitempty"` // this many more, wherever the ledger can best spare them
 	EnergyJ       int64                  `protobuf:"varint,7,opt,name=energy_j,json=energyJ,proto3" json:"energy_j,omitempty"`
 	StorageMb     int64                  `protobuf:"varint,8,opt,name=storage_mb,json=storageMb,proto3" json:"storage_mb,omitempty"`
-	Back          bool                   `protobuf:"varint,9,opt,name=back,proto3" json:"back,omitempty"` // it returns a loan, which may take the nation below its reserve
+	Back          bool                   `protobuf:"varint,9,opt,name=back,proto3" json:"back,omitempty"`                             // it returns a loan, which may take the nation below its reserve
+	KeepFloor     bool                   `protobuf:"varint,10,opt,name=keep_floor,json=keepFloor,proto3" json:"keep_floor,omitempty"` // no person decided on it, so it must leave the nation its floor
+	Least         *Give                  `protobuf:"bytes,11,opt,name=least,proto3" json:"least,omitempty"`                           // what to give instead, if this would not
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1758,6 +1760,82 @@ func (x *Give) GetBack() bool {
 	return false
 }
 
+func (x *Give) GetKeepFloor() bool {
+	if x != nil {
+		return x.KeepFloor
+	}
+	return false
+}
+
+func (x *Give) GetLeast() *Give {
+	if x != nil {
+		return x.Least
+	}
+	return nil
+}
+
+// A FloorCount says how many orders of each typical length the nation has room for in one
+// hour, on all satellites of one kind.
+type FloorCount struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CountedAt     int64                  `protobuf:"varint,1,opt,name=counted_at,json=countedAt,proto3" json:"counted_at,omitempty"`
+	Kept          []int64                `protobuf:"varint,2,rep,packed,name=kept,proto3" json:"kept,omitempty"`   // on what it has kept of its share
+	Dealt         []int64                `protobuf:"varint,3,rep,packed,name=dealt,proto3" json:"dealt,omitempty"` // on all of its share
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FloorCount) Reset() {
+	*x = FloorCount{}
+	mi := &file_internal_ledger_ledger_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FloorCount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FloorCount) ProtoMessage() {}
+
+func (x *FloorCount) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_ledger_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FloorCount.ProtoReflect.Descriptor instead.
+func (*FloorCount) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *FloorCount) GetCountedAt() int64 {
+	if x != nil {
+		return x.CountedAt
+	}
+	return 0
+}
+
+func (x *FloorCount) GetKept() []int64 {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
+}
+
+func (x *FloorCount) GetDealt() []int64 {
+	if x != nil {
+		return x.Dealt
+	}
+	return nil
+}
+
 // Publish brings the signatures of deeds whose debits are committed.
 type Publish struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1768,7 +1846,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[16]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1780,7 +1858,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[16]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1793,7 +1871,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{16}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Publish) GetSignatures() []*Signature {
@@ -1813,7 +1891,7 @@ type Signature struct {
 
 func (x *Signature) Reset() {
 	*x = Signature{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[17]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1825,7 +1903,7 @@ func (x *Signature) String() string {
 func (*Signature) ProtoMessage() {}
 
 func (x *Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[17]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1838,7 +1916,7 @@ func (x *Signature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signature.ProtoReflect.Descriptor instead.
 func (*Signature) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{17}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Signature) GetDeed() uint64 {
@@ -1870,7 +1948,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[18]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1882,7 +1960,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[18]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1895,7 +1973,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{18}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Policy) GetReservePercent() int64 {
@@ -1939,7 +2017,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[19]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1951,7 +2029,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[19]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1964,7 +2042,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{19}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Token) GetName() string {
@@ -2017,7 +2095,7 @@ type Act struct {
 
 func (x *Act) Reset() {
 	*x = Act{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[20]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2029,7 +2107,7 @@ func (x *Act) String() string {
 func (*Act) ProtoMessage() {}
 
 func (x *Act) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[20]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2042,7 +2120,7 @@ func (x *Act) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Act.ProtoReflect.Descriptor instead.
 func (*Act) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{20}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Act) GetNumber() uint64 {
@@ -2125,7 +2203,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[21]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2137,7 +2215,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[21]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2150,7 +2228,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{21}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Totals) GetVersion() uint32 {
@@ -2376,7 +2454,7 @@ type LaneState struct {
 
 func (x *LaneState) Reset() {
 	*x = LaneState{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[22]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2388,7 +2466,7 @@ func (x *LaneState) String() string {
 func (*LaneState) ProtoMessage() {}
 
 func (x *LaneState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[22]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2401,7 +2479,7 @@ func (x *LaneState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneState.ProtoReflect.Descriptor instead.
 func (*LaneState) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{22}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LaneState) GetLastNumber() uint64 {
@@ -2485,7 +2563,7 @@ type Gift struct {
 
 func (x *Gift) Reset() {
 	*x = Gift{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[23]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2497,7 +2575,7 @@ func (x *Gift) String() string {
 func (*Gift) ProtoMessage() {}
 
 func (x *Gift) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[23]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2510,7 +2588,7 @@ func (x *Gift) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gift.ProtoReflect.Descriptor instead.
 func (*Gift) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{23}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Gift) GetGive() *Give {
@@ -2662,7 +2740,7 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\x05chunk\x18\x02 \x01(\v2\r.boreal.ChunkR\x05chunk\x12\x18\n" +
 	"\achecked\x18\x03 \x01(\bR\achecked\x12 \n" +
 	"\fout_of_sight\x18\t \x03(\x05R\n" +
-	"outOfSight\"\xee\x01\n" +
+	"outOfSight\"\xb8\x02\n" +
 	"\x04Give\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\breceiver\x18\x02 \x01(\x05R\breceiver\x12\x1c\n" +
@@ -2673,7 +2751,17 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\benergy_j\x18\a \x01(\x03R\aenergyJ\x12\x1d\n" +
 	"\n" +
 	"storage_mb\x18\b \x01(\x03R\tstorageMb\x12\x12\n" +
-	"\x04back\x18\t \x01(\bR\x04back\"C\n" +
+	"\x04back\x18\t \x01(\bR\x04back\x12\x1d\n" +
+	"\n" +
+	"keep_floor\x18\n" +
+	" \x01(\bR\tkeepFloor\x12)\n" +
+	"\x05least\x18\v \x01(\v2\x13.boreal.ledger.GiveR\x05least\"U\n" +
+	"\n" +
+	"FloorCount\x12\x1d\n" +
+	"\n" +
+	"counted_at\x18\x01 \x01(\x03R\tcountedAt\x12\x12\n" +
+	"\x04kept\x18\x02 \x03(\x03R\x04kept\x12\x14\n" +
+	"\x05dealt\x18\x03 \x03(\x03R\x05dealt\"C\n" +
 	"\aPublish\x128\n" +
 	"\n" +
 	"signatures\x18\x01 \x03(\v2\x18.boreal.ledger.SignatureR\n" +
@@ -2773,7 +2861,7 @@ func file_internal_ledger_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ledger_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_ledger_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_ledger_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_ledger_ledger_proto_goTypes = []any{
 	(Request_Acknowledge)(0), // 0: boreal.ledger.Request.Acknowledge
 	(Event_Kind)(0),          // 1: boreal.ledger.Event.Kind
@@ -2794,71 +2882,73 @@ var file_internal_ledger_ledger_proto_goTypes = []any{
 	(*Downlink)(nil),         // 16: boreal.ledger.Downlink
 	(*Hear)(nil),             // 17: boreal.ledger.Hear
 	(*Give)(nil),             // 18: boreal.ledger.Give
-	(*Publish)(nil),          // 19: boreal.ledger.Publish
-	(*Signature)(nil),        // 20: boreal.ledger.Signature
-	(*Policy)(nil),           // 21: boreal.ledger.Policy
-	(*Token)(nil),            // 22: boreal.ledger.Token
-	(*Act)(nil),              // 23: boreal.ledger.Act
-	(*Totals)(nil),           // 24: boreal.ledger.Totals
-	(*LaneState)(nil),        // 25: boreal.ledger.LaneState
-	(*Gift)(nil),             // 26: boreal.ledger.Gift
-	(*msg.Timetable)(nil),    // 27: boreal.Timetable
-	(*msg.Signed)(nil),       // 28: boreal.Signed
-	(*msg.Certificate)(nil),  // 29: boreal.Certificate
-	(*msg.Point)(nil),        // 30: boreal.Point
-	(msg.State)(0),           // 31: boreal.State
-	(msg.Reason)(0),          // 32: boreal.Reason
-	(*msg.Stretch)(nil),      // 33: boreal.Stretch
-	(*msg.Report)(nil),       // 34: boreal.Report
-	(*msg.Chunk)(nil),        // 35: boreal.Chunk
-	(*msg.Span)(nil),         // 36: boreal.Span
+	(*FloorCount)(nil),       // 19: boreal.ledger.FloorCount
+	(*Publish)(nil),          // 20: boreal.ledger.Publish
+	(*Signature)(nil),        // 21: boreal.ledger.Signature
+	(*Policy)(nil),           // 22: boreal.ledger.Policy
+	(*Token)(nil),            // 23: boreal.ledger.Token
+	(*Act)(nil),              // 24: boreal.ledger.Act
+	(*Totals)(nil),           // 25: boreal.ledger.Totals
+	(*LaneState)(nil),        // 26: boreal.ledger.LaneState
+	(*Gift)(nil),             // 27: boreal.ledger.Gift
+	(*msg.Timetable)(nil),    // 28: boreal.Timetable
+	(*msg.Signed)(nil),       // 29: boreal.Signed
+	(*msg.Certificate)(nil),  // 30: boreal.Certificate
+	(*msg.Point)(nil),        // 31: boreal.Point
+	(msg.State)(0),           // 32: boreal.State
+	(msg.Reason)(0),          // 33: boreal.Reason
+	(*msg.Stretch)(nil),      // 34: boreal.Stretch
+	(*msg.Report)(nil),       // 35: boreal.Report
+	(*msg.Chunk)(nil),        // 36: boreal.Chunk
+	(*msg.Span)(nil),         // 37: boreal.Span
 }
 var file_internal_ledger_ledger_proto_depIdxs = []int32{
 	4,  // 0: boreal.ledger.Batch.commands:type_name -> boreal.ledger.Command
 	7,  // 1: boreal.ledger.Command.submit:type_name -> boreal.ledger.Submit
 	14, // 2: boreal.ledger.Command.tick:type_name -> boreal.ledger.Tick
 	16, // 3: boreal.ledger.Command.downlink:type_name -> boreal.ledger.Downlink
-	27, // 4: boreal.ledger.Command.timetable:type_name -> boreal.Timetable
+	28, // 4: boreal.ledger.Command.timetable:type_name -> boreal.Timetable
 	17, // 5: boreal.ledger.Command.hear:type_name -> boreal.ledger.Hear
 	18, // 6: boreal.ledger.Command.give:type_name -> boreal.ledger.Give
-	19, // 7: boreal.ledger.Command.publish:type_name -> boreal.ledger.Publish
-	28, // 8: boreal.ledger.Command.vote:type_name -> boreal.Signed
-	28, // 9: boreal.ledger.Command.own_head:type_name -> boreal.Signed
-	21, // 10: boreal.ledger.Command.policy:type_name -> boreal.ledger.Policy
-	22, // 11: boreal.ledger.Command.add_token:type_name -> boreal.ledger.Token
-	29, // 12: boreal.ledger.Command.certificate:type_name -> boreal.Certificate
+	20, // 7: boreal.ledger.Command.publish:type_name -> boreal.ledger.Publish
+	29, // 8: boreal.ledger.Command.vote:type_name -> boreal.Signed
+	29, // 9: boreal.ledger.Command.own_head:type_name -> boreal.Signed
+	22, // 10: boreal.ledger.Command.policy:type_name -> boreal.ledger.Policy
+	23, // 11: boreal.ledger.Command.add_token:type_name -> boreal.ledger.Token
+	30, // 12: boreal.ledger.Command.certificate:type_name -> boreal.Certificate
 	5,  // 13: boreal.ledger.Command.set_time:type_name -> boreal.ledger.SetTime
 	8,  // 14: boreal.ledger.Command.resight:type_name -> boreal.ledger.Resight
-	30, // 15: boreal.ledger.Request.target:type_name -> boreal.Point
+	31, // 15: boreal.ledger.Request.target:type_name -> boreal.Point
 	0,  // 16: boreal.ledger.Request.acknowledge:type_name -> boreal.ledger.Request.Acknowledge
 	6,  // 17: boreal.ledger.Submit.request:type_name -> boreal.ledger.Request
 	9,  // 18: boreal.ledger.Submit.sightings:type_name -> boreal.ledger.Sighting
 	9,  // 19: boreal.ledger.Resight.sightings:type_name -> boreal.ledger.Sighting
 	6,  // 20: boreal.ledger.Order.request:type_name -> boreal.ledger.Request
-	31, // 21: boreal.ledger.Order.state:type_name -> boreal.State
-	32, // 22: boreal.ledger.Order.reason:type_name -> boreal.Reason
-	33, // 23: boreal.ledger.Order.epochs:type_name -> boreal.Stretch
+	32, // 21: boreal.ledger.Order.state:type_name -> boreal.State
+	33, // 22: boreal.ledger.Order.reason:type_name -> boreal.Reason
+	34, // 23: boreal.ledger.Order.epochs:type_name -> boreal.Stretch
 	12, // 24: boreal.ledger.Order.history:type_name -> boreal.ledger.Event
 	11, // 25: boreal.ledger.Order.advice:type_name -> boreal.ledger.Advice
 	9,  // 26: boreal.ledger.Order.sightings:type_name -> boreal.ledger.Sighting
 	1,  // 27: boreal.ledger.Event.kind:type_name -> boreal.ledger.Event.Kind
-	31, // 28: boreal.ledger.Event.state:type_name -> boreal.State
+	32, // 28: boreal.ledger.Event.state:type_name -> boreal.State
 	13, // 29: boreal.ledger.Event.pass:type_name -> boreal.ledger.Pass
 	15, // 30: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
-	34, // 31: boreal.ledger.Downlink.report:type_name -> boreal.Report
+	35, // 31: boreal.ledger.Downlink.report:type_name -> boreal.Report
 	13, // 32: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
-	35, // 33: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
-	36, // 34: boreal.ledger.Give.time:type_name -> boreal.Span
-	20, // 35: boreal.ledger.Publish.signatures:type_name -> boreal.ledger.Signature
-	2,  // 36: boreal.ledger.Token.role:type_name -> boreal.ledger.Token.Role
-	21, // 37: boreal.ledger.Totals.policy:type_name -> boreal.ledger.Policy
-	18, // 38: boreal.ledger.Gift.give:type_name -> boreal.ledger.Give
-	28, // 39: boreal.ledger.Gift.deed:type_name -> boreal.Signed
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	36, // 33: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
+	37, // 34: boreal.ledger.Give.time:type_name -> boreal.Span
+	18, // 35: boreal.ledger.Give.least:type_name -> boreal.ledger.Give
+	21, // 36: boreal.ledger.Publish.signatures:type_name -> boreal.ledger.Signature
+	2,  // 37: boreal.ledger.Token.role:type_name -> boreal.ledger.Token.Role
+	22, // 38: boreal.ledger.Totals.policy:type_name -> boreal.ledger.Policy
+	18, // 39: boreal.ledger.Gift.give:type_name -> boreal.ledger.Give
+	29, // 40: boreal.ledger.Gift.deed:type_name -> boreal.Signed
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_ledger_proto_init() }
@@ -2891,7 +2981,7 @@ func file_internal_ledger_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ledger_ledger_proto_rawDesc), len(file_internal_ledger_ledger_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

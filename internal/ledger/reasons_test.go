@@ -5,7 +5,6 @@ import (
 	"errors"
 	"testing"
 
-	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
 )
@@ -106,9 +105,6 @@ func TestAnOrdersReasonIsTrue(t *testing.T) {
 
 // The log is slow, so the next contact is too close. The later windows lack energy, which partners have.
 func TestAnOrderIsNotRefusedForQuotaThatNobodyIsAskedFor(t *testing.T) {
-	if knownbug.Open(t, 22, `finds nothing lacking`) {
-		return
-	}
 	w := newWorld(t)
 	w.now = w.start + hourS + 300 - w.charter.CutoffS - 6 // six seconds before a cutoff; the notice is five
 	w.tick(0)

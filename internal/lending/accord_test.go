@@ -1,6 +1,7 @@
 package lending_test
 
 import (
+	"errors"
 	"strconv"
 	"testing"
 	"time"
@@ -59,8 +60,11 @@ func newAccordOf(t testing.TB, nations int) *accord {
 	}
 	for i := range c.Nations {
 		for hour := a.now / escrow.HourS; hour <= a.slot.Hour; hour++ {
-			contact := &msg.Contact{Station: int32(i), Start: hour*escrow.HourS + 600, End: hour*escrow.HourS + 1200}
-			a.do(i, &ledger.Command{Does: &ledger.Command_Timetable{Timetable: &msg.Timetable{Hour: hour, Contacts: []*msg.Contact{contact}}}})
+			var contacts []*msg.Contact
+			for satellite := range int32(len(c.Satellites)) { // the floor counts only those that a nation can reach
+				contacts = append(contacts, &msg.Contact{Station: int32(i), Satellite: satellite, Start: hour*escrow.HourS + 600, End: hour*escrow.HourS + 1200})
+			}
+			a.do(i, &ledger.Command{Does: &ledger.Command_Timetable{Timetable: &msg.Timetable{Hour: hour, Contacts: contacts}}})
 		}
 	}
 	return a
@@ -70,7 +74,7 @@ func (a *accord) apply(i int, command *ledger.Command) ledger.Result {
 	n := a.nations[i]
 	outcome := n.Ledger.Apply(n.store, &ledger.Batch{Now: a.now, Commands: []*ledger.Command{command}})
 	n.Memory.Observe(outcome.Now, outcome.Demand)
-	if err := outcome.Results[0].Err; err != nil {
+	if err := outcome.Results[0].Err; err != nil && !errors.Is(err, ledger.ErrFloor) {
 		a.t.Fatal(err)
 	}
 	return outcome.Results[0]

@@ -6,18 +6,14 @@ import (
 	"accord.example/boreal/internal/charter"
 )
 
-// There is one allowance for asks that orders wait for, and one for asks ahead of need, so that
-// neither kind starves the other. Each has a rate in asks a wall second, and a store of asks saved
-// up for the start of a crisis.
-var (
-	waitingPace = pace{perS: 0.35, store: 90}
-	aheadPace   = pace{perS: 1.2, store: 40}
-)
+// aheadPace is a rate in asks a wall second, and a store of asks saved up for the start of a crisis.
+var aheadPace = pace{perS: 1.2, store: 40}
 
-// usualPartners is the Accord that those rates suit. A larger one gets more.
+// usualPartners is the Accord that that rate suits. A larger one gets more.
 const usualPartners = 6
 
-// An Allowance keeps a crisis from becoming a storm. It belongs to the lender: each
+// An Allowance rations the asks that are made ahead of need. Those that orders wait for are
+// merged, and never rationed. It belongs to the lender: each
 // hears so many asks a second from all its partners together, whatever the load and
 // however many are hungry. One borrower may have it all, and none can be left with
 // less than an equal part.
@@ -26,12 +22,7 @@ const usualPartners = 6
 // back by that. A replica both lends and borrows, so this type keeps both sides' counts.
 // It is safe for concurrent use.
 type Allowance struct {
-	mu             sync.Mutex
-	waiting, ahead *account
-}
-
-// An account counts one kind of ask.
-type account struct {
+	mu          sync.Mutex
 	whole, part pace // for all borrowers together, and what each is sure of
 
 	// As a lender:
@@ -40,7 +31,6 @@ type account struct {
 
 	// As a borrower, by lender:
 	left []bucket // as it last said
-	sent []bucket // as it would be if nobody else asked
 }
 
 type pace struct{ perS, store float64 }
@@ -71,46 +61,32 @@ func (b *bucket) draw(p pace, nowMs int64) float64 { return b.lower(p, nowMs, b.
 func NewAllowance(c *charter.Charter) *Allowance {
 	nations := len(c.Nations)
 	partners := float64(max(nations-1, 1))
-	open := func(p pace) *account {
-		p.perS *= max(1, partners/usualPartners)
-		return &account{
-			whole: p, part: pace{p.perS / partners, p.store / partners},
-			heardFrom: make([]bucket, nations), left: make([]bucket, nations), sent: make([]bucket, nations),
-		}
+	p := pace{aheadPace.perS * max(1, partners/usualPartners), aheadPace.store}
+	return &Allowance{
+		whole: p, part: pace{p.perS / partners, p.store / partners},
+		heardFrom: make([]bucket, nations), left: make([]bucket, nations),
 	}
-	return &Allowance{waiting: open(waitingPace), ahead: open(aheadPace)}
-}
-
-func (a *Allowance) account(ahead bool) *account {
-	if ahead {
-		return a.ahead
-	}
-	return a.waiting
 }
 
 // Heard counts a borrower's ask, and returns how many more it could send at once.
-func (a *Allowance) Heard(nowMs int64, borrower int, ahead bool) (left float64) {
+func (a *Allowance) Heard(nowMs int64, borrower int) (left float64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	k := a.account(ahead)
-	return max(k.heard.draw(k.whole, nowMs), k.heardFrom[borrower].draw(k.part, nowMs))
+	return max(a.heard.draw(a.whole, nowMs), a.heardFrom[borrower].draw(a.part, nowMs))
 }
 
 // Sent counts an ask of ours.
-func (a *Allowance) Sent(nowMs int64, lender int, ahead bool) {
+func (a *Allowance) Sent(nowMs int64, lender int) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	k := a.account(ahead)
-	k.left[lender].draw(k.whole, nowMs)
-	k.sent[lender].draw(k.whole, nowMs)
+	a.left[lender].draw(a.whole, nowMs)
 }
 
 // Told notes what a lender's Heard returned.
-func (a *Allowance) Told(nowMs int64, lender int, ahead bool, left int32) {
+func (a *Allowance) Told(nowMs int64, lender int, left int32) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	k := a.account(ahead)
-	k.left[lender].lower(k.whole, nowMs, float64(left))
+	a.left[lender].lower(a.whole, nowMs, float64(left))
 }
 
 // Ahead narrows a view to the lenders that may be asked ahead. It also reports whether
@@ -118,50 +94,15 @@ func (a *Allowance) Told(nowMs int64, lender int, ahead bool, left int32) {
 func (a *Allowance) Ahead(nowMs int64, v View) (narrowed View, plenty bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	k := a.ahead
-	open, aboveHalf := make([]bool, len(k.left)), 0.0
+	open, aboveHalf := make([]bool, len(a.left)), 0.0
 	for lender := range open {
-		level := k.left[lender].level(k.whole, nowMs)
+		level := a.left[lender].level(a.whole, nowMs)
 		open[lender] = level >= 1
 		if lender != v.Ledger.Nation() && v.Reachable(lender) {
-			aboveHalf += level - k.whole.store/2
+			aboveHalf += level - a.whole.store/2
 		}
 	}
 	return v.only(open), aboveHalf > 0
-}
-
-// Waiting narrows a view to the lenders that an order may wait for. It leaves out those whose
-// allowance other nations have used up: their quota is then in demand, and a quick refusal is
-// better than a long queue. It keeps one whose allowance we have used up ourselves, and the order
-// then waits for WaitMs.
-func (a *Allowance) Waiting(nowMs int64, v View) View {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	k := a.waiting
-	open := make([]bool, len(k.left))
-	for lender := range open {
-		open[lender] = k.left[lender].level(k.whole, nowMs) >= 1 || k.ours(nowMs, lender)
-	}
-	return v.only(open)
-}
-
-// WaitMs is how long the next round for waiting orders must be put off. A nation that
-// has worn out a lender by itself may still have a round every second.
-func (a *Allowance) WaitMs(nowMs int64) int64 {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	k, overdrawn := a.waiting, 0.0
-	for lender := range k.left {
-		if k.ours(nowMs, lender) {
-			overdrawn = max(overdrawn, -k.left[lender].level(k.whole, nowMs))
-		}
-	}
-	return int64(1000 * min(overdrawn/k.whole.perS, 1))
-}
-
-// ours reports whether we alone have used most of a lender's allowance.
-func (k *account) ours(nowMs int64, lender int) bool {
-	return k.sent[lender].level(k.whole, nowMs) < k.whole.store/2
 }
 
 func (v View) only(open []bool) View {

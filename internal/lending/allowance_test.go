@@ -20,8 +20,8 @@ func clamour(t *testing.T, borrowers []int, deaf int) map[int]int {
 		for _, i := range borrowers {
 			if view, _ := allowances[i].Ahead(nowMs, a.nations[i].View); view.Reachable(0) || i == deaf {
 				asks[i]++
-				allowances[i].Sent(nowMs, 0, true)
-				allowances[i].Told(nowMs, 0, true, int32(math.Floor(allowances[0].Heard(nowMs, i, true))))
+				allowances[i].Sent(nowMs, 0)
+				allowances[i].Told(nowMs, 0, int32(math.Floor(allowances[0].Heard(nowMs, i))))
 			}
 		}
 	}
@@ -43,21 +43,5 @@ func TestALenderHearsNoMoreFromSixHungryNationsThanFromOne(t *testing.T) {
 func TestANationThatIgnoresTheAllowanceLeavesOthersTheirPart(t *testing.T) {
 	if asks := clamour(t, []int{1, 2}, 1)[2]; asks < 90 {
 		t.Errorf("the honest nation got to ask %d times", asks)
-	}
-}
-
-func TestAnOrderQueuesForItsOwnNationsAsksButNotForOthers(t *testing.T) {
-	a := newAccord(t)
-	allowance := lending.NewAllowance(a.charter)
-	for range 100 {
-		allowance.Sent(0, 1, false)
-	}
-	allowance.Told(0, 2, false, 0)
-	view := allowance.Waiting(0, a.nations[0].View)
-	if waitMs := allowance.WaitMs(0); !view.Reachable(1) || waitMs != 1000 {
-		t.Errorf("a lender that we wore out: reachable %v, after %d ms", view.Reachable(1), waitMs)
-	}
-	if view.Reachable(2) || !allowance.Waiting(3000, a.nations[0].View).Reachable(2) {
-		t.Error("a lender that others wore out should be left alone for a moment")
 	}
 }

@@ -28,9 +28,6 @@ const (
 	turnSatellites = 997
 	// mostExpected bounds the work of one forecast. It is some hours' capacity.
 	mostExpected = 1024
-	// Demand is steady if it came in so many different minutes of the last steadyS.
-	steadyMinutes = 5
-	steadyS       = 600
 )
 
 // expect returns the orders to expect on a satellite in the next withinS, and when. The forecast is
@@ -105,28 +102,4 @@ func (m *Memory) rate(satellite int, now int64) float64 {
 		spanS = max(spanS, rateS)
 	}
 	return float64(n) / float64(max(spanS, 1))
-}
-
-// hourly is what an hour's orders would want, at the rate of the last few minutes. It is zero
-// unless orders for the same hours as d have been coming steadily. That keeps a plan from being
-// mistaken for a rate, whether it is sent all at once or hour by hour.
-func (m *Memory) hourly(now int64, d ledger.Demand) (seconds int64, budget charter.Budget) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	minutes := map[int64]bool{}
-	hours := escrow.Run{Start: escrow.Hour(d.Range.Start / escrow.HourS).Start, End: escrow.Hour((d.Range.End - 1) / escrow.HourS).End}
-	for _, s := range slices.Backward(m.recent[d.Satellite]) {
-		if s.at+steadyS <= now {
-			break
-		}
-		seconds, budget = seconds+s.DurationS, escrow.Plus(budget, s.Budget)
-		if s.Range.Clip(hours).Len() > 0 {
-			minutes[s.at/60] = true
-		}
-	}
-	if len(minutes) < steadyMinutes {
-		return 0, charter.Budget{}
-	}
-	const times = escrow.HourS / steadyS
-	return seconds * times, escrow.Scale(budget, times, 1)
 }

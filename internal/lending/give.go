@@ -1,8 +1,6 @@
 package lending
 
 import (
-	"slices"
-
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/ledger"
@@ -20,9 +18,8 @@ const (
 // Answer returns what to give for a partner's ask, which may be hostile, and the
 // indexes of the wants for which nothing more can then be spared.
 //
-// It is fair among borrowers because each asks only for its next quarter of an hour, and
-// because none can take what a lender expects to need, unless to have back what
-// it lent.
+// An order that waits gets all that is free, down to the reserve and the floor. A guess ranks below
+// the lender's own guesses, so an ask ahead can't take what the lender expects to need.
 func (v View) Answer(borrower int, ask *msg.Ask) (gifts []*ledger.Give, spent []int32) {
 	l := v.Ledger
 	self, c := l.Nation(), l.Charter()
@@ -32,28 +29,43 @@ func (v View) Answer(borrower int, ask *msg.Ask) (gifts []*ledger.Give, spent []
 			slot.Hour < l.Now()/escrow.HourS || slot.Hour > (l.Now()+c.HorizonS)/escrow.HourS {
 			continue
 		}
-		budget, more := v.budgetFor(slot, want, !ask.Ahead && v.hasLent(borrower, slot))
+		asked := escrow.NotNegative(charter.Budget{EnergyJ: want.EnergyJ, StorageMB: want.StorageMb})
+		needed := escrow.Bundle{Time: v.timeFor(slot, want.Time)}
+		if !ask.Ahead {
+			needed.Budget = escrow.Least(asked, v.lendableBudget(self, slot))
+		}
+		budget, more := v.budgetFor(slot, asked, want.LastCall, needed.Budget)
 		if !more {
 			spent = append(spent, int32(i))
 		}
-		gift := escrow.Bundle{Time: v.timeFor(slot, want.Time), Budget: budget}
-		if !gift.Empty() {
-			gifts = append(gifts, give(borrower, slot, gift))
+		whole := escrow.Bundle{Time: v.timeFor(slot, want.Margin), Budget: budget}
+		for _, run := range needed.Time {
+			whole.Time.Add(run)
 		}
+		if whole.Empty() {
+			continue
+		}
+		gift := give(borrower, slot, whole)
+		if !ask.Ahead && !needed.Empty() && (needed.Budget != whole.Budget || needed.Time.Len() < whole.Time.Len()) {
+			gift.Least = give(borrower, slot, needed)
+		}
+		gifts = append(gifts, gift)
 	}
 	return gifts, spent
 }
 
-// Owes reports whether an honest lender must have given something for an ask, since it did not say
-// that it had run out of all that was wanted. The borrower passes over one that gave nothing all
-// the same.
-func Owes(ask *msg.Ask, spent []int32) bool {
-	for i, want := range ask.Wants {
-		if (want.EnergyJ > 0 || want.StorageMb > 0) && !want.LastCall && !slices.Contains(spent, int32(i)) {
-			return true
+// WantsOf returns the indexes of the wants of an ask that some gifts were for.
+func WantsOf(ask *msg.Ask, gifts []*ledger.Give) (wants []int32) {
+	slots := map[escrow.Slot]bool{}
+	for _, gift := range gifts {
+		slots[escrow.Slot{Satellite: int(gift.Satellite), Hour: gift.Hour}] = true
+	}
+	for i, want := range ask.Wants[:min(len(ask.Wants), MaxWants)] {
+		if slots[slotOf(want)] {
+			wants = append(wants, int32(i))
 		}
 	}
-	return false
+	return wants
 }
 
 // LastGiven is the number of the nation's newest deed to a borrower in any hour of an ask, or 0.
@@ -70,17 +82,15 @@ func (v View) LastGiven(borrower int, ask *msg.Ask) (last uint64) {
 
 // budgetFor returns the energy and storage to give for a want, and whether the lender has more to
 // spare. It gives both even if only one was asked for, since orders need both. A last call gets the
-// cushion too. A borrower that is owed, having lent in this slot itself, also gets what we meant to
-// keep for our own orders.
-func (v View) budgetFor(slot escrow.Slot, want *msg.Want, owed bool) (gift charter.Budget, more bool) {
-	asked := escrow.NotNegative(charter.Budget{EnergyJ: want.EnergyJ, StorageMB: want.StorageMb})
+// cushion too. What waiting orders need is given in any case.
+func (v View) budgetFor(slot escrow.Slot, asked charter.Budget, lastCall bool, needed charter.Budget) (gift charter.Budget, more bool) {
 	if asked == (charter.Budget{}) {
 		return gift, true
 	}
 	self := v.Ledger.Nation()
 	spare, lendable := v.spareBudget(self, slot), v.lendableBudget(self, slot)
-	if want.LastCall {
-		gift = escrow.Excess(lendable, v.ownNeed(slot, imminentS))
+	if lastCall {
+		gift = escrow.Most(needed, escrow.Excess(lendable, v.ownNeed(slot, imminentS)))
 		return gift, gift == lendable
 	}
 	surplus := escrow.Least(spare, escrow.Excess(lendable, v.ownNeed(slot, keepS)))
@@ -88,9 +98,7 @@ func (v View) budgetFor(slot escrow.Slot, want *msg.Want, owed bool) (gift chart
 		lot := escrow.Scale(v.Ledger.Charter().Share(slot.Satellite, self), 1, lotsPerShare)
 		gift = escrow.Least(surplus, escrow.Most(asked, lot))
 	}
-	if owed {
-		gift = escrow.Most(gift, escrow.Least(spare, asked))
-	}
+	gift = escrow.Most(gift, needed)
 	left := escrow.Minus(surplus, gift)
 	return gift, (asked.EnergyJ == 0 || left.EnergyJ > 0) && (asked.StorageMB == 0 || left.StorageMB > 0)
 }
@@ -120,7 +128,7 @@ func (v View) timeFor(slot escrow.Slot, asked []*msg.Span) escrow.Runs {
 func give(receiver int, slot escrow.Slot, gift escrow.Bundle) *ledger.Give {
 	return &ledger.Give{
 		Receiver: int32(receiver), Satellite: int32(slot.Satellite), Hour: slot.Hour,
-		Time: spans(gift.Time), EnergyJ: gift.Budget.EnergyJ, StorageMb: gift.Budget.StorageMB,
+		Time: spans(gift.Time), EnergyJ: gift.Budget.EnergyJ, StorageMb: gift.Budget.StorageMB, KeepFloor: true,
 	}
 }
 

@@ -2,10 +2,12 @@
 //
 // Quota should be there before the order is, so a nation asks ahead for what its
 // forecast lacks (forecast.go, ahead.go). An order that is short all the same waits
-// for a round of asks, unless nobody could lend (round.go). Lenders keep what they
-// expect to need, and a cushion until the borrower's last call (give.go). Borrowers
-// fill the cushions again, and return what goes unused (back.go). However many are
-// hungry, a lender hears only so many asks (allowance.go).
+// for a round of asks, unless nobody could lend (round.go), and turns to other lenders
+// if one declines (declined.go). It may have all that a lender has free, down to the
+// ledger's floor. Against a guess, lenders keep what they expect to need, and a cushion
+// until the borrower's last call (give.go). Borrowers fill the cushions again, and return
+// what goes unused (back.go). However many are hungry, a lender hears only so many
+// guesses (allowance.go).
 //
 // Nothing here can break a promise: the ledger gives only what is free, whatever
 // this package says. A wrong guess costs a refusal or a wait. The package has no
@@ -43,13 +45,8 @@ type View struct {
 	Memory *Memory
 	// Reachable reports whether an ask would get to a partner.
 	Reachable func(nation int) bool
-}
-
-// Without narrows a view to all but some partners.
-func (v View) Without(partners []int) View {
-	reachable := v.Reachable
-	v.Reachable = func(nation int) bool { return !slices.Contains(partners, nation) && reachable(nation) }
-	return v
+	// Declined, if set, is left out of what partners seem to have.
+	Declined *Declined
 }
 
 // lends reports whether one nation would lend to another on a satellite.

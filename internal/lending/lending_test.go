@@ -108,15 +108,16 @@ func TestOneOrderLongerThanABlockBringsTheSecondsForTheNext(t *testing.T) {
 	}
 }
 
-func TestLendersLeaveEachOthersCushionsAlone(t *testing.T) {
+func TestAWaitingOrderTakesJustWhatItNeedsOfACushion(t *testing.T) {
 	a := newAccord(t)
 	for lender := 1; lender < len(a.nations); lender++ {
 		keptJ := map[int]int64{2: 2000}[lender]
 		a.give(lender, []*ledger.Give{{Hour: a.slot.Hour, EnergyJ: shareJ - keptJ}})
 	}
 	a.submit(0, a.request(1, a.freeJ(0)))
-	if asks := a.asksFor(1, a.request(5, 1000)); asks != nil {
-		t.Errorf("a lender asked %v", asks)
+	r := a.request(5, 1000)
+	if a.deliver(1, a.asksFor(1, r)); !a.submit(1, r) || a.freeJ(2) != 1000 {
+		t.Errorf("a lender's order should have had half of another's 2000 J, which has %d J left", a.freeJ(2))
 	}
 	if a.asksFor(0, a.request(5, 1000)) == nil {
 		t.Error("the hungry nation left them too")
@@ -242,7 +243,7 @@ func TestTopUpsDoNotGoToAndFroForEver(t *testing.T) {
 	}
 }
 
-func TestAnOrderWaitsAfterAHeapOfOrdersButNotInAFlood(t *testing.T) {
+func TestAnOrderWaitsForIdleQuotaEvenInAFlood(t *testing.T) {
 	a := newAccord(t)
 	worthWaiting := func() bool {
 		return a.nations[0].WorthWaiting(a.nations[0].Ledger.Shortfalls(a.request(5, 1000), nil))
@@ -257,8 +258,8 @@ func TestAnOrderWaitsAfterAHeapOfOrdersButNotInAFlood(t *testing.T) {
 		a.submit(0, a.request(5, 1000))
 		a.wait(5)
 	}
-	if worthWaiting() {
-		t.Error("it would wait, with orders coming three times as fast as the satellite can run them")
+	if !worthWaiting() {
+		t.Error("it would be refused beside idle partners, because orders come faster than the satellite can run them")
 	}
 }
 

@@ -15,7 +15,7 @@ const (
 	remembered = 256
 	// staleS is the age at which an order says nothing about the next ones.
 	staleS = escrow.HourS
-	// spentS is how long a lender that has no more to spare is left in peace.
+	// spentS is how long a lender that has no more to spare is not asked ahead.
 	spentS = 20 * 60
 )
 

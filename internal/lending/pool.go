@@ -10,7 +10,7 @@ import (
 // A pool is what a round can still have of one slot, by nation.
 type pool struct {
 	budgets  []charter.Budget
-	cushions []charter.Budget // besides, on a last call
+	cushions []charter.Budget // besides, for a last call or an order that waits
 	// Seconds cost more to work out, and partners' are seldom needed.
 	times  []escrow.Runs
 	pooled bool        // whether times has the partners' yet
@@ -26,10 +26,11 @@ func (r *Round) pool(slot escrow.Slot) *pool {
 	p := &pool{budgets: make([]charter.Budget, nations), cushions: make([]charter.Budget, nations)}
 	p.budgets[r.self] = v.freeBudget(r.self, slot)
 	for partner := range nations {
-		if !r.willing(partner, slot) {
+		if !r.willing(partner, slot) || v.Declined.of(partner, slot).budget {
 			continue
 		}
-		// What a partner has said does not stop an order that waits from having back what we lent.
+		// A partner that says it needs its quota is not asked ahead, and is the last that a waiting order
+		// turns to, unless to have back what we lent.
 		said := v.Memory.said(v.Ledger.Now(), partner, slot)
 		if said == noLack || !r.ahead && v.hasLent(r.self, slot) {
 			p.budgets[partner] = v.spareBudget(partner, slot)
@@ -39,7 +40,7 @@ func (r *Round) pool(slot escrow.Slot) *pool {
 				p.budgets[partner] = escrow.Least(p.budgets[partner], escrow.Excess(v.freeBudget(partner, slot), inHand))
 			}
 		}
-		if said != noCushion && !v.hasBorrowed(partner, slot) {
+		if !r.ahead || said != noCushion && !v.hasBorrowed(partner, slot) {
 			p.cushions[partner] = escrow.Excess(v.lendableBudget(partner, slot), p.budgets[partner])
 		}
 	}
@@ -55,7 +56,7 @@ func (r *Round) pool(slot escrow.Slot) *pool {
 func (r *Round) willing(partner int, slot escrow.Slot) bool {
 	v := r.view
 	return v.lends(partner, r.self, slot.Satellite) && v.Reachable(partner) && !v.Ledger.Opposes(partner, slot.Satellite) &&
-		!(r.ahead && v.hasBorrowed(partner, slot))
+		!v.Declined.of(partner, slot).all && !(r.ahead && v.hasBorrowed(partner, slot))
 }
 
 // own returns the nation's own free seconds of a slot.
@@ -75,7 +76,7 @@ func (r *Round) anyones(slot escrow.Slot) escrow.Runs {
 		p.pooled, p.all = true, slices.Clone(own)
 		for nation := range p.times {
 			if r.willing(nation, slot) {
-				p.times[nation] = r.view.spareTime(nation, slot)
+				p.times[nation] = r.view.spareTime(nation, slot).Minus(r.view.Declined.of(nation, slot).time)
 				for _, run := range p.times[nation] {
 					p.all.Add(run)
 				}

@@ -43,6 +43,7 @@ type Round struct {
 
 type want struct {
 	escrow.Bundle
+	margin   escrow.Runs
 	lastCall bool
 }
 
@@ -50,18 +51,12 @@ type want struct {
 func NewRound(v View) *Round { return &Round{view: v, self: v.Ledger.Nation()} }
 
 // WorthWaiting reports whether an order should wait for a round of asks: whether
-// anyone reachable could make up one of its shortfalls, on a satellite that the
-// nation has not swamped.
+// anyone reachable could make up one of its shortfalls.
 func (v View) WorthWaiting(shortfalls []ledger.Demand) bool {
-	return slices.ContainsFunc(shortfalls, func(d ledger.Demand) bool { return !v.swamped(d) }) && NewRound(v).Add(shortfalls)
-}
-
-// swamped reports whether the nation's own orders keep wanting more than the whole satellite has.
-// Asking ahead then already brings all the quota that there is, and some order will use it. Making
-// this order wait for a loan would gain nothing.
-func (v View) swamped(d ledger.Demand) bool {
-	seconds, budget := v.Memory.hourly(v.Ledger.Now(), d)
-	return seconds > escrow.HourS || !escrow.Covers(v.capacity(d.Satellite), budget)
+	return slices.ContainsFunc(shortfalls, func(d ledger.Demand) bool {
+		r := NewRound(v)
+		return r.book(d, true) && r.helped > 0
+	})
 }
 
 // Add finds lenders for one order, in the first of its shortfalls that can be
@@ -99,13 +94,7 @@ func (r *Round) affords(slot escrow.Slot, need charter.Budget, imminent bool) bo
 	if escrow.Covers(spare, need) {
 		return true
 	}
-	if !imminent || !escrow.Covers(escrow.Plus(spare, sum(p.cushions)), need) {
-		return false
-	}
-	// A small order of a nation that has itself lent in this slot gets no cushion. If lenders
-	// took each other's cushions, an order at a time, no more would be served and more would wait.
-	small := escrow.Covers(escrow.Scale(r.view.cushion(r.self, slot.Satellite), 2, 1), need)
-	return r.ahead || !small || !r.view.hasLent(r.self, slot)
+	return imminent && escrow.Covers(escrow.Plus(spare, sum(p.cushions)), need)
 }
 
 // betterNextHour reports whether an order lacks seconds only because it would start
@@ -169,8 +158,11 @@ func (r *Round) takeTime(slot escrow.Slot, window escrow.Run) {
 	for nation := range p.times {
 		if nation != r.self && (len(holders) >= manyHolders || slices.Contains(holders, nation)) {
 			r.seconds += p.times[nation].Within(window).Len()
-			for _, run := range p.times[nation].Within(around) {
+			for _, run := range p.times[nation].Within(window) {
 				r.want(nation, slot).Time.Add(run)
+			}
+			for _, run := range p.times[nation].Within(around) {
+				r.want(nation, slot).margin.Add(run)
 			}
 		}
 		p.times[nation].Remove(window)
@@ -185,7 +177,9 @@ func (r *Round) takeBudget(slot escrow.Slot, need charter.Budget) {
 		lender := r.richest(slot, p.cushions, lacking)
 		lacking = escrow.Excess(lacking, p.cushions[lender])
 		p.budgets[lender], p.cushions[lender] = escrow.Plus(p.budgets[lender], p.cushions[lender]), charter.Budget{}
-		r.want(lender, slot).lastCall, r.lastCall = true, true
+		if r.ahead { // an order that waits takes only what it needs, or lenders would take whole cushions from each other
+			r.want(lender, slot).lastCall, r.lastCall = true, true
+		}
 	}
 	for nation := r.self; need != (charter.Budget{}); nation = r.nextLender(slot, need) {
 		taken := escrow.Least(need, p.budgets[nation])
@@ -249,15 +243,15 @@ func (r *Round) want(lender int, slot escrow.Slot) *want {
 	return r.wants[lender][slot]
 }
 
-// Asks returns what to send to each lender.
+// Asks returns what to send to each lender. One with more than MaxWants must be sent in parts.
 func (r *Round) Asks() map[int]*msg.Ask {
 	asks := map[int]*msg.Ask{}
 	for lender, wants := range r.wants {
 		ask := &msg.Ask{Ahead: r.ahead}
-		for _, slot := range slices.SortedFunc(maps.Keys(wants), escrow.Slot.Compare)[:min(len(wants), MaxWants)] {
+		for _, slot := range slices.SortedFunc(maps.Keys(wants), escrow.Slot.Compare) {
 			want := wants[slot]
 			ask.Wants = append(ask.Wants, &msg.Want{
-				Satellite: int32(slot.Satellite), Hour: slot.Hour, Time: spans(want.Time),
+				Satellite: int32(slot.Satellite), Hour: slot.Hour, Time: spans(want.Time), Margin: spans(want.margin.Minus(want.Time)),
 				EnergyJ: want.Budget.EnergyJ, StorageMb: want.Budget.StorageMB, LastCall: want.lastCall,
 			})
 		}

@@ -1568,6 +1568,7 @@ type Want struct {
 	EnergyJ       int64                  `protobuf:"varint,4,opt,name=energy_j,json=energyJ,proto3" json:"energy_j,omitempty"`
 	StorageMb     int64                  `protobuf:"varint,5,opt,name=storage_mb,json=storageMb,proto3" json:"storage_mb,omitempty"`
 	LastCall      bool                   `protobuf:"varint,6,opt,name=last_call,json=lastCall,proto3" json:"last_call,omitempty"` // nobody has more than a cushion left, and the nation is about to run out
+	Margin        []*Span                `protobuf:"bytes,7,rep,name=margin,proto3" json:"margin,omitempty"`                      // seconds that would be welcome too, though no order waits for them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1642,6 +1643,13 @@ func (x *Want) GetLastCall() bool {
 		return x.LastCall
 	}
 	return false
+}
+
+func (x *Want) GetMargin() []*Span {
+	if x != nil {
+		return x.Margin
+	}
+	return nil
 }
 
 // A Span is the seconds from start up to, but without, end.
@@ -1807,7 +1815,7 @@ const file_internal_msg_authority_proto_rawDesc = "" +
 	"\bprevious\x18\x04 \x01(\fR\bprevious\"?\n" +
 	"\x03Ask\x12\"\n" +
 	"\x05wants\x18\x01 \x03(\v2\f.boreal.WantR\x05wants\x12\x14\n" +
-	"\x05ahead\x18\x02 \x01(\bR\x05ahead\"\xb1\x01\n" +
+	"\x05ahead\x18\x02 \x01(\bR\x05ahead\"\xd7\x01\n" +
 	"\x04Want\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x12\n" +
 	"\x04hour\x18\x02 \x01(\x03R\x04hour\x12 \n" +
@@ -1815,7 +1823,8 @@ const file_internal_msg_authority_proto_rawDesc = "" +
 	"\benergy_j\x18\x04 \x01(\x03R\aenergyJ\x12\x1d\n" +
 	"\n" +
 	"storage_mb\x18\x05 \x01(\x03R\tstorageMb\x12\x1b\n" +
-	"\tlast_call\x18\x06 \x01(\bR\blastCall\".\n" +
+	"\tlast_call\x18\x06 \x01(\bR\blastCall\x12$\n" +
+	"\x06margin\x18\a \x03(\v2\f.boreal.SpanR\x06margin\".\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end*\x8f\x01\n" +
@@ -1904,11 +1913,12 @@ var file_internal_msg_authority_proto_depIdxs = []int32{
 	4,  // 20: boreal.Chunk.head:type_name -> boreal.Signed
 	21, // 21: boreal.Ask.wants:type_name -> boreal.Want
 	22, // 22: boreal.Want.time:type_name -> boreal.Span
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	22, // 23: boreal.Want.margin:type_name -> boreal.Span
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_msg_authority_proto_init() }

@@ -190,9 +190,10 @@ type Taken struct {
 	// The last deed that the ask led to, or else the last to this borrower in its
 	// hours, if any. Nothing more is coming for it.
 	LastDeed      uint64  `protobuf:"varint,1,opt,name=last_deed,json=lastDeed,proto3" json:"last_deed,omitempty"`
-	Spent         []int32 `protobuf:"varint,2,rep,packed,name=spent,proto3" json:"spent,omitempty"`                  // the wants, by index, for whose hours it has no more to spare
-	AsksLeft      int32   `protobuf:"zigzag32,3,opt,name=asks_left,json=asksLeft,proto3" json:"asks_left,omitempty"` // how many more asks of this kind the caller may send at once
-	Leader        int32   `protobuf:"zigzag32,4,opt,name=leader,proto3" json:"leader,omitempty"`                     // the replica to ask next time, or -1
+	Spent         []int32 `protobuf:"varint,2,rep,packed,name=spent,proto3" json:"spent,omitempty"`                    // the wants, by index, for whose hours it has no more to spare
+	AsksLeft      int32   `protobuf:"zigzag32,3,opt,name=asks_left,json=asksLeft,proto3" json:"asks_left,omitempty"`   // how many more asks ahead of need the caller may send at once
+	Leader        int32   `protobuf:"zigzag32,4,opt,name=leader,proto3" json:"leader,omitempty"`                       // the replica to ask next time, or -1
+	AtFloor       []int32 `protobuf:"varint,5,rep,packed,name=at_floor,json=atFloor,proto3" json:"at_floor,omitempty"` // the wants, by index, that would take it below its floor
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -253,6 +254,13 @@ func (x *Taken) GetLeader() int32 {
 		return x.Leader
 	}
 	return 0
+}
+
+func (x *Taken) GetAtFloor() []int32 {
+	if x != nil {
+		return x.AtFloor
+	}
+	return nil
 }
 
 type ToStation struct {
@@ -1318,12 +1326,13 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12\"\n" +
 	"\x04head\x18\x04 \x01(\v2\x0e.boreal.SignedR\x04head\x12-\n" +
 	"\n" +
-	"other_head\x18\x05 \x01(\v2\x0e.boreal.SignedR\totherHead\"o\n" +
+	"other_head\x18\x05 \x01(\v2\x0e.boreal.SignedR\totherHead\"\x8a\x01\n" +
 	"\x05Taken\x12\x1b\n" +
 	"\tlast_deed\x18\x01 \x01(\x04R\blastDeed\x12\x14\n" +
 	"\x05spent\x18\x02 \x03(\x05R\x05spent\x12\x1b\n" +
 	"\tasks_left\x18\x03 \x01(\x11R\basksLeft\x12\x16\n" +
-	"\x06leader\x18\x04 \x01(\x11R\x06leader\"\xc5\x01\n" +
+	"\x06leader\x18\x04 \x01(\x11R\x06leader\x12\x19\n" +
+	"\bat_floor\x18\x05 \x03(\x05R\aatFloor\"\xc5\x01\n" +
 	"\tToStation\x121\n" +
 	"\ttimetable\x18\x01 \x01(\v2\x11.boreal.TimetableH\x00R\ttimetable\x120\n" +
 	"\abooking\x18\x02 \x01(\v2\x14.boreal.wire.BookingH\x00R\abooking\x12*\n" +

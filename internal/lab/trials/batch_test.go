@@ -62,8 +62,8 @@ func TestABatchIsDecidedInTurn(t *testing.T) {
 func TestALoanIsSoughtFirstForTheOrderThatComesFirstInItsBatch(t *testing.T) {
 	tr := start(t, launch.Config{Speed: 1, Size: charter.Size{Replicas: 1, Stations: 6, Satellites: 8}})
 	tr.awaitPartners()
-	hour := tr.hour(5)
 	for satellite := range tr.accord.Charter.Satellites {
+		hour := tr.hour(5 + satellite) // in one hour, the lenders would come to their floors
 		shareJ := tr.accord.Charter.Share(satellite, 0).EnergyJ
 		batch := []client.Request{during(fmt.Sprint("first", satellite), hour, shareJ*5/2), during(fmt.Sprint("second", satellite), hour, shareJ*11/10)}
 		batch[0].Satellite, batch[1].Satellite = &satellite, &satellite

@@ -11,7 +11,6 @@ import (
 
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/links"
 	"accord.example/boreal/internal/msg"
@@ -21,9 +20,6 @@ import (
 // Every order is for seconds that an idle partner holds, and nobody else wants.
 func TestOrdersAreNotRefusedForQuotaThatAnIdlePartnerHolds(t *testing.T) {
 	long(t)
-	if knownbug.Open(t, 21, `orders were refused for seconds that an idle`) {
-		return
-	}
 	const satellites, ordersEach = 24, 120
 	tr := start(t, launch.Config{Speed: 1, Size: charter.Size{Nations: 7, Replicas: 1, Satellites: satellites}, SatellitesPerProcess: satellites})
 	tr.awaitPartners()
@@ -51,12 +47,78 @@ func TestOrdersAreNotRefusedForQuotaThatAnIdlePartnerHolds(t *testing.T) {
 	}
 }
 
+// Nation 1 is as rich as nation 2 on the satellite that is wanted, but has given the others away.
+func TestAnOrderTurnsToAnotherLenderWhenOneIsAtItsFloor(t *testing.T) {
+	const satellites = 4
+	tr := start(t, launch.Config{Speed: 1, Size: charter.Size{Replicas: 1, Satellites: satellites}})
+	hour := tr.hour(10)
+	for satellite := 1; satellite < satellites; satellite++ {
+		gift := client.Gift{ID: fmt.Sprint(satellite), Receiver: 2, Satellite: satellite, Hour: hour}
+		gift.EnergyJ = tr.accord.Charter.Share(satellite, 1).EnergyJ
+		tr.give(1, gift)
+	}
+	tr.awaitPartners()
+	tr.granted(0, during("first", hour, tr.shareJ()*2))
+	tr.denied(0, during("second", hour, tr.shareJ()/2), client.Refused, "no_energy")
+	if keptJ := tr.held(1, 1, hour).EnergyJ; keptJ != tr.shareJ() {
+		t.Errorf("the nation at its floor kept %d of %d J", keptJ, tr.shareJ())
+	}
+}
+
+// Desks at every replica take each other's loans. Together they need nearly all the energy of each hour.
+func TestOrdersThatRaceForLoansAllGetThem(t *testing.T) {
+	const desks, hours = 9, 8
+	tr := start(t, launch.Config{Speed: 1, Size: charter.Size{Satellites: 4}, Links: links.Conditions{RTT: 40 * time.Millisecond}})
+	tr.awaitPartners()
+	first := tr.hour(10)
+	var racing sync.WaitGroup
+	for desk := range desks {
+		replica := tr.replica(0, desk%3)
+		racing.Go(func() {
+			for hour := range time.Duration(hours) {
+				request, order := during(fmt.Sprint(desk, "-", int(hour)), first.Add(2*hour*time.Hour), 3*tr.shareJ()/(desks+1)), client.Order{}
+				for ctx, err := tr.ctx(), context.Canceled; err != nil && ctx.Err() == nil; {
+					order, err = replica.Submit(ctx, request)
+				}
+				if order.Window == nil {
+					t.Errorf("order %s is %s %s", request.ID, order.State, order.Reason)
+				}
+			}
+		})
+	}
+	racing.Wait()
+}
+
+// The lender is at its floor, which the mirror can't show, so every order must ask.
+func TestAFloodOfOrdersThatMustAskMakesNoStorm(t *testing.T) {
+	long(t)
+	const desks, ordersEach = 40, 25
+	tr := start(t, launch.Config{Speed: 1, Size: charter.Size{Nations: 2, Replicas: 1}})
+	tr.awaitPartners()
+	hour, began := tr.hour(10), time.Now()
+	var flood sync.WaitGroup
+	for desk := range desks {
+		flood.Go(func() {
+			for i := range ordersEach {
+				if _, err := tr.desks[0].Submit(tr.ctx(), during(fmt.Sprint(desk, "-", i), hour, tr.shareJ()*19/10)); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	tr.granted(1, during("own", hour, 1))
+	flood.Wait()
+	status, err := tr.desks[0].Status(tr.ctx())
+	tr.must(err)
+	// That is the rounds' pace and store, and the allowance's, with room for asks that are sent again.
+	if most := 60 + 25*time.Since(began).Seconds(); status.AsksSent == 0 || float64(status.AsksSent) > most {
+		t.Errorf("%d orders made %d asks, want 1 to %.0f", desks*ordersEach, status.AsksSent, most)
+	}
+}
+
 // A partner asks for all that there is. The lender is then cut off, and has granted nothing yet.
 func TestABorrowerLeavesALenderAShareToTask(t *testing.T) {
 	long(t)
-	if knownbug.Open(t, 51, `the lender can place nothing`) {
-		return
-	}
 	const borrower, satellites = 1, 6
 	tr := start(t, launch.Config{Speed: 1, Size: charter.Size{Nations: 2, Replicas: 1, Satellites: satellites}, SatellitesPerProcess: satellites})
 	tr.awaitPartners()

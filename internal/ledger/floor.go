@@ -1,0 +1,158 @@
+package ledger
+
+import (
+	"errors"
+
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/msg"
+)
+
+// The floor is what a lender keeps so that it can work alone, whatever borrowers ask. In each hour it keeps room for a
+// part of the typical orders that its share would hold, on the imagers together and on the relays together.
+//
+// It is counted in orders, since scraps of seconds, or energy without seconds, are of no use. It is counted across the
+// fleet, so that a crisis can still have all of one satellite. The nation's own orders count as room, since they use it.
+
+const (
+	// The part kept is 1/nearFloor, or 1/farFloor of an hour that is more than farS away.
+	nearFloor, farFloor = 4, 2
+	farS                = 6 * escrow.HourS
+	// Counting visits every satellite, so a count is saved, and lowered by each loan, until it is recountS old.
+	recountS = 120
+)
+
+// ErrFloor means that a loan would take the nation below its floor.
+var ErrFloor = errors.New("the nation would keep too little of that hour across the fleet")
+
+// typical has the lengths of everyday orders for each kind of satellite, and their cost a second. Each length has
+// its own count, since a borrower could cut the runs so that just one length no longer fits.
+var typical = map[charter.Kind]struct {
+	shortestS, longestS int64
+	perS                charter.Budget
+}{
+	charter.Imaging: {2, 8, charter.Budget{EnergyJ: 200, StorageMB: 100}},
+	charter.Relay:   {10, 60, charter.Budget{EnergyJ: 50, StorageMB: 5}},
+}
+
+// addFitting adds to counts, so many times, how many typical orders of each length fit into some quota.
+func addFitting(counts []int64, times int64, kind charter.Kind, quota escrow.Bundle) {
+	orders := typical[kind]
+	budgetS := max(0, min(quota.Budget.EnergyJ/orders.perS.EnergyJ, quota.Budget.StorageMB/orders.perS.StorageMB))
+	for i := range counts {
+		durationS, windows := orders.shortestS+int64(i), int64(0)
+		for _, run := range quota.Time {
+			if windows += run.Len() / durationS; windows*durationS >= budgetS {
+				break
+			}
+		}
+		counts[i] += times * min(windows, budgetS/durationS)
+	}
+}
+
+// shareIfCutOff is the nation's share of a slot, with only those seconds in which it could still place an order if
+// it were cut off now: under a live mandate, after its lane, and after a contact over its own stations.
+func (l *Ledger) shareIfCutOff(slot escrow.Slot) (share escrow.Bundle) {
+	if _, live := l.mandates.Current(l.self, slot.Satellite); !live {
+		return share
+	}
+	ln, hour := &l.lanes[slot.Satellite], escrow.Hour(slot.Hour)
+	for block := range l.charter.Dealt(slot.Satellite, l.self, min(max(hour.Start, ln.end, l.ownContactEnd(ln)), hour.End), hour.End) {
+		share.Time.Add(escrow.Run{Start: block.Start, End: block.End})
+	}
+	share.Budget = l.charter.Share(slot.Satellite, l.self)
+	return share
+}
+
+// ownContactEnd is when the next contact over the nation's own stations ends, or else when its timetables do. A
+// station that is down counts if no other will do, or an outage would leave no floor at all.
+func (l *Ledger) ownContactEnd(ln *lane) int64 {
+	end, soonest := l.totals.ScheduledTo*escrow.HourS, l.soonest()
+	for _, c := range ln.contacts {
+		if c.Start < soonest || !l.owns(c) {
+			continue
+		}
+		if !l.unreachable[c.Station] {
+			return c.End
+		}
+		end = min(end, c.End)
+	}
+	return max(end, soonest)
+}
+
+// kept returns what would be left of the nation's share of a slot after a gift. What partners have lent or given
+// counts only as far as it repays their own loans. Otherwise one could make a gift that will fall or go back, and
+// borrow the share in its place.
+func (l *Ledger) kept(slot escrow.Slot, share escrow.Bundle, receiver int, gift escrow.Bundle) escrow.Bundle {
+	deeds := l.book.Deeds(slot.Satellite, slot.Hour)
+	if len(deeds) == 0 && gift.Empty() {
+		return share
+	}
+	lent := make([]charter.Budget, len(l.charter.Nations))
+	lent[receiver] = gift.Budget
+	for _, d := range deeds {
+		if d.ID.Giver == l.self {
+			lent[d.Receiver] = escrow.Plus(lent[d.Receiver], d.Budget)
+		} else if d.Receiver == l.self && d.Standing == escrow.Honoured {
+			lent[d.ID.Giver] = escrow.Minus(lent[d.ID.Giver], d.Budget)
+		}
+	}
+	for _, out := range lent {
+		share.Budget = escrow.Excess(share.Budget, escrow.NotNegative(out))
+	}
+	share.Time = share.Time.Intersect(l.book.Held(slot.Satellite, slot.Hour, l.self)).Minus(gift.Time)
+	return share
+}
+
+func (l *Ledger) floorKey(slot escrow.Slot) []byte {
+	return key(floorPrefix, uint64(slot.Hour), uint64(l.charter.Satellites[slot.Satellite].Kind))
+}
+
+// floorCount returns the count for a slot's hour and kind of satellite.
+func (l *Ledger) floorCount(slot escrow.Slot) *FloorCount {
+	if value, ok := l.store.Get(l.floorKey(slot)); ok {
+		if count := decode(value, new(FloorCount)); count.CountedAt <= l.Now() && l.Now() < count.CountedAt+recountS {
+			return count
+		}
+	}
+	kind := l.charter.Satellites[slot.Satellite].Kind
+	lengths := typical[kind].longestS - typical[kind].shortestS + 1
+	count := &FloorCount{CountedAt: l.Now(), Kept: make([]int64, lengths), Dealt: make([]int64, lengths)}
+	for satellite := range l.charter.Satellites {
+		if l.charter.Satellites[satellite].Kind == kind {
+			other := escrow.Slot{Satellite: satellite, Hour: slot.Hour}
+			share := l.shareIfCutOff(other)
+			addFitting(count.Dealt, 1, kind, share)
+			addFitting(count.Kept, 1, kind, l.kept(other, share, l.self, escrow.Bundle{}))
+		}
+	}
+	l.saveCount(slot, count)
+	return count
+}
+
+// saveCount saves a count. After nil, the next loan counts afresh.
+func (l *Ledger) saveCount(slot escrow.Slot, count *FloorCount) {
+	if count == nil {
+		l.store.Delete(l.floorKey(slot))
+	} else {
+		l.store.Set(l.floorKey(slot), msg.Encode(count))
+	}
+}
+
+// countAfter returns the count as it would be after a gift, and whether the gift would take it below the floor.
+// One that lowers no count never does.
+func (l *Ledger) countAfter(slot escrow.Slot, receiver int, gift escrow.Bundle) (count *FloorCount, low bool) {
+	kind, part := l.charter.Satellites[slot.Satellite].Kind, int64(nearFloor)
+	if slot.Hour*escrow.HourS > l.Now()+farS {
+		part = farFloor
+	}
+	count = l.floorCount(slot)
+	share, lost := l.shareIfCutOff(slot), make([]int64, len(count.Kept))
+	addFitting(lost, 1, kind, l.kept(slot, share, receiver, escrow.Bundle{}))
+	addFitting(lost, -1, kind, l.kept(slot, share, receiver, gift))
+	for i := range lost {
+		count.Kept[i] -= lost[i]
+		low = low || lost[i] > 0 && count.Kept[i] < count.Dealt[i]/part
+	}
+	return count, low
+}

@@ -1,0 +1,82 @@
+package lending
+
+import (
+	"slices"
+
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/msg"
+)
+
+// mostDeclines is how often a lender may give too little for the same orders. The mirror goes on
+// showing what it withholds, so a liar could otherwise keep them asking for ever.
+const mostDeclines = 6
+
+// Declined is what lenders have not given to one round's orders, though the mirror showed it. Those orders
+// then turn elsewhere. Later orders ask afresh, so none is refused on an answer that is older than itself.
+// A nil Declined is empty.
+type Declined struct {
+	times    map[int]int // by lender
+	withheld map[source]withheld
+}
+
+type withheld struct {
+	all, budget bool
+	time        escrow.Runs
+}
+
+// NewDeclined returns an empty Declined.
+func NewDeclined() *Declined {
+	return &Declined{times: map[int]int{}, withheld: map[source]withheld{}}
+}
+
+// PassOver notes that a lender has failed altogether.
+func (d *Declined) PassOver(lender int) { d.times[lender] = mostDeclines }
+
+// Weigh compares an ask with what the lender's deeds after a given one have brought, adds the rest to the view's
+// Declined, and reports whether there was any. It goes by the ledger, not by what the lender says that it gave.
+func (v View) Weigh(lender int, ask *msg.Ask, afterDeed uint64, atFloor []int32) (short bool) {
+	self, book := v.Ledger.Nation(), v.Ledger.Book()
+	for i, want := range ask.Wants {
+		slot, came := slotOf(want), charter.Budget{}
+		var lacking escrow.Runs
+		for _, span := range want.Time {
+			lacking.Add(escrow.Run{Start: span.Start, End: span.End})
+		}
+		awaits := false // quota that we count as the lender's, and it may not have had yet
+		for _, d := range book.Deeds(slot.Satellite, slot.Hour) {
+			awaits = awaits || d.Receiver == lender && v.Ledger.InTransit(d)
+			if d.ID.Giver == lender && d.Receiver == self && d.ID.Number > afterDeed && d.Standing == escrow.Honoured {
+				came = escrow.Plus(came, d.Budget)
+			}
+		}
+		lacking = lacking.Minus(book.Held(slot.Satellite, slot.Hour, self))
+		lacksBudget := !escrow.Covers(came, charter.Budget{EnergyJ: want.EnergyJ, StorageMB: want.StorageMb})
+		if len(lacking) == 0 && !lacksBudget {
+			continue
+		}
+		w, floor := v.Declined.withheld[source{lender, slot}], slices.Contains(atFloor, int32(i))
+		if short = true; awaits && !floor {
+			continue // it is asked again
+		}
+		w.all, w.budget = w.all || floor, w.budget || lacksBudget
+		for _, run := range lacking {
+			w.time.Add(run)
+		}
+		v.Declined.withheld[source{lender, slot}] = w
+	}
+	if short {
+		v.Declined.times[lender]++
+	}
+	return short
+}
+
+func (d *Declined) of(lender int, slot escrow.Slot) withheld {
+	if d == nil {
+		return withheld{}
+	}
+	if d.times[lender] >= mostDeclines {
+		return withheld{all: true}
+	}
+	return d.withheld[source{lender, slot}]
+}

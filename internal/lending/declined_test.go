@@ -1,0 +1,79 @@
+package lending_test
+
+import (
+	"testing"
+
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/lending"
+	"accord.example/boreal/internal/msg"
+)
+
+// Nation 1 alone has anything left. It expects to need it all, and has said so.
+func TestAWaitingOrderOutranksALendersForecast(t *testing.T) {
+	a := newAccord(t)
+	for nation := 2; nation < len(a.nations); nation++ {
+		a.submit(nation, a.request(1, shareJ))
+	}
+	for range 20 {
+		a.submit(1, a.request(5, 1000))
+	}
+	for range 36 {
+		a.submit(0, a.request(5, 1000))
+	}
+	a.lookAhead(0)
+	r := a.request(5, a.freeJ(0)+a.freeJ(1))
+	if a.deliver(0, a.asksFor(0, r)); !a.submit(0, r) {
+		t.Errorf("it was refused, and the lender has %d J free", a.freeJ(1))
+	}
+}
+
+func TestARoundTurnsToOthersWhenALenderGivesTooLittle(t *testing.T) {
+	a := newAccord(t)
+	r, view := a.request(5, shareJ*3/2), a.nations[0].View
+	view.Declined = lending.NewDeclined()
+	const generous = 6
+	for range a.nations {
+		round := lending.NewRound(view)
+		round.Add(view.Ledger.Shortfalls(r, nil))
+		for lender, ask := range round.Asks() {
+			seen := view.Ledger.LastDeed(lender)
+			if lender == generous {
+				a.deliver(0, map[int]*msg.Ask{lender: ask})
+			} else {
+				a.give(lender, []*ledger.Give{{Hour: a.slot.Hour, EnergyJ: 1}})
+			}
+			if short := view.Weigh(lender, ask, seen, nil); short == (lender == generous) {
+				t.Errorf("nation %d is said to have given too little: %t", lender, short)
+			}
+		}
+	}
+	if !a.submit(0, r) {
+		t.Error("it never got to the one partner that lends")
+	}
+}
+
+// The lender has only a little above its floor. It can't spare a whole lot, or the seconds around the window.
+func TestTheFloorWithholdsTheExtrasBeforeWhatAnOrderNeeds(t *testing.T) {
+	a := newAccordOf(t, 2)
+	share, hour := a.charter.Share(0, 1), escrow.Hour(a.slot.Hour)
+	for satellite := range int32(len(a.charter.Satellites)) {
+		energyJ := share.EnergyJ
+		if satellite == 0 {
+			continue
+		}
+		for ; energyJ > 1000; energyJ /= 2 {
+			a.give(1, []*ledger.Give{{Satellite: satellite, Hour: a.slot.Hour, EnergyJ: energyJ / 2, Time: []*msg.Span{{Start: hour.Start, End: hour.End}}, KeepFloor: true}})
+		}
+	}
+	for beforeJ := int64(0); a.freeJ(1) != beforeJ; {
+		beforeJ = a.freeJ(1)
+		a.give(1, []*ledger.Give{{Hour: a.slot.Hour, EnergyJ: 4000, KeepFloor: true}})
+	}
+	a.nations[1].Memory = lending.NewMemory(a.charter)
+	hadJ := a.freeJ(1)
+	a.deliver(0, map[int]*msg.Ask{1: {Wants: []*msg.Want{{Hour: a.slot.Hour, EnergyJ: 1}}}})
+	if lentJ := hadJ - a.freeJ(1); lentJ != 1 {
+		t.Errorf("of %d J, it lent %d for an order that lacks 1", hadJ, lentJ)
+	}
+}

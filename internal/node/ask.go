@@ -1,0 +1,177 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
+
+	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/lending"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/wire"
+)
+
+// round borrows for some orders. A lender that gives too little would still look the richest, and be the only one
+// asked. So the round is planned again without what was declined, until all that it asks for has come.
+func (b *borrower) round(ctx context.Context, waiters []*waiter) {
+	n, declined, replanned := b.node, lending.NewDeclined(), false
+	view := func(l *ledger.Ledger) lending.View {
+		v := n.Lending(l)
+		v.Declined = declined
+		return v
+	}
+	var asked time.Time
+	for short := true; short && ctx.Err() == nil; replanned = replanned || short {
+		var asks map[int]*msg.Ask
+		seen := map[int]uint64{}
+		n.look(func(l *ledger.Ledger) {
+			round := lending.NewRound(view(l))
+			for _, w := range waiters {
+				if w.queued == 0 || l.IsQueued(w.queued) {
+					round.Add(w.shortfalls)
+				}
+			}
+			asks = round.Asks()
+			for lender := range asks {
+				seen[lender] = l.LastDeed(lender)
+			}
+		})
+		if len(asks) > 0 {
+			clock.Pause(ctx, time.Until(asked.Add(time.Second/roundsPerSecond)))
+			asked = time.Now()
+		}
+		answers := b.askAll(ctx, asks)
+		short = false
+		n.look(func(l *ledger.Ledger) {
+			for lender, ask := range asks {
+				if answer := answers[lender]; answer.failed {
+					declined.PassOver(lender)
+					short = true
+				} else if view(l).Weigh(lender, ask, seen[lender], answer.atFloor) {
+					short = true
+				}
+			}
+		})
+	}
+	for _, w := range waiters {
+		if replanned && w.queued == 0 && ctx.Err() == nil {
+			// Each is judged alone, since those that came before it may yet leave it something.
+			n.look(func(l *ledger.Ledger) { w.hopeless = !lending.NewRound(view(l)).Add(w.shortfalls) })
+		}
+		close(w.done)
+	}
+}
+
+// An answer is how a lender took an ask.
+type answer struct {
+	failed  bool
+	atFloor []int32 // indexes of wants
+}
+
+// askAll sends asks, and returns their answers by lender, once all that was given is in our ledger.
+func (b *borrower) askAll(ctx context.Context, asks map[int]*msg.Ask) []answer {
+	var asking sync.WaitGroup
+	answers := make([]answer, len(b.partners))
+	for lender, ask := range asks {
+		asking.Go(func() {
+			a := &answers[lender]
+			for first := 0; first < len(ask.Wants); first += lending.MaxWants {
+				part := &msg.Ask{Ahead: ask.Ahead, Wants: ask.Wants[first:min(first+lending.MaxWants, len(ask.Wants))]}
+				taken := b.ask(ctx, lender, part)
+				if a.failed = taken == nil; a.failed {
+					return
+				}
+				for _, i := range taken.AtFloor[:min(len(taken.AtFloor), len(part.Wants))] {
+					a.atFloor = append(a.atFloor, int32(first)+i)
+				}
+			}
+		})
+	}
+	asking.Wait()
+	return answers
+}
+
+// ask tries a few times while the lender is heard. If neither its answer nor its deed has come by then, it returns
+// nil, and the lender has faltered: that is no reason for a refusal, since the loan may be on its way.
+func (b *borrower) ask(ctx context.Context, lender int, ask *msg.Ask) (taken *wire.Taken) {
+	n, p := b.node, b.partners[lender]
+	heard, giveUp := whileHeard(ctx, lender, n.vigil.hears)
+	defer giveUp()
+	for try := 0; try < askTries && heard.Err() == nil; try++ {
+		began := time.Now()
+		ctx, cancel := context.WithTimeout(heard, askTimeout)
+		var err error
+		if taken == nil {
+			if b.asksSent.Add(1); ask.Ahead {
+				b.allowance.Sent(b.nowMs(), lender)
+			}
+			replica := p.await(ctx)
+			if taken, err = wire.NewPartnerClient(p.replicas[replica]).Borrow(ctx, ask); err != nil {
+				p.next.Store(uint32(replica + 1)) // however many asks it has failed
+				if time.Since(began) >= askTimeout {
+					p.unanswered.Ring()
+				}
+			} else {
+				b.note(lender, ask, taken)
+			}
+		}
+		if err == nil {
+			err = n.machine.await(ctx, func(l *ledger.Ledger) bool { return l.LastDeed(lender) >= taken.LastDeed })
+		}
+		if cancel(); err == nil {
+			b.memory.NoteSpent(n.Now(), lender, ask, slices.Concat(taken.Spent, taken.AtFloor))
+			return taken
+		}
+		if try > 0 { // tries fail at once while the lender elects a leader
+			clock.Pause(heard, time.Until(began.Add(askTimeout/4)))
+		}
+	}
+	n.vigil.faltered(lender, time.Now())
+	return nil
+}
+
+// note takes in what a lender says of its allowance, and of which replica leads it.
+func (b *borrower) note(lender int, ask *msg.Ask, taken *wire.Taken) {
+	if ask.Ahead {
+		b.allowance.Told(b.nowMs(), lender, taken.AsksLeft)
+	}
+	if taken.Leader >= 0 {
+		b.partners[lender].next.Store(uint32(taken.Leader))
+	}
+}
+
+// A partner is the connections to another nation's replicas, any of which may be asked.
+type partner struct {
+	replicas   []*grpc.ClientConn
+	next       atomic.Uint32 // the first to try
+	unanswered clock.Bell    // an ask has timed out
+}
+
+// await is pick, once a connection is up or ctx has ended. These connections may come back later than
+// the feed's, and until then a call fails at once, which would use up an ask's tries in no time.
+func (p *partner) await(ctx context.Context) int {
+	for {
+		if replica, up := p.pick(); up || !clock.Pause(ctx, askTimeout/100) {
+			return replica
+		}
+	}
+}
+
+// pick returns a replica whose connection is up, if there is one.
+func (p *partner) pick() (replica int, up bool) {
+	first := int(p.next.Load())
+	for i := range p.replicas {
+		replica := (first + i) % len(p.replicas)
+		if p.replicas[replica].GetState() == connectivity.Ready {
+			return replica, true
+		}
+		p.replicas[replica].Connect()
+	}
+	return first % len(p.replicas), false
+}
