@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"sync"
 
@@ -45,6 +46,7 @@ func (in *inbox) add(log chain.Log, chunk *msg.Chunk) {
 	defer in.mu.Unlock()
 	for in.err == nil && in.chunk != nil {
 		if log.Join(in.chunk, chunk) {
+			in.chunk.Confirms = cmp.Or(chunk.Confirms, in.chunk.Confirms)
 			return
 		}
 		in.changed.Wait()

@@ -121,7 +121,7 @@ func (f *Feed) serve(ctx context.Context, caller int, log chain.Log, cursor *wir
 		return err
 	}
 	if log.Nation == f.self.Nation {
-		return f.publish(ctx, log, newDoubts(log, cursor), out)
+		return f.publish(ctx, caller, log, newDoubts(log, cursor), out)
 	}
 	return f.relay(ctx, log, out)
 }
@@ -129,7 +129,7 @@ func (f *Feed) serve(ctx context.Context, caller int, log chain.Log, cursor *wir
 // publish streams one of our own logs. A replica that is not current still sends what it has, since
 // that is committed. But it leaves the time off, so that the reader doesn't take its view for
 // fresh, and then ends the stream.
-func (f *Feed) publish(ctx context.Context, log chain.Log, doubts doubts, out *outlet) error {
+func (f *Feed) publish(ctx context.Context, reader int, log chain.Log, doubts doubts, out *outlet) error {
 	for {
 		if err := out.awaitTurn(ctx); err != nil {
 			return err
@@ -149,7 +149,11 @@ func (f *Feed) publish(ctx context.Context, log chain.Log, doubts doubts, out *o
 		if !f.maySend(doubts) {
 			return errMayBeOld
 		}
-		if err := out.send(e.chunk); err != nil {
+		chunk := e.chunk
+		if log.Kind == msg.Log_CLAIMS && chunk.After+uint64(len(chunk.Entries)) >= e.end { // a backlog's chunks are the same for all readers
+			chunk = f.confirming(chunk, reader)
+		}
+		if err := out.send(chunk); err != nil {
 			return err
 		}
 		if out.at < e.end {

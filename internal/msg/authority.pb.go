@@ -1443,7 +1443,9 @@ type Chunk struct {
 	Head    *Signed                `protobuf:"bytes,3,opt,name=head,proto3" json:"head,omitempty"` // a Head at the last entry, or at after if there are none
 	// The chain's hash at after. It tells a chunk that its sender tampered with
 	// from a log that its owner forked.
-	Previous      []byte `protobuf:"bytes,4,opt,name=previous,proto3" json:"previous,omitempty"`
+	Previous []byte `protobuf:"bytes,4,opt,name=previous,proto3" json:"previous,omitempty"`
+	// With its own claims, a nation says how far it has the reader's. No signature covers that.
+	Confirms      *uint64 `protobuf:"varint,5,opt,name=confirms,proto3,oneof" json:"confirms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1504,6 +1506,13 @@ func (x *Chunk) GetPrevious() []byte {
 		return x.Previous
 	}
 	return nil
+}
+
+func (x *Chunk) GetConfirms() uint64 {
+	if x != nil && x.Confirms != nil {
+		return *x.Confirms
+	}
+	return 0
 }
 
 // An Ask is all that a nation wants of one partner just now.
@@ -1807,12 +1816,14 @@ const file_internal_msg_authority_proto_rawDesc = "" +
 	"\awall_ms\x18\x05 \x01(\x03R\x06wallMs\x12\x1d\n" +
 	"\n" +
 	"trimmed_at\x18\x06 \x01(\x03R\ttrimmedAt\x12\x15\n" +
-	"\x06lag_ms\x18\a \x01(\rR\x05lagMs\"w\n" +
+	"\x06lag_ms\x18\a \x01(\rR\x05lagMs\"\xa5\x01\n" +
 	"\x05Chunk\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x18\n" +
 	"\aentries\x18\x02 \x03(\fR\aentries\x12\"\n" +
 	"\x04head\x18\x03 \x01(\v2\x0e.boreal.SignedR\x04head\x12\x1a\n" +
-	"\bprevious\x18\x04 \x01(\fR\bprevious\"?\n" +
+	"\bprevious\x18\x04 \x01(\fR\bprevious\x12\x1f\n" +
+	"\bconfirms\x18\x05 \x01(\x04H\x00R\bconfirms\x88\x01\x01B\v\n" +
+	"\t_confirms\"?\n" +
 	"\x03Ask\x12\"\n" +
 	"\x05wants\x18\x01 \x03(\v2\f.boreal.WantR\x05wants\x12\x14\n" +
 	"\x05ahead\x18\x02 \x01(\bR\x05ahead\"\xd7\x01\n" +
@@ -1935,6 +1946,7 @@ func file_internal_msg_authority_proto_init() {
 		(*Notice_Terms)(nil),
 		(*Notice_LastDeed)(nil),
 	}
+	file_internal_msg_authority_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

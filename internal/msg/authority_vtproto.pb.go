@@ -1160,6 +1160,11 @@ func (m *Chunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Confirms != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Confirms))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Previous) > 0 {
 		i -= len(m.Previous)
 		copy(dAtA[i:], m.Previous)
@@ -1880,6 +1885,9 @@ func (m *Chunk) SizeVT() (n int) {
 	l = len(m.Previous)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Confirms != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Confirms))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4784,6 +4792,26 @@ func (m *Chunk) UnmarshalVT(dAtA []byte) error {
 				m.Previous = []byte{}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Confirms", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Confirms = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

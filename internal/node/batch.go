@@ -22,7 +22,7 @@ func (n *Node) SubmitAll(ctx context.Context, requests []*ledger.Request, by str
 		node: n, requests: requests, by: by, together: make(turns, 1),
 		orders: make([]*ledger.Order, len(requests)), errs: make([]error, len(requests)),
 	}
-	var err error
+	err := n.throttle.admit(ctx, len(requests))
 	for err == nil && (len(b.open) > 0 || b.next < len(requests)) {
 		err = b.advance(ctx)
 	}

@@ -81,6 +81,8 @@ func explain(err error) *problem {
 		return conflict.say("%v", err)
 	case is(ledger.ErrHalted):
 		return halted.say("%v", err)
+	case is(node.ErrLagging):
+		return overloaded.say("%v; try again in a second", err)
 	case is(node.ErrOverloaded):
 		return errOverloaded
 	case is(node.ErrUnavailable, ledger.ErrNotReady):

@@ -56,9 +56,6 @@ func (tr trial) seenWithinTenSeconds(order client.Order) {
 
 func TestDesksAreTurnedAwayWhileTheirOrdersReachPartnersLate(t *testing.T) {
 	long(t)
-	if knownbug.Racy(t, 28, `after 10s: the partner does not show order`) {
-		return
-	}
 	tr := overThinLink(t)
 	last, err := tr.heapUp(100)
 	if client.CodeOf(err) != client.CodeOverloaded {
