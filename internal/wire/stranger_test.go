@@ -1,10 +1,12 @@
 package wire
 
 import (
+	"crypto/tls"
 	"net"
 	"testing"
 	"time"
 
+	"accord.example/boreal/internal/knownbug"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
 )
@@ -44,5 +46,26 @@ func TestSilentConnectionsDoNotShutOutASibling(t *testing.T) {
 	// A call alone would not tell, since it dials again.
 	if state, err := early.GetState(), a.call(early); state != connectivity.Ready || err != nil {
 		t.Errorf("the sibling that was there first was %v: %v", state, err)
+	}
+}
+
+// Each handshake costs a key exchange and a signature before the server can know who is calling.
+func TestAStrangerGetsOnlySoManyHandshakes(t *testing.T) {
+	if knownbug.Racy(t, 107, `a stranger had \d+ handshakes answered`) {
+		return
+	}
+	a := newTestAccord(t)
+	a.serve(a.endpoint(server, ""))
+	const tries, atOnce, eachSecond = 600, 300, 50
+	began, answered := time.Now(), 0
+	for range tries {
+		conn, err := tls.Dial("tcp", a.charter.Nations[0].Replicas[0].Address, &tls.Config{InsecureSkipVerify: true, NextProtos: []string{"h2"}})
+		if err == nil {
+			answered++
+			conn.Close()
+		}
+	}
+	if took := time.Since(began); float64(answered) > atOnce+eachSecond*took.Seconds() {
+		t.Errorf("a stranger had %d handshakes answered in %v", answered, took)
 	}
 }
