@@ -13,6 +13,7 @@
  *   THIEF       once the revocation is in force, signs anything with the old key of nation 0
  *   OLD_VOTES   a voter may countersign again before it hears that its vote carried
  *   HEARD       a revocation is in force only once too few witnesses are ignorant of it
+ *   SELF_VOTE   nation 0, or the thief of its key, is one of the majority that revokes it
  *   EARLY       the thief begins before the revocation
  *   FORGETS=n   a witness may lose its record of what it signed, and carry on
  *   NO_RULINGS  nobody votes, which leaves room for more deeds
@@ -27,7 +28,7 @@
  *   NO_RENEWAL        the new key can't ask for an old deed to be countersigned
  *   REFUND            a reinstated giver takes back a deed that it has no quorum for
  *   NO_FETCH          a deed is had only from its own giver
- *   RESTS_ON_PENDING  a giver takes a deed that rests on one of its own that has no quorum yet
+ *   RESTS_ON_PENDING  a giver takes a deed that rests on one of its own that has no quorum yet, or (RESTS_ON_UNWRITTEN) is yet to be written
  *   TRUSTING_SKY      the satellite asks for no countersignatures
  *
  * SMALLER is the other design. There are no witnesses. A revocation names by their contents
@@ -72,10 +73,12 @@
 #else
 #define inForce ruled
 #endif
+#ifndef SELF_VOTE
+#define SELF_VOTE 0
+#endif
 #ifndef EARLY
 #define EARLY false
 #endif
-
 #if defined(SMALLER) && !defined(STRICT)
 #define STRICTLY(claim) skip
 #else
@@ -94,14 +97,12 @@ typedef Deed {
 	byte after;   /* the number of its giver's previous deed, or 0 */
 	byte funder;  /* the name of the deed that brought the second, or 0 */
 	byte signers; /* honest witnesses only */
-	bool renewed; /* signed under the second mandate */
-	bool stolen;
+	bool stolen, renewed; /* renewed: signed under the second mandate */
 	bool late     /* signed after the revocation came into force */
 }
 
 Deed deed[DEEDS];
-byte written;
-byte book[N], stance[N];
+byte written, book[N], stance[N];
 byte published;    /* deeds whose countersignatures their giver has committed */
 byte forgotten;    /* by the witness FORGETS */
 byte ruled;        /* 0, REVOKED or GRANTED */
@@ -109,7 +110,7 @@ byte named, letGo; /* for SMALLER */
 bool over;
 
 /* Scratch, which only means something within one step. */
-hidden byte holder, epoch, via, shown, applied, ready, struck, able, a, b, d, i, j, k, round;
+hidden byte holder, epoch, via, shown, applied, ready, struck, able, sound, a, b, d, i, j, k, round;
 hidden byte holders, onBoard, runs, backdated, kept, whole, agreed, first, firstApplied, wanted;
 
 inline judge(keeper, known, knows) {
@@ -134,8 +135,7 @@ inline judge(keeper, known, knows) {
 }
 
 inline write(from, to, itsAfter, itsNumber, itsEpoch, itsFunder) {
-	deed[written].giver = from; deed[written].receiver = to;
-	deed[written].after = itsAfter; deed[written].number = itsNumber;
+	deed[written].giver = from; deed[written].receiver = to; deed[written].after = itsAfter; deed[written].number = itsNumber;
 	deed[written].epoch = itsEpoch; deed[written].funder = itsFunder;
 	deed[written].late = from == 0 && inForce;
 	written++
@@ -195,14 +195,19 @@ inline countersign(n, x) {
 /* A book keeps the first of two rivals. */
 inline hear(n, x) {
 	able = honest(n) && deed[x].giver != n;
+	sound = deed[x].funder == 0 || deed[x].funder / 4 != n;
 	for (k : 0 .. written - 1) {
+		sound = sound || name(k) == deed[x].funder && has(book[n], k) && has(published, k);
 		able = able && !(has(book[n], k) && deed[k].giver == deed[x].giver && !has(letGo, k) &&
 			(deed[k].number == deed[x].number || deed[k].after == deed[x].after));
-#ifndef RESTS_ON_PENDING
+#ifdef RESTS_ON_UNWRITTEN
 		able = able && !(deed[k].giver == n && name(k) == deed[x].funder && !has(published, k))
 #endif
 	}
-	book[n] = book[n] | able << x
+#if defined(RESTS_ON_PENDING) || defined(RESTS_ON_UNWRITTEN)
+	sound = true;
+#endif
+	book[n] = book[n] | (able && sound) << x
 }
 
 inline release(x) {
@@ -312,11 +317,11 @@ inline heal() {
 	written = 0; published = 0; forgotten = 0; ruled = 0; named = 0; letGo = 0
 }
 
-/* A forger picks a receiver, a place in the chain, and any deed or none to fund it. */
+/* A forger picks a receiver, a place in the chain, and any deed or none to fund it, even nation 0's first before it is written. */
 inline forge(from, theft) {
 	select (to : 0 .. N - 1);
 	select (place : 0 .. 2);
-	select (source : 0 .. written);
+	select (source : 0 .. written + (written == 0 && from != 0));
 	d_step {
 		if
 		:: to == from || source < written && deed[source].receiver != from
@@ -324,6 +329,7 @@ inline forge(from, theft) {
 			deed[written].stolen = theft;
 			if
 			:: source == written -> write(from, to, place / 2, 1 + (place > 0), 1, 0)
+			:: source > written -> write(from, to, place / 2, 1 + (place > 0), 2, 1)
 			:: else -> write(from, to, place / 2, 1 + (place > 0), deed[source].epoch + 1, name(source))
 			fi
 		fi;
@@ -367,16 +373,13 @@ end:	do
 	od
 }
 
-#define PUBLISH(x) :: d_step { x < written && !has(published, x) && counts(x) -> published = published | 1 << x }
+#define PUBLISH(x) :: d_step { x < written && !has(published, x) && counts(x) -> published = published | 1 << (x) }
 
 active proctype world() provided (!over) {
 	byte to, place, source;
 end:	do
-	PUBLISH(0) PUBLISH(1)
-#if DEEDS > 2
-	PUBLISH(2)
-#endif
-	:: atomic { !ruled && voter(1) + voter(2) + voter(3) + voter(4) > N / 2 ->
+	PUBLISH(0) PUBLISH(1) PUBLISH(DEEDS - 1)
+	:: atomic { !ruled && voter(1) + voter(2) + voter(3) + voter(4) + SELF_VOTE > N / 2 ->
 #ifdef SMALLER
 		select (named : 0 .. (1 << written) - 1);
 #endif

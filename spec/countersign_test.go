@@ -15,6 +15,7 @@ func TestCountersigning(t *testing.T) {
 		{defines: "N=2"},
 		{defines: "N=3 DEEDS=3"},
 		{defines: "N=3 THIEF"},
+		{defines: "N=3 THIEF SELF_VOTE SAFETY_ONLY"},
 		{defines: "N=3 THIEF LIAR=1 SAFETY_ONLY"},
 		{defines: "N=3 THIEF LIAR=1 SAFETY_ONLY OLD_VOTES HEARD"},
 		{defines: "N=3 LIAR=0 SAFETY_ONLY"},
@@ -30,6 +31,7 @@ func TestCountersigning(t *testing.T) {
 		{defines: lyingLender + " NO_FETCH", violates: notWhole},
 		{defines: lyingLender + " TRUSTING_SKY", violates: notRun},
 		{defines: "LIAR=1 NO_RULINGS RESTS_ON_PENDING", violates: notRun},
+		{defines: "LIAR=1 NO_RULINGS RESTS_ON_UNWRITTEN", violates: notRun},
 		{defines: "N=3 IGNORES_VOTE", violates: backdated},
 		{defines: "N=3 THIEF OLD_KEY_AGAIN", violates: backdated},
 		{defines: "N=3 NO_RENEWAL", violates: notWhole},
@@ -39,7 +41,17 @@ func TestCountersigning(t *testing.T) {
 		{defines: "N=3 LIAR=1 NO_RULINGS", violates: notWhole},
 		{defines: lyingLender + " FORGETS=1", violates: overlap},
 		{defines: "N=3 OLD_VOTES", violates: backdated},
+		{defines: "N=3 THIEF SELF_VOTE", violates: notWhole},
+		{defines: "N=3 THIEF SELF_VOTE LIAR=1 SAFETY_ONLY", violates: backdated},
 		{defines: "N=3 THIEF EARLY", violates: notRun},
+	})
+}
+
+func TestFourOfSixWitnessesKeepALiarWithinItsBudget(t *testing.T) {
+	checkModel(t, "witnesses.pml", []check{
+		{defines: "LIARS=1", long: true},
+		{defines: "LIARS=2", violates: "oneChain"},
+		{defines: "BY_MANDATE", violates: "oneChain"},
 	})
 }
 
