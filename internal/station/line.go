@@ -134,7 +134,7 @@ func (s *Station) reply(now int64, nation int, reply *wire.Reply) error {
 		if key.satellite != reply.Satellite {
 			continue
 		}
-		err := s.planner.Reply(now, p.plan.Contact, nation, reply.Segment)
+		err := s.planner.Reply(now, p.plan.Contact, nation, reply.Segment, reply.Shorter[:min(len(reply.Shorter), 2)]...)
 		if err == nil {
 			p.more.Ring()
 		}

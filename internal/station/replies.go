@@ -1,6 +1,7 @@
 package station
 
 import (
+	"errors"
 	"slices"
 
 	"accord.example/boreal/internal/msg"
@@ -31,7 +32,16 @@ func isBrief(signed *msg.Signed) bool {
 }
 
 // Reply finds room for an owner's reply in a contact that is under way, and keeps it for NextReply.
-func (p *Planner) Reply(now int64, contact *msg.Contact, nation int, segment *msg.Signed) error {
+// If there is none, it tries the shorter ones in turn.
+func (p *Planner) Reply(now int64, contact *msg.Contact, nation int, segment *msg.Signed, shorter ...*msg.Signed) error {
+	err := p.reply(now, contact, nation, segment)
+	for i := 0; i < len(shorter) && errors.Is(err, ErrNoRoom); i++ {
+		err = p.reply(now, contact, nation, shorter[i])
+	}
+	return err
+}
+
+func (p *Planner) reply(now int64, contact *msg.Contact, nation int, segment *msg.Signed) error {
 	s := p.slots[slotKey{contact.Satellite, contact.Start}]
 	if s == nil || s.plan == nil || now < contact.Start || now >= contact.End {
 		return ErrNoContact

@@ -460,9 +460,11 @@ func (x *Booking) GetLarger() *msg.Signed {
 // A Reply answers a report from a satellite that has restarted, and goes up in
 // the contact that is still under way, if its owner has room left in it.
 type Reply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Satellite     int32                  `protobuf:"varint,1,opt,name=satellite,proto3" json:"satellite,omitempty"`
-	Segment       *msg.Signed            `protobuf:"bytes,2,opt,name=segment,proto3" json:"segment,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Satellite int32                  `protobuf:"varint,1,opt,name=satellite,proto3" json:"satellite,omitempty"`
+	Segment   *msg.Signed            `protobuf:"bytes,2,opt,name=segment,proto3" json:"segment,omitempty"`
+	// The first of these that fits goes up in its place, if it doesn't. There are at most two.
+	Shorter       []*msg.Signed `protobuf:"bytes,3,rep,name=shorter,proto3" json:"shorter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -507,6 +509,13 @@ func (x *Reply) GetSatellite() int32 {
 func (x *Reply) GetSegment() *msg.Signed {
 	if x != nil {
 		return x.Segment
+	}
+	return nil
+}
+
+func (x *Reply) GetShorter() []*msg.Signed {
+	if x != nil {
+		return x.Shorter
 	}
 	return nil
 }
@@ -1344,10 +1353,11 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\rcontact_start\x18\x02 \x01(\x03R\fcontactStart\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12(\n" +
 	"\asegment\x18\x04 \x01(\v2\x0e.boreal.SignedR\asegment\x12&\n" +
-	"\x06larger\x18\x05 \x01(\v2\x0e.boreal.SignedR\x06larger\"O\n" +
+	"\x06larger\x18\x05 \x01(\v2\x0e.boreal.SignedR\x06larger\"y\n" +
 	"\x05Reply\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12(\n" +
-	"\asegment\x18\x02 \x01(\v2\x0e.boreal.SignedR\asegment\"\x9a\x01\n" +
+	"\asegment\x18\x02 \x01(\v2\x0e.boreal.SignedR\asegment\x12(\n" +
+	"\ashorter\x18\x03 \x03(\v2\x0e.boreal.SignedR\ashorter\"\x9a\x01\n" +
 	"\vFromStation\x129\n" +
 	"\n" +
 	"downlinked\x18\x01 \x01(\v2\x17.boreal.wire.DownlinkedH\x00R\n" +
@@ -1467,39 +1477,40 @@ var file_internal_wire_wire_proto_depIdxs = []int32{
 	23, // 7: boreal.wire.Booking.segment:type_name -> boreal.Signed
 	23, // 8: boreal.wire.Booking.larger:type_name -> boreal.Signed
 	23, // 9: boreal.wire.Reply.segment:type_name -> boreal.Signed
-	8,  // 10: boreal.wire.FromStation.downlinked:type_name -> boreal.wire.Downlinked
-	9,  // 11: boreal.wire.FromStation.plan:type_name -> boreal.wire.Plan
-	23, // 12: boreal.wire.Downlinked.report:type_name -> boreal.Signed
-	25, // 13: boreal.wire.Uplink.contact:type_name -> boreal.Contact
-	23, // 14: boreal.wire.Uplink.segment:type_name -> boreal.Signed
-	23, // 15: boreal.wire.Downlink.report:type_name -> boreal.Signed
-	2,  // 16: boreal.wire.Partner.Follow:input_type -> boreal.wire.Cursor
-	26, // 17: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
-	0,  // 18: boreal.wire.Partner.Certificates:input_type -> boreal.wire.CertificatesRequest
-	19, // 19: boreal.wire.Partner.Time:input_type -> boreal.wire.TimeRequest
-	4,  // 20: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
-	10, // 21: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
-	19, // 22: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
-	14, // 23: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
-	12, // 24: boreal.wire.Sibling.Probe:input_type -> boreal.wire.ProbeRequest
-	16, // 25: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
-	16, // 26: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
-	27, // 27: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
-	3,  // 28: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
-	1,  // 29: boreal.wire.Partner.Certificates:output_type -> boreal.wire.Carried
-	20, // 30: boreal.wire.Partner.Time:output_type -> boreal.wire.Reading
-	7,  // 31: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
-	11, // 32: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
-	20, // 33: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
-	15, // 34: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
-	13, // 35: boreal.wire.Sibling.Probe:output_type -> boreal.wire.Reached
-	17, // 36: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
-	18, // 37: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
-	27, // [27:38] is the sub-list for method output_type
-	16, // [16:27] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	23, // 10: boreal.wire.Reply.shorter:type_name -> boreal.Signed
+	8,  // 11: boreal.wire.FromStation.downlinked:type_name -> boreal.wire.Downlinked
+	9,  // 12: boreal.wire.FromStation.plan:type_name -> boreal.wire.Plan
+	23, // 13: boreal.wire.Downlinked.report:type_name -> boreal.Signed
+	25, // 14: boreal.wire.Uplink.contact:type_name -> boreal.Contact
+	23, // 15: boreal.wire.Uplink.segment:type_name -> boreal.Signed
+	23, // 16: boreal.wire.Downlink.report:type_name -> boreal.Signed
+	2,  // 17: boreal.wire.Partner.Follow:input_type -> boreal.wire.Cursor
+	26, // 18: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
+	0,  // 19: boreal.wire.Partner.Certificates:input_type -> boreal.wire.CertificatesRequest
+	19, // 20: boreal.wire.Partner.Time:input_type -> boreal.wire.TimeRequest
+	4,  // 21: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
+	10, // 22: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
+	19, // 23: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
+	14, // 24: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
+	12, // 25: boreal.wire.Sibling.Probe:input_type -> boreal.wire.ProbeRequest
+	16, // 26: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
+	16, // 27: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
+	27, // 28: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
+	3,  // 29: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
+	1,  // 30: boreal.wire.Partner.Certificates:output_type -> boreal.wire.Carried
+	20, // 31: boreal.wire.Partner.Time:output_type -> boreal.wire.Reading
+	7,  // 32: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
+	11, // 33: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
+	20, // 34: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
+	15, // 35: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
+	13, // 36: boreal.wire.Sibling.Probe:output_type -> boreal.wire.Reached
+	17, // 37: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
+	18, // 38: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
+	28, // [28:39] is the sub-list for method output_type
+	17, // [17:28] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_wire_proto_init() }

@@ -132,8 +132,14 @@ func (n *nation) takeReport(s *groundStation, contact *msg.Contact, signed *msg.
 		if !r.Reply {
 			return
 		}
-		if reply := n.sign(n.ledger.Answer(report, ledger.Contact{Station: s.index, Start: contact.Start, End: contact.End})); reply != nil {
-			n.sendTo(s, func() { s.reply(contact, n.index, reply) })
+		c := ledger.Contact{Station: s.index, Start: contact.Start, End: contact.End}
+		answer := n.ledger.Answer(report, c)
+		if reply := n.sign(answer); reply != nil {
+			var shorter []*msg.Signed
+			for _, d := range n.ledger.Shorter(answer, report, c) {
+				shorter = append(shorter, n.sign(d))
+			}
+			n.sendTo(s, func() { s.reply(contact, n.index, reply, shorter) })
 		}
 	})
 }
