@@ -125,6 +125,13 @@ type Event struct {
 	By    string    `json:"by,omitempty" doc:"A token's name, the ledger or the satellite"`
 	Why   string    `json:"why,omitempty"`
 	Pass  *PassRef  `json:"pass,omitempty"`
+	Turn  Turn      `json:"turn,omitzero" doc:"Of the grant, and of its ending"`
+}
+
+// A Turn puts an event in order with all of its nation's grants and deeds, without a clock.
+type Turn struct {
+	Grants uint64 `json:"grants" doc:"How many grants the nation had made, with this one"`
+	Deeds  uint64 `json:"deeds" doc:"The number of its last deed"`
 }
 
 // A PassRef names one of a satellite's contacts.

@@ -1238,12 +1238,16 @@ func (x *Advice) GetBehindOrder() string {
 
 // An Event is one step in an order's history.
 type Event struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Kind          Event_Kind             `protobuf:"varint,1,opt,name=kind,proto3,enum=boreal.ledger.Event_Kind" json:"kind,omitempty"`
-	State         msg.State              `protobuf:"varint,2,opt,name=state,proto3,enum=boreal.State" json:"state,omitempty"`
-	At            int64                  `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"`
-	By            string                 `protobuf:"bytes,4,opt,name=by,proto3" json:"by,omitempty"`
-	Pass          *Pass                  `protobuf:"bytes,5,opt,name=pass,proto3" json:"pass,omitempty"` // the one that it was sealed for, or that brought the receipt
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  Event_Kind             `protobuf:"varint,1,opt,name=kind,proto3,enum=boreal.ledger.Event_Kind" json:"kind,omitempty"`
+	State msg.State              `protobuf:"varint,2,opt,name=state,proto3,enum=boreal.State" json:"state,omitempty"`
+	At    int64                  `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"`
+	By    string                 `protobuf:"bytes,4,opt,name=by,proto3" json:"by,omitempty"`
+	Pass  *Pass                  `protobuf:"bytes,5,opt,name=pass,proto3" json:"pass,omitempty"` // the one that it was sealed for, or that brought the receipt
+	// How many grants and deeds the nation had made, at an order's grant and at that grant's end.
+	// They show, without a clock, that quota was free when it was granted or given.
+	Grants        uint64 `protobuf:"varint,20,opt,name=grants,proto3" json:"grants,omitempty"`
+	Deeds         uint64 `protobuf:"varint,21,opt,name=deeds,proto3" json:"deeds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1311,6 +1315,20 @@ func (x *Event) GetPass() *Pass {
 		return x.Pass
 	}
 	return nil
+}
+
+func (x *Event) GetGrants() uint64 {
+	if x != nil {
+		return x.Grants
+	}
+	return 0
+}
+
+func (x *Event) GetDeeds() uint64 {
+	if x != nil {
+		return x.Deeds
+	}
+	return 0
 }
 
 type Pass struct {
@@ -2705,13 +2723,15 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\x06Advice\x12\x1f\n" +
 	"\vcould_start\x18\x01 \x01(\x03R\n" +
 	"couldStart\x12!\n" +
-	"\fbehind_order\x18\x02 \x01(\tR\vbehindOrder\"\xec\x01\n" +
+	"\fbehind_order\x18\x02 \x01(\tR\vbehindOrder\"\x9a\x02\n" +
 	"\x05Event\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.boreal.ledger.Event.KindR\x04kind\x12#\n" +
 	"\x05state\x18\x02 \x01(\x0e2\r.boreal.StateR\x05state\x12\x0e\n" +
 	"\x02at\x18\x03 \x01(\x03R\x02at\x12\x0e\n" +
 	"\x02by\x18\x04 \x01(\tR\x02by\x12'\n" +
-	"\x04pass\x18\x05 \x01(\v2\x13.boreal.ledger.PassR\x04pass\"F\n" +
+	"\x04pass\x18\x05 \x01(\v2\x13.boreal.ledger.PassR\x04pass\x12\x16\n" +
+	"\x06grants\x18\x14 \x01(\x04R\x06grants\x12\x14\n" +
+	"\x05deeds\x18\x15 \x01(\x04R\x05deeds\"F\n" +
 	"\x04Kind\x12\v\n" +
 	"\aCHANGED\x10\x00\x12\x10\n" +
 	"\fACKNOWLEDGED\x10\x01\x12\x10\n" +

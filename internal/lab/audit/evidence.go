@@ -24,6 +24,8 @@ type evidence struct {
 
 	deeds map[deedID]*deed
 	hours map[satelliteHour]*hour // those that some deed is about
+
+	readTurn []record.Turn // by nation
 }
 
 type serial struct {
@@ -65,6 +67,7 @@ func gather(r *record.Record) *evidence {
 	}
 	e.gatherStories()
 	e.replayDeeds()
+	e.findReadTurns()
 	return e
 }
 

@@ -164,17 +164,3 @@ func TestNoViolationIsExcused(t *testing.T) {
 		}
 	}
 }
-
-// Between machines, a record can't say whether a grant or the ending that freed its window came first.
-func TestARecordShowsWhichOfTwoCloseEventsCameFirst(t *testing.T) {
-	if knownbug.Open(t, 62, `can't be told from a clock`) {
-		return
-	}
-	sc := newScene(t)
-	sc.Run.ClockSlack = sec / 10
-	sc.own(9000, sec).exchange(record.Cancel, 5*sec).logs(onboard.Cancelled, "", 20*sec).becomes(record.Cancelled, "")
-	sc.own(9000, 20*sec-sec/20)
-	if !sc.blames(t, "no_overlap", "overlaps") {
-		t.Error("a window that was granted 50 ms before it was free can't be told from a clock that is 50 ms off")
-	}
-}

@@ -19,7 +19,7 @@ func noOverlap(e *evidence, f *Finding) {
 				if b.last.Start >= a.last.End() {
 					break
 				}
-				if a.grantedBy < b.freedAfter && b.grantedBy < a.freedAfter && !e.tainted(a) {
+				if together := a.grantedBy < b.freedAfter && b.grantedBy < a.freedAfter || e.togetherInTurn(a, b); together && !e.tainted(a) {
 					f.violate("%v overlaps %v", e.tell(a), e.tell(b))
 				}
 			}

@@ -15,6 +15,7 @@ func withinQuota(e *evidence, f *Finding) {
 	for _, grants := range e.grants {
 		for _, s := range grants {
 			f.Judged++
+			e.secondsInTurn(s, f)
 			for second := range e.seconds(s.last.Grant) {
 				if !s.hadRightTo(second) {
 					f.violate("%v claims second t=%d, which was dealt to nation %d and after all deeds is nation %d's at epoch %d",
@@ -27,6 +28,7 @@ func withinQuota(e *evidence, f *Finding) {
 			if h := e.hours[key]; h == nil || !h.tainted {
 				for nation, own := range e.byNation(charged) {
 					e.withinBudget(key, nation, own, f)
+					e.budgetInTurn(key, nation, own, f)
 				}
 			}
 		}

@@ -90,6 +90,9 @@ func recordedOrder(o *client.Order) record.Order {
 			EnergyJ: o.EnergyJ, StorageMB: o.StorageMB,
 		}
 	}
+	for _, event := range o.History {
+		order.Note(record.State(event.State), record.Turn(event.Turn))
+	}
 	return order
 }
 

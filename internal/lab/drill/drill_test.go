@@ -65,6 +65,15 @@ func TestSmoke(t *testing.T) {
 		t.Error("no pulse tells of a deed and of every nation's claims")
 	}
 
+	for _, o := range result.Record.Orders {
+		if (o.GrantTurn.Grants > 0) != o.Granted() || (o.EndTurn.Grants > 0) != (o.Granted() && o.State.Ended()) {
+			t.Fatalf("the audit can't tell when this was granted or ended: %+v", o)
+		}
+	}
+	if !slices.ContainsFunc(result.Record.Orders, func(o record.Order) bool { return o.GrantTurn.Deeds > 0 }) {
+		t.Error("no grant counts its nation's deeds")
+	}
+
 	dir := t.TempDir()
 	if err := result.Save(dir); err != nil {
 		t.Fatal(err)

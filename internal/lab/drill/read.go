@@ -32,7 +32,7 @@ func (d *drill) read(ctx context.Context) {
 		return
 	}
 	d.each(up, "orders", func(k *desk) error {
-		orders, err := collect(k.client.AllOrders(ctx, client.OrderFilter{}), func(o client.Order) record.Order { return recordedOrder(&o) })
+		orders, err := collect(k.client.AllOrders(ctx, client.OrderFilter{History: true}), func(o client.Order) record.Order { return recordedOrder(&o) })
 		d.note(func(r *record.Record) { r.Orders = append(r.Orders, orders...) })
 		return err
 	})

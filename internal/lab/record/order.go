@@ -61,6 +61,27 @@ type Order struct {
 	Grant      `json:"grant,omitzero"`
 	Mandate    uint32 `json:"mandate,omitempty"`
 	LaneNumber uint64 `json:"lane_number,omitempty"`
+
+	// Zero if the answer had no history, or the grant or its ending has yet to come.
+	GrantTurn Turn `json:"grant_turn,omitzero"`
+	EndTurn   Turn `json:"end_turn,omitzero"`
+}
+
+// A Turn is how many grants and deeds a nation had made at some event in its ledger, that event included.
+type Turn struct {
+	Grants uint64 `json:"grants"`
+	Deeds  uint64 `json:"deeds"`
+}
+
+// Note takes the next event of the order's history.
+func (o *Order) Note(state State, turn Turn) {
+	switch {
+	case turn == Turn{}:
+	case state.Ended():
+		o.EndTurn = turn
+	default:
+		o.GrantTurn = turn
+	}
 }
 
 // A Grant is what an order claims. It is zero for one that was never granted.

@@ -226,5 +226,8 @@ func (n *nation) orderOf(o *ledger.Order) *record.Order {
 	if r := o.Request; o.Start != 0 {
 		order.Grant = record.Grant{Satellite: int(o.Satellite), Start: o.Start, DurationS: r.DurationS, EnergyJ: r.EnergyJ, StorageMB: r.StorageMb}
 	}
+	for _, event := range o.History {
+		order.Note(record.State(event.State.Word()), record.Turn{Grants: event.Grants, Deeds: event.Deeds})
+	}
 	return order
 }
