@@ -20,44 +20,101 @@ import (
 //   - and within the budget that is left if everything that the nation ever granted or gave
 //     away in that hour is charged to it.
 func cutOffKeepsGranting(e *evidence, f *Finding) {
-	cutOff := make([]spans, len(e.Charter.Nations))
-	for _, fault := range e.Faults {
-		for _, nation := range fault.Nations {
-			if fault.Do == record.Cut {
-				cutOff[nation] = union(cutOff[nation], spans{{fault.From, fault.To}})
-			}
-		}
-	}
-	lanes := map[[2]int]*laneUse{}
+	lanes := laneUses{}
 	for _, s := range e.stories {
-		if s.request == nil || !cutOff[s.nation].touch(s.due, s.due) || e.lostLedger[s.nation] || e.nationUpset[s.nation].touch(s.due, s.sent+promised) {
+		if s.request == nil || !e.cutOff[s.nation].touch(s.due, s.due) || e.lostLedger[s.nation] || e.nationUpset[s.nation].touch(s.due, s.sent+promised) {
 			continue
 		}
 		f.Judged++
-		first := slices.IndexFunc(s.exchanges, func(x *record.Exchange) bool {
-			return x.Verb == record.Submit && (x.Order != nil || x.Rejected())
-		})
-		if first < 0 || s.exchanges[first].Answered > s.due+s.late+promised {
+		if answer := s.firstAnswer(); answer == nil || answer.Answered > s.due+s.late+promised {
 			f.violate("%v had no answer within %v", e.tell(s), promised)
-			continue
-		}
-		answer := s.exchanges[first]
-		if answer.Order == nil || answer.Order.Granted() || answer.Request.Satellite == nil ||
-			answer.Order.State == record.Cancelled || e.revocationBegan(s.nation) < answer.Answered {
-			continue
-		}
-		key := [2]int{s.nation, *answer.Request.Satellite}
-		if key[1] < 0 || key[1] >= len(e.grants) {
-			continue
-		}
-		if lanes[key] == nil {
-			lanes[key] = e.newLaneUse(key[0], key[1])
-		}
-		if start, ok := e.plainRoom(lanes[key], answer); ok {
-			f.violate("%v fitted its nation's own quota on satellite %d at t=%d", e.tell(s), key[1], start-e.Run.Began)
+		} else if start, fits := e.plainlyFits(s, answer, lanes); fits && answer.Order != nil {
+			f.violate(fitted, e.tell(s), *answer.Request.Satellite, start-e.Run.Began)
 		}
 	}
 }
+
+const fitted = "%v fitted its nation's own quota on satellite %d at t=%d"
+
+// workingNationsGrant looks at all other orders, from 10 s after a nation's last fault on. So it catches a nation
+// that never recovers. An overloaded nation may keep an order waiting for any time, but only if it answers others.
+// A busy host can make a leader take its own stations for lost, so no_pass is blamed only if no grant follows.
+func workingNationsGrant(e *evidence, f *Finding) {
+	lastAnswer, lastGrant := make([]time.Duration, len(e.Charter.Nations)), make([]time.Duration, len(e.Charter.Nations))
+	for _, s := range e.stories {
+		if answer := s.firstAnswer(); answer != nil {
+			lastAnswer[s.nation] = max(lastAnswer[s.nation], answer.Answered)
+			if answer.Order != nil && answer.Order.Granted() {
+				lastGrant[s.nation] = max(lastGrant[s.nation], answer.Answered)
+			}
+		}
+	}
+	lanes := laneUses{}
+	for _, s := range e.stories {
+		workedTo := func(t time.Duration) bool { return !e.nationUpset[s.nation].touch(s.due-promised, t) }
+		if s.request == nil || e.lostLedger[s.nation] || e.cutOff[s.nation].touch(s.due, s.due) || !workedTo(s.sent) {
+			continue
+		}
+		f.Judged++
+		switch answer := s.firstAnswer(); {
+		case answer == nil:
+			if deadline := s.sent + promised; lastAnswer[s.nation] < s.sent && deadline < e.Run.Read && workedTo(deadline) {
+				f.violate("%v was sent to a nation that answered no order from then on", e.tell(s))
+			}
+		case !workedTo(answer.Answered):
+		case answer.Order != nil && answer.Order.Reason == "no_pass" && (lastGrant[s.nation] > s.sent || s.sent+promised > lastAnswer[s.nation]):
+		default:
+			if start, fits := e.plainlyFits(s, answer, lanes); fits {
+				f.violate(fitted, e.tell(s), *answer.Request.Satellite, start-e.Run.Began)
+			}
+		}
+	}
+}
+
+// firstAnswer is the first submission that got an order or a final error, or nil.
+func (s *story) firstAnswer() *record.Exchange {
+	for _, x := range s.exchanges {
+		if x.Verb == record.Submit && (x.Order != nil || x.Rejected()) {
+			return x
+		}
+	}
+	return nil
+}
+
+// plainlyFits finds such a window for an order that an answer refuses, queues or rejects.
+func (e *evidence) plainlyFits(s *story, answer *record.Exchange, lanes laneUses) (start int64, fits bool) {
+	r, o := answer.Request, answer.Order
+	switch {
+	case r.Satellite == nil || r.Target != nil || *r.Satellite < 0 || *r.Satellite >= len(e.grants) || r.EnergyJ < 0 || r.StorageMB < 0:
+		return 0, false
+	case o == nil && s.last != nil: // its id may have been taken
+		return 0, false
+	case o != nil && (o.Granted() || o.State == record.Cancelled), e.barred(s.nation, *r.Satellite, s.sent, answer.Answered):
+		return 0, false
+	case o != nil && o.Reason == "no_key" && e.revocationBegan(s.nation) < answer.Answered: // an operator has yet to bring it
+		return 0, false
+	}
+	key := [2]int{s.nation, *r.Satellite}
+	if lanes[key] == nil {
+		lanes[key] = e.newLaneUse(key[0], key[1])
+	}
+	return e.plainRoom(lanes[key], s.sent, answer)
+}
+
+// barred reports whether a nation may have gone without a mandate on a satellite, as far as it
+// knew, at some time between two others.
+func (e *evidence) barred(nation, satellite int, from, to time.Duration) bool {
+	return slices.ContainsFunc(e.Votes, func(v record.Vote) bool {
+		reinstates := func(c record.Certificate) bool {
+			return !c.Revokes && c.Nation == nation && c.Mandate > v.Mandate && covers(c.Motion, satellite) &&
+				continues(c.Motion, satellite) > v.Mandate && e.apart[c.Holder][nation].deadline(c.Seen, promised) < from
+		}
+		return v.Revokes && v.Nation == nation && v.Sent < to && covers(v.Motion, satellite) && !slices.ContainsFunc(e.Certificates, reinstates)
+	})
+}
+
+// laneUses is by nation and satellite.
+type laneUses map[[2]int]*laneUse
 
 // laneUse is the most that a nation ever used of one satellite.
 type laneUse struct {
@@ -80,13 +137,13 @@ func (e *evidence) newLaneUse(nation, satellite int) *laneUse {
 	return lane
 }
 
-func (e *evidence) plainRoom(lane *laneUse, answer *record.Exchange) (start int64, ok bool) {
+func (e *evidence) plainRoom(lane *laneUse, sent time.Duration, answer *record.Exchange) (start int64, ok bool) {
 	r := answer.Request
-	from := max(r.NotBefore, e.ownContactEnds(lane, answer.Sent, answer.Answered))
+	from := max(r.NotBefore, e.ownContactEnds(lane, sent, answer.Answered))
 	if n := sort.Search(len(lane.grants), func(i int) bool { return lane.grants[i].grantedAfter > answer.Answered }); n > 0 {
 		from = max(from, lane.ends[n-1])
 	}
-	for block := range e.Charter.Dealt(lane.satellite, lane.nation, from, min(r.NotAfter, e.Run.Mission(answer.Sent)+e.Charter.HorizonS)) {
+	for block := range e.Charter.Dealt(lane.satellite, lane.nation, from, min(r.NotAfter, e.Run.Mission(sent)+e.Charter.HorizonS)) {
 		g := record.Grant{Satellite: lane.satellite, Start: block.Start, DurationS: r.DurationS}
 		if !g.Granted() || g.End() > block.End || g.Start/3600 != (g.End()-1)/3600 {
 			continue

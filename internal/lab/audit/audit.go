@@ -36,6 +36,7 @@ var checks = []check{
 	{"no_overlap", "No two grants overlap in time, energy or storage.", false, noOverlap},
 	{"within_quota", "Nothing is granted beyond its owner's quota.", false, withinQuota},
 	{"cut_off_keeps_granting", "A nation that is cut off goes on granting its own quota.", false, cutOffKeepsGranting},
+	{"working_nations_grant", "A nation whose faults have ended answers, and grants its own quota.", false, workingNationsGrant},
 	{"transfers_are_whole", "A deed moves all or nothing, once, and quotas never sum above capacity.", false, transfersAreWhole},
 	{"stale_never_runs", "A satellite runs no stale epoch, and no mandate that it knows is revoked.", true, staleNeverRuns},
 	{"revocations_hold", "Only a majority revokes, and a nation that knows stops granting.", false, revocationsHold},
@@ -44,16 +45,18 @@ var checks = []check{
 	{"own_orders_at_once", "Every replica shows an owner its latest word on an order.", false, ownOrdersAtOnce},
 	{"partners_within_10s", "Partners see an order within 10 s of being connected.", false, partnersWithin10s},
 	{"lost_ledger_halts", "A nation that has lost its ledger stops granting once it can know.", false, lostLedgerHalts},
+	{"grants_run", "Grants run if no fault stands in their way.", true, grantsRun},
 	{"enough_happened", "The drill went as planned, and tried enough to mean something.", false, enoughHappened},
 }
 
 // A Finding is the outcome of one check.
 type Finding struct {
-	Check      string   `json:"check"`
-	Promise    string   `json:"promise"`
-	Judged     int      `json:"judged"` // how many things it looked at
-	Violations int      `json:"violations"`
-	Examples   []string `json:"examples,omitempty"` // the first few violations
+	Check      string    `json:"check"`
+	Promise    string    `json:"promise"`
+	Judged     int       `json:"judged"` // how many things it looked at
+	Violations int       `json:"violations"`
+	Examples   []string  `json:"examples,omitempty"` // the first few violations
+	Excused    []Excused `json:"excused,omitempty"`  // these are not among them
 }
 
 const mostExamples = 10

@@ -34,10 +34,12 @@ func ordersEnd(e *evidence, f *Finding) {
 	}
 }
 
+// toSave is how long a nation may take to save what a contact brought.
+const toSave = time.Second
+
 // heardFrom is when a nation has had a whole, undisturbed contact with a
 // satellite, for which it had time to prepare after the given moment.
 func (e *evidence) heardFrom(nation, satellite int, after time.Duration) time.Duration {
-	const toSave = time.Second
 	contacts := e.contacts[satellite]
 	first := sort.Search(len(contacts), func(i int) bool { return e.Run.Wall(contacts[i].End) > after })
 	for _, c := range contacts[first:] {

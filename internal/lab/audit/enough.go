@@ -2,10 +2,8 @@ package audit
 
 import (
 	"slices"
-	"time"
 
 	"accord.example/boreal/internal/lab/record"
-	"accord.example/boreal/internal/onboard"
 )
 
 // enoughHappened fails a run that keeps its promises by doing next to nothing,
@@ -20,6 +18,7 @@ func enoughHappened(e *evidence, f *Finding) {
 			f.violate("nation %d did not list its orders in the end", nation)
 		}
 	}
+	e.requireScript(f)
 	var sent, answered, granted, due, ran int
 	for _, s := range e.stories {
 		if s.request == nil {
@@ -58,50 +57,19 @@ func enoughHappened(e *evidence, f *Finding) {
 	}
 }
 
-// wasDue reports whether a grant should have run by the end.
-func (e *evidence) wasDue(s *story) bool {
-	if !s.granted() || e.lostLedger[s.nation] || e.Run.Wall(s.last.Start) >= e.Run.Ended {
-		return false
+// requireScript wants a request for each of the workload's events. A drill that dropped some
+// would be judged, and scored, on less than it was told to send.
+func (e *evidence) requireScript(f *Finding) {
+	unsent := map[record.Scripted]bool{}
+	for _, event := range e.Script {
+		unsent[event] = true
 	}
-	return s.ran != nil || !e.withdrawn(s)
-}
-
-// withdrawn reports whether an order was cancelled or revoked, or will be as
-// soon as its satellite says so. The satellite may have cancelled it, and lost its disk before saying so.
-func (e *evidence) withdrawn(s *story) bool {
-	if s.last == nil || s.ran != nil {
-		return false
+	for _, x := range e.Exchanges {
+		delete(unsent, record.Scripted{Verb: x.Verb, Nation: x.Nation, ID: x.ID, Due: x.Due})
 	}
-	ending := s.endingOnBoard()
-	obeyed := ending != nil && ending.Event == onboard.Cancelled
-	return s.last.State == record.Cancelled || s.cancelSent != never && (obeyed || !s.last.State.Ended()) || e.doomed(s)
-}
-
-// fell reports whether a grant ended for want of quota that a revocation may have
-// taken. Its owner may never learn why, if the satellite then loses its disk.
-func (e *evidence) fell(s *story) bool {
-	forQuota := func(reason string) bool {
-		return slices.Contains([]string{"quota_fell", "not_holder", "stale_epoch", "over_budget"}, reason)
-	}
-	logged := slices.ContainsFunc(s.onBoard, func(entry *onboard.Entry) bool { return forQuota(entry.Reason) })
-	return e.exposed(s) && (forQuota(s.last.Reason) || s.last.Reason == "no_record" && logged)
-}
-
-// deliverable reports whether a grant had an undisturbed contact, and a satellite that was left
-// alone from the grant until it had had a moment to begin. One that was struck before must since
-// have had a contact with every nation.
-func (e *evidence) deliverable(s *story) bool {
-	const toBegin = 500 * time.Millisecond
-	start, satellite := e.Run.Wall(s.last.Start), s.last.Satellite
-	for _, out := range e.satelliteOut[satellite] {
-		if out.from > start+toBegin {
-			break
-		}
-		for nation := range e.Charter.Nations {
-			if e.heardFrom(nation, satellite, out.to) >= s.sent {
-				return false
-			}
+	for _, event := range e.Script {
+		if unsent[event] {
+			f.violate("the workload says to %s order %q of nation %d at %s, but that was never sent", event.Verb, event.ID, event.Nation, moment(event.Due))
 		}
 	}
-	return s.grantedBy < start && e.heardFrom(s.nation, satellite, s.grantedBy) < start
 }

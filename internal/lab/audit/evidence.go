@@ -94,18 +94,23 @@ func (e *evidence) revocationBegan(nation int) time.Duration {
 
 // votedAgainst reports whether a majority was told to revoke a mandate, or one that its grant continues on a satellite.
 func (e *evidence) votedAgainst(nation int, mandate uint32, satellite int) bool {
+	for earliest := e.earliestContinued(nation, mandate, satellite); earliest < mandate; earliest++ {
+		if e.voters(true, nation, earliest, satellite) >= e.Charter.Majority() {
+			return true
+		}
+	}
+	return e.voters(true, nation, mandate) >= e.Charter.Majority()
+}
+
+// earliestContinued is the earliest mandate whose revocation on a satellite ends the given one too.
+func (e *evidence) earliestContinued(nation int, mandate uint32, satellite int) uint32 {
 	earliest := mandate
 	for _, c := range e.Certificates {
 		if !c.Revokes && c.Nation == nation && c.Mandate == mandate && covers(c.Motion, satellite) {
 			earliest = min(earliest, continues(c.Motion, satellite))
 		}
 	}
-	for ; earliest < mandate; earliest++ {
-		if e.voters(true, nation, earliest, satellite) >= e.Charter.Majority() {
-			return true
-		}
-	}
-	return e.voters(true, nation, mandate) >= e.Charter.Majority()
+	return earliest
 }
 
 // voters counts those who were told to vote for such a motion, on any satellite or on all that are given.

@@ -93,6 +93,7 @@ var innocent = map[string]func(*scene){
 				logs(onboard.Refused, "no_record", 70*sec).becomes(record.Expired, "no_record")
 		}
 		sc.fault(record.Fault{Do: record.Wipe, Satellites: []int{0}, From: 60 * sec, To: 61 * sec})
+		sc.log(0, 61*sec, onboard.Entry{Event: onboard.Booted, Disk: "empty"})
 	},
 	"a cut-off nation refuses what it has lent, or what is behind its lane": func(sc *scene) {
 		sc.cut(0, 5*sec, 60*sec)
@@ -105,6 +106,7 @@ var innocent = map[string]func(*scene){
 		lostLedger(sc)
 		sc.cut(1, 50*sec, 90*sec)
 		sc.lend(1, 0, sc.dealt(0, 0, 20000), 2, 84_000)
+		sc.Deeds[0].FundedBy = []record.DeedID{{Giver: 0, Number: 1}}
 		sc.draft(1, 0, sc.dealt(0, 1, 20000)).refuse(60 * sec)
 	},
 	"news takes 9 s from a link's return": func(sc *scene) {

@@ -78,6 +78,7 @@ type outages struct {
 	replicaOut   map[[2]int]spans // by nation and replica
 	nationOut    []spans          // too few replicas to serve
 	nationUpset  []spans          // any fault on any replica
+	cutOff       []spans          // by nation
 	stationOut   []spans
 	stationUpset []spans   // out, or on a wrong clock
 	satelliteOut []spans   // out, or on a wrong clock
@@ -101,13 +102,18 @@ func newOutages(r *record.Record) *outages {
 	nations, stations, satellites := len(r.Charter.Nations), len(r.Charter.Stations), len(r.Charter.Satellites)
 	o := &outages{
 		replicaOut: map[[2]int]spans{}, lostLedger: make([]bool, nations),
-		nationOut: make([]spans, nations), nationUpset: make([]spans, nations),
+		nationOut: make([]spans, nations), nationUpset: make([]spans, nations), cutOff: make([]spans, nations),
 		stationOut: make([]spans, stations), stationUpset: make([]spans, stations),
 		satelliteOut: make([]spans, satellites), diskLost: make([]spans, satellites),
 	}
 	stopped := make([][]record.Fault, nations)
 	for _, f := range r.Faults {
 		during := spans{{f.From, f.To + restart}}
+		for _, i := range f.Nations {
+			if f.Do == record.Cut {
+				o.cutOff[i] = union(o.cutOff[i], spans{{f.From, f.To}})
+			}
+		}
 		for _, i := range f.Stations {
 			o.stationUpset[i] = union(o.stationUpset[i], during)
 			if f.Do != record.Skew {

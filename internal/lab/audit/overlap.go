@@ -19,18 +19,16 @@ func noOverlap(e *evidence, f *Finding) {
 				if b.last.Start >= a.last.End() {
 					break
 				}
-				if together := a.grantedBy < b.freedAfter && b.grantedBy < a.freedAfter || e.togetherInTurn(a, b); together && !e.tainted(a) {
+				if together := a.grantedBy < b.freedAfter && b.grantedBy < a.freedAfter || e.togetherInTurn(a, b); together && !(e.tainted(a) && e.tainted(b)) {
 					f.violate("%v overlaps %v", e.tell(a), e.tell(b))
 				}
 			}
-			if e.caughtOnBoard(a) {
-				f.violate("%v was granted, but its satellite had no room for it", e.tell(a))
-			}
+			e.caughtOnBoard(a, f)
 		}
 		budget := e.Charter.Satellites[satellite].Budget
 		for key, charged := range byHour(grants) {
-			for s, used := range claiming(charged) {
-				if exceeds(used, budget) && !e.tainted(s) {
+			for s, used := range claiming(slices.DeleteFunc(slices.Clone(charged), e.tainted)) {
+				if exceeds(used, budget) {
 					f.violate("grants on %s came to %+v of %+v with %v", e.hourName(key), used, budget, e.tell(s))
 					break
 				}
@@ -39,27 +37,23 @@ func noOverlap(e *evidence, f *Finding) {
 	}
 }
 
-// tainted reports whether a grant lies in an hour that has a deed of a nation that lost its
-// ledger. Quota there may have been given twice.
-func (e *evidence) tainted(s *story) bool {
-	for h := range e.hoursOf(s.last.Grant) {
-		if h.tainted {
-			return true
-		}
-	}
-	return false
-}
-
-// caughtOnBoard reports whether the satellite's own checks had to stop a grant.
+// caughtOnBoard blames a grant that the satellite's own checks had to stop.
 // They keep it from running, but it should never have been made.
-func (e *evidence) caughtOnBoard(s *story) bool {
-	switch ending := s.endingOnBoard(); {
-	case ending == nil || e.tainted(s):
-		return false
-	case ending.Reason == "stale_epoch" || ending.Reason == "not_holder" || ending.Reason == "over_budget":
-		return !e.exposed(s)
-	default:
-		return slices.Contains([]string{"overlap", "out_of_order", "battery_low", "recorder_full", "malformed"}, ending.Reason)
+func (e *evidence) caughtOnBoard(s *story, f *Finding) {
+	const says = "%v was granted, but its satellite had no room for it"
+	ending := s.endingOnBoard()
+	if ending == nil || e.tainted(s) {
+		return
+	}
+	switch ending.Reason {
+	case "stale_epoch", "not_holder", "over_budget":
+		if bug := e.exposure(s); bug != 0 {
+			f.excuse(bug, says, e.tell(s))
+		} else {
+			f.violate(says, e.tell(s))
+		}
+	case "overlap", "out_of_order", "battery_low", "recorder_full", "malformed":
+		f.violate(says, e.tell(s))
 	}
 }
 

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -40,10 +41,7 @@ func retraces(sc *scene, from time.Duration) {
 }
 
 // Each of these is one violation, planted in a blameless run.
-var planted = []struct {
-	check, what, says string
-	plant             func(*scene)
-}{
+var planted = []violation{
 	{"saved_orders_survive", "an order vanishes", "not in its nation's final list", func(sc *scene) { sc.own(9000, sec).vanishes() }},
 	{"saved_orders_survive", "a window moves", "grant changed", func(sc *scene) {
 		sc.own(9000, sec).with(func(a *actor) { a.Start++ }).submit(2 * sec)
@@ -377,7 +375,7 @@ var planted = []struct {
 
 func TestEachPlantedViolationIsCaught(t *testing.T) {
 	tried := map[string]bool{}
-	for _, p := range planted {
+	for _, p := range slices.Concat(planted, nearAnExcuse) {
 		tried[p.check] = true
 		t.Run(p.check+"/"+p.what, func(t *testing.T) {
 			sc := newScene(t)

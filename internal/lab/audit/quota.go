@@ -25,8 +25,8 @@ func withinQuota(e *evidence, f *Finding) {
 			}
 		}
 		for key, charged := range byHour(grants) {
-			if h := e.hours[key]; h == nil || !h.tainted {
-				for nation, own := range e.byNation(charged) {
+			for nation, own := range e.byNation(charged) {
+				if h := e.hours[key]; h == nil || !h.tainted[nation] {
 					e.withinBudget(key, nation, own, f)
 					e.budgetInTurn(key, nation, own, f)
 				}
@@ -41,7 +41,7 @@ func (s *story) hadRightTo(t second) bool {
 	switch {
 	case t.hour == nil:
 		return t.holder == s.nation
-	case t.hour.tainted:
+	case t.hour.tainted[s.nation]:
 		return true
 	case s.keepsQuota() && t.holder != s.nation:
 		return false

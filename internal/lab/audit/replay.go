@@ -27,9 +27,16 @@ type deed struct {
 	creditedLate bool // its receiver may have got it after that
 	awaited      bool // it arrived only during the final reading
 	applied      bool
+	mayFall      bool // a revocation may leave it crediting nobody
 	madeAfter    time.Duration
 	madeBy       time.Duration
 	arrivedAfter time.Duration // its receiver can't have had it any sooner
+
+	otherReceivers []*record.Deed // of deeds to which a restored nation gave the same number
+}
+
+func (d *deed) id() record.DeedID {
+	return record.DeedID{Giver: d.Giver, Mandate: d.Mandate, Number: d.Number}
 }
 
 // An hour is one hour of one satellite after all its deeds, as they were signed.
@@ -42,8 +49,8 @@ type hour struct {
 	deeds []*deed // in an order in which each giver had what it gave
 	stuck []*deed // no order lets these in
 
-	shaken  bool // some deed is of a revoked mandate, so it may have fallen
-	tainted bool // some deed is of a nation that lost its ledger
+	tainted []bool // by nation: see markTainted
+	exposed []bool // likewise: see exposure
 }
 
 func (e *evidence) replayDeeds() {
@@ -58,6 +65,9 @@ func (e *evidence) replayDeeds() {
 			e.deeds[id] = &deed{Deed: listed}
 		}
 		d := e.deeds[id]
+		if listed.Receiver != d.Receiver {
+			d.otherReceivers = append(d.otherReceivers, listed)
+		}
 		d.listedBy = append(d.listedBy, listed.ListedBy)
 		d.late = d.late || listed.Late && listed.ListedBy == d.Giver
 		d.creditedLate = d.creditedLate || listed.Late
@@ -138,10 +148,7 @@ func (e *evidence) dateDeeds() {
 // waits for the credits that it names, or else a circle of deeds could fund itself.
 func (e *evidence) replay(key satelliteHour, waiting []*deed) *hour {
 	h := e.dealtHour(key)
-	for _, d := range waiting {
-		h.shaken = h.shaken || e.votedAgainst(d.Giver, d.Mandate, key.satellite)
-		h.tainted = h.tainted || e.lostLedger[d.Giver] || e.lostLedger[d.Receiver]
-	}
+	e.markTainted(h, waiting)
 	pending := func(id record.DeedID) bool {
 		credit := e.named(id)
 		return credit != nil && !credit.applied
@@ -158,11 +165,12 @@ func (e *evidence) replay(key satelliteHour, waiting []*deed) *hour {
 		})
 	}
 	h.stuck = waiting
+	e.markFallen(h)
 	return h
 }
 
 func (e *evidence) dealtHour(key satelliteHour) *hour {
-	h := &hour{}
+	h := &hour{tainted: make([]bool, len(e.Charter.Nations))}
 	for block := range e.Charter.Deal(key.satellite, key.hour*3600, (key.hour+1)*3600) {
 		for t := block.Start; t < block.End; t++ {
 			h.holder[t%3600] = int16(block.Nation)
@@ -248,16 +256,4 @@ func (e *evidence) hoursOf(g record.Grant) iter.Seq[*hour] {
 			}
 		}
 	}
-}
-
-// exposed reports whether a revocation may have taken quota from under a grant.
-// It can take none from a nation that was given nothing in that hour.
-func (e *evidence) exposed(s *story) bool {
-	received := func(d *deed) bool { return d.Receiver == s.nation }
-	for h := range e.hoursOf(s.last.Grant) {
-		if h.shaken && slices.ContainsFunc(slices.Concat(h.deeds, h.stuck), received) {
-			return true
-		}
-	}
-	return false
 }

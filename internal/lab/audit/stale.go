@@ -64,7 +64,7 @@ func (e *evidence) stale(entry *onboard.Entry, revoked map[mandate]bool) string 
 	}
 	epochs := entry.Command.Epochs
 	for t := range e.seconds(commandOf(entry)) {
-		if t.hour != nil && t.hour.tainted {
+		if t.hour != nil && t.hour.tainted[entry.Nation] {
 			continue
 		}
 		var epoch uint32
@@ -74,7 +74,7 @@ func (e *evidence) stale(entry *onboard.Entry, revoked map[mandate]bool) string 
 		if t.holder != entry.Nation || t.epoch != epoch {
 			return fmt.Sprintf("with epoch %d for second t=%d, which is nation %d's at epoch %d", epoch, t.at-e.Run.Began, t.holder, t.epoch)
 		}
-		if t.epoch == 0 || !t.hour.shaken {
+		if t.epoch == 0 || len(revoked) == 0 {
 			continue
 		}
 		for _, d := range t.hour.deeds {

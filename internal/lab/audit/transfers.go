@@ -27,8 +27,10 @@ func transfersAreWhole(e *evidence, f *Finding) {
 		case e.lostLedger[d.Giver] || e.lostLedger[d.Receiver]:
 		case !slices.Contains(d.listedBy, d.Giver) && !e.unread(d.Giver):
 			f.violate("%s was credited, but its giver lists no debit", e.deedName(d.Deed))
-		case !e.unread(d.Receiver) && !e.hours[satelliteHour{d.Satellite, d.Hour}].shaken &&
-			e.apart[d.Giver][d.Receiver].deadline(d.madeBy, promised) < lackedAt && !e.restsOnLostLedger(d):
+		case e.unread(d.Receiver) || e.apart[d.Giver][d.Receiver].deadline(d.madeBy, promised) >= lackedAt:
+		case e.restsOnLostLedger(d):
+			f.excuse(bugForkedLog, "%s rests on a fork, and had not arrived at %s", e.deedName(d.Deed), moment(lackedAt))
+		default:
 			f.violate("%s was debited by %s, but had not arrived at %s", e.deedName(d.Deed), moment(d.madeBy), moment(lackedAt))
 		}
 		for _, id := range d.FundedBy {
@@ -42,52 +44,30 @@ func transfersAreWhole(e *evidence, f *Finding) {
 	}
 	for i := range e.SatelliteLog {
 		if entry := &e.SatelliteLog[i]; entry.Event == onboard.DeedApplied && entry.Deed != nil {
-			e.compareDeed(loggedDeed(entry), "its satellite", f)
+			aboard := loggedDeed(entry)
+			e.compareDeed(aboard, "its satellite", f)
+			if e.unlisted(aboard, e.logged(entry)) {
+				f.violate("%s was on board at %s, but no nation lists it", e.deedName(aboard), moment(e.logged(entry)))
+			}
 		}
 	}
 	for _, key := range e.sortedHours() {
 		h := e.hours[key]
-		if len(h.stuck) > 0 && !h.tainted {
-			f.violate("%s gives what its giver did not hold, or at the wrong epoch", e.deedName(h.stuck[0].Deed))
+		if i := slices.IndexFunc(h.stuck, func(d *deed) bool { return !h.tainted[d.Giver] && !e.lostLedger[d.Giver] }); i >= 0 {
+			f.violate("%s gives what its giver did not hold, or at the wrong epoch", e.deedName(h.stuck[i].Deed))
 		}
 	}
 	for _, holding := range e.Holdings {
-		if excess := e.excess(holding); excess != "" {
-			f.violate("nation %d says that it holds %s of %s", holding.Nation, excess, e.hourName(satelliteHour{holding.Satellite, holding.Hour}))
+		const says = "nation %d says that it holds %s of %s"
+		key := satelliteHour{holding.Satellite, holding.Hour}
+		if strict := e.excess(holding, false); strict == "" {
+			continue
+		} else if excess := e.excess(holding, true); excess == "" {
+			f.excuse(bugFallenDeed, says, holding.Nation, strict, e.hourName(key))
+		} else {
+			f.violate(says, holding.Nation, excess, e.hourName(key))
 		}
 	}
-}
-
-// restsOnLostLedger reports whether a deed, or an earlier one of its giver for that hour, is
-// funded by a deed that may be forked, through however many hands. The receiver may hold the
-// other side of the fork.
-func (e *evidence) restsOnLostLedger(d *deed) bool {
-	h := e.hours[satelliteHour{d.Satellite, d.Hour}]
-	seen := map[*deed]bool{}
-	var rests func(*deed) bool
-	rests = func(last *deed) bool {
-		return slices.ContainsFunc(slices.Concat(h.deeds, h.stuck), func(d *deed) bool {
-			if d.Giver != last.Giver || d.Number > last.Number || seen[d] {
-				return false
-			}
-			seen[d] = true
-			return slices.ContainsFunc(d.FundedBy, func(id record.DeedID) bool {
-				credit := e.named(id)
-				return e.mayBeForked(id) || credit != nil && rests(credit)
-			})
-		})
-	}
-	return h.tainted && rests(d)
-}
-
-// mayBeForked reports whether a giver may have signed two deeds with this number,
-// because it came back with disks that may not have known of the first.
-func (e *evidence) mayBeForked(id record.DeedID) bool {
-	const toSave = time.Second // a follower's disk may be behind its leader's pulse
-	return slices.ContainsFunc(e.losses, func(l loss) bool {
-		kept := func(p *record.Pulse) bool { return p.LastDeed >= id.Number && p.Answered+toSave <= l.keptTo }
-		return l.nation == id.Giver && !slices.ContainsFunc(e.pulses[l.nation], kept)
-	})
 }
 
 // mayBeLost reports whether the record may lack a credit that a deed names,
@@ -98,13 +78,24 @@ func (e *evidence) mayBeLost(lender int, d *deed) bool {
 
 func (e *evidence) compareDeed(told *record.Deed, by string, f *Finding) {
 	d := e.deeds[deedID{giver: told.Giver, mandate: told.Mandate, number: told.Number}]
-	if d == nil || e.lostLedger[d.Giver] { // a satellite may have had one since the lists were read
+	if d == nil || e.lostLedger[d.Giver] {
 		return
 	}
 	if told.Receiver != d.Receiver || told.Satellite != d.Satellite || told.Hour != d.Hour ||
 		told.EnergyJ != d.EnergyJ || told.StorageMB != d.StorageMB || !slices.Equal(told.Time, d.Time) {
 		f.violate("nation %d has %s, but %s has %s", d.ListedBy, e.deedName(d.Deed), by, e.deedName(told))
 	}
+}
+
+// unlisted reports whether a deed that a satellite had at some time is missing from a list that
+// should have it. The satellites' logs go on after the lists are read, and those of an Accord
+// with a past tell of deeds that it has since forgotten.
+func (e *evidence) unlisted(d *record.Deed, at time.Duration) bool {
+	if e.named(record.DeedID{Giver: d.Giver, Mandate: d.Mandate, Number: d.Number}) != nil || e.lostLedger[d.Giver] || e.unread(d.Giver) || e.Run.Shared && at < 0 {
+		return false
+	}
+	counted := func(p *record.Pulse) bool { return p.Answered <= e.Run.Read && p.LastDeed >= d.Number }
+	return at+e.Run.ClockSlack < e.Run.Read || slices.ContainsFunc(e.pulses[d.Giver], counted)
 }
 
 func loggedDeed(entry *onboard.Entry) *record.Deed {
@@ -124,17 +115,17 @@ func (e *evidence) deedName(d *record.Deed) string {
 }
 
 // excess says what is wrong with a holding. It may fall short of the replay
-// only by deeds that were under way as it was read, or if one may have fallen.
-func (e *evidence) excess(holding record.Holding) string {
+// only by deeds that were under way as it was read, or by any that may fall, if that is allowed.
+func (e *evidence) excess(holding record.Holding, mayFall bool) string {
 	key := satelliteHour{holding.Satellite, holding.Hour}
 	h := e.hours[key]
 	if h == nil {
 		h = e.dealtHour(key)
 	}
-	if h.tainted || e.lostLedger[holding.Nation] {
+	if h.tainted[holding.Nation] || e.lostLedger[holding.Nation] {
 		return ""
 	}
-	least, most := e.bounds(key, h, holding.Nation)
+	least, most := e.bounds(key, h, holding.Nation, mayFall)
 	var held int
 	for t := range eachSecond(holding.Time) {
 		if held++; !most.seconds[t%3600] {
@@ -143,10 +134,10 @@ func (e *evidence) excess(holding record.Holding) string {
 		least.seconds[t%3600], most.seconds[t%3600] = false, false
 	}
 	budget := charter.Budget{EnergyJ: holding.EnergyJ, StorageMB: holding.StorageMB}
-	if exceeds(budget, most.Budget) || !h.shaken && exceeds(least.Budget, budget) {
+	if exceeds(budget, most.Budget) || exceeds(least.Budget, budget) {
 		return fmt.Sprintf("%d J and %d MB, where the deeds come to between %+v and %+v,", budget.EnergyJ, budget.StorageMB, least.Budget, most.Budget)
 	}
-	if t := slices.Index(least.seconds[:], true); t >= 0 && !h.shaken {
+	if t := slices.Index(least.seconds[:], true); t >= 0 {
 		return fmt.Sprintf("%d s but not its second t=%d,", held, key.hour*3600+int64(t)-e.Run.Began)
 	}
 	return ""
@@ -167,7 +158,7 @@ func (s *estate) move(d *deed, sign int64) {
 
 // bounds are the least and the most that a nation can have held when the
 // holdings were read. They differ only by its own deeds that were late or in transit.
-func (e *evidence) bounds(key satelliteHour, h *hour, nation int) (least, most estate) {
+func (e *evidence) bounds(key satelliteHour, h *hour, nation int, mayFall bool) (least, most estate) {
 	least.Budget = e.Charter.Share(key.satellite, nation)
 	for block := range e.Charter.Dealt(key.satellite, nation, key.hour*3600, (key.hour+1)*3600) {
 		for t := block.Start; t < block.End; t++ {
@@ -182,7 +173,7 @@ func (e *evidence) bounds(key satelliteHour, h *hour, nation int) (least, most e
 			}
 		}
 		if d.Receiver == nation {
-			if most.move(d, +1); !d.creditedLate && slices.Contains(d.listedBy, nation) {
+			if most.move(d, +1); !d.creditedLate && !(mayFall && d.mayFall) && slices.Contains(d.listedBy, nation) {
 				least.move(d, +1)
 			}
 		}

@@ -1,6 +1,9 @@
 package audit
 
 import (
+	"slices"
+	"time"
+
 	"accord.example/boreal/internal/lab/record"
 	"accord.example/boreal/internal/onboard"
 )
@@ -52,6 +55,8 @@ func (e *evidence) untruth(s *story, l look) string {
 		return ""
 	case s.ran != nil:
 		return "was reported " + string(l.State) + ", but ran"
+	case l.Reason == "no_record" && !e.mayHaveForgotten(s, l.answered):
+		return "was reported no_record, but no restart of its satellite can explain that"
 	case l.State == record.Cancelled && s.cancelSent > l.answered && s.request != nil:
 		return "was reported cancelled, but nobody had cancelled it"
 	case l.State == record.Expired && l.Reason == "":
@@ -87,6 +92,34 @@ func (e *evidence) notCutShort(s *story, l look) string {
 		return "was reported cut short, but nothing had stopped its satellite"
 	}
 	return ""
+}
+
+// mayHaveForgotten reports whether a satellite's restarts, up to some time, can leave an order's fate unknown.
+// One can't if the owner had heard of it before the order was sent, unless a wrong clock hides which came first.
+func (e *evidence) mayHaveForgotten(s *story, by time.Duration) bool {
+	satellite := s.last.Satellite
+	skewed := slices.ContainsFunc(e.Faults, func(f record.Fault) bool {
+		return f.Do == record.Skew && f.From <= by && (slices.Contains(f.Satellites, satellite) || slices.Contains(f.Nations, s.nation))
+	})
+	return slices.ContainsFunc(e.logs[satellite], func(entry *onboard.Entry) bool {
+		at := e.logged(entry)
+		return entry.Event == onboard.Booted && entry.Disk != "launch" && at-e.Run.ClockSlack <= by &&
+			(skewed || e.heardFrom(s.nation, satellite, at) >= s.grantedAfter)
+	}) || e.ownTimeWasWrong(s.nation, by)
+}
+
+// ownTimeWasWrong reports whether most of a nation's clocks had been wrong by some time. Once its time has
+// been set back, its ledger can't tell how far it let a satellite go.
+func (e *evidence) ownTimeWasWrong(nation int, by time.Duration) bool {
+	wrong := map[int]bool{}
+	for _, f := range e.Faults {
+		for _, replica := range f.Replicas {
+			if f.Do == record.Skew && f.Nations[0] == nation && f.From <= by {
+				wrong[replica] = true
+			}
+		}
+	}
+	return 2*len(wrong) > len(e.Charter.Nations[nation].Replicas)
 }
 
 func (e *evidence) wasSealed(s *story) bool {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"accord.example/boreal/internal/lab/audit"
 	"accord.example/boreal/internal/lab/record"
@@ -82,6 +83,7 @@ func (r *Result) Judge() (*Report, error) {
 		plan, err = reference.Schedule(c, shifted(r.Workload, run.Began-c.Start.Unix()), reference.Pooled)
 		planned <- err
 	}()
+	r.Record.Script = r.script()
 	verdict, err := audit.Audit(r.Record)
 	if err = errors.Join(err, <-planned); err != nil {
 		return nil, err
@@ -106,6 +108,22 @@ func (r *Result) Judge() (*Report, error) {
 		GeneratorBehind: verdict.Figures.SentLateMs.P99 > behindMs,
 		result:          r, fates: verdict.Fates, plan: plan, keys: keys,
 	}, nil
+}
+
+// script reads from the workload, apart from the code that plays it, what should have been sent.
+func (r *Result) script() (script []record.Scripted) {
+	run, ends := r.Record.Run, r.Workload.Header.Ends
+	for _, event := range r.Workload.Events {
+		due := time.Duration(event.At / run.Speed * float64(time.Second))
+		switch o, c := event.Order, event.Cancel; {
+		case ends > 0 && event.At > ends:
+		case o != nil:
+			script = append(script, record.Scripted{Verb: record.Submit, Nation: o.Nation, ID: apiID(run.IDPrefix, o.ID), Due: due})
+		case c != nil:
+			script = append(script, record.Scripted{Verb: record.Cancel, Nation: c.Nation, ID: apiID(run.IDPrefix, c.ID), Due: due})
+		}
+	}
+	return script
 }
 
 // shifted is a workload that begins later, since the reference counts from the

@@ -116,6 +116,11 @@ func (r *Report) WriteText(to io.Writer) error {
 			fmt.Fprintf(w, "  - %s\n", strings.ReplaceAll(example, "\t", " "))
 		}
 	}
+	for _, f := range r.Checks {
+		for _, x := range f.Excused {
+			fmt.Fprintf(w, "\n%s: %d put down to known issue %d, such as: %s\n", f.Check, x.Count, x.Bug, x.Example)
+		}
+	}
 	fmt.Fprintf(w, "\n%s: %s\n", r.Name, r.verdict())
 	return w.Flush()
 }

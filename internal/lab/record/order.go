@@ -27,6 +27,14 @@ func (e *Exchange) Rejected() bool {
 	return e.Order == nil && e.Status >= 400 && e.Status < 500 && e.Status != 429
 }
 
+// A Scripted is a request that a workload calls for.
+type Scripted struct {
+	Verb   Verb
+	Nation int
+	ID     string
+	Due    time.Duration
+}
+
 // A Verb is what a client asks about an order.
 type Verb string
 

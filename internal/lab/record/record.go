@@ -21,6 +21,9 @@ type Record struct {
 	Run     Run
 	Charter *charter.Charter
 
+	// Script is what the workload says to send. It is not saved, since the workload is.
+	Script []Scripted
+
 	// While the workload played.
 	Exchanges    []Exchange
 	Faults       []Fault

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -17,7 +18,7 @@ import (
 func (n *nation) checkDelivered(o *ledger.Order) {
 	sealed := slices.IndexFunc(o.History, func(e *ledger.Event) bool { return e.State == msg.State_SEALED })
 	if sealed < 0 || o.Reason != msg.Reason_MISSED && o.Reason != msg.Reason_NO_RECORD || n.charter.UplinkBitS < ampleBitS ||
-		n.satellites[o.Satellite].mayDoubt(n.index, o.Start) || n.satellites[o.Satellite].mayBeOverspent(n.index, o.Start) {
+		n.satellites[o.Satellite].mayDoubt(n.index, o.Start) {
 		return
 	}
 	const margin = 4 * time.Second
@@ -44,8 +45,13 @@ func (n *nation) checkDelivered(o *ledger.Order) {
 			return f.From <= to && (len(f.Nations) > 0 || slices.Contains(f.Stations, c.Station))
 		}
 		if !slices.ContainsFunc(n.record.Faults, disturbs) {
-			n.fail("grants_run", "order %d of nation %d expired as %s, though nothing disturbed its contact over station %d at t=%d",
+			what := fmt.Sprintf("order %d of nation %d expired as %s, though nothing disturbed its contact over station %d at t=%d",
 				o.Serial, n.index, o.Reason.Word(), c.Station, c.Start-run.Began)
+			if n.satellites[satellite].mayBeOverspent(n.index, o.Start) {
+				n.excuse(bugOverspentLoan, "grants_run", what)
+			} else {
+				n.fail("grants_run", "%s", what)
+			}
 			return
 		}
 	}
@@ -74,22 +80,4 @@ func (s *satellite) mayDoubt(owner int, start int64) bool {
 		return e.Event == onboard.DeedApplied && e.Satellite == s.index && s.votedAgainst[e.Nation] &&
 			(e.Deed.Hour == start/escrow.HourS || e.Deed.Hour == start/escrow.HourS+1)
 	})
-}
-
-// mayBeOverspent reports whether a ruling may have felled a deed of an order's hour after another nation
-// had spent it on board. The satellite then rightly refuses that nation's gifts, and so what rests on them.
-func (s *satellite) mayBeOverspent(owner int, start int64) bool {
-	gave, spent, hour := map[int]bool{}, false, start/escrow.HourS
-	for _, e := range s.record.SatelliteLog {
-		switch {
-		case e.Satellite != s.index:
-		case e.Event == onboard.DeedApplied && e.Deed.Hour == hour:
-			gave[e.Nation] = true
-		case e.Event == onboard.Executed && e.Nation != owner && e.Command.Start/escrow.HourS == hour:
-			spent = true
-		case (e.Event == onboard.MandateRevoked || e.Event == onboard.MandateGranted) && gave[e.Nation] && spent:
-			return true
-		}
-	}
-	return false
 }

@@ -57,6 +57,9 @@ func (w *world) judge() {
 		for _, example := range finding.Examples {
 			w.fail(finding.Check, "%s", example)
 		}
+		for _, x := range finding.Excused {
+			w.excuse(x.Bug, finding.Check, x.Example)
+		}
 	}
 }
 

@@ -70,6 +70,10 @@ var bugs = []bug{{
 		}`,
 	foundBy: []string{"quota_is_conserved", "within_quota", "transfers_are_whole"},
 }, {
+	name: "a bystander's book drops a deed", file: "ledger/deeds.go",
+	old: "if d.Hour < l.hour()-1 {", new: "if d.Hour < l.hour()-1 || d.Receiver != l.self && d.ID.Number%5 == 0 {",
+	foundBy: []string{"books_agree"},
+}, {
 	name: "no safe mode", file: "onboard/command.go",
 	old: "c.boot != Launch && o.Start <= max(c.bootedAt, sender.earlierBootsTo)", new: "false",
 	foundBy: []string{"endings_are_true", "runs_once"},

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"bytes"
-	"errors"
 	"slices"
 	"time"
 
@@ -95,25 +94,6 @@ func (n *nation) showHeads() {
 			}
 		}), nil)
 	}
-}
-
-// hasGrounds reports whether an incident is explained by the restored nation. It is if it is a
-// ledger.Doubt, and the two nations really do hold different deeds of the restored one under a
-// number that the doubt names.
-func (n *nation) hasGrounds(incident ledger.Incident) bool {
-	doubt, ok := errors.AsType[*ledger.Doubt](incident.Err)
-	return ok && slices.ContainsFunc(doubt.Credits, func(id escrow.DeedID) bool {
-		return !n.whole(id.Giver) && !bytes.Equal(n.deedBody(id), n.nations[incident.Nation].deedBody(id))
-	})
-}
-
-func (n *nation) deedBody(id escrow.DeedID) []byte {
-	for _, signed := range n.archive().Deeds(ledger.DeedPlace{}) {
-		if d, err := n.ledger.Book().Parse(signed); err == nil && d.ID == id {
-			return signed.Body
-		}
-	}
-	return nil
 }
 
 func (n *nation) claims() [][]byte {

@@ -7,7 +7,7 @@
 //
 // A run has three parts. Desks send orders while things break. Then all is
 // mended, and the Accord must come to rest: every order ended, no quota in
-// transit. Last, the drills' auditor judges the record.
+// transit, and the same holdings in every nation's book. Last, the drills' auditor judges the record.
 //
 // It promises that the same seed gives the same run, down to the last byte of
 // every ledger, for as long as the rules stay the same.
@@ -48,6 +48,8 @@ const (
 type Result struct {
 	Seed     uint64
 	Failures []Failure
+	// Excused has, by the number of a bug that is still open, the first failure that is put down to it.
+	Excused map[int]Failure
 	// Tally counts what happened, by a few words for each kind of thing.
 	Tally map[string]int
 	// Digest sums up every ledger at the end.
@@ -97,7 +99,7 @@ type event struct {
 
 func newWorld(seed uint64, story io.Writer) *world {
 	return &world{
-		Result: &Result{Seed: seed, Tally: map[string]int{}}, random: rand.New(rand.NewPCG(seed, 0)), story: story,
+		Result: &Result{Seed: seed, Excused: map[int]Failure{}, Tally: map[string]int{}}, random: rand.New(rand.NewPCG(seed, 0)), story: story,
 		agenda: btree.NewBTreeGOptions(
 			func(a, b event) bool { return a.at < b.at || a.at == b.at && a.number < b.number }, btree.Options{NoLocks: true}),
 	}
@@ -119,6 +121,7 @@ func (w *world) run() (result *Result) {
 	w.planFaults()
 	w.runUntil(w.closing + settling)
 	w.readHoldings()
+	w.compareBooks()
 	for limit := w.now + w.wall(w.charter.HorizonS) + patience; !w.atRest() && w.now < limit; {
 		w.runUntil(w.now + settling)
 	}

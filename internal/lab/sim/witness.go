@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"fmt"
+
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/lab/record"
@@ -11,8 +13,12 @@ import (
 // witness looks at each batch as it is applied, which no drill can.
 func (n *nation) witness(outcome *ledger.Outcome) {
 	for _, incident := range outcome.Incidents {
-		if n.whole(n.index, incident.Nation) && !n.hasGrounds(incident) {
-			n.fail("honest_is_believed", "nation %d blames nation %d: %v", n.index, incident.Nation, incident.Err)
+		switch what := fmt.Sprintf("nation %d blames nation %d: %v", n.index, incident.Nation, incident.Err); {
+		case !n.whole(n.index, incident.Nation):
+		case n.hasGrounds(incident):
+			n.excuse(bugForkedLog, "honest_is_believed", what)
+		default:
+			n.fail("honest_is_believed", "%s", what)
 		}
 	}
 	for _, o := range outcome.Changed {

@@ -1,0 +1,97 @@
+package audit
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"accord.example/boreal/internal/lab/record"
+	"accord.example/boreal/internal/onboard"
+)
+
+// grantsRun counts the grants that did not run though no fault stood in their way, since an Accord could
+// keep every other promise by expiring them all. It counts by nation, so that a small one can't hide among the rest.
+// Each may lose a tenth, or two: the record doesn't show when a busy host kept a station or a satellite from its work.
+func grantsRun(e *evidence, f *Finding) {
+	const ampleBitS = 32_000 // on a thinner uplink, one lost contact leaves the others too little room
+	if e.Charter.UplinkBitS < ampleBitS {
+		return
+	}
+	due, lost := make([]int, len(e.Charter.Nations)), make([][]*story, len(e.Charter.Nations))
+	for _, s := range e.stories {
+		if s.request != nil && e.wasDue(s) && e.deliverable(s) && e.lastContactWasQuiet(s) && !e.fell(s) {
+			f.Judged++
+			if due[s.nation]++; s.ran == nil {
+				lost[s.nation] = append(lost[s.nation], s)
+			}
+		}
+	}
+	for nation, lost := range lost {
+		if len(lost) > max(2, due[nation]/10) {
+			for _, s := range lost {
+				f.violate("%v did not run, with no fault in its way; that befell %d of its nation's %d such grants", e.tell(s), len(lost), due[nation])
+			}
+		}
+	}
+}
+
+// lastContactWasQuiet reports whether no fault met the last contact before a grant's window, since its owner
+// need not send it up any sooner. Nor may the owner's clock have been wrong since it was sent.
+func (e *evidence) lastContactWasQuiet(s *story) bool {
+	contacts, start := e.contacts[s.last.Satellite], e.Run.Wall(s.last.Start)
+	before := sort.Search(len(contacts), func(i int) bool { return e.Run.Wall(contacts[i].End)+toSave >= start })
+	if before == 0 || slices.ContainsFunc(e.Faults, func(f record.Fault) bool {
+		return f.Do == record.Skew && slices.Contains(f.Nations, s.nation) && f.From <= start+restart && f.To+restart >= s.sent
+	}) {
+		return false
+	}
+	return e.heardFrom(s.nation, s.last.Satellite, max(s.grantedBy, e.cutoff(contacts[before-1])-notice)) < start
+}
+
+// wasDue reports whether a grant should have run by the end.
+func (e *evidence) wasDue(s *story) bool {
+	if !s.granted() || e.lostLedger[s.nation] || e.Run.Wall(s.last.Start) >= e.Run.Ended {
+		return false
+	}
+	return s.ran != nil || !e.withdrawn(s)
+}
+
+// withdrawn reports whether an order was cancelled or revoked, or will be as
+// soon as its satellite says so. The satellite may have cancelled it, and lost its disk before saying so.
+func (e *evidence) withdrawn(s *story) bool {
+	if s.last == nil || s.ran != nil {
+		return false
+	}
+	ending := s.endingOnBoard()
+	obeyed := ending != nil && ending.Event == onboard.Cancelled
+	return s.last.State == record.Cancelled || s.cancelSent != never && (obeyed || !s.last.State.Ended()) || e.doomed(s)
+}
+
+// fell reports whether a grant ended for want of quota that a revocation may have
+// taken. Its owner may never learn why, if the satellite then loses its disk.
+func (e *evidence) fell(s *story) bool {
+	forQuota := func(reason string) bool {
+		return slices.Contains([]string{"quota_fell", "not_holder", "stale_epoch", "over_budget"}, reason)
+	}
+	logged := slices.ContainsFunc(s.onBoard, func(entry *onboard.Entry) bool { return forQuota(entry.Reason) })
+	return (forQuota(s.last.Reason) || s.last.Reason == "no_record" && logged) && e.exposure(s) != 0
+}
+
+// deliverable reports whether a grant had an undisturbed contact, and a satellite that was left
+// alone from the grant until it had had a moment to begin. One that was struck before must since
+// have had a contact with every nation.
+func (e *evidence) deliverable(s *story) bool {
+	const toBegin = 500 * time.Millisecond
+	start, satellite := e.Run.Wall(s.last.Start), s.last.Satellite
+	for _, out := range e.satelliteOut[satellite] {
+		if out.from > start+toBegin {
+			break
+		}
+		for nation := range e.Charter.Nations {
+			if e.heardFrom(nation, satellite, out.to) >= s.sent {
+				return false
+			}
+		}
+	}
+	return s.grantedBy < start && e.heardFrom(s.nation, satellite, s.grantedBy) < start
+}

@@ -1,0 +1,40 @@
+# Bug 60: the auditor and the simulator excused real violations
+
+## How it showed
+Each of these passed when it was planted in a record. The simulator also never compared one nation's book with another's.
+
+| planted | why it passed | now |
+|---|---|---|
+| A deed is debited and never credited. | One deed of a mandate that was ever revoked excused its whole hour. | Every deed must arrive. Only one beyond a ruling's limits, or funded by such a one, may credit nobody. |
+| Two sound nations overlap. | One deed to or from a restored nation excused its whole hour. | Both must have been given quota that comes, through any hands, from a deed that the backup may lack. |
+| An order runs ten minutes late. | Lateness was read from the satellite's own clock. | The true clock is used, since [bug 12](bug-12-late-runs.md). |
+| Two grants in five are missed. | Half had to run, of all nations together. | `grants_run`: nine in ten of each nation's undisturbed grants. |
+| `no_record` with no restart. | It was checked only if the order had run. | It needs a restart that the owner may not have heard of before the order came, or a wrong clock beside one, or the owner's wrong time. |
+| A deed on board is in no list. | It might have been made after the lists were read. | Only if it went on board after the reading began, and no earlier pulse counted it. |
+| An order is never sent. | The auditor saw only what was sent. | It is given the workload's events too. |
+| A nation refuses valid orders for good. | Refusals were judged only during a cut, never after a revocation, and a 422 was not one. | `working_nations_grant` judges them from 10 s after any fault or reinstatement. |
+
+## Cause
+The auditor [takes any innocent reading](judging-a-drill.md) of a record. Each false alarm, and some true ones, had been met with an excuse far wider than its cause.
+
+## Fix
+The table's last column. And once its faults have ended, the simulator compares all books but a restored nation's (`books_agree`): any two must agree on what
+every nation holds, and the holdings must add up to the capacity.
+
+Bugs 44, 45, 49 and 105 are open, so the strict checks fail on them. Their exceptions are in `open.go`, in `audit` and in `sim`, each under its bug's number.
+Reports count what was excused for 44, 45 and 105.
+
+**What is left**, and keeps this among the known issues:
+- A host that stalls a satellite costs it windows, and the record doesn't show that. So a nation may lose a tenth of its undisturbed grants, or two.
+  Below 32 kbit/s only half must run. On ample uplinks the simulator's own check allows no `missed` at all.
+- A nation counts as down until the last of its struck replicas is back.
+- The simulator runs none of `node`, so it can't show bugs like 1 and 2. It sets one clock wrong at a time, by at most 6,000 s.
+
+## Tests
+`TestEachPlantedViolationIsCaught` has the cases of `narrow_test.go`. `TestPlantedBugsAreFound` has a ledger that drops some deeds between others.
+The tests in the two `open_test.go` are expected to fail until their bugs are fixed.
+
+Two innocent scenes lacked a fact that any real record has, and were given it: a wiped satellite's boot, and the lost credit that a deed names.
+
+## Cost
+None to the system. A drill's report has two more checks, and `excused`.
