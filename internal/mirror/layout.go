@@ -99,21 +99,33 @@ func (n nation) setHour(s store.Store, number int64, h *hour, satellites []int32
 }
 
 func (n nation) hour(r store.Reader, number int64) *hour {
+	h := n.partOfHour(r, number, nil)
+	for key, value := range r.Scan(n.key(partUse, uint64(number)), n.key(partUse, uint64(number+1))) {
+		h.taken[int32(lastNumber(key))] = unpackTaken(value, number)
+	}
+	return h
+}
+
+// partOfHour reads an hour's head, and what is taken of some satellites.
+func (n nation) partOfHour(r store.Reader, number int64, satellites []int32) *hour {
 	h := &hour{taken: map[int32]taken{}}
 	for _, saved := range n.hourHeads(r, number, number+1) {
 		h.serials, h.open = saved.serials, saved.open
-	}
-	for key, value := range r.Scan(n.key(partUse, uint64(number)), n.key(partUse, uint64(number+1))) {
-		var u Use
-		var claimed escrow.Runs
-		for value = unpack(value, &u.Seconds, &u.EnergyJ, &u.StorageMB); len(value) > 0; {
-			var offsetS, lengthS int64
-			value = unpack(value, &offsetS, &lengthS)
-			claimed.Add(escrow.Run{Start: number*hourS + offsetS, End: number*hourS + offsetS + lengthS})
+		for _, satellite := range satellites {
+			value, _ := r.Get(n.key(partUse, uint64(number), uint64(satellite)))
+			h.taken[satellite] = unpackTaken(value, number)
 		}
-		h.taken[int32(lastNumber(key))] = taken{u, claimed}
 	}
 	return h
+}
+
+func unpackTaken(value []byte, hour int64) (t taken) {
+	for value = unpack(value, &t.use.Seconds, &t.use.EnergyJ, &t.use.StorageMB); len(value) > 0; {
+		var offsetS, lengthS int64
+		value = unpack(value, &offsetS, &lengthS)
+		t.runs.Add(escrow.Run{Start: hour*hourS + offsetS, End: hour*hourS + offsetS + lengthS})
+	}
+	return t
 }
 
 // hourHeads yields those of the hours [fromHour, toHour) that have claims, with
