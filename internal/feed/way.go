@@ -1,17 +1,13 @@
 package feed
 
 import (
-	"context"
 	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
-	"google.golang.org/grpc"
 
 	"accord.example/boreal/internal/chain"
-	"accord.example/boreal/internal/msg"
-	"accord.example/boreal/internal/wire"
 )
 
 // behind reports whether a chunk added to our copy, and did not reach its log's end.
@@ -33,7 +29,7 @@ const (
 
 // A rightOfWay lets a backlog of claims go before a long one of authority. Partners' orders
 // are promised within 10 s. Their deeds cost several times as much, and a late one
-// costs only the use of what it brings. Certificates can't wait, and overtake.
+// costs only the use of what it brings. Votes and certificates can't wait, and overtake.
 type rightOfWay struct {
 	notices *rate.Limiter
 
@@ -84,24 +80,4 @@ func (fs yieldingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 		time.Sleep(yieldFor)
 	}
 	return fs.FS.Create(name, category)
-}
-
-const (
-	// overtakeEvery is well within the 10 s in which a nation must learn of its revocation.
-	overtakeEvery = 3 * time.Second
-	// MostCertificates bounds those that overtake a log at one time, and CertificatesBytes their size.
-	MostCertificates  = 64
-	CertificatesBytes = 2 << 20
-)
-
-// overtake fetches a partner's certificates. In its log they may lie behind half a minute of deeds.
-func (f *Feed) overtake(ctx context.Context, nation int) {
-	for _, line := range f.lines[msg.Log_AUTHORITY][nation] {
-		call, hangUp := context.WithTimeout(ctx, overtakeEvery)
-		carried, err := wire.NewPartnerClient(line).Certificates(call, new(wire.CertificatesRequest), grpc.MaxCallRecvMsgSize(CertificatesBytes))
-		if hangUp(); err == nil {
-			f.config.Overtake(ctx, carried.Certificates[:min(len(carried.Certificates), MostCertificates)])
-			return
-		}
-	}
 }

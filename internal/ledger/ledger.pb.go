@@ -282,6 +282,7 @@ type Command struct {
 	//	*Command_RevokeToken
 	//	*Command_Overrule
 	//	*Command_Certificate
+	//	*Command_PartnerVote
 	//	*Command_SetTime
 	//	*Command_Resight
 	Does          isCommand_Does `protobuf_oneof:"does"`
@@ -468,6 +469,15 @@ func (x *Command) GetCertificate() *msg.Certificate {
 	return nil
 }
 
+func (x *Command) GetPartnerVote() *msg.Signed {
+	if x != nil {
+		if x, ok := x.Does.(*Command_PartnerVote); ok {
+			return x.PartnerVote
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetSetTime() *SetTime {
 	if x != nil {
 		if x, ok := x.Does.(*Command_SetTime); ok {
@@ -553,6 +563,10 @@ type Command_Certificate struct {
 	Certificate *msg.Certificate `protobuf:"bytes,16,opt,name=certificate,proto3,oneof"`
 }
 
+type Command_PartnerVote struct {
+	PartnerVote *msg.Signed `protobuf:"bytes,54,opt,name=partner_vote,json=partnerVote,proto3,oneof"` // likewise
+}
+
 type Command_SetTime struct {
 	SetTime *SetTime `protobuf:"bytes,40,opt,name=set_time,json=setTime,proto3,oneof"`
 }
@@ -590,6 +604,8 @@ func (*Command_RevokeToken) isCommand_Does() {}
 func (*Command_Overrule) isCommand_Does() {}
 
 func (*Command_Certificate) isCommand_Does() {}
+
+func (*Command_PartnerVote) isCommand_Does() {}
 
 func (*Command_SetTime) isCommand_Does() {}
 
@@ -2634,7 +2650,7 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\adoubt_s\x18\x03 \x01(\x03R\x06doubtS\x12\x17\n" +
 	"\adelay_s\x18\x04 \x01(\x03R\x06delayS\x12\x10\n" +
 	"\x03era\x18( \x01(\x04R\x03era\x12!\n" +
-	"\fcounted_from\x18) \x01(\x03R\vcountedFrom\"\xa9\x06\n" +
+	"\fcounted_from\x18) \x01(\x03R\vcountedFrom\"\xde\x06\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12/\n" +
 	"\x06submit\x18\x02 \x01(\v2\x15.boreal.ledger.SubmitH\x00R\x06submit\x12\x18\n" +
@@ -2653,6 +2669,7 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\frevoke_token\x18\x0e \x01(\tH\x00R\vrevokeToken\x12\x1c\n" +
 	"\boverrule\x18\x0f \x01(\tH\x00R\boverrule\x127\n" +
 	"\vcertificate\x18\x10 \x01(\v2\x13.boreal.CertificateH\x00R\vcertificate\x123\n" +
+	"\fpartner_vote\x186 \x01(\v2\x0e.boreal.SignedH\x00R\vpartnerVote\x123\n" +
 	"\bset_time\x18( \x01(\v2\x16.boreal.ledger.SetTimeH\x00R\asetTime\x122\n" +
 	"\aresight\x18\x14 \x01(\v2\x16.boreal.ledger.ResightH\x00R\aresightB\x06\n" +
 	"\x04does\"=\n" +
@@ -2936,39 +2953,40 @@ var file_internal_ledger_ledger_proto_depIdxs = []int32{
 	22, // 10: boreal.ledger.Command.policy:type_name -> boreal.ledger.Policy
 	23, // 11: boreal.ledger.Command.add_token:type_name -> boreal.ledger.Token
 	30, // 12: boreal.ledger.Command.certificate:type_name -> boreal.Certificate
-	5,  // 13: boreal.ledger.Command.set_time:type_name -> boreal.ledger.SetTime
-	8,  // 14: boreal.ledger.Command.resight:type_name -> boreal.ledger.Resight
-	31, // 15: boreal.ledger.Request.target:type_name -> boreal.Point
-	0,  // 16: boreal.ledger.Request.acknowledge:type_name -> boreal.ledger.Request.Acknowledge
-	6,  // 17: boreal.ledger.Submit.request:type_name -> boreal.ledger.Request
-	9,  // 18: boreal.ledger.Submit.sightings:type_name -> boreal.ledger.Sighting
-	9,  // 19: boreal.ledger.Resight.sightings:type_name -> boreal.ledger.Sighting
-	6,  // 20: boreal.ledger.Order.request:type_name -> boreal.ledger.Request
-	32, // 21: boreal.ledger.Order.state:type_name -> boreal.State
-	33, // 22: boreal.ledger.Order.reason:type_name -> boreal.Reason
-	34, // 23: boreal.ledger.Order.epochs:type_name -> boreal.Stretch
-	12, // 24: boreal.ledger.Order.history:type_name -> boreal.ledger.Event
-	11, // 25: boreal.ledger.Order.advice:type_name -> boreal.ledger.Advice
-	9,  // 26: boreal.ledger.Order.sightings:type_name -> boreal.ledger.Sighting
-	1,  // 27: boreal.ledger.Event.kind:type_name -> boreal.ledger.Event.Kind
-	32, // 28: boreal.ledger.Event.state:type_name -> boreal.State
-	13, // 29: boreal.ledger.Event.pass:type_name -> boreal.ledger.Pass
-	15, // 30: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
-	35, // 31: boreal.ledger.Downlink.report:type_name -> boreal.Report
-	13, // 32: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
-	36, // 33: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
-	37, // 34: boreal.ledger.Give.time:type_name -> boreal.Span
-	18, // 35: boreal.ledger.Give.least:type_name -> boreal.ledger.Give
-	21, // 36: boreal.ledger.Publish.signatures:type_name -> boreal.ledger.Signature
-	2,  // 37: boreal.ledger.Token.role:type_name -> boreal.ledger.Token.Role
-	22, // 38: boreal.ledger.Totals.policy:type_name -> boreal.ledger.Policy
-	18, // 39: boreal.ledger.Gift.give:type_name -> boreal.ledger.Give
-	29, // 40: boreal.ledger.Gift.deed:type_name -> boreal.Signed
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	29, // 13: boreal.ledger.Command.partner_vote:type_name -> boreal.Signed
+	5,  // 14: boreal.ledger.Command.set_time:type_name -> boreal.ledger.SetTime
+	8,  // 15: boreal.ledger.Command.resight:type_name -> boreal.ledger.Resight
+	31, // 16: boreal.ledger.Request.target:type_name -> boreal.Point
+	0,  // 17: boreal.ledger.Request.acknowledge:type_name -> boreal.ledger.Request.Acknowledge
+	6,  // 18: boreal.ledger.Submit.request:type_name -> boreal.ledger.Request
+	9,  // 19: boreal.ledger.Submit.sightings:type_name -> boreal.ledger.Sighting
+	9,  // 20: boreal.ledger.Resight.sightings:type_name -> boreal.ledger.Sighting
+	6,  // 21: boreal.ledger.Order.request:type_name -> boreal.ledger.Request
+	32, // 22: boreal.ledger.Order.state:type_name -> boreal.State
+	33, // 23: boreal.ledger.Order.reason:type_name -> boreal.Reason
+	34, // 24: boreal.ledger.Order.epochs:type_name -> boreal.Stretch
+	12, // 25: boreal.ledger.Order.history:type_name -> boreal.ledger.Event
+	11, // 26: boreal.ledger.Order.advice:type_name -> boreal.ledger.Advice
+	9,  // 27: boreal.ledger.Order.sightings:type_name -> boreal.ledger.Sighting
+	1,  // 28: boreal.ledger.Event.kind:type_name -> boreal.ledger.Event.Kind
+	32, // 29: boreal.ledger.Event.state:type_name -> boreal.State
+	13, // 30: boreal.ledger.Event.pass:type_name -> boreal.ledger.Pass
+	15, // 31: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
+	35, // 32: boreal.ledger.Downlink.report:type_name -> boreal.Report
+	13, // 33: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
+	36, // 34: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
+	37, // 35: boreal.ledger.Give.time:type_name -> boreal.Span
+	18, // 36: boreal.ledger.Give.least:type_name -> boreal.ledger.Give
+	21, // 37: boreal.ledger.Publish.signatures:type_name -> boreal.ledger.Signature
+	2,  // 38: boreal.ledger.Token.role:type_name -> boreal.ledger.Token.Role
+	22, // 39: boreal.ledger.Totals.policy:type_name -> boreal.ledger.Policy
+	18, // 40: boreal.ledger.Gift.give:type_name -> boreal.ledger.Give
+	29, // 41: boreal.ledger.Gift.deed:type_name -> boreal.Signed
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_ledger_proto_init() }
@@ -2992,6 +3010,7 @@ func file_internal_ledger_ledger_proto_init() {
 		(*Command_RevokeToken)(nil),
 		(*Command_Overrule)(nil),
 		(*Command_Certificate)(nil),
+		(*Command_PartnerVote)(nil),
 		(*Command_SetTime)(nil),
 		(*Command_Resight)(nil),
 	}

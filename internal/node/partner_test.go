@@ -66,14 +66,58 @@ func TestARevocationOvertakesABacklogOfAuthorityAndAForgedOneDoesNot(t *testing.
 		return revoked
 	})
 
-	group[0].overtake(t.Context(), []*msg.Certificate{revocation(1, 1, 1)})
+	_ = group[0].overtake(t.Context(), &wire.Carried{Certificates: []*msg.Certificate{revocation(1, 1, 1)}})
 	line, err := endpoint.Dial(wire.Identity{Role: wire.Replica})
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer line.Close()
-	carried, err := wire.NewPartnerClient(line).Certificates(t.Context(), new(wire.CertificatesRequest))
-	if err != nil || !proto.Equal(carried, partner.carried) {
+	var carried *wire.Carried
+	until(t, "the replica is in touch with its group", func() bool {
+		carried, err = wire.NewPartnerClient(line).Certificates(t.Context(), new(wire.CertificatesRequest))
+		return err == nil
+	})
+	if err != nil || !proto.Equal(&wire.Carried{Certificates: carried.Certificates, Votes: carried.Votes}, partner.carried) {
 		t.Errorf("the nation passes on %d certificates, or fails: %v", len(carried.GetCertificates()), err)
+	}
+}
+
+// Nation 1's log never gets to its vote, and no certificate exists until somebody has both votes.
+func TestAVoteOvertakesABacklogOfAuthorityAndAForgedOneDoesNot(t *testing.T) {
+	group, keys := startGroup(t)
+	c, accord := group[0].charter, group[0].accord
+	vote := func(against int32, voter, signer int) *msg.Signed {
+		motion := &msg.Motion{Kind: msg.Motion_REVOKE, Nation: against, Mandate: escrow.FirstMandate}
+		return accord.Sign(keys.Nations[signer], &msg.Vote{Motion: motion, Voter: int32(voter), LastHour: (c.Start.Unix() + c.HorizonS) / escrow.HourS})
+	}
+	log, saved := chain.Log{Nation: 1, Kind: msg.Log_AUTHORITY}, store.NewMemory()
+	log.Append(saved, nil)
+	forged, ours, good := vote(0, 1, 0), vote(0, 0, 0), vote(1, 1, 1)
+	partner := endless{first: log.Publish(saved, c, keys.Nations[1], 0, 0), carried: &wire.Carried{Votes: []*msg.Signed{forged, ours, good}}}
+
+	endpoint, err := wire.NewEndpoint(c, wire.Identity{Role: wire.Replica, Nation: 1, Index: 2}, keys.Replicas[1][2], "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	listener, err := endpoint.Listen("")
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := endpoint.NewServer()
+	wire.RegisterPartnerServer(server, partner)
+	go server.Serve(listener)
+	defer server.Stop()
+	line, err := endpoint.Dial(wire.Identity{Role: wire.Replica})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer line.Close()
+	var carried *wire.Carried
+	until(t, "the nation passes a vote on", func() bool {
+		carried, _ = wire.NewPartnerClient(line).Certificates(t.Context(), new(wire.CertificatesRequest))
+		return len(carried.GetVotes()) > 0
+	})
+	if len(carried.Votes) != 1 || !proto.Equal(carried.Votes[0], good) {
+		t.Errorf("it passes on %d votes, and not just the good one", len(carried.Votes))
 	}
 }

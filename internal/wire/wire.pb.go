@@ -27,6 +27,7 @@ const (
 
 type CertificatesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Known         []byte                 `protobuf:"bytes,1,opt,name=known,proto3" json:"known,omitempty"` // the digest of the last answer that was taken in
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -61,9 +62,18 @@ func (*CertificatesRequest) Descriptor() ([]byte, []int) {
 	return file_internal_wire_wire_proto_rawDescGZIP(), []int{0}
 }
 
+func (x *CertificatesRequest) GetKnown() []byte {
+	if x != nil {
+		return x.Known
+	}
+	return nil
+}
+
 type Carried struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Certificates  []*msg.Certificate     `protobuf:"bytes,1,rep,name=certificates,proto3" json:"certificates,omitempty"` // those about the caller first
+	Votes         []*msg.Signed          `protobuf:"bytes,2,rep,name=votes,proto3" json:"votes,omitempty"`
+	Digest        []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"` // of the other fields, which are left out if the caller knows it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -101,6 +111,20 @@ func (*Carried) Descriptor() ([]byte, []int) {
 func (x *Carried) GetCertificates() []*msg.Certificate {
 	if x != nil {
 		return x.Certificates
+	}
+	return nil
+}
+
+func (x *Carried) GetVotes() []*msg.Signed {
+	if x != nil {
+		return x.Votes
+	}
+	return nil
+}
+
+func (x *Carried) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
 	}
 	return nil
 }
@@ -1325,10 +1349,13 @@ var File_internal_wire_wire_proto protoreflect.FileDescriptor
 
 const file_internal_wire_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/wire.proto\x12\vboreal.wire\x1a\x1cinternal/msg/authority.proto\"\x15\n" +
-	"\x13CertificatesRequest\"B\n" +
+	"\x18internal/wire/wire.proto\x12\vboreal.wire\x1a\x1cinternal/msg/authority.proto\"+\n" +
+	"\x13CertificatesRequest\x12\x14\n" +
+	"\x05known\x18\x01 \x01(\fR\x05known\"\x80\x01\n" +
 	"\aCarried\x127\n" +
-	"\fcertificates\x18\x01 \x03(\v2\x13.boreal.CertificateR\fcertificates\"\xa8\x01\n" +
+	"\fcertificates\x18\x01 \x03(\v2\x13.boreal.CertificateR\fcertificates\x12$\n" +
+	"\x05votes\x18\x02 \x03(\v2\x0e.boreal.SignedR\x05votes\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\"\xa8\x01\n" +
 	"\x06Cursor\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x1d\n" +
 	"\x03log\x18\x02 \x01(\x0e2\v.boreal.LogR\x03log\x12\x14\n" +
@@ -1459,8 +1486,8 @@ var file_internal_wire_wire_proto_goTypes = []any{
 	(*TimeRequest)(nil),         // 19: boreal.wire.TimeRequest
 	(*Reading)(nil),             // 20: boreal.wire.Reading
 	(*msg.Certificate)(nil),     // 21: boreal.Certificate
-	(msg.Log)(0),                // 22: boreal.Log
-	(*msg.Signed)(nil),          // 23: boreal.Signed
+	(*msg.Signed)(nil),          // 22: boreal.Signed
+	(msg.Log)(0),                // 23: boreal.Log
 	(*msg.Timetable)(nil),       // 24: boreal.Timetable
 	(*msg.Contact)(nil),         // 25: boreal.Contact
 	(*msg.Ask)(nil),             // 26: boreal.Ask
@@ -1468,49 +1495,50 @@ var file_internal_wire_wire_proto_goTypes = []any{
 }
 var file_internal_wire_wire_proto_depIdxs = []int32{
 	21, // 0: boreal.wire.Carried.certificates:type_name -> boreal.Certificate
-	22, // 1: boreal.wire.Cursor.log:type_name -> boreal.Log
-	23, // 2: boreal.wire.Cursor.head:type_name -> boreal.Signed
-	23, // 3: boreal.wire.Cursor.other_head:type_name -> boreal.Signed
-	24, // 4: boreal.wire.ToStation.timetable:type_name -> boreal.Timetable
-	5,  // 5: boreal.wire.ToStation.booking:type_name -> boreal.wire.Booking
-	6,  // 6: boreal.wire.ToStation.reply:type_name -> boreal.wire.Reply
-	23, // 7: boreal.wire.Booking.segment:type_name -> boreal.Signed
-	23, // 8: boreal.wire.Booking.larger:type_name -> boreal.Signed
-	23, // 9: boreal.wire.Reply.segment:type_name -> boreal.Signed
-	23, // 10: boreal.wire.Reply.shorter:type_name -> boreal.Signed
-	8,  // 11: boreal.wire.FromStation.downlinked:type_name -> boreal.wire.Downlinked
-	9,  // 12: boreal.wire.FromStation.plan:type_name -> boreal.wire.Plan
-	23, // 13: boreal.wire.Downlinked.report:type_name -> boreal.Signed
-	25, // 14: boreal.wire.Uplink.contact:type_name -> boreal.Contact
-	23, // 15: boreal.wire.Uplink.segment:type_name -> boreal.Signed
-	23, // 16: boreal.wire.Downlink.report:type_name -> boreal.Signed
-	2,  // 17: boreal.wire.Partner.Follow:input_type -> boreal.wire.Cursor
-	26, // 18: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
-	0,  // 19: boreal.wire.Partner.Certificates:input_type -> boreal.wire.CertificatesRequest
-	19, // 20: boreal.wire.Partner.Time:input_type -> boreal.wire.TimeRequest
-	4,  // 21: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
-	10, // 22: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
-	19, // 23: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
-	14, // 24: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
-	12, // 25: boreal.wire.Sibling.Probe:input_type -> boreal.wire.ProbeRequest
-	16, // 26: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
-	16, // 27: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
-	27, // 28: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
-	3,  // 29: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
-	1,  // 30: boreal.wire.Partner.Certificates:output_type -> boreal.wire.Carried
-	20, // 31: boreal.wire.Partner.Time:output_type -> boreal.wire.Reading
-	7,  // 32: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
-	11, // 33: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
-	20, // 34: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
-	15, // 35: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
-	13, // 36: boreal.wire.Sibling.Probe:output_type -> boreal.wire.Reached
-	17, // 37: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
-	18, // 38: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
-	28, // [28:39] is the sub-list for method output_type
-	17, // [17:28] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	22, // 1: boreal.wire.Carried.votes:type_name -> boreal.Signed
+	23, // 2: boreal.wire.Cursor.log:type_name -> boreal.Log
+	22, // 3: boreal.wire.Cursor.head:type_name -> boreal.Signed
+	22, // 4: boreal.wire.Cursor.other_head:type_name -> boreal.Signed
+	24, // 5: boreal.wire.ToStation.timetable:type_name -> boreal.Timetable
+	5,  // 6: boreal.wire.ToStation.booking:type_name -> boreal.wire.Booking
+	6,  // 7: boreal.wire.ToStation.reply:type_name -> boreal.wire.Reply
+	22, // 8: boreal.wire.Booking.segment:type_name -> boreal.Signed
+	22, // 9: boreal.wire.Booking.larger:type_name -> boreal.Signed
+	22, // 10: boreal.wire.Reply.segment:type_name -> boreal.Signed
+	22, // 11: boreal.wire.Reply.shorter:type_name -> boreal.Signed
+	8,  // 12: boreal.wire.FromStation.downlinked:type_name -> boreal.wire.Downlinked
+	9,  // 13: boreal.wire.FromStation.plan:type_name -> boreal.wire.Plan
+	22, // 14: boreal.wire.Downlinked.report:type_name -> boreal.Signed
+	25, // 15: boreal.wire.Uplink.contact:type_name -> boreal.Contact
+	22, // 16: boreal.wire.Uplink.segment:type_name -> boreal.Signed
+	22, // 17: boreal.wire.Downlink.report:type_name -> boreal.Signed
+	2,  // 18: boreal.wire.Partner.Follow:input_type -> boreal.wire.Cursor
+	26, // 19: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
+	0,  // 20: boreal.wire.Partner.Certificates:input_type -> boreal.wire.CertificatesRequest
+	19, // 21: boreal.wire.Partner.Time:input_type -> boreal.wire.TimeRequest
+	4,  // 22: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
+	10, // 23: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
+	19, // 24: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
+	14, // 25: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
+	12, // 26: boreal.wire.Sibling.Probe:input_type -> boreal.wire.ProbeRequest
+	16, // 27: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
+	16, // 28: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
+	27, // 29: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
+	3,  // 30: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
+	1,  // 31: boreal.wire.Partner.Certificates:output_type -> boreal.wire.Carried
+	20, // 32: boreal.wire.Partner.Time:output_type -> boreal.wire.Reading
+	7,  // 33: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
+	11, // 34: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
+	20, // 35: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
+	15, // 36: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
+	13, // 37: boreal.wire.Sibling.Probe:output_type -> boreal.wire.Reached
+	17, // 38: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
+	18, // 39: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
+	29, // [29:40] is the sub-list for method output_type
+	18, // [18:29] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_wire_proto_init() }

@@ -41,8 +41,8 @@ type PartnerClient interface {
 	// Borrow tells the nation what the caller wants. Quota comes by the
 	// authority log, if at all.
 	Borrow(ctx context.Context, in *msg.Ask, opts ...grpc.CallOption) (*Taken, error)
-	// Certificates is for a caller that is far behind in the authority log, which
-	// has them too. They may be taken in in any order.
+	// Certificates gives the certificates and open votes that the nation knows of.
+	// The authority logs have them too, but may be far behind. They may be taken in in any order.
 	Certificates(ctx context.Context, in *CertificatesRequest, opts ...grpc.CallOption) (*Carried, error)
 	// Time gives the time that the nation goes by, as kept_ms.
 	Time(ctx context.Context, in *TimeRequest, opts ...grpc.CallOption) (*Reading, error)
@@ -117,8 +117,8 @@ type PartnerServer interface {
 	// Borrow tells the nation what the caller wants. Quota comes by the
 	// authority log, if at all.
 	Borrow(context.Context, *msg.Ask) (*Taken, error)
-	// Certificates is for a caller that is far behind in the authority log, which
-	// has them too. They may be taken in in any order.
+	// Certificates gives the certificates and open votes that the nation knows of.
+	// The authority logs have them too, but may be far behind. They may be taken in in any order.
 	Certificates(context.Context, *CertificatesRequest) (*Carried, error)
 	// Time gives the time that the nation goes by, as kept_ms.
 	Time(context.Context, *TimeRequest) (*Reading, error)
