@@ -78,16 +78,19 @@ func (l *Ledger) checkTimetable(nation int, t *msg.Timetable) error {
 	if t.Hour > l.hour()+2*ScheduleHours {
 		return errors.New("a timetable for an hour that is too far ahead")
 	}
-	const mostPerAntenna = 60
+	// A planner leaves 20 minutes between two contacts with a satellite, so it makes three at most.
+	// Each one is a try in the search for a window.
+	const mostPerAntenna, mostPerSatellite = 60, 4
 	// Lists' cursors and stations' reports know a contact by these three.
 	type name struct {
 		station, satellite int32
 		start              int64
 	}
-	counts, named := map[int32]int{}, map[name]int{}
+	counts, visits, named := map[int32]int{}, map[int32]int{}, map[name]int{}
 	for _, c := range t.Contacts {
 		id := name{c.Station, c.Satellite, c.Start}
 		counts[c.Station]++
+		visits[c.Satellite]++
 		named[id]++
 		switch stations := l.charter.Stations; {
 		case c.Station < 0 || int(c.Station) >= len(stations) || stations[c.Station].Nation != nation:
@@ -100,6 +103,8 @@ func (l *Ledger) checkTimetable(nation int, t *msg.Timetable) error {
 			return errors.New("more contacts than a station has antennas for")
 		case named[id] > 1:
 			return errors.New("one contact twice")
+		case visits[c.Satellite] > mostPerSatellite && nation != l.self:
+			return errors.New("more contacts with one satellite than an hour has passes")
 		}
 	}
 	return nil

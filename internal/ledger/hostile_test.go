@@ -45,7 +45,7 @@ func TestNoGrantCountsOnARevokedNationsContacts(t *testing.T) {
 	w.must(w.hear(0, 1, false))
 	hour := w.start/hourS + 14
 	fake := &msg.Timetable{Hour: hour}
-	for s := int64(0); s < hourS; s += 60 {
+	for s := int64(840); s < hourS; s += 900 { // as many as a timetable may have
 		fake.Contacts = append(fake.Contacts, &msg.Contact{Station: 2, Start: hour*hourS + s, End: hour*hourS + s + 30})
 	}
 	w.forge(2, msg.Encode(&msg.Notice{About: &msg.Notice_Timetable{Timetable: fake}}))

@@ -50,22 +50,41 @@ func (p Placement) nearness() int {
 	return 0
 }
 
+// An effort counts the work of searches for a window, in steps of a few nanoseconds. A partner
+// decides how many scraps, deeds and contacts they meet. The count must be the same on every
+// replica, so it never depends on what is cached.
+type effort int
+
+const (
+	// tryEffort is what it costs to look at the contacts around a window.
+	tryEffort effort = 2000
+	// proofsEffort is how many bytes of proofs one search may work out in vain. It then goes on
+	// with only the contacts that have room for all of their hours' deeds.
+	proofsEffort effort = 2 << 20
+)
+
 // Place finds the earliest window for a request that has passed its Check: on
 // its satellite, or during one of the sightings of its target. It takes the nation's own quota if that has any.
 func (l *Ledger) Place(r *Request, sightings []*Sighting) Placement {
-	p := l.place(r, sightings, anyQuota)
-	if p.OnDeeds = p.Reason == msg.Reason_NO_REASON && l.restsOnDeeds(r, p); p.OnDeeds {
-		if own := l.place(r, sightings, ownQuota); own.Reason == msg.Reason_NO_REASON {
+	return l.placeCounting(r, sightings, new(effort))
+}
+
+func (l *Ledger) placeCounting(r *Request, sightings []*Sighting, spent *effort) Placement {
+	before := *spent
+	p := l.place(r, sightings, anyQuota, spent)
+	// A search among borrowed quota may also have spent itself on proofs, which the nation's own does not need.
+	if p.OnDeeds = p.Reason == msg.Reason_NO_REASON && l.restsOnDeeds(r, p); p.OnDeeds || *spent-before >= proofsEffort {
+		if own := l.place(r, sightings, ownQuota, spent); own.Reason == msg.Reason_NO_REASON {
 			return own
 		}
 	}
 	return p
 }
 
-func (l *Ledger) place(r *Request, sightings []*Sighting, q quota) Placement {
+func (l *Ledger) place(r *Request, sightings []*Sighting, q quota, spent *effort) Placement {
 	allowed := r.Range(l.Now(), l.charter.HorizonS)
 	if r.Target == nil {
-		return l.placeOn(&l.lanes[r.Satellite], r, allowed, q)
+		return l.placeOn(&l.lanes[r.Satellite], r, allowed, q, spent)
 	}
 	best := Placement{Satellite: -1, Reason: msg.Reason_NOT_VISIBLE}
 	for _, s := range sightings {
@@ -73,7 +92,7 @@ func (l *Ledger) place(r *Request, sightings []*Sighting, q quota) Placement {
 			continue
 		}
 		if seen := allowed.Clip(escrow.Run{Start: s.Start, End: s.End}); seen.Len() >= r.DurationS {
-			if p := l.placeOn(&l.lanes[s.Satellite], r, seen, q); p.beats(best) {
+			if p := l.placeOn(&l.lanes[s.Satellite], r, seen, q, spent); p.beats(best) {
 				best = p
 			}
 		}
@@ -110,7 +129,7 @@ func (l *Ledger) Shortfalls(r *Request, sightings []*Sighting) (shortfalls []Dem
 
 // placeOn finds the earliest window on one satellite. Free quota is not enough: the last contact
 // before the window must also have room to carry the order up, with its deeds.
-func (l *Ledger) placeOn(ln *lane, r *Request, allowed escrow.Run, q quota) Placement {
+func (l *Ledger) placeOn(ln *lane, r *Request, allowed escrow.Run, q quota, spent *effort) Placement {
 	p := Placement{Satellite: ln.satellite, Range: allowed}
 	if _, live := l.mandates.Current(l.self, ln.satellite); !live {
 		p.Reason = msg.Reason_REVOKED
@@ -134,9 +153,10 @@ func (l *Ledger) placeOn(ln *lane, r *Request, allowed escrow.Run, q quota) Plac
 	}
 	// When a window's proof is too large, the search skips ahead by strideS. The stride doubles,
 	// because each try costs a walk over the hour's deeds.
-	strideS := int64(150)
-	for rest := p.Range; rest.Len() >= r.DurationS; {
-		if p.Start, p.Reason = l.firstFit(ln, r, rest, q); p.Reason != msg.Reason_NO_REASON {
+	strideS, inVain := int64(150), effort(0)
+	defer func() { *spent += inVain }()
+	for rest := p.Range; rest.Len() >= r.DurationS; *spent += tryEffort {
+		if p.Start, p.Reason = l.firstFit(ln, r, rest, q, spent); p.Reason != msg.Reason_NO_REASON {
 			return p
 		}
 		switch last, until, known := l.lastContact(ln, p.Start); {
@@ -144,7 +164,7 @@ func (l *Ledger) placeOn(ln *lane, r *Request, allowed escrow.Run, q quota) Plac
 			return p
 		case l.crowded(ln, last, until):
 			rest.Start = until
-		case !l.provable(ln, last, until, escrow.Run{Start: p.Start, End: p.Start + r.DurationS}, r.Budget()):
+		case !l.provable(ln, last, until, escrow.Run{Start: p.Start, End: p.Start + r.DurationS}, r.Budget(), &inVain):
 			rest.Start, strideS = min(p.Start+strideS, until), min(2*strideS, escrow.HourS)
 		default:
 			return p
@@ -156,19 +176,19 @@ func (l *Ledger) placeOn(ln *lane, r *Request, allowed escrow.Run, q quota) Plac
 
 // firstFit finds the first free seconds that start in an hour with enough energy and storage left.
 // If there are none, it says what was lacking.
-func (l *Ledger) firstFit(ln *lane, r *Request, within escrow.Run, q quota) (start int64, lack msg.Reason) {
+func (l *Ledger) firstFit(ln *lane, r *Request, within escrow.Run, q quota, spent *effort) (start int64, lack msg.Reason) {
 	first, last := within.Start/escrow.HourS, (within.End-r.DurationS)/escrow.HourS
 	affordable := false
 	for hour := first; hour <= last; hour++ {
 		if l.budgetLack(ln, r, hour, q) == msg.Reason_NO_REASON {
-			if start, affordable = l.firstSeconds(ln, r, within, hour, q), true; start != 0 {
+			if start, affordable = l.firstSeconds(ln, r, within, hour, q, spent), true; start != 0 {
 				return start, msg.Reason_NO_REASON
 			}
 		}
 	}
 	// Seconds are to blame only if no hour has them.
 	for hour := first; hour <= last; hour++ {
-		if lack = l.budgetLack(ln, r, hour, q); lack != msg.Reason_NO_REASON && (!affordable || l.firstSeconds(ln, r, within, hour, q) != 0) {
+		if lack = l.budgetLack(ln, r, hour, q); lack != msg.Reason_NO_REASON && (!affordable || l.firstSeconds(ln, r, within, hour, q, spent) != 0) {
 			return 0, lack
 		}
 	}
@@ -188,9 +208,10 @@ func (l *Ledger) budgetLack(ln *lane, r *Request, hour int64, q quota) msg.Reaso
 
 // firstSeconds returns the start of the first free window that opens in an hour, or 0. It may run on
 // into the next hour.
-func (l *Ledger) firstSeconds(ln *lane, r *Request, within escrow.Run, hour int64, q quota) int64 {
+func (l *Ledger) firstSeconds(ln *lane, r *Request, within escrow.Run, hour int64, q quota, spent *effort) int64 {
 	bounds := escrow.Hour(hour)
 	for _, run := range l.timeOf(q, ln, hour) {
+		*spent++
 		if run.End == bounds.End && run.Clip(within).Len() < r.DurationS {
 			if next := l.timeOf(q, ln, hour+1); len(next) > 0 && next[0].Start == bounds.End {
 				run.End = next[0].End
@@ -214,7 +235,7 @@ func (l *Ledger) hasQuota(r *Request, sightings []*Sighting) bool {
 		if seen.Len() < r.DurationS {
 			return false
 		}
-		_, lack := l.firstFit(&l.lanes[s.Satellite], r, seen, anyQuota)
+		_, lack := l.firstFit(&l.lanes[s.Satellite], r, seen, anyQuota, new(effort))
 		return lack == msg.Reason_NO_REASON
 	})
 }
@@ -230,7 +251,7 @@ func (l *Ledger) advise(r *Request, p Placement) *Advice {
 		advice.BehindOrder = l.order(ln.last().serial).Request.Id
 	}
 	if r.Target == nil {
-		advice.CouldStart = l.placeOn(ln, r, escrow.Run{Start: p.Range.Start, End: l.horizon()}, anyQuota).Start
+		advice.CouldStart = l.placeOn(ln, r, escrow.Run{Start: p.Range.Start, End: l.horizon()}, anyQuota, new(effort)).Start
 	}
 	return advice
 }

@@ -50,8 +50,8 @@ func (l *Ledger) backing(ln *lane, hour int64, more charter.Budget) escrow.Backi
 
 // provable reports whether the nation's own share of a contact has room for a new order, for
 // the other orders whose last chance that contact is, and for the deeds that they all rest on.
-// Those other orders are the ones that start between the contact's end and until.
-func (l *Ledger) provable(ln *lane, c Contact, until int64, window escrow.Run, budget charter.Budget) bool {
+// Those other orders are the ones that start between the contact's end and until. A proof that is too large is added to inVain.
+func (l *Ledger) provable(ln *lane, c Contact, until int64, window escrow.Run, budget charter.Budget, inVain *effort) bool {
 	end := window.End
 	for b := range ln.before(until) {
 		end = max(end, b.End)
@@ -69,6 +69,9 @@ func (l *Ledger) provable(ln *lane, c Contact, until int64, window escrow.Run, b
 	if mostBytes+(ln.unconfirmed+1)*commandBytes <= room && mostBytes/ed25519.SignatureSize <= msg.MaxSegmentDeeds {
 		return true
 	}
+	if *inVain >= proofsEffort {
+		return false
+	}
 
 	load := []booking{{Run: window, backing: l.backing(ln, window.Start/escrow.HourS, budget)}}
 	for b := range ln.from(c.End) {
@@ -80,7 +83,12 @@ func (l *Ledger) provable(ln *lane, c Contact, until int64, window escrow.Run, b
 		}
 	}
 	proof := l.proof(ln, load)
-	return escrow.UplinkBytes(proof)+len(load)*commandBytes <= room && len(proof) <= msg.MaxSegmentDeeds
+	bytes := escrow.UplinkBytes(proof) + len(load)*commandBytes
+	fits := bytes <= room && len(proof) <= msg.MaxSegmentDeeds
+	if !fits {
+		*inVain += effort(bytes)
+	}
+	return fits
 }
 
 // noteAboard saves which deeds the satellite says that it holds, so that they are not sent
