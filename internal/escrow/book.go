@@ -71,11 +71,12 @@ type Book struct {
 	pages    map[Slot]*page
 	keeper   int               // the nation whose own book this is, or Nobody
 	lentIn   map[Slot]struct{} // where the keeper has had a loan
+	weights  map[[2]int]int64  // by giver and receiver: see Weight
 }
 
 // NewBook returns an empty book that judges deeds by the given mandates.
 func NewBook(c *charter.Charter, mandates *Mandates) *Book {
-	return &Book{charter: c, mandates: mandates, pages: map[Slot]*page{}, keeper: Nobody, lentIn: map[Slot]struct{}{}}
+	return &Book{charter: c, mandates: mandates, pages: map[Slot]*page{}, keeper: Nobody, lentIn: map[Slot]struct{}{}, weights: map[[2]int]int64{}}
 }
 
 // KeepFor makes this a nation's own book. In it, the nation's own debits stand even if a ruling
@@ -103,7 +104,14 @@ func (b *Book) add(d *Deed, restored bool) (applied, refused []*Deed, err error)
 	if p == nil {
 		p = newPage(b, slot)
 	}
+	had := p.byID[d.ID] != nil
 	applied, refused, err = p.add(d, restored)
+	if !had && p.byID[d.ID] != nil {
+		b.weigh(d, 1)
+	}
+	for _, d := range refused {
+		b.weigh(d, -1)
+	}
 	if len(p.byID) > 0 {
 		b.pages[slot] = p
 	}
@@ -125,6 +133,13 @@ func (b *Book) Reconsider(rulings ...*Ruling) {
 
 // Forget drops the deeds of hours before the given one.
 func (b *Book) Forget(beforeHour int64) {
+	for slot, p := range b.pages {
+		if slot.Hour < beforeHour {
+			for _, d := range p.byID {
+				b.weigh(d, -1)
+			}
+		}
+	}
 	maps.DeleteFunc(b.pages, func(slot Slot, _ *page) bool { return slot.Hour < beforeHour })
 	maps.DeleteFunc(b.lentIn, func(slot Slot, _ struct{}) bool { return slot.Hour < beforeHour })
 }

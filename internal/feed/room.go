@@ -6,14 +6,15 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/msg"
 )
 
 const (
-	// defaultRoomBytes is some forty times what a nation fills in a month at the
-	// reference load.
-	defaultRoomBytes = 8 << 30
+	// leastDiskBytes is what docs/deploy.md provides.
+	leastDiskBytes = 20 << 30
 	// weighEveryBytes is how much of a partner's log is taken between two looks at the disk.
 	weighEveryBytes = 1 << 20
 	// fullRest keeps a follower from fetching the same chunk over and over.
@@ -29,6 +30,26 @@ var (
 	errNoRoom  = errors.New("its claims have filled their room in the mirror, and no more are taken")
 	errTooFast = errors.New("its authority log grows faster than it is allowed to, and is read slowly")
 )
+
+// defaultRoomBytes shares a fifth of the disk among the partners. With seven nations on the least
+// disk, that is three times what the claims of each fill in a month at the reference load.
+func defaultRoomBytes(config Config) uint64 {
+	disk, _ := vfs.Default.GetDiskUsage(config.Dir) // if it can't be measured, it is taken for the least
+	return max(disk.TotalBytes, leastDiskBytes) / 5 / uint64(max(len(config.Charter.Nations)-1, 1))
+}
+
+// checkLedgersRoom refuses a partner's authority while what the ledger has of it fills its room.
+func (f *Feed) checkLedgersRoom(ctx context.Context, nation int) error {
+	if f.config.Room == nil {
+		return nil
+	}
+	err := f.config.Room(nation, f.config.RoomBytes)
+	if f.tracks[nation][msg.Log_AUTHORITY].setFull(err != nil); err != nil {
+		f.report(nation, err, nil)
+		clock.Pause(ctx, fullRest)
+	}
+	return err
+}
 
 // pace holds a chunk of a partner's authority log back until its allowance covers it.
 func (f *Feed) pace(ctx context.Context, nation int, chunk *msg.Chunk) error {

@@ -68,6 +68,9 @@ func (l *Ledger) addTimetable(nation int, t *msg.Timetable) error {
 		return errors.New("a second timetable for one hour")
 	}
 	l.store.Set(k, msg.Encode(t))
+	if nation != l.self {
+		l.chargeRecord(nation, t.SizeVT())
+	}
 	if t.Hour >= l.hour()-1 {
 		l.indexTimetable(t)
 	}

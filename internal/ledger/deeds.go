@@ -73,6 +73,11 @@ func (l *Ledger) saveDeed(d *escrow.Deed) (deedKey []byte) {
 	l.totals.Records++
 	deedKey = key(deedPrefix, uint64(d.Hour), uint64(d.Satellite), l.totals.Records)
 	l.store.Set(deedKey, msg.Encode(d.Signed))
+	if d.ID.Giver == l.self {
+		l.charge(givenTo.of(d.Receiver), escrow.UplinkBytes([]*escrow.Deed{d})+keyBytes, 0)
+	} else {
+		l.chargeRecord(d.ID.Giver, d.Signed.SizeVT())
+	}
 	return deedKey
 }
 
@@ -100,6 +105,9 @@ func (l *Ledger) takeDeed(giver int, signed *msg.Signed, checked bool) (*escrow.
 		return nil, fmt.Errorf("deed %s is out of sequence", d.ID)
 	}
 	if d.Hour < l.hour()-1 {
+		if !l.countPast(d) {
+			return nil, fmt.Errorf("deed %s: %w", d.ID, escrow.ErrTooManyDeeds)
+		}
 		l.saveDeed(d) // only for the record
 		return d, nil
 	}
@@ -118,6 +126,21 @@ func (l *Ledger) takeDeed(giver int, signed *msg.Signed, checked bool) (*escrow.
 		l.outcome.Credited = append(l.outcome.Credited, escrow.Slot{Satellite: d.Satellite, Hour: d.Hour})
 	}
 	return d, nil
+}
+
+// countPast reports whether a deed for an hour that the book has forgotten is within the book's limit.
+func (l *Ledger) countPast(d *escrow.Deed) bool {
+	k := key(pastPrefix, uint64(d.Hour), uint64(d.Satellite), uint64(d.ID.Giver), uint64(d.ID.Mandate))
+	value, _ := l.store.Get(k)
+	count, _ := binary.Uvarint(value)
+	if count == escrow.MaxDeeds {
+		return false
+	}
+	if count == 0 {
+		l.chargeRecord(d.ID.Giver, len(k))
+	}
+	l.store.Set(k, binary.AppendUvarint(nil, count+1))
+	return true
 }
 
 func (l *Ledger) isPast(signed *msg.Signed) bool {

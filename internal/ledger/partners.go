@@ -54,6 +54,9 @@ func (l *Ledger) hear(h *Hear) error {
 	if err != nil {
 		return err
 	}
+	if len(entries) > 0 {
+		l.chargeLog(nation, h.Chunk)
+	}
 	var faults []error
 	owesWord := map[uint32]uint64{} // by mandate
 	for i, entry := range entries {
@@ -79,6 +82,7 @@ func (l *Ledger) hear(h *Hear) error {
 	if len(faults) > 0 {
 		l.outcome.Incidents = append(l.outcome.Incidents, Incident{nation, faults[0]})
 		l.note("", "incident", "%s published %d bad notices, the first of them: %v", l.charter.Nations[nation].Name, len(faults), faults[0])
+		l.charge(heardFrom.of(nation), len(faults[0].Error())+4*keyBytes, actRetentionS)
 	}
 	return nil
 }

@@ -144,8 +144,8 @@ func allocatedKiB(work func()) uint64 {
 }
 
 func TestScrapsAndTinyContactsDoNotStallAnOrder(t *testing.T) {
-	for _, attack := range []struct{ contacts, wordy, incidents int }{{1800, 0, 1}, {4, 100, 0}} {
-		s := newSiege(t, 1)
+	for _, attack := range []struct{ contacts, wordy, incidents int }{{1800, 20, 1}, {4, 100, 0}} {
+		s := newSiege(t, 240)
 		s.tinyContacts(int64(attack.contacts))
 		s.scraps(attack.wordy)
 		s.must(s.hear())

@@ -88,6 +88,7 @@ func (l *Ledger) setBack(to int64, by string) {
 	l.restoreSpent()
 	inTheWay := l.markOrders()
 
+	l.saveUsage()
 	l.store.Set(totalsKey, msg.Encode(t))
 	fresh, err := Load(l.charter, l.self, l.store)
 	if err != nil {

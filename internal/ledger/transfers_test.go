@@ -123,11 +123,8 @@ func TestALenderThatLendsTwiceGetsOnlyOneOrderAcknowledged(t *testing.T) {
 	}
 }
 
-// A deed for an hour that is over skips the limit on a slot's deeds, and is kept for the whole retention.
+// A deed for an hour that is over is not in the book, which limits a slot's deeds, but is kept for the whole retention.
 func TestDeedsForPastHoursAreBoundedToo(t *testing.T) {
-	if knownbug.Open(t, 56, `the ledger has \d+ deeds of one partner`) {
-		return
-	}
 	w := newWorld(t)
 	w.wait(w.start + 3*hourS)
 	for number := range uint64(8 * escrow.MaxDeeds) {

@@ -77,7 +77,7 @@ func explain(err error) *problem {
 		return errRevokedToken
 	case is(ledger.ErrNotFound):
 		return notFound.say("%v", err)
-	case is(ledger.ErrConflict, ledger.ErrNotFree, ledger.ErrRevoked, ledger.ErrNoKey, ledger.ErrNotHalted, ledger.ErrOldCopy, ledger.ErrCannotSetTime, escrow.ErrTooManyDeeds):
+	case is(ledger.ErrConflict, ledger.ErrNotFree, ledger.ErrNoRoom, ledger.ErrRevoked, ledger.ErrNoKey, ledger.ErrNotHalted, ledger.ErrOldCopy, ledger.ErrCannotSetTime, escrow.ErrTooManyDeeds):
 		return conflict.say("%v", err)
 	case is(ledger.ErrHalted):
 		return halted.say("%v", err)

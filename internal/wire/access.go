@@ -47,7 +47,7 @@ const MaxAnswerBytes = 2<<20 + 1<<10
 // segmentBytes has room for what wraps a segment.
 const segmentBytes = msg.MaxSegmentBytes + 1<<10
 
-// maxConnectionsPerCaller is far more than the five that a partner's replica needs, since those
+// maxConnectionsPerCaller is far more than the six that a partner's replica needs, since those
 // that died in a cut linger for a while.
 const maxConnectionsPerCaller = 64
 

@@ -1,0 +1,103 @@
+package ledger_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/msg"
+)
+
+func TestWaitingDeedsFillOnlyTheirGiversRoomAndOnlyUntilTheirHoursPass(t *testing.T) {
+	const diskBytes = 1 << 30
+	s := newSiege(t, 24)
+	missing := make([]*msg.DeedID, escrow.MaxDeeds*len(s.Charter().Nations))
+	for slot := int32(0); s.RoomToHear(2, diskBytes) == nil; slot++ {
+		if slot == 24 {
+			t.Fatal("there is still room")
+		}
+		for range 64 {
+			s.deed(&msg.Deed{Satellite: slot, Hour: s.hour + 2, FundedBy: missing})
+		}
+		s.must(s.hear())
+	}
+	s.must(s.RoomToHear(1, diskBytes))
+	if s.reload(s.Charter()); !errors.Is(s.RoomToHear(2, diskBytes), ledger.ErrNoRoom) {
+		t.Error("a restart made room")
+	}
+	s.now += 4 * hourS
+	s.tick()
+	s.must(s.RoomToHear(2, diskBytes))
+}
+
+func TestAPartnersLogFillsOnlyItsOwnPartOfTheDiskUntilItIsForgotten(t *testing.T) {
+	const diskBytes = 1 << 20
+	s := newSiege(t, 1)
+	for range 4 {
+		authority(2).Append(s.theirs, make([]byte, diskBytes/4))
+	}
+	s.must(s.hear())
+	s.must(s.RoomToHear(1, diskBytes))
+	s.must(s.RoomToHear(2, 2*diskBytes))
+	for day := range 8 {
+		if s.reload(s.Charter()); !errors.Is(s.RoomToHear(2, diskBytes), ledger.ErrNoRoom) {
+			t.Fatalf("there is room on day %d", day)
+		}
+		s.now += dayS
+		s.tick()
+	}
+	s.must(s.RoomToHear(2, diskBytes))
+}
+
+func TestABorrowerOfScrapsUsesUpOnlyItsOwnRoom(t *testing.T) {
+	s := newSiege(t, 24)
+	var err error
+	for slot := 0; err == nil; slot++ {
+		if slot == 24*70 {
+			t.Fatal("there is still room")
+		}
+		loan := &ledger.Give{Receiver: 2, Satellite: int32(slot % 24), Hour: s.hour + 1 + int64(slot/24)}
+		for second := loan.Hour * hourS; second < (loan.Hour+1)*hourS; second += 2 {
+			loan.Time = append(loan.Time, &msg.Span{Start: second, End: second + 1})
+		}
+		err = s.give(loan).Err
+	}
+	if s.reload(s.Charter()); !errors.Is(err, ledger.ErrNoRoom) || s.RoomToGive(2) == nil {
+		t.Fatalf("the last loan failed with %v, and after a restart: %v", err, s.RoomToGive(2))
+	}
+	s.must(s.give(&ledger.Give{Receiver: 1, Hour: s.hour + 1, EnergyJ: 1}).Err)
+	s.must(s.RoomToHear(0, 1)) // as its partners would judge its deeds
+}
+
+func TestATokenFillsOnlyItsOwnRoomWithOrdersThatUseNoQuota(t *testing.T) {
+	for _, cancels := range []bool{false, true} {
+		s := newSiege(t, 1)
+		ledger.TakeTokensRoom(s.Ledger, 64<<10)
+		order := func(by string, i int, fits bool) ledger.Result {
+			r := &ledger.Request{Id: fmt.Sprint(by, i), DurationS: 1, EnergyJ: 1}
+			if !fits {
+				r.EnergyJ = s.Charter().Satellites[0].Budget.EnergyJ
+			}
+			return s.submit(by, r)
+		}
+		var sent int
+		var err error
+		for ; err == nil && sent < 1000; sent++ {
+			if err = order("flood", sent, cancels).Err; err == nil && cancels {
+				s.must(s.do(&ledger.Command{By: "flood", Does: &ledger.Command_Cancel{Cancel: fmt.Sprint("flood", sent)}}).Err)
+			}
+		}
+		archive := ledger.Archive{Reader: s.saved}
+		if !errors.Is(err, ledger.ErrNoRoom) || !strings.Contains(err.Error(), "flood") || archive.Find(fmt.Sprint("flood", sent-1)) != nil {
+			t.Fatalf("after %d orders: %v", sent, err)
+		}
+		s.must(order("flood", 0, cancels).Err) // a retry still gets its answer
+		s.must(order("other", 0, false).Err)
+		if !cancels {
+			s.must(order("flood", sent, true).Err)
+		}
+	}
+}
