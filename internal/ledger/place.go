@@ -225,7 +225,7 @@ func (l *Ledger) firstSeconds(ln *lane, r *Request, within escrow.Run, hour int6
 }
 
 // hasQuota reports whether the nation's free quota would cover a request, if passes and lanes were no matter.
-func (l *Ledger) hasQuota(r *Request, sightings []*Sighting) bool {
+func (l *Ledger) hasQuota(r *Request, sightings []*Sighting, spent *effort) bool {
 	allowed := r.Range(l.Now(), l.charter.HorizonS)
 	if r.Target == nil {
 		sightings = []*Sighting{{Satellite: r.Satellite, End: maxTime}}
@@ -235,7 +235,7 @@ func (l *Ledger) hasQuota(r *Request, sightings []*Sighting) bool {
 		if seen.Len() < r.DurationS {
 			return false
 		}
-		_, lack := l.firstFit(&l.lanes[s.Satellite], r, seen, anyQuota, new(effort))
+		_, lack := l.firstFit(&l.lanes[s.Satellite], r, seen, anyQuota, spent)
 		return lack == msg.Reason_NO_REASON
 	})
 }

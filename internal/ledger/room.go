@@ -21,9 +21,9 @@ import (
 // gets half at most, the next a quarter, and there is always some left.
 
 const (
-	// loanBytesADay bounds the deeds that one receiver can make the nation write, and all nations
-	// store. It is some 40,000.
-	loanBytesADay = 8 << 20
+	// loanBytesADay bounds the deeds that partners can make the nation write, and all nations store.
+	// It is some 240,000, of which each partner has an equal part.
+	loanBytesADay = 48 << 20
 	// tokensRoomBytes is for the orders that were refused or cancelled, which no quota bounds.
 	tokensRoomBytes = 4 << 30
 	// keyBytes is what a record costs on top of its contents.
@@ -156,10 +156,11 @@ func (l *Ledger) RoomToHear(nation int, diskBytes int64) error {
 // RoomToGive says why the nation makes no more deeds to a partner for now, if so. It stops well short
 // of the room that others have for its deeds, so that no borrower can make them stop reading its log.
 func (l *Ledger) RoomToGive(receiver int) error {
+	partners := int64(max(len(l.charter.Nations)-1, 1))
 	if l.book.Weight(l.self, receiver) >= l.deedsRoomBytes()*3/4-l.weight(l.self) {
 		return fmt.Errorf("%s: %w for deeds from this nation, until some of their hours have passed", l.charter.Nations[receiver].Name, ErrNoRoom)
 	}
-	if l.usage.bytes[givenTo.of(receiver)] >= loanBytesADay {
+	if l.usage.bytes[givenTo.of(receiver)] >= loanBytesADay/partners {
 		return fmt.Errorf("%s: %w for deeds from this nation, until tomorrow", l.charter.Nations[receiver].Name, ErrNoRoom)
 	}
 	return nil

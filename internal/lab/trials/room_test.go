@@ -96,6 +96,7 @@ func TestABorrowerCannotBuryTheVotesToRevokeIt(t *testing.T) {
 	tr := besieged(t, 3, satellites)
 	tr.impersonate(liar, false)
 	var all sync.WaitGroup
+	var full [2]bool
 	for lender := range 2 {
 		conn, err := tr.endpoint(liar, 0).Dial(launch.Replica(lender, 0).Identity())
 		tr.must(err)
@@ -113,7 +114,7 @@ func TestABorrowerCannotBuryTheVotesToRevokeIt(t *testing.T) {
 					ask.Wants = append(ask.Wants, &msg.Want{Satellite: int32(sent%satellites + s), Hour: hour / 3600, Time: spans})
 				}
 				_, err := wire.NewPartnerClient(conn).Borrow(ctx, ask, grpc.WaitForReady(true))
-				if strings.Contains(status.Convert(err).Message(), "room") {
+				if full[lender] = strings.Contains(status.Convert(err).Message(), "room is used up"); full[lender] {
 					return
 				}
 				if err == nil {
@@ -127,7 +128,9 @@ func TestABorrowerCannotBuryTheVotesToRevokeIt(t *testing.T) {
 	all.Wait()
 	tr.revokeWithinTenSeconds(liar)
 	tr.checkPeakMemory()
-	tr.awaitNoRoom()
+	if full[0] { // the lending rules may have stopped it sooner
+		tr.awaitNoRoom()
+	}
 	tr.give(1, client.Gift{ID: "afterwards", Receiver: 0, Hour: tr.hour(10), EnergyJ: 1})
 }
 
