@@ -66,17 +66,18 @@ type Slot struct {
 // A Book holds deeds, and answers who holds what. A slot without deeds costs
 // nothing, since the charter's deal is a function of time.
 type Book struct {
-	charter  *charter.Charter
-	mandates *Mandates
-	pages    map[Slot]*page
-	keeper   int               // the nation whose own book this is, or Nobody
-	lentIn   map[Slot]struct{} // where the keeper has had a loan
-	weights  map[[2]int]int64  // by giver and receiver: see Weight
+	charter    *charter.Charter
+	mandates   *Mandates
+	pages      map[Slot]*page
+	keeper     int               // the nation whose own book this is, or Nobody
+	lentIn     map[Slot]struct{} // where the keeper has had a loan
+	incomplete map[Slot]struct{} // where a deed waits
+	weights    map[[2]int]int64  // by giver and receiver: see Weight
 }
 
 // NewBook returns an empty book that judges deeds by the given mandates.
 func NewBook(c *charter.Charter, mandates *Mandates) *Book {
-	return &Book{charter: c, mandates: mandates, pages: map[Slot]*page{}, keeper: Nobody, lentIn: map[Slot]struct{}{}, weights: map[[2]int]int64{}}
+	return &Book{charter: c, mandates: mandates, pages: map[Slot]*page{}, keeper: Nobody, lentIn: map[Slot]struct{}{}, incomplete: map[Slot]struct{}{}, weights: map[[2]int]int64{}}
 }
 
 // KeepFor makes this a nation's own book. In it, the nation's own debits stand even if a ruling
@@ -115,6 +116,9 @@ func (b *Book) add(d *Deed, restored bool) (applied, refused []*Deed, err error)
 	if len(p.byID) > 0 {
 		b.pages[slot] = p
 	}
+	if delete(b.incomplete, slot); len(p.waiting) > 0 {
+		b.incomplete[slot] = struct{}{}
+	}
 	if slices.ContainsFunc(applied, func(d *Deed) bool { return d.Loan && d.Receiver == b.keeper }) {
 		b.lentIn[slot] = struct{}{}
 	}
@@ -141,6 +145,7 @@ func (b *Book) Forget(beforeHour int64) {
 		}
 	}
 	maps.DeleteFunc(b.pages, func(slot Slot, _ *page) bool { return slot.Hour < beforeHour })
+	maps.DeleteFunc(b.incomplete, func(slot Slot, _ struct{}) bool { return slot.Hour < beforeHour })
 	maps.DeleteFunc(b.lentIn, func(slot Slot, _ struct{}) bool { return slot.Hour < beforeHour })
 }
 
@@ -153,6 +158,19 @@ func (b *Book) Slots() []Slot {
 // With many nations there are far fewer of these than of Slots.
 func (b *Book) Loans() []Slot {
 	return slices.SortedFunc(maps.Keys(b.lentIn), Slot.Compare)
+}
+
+// Incomplete returns the slots in which a deed waits for another, by hour and then satellite.
+func (b *Book) Incomplete() []Slot {
+	return slices.SortedFunc(maps.Keys(b.incomplete), Slot.Compare)
+}
+
+// Find returns a deed that the book has applied or keeps waiting, or nil.
+func (b *Book) Find(slot Slot, id DeedID) *Deed {
+	if p := b.pages[slot]; p != nil {
+		return p.byID[id]
+	}
+	return nil
 }
 
 // Compare orders slots by hour and then satellite.

@@ -66,6 +66,9 @@ type Deed struct {
 	awaits *DeedID
 }
 
+// Slot is the hour and satellite that the deed is for.
+func (d *Deed) Slot() Slot { return Slot{d.Satellite, d.Hour} }
+
 // Seconds is how much time the deed moves.
 func (d *Deed) Seconds() (total int64) {
 	for _, t := range d.Time {
@@ -83,7 +86,7 @@ func (b *Book) Open(signed *msg.Signed) (*Deed, error) {
 	var deed *Deed
 	record := new(msg.Deed)
 	err := b.mandates.accord.Open(signed, record, func() (key ed25519.PublicKey, err error) {
-		if deed, err = b.parse(record, signed.Bare()); err != nil {
+		if deed, err = b.parse(record, signed.BareDeed()); err != nil {
 			return nil, err
 		}
 		return b.mandates.Signer(deed.ID.Giver, deed.Satellite, deed.ID.Mandate, signed, record)
@@ -93,6 +96,9 @@ func (b *Book) Open(signed *msg.Signed) (*Deed, error) {
 	}
 	if !msg.Canonical(signed.Body, record) {
 		return nil, fmt.Errorf("%w deed: it is padded", ErrMalformed)
+	}
+	if err := b.checkCountersignatures(deed); err != nil && len(signed.Countersignatures) > 0 {
+		return nil, err
 	}
 	return deed, nil
 }

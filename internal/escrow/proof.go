@@ -19,17 +19,26 @@ type Aboard []DeedID
 // given one on.
 func (b *Book) DeedsHeld(satellite int, fromHour int64) (hours []*msg.DeedsHeld) {
 	for _, slot := range b.Slots() {
-		var aboard Aboard
-		for _, account := range b.pages[slot].accounts {
-			if account.lastHonoured != (DeedID{}) {
-				aboard = append(aboard, account.lastHonoured)
-			}
+		if slot.Satellite != satellite || slot.Hour < fromHour {
+			continue
 		}
-		if slot.Satellite == satellite && slot.Hour >= fromHour && aboard != nil {
+		if aboard := b.Newest(slot); aboard != nil {
 			hours = append(hours, aboard.Record(slot.Hour))
 		}
 	}
 	return hours
+}
+
+// Newest names the newest applied deed of each giver in a slot.
+func (b *Book) Newest(slot Slot) (newest Aboard) {
+	if p := b.pages[slot]; p != nil {
+		for _, account := range p.accounts {
+			if account.lastHonoured != (DeedID{}) {
+				newest = append(newest, account.lastHonoured)
+			}
+		}
+	}
+	return newest
 }
 
 // Record is the form in which an hour's Aboard is sent and saved.
@@ -68,7 +77,7 @@ func (a Aboard) has(id DeedID) bool {
 // Proof returns the deeds that a satellite must still be sent before it can see that a nation
 // holds some seconds and a backing. Each comes after those that it rests on. Quota from the
 // charter needs no proof.
-func (b *Book) Proof(nation int, slot Slot, time Runs, backing Backing, aboard Aboard) (proof []*Deed) {
+func (b *Book) Proof(nation int, slot Slot, time Runs, backing Backing, aboard Aboard) []*Deed {
 	p := b.pages[slot]
 	if p == nil {
 		return nil
@@ -80,6 +89,26 @@ func (b *Book) Proof(nation int, slot Slot, time Runs, backing Backing, aboard A
 	for _, credit := range funds.credits {
 		needed[credit.ID] = true
 	}
+	return p.closure(needed, aboard)
+}
+
+// Grounds returns a giver's published deeds in a slot and all that they rest on, except those that someone has.
+// Each comes after those that it rests on.
+func (b *Book) Grounds(giver int, slot Slot, has Aboard) []*Deed {
+	p := b.pages[slot]
+	if p == nil {
+		return nil
+	}
+	needed := map[DeedID]bool{}
+	for _, d := range p.applied {
+		if d.ID.Giver == giver && !d.Pending() {
+			needed[d.ID] = true
+		}
+	}
+	return p.closure(needed, has)
+}
+
+func (p *page) closure(needed map[DeedID]bool, aboard Aboard) (proof []*Deed) {
 	if len(needed) == 0 {
 		return nil
 	}

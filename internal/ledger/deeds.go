@@ -34,6 +34,11 @@ func (l *Ledger) loadDeeds(r store.Reader) {
 		}
 	}
 
+	l.stalled = map[uint64]bool{}
+	for k := range scan(r, stalledPrefix) {
+		l.stalled[keyNumber(k, 0)] = true
+	}
+
 	l.heard = map[route]uint64{}
 	for k, value := range scan(r, heardPrefix) {
 		l.heard[route{int(keyNumber(k, 0)), int(keyNumber(k, 1)), uint32(keyNumber(k, 2))}] = decode(value, new(msg.Heard)).Deed
@@ -84,11 +89,7 @@ func (l *Ledger) saveDeed(d *escrow.Deed) (deedKey []byte) {
 // takeDeed takes in a deed from its giver's log. If checked is set, its signature is known to be
 // good. It returns neither a deed nor an error for one that is harmless to skip.
 func (l *Ledger) takeDeed(giver int, signed *msg.Signed, checked bool) (*escrow.Deed, error) {
-	open := l.book.Open
-	if checked {
-		open = l.book.Parse
-	}
-	d, err := open(signed.Bare())
+	d, err := l.openDeed(signed, checked)
 	switch {
 	case errors.Is(err, escrow.ErrUnknownMandate) && l.isPast(signed):
 		// A nation that resumes from a checkpoint can get up to a day of deeds before the certificate
@@ -98,8 +99,6 @@ func (l *Ledger) takeDeed(giver int, signed *msg.Signed, checked bool) (*escrow.
 		return nil, err
 	case d.ID.Giver != giver:
 		return nil, fmt.Errorf("deed %s is in the log of another nation", d.ID)
-	case d.Hour > l.horizon()/escrow.HourS+24:
-		return nil, fmt.Errorf("deed %s is for an hour that is too far ahead", d.ID)
 	}
 	if !l.follow(d) {
 		return nil, fmt.Errorf("deed %s is out of sequence", d.ID)
@@ -111,6 +110,28 @@ func (l *Ledger) takeDeed(giver int, signed *msg.Signed, checked bool) (*escrow.
 		l.saveDeed(d) // only for the record
 		return d, nil
 	}
+	if l.book.Find(d.Slot(), d.ID) != nil {
+		return d, nil // it was fetched
+	}
+	if _, err := l.keepDeed(d); err != nil {
+		return nil, err
+	}
+	return d, nil
+}
+
+func (l *Ledger) openDeed(signed *msg.Signed, checked bool) (*escrow.Deed, error) {
+	open := l.book.Open
+	if checked {
+		open = l.book.Parse
+	}
+	d, err := open(signed.BareDeed())
+	if err == nil && d.Hour > l.horizon()/escrow.HourS+witnessSlackHours {
+		return nil, fmt.Errorf("deed %s is for an hour that is too far ahead", d.ID)
+	}
+	return d, err
+}
+
+func (l *Ledger) keepDeed(d *escrow.Deed) ([]*escrow.Deed, error) {
 	applied, err := l.addDeed(d)
 	if errors.Is(err, escrow.ErrUnfunded) && len(d.FundedBy) > 0 {
 		const mostNamed = 32
@@ -125,7 +146,7 @@ func (l *Ledger) takeDeed(giver int, signed *msg.Signed, checked bool) (*escrow.
 		l.stir(d.Satellite)
 		l.outcome.Credited = append(l.outcome.Credited, escrow.Slot{Satellite: d.Satellite, Hour: d.Hour})
 	}
-	return d, nil
+	return applied, nil
 }
 
 // countPast reports whether a deed for an hour that the book has forgotten is within the book's limit.
@@ -151,7 +172,7 @@ func (l *Ledger) isPast(signed *msg.Signed) bool {
 // takeLastDeed learns the number of a mandate's last deed. Each nation repeats that deed daily, for
 // partners that have skipped to a checkpoint and so never saw it.
 func (l *Ledger) takeLastDeed(giver int, signed *msg.Signed) (*escrow.Deed, error) {
-	d, err := l.book.Open(signed.Bare())
+	d, err := l.book.Open(signed.BareDeed())
 	if err != nil {
 		return nil, err
 	}

@@ -12,31 +12,34 @@ import (
 // The layout of the store. A key is a prefix and big-endian numbers, or a
 // prefix and a name. Package chain has the prefix 'f'.
 const (
-	lastDeedPrefix  = 'D' // mandate: the Signed deed that the nation published last under it
-	floorPrefix     = 'F' // hour, kind of satellite: FloorCount
-	pastPrefix      = 'P' // hour, satellite, giver, mandate: how many of its deeds came after that hour
-	usagePrefix     = 'U' // day, account: the bytes that are forgotten by then
-	actPrefix       = 'a' // number: Act
-	aboardPrefix    = 'b' // hour, satellite: DeedsHeld by the lane's boot
-	rulingPrefix    = 'c' // record: Certificate
-	deedPrefix      = 'd' // hour, satellite, record: Signed deed
-	endedPrefix     = 'e' // serial: Order
-	giftPrefix      = 'g' // id: Gift
-	heardPrefix     = 'h' // receiver, giver, mandate: Heard
-	idPrefix        = 'i' // id: serial
-	submittedPrefix = 'j' // serial: Act, the audit trail's line about an order that is forgotten
-	tokenPrefix     = 'k' // name: Token
-	lanePrefix      = 'l' // satellite: LaneState
-	stragglerPrefix = 'm' // serial: nothing; the order ended after the sweep had passed it
-	sequencePrefix  = 'n' // giver, mandate: the number of its last deed
-	livePrefix      = 'o' // serial: Order, while it is queued or uses quota
-	termsPrefix     = 'p' // nation: Terms
-	sealingPrefix   = 's' // start, satellite, station: Sealing
-	timetablePrefix = 't' // hour, nation: Timetable
-	unsignedPrefix  = 'u' // number: the key of an own deed that is not published yet
-	votePrefix      = 'v' // motion, voter: Signed vote
-	lapsedPrefix    = 'w' // motion: the nation's own lapsed Signed vote, until it is known not to have carried
-	dayPrefix       = 'y' // day, serial: a glance at an ended order that touches the day
+	lastDeedPrefix       = 'D' // mandate: the Signed deed that the nation published last under it
+	floorPrefix          = 'F' // hour, kind of satellite: FloorCount
+	pastPrefix           = 'P' // hour, satellite, giver, mandate: how many of its deeds came after that hour
+	usagePrefix          = 'U' // day, account: the bytes that are forgotten by then
+	witnessedCountPrefix = 'N' // hour, satellite, giver, mandate: how many of its deeds are in the witness's record
+	stalledPrefix        = 'S' // number: nothing; that pending deed is stalled
+	witnessedPrefix      = 'W' // hour, satellite, giver, number: the number that the deed comes after, and its digest
+	actPrefix            = 'a' // number: Act
+	aboardPrefix         = 'b' // hour, satellite: DeedsHeld by the lane's boot
+	rulingPrefix         = 'c' // record: Certificate
+	deedPrefix           = 'd' // hour, satellite, record: Signed deed
+	endedPrefix          = 'e' // serial: Order
+	giftPrefix           = 'g' // id: Gift
+	heardPrefix          = 'h' // receiver, giver, mandate: Heard
+	idPrefix             = 'i' // id: serial
+	submittedPrefix      = 'j' // serial: Act, the audit trail's line about an order that is forgotten
+	tokenPrefix          = 'k' // name: Token
+	lanePrefix           = 'l' // satellite: LaneState
+	stragglerPrefix      = 'm' // serial: nothing; the order ended after the sweep had passed it
+	sequencePrefix       = 'n' // giver, mandate: the number of its last deed
+	livePrefix           = 'o' // serial: Order, while it is queued or uses quota
+	termsPrefix          = 'p' // nation: Terms
+	sealingPrefix        = 's' // start, satellite, station: Sealing
+	timetablePrefix      = 't' // hour, nation: Timetable
+	unsignedPrefix       = 'u' // number: the key of an own deed that is not published yet
+	votePrefix           = 'v' // motion, voter: Signed vote
+	lapsedPrefix         = 'w' // motion: the nation's own lapsed Signed vote, until it is known not to have carried
+	dayPrefix            = 'y' // day, serial: a glance at an ended order that touches the day
 )
 
 var totalsKey = []byte{'T'}

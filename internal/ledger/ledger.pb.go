@@ -172,7 +172,7 @@ func (x Token_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Token_Role.Descriptor instead.
 func (Token_Role) EnumDescriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{20, 0}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{23, 0}
 }
 
 // A Batch is one entry of the Raft log.
@@ -285,6 +285,8 @@ type Command struct {
 	//	*Command_PartnerVote
 	//	*Command_SetTime
 	//	*Command_Resight
+	//	*Command_Witness
+	//	*Command_Fetched
 	Does          isCommand_Does `protobuf_oneof:"does"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -496,6 +498,24 @@ func (x *Command) GetResight() *Resight {
 	return nil
 }
 
+func (x *Command) GetWitness() *Witness {
+	if x != nil {
+		if x, ok := x.Does.(*Command_Witness); ok {
+			return x.Witness
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetFetched() *Fetched {
+	if x != nil {
+		if x, ok := x.Does.(*Command_Fetched); ok {
+			return x.Fetched
+		}
+	}
+	return nil
+}
+
 type isCommand_Does interface {
 	isCommand_Does()
 }
@@ -575,6 +595,14 @@ type Command_Resight struct {
 	Resight *Resight `protobuf:"bytes,20,opt,name=resight,proto3,oneof"`
 }
 
+type Command_Witness struct {
+	Witness *Witness `protobuf:"bytes,44,opt,name=witness,proto3,oneof"`
+}
+
+type Command_Fetched struct {
+	Fetched *Fetched `protobuf:"bytes,45,opt,name=fetched,proto3,oneof"`
+}
+
 func (*Command_Submit) isCommand_Does() {}
 
 func (*Command_Cancel) isCommand_Does() {}
@@ -610,6 +638,10 @@ func (*Command_PartnerVote) isCommand_Does() {}
 func (*Command_SetTime) isCommand_Does() {}
 
 func (*Command_Resight) isCommand_Does() {}
+
+func (*Command_Witness) isCommand_Does() {}
+
+func (*Command_Fetched) isCommand_Does() {}
 
 // SetTime is an administrator's setting of the time, and the only way to set it back.
 type SetTime struct {
@@ -1874,6 +1906,7 @@ func (x *FloorCount) GetDealt() []int64 {
 type Publish struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Signatures    []*Signature           `protobuf:"bytes,1,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	Stalled       []uint64               `protobuf:"varint,2,rep,packed,name=stalled,proto3" json:"stalled,omitempty"` // deeds that have waited too long for their witnesses
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1915,12 +1948,20 @@ func (x *Publish) GetSignatures() []*Signature {
 	return nil
 }
 
+func (x *Publish) GetStalled() []uint64 {
+	if x != nil {
+		return x.Stalled
+	}
+	return nil
+}
+
 type Signature struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Deed          uint64                 `protobuf:"varint,1,opt,name=deed,proto3" json:"deed,omitempty"`
-	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Deed              uint64                 `protobuf:"varint,1,opt,name=deed,proto3" json:"deed,omitempty"`
+	Signature         []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	Countersignatures []byte                 `protobuf:"bytes,3,opt,name=countersignatures,proto3" json:"countersignatures,omitempty"` // as in Signed; the proposer has checked them
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Signature) Reset() {
@@ -1967,6 +2008,220 @@ func (x *Signature) GetSignature() []byte {
 	return nil
 }
 
+func (x *Signature) GetCountersignatures() []byte {
+	if x != nil {
+		return x.Countersignatures
+	}
+	return nil
+}
+
+// Witness records the deeds of a partner's plea, whose signature the proposer has checked.
+type Witness struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Giver         int32                  `protobuf:"varint,1,opt,name=giver,proto3" json:"giver,omitempty"`
+	Mandate       uint32                 `protobuf:"varint,2,opt,name=mandate,proto3" json:"mandate,omitempty"`
+	Key           []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"` // that signed the plea
+	Deeds         []*Pleaded             `protobuf:"bytes,4,rep,name=deeds,proto3" json:"deeds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Witness) Reset() {
+	*x = Witness{}
+	mi := &file_internal_ledger_ledger_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Witness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Witness) ProtoMessage() {}
+
+func (x *Witness) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_ledger_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Witness.ProtoReflect.Descriptor instead.
+func (*Witness) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Witness) GetGiver() int32 {
+	if x != nil {
+		return x.Giver
+	}
+	return 0
+}
+
+func (x *Witness) GetMandate() uint32 {
+	if x != nil {
+		return x.Mandate
+	}
+	return 0
+}
+
+func (x *Witness) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Witness) GetDeeds() []*Pleaded {
+	if x != nil {
+		return x.Deeds
+	}
+	return nil
+}
+
+// Pleaded is all that a witness needs of a deed.
+type Pleaded struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Satellite     int32                  `protobuf:"varint,1,opt,name=satellite,proto3" json:"satellite,omitempty"`
+	Hour          int64                  `protobuf:"varint,2,opt,name=hour,proto3" json:"hour,omitempty"`
+	Mandate       uint32                 `protobuf:"varint,3,opt,name=mandate,proto3" json:"mandate,omitempty"`
+	After         uint64                 `protobuf:"varint,4,opt,name=after,proto3" json:"after,omitempty"` // 0 for its giver's first in that slot
+	Number        uint64                 `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
+	Digest        []byte                 `protobuf:"bytes,6,opt,name=digest,proto3" json:"digest,omitempty"` // SHA-256 of its body
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pleaded) Reset() {
+	*x = Pleaded{}
+	mi := &file_internal_ledger_ledger_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pleaded) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pleaded) ProtoMessage() {}
+
+func (x *Pleaded) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_ledger_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pleaded.ProtoReflect.Descriptor instead.
+func (*Pleaded) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Pleaded) GetSatellite() int32 {
+	if x != nil {
+		return x.Satellite
+	}
+	return 0
+}
+
+func (x *Pleaded) GetHour() int64 {
+	if x != nil {
+		return x.Hour
+	}
+	return 0
+}
+
+func (x *Pleaded) GetMandate() uint32 {
+	if x != nil {
+		return x.Mandate
+	}
+	return 0
+}
+
+func (x *Pleaded) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *Pleaded) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Pleaded) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+// Fetched brings deeds that others wait for, from a partner that need not be their giver.
+type Fetched struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Deeds         []*msg.Signed          `protobuf:"bytes,1,rep,name=deeds,proto3" json:"deeds,omitempty"`
+	Checked       bool                   `protobuf:"varint,2,opt,name=checked,proto3" json:"checked,omitempty"` // as in Hear
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fetched) Reset() {
+	*x = Fetched{}
+	mi := &file_internal_ledger_ledger_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fetched) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fetched) ProtoMessage() {}
+
+func (x *Fetched) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_ledger_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fetched.ProtoReflect.Descriptor instead.
+func (*Fetched) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Fetched) GetDeeds() []*msg.Signed {
+	if x != nil {
+		return x.Deeds
+	}
+	return nil
+}
+
+func (x *Fetched) GetChecked() bool {
+	if x != nil {
+		return x.Checked
+	}
+	return false
+}
+
 // Policy is what a nation's administrators have set.
 type Policy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1982,7 +2237,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[19]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1994,7 +2249,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[19]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2007,7 +2262,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{19}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Policy) GetReservePercent() int64 {
@@ -2051,7 +2306,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[20]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2063,7 +2318,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[20]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2076,7 +2331,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{20}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Token) GetName() string {
@@ -2129,7 +2384,7 @@ type Act struct {
 
 func (x *Act) Reset() {
 	*x = Act{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[21]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2141,7 +2396,7 @@ func (x *Act) String() string {
 func (*Act) ProtoMessage() {}
 
 func (x *Act) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[21]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2154,7 +2409,7 @@ func (x *Act) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Act.ProtoReflect.Descriptor instead.
 func (*Act) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{21}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Act) GetNumber() uint64 {
@@ -2237,7 +2492,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[22]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2249,7 +2504,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[22]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2262,7 +2517,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{22}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Totals) GetVersion() uint32 {
@@ -2488,7 +2743,7 @@ type LaneState struct {
 
 func (x *LaneState) Reset() {
 	*x = LaneState{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[23]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2500,7 +2755,7 @@ func (x *LaneState) String() string {
 func (*LaneState) ProtoMessage() {}
 
 func (x *LaneState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[23]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2513,7 +2768,7 @@ func (x *LaneState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneState.ProtoReflect.Descriptor instead.
 func (*LaneState) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{23}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LaneState) GetLastNumber() uint64 {
@@ -2597,7 +2852,7 @@ type Gift struct {
 
 func (x *Gift) Reset() {
 	*x = Gift{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[24]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2609,7 +2864,7 @@ func (x *Gift) String() string {
 func (*Gift) ProtoMessage() {}
 
 func (x *Gift) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[24]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2622,7 +2877,7 @@ func (x *Gift) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gift.ProtoReflect.Descriptor instead.
 func (*Gift) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{24}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Gift) GetGive() *Give {
@@ -2650,7 +2905,7 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\adoubt_s\x18\x03 \x01(\x03R\x06doubtS\x12\x17\n" +
 	"\adelay_s\x18\x04 \x01(\x03R\x06delayS\x12\x10\n" +
 	"\x03era\x18( \x01(\x04R\x03era\x12!\n" +
-	"\fcounted_from\x18) \x01(\x03R\vcountedFrom\"\xde\x06\n" +
+	"\fcounted_from\x18) \x01(\x03R\vcountedFrom\"\xc6\a\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12/\n" +
 	"\x06submit\x18\x02 \x01(\v2\x15.boreal.ledger.SubmitH\x00R\x06submit\x12\x18\n" +
@@ -2671,7 +2926,9 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\vcertificate\x18\x10 \x01(\v2\x13.boreal.CertificateH\x00R\vcertificate\x123\n" +
 	"\fpartner_vote\x186 \x01(\v2\x0e.boreal.SignedH\x00R\vpartnerVote\x123\n" +
 	"\bset_time\x18( \x01(\v2\x16.boreal.ledger.SetTimeH\x00R\asetTime\x122\n" +
-	"\aresight\x18\x14 \x01(\v2\x16.boreal.ledger.ResightH\x00R\aresightB\x06\n" +
+	"\aresight\x18\x14 \x01(\v2\x16.boreal.ledger.ResightH\x00R\aresight\x122\n" +
+	"\awitness\x18, \x01(\v2\x16.boreal.ledger.WitnessH\x00R\awitness\x122\n" +
+	"\afetched\x18- \x01(\v2\x16.boreal.ledger.FetchedH\x00R\afetchedB\x06\n" +
 	"\x04does\"=\n" +
 	"\aSetTime\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12\x10\n" +
@@ -2798,14 +3055,31 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\n" +
 	"counted_at\x18\x01 \x01(\x03R\tcountedAt\x12\x12\n" +
 	"\x04kept\x18\x02 \x03(\x03R\x04kept\x12\x14\n" +
-	"\x05dealt\x18\x03 \x03(\x03R\x05dealt\"C\n" +
+	"\x05dealt\x18\x03 \x03(\x03R\x05dealt\"]\n" +
 	"\aPublish\x128\n" +
 	"\n" +
 	"signatures\x18\x01 \x03(\v2\x18.boreal.ledger.SignatureR\n" +
-	"signatures\"=\n" +
+	"signatures\x12\x18\n" +
+	"\astalled\x18\x02 \x03(\x04R\astalled\"k\n" +
 	"\tSignature\x12\x12\n" +
 	"\x04deed\x18\x01 \x01(\x04R\x04deed\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xac\x01\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\x12,\n" +
+	"\x11countersignatures\x18\x03 \x01(\fR\x11countersignatures\"y\n" +
+	"\aWitness\x12\x14\n" +
+	"\x05giver\x18\x01 \x01(\x05R\x05giver\x12\x18\n" +
+	"\amandate\x18\x02 \x01(\rR\amandate\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\fR\x03key\x12,\n" +
+	"\x05deeds\x18\x04 \x03(\v2\x16.boreal.ledger.PleadedR\x05deeds\"\x9b\x01\n" +
+	"\aPleaded\x12\x1c\n" +
+	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x12\n" +
+	"\x04hour\x18\x02 \x01(\x03R\x04hour\x12\x18\n" +
+	"\amandate\x18\x03 \x01(\rR\amandate\x12\x14\n" +
+	"\x05after\x18\x04 \x01(\x04R\x05after\x12\x16\n" +
+	"\x06number\x18\x05 \x01(\x04R\x06number\x12\x16\n" +
+	"\x06digest\x18\x06 \x01(\fR\x06digest\"I\n" +
+	"\aFetched\x12$\n" +
+	"\x05deeds\x18\x01 \x03(\v2\x0e.boreal.SignedR\x05deeds\x12\x18\n" +
+	"\achecked\x18\x02 \x01(\bR\achecked\"\xac\x01\n" +
 	"\x06Policy\x12'\n" +
 	"\x0freserve_percent\x18\x01 \x01(\x03R\x0ereservePercent\x12)\n" +
 	"\x10refused_partners\x18\x02 \x03(\x05R\x0frefusedPartners\x12-\n" +
@@ -2898,7 +3172,7 @@ func file_internal_ledger_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ledger_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_ledger_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_ledger_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_ledger_ledger_proto_goTypes = []any{
 	(Request_Acknowledge)(0), // 0: boreal.ledger.Request.Acknowledge
 	(Event_Kind)(0),          // 1: boreal.ledger.Event.Kind
@@ -2922,71 +3196,78 @@ var file_internal_ledger_ledger_proto_goTypes = []any{
 	(*FloorCount)(nil),       // 19: boreal.ledger.FloorCount
 	(*Publish)(nil),          // 20: boreal.ledger.Publish
 	(*Signature)(nil),        // 21: boreal.ledger.Signature
-	(*Policy)(nil),           // 22: boreal.ledger.Policy
-	(*Token)(nil),            // 23: boreal.ledger.Token
-	(*Act)(nil),              // 24: boreal.ledger.Act
-	(*Totals)(nil),           // 25: boreal.ledger.Totals
-	(*LaneState)(nil),        // 26: boreal.ledger.LaneState
-	(*Gift)(nil),             // 27: boreal.ledger.Gift
-	(*msg.Timetable)(nil),    // 28: boreal.Timetable
-	(*msg.Signed)(nil),       // 29: boreal.Signed
-	(*msg.Certificate)(nil),  // 30: boreal.Certificate
-	(*msg.Point)(nil),        // 31: boreal.Point
-	(msg.State)(0),           // 32: boreal.State
-	(msg.Reason)(0),          // 33: boreal.Reason
-	(*msg.Stretch)(nil),      // 34: boreal.Stretch
-	(*msg.Report)(nil),       // 35: boreal.Report
-	(*msg.Chunk)(nil),        // 36: boreal.Chunk
-	(*msg.Span)(nil),         // 37: boreal.Span
+	(*Witness)(nil),          // 22: boreal.ledger.Witness
+	(*Pleaded)(nil),          // 23: boreal.ledger.Pleaded
+	(*Fetched)(nil),          // 24: boreal.ledger.Fetched
+	(*Policy)(nil),           // 25: boreal.ledger.Policy
+	(*Token)(nil),            // 26: boreal.ledger.Token
+	(*Act)(nil),              // 27: boreal.ledger.Act
+	(*Totals)(nil),           // 28: boreal.ledger.Totals
+	(*LaneState)(nil),        // 29: boreal.ledger.LaneState
+	(*Gift)(nil),             // 30: boreal.ledger.Gift
+	(*msg.Timetable)(nil),    // 31: boreal.Timetable
+	(*msg.Signed)(nil),       // 32: boreal.Signed
+	(*msg.Certificate)(nil),  // 33: boreal.Certificate
+	(*msg.Point)(nil),        // 34: boreal.Point
+	(msg.State)(0),           // 35: boreal.State
+	(msg.Reason)(0),          // 36: boreal.Reason
+	(*msg.Stretch)(nil),      // 37: boreal.Stretch
+	(*msg.Report)(nil),       // 38: boreal.Report
+	(*msg.Chunk)(nil),        // 39: boreal.Chunk
+	(*msg.Span)(nil),         // 40: boreal.Span
 }
 var file_internal_ledger_ledger_proto_depIdxs = []int32{
 	4,  // 0: boreal.ledger.Batch.commands:type_name -> boreal.ledger.Command
 	7,  // 1: boreal.ledger.Command.submit:type_name -> boreal.ledger.Submit
 	14, // 2: boreal.ledger.Command.tick:type_name -> boreal.ledger.Tick
 	16, // 3: boreal.ledger.Command.downlink:type_name -> boreal.ledger.Downlink
-	28, // 4: boreal.ledger.Command.timetable:type_name -> boreal.Timetable
+	31, // 4: boreal.ledger.Command.timetable:type_name -> boreal.Timetable
 	17, // 5: boreal.ledger.Command.hear:type_name -> boreal.ledger.Hear
 	18, // 6: boreal.ledger.Command.give:type_name -> boreal.ledger.Give
 	20, // 7: boreal.ledger.Command.publish:type_name -> boreal.ledger.Publish
-	29, // 8: boreal.ledger.Command.vote:type_name -> boreal.Signed
-	29, // 9: boreal.ledger.Command.own_head:type_name -> boreal.Signed
-	22, // 10: boreal.ledger.Command.policy:type_name -> boreal.ledger.Policy
-	23, // 11: boreal.ledger.Command.add_token:type_name -> boreal.ledger.Token
-	30, // 12: boreal.ledger.Command.certificate:type_name -> boreal.Certificate
-	29, // 13: boreal.ledger.Command.partner_vote:type_name -> boreal.Signed
+	32, // 8: boreal.ledger.Command.vote:type_name -> boreal.Signed
+	32, // 9: boreal.ledger.Command.own_head:type_name -> boreal.Signed
+	25, // 10: boreal.ledger.Command.policy:type_name -> boreal.ledger.Policy
+	26, // 11: boreal.ledger.Command.add_token:type_name -> boreal.ledger.Token
+	33, // 12: boreal.ledger.Command.certificate:type_name -> boreal.Certificate
+	32, // 13: boreal.ledger.Command.partner_vote:type_name -> boreal.Signed
 	5,  // 14: boreal.ledger.Command.set_time:type_name -> boreal.ledger.SetTime
 	8,  // 15: boreal.ledger.Command.resight:type_name -> boreal.ledger.Resight
-	31, // 16: boreal.ledger.Request.target:type_name -> boreal.Point
-	0,  // 17: boreal.ledger.Request.acknowledge:type_name -> boreal.ledger.Request.Acknowledge
-	6,  // 18: boreal.ledger.Submit.request:type_name -> boreal.ledger.Request
-	9,  // 19: boreal.ledger.Submit.sightings:type_name -> boreal.ledger.Sighting
-	9,  // 20: boreal.ledger.Resight.sightings:type_name -> boreal.ledger.Sighting
-	6,  // 21: boreal.ledger.Order.request:type_name -> boreal.ledger.Request
-	32, // 22: boreal.ledger.Order.state:type_name -> boreal.State
-	33, // 23: boreal.ledger.Order.reason:type_name -> boreal.Reason
-	34, // 24: boreal.ledger.Order.epochs:type_name -> boreal.Stretch
-	12, // 25: boreal.ledger.Order.history:type_name -> boreal.ledger.Event
-	11, // 26: boreal.ledger.Order.advice:type_name -> boreal.ledger.Advice
-	9,  // 27: boreal.ledger.Order.sightings:type_name -> boreal.ledger.Sighting
-	1,  // 28: boreal.ledger.Event.kind:type_name -> boreal.ledger.Event.Kind
-	32, // 29: boreal.ledger.Event.state:type_name -> boreal.State
-	13, // 30: boreal.ledger.Event.pass:type_name -> boreal.ledger.Pass
-	15, // 31: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
-	35, // 32: boreal.ledger.Downlink.report:type_name -> boreal.Report
-	13, // 33: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
-	36, // 34: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
-	37, // 35: boreal.ledger.Give.time:type_name -> boreal.Span
-	18, // 36: boreal.ledger.Give.least:type_name -> boreal.ledger.Give
-	21, // 37: boreal.ledger.Publish.signatures:type_name -> boreal.ledger.Signature
-	2,  // 38: boreal.ledger.Token.role:type_name -> boreal.ledger.Token.Role
-	22, // 39: boreal.ledger.Totals.policy:type_name -> boreal.ledger.Policy
-	18, // 40: boreal.ledger.Gift.give:type_name -> boreal.ledger.Give
-	29, // 41: boreal.ledger.Gift.deed:type_name -> boreal.Signed
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	22, // 16: boreal.ledger.Command.witness:type_name -> boreal.ledger.Witness
+	24, // 17: boreal.ledger.Command.fetched:type_name -> boreal.ledger.Fetched
+	34, // 18: boreal.ledger.Request.target:type_name -> boreal.Point
+	0,  // 19: boreal.ledger.Request.acknowledge:type_name -> boreal.ledger.Request.Acknowledge
+	6,  // 20: boreal.ledger.Submit.request:type_name -> boreal.ledger.Request
+	9,  // 21: boreal.ledger.Submit.sightings:type_name -> boreal.ledger.Sighting
+	9,  // 22: boreal.ledger.Resight.sightings:type_name -> boreal.ledger.Sighting
+	6,  // 23: boreal.ledger.Order.request:type_name -> boreal.ledger.Request
+	35, // 24: boreal.ledger.Order.state:type_name -> boreal.State
+	36, // 25: boreal.ledger.Order.reason:type_name -> boreal.Reason
+	37, // 26: boreal.ledger.Order.epochs:type_name -> boreal.Stretch
+	12, // 27: boreal.ledger.Order.history:type_name -> boreal.ledger.Event
+	11, // 28: boreal.ledger.Order.advice:type_name -> boreal.ledger.Advice
+	9,  // 29: boreal.ledger.Order.sightings:type_name -> boreal.ledger.Sighting
+	1,  // 30: boreal.ledger.Event.kind:type_name -> boreal.ledger.Event.Kind
+	35, // 31: boreal.ledger.Event.state:type_name -> boreal.State
+	13, // 32: boreal.ledger.Event.pass:type_name -> boreal.ledger.Pass
+	15, // 33: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
+	38, // 34: boreal.ledger.Downlink.report:type_name -> boreal.Report
+	13, // 35: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
+	39, // 36: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
+	40, // 37: boreal.ledger.Give.time:type_name -> boreal.Span
+	18, // 38: boreal.ledger.Give.least:type_name -> boreal.ledger.Give
+	21, // 39: boreal.ledger.Publish.signatures:type_name -> boreal.ledger.Signature
+	23, // 40: boreal.ledger.Witness.deeds:type_name -> boreal.ledger.Pleaded
+	32, // 41: boreal.ledger.Fetched.deeds:type_name -> boreal.Signed
+	2,  // 42: boreal.ledger.Token.role:type_name -> boreal.ledger.Token.Role
+	25, // 43: boreal.ledger.Totals.policy:type_name -> boreal.ledger.Policy
+	18, // 44: boreal.ledger.Gift.give:type_name -> boreal.ledger.Give
+	32, // 45: boreal.ledger.Gift.deed:type_name -> boreal.Signed
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_ledger_proto_init() }
@@ -3013,6 +3294,8 @@ func file_internal_ledger_ledger_proto_init() {
 		(*Command_PartnerVote)(nil),
 		(*Command_SetTime)(nil),
 		(*Command_Resight)(nil),
+		(*Command_Witness)(nil),
+		(*Command_Fetched)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3020,7 +3303,7 @@ func file_internal_ledger_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ledger_ledger_proto_rawDesc), len(file_internal_ledger_ledger_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   25,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

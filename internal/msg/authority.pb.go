@@ -235,17 +235,19 @@ func (x Motion_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Motion_Kind.Descriptor instead.
 func (Motion_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{4, 0}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{6, 0}
 }
 
 // Signed is a record's exact bytes and a signature over them. The record says
 // whose it is.
 type Signed struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Body          []byte                 `protobuf:"bytes,1,opt,name=body,proto3" json:"body,omitempty"`
-	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Body      []byte                 `protobuf:"bytes,1,opt,name=body,proto3" json:"body,omitempty"`
+	Signature []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	// Only for a deed: exactly a quorum of (nation, 1 byte; signature, 64 bytes), by rising nation.
+	Countersignatures []byte `protobuf:"bytes,3,opt,name=countersignatures,proto3" json:"countersignatures,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Signed) Reset() {
@@ -292,6 +294,112 @@ func (x *Signed) GetSignature() []byte {
 	return nil
 }
 
+func (x *Signed) GetCountersignatures() []byte {
+	if x != nil {
+		return x.Countersignatures
+	}
+	return nil
+}
+
+// Countersigned is only a kind of record. A witness signs a deed's body as one, with its charter key.
+type Countersigned struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Countersigned) Reset() {
+	*x = Countersigned{}
+	mi := &file_internal_msg_authority_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Countersigned) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Countersigned) ProtoMessage() {}
+
+func (x *Countersigned) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_msg_authority_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Countersigned.ProtoReflect.Descriptor instead.
+func (*Countersigned) Descriptor() ([]byte, []int) {
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{1}
+}
+
+// A Plea asks a giver's witnesses to countersign some of its deeds. It is signed with
+// the key of the giver's present mandate on their satellites.
+type Plea struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Giver         int32                  `protobuf:"varint,1,opt,name=giver,proto3" json:"giver,omitempty"`
+	Mandate       uint32                 `protobuf:"varint,2,opt,name=mandate,proto3" json:"mandate,omitempty"`
+	Deeds         [][]byte               `protobuf:"bytes,3,rep,name=deeds,proto3" json:"deeds,omitempty"` // their bodies
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Plea) Reset() {
+	*x = Plea{}
+	mi := &file_internal_msg_authority_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Plea) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Plea) ProtoMessage() {}
+
+func (x *Plea) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_msg_authority_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Plea.ProtoReflect.Descriptor instead.
+func (*Plea) Descriptor() ([]byte, []int) {
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Plea) GetGiver() int32 {
+	if x != nil {
+		return x.Giver
+	}
+	return 0
+}
+
+func (x *Plea) GetMandate() uint32 {
+	if x != nil {
+		return x.Mandate
+	}
+	return 0
+}
+
+func (x *Plea) GetDeeds() [][]byte {
+	if x != nil {
+		return x.Deeds
+	}
+	return nil
+}
+
 // A Deed moves quota within one hour of one satellite. It is signed with the
 // key of the giver's mandate.
 type Deed struct {
@@ -316,7 +424,7 @@ type Deed struct {
 
 func (x *Deed) Reset() {
 	*x = Deed{}
-	mi := &file_internal_msg_authority_proto_msgTypes[1]
+	mi := &file_internal_msg_authority_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -328,7 +436,7 @@ func (x *Deed) String() string {
 func (*Deed) ProtoMessage() {}
 
 func (x *Deed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[1]
+	mi := &file_internal_msg_authority_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -341,7 +449,7 @@ func (x *Deed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deed.ProtoReflect.Descriptor instead.
 func (*Deed) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{1}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Deed) GetId() *DeedID {
@@ -439,7 +547,7 @@ type DeedID struct {
 
 func (x *DeedID) Reset() {
 	*x = DeedID{}
-	mi := &file_internal_msg_authority_proto_msgTypes[2]
+	mi := &file_internal_msg_authority_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +559,7 @@ func (x *DeedID) String() string {
 func (*DeedID) ProtoMessage() {}
 
 func (x *DeedID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[2]
+	mi := &file_internal_msg_authority_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +572,7 @@ func (x *DeedID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeedID.ProtoReflect.Descriptor instead.
 func (*DeedID) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{2}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DeedID) GetGiver() int32 {
@@ -500,7 +608,7 @@ type Seconds struct {
 
 func (x *Seconds) Reset() {
 	*x = Seconds{}
-	mi := &file_internal_msg_authority_proto_msgTypes[3]
+	mi := &file_internal_msg_authority_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +620,7 @@ func (x *Seconds) String() string {
 func (*Seconds) ProtoMessage() {}
 
 func (x *Seconds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[3]
+	mi := &file_internal_msg_authority_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +633,7 @@ func (x *Seconds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seconds.ProtoReflect.Descriptor instead.
 func (*Seconds) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{3}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Seconds) GetOffsetS() uint32 {
@@ -568,7 +676,7 @@ type Motion struct {
 
 func (x *Motion) Reset() {
 	*x = Motion{}
-	mi := &file_internal_msg_authority_proto_msgTypes[4]
+	mi := &file_internal_msg_authority_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +688,7 @@ func (x *Motion) String() string {
 func (*Motion) ProtoMessage() {}
 
 func (x *Motion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[4]
+	mi := &file_internal_msg_authority_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +701,7 @@ func (x *Motion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Motion.ProtoReflect.Descriptor instead.
 func (*Motion) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{4}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Motion) GetKind() Motion_Kind {
@@ -665,7 +773,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_internal_msg_authority_proto_msgTypes[5]
+	mi := &file_internal_msg_authority_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +785,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[5]
+	mi := &file_internal_msg_authority_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +798,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{5}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Vote) GetMotion() *Motion {
@@ -731,7 +839,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_internal_msg_authority_proto_msgTypes[6]
+	mi := &file_internal_msg_authority_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +851,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[6]
+	mi := &file_internal_msg_authority_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +864,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{6}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Certificate) GetVotes() []*Signed {
@@ -780,7 +888,7 @@ type Contact struct {
 
 func (x *Contact) Reset() {
 	*x = Contact{}
-	mi := &file_internal_msg_authority_proto_msgTypes[7]
+	mi := &file_internal_msg_authority_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +900,7 @@ func (x *Contact) String() string {
 func (*Contact) ProtoMessage() {}
 
 func (x *Contact) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[7]
+	mi := &file_internal_msg_authority_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +913,7 @@ func (x *Contact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contact.ProtoReflect.Descriptor instead.
 func (*Contact) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{7}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Contact) GetStation() int32 {
@@ -854,7 +962,7 @@ type Timetable struct {
 
 func (x *Timetable) Reset() {
 	*x = Timetable{}
-	mi := &file_internal_msg_authority_proto_msgTypes[8]
+	mi := &file_internal_msg_authority_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +974,7 @@ func (x *Timetable) String() string {
 func (*Timetable) ProtoMessage() {}
 
 func (x *Timetable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[8]
+	mi := &file_internal_msg_authority_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +987,7 @@ func (x *Timetable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timetable.ProtoReflect.Descriptor instead.
 func (*Timetable) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{8}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Timetable) GetHour() int64 {
@@ -909,7 +1017,7 @@ type Heard struct {
 
 func (x *Heard) Reset() {
 	*x = Heard{}
-	mi := &file_internal_msg_authority_proto_msgTypes[9]
+	mi := &file_internal_msg_authority_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +1029,7 @@ func (x *Heard) String() string {
 func (*Heard) ProtoMessage() {}
 
 func (x *Heard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[9]
+	mi := &file_internal_msg_authority_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +1042,7 @@ func (x *Heard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heard.ProtoReflect.Descriptor instead.
 func (*Heard) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{9}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Heard) GetGiver() int32 {
@@ -970,7 +1078,7 @@ type Terms struct {
 
 func (x *Terms) Reset() {
 	*x = Terms{}
-	mi := &file_internal_msg_authority_proto_msgTypes[10]
+	mi := &file_internal_msg_authority_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1090,7 @@ func (x *Terms) String() string {
 func (*Terms) ProtoMessage() {}
 
 func (x *Terms) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[10]
+	mi := &file_internal_msg_authority_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1103,7 @@ func (x *Terms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms.ProtoReflect.Descriptor instead.
 func (*Terms) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{10}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Terms) GetReservePercent() int64 {
@@ -1038,7 +1146,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_internal_msg_authority_proto_msgTypes[11]
+	mi := &file_internal_msg_authority_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1158,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[11]
+	mi := &file_internal_msg_authority_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1171,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{11}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Notice) GetAbout() isNotice_About {
@@ -1202,7 +1310,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_internal_msg_authority_proto_msgTypes[12]
+	mi := &file_internal_msg_authority_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1322,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[12]
+	mi := &file_internal_msg_authority_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1335,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{12}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Claim) GetOrder() uint64 {
@@ -1303,7 +1411,7 @@ type Claims struct {
 
 func (x *Claims) Reset() {
 	*x = Claims{}
-	mi := &file_internal_msg_authority_proto_msgTypes[13]
+	mi := &file_internal_msg_authority_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1423,7 @@ func (x *Claims) String() string {
 func (*Claims) ProtoMessage() {}
 
 func (x *Claims) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[13]
+	mi := &file_internal_msg_authority_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1436,7 @@ func (x *Claims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claims.ProtoReflect.Descriptor instead.
 func (*Claims) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{13}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Claims) GetClaims() []*Claim {
@@ -1358,7 +1466,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_internal_msg_authority_proto_msgTypes[14]
+	mi := &file_internal_msg_authority_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1478,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[14]
+	mi := &file_internal_msg_authority_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1491,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{14}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Head) GetNation() int32 {
@@ -1452,7 +1560,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_msg_authority_proto_msgTypes[15]
+	mi := &file_internal_msg_authority_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1572,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[15]
+	mi := &file_internal_msg_authority_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1585,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{15}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Chunk) GetAfter() uint64 {
@@ -1526,7 +1634,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_internal_msg_authority_proto_msgTypes[16]
+	mi := &file_internal_msg_authority_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1538,7 +1646,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[16]
+	mi := &file_internal_msg_authority_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1551,7 +1659,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{16}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Ask) GetWants() []*Want {
@@ -1584,7 +1692,7 @@ type Want struct {
 
 func (x *Want) Reset() {
 	*x = Want{}
-	mi := &file_internal_msg_authority_proto_msgTypes[17]
+	mi := &file_internal_msg_authority_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1596,7 +1704,7 @@ func (x *Want) String() string {
 func (*Want) ProtoMessage() {}
 
 func (x *Want) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[17]
+	mi := &file_internal_msg_authority_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1609,7 +1717,7 @@ func (x *Want) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Want.ProtoReflect.Descriptor instead.
 func (*Want) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{17}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Want) GetSatellite() int32 {
@@ -1672,7 +1780,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_internal_msg_authority_proto_msgTypes[18]
+	mi := &file_internal_msg_authority_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1684,7 +1792,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[18]
+	mi := &file_internal_msg_authority_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1697,7 +1805,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{18}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Span) GetStart() int64 {
@@ -1718,10 +1826,16 @@ var File_internal_msg_authority_proto protoreflect.FileDescriptor
 
 const file_internal_msg_authority_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/msg/authority.proto\x12\x06boreal\":\n" +
+	"\x1cinternal/msg/authority.proto\x12\x06boreal\"h\n" +
 	"\x06Signed\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xfc\x02\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\x12,\n" +
+	"\x11countersignatures\x18\x03 \x01(\fR\x11countersignatures\"\x0f\n" +
+	"\rCountersigned\"L\n" +
+	"\x04Plea\x12\x14\n" +
+	"\x05giver\x18\x01 \x01(\x05R\x05giver\x12\x18\n" +
+	"\amandate\x18\x02 \x01(\rR\amandate\x12\x14\n" +
+	"\x05deeds\x18\x03 \x03(\fR\x05deeds\"\xfc\x02\n" +
 	"\x04Deed\x12\x1e\n" +
 	"\x02id\x18\x01 \x01(\v2\x0e.boreal.DeedIDR\x02id\x12\x1a\n" +
 	"\breceiver\x18\x02 \x01(\x05R\breceiver\x12\x1c\n" +
@@ -1874,57 +1988,59 @@ func file_internal_msg_authority_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_msg_authority_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_msg_authority_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_msg_authority_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_msg_authority_proto_goTypes = []any{
-	(State)(0),          // 0: boreal.State
-	(Doubt)(0),          // 1: boreal.Doubt
-	(Log)(0),            // 2: boreal.Log
-	(Motion_Kind)(0),    // 3: boreal.Motion.Kind
-	(*Signed)(nil),      // 4: boreal.Signed
-	(*Deed)(nil),        // 5: boreal.Deed
-	(*DeedID)(nil),      // 6: boreal.DeedID
-	(*Seconds)(nil),     // 7: boreal.Seconds
-	(*Motion)(nil),      // 8: boreal.Motion
-	(*Vote)(nil),        // 9: boreal.Vote
-	(*Certificate)(nil), // 10: boreal.Certificate
-	(*Contact)(nil),     // 11: boreal.Contact
-	(*Timetable)(nil),   // 12: boreal.Timetable
-	(*Heard)(nil),       // 13: boreal.Heard
-	(*Terms)(nil),       // 14: boreal.Terms
-	(*Notice)(nil),      // 15: boreal.Notice
-	(*Claim)(nil),       // 16: boreal.Claim
-	(*Claims)(nil),      // 17: boreal.Claims
-	(*Head)(nil),        // 18: boreal.Head
-	(*Chunk)(nil),       // 19: boreal.Chunk
-	(*Ask)(nil),         // 20: boreal.Ask
-	(*Want)(nil),        // 21: boreal.Want
-	(*Span)(nil),        // 22: boreal.Span
+	(State)(0),            // 0: boreal.State
+	(Doubt)(0),            // 1: boreal.Doubt
+	(Log)(0),              // 2: boreal.Log
+	(Motion_Kind)(0),      // 3: boreal.Motion.Kind
+	(*Signed)(nil),        // 4: boreal.Signed
+	(*Countersigned)(nil), // 5: boreal.Countersigned
+	(*Plea)(nil),          // 6: boreal.Plea
+	(*Deed)(nil),          // 7: boreal.Deed
+	(*DeedID)(nil),        // 8: boreal.DeedID
+	(*Seconds)(nil),       // 9: boreal.Seconds
+	(*Motion)(nil),        // 10: boreal.Motion
+	(*Vote)(nil),          // 11: boreal.Vote
+	(*Certificate)(nil),   // 12: boreal.Certificate
+	(*Contact)(nil),       // 13: boreal.Contact
+	(*Timetable)(nil),     // 14: boreal.Timetable
+	(*Heard)(nil),         // 15: boreal.Heard
+	(*Terms)(nil),         // 16: boreal.Terms
+	(*Notice)(nil),        // 17: boreal.Notice
+	(*Claim)(nil),         // 18: boreal.Claim
+	(*Claims)(nil),        // 19: boreal.Claims
+	(*Head)(nil),          // 20: boreal.Head
+	(*Chunk)(nil),         // 21: boreal.Chunk
+	(*Ask)(nil),           // 22: boreal.Ask
+	(*Want)(nil),          // 23: boreal.Want
+	(*Span)(nil),          // 24: boreal.Span
 }
 var file_internal_msg_authority_proto_depIdxs = []int32{
-	6,  // 0: boreal.Deed.id:type_name -> boreal.DeedID
-	7,  // 1: boreal.Deed.time:type_name -> boreal.Seconds
-	6,  // 2: boreal.Deed.after:type_name -> boreal.DeedID
-	6,  // 3: boreal.Deed.funded_by:type_name -> boreal.DeedID
+	8,  // 0: boreal.Deed.id:type_name -> boreal.DeedID
+	9,  // 1: boreal.Deed.time:type_name -> boreal.Seconds
+	8,  // 2: boreal.Deed.after:type_name -> boreal.DeedID
+	8,  // 3: boreal.Deed.funded_by:type_name -> boreal.DeedID
 	3,  // 4: boreal.Motion.kind:type_name -> boreal.Motion.Kind
-	8,  // 5: boreal.Vote.motion:type_name -> boreal.Motion
+	10, // 5: boreal.Vote.motion:type_name -> boreal.Motion
 	4,  // 6: boreal.Certificate.votes:type_name -> boreal.Signed
-	11, // 7: boreal.Timetable.contacts:type_name -> boreal.Contact
+	13, // 7: boreal.Timetable.contacts:type_name -> boreal.Contact
 	4,  // 8: boreal.Notice.deed:type_name -> boreal.Signed
 	4,  // 9: boreal.Notice.vote:type_name -> boreal.Signed
-	10, // 10: boreal.Notice.certificate:type_name -> boreal.Certificate
-	12, // 11: boreal.Notice.timetable:type_name -> boreal.Timetable
-	13, // 12: boreal.Notice.heard:type_name -> boreal.Heard
-	14, // 13: boreal.Notice.terms:type_name -> boreal.Terms
+	12, // 10: boreal.Notice.certificate:type_name -> boreal.Certificate
+	14, // 11: boreal.Notice.timetable:type_name -> boreal.Timetable
+	15, // 12: boreal.Notice.heard:type_name -> boreal.Heard
+	16, // 13: boreal.Notice.terms:type_name -> boreal.Terms
 	4,  // 14: boreal.Notice.last_deed:type_name -> boreal.Signed
 	0,  // 15: boreal.Claim.state:type_name -> boreal.State
 	0,  // 16: boreal.Claim.was:type_name -> boreal.State
 	1,  // 17: boreal.Claim.doubt:type_name -> boreal.Doubt
-	16, // 18: boreal.Claims.claims:type_name -> boreal.Claim
+	18, // 18: boreal.Claims.claims:type_name -> boreal.Claim
 	2,  // 19: boreal.Head.log:type_name -> boreal.Log
 	4,  // 20: boreal.Chunk.head:type_name -> boreal.Signed
-	21, // 21: boreal.Ask.wants:type_name -> boreal.Want
-	22, // 22: boreal.Want.time:type_name -> boreal.Span
-	22, // 23: boreal.Want.margin:type_name -> boreal.Span
+	23, // 21: boreal.Ask.wants:type_name -> boreal.Want
+	24, // 22: boreal.Want.time:type_name -> boreal.Span
+	24, // 23: boreal.Want.margin:type_name -> boreal.Span
 	24, // [24:24] is the sub-list for method output_type
 	24, // [24:24] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name
@@ -1937,7 +2053,7 @@ func file_internal_msg_authority_proto_init() {
 	if File_internal_msg_authority_proto != nil {
 		return
 	}
-	file_internal_msg_authority_proto_msgTypes[11].OneofWrappers = []any{
+	file_internal_msg_authority_proto_msgTypes[13].OneofWrappers = []any{
 		(*Notice_Deed)(nil),
 		(*Notice_Vote)(nil),
 		(*Notice_Certificate)(nil),
@@ -1946,14 +2062,14 @@ func file_internal_msg_authority_proto_init() {
 		(*Notice_Terms)(nil),
 		(*Notice_LastDeed)(nil),
 	}
-	file_internal_msg_authority_proto_msgTypes[15].OneofWrappers = []any{}
+	file_internal_msg_authority_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_msg_authority_proto_rawDesc), len(file_internal_msg_authority_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -49,6 +49,11 @@ func Canonical(body []byte, kind Record) bool {
 // Bare returns s without whatever its carriers added, which no signature covers.
 func (s *Signed) Bare() *Signed { return &Signed{Body: s.GetBody(), Signature: s.GetSignature()} }
 
+// BareDeed is Bare for a deed, which keeps its countersignatures.
+func (s *Signed) BareDeed() *Signed {
+	return &Signed{Body: s.GetBody(), Signature: s.GetSignature(), Countersignatures: s.GetCountersignatures()}
+}
+
 // Sign encodes and signs a record.
 func (a Accord) Sign(key ed25519.PrivateKey, r Record) *Signed {
 	return a.SignBody(key, r, Encode(r))

@@ -43,7 +43,7 @@ func (c *Computer) takeDeeds(deeds []*msg.Signed) (incomplete bool) {
 	news := false
 	for _, signed := range deeds {
 		c.meanwhile()
-		applied, err := c.takeDeed(signed.Bare())
+		applied, err := c.takeDeed(signed.BareDeed())
 		news = news || applied
 		incomplete = incomplete || errors.Is(err, escrow.ErrNotYet) || errors.Is(err, escrow.ErrUnknownMandate)
 	}

@@ -1,0 +1,59 @@
+package escrow
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/msg"
+)
+
+// ErrNoQuorum means that a deed lacks the countersignatures of a quorum of its giver's witnesses.
+var ErrNoQuorum = errors.New("a quorum of its giver's witnesses has not countersigned it")
+
+// countersignatureBytes is a nation's number and its signature.
+const countersignatureBytes = 1 + ed25519.SignatureSize
+
+// Countersign is a witness's signature on a deed's body. It must have committed its record of the deed first.
+func Countersign(accord msg.Accord, charterKey ed25519.PrivateKey, body []byte) []byte {
+	return accord.SignBody(charterKey, new(msg.Countersigned), body).Signature
+}
+
+// IsCountersignature reports whether a signature is a nation's on a deed's body. It goes by the charter key,
+// whatever has been ruled of that, so that every book and satellite comes to the same answer at any time.
+func IsCountersignature(c *charter.Charter, accord msg.Accord, nation int, body, signature []byte) bool {
+	return accord.Verifies(c.Nations[nation].Key, new(msg.Countersigned), &msg.Signed{Body: body, Signature: signature})
+}
+
+// Countersignatures packs a quorum of the signatures of a giver's witnesses, if there are so many. It checks none.
+func Countersignatures(c *charter.Charter, giver int, byNation map[int][]byte) (packed []byte, enough bool) {
+	for _, nation := range slices.Sorted(slices.Values(c.Witnesses(giver))) {
+		if signature := byNation[nation]; len(signature) == ed25519.SignatureSize {
+			if packed = append(append(packed, byte(nation)), signature...); len(packed) == c.Quorum()*countersignatureBytes {
+				return packed, true
+			}
+		}
+	}
+	return nil, false
+}
+
+func (b *Book) checkCountersignatures(d *Deed) error {
+	packed := d.Signed.Countersignatures
+	if len(packed) != b.charter.Quorum()*countersignatureBytes {
+		return fmt.Errorf("deed %s: %w", d.ID, ErrNoQuorum)
+	}
+	witnesses, last := b.charter.Witnesses(d.ID.Giver), Nobody
+	for one := range slices.Chunk(packed, countersignatureBytes) {
+		nation := int(one[0])
+		if nation <= last || !slices.Contains(witnesses, nation) || !IsCountersignature(b.charter, b.mandates.accord, nation, d.Signed.Body, one[1:]) {
+			return fmt.Errorf("deed %s: %w", d.ID, ErrNoQuorum)
+		}
+		last = nation
+	}
+	return nil
+}
+
+// Pending reports whether a deed of the book's keeper has yet to be countersigned and published.
+func (d *Deed) Pending() bool { return len(d.Signed.Signature) == 0 }
