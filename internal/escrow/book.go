@@ -1,15 +1,15 @@
 // Package escrow works out who holds which of a satellite's seconds, energy
-// and storage, from the charter's deal, the deeds and the rulings. Ground and
+// and storage, from the charter's deal and the deeds, and who may command it, from the rulings. Ground and
 // satellite use it alike.
 //
 // It promises that in one Book every second has at most one holder, and that
 // balances never add up to more than the satellite's budget, whatever deeds it
-// is shown in whatever order. Books that are shown the same honest deeds and
-// rulings agree. It has no clock, socket or goroutine.
+// is shown in whatever order. Books that are shown the same countersigned deeds
+// agree, whatever rulings they know of. It has no clock, socket or goroutine.
 //
 // Start with book.go. A Book has a page for each hour of each satellite, and page.go
 // judges the deeds on it. funding.go writes new deeds, proof.go picks those that a
-// satellite must be shown, and mandates.go says which of them a revocation strikes.
+// satellite must be shown, witness.go checks their countersignatures, and mandates.go has the rulings.
 package escrow
 
 import (
@@ -22,7 +22,7 @@ import (
 	"accord.example/boreal/internal/msg"
 )
 
-// Nobody stands for no nation. It is the holder of the seconds that a fallen deed gave away.
+// Nobody stands for no nation.
 const Nobody = -1
 
 // These bound the deeds of one mandate for one hour of one satellite. Ground and
@@ -75,38 +75,31 @@ type Book struct {
 	weights    map[[2]int]int64  // by giver and receiver: see Weight
 }
 
-// NewBook returns an empty book that judges deeds by the given mandates.
+// NewBook returns an empty book that checks deeds' signatures by the given mandates.
 func NewBook(c *charter.Charter, mandates *Mandates) *Book {
 	return &Book{charter: c, mandates: mandates, pages: map[Slot]*page{}, keeper: Nobody, lentIn: map[Slot]struct{}{}, incomplete: map[Slot]struct{}{}, weights: map[[2]int]int64{}}
 }
 
-// KeepFor makes this a nation's own book. In it, the nation's own debits stand even if a ruling
-// has voided them, because a receiver that was cut off may have granted orders on those deeds.
+// KeepFor makes this a nation's own book, which notes where that nation has had Loans.
 func (b *Book) KeepFor(nation int) { b.keeper = nation }
 
 // Add takes in a deed. It returns the deeds that this lets it apply: none for a
 // repeat, and several if others were waiting for this one.
 func (b *Book) Add(d *Deed) (applied []*Deed, err error) {
-	applied, _, err = b.add(d, false)
+	applied, _, err = b.Take(d)
 	return applied, err
 }
 
 // Take is Add for a caller that saves waiting deeds. It also returns those that were waiting for
 // this one and have now been refused. The caller must delete them.
-func (b *Book) Take(d *Deed) (applied, refused []*Deed, err error) { return b.add(d, false) }
-
-// Restore puts back a deed that a book has kept. Given a slot's deeds in the order in which they
-// came, it makes the same book again, whatever rulings have come since.
-func (b *Book) Restore(d *Deed) { _, _, _ = b.add(d, true) }
-
-func (b *Book) add(d *Deed, restored bool) (applied, refused []*Deed, err error) {
+func (b *Book) Take(d *Deed) (applied, refused []*Deed, err error) {
 	slot := Slot{d.Satellite, d.Hour}
 	p := b.pages[slot]
 	if p == nil {
 		p = newPage(b, slot)
 	}
 	had := p.byID[d.ID] != nil
-	applied, refused, err = p.add(d, restored)
+	applied, refused, err = p.add(d)
 	if !had && p.byID[d.ID] != nil {
 		b.weigh(d, 1)
 	}
@@ -125,15 +118,9 @@ func (b *Book) add(d *Deed, restored bool) (applied, refused []*Deed, err error)
 	return applied, refused, err
 }
 
-// Reconsider judges again the deeds that some new rulings bear on. It neither drops a deed
-// nor takes in one that was refused, so no ruling undoes a debit of the book's keeper.
-func (b *Book) Reconsider(rulings ...*Ruling) {
-	for slot, p := range b.pages {
-		if slices.ContainsFunc(rulings, func(r *Ruling) bool { return p.offered[r.Motion.Nation].deeds > 0 && r.Covers(slot.Satellite) }) {
-			p.replay()
-		}
-	}
-}
+// Restore puts back a deed that a book has kept. Given a slot's deeds in the order in which they
+// came, it makes the same book again.
+func (b *Book) Restore(d *Deed) { _, _ = b.Add(d) }
 
 // Forget drops the deeds of hours before the given one.
 func (b *Book) Forget(beforeHour int64) {
@@ -190,8 +177,7 @@ func (b *Book) Deeds(satellite int, hour int64) []*Deed {
 	return nil
 }
 
-// Balance is a nation's energy and storage for an hour, claimed or not. It can be
-// negative only if a fallen deed gave more than the nation had.
+// Balance is a nation's energy and storage for an hour, claimed or not.
 func (b *Book) Balance(satellite int, hour int64, nation int) charter.Budget {
 	share := b.charter.Share(satellite, nation)
 	if p := b.pages[Slot{satellite, hour}]; p != nil {

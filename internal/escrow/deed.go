@@ -25,23 +25,17 @@ func deedID(id *msg.DeedID) DeedID {
 	return DeedID{int(id.GetGiver()), id.GetMandate(), id.GetNumber()}
 }
 
-// Standing is what a deed does, given the rulings known.
+// Standing is whether a book has applied a deed. No ruling bears on it.
 type Standing int
 
 const (
 	// Waiting means that it rests on a deed that has not come yet.
 	Waiting Standing = iota
-	// Honoured means that it debits its giver and credits its receiver.
+	// Honoured means that it debits its giver and credits its receiver, for good.
 	Honoured
-	// Fallen means that it came after a revocation's cut, or is funded by a deed that
-	// did. It credits no one. It debits its giver, except for what it passed on of fallen deeds.
-	Fallen
-	// Void means that its giver's next mandate disowned it, or that it is for an hour
-	// beyond a ruling's LastHour. It does nothing.
-	Void
 )
 
-func (s Standing) String() string { return [...]string{"waiting", "honoured", "fallen", "void"}[s] }
+func (s Standing) String() string { return [...]string{"waiting", "honoured"}[s] }
 
 // A Deed is a msg.Deed whose form has been checked.
 type Deed struct {
@@ -51,19 +45,19 @@ type Deed struct {
 	Hour      int64
 	Time      []Tenure // as the receiver would hold it
 	Budget    charter.Budget
-	After     DeedID         // the giver's previous deed in this slot, if any
-	FundedBy  []DeedID       // the deeds to the giver that it draws on
-	PassedOn  charter.Budget // the part of Budget that comes out of those
-	Loan      bool           // whether the receiver should give back what it doesn't use
+	After     DeedID   // the giver's previous deed in this slot, if any
+	FundedBy  []DeedID // the deeds to the giver that it draws on
+	Loan      bool     // whether the receiver should give back what it doesn't use
 	Signed    *msg.Signed
 	// Standing is set by the Book that holds the deed.
 	Standing Standing
-	// unspent is the part of Budget that its receiver's deeds have not passed on. No ruling changes it,
-	// unless it voids one of those.
+	// unspent is the part of Budget that its receiver's deeds have not passed on.
 	unspent charter.Budget
 	// awaits is a deed that this one still waits for. It is remembered because a page can have
 	// hundreds of waiting deeds after a network cut, too many to check afresh at each arrival.
 	awaits *DeedID
+	// uplinkBytes is the most that it takes of a segment. It is the same before and after it is signed.
+	uplinkBytes int
 }
 
 // Slot is the hour and satellite that the deed is for.
@@ -77,11 +71,14 @@ func (d *Deed) Seconds() (total int64) {
 	return total
 }
 
+// framingBytes is the most that the encoding adds to a deed in a segment.
+const framingBytes = 11
+
 // lastHour is the latest hour that a deed may name, so that a hostile one can't cause an
 // overflow. It falls in the year 9999.
 const lastHour = 70_389_000
 
-// Open checks a deed's signature and form.
+// Open checks a deed's form, its giver's signature and its witnesses' countersignatures.
 func (b *Book) Open(signed *msg.Signed) (*Deed, error) {
 	var deed *Deed
 	record := new(msg.Deed)
@@ -97,13 +94,13 @@ func (b *Book) Open(signed *msg.Signed) (*Deed, error) {
 	if !msg.Canonical(signed.Body, record) {
 		return nil, fmt.Errorf("%w deed: it is padded", ErrMalformed)
 	}
-	if err := b.checkCountersignatures(deed); err != nil && len(signed.Countersignatures) > 0 {
+	if err := b.checkCountersignatures(deed); err != nil {
 		return nil, err
 	}
 	return deed, nil
 }
 
-// Parse is Open without checking the signature, for deeds that were checked before they were
+// Parse is Open without checking any signature, for deeds that were checked before they were
 // saved, or that the caller wrote.
 func (b *Book) Parse(signed *msg.Signed) (*Deed, error) {
 	record := new(msg.Deed)
@@ -131,10 +128,7 @@ func (b *Book) parse(r *msg.Deed, signed *msg.Signed) (*Deed, error) {
 	d := &Deed{
 		ID: deedID(r.Id), Receiver: int(r.Receiver), Satellite: int(r.Satellite), Hour: r.Hour,
 		Budget: charter.Budget{EnergyJ: r.EnergyJ, StorageMB: r.StorageMb}, After: deedID(r.After), Loan: r.Loan, Signed: signed,
-		PassedOn: charter.Budget{EnergyJ: r.PassedOnJ, StorageMB: r.PassedOnMb},
-	}
-	if !Covers(d.PassedOn, charter.Budget{}) || !Covers(NotNegative(d.Budget), d.PassedOn) {
-		return malformed("it passes on less than nothing, or more than it gives")
+		uplinkBytes: len(signed.GetBody()) + ed25519.SignatureSize + b.charter.Quorum()*countersignatureBytes + framingBytes,
 	}
 	if !Covers(d.Budget, charter.Budget{}) || !Covers(b.charter.Satellites[d.Satellite].Budget, d.Budget) {
 		return malformed("its amounts are negative, or more than the satellite has")

@@ -32,7 +32,7 @@ var (
 )
 
 // Mandates knows under which mandate each nation may command each satellite.
-// Rulings only ever raise a floor or lower a cut, so they can be added in any
+// Rulings only ever raise a floor, so they can be added in any
 // order, any number of times, with the same result.
 type Mandates struct {
 	charter *charter.Charter
@@ -55,8 +55,7 @@ func (m *Mandates) Clone() *Mandates {
 	return &clone
 }
 
-// Add checks a certificate and takes it in, merged with the known one for its motion. The
-// ruling is nil if it says nothing new; otherwise each Book that uses m must Reconsider.
+// Add checks a certificate and takes it in. The first for a motion is its ruling; for any other, the ruling is nil.
 func (m *Mandates) Add(certificate *msg.Certificate) (*Ruling, error) {
 	if m.holds(certificate) {
 		return nil, nil
@@ -66,16 +65,10 @@ func (m *Mandates) Add(certificate *msg.Certificate) (*Ruling, error) {
 		return nil, err
 	}
 	known := m.rulings[ruling.Motion.Nation]
-	id := MotionID(ruling.Motion)
-	i := slices.IndexFunc(known, func(r *Ruling) bool { return MotionID(r.Motion) == id })
-	if i < 0 {
-		m.rulings[ruling.Motion.Nation] = append(known, ruling)
-		return ruling, nil
-	}
-	if ruling = merge(m.charter.Majority(), known[i], ruling); ruling.ID == known[i].ID {
+	if slices.ContainsFunc(known, func(r *Ruling) bool { return r.ID == ruling.ID }) {
 		return nil, nil
 	}
-	known[i] = ruling
+	m.rulings[ruling.Motion.Nation] = append(known, ruling)
 	return ruling, nil
 }
 
@@ -98,10 +91,10 @@ func (m *Mandates) holds(certificate *msg.Certificate) bool {
 // rule checks a certificate's votes, and returns the ruling that they make.
 func (m *Mandates) rule(certificate *msg.Certificate) (*Ruling, error) {
 	votes := certificate.GetVotes()
-	if len(votes) > mostVotesEach*len(m.charter.Nations) {
+	if len(votes) > len(m.charter.Nations) {
 		return nil, fmt.Errorf("%w certificate: too many votes", ErrMalformed)
 	}
-	ruling, signedBy := &Ruling{Certificate: new(msg.Certificate)}, map[int32]int{}
+	ruling := &Ruling{Certificate: new(msg.Certificate)}
 	for _, signed := range votes {
 		vote, err := m.OpenVote(signed)
 		if err != nil {
@@ -110,16 +103,13 @@ func (m *Mandates) rule(certificate *msg.Certificate) (*Ruling, error) {
 		if ruling.Motion != nil && MotionID(vote.Motion) != MotionID(ruling.Motion) {
 			return nil, fmt.Errorf("%w certificate: its votes are for different motions", ErrMalformed)
 		}
-		if signedBy[vote.Voter]++; signedBy[vote.Voter] > mostVotesEach {
-			return nil, fmt.Errorf("%w certificate: too many votes of nation %d", ErrMalformed, vote.Voter)
-		}
 		ruling.include(vote, signed)
 	}
-	if !slices.ContainsFunc(ruling.votes, func(first *msg.Vote) bool { return ruling.stoodWith(first, false) >= m.charter.Majority() }) {
+	if !slices.ContainsFunc(ruling.votes, func(first *msg.Vote) bool { return ruling.stoodWith(first) >= m.charter.Majority() }) {
 		return nil, ErrNoMajority
 	}
-	ruling.dropLapsed(m.charter.Majority())
-	return merge(m.charter.Majority(), ruling), nil
+	ruling.ID = MotionID(ruling.Motion)
+	return ruling, nil
 }
 
 // OpenVote checks a vote's signature and its motion.
@@ -199,28 +189,5 @@ func (m *Mandates) Rulings(satellite int) (rulings []*Ruling) {
 
 // Concerning returns all rulings on a nation, in the order in which they came.
 func (m *Mandates) Concerning(nation int) []*Ruling { return m.rulings[nation] }
-
-// standing is what the rulings on a deed's giver make of the deed. It doesn't look at the deeds
-// that this one rests on.
-func (m *Mandates) standing(d *Deed) Standing {
-	id, late, disowned := d.ID, false, false
-	earliest := m.Continues(id.Giver, d.Satellite, id.Mandate)
-	for _, r := range m.rulings[id.Giver] {
-		if r.EndsMandate(d.Satellite, id.Mandate, earliest) {
-			if d.Hour > r.LastHour {
-				return Void
-			}
-			late = late || id.Number > r.Cut
-			disowned = disowned || r.Motion.Kind == msg.Motion_GRANT && id.Number > r.Motion.DebitsStandTo
-		}
-	}
-	switch {
-	case late && disowned:
-		return Void
-	case late:
-		return Fallen
-	}
-	return Honoured
-}
 
 func within(index int32, count int) bool { return index >= 0 && int(index) < count }

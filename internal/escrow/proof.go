@@ -2,17 +2,14 @@ package escrow
 
 import (
 	"cmp"
-	"crypto/ed25519"
 	"slices"
 
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/msg"
 )
 
-// Aboard says which of a slot's deeds a satellite has, by naming the newest honoured deed of
-// each giver. It is sorted by giver. Each deed names its giver's previous one, so the satellite
-// has the earlier deeds of that mandate too. That is untrue only of a giver that has signed two
-// different chains, and the satellite would take no more of that giver's deeds anyway.
+// Aboard says which of a slot's deeds a satellite has, by naming the newest deed of each giver. It is
+// sorted by giver. A giver's countersigned deeds in a slot are one chain, so the satellite has the earlier ones too.
 type Aboard []DeedID
 
 // DeedsHeld returns what a satellite reports of its own book: an Aboard for each hour from the
@@ -33,8 +30,8 @@ func (b *Book) DeedsHeld(satellite int, fromHour int64) (hours []*msg.DeedsHeld)
 func (b *Book) Newest(slot Slot) (newest Aboard) {
 	if p := b.pages[slot]; p != nil {
 		for _, account := range p.accounts {
-			if account.lastHonoured != (DeedID{}) {
-				newest = append(newest, account.lastHonoured)
+			if account.last != (DeedID{}) {
+				newest = append(newest, account.last)
 			}
 		}
 	}
@@ -58,7 +55,7 @@ func (a *Aboard) Learn(held *msg.DeedsHeld) (news bool) {
 		switch i, known := a.find(id.Giver); {
 		case !known:
 			*a, news = slices.Insert(*a, i, id), true
-		case cmp.Or(cmp.Compare(id.Mandate, (*a)[i].Mandate), cmp.Compare(id.Number, (*a)[i].Number)) > 0:
+		case id.Number > (*a)[i].Number:
 			(*a)[i], news = id, true
 		}
 	}
@@ -71,7 +68,7 @@ func (a Aboard) find(giver int) (i int, known bool) {
 
 func (a Aboard) has(id DeedID) bool {
 	i, known := a.find(id.Giver)
-	return known && id.Mandate == a[i].Mandate && id.Number <= a[i].Number
+	return known && id.Number <= a[i].Number
 }
 
 // Proof returns the deeds that a satellite must still be sent before it can see that a nation
@@ -124,13 +121,6 @@ func (p *page) closure(needed map[DeedID]bool, aboard Aboard) (proof []*Deed) {
 	return proof
 }
 
-// Shaken reports whether a ruling has made any of a slot's deeds fall, or voided it. A Backing
-// from before that ruling may then have counted on a credit that is gone.
-func (b *Book) Shaken(slot Slot) bool {
-	p := b.pages[slot]
-	return p != nil && slices.ContainsFunc(p.applied, func(d *Deed) bool { return d.Standing != Honoured })
-}
-
 // MostProofBytes is a quick upper bound on the UplinkBytes of any proof in a slot.
 func (b *Book) MostProofBytes(slot Slot) int {
 	if p := b.pages[slot]; p != nil {
@@ -142,13 +132,7 @@ func (b *Book) MostProofBytes(slot Slot) int {
 // UplinkBytes is the most that some deeds take of a segment.
 func UplinkBytes(deeds []*Deed) (bytes int) {
 	for _, d := range deeds {
-		bytes += d.uplinkBytes()
+		bytes += d.uplinkBytes
 	}
 	return bytes
-}
-
-// uplinkBytes is the same before and after a deed is signed.
-func (d *Deed) uplinkBytes() int {
-	const framingBytes = 8
-	return len(d.Signed.Body) + ed25519.SignatureSize + framingBytes
 }

@@ -4,6 +4,6 @@ package escrow
 func (b *Book) Weight(giver, receiver int) int64 { return b.weights[[2]int{giver, receiver}] }
 
 func (b *Book) weigh(d *Deed, sign int64) {
-	const deedBytes, runBytes, creditBytes = 512, 128, 32
-	b.weights[[2]int{d.ID.Giver, d.Receiver}] += sign * int64(deedBytes+len(d.Signed.Body)+runBytes*len(d.Time)+creditBytes*len(d.FundedBy))
+	const deedBytes, runBytes, creditBytes = 440, 128, 32
+	b.weights[[2]int{d.ID.Giver, d.Receiver}] += sign * int64(deedBytes+d.uplinkBytes+runBytes*len(d.Time)+creditBytes*len(d.FundedBy))
 }

@@ -38,11 +38,6 @@ func (l *Ledger) loadDeeds(r store.Reader) {
 	for k := range scan(r, stalledPrefix) {
 		l.stalled[keyNumber(k, 0)] = true
 	}
-
-	l.heard = map[route]uint64{}
-	for k, value := range scan(r, heardPrefix) {
-		l.heard[route{int(keyNumber(k, 0)), int(keyNumber(k, 1)), uint32(keyNumber(k, 2))}] = decode(value, new(msg.Heard)).Deed
-	}
 }
 
 // addDeed puts a deed into the book. The store keeps only the deeds that the book keeps, or a
@@ -60,6 +55,9 @@ func (l *Ledger) addDeed(d *escrow.Deed) (applied []*escrow.Deed, err error) {
 			keys = append(keys, bytes.Clone(k))
 		}
 	}
+	for _, d := range refused {
+		keys = append(keys, keptKey(d))
+	}
 	for _, k := range keys {
 		l.store.Delete(k)
 	}
@@ -74,6 +72,10 @@ func (l *Ledger) parseDeed(value []byte) *escrow.Deed {
 	return d
 }
 
+func keptKey(d *escrow.Deed) []byte {
+	return key(keptPrefix, uint64(d.Hour), uint64(d.Satellite), uint64(d.ID.Giver), d.ID.Number)
+}
+
 func (l *Ledger) saveDeed(d *escrow.Deed) (deedKey []byte) {
 	l.totals.Records++
 	deedKey = key(deedPrefix, uint64(d.Hour), uint64(d.Satellite), l.totals.Records)
@@ -81,42 +83,35 @@ func (l *Ledger) saveDeed(d *escrow.Deed) (deedKey []byte) {
 	if d.ID.Giver == l.self {
 		l.charge(givenTo.of(d.Receiver), escrow.UplinkBytes([]*escrow.Deed{d})+keyBytes, 0)
 	} else {
-		l.chargeRecord(d.ID.Giver, d.Signed.SizeVT())
+		l.store.Set(keptKey(d), nil)
+		l.chargeRecord(d.ID.Giver, d.Signed.SizeVT()+keyBytes)
 	}
 	return deedKey
 }
 
-// takeDeed takes in a deed from its giver's log. If checked is set, its signature is known to be
-// good. It returns neither a deed nor an error for one that is harmless to skip.
-func (l *Ledger) takeDeed(giver int, signed *msg.Signed, checked bool) (*escrow.Deed, error) {
+// takeDeed takes in a deed from its giver's log. If checked is set, its signatures are known to be good.
+func (l *Ledger) takeDeed(giver int, signed *msg.Signed, checked bool) error {
 	d, err := l.openDeed(signed, checked)
 	switch {
 	case errors.Is(err, escrow.ErrUnknownMandate) && l.isPast(signed):
 		// A nation that resumes from a checkpoint can get up to a day of deeds before the certificate
 		// of their mandate is repeated. Their hours are long past, so they are skipped without blame.
-		return nil, nil
+		return nil
 	case err != nil:
-		return nil, err
+		return err
 	case d.ID.Giver != giver:
-		return nil, fmt.Errorf("deed %s is in the log of another nation", d.ID)
+		return fmt.Errorf("deed %s is in the log of another nation", d.ID)
 	}
-	if !l.follow(d) {
-		return nil, fmt.Errorf("deed %s is out of sequence", d.ID)
-	}
+	l.follow(d)
 	if d.Hour < l.hour()-1 {
-		if !l.countPast(d) {
-			return nil, fmt.Errorf("deed %s: %w", d.ID, escrow.ErrTooManyDeeds)
-		}
-		l.saveDeed(d) // only for the record
-		return d, nil
+		err = l.keepPast(d)
+	} else {
+		_, err = l.keepDeed(d)
 	}
-	if l.book.Find(d.Slot(), d.ID) != nil {
-		return d, nil // it was fetched
+	if err != nil {
+		return fmt.Errorf("deed %s: %w", d.ID, err)
 	}
-	if _, err := l.keepDeed(d); err != nil {
-		return nil, err
-	}
-	return d, nil
+	return nil
 }
 
 func (l *Ledger) openDeed(signed *msg.Signed, checked bool) (*escrow.Deed, error) {
@@ -131,22 +126,57 @@ func (l *Ledger) openDeed(signed *msg.Signed, checked bool) (*escrow.Deed, error
 	return d, err
 }
 
+// keepDeed puts a partner's deed into the book and the store, unless it is a repeat, and returns the deeds that this applied.
 func (l *Ledger) keepDeed(d *escrow.Deed) ([]*escrow.Deed, error) {
-	applied, err := l.addDeed(d)
-	if errors.Is(err, escrow.ErrUnfunded) && len(d.FundedBy) > 0 {
-		const mostNamed = 32
-		return nil, &Doubt{d.ID, d.FundedBy[:min(len(d.FundedBy), mostNamed)]}
+	if known := l.book.Find(d.Slot(), d.ID); known != nil && bytes.Equal(known.Signed.Body, d.Signed.Body) || l.restsOnUnpublished(d) {
+		return nil, nil
 	}
+	applied, err := l.addDeed(d)
 	if err != nil && !errors.Is(err, escrow.ErrNotYet) {
-		return nil, fmt.Errorf("deed %s: %w", d.ID, err)
+		return nil, err
 	}
 	l.saveDeed(d)
-	if slices.ContainsFunc(applied, func(d *escrow.Deed) bool { return d.Receiver == l.self }) {
+	credited := false
+	for _, d := range applied {
+		if d.Receiver == l.self {
+			credited = true
+			l.arrive(d)
+		}
+	}
+	if credited {
 		l.lanes[d.Satellite].forgetFree(d.Hour)
 		l.stir(d.Satellite)
-		l.outcome.Credited = append(l.outcome.Credited, escrow.Slot{Satellite: d.Satellite, Hour: d.Hour})
+		l.outcome.Credited = append(l.outcome.Credited, d.Slot())
 	}
 	return applied, nil
+}
+
+// restsOnUnpublished reports whether a partner's deed is funded by one in this nation's name that it has not published.
+// Such a deed is refused, or a liar could give a pending deed's quota back, and the nation would grant on what it
+// can't prove on board. It is no incident, since the deed that it names may be a thief's.
+func (l *Ledger) restsOnUnpublished(d *escrow.Deed) bool {
+	return slices.ContainsFunc(d.FundedBy, func(id escrow.DeedID) bool {
+		if id.Giver != l.self {
+			return false
+		}
+		own := l.book.Find(d.Slot(), id)
+		return own == nil || own.Pending()
+	})
+}
+
+// keepPast saves a deed for an hour that the book has forgotten, only for the record.
+func (l *Ledger) keepPast(d *escrow.Deed) error {
+	if _, repeat := l.store.Get(keptKey(d)); repeat {
+		return nil
+	}
+	if !l.countPast(d) {
+		return escrow.ErrTooManyDeeds
+	}
+	l.saveDeed(d)
+	if d.Receiver == l.self {
+		l.arrive(d)
+	}
+	return nil
 }
 
 // countPast reports whether a deed for an hour that the book has forgotten is within the book's limit.
@@ -169,29 +199,14 @@ func (l *Ledger) isPast(signed *msg.Signed) bool {
 	return err == nil && d.Hour < l.hour()-1
 }
 
-// takeLastDeed learns the number of a mandate's last deed. Each nation repeats that deed daily, for
-// partners that have skipped to a checkpoint and so never saw it.
-func (l *Ledger) takeLastDeed(giver int, signed *msg.Signed) (*escrow.Deed, error) {
-	d, err := l.book.Open(signed.BareDeed())
-	if err != nil {
-		return nil, err
-	}
-	if d.ID.Giver != giver {
-		return nil, fmt.Errorf("deed %s is in the log of another nation", d.ID)
-	}
-	l.follow(d)
-	return d, nil
-}
-
-// follow records a deed as its giver's latest, and reports false if its number is not above the one
-// before. Numbers are compared within a mandate, so that the thief of an old key can't use them up
-// for the next one.
-func (l *Ledger) follow(d *escrow.Deed) bool {
+// follow records a deed from its giver's log as the latest, unless it was overtaken. Numbers are compared
+// within a mandate, so that the thief of an old key can't use them up for the next one.
+func (l *Ledger) follow(d *escrow.Deed) {
 	giver, last := uint64(d.ID.Giver), &l.totals.LastDeed[d.ID.Giver]
 	k := key(sequencePrefix, giver, uint64(d.ID.Mandate))
 	value, begun := l.store.Get(k)
 	if begun && d.ID.Number <= binary.BigEndian.Uint64(value) {
-		return false
+		return
 	}
 	opensMandate := !begun
 	if opensMandate { // a scan costs more than all the rest of a deed
@@ -209,7 +224,6 @@ func (l *Ledger) follow(d *escrow.Deed) bool {
 	case d.ID.Mandate == newest:
 		*last = max(*last, d.ID.Number)
 	}
-	return true
 }
 
 // lastOfLiveMandates returns the highest number that a giver has used under any mandate that still
@@ -232,14 +246,3 @@ func (l *Ledger) lastOfLiveMandates(giver int) (last uint64) {
 // LastDeed says how far the nation has seen a giver's deeds. For an honest giver, it is the highest
 // number seen.
 func (l *Ledger) LastDeed(giver int) uint64 { return l.totals.LastDeed[giver] }
-
-// A route is the deeds of one giver and mandate to one receiver. They arrive in the order of their numbers.
-type route struct {
-	receiver, giver int
-	mandate         uint32
-}
-
-// InTransit reports whether a deed's receiver has yet to say that it has it.
-func (l *Ledger) InTransit(d *escrow.Deed) bool {
-	return d.ID.Number > l.heard[route{d.Receiver, d.ID.Giver, d.ID.Mandate}]
-}

@@ -23,7 +23,8 @@ type Lack struct {
 	Giver int
 }
 
-// Lacking returns each Lack once, by hour, satellite and giver.
+// Lacking returns each Lack once, by hour, satellite and giver. It leaves out a giver whose deeds
+// have used up their room, which could otherwise bring more of them this way.
 func (l *Ledger) Lacking() (lacks []Lack) {
 	for _, slot := range l.book.Incomplete() {
 		var givers []int
@@ -34,7 +35,9 @@ func (l *Ledger) Lacking() (lacks []Lack) {
 		}
 		slices.Sort(givers)
 		for _, giver := range slices.Compact(givers) {
-			lacks = append(lacks, Lack{slot, giver})
+			if l.weight(giver) < l.deedsRoomBytes() {
+				lacks = append(lacks, Lack{slot, giver})
+			}
 		}
 	}
 	return lacks
@@ -43,7 +46,7 @@ func (l *Ledger) Lacking() (lacks []Lack) {
 // Holds says which of a slot's deeds a partner's DeedsFor need not send. The nation wants none in its own name.
 func (l *Ledger) Holds(slot escrow.Slot) *msg.DeedsHeld {
 	held := l.book.Newest(slot)
-	held.Learn(escrow.Aboard{{Giver: l.self, Mandate: math.MaxUint32, Number: math.MaxUint64}}.Record(slot.Hour))
+	held.Learn(escrow.Aboard{{Giver: l.self, Number: math.MaxUint64}}.Record(slot.Hour))
 	return held.Record(slot.Hour)
 }
 
@@ -73,11 +76,12 @@ func (l *Ledger) takeFetched(f *Fetched) (applied int, err error) {
 	}
 	for _, signed := range f.Deeds {
 		d, err := l.openDeed(signed, f.Checked)
-		if err != nil || d.ID.Giver == l.self || d.Hour < l.hour()-1 || l.book.Find(d.Slot(), d.ID) != nil {
+		if err != nil || d.ID.Giver == l.self || d.Hour < l.hour()-1 {
 			continue
 		}
 		woken, _ := l.keepDeed(d)
 		applied += len(woken)
 	}
+	l.tellArrivals()
 	return applied, nil
 }

@@ -12,7 +12,7 @@ import (
 // The layout of the store. A key is a prefix and big-endian numbers, or a
 // prefix and a name. Package chain has the prefix 'f'.
 const (
-	lastDeedPrefix       = 'D' // mandate: the Signed deed that the nation published last under it
+	keptPrefix           = 'D' // hour, satellite, giver, number: nothing; a partner's deed is saved
 	floorPrefix          = 'F' // hour, kind of satellite: FloorCount
 	pastPrefix           = 'P' // hour, satellite, giver, mandate: how many of its deeds came after that hour
 	usagePrefix          = 'U' // day, account: the bytes that are forgotten by then
@@ -25,7 +25,7 @@ const (
 	deedPrefix           = 'd' // hour, satellite, record: Signed deed
 	endedPrefix          = 'e' // serial: Order
 	giftPrefix           = 'g' // id: Gift
-	heardPrefix          = 'h' // receiver, giver, mandate: Heard
+	heardPrefix          = 'h' // receiver, hour, satellite, giver: the number of the newest deed that has arrived
 	idPrefix             = 'i' // id: serial
 	submittedPrefix      = 'j' // serial: Act, the audit trail's line about an order that is forgotten
 	tokenPrefix          = 'k' // name: Token

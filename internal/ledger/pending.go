@@ -98,7 +98,7 @@ func (l *Ledger) awaitsKey(slot escrow.Slot) bool {
 func (l *Ledger) publishDeeds(p *Publish) {
 	signatures, stalled := map[uint64]*Signature{}, map[uint64]bool{}
 	for _, s := range p.Signatures {
-		if len(s.Signature) > 0 {
+		if len(s.Signature) > 0 && len(s.Countersignatures) > 0 {
 			signatures[s.Deed] = s
 		}
 	}
@@ -126,7 +126,6 @@ func (l *Ledger) publishDeeds(p *Publish) {
 	for _, d := range published {
 		deedKey, _ := l.store.Get(key(unsignedPrefix, d.ID.Number))
 		l.store.Set(deedKey, msg.Encode(d.Signed))
-		l.store.Set(key(lastDeedPrefix, uint64(d.ID.Mandate)), msg.Encode(d.Signed))
 		l.publish(&msg.Notice{About: &msg.Notice_Deed{Deed: d.Signed}})
 	}
 	l.dropPending(func(d *escrow.Deed) bool { return !d.Pending() })
@@ -149,7 +148,7 @@ func (l *Ledger) dropPending(gone func(*escrow.Deed) bool) {
 // forgetDeeds deletes all that is kept of the deeds of hours before the given one. One that is still pending is never
 // published: its hour is long past, and partners allow for a gap in the numbers.
 func (l *Ledger) forgetDeeds(beforeHour uint64) {
-	for _, prefix := range []byte{deedPrefix, witnessedPrefix, witnessedCountPrefix} {
+	for _, prefix := range []byte{deedPrefix, keptPrefix, pastPrefix, witnessedPrefix, witnessedCountPrefix} {
 		l.store.DeleteRange(key(prefix), key(prefix, beforeHour))
 	}
 	l.dropPending(func(d *escrow.Deed) bool { return uint64(d.Hour) < beforeHour })

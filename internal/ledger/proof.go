@@ -15,7 +15,7 @@ import (
 //
 // The proof does not grow while the bookings wait, whatever the nation borrows, lends or grants
 // meanwhile. Each booking keeps the backing that it was granted on, and a running satellite
-// forgets no deed. Only a restart or a ruling can add to it.
+// forgets no deed. Only a restart can add to it.
 func (l *Ledger) proof(ln *lane, load []booking) (proof []*escrow.Deed) {
 	type claim struct {
 		time    escrow.Runs
@@ -34,9 +34,6 @@ func (l *Ledger) proof(ln *lane, load []booking) (proof []*escrow.Deed) {
 	}
 	for _, hour := range slices.Sorted(maps.Keys(claims)) {
 		c, slot := claims[hour], escrow.Slot{Satellite: ln.satellite, Hour: hour}
-		if l.book.Shaken(slot) {
-			c.backing = c.backing.Join(l.backing(ln, hour, charter.Budget{}))
-		}
 		proof = append(proof, l.book.Proof(l.self, slot, c.time, c.backing, ln.aboard[hour])...)
 	}
 	return proof

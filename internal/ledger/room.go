@@ -37,10 +37,11 @@ var ErrNoRoom = errors.New("its room is used up")
 type account string
 
 const (
-	heardFrom   account = "h" // a partner's log, and what is kept of it
-	givenTo     account = "g" // today's deeds to a partner
-	refusedTo   account = "r" // a token's orders that never got a window
-	cancelledBy account = "c"
+	heardFrom    account = "h" // a partner's log, and what is kept of it
+	givenTo      account = "g" // today's deeds to a partner
+	witnessedFor account = "w" // today's records of a partner's deeds
+	refusedTo    account = "r" // a token's orders that never got a window
+	cancelledBy  account = "c"
 )
 
 func (kind account) of(nation int) account { return kind + account(strconv.Itoa(nation)) }

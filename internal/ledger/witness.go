@@ -28,6 +28,10 @@ const (
 // witnessSlackHours is how far a deed's hour may lie before the present one, or beyond the horizon.
 const witnessSlackHours = 24
 
+// recordBytes is what a witness keeps of a deed. That is a fraction of what the deed counts for towards its giver's
+// own loanBytesADay, so only a liar meets that limit here.
+const recordBytes = 2*keyBytes + 8 + sha256.Size
+
 // OpenPlea checks a plea's signature and form. It returns the command that records its deeds, and their
 // bodies. It needs no ledger, only a copy of its mandates.
 func OpenPlea(c *charter.Charter, mandates *escrow.Mandates, signed *msg.Signed) (*Witness, [][]byte, error) {
@@ -103,6 +107,7 @@ func (l *Ledger) witness(w *Witness) (recorded []bool) {
 		}
 		l.store.Set(d.key(witnessedPrefix, w, d.Number), d.record())
 		l.store.Set(d.key(witnessedCountPrefix, w, uint64(d.Mandate)), binary.AppendUvarint(nil, recordedKin(l.store, w, d)+1))
+		l.charge(witnessedFor.of(int(w.Giver)), recordBytes, 0)
 		recorded[i] = true
 	}
 	return recorded
@@ -147,5 +152,5 @@ func (l *Ledger) mayRecord(r store.Reader, w *Witness, d *Pleaded) bool {
 	return live && w.Mandate == mandate && d.Mandate <= mandate && slices.ContainsFunc(l.mandates.Keys(giver, satellite, mandate), signedPlea) &&
 		!l.Opposes(giver, satellite) &&
 		d.Hour >= max(l.hour()-witnessSlackHours, l.totals.KeptFromHour) && d.Hour <= l.horizon()/escrow.HourS+witnessSlackHours &&
-		recordedKin(r, w, d) < escrow.MaxDeeds
+		recordedKin(r, w, d) < escrow.MaxDeeds && l.usage.bytes[witnessedFor.of(giver)] < loanBytesADay
 }

@@ -401,23 +401,19 @@ func (x *Plea) GetDeeds() [][]byte {
 }
 
 // A Deed moves quota within one hour of one satellite. It is signed with the
-// key of the giver's mandate.
+// key of the giver's mandate, and counts once a quorum of its witnesses has countersigned it.
 type Deed struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Id        *DeedID                `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Receiver  int32                  `protobuf:"varint,2,opt,name=receiver,proto3" json:"receiver,omitempty"`
-	Satellite int32                  `protobuf:"varint,3,opt,name=satellite,proto3" json:"satellite,omitempty"`
-	Hour      int64                  `protobuf:"varint,4,opt,name=hour,proto3" json:"hour,omitempty"`
-	Time      []*Seconds             `protobuf:"bytes,5,rep,name=time,proto3" json:"time,omitempty"` // rising, and not overlapping
-	EnergyJ   int64                  `protobuf:"varint,6,opt,name=energy_j,json=energyJ,proto3" json:"energy_j,omitempty"`
-	StorageMb int64                  `protobuf:"varint,7,opt,name=storage_mb,json=storageMb,proto3" json:"storage_mb,omitempty"`
-	After     *DeedID                `protobuf:"bytes,8,opt,name=after,proto3" json:"after,omitempty"`                       // the giver's last deed for this hour, if any
-	FundedBy  []*DeedID              `protobuf:"bytes,9,rep,name=funded_by,json=fundedBy,proto3" json:"funded_by,omitempty"` // the credits that the giver needs to give this
-	Loan      bool                   `protobuf:"varint,10,opt,name=loan,proto3" json:"loan,omitempty"`                       // no person gave it, so what is not needed goes back
-	// How much of the energy and storage comes out of those credits. If a book has other deeds under
-	// their numbers, this much is never taken from the giver's share instead.
-	PassedOnJ     int64 `protobuf:"varint,21,opt,name=passed_on_j,json=passedOnJ,proto3" json:"passed_on_j,omitempty"`
-	PassedOnMb    int64 `protobuf:"varint,22,opt,name=passed_on_mb,json=passedOnMb,proto3" json:"passed_on_mb,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            *DeedID                `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Receiver      int32                  `protobuf:"varint,2,opt,name=receiver,proto3" json:"receiver,omitempty"`
+	Satellite     int32                  `protobuf:"varint,3,opt,name=satellite,proto3" json:"satellite,omitempty"`
+	Hour          int64                  `protobuf:"varint,4,opt,name=hour,proto3" json:"hour,omitempty"`
+	Time          []*Seconds             `protobuf:"bytes,5,rep,name=time,proto3" json:"time,omitempty"` // rising, and not overlapping
+	EnergyJ       int64                  `protobuf:"varint,6,opt,name=energy_j,json=energyJ,proto3" json:"energy_j,omitempty"`
+	StorageMb     int64                  `protobuf:"varint,7,opt,name=storage_mb,json=storageMb,proto3" json:"storage_mb,omitempty"`
+	After         *DeedID                `protobuf:"bytes,8,opt,name=after,proto3" json:"after,omitempty"`                       // the giver's last deed for this hour, if any
+	FundedBy      []*DeedID              `protobuf:"bytes,9,rep,name=funded_by,json=fundedBy,proto3" json:"funded_by,omitempty"` // the credits that the giver needs to give this
+	Loan          bool                   `protobuf:"varint,10,opt,name=loan,proto3" json:"loan,omitempty"`                       // no person gave it, so what is not needed goes back
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -520,20 +516,6 @@ func (x *Deed) GetLoan() bool {
 		return x.Loan
 	}
 	return false
-}
-
-func (x *Deed) GetPassedOnJ() int64 {
-	if x != nil {
-		return x.PassedOnJ
-	}
-	return 0
-}
-
-func (x *Deed) GetPassedOnMb() int64 {
-	if x != nil {
-		return x.PassedOnMb
-	}
-	return 0
 }
 
 type DeedID struct {
@@ -659,14 +641,13 @@ func (x *Seconds) GetEpoch() uint32 {
 
 // A Motion revokes a nation's mandate, or grants it a new one.
 type Motion struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Kind          Motion_Kind            `protobuf:"varint,1,opt,name=kind,proto3,enum=boreal.Motion_Kind" json:"kind,omitempty"`
-	Nation        int32                  `protobuf:"varint,2,opt,name=nation,proto3" json:"nation,omitempty"`
-	Mandate       uint32                 `protobuf:"varint,3,opt,name=mandate,proto3" json:"mandate,omitempty"`                                    // the one revoked, or the one granted
-	Satellites    []int32                `protobuf:"varint,4,rep,packed,name=satellites,proto3" json:"satellites,omitempty"`                       // rising; none means all
-	Key           []byte                 `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`                                             // GRANT: the key of the new mandate
-	DebitsStandTo uint64                 `protobuf:"varint,6,opt,name=debits_stand_to,json=debitsStandTo,proto3" json:"debits_stand_to,omitempty"` // GRANT: the last old deed whose debit stands
-	Reason        string                 `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Kind       Motion_Kind            `protobuf:"varint,1,opt,name=kind,proto3,enum=boreal.Motion_Kind" json:"kind,omitempty"`
+	Nation     int32                  `protobuf:"varint,2,opt,name=nation,proto3" json:"nation,omitempty"`
+	Mandate    uint32                 `protobuf:"varint,3,opt,name=mandate,proto3" json:"mandate,omitempty"`              // the one revoked, or the one granted
+	Satellites []int32                `protobuf:"varint,4,rep,packed,name=satellites,proto3" json:"satellites,omitempty"` // rising; none means all
+	Key        []byte                 `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`                       // GRANT: the key of the new mandate
+	Reason     string                 `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
 	// GRANT: the earliest mandate that the new one carries on, so that to revoke it, or any since, ends
 	// the new one too. There is one for all the satellites or one for each. None means its own number.
 	Continues     []uint32 `protobuf:"varint,8,rep,packed,name=continues,proto3" json:"continues,omitempty"`
@@ -739,13 +720,6 @@ func (x *Motion) GetKey() []byte {
 	return nil
 }
 
-func (x *Motion) GetDebitsStandTo() uint64 {
-	if x != nil {
-		return x.DebitsStandTo
-	}
-	return 0
-}
-
 func (x *Motion) GetReason() string {
 	if x != nil {
 		return x.Reason
@@ -765,8 +739,7 @@ type Vote struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Motion        *Motion                `protobuf:"bytes,1,opt,name=motion,proto3" json:"motion,omitempty"`
 	Voter         int32                  `protobuf:"varint,2,opt,name=voter,proto3" json:"voter,omitempty"`
-	LastDeedSeen  uint64                 `protobuf:"varint,3,opt,name=last_deed_seen,json=lastDeedSeen,proto3" json:"last_deed_seen,omitempty"` // of the motion's nation
-	LastHour      int64                  `protobuf:"varint,4,opt,name=last_hour,json=lastHour,proto3" json:"last_hour,omitempty"`               // the furthest that a deed could reach when the vote was cast
+	LastHour      int64                  `protobuf:"varint,4,opt,name=last_hour,json=lastHour,proto3" json:"last_hour,omitempty"` // its date: the hour of the horizon when it was cast
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -811,13 +784,6 @@ func (x *Vote) GetMotion() *Motion {
 func (x *Vote) GetVoter() int32 {
 	if x != nil {
 		return x.Voter
-	}
-	return 0
-}
-
-func (x *Vote) GetLastDeedSeen() uint64 {
-	if x != nil {
-		return x.LastDeedSeen
 	}
 	return 0
 }
@@ -1004,13 +970,10 @@ func (x *Timetable) GetContacts() []*Contact {
 	return nil
 }
 
-// Heard says that the publisher has taken in a giver's deeds of one mandate up to a number,
-// so that none of those is still in transit to it. Deeds of other mandates may come later.
+// Heard says which deeds have credited the publisher, and so are no longer in transit.
 type Heard struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Giver         int32                  `protobuf:"varint,1,opt,name=giver,proto3" json:"giver,omitempty"`
-	Deed          uint64                 `protobuf:"varint,2,opt,name=deed,proto3" json:"deed,omitempty"`
-	Mandate       uint32                 `protobuf:"varint,3,opt,name=mandate,proto3" json:"mandate,omitempty"`
+	Arrivals      []*Arrival             `protobuf:"bytes,4,rep,name=arrivals,proto3" json:"arrivals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1045,23 +1008,79 @@ func (*Heard) Descriptor() ([]byte, []int) {
 	return file_internal_msg_authority_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *Heard) GetGiver() int32 {
+func (x *Heard) GetArrivals() []*Arrival {
+	if x != nil {
+		return x.Arrivals
+	}
+	return nil
+}
+
+// An Arrival is the newest deed of one giver that has credited the publisher in one hour of one
+// satellite. That giver's earlier ones there have done so too.
+type Arrival struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Giver         int32                  `protobuf:"varint,1,opt,name=giver,proto3" json:"giver,omitempty"`
+	Satellite     int32                  `protobuf:"varint,2,opt,name=satellite,proto3" json:"satellite,omitempty"`
+	Hour          int64                  `protobuf:"varint,3,opt,name=hour,proto3" json:"hour,omitempty"`
+	Deed          uint64                 `protobuf:"varint,4,opt,name=deed,proto3" json:"deed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Arrival) Reset() {
+	*x = Arrival{}
+	mi := &file_internal_msg_authority_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Arrival) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Arrival) ProtoMessage() {}
+
+func (x *Arrival) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_msg_authority_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Arrival.ProtoReflect.Descriptor instead.
+func (*Arrival) Descriptor() ([]byte, []int) {
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Arrival) GetGiver() int32 {
 	if x != nil {
 		return x.Giver
 	}
 	return 0
 }
 
-func (x *Heard) GetDeed() uint64 {
+func (x *Arrival) GetSatellite() int32 {
 	if x != nil {
-		return x.Deed
+		return x.Satellite
 	}
 	return 0
 }
 
-func (x *Heard) GetMandate() uint32 {
+func (x *Arrival) GetHour() int64 {
 	if x != nil {
-		return x.Mandate
+		return x.Hour
+	}
+	return 0
+}
+
+func (x *Arrival) GetDeed() uint64 {
+	if x != nil {
+		return x.Deed
 	}
 	return 0
 }
@@ -1078,7 +1097,7 @@ type Terms struct {
 
 func (x *Terms) Reset() {
 	*x = Terms{}
-	mi := &file_internal_msg_authority_proto_msgTypes[12]
+	mi := &file_internal_msg_authority_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1109,7 @@ func (x *Terms) String() string {
 func (*Terms) ProtoMessage() {}
 
 func (x *Terms) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[12]
+	mi := &file_internal_msg_authority_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1122,7 @@ func (x *Terms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms.ProtoReflect.Descriptor instead.
 func (*Terms) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{12}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Terms) GetReservePercent() int64 {
@@ -1138,7 +1157,6 @@ type Notice struct {
 	//	*Notice_Timetable
 	//	*Notice_Heard
 	//	*Notice_Terms
-	//	*Notice_LastDeed
 	About         isNotice_About `protobuf_oneof:"about"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1146,7 +1164,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_internal_msg_authority_proto_msgTypes[13]
+	mi := &file_internal_msg_authority_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1176,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[13]
+	mi := &file_internal_msg_authority_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1189,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{13}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Notice) GetAbout() isNotice_About {
@@ -1235,15 +1253,6 @@ func (x *Notice) GetTerms() *Terms {
 	return nil
 }
 
-func (x *Notice) GetLastDeed() *Signed {
-	if x != nil {
-		if x, ok := x.About.(*Notice_LastDeed); ok {
-			return x.LastDeed
-		}
-	}
-	return nil
-}
-
 type isNotice_About interface {
 	isNotice_About()
 }
@@ -1272,11 +1281,6 @@ type Notice_Terms struct {
 	Terms *Terms `protobuf:"bytes,6,opt,name=terms,proto3,oneof"`
 }
 
-type Notice_LastDeed struct {
-	// The publisher's newest deed again, for a reader who began after it. Only its number counts.
-	LastDeed *Signed `protobuf:"bytes,7,opt,name=last_deed,json=lastDeed,proto3,oneof"`
-}
-
 func (*Notice_Deed) isNotice_About() {}
 
 func (*Notice_Vote) isNotice_About() {}
@@ -1288,8 +1292,6 @@ func (*Notice_Timetable) isNotice_About() {}
 func (*Notice_Heard) isNotice_About() {}
 
 func (*Notice_Terms) isNotice_About() {}
-
-func (*Notice_LastDeed) isNotice_About() {}
 
 // A Claim is what partners may know of a granted order. It is published whole
 // when the order is granted and whenever its state or doubt changes.
@@ -1310,7 +1312,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_internal_msg_authority_proto_msgTypes[14]
+	mi := &file_internal_msg_authority_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1324,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[14]
+	mi := &file_internal_msg_authority_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1337,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{14}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Claim) GetOrder() uint64 {
@@ -1411,7 +1413,7 @@ type Claims struct {
 
 func (x *Claims) Reset() {
 	*x = Claims{}
-	mi := &file_internal_msg_authority_proto_msgTypes[15]
+	mi := &file_internal_msg_authority_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1425,7 @@ func (x *Claims) String() string {
 func (*Claims) ProtoMessage() {}
 
 func (x *Claims) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[15]
+	mi := &file_internal_msg_authority_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1438,7 @@ func (x *Claims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claims.ProtoReflect.Descriptor instead.
 func (*Claims) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{15}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Claims) GetClaims() []*Claim {
@@ -1466,7 +1468,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_internal_msg_authority_proto_msgTypes[16]
+	mi := &file_internal_msg_authority_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1478,7 +1480,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[16]
+	mi := &file_internal_msg_authority_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1491,7 +1493,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{16}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Head) GetNation() int32 {
@@ -1560,7 +1562,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_msg_authority_proto_msgTypes[17]
+	mi := &file_internal_msg_authority_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1574,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[17]
+	mi := &file_internal_msg_authority_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1587,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{17}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Chunk) GetAfter() uint64 {
@@ -1634,7 +1636,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_internal_msg_authority_proto_msgTypes[18]
+	mi := &file_internal_msg_authority_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1648,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[18]
+	mi := &file_internal_msg_authority_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +1661,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{18}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Ask) GetWants() []*Want {
@@ -1692,7 +1694,7 @@ type Want struct {
 
 func (x *Want) Reset() {
 	*x = Want{}
-	mi := &file_internal_msg_authority_proto_msgTypes[19]
+	mi := &file_internal_msg_authority_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1704,7 +1706,7 @@ func (x *Want) String() string {
 func (*Want) ProtoMessage() {}
 
 func (x *Want) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[19]
+	mi := &file_internal_msg_authority_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1717,7 +1719,7 @@ func (x *Want) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Want.ProtoReflect.Descriptor instead.
 func (*Want) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{19}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Want) GetSatellite() int32 {
@@ -1780,7 +1782,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_internal_msg_authority_proto_msgTypes[20]
+	mi := &file_internal_msg_authority_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1794,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[20]
+	mi := &file_internal_msg_authority_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +1807,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{20}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Span) GetStart() int64 {
@@ -1835,7 +1837,7 @@ const file_internal_msg_authority_proto_rawDesc = "" +
 	"\x04Plea\x12\x14\n" +
 	"\x05giver\x18\x01 \x01(\x05R\x05giver\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12\x14\n" +
-	"\x05deeds\x18\x03 \x03(\fR\x05deeds\"\xfc\x02\n" +
+	"\x05deeds\x18\x03 \x03(\fR\x05deeds\"\xba\x02\n" +
 	"\x04Deed\x12\x1e\n" +
 	"\x02id\x18\x01 \x01(\v2\x0e.boreal.DeedIDR\x02id\x12\x1a\n" +
 	"\breceiver\x18\x02 \x01(\x05R\breceiver\x12\x1c\n" +
@@ -1848,10 +1850,7 @@ const file_internal_msg_authority_proto_rawDesc = "" +
 	"\x05after\x18\b \x01(\v2\x0e.boreal.DeedIDR\x05after\x12+\n" +
 	"\tfunded_by\x18\t \x03(\v2\x0e.boreal.DeedIDR\bfundedBy\x12\x12\n" +
 	"\x04loan\x18\n" +
-	" \x01(\bR\x04loan\x12\x1e\n" +
-	"\vpassed_on_j\x18\x15 \x01(\x03R\tpassedOnJ\x12 \n" +
-	"\fpassed_on_mb\x18\x16 \x01(\x03R\n" +
-	"passedOnMb\"P\n" +
+	" \x01(\bR\x04loan\"P\n" +
 	"\x06DeedID\x12\x14\n" +
 	"\x05giver\x18\x01 \x01(\x05R\x05giver\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12\x16\n" +
@@ -1859,7 +1858,7 @@ const file_internal_msg_authority_proto_rawDesc = "" +
 	"\aSeconds\x12\x19\n" +
 	"\boffset_s\x18\x01 \x01(\rR\aoffsetS\x12\x19\n" +
 	"\blength_s\x18\x02 \x01(\rR\alengthS\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\rR\x05epoch\"\x92\x02\n" +
+	"\x05epoch\x18\x03 \x01(\rR\x05epoch\"\xea\x01\n" +
 	"\x06Motion\x12'\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x13.boreal.Motion.KindR\x04kind\x12\x16\n" +
 	"\x06nation\x18\x02 \x01(\x05R\x06nation\x12\x18\n" +
@@ -1867,18 +1866,16 @@ const file_internal_msg_authority_proto_rawDesc = "" +
 	"\n" +
 	"satellites\x18\x04 \x03(\x05R\n" +
 	"satellites\x12\x10\n" +
-	"\x03key\x18\x05 \x01(\fR\x03key\x12&\n" +
-	"\x0fdebits_stand_to\x18\x06 \x01(\x04R\rdebitsStandTo\x12\x16\n" +
+	"\x03key\x18\x05 \x01(\fR\x03key\x12\x16\n" +
 	"\x06reason\x18\a \x01(\tR\x06reason\x12\x1c\n" +
 	"\tcontinues\x18\b \x03(\rR\tcontinues\"\x1d\n" +
 	"\x04Kind\x12\n" +
 	"\n" +
 	"\x06REVOKE\x10\x00\x12\t\n" +
-	"\x05GRANT\x10\x01\"\x87\x01\n" +
+	"\x05GRANT\x10\x01\"a\n" +
 	"\x04Vote\x12&\n" +
 	"\x06motion\x18\x01 \x01(\v2\x0e.boreal.MotionR\x06motion\x12\x14\n" +
-	"\x05voter\x18\x02 \x01(\x05R\x05voter\x12$\n" +
-	"\x0elast_deed_seen\x18\x03 \x01(\x04R\flastDeedSeen\x12\x1b\n" +
+	"\x05voter\x18\x02 \x01(\x05R\x05voter\x12\x1b\n" +
 	"\tlast_hour\x18\x04 \x01(\x03R\blastHour\"3\n" +
 	"\vCertificate\x12$\n" +
 	"\x05votes\x18\x01 \x03(\v2\x0e.boreal.SignedR\x05votes\"\x83\x01\n" +
@@ -1890,23 +1887,25 @@ const file_internal_msg_authority_proto_rawDesc = "" +
 	"\aantenna\x18\x05 \x01(\x05R\aantenna\"L\n" +
 	"\tTimetable\x12\x12\n" +
 	"\x04hour\x18\x01 \x01(\x03R\x04hour\x12+\n" +
-	"\bcontacts\x18\x02 \x03(\v2\x0f.boreal.ContactR\bcontacts\"K\n" +
-	"\x05Heard\x12\x14\n" +
-	"\x05giver\x18\x01 \x01(\x05R\x05giver\x12\x12\n" +
-	"\x04deed\x18\x02 \x01(\x04R\x04deed\x12\x18\n" +
-	"\amandate\x18\x03 \x01(\rR\amandate\"\x8a\x01\n" +
+	"\bcontacts\x18\x02 \x03(\v2\x0f.boreal.ContactR\bcontacts\"4\n" +
+	"\x05Heard\x12+\n" +
+	"\barrivals\x18\x04 \x03(\v2\x0f.boreal.ArrivalR\barrivals\"e\n" +
+	"\aArrival\x12\x14\n" +
+	"\x05giver\x18\x01 \x01(\x05R\x05giver\x12\x1c\n" +
+	"\tsatellite\x18\x02 \x01(\x05R\tsatellite\x12\x12\n" +
+	"\x04hour\x18\x03 \x01(\x03R\x04hour\x12\x12\n" +
+	"\x04deed\x18\x04 \x01(\x04R\x04deed\"\x8a\x01\n" +
 	"\x05Terms\x12'\n" +
 	"\x0freserve_percent\x18\x01 \x01(\x03R\x0ereservePercent\x12)\n" +
 	"\x10refused_partners\x18\x02 \x03(\x05R\x0frefusedPartners\x12-\n" +
-	"\x12refused_satellites\x18\x03 \x03(\x05R\x11refusedSatellites\"\xc6\x02\n" +
+	"\x12refused_satellites\x18\x03 \x03(\x05R\x11refusedSatellites\"\x97\x02\n" +
 	"\x06Notice\x12$\n" +
 	"\x04deed\x18\x01 \x01(\v2\x0e.boreal.SignedH\x00R\x04deed\x12$\n" +
 	"\x04vote\x18\x02 \x01(\v2\x0e.boreal.SignedH\x00R\x04vote\x127\n" +
 	"\vcertificate\x18\x03 \x01(\v2\x13.boreal.CertificateH\x00R\vcertificate\x121\n" +
 	"\ttimetable\x18\x04 \x01(\v2\x11.boreal.TimetableH\x00R\ttimetable\x12%\n" +
 	"\x05heard\x18\x05 \x01(\v2\r.boreal.HeardH\x00R\x05heard\x12%\n" +
-	"\x05terms\x18\x06 \x01(\v2\r.boreal.TermsH\x00R\x05terms\x12-\n" +
-	"\tlast_deed\x18\a \x01(\v2\x0e.boreal.SignedH\x00R\blastDeedB\a\n" +
+	"\x05terms\x18\x06 \x01(\v2\r.boreal.TermsH\x00R\x05termsB\a\n" +
 	"\x05about\"\x95\x02\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x1c\n" +
@@ -1988,7 +1987,7 @@ func file_internal_msg_authority_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_msg_authority_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_msg_authority_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_msg_authority_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_msg_authority_proto_goTypes = []any{
 	(State)(0),            // 0: boreal.State
 	(Doubt)(0),            // 1: boreal.Doubt
@@ -2006,15 +2005,16 @@ var file_internal_msg_authority_proto_goTypes = []any{
 	(*Contact)(nil),       // 13: boreal.Contact
 	(*Timetable)(nil),     // 14: boreal.Timetable
 	(*Heard)(nil),         // 15: boreal.Heard
-	(*Terms)(nil),         // 16: boreal.Terms
-	(*Notice)(nil),        // 17: boreal.Notice
-	(*Claim)(nil),         // 18: boreal.Claim
-	(*Claims)(nil),        // 19: boreal.Claims
-	(*Head)(nil),          // 20: boreal.Head
-	(*Chunk)(nil),         // 21: boreal.Chunk
-	(*Ask)(nil),           // 22: boreal.Ask
-	(*Want)(nil),          // 23: boreal.Want
-	(*Span)(nil),          // 24: boreal.Span
+	(*Arrival)(nil),       // 16: boreal.Arrival
+	(*Terms)(nil),         // 17: boreal.Terms
+	(*Notice)(nil),        // 18: boreal.Notice
+	(*Claim)(nil),         // 19: boreal.Claim
+	(*Claims)(nil),        // 20: boreal.Claims
+	(*Head)(nil),          // 21: boreal.Head
+	(*Chunk)(nil),         // 22: boreal.Chunk
+	(*Ask)(nil),           // 23: boreal.Ask
+	(*Want)(nil),          // 24: boreal.Want
+	(*Span)(nil),          // 25: boreal.Span
 }
 var file_internal_msg_authority_proto_depIdxs = []int32{
 	8,  // 0: boreal.Deed.id:type_name -> boreal.DeedID
@@ -2025,22 +2025,22 @@ var file_internal_msg_authority_proto_depIdxs = []int32{
 	10, // 5: boreal.Vote.motion:type_name -> boreal.Motion
 	4,  // 6: boreal.Certificate.votes:type_name -> boreal.Signed
 	13, // 7: boreal.Timetable.contacts:type_name -> boreal.Contact
-	4,  // 8: boreal.Notice.deed:type_name -> boreal.Signed
-	4,  // 9: boreal.Notice.vote:type_name -> boreal.Signed
-	12, // 10: boreal.Notice.certificate:type_name -> boreal.Certificate
-	14, // 11: boreal.Notice.timetable:type_name -> boreal.Timetable
-	15, // 12: boreal.Notice.heard:type_name -> boreal.Heard
-	16, // 13: boreal.Notice.terms:type_name -> boreal.Terms
-	4,  // 14: boreal.Notice.last_deed:type_name -> boreal.Signed
+	16, // 8: boreal.Heard.arrivals:type_name -> boreal.Arrival
+	4,  // 9: boreal.Notice.deed:type_name -> boreal.Signed
+	4,  // 10: boreal.Notice.vote:type_name -> boreal.Signed
+	12, // 11: boreal.Notice.certificate:type_name -> boreal.Certificate
+	14, // 12: boreal.Notice.timetable:type_name -> boreal.Timetable
+	15, // 13: boreal.Notice.heard:type_name -> boreal.Heard
+	17, // 14: boreal.Notice.terms:type_name -> boreal.Terms
 	0,  // 15: boreal.Claim.state:type_name -> boreal.State
 	0,  // 16: boreal.Claim.was:type_name -> boreal.State
 	1,  // 17: boreal.Claim.doubt:type_name -> boreal.Doubt
-	18, // 18: boreal.Claims.claims:type_name -> boreal.Claim
+	19, // 18: boreal.Claims.claims:type_name -> boreal.Claim
 	2,  // 19: boreal.Head.log:type_name -> boreal.Log
 	4,  // 20: boreal.Chunk.head:type_name -> boreal.Signed
-	23, // 21: boreal.Ask.wants:type_name -> boreal.Want
-	24, // 22: boreal.Want.time:type_name -> boreal.Span
-	24, // 23: boreal.Want.margin:type_name -> boreal.Span
+	24, // 21: boreal.Ask.wants:type_name -> boreal.Want
+	25, // 22: boreal.Want.time:type_name -> boreal.Span
+	25, // 23: boreal.Want.margin:type_name -> boreal.Span
 	24, // [24:24] is the sub-list for method output_type
 	24, // [24:24] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name
@@ -2053,23 +2053,22 @@ func file_internal_msg_authority_proto_init() {
 	if File_internal_msg_authority_proto != nil {
 		return
 	}
-	file_internal_msg_authority_proto_msgTypes[13].OneofWrappers = []any{
+	file_internal_msg_authority_proto_msgTypes[14].OneofWrappers = []any{
 		(*Notice_Deed)(nil),
 		(*Notice_Vote)(nil),
 		(*Notice_Certificate)(nil),
 		(*Notice_Timetable)(nil),
 		(*Notice_Heard)(nil),
 		(*Notice_Terms)(nil),
-		(*Notice_LastDeed)(nil),
 	}
-	file_internal_msg_authority_proto_msgTypes[17].OneofWrappers = []any{}
+	file_internal_msg_authority_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_msg_authority_proto_rawDesc), len(file_internal_msg_authority_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

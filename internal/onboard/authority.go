@@ -19,7 +19,6 @@ func (c *Computer) takeCertificates(certificates []*msg.Certificate) {
 			continue
 		}
 		news = true
-		c.book.Reconsider(ruling)
 		c.save(certificatePrefix+escrow.MotionID(ruling.Motion).String(), msg.Encode(ruling.Certificate))
 
 		nation, event := int(ruling.Motion.Nation), MandateRevoked
@@ -30,7 +29,7 @@ func (c *Computer) takeCertificates(certificates []*msg.Certificate) {
 				c.owners[nation].generation = 0 // a stolen key may have raised it out of reach
 			}
 		}
-		c.log(Entry{Event: event, Nation: nation, Mandate: ruling.Motion.Mandate, Cut: ruling.Cut})
+		c.log(Entry{Event: event, Nation: nation, Mandate: ruling.Motion.Mandate})
 	}
 	if news {
 		c.fence()
@@ -57,6 +56,9 @@ func (c *Computer) takeDeed(signed *msg.Signed) (applied bool, err error) {
 	if signed.WireBytes() > escrow.MaxDeedBytes {
 		return false, escrow.ErrTooManyDeeds
 	}
+	if d, err := c.book.Parse(signed); err != nil || c.book.Find(d.Slot(), d.ID) != nil {
+		return false, err // a repeat costs no signatures
+	}
 	d, err := c.book.Open(signed)
 	switch {
 	case err != nil:
@@ -66,11 +68,7 @@ func (c *Computer) takeDeed(signed *msg.Signed) (applied bool, err error) {
 	case d.Hour > c.horizon()/escrow.HourS:
 		return false, escrow.ErrNotYet
 	}
-	held := c.book.Deeds(d.Satellite, d.Hour)
-	if slices.ContainsFunc(held, func(other *escrow.Deed) bool { return other.ID == d.ID }) {
-		return false, nil // a repeat, or a fork of which the first is kept
-	}
-	if err := c.vet(d, held); err != nil {
+	if err := c.vet(d); err != nil {
 		return false, err
 	}
 	if _, err := c.book.Add(d); err != nil {
@@ -91,18 +89,10 @@ func (c *Computer) takeDeed(signed *msg.Signed) (applied bool, err error) {
 // vet makes the checks on a new deed that only a satellite needs. Unlike a ledger, a satellite
 // keeps no deed waiting for another: every segment brings all the deeds that its commands rest
 // on, except those that this boot has reported having.
-func (c *Computer) vet(d *escrow.Deed, held []*escrow.Deed) error {
-	standing := map[escrow.DeedID]escrow.Standing{} // Waiting for a deed that has not come
-	for _, other := range held {
-		standing[other.ID] = other.Standing
-	}
-	missing := func(id escrow.DeedID) bool { return standing[id] == escrow.Waiting }
-	fell := func(id escrow.DeedID) bool { return standing[id] != escrow.Honoured }
-	switch {
-	case d.After != escrow.DeedID{} && missing(d.After) || slices.ContainsFunc(d.FundedBy, missing):
+func (c *Computer) vet(d *escrow.Deed) error {
+	missing := func(id escrow.DeedID) bool { return c.book.Find(d.Slot(), id) == nil }
+	if d.After != (escrow.DeedID{}) && missing(d.After) || slices.ContainsFunc(d.FundedBy, missing) {
 		return escrow.ErrNotYet
-	case slices.ContainsFunc(d.FundedBy, fell):
-		return nil // it credits no one
 	}
 	// A nation can't give away what it has already spent. Otherwise two nations could spend one
 	// share in turn, and drain the battery that a third is counting on.

@@ -34,7 +34,6 @@ type Entry struct {
 
 	Command *LoggedCommand `json:"command,omitempty"`
 	Deed    *LoggedDeed    `json:"deed,omitempty"`
-	Cut     uint64         `json:"cut,omitempty"`    // the last deed that a certificate honours
 	Reason  string         `json:"reason,omitempty"` // a msg.Reason's word
 	Disk    string         `json:"disk,omitempty"`   // "launch", "kept" (though it may be old) or "empty"
 	Detail  string         `json:"detail,omitempty"`
