@@ -17,6 +17,9 @@ func TestRejoin(t *testing.T) {
 		{defines: "ANY_MAJORITY", violates: twoLeaders},
 		{defines: "NO_VOTED_TERM", violates: twoLeaders},
 		{defines: "NO_FLOOR", violates: lostCommit},
+		{defines: "CLEAN_STOP RESTARTS=2 RESTARTERS=3"},
+		{defines: "CLEAN_STOP RESTARTS=3", long: true},
+		{defines: "CLEAN_STOP RESTARTS=2 TERMS=1 UNSPENT_TOKEN", violates: twoLeaders},
 
 		{defines: five + "TERMS=1 RESTARTERS=5"},
 		{defines: five + "TERMS=1 RESTARTERS=5 LOCAL_FENCE", violates: twoLeaders},

@@ -49,6 +49,8 @@ var scenarios = []Scenario{
 		Accord: five, Cores: 2, Drain: 32, Script: revokeWithDeeds},
 	{Name: "second-restart", About: "one replica is dead while a second restarts; then an operator vouches",
 		Accord: three, Cores: 2, Drain: 28, Script: secondRestart},
+	{Name: "clean-restart", About: "one replica is dead while each of the others is stopped cleanly and started again",
+		Accord: three, Cores: 2, Drain: 28, Script: cleanRestart},
 	{Name: "old-backup", About: "one nation is restored from an old backup, and another's disks all roll back during a cut",
 		Accord: five, Cores: 2, Drain: 28, Script: oldBackup},
 	{Name: "kill-all", About: "every process gets SIGKILL at once, three times",

@@ -110,6 +110,19 @@ func secondRestart(r *Play) {
 	revive()
 }
 
+func cleanRestart(r *Play) {
+	r.load(0, 36, spread(50))
+	r.until(5)
+	first := replica(0, r.random.IntN(replicas))
+	revive := r.strike(hit("kill", first))
+	for i := 1; i < replicas; i++ {
+		r.until(float64(8 * i))
+		r.strike(hit("stop", sibling(first, i)))()
+	}
+	r.until(33)
+	revive()
+}
+
 // oldBackup restores nation 0 from a backup as docs/deploy.md says, and later puts its newer disks back as the runbook says.
 // The disks of nation 1 all roll back while it is cut off, after it has given quota to nation 2.
 func oldBackup(r *Play) {

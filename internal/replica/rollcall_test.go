@@ -264,7 +264,7 @@ func TestARestoreSurvivesARestartOfTheCopyingReplicas(t *testing.T) {
 }
 
 // One replica has been dead for ten minutes, in which the other two have committed everything together. One of those
-// restarts, with its disk as it left it.
+// crashes, and comes back with its disk as it left it.
 func TestAReplicaRestartsWhileAnotherIsLongDead(t *testing.T) {
 	if os.Getenv("BOREAL_LONG") != "1" {
 		t.Skip("set BOREAL_LONG=1 to run it")

@@ -32,6 +32,7 @@ type peer struct {
 	// The rest is the loop's.
 	nonce, session, challenge      uint64 // as last heard
 	wantsSnapshot, gettingSnapshot bool
+	parting                        parting
 }
 
 // A parcel is an envelope that isn't encoded yet, so that the loop doesn't spend its time on that.

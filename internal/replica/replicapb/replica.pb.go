@@ -263,18 +263,107 @@ func (x *Refusal) GetBusy() bool {
 	return false
 }
 
+type Leaving struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Session       uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Leaving) Reset() {
+	*x = Leaving{}
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Leaving) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Leaving) ProtoMessage() {}
+
+func (x *Leaving) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Leaving.ProtoReflect.Descriptor instead.
+func (*Leaving) Descriptor() ([]byte, []int) {
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Leaving) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+type Token struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Token) Reset() {
+	*x = Token{}
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Token) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Token) ProtoMessage() {}
+
+func (x *Token) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Token.ProtoReflect.Descriptor instead.
+func (*Token) Descriptor() ([]byte, []int) {
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Token) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
 type RollCall struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Drawn at each start.
 	Nonce         uint64 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Members       uint32 `protobuf:"varint,2,opt,name=members,proto3" json:"members,omitempty"`
+	Token         string `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RollCall) Reset() {
 	*x = RollCall{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[4]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -286,7 +375,7 @@ func (x *RollCall) String() string {
 func (*RollCall) ProtoMessage() {}
 
 func (x *RollCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[4]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -299,7 +388,7 @@ func (x *RollCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollCall.ProtoReflect.Descriptor instead.
 func (*RollCall) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{4}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RollCall) GetNonce() uint64 {
@@ -314,6 +403,13 @@ func (x *RollCall) GetMembers() uint32 {
 		return x.Members
 	}
 	return 0
+}
+
+func (x *RollCall) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
 }
 
 type Answer struct {
@@ -332,14 +428,16 @@ type Answer struct {
 	// The replica takes part in that history, or its disk has done so. Otherwise it is free to join another.
 	Bound bool `protobuf:"varint,9,opt,name=bound,proto3" json:"bound,omitempty"`
 	// It was founded or restored here, and a majority has since joined its history. Other disks may have gone on without it.
-	Followed      bool `protobuf:"varint,10,opt,name=followed,proto3" json:"followed,omitempty"`
+	Followed bool `protobuf:"varint,10,opt,name=followed,proto3" json:"followed,omitempty"`
+	// The asker has shown the token that this replica gave it, and no other start has been heard of since.
+	Current       bool `protobuf:"varint,11,opt,name=current,proto3" json:"current,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[5]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -351,7 +449,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[5]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -364,7 +462,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{5}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Answer) GetNonce() uint64 {
@@ -437,6 +535,13 @@ func (x *Answer) GetFollowed() bool {
 	return false
 }
 
+func (x *Answer) GetCurrent() bool {
+	if x != nil {
+		return x.Current
+	}
+	return false
+}
+
 type Chunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sender's term and history; only in the first chunk.
@@ -449,7 +554,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[6]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -461,7 +566,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[6]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -474,7 +579,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{6}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Chunk) GetTerm() uint64 {
@@ -513,14 +618,16 @@ type Head struct {
 	// The disk was founded or restored, and knows of no commit since.
 	Seed bool `protobuf:"varint,7,opt,name=seed,proto3" json:"seed,omitempty"`
 	// Drawn by each founding and restore, and copied by the disks that join it. Zero on a disk that has joined none.
-	History       uint64 `protobuf:"fixed64,8,opt,name=history,proto3" json:"history,omitempty"`
+	History uint64 `protobuf:"fixed64,8,opt,name=history,proto3" json:"history,omitempty"`
+	// From a sibling, at the last clean stop.
+	Token         string `protobuf:"bytes,9,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[7]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +639,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[7]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +652,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{7}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Head) GetTerm() uint64 {
@@ -604,6 +711,13 @@ func (x *Head) GetHistory() uint64 {
 	return 0
 }
 
+func (x *Head) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
 var File_internal_replica_replicapb_replica_proto protoreflect.FileDescriptor
 
 const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
@@ -623,10 +737,15 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05entry\x18\x02 \x01(\fR\x05entry\"8\n" +
 	"\aRefusal\x12\x19\n" +
 	"\bentry_id\x18\x01 \x01(\fR\aentryId\x12\x12\n" +
-	"\x04busy\x18\x02 \x01(\bR\x04busy\":\n" +
+	"\x04busy\x18\x02 \x01(\bR\x04busy\"#\n" +
+	"\aLeaving\x12\x18\n" +
+	"\asession\x18\x01 \x01(\x06R\asession\"\x1d\n" +
+	"\x05Token\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\"P\n" +
 	"\bRollCall\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
-	"\amembers\x18\x02 \x01(\rR\amembers\"\x88\x02\n" +
+	"\amembers\x18\x02 \x01(\rR\amembers\x12\x14\n" +
+	"\x05token\x18\x03 \x01(\tR\x05token\"\xa2\x02\n" +
 	"\x06Answer\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -639,11 +758,12 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\ahistory\x18\b \x01(\x06R\ahistory\x12\x14\n" +
 	"\x05bound\x18\t \x01(\bR\x05bound\x12\x1a\n" +
 	"\bfollowed\x18\n" +
-	" \x01(\bR\bfollowed\"I\n" +
+	" \x01(\bR\bfollowed\x12\x18\n" +
+	"\acurrent\x18\v \x01(\bR\acurrent\"I\n" +
 	"\x05Chunk\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\ahistory\x18\x03 \x01(\x06R\ahistory\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xc8\x01\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xde\x01\n" +
 	"\x04Head\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x1b\n" +
@@ -653,11 +773,13 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05state\x18\x05 \x01(\tR\x05state\x12\x18\n" +
 	"\amembers\x18\x06 \x01(\rR\amembers\x12\x12\n" +
 	"\x04seed\x18\a \x01(\bR\x04seed\x12\x18\n" +
-	"\ahistory\x18\b \x01(\x06R\ahistory2\xcd\x01\n" +
+	"\ahistory\x18\b \x01(\x06R\ahistory\x12\x14\n" +
+	"\x05token\x18\t \x01(\tR\x05token2\x8c\x02\n" +
 	"\aReplica\x12>\n" +
 	"\x04Send\x12\x1b.boreal.replica.v1.Envelope\x1a\x17.boreal.replica.v1.Done(\x01\x12B\n" +
 	"\bCallRoll\x12\x1b.boreal.replica.v1.RollCall\x1a\x19.boreal.replica.v1.Answer\x12>\n" +
-	"\aInstall\x12\x18.boreal.replica.v1.Chunk\x1a\x17.boreal.replica.v1.Done(\x01B2Z0accord.example/boreal/internal/replica/replicapbb\x06proto3"
+	"\aInstall\x12\x18.boreal.replica.v1.Chunk\x1a\x17.boreal.replica.v1.Done(\x01\x12=\n" +
+	"\x05Leave\x12\x1a.boreal.replica.v1.Leaving\x1a\x18.boreal.replica.v1.TokenB2Z0accord.example/boreal/internal/replica/replicapbb\x06proto3"
 
 var (
 	file_internal_replica_replicapb_replica_proto_rawDescOnce sync.Once
@@ -671,28 +793,32 @@ func file_internal_replica_replicapb_replica_proto_rawDescGZIP() []byte {
 	return file_internal_replica_replicapb_replica_proto_rawDescData
 }
 
-var file_internal_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_replica_replicapb_replica_proto_goTypes = []any{
 	(*Done)(nil),     // 0: boreal.replica.v1.Done
 	(*Envelope)(nil), // 1: boreal.replica.v1.Envelope
 	(*Forward)(nil),  // 2: boreal.replica.v1.Forward
 	(*Refusal)(nil),  // 3: boreal.replica.v1.Refusal
-	(*RollCall)(nil), // 4: boreal.replica.v1.RollCall
-	(*Answer)(nil),   // 5: boreal.replica.v1.Answer
-	(*Chunk)(nil),    // 6: boreal.replica.v1.Chunk
-	(*Head)(nil),     // 7: boreal.replica.v1.Head
+	(*Leaving)(nil),  // 4: boreal.replica.v1.Leaving
+	(*Token)(nil),    // 5: boreal.replica.v1.Token
+	(*RollCall)(nil), // 6: boreal.replica.v1.RollCall
+	(*Answer)(nil),   // 7: boreal.replica.v1.Answer
+	(*Chunk)(nil),    // 8: boreal.replica.v1.Chunk
+	(*Head)(nil),     // 9: boreal.replica.v1.Head
 }
 var file_internal_replica_replicapb_replica_proto_depIdxs = []int32{
 	2, // 0: boreal.replica.v1.Envelope.forward:type_name -> boreal.replica.v1.Forward
 	3, // 1: boreal.replica.v1.Envelope.refusal:type_name -> boreal.replica.v1.Refusal
 	1, // 2: boreal.replica.v1.Replica.Send:input_type -> boreal.replica.v1.Envelope
-	4, // 3: boreal.replica.v1.Replica.CallRoll:input_type -> boreal.replica.v1.RollCall
-	6, // 4: boreal.replica.v1.Replica.Install:input_type -> boreal.replica.v1.Chunk
-	0, // 5: boreal.replica.v1.Replica.Send:output_type -> boreal.replica.v1.Done
-	5, // 6: boreal.replica.v1.Replica.CallRoll:output_type -> boreal.replica.v1.Answer
-	0, // 7: boreal.replica.v1.Replica.Install:output_type -> boreal.replica.v1.Done
-	5, // [5:8] is the sub-list for method output_type
-	2, // [2:5] is the sub-list for method input_type
+	6, // 3: boreal.replica.v1.Replica.CallRoll:input_type -> boreal.replica.v1.RollCall
+	8, // 4: boreal.replica.v1.Replica.Install:input_type -> boreal.replica.v1.Chunk
+	4, // 5: boreal.replica.v1.Replica.Leave:input_type -> boreal.replica.v1.Leaving
+	0, // 6: boreal.replica.v1.Replica.Send:output_type -> boreal.replica.v1.Done
+	7, // 7: boreal.replica.v1.Replica.CallRoll:output_type -> boreal.replica.v1.Answer
+	0, // 8: boreal.replica.v1.Replica.Install:output_type -> boreal.replica.v1.Done
+	5, // 9: boreal.replica.v1.Replica.Leave:output_type -> boreal.replica.v1.Token
+	6, // [6:10] is the sub-list for method output_type
+	2, // [2:6] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
 	2, // [2:2] is the sub-list for extension extendee
 	0, // [0:2] is the sub-list for field type_name
@@ -709,7 +835,7 @@ func file_internal_replica_replicapb_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replica_replicapb_replica_proto_rawDesc), len(file_internal_replica_replicapb_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,69 @@
+package replica
+
+// With one of three dead, a replica that starts can't get the answers that a roll call needs. If it stopped cleanly, one
+// answer will do, provided that it shows the disk to be the very one that the replica stopped with:
+//
+//   - Once it has stopped writing, it asks its siblings for a token, and saves the first that comes.
+//   - The sibling keeps that token only in memory, and spends it at the next start that it hears of, matching or not.
+//
+// In a group of three, the holder hears of every start: one without a token needs its answer. So a copy of the disk is
+// good only until the replica has next started. In a larger group the holder need not hear, so those have no tokens.
+// They can spare one replica anyway.
+
+import (
+	"context"
+	"crypto/rand"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"accord.example/boreal/internal/replica/replicapb"
+)
+
+// A parting is what a replica remembers of a peer's clean stop.
+type parting struct {
+	token  string // not yet spent
+	leftIn uint64 // the peer's last session
+	spent  string // on the start that has the peer's present nonce
+}
+
+// takeToken is called when nothing writes to the log any more.
+func (l *loop) takeToken() {
+	if l.config.Members != 3 || !l.settled || l.disk.fuse.Err() != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), 3*l.config.ElectionTimeout)
+	defer cancel()
+	tokens := make(chan string, len(l.peers))
+	for _, p := range l.peers {
+		go func() {
+			answer, _ := p.client.Leave(ctx, &replicapb.Leaving{Session: l.session}) // with no token, the next start is like any other
+			tokens <- answer.GetToken()
+		}()
+	}
+	for range l.peers {
+		if token := <-tokens; token != "" {
+			head := proto.CloneOf(l.disk.log.currentHead())
+			head.Token = token
+			if err := writeHead(l.disk.log.db, head, pebble.Sync); err != nil {
+				l.disk.fuse.Blow(err)
+			}
+			return
+		}
+	}
+}
+
+// Leave has the sibling draw the token, so that a request which comes late makes one that no disk has.
+func (s service) Leave(ctx context.Context, leaving *replicapb.Leaving) (*replicapb.Token, error) {
+	from, err := s.caller(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return ask(ctx, s.r, func() *replicapb.Token {
+		if l := s.r.loop; l.leaving || !l.settled {
+			return new(replicapb.Token)
+		}
+		from.parting = parting{token: rand.Text(), leftIn: leaving.Session}
+		return &replicapb.Token{Token: from.parting.token}
+	})
+}

@@ -1,0 +1,31 @@
+# Bug 32: with one replica dead, restarting a second stopped the nation
+
+## How it showed
+In the scenario `second-restart`, two replicas of three ran on sound disks and gave no answer for 19 s or more, until an operator vouched.
+
+## Cause
+An old disk looks like a good one, so a starting replica waits for the word of both others.
+
+## Fix
+**A clean restart is fixed** (`replica/leave.go`). Once a replica has stopped writing, it asks its siblings for a token and saves the first. The holder keeps it only
+in memory, and spends it at the next start that it hears of. If that start shows the token, the holder's answer is enough. Every other start needs the holder's answer too, so
+a copy of the stopped disk is good only until the replica has next started. A mark on the disk alone would not do, since a copy has it too.
+
+**A crash stays open,** and we think that it must. Take A and B at work, with C silent. A stands still for a while, and then B starts and asks it, with C still silent.
+- In one run C was dead throughout, and B's disk is sound.
+- In the other C was only cut off. It came back while A stood still, B and C saved orders, and then B's disk was rolled back.
+
+A and B see the same in both, and serving in the second loses confirmed orders. Removing a long-silent C from the voters would rule the second run out, but only by forbidding B and C to
+serve without A. That stops a running majority with sound disks after a cut and one death, so it moves the fault. A clean stop escapes the argument because A hears of it.
+
+## Tests
+`TestACleanRestartNeedsNoAnswerFromTheDead` fails without the fix. `TestACopyOfACleanlyStoppedDiskIsAnOldDisk` fails if a token isn't spent, and
+`TestATokenEndsWhenItsReplicaIsHeardAtWork` if it outlives a start on an operator's word. `spec/rejoin.pml` has the token as `CLEAN_STOP`, and finds two leaders in a term if it can be used twice.
+The scenario `clean-restart` is new. `TestAReplicaRestartsWhileAnotherIsLongDead` is the crash, and is expected to fail; so is `second-restart`, which kills.
+
+## Cost
+A stop takes one more round trip and fsync, or up to 0.9 s more if no sibling answers. The replicas have a new call, which an older one refuses harmlessly.
+The token is lost if its holder restarts meanwhile, or if the next start fails before it stops cleanly. The replica then waits as before. Groups of five have no tokens, and need none for this.
+
+A start on an operator's word needs no answer from the holder. If that is running but cut off throughout, it keeps the token, and would later accept a copy of the stopped disk.
+So the word now also says that the silent replicas are stopped (`docs/deploy.md`).
