@@ -21,7 +21,7 @@ type Proposal struct {
 	Nation        int     `json:"nation" doc:"Whose mandate"`
 	Mandate       *uint32 `json:"mandate,omitempty" doc:"Left out: revoke the present one, or grant the next"`
 	Satellites    []int   `json:"satellites,omitzero" doc:"Left out: all. An empty list is refused"`
-	Key           []byte  `json:"key,omitzero" doc:"For grant: the new mandate's Ed25519 public key. Left out: the charter's"`
+	Key           []byte  `json:"key,omitzero" doc:"For grant: the new mandate's Ed25519 public key. Left out: the one that signs the nation's votes now"`
 	DebitsStandTo *uint64 `json:"debits_stand_to,omitempty" doc:"For grant: the last old deed whose debit stands. Left out: the last one seen here"`
 	Reinstates    bool    `json:"reinstates,omitzero" doc:"For grant: also lift a revocation that this nation has voted for, but not yet seen carry"`
 	Reason        string  `json:"reason,omitempty"`

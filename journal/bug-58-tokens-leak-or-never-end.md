@@ -32,5 +32,10 @@ the proof. They now keep the request's scheme (`TestOnLoopbackLinksKeepTheScheme
 
 With 7,000 callers that were silent, or stopped at three points of a handshake, both kinds of client were answered within 5 ms. The heap, with the callers' own
 sockets, levelled off at 204 MiB, and one that stopped was closed after ten seconds. A nation that was cut off from its partner still listed and granted after twelve seconds.
-`boreal up` resumes with a revoked bootstrap token while its profiles last, and otherwise with a new secret in the file. A restore from before a revocation
-revives the old secret if it is still in the file, so the runbook asks for a new one. The existing tests changed only in their calls and marks.
+`boreal up` resumes with a revoked bootstrap token while its profiles last, and otherwise with a new secret in the file. The existing tests changed only in their calls and marks.
+
+## After a restore
+A restore from before a revocation revived the old secret if it was still in its file. The backup can't know which secrets there have been, so a restore now draws a mark,
+and only a secret that begins with it works. It prints one. `--keep-token-file` is the operator's word that an earlier secret was never revoked.
+`TestARestoreBringsNoRevokedBootstrapSecretBack` fails without this. The cost is one more step in a restore, and two fields in the ledger's totals. If several disks are restored for one start,
+only one's secret works; a refusal names the mark.

@@ -125,7 +125,7 @@ func mixedDisks(r *Play) {
 		p := r.leader(0)
 		defer r.strike(hit("odd_disk", p))()
 		restart := r.strike(hit("wipe", p))
-		r.boreal("restore", backup(0), "--data", r.disk(p))
+		r.boreal("restore", backup(0), "--data", r.disk(p), "--keep-token-file", r.path("token-0"))
 		restart()
 		r.until(22)
 		r.strike(hit("wipe", p))()
@@ -147,7 +147,7 @@ func mixedDisks(r *Play) {
 		for _, p := range all {
 			check(os.Rename(r.disk(p), r.disk(p)+".newer"))
 		}
-		r.boreal("restore", backup(1), "--data", r.disk(all[0]))
+		r.boreal("restore", backup(1), "--data", r.disk(all[0]), "--keep-token-file", r.path("token-1"))
 	})
 	for _, t := range []float64{14, 17, 20} {
 		r.until(t)

@@ -148,7 +148,7 @@ func oldBackup(r *Play) {
 		r.until(14)
 		swap(0, c.Sent, func(p Proc) {
 			if check(os.Rename(r.disk(p), r.disk(p)+".newer")); p.Index == 0 {
-				r.boreal("restore", r.path("backup"), "--data", r.disk(p))
+				r.boreal("restore", r.path("backup"), "--data", r.disk(p), "--keep-token-file", r.path("token-0"))
 				r.note(Fault{Do: "restored", Nations: []int{0}, From: r.now(), To: r.now()})
 			}
 		})

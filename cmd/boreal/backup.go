@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -57,7 +58,7 @@ func (p progress) Write(data []byte) (int, error) {
 }
 
 func restoreCommand() *cobra.Command {
-	var dir string
+	var dir, keptFile string
 	cmd := &cobra.Command{
 		Use:   "restore BACKUP --data DIR",
 		Short: "Make a replica's disk from a backup",
@@ -67,24 +68,33 @@ This is for a nation that has lost every replica. While any two are left, start
 the third with an empty folder instead: it catches up by itself.
 
 The nation can't know what it did after the backup. So it starts halted: it can
-be read, but grants and sends nothing. Its tokens are revoked, and only the one
-in --admin-token-file works. "A halt" in docs/runbook.md has the ways on.`,
+be read, but grants and sends nothing. Its tokens are revoked, and so is the
+secret in --admin-token-file: put the one that is printed in its place.
+"A halt" in docs/runbook.md has the ways on.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			var kept []byte
 			backup, err := os.Open(args[0])
 			if err != nil {
 				return err
 			}
 			defer backup.Close()
-			if err := node.Restore(dir, backup); err != nil {
+			if keptFile != "" {
+				if kept, err = os.ReadFile(keptFile); err != nil {
+					return err
+				}
+			}
+			secret, err := node.Restore(dir, backup, strings.TrimSpace(string(kept)))
+			if err != nil {
 				return err
 			}
-			cmd.Printf("Restored into %s. Start every replica of the nation.\n", dir)
-			cmd.Println("It will be halted, and only the token in --admin-token-file will work: see \"A halt\" in docs/runbook.md.")
+			cmd.Printf("Restored into %s. Put this secret in --admin-token-file, and start every replica of the nation:\n\n    %s\n\n", dir, secret)
+			cmd.Println("It will be halted, and its earlier tokens are revoked: see \"A halt\" in docs/runbook.md.")
 			return nil
 		},
 	}
 	cmd.Flags().StringVar(&dir, "data", "", "the replica's `folder`")
+	cmd.Flags().StringVar(&keptFile, "keep-token-file", "", "let the bootstrap secret in this `file` go on working, on your word that it was never revoked")
 	needFlags(cmd, "data")
 	return cmd
 }

@@ -208,7 +208,7 @@ func TestAnOperatorRunsANationByHand(t *testing.T) {
 		stopWith(cmd, syscall.SIGKILL)
 		o.must(os.RemoveAll(filepath.Join(o.disk(replica), "node")))
 	}
-	o.expect("restore aldmark.backup --data disk0/node", "Restored")
+	o.expect("restore aldmark.backup --data disk0/node --keep-token-file admin.token", "Restored")
 	for replica := range 3 {
 		o.startReplica(replica)
 	}

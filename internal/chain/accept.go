@@ -20,6 +20,10 @@ var (
 	// ErrForked is the owner's fault, whoever sent the chunk.
 	ErrForked    = errors.New("the log's owner has signed two histories")
 	ErrMalformed = errors.New("the chunk is malformed")
+	// ErrReplacedKey may be nobody's fault: the chunk can be from before its owner heard of its new key.
+	ErrReplacedKey = errors.New("the chunk is signed only with a key that has been replaced")
+	// ErrDisowned means that the chunk is good, and that our copy must be erased and fetched again.
+	ErrDisowned = errors.New("the owner's new key contradicts our copy, which only a replaced key has signed")
 )
 
 // maxPosition keeps sums of positions from overflowing.
@@ -44,9 +48,10 @@ type Extension struct {
 func (e *Extension) Grows() bool { return e.Skips || len(e.Fresh) > 0 }
 
 // Accept checks a chunk of a partner's log, stores what is new in it, and
-// returns those entries. It changes nothing if it returns an error.
-func (l Log) Accept(s store.Store, c *charter.Charter, chunk *msg.Chunk) (fresh [][]byte, err error) {
-	e, err := l.Check(s, c, chunk)
+// returns those entries. It changes nothing if it returns an error. If the owner has been
+// given a voice, one of those keys must have endorsed the head.
+func (l Log) Accept(s store.Store, c *charter.Charter, chunk *msg.Chunk, voice ...ed25519.PublicKey) (fresh [][]byte, err error) {
+	e, err := l.Check(s, c, chunk, voice...)
 	if err != nil {
 		return nil, err
 	}
@@ -56,12 +61,12 @@ func (l Log) Accept(s store.Store, c *charter.Charter, chunk *msg.Chunk) (fresh 
 
 // AcceptChecked is Accept for a chunk that has passed Check, though perhaps against an
 // older copy. It checks all of it again but the signature, which costs more than the rest.
-func (l Log) AcceptChecked(s store.Store, c *charter.Charter, chunk *msg.Chunk) (fresh [][]byte, err error) {
+func (l Log) AcceptChecked(s store.Store, c *charter.Charter, chunk *msg.Chunk, voice ...ed25519.PublicKey) (fresh [][]byte, err error) {
 	head := new(msg.Head)
 	if err := head.UnmarshalVT(chunk.GetHead().GetBody()); err != nil || !l.owns(head) {
 		return nil, fmt.Errorf("%w: its head is not of this log", ErrMalformed)
 	}
-	e, err := l.check(s, c, chunk, head)
+	e, err := l.check(s, c, chunk, head, voice)
 	if err != nil {
 		return nil, err
 	}
@@ -70,15 +75,21 @@ func (l Log) AcceptChecked(s store.Store, c *charter.Charter, chunk *msg.Chunk) 
 }
 
 // Check is the half of Accept that only reads.
-func (l Log) Check(r store.Reader, c *charter.Charter, chunk *msg.Chunk) (*Extension, error) {
+func (l Log) Check(r store.Reader, c *charter.Charter, chunk *msg.Chunk, voice ...ed25519.PublicKey) (*Extension, error) {
 	head, err := l.open(c, chunk.GetHead())
 	if err != nil {
 		return nil, err
 	}
-	return l.check(r, c, chunk, head)
+	return l.check(r, c, chunk, head, voice)
 }
 
-func (l Log) check(r store.Reader, c *charter.Charter, chunk *msg.Chunk, head *msg.Head) (*Extension, error) {
+func (l Log) check(r store.Reader, c *charter.Charter, chunk *msg.Chunk, head *msg.Head, voice []ed25519.PublicKey) (*Extension, error) {
+	if !msg.Endorsed(head.Endorsements, voice) {
+		return nil, ErrReplacedKey
+	}
+	unendorsed := func() bool {
+		return len(voice) > 0 && !msg.Endorsed(decode(l.Head(r).GetBody(), new(msg.Head)).Endorsements, voice)
+	}
 	end := l.end(r)
 	e, err := l.extend(chunk, head, end.position)
 	if err != nil {
@@ -91,7 +102,12 @@ func (l Log) check(r store.Reader, c *charter.Charter, chunk *msg.Chunk, head *m
 		e.Skips = true
 	} else if ours, ok := l.at(r, e.from.position); ok && ours != e.from {
 		l.mustBeSigned(r, c, ours)
+		if unendorsed() {
+			return nil, ErrDisowned
+		}
 		return nil, fmt.Errorf("%w: they differ by entry %d", ErrForked, ours.position)
+	} else if head.WallMs > 0 && head.Position < end.position && unendorsed() {
+		return nil, ErrDisowned // it goes on past the log's end
 	}
 	return e, nil
 }
@@ -149,6 +165,9 @@ func (e *Extension) Save(s store.Store) {
 	l.setEnd(s, e.to)
 }
 
+// Erase empties our copy of a partner's log.
+func (l Log) Erase(s store.Store) { s.DeleteRange(l.Prefix(), store.PrefixEnd(l.Prefix())) }
+
 // Head returns the owner's signed word for the end of our copy of a partner's
 // log, or nil if that is empty.
 func (l Log) Head(r store.Reader) *msg.Signed {
@@ -160,10 +179,10 @@ func (l Log) Head(r store.Reader) *msg.Signed {
 }
 
 // Lost reports whether head is our own signature on entries that our log lacks. That proves
-// that the log has lost entries only if r holds all that is committed.
-func (l Log) Lost(r store.Reader, c *charter.Charter, head *msg.Signed) bool {
+// that the log has lost entries only if r holds all that is committed. A head that lacks our voice proves nothing.
+func (l Log) Lost(r store.Reader, c *charter.Charter, head *msg.Signed, voice ...ed25519.PublicKey) bool {
 	h, err := l.open(c, head)
-	if err != nil {
+	if err != nil || !msg.Endorsed(h.Endorsements, voice) {
 		return false
 	}
 	if h.Position > l.end(r).position {
@@ -174,13 +193,16 @@ func (l Log) Lost(r store.Reader, c *charter.Charter, head *msg.Signed) bool {
 }
 
 func (l Log) open(c *charter.Charter, signed *msg.Signed) (*msg.Head, error) {
-	if l.Nation < 0 || l.Nation >= len(c.Nations) || len(signed.GetBody()) > 256 {
+	if l.Nation < 0 || l.Nation >= len(c.Nations) || len(signed.GetBody()) > 256+128*msg.MaxEndorsements {
 		return nil, fmt.Errorf("%w: no such nation, or an oversized head", ErrMalformed)
 	}
-	head := new(msg.Head)
-	err := msg.Accord(c.Fingerprint()).Open(signed, head, func() (ed25519.PublicKey, error) {
+	head, accord := new(msg.Head), msg.Accord(c.Fingerprint())
+	err := accord.Open(signed, head, func() (ed25519.PublicKey, error) {
 		return ed25519.PublicKey(c.Nations[l.Nation].Key), nil
 	})
+	if err == nil {
+		err = accord.CheckEndorsements(head, &head.Endorsements)
+	}
 	switch {
 	case errors.Is(err, msg.ErrForged):
 		return nil, err

@@ -69,12 +69,12 @@ func (l Log) Join(chunk, next *msg.Chunk) bool {
 // head bears wallMs only if the chunk reaches the end.
 //
 // The reader r must hold only what is committed, and must not change meanwhile.
-func (l Log) Publish(r store.Reader, c *charter.Charter, key ed25519.PrivateKey, after uint64, wallMs int64) *msg.Chunk {
-	return l.PublishLagging(r, c, key, after, wallMs, 0)
+func (l Log) Publish(r store.Reader, c *charter.Charter, key ed25519.PrivateKey, after uint64, wallMs int64, voices ...ed25519.PrivateKey) *msg.Chunk {
+	return l.PublishLagging(r, c, key, after, wallMs, 0, voices...)
 }
 
 // PublishLagging is Publish for a reader r that may lack what was committed in the lagMs before wallMs.
-func (l Log) PublishLagging(r store.Reader, c *charter.Charter, key ed25519.PrivateKey, after uint64, wallMs int64, lagMs uint32) *msg.Chunk {
+func (l Log) PublishLagging(r store.Reader, c *charter.Charter, key ed25519.PrivateKey, after uint64, wallMs int64, lagMs uint32, voices ...ed25519.PrivateKey) *msg.Chunk {
 	end := l.end(r)
 	head := &msg.Head{Nation: int32(l.Nation), Log: l.Kind}
 	chunk := &msg.Chunk{After: end.position, Previous: end.hash[:]}
@@ -93,7 +93,9 @@ func (l Log) PublishLagging(r store.Reader, c *charter.Charter, key ed25519.Priv
 	if last == end {
 		head.WallMs, head.LagMs = wallMs, lagMs
 	}
-	chunk.Head = msg.Accord(c.Fingerprint()).Sign(key, head)
+	accord := msg.Accord(c.Fingerprint())
+	head.Endorsements = accord.Endorse(head, voices)
+	chunk.Head = accord.Sign(key, head)
 	return chunk
 }
 

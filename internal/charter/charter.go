@@ -49,7 +49,7 @@ type Charter struct {
 type Nation struct {
 	Name     string
 	Share    int64             // its weight among the nations
-	Key      ed25519.PublicKey // signs its feeds and votes, and commands under its first mandate
+	Key      ed25519.PublicKey // signs its feeds and votes, beside any later key, and commands under its first mandate
 	Replicas []Replica
 }
 

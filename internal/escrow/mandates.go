@@ -38,6 +38,7 @@ type Mandates struct {
 	charter *charter.Charter
 	accord  msg.Accord
 	rulings [][]*Ruling // by the nation that they concern
+	voices  *Voices
 }
 
 // NewMandates starts with every nation on its first mandate.
@@ -70,6 +71,9 @@ func (m *Mandates) Add(certificate *msg.Certificate) (*Ruling, error) {
 	i := slices.IndexFunc(known, func(r *Ruling) bool { return MotionID(r.Motion) == id })
 	if i < 0 {
 		m.rulings[ruling.Motion.Nation] = append(known, ruling)
+		if m.givesVoice(ruling.Motion) {
+			m.voices = m.findVoices()
+		}
 		return ruling, nil
 	}
 	if ruling = merge(m.charter.Majority(), known[i], ruling); ruling.ID == known[i].ID {
@@ -115,7 +119,8 @@ func (m *Mandates) rule(certificate *msg.Certificate) (*Ruling, error) {
 		}
 		ruling.include(vote, signed)
 	}
-	if !slices.ContainsFunc(ruling.votes, func(first *msg.Vote) bool { return ruling.stoodWith(first, false) >= m.charter.Majority() }) {
+	agreed := ruling.agreed()
+	if !slices.ContainsFunc(agreed.votes, func(first *msg.Vote) bool { return agreed.stoodWith(first, false) >= m.charter.Majority() }) {
 		return nil, ErrNoMajority
 	}
 	ruling.dropLapsed(m.charter.Majority())
@@ -136,6 +141,12 @@ func (m *Mandates) OpenVote(signed *msg.Signed) (*msg.Vote, error) {
 	}
 	if !msg.Canonical(signed.Body, vote) {
 		return nil, fmt.Errorf("%w vote: it is padded", ErrMalformed)
+	}
+	if !m.namesAreWellFormed(vote) {
+		return nil, fmt.Errorf("%w vote: it names voices that there can't be", ErrMalformed)
+	}
+	if err := m.accord.CheckEndorsements(vote, &vote.Endorsements); err != nil {
+		return nil, err
 	}
 	return vote, m.CheckMotion(vote.Motion)
 }

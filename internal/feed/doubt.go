@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"crypto/ed25519"
 	"maps"
 	"time"
 
@@ -41,8 +42,8 @@ func newDoubts(log chain.Log, cursor *wire.Cursor) doubts {
 }
 
 // settle drops the doubts about heads that the log turns out to have.
-func (d doubts) settle(r store.Reader, c *charter.Charter) {
-	maps.DeleteFunc(d, func(log chain.Log, head *msg.Signed) bool { return head == nil || !log.Lost(r, c, head) })
+func (d doubts) settle(r store.Reader, c *charter.Charter, voice []ed25519.PublicKey) {
+	maps.DeleteFunc(d, func(log chain.Log, head *msg.Signed) bool { return head == nil || !log.Lost(r, c, head, voice...) })
 }
 
 // maySend hands any doubts to the ledger to judge, and reports whether the partner may be sent

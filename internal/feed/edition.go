@@ -63,8 +63,8 @@ func (f *Feed) write(e *edition, log chain.Log, doubts doubts, after uint64) {
 		wallMs = 0
 	}
 	f.view(log, func(r store.Reader) {
-		doubts.settle(r, f.config.Charter)
-		e.chunk = log.PublishLagging(r, f.config.Charter, f.config.Key, after, wallMs, lagMs)
+		doubts.settle(r, f.config.Charter, f.voice(log))
+		e.chunk = log.PublishLagging(r, f.config.Charter, f.config.Key, after, wallMs, lagMs, f.config.Voicing.Own()...)
 		e.end, _ = log.End(r)
 	})
 	if entries := uint64(len(e.chunk.GetEntries())); entries > 0 && after+entries < e.end {

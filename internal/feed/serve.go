@@ -94,20 +94,20 @@ func (f *Feed) Follow(cursor *wire.Cursor, stream grpc.ServerStreamingServer[msg
 	out.alarm = time.AfterFunc(time.Hour, func() { ended <- errStuck })
 	out.alarm.Stop()
 	go func() {
-		err := f.serve(ctx, caller.Nation, log, cursor, out)
+		err := f.serve(ctx, caller, log, cursor, out)
 		<-out.allowance.streams // a read that hangs keeps its place, so that few can
 		ended <- err
 	}()
 	return <-ended
 }
 
-func (f *Feed) serve(ctx context.Context, caller int, log chain.Log, cursor *wire.Cursor, out *outlet) error {
+func (f *Feed) serve(ctx context.Context, caller wire.Identity, log chain.Log, cursor *wire.Cursor, out *outlet) error {
 	if log.Kind == msg.Log_CLAIMS {
 		// It fails only for a caller that can't unpack, who then gets plain bytes.
 		_ = grpc.SetSendCompressor(ctx, packingName)
 		// Only partners' backlogs are spread out. A sibling that is refilling its mirror can show
 		// no claims until it has them all, so it gets them at full speed.
-		if caller != f.self.Nation {
+		if caller.Nation != f.self.Nation {
 			var end uint64
 			if !out.read(func() { end = f.end(log) }) {
 				return errStuck
@@ -121,6 +121,9 @@ func (f *Feed) serve(ctx context.Context, caller int, log chain.Log, cursor *wir
 		return err
 	}
 	if log.Nation == f.self.Nation {
+		if f.config.Voicing.AwaitsSay(caller) {
+			f.config.Voicing.Say(ctx, caller, cursor.Head, cursor.OtherHead)
+		}
 		return f.publish(ctx, caller, log, newDoubts(log, cursor), out)
 	}
 	return f.relay(ctx, log, out)
@@ -129,7 +132,7 @@ func (f *Feed) serve(ctx context.Context, caller int, log chain.Log, cursor *wir
 // publish streams one of our own logs. A replica that is not current still sends what it has, since
 // that is committed. But it leaves the time off, so that the reader doesn't take its view for
 // fresh, and then ends the stream.
-func (f *Feed) publish(ctx context.Context, reader int, log chain.Log, doubts doubts, out *outlet) error {
+func (f *Feed) publish(ctx context.Context, reader wire.Identity, log chain.Log, doubts doubts, out *outlet) error {
 	for {
 		if err := out.awaitTurn(ctx); err != nil {
 			return err
@@ -146,12 +149,12 @@ func (f *Feed) publish(ctx context.Context, reader int, log chain.Log, doubts do
 		if e.chunk == nil {
 			return errNotCurrent
 		}
-		if !f.maySend(doubts) {
+		if f.config.Voicing.AwaitsSay(reader) || !f.maySend(doubts) {
 			return errMayBeOld
 		}
 		chunk := e.chunk
 		if log.Kind == msg.Log_CLAIMS && chunk.After+uint64(len(chunk.Entries)) >= e.end { // a backlog's chunks are the same for all readers
-			chunk = f.confirming(chunk, reader)
+			chunk = f.confirming(chunk, reader.Nation)
 		}
 		if err := out.send(chunk); err != nil {
 			return err

@@ -75,7 +75,7 @@ func (l *Ledger) halt(why string) {
 // is applied before this command.
 func (l *Ledger) checkOwnHead(head *msg.Signed) {
 	for _, kind := range []msg.Log{msg.Log_AUTHORITY, msg.Log_CLAIMS} {
-		if logOf(l.self, kind).Lost(l.store, l.charter, head) {
+		if logOf(l.self, kind).Lost(l.store, l.charter, head, l.mandates.Voices().Of(l.self)...) {
 			l.halt("a partner holds entries of this nation's log that its ledger lacks: it is an old copy, or its key is stolen")
 		}
 	}
@@ -103,6 +103,7 @@ func (l *Ledger) overrule(why, by string) error {
 		return ErrNotHalted
 	default:
 		l.totals.Halted, l.totals.OverruledUntil = "", l.Now()+dayS
+		l.totals.SaysOverruled = true // until the voice changes
 		l.note(by, "overrule", "no halt until %s: %s", stamp(l.totals.OverruledUntil), why)
 	}
 	for i := range l.lanes {

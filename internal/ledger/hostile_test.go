@@ -3,7 +3,6 @@ package ledger_test
 import (
 	"testing"
 
-	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
 )
@@ -70,9 +69,6 @@ func TestNoGrantCountsOnARevokedNationsContacts(t *testing.T) {
 
 // A thief of nation 0's first key signs a log of its own, long after that mandate was replaced.
 func TestTheKeyOfAMandateThatHasEndedHaltsNobody(t *testing.T) {
-	if knownbug.Open(t, 59, `the stolen key halted the nation`) {
-		return
-	}
 	w, _ := reinstated(t)
 	forged := w.nations[0].store.Clone()
 	for range 100 {

@@ -18,7 +18,9 @@ func lapsedKey(motion msg.Digest) []byte { return append([]byte{lapsedPrefix}, m
 func (l *Ledger) loadLapsed(r store.Reader) {
 	l.lapsed = map[msg.Digest]*Motion{}
 	for _, value := range scan(r, lapsedPrefix) {
-		l.keepLapsed(decode(value, new(msg.Signed)))
+		own := decode(value, new(msg.Signed))
+		l.keepLapsed(own)
+		l.noteOpposition(decode(own.Body, new(msg.Vote))) // one whose key was replaced may be recent
 	}
 }
 

@@ -71,7 +71,7 @@ func (x Request_Acknowledge) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Request_Acknowledge.Descriptor instead.
 func (Request_Acknowledge) EnumDescriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{3, 0}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{4, 0}
 }
 
 type Event_Kind int32
@@ -123,7 +123,7 @@ func (x Event_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Kind.Descriptor instead.
 func (Event_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{9, 0}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type Token_Role int32
@@ -172,7 +172,7 @@ func (x Token_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Token_Role.Descriptor instead.
 func (Token_Role) EnumDescriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{20, 0}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{21, 0}
 }
 
 // A Batch is one entry of the Raft log.
@@ -284,6 +284,7 @@ type Command struct {
 	//	*Command_Certificate
 	//	*Command_PartnerVote
 	//	*Command_SetTime
+	//	*Command_Say
 	//	*Command_Resight
 	Does          isCommand_Does `protobuf_oneof:"does"`
 	unknownFields protoimpl.UnknownFields
@@ -487,6 +488,15 @@ func (x *Command) GetSetTime() *SetTime {
 	return nil
 }
 
+func (x *Command) GetSay() *Say {
+	if x != nil {
+		if x, ok := x.Does.(*Command_Say); ok {
+			return x.Say
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetResight() *Resight {
 	if x != nil {
 		if x, ok := x.Does.(*Command_Resight); ok {
@@ -571,6 +581,10 @@ type Command_SetTime struct {
 	SetTime *SetTime `protobuf:"bytes,40,opt,name=set_time,json=setTime,proto3,oneof"`
 }
 
+type Command_Say struct {
+	Say *Say `protobuf:"bytes,59,opt,name=say,proto3,oneof"`
+}
+
 type Command_Resight struct {
 	Resight *Resight `protobuf:"bytes,20,opt,name=resight,proto3,oneof"`
 }
@@ -609,7 +623,70 @@ func (*Command_PartnerVote) isCommand_Does() {}
 
 func (*Command_SetTime) isCommand_Does() {}
 
+func (*Command_Say) isCommand_Does() {}
+
 func (*Command_Resight) isCommand_Does() {}
+
+// A Say is the heads of the nation's logs that a partner's replica held when it first called after a change of voice.
+type Say struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nation        int32                  `protobuf:"varint,1,opt,name=nation,proto3" json:"nation,omitempty"`
+	Replica       int32                  `protobuf:"varint,2,opt,name=replica,proto3" json:"replica,omitempty"`
+	Heads         []*msg.Signed          `protobuf:"bytes,3,rep,name=heads,proto3" json:"heads,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Say) Reset() {
+	*x = Say{}
+	mi := &file_internal_ledger_ledger_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Say) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Say) ProtoMessage() {}
+
+func (x *Say) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_ledger_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Say.ProtoReflect.Descriptor instead.
+func (*Say) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Say) GetNation() int32 {
+	if x != nil {
+		return x.Nation
+	}
+	return 0
+}
+
+func (x *Say) GetReplica() int32 {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
+func (x *Say) GetHeads() []*msg.Signed {
+	if x != nil {
+		return x.Heads
+	}
+	return nil
+}
 
 // SetTime is an administrator's setting of the time, and the only way to set it back.
 type SetTime struct {
@@ -623,7 +700,7 @@ type SetTime struct {
 
 func (x *SetTime) Reset() {
 	*x = SetTime{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[2]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +712,7 @@ func (x *SetTime) String() string {
 func (*SetTime) ProtoMessage() {}
 
 func (x *SetTime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[2]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +725,7 @@ func (x *SetTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTime.ProtoReflect.Descriptor instead.
 func (*SetTime) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{2}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SetTime) GetTo() int64 {
@@ -692,7 +769,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[3]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +781,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[3]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +794,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{3}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Request) GetId() string {
@@ -820,7 +897,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[4]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +909,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[4]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +922,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{4}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Submit) GetRequest() *Request {
@@ -908,7 +985,7 @@ type Resight struct {
 
 func (x *Resight) Reset() {
 	*x = Resight{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[5]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +997,7 @@ func (x *Resight) String() string {
 func (*Resight) ProtoMessage() {}
 
 func (x *Resight) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[5]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +1010,7 @@ func (x *Resight) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resight.ProtoReflect.Descriptor instead.
 func (*Resight) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{5}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Resight) GetSerial() uint64 {
@@ -961,7 +1038,7 @@ type Sighting struct {
 
 func (x *Sighting) Reset() {
 	*x = Sighting{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[6]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1050,7 @@ func (x *Sighting) String() string {
 func (*Sighting) ProtoMessage() {}
 
 func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[6]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1063,7 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
 func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{6}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Sighting) GetSatellite() int32 {
@@ -1039,7 +1116,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[7]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1128,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[7]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1141,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{7}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Order) GetSerial() uint64 {
@@ -1210,7 +1287,7 @@ type Advice struct {
 
 func (x *Advice) Reset() {
 	*x = Advice{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[8]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1299,7 @@ func (x *Advice) String() string {
 func (*Advice) ProtoMessage() {}
 
 func (x *Advice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[8]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1312,7 @@ func (x *Advice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advice.ProtoReflect.Descriptor instead.
 func (*Advice) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{8}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Advice) GetCouldStart() int64 {
@@ -1270,7 +1347,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[9]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1359,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[9]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1372,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{9}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Event) GetKind() Event_Kind {
@@ -1357,7 +1434,7 @@ type Pass struct {
 
 func (x *Pass) Reset() {
 	*x = Pass{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[10]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1446,7 @@ func (x *Pass) String() string {
 func (*Pass) ProtoMessage() {}
 
 func (x *Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[10]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1459,7 @@ func (x *Pass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pass.ProtoReflect.Descriptor instead.
 func (*Pass) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{10}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Pass) GetStation() int32 {
@@ -1416,7 +1493,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[11]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1505,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[11]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1518,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{11}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Tick) GetNoticeS() int64 {
@@ -1499,7 +1576,7 @@ type Sealing struct {
 
 func (x *Sealing) Reset() {
 	*x = Sealing{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[12]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1588,7 @@ func (x *Sealing) String() string {
 func (*Sealing) ProtoMessage() {}
 
 func (x *Sealing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[12]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +1601,7 @@ func (x *Sealing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sealing.ProtoReflect.Descriptor instead.
 func (*Sealing) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{12}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Sealing) GetStation() int32 {
@@ -1566,7 +1643,7 @@ type Downlink struct {
 
 func (x *Downlink) Reset() {
 	*x = Downlink{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[13]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1655,7 @@ func (x *Downlink) String() string {
 func (*Downlink) ProtoMessage() {}
 
 func (x *Downlink) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[13]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1668,7 @@ func (x *Downlink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Downlink.ProtoReflect.Descriptor instead.
 func (*Downlink) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{13}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Downlink) GetReport() *msg.Report {
@@ -1625,7 +1702,7 @@ type Hear struct {
 
 func (x *Hear) Reset() {
 	*x = Hear{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[14]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1714,7 @@ func (x *Hear) String() string {
 func (*Hear) ProtoMessage() {}
 
 func (x *Hear) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[14]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1727,7 @@ func (x *Hear) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hear.ProtoReflect.Descriptor instead.
 func (*Hear) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{14}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Hear) GetNation() int32 {
@@ -1703,7 +1780,7 @@ type Give struct {
 
 func (x *Give) Reset() {
 	*x = Give{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[15]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1715,7 +1792,7 @@ func (x *Give) String() string {
 func (*Give) ProtoMessage() {}
 
 func (x *Give) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[15]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1728,7 +1805,7 @@ func (x *Give) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Give.ProtoReflect.Descriptor instead.
 func (*Give) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{15}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Give) GetId() string {
@@ -1821,7 +1898,7 @@ type FloorCount struct {
 
 func (x *FloorCount) Reset() {
 	*x = FloorCount{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[16]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1833,7 +1910,7 @@ func (x *FloorCount) String() string {
 func (*FloorCount) ProtoMessage() {}
 
 func (x *FloorCount) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[16]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1846,7 +1923,7 @@ func (x *FloorCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FloorCount.ProtoReflect.Descriptor instead.
 func (*FloorCount) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{16}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FloorCount) GetCountedAt() int64 {
@@ -1880,7 +1957,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[17]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1892,7 +1969,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[17]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1905,7 +1982,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{17}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Publish) GetSignatures() []*Signature {
@@ -1925,7 +2002,7 @@ type Signature struct {
 
 func (x *Signature) Reset() {
 	*x = Signature{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[18]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1937,7 +2014,7 @@ func (x *Signature) String() string {
 func (*Signature) ProtoMessage() {}
 
 func (x *Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[18]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1950,7 +2027,7 @@ func (x *Signature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signature.ProtoReflect.Descriptor instead.
 func (*Signature) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{18}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Signature) GetDeed() uint64 {
@@ -1982,7 +2059,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[19]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1994,7 +2071,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[19]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2007,7 +2084,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{19}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Policy) GetReservePercent() int64 {
@@ -2051,7 +2128,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[20]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2063,7 +2140,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[20]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2076,7 +2153,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{20}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Token) GetName() string {
@@ -2129,7 +2206,7 @@ type Act struct {
 
 func (x *Act) Reset() {
 	*x = Act{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[21]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2141,7 +2218,7 @@ func (x *Act) String() string {
 func (*Act) ProtoMessage() {}
 
 func (x *Act) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[21]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2154,7 +2231,7 @@ func (x *Act) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Act.ProtoReflect.Descriptor instead.
 func (*Act) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{21}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Act) GetNumber() uint64 {
@@ -2231,13 +2308,17 @@ type Totals struct {
 	LeaptS         int64                  `protobuf:"varint,51,opt,name=leapt_s,json=leaptS,proto3" json:"leapt_s,omitempty"`                         // how much of now is leaps that may yet be undone
 	LeaptAt        int64                  `protobuf:"varint,52,opt,name=leapt_at,json=leaptAt,proto3" json:"leapt_at,omitempty"`                      // the last of them
 	KeptFromHour   int64                  `protobuf:"varint,53,opt,name=kept_from_hour,json=keptFromHour,proto3" json:"kept_from_hour,omitempty"`     // deeds for earlier hours are forgotten
+	SaysHad        []uint32               `protobuf:"varint,77,rep,packed,name=says_had,json=saysHad,proto3" json:"says_had,omitempty"`               // see Says
+	SaysOverruled  bool                   `protobuf:"varint,78,opt,name=says_overruled,json=saysOverruled,proto3" json:"says_overruled,omitempty"`
+	BootstrapMark  string                 `protobuf:"bytes,75,opt,name=bootstrap_mark,json=bootstrapMark,proto3" json:"bootstrap_mark,omitempty"` // see Bootstraps
+	BootstrapKept  string                 `protobuf:"bytes,76,opt,name=bootstrap_kept,json=bootstrapKept,proto3" json:"bootstrap_kept,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[22]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2249,7 +2330,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[22]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2262,7 +2343,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{22}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Totals) GetVersion() uint32 {
@@ -2468,6 +2549,34 @@ func (x *Totals) GetKeptFromHour() int64 {
 	return 0
 }
 
+func (x *Totals) GetSaysHad() []uint32 {
+	if x != nil {
+		return x.SaysHad
+	}
+	return nil
+}
+
+func (x *Totals) GetSaysOverruled() bool {
+	if x != nil {
+		return x.SaysOverruled
+	}
+	return false
+}
+
+func (x *Totals) GetBootstrapMark() string {
+	if x != nil {
+		return x.BootstrapMark
+	}
+	return ""
+}
+
+func (x *Totals) GetBootstrapKept() string {
+	if x != nil {
+		return x.BootstrapKept
+	}
+	return ""
+}
+
 // LaneState is what the ledger knows of one satellite, apart from its orders.
 type LaneState struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -2488,7 +2597,7 @@ type LaneState struct {
 
 func (x *LaneState) Reset() {
 	*x = LaneState{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[23]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2500,7 +2609,7 @@ func (x *LaneState) String() string {
 func (*LaneState) ProtoMessage() {}
 
 func (x *LaneState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[23]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2513,7 +2622,7 @@ func (x *LaneState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneState.ProtoReflect.Descriptor instead.
 func (*LaneState) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{23}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LaneState) GetLastNumber() uint64 {
@@ -2597,7 +2706,7 @@ type Gift struct {
 
 func (x *Gift) Reset() {
 	*x = Gift{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[24]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2609,7 +2718,7 @@ func (x *Gift) String() string {
 func (*Gift) ProtoMessage() {}
 
 func (x *Gift) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[24]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2622,7 +2731,7 @@ func (x *Gift) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gift.ProtoReflect.Descriptor instead.
 func (*Gift) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{24}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Gift) GetGive() *Give {
@@ -2650,7 +2759,7 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\adoubt_s\x18\x03 \x01(\x03R\x06doubtS\x12\x17\n" +
 	"\adelay_s\x18\x04 \x01(\x03R\x06delayS\x12\x10\n" +
 	"\x03era\x18( \x01(\x04R\x03era\x12!\n" +
-	"\fcounted_from\x18) \x01(\x03R\vcountedFrom\"\xde\x06\n" +
+	"\fcounted_from\x18) \x01(\x03R\vcountedFrom\"\x86\a\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12/\n" +
 	"\x06submit\x18\x02 \x01(\v2\x15.boreal.ledger.SubmitH\x00R\x06submit\x12\x18\n" +
@@ -2670,9 +2779,14 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\boverrule\x18\x0f \x01(\tH\x00R\boverrule\x127\n" +
 	"\vcertificate\x18\x10 \x01(\v2\x13.boreal.CertificateH\x00R\vcertificate\x123\n" +
 	"\fpartner_vote\x186 \x01(\v2\x0e.boreal.SignedH\x00R\vpartnerVote\x123\n" +
-	"\bset_time\x18( \x01(\v2\x16.boreal.ledger.SetTimeH\x00R\asetTime\x122\n" +
+	"\bset_time\x18( \x01(\v2\x16.boreal.ledger.SetTimeH\x00R\asetTime\x12&\n" +
+	"\x03say\x18; \x01(\v2\x12.boreal.ledger.SayH\x00R\x03say\x122\n" +
 	"\aresight\x18\x14 \x01(\v2\x16.boreal.ledger.ResightH\x00R\aresightB\x06\n" +
-	"\x04does\"=\n" +
+	"\x04does\"]\n" +
+	"\x03Say\x12\x16\n" +
+	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x18\n" +
+	"\areplica\x18\x02 \x01(\x05R\areplica\x12$\n" +
+	"\x05heads\x18\x03 \x03(\v2\x0e.boreal.SignedR\x05heads\"=\n" +
 	"\aSetTime\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x10\n" +
@@ -2830,7 +2944,7 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\x04kind\x18\x04 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04what\x18\x05 \x01(\tR\x04what\x12\x1f\n" +
 	"\vafter_order\x18\x06 \x01(\x04R\n" +
-	"afterOrder\"\xc9\x06\n" +
+	"afterOrder\"\xd9\a\n" +
 	"\x06Totals\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acharter\x18\x02 \x01(\fR\acharter\x12\x16\n" +
@@ -2864,7 +2978,11 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\x03era\x182 \x01(\x04R\x03era\x12\x17\n" +
 	"\aleapt_s\x183 \x01(\x03R\x06leaptS\x12\x19\n" +
 	"\bleapt_at\x184 \x01(\x03R\aleaptAt\x12$\n" +
-	"\x0ekept_from_hour\x185 \x01(\x03R\fkeptFromHour\"\xdc\x02\n" +
+	"\x0ekept_from_hour\x185 \x01(\x03R\fkeptFromHour\x12\x19\n" +
+	"\bsays_had\x18M \x03(\rR\asaysHad\x12%\n" +
+	"\x0esays_overruled\x18N \x01(\bR\rsaysOverruled\x12%\n" +
+	"\x0ebootstrap_mark\x18K \x01(\tR\rbootstrapMark\x12%\n" +
+	"\x0ebootstrap_kept\x18L \x01(\tR\rbootstrapKept\"\xdc\x02\n" +
 	"\tLaneState\x12\x1f\n" +
 	"\vlast_number\x18\x01 \x01(\x04R\n" +
 	"lastNumber\x12\x12\n" +
@@ -2898,95 +3016,98 @@ func file_internal_ledger_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ledger_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_ledger_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_ledger_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_ledger_ledger_proto_goTypes = []any{
 	(Request_Acknowledge)(0), // 0: boreal.ledger.Request.Acknowledge
 	(Event_Kind)(0),          // 1: boreal.ledger.Event.Kind
 	(Token_Role)(0),          // 2: boreal.ledger.Token.Role
 	(*Batch)(nil),            // 3: boreal.ledger.Batch
 	(*Command)(nil),          // 4: boreal.ledger.Command
-	(*SetTime)(nil),          // 5: boreal.ledger.SetTime
-	(*Request)(nil),          // 6: boreal.ledger.Request
-	(*Submit)(nil),           // 7: boreal.ledger.Submit
-	(*Resight)(nil),          // 8: boreal.ledger.Resight
-	(*Sighting)(nil),         // 9: boreal.ledger.Sighting
-	(*Order)(nil),            // 10: boreal.ledger.Order
-	(*Advice)(nil),           // 11: boreal.ledger.Advice
-	(*Event)(nil),            // 12: boreal.ledger.Event
-	(*Pass)(nil),             // 13: boreal.ledger.Pass
-	(*Tick)(nil),             // 14: boreal.ledger.Tick
-	(*Sealing)(nil),          // 15: boreal.ledger.Sealing
-	(*Downlink)(nil),         // 16: boreal.ledger.Downlink
-	(*Hear)(nil),             // 17: boreal.ledger.Hear
-	(*Give)(nil),             // 18: boreal.ledger.Give
-	(*FloorCount)(nil),       // 19: boreal.ledger.FloorCount
-	(*Publish)(nil),          // 20: boreal.ledger.Publish
-	(*Signature)(nil),        // 21: boreal.ledger.Signature
-	(*Policy)(nil),           // 22: boreal.ledger.Policy
-	(*Token)(nil),            // 23: boreal.ledger.Token
-	(*Act)(nil),              // 24: boreal.ledger.Act
-	(*Totals)(nil),           // 25: boreal.ledger.Totals
-	(*LaneState)(nil),        // 26: boreal.ledger.LaneState
-	(*Gift)(nil),             // 27: boreal.ledger.Gift
-	(*msg.Timetable)(nil),    // 28: boreal.Timetable
-	(*msg.Signed)(nil),       // 29: boreal.Signed
-	(*msg.Certificate)(nil),  // 30: boreal.Certificate
-	(*msg.Point)(nil),        // 31: boreal.Point
-	(msg.State)(0),           // 32: boreal.State
-	(msg.Reason)(0),          // 33: boreal.Reason
-	(*msg.Stretch)(nil),      // 34: boreal.Stretch
-	(*msg.Report)(nil),       // 35: boreal.Report
-	(*msg.Chunk)(nil),        // 36: boreal.Chunk
-	(*msg.Span)(nil),         // 37: boreal.Span
+	(*Say)(nil),              // 5: boreal.ledger.Say
+	(*SetTime)(nil),          // 6: boreal.ledger.SetTime
+	(*Request)(nil),          // 7: boreal.ledger.Request
+	(*Submit)(nil),           // 8: boreal.ledger.Submit
+	(*Resight)(nil),          // 9: boreal.ledger.Resight
+	(*Sighting)(nil),         // 10: boreal.ledger.Sighting
+	(*Order)(nil),            // 11: boreal.ledger.Order
+	(*Advice)(nil),           // 12: boreal.ledger.Advice
+	(*Event)(nil),            // 13: boreal.ledger.Event
+	(*Pass)(nil),             // 14: boreal.ledger.Pass
+	(*Tick)(nil),             // 15: boreal.ledger.Tick
+	(*Sealing)(nil),          // 16: boreal.ledger.Sealing
+	(*Downlink)(nil),         // 17: boreal.ledger.Downlink
+	(*Hear)(nil),             // 18: boreal.ledger.Hear
+	(*Give)(nil),             // 19: boreal.ledger.Give
+	(*FloorCount)(nil),       // 20: boreal.ledger.FloorCount
+	(*Publish)(nil),          // 21: boreal.ledger.Publish
+	(*Signature)(nil),        // 22: boreal.ledger.Signature
+	(*Policy)(nil),           // 23: boreal.ledger.Policy
+	(*Token)(nil),            // 24: boreal.ledger.Token
+	(*Act)(nil),              // 25: boreal.ledger.Act
+	(*Totals)(nil),           // 26: boreal.ledger.Totals
+	(*LaneState)(nil),        // 27: boreal.ledger.LaneState
+	(*Gift)(nil),             // 28: boreal.ledger.Gift
+	(*msg.Timetable)(nil),    // 29: boreal.Timetable
+	(*msg.Signed)(nil),       // 30: boreal.Signed
+	(*msg.Certificate)(nil),  // 31: boreal.Certificate
+	(*msg.Point)(nil),        // 32: boreal.Point
+	(msg.State)(0),           // 33: boreal.State
+	(msg.Reason)(0),          // 34: boreal.Reason
+	(*msg.Stretch)(nil),      // 35: boreal.Stretch
+	(*msg.Report)(nil),       // 36: boreal.Report
+	(*msg.Chunk)(nil),        // 37: boreal.Chunk
+	(*msg.Span)(nil),         // 38: boreal.Span
 }
 var file_internal_ledger_ledger_proto_depIdxs = []int32{
 	4,  // 0: boreal.ledger.Batch.commands:type_name -> boreal.ledger.Command
-	7,  // 1: boreal.ledger.Command.submit:type_name -> boreal.ledger.Submit
-	14, // 2: boreal.ledger.Command.tick:type_name -> boreal.ledger.Tick
-	16, // 3: boreal.ledger.Command.downlink:type_name -> boreal.ledger.Downlink
-	28, // 4: boreal.ledger.Command.timetable:type_name -> boreal.Timetable
-	17, // 5: boreal.ledger.Command.hear:type_name -> boreal.ledger.Hear
-	18, // 6: boreal.ledger.Command.give:type_name -> boreal.ledger.Give
-	20, // 7: boreal.ledger.Command.publish:type_name -> boreal.ledger.Publish
-	29, // 8: boreal.ledger.Command.vote:type_name -> boreal.Signed
-	29, // 9: boreal.ledger.Command.own_head:type_name -> boreal.Signed
-	22, // 10: boreal.ledger.Command.policy:type_name -> boreal.ledger.Policy
-	23, // 11: boreal.ledger.Command.add_token:type_name -> boreal.ledger.Token
-	30, // 12: boreal.ledger.Command.certificate:type_name -> boreal.Certificate
-	29, // 13: boreal.ledger.Command.partner_vote:type_name -> boreal.Signed
-	5,  // 14: boreal.ledger.Command.set_time:type_name -> boreal.ledger.SetTime
-	8,  // 15: boreal.ledger.Command.resight:type_name -> boreal.ledger.Resight
-	31, // 16: boreal.ledger.Request.target:type_name -> boreal.Point
-	0,  // 17: boreal.ledger.Request.acknowledge:type_name -> boreal.ledger.Request.Acknowledge
-	6,  // 18: boreal.ledger.Submit.request:type_name -> boreal.ledger.Request
-	9,  // 19: boreal.ledger.Submit.sightings:type_name -> boreal.ledger.Sighting
-	9,  // 20: boreal.ledger.Resight.sightings:type_name -> boreal.ledger.Sighting
-	6,  // 21: boreal.ledger.Order.request:type_name -> boreal.ledger.Request
-	32, // 22: boreal.ledger.Order.state:type_name -> boreal.State
-	33, // 23: boreal.ledger.Order.reason:type_name -> boreal.Reason
-	34, // 24: boreal.ledger.Order.epochs:type_name -> boreal.Stretch
-	12, // 25: boreal.ledger.Order.history:type_name -> boreal.ledger.Event
-	11, // 26: boreal.ledger.Order.advice:type_name -> boreal.ledger.Advice
-	9,  // 27: boreal.ledger.Order.sightings:type_name -> boreal.ledger.Sighting
-	1,  // 28: boreal.ledger.Event.kind:type_name -> boreal.ledger.Event.Kind
-	32, // 29: boreal.ledger.Event.state:type_name -> boreal.State
-	13, // 30: boreal.ledger.Event.pass:type_name -> boreal.ledger.Pass
-	15, // 31: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
-	35, // 32: boreal.ledger.Downlink.report:type_name -> boreal.Report
-	13, // 33: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
-	36, // 34: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
-	37, // 35: boreal.ledger.Give.time:type_name -> boreal.Span
-	18, // 36: boreal.ledger.Give.least:type_name -> boreal.ledger.Give
-	21, // 37: boreal.ledger.Publish.signatures:type_name -> boreal.ledger.Signature
-	2,  // 38: boreal.ledger.Token.role:type_name -> boreal.ledger.Token.Role
-	22, // 39: boreal.ledger.Totals.policy:type_name -> boreal.ledger.Policy
-	18, // 40: boreal.ledger.Gift.give:type_name -> boreal.ledger.Give
-	29, // 41: boreal.ledger.Gift.deed:type_name -> boreal.Signed
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	8,  // 1: boreal.ledger.Command.submit:type_name -> boreal.ledger.Submit
+	15, // 2: boreal.ledger.Command.tick:type_name -> boreal.ledger.Tick
+	17, // 3: boreal.ledger.Command.downlink:type_name -> boreal.ledger.Downlink
+	29, // 4: boreal.ledger.Command.timetable:type_name -> boreal.Timetable
+	18, // 5: boreal.ledger.Command.hear:type_name -> boreal.ledger.Hear
+	19, // 6: boreal.ledger.Command.give:type_name -> boreal.ledger.Give
+	21, // 7: boreal.ledger.Command.publish:type_name -> boreal.ledger.Publish
+	30, // 8: boreal.ledger.Command.vote:type_name -> boreal.Signed
+	30, // 9: boreal.ledger.Command.own_head:type_name -> boreal.Signed
+	23, // 10: boreal.ledger.Command.policy:type_name -> boreal.ledger.Policy
+	24, // 11: boreal.ledger.Command.add_token:type_name -> boreal.ledger.Token
+	31, // 12: boreal.ledger.Command.certificate:type_name -> boreal.Certificate
+	30, // 13: boreal.ledger.Command.partner_vote:type_name -> boreal.Signed
+	6,  // 14: boreal.ledger.Command.set_time:type_name -> boreal.ledger.SetTime
+	5,  // 15: boreal.ledger.Command.say:type_name -> boreal.ledger.Say
+	9,  // 16: boreal.ledger.Command.resight:type_name -> boreal.ledger.Resight
+	30, // 17: boreal.ledger.Say.heads:type_name -> boreal.Signed
+	32, // 18: boreal.ledger.Request.target:type_name -> boreal.Point
+	0,  // 19: boreal.ledger.Request.acknowledge:type_name -> boreal.ledger.Request.Acknowledge
+	7,  // 20: boreal.ledger.Submit.request:type_name -> boreal.ledger.Request
+	10, // 21: boreal.ledger.Submit.sightings:type_name -> boreal.ledger.Sighting
+	10, // 22: boreal.ledger.Resight.sightings:type_name -> boreal.ledger.Sighting
+	7,  // 23: boreal.ledger.Order.request:type_name -> boreal.ledger.Request
+	33, // 24: boreal.ledger.Order.state:type_name -> boreal.State
+	34, // 25: boreal.ledger.Order.reason:type_name -> boreal.Reason
+	35, // 26: boreal.ledger.Order.epochs:type_name -> boreal.Stretch
+	13, // 27: boreal.ledger.Order.history:type_name -> boreal.ledger.Event
+	12, // 28: boreal.ledger.Order.advice:type_name -> boreal.ledger.Advice
+	10, // 29: boreal.ledger.Order.sightings:type_name -> boreal.ledger.Sighting
+	1,  // 30: boreal.ledger.Event.kind:type_name -> boreal.ledger.Event.Kind
+	33, // 31: boreal.ledger.Event.state:type_name -> boreal.State
+	14, // 32: boreal.ledger.Event.pass:type_name -> boreal.ledger.Pass
+	16, // 33: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
+	36, // 34: boreal.ledger.Downlink.report:type_name -> boreal.Report
+	14, // 35: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
+	37, // 36: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
+	38, // 37: boreal.ledger.Give.time:type_name -> boreal.Span
+	19, // 38: boreal.ledger.Give.least:type_name -> boreal.ledger.Give
+	22, // 39: boreal.ledger.Publish.signatures:type_name -> boreal.ledger.Signature
+	2,  // 40: boreal.ledger.Token.role:type_name -> boreal.ledger.Token.Role
+	23, // 41: boreal.ledger.Totals.policy:type_name -> boreal.ledger.Policy
+	19, // 42: boreal.ledger.Gift.give:type_name -> boreal.ledger.Give
+	30, // 43: boreal.ledger.Gift.deed:type_name -> boreal.Signed
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_ledger_proto_init() }
@@ -3012,6 +3133,7 @@ func file_internal_ledger_ledger_proto_init() {
 		(*Command_Certificate)(nil),
 		(*Command_PartnerVote)(nil),
 		(*Command_SetTime)(nil),
+		(*Command_Say)(nil),
 		(*Command_Resight)(nil),
 	}
 	type x struct{}
@@ -3020,7 +3142,7 @@ func file_internal_ledger_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ledger_ledger_proto_rawDesc), len(file_internal_ledger_ledger_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

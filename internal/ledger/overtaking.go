@@ -48,7 +48,7 @@ func (l *Ledger) NewVotes(votes []*msg.Signed) (news []*msg.Signed) {
 	open := map[int32]int{} // by voter
 	for _, signed := range votes[:min(len(votes), MostOpenVotes)] {
 		vote, err := l.partnersVote(signed)
-		if err != nil || !l.stands(vote, l.hour()) {
+		if err != nil || !l.stands(vote, l.hour()) || !l.voiced(vote) {
 			continue
 		}
 		if m := l.motions[escrow.MotionID(vote.Motion)]; m != nil && m.Votes[vote.Voter] != nil {

@@ -28,7 +28,42 @@ const Bootstrap = "bootstrap"
 // hash, so that revoking one leaves the next alone: a new one is always a way back in.
 func BootstrapToken(secret string) *Token {
 	hash := sha256.Sum256([]byte(secret))
-	return &Token{Name: fmt.Sprintf("%s#%x", Bootstrap, hash[:8]), Role: Token_ADMINISTER, Hash: hash[:]}
+	name := fmt.Sprintf("%s#%x", Bootstrap, hash[:8])
+	if markBytes := len(markOf(0)); strings.HasPrefix(secret, "restored-") && len(secret) > markBytes {
+		name += fmt.Sprintf("#%x", secret[:markBytes])
+	}
+	return &Token{Name: name, Role: Token_ADMINISTER, Hash: hash[:]}
+}
+
+func markOf(random uint64) string { return fmt.Sprintf("restored-%016x-", random) }
+
+// Bootstraps says which bootstrap secrets work, if they aren't revoked. A backup can't know which were
+// revoked after it. So a restore draws a Mark, with which no earlier secret begins, and later ones must.
+type Bootstraps struct {
+	Mark string
+	kept string // the name of an earlier one, on the operator's word that it wasn't revoked
+}
+
+// Bootstraps returns the rule of the last restore, if there was one.
+func (l *Ledger) Bootstraps() Bootstraps {
+	return Bootstraps{l.totals.BootstrapMark, l.totals.BootstrapKept}
+}
+
+// Bars reports whether a token's name is that of a bootstrap secret from before the last restore.
+func (b Bootstraps) Bars(name string) bool {
+	return b.Mark != "" && Shown(name) == Bootstrap && name != b.kept && !strings.HasSuffix(name, fmt.Sprintf("#%x", b.Mark))
+}
+
+// EndBootstraps follows MarkRestored. It bars every bootstrap secret so far but kept, and returns the mark of later ones.
+func EndBootstraps(s store.Store, random uint64, kept string) (mark string) {
+	value, _ := s.Get(totalsKey)
+	totals := decode(value, new(Totals))
+	totals.BootstrapMark, totals.BootstrapKept = markOf(random), ""
+	if kept != "" {
+		totals.BootstrapKept = BootstrapToken(kept).Name
+	}
+	s.Set(totalsKey, msg.Encode(totals))
+	return totals.BootstrapMark
 }
 
 // Shown is a token's name as it is shown and recorded.

@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"bytes"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"iter"
 	"maps"
@@ -185,6 +186,13 @@ func (w *world) private(n int, public ed25519.PublicKey) ed25519.PrivateKey {
 	return w.keys.Nations[n]
 }
 
+func (w *world) voices(n int) (keys []ed25519.PrivateKey) {
+	for _, public := range w.nations[n].Mandates().Voices().Ever(n) {
+		keys = append(keys, w.private(n, public))
+	}
+	return keys
+}
+
 // give commits a debit, and then publishes its deed.
 func (w *world) give(n int, give *ledger.Give) ledger.Result {
 	result, publish := w.do(n, &ledger.Command{By: "desk", Does: &ledger.Command_Give{Give: give}}), new(ledger.Publish)
@@ -197,7 +205,7 @@ func (w *world) give(n int, give *ledger.Give) ledger.Result {
 }
 
 func (w *world) vote(n int, vote *msg.Vote) error {
-	return w.do(n, &ledger.Command{By: "desk", Does: &ledger.Command_Vote{Vote: w.accord.Sign(w.keys.Nations[n], vote)}}).Err
+	return w.do(n, &ledger.Command{By: "desk", Does: &ledger.Command_Vote{Vote: escrow.SignVote(w.accord, vote, w.keys.Nations[n], w.voices(n)...)}}).Err
 }
 
 func (w *world) motion(kind msg.Motion_Kind, proposer, of int) *msg.Motion {
@@ -223,12 +231,23 @@ func (w *world) hear(n, from int, again bool) error {
 	if again {
 		after = 0
 	}
-	for {
-		chunk := authority(from).Publish(w.nations[from].store, w.charter, w.keys.Nations[from], after, 0)
+	for swapped := false; ; {
+		chunk := authority(from).Publish(w.nations[from].store, w.charter, w.keys.Nations[from], after, 0, w.voices(from)...)
 		if chunk.After <= after && len(chunk.Entries) == 0 {
 			return nil
 		}
-		if err := w.do(n, &ledger.Command{Does: &ledger.Command_Hear{Hear: &ledger.Hear{Nation: int32(from), Chunk: chunk}}}).Err; err != nil {
+		err := w.do(n, &ledger.Command{Does: &ledger.Command_Hear{Hear: &ledger.Hear{Nation: int32(from), Chunk: chunk}}}).Err
+		if errors.Is(err, chain.ErrReplacedKey) && !swapped {
+			// The two then fetch each other's certificates, as their feeds do.
+			for _, pair := range [][2]int{{n, from}, {from, n}} {
+				for _, ruling := range w.nations[pair[0]].Mandates().Concerning(from) {
+					w.must(w.do(pair[1], &ledger.Command{Does: &ledger.Command_Certificate{Certificate: ruling.Certificate}}).Err)
+				}
+			}
+			swapped = true
+			continue
+		}
+		if err != nil {
 			return err
 		}
 		after = chunk.After + uint64(len(chunk.Entries))

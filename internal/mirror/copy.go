@@ -60,6 +60,14 @@ func (m *Mirror) Replace(of int, copied iter.Seq2[Records, error]) error {
 	return nil
 }
 
+// Erase leaves the mirror with nothing of a nation.
+func (m *Mirror) Erase(of int) {
+	sh := m.shelves[of]
+	sh.writing.Lock()
+	defer sh.writing.Unlock()
+	m.rewrite(sh, m.eraser(sh.nation))
+}
+
 func (m *Mirror) eraser(of nation) func(store.Store) {
 	return func(s store.Store) {
 		for _, prefix := range m.Prefixes(int(of)) {

@@ -659,6 +659,8 @@ type Vote struct {
 	Voter         int32                  `protobuf:"varint,2,opt,name=voter,proto3" json:"voter,omitempty"`
 	LastDeedSeen  uint64                 `protobuf:"varint,3,opt,name=last_deed_seen,json=lastDeedSeen,proto3" json:"last_deed_seen,omitempty"` // of the motion's nation
 	LastHour      int64                  `protobuf:"varint,4,opt,name=last_hour,json=lastHour,proto3" json:"last_hour,omitempty"`               // the furthest that a deed could reach when the vote was cast
+	Voices        []*Voice               `protobuf:"bytes,14,rep,name=voices,proto3" json:"voices,omitempty"`                                   // of other nations, as far as the voter knows
+	Endorsements  []*Endorsement         `protobuf:"bytes,15,rep,name=endorsements,proto3" json:"endorsements,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -721,6 +723,126 @@ func (x *Vote) GetLastHour() int64 {
 	return 0
 }
 
+func (x *Vote) GetVoices() []*Voice {
+	if x != nil {
+		return x.Voices
+	}
+	return nil
+}
+
+func (x *Vote) GetEndorsements() []*Endorsement {
+	if x != nil {
+		return x.Endorsements
+	}
+	return nil
+}
+
+// A Voice is a key that a grant on all satellites has given to a nation.
+type Voice struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nation        int32                  `protobuf:"varint,1,opt,name=nation,proto3" json:"nation,omitempty"`
+	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Voice) Reset() {
+	*x = Voice{}
+	mi := &file_internal_msg_authority_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Voice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Voice) ProtoMessage() {}
+
+func (x *Voice) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_msg_authority_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Voice.ProtoReflect.Descriptor instead.
+func (*Voice) Descriptor() ([]byte, []int) {
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Voice) GetNation() int32 {
+	if x != nil {
+		return x.Nation
+	}
+	return 0
+}
+
+func (x *Voice) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+// An Endorsement is a signature by a nation's voice, on the record that holds it as that is without any.
+type Endorsement struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Endorsement) Reset() {
+	*x = Endorsement{}
+	mi := &file_internal_msg_authority_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Endorsement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Endorsement) ProtoMessage() {}
+
+func (x *Endorsement) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_msg_authority_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Endorsement.ProtoReflect.Descriptor instead.
+func (*Endorsement) Descriptor() ([]byte, []int) {
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Endorsement) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Endorsement) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 // A Certificate is a majority's signed Votes for one motion.
 type Certificate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -731,7 +853,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_internal_msg_authority_proto_msgTypes[6]
+	mi := &file_internal_msg_authority_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +865,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[6]
+	mi := &file_internal_msg_authority_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +878,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{6}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Certificate) GetVotes() []*Signed {
@@ -780,7 +902,7 @@ type Contact struct {
 
 func (x *Contact) Reset() {
 	*x = Contact{}
-	mi := &file_internal_msg_authority_proto_msgTypes[7]
+	mi := &file_internal_msg_authority_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +914,7 @@ func (x *Contact) String() string {
 func (*Contact) ProtoMessage() {}
 
 func (x *Contact) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[7]
+	mi := &file_internal_msg_authority_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +927,7 @@ func (x *Contact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contact.ProtoReflect.Descriptor instead.
 func (*Contact) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{7}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Contact) GetStation() int32 {
@@ -854,7 +976,7 @@ type Timetable struct {
 
 func (x *Timetable) Reset() {
 	*x = Timetable{}
-	mi := &file_internal_msg_authority_proto_msgTypes[8]
+	mi := &file_internal_msg_authority_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +988,7 @@ func (x *Timetable) String() string {
 func (*Timetable) ProtoMessage() {}
 
 func (x *Timetable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[8]
+	mi := &file_internal_msg_authority_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +1001,7 @@ func (x *Timetable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timetable.ProtoReflect.Descriptor instead.
 func (*Timetable) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{8}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Timetable) GetHour() int64 {
@@ -909,7 +1031,7 @@ type Heard struct {
 
 func (x *Heard) Reset() {
 	*x = Heard{}
-	mi := &file_internal_msg_authority_proto_msgTypes[9]
+	mi := &file_internal_msg_authority_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +1043,7 @@ func (x *Heard) String() string {
 func (*Heard) ProtoMessage() {}
 
 func (x *Heard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[9]
+	mi := &file_internal_msg_authority_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +1056,7 @@ func (x *Heard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heard.ProtoReflect.Descriptor instead.
 func (*Heard) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{9}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Heard) GetGiver() int32 {
@@ -970,7 +1092,7 @@ type Terms struct {
 
 func (x *Terms) Reset() {
 	*x = Terms{}
-	mi := &file_internal_msg_authority_proto_msgTypes[10]
+	mi := &file_internal_msg_authority_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1104,7 @@ func (x *Terms) String() string {
 func (*Terms) ProtoMessage() {}
 
 func (x *Terms) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[10]
+	mi := &file_internal_msg_authority_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1117,7 @@ func (x *Terms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms.ProtoReflect.Descriptor instead.
 func (*Terms) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{10}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Terms) GetReservePercent() int64 {
@@ -1038,7 +1160,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_internal_msg_authority_proto_msgTypes[11]
+	mi := &file_internal_msg_authority_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1172,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[11]
+	mi := &file_internal_msg_authority_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1185,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{11}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Notice) GetAbout() isNotice_About {
@@ -1202,7 +1324,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_internal_msg_authority_proto_msgTypes[12]
+	mi := &file_internal_msg_authority_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1336,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[12]
+	mi := &file_internal_msg_authority_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1349,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{12}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Claim) GetOrder() uint64 {
@@ -1303,7 +1425,7 @@ type Claims struct {
 
 func (x *Claims) Reset() {
 	*x = Claims{}
-	mi := &file_internal_msg_authority_proto_msgTypes[13]
+	mi := &file_internal_msg_authority_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1437,7 @@ func (x *Claims) String() string {
 func (*Claims) ProtoMessage() {}
 
 func (x *Claims) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[13]
+	mi := &file_internal_msg_authority_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1450,7 @@ func (x *Claims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claims.ProtoReflect.Descriptor instead.
 func (*Claims) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{13}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Claims) GetClaims() []*Claim {
@@ -1351,14 +1473,15 @@ type Head struct {
 	// all of it written by this mission time, and a reader may start here.
 	TrimmedAt int64 `protobuf:"varint,6,opt,name=trimmed_at,json=trimmedAt,proto3" json:"trimmed_at,omitempty"`
 	// How long before wall_ms the signer last made sure that it had all that its nation had committed.
-	LagMs         uint32 `protobuf:"varint,7,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	LagMs         uint32         `protobuf:"varint,7,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	Endorsements  []*Endorsement `protobuf:"bytes,15,rep,name=endorsements,proto3" json:"endorsements,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_internal_msg_authority_proto_msgTypes[14]
+	mi := &file_internal_msg_authority_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1493,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[14]
+	mi := &file_internal_msg_authority_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1506,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{14}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Head) GetNation() int32 {
@@ -1435,6 +1558,13 @@ func (x *Head) GetLagMs() uint32 {
 	return 0
 }
 
+func (x *Head) GetEndorsements() []*Endorsement {
+	if x != nil {
+		return x.Endorsements
+	}
+	return nil
+}
+
 // A Chunk is a stretch of a log, from whoever has it.
 type Chunk struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1452,7 +1582,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_msg_authority_proto_msgTypes[15]
+	mi := &file_internal_msg_authority_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1594,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[15]
+	mi := &file_internal_msg_authority_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1607,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{15}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Chunk) GetAfter() uint64 {
@@ -1526,7 +1656,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_internal_msg_authority_proto_msgTypes[16]
+	mi := &file_internal_msg_authority_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1538,7 +1668,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[16]
+	mi := &file_internal_msg_authority_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1551,7 +1681,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{16}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Ask) GetWants() []*Want {
@@ -1584,7 +1714,7 @@ type Want struct {
 
 func (x *Want) Reset() {
 	*x = Want{}
-	mi := &file_internal_msg_authority_proto_msgTypes[17]
+	mi := &file_internal_msg_authority_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1596,7 +1726,7 @@ func (x *Want) String() string {
 func (*Want) ProtoMessage() {}
 
 func (x *Want) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[17]
+	mi := &file_internal_msg_authority_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1609,7 +1739,7 @@ func (x *Want) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Want.ProtoReflect.Descriptor instead.
 func (*Want) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{17}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Want) GetSatellite() int32 {
@@ -1672,7 +1802,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_internal_msg_authority_proto_msgTypes[18]
+	mi := &file_internal_msg_authority_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1684,7 +1814,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[18]
+	mi := &file_internal_msg_authority_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1697,7 +1827,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{18}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Span) GetStart() int64 {
@@ -1760,12 +1890,20 @@ const file_internal_msg_authority_proto_rawDesc = "" +
 	"\x04Kind\x12\n" +
 	"\n" +
 	"\x06REVOKE\x10\x00\x12\t\n" +
-	"\x05GRANT\x10\x01\"\x87\x01\n" +
+	"\x05GRANT\x10\x01\"\xe7\x01\n" +
 	"\x04Vote\x12&\n" +
 	"\x06motion\x18\x01 \x01(\v2\x0e.boreal.MotionR\x06motion\x12\x14\n" +
 	"\x05voter\x18\x02 \x01(\x05R\x05voter\x12$\n" +
 	"\x0elast_deed_seen\x18\x03 \x01(\x04R\flastDeedSeen\x12\x1b\n" +
-	"\tlast_hour\x18\x04 \x01(\x03R\blastHour\"3\n" +
+	"\tlast_hour\x18\x04 \x01(\x03R\blastHour\x12%\n" +
+	"\x06voices\x18\x0e \x03(\v2\r.boreal.VoiceR\x06voices\x127\n" +
+	"\fendorsements\x18\x0f \x03(\v2\x13.boreal.EndorsementR\fendorsements\"1\n" +
+	"\x05Voice\x12\x16\n" +
+	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\"=\n" +
+	"\vEndorsement\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"3\n" +
 	"\vCertificate\x12$\n" +
 	"\x05votes\x18\x01 \x03(\v2\x0e.boreal.SignedR\x05votes\"\x83\x01\n" +
 	"\aContact\x12\x18\n" +
@@ -1807,7 +1945,7 @@ const file_internal_msg_authority_proto_rawDesc = "" +
 	"\x03was\x18\b \x01(\x0e2\r.boreal.StateR\x03was\x12#\n" +
 	"\x05doubt\x18\t \x01(\x0e2\r.boreal.DoubtR\x05doubt\"/\n" +
 	"\x06Claims\x12%\n" +
-	"\x06claims\x18\x01 \x03(\v2\r.boreal.ClaimR\x06claims\"\xbc\x01\n" +
+	"\x06claims\x18\x01 \x03(\v2\r.boreal.ClaimR\x06claims\"\xf5\x01\n" +
 	"\x04Head\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x1d\n" +
 	"\x03log\x18\x02 \x01(\x0e2\v.boreal.LogR\x03log\x12\x1a\n" +
@@ -1816,7 +1954,8 @@ const file_internal_msg_authority_proto_rawDesc = "" +
 	"\awall_ms\x18\x05 \x01(\x03R\x06wallMs\x12\x1d\n" +
 	"\n" +
 	"trimmed_at\x18\x06 \x01(\x03R\ttrimmedAt\x12\x15\n" +
-	"\x06lag_ms\x18\a \x01(\rR\x05lagMs\"\xa5\x01\n" +
+	"\x06lag_ms\x18\a \x01(\rR\x05lagMs\x127\n" +
+	"\fendorsements\x18\x0f \x03(\v2\x13.boreal.EndorsementR\fendorsements\"\xa5\x01\n" +
 	"\x05Chunk\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x18\n" +
 	"\aentries\x18\x02 \x03(\fR\aentries\x12\"\n" +
@@ -1874,7 +2013,7 @@ func file_internal_msg_authority_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_msg_authority_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_msg_authority_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_msg_authority_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_msg_authority_proto_goTypes = []any{
 	(State)(0),          // 0: boreal.State
 	(Doubt)(0),          // 1: boreal.Doubt
@@ -1886,19 +2025,21 @@ var file_internal_msg_authority_proto_goTypes = []any{
 	(*Seconds)(nil),     // 7: boreal.Seconds
 	(*Motion)(nil),      // 8: boreal.Motion
 	(*Vote)(nil),        // 9: boreal.Vote
-	(*Certificate)(nil), // 10: boreal.Certificate
-	(*Contact)(nil),     // 11: boreal.Contact
-	(*Timetable)(nil),   // 12: boreal.Timetable
-	(*Heard)(nil),       // 13: boreal.Heard
-	(*Terms)(nil),       // 14: boreal.Terms
-	(*Notice)(nil),      // 15: boreal.Notice
-	(*Claim)(nil),       // 16: boreal.Claim
-	(*Claims)(nil),      // 17: boreal.Claims
-	(*Head)(nil),        // 18: boreal.Head
-	(*Chunk)(nil),       // 19: boreal.Chunk
-	(*Ask)(nil),         // 20: boreal.Ask
-	(*Want)(nil),        // 21: boreal.Want
-	(*Span)(nil),        // 22: boreal.Span
+	(*Voice)(nil),       // 10: boreal.Voice
+	(*Endorsement)(nil), // 11: boreal.Endorsement
+	(*Certificate)(nil), // 12: boreal.Certificate
+	(*Contact)(nil),     // 13: boreal.Contact
+	(*Timetable)(nil),   // 14: boreal.Timetable
+	(*Heard)(nil),       // 15: boreal.Heard
+	(*Terms)(nil),       // 16: boreal.Terms
+	(*Notice)(nil),      // 17: boreal.Notice
+	(*Claim)(nil),       // 18: boreal.Claim
+	(*Claims)(nil),      // 19: boreal.Claims
+	(*Head)(nil),        // 20: boreal.Head
+	(*Chunk)(nil),       // 21: boreal.Chunk
+	(*Ask)(nil),         // 22: boreal.Ask
+	(*Want)(nil),        // 23: boreal.Want
+	(*Span)(nil),        // 24: boreal.Span
 }
 var file_internal_msg_authority_proto_depIdxs = []int32{
 	6,  // 0: boreal.Deed.id:type_name -> boreal.DeedID
@@ -1907,29 +2048,32 @@ var file_internal_msg_authority_proto_depIdxs = []int32{
 	6,  // 3: boreal.Deed.funded_by:type_name -> boreal.DeedID
 	3,  // 4: boreal.Motion.kind:type_name -> boreal.Motion.Kind
 	8,  // 5: boreal.Vote.motion:type_name -> boreal.Motion
-	4,  // 6: boreal.Certificate.votes:type_name -> boreal.Signed
-	11, // 7: boreal.Timetable.contacts:type_name -> boreal.Contact
-	4,  // 8: boreal.Notice.deed:type_name -> boreal.Signed
-	4,  // 9: boreal.Notice.vote:type_name -> boreal.Signed
-	10, // 10: boreal.Notice.certificate:type_name -> boreal.Certificate
-	12, // 11: boreal.Notice.timetable:type_name -> boreal.Timetable
-	13, // 12: boreal.Notice.heard:type_name -> boreal.Heard
-	14, // 13: boreal.Notice.terms:type_name -> boreal.Terms
-	4,  // 14: boreal.Notice.last_deed:type_name -> boreal.Signed
-	0,  // 15: boreal.Claim.state:type_name -> boreal.State
-	0,  // 16: boreal.Claim.was:type_name -> boreal.State
-	1,  // 17: boreal.Claim.doubt:type_name -> boreal.Doubt
-	16, // 18: boreal.Claims.claims:type_name -> boreal.Claim
-	2,  // 19: boreal.Head.log:type_name -> boreal.Log
-	4,  // 20: boreal.Chunk.head:type_name -> boreal.Signed
-	21, // 21: boreal.Ask.wants:type_name -> boreal.Want
-	22, // 22: boreal.Want.time:type_name -> boreal.Span
-	22, // 23: boreal.Want.margin:type_name -> boreal.Span
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	10, // 6: boreal.Vote.voices:type_name -> boreal.Voice
+	11, // 7: boreal.Vote.endorsements:type_name -> boreal.Endorsement
+	4,  // 8: boreal.Certificate.votes:type_name -> boreal.Signed
+	13, // 9: boreal.Timetable.contacts:type_name -> boreal.Contact
+	4,  // 10: boreal.Notice.deed:type_name -> boreal.Signed
+	4,  // 11: boreal.Notice.vote:type_name -> boreal.Signed
+	12, // 12: boreal.Notice.certificate:type_name -> boreal.Certificate
+	14, // 13: boreal.Notice.timetable:type_name -> boreal.Timetable
+	15, // 14: boreal.Notice.heard:type_name -> boreal.Heard
+	16, // 15: boreal.Notice.terms:type_name -> boreal.Terms
+	4,  // 16: boreal.Notice.last_deed:type_name -> boreal.Signed
+	0,  // 17: boreal.Claim.state:type_name -> boreal.State
+	0,  // 18: boreal.Claim.was:type_name -> boreal.State
+	1,  // 19: boreal.Claim.doubt:type_name -> boreal.Doubt
+	18, // 20: boreal.Claims.claims:type_name -> boreal.Claim
+	2,  // 21: boreal.Head.log:type_name -> boreal.Log
+	11, // 22: boreal.Head.endorsements:type_name -> boreal.Endorsement
+	4,  // 23: boreal.Chunk.head:type_name -> boreal.Signed
+	23, // 24: boreal.Ask.wants:type_name -> boreal.Want
+	24, // 25: boreal.Want.time:type_name -> boreal.Span
+	24, // 26: boreal.Want.margin:type_name -> boreal.Span
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_msg_authority_proto_init() }
@@ -1937,7 +2081,7 @@ func file_internal_msg_authority_proto_init() {
 	if File_internal_msg_authority_proto != nil {
 		return
 	}
-	file_internal_msg_authority_proto_msgTypes[11].OneofWrappers = []any{
+	file_internal_msg_authority_proto_msgTypes[13].OneofWrappers = []any{
 		(*Notice_Deed)(nil),
 		(*Notice_Vote)(nil),
 		(*Notice_Certificate)(nil),
@@ -1946,14 +2090,14 @@ func file_internal_msg_authority_proto_init() {
 		(*Notice_Terms)(nil),
 		(*Notice_LastDeed)(nil),
 	}
-	file_internal_msg_authority_proto_msgTypes[15].OneofWrappers = []any{}
+	file_internal_msg_authority_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_msg_authority_proto_rawDesc), len(file_internal_msg_authority_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -67,6 +67,16 @@ func (n *Node) heldKeys() (held [][]byte) {
 	return held
 }
 
+// ownVoices returns the keys with which this replica endorses the nation's logs and votes. It takes no lock on the ledger.
+func (n *Node) ownVoices() (held []ed25519.PrivateKey) {
+	for _, public := range n.machine.voices.Load().Ever(n.Nation()) {
+		if key, err := n.keys.find(public); err == nil {
+			held = append(held, key)
+		}
+	}
+	return held
+}
+
 func (n *Node) sign(draft ledger.Draft) (*msg.Signed, error) {
 	key, err := n.keys.find(draft.Key)
 	if err != nil {

@@ -51,6 +51,9 @@ func (n *Node) Token(secret string) *ledger.Token {
 	return (*n.machine.tokens.Load())[sha256.Sum256([]byte(secret))]
 }
 
+// Bootstraps says which bootstrap secrets a restore has barred. Like Token, it takes no lock.
+func (n *Node) Bootstraps() ledger.Bootstraps { return *n.machine.bootstraps.Load() }
+
 // Restored reports whether the ledger is halted as a backup's copy. Like Token, it takes no lock.
 func (n *Node) Restored() bool { return n.machine.restored.Load() }
 

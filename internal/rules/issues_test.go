@@ -67,7 +67,6 @@ func TestTheDocumentsMakeNoClaimThatIsKnownToBeFalse(t *testing.T) {
 	}
 	for _, claim := range [][2]string{
 		{"docs/runbook.md", "A station's key can drop commands, and no more."},        // bug 55
-		{"docs/charter.md", "A stolen nation key is answered by"},                     // bug 59
 		{"docs/drills.md", "`no_record` is excused only by a lost disk"},              // bug 60
 		{"docs/guarantees.md", "may grow by 11 GB a day, and is kept for seven days"}, // its deeds are kept for the retention
 	} {

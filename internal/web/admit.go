@@ -150,6 +150,10 @@ func (s *server) authenticate(r *http.Request) (caller, *problem) {
 	}
 	token := s.node.Token(secret)
 	if hash := sha256.Sum256([]byte(secret)); !token.GetRevoked() && subtle.ConstantTimeCompare(hash[:], s.bootstrap.GetHash()) == 1 {
+		if rule := s.node.Bootstraps(); rule.Bars(s.bootstrap.Name) {
+			return caller{}, unauthorized.say("that secret is from before a restore, and may have been revoked: "+
+				"put a new one that begins with %s in --admin-token-file, and restart the replica", rule.Mark)
+		}
 		return caller{s.bootstrap, secret}, nil
 	}
 	if token == nil {
@@ -178,7 +182,7 @@ var errRevokedToken = unauthorized.say("that token is revoked: ask an administra
 
 // stillLive checks a request's token again, against what the replica knows by now.
 func (s *server) stillLive(ctx context.Context) error {
-	if s.node.Token(callerOf(ctx).secret).GetRevoked() {
+	if c := callerOf(ctx); s.node.Token(c.secret).GetRevoked() || s.node.Bootstraps().Bars(c.GetName()) {
 		return errRevokedToken
 	}
 	return nil

@@ -15,7 +15,7 @@ import (
 // not enough that it was never seen to lag, since a busy replica is seldom seen.
 func partnersWithin10s(e *evidence, f *Finding) {
 	for c := range e.chases() {
-		if c.to-c.from > promised && !e.lostLedger[c.owner] && !e.lostLedger[c.observer] {
+		if c.to-e.hasKey(c.owner, c.from, c.to) > promised && !e.lostLedger[c.owner] && !e.lostLedger[c.observer] {
 			f.violate("nation %d could be heard again from %s, but replica %d of nation %d had not shown that it had caught up before %s",
 				c.owner, moment(c.from), c.replica, c.observer, moment(c.to))
 		}
@@ -63,7 +63,17 @@ func (e *evidence) overdue(owner, observer, replica int, known, now time.Duratio
 			known = max(known, out.to)
 		}
 	}
-	return e.apart[owner][observer].deadline(known, promised) < now
+	return e.apart[owner][observer].deadline(e.hasKey(owner, known, now), promised) < now
+}
+
+// hasKey returns from when, between two times, a nation has had the key that signs its logs.
+func (e *evidence) hasKey(nation int, from, to time.Duration) time.Duration {
+	for _, late := range e.LateKeys {
+		if late.Nation == nation && late.From <= min(to, from+promised) {
+			from = max(from, late.To)
+		}
+	}
+	return from
 }
 
 func (e *evidence) judgeSight(s *story, observer, replica int, at time.Duration, shown *record.Claim, f *Finding) {

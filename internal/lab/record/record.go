@@ -32,6 +32,7 @@ type Record struct {
 	Sightings    []Sighting
 	Pulses       []Pulse
 	Mishaps      []Mishap
+	LateKeys     []LateKey
 
 	// Read through the API from Run.Read on.
 	Orders   []Order // every order of every nation
@@ -43,6 +44,13 @@ type Record struct {
 	// Read last, so that they tell of all that the API did.
 	SatelliteLog []onboard.Entry
 	StationLog   []station.Entry
+}
+
+// A LateKey is the time from when a grant of a new key on all satellites first carried until its nation had that key.
+// Meanwhile nobody can tell the nation from a thief of its old key, so its logs aren't heard.
+type LateKey struct {
+	Nation   int
+	From, To time.Duration
 }
 
 // Run ties a record's two clocks together, and says which part of it counts.

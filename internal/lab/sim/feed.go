@@ -57,8 +57,9 @@ func (n *nation) follow(f feed) {
 		have = n.random.Uint64N(have) // a cursor from long ago
 		delete(n.fetched, f)
 	}
-	if !owner.down && n.links[owner.index][n.index].cut == 0 {
-		n.fetch(f, owner, chain.Log(f).Publish(owner.disk, n.charter, owner.key, have, 0))
+	mayBeOld := owner == n.restored && (owner.twin.Says().Awaits(n.index, 0) || owner.twin.Halted() != "" && len(owner.ownVoices()) > 0)
+	if !owner.down && n.links[owner.index][n.index].cut == 0 && !mayBeOld {
+		n.fetch(f, owner, chain.Log(f).Publish(owner.disk, n.charter, owner.key, have, 0, owner.ownVoices()...))
 	}
 	if !owner.down && n.links[owner.index][n.index] == (link{}) && n.position(f) >= last.end {
 		return
@@ -75,15 +76,23 @@ func (n *nation) follow(f feed) {
 
 func (n *nation) fetch(f feed, source *nation, chunk *msg.Chunk) {
 	check := func(err error) {
-		if err != nil && !errors.Is(err, chain.ErrGap) && n.whole(f.Nation) {
+		if err != nil && !errors.Is(err, chain.ErrGap) && !errors.Is(err, chain.ErrReplacedKey) && n.whole(f.Nation) {
 			n.fail("honest_is_believed", "nation %d refused a chunk of nation %d's %v log: %v", n.index, f.Nation, f.Kind, err)
 		}
 	}
 	n.send(source.index, n.index, n.whileUp(func() {
 		if f.Kind == msg.Log_CLAIMS {
-			_, refused, err := n.mirror.Accept(f.Nation, chunk)
+			_, refused, err := n.mirror.Accept(f.Nation, chunk, n.ledger.Mandates().Voices().Of(f.Nation)...)
+			if errors.Is(err, chain.ErrDisowned) && source.index == f.Nation {
+				n.mirror.Erase(f.Nation)
+			}
 			check(errors.Join(refused, err))
 			return
+		}
+		if source.index != f.Nation && !n.whole(f.Nation) {
+			if _, err := chain.Log(f).Check(n.disk, n.charter, chunk); errors.Is(err, chain.ErrForked) {
+				return // only its owner's word may erase a copy
+			}
 		}
 		hear := &ledger.Hear{Nation: int32(f.Nation), Chunk: chunk}
 		n.propose(&ledger.Command{Does: &ledger.Command_Hear{Hear: hear}}, func(r ledger.Result) { check(r.Err) })

@@ -1,9 +1,12 @@
 package sim
 
 import (
+	"crypto/ed25519"
+	"errors"
 	"slices"
 	"time"
 
+	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/lab/record"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
@@ -37,7 +40,7 @@ func (w *world) revoke(victim *nation, mandate uint32, satellites []int32) {
 		key := victim.key
 		if w.chance(0.7) {
 			key = w.newKey()
-			w.after(w.between(0, pick(w, 0, longestVote)), func() { victim.keys[string(public(key))] = key }) // it may be late
+			w.after(w.between(0, pick(w, 0, longestVote)), func() { victim.installKey(mandate+1, key) }) // it may be late
 		}
 		if w.chance(0.3) {
 			satellites = w.someSatellites()
@@ -105,9 +108,10 @@ func (n *nation) vote(motion *msg.Motion) {
 	if !n.down {
 		ballot, err := n.ledger.Ballot(motion)
 		must(err)
-		n.propose(&ledger.Command{Does: &ledger.Command_Vote{Vote: n.accord.Sign(n.key, ballot)}}, func(r ledger.Result) {
-			must(r.Err)
-			saved = true
+		n.propose(&ledger.Command{Does: &ledger.Command_Vote{Vote: escrow.SignVote(n.accord, ballot, n.key, n.ownVoices()...)}}, func(r ledger.Result) {
+			if saved = !errors.Is(r.Err, ledger.ErrNoVoice); saved {
+				must(r.Err)
+			}
 		})
 	}
 	n.after(time.Second, func() {
@@ -123,4 +127,26 @@ func motionOf(m *msg.Motion) record.Motion {
 		motion.Satellites = append(motion.Satellites, int(satellite))
 	}
 	return motion
+}
+
+// ownVoices returns the keys with which the nation endorses its logs and votes.
+func (n *nation) ownVoices() (held []ed25519.PrivateKey) {
+	for _, public := range n.twin.Mandates().Voices().Ever(n.index) {
+		if key := n.keys[string(public)]; key != nil {
+			held = append(held, key)
+		}
+	}
+	return held
+}
+
+func (n *nation) installKey(mandate uint32, key ed25519.PrivateKey) {
+	n.keys[string(public(key))] = key
+	for _, c := range n.record.Certificates {
+		m := c.Motion
+		if !m.Revokes && m.Nation == n.index && m.Mandate == mandate && len(m.Satellites)%len(n.satellites) == 0 {
+			n.record.LateKeys = append(n.record.LateKeys, record.LateKey{Nation: n.index, From: c.Seen, To: n.now})
+			n.tell("nation %d: has its new key only now", n.index)
+			return
+		}
+	}
 }

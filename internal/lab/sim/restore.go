@@ -86,13 +86,20 @@ func (n *nation) showHeads() {
 	if owner == nil || owner == n || owner.twin.Halted() != "" {
 		return
 	}
+	say := &ledger.Say{Nation: int32(n.index)}
 	for _, f := range []feed{{owner.index, msg.Log_AUTHORITY}, {owner.index, msg.Log_CLAIMS}} {
 		head := chain.Log(f).Head(n.copyOf(f))
+		if head != nil {
+			say.Heads = append(say.Heads, head)
+		}
 		n.send(n.index, owner.index, owner.whileUp(func() {
-			if chain.Log(f).Lost(owner.disk, n.charter, head) {
+			if chain.Log(f).Lost(owner.disk, n.charter, head, owner.twin.Mandates().Voices().Of(owner.index)...) {
 				owner.propose(&ledger.Command{Does: &ledger.Command_OwnHead{OwnHead: head}}, nil)
 			}
 		}), nil)
+	}
+	if owner.twin.Says().Awaits(n.index, 0) {
+		n.send(n.index, owner.index, owner.whileUp(func() { owner.propose(&ledger.Command{Does: &ledger.Command_Say{Say: say}}, nil) }), nil)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -28,7 +29,7 @@ func (tr trial) backUp() (restore func()) {
 	tr.must(errors.Join(err, backup.Close()))
 	return func() {
 		restart := tr.fault(tr.accord.Wipe(tr.ctx(), launch.AllReplicas(0)))
-		if said, err := exec.Command(launchtest.Binary(tr), "restore", backup.Name(), "--data", tr.dataDir(0, 0)).CombinedOutput(); err != nil {
+		if said, err := exec.Command(launchtest.Binary(tr), "restore", backup.Name(), "--data", tr.dataDir(0, 0), "--keep-token-file", tr.tokenFile(0)).CombinedOutput(); err != nil {
 			tr.Fatalf("%v: %s", err, said)
 		}
 		restart()
@@ -176,4 +177,49 @@ func TestARestoredNationDoesNotCallAnOrderThatRanExpired(t *testing.T) {
 		return
 	}
 	t.Fatal("every order was sealed at once")
+}
+
+func (tr trial) tokenFile(nation int) string {
+	return filepath.Join(filepath.Dir(tr.accord.NationKeyPath(nation)), fmt.Sprintf("nation-%d.token", nation))
+}
+
+func TestARestoreBringsNoRevokedBootstrapSecretBack(t *testing.T) {
+	tr := start(t, launch.Config{Size: charter.Size{Nations: 1, Replicas: 1}})
+	as := func(secret string) *client.Client {
+		desk, err := client.New(client.Config{Endpoints: tr.accord.APIs(0), Token: secret, NoRetry: true})
+		tr.must(err)
+		t.Cleanup(func() { desk.Close() })
+		return desk
+	}
+	tr.granted(0, during("secret", tr.hour(10), 1))
+	admin, err := tr.desks[0].CreateToken(tr.ctx(), "admin", client.Administer)
+	tr.must(err)
+	backup, err := os.Create(filepath.Join(tr.TempDir(), "backup"))
+	tr.must(err)
+	_, err = tr.desks[0].Backup(tr.ctx(), backup)
+	tr.must(errors.Join(err, backup.Close()))
+	_, err = as(admin.Secret).RevokeToken(tr.ctx(), "bootstrap")
+	tr.must(err)
+
+	restart := tr.fault(tr.accord.Wipe(tr.ctx(), launch.AllReplicas(0)))
+	said, err := exec.Command(launchtest.Binary(t), "restore", backup.Name(), "--data", tr.dataDir(0, 0)).CombinedOutput()
+	tr.must(err)
+	restart()
+	thief := as(tr.accord.Token(0))
+	tr.await(func(ctx context.Context) error {
+		order, err := thief.Order(ctx, "secret")
+		if err == nil {
+			t.Fatalf("a secret whose revocation was answered got %+v", order)
+		}
+		return unless(client.CodeOf(err) == client.CodeUnauthorized, nil, "it got %v", err)
+	})
+
+	secret := regexp.MustCompile(`restored-\S+`).Find(said)
+	restart = tr.kill(launch.AllReplicas(0))
+	tr.must(os.WriteFile(tr.tokenFile(0), secret, 0o600))
+	restart()
+	operator := as(string(secret))
+	tr.await(func(ctx context.Context) error { _, err := operator.Order(ctx, "secret"); return err })
+	_, err = operator.CreateToken(tr.ctx(), "next", client.Administer)
+	tr.must(err)
 }

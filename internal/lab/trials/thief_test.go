@@ -1,0 +1,99 @@
+package trials
+
+import (
+	"context"
+	"path/filepath"
+	"testing"
+
+	"google.golang.org/grpc"
+
+	"accord.example/boreal/client"
+	"accord.example/boreal/internal/chain"
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/knownbug"
+	"accord.example/boreal/internal/lab/launch"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/wire"
+)
+
+// replaceKey has nations 0 and 1 give nation 2 a new key.
+func (tr trial) replaceKey() {
+	public, private := charter.NewKey()
+	tr.must(charter.SaveKey(filepath.Join(tr.accord.MandateKeysDir(2), "next.key"), private))
+	motion, err := tr.desks[0].Propose(tr.ctx(), client.Proposal{Kind: client.Grant, Nation: 2, Key: public})
+	tr.must(err)
+	tr.second(1, motion)
+	for nation := range 2 {
+		tr.awaitMandate(nation)
+	}
+}
+
+func (tr trial) awaitMandate(believer int) {
+	tr.await(func(ctx context.Context) error {
+		mandates, err := tr.desks[believer].Mandates(ctx)
+		return unless(len(mandates) == 3 && mandates[2].Mandate == 2, err, "nation %d has the mandates %+v", believer, mandates)
+	})
+}
+
+func TestANewKeyEndsWhatAThiefOfTheCharterKeyBegan(t *testing.T) {
+	long(t)
+	const victim, falseOrder = 2, 1000
+	tr := start(t, launch.Config{})
+	tr.awaitPartners()
+	far := tr.hour(60)
+	had := tr.held(0, 0, far)
+	before := tr.granted(victim, during("before", tr.hour(20), 1))
+
+	thief := tr.impersonate(victim, false)
+	for range 100 {
+		thief.publish(msg.Encode(new(msg.Notice)))
+	}
+	thief.change(func() {
+		claim := &msg.Claim{Order: falseOrder, Start: far.Unix(), DurationS: 1, State: msg.State_ACCEPTED}
+		chain.Log{Nation: victim, Kind: msg.Log_CLAIMS}.AppendClaims(thief.logs, []*msg.Claim{claim})
+	})
+	tr.awaitClaim(0, victim, falseOrder, client.Accepted)
+	tr.awaitStatus(0, "the thief's notices", func(s client.Status) bool { return s.Partners[1].Feeds.Authority > 100 })
+	tr.replaceKey()
+	tr.awaitStatus(0, "that the thief isn't heard", func(s client.Status) bool { return s.Partners[1].Link == "none" })
+
+	thief.leave()
+	tr.awaitMandate(victim)
+	tr.awaitStatus(victim, "the partners' proof of a fork", func(s client.Status) bool { return s.Ready && s.Halted != "" })
+	tr.await(func(ctx context.Context) error {
+		_, err := tr.desks[victim].Overrule(ctx, "the key was stolen")
+		return err
+	})
+	tr.awaitStatus(victim, "that it has the key", func(s client.Status) bool { return s.Ready && s.KeyMissingOn == 0 })
+	gift := client.Gift{ID: "afresh", Receiver: 0, Hour: far, EnergyJ: 100}
+	tr.give(victim, gift)
+	tr.awaitHeld(0, 0, far, plus(had, 1, gift))
+	tr.awaitClaim(0, victim, before.Serial, client.Expired)
+	for replica := range 3 {
+		tr.await(func(ctx context.Context) error {
+			_, err := tr.replica(0, replica).Claim(ctx, victim, falseOrder)
+			return unless(client.CodeOf(err) == client.CodeNotFound, nil, "replica %d says of the thief's order: %v", replica, err)
+		})
+	}
+
+	motion, err := tr.desks[0].Propose(tr.ctx(), client.Proposal{Kind: client.Revoke, Nation: 1})
+	tr.must(err)
+	tr.second(victim, motion)
+}
+
+// Whoever has copied a replica's machine has that replica's key too.
+func TestANewMandateShutsOutAStolenReplicaKey(t *testing.T) {
+	long(t)
+	if knownbug.Open(t, 59, `the stolen key is still taken for a sibling`) {
+		return
+	}
+	tr := start(t, launch.Config{})
+	tr.replaceKey()
+	tr.awaitMandate(2)
+	conn, err := tr.endpoint(2, 0).Dial(launch.Replica(2, 1).Identity())
+	tr.must(err)
+	defer conn.Close()
+	if _, err := wire.NewSiblingClient(conn).Serving(tr.ctx(), new(wire.ServingRequest), grpc.WaitForReady(true)); err == nil {
+		t.Error("the stolen key is still taken for a sibling")
+	}
+}

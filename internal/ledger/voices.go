@@ -1,0 +1,35 @@
+package ledger
+
+import (
+	"crypto/ed25519"
+	"slices"
+
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/msg"
+)
+
+// ErrNoVoice means that the nation's own vote lacks the key that has replaced its charter key.
+var ErrNoVoice = invalid("motion", "a vote needs the key of the nation's newest mandate: put it in the --mandate-keys folder of every replica")
+
+// voiced reports whether a checked vote bears the key that speaks for its voter now.
+func (l *Ledger) voiced(vote *msg.Vote) bool {
+	return msg.Endorsed(vote.Endorsements, l.mandates.Voices().Of(int(vote.Voter)))
+}
+
+// withoutDisowned returns votes that can make a certificate together.
+func withoutDisowned(votes []*msg.Vote) []*msg.Vote {
+	return slices.DeleteFunc(slices.Clone(votes), func(vote *msg.Vote) bool {
+		return slices.ContainsFunc(votes, func(other *msg.Vote) bool { return escrow.Disowns(other, vote) })
+	})
+}
+
+// changeVoices follows a ruling, before which the voices were those given.
+func (l *Ledger) changeVoices(before *escrow.Voices) {
+	now := l.mandates.Voices()
+	if now != before {
+		l.lapseVotes()
+	}
+	if !slices.EqualFunc(now.Of(l.self), before.Of(l.self), func(a, b ed25519.PublicKey) bool { return a.Equal(b) }) {
+		l.totals.SaysHad, l.totals.SaysOverruled = nil, false
+	}
+}

@@ -1,0 +1,39 @@
+# Bug 59: a stolen charter key could vote, fork and halt its nation for ever
+
+## How it showed
+Long after its mandate had been revoked and replaced, a head that the charter key signed halted the nation. Reading showed that the key could also vote, and fork the nation's logs at any partner.
+
+## Cause
+A grant replaced the key for commands and deeds, but logs and votes were only ever checked against the charter.
+
+## Fix
+A grant on all satellites makes its key the nation's *voice* (`escrow/voices.go`). Heads and votes still bear the charter key, so one who hasn't heard of the grant can check them. They bear the voice too.
+- **Logs.** Whoever knows of the grant refuses a head without the voice, and blames nobody. A copy that only the old key signed, and that the voice contradicts, is erased and fetched again. So a fork ends too. Only the owner's own stream causes that.
+  Certificates also travel outside the logs, so two nations with new keys don't refuse each other for ever.
+- **Halts.** A head without the voice proves no loss. That alone let a ledger that was rolled back to before the grant go on granting, which the simulator found (seed 590256).
+  So each replica of each partner has one *say* after a change of voice, before it is sent anything (`ledger/says.go`). What it holds then can halt the nation. One overruling after the grant ends that for good.
+- **Votes.** A ledger drops the open votes that lack the voice. Certificates could not be judged so: those who knew of the grant would refuse one that others had taken, and disagree for good.
+  Instead each vote names the voices that its voter knows of, and no vote makes a majority with one that names a voice which it lacks. That needs nothing but the certificate.
+- A grant that names no key keeps the present one. It used to bring back the charter's.
+
+## Still open
+- **A vote under the old key can be added to a certificate that has carried,** and lower its cut by one voter, as a lying voter's can. Orders on the deeds that fall then expire.
+  Leaving such votes out would let a cut rise again as more votes came, so that it depended on their order. The thief can also complete a motion whose other votes were all cast before the voters knew of the grant.
+  That looks just like a true certificate that comes late.
+- **An accomplice that has not called since the grant can use its say** to halt the nation once. It looks just like a partner that was cut off with proof of a loss.
+- **A replica's or a station's key can't be revoked.** They are the charter's, and to replace them is to amend it. We did not attempt that.
+
+## Tests
+`TestTheKeyOfAMandateThatHasEndedHaltsNobody`, the tests in `ledger/voices_test.go`, and on real processes `TestANewKeyEndsWhatAThiefOfTheCharterKeyBegan`.
+`TestAReplacedKeyLowersNoCut` and `TestANewMandateShutsOutAStolenReplicaKey` are expected to fail.
+
+## Cost
+Nothing changes until a nation has a new key. Then:
+- Each of its heads and votes has 102 more bytes and one more signature for each later key, up to four. Each other nation's vote has about 38 more bytes.
+- A replica that lacks the new key isn't heard by partners and can't vote. So the check `partners_within_10s` now counts from when a late key came (seed 590814). In an Accord of one or two, a grant to a key that is lost can't be mended, since that needs the nation's own vote.
+- The nation must cast its open votes again.
+- A relay's copy from before the grant is refused, unless a later head comes in the same chunk. A partner that lacks those entries then waits for the owner.
+- A log that is read again raises an incident for the deeds and timetables that it repeats. What the thief had published of those stays. The mirror keeps only what the log still reaches.
+- Each say is one command. A fork that a partner has taken halts the nation until it is overruled, even if it shows only after the grant.
+
+Votes and heads have new fields, and an older program would refuse such a vote, so the wire version rises.
