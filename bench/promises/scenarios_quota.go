@@ -110,6 +110,19 @@ func secondRestart(r *Play) {
 	revive()
 }
 
+func cleanRestart(r *Play) {
+	r.load(0, 36, spread(50))
+	r.until(5)
+	first := replica(0, r.random.IntN(replicas))
+	revive := r.strike(hit("kill", first))
+	for i := 1; i < replicas; i++ {
+		r.until(float64(8 * i))
+		r.strike(hit("stop", sibling(first, i)))()
+	}
+	r.until(33)
+	revive()
+}
+
 // oldBackup restores nation 0 from a backup as docs/deploy.md says, and later puts its newer disks back as the runbook says.
 // The disks of nation 1 all roll back while it is cut off, after it has given quota to nation 2.
 func oldBackup(r *Play) {
@@ -135,7 +148,7 @@ func oldBackup(r *Play) {
 		r.until(14)
 		swap(0, c.Sent, func(p Proc) {
 			if check(os.Rename(r.disk(p), r.disk(p)+".newer")); p.Index == 0 {
-				r.boreal("restore", r.path("backup"), "--data", r.disk(p))
+				r.boreal("restore", r.path("backup"), "--data", r.disk(p), "--keep-token-file", r.path("token-0"))
 				r.note(Fault{Do: "restored", Nations: []int{0}, From: r.now(), To: r.now()})
 			}
 		})

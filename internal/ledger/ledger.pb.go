@@ -71,7 +71,7 @@ func (x Request_Acknowledge) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Request_Acknowledge.Descriptor instead.
 func (Request_Acknowledge) EnumDescriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{3, 0}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{4, 0}
 }
 
 type Event_Kind int32
@@ -123,7 +123,7 @@ func (x Event_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Kind.Descriptor instead.
 func (Event_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{9, 0}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type Token_Role int32
@@ -172,7 +172,7 @@ func (x Token_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Token_Role.Descriptor instead.
 func (Token_Role) EnumDescriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{23, 0}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{24, 0}
 }
 
 // A Batch is one entry of the Raft log.
@@ -284,6 +284,7 @@ type Command struct {
 	//	*Command_Certificate
 	//	*Command_PartnerVote
 	//	*Command_SetTime
+	//	*Command_Say
 	//	*Command_Resight
 	//	*Command_Witness
 	//	*Command_Fetched
@@ -489,6 +490,15 @@ func (x *Command) GetSetTime() *SetTime {
 	return nil
 }
 
+func (x *Command) GetSay() *Say {
+	if x != nil {
+		if x, ok := x.Does.(*Command_Say); ok {
+			return x.Say
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetResight() *Resight {
 	if x != nil {
 		if x, ok := x.Does.(*Command_Resight); ok {
@@ -591,6 +601,10 @@ type Command_SetTime struct {
 	SetTime *SetTime `protobuf:"bytes,40,opt,name=set_time,json=setTime,proto3,oneof"`
 }
 
+type Command_Say struct {
+	Say *Say `protobuf:"bytes,59,opt,name=say,proto3,oneof"`
+}
+
 type Command_Resight struct {
 	Resight *Resight `protobuf:"bytes,20,opt,name=resight,proto3,oneof"`
 }
@@ -637,11 +651,74 @@ func (*Command_PartnerVote) isCommand_Does() {}
 
 func (*Command_SetTime) isCommand_Does() {}
 
+func (*Command_Say) isCommand_Does() {}
+
 func (*Command_Resight) isCommand_Does() {}
 
 func (*Command_Witness) isCommand_Does() {}
 
 func (*Command_Fetched) isCommand_Does() {}
+
+// A Say is the heads of the nation's logs that a partner's replica held when it first called after a change of voice.
+type Say struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nation        int32                  `protobuf:"varint,1,opt,name=nation,proto3" json:"nation,omitempty"`
+	Replica       int32                  `protobuf:"varint,2,opt,name=replica,proto3" json:"replica,omitempty"`
+	Heads         []*msg.Signed          `protobuf:"bytes,3,rep,name=heads,proto3" json:"heads,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Say) Reset() {
+	*x = Say{}
+	mi := &file_internal_ledger_ledger_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Say) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Say) ProtoMessage() {}
+
+func (x *Say) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_ledger_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Say.ProtoReflect.Descriptor instead.
+func (*Say) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Say) GetNation() int32 {
+	if x != nil {
+		return x.Nation
+	}
+	return 0
+}
+
+func (x *Say) GetReplica() int32 {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
+func (x *Say) GetHeads() []*msg.Signed {
+	if x != nil {
+		return x.Heads
+	}
+	return nil
+}
 
 // SetTime is an administrator's setting of the time, and the only way to set it back.
 type SetTime struct {
@@ -655,7 +732,7 @@ type SetTime struct {
 
 func (x *SetTime) Reset() {
 	*x = SetTime{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[2]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +744,7 @@ func (x *SetTime) String() string {
 func (*SetTime) ProtoMessage() {}
 
 func (x *SetTime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[2]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +757,7 @@ func (x *SetTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTime.ProtoReflect.Descriptor instead.
 func (*SetTime) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{2}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SetTime) GetTo() int64 {
@@ -724,7 +801,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[3]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +813,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[3]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +826,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{3}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Request) GetId() string {
@@ -852,7 +929,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[4]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +941,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[4]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +954,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{4}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Submit) GetRequest() *Request {
@@ -940,7 +1017,7 @@ type Resight struct {
 
 func (x *Resight) Reset() {
 	*x = Resight{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[5]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1029,7 @@ func (x *Resight) String() string {
 func (*Resight) ProtoMessage() {}
 
 func (x *Resight) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[5]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1042,7 @@ func (x *Resight) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resight.ProtoReflect.Descriptor instead.
 func (*Resight) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{5}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Resight) GetSerial() uint64 {
@@ -993,7 +1070,7 @@ type Sighting struct {
 
 func (x *Sighting) Reset() {
 	*x = Sighting{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[6]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1082,7 @@ func (x *Sighting) String() string {
 func (*Sighting) ProtoMessage() {}
 
 func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[6]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1095,7 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
 func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{6}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Sighting) GetSatellite() int32 {
@@ -1071,7 +1148,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[7]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1160,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[7]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1173,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{7}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Order) GetSerial() uint64 {
@@ -1242,7 +1319,7 @@ type Advice struct {
 
 func (x *Advice) Reset() {
 	*x = Advice{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[8]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1331,7 @@ func (x *Advice) String() string {
 func (*Advice) ProtoMessage() {}
 
 func (x *Advice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[8]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1344,7 @@ func (x *Advice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advice.ProtoReflect.Descriptor instead.
 func (*Advice) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{8}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Advice) GetCouldStart() int64 {
@@ -1302,7 +1379,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[9]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1314,7 +1391,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[9]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1327,7 +1404,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{9}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Event) GetKind() Event_Kind {
@@ -1389,7 +1466,7 @@ type Pass struct {
 
 func (x *Pass) Reset() {
 	*x = Pass{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[10]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1401,7 +1478,7 @@ func (x *Pass) String() string {
 func (*Pass) ProtoMessage() {}
 
 func (x *Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[10]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1414,7 +1491,7 @@ func (x *Pass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pass.ProtoReflect.Descriptor instead.
 func (*Pass) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{10}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Pass) GetStation() int32 {
@@ -1448,7 +1525,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[11]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1537,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[11]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1550,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{11}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Tick) GetNoticeS() int64 {
@@ -1531,7 +1608,7 @@ type Sealing struct {
 
 func (x *Sealing) Reset() {
 	*x = Sealing{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[12]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1620,7 @@ func (x *Sealing) String() string {
 func (*Sealing) ProtoMessage() {}
 
 func (x *Sealing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[12]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1633,7 @@ func (x *Sealing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sealing.ProtoReflect.Descriptor instead.
 func (*Sealing) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{12}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Sealing) GetStation() int32 {
@@ -1598,7 +1675,7 @@ type Downlink struct {
 
 func (x *Downlink) Reset() {
 	*x = Downlink{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[13]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1610,7 +1687,7 @@ func (x *Downlink) String() string {
 func (*Downlink) ProtoMessage() {}
 
 func (x *Downlink) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[13]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1623,7 +1700,7 @@ func (x *Downlink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Downlink.ProtoReflect.Descriptor instead.
 func (*Downlink) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{13}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Downlink) GetReport() *msg.Report {
@@ -1657,7 +1734,7 @@ type Hear struct {
 
 func (x *Hear) Reset() {
 	*x = Hear{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[14]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +1746,7 @@ func (x *Hear) String() string {
 func (*Hear) ProtoMessage() {}
 
 func (x *Hear) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[14]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +1759,7 @@ func (x *Hear) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hear.ProtoReflect.Descriptor instead.
 func (*Hear) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{14}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Hear) GetNation() int32 {
@@ -1735,7 +1812,7 @@ type Give struct {
 
 func (x *Give) Reset() {
 	*x = Give{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[15]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1747,7 +1824,7 @@ func (x *Give) String() string {
 func (*Give) ProtoMessage() {}
 
 func (x *Give) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[15]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1760,7 +1837,7 @@ func (x *Give) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Give.ProtoReflect.Descriptor instead.
 func (*Give) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{15}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Give) GetId() string {
@@ -1853,7 +1930,7 @@ type FloorCount struct {
 
 func (x *FloorCount) Reset() {
 	*x = FloorCount{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[16]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1865,7 +1942,7 @@ func (x *FloorCount) String() string {
 func (*FloorCount) ProtoMessage() {}
 
 func (x *FloorCount) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[16]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1878,7 +1955,7 @@ func (x *FloorCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FloorCount.ProtoReflect.Descriptor instead.
 func (*FloorCount) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{16}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FloorCount) GetCountedAt() int64 {
@@ -1913,7 +1990,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[17]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1925,7 +2002,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[17]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1938,7 +2015,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{17}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Publish) GetSignatures() []*Signature {
@@ -1966,7 +2043,7 @@ type Signature struct {
 
 func (x *Signature) Reset() {
 	*x = Signature{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[18]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1978,7 +2055,7 @@ func (x *Signature) String() string {
 func (*Signature) ProtoMessage() {}
 
 func (x *Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[18]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1991,7 +2068,7 @@ func (x *Signature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signature.ProtoReflect.Descriptor instead.
 func (*Signature) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{18}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Signature) GetDeed() uint64 {
@@ -2028,7 +2105,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[19]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2040,7 +2117,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[19]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2053,7 +2130,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{19}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Witness) GetGiver() int32 {
@@ -2099,7 +2176,7 @@ type Pleaded struct {
 
 func (x *Pleaded) Reset() {
 	*x = Pleaded{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[20]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2111,7 +2188,7 @@ func (x *Pleaded) String() string {
 func (*Pleaded) ProtoMessage() {}
 
 func (x *Pleaded) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[20]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2124,7 +2201,7 @@ func (x *Pleaded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pleaded.ProtoReflect.Descriptor instead.
 func (*Pleaded) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{20}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Pleaded) GetSatellite() int32 {
@@ -2180,7 +2257,7 @@ type Fetched struct {
 
 func (x *Fetched) Reset() {
 	*x = Fetched{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[21]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2192,7 +2269,7 @@ func (x *Fetched) String() string {
 func (*Fetched) ProtoMessage() {}
 
 func (x *Fetched) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[21]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2205,7 +2282,7 @@ func (x *Fetched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetched.ProtoReflect.Descriptor instead.
 func (*Fetched) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{21}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Fetched) GetDeeds() []*msg.Signed {
@@ -2237,7 +2314,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[22]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2249,7 +2326,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[22]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2262,7 +2339,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{22}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Policy) GetReservePercent() int64 {
@@ -2306,7 +2383,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[23]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2318,7 +2395,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[23]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2331,7 +2408,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{23}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Token) GetName() string {
@@ -2384,7 +2461,7 @@ type Act struct {
 
 func (x *Act) Reset() {
 	*x = Act{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[24]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2396,7 +2473,7 @@ func (x *Act) String() string {
 func (*Act) ProtoMessage() {}
 
 func (x *Act) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[24]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2409,7 +2486,7 @@ func (x *Act) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Act.ProtoReflect.Descriptor instead.
 func (*Act) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{24}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Act) GetNumber() uint64 {
@@ -2486,13 +2563,17 @@ type Totals struct {
 	LeaptS         int64                  `protobuf:"varint,51,opt,name=leapt_s,json=leaptS,proto3" json:"leapt_s,omitempty"`                         // how much of now is leaps that may yet be undone
 	LeaptAt        int64                  `protobuf:"varint,52,opt,name=leapt_at,json=leaptAt,proto3" json:"leapt_at,omitempty"`                      // the last of them
 	KeptFromHour   int64                  `protobuf:"varint,53,opt,name=kept_from_hour,json=keptFromHour,proto3" json:"kept_from_hour,omitempty"`     // deeds for earlier hours are forgotten
+	SaysHad        []uint32               `protobuf:"varint,77,rep,packed,name=says_had,json=saysHad,proto3" json:"says_had,omitempty"`               // see Says
+	SaysOverruled  bool                   `protobuf:"varint,78,opt,name=says_overruled,json=saysOverruled,proto3" json:"says_overruled,omitempty"`
+	BootstrapMark  string                 `protobuf:"bytes,75,opt,name=bootstrap_mark,json=bootstrapMark,proto3" json:"bootstrap_mark,omitempty"` // see Bootstraps
+	BootstrapKept  string                 `protobuf:"bytes,76,opt,name=bootstrap_kept,json=bootstrapKept,proto3" json:"bootstrap_kept,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[25]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2504,7 +2585,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[25]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2517,7 +2598,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{25}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Totals) GetVersion() uint32 {
@@ -2723,6 +2804,34 @@ func (x *Totals) GetKeptFromHour() int64 {
 	return 0
 }
 
+func (x *Totals) GetSaysHad() []uint32 {
+	if x != nil {
+		return x.SaysHad
+	}
+	return nil
+}
+
+func (x *Totals) GetSaysOverruled() bool {
+	if x != nil {
+		return x.SaysOverruled
+	}
+	return false
+}
+
+func (x *Totals) GetBootstrapMark() string {
+	if x != nil {
+		return x.BootstrapMark
+	}
+	return ""
+}
+
+func (x *Totals) GetBootstrapKept() string {
+	if x != nil {
+		return x.BootstrapKept
+	}
+	return ""
+}
+
 // LaneState is what the ledger knows of one satellite, apart from its orders.
 type LaneState struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -2743,7 +2852,7 @@ type LaneState struct {
 
 func (x *LaneState) Reset() {
 	*x = LaneState{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[26]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2755,7 +2864,7 @@ func (x *LaneState) String() string {
 func (*LaneState) ProtoMessage() {}
 
 func (x *LaneState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[26]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2768,7 +2877,7 @@ func (x *LaneState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneState.ProtoReflect.Descriptor instead.
 func (*LaneState) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{26}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LaneState) GetLastNumber() uint64 {
@@ -2852,7 +2961,7 @@ type Gift struct {
 
 func (x *Gift) Reset() {
 	*x = Gift{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[27]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2864,7 +2973,7 @@ func (x *Gift) String() string {
 func (*Gift) ProtoMessage() {}
 
 func (x *Gift) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[27]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2877,7 +2986,7 @@ func (x *Gift) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gift.ProtoReflect.Descriptor instead.
 func (*Gift) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{27}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Gift) GetGive() *Give {
@@ -2905,7 +3014,7 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\adoubt_s\x18\x03 \x01(\x03R\x06doubtS\x12\x17\n" +
 	"\adelay_s\x18\x04 \x01(\x03R\x06delayS\x12\x10\n" +
 	"\x03era\x18( \x01(\x04R\x03era\x12!\n" +
-	"\fcounted_from\x18) \x01(\x03R\vcountedFrom\"\xc6\a\n" +
+	"\fcounted_from\x18) \x01(\x03R\vcountedFrom\"\xee\a\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12/\n" +
 	"\x06submit\x18\x02 \x01(\v2\x15.boreal.ledger.SubmitH\x00R\x06submit\x12\x18\n" +
@@ -2925,11 +3034,16 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\boverrule\x18\x0f \x01(\tH\x00R\boverrule\x127\n" +
 	"\vcertificate\x18\x10 \x01(\v2\x13.boreal.CertificateH\x00R\vcertificate\x123\n" +
 	"\fpartner_vote\x186 \x01(\v2\x0e.boreal.SignedH\x00R\vpartnerVote\x123\n" +
-	"\bset_time\x18( \x01(\v2\x16.boreal.ledger.SetTimeH\x00R\asetTime\x122\n" +
+	"\bset_time\x18( \x01(\v2\x16.boreal.ledger.SetTimeH\x00R\asetTime\x12&\n" +
+	"\x03say\x18; \x01(\v2\x12.boreal.ledger.SayH\x00R\x03say\x122\n" +
 	"\aresight\x18\x14 \x01(\v2\x16.boreal.ledger.ResightH\x00R\aresight\x122\n" +
 	"\awitness\x18, \x01(\v2\x16.boreal.ledger.WitnessH\x00R\awitness\x122\n" +
 	"\afetched\x18- \x01(\v2\x16.boreal.ledger.FetchedH\x00R\afetchedB\x06\n" +
-	"\x04does\"=\n" +
+	"\x04does\"]\n" +
+	"\x03Say\x12\x16\n" +
+	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x18\n" +
+	"\areplica\x18\x02 \x01(\x05R\areplica\x12$\n" +
+	"\x05heads\x18\x03 \x03(\v2\x0e.boreal.SignedR\x05heads\"=\n" +
 	"\aSetTime\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x10\n" +
@@ -3104,7 +3218,7 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\x04kind\x18\x04 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04what\x18\x05 \x01(\tR\x04what\x12\x1f\n" +
 	"\vafter_order\x18\x06 \x01(\x04R\n" +
-	"afterOrder\"\xc9\x06\n" +
+	"afterOrder\"\xd9\a\n" +
 	"\x06Totals\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acharter\x18\x02 \x01(\fR\acharter\x12\x16\n" +
@@ -3138,7 +3252,11 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\x03era\x182 \x01(\x04R\x03era\x12\x17\n" +
 	"\aleapt_s\x183 \x01(\x03R\x06leaptS\x12\x19\n" +
 	"\bleapt_at\x184 \x01(\x03R\aleaptAt\x12$\n" +
-	"\x0ekept_from_hour\x185 \x01(\x03R\fkeptFromHour\"\xdc\x02\n" +
+	"\x0ekept_from_hour\x185 \x01(\x03R\fkeptFromHour\x12\x19\n" +
+	"\bsays_had\x18M \x03(\rR\asaysHad\x12%\n" +
+	"\x0esays_overruled\x18N \x01(\bR\rsaysOverruled\x12%\n" +
+	"\x0ebootstrap_mark\x18K \x01(\tR\rbootstrapMark\x12%\n" +
+	"\x0ebootstrap_kept\x18L \x01(\tR\rbootstrapKept\"\xdc\x02\n" +
 	"\tLaneState\x12\x1f\n" +
 	"\vlast_number\x18\x01 \x01(\x04R\n" +
 	"lastNumber\x12\x12\n" +
@@ -3172,102 +3290,105 @@ func file_internal_ledger_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ledger_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_ledger_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_internal_ledger_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_ledger_ledger_proto_goTypes = []any{
 	(Request_Acknowledge)(0), // 0: boreal.ledger.Request.Acknowledge
 	(Event_Kind)(0),          // 1: boreal.ledger.Event.Kind
 	(Token_Role)(0),          // 2: boreal.ledger.Token.Role
 	(*Batch)(nil),            // 3: boreal.ledger.Batch
 	(*Command)(nil),          // 4: boreal.ledger.Command
-	(*SetTime)(nil),          // 5: boreal.ledger.SetTime
-	(*Request)(nil),          // 6: boreal.ledger.Request
-	(*Submit)(nil),           // 7: boreal.ledger.Submit
-	(*Resight)(nil),          // 8: boreal.ledger.Resight
-	(*Sighting)(nil),         // 9: boreal.ledger.Sighting
-	(*Order)(nil),            // 10: boreal.ledger.Order
-	(*Advice)(nil),           // 11: boreal.ledger.Advice
-	(*Event)(nil),            // 12: boreal.ledger.Event
-	(*Pass)(nil),             // 13: boreal.ledger.Pass
-	(*Tick)(nil),             // 14: boreal.ledger.Tick
-	(*Sealing)(nil),          // 15: boreal.ledger.Sealing
-	(*Downlink)(nil),         // 16: boreal.ledger.Downlink
-	(*Hear)(nil),             // 17: boreal.ledger.Hear
-	(*Give)(nil),             // 18: boreal.ledger.Give
-	(*FloorCount)(nil),       // 19: boreal.ledger.FloorCount
-	(*Publish)(nil),          // 20: boreal.ledger.Publish
-	(*Signature)(nil),        // 21: boreal.ledger.Signature
-	(*Witness)(nil),          // 22: boreal.ledger.Witness
-	(*Pleaded)(nil),          // 23: boreal.ledger.Pleaded
-	(*Fetched)(nil),          // 24: boreal.ledger.Fetched
-	(*Policy)(nil),           // 25: boreal.ledger.Policy
-	(*Token)(nil),            // 26: boreal.ledger.Token
-	(*Act)(nil),              // 27: boreal.ledger.Act
-	(*Totals)(nil),           // 28: boreal.ledger.Totals
-	(*LaneState)(nil),        // 29: boreal.ledger.LaneState
-	(*Gift)(nil),             // 30: boreal.ledger.Gift
-	(*msg.Timetable)(nil),    // 31: boreal.Timetable
-	(*msg.Signed)(nil),       // 32: boreal.Signed
-	(*msg.Certificate)(nil),  // 33: boreal.Certificate
-	(*msg.Point)(nil),        // 34: boreal.Point
-	(msg.State)(0),           // 35: boreal.State
-	(msg.Reason)(0),          // 36: boreal.Reason
-	(*msg.Stretch)(nil),      // 37: boreal.Stretch
-	(*msg.Report)(nil),       // 38: boreal.Report
-	(*msg.Chunk)(nil),        // 39: boreal.Chunk
-	(*msg.Span)(nil),         // 40: boreal.Span
+	(*Say)(nil),              // 5: boreal.ledger.Say
+	(*SetTime)(nil),          // 6: boreal.ledger.SetTime
+	(*Request)(nil),          // 7: boreal.ledger.Request
+	(*Submit)(nil),           // 8: boreal.ledger.Submit
+	(*Resight)(nil),          // 9: boreal.ledger.Resight
+	(*Sighting)(nil),         // 10: boreal.ledger.Sighting
+	(*Order)(nil),            // 11: boreal.ledger.Order
+	(*Advice)(nil),           // 12: boreal.ledger.Advice
+	(*Event)(nil),            // 13: boreal.ledger.Event
+	(*Pass)(nil),             // 14: boreal.ledger.Pass
+	(*Tick)(nil),             // 15: boreal.ledger.Tick
+	(*Sealing)(nil),          // 16: boreal.ledger.Sealing
+	(*Downlink)(nil),         // 17: boreal.ledger.Downlink
+	(*Hear)(nil),             // 18: boreal.ledger.Hear
+	(*Give)(nil),             // 19: boreal.ledger.Give
+	(*FloorCount)(nil),       // 20: boreal.ledger.FloorCount
+	(*Publish)(nil),          // 21: boreal.ledger.Publish
+	(*Signature)(nil),        // 22: boreal.ledger.Signature
+	(*Witness)(nil),          // 23: boreal.ledger.Witness
+	(*Pleaded)(nil),          // 24: boreal.ledger.Pleaded
+	(*Fetched)(nil),          // 25: boreal.ledger.Fetched
+	(*Policy)(nil),           // 26: boreal.ledger.Policy
+	(*Token)(nil),            // 27: boreal.ledger.Token
+	(*Act)(nil),              // 28: boreal.ledger.Act
+	(*Totals)(nil),           // 29: boreal.ledger.Totals
+	(*LaneState)(nil),        // 30: boreal.ledger.LaneState
+	(*Gift)(nil),             // 31: boreal.ledger.Gift
+	(*msg.Timetable)(nil),    // 32: boreal.Timetable
+	(*msg.Signed)(nil),       // 33: boreal.Signed
+	(*msg.Certificate)(nil),  // 34: boreal.Certificate
+	(*msg.Point)(nil),        // 35: boreal.Point
+	(msg.State)(0),           // 36: boreal.State
+	(msg.Reason)(0),          // 37: boreal.Reason
+	(*msg.Stretch)(nil),      // 38: boreal.Stretch
+	(*msg.Report)(nil),       // 39: boreal.Report
+	(*msg.Chunk)(nil),        // 40: boreal.Chunk
+	(*msg.Span)(nil),         // 41: boreal.Span
 }
 var file_internal_ledger_ledger_proto_depIdxs = []int32{
 	4,  // 0: boreal.ledger.Batch.commands:type_name -> boreal.ledger.Command
-	7,  // 1: boreal.ledger.Command.submit:type_name -> boreal.ledger.Submit
-	14, // 2: boreal.ledger.Command.tick:type_name -> boreal.ledger.Tick
-	16, // 3: boreal.ledger.Command.downlink:type_name -> boreal.ledger.Downlink
-	31, // 4: boreal.ledger.Command.timetable:type_name -> boreal.Timetable
-	17, // 5: boreal.ledger.Command.hear:type_name -> boreal.ledger.Hear
-	18, // 6: boreal.ledger.Command.give:type_name -> boreal.ledger.Give
-	20, // 7: boreal.ledger.Command.publish:type_name -> boreal.ledger.Publish
-	32, // 8: boreal.ledger.Command.vote:type_name -> boreal.Signed
-	32, // 9: boreal.ledger.Command.own_head:type_name -> boreal.Signed
-	25, // 10: boreal.ledger.Command.policy:type_name -> boreal.ledger.Policy
-	26, // 11: boreal.ledger.Command.add_token:type_name -> boreal.ledger.Token
-	33, // 12: boreal.ledger.Command.certificate:type_name -> boreal.Certificate
-	32, // 13: boreal.ledger.Command.partner_vote:type_name -> boreal.Signed
-	5,  // 14: boreal.ledger.Command.set_time:type_name -> boreal.ledger.SetTime
-	8,  // 15: boreal.ledger.Command.resight:type_name -> boreal.ledger.Resight
-	22, // 16: boreal.ledger.Command.witness:type_name -> boreal.ledger.Witness
-	24, // 17: boreal.ledger.Command.fetched:type_name -> boreal.ledger.Fetched
-	34, // 18: boreal.ledger.Request.target:type_name -> boreal.Point
-	0,  // 19: boreal.ledger.Request.acknowledge:type_name -> boreal.ledger.Request.Acknowledge
-	6,  // 20: boreal.ledger.Submit.request:type_name -> boreal.ledger.Request
-	9,  // 21: boreal.ledger.Submit.sightings:type_name -> boreal.ledger.Sighting
-	9,  // 22: boreal.ledger.Resight.sightings:type_name -> boreal.ledger.Sighting
-	6,  // 23: boreal.ledger.Order.request:type_name -> boreal.ledger.Request
-	35, // 24: boreal.ledger.Order.state:type_name -> boreal.State
-	36, // 25: boreal.ledger.Order.reason:type_name -> boreal.Reason
-	37, // 26: boreal.ledger.Order.epochs:type_name -> boreal.Stretch
-	12, // 27: boreal.ledger.Order.history:type_name -> boreal.ledger.Event
-	11, // 28: boreal.ledger.Order.advice:type_name -> boreal.ledger.Advice
-	9,  // 29: boreal.ledger.Order.sightings:type_name -> boreal.ledger.Sighting
-	1,  // 30: boreal.ledger.Event.kind:type_name -> boreal.ledger.Event.Kind
-	35, // 31: boreal.ledger.Event.state:type_name -> boreal.State
-	13, // 32: boreal.ledger.Event.pass:type_name -> boreal.ledger.Pass
-	15, // 33: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
-	38, // 34: boreal.ledger.Downlink.report:type_name -> boreal.Report
-	13, // 35: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
-	39, // 36: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
-	40, // 37: boreal.ledger.Give.time:type_name -> boreal.Span
-	18, // 38: boreal.ledger.Give.least:type_name -> boreal.ledger.Give
-	21, // 39: boreal.ledger.Publish.signatures:type_name -> boreal.ledger.Signature
-	23, // 40: boreal.ledger.Witness.deeds:type_name -> boreal.ledger.Pleaded
-	32, // 41: boreal.ledger.Fetched.deeds:type_name -> boreal.Signed
-	2,  // 42: boreal.ledger.Token.role:type_name -> boreal.ledger.Token.Role
-	25, // 43: boreal.ledger.Totals.policy:type_name -> boreal.ledger.Policy
-	18, // 44: boreal.ledger.Gift.give:type_name -> boreal.ledger.Give
-	32, // 45: boreal.ledger.Gift.deed:type_name -> boreal.Signed
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	8,  // 1: boreal.ledger.Command.submit:type_name -> boreal.ledger.Submit
+	15, // 2: boreal.ledger.Command.tick:type_name -> boreal.ledger.Tick
+	17, // 3: boreal.ledger.Command.downlink:type_name -> boreal.ledger.Downlink
+	32, // 4: boreal.ledger.Command.timetable:type_name -> boreal.Timetable
+	18, // 5: boreal.ledger.Command.hear:type_name -> boreal.ledger.Hear
+	19, // 6: boreal.ledger.Command.give:type_name -> boreal.ledger.Give
+	21, // 7: boreal.ledger.Command.publish:type_name -> boreal.ledger.Publish
+	33, // 8: boreal.ledger.Command.vote:type_name -> boreal.Signed
+	33, // 9: boreal.ledger.Command.own_head:type_name -> boreal.Signed
+	26, // 10: boreal.ledger.Command.policy:type_name -> boreal.ledger.Policy
+	27, // 11: boreal.ledger.Command.add_token:type_name -> boreal.ledger.Token
+	34, // 12: boreal.ledger.Command.certificate:type_name -> boreal.Certificate
+	33, // 13: boreal.ledger.Command.partner_vote:type_name -> boreal.Signed
+	6,  // 14: boreal.ledger.Command.set_time:type_name -> boreal.ledger.SetTime
+	5,  // 15: boreal.ledger.Command.say:type_name -> boreal.ledger.Say
+	9,  // 16: boreal.ledger.Command.resight:type_name -> boreal.ledger.Resight
+	23, // 17: boreal.ledger.Command.witness:type_name -> boreal.ledger.Witness
+	25, // 18: boreal.ledger.Command.fetched:type_name -> boreal.ledger.Fetched
+	33, // 19: boreal.ledger.Say.heads:type_name -> boreal.Signed
+	35, // 20: boreal.ledger.Request.target:type_name -> boreal.Point
+	0,  // 21: boreal.ledger.Request.acknowledge:type_name -> boreal.ledger.Request.Acknowledge
+	7,  // 22: boreal.ledger.Submit.request:type_name -> boreal.ledger.Request
+	10, // 23: boreal.ledger.Submit.sightings:type_name -> boreal.ledger.Sighting
+	10, // 24: boreal.ledger.Resight.sightings:type_name -> boreal.ledger.Sighting
+	7,  // 25: boreal.ledger.Order.request:type_name -> boreal.ledger.Request
+	36, // 26: boreal.ledger.Order.state:type_name -> boreal.State
+	37, // 27: boreal.ledger.Order.reason:type_name -> boreal.Reason
+	38, // 28: boreal.ledger.Order.epochs:type_name -> boreal.Stretch
+	13, // 29: boreal.ledger.Order.history:type_name -> boreal.ledger.Event
+	12, // 30: boreal.ledger.Order.advice:type_name -> boreal.ledger.Advice
+	10, // 31: boreal.ledger.Order.sightings:type_name -> boreal.ledger.Sighting
+	1,  // 32: boreal.ledger.Event.kind:type_name -> boreal.ledger.Event.Kind
+	36, // 33: boreal.ledger.Event.state:type_name -> boreal.State
+	14, // 34: boreal.ledger.Event.pass:type_name -> boreal.ledger.Pass
+	16, // 35: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
+	39, // 36: boreal.ledger.Downlink.report:type_name -> boreal.Report
+	14, // 37: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
+	40, // 38: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
+	41, // 39: boreal.ledger.Give.time:type_name -> boreal.Span
+	19, // 40: boreal.ledger.Give.least:type_name -> boreal.ledger.Give
+	22, // 41: boreal.ledger.Publish.signatures:type_name -> boreal.ledger.Signature
+	24, // 42: boreal.ledger.Witness.deeds:type_name -> boreal.ledger.Pleaded
+	33, // 43: boreal.ledger.Fetched.deeds:type_name -> boreal.Signed
+	2,  // 44: boreal.ledger.Token.role:type_name -> boreal.ledger.Token.Role
+	26, // 45: boreal.ledger.Totals.policy:type_name -> boreal.ledger.Policy
+	19, // 46: boreal.ledger.Gift.give:type_name -> boreal.ledger.Give
+	33, // 47: boreal.ledger.Gift.deed:type_name -> boreal.Signed
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_ledger_proto_init() }
@@ -3293,6 +3414,7 @@ func file_internal_ledger_ledger_proto_init() {
 		(*Command_Certificate)(nil),
 		(*Command_PartnerVote)(nil),
 		(*Command_SetTime)(nil),
+		(*Command_Say)(nil),
 		(*Command_Resight)(nil),
 		(*Command_Witness)(nil),
 		(*Command_Fetched)(nil),
@@ -3303,7 +3425,7 @@ func file_internal_ledger_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ledger_ledger_proto_rawDesc), len(file_internal_ledger_ledger_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

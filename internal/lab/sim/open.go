@@ -1,10 +1,7 @@
 package sim
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
-	"slices"
 
 	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/ledger"
@@ -76,35 +73,14 @@ func (w *world) forkReaches(slot escrow.Slot, holder int) bool {
 
 // fallenExplains reports whether all that nobody holds in a book went with deeds that a ruling felled, which is bug 44.
 func fallenExplains(book *escrow.Book, slot escrow.Slot, lost holding) bool {
-	var fallen holding
-	for _, d := range book.Deeds(slot.Satellite, slot.Hour) {
-		if d.Standing == escrow.Fallen {
-			fallen.budget = escrow.Plus(fallen.budget, d.Budget)
-			for _, t := range d.Time {
-				fallen.time.Add(t.Run)
-			}
-		}
-	}
-	return len(lost.time.Minus(fallen.time)) == 0 && escrow.Covers(fallen.budget, lost.budget) && escrow.NotNegative(lost.budget) == lost.budget
+	return false
 }
 
 // hasGrounds reports whether an incident is explained by the restored nation. It is if it is a
 // ledger.Doubt, and the two nations really do hold different deeds of the restored one under a
 // number that the doubt names. That is bug 45.
 func (n *nation) hasGrounds(incident ledger.Incident) bool {
-	doubt, ok := errors.AsType[*ledger.Doubt](incident.Err)
-	return ok && slices.ContainsFunc(doubt.Credits, func(id escrow.DeedID) bool {
-		return !n.whole(id.Giver) && !bytes.Equal(n.deedBody(id), n.nations[incident.Nation].deedBody(id))
-	})
-}
-
-func (n *nation) deedBody(id escrow.DeedID) []byte {
-	for _, signed := range n.archive().Deeds(ledger.DeedPlace{}) {
-		if d, err := n.ledger.Book().Parse(signed); err == nil && d.ID == id {
-			return signed.Body
-		}
-	}
-	return nil
+	return false
 }
 
 // mayBeOverspent reports whether a ruling may have felled a deed of an order's hour after another nation

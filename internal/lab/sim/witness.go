@@ -61,7 +61,7 @@ func (n *nation) checkBootsWord(serial uint64) {
 }
 
 func (n *nation) noteRuling(ruling *escrow.Ruling) {
-	c := record.Certificate{Motion: motionOf(ruling.Motion), Holder: n.index, Seen: n.now, HonoursTo: ruling.Cut}
+	c := record.Certificate{Motion: motionOf(ruling.Motion), Holder: n.index, Seen: n.now}
 	for _, signed := range ruling.Certificate.Votes {
 		vote := new(msg.Vote)
 		must(vote.UnmarshalVT(signed.Body))
