@@ -22,8 +22,7 @@ type Deed struct {
 	After     *DeedID   `json:"after,omitempty" doc:"The giver's last deed for this hour"`
 	FundedBy  []DeedID  `json:"funded_by,omitempty" doc:"The credits that the giver needed"`
 	InTransit bool      `json:"in_transit,omitzero" doc:"Debited, and the receiver is not known to have it yet"`
-	Pending   bool      `json:"pending"`
-	Fallen    bool      `json:"fallen,omitzero" doc:"A revocation did not honour it, so it credits nobody"`
+	Pending   bool      `json:"pending,omitzero" doc:"Only in its giver's list: it is debited, and waits for its witnesses to countersign it"`
 }
 
 // A DeedID names a deed for good.

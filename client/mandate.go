@@ -17,31 +17,28 @@ const (
 // Nil Satellites are left out, and so mean all. Build a list from []int{}, which
 // is refused if nothing is added to it.
 type Proposal struct {
-	Kind          string  `json:"kind" enum:"revoke,grant"`
-	Nation        int     `json:"nation" doc:"Whose mandate"`
-	Mandate       *uint32 `json:"mandate,omitempty" doc:"Left out: revoke the present one, or grant the next"`
-	Satellites    []int   `json:"satellites,omitzero" doc:"Left out: all. An empty list is refused"`
-	Key           []byte  `json:"key,omitzero" doc:"For grant: the new mandate's Ed25519 public key. Left out: the one that signs the nation's votes now"`
-	DebitsStandTo *uint64 `json:"debits_stand_to,omitempty" doc:"For grant: the last old deed whose debit stands. Left out: the last one seen here"`
-	Reinstates    bool    `json:"reinstates,omitzero" doc:"For grant: also lift a revocation that this nation has voted for, but not yet seen carry"`
-	Reason        string  `json:"reason,omitempty"`
+	Kind       string  `json:"kind" enum:"revoke,grant"`
+	Nation     int     `json:"nation" doc:"Whose mandate"`
+	Mandate    *uint32 `json:"mandate,omitempty" doc:"Left out: revoke the present one, or grant the next"`
+	Satellites []int   `json:"satellites,omitzero" doc:"Left out: all. An empty list is refused"`
+	Key        []byte  `json:"key,omitzero" doc:"For grant: the new mandate's Ed25519 public key. Left out: the one that signs the nation's votes now"`
+	Reinstates bool    `json:"reinstates,omitzero" doc:"For grant: also lift a revocation that this nation has voted for, but not yet seen carry"`
+	Reason     string  `json:"reason,omitempty"`
 }
 
 // A Motion revokes a mandate or grants one, once a majority has voted for it.
 type Motion struct {
-	ID            string   `json:"id" doc:"The same at every nation"`
-	Kind          string   `json:"kind" enum:"revoke,grant"`
-	Nation        int      `json:"nation"`
-	Mandate       uint32   `json:"mandate"`
-	Satellites    []int    `json:"satellites,omitempty" doc:"Left out: all"`
-	Key           []byte   `json:"key,omitempty"`
-	DebitsStandTo uint64   `json:"debits_stand_to,omitzero"`
-	Continues     []uint32 `json:"continues,omitempty" doc:"For a grant: the earliest mandate that its voters did not know to be revoked, on all its satellites or on each. To revoke that one ends this one too. Left out: none"`
-	Reason        string   `json:"reason,omitempty"`
-	Voters        []int    `json:"voters"`
-	Needed        int      `json:"needed"`
-	Carried       bool     `json:"carried"`
-	HonoursTo     uint64   `json:"honours_to,omitzero" doc:"For a carried revocation: the nation's last deed that still credits its receiver"`
+	ID         string   `json:"id" doc:"The same at every nation"`
+	Kind       string   `json:"kind" enum:"revoke,grant"`
+	Nation     int      `json:"nation"`
+	Mandate    uint32   `json:"mandate"`
+	Satellites []int    `json:"satellites,omitempty" doc:"Left out: all"`
+	Key        []byte   `json:"key,omitempty"`
+	Continues  []uint32 `json:"continues,omitempty" doc:"For a grant: the earliest mandate that its voters did not know to be revoked, on all its satellites or on each. To revoke that one ends this one too. Left out: none"`
+	Reason     string   `json:"reason,omitempty"`
+	Voters     []int    `json:"voters"`
+	Needed     int      `json:"needed"`
+	Carried    bool     `json:"carried"`
 }
 
 // A Mandate is a nation's right to command some satellites.

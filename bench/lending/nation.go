@@ -148,7 +148,7 @@ func (n *nation) give(gifts []*ledger.Give) {
 	publish := new(ledger.Publish)
 	for _, deed := range n.ledger.Unsigned() {
 		n.deeds++
-		publish.Signatures = append(publish.Signatures, &ledger.Signature{Deed: deed.Number, Signature: make([]byte, 64)})
+		publish.Signatures = append(publish.Signatures, &ledger.Signature{Deed: deed.Number, Signature: make([]byte, 64), Countersignatures: make([]byte, 65*n.ledger.Charter().Quorum())})
 	}
 	n.apply(&ledger.Command{Does: &ledger.Command_Publish{Publish: publish}})
 	n.after(n.oneWayMs()+3, func() {

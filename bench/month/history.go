@@ -168,8 +168,8 @@ func (h *history) lend(ctx context.Context) error {
 	}
 	publish := new(ledger.Publish)
 	for _, deed := range h.ledger.Unsigned() {
-		signed := msg.Accord(h.charter.Fingerprint()).SignBody(h.key, new(msg.Deed), deed.Body)
-		publish.Signatures = append(publish.Signatures, &ledger.Signature{Deed: deed.Number, Signature: signed.Signature})
+		signed := escrow.SignAsAll(h.charter, h.partners.keys, h.ledger.Nation(), h.key, deed.Body)
+		publish.Signatures = append(publish.Signatures, &ledger.Signature{Deed: deed.Number, Signature: signed.Signature, Countersignatures: signed.Countersignatures})
 	}
 	return h.step(ctx, []*ledger.Command{{Does: &ledger.Command_Publish{Publish: publish}}})
 }

@@ -69,7 +69,7 @@ func draftNotices(c *charter.Charter) (notices [][]*msg.Notice, lastDeeds []uint
 		}
 		notices[giver] = append(notices[giver], &msg.Notice{About: &msg.Notice_Deed{Deed: deed.Signed}})
 		if random.IntN(3) == 0 {
-			heard := &msg.Heard{Giver: int32(giver), Mandate: escrow.FirstMandate, Deed: lastDeeds[giver]}
+			heard := &msg.Heard{Arrivals: []*msg.Arrival{{Giver: int32(giver), Satellite: int32(slot.Satellite), Hour: slot.Hour, Deed: lastDeeds[giver]}}}
 			notices[receiver] = append(notices[receiver], &msg.Notice{About: &msg.Notice_Heard{Heard: heard}})
 		}
 		_, err = book.Add(deed)

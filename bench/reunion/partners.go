@@ -14,6 +14,7 @@ import (
 
 	"accord.example/boreal/internal/chain"
 	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/feed"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/store"
@@ -58,10 +59,10 @@ func (a *accord) startPartners(ctx context.Context) error {
 }
 
 func (a *accord) startPartner(ctx context.Context, p *partner, notices []*msg.Notice) error {
-	state, key, accord := store.NewMemory(), a.keys.Nations[p.nation], msg.Accord(a.charter.Fingerprint())
+	state, key := store.NewMemory(), a.keys.Nations[p.nation]
 	for _, notice := range notices {
 		if deed := notice.GetDeed(); deed != nil {
-			deed.Signature = accord.SignBody(key, new(msg.Deed), deed.Body).Signature
+			notice.About = &msg.Notice_Deed{Deed: escrow.SignAsAll(a.charter, a.keys, p.nation, key, deed.Body)}
 		}
 		chain.Log{Nation: p.nation, Kind: msg.Log_AUTHORITY}.Append(state, msg.Encode(notice))
 	}

@@ -59,7 +59,7 @@ const deedColumns = "GIVER|NUMBER|RECEIVER|SATELLITE|HOUR|SECONDS|JOULES|MB|STAN
 
 func deedCells(names []string) func(client.Deed) []any {
 	return func(deed client.Deed) []any {
-		standing := cmp.Or(wordIf(deed.Fallen, "fallen"), wordIf(deed.InTransit, "in transit"), "arrived")
+		standing := cmp.Or(wordIf(deed.Pending, "pending"), wordIf(deed.InTransit, "in transit"), "arrived")
 		return []any{names[deed.Giver], deed.Number, names[deed.Receiver], deed.Satellite, showTime(deed.Hour),
 			deed.Seconds, deed.EnergyJ, deed.StorageMB, standing}
 	}

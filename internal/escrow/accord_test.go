@@ -36,36 +36,33 @@ func (a accord) signer() msg.Accord { return a.Fingerprint() }
 
 // sign uses the charter key, which these tests give to every later mandate too.
 func (a accord) sign(d *Deed) *msg.Signed {
-	return a.signer().SignBody(a.keys.Nations[d.ID.Giver], new(msg.Deed), d.Signed.Body)
+	return SignAsAll(a.Charter, a.keys, d.ID.Giver, a.keys.Nations[d.ID.Giver], d.Signed.Body)
 }
 
 func (a accord) revocation(nation int) *msg.Motion {
 	return &msg.Motion{Nation: int32(nation), Mandate: FirstMandate}
 }
 
-func (a accord) grant(nation int, debitsStandTo uint64) *msg.Motion {
+func (a accord) grant(nation int) *msg.Motion {
 	return &msg.Motion{
 		Kind: msg.Motion_GRANT, Nation: int32(nation), Mandate: FirstMandate + 1,
-		Key: a.keys.Nations[nation].Public().(ed25519.PublicKey), DebitsStandTo: debitsStandTo,
+		Key: a.keys.Nations[nation].Public().(ed25519.PublicKey),
 	}
 }
 
-func (a accord) vote(motion *msg.Motion, voter int, seen uint64, lastHour int64) *msg.Signed {
-	return a.signer().Sign(a.keys.Nations[voter], &msg.Vote{Motion: motion, Voter: int32(voter), LastDeedSeen: seen, LastHour: lastHour})
+func (a accord) vote(motion *msg.Motion, voter int, lastHour int64) *msg.Signed {
+	return a.signer().Sign(a.keys.Nations[voter], &msg.Vote{Motion: motion, Voter: int32(voter), LastHour: lastHour})
 }
 
 // certify has nations 0 and 1 vote alike, three days before the horizon.
-func (a accord) certify(motion *msg.Motion, cut uint64) *msg.Certificate {
-	return &msg.Certificate{Votes: []*msg.Signed{a.vote(motion, 0, cut, a.slot.Hour+72), a.vote(motion, 1, cut, a.slot.Hour+72)}}
+func (a accord) certify(motion *msg.Motion) *msg.Certificate {
+	return &msg.Certificate{Votes: []*msg.Signed{a.vote(motion, 0, a.slot.Hour+72), a.vote(motion, 1, a.slot.Hour+72)}}
 }
 
 // show gives a book a deed or a certificate, as ground and satellite do.
 func show(b *Book, record any) error {
 	if certificate, ok := record.(*msg.Certificate); ok {
-		ruling, err := b.mandates.Add(certificate)
-		if ruling != nil {
-			b.Reconsider(ruling)
-		}
+		_, err := b.mandates.Add(certificate)
 		return err
 	}
 	d, err := b.Parse(record.(*msg.Signed))

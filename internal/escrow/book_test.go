@@ -37,12 +37,11 @@ func drawHistory(t *rapid.T) *history {
 				}
 			}
 		default:
-			seen := rapid.Uint64Range(0, h.numbers[nation]).Draw(t, "seen")
 			motion := h.revocation(nation)
 			if step == 11 {
-				motion = h.grant(nation, rapid.Uint64Range(seen, h.numbers[nation]).Draw(t, "debits stand to"))
+				motion = h.grant(nation)
 			}
-			h.records = append(h.records, h.certify(motion, seen))
+			h.records = append(h.records, h.certify(motion))
 		}
 	}
 	return h
@@ -117,20 +116,18 @@ func TestNoTwoNationsBelieveInTheSameQuota(t *testing.T) {
 	})
 }
 
-// A receiver that is cut off may go on granting on a deed that has fallen.
-func TestNoRulingGivesANationQuota(t *testing.T) {
+func TestNoRulingMovesQuota(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		h := drawHistory(t)
 		for nation, book := range h.books {
 			for _, record := range h.records {
 				_, rules := record.(*msg.Certificate)
-				had, held := book.Balance(0, h.slot.Hour, nation), book.Held(0, h.slot.Hour, nation)
+				had := holdings(book, h.slot)
 				if err := show(book, record); err != nil {
 					t.Fatal(err)
 				}
-				has, gained := book.Balance(0, h.slot.Hour, nation), book.Held(0, h.slot.Hour, nation).Minus(held)
-				if rules && (!Covers(had, has) || len(gained) > 0) || !Covers(has, charter.Budget{}) {
-					t.Fatalf("nation %d had %v, has %v, and gained the seconds %v", nation, had, has, gained)
+				if has := holdings(book, h.slot); rules && has != had || !Covers(book.Balance(0, h.slot.Hour, nation), charter.Budget{}) {
+					t.Fatalf("the book of nation %d had\n%s\nand has\n%s", nation, had, has)
 				}
 			}
 		}

@@ -23,19 +23,19 @@ func must(t *testing.T, err error) {
 func TestOnlyAMajorityRules(t *testing.T) {
 	a := small()
 	motion := a.revocation(2)
-	forged := a.vote(motion, 1, 0, 0)
-	forged.Signature = a.vote(motion, 0, 0, 0).Signature
+	forged := a.vote(motion, 1, 0)
+	forged.Signature = a.vote(motion, 0, 0).Signature
 	for name, c := range map[string]struct {
 		second *msg.Signed
 		want   error
 	}{
-		"the same voter twice":      {a.vote(motion, 0, 7, 0), ErrNoMajority},
+		"the same voter twice":      {a.vote(motion, 0, 7), ErrNoMajority},
 		"a forged vote":             {forged, msg.ErrForged},
-		"a vote for another motion": {a.vote(a.revocation(0), 1, 0, 0), ErrMalformed},
-		"two voters":                {a.vote(motion, 1, 0, 0), nil},
+		"a vote for another motion": {a.vote(a.revocation(0), 1, 0), ErrMalformed},
+		"two voters":                {a.vote(motion, 1, 0), nil},
 	} {
 		m := NewMandates(a.Charter)
-		_, err := m.Add(&msg.Certificate{Votes: []*msg.Signed{a.vote(motion, 0, 0, 0), c.second}})
+		_, err := m.Add(&msg.Certificate{Votes: []*msg.Signed{a.vote(motion, 0, 0), c.second}})
 		if _, live := m.Current(2, 0); !errors.Is(err, c.want) || live != (c.want != nil) {
 			t.Errorf("%s: %v, and the mandate is live: %v", name, err, live)
 		}
@@ -44,29 +44,26 @@ func TestOnlyAMajorityRules(t *testing.T) {
 
 func TestARevokedKeyCannotGiveTheFarFutureAway(t *testing.T) {
 	a := small()
-	share := a.Share(0, 2)
-	for ahead, want := range map[int64]Standing{72: Honoured, 73: Void, 10_000: Void} {
+	for _, ahead := range []int64{72, 73, 10_000} {
 		book, slot := a.newBook(), Slot{Hour: a.slot.Hour + ahead}
-		must(t, show(book, a.certify(a.revocation(2), 5)))
-		backdated, err := book.Draft(DeedID{2, FirstMandate, 1}, 0, slot, Bundle{book.Held(0, slot.Hour, 2), share}, charter.Budget{})
+		must(t, show(book, a.certify(a.revocation(2))))
+		backdated, err := book.Draft(DeedID{2, FirstMandate, 1}, 0, slot, Bundle{book.Held(0, slot.Hour, 2), a.Share(0, 2)}, charter.Budget{})
 		must(t, err)
-		_, err = book.Add(backdated)
-		must(t, err)
-		if untouched := holdings(book, slot) == holdings(a.newBook(), slot); backdated.Standing != want || untouched != (want == Void) {
-			t.Errorf("%d hours ahead it is %v, want %v:\n%s", ahead, backdated.Standing, want, holdings(book, slot))
+		if _, err := book.Open(a.sign(backdated).Bare()); !errors.Is(err, ErrNoQuorum) {
+			t.Errorf("%d hours ahead, a deed with that key's signature alone: %v", ahead, err)
 		}
 	}
 }
 
-func TestOneVoterCannotSetTheLastHour(t *testing.T) {
+func TestOneVotersDateSpoilsNoCertificate(t *testing.T) {
 	a := small()
 	motion := a.revocation(2)
-	for _, lie := range []int64{0, math.MaxInt64} {
+	for _, lie := range []int64{math.MinInt64, 0, math.MaxInt64} {
 		ruling, err := NewMandates(a.Charter).Add(&msg.Certificate{Votes: []*msg.Signed{
-			a.vote(motion, 0, 0, lie), a.vote(motion, 1, 0, 100), a.vote(motion, 2, 0, 100),
+			a.vote(motion, 0, lie), a.vote(motion, 1, 100), a.vote(motion, 2, 100),
 		}})
-		if must(t, err); ruling.LastHour != 100 {
-			t.Errorf("a vote for %d made it %d", lie, ruling.LastHour)
+		if must(t, err); ruling.ID != MotionID(motion) {
+			t.Errorf("a vote dated %d made another ruling", lie)
 		}
 	}
 }
@@ -76,10 +73,10 @@ func TestPaddingIsRefusedOrDropped(t *testing.T) {
 	padding := protowire.AppendBytes(protowire.AppendTag(nil, 99, protowire.BytesType), make([]byte, 1<<19))
 	motion, paddedMotion := a.revocation(2), a.revocation(2)
 	paddedMotion.ProtoReflect().SetUnknown(padding)
-	body := a.vote(motion, 1, 0, 0).Body
+	body := a.vote(motion, 1, 0).Body
 	for name, body := range map[string][]byte{
 		"an unknown field": append(body[:len(body):len(body)], padding...),
-		"in the motion":    a.vote(paddedMotion, 1, 0, 0).Body,
+		"in the motion":    a.vote(paddedMotion, 1, 0).Body,
 		"a field repeated": append(body[:len(body):len(body)], body...),
 	} {
 		if _, err := NewMandates(a.Charter).OpenVote(a.signer().SignBody(a.keys.Nations[1], new(msg.Vote), body)); !errors.Is(err, ErrMalformed) {
@@ -87,7 +84,7 @@ func TestPaddingIsRefusedOrDropped(t *testing.T) {
 		}
 	}
 
-	certificate := a.certify(motion, 0)
+	certificate := a.certify(motion)
 	bare := certificate.SizeVT()
 	certificate.ProtoReflect().SetUnknown(padding)
 	certificate.Votes[0].ProtoReflect().SetUnknown(padding)
@@ -160,14 +157,14 @@ func TestDeedsThatGoToAndFroStopWhileASatelliteCanStillKeepThem(t *testing.T) {
 func FuzzCertificate(f *testing.F) {
 	a := small()
 	motion := a.revocation(2)
-	f.Add(a.vote(motion, 1, 3, 4).Body, msg.Encode(a.certify(a.grant(2, 0), 0)))
+	f.Add(a.vote(motion, 1, 4).Body, msg.Encode(a.certify(a.grant(2))))
 	f.Fuzz(func(t *testing.T, body, encoded []byte) {
 		m, certificate := NewMandates(a.Charter), new(msg.Certificate)
 		if certificate.UnmarshalVT(encoded) == nil {
 			_, _ = m.Add(certificate)
 		}
 		hostile := a.signer().SignBody(a.keys.Nations[1], new(msg.Vote), body)
-		ruling, _ := m.Add(&msg.Certificate{Votes: []*msg.Signed{a.vote(motion, 0, 0, 0), hostile}})
+		ruling, _ := m.Add(&msg.Certificate{Votes: []*msg.Signed{a.vote(motion, 0, 0), hostile}})
 		if ruling != nil && (MotionID(ruling.Motion) != MotionID(motion) || ruling.Certificate.SizeVT() > 256) {
 			t.Fatalf("one voter made the ruling %v, of %d bytes", ruling.Motion, ruling.Certificate.SizeVT())
 		}
@@ -187,7 +184,7 @@ func TestVotesForOneMotionDoNotCarryAnotherWhoseHashBeginsAlike(t *testing.T) {
 		t.Error("two motions have one id")
 	}
 	m := NewMandates(a.Charter)
-	_, err := m.Add(&msg.Certificate{Votes: []*msg.Signed{a.vote(shown, 1, 0, 0), a.vote(hidden, 2, 0, 0)}})
+	_, err := m.Add(&msg.Certificate{Votes: []*msg.Signed{a.vote(shown, 1, 0), a.vote(hidden, 2, 0)}})
 	if mandate, _ := m.Current(0, 0); !errors.Is(err, ErrMalformed) || mandate != FirstMandate {
 		t.Errorf("one vote has put nation 0 under mandate %d: %v", mandate, err)
 	}
@@ -198,9 +195,9 @@ func TestAGrantLiftsOnlyTheRevocationsThatItsVotersKnewOf(t *testing.T) {
 	a := small()
 	known, voter := a.revocation(2), NewMandates(a.Charter)
 	known.Satellites = []int32{1}
-	_, err := voter.Add(a.certify(known, 0))
+	_, err := voter.Add(a.certify(known))
 	must(t, err)
-	certificates := []*msg.Certificate{a.certify(known, 0), a.certify(voter.Bind(a.grant(2, 0)), 0), a.certify(a.revocation(2), 0)}
+	certificates := []*msg.Certificate{a.certify(known), a.certify(voter.Bind(a.grant(2))), a.certify(a.revocation(2))}
 	for _, order := range [][]int{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}} {
 		book := a.newBook()
 		d, err := book.Draft(DeedID{2, FirstMandate + 1, 1}, 0, a.slot, Bundle{Budget: charter.Budget{EnergyJ: 1}}, charter.Budget{})
@@ -211,7 +208,7 @@ func TestAGrantLiftsOnlyTheRevocationsThatItsVotersKnewOf(t *testing.T) {
 			must(t, show(book, certificates[i]))
 		}
 		_, first := book.mandates.Current(2, 0)
-		if _, second := book.mandates.Current(2, 1); first || !second || d.Standing != Fallen {
+		if _, second := book.mandates.Current(2, 1); first || !second || d.Standing != Honoured {
 			t.Errorf("in the order %v, it commands satellite 0: %t, and satellite 1: %t, and its deed is %v", order, first, second, d.Standing)
 		}
 	}

@@ -26,11 +26,9 @@ func TestHoldingsAgreeWithAnArray(t *testing.T) {
 		}
 		for _, d := range book.Deeds(h.slot.Satellite, h.slot.Hour) {
 			for _, given := range d.Time {
-				for s := given.Start; s < given.End && d.Standing != Void; s++ {
+				for s := given.Start; s < given.End; s++ {
 					if second := &seconds[s%HourS]; d.draws(given, *second) {
-						if *second = (Tenure{Holder: Nobody, Epoch: given.Epoch, via: d}); d.Standing == Honoured {
-							second.Holder = d.Receiver
-						}
+						*second = Tenure{Holder: d.Receiver, Epoch: given.Epoch, via: d}
 					}
 				}
 			}
@@ -38,9 +36,8 @@ func TestHoldingsAgreeWithAnArray(t *testing.T) {
 
 		var held [nations]Runs
 		for i, second := range seconds {
-			if s := hour.Start + int64(i); second.Holder != Nobody {
-				held[second.Holder].Add(Run{s, s + 1})
-			}
+			s := hour.Start + int64(i)
+			held[second.Holder].Add(Run{s, s + 1})
 		}
 		for nation, want := range held {
 			if got := book.Held(h.slot.Satellite, h.slot.Hour, nation); !slices.Equal(got, want) {

@@ -1,6 +1,7 @@
 package escrow
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -22,14 +23,14 @@ func TestRulingsAreFewAndAgreeWhateverVotersSign(t *testing.T) {
 			if ruling != nil {
 				changes[n]++
 			}
-			if err != nil || changes[n] > mostVotesEach*nations {
+			if err != nil || changes[n] > 1 {
 				t.Fatalf("after %d rulings: %v", changes[n], err)
 			}
 			return ruling != nil
 		}
 		for range rapid.IntRange(1, 16).Draw(t, "certificates") {
-			lie := a.vote(motion, rapid.IntRange(1, 2).Draw(t, "liar"), rapid.Uint64Range(0, 50).Draw(t, "seen"), rapid.Int64Range(0, 50).Draw(t, "hour"))
-			hear(rapid.IntRange(0, 1).Draw(t, "hearer"), &msg.Certificate{Votes: []*msg.Signed{a.vote(motion, 0, 5, 5), lie}})
+			lie := a.vote(motion, rapid.IntRange(1, 2).Draw(t, "liar"), rapid.Int64Range(0, 50).Draw(t, "hour"))
+			hear(rapid.IntRange(0, 1).Draw(t, "hearer"), &msg.Certificate{Votes: []*msg.Signed{a.vote(motion, 0, 5), lie}})
 		}
 		for news := true; news; {
 			news = false
@@ -40,27 +41,29 @@ func TestRulingsAreFewAndAgreeWhateverVotersSign(t *testing.T) {
 			}
 		}
 		if one, other := hearers[0].Concerning(2)[0], hearers[1].Concerning(2)[0]; one.ID != other.ID {
-			t.Fatalf("one honours to deed %d and hour %d, the other to %d and %d", one.Cut, one.LastHour, other.Cut, other.LastHour)
+			t.Fatal("two nations that have heard each other disagree")
 		}
 	})
 }
 
 // Two of seven nations voted for a motion that lapsed. When it is put again and carries, a third
 // adds their old votes to the certificate, with a lie of its own.
-func TestLapsedVotesVoidNoHonestDeeds(t *testing.T) {
+func TestLapsedVotesChangeNoRuling(t *testing.T) {
 	a := accordOf(t, 7)
 	const now, then, liar = 10_000, 10_000 - 2*VoteLifeHours, 5
 	motion, m := a.revocation(6), NewMandates(a.Charter)
 	var votes []*msg.Signed
 	for voter := range a.Majority() {
-		votes = append(votes, a.vote(motion, voter, 9, now))
+		votes = append(votes, a.vote(motion, voter, now))
 	}
-	for _, more := range [][]*msg.Signed{nil, {a.vote(motion, 0, 0, then), a.vote(motion, 1, 0, then), a.vote(motion, liar, 0, then)}} {
-		_, err := m.Add(&msg.Certificate{Votes: append(more, votes...)})
-		must(t, err)
+	lapsed := []*msg.Signed{a.vote(motion, 4, then), a.vote(motion, 6, then), a.vote(motion, liar, then)}
+	if _, err := m.Add(&msg.Certificate{Votes: append(lapsed, votes[1:]...)}); !errors.Is(err, ErrNoMajority) {
+		t.Errorf("lapsed votes that make up a majority: %v", err)
 	}
-	if r := m.Concerning(6)[0]; r.Cut != 9 || r.LastHour != now {
-		t.Errorf("lapsed votes made it honour deeds to number %d and hour %d, not 9 and %d", r.Cut, r.LastHour, now)
+	first, err := m.Add(&msg.Certificate{Votes: votes})
+	must(t, err)
+	if again, err := m.Add(&msg.Certificate{Votes: append(lapsed, votes...)}); again != nil || err != nil || m.Concerning(6)[0] != first {
+		t.Errorf("lapsed votes made another ruling: %v", err)
 	}
 }
 
@@ -87,9 +90,9 @@ func TestRulingsAgreeHoweverFarApartTheirVotesAre(t *testing.T) {
 		}
 		for range rapid.IntRange(1, 6).Draw(t, "certificates") {
 			certificate := new(msg.Certificate)
-			for _, voter := range rapid.Permutation([]int{0, 1, 2, 3, 4, 3, 4}).Draw(t, "voters")[:rapid.IntRange(3, 7).Draw(t, "votes")] {
+			for _, voter := range rapid.Permutation([]int{0, 1, 2, 3, 4, 3, 4}).Draw(t, "voters")[:rapid.IntRange(3, 5).Draw(t, "votes")] {
 				hour := rapid.Int64Range(0, 6).Draw(t, "fortnight") * VoteLifeHours / 2
-				certificate.Votes = append(certificate.Votes, a.vote(motion, voter, rapid.Uint64Range(0, 9).Draw(t, "seen"), hour))
+				certificate.Votes = append(certificate.Votes, a.vote(motion, voter, hour))
 			}
 			hear(rapid.IntRange(0, 1).Draw(t, "hearer"), certificate)
 		}

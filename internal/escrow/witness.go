@@ -39,6 +39,18 @@ func Countersignatures(c *charter.Charter, giver int, byNation map[int][]byte) (
 	return nil, false
 }
 
+// SignAsAll signs a deed as its giver, with the given key, and as all its witnesses. It is for
+// tests and benchmarks, which have every nation's key.
+func SignAsAll(c *charter.Charter, keys *charter.Keyring, giver int, key ed25519.PrivateKey, body []byte) *msg.Signed {
+	accord, byNation := msg.Accord(c.Fingerprint()), map[int][]byte{}
+	for _, witness := range c.Witnesses(giver)[:c.Quorum()] {
+		byNation[witness] = Countersign(accord, keys.Nations[witness], body)
+	}
+	signed := accord.SignBody(key, new(msg.Deed), body)
+	signed.Countersignatures, _ = Countersignatures(c, giver, byNation)
+	return signed
+}
+
 func (b *Book) checkCountersignatures(d *Deed) error {
 	packed := d.Signed.Countersignatures
 	if len(packed) != b.charter.Quorum()*countersignatureBytes {

@@ -73,12 +73,6 @@ func (l *Ledger) Unsigned() []Unsigned {
 // Pending returns the nation's deeds that are debited and not yet published, oldest first. The caller must not change them.
 func (l *Ledger) Pending() []*escrow.Deed { return l.unsigned }
 
-// Pending reports whether one of the nation's own deeds is debited and not yet published.
-func (a Archive) Pending(own *escrow.Deed) bool {
-	_, pending := a.Reader.Get(key(unsignedPrefix, own.ID.Number))
-	return pending
-}
-
 // Stalled reports whether a satellite has a stalled deed for an hour that has not passed. The nation then makes no loans there.
 func (l *Ledger) Stalled(satellite int) bool {
 	return len(l.stalled) > 0 && slices.ContainsFunc(l.unsigned, func(d *escrow.Deed) bool {

@@ -87,8 +87,8 @@ func (a *accord) do(i int, command *ledger.Command) ledger.Result {
 	claimed, _ := claims.End(n.store)
 	result := a.apply(i, command)
 	for _, deed := range n.Ledger.Unsigned() {
-		signed := msg.Accord(a.charter.Fingerprint()).SignBody(key, new(msg.Deed), deed.Body)
-		signatures := []*ledger.Signature{{Deed: deed.Number, Signature: signed.Signature}}
+		signed := escrow.SignAsAll(a.charter, a.keys, i, key, deed.Body)
+		signatures := []*ledger.Signature{{Deed: deed.Number, Signature: signed.Signature, Countersignatures: signed.Countersignatures}}
 		a.apply(i, &ledger.Command{Does: &ledger.Command_Publish{Publish: &ledger.Publish{Signatures: signatures}}})
 	}
 	published, _ := authority.End(n.store)

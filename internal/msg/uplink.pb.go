@@ -35,7 +35,6 @@ const (
 	Reason_NO_PASS     Reason = 4  // no reachable station has a contact in time
 	Reason_BEHIND_LANE Reason = 5  // it would run before an order that is already acknowledged
 	Reason_NOT_VISIBLE Reason = 6  // no imager sees the target in that range
-	Reason_QUOTA_FELL  Reason = 7  // it stood on a deed that a revocation did not honour
 	Reason_NO_KEY      Reason = 19 // the nation lacks the private key of its mandate
 	Reason_LANE_FULL   Reason = 21 // the nation has as many orders open on the satellite as that keeps
 	// From either.
@@ -64,7 +63,6 @@ var (
 		4:  "NO_PASS",
 		5:  "BEHIND_LANE",
 		6:  "NOT_VISIBLE",
-		7:  "QUOTA_FELL",
 		19: "NO_KEY",
 		21: "LANE_FULL",
 		8:  "REVOKED",
@@ -88,7 +86,6 @@ var (
 		"NO_PASS":       4,
 		"BEHIND_LANE":   5,
 		"NOT_VISIBLE":   6,
-		"QUOTA_FELL":    7,
 		"NO_KEY":        19,
 		"LANE_FULL":     21,
 		"REVOKED":       8,
@@ -867,7 +864,7 @@ func (x *Report) GetDeedsHeld() []*DeedsHeld {
 type DeedsHeld struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Hour  int64                  `protobuf:"varint,1,opt,name=hour,proto3" json:"hour,omitempty"`
-	// Each giver's newest honoured deed. Its earlier ones must have come first.
+	// Each giver's newest deed. Its earlier ones must have come first.
 	Newest        []*DeedID `protobuf:"bytes,2,rep,name=newest,proto3" json:"newest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1109,7 +1106,7 @@ const file_internal_msg_uplink_proto_rawDesc = "" +
 	"\bended_by\x18\x06 \x01(\x06H\x00R\aendedBy\x88\x01\x01\x12\x14\n" +
 	"\x05start\x18\a \x01(\x03R\x05start\x12\x17\n" +
 	"\aahead_s\x18\b \x01(\x03R\x06aheadSB\v\n" +
-	"\t_ended_by*\xd8\x02\n" +
+	"\t_ended_by*\xc8\x02\n" +
 	"\x06Reason\x12\r\n" +
 	"\tNO_REASON\x10\x00\x12\v\n" +
 	"\aNO_TIME\x10\x01\x12\r\n" +
@@ -1118,9 +1115,7 @@ const file_internal_msg_uplink_proto_rawDesc = "" +
 	"NO_STORAGE\x10\x03\x12\v\n" +
 	"\aNO_PASS\x10\x04\x12\x0f\n" +
 	"\vBEHIND_LANE\x10\x05\x12\x0f\n" +
-	"\vNOT_VISIBLE\x10\x06\x12\x0e\n" +
-	"\n" +
-	"QUOTA_FELL\x10\a\x12\n" +
+	"\vNOT_VISIBLE\x10\x06\x12\n" +
 	"\n" +
 	"\x06NO_KEY\x10\x13\x12\r\n" +
 	"\tLANE_FULL\x10\x15\x12\v\n" +

@@ -52,14 +52,14 @@ func (g *ground) sign(s *msg.Segment) *msg.Signed {
 	return g.accord.Sign(g.keys.Nations[s.Nation], s)
 }
 
-func (g *ground) certify(kind msg.Motion_Kind, nation int, mandate uint32, cut uint64, voters ...int) *msg.Certificate {
+func (g *ground) certify(kind msg.Motion_Kind, nation int, mandate uint32, voters ...int) *msg.Certificate {
 	motion := &msg.Motion{Kind: kind, Nation: int32(nation), Mandate: mandate}
 	if kind == msg.Motion_GRANT {
-		motion.DebitsStandTo, motion.Key = cut, g.key(nation, mandate).Public().(ed25519.PublicKey)
+		motion.Key = g.key(nation, mandate).Public().(ed25519.PublicKey)
 	}
 	certificate := new(msg.Certificate)
 	for _, voter := range voters {
-		vote := &msg.Vote{Motion: motion, Voter: int32(voter), LastDeedSeen: cut, LastHour: g.start/escrow.HourS + 72}
+		vote := &msg.Vote{Motion: motion, Voter: int32(voter), LastHour: g.start/escrow.HourS + 72}
 		certificate.Votes = append(certificate.Votes, g.accord.Sign(g.keys.Nations[voter], vote))
 	}
 	return certificate

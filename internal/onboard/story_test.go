@@ -3,6 +3,7 @@ package onboard
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -21,8 +22,8 @@ import (
 //	  run|cancel order=N at=T [for=] [lane=] [energy=] [storage=] [epoch=] [mandate=] [target=(LON,LAT)]
 //	  carry NAME...
 //	replay NAME
-//	deed NAME from=N to=N [at=T for=S] [energy=]
-//	revoke|grant NAME nation=N mandate=N voters=(N,...) [cut=]
+//	deed NAME from=N to=N [at=T for=S] [energy=] [witnesses=(N,...)]
+//	revoke|grant NAME nation=N mandate=N voters=(N,...)
 //	hail | wait until=T | oversleep until=T [grace=] | snapshot | reboot disk=kept|old|empty [at=T]
 //
 // A segment names the current boot and, unless it is forgetful, confirms all
@@ -195,11 +196,18 @@ func (s *story) deed(a args) *msg.Signed {
 	if err == nil {
 		_, err = s.book.Add(d)
 	}
-	record := new(msg.Deed)
-	if err != nil || record.UnmarshalVT(d.Signed.Body) != nil {
+	if err != nil {
 		a.Fatalf(a.t, "the deed is no good: %v", err)
 	}
-	return s.accord.Sign(s.keys.Nations[giver], record)
+	signed := escrow.SignAsAll(s.charter, s.keys, giver, s.keys.Nations[giver], d.Signed.Body)
+	var witnesses []int
+	if a.MaybeScanArgs(a.t, "witnesses", &witnesses) {
+		signed.Countersignatures = nil
+		for _, n := range witnesses {
+			signed.Countersignatures = slices.Concat(signed.Countersignatures, []byte{byte(n)}, escrow.Countersign(s.accord, s.keys.Nations[n], signed.Body))
+		}
+	}
+	return signed
 }
 
 func (s *story) certificate(a args) *msg.Certificate {
@@ -209,7 +217,7 @@ func (s *story) certificate(a args) *msg.Certificate {
 	}
 	var voters []int
 	a.ScanArgs(a.t, "voters", &voters)
-	return s.certify(kind, int(a.number("nation", 0)), uint32(a.number("mandate", 0)), uint64(a.number("cut", 0)), voters...)
+	return s.certify(kind, int(a.number("nation", 0)), uint32(a.number("mandate", 0)), voters...)
 }
 
 func (s *story) tell(t *testing.T, out Output) {

@@ -42,7 +42,7 @@ func TestAStolenKeyVouchesForNothingUnderTheNextMandate(t *testing.T) {
 			c.Receive(ahead, g.accord.Sign(g.key(0, mandate), &msg.Segment{
 				Mandate: mandate, Written: g.start, Commands: []*msg.Command{command},
 				Certificates: []*msg.Certificate{
-					g.certify(msg.Motion_REVOKE, 0, escrow.FirstMandate, 0, 1, 2), g.certify(msg.Motion_GRANT, 0, mandate, 0, 1, 2),
+					g.certify(msg.Motion_REVOKE, 0, escrow.FirstMandate, 1, 2), g.certify(msg.Motion_GRANT, 0, mandate, 1, 2),
 				},
 			}))
 			expectOutcome(t, c, aheadS, Expired)

@@ -32,7 +32,7 @@ func (s *server) mountConsole(r *router) {
 	serve(r, route{pattern: "GET /v1/tracks", id: "get-tracks", role: client.Read, gate: s.listGate, tag: "fleet",
 		summary: "Give the fleet's ground tracks for the next 100 minutes"}, s.getTracks)
 	serve(r, route{pattern: "GET /v1/loans", id: "get-loans", role: client.Read, gate: s.listGate, tag: "lending",
-		summary: "Sum up who has lent what to whom, for this hour and later", details: "Deeds that a revocation did not honour are left out."}, s.getLoans)
+		summary: "Sum up who has lent what to whom, for this hour and later"}, s.getLoans)
 	if s.labURL == "" {
 		return
 	}
@@ -61,9 +61,6 @@ func (s *server) getLoans(ctx context.Context, _ *struct{}) (view client.Loans, 
 	page, err := s.listDeeds(ctx, &deedQuery{PageQuery: PageQuery{Limit: maxLoanDeeds, Cursor: cursorAt(uint64(s.node.Now()/escrow.HourS), 0, 0)}})
 	loans := map[[2]int]client.Loan{}
 	for _, d := range page.Items {
-		if d.Fallen {
-			continue
-		}
 		loan := loans[[2]int{d.Giver, d.Receiver}]
 		loan.Giver, loan.Receiver = d.Giver, d.Receiver
 		loan.Deeds++

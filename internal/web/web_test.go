@@ -217,7 +217,7 @@ func FuzzAPI(f *testing.F) {
 		{"POST", "/v1/deeds", `{"id":"g","receiver":0,"satellite":1,"hour":"2027-01-01T03:00:00Z","windows":[{"start":"2027-01-01T03:00:00Z","end":"2027-01-01T03:00:09Z"}]}`},
 		{"PUT", "/v1/policy", `{"reserve_percent":5,"barred_satellites":[3,1],"retention_s":86400}`},
 		{"POST", "/v1/motions", `{"kind":"revoke","nation":0,"satellites":[23],"mandate":1,"reason":"x"}`},
-		{"POST", "/v1/motions", `{"kind":"grant","nation":0,"satellites":[23],"debits_stand_to":0}`},
+		{"POST", "/v1/motions", `{"kind":"grant","nation":0,"satellites":[23]}`},
 		{"POST", "/v1/tokens", `{"name":"desk","role":"task"}`},
 		{"DELETE", "/v1/tokens/desk", ""},
 	} {

@@ -60,12 +60,10 @@ func (d *drill) reinstate(ctx context.Context, nation int, mandate uint32, revok
 	proposal := client.Proposal{Kind: client.Grant, Nation: nation, Mandate: &mandate, Reinstates: true, Reason: "drill"}
 	var failures error
 	for i, first := range voters {
-		motion, err := d.propose(ctx, first, proposal)
-		if err != nil {
+		if _, err := d.propose(ctx, first, proposal); err != nil {
 			failures = errors.Join(failures, err)
 			continue
 		}
-		proposal.DebitsStandTo = &motion.DebitsStandTo
 		voted, err := d.vote(ctx, voters[i+1:], proposal)
 		if 1+len(voted) >= d.charter.Majority() {
 			return nil

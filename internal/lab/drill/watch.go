@@ -44,7 +44,7 @@ func (d *drill) watch(ctx context.Context, watchers *sync.WaitGroup) {
 			}
 		}
 		if revokes || d.run.Shared {
-			seen := map[string]uint64{}
+			seen := map[string]bool{}
 			every(250*time.Millisecond, func() { d.noteCertificates(ctx, k, seen) })
 		}
 	}
@@ -108,20 +108,19 @@ func recordedClaim(c client.Claim) record.Claim {
 	}}
 }
 
-// noteCertificates records each carried motion that is news at a nation. Seen
-// has the cut that each was last recorded with.
-func (d *drill) noteCertificates(ctx context.Context, k *desk, seen map[string]uint64) {
+// noteCertificates records each carried motion that is news at a nation.
+func (d *drill) noteCertificates(ctx context.Context, k *desk, seen map[string]bool) {
 	ctx, cancel := context.WithTimeout(ctx, glance)
 	defer cancel()
 	motions, _ := k.client.Motions(ctx) // a nation that is down has none to show
 	for _, m := range motions {
-		if cut, known := seen[m.ID]; !m.Carried || known && cut == m.HonoursTo {
+		if !m.Carried || seen[m.ID] {
 			continue
 		}
-		seen[m.ID] = m.HonoursTo
+		seen[m.ID] = true
 		c := record.Certificate{
 			Motion: record.Motion{Revokes: m.Kind == client.Revoke, Nation: m.Nation, Mandate: m.Mandate, Satellites: m.Satellites, Continues: m.Continues},
-			Holder: k.nation, Seen: d.now(), Voters: m.Voters, HonoursTo: m.HonoursTo,
+			Holder: k.nation, Seen: d.now(), Voters: m.Voters,
 		}
 		d.note(func(r *record.Record) { r.Certificates = append(r.Certificates, c) })
 	}
