@@ -45,9 +45,10 @@ type Deed struct {
 	Hour      int64
 	Time      []Tenure // as the receiver would hold it
 	Budget    charter.Budget
-	After     DeedID   // the giver's previous deed in this slot, if any
-	FundedBy  []DeedID // the deeds to the giver that it draws on
-	Loan      bool     // whether the receiver should give back what it doesn't use
+	After     DeedID         // the giver's previous deed in this slot, if any
+	FundedBy  []DeedID       // the deeds to the giver that it draws on
+	PassedOn  charter.Budget // the part of Budget that comes out of those
+	Loan      bool           // whether the receiver should give back what it doesn't use
 	Signed    *msg.Signed
 	// Standing is set by the Book that holds the deed.
 	Standing Standing
@@ -129,6 +130,10 @@ func (b *Book) parse(r *msg.Deed, signed *msg.Signed) (*Deed, error) {
 		ID: deedID(r.Id), Receiver: int(r.Receiver), Satellite: int(r.Satellite), Hour: r.Hour,
 		Budget: charter.Budget{EnergyJ: r.EnergyJ, StorageMB: r.StorageMb}, After: deedID(r.After), Loan: r.Loan, Signed: signed,
 		uplinkBytes: len(signed.GetBody()) + ed25519.SignatureSize + b.charter.Quorum()*countersignatureBytes + framingBytes,
+		PassedOn:    charter.Budget{EnergyJ: r.PassedOnJ, StorageMB: r.PassedOnMb},
+	}
+	if !Covers(d.PassedOn, charter.Budget{}) || !Covers(NotNegative(d.Budget), d.PassedOn) {
+		return malformed("it passes on less than nothing, or more than it gives")
 	}
 	if !Covers(d.Budget, charter.Budget{}) || !Covers(b.charter.Satellites[d.Satellite].Budget, d.Budget) {
 		return malformed("its amounts are negative, or more than the satellite has")

@@ -37,8 +37,8 @@ func BenchmarkHear(b *testing.B) {
 			}}}))
 		}
 		for _, deed := range giver.Unsigned() {
-			signature := w.accord.SignBody(keys.Nations[n], new(msg.Deed), deed.Body).Signature
-			publish.Signatures = append(publish.Signatures, &ledger.Signature{Deed: deed.Number, Signature: signature})
+			signed := w.collude(n, deed.Body)
+			publish.Signatures = append(publish.Signatures, &ledger.Signature{Deed: deed.Number, Signature: signed.Signature, Countersignatures: signed.Countersignatures})
 		}
 		giver.Apply(saved, batch(&ledger.Command{Does: &ledger.Command_Publish{Publish: publish}}))
 		for end, after := uint64(len(publish.Signatures)), uint64(0); after < end; {
@@ -50,7 +50,7 @@ func BenchmarkHear(b *testing.B) {
 	certificate := new(msg.Certificate)
 	for voter := range c.Majority() {
 		motion := &msg.Motion{Kind: msg.Motion_REVOKE, Nation: members - 1, Mandate: escrow.FirstMandate}
-		vote := &msg.Vote{Motion: motion, Voter: int32(voter), LastDeedSeen: each / 2, LastHour: w.now/hourS + hours}
+		vote := &msg.Vote{Motion: motion, Voter: int32(voter), LastHour: w.now/hourS + hours}
 		certificate.Votes = append(certificate.Votes, w.accord.Sign(keys.Nations[voter], vote))
 	}
 	revocation := &ledger.Command{Does: &ledger.Command_Downlink{Downlink: &ledger.Downlink{

@@ -33,7 +33,7 @@ func TestAPartnerThatSkipsToACheckpointMissesNothingInForce(t *testing.T) {
 		policy := ledger.DefaultPolicy()
 		policy.ReservePercent = 50
 		w.must(w.do(1, &ledger.Command{Does: &ledger.Command_Policy{Policy: policy}}).Err)
-		ballot, err := w.nations[1].Ballot(w.motion(msg.Motion_REVOKE, 1, 2))
+		ballot, err := w.nations[1].Ballot(w.motion(msg.Motion_REVOKE, 2))
 		w.must(err)
 		w.must(w.vote(1, ballot))
 		w.tick(0)
@@ -65,7 +65,8 @@ func TestAPartnerThatSkipsToACheckpointMissesNothingInForce(t *testing.T) {
 		if terms := behind.Terms(1); terms.ReservePercent != policy.ReservePercent {
 			t.Errorf("the partner's terms are missed: %v", terms)
 		}
-		if behind.InTransit(arrived.Deed) {
+		// With the longest horizon, the deed itself is past the retention.
+		if !lapsed && w.archive(0).InTransit(arrived.Deed) {
 			t.Error("a deed that arrived is still in transit")
 		}
 		w.compareTwins()

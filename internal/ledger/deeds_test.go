@@ -24,16 +24,16 @@ func (w *world) spreadNews() {
 	}
 }
 
-// forgeDeed puts a deed into its giver's log, whatever that nation's ledger says.
+// forgeDeed puts a deed into its giver's log, whatever that nation's ledger or its witnesses' say.
 func (w *world) forgeDeed(d *msg.Deed) {
 	giver := int(d.Id.Giver)
-	w.forge(giver, msg.Encode(&msg.Notice{About: &msg.Notice_Deed{Deed: w.accord.Sign(w.keys.Nations[giver], d)}}))
+	w.forge(giver, msg.Encode(&msg.Notice{About: &msg.Notice_Deed{Deed: w.collude(giver, msg.Encode(d))}}))
 }
 
-// forgeCertificate has a nation add its own vote, with any cut, to an honest one, and
+// forgeCertificate has a nation add its own vote, dated some hours later, to an honest one, and
 // publish the two as a certificate.
-func (w *world) forgeCertificate(liar int, honest *msg.Vote, cut uint64) {
-	own := &msg.Vote{Motion: honest.Motion, Voter: int32(liar), LastDeedSeen: cut, LastHour: honest.LastHour}
+func (w *world) forgeCertificate(liar int, honest *msg.Vote, laterHours int64) {
+	own := &msg.Vote{Motion: honest.Motion, Voter: int32(liar), LastHour: honest.LastHour + laterHours}
 	votes := []*msg.Signed{w.accord.Sign(w.keys.Nations[honest.Voter], honest), w.accord.Sign(w.keys.Nations[liar], own)}
 	w.forge(liar, msg.Encode(&msg.Notice{About: &msg.Notice_Certificate{Certificate: &msg.Certificate{Votes: votes}}}))
 }
@@ -74,9 +74,8 @@ func bothAcknowledged(a, b *ledger.Order) bool {
 	return a.LaneNumber != 0 && b.LaneNumber != 0 && !a.State.Ended() && !b.State.Ended() && a.Window().Clip(b.Window()).Len() > 0
 }
 
-// Nation 2's deed 2 waits, and is then refused, so that its deed 1 is honoured. Nation 0's own
-// deeds rest on that one. A ruling then makes deed 2 fall, which would spare it all checks. If it
-// were judged again, it would take deed 1's place.
+// Nation 2's deeds name nation 0's before those are written, and its witnesses help it. Nation 0 then
+// lends some seconds, and nation 2 has itself revoked.
 func TestARulingNeverRefundsANationsOwnDebit(t *testing.T) {
 	w := newWorld(t)
 	hour := w.start/hourS + 2
@@ -86,7 +85,7 @@ func TestARulingNeverRefundsANationsOwnDebit(t *testing.T) {
 	whole := w.charter.Satellites[0].Budget
 	w.forgeDeed(&msg.Deed{Id: id(2, 1), Receiver: 0, Hour: hour, EnergyJ: 1000, Loan: true, FundedBy: []*msg.DeedID{id(0, 2)}})
 	w.must(w.hear(1, 2, false))
-	honest := w.castBallot(1, w.motion(msg.Motion_REVOKE, 1, 2))
+	honest := w.castBallot(1, w.motion(msg.Motion_REVOKE, 2))
 	w.forgeDeed(&msg.Deed{Id: id(2, 2), Receiver: 0, Hour: hour, EnergyJ: whole.EnergyJ, FundedBy: []*msg.DeedID{id(0, 1)}})
 	w.must(w.hear(0, 2, false))
 
@@ -104,7 +103,7 @@ func TestARulingNeverRefundsANationsOwnDebit(t *testing.T) {
 	}
 	w.pass(1)
 
-	w.forgeCertificate(2, honest, 1)
+	w.forgeCertificate(2, honest, 0)
 	w.spreadNews()
 	if w.nations[0].Book().Held(0, hour, 0).Covers(lent) {
 		t.Errorf("nation 0 again holds the seconds that it lent to nation 1")
@@ -134,19 +133,18 @@ func (w *world) returnLoans(n int) {
 	}
 }
 
-// Nation 2 lends to nation 0 after the votes to revoke it were cast. Nation 0 uses none of it, and
-// its leader sends it back by itself. The loan then falls, and so does its return.
-func TestGivingBackALoanThatFallsCostsNoneOfTheCharterShare(t *testing.T) {
+// Nation 2 lends to nation 0, and is then revoked. Nation 0 uses none of the loan, and its leader sends it back by itself.
+func TestGivingBackARevokedNationsLoanCostsNoneOfTheCharterShare(t *testing.T) {
 	w := newWorld(t)
 	hour, share := w.start/hourS+9, w.charter.Share(0, 0)
 	if o := w.orderExactly(0, "own", w.dealtBlock(0, hour), 1000); o.State != msg.State_ACCEPTED || o.Borrowed {
 		t.Fatalf("the order within the charter share is %v %v", o.State, o.Reason)
 	}
-	motion := w.motion(msg.Motion_REVOKE, 1, 2)
+	w.must(w.give(2, &ledger.Give{Receiver: 0, Hour: hour, EnergyJ: share.EnergyJ, StorageMb: share.StorageMB}).Err)
+	motion := w.motion(msg.Motion_REVOKE, 2)
 	w.voteFor(1, motion)
 	w.voteFor(0, motion)
 
-	w.must(w.give(2, &ledger.Give{Receiver: 0, Hour: hour, EnergyJ: share.EnergyJ, StorageMb: share.StorageMB}).Err)
 	w.must(w.hear(0, 2, false))
 	w.returnLoans(0)
 	w.spreadNews()
@@ -159,19 +157,17 @@ func TestGivingBackALoanThatFallsCostsNoneOfTheCharterShare(t *testing.T) {
 	}
 }
 
-// The same on purpose. Nation 2 waits until its own vote would revoke it, lends nation 0 every
-// hour unasked, and votes once the loans have come back.
+// The same on purpose. Nation 2 lends nation 0 every hour unasked, and has itself revoked once the loans have come back.
 func TestAPartnerCannotWipeOutAnothersShareWithUnaskedLoans(t *testing.T) {
 	w := newWorld(t)
 	first, share := w.start/hourS+2, w.charter.Share(0, 0)
-	honest := w.castBallot(1, w.motion(msg.Motion_REVOKE, 1, 2))
 	const hours = 70
 	for hour := first; hour < first+hours; hour++ {
 		w.must(w.give(2, &ledger.Give{Receiver: 0, Hour: hour, EnergyJ: share.EnergyJ, StorageMb: share.StorageMB}).Err)
 	}
 	w.must(w.hear(0, 2, false))
 	w.returnLoans(0)
-	w.forgeCertificate(2, honest, 0)
+	w.forgeCertificate(2, w.castBallot(1, w.motion(msg.Motion_REVOKE, 2)), 0)
 	w.spreadNews()
 
 	empty := 0
@@ -188,15 +184,14 @@ func TestAPartnerCannotWipeOutAnothersShareWithUnaskedLoans(t *testing.T) {
 }
 
 // Nation 0 has given a loan back before it lends some of its own share to nation 1.
-func TestALoanThatWasGivenBackFellsNoLaterDeed(t *testing.T) {
+func TestALoanThatWasGivenBackSpoilsNoLaterDeed(t *testing.T) {
 	w := newWorld(t)
 	hour, shareJ := w.start/hourS+9, w.charter.Share(0, 0).EnergyJ
-	honest := w.castBallot(1, w.motion(msg.Motion_REVOKE, 1, 2))
 	w.must(w.give(2, &ledger.Give{Receiver: 0, Hour: hour, EnergyJ: shareJ}).Err)
 	w.must(w.hear(0, 2, false))
 	w.returnLoans(0)
 	w.must(w.give(0, &ledger.Give{Receiver: 1, Hour: hour, EnergyJ: 1000}).Err)
-	w.forgeCertificate(2, honest, 0)
+	w.forgeCertificate(2, w.castBallot(1, w.motion(msg.Motion_REVOKE, 2)), 0)
 	w.spreadNews()
 	for n := range 2 {
 		book := w.nations[n].Book()
@@ -212,7 +207,7 @@ func TestALoanThatWasLentOnIsNotGivenBackFromTheCharterShare(t *testing.T) {
 	for _, comesBack := range []bool{false, true} {
 		w := newWorld(t)
 		hour := w.start/hourS + 9
-		honest, lent := w.castBallot(1, w.motion(msg.Motion_REVOKE, 1, 2)), w.dealtBlock(2, hour)
+		lent := w.dealtBlock(2, hour)
 		for _, hop := range [][2]int{{2, 0}, {0, 1}} {
 			w.must(w.give(hop[0], &ledger.Give{Receiver: int32(hop[1]), Hour: hour, EnergyJ: 1000, Time: []*msg.Span{{Start: lent.Start, End: lent.End}}}).Err)
 			w.spreadNews()
@@ -225,10 +220,14 @@ func TestALoanThatWasLentOnIsNotGivenBackFromTheCharterShare(t *testing.T) {
 		if lenderJ := w.nations[0].Book().Balance(0, hour, 2).EnergyJ; comesBack && lenderJ != w.charter.Share(0, 2).EnergyJ {
 			t.Errorf("the loan has not got back to its lender, which has %d J", lenderJ)
 		}
-		w.forgeCertificate(2, honest, 0)
+		w.forgeCertificate(2, w.castBallot(1, w.motion(msg.Motion_REVOKE, 2)), 0)
 		w.spreadNews()
 		for n := range 2 {
-			if held := w.nations[n].Book().Balance(0, hour, n); held != w.charter.Share(0, n) {
+			want := w.charter.Share(0, n)
+			if n == 1 && !comesBack {
+				want.EnergyJ += 1000
+			}
+			if held := w.nations[n].Book().Balance(0, hour, n); held != want {
 				t.Errorf("it comes back: %t; nation %d holds %+v of its share of %+v", comesBack, n, held, w.charter.Share(0, n))
 			}
 		}
@@ -239,7 +238,7 @@ func TestALoanThatWasLentOnIsNotGivenBackFromTheCharterShare(t *testing.T) {
 func TestALoanThatWasLentOnIsNotToppedUpFromTheCharterShare(t *testing.T) {
 	w := newWorld(t)
 	hour, share := w.start/hourS+9, w.charter.Share(0, 2)
-	honest, lent := w.castBallot(1, w.motion(msg.Motion_REVOKE, 1, 2)), w.dealtBlock(2, hour)
+	lent := w.dealtBlock(2, hour)
 	for _, hop := range [][2]int{{2, 0}, {0, 1}} {
 		w.must(w.give(hop[0], &ledger.Give{Receiver: int32(hop[1]), Hour: hour, EnergyJ: share.EnergyJ, Back: true, Time: []*msg.Span{{Start: lent.Start, End: lent.End}}}).Err)
 		w.spreadNews()
@@ -250,9 +249,9 @@ func TestALoanThatWasLentOnIsNotToppedUpFromTheCharterShare(t *testing.T) {
 	for _, gift := range view.TopUps(0) {
 		w.must(w.give(0, gift).Err)
 	}
-	w.forgeCertificate(2, honest, 0)
+	w.forgeCertificate(2, w.castBallot(1, w.motion(msg.Motion_REVOKE, 2)), 0)
 	w.spreadNews()
-	if held := w.nations[0].Book().Balance(0, hour, 0); held != w.charter.Share(0, 0) {
+	if held := w.nations[0].Book().Balance(0, hour, 0); !escrow.Covers(held, w.charter.Share(0, 0)) {
 		t.Errorf("nation 0 holds %+v of its share of %+v", held, w.charter.Share(0, 0))
 	}
 }

@@ -150,7 +150,7 @@ func TestARevokedNationsCommandNeverRuns(t *testing.T) {
 	w := newWorld(t)
 	order := w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 15})
 	w.pass(0)
-	w.carry(w.motion(msg.Motion_REVOKE, 1, 0))
+	w.carry(w.motion(msg.Motion_REVOKE, 0))
 	w.onEntry = func(e onboard.Entry) {
 		if e.Event == onboard.Executed {
 			t.Error("a command ran an hour after its mandate was revoked")

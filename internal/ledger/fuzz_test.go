@@ -31,8 +31,7 @@ func FuzzHear(f *testing.F) {
 	f.Add(msg.Encode(&msg.Vote{Voter: 1, Motion: &msg.Motion{Mandate: 1}}))
 	for _, notice := range []*msg.Notice{
 		{About: &msg.Notice_Timetable{Timetable: &msg.Timetable{Hour: hour + 20, Contacts: []*msg.Contact{{Station: 1, Start: (hour + 20) * hourS, End: (hour+20)*hourS + 9}}}}},
-		{About: &msg.Notice_LastDeed{LastDeed: new(msg.Signed)}},
-		{About: &msg.Notice_Heard{Heard: &msg.Heard{Giver: 2, Mandate: 1, Deed: 7}}},
+		{About: &msg.Notice_Heard{Heard: &msg.Heard{Arrivals: []*msg.Arrival{{Giver: 2, Hour: hour, Deed: 7}}}}},
 		{About: &msg.Notice_Terms{Terms: &msg.Terms{ReservePercent: 5, RefusedPartners: []int32{0}}}},
 		{About: &msg.Notice_Certificate{Certificate: &msg.Certificate{Votes: []*msg.Signed{{}}}}},
 	} {
@@ -42,7 +41,7 @@ func FuzzHear(f *testing.F) {
 		w := busyWorld(t)
 		body = body[:min(len(body), 1<<16)]
 		w.forge(1, body)
-		w.forge(1, msg.Encode(&msg.Notice{About: &msg.Notice_Deed{Deed: w.accord.SignBody(w.keys.Nations[1], new(msg.Deed), body)}}))
+		w.forge(1, msg.Encode(&msg.Notice{About: &msg.Notice_Deed{Deed: w.collude(1, body)}}))
 		w.forge(1, msg.Encode(&msg.Notice{About: &msg.Notice_Vote{Vote: w.accord.SignBody(w.keys.Nations[1], new(msg.Vote), body)}}))
 		l := w.nations[0]
 		before := l.Free(0, hour)

@@ -26,7 +26,7 @@ func TestReplicasAgreeOnADeedThatWaitedPastTheRetention(t *testing.T) {
 // Nation 0 has a second mandate on satellite 0 alone. It gives there, and then gets a leader without that key.
 func TestAMissingKeyHoldsUpNoOtherMandatesDeeds(t *testing.T) {
 	w := newWorldOfTwoSatellites(t)
-	hour, grant := w.start/hourS+2, w.motion(msg.Motion_GRANT, 1, 0)
+	hour, grant := w.start/hourS+2, w.motion(msg.Motion_GRANT, 0)
 	grant.Satellites = []int32{0}
 	w.carry(grant)
 	hold := func(keys ...[]byte) { w.nations[0].keys = keys; w.tick(0) }
@@ -55,7 +55,7 @@ func TestAMissingKeyHoldsUpNoOtherMandatesDeeds(t *testing.T) {
 // The key of mandate 2 is lost for good while a deed waits for it, and mandate 3 has the charter's key.
 func TestNoDeedComesAfterOneThatCannotBeSigned(t *testing.T) {
 	w := newWorld(t)
-	hour, grant := w.start/hourS+2, w.motion(msg.Motion_GRANT, 1, 0)
+	hour, grant := w.start/hourS+2, w.motion(msg.Motion_GRANT, 0)
 	w.carry(grant)
 	w.nations[0].keys = [][]byte{grant.Key}
 	w.tick(0)
@@ -78,7 +78,7 @@ func TestNoDeedComesAfterOneThatCannotBeSigned(t *testing.T) {
 // The receiver has the later deed of another mandate, and says so, before the earlier one is signed.
 func TestAnOvertakenDeedIsInTransitUntilItArrives(t *testing.T) {
 	w := newWorldOfTwoSatellites(t)
-	hour, grant := w.start/hourS+2, w.motion(msg.Motion_GRANT, 1, 0)
+	hour, grant := w.start/hourS+2, w.motion(msg.Motion_GRANT, 0)
 	grant.Satellites = []int32{0}
 	w.carry(grant)
 	hold := func(keys ...[]byte) { w.nations[0].keys = keys; w.tick(0) }

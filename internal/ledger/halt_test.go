@@ -63,7 +63,7 @@ func TestAHaltedNationEndsNoOrderThatMayRun(t *testing.T) {
 							t.Errorf("the cancellation got %v", err)
 						}
 					case "is revoked": // which the satellite doesn't hear in time
-						w.carry(w.motion(msg.Motion_REVOKE, 1, 0))
+						w.carry(w.motion(msg.Motion_REVOKE, 0))
 					}
 					w.wait(hour*hourS - 1)
 					if o := w.orders(0)[0]; o.LaneNumber != 0 {
@@ -189,7 +189,7 @@ func TestAnOverrulingAppliesTheRulingsThatCameDuringTheHalt(t *testing.T) {
 	w := newWorld(t)
 	w.order(0, &ledger.Request{NotBefore: w.start + 8*hourS, DurationS: 5})
 	w.restoreMarked(0, w.nations[0].store)
-	w.carry(w.motion(msg.Motion_REVOKE, 1, 0))
+	w.carry(w.motion(msg.Motion_REVOKE, 0))
 	w.must(w.overrule(0))
 	if o := w.orders(0)[0]; o.Reason != msg.Reason_REVOKED {
 		t.Errorf("it is %s %s", o.State.Word(), o.Reason.Word())

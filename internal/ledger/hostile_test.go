@@ -16,10 +16,10 @@ func TestAnUnaskedGiftSpoilsNoOrderWithinTheCharterShare(t *testing.T) {
 	for _, run := range w.nations[2].Book().Held(0, hour, 2) {
 		gift.Time = append(gift.Time, &msg.Seconds{OffsetS: uint32(run.Start % hourS), LengthS: uint32(run.Len()), Epoch: 1})
 	}
-	w.forge(2, msg.Encode(&msg.Notice{About: &msg.Notice_Deed{Deed: w.accord.Sign(w.keys.Nations[2], gift)}}))
+	w.forge(2, msg.Encode(&msg.Notice{About: &msg.Notice_Deed{Deed: w.collude(2, msg.Encode(gift))}}))
 	w.must(w.hear(0, 2, false))
 	gift.Time = nil // the satellite gets an empty deed under the same number
-	w.uplink(2, w.accord.Sign(w.keys.Nations[2], &msg.Segment{Nation: 2, Mandate: 1, Deeds: []*msg.Signed{w.accord.Sign(w.keys.Nations[2], gift)}}))
+	w.uplink(2, w.accord.Sign(w.keys.Nations[2], &msg.Segment{Nation: 2, Mandate: 1, Deeds: []*msg.Signed{w.collude(2, msg.Encode(gift))}}))
 	for range 40 {
 		w.order(0, &ledger.Request{NotBefore: hour * hourS, DurationS: 10})
 	}
@@ -38,7 +38,7 @@ func TestAnUnaskedGiftSpoilsNoOrderWithinTheCharterShare(t *testing.T) {
 // Nation 2 is revoked, and still publishes contacts that never happen.
 func TestNoGrantCountsOnARevokedNationsContacts(t *testing.T) {
 	w := newWorld(t)
-	revoke := w.motion(msg.Motion_REVOKE, 0, 2)
+	revoke := w.motion(msg.Motion_REVOKE, 2)
 	w.voteFor(0, revoke)
 	w.voteFor(1, revoke)
 	w.must(w.hear(0, 1, false))

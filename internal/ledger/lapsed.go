@@ -20,7 +20,6 @@ func (l *Ledger) loadLapsed(r store.Reader) {
 	for _, value := range scan(r, lapsedPrefix) {
 		own := decode(value, new(msg.Signed))
 		l.keepLapsed(own)
-		l.noteOpposition(decode(own.Body, new(msg.Vote))) // one whose key was replaced may be recent
 	}
 }
 

@@ -35,8 +35,8 @@ func TestVotesThatNeverCarryLapse(t *testing.T) {
 		w.forge(2, msg.Encode(&msg.Notice{About: &msg.Notice_Vote{Vote: vote}}))
 	}
 	w.must(w.hear(0, 2, false))
-	w.carry(w.motion(msg.Motion_REVOKE, 1, 0))
-	w.voteFor(0, w.motion(msg.Motion_REVOKE, 0, 1))
+	w.carry(w.motion(msg.Motion_REVOKE, 0))
+	w.voteFor(0, w.motion(msg.Motion_REVOKE, 1))
 
 	w.wait(w.start + 29*dayS)
 	if motions := w.nations[0].Motions(); len(motions) != 3 {
@@ -54,7 +54,7 @@ func TestVotesThatNeverCarryLapse(t *testing.T) {
 // Nation 0's clock is behind, so it still has the first vote when the second comes.
 func TestALapsedVoteCanBeCastAgain(t *testing.T) {
 	w := newWorld(t)
-	motion := w.motion(msg.Motion_REVOKE, 1, 2)
+	motion := w.motion(msg.Motion_REVOKE, 2)
 	w.voteFor(1, motion)
 	w.must(w.hear(0, 1, false))
 
@@ -76,14 +76,14 @@ func TestALapsedVoteCanBeCastAgain(t *testing.T) {
 // own vote, which a cut has held up, then carries the older motion.
 func TestVotesFromBeforeARevocationDoNotUndoIt(t *testing.T) {
 	w := newWorld(t)
-	grant := w.motion(msg.Motion_GRANT, 1, 2)
+	grant := w.motion(msg.Motion_GRANT, 2)
 	w.voteFor(1, grant)
 	w.must(w.hear(0, 1, false))
 	w.must(w.hear(2, 1, false))
 	w.voteFor(2, grant)
 
 	w.wait(w.start + hourS)
-	revoke := w.motion(msg.Motion_REVOKE, 1, 2)
+	revoke := w.motion(msg.Motion_REVOKE, 2)
 	w.voteFor(0, revoke)
 	w.voteFor(1, revoke)
 	w.must(w.hear(0, 1, false))
@@ -106,7 +106,7 @@ func TestVotesFromBeforeARevocationDoNotUndoIt(t *testing.T) {
 // and deeds have been signed with the right key.
 func TestALateVoteDoesNotChangeTheKeyOfAMandateInUse(t *testing.T) {
 	w := newWorld(t)
-	hour, right := w.start/hourS+9, w.motion(msg.Motion_GRANT, 1, 0)
+	hour, right := w.start/hourS+9, w.motion(msg.Motion_GRANT, 0)
 	wrong := &msg.Motion{Kind: msg.Motion_GRANT, Nation: 0, Mandate: right.Mandate, Key: slices.Clone(right.Key)}
 	wrong.Key[0] = 0
 	w.voteFor(1, wrong)
@@ -137,7 +137,7 @@ func certify(w *world, n int, votes ...*msg.Signed) error {
 
 func TestALapsedVoteRevokesNobody(t *testing.T) {
 	w := newWorld(t)
-	motion := w.motion(msg.Motion_REVOKE, 1, 0)
+	motion := w.motion(msg.Motion_REVOKE, 0)
 	w.voteFor(1, motion)
 	w.must(w.hear(2, 1, false))
 	kept := w.nations[2].Motions()[0].Votes[1]
@@ -165,7 +165,7 @@ func TestOnlyVotersThatKnowOfARevocationLiftIt(t *testing.T) {
 			}
 		}
 	}
-	grant, revoke := w.motion(msg.Motion_GRANT, 1, 2), w.motion(msg.Motion_REVOKE, 1, 2)
+	grant, revoke := w.motion(msg.Motion_GRANT, 2), w.motion(msg.Motion_REVOKE, 2)
 	w.voteFor(1, grant)
 	w.voteFor(2, grant)
 	w.voteFor(1, revoke)
@@ -184,7 +184,7 @@ func TestOnlyVotersThatKnowOfARevocationLiftIt(t *testing.T) {
 
 func TestANationVotesAMandateToOneKeyAndLiftsNoUnknownRevocation(t *testing.T) {
 	w := newWorld(t)
-	l, first, second := w.nations[1], w.motion(msg.Motion_GRANT, 1, 0), w.motion(msg.Motion_GRANT, 1, 0)
+	l, first, second := w.nations[1], w.motion(msg.Motion_GRANT, 0), w.motion(msg.Motion_GRANT, 0)
 	if l.CheckVote(first) == nil {
 		t.Error("it would vote to lift a revocation that there is not")
 	}
@@ -207,7 +207,7 @@ func TestALapsedVoteRevokesNobodyWithABackdatedOne(t *testing.T) {
 		return
 	}
 	w := newWorld(t)
-	lapsed := w.castBallot(1, w.motion(msg.Motion_REVOKE, 1, 0))
+	lapsed := w.castBallot(1, w.motion(msg.Motion_REVOKE, 0))
 	w.wait(w.start + 200*dayS)
 	w.forgeCertificate(2, lapsed, 0)
 	w.must(w.hear(0, 2, false))

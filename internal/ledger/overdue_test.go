@@ -15,8 +15,8 @@ func TestAnOrderEndsThoughItsSatelliteIsNeverHeardAgain(t *testing.T) {
 			w.restoreMarked(0, w.nations[0].store)
 		},
 		"its nation lacks its key": func(w *world) {
-			w.carry(w.motion(msg.Motion_REVOKE, 1, 0))
-			if w.carry(w.motion(msg.Motion_GRANT, 1, 0)); !w.nations[0].LacksKey(0) {
+			w.carry(w.motion(msg.Motion_REVOKE, 0))
+			if w.carry(w.motion(msg.Motion_GRANT, 0)); !w.nations[0].LacksKey(0) {
 				w.t.Fatalf("it has its key")
 			}
 		},
@@ -48,7 +48,7 @@ func TestALateReceiptCorrectsAnOrderThatWasGivenUp(t *testing.T) {
 			w.uplink(0, w.sign(0, w.nations[0].Draft(0, w.contact())))
 		},
 		"expired revoked": func(w *world) {
-			w.carry(w.motion(msg.Motion_REVOKE, 1, 0))
+			w.carry(w.motion(msg.Motion_REVOKE, 0))
 			w.pass(1)
 		},
 	} {

@@ -11,14 +11,14 @@ import (
 func TestAFloodOfVotesCrowdsOutNobodyElses(t *testing.T) {
 	w := newWorld(t)
 	for i := range 2 * ledger.MostOpenVotes {
-		motion := w.motion(msg.Motion_REVOKE, 2, 1)
+		motion := w.motion(msg.Motion_REVOKE, 1)
 		motion.Reason = fmt.Sprint(i)
 		vote, err := w.nations[2].Ballot(motion)
 		w.must(err)
 		w.forge(2, msg.Encode(&msg.Notice{About: &msg.Notice_Vote{Vote: w.accord.Sign(w.keys.Nations[2], vote)}}))
 	}
 	w.must(w.hear(1, 2, false))
-	revoke := w.motion(msg.Motion_REVOKE, 0, 2)
+	revoke := w.motion(msg.Motion_REVOKE, 2)
 	w.voteFor(0, revoke)
 	w.voteFor(1, revoke)
 

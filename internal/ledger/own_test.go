@@ -9,13 +9,13 @@ import (
 )
 
 // falseLoan has nation 2 lend nation 0 something, and show the satellite a deed that gives only some
-// of that energy under the same number.
+// of that energy under the same number. Its witnesses help it.
 func (w *world) falseLoan(give *ledger.Give, shownJ int64) {
 	lent := w.give(2, give)
 	w.must(lent.Err)
 	w.must(w.hear(0, 2, false))
 	shown := &msg.Deed{Id: &msg.DeedID{Giver: 2, Mandate: 1, Number: lent.Deed.ID.Number}, Hour: give.Hour, EnergyJ: shownJ}
-	w.bringUp(2, w.accord.Sign(w.keys.Nations[2], shown))
+	w.bringUp(2, w.collude(2, msg.Encode(shown)))
 }
 
 func (w *world) bringUp(n int, deed *msg.Signed) {
@@ -53,7 +53,7 @@ func TestGivingBackAFalseLoanCostsNoneOfTheShareOnBoard(t *testing.T) {
 	w.falseLoan(&ledger.Give{Hour: hour, EnergyJ: shareJ}, 1)
 	back := w.give(0, &ledger.Give{Receiver: 2, Hour: hour, EnergyJ: shareJ, Back: true})
 	w.must(back.Err)
-	w.bringUp(2, w.accord.SignBody(w.keys.Nations[0], new(msg.Deed), back.Deed.Signed.Body))
+	w.bringUp(2, w.collude(0, back.Deed.Signed.Body))
 	w.order(0, &ledger.Request{NotBefore: hour * hourS, NotAfter: (hour + 1) * hourS, DurationS: 10, EnergyJ: shareJ})
 	w.runAll(3)
 }

@@ -63,7 +63,8 @@ func (l *Ledger) provable(ln *lane, c Contact, until int64, window escrow.Run, b
 	}
 	room := l.roomBytes(c) - envelopeBytes - (&msg.Segment{Certificates: l.certificates(ln, ln.CertificatesHeld)}).SizeVT()
 	// Working out a proof is slow, and needless if all the deeds of those hours would fit.
-	if mostBytes+(ln.unconfirmed+1)*commandBytes <= room && mostBytes/ed25519.SignatureSize <= msg.MaxSegmentDeeds {
+	leastDeedBytes := (1 + l.charter.Quorum()) * ed25519.SignatureSize
+	if mostBytes+(ln.unconfirmed+1)*commandBytes <= room && mostBytes/leastDeedBytes <= msg.MaxSegmentDeeds {
 		return true
 	}
 	if *inVain >= proofsEffort {

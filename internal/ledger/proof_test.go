@@ -9,7 +9,7 @@ import (
 	"accord.example/boreal/internal/onboard"
 )
 
-// A share of a five-minute contact holds about 125 of these tests' deeds.
+// A share of a five-minute contact holds about 54 of these tests' deeds.
 
 func (w *world) order(n int, r *ledger.Request) *ledger.Order {
 	r.Id, r.Acknowledge = fmt.Sprint("order-", len(w.orders(n))), ledger.Request_IN_TURN
@@ -44,8 +44,8 @@ func (w *world) lastChance() {
 func TestOrdersThatShareALastContactFitItTogether(t *testing.T) {
 	w := newWorld(t)
 	hour, share := w.start/hourS, w.charter.Share(0, 0).EnergyJ
-	w.chain(1, 0, hour, 75, 10)
-	w.chain(1, 0, hour+1, 75, 10)
+	w.chain(1, 0, hour, 32, 10)
+	w.chain(1, 0, hour+1, 32, 10)
 	first := w.order(0, &ledger.Request{NotBefore: w.start + 3000, DurationS: 1, EnergyJ: share + 10})
 	second := w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 1, EnergyJ: share + 10})
 	if first.Start == 0 || first.Start >= w.start+hourS || second.Start < w.start+hourS+600 {
@@ -68,7 +68,7 @@ func TestAProofDoesNotGrowAfterItsGrant(t *testing.T) {
 
 func TestAHeavyOrderIsNotLeftBehindForLaterOnes(t *testing.T) {
 	w := newWorld(t)
-	w.chain(1, 0, w.start/hourS+1, 110, 10)
+	w.chain(1, 0, w.start/hourS+1, 47, 10)
 	w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 1, EnergyJ: w.charter.Share(0, 0).EnergyJ + 10})
 	for range 200 {
 		w.order(0, &ledger.Request{NotBefore: w.start + 2*hourS, DurationS: 1})
@@ -80,7 +80,7 @@ func TestAHeavyOrderIsNotLeftBehindForLaterOnes(t *testing.T) {
 func TestDeedsOnBoardAreNotSentAgainUntilARestart(t *testing.T) {
 	w := newWorld(t)
 	hour, share := w.start/hourS+1, w.charter.Share(0, 0).EnergyJ
-	w.chain(1, 2, hour, 99, 10)
+	w.chain(1, 2, hour, 42, 10)
 	w.order(2, &ledger.Request{NotBefore: w.start + hourS, DurationS: 1, EnergyJ: share + 10})
 	w.pass(2)
 	w.order(0, &ledger.Request{NotBefore: w.start + 2*hourS, DurationS: 1})

@@ -110,7 +110,7 @@ func (w *walk) step(t *rapid.T, n int) {
 		w.reboot(w.disks[rapid.IntRange(0, len(w.disks)-1).Draw(t, "disk")])
 	case "vote":
 		w.disputed = true
-		motion := w.motion(msg.Motion_Kind(rapid.IntRange(0, 1).Draw(t, "kind")), n, nations-n-partner)
+		motion := w.motion(msg.Motion_Kind(rapid.IntRange(0, 1).Draw(t, "kind")), nations-n-partner)
 		w.nations[motion.Nation].keys = [][]byte{laterKey.Public().(ed25519.PublicKey)}
 		for _, voter := range []int{partner, n} {
 			vote, err := w.nations[voter].Ballot(motion)
@@ -179,7 +179,7 @@ func (w *walk) checkOutcome(n int, o *ledger.Order) {
 		w.t.Fatalf("the satellite ran this %d times: %v", runs, o)
 	}
 	// Without a revocation, ground and satellite never disagree on who may do what.
-	if !w.disputed && o.Reason >= msg.Reason_QUOTA_FELL && o.Reason != msg.Reason_MISSED && !o.Reason.MayHaveRun() {
+	if !w.disputed && o.Reason >= msg.Reason_REVOKED && o.Reason != msg.Reason_MISSED && !o.Reason.MayHaveRun() {
 		w.t.Fatalf("nation %d granted what the satellite refused: %v", n, o)
 	}
 }

@@ -88,7 +88,7 @@ func TestAnOrdersReasonIsTrue(t *testing.T) {
 	t.Run("there are passes, and the key is lost", func(t *testing.T) {
 		w := newWorld(t)
 		for _, kind := range []msg.Motion_Kind{msg.Motion_REVOKE, msg.Motion_GRANT} {
-			w.carry(w.motion(kind, 1, 0))
+			w.carry(w.motion(kind, 0))
 			w.must(errors.Join(w.hear(0, 1, false), w.hear(0, 2, false)))
 		}
 		w.nations[0].keys = [][]byte{laterKey.Public().(ed25519.PublicKey)}

@@ -13,13 +13,16 @@ import (
 
 func TestWaitingDeedsFillOnlyTheirGiversRoomAndOnlyUntilTheirHoursPass(t *testing.T) {
 	const diskBytes = 1 << 30
-	s := newSiege(t, 24)
+	s := newSiege(t, 48)
 	missing := make([]*msg.DeedID, escrow.MaxDeeds*len(s.Charter().Nations))
+	for i := range missing {
+		missing[i] = &msg.DeedID{Giver: 1}
+	}
 	for slot := int32(0); s.RoomToHear(2, diskBytes) == nil; slot++ {
-		if slot == 24 {
+		if slot == 48 {
 			t.Fatal("there is still room")
 		}
-		for range 64 {
+		for range 32 {
 			s.deed(&msg.Deed{Satellite: slot, Hour: s.hour + 2, FundedBy: missing})
 		}
 		s.must(s.hear())

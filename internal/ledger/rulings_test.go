@@ -1,7 +1,6 @@
 package ledger_test
 
 import (
-	"math"
 	"slices"
 	"testing"
 	"time"
@@ -11,9 +10,8 @@ import (
 	"accord.example/boreal/internal/msg"
 )
 
-// Nation 2 casts the last vote for its own revocation, with an absurd cut, and then again and again
-// with a lower one. A new ruling is saved for good, published, entered in the
-// audit trail, and has all nation 2's deeds judged again.
+// Nation 2 casts the last vote for its own revocation, and then again and again with other
+// dates. A new ruling is saved for good, published, and entered in the audit trail.
 func TestReissuedCertificatesCostALedgerLittle(t *testing.T) {
 	w := newWorld(t)
 	const hours, deedsEach, reissues = 70, 250, 256
@@ -43,9 +41,9 @@ func TestReissuedCertificatesCostALedgerLittle(t *testing.T) {
 	}
 	usual := hearAll()
 
-	honest := w.castBallot(1, w.motion(msg.Motion_REVOKE, 1, 2))
-	for i := range uint64(reissues) {
-		w.forgeCertificate(2, honest, math.MaxInt64-i)
+	honest := w.castBallot(1, w.motion(msg.Motion_REVOKE, 2))
+	for i := range int64(reissues) {
+		w.forgeCertificate(2, honest, i)
 	}
 	before, _ := authority(0).End(victim.store)
 	took := hearAll()
@@ -56,19 +54,19 @@ func TestReissuedCertificatesCostALedgerLittle(t *testing.T) {
 	}
 }
 
-// Nation 1 voted truthfully. Nation 2 signs one vote after another, each with a lower last deed.
+// Nation 1 voted truthfully. Nation 2 signs one vote after another, each with another date.
 func TestOneVoterCannotMakeEndlessRulings(t *testing.T) {
 	const reissues = 2000
 	w := newWorld(t)
-	motion := w.motion(msg.Motion_REVOKE, 1, 0)
+	motion := w.motion(msg.Motion_REVOKE, 0)
 	w.voteFor(1, motion)
 	honest := w.nations[1].Motions()[0].Votes[1]
 	l, saved := w.nations[1].Ledger, w.nations[1].store
 	ballot, err := l.Ballot(motion)
 	w.must(err)
 	before, _ := authority(1).End(saved)
-	for i := range uint64(reissues) {
-		lie := w.accord.Sign(w.keys.Nations[2], &msg.Vote{Motion: motion, Voter: 2, LastDeedSeen: 1<<62 - i, LastHour: ballot.LastHour})
+	for i := range int64(reissues) {
+		lie := w.accord.Sign(w.keys.Nations[2], &msg.Vote{Motion: motion, Voter: 2, LastHour: ballot.LastHour + escrow.VoteLifeHours - i})
 		certificate := &msg.Certificate{Votes: []*msg.Signed{honest, lie}}
 		l.Apply(saved, &ledger.Batch{Now: w.now, Commands: []*ledger.Command{{Does: &ledger.Command_Certificate{Certificate: certificate}}}})
 	}
@@ -79,22 +77,21 @@ func TestOneVoterCannotMakeEndlessRulings(t *testing.T) {
 	}
 }
 
-// Nation 2 gives after the others have voted to revoke it, and is the first to count the votes. Its
-// own names that deed, which is true.
-func TestOneVoterCannotRaiseTheCutOfAMajority(t *testing.T) {
+// Nation 2 gives after the others have voted to revoke it, and is the first to count the votes.
+func TestOneVoterCannotMakeALateDeedCount(t *testing.T) {
 	w := newWorld(t)
-	motion, hour := w.motion(msg.Motion_REVOKE, 1, 2), w.start/hourS+9
+	motion, hour := w.motion(msg.Motion_REVOKE, 2), w.start/hourS+9
 	w.voteFor(0, motion)
 	honest := w.castBallot(1, motion)
 	w.must(w.give(2, &ledger.Give{Receiver: 1, Hour: hour, EnergyJ: 1000}).Err)
-	w.forgeCertificate(2, honest, 1)
+	w.forgeCertificate(2, honest, 0)
 	for n := range 2 {
 		w.must(w.hear(n, 2, false))
 	}
 	w.spreadNews()
 	for n := range 2 {
-		if cut := w.nations[n].Mandates().Concerning(2)[0].Cut; cut != 0 {
-			t.Errorf("nation %d honours deed %d, which a majority voted without", n, cut)
+		if held := w.nations[n].Book().Balance(0, hour, 1); held != w.charter.Share(0, 1) {
+			t.Errorf("nation %d honours a deed that was made after a majority's votes: its receiver holds %+v", n, held)
 		}
 	}
 	w.compareTwins()

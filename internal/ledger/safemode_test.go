@@ -31,7 +31,7 @@ func (w *world) passes(nations ...int) {
 // revokeUnseen has nations 1 and 2 end nation 0's mandate, and nation 2 tell the satellite. Nation 1
 // voted first, and was cut off before it saw the second vote.
 func (w *world) revokeUnseen(kind msg.Motion_Kind, logged map[onboard.Event]int) {
-	motion := w.motion(kind, 1, 0)
+	motion := w.motion(kind, 0)
 	w.voteFor(1, motion)
 	w.must(w.hear(2, 1, false))
 	w.voteFor(2, motion)
@@ -54,7 +54,7 @@ func TestARevocationOutlivesTheSatellitesDisk(t *testing.T) {
 			w := newWorld(t)
 			logged := w.logged(0)
 			if c.otherVotes {
-				other := w.motion(msg.Motion_REVOKE, 1, 0)
+				other := w.motion(msg.Motion_REVOKE, 0)
 				other.Reason = "another reason"
 				w.voteFor(1, other)
 			}
@@ -71,7 +71,7 @@ func TestARevocationOutlivesTheSatellitesDisk(t *testing.T) {
 }
 
 // Nation 0 makes the loan after the votes, so it credits nobody.
-func TestALoanThatARevocationFelledStaysFallenWithoutTheSatellitesDisk(t *testing.T) {
+func TestALoanAfterTheVotesCreditsNobodyThoughTheSatelliteHasLostItsDisk(t *testing.T) {
 	w := newWorld(t)
 	w.revokeUnseen(msg.Motion_REVOKE, w.logged(0))
 	w.reboot(onboard.Disk{})
@@ -91,7 +91,7 @@ func TestALoanThatARevocationFelledStaysFallenWithoutTheSatellitesDisk(t *testin
 	w.wait(own.Start - hourS/2)
 	w.passes(0, 1)
 	w.wait(own.Start + hourS)
-	if borrowed.Start == 0 || len(ran) != 1 || ran[0] != own.Serial {
+	if borrowed.State != msg.State_REFUSED || len(ran) != 1 || ran[0] != own.Serial {
 		t.Errorf("orders %v ran, of %v on the loan and %v on the nation's own share", ran, borrowed, own)
 	}
 }
@@ -111,7 +111,7 @@ func (w *world) expectToRun(n int, heard ...int) {
 func TestVotesThatHaveNotCarriedKeepNobodyInSafeMode(t *testing.T) {
 	w := newWorld(t)
 	for voter, reason := range map[int]string{1: "one reason", 2: "another"} {
-		motion := w.motion(msg.Motion_REVOKE, voter, 0)
+		motion := w.motion(msg.Motion_REVOKE, 0)
 		motion.Reason = reason
 		w.voteFor(voter, motion)
 	}
@@ -124,8 +124,8 @@ func TestVotesThatHaveNotCarriedKeepNobodyInSafeMode(t *testing.T) {
 func TestSafeModeEndsOnceAMajorityIsHeardThoughSomeAreRevoked(t *testing.T) {
 	for _, heard := range [][]int{{0, 1, 2}, {2, 0}, {1, 2}} {
 		w := newWorld(t)
-		w.carry(w.motion(msg.Motion_REVOKE, 1, 0))
-		w.carry(w.motion(msg.Motion_REVOKE, 2, 1))
+		w.carry(w.motion(msg.Motion_REVOKE, 0))
+		w.carry(w.motion(msg.Motion_REVOKE, 1))
 		w.passes(0, 1, 2)
 		w.reboot(w.disk)
 		w.expectToRun(2, heard...)
@@ -151,7 +151,7 @@ func TestARevocationOutlivesTheSatellitesDiskAndTheVote(t *testing.T) {
 
 func TestALapsedVoteIsForgottenOnceAllPartnersAreHeard(t *testing.T) {
 	w := newWorld(t)
-	w.voteFor(1, w.motion(msg.Motion_REVOKE, 1, 0))
+	w.voteFor(1, w.motion(msg.Motion_REVOKE, 0))
 	w.wait(w.start + 40*dayS)
 	w.must(w.hear(1, 0, false))
 	w.must(w.hear(1, 2, false))

@@ -20,7 +20,7 @@ import (
 func TestAnAnswerToAnOldBootBringsTheNewOneItsRulings(t *testing.T) {
 	w := newWorld(t)
 	for n := range 2 {
-		ballot, err := w.nations[n].Ballot(w.motion(msg.Motion_REVOKE, n, 2))
+		ballot, err := w.nations[n].Ballot(w.motion(msg.Motion_REVOKE, 2))
 		w.must(err)
 		w.must(w.vote(n, ballot))
 	}
@@ -79,7 +79,7 @@ func (w *world) submitFrom(notBefore int64) {
 // range. This proof fits the last contact before the window, but not a shorter one.
 func TestAGiftWithAHugeProofDoesNotBlockTheLane(t *testing.T) {
 	w := newWorld(t)
-	gifted := w.heavyGift(100)
+	gifted := w.heavyGift(43)
 	request := &ledger.Request{Id: "on the gift", NotBefore: gifted.Start, NotAfter: gifted.Start + 1, DurationS: 1}
 	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: request}}}).Err)
 	w.submitFrom(w.nations[0].Free(0, gifted.Start/hourS).Time[3].Start)
@@ -128,7 +128,9 @@ func TestASegmentNeverHasMoreRecordsThanASatelliteWillDecode(t *testing.T) {
 			}
 		}
 		for _, deed := range giver.Unsigned() {
-			publish.Signatures = append(publish.Signatures, &ledger.Signature{Deed: deed.Number, Signature: make([]byte, ed25519.SignatureSize)})
+			publish.Signatures = append(publish.Signatures, &ledger.Signature{
+				Deed: deed.Number, Signature: make([]byte, ed25519.SignatureSize), Countersignatures: make([]byte, c.Quorum()*(1+ed25519.SignatureSize)),
+			})
 		}
 		giver.Apply(saved, batch(&ledger.Command{Does: &ledger.Command_Publish{Publish: publish}}))
 		for after := uint64(0); after < uint64(len(publish.Signatures)); {
@@ -167,7 +169,7 @@ func TestAnEmptySatelliteLearnsMoreRulingsThanASegmentHoldsBeforeItRunsAnything(
 		rule(&msg.Motion{Kind: msg.Motion_REVOKE, Nation: 1, Mandate: escrow.FirstMandate, Reason: fmt.Sprint(i)})
 	}
 	// Nation 2's own signature means nothing to the satellite before the very last.
-	rule(w.motion(msg.Motion_GRANT, 0, 2))
+	rule(w.motion(msg.Motion_GRANT, 2))
 	nation := w.nations[2]
 	w.must(w.hear(2, 1, false))
 	if endless := (ledger.Contact{End: 100 * hourS}); !nation.Draft(0, endless).Segment.WithinCounts() {

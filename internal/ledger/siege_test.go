@@ -118,6 +118,9 @@ func (s *siege) scraps(wordy int) {
 		for i := range wordy + 1 {
 			lent := s.give(&ledger.Give{Id: fmt.Sprint(hour, "-", i), Receiver: 2, Hour: hour, EnergyJ: 1, Seconds: s.Free(0, hour).Time.Len()})
 			s.must(lent.Err)
+			// Nobody checks these signatures.
+			signatures := []*ledger.Signature{{Deed: lent.Deed.ID.Number, Signature: []byte{1}, Countersignatures: []byte{1}}}
+			s.do(&ledger.Command{Does: &ledger.Command_Publish{Publish: &ledger.Publish{Signatures: signatures}}})
 			credits = append(credits, &msg.DeedID{Mandate: escrow.FirstMandate, Number: lent.Deed.ID.Number})
 		}
 		var last *msg.DeedID

@@ -79,9 +79,18 @@ func (w *world) liveTwice(random *rand.Rand) {
 	}
 
 	w.must(w.hear(1, 0, false))
+	came := map[string]bool{}
+	for _, n := range []int{0, 2} {
+		for _, signed := range w.archive(n).Deeds(ledger.DeedPlace{}) {
+			d, _ := w.nations[n].Book().Parse(signed)
+			came[string(signed.Body)] = came[string(signed.Body)] || d.Receiver == n
+		}
+	}
+	// A deed that its receiver skipped, long after its hour, has not arrived.
 	for _, signed := range w.archive(1).Deeds(ledger.DeedPlace{}) {
-		if d, _ := w.nations[1].Book().Parse(signed); d.ID.Giver == 1 && w.nations[1].InTransit(d) {
-			w.t.Fatalf("to its giver, deed %s is still in transit", d.ID)
+		d, _ := w.nations[1].Book().Parse(signed)
+		if inTransit := w.archive(1).InTransit(d); d.ID.Giver == 1 && inTransit == came[string(signed.Body)] {
+			w.t.Fatalf("to its giver, deed %s is in transit: %t, and its receiver has it: %[2]t", d.ID, inTransit)
 		}
 	}
 	w.compareTwins()
@@ -118,11 +127,11 @@ func (w *world) act(random *rand.Rand, n int) {
 		policy.RefusedPartners = []int32{random.Int32N(nations)}
 		w.must(w.do(n, &ledger.Command{Does: &ledger.Command_Policy{Policy: policy}}).Err)
 	case "vote":
-		motion := w.motion(msg.Motion_REVOKE, n, 0)
+		motion := w.motion(msg.Motion_REVOKE, 0)
 		motion.Reason = fmt.Sprint("only nation ", n, " thinks so at ", w.now)
 		w.voteFor(n, motion)
 	case "rule":
-		motion := w.motion(msg.Motion_Kind(random.IntN(2)), n, random.IntN(nations))
+		motion := w.motion(msg.Motion_Kind(random.IntN(2)), random.IntN(nations))
 		w.nations[n].keys = [][]byte{laterKey.Public().(ed25519.PublicKey)}
 		w.nations[other].keys = w.nations[n].keys
 		w.voteFor(n, motion)
@@ -149,21 +158,6 @@ func (w *world) catchUp(r reader, partners ...int) {
 	}
 }
 
-// counted is false for a giver that has a new mandate, and has given nothing under it. Its
-// old key may be a thief's, so a reader who has skipped deeds doesn't take its word for how many.
-func (w *world) counted(giver int) bool {
-	if giver == 0 {
-		return true
-	}
-	mandate, _ := w.nations[giver].Mandates().Current(giver, 0)
-	for _, signed := range w.archive(giver).Deeds(ledger.DeedPlace{}) {
-		if d, _ := w.nations[giver].Book().Parse(signed); d.ID.Giver == giver && d.ID.Mandate == mandate {
-			return true
-		}
-	}
-	return mandate == escrow.FirstMandate
-}
-
 // inForce writes out what a reader knows of the present and the future, and of the last days' claims.
 func (w *world) inForce(r reader) (facts []string) {
 	say := func(format string, args ...any) { facts = append(facts, fmt.Sprintf(format, args...)) }
@@ -171,13 +165,10 @@ func (w *world) inForce(r reader) (facts []string) {
 		mandate, live := r.Mandates().Current(n, 0)
 		key, _ := r.Mandates().Key(n, 0, mandate)
 		say("nation %d: mandate %d, live %t, key %x, terms %v", n, mandate, live, key, r.Terms(n))
-		if w.counted(n) {
-			say("nation %d has given %d deeds", n, r.LastDeed(n))
-		}
 	}
 	for _, m := range r.Motions() {
 		if m.Ruling != nil {
-			say("ruling %v: cut %d, last hour %d", m.Motion, m.Ruling.Cut, m.Ruling.LastHour)
+			say("ruling %v", m.Motion)
 		} else {
 			say("motion %v: votes %v", m.Motion, m.Votes)
 		}
@@ -186,7 +177,7 @@ func (w *world) inForce(r reader) (facts []string) {
 	for hour := w.now / hourS; hour <= (w.now+w.charter.HorizonS)/hourS; hour++ {
 		at, deeds := w.clock(hour*hourS), []string(nil)
 		for _, d := range r.Book().Deeds(0, hour) {
-			deeds = append(deeds, fmt.Sprint(d.ID, r.InTransit(d)))
+			deeds = append(deeds, fmt.Sprint(d.ID, r.InTransit(d), r.LastDeed(d.ID.Giver) >= d.ID.Number))
 		}
 		say("at %s the deeds are %v", at, slices.Sorted(slices.Values(deeds)))
 		say("at %s it has %v free, and the epochs are %v", at, r.Free(0, hour), r.Book().Epochs(0, escrow.Hour(hour)))

@@ -23,8 +23,8 @@ import (
 //	order ID [from=T] [by=T] [for=S] [energy=] [storage=] [in_turn] [queue] [count=N]
 //	cancel ID | list | quota hour=H | audit | wait until=T | retain days=N
 //	give to=N hour=H [id=] [at=T for=S] [energy=] | hear from=N [again]
-//	revoke|grant of=N [claims=DEED] [claims-hour=H] | certify of=N claims=DEED | fetch-key
-//	forge to=N hour=H number=N [mandate=]
+//	revoke|grant of=N [claims-hour=H] | certify of=N | fetch-key
+//	forge to=N hour=H number=N [colluding]
 //	pass | uplink keep=NAME | downlink NAME | unreachable [stations=(N,...)]
 //	snapshot | reboot [empty|old] | skew by=S | lag by=S
 //	backup | restore | show-head from=N | overrule
@@ -114,13 +114,16 @@ func (s *story) step(a args) error {
 		head := authority(n).Head(s.nations[a.number("from", 0)].store)
 		return s.do(n, &ledger.Command{Does: &ledger.Command_OwnHead{OwnHead: head}}).Err
 	case "forge":
-		id := &msg.DeedID{Giver: int32(n), Mandate: uint32(a.number("mandate", 1)), Number: uint64(a.number("number", 0))}
-		key, _ := nation.Mandates().Key(n, 0, id.Mandate)
-		deed := s.accord.Sign(s.private(n, key), &msg.Deed{Id: id, Receiver: int32(a.number("to", 0)), Hour: a.hour("hour"), EnergyJ: 1000})
+		id := &msg.DeedID{Giver: int32(n), Mandate: escrow.FirstMandate, Number: uint64(a.number("number", 0))}
+		d := &msg.Deed{Id: id, Receiver: int32(a.number("to", 0)), Hour: a.hour("hour"), EnergyJ: 1000}
+		deed := s.bestOf(d)
+		if a.HasArg("colluding") {
+			deed = s.collude(n, deed.Body)
+		}
 		s.forge(n, msg.Encode(&msg.Notice{About: &msg.Notice_Deed{Deed: deed}}))
-	case "certify": // with nation 0's true vote and its own false one
-		honest, _ := s.nations[0].Ballot(s.motion(msg.Motion_REVOKE, n, int(a.number("of", 0))))
-		lie := &msg.Vote{Motion: honest.Motion, Voter: int32(n), LastDeedSeen: uint64(a.number("claims", 0)), LastHour: honest.LastHour}
+	case "certify": // with nation 0's vote, and one of its own that it doesn't publish
+		honest, _ := s.nations[0].Ballot(s.motion(msg.Motion_REVOKE, int(a.number("of", 0))))
+		lie := &msg.Vote{Motion: honest.Motion, Voter: int32(n), LastHour: honest.LastHour}
 		certificate := &msg.Certificate{Votes: []*msg.Signed{s.accord.Sign(s.keys.Nations[0], honest), s.accord.Sign(s.keys.Nations[n], lie)}}
 		s.forge(n, msg.Encode(&msg.Notice{About: &msg.Notice_Certificate{Certificate: certificate}}))
 	case "wait":
@@ -217,11 +220,10 @@ func (s *story) tellGift(n int, a args) error {
 
 func (s *story) tellVote(n int, a args) error {
 	kind := msg.Motion_Kind(msg.Motion_Kind_value[strings.ToUpper(a.Cmd)])
-	vote, err := s.nations[n].Ballot(s.motion(kind, n, int(a.number("of", 0))))
+	vote, err := s.nations[n].Ballot(s.motion(kind, int(a.number("of", 0))))
 	if err != nil {
 		return err
 	}
-	vote.LastDeedSeen = uint64(a.number("claims", int64(vote.LastDeedSeen)))
 	if a.HasArg("claims-hour") {
 		vote.LastHour = a.hour("claims-hour")
 	}
@@ -239,10 +241,14 @@ func (s *story) tellQuota(n int, hour int64) {
 		}
 		s.tell("%s", line)
 		for _, r := range l.Mandates().Concerning(holder) {
-			s.tell("  the ruling to %s honours deeds to number %d and hour %d", strings.ToLower(r.Motion.Kind.String()), r.Cut, r.LastHour-s.start/hourS)
+			s.tell("  there is a ruling to %s", strings.ToLower(r.Motion.Kind.String()))
 		}
 	}
 	for _, d := range l.Book().Deeds(0, hour) {
+		if d.Pending() {
+			s.tell("deed %s is pending", d.ID)
+			continue
+		}
 		s.tell("deed %s is %s%s", d.ID, d.Standing, map[bool]string{true: ", and in transit"}[l.InTransit(d) && d.Standing == escrow.Honoured])
 	}
 }

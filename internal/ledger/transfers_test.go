@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"accord.example/boreal/internal/escrow"
-	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/store"
@@ -16,12 +15,14 @@ import (
 func lateDeed(t *testing.T) (w *world, hour int64) {
 	w = newWorld(t)
 	hour = w.start/hourS + 9
-	revoke, grant := w.motion(msg.Motion_REVOKE, 1, 0), w.motion(msg.Motion_GRANT, 1, 0)
+	revoke, grant := w.motion(msg.Motion_REVOKE, 0), w.motion(msg.Motion_GRANT, 0)
 	for _, motion := range []*msg.Motion{revoke, grant} {
 		w.voteFor(1, motion)
 		w.voteFor(2, motion)
 	}
 	w.must(w.give(0, &ledger.Give{Receiver: 1, Hour: hour, Seconds: 87, EnergyJ: 1000}).Err)
+	w.nations[0].keys = [][]byte{grant.Key}
+	w.tick(0)
 	for range 3 {
 		for pair := range nations * nations {
 			if n, from := pair/nations, pair%nations; n != from {
@@ -33,9 +34,6 @@ func lateDeed(t *testing.T) (w *world, hour int64) {
 }
 
 func TestHonestNationsAgreeOnWhatAReinstatedNationHolds(t *testing.T) {
-	if knownbug.Open(t, 44, `nation \d believes that nation 0 has`) {
-		return
-	}
 	w, hour := lateDeed(t)
 	own := w.nations[0].Book()
 	for n := 1; n < nations; n++ {
@@ -48,9 +46,6 @@ func TestHonestNationsAgreeOnWhatAReinstatedNationHolds(t *testing.T) {
 }
 
 func TestATransferThatMeetsARevocationIsAllOrNothing(t *testing.T) {
-	if knownbug.Open(t, 44, `a deed was debited and never credited`) {
-		return
-	}
 	w, hour := lateDeed(t)
 	var seconds, energyJ, dealtJ int64
 	for n, nation := range w.nations {
@@ -66,9 +61,6 @@ func TestATransferThatMeetsARevocationIsAllOrNothing(t *testing.T) {
 
 // Nation 0 shows its partners different deeds under one number. Nations 1 and 2 are honest.
 func TestADeedThatWasNotCreditedIsNotShownAsArrived(t *testing.T) {
-	if knownbug.Open(t, 45, `is told that they arrived, but nation 2 gained`) {
-		return
-	}
 	w := newWorld(t)
 	hour, share := w.start/hourS+2, w.charter.Share(0, 1).EnergyJ
 	before := w.nations[0].store.Clone()
@@ -99,9 +91,6 @@ func TestADeedThatWasNotCreditedIsNotShownAsArrived(t *testing.T) {
 
 // Nation 2 shows each partner a log of its own, in which it lends that partner the same seconds.
 func TestALenderThatLendsTwiceGetsOnlyOneOrderAcknowledged(t *testing.T) {
-	if knownbug.Open(t, 49, `two honest nations have acknowledged orders`) {
-		return
-	}
 	w := newWorld(t)
 	hour, backup := w.start/hourS+2, w.nations[2].store.Clone()
 	lent := w.nations[2].Book().Held(0, hour, 2)[0]
@@ -129,7 +118,7 @@ func TestDeedsForPastHoursAreBoundedToo(t *testing.T) {
 	w.wait(w.start + 3*hourS)
 	for number := range uint64(8 * escrow.MaxDeeds) {
 		id := &msg.DeedID{Giver: 2, Mandate: escrow.FirstMandate, Number: number + 1}
-		deed := w.accord.Sign(w.keys.Nations[2], &msg.Deed{Id: id, Receiver: 0, Hour: w.start / hourS, EnergyJ: w.charter.Satellites[0].Budget.EnergyJ})
+		deed := w.collude(2, msg.Encode(&msg.Deed{Id: id, Receiver: 0, Hour: w.start / hourS, EnergyJ: w.charter.Satellites[0].Budget.EnergyJ}))
 		w.forge(2, msg.Encode(&msg.Notice{About: &msg.Notice_Deed{Deed: deed}}))
 	}
 	w.must(w.hear(0, 2, false))
@@ -143,30 +132,78 @@ func TestDeedsForPastHoursAreBoundedToo(t *testing.T) {
 	}
 }
 
-// Nation 0 gives nation 1 all its energy for an hour, and runs an order on a loan from nation 2. The loan
-// then falls, before the satellite has seen the gift. Nation 1 has had no dealings with nation 2.
-func TestAGiftIsGoodThoughItsGiverSpentALoanThatFell(t *testing.T) {
-	if knownbug.Open(t, 105, `the order on the gift is expired`) {
-		return
-	}
-	w := newWorld(t)
-	hour, shareJ := w.start/hourS+2, w.charter.Share(0, 0).EnergyJ
-	w.must(w.give(0, &ledger.Give{Receiver: 1, Hour: hour, EnergyJ: shareJ}).Err)
-	w.must(w.hear(1, 0, false))
-	revoke := w.motion(msg.Motion_REVOKE, 1, 2)
-	w.voteFor(0, revoke)
-	w.voteFor(1, revoke)
-	w.must(w.give(2, &ledger.Give{Receiver: 0, Hour: hour, EnergyJ: shareJ}).Err)
-	w.must(w.hear(0, 2, false))
-	spent := w.order(0, &ledger.Request{NotBefore: hour * hourS, NotAfter: (hour + 1) * hourS, DurationS: 1, EnergyJ: shareJ})
-	w.pass(0)
-	w.wait(spent.Start + 60)
+// Nation 0 gives nation 1 all its energy for an hour, and orders on a loan from nation 2, which is revoked before the
+// satellite has seen the gift. Nation 1 has had no dealings with nation 2.
+func TestAGiftIsGoodThoughItsGiverBorrowedFromANationThatIsRevoked(t *testing.T) {
+	for _, lentFirst := range []bool{false, true} {
+		w := newWorld(t)
+		hour, shareJ := w.start/hourS+2, w.charter.Share(0, 0).EnergyJ
+		w.must(w.give(0, &ledger.Give{Receiver: 1, Hour: hour, EnergyJ: shareJ}).Err)
+		w.must(w.hear(1, 0, false))
+		revoke := w.motion(msg.Motion_REVOKE, 2)
+		steps := []func(){
+			func() { w.voteFor(0, revoke); w.voteFor(1, revoke) },
+			func() { w.must(w.give(2, &ledger.Give{Receiver: 0, Hour: hour, EnergyJ: shareJ}).Err) },
+		}
+		if lentFirst {
+			slices.Reverse(steps)
+		}
+		steps[0]()
+		steps[1]()
+		w.must(w.hear(0, 2, false))
+		spent := w.order(0, &ledger.Request{NotBefore: hour * hourS, NotAfter: (hour + 1) * hourS, DurationS: 1, EnergyJ: shareJ})
+		w.pass(0)
+		w.wait(max(spent.Start, hour*hourS) + 60)
+		if w.pass(0); w.orders(0)[0].State != map[bool]msg.State{false: msg.State_REFUSED, true: msg.State_EXECUTED}[lentFirst] {
+			t.Errorf("the loan came before the votes: %t; the order on it is %s", lentFirst, w.orders(0)[0].State.Word())
+		}
 
-	w.must(w.hear(1, 0, false))
-	onGift := w.order(1, &ledger.Request{NotBefore: hour*hourS + 2400, NotAfter: (hour + 1) * hourS, DurationS: 1, EnergyJ: 2 * shareJ})
-	w.pass(1)
-	w.wait(onGift.Start + 60)
-	if w.pass(1); w.orders(1)[0].State != msg.State_EXECUTED {
-		t.Errorf("the order on the gift is %s, %s", w.orders(1)[0].State.Word(), w.orders(1)[0].Reason.Word())
+		w.must(w.hear(1, 0, false))
+		onGift := w.order(1, &ledger.Request{NotBefore: hour*hourS + 2400, NotAfter: (hour + 1) * hourS, DurationS: 1, EnergyJ: 2 * shareJ})
+		w.pass(1)
+		w.wait(onGift.Start + 60)
+		if w.pass(1); w.orders(1)[0].State != msg.State_EXECUTED {
+			t.Errorf("the order on the gift is %s, %s", w.orders(1)[0].State.Word(), w.orders(1)[0].Reason.Word())
+		}
 	}
+}
+
+// Nation 0 gives nation 1 something, and shows nation 2 nothing. Nation 1 passes it on.
+func TestADeedThatItsGiverWithholdsIsFetchedFromWhoeverPassedItOn(t *testing.T) {
+	w := newWorld(t)
+	hour, shareJ := w.start/hourS+2, w.charter.Share(0, 1).EnergyJ
+	w.must(w.give(0, &ledger.Give{Receiver: 1, Hour: hour, EnergyJ: 1000}).Err)
+	w.must(w.hear(1, 0, false))
+	passed := w.give(1, &ledger.Give{Id: "b", Receiver: 2, Hour: hour, EnergyJ: shareJ + 500})
+	w.must(passed.Err)
+	w.must(w.do(1, &ledger.Command{Does: &ledger.Command_Give{Give: &ledger.Give{Receiver: 2, Hour: hour, EnergyJ: 1}}}).Err)
+	if deeds := w.nations[1].DeedsFor(0, &msg.DeedsHeld{Hour: hour}); len(deeds) != 2 {
+		t.Errorf("nation 1 would send %d deeds, and not just the two that are published", len(deeds))
+	}
+	arrived := func() (gainedJ int64, told bool) {
+		w.must(w.hear(2, 1, false))
+		w.must(w.hear(1, 2, false))
+		return w.nations[2].Book().Balance(0, hour, 2).EnergyJ - w.charter.Share(0, 2).EnergyJ, !w.nations[1].InTransit(passed.Deed)
+	}
+	if gainedJ, told := arrived(); gainedJ != 0 || told {
+		t.Errorf("while the deed waits, nation 2 has gained %d J, and nation 1 is told that it arrived: %t", gainedJ, told)
+	}
+	for _, lack := range w.nations[2].Lacking() {
+		fetched := &ledger.Fetched{Deeds: w.nations[lack.Giver].DeedsFor(lack.Satellite, w.nations[2].Holds(lack.Slot))}
+		w.must(w.do(2, &ledger.Command{Does: &ledger.Command_Fetched{Fetched: fetched}}).Err)
+	}
+	if gainedJ, told := arrived(); gainedJ != shareJ+501 || !told || len(w.nations[2].Lacking()) > 0 {
+		t.Errorf("after the fetch, nation 2 has gained %d J, and nation 1 is told that it arrived: %t", gainedJ, told)
+	}
+
+	w.wait(w.start + 6*hourS)
+	w.must(w.hear(2, 0, false))
+	kept := 0
+	for range w.archive(2).Deeds(ledger.DeedPlace{}) {
+		kept++
+	}
+	if kept != 3 {
+		t.Errorf("once the first has come by its giver's log too, nation 2 lists %d deeds, not 3", kept)
+	}
+	w.compareTwins()
 }

@@ -7,7 +7,6 @@ import (
 
 	"accord.example/boreal/internal/chain"
 	"accord.example/boreal/internal/escrow"
-	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
 )
@@ -15,8 +14,8 @@ import (
 // In these tests a thief has nation 0's charter key.
 
 func (w *world) replaceKey() {
-	w.carry(w.motion(msg.Motion_REVOKE, 1, 0))
-	w.carry(w.motion(msg.Motion_GRANT, 1, 0))
+	w.carry(w.motion(msg.Motion_REVOKE, 0))
+	w.carry(w.motion(msg.Motion_GRANT, 0))
 }
 
 func (w *world) stolenVote(motion *msg.Motion) *msg.Signed {
@@ -55,7 +54,7 @@ func TestAReplacedKeySignsNoLog(t *testing.T) {
 func TestAReplacedKeyCompletesNoMajority(t *testing.T) {
 	w := newWorld(t)
 	w.replaceKey()
-	motion := w.motion(msg.Motion_REVOKE, 1, 2)
+	motion := w.motion(msg.Motion_REVOKE, 2)
 	w.voteFor(1, motion)
 	honest, stolen := w.voteOf(1, 1, motion), w.stolenVote(motion)
 	for _, votes := range [][]*msg.Signed{{honest, stolen}, {stolen, honest}} {
@@ -84,7 +83,7 @@ func TestAReplacedKeyCompletesNoMajority(t *testing.T) {
 // Nation 0 and 1 carry a motion, then 0 gets a new key, and then 2 adds its vote.
 func TestACertificateOutlivesItsVotersKeys(t *testing.T) {
 	w := newWorld(t)
-	motion := w.motion(msg.Motion_REVOKE, 1, 2)
+	motion := w.motion(msg.Motion_REVOKE, 2)
 	w.voteFor(0, motion)
 	w.voteFor(1, motion)
 	w.must(w.hear(1, 0, false))
@@ -103,7 +102,7 @@ func TestANewKeyEndsTheThiefsForkAndItsOpenVotes(t *testing.T) {
 	for name, filler := range map[string]int{"a short fork": 0, "a fork that is longer than the log": 100} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
-			spite := w.motion(msg.Motion_REVOKE, 1, 2)
+			spite := w.motion(msg.Motion_REVOKE, 2)
 			notices := append(slices.Repeat([]*msg.Notice{{}}, filler), &msg.Notice{About: &msg.Notice_Vote{Vote: w.stolenVote(spite)}})
 			w.must(w.hearThief(1, notices...))
 			if w.voteOf(1, 0, spite) == nil {
@@ -114,7 +113,7 @@ func TestANewKeyEndsTheThiefsForkAndItsOpenVotes(t *testing.T) {
 				t.Error("the thief's vote still stands")
 			}
 
-			motion := w.motion(msg.Motion_REVOKE, 0, 1)
+			motion := w.motion(msg.Motion_REVOKE, 1)
 			w.voteFor(0, motion)
 			after, _ := authority(0).End(w.nations[1].store)
 			chunk := authority(0).Publish(w.nations[0].store, w.charter, w.keys.Nations[0], after, 1, laterKey)
@@ -162,18 +161,18 @@ func TestEachPartnerHasOneSayOnWhatCameBeforeANewKey(t *testing.T) {
 }
 
 // Nations 1 and 2 revoke nation 2, whose deed only one of them has seen.
-func TestAReplacedKeyLowersNoCut(t *testing.T) {
-	if knownbug.Open(t, 59, `the stolen key lowered the cut`) {
-		return
-	}
+func TestAReplacedKeyTakesNoDeedBack(t *testing.T) {
 	w := newWorld(t)
 	w.replaceKey()
-	w.must(w.give(2, &ledger.Give{Receiver: 0, Hour: w.start / hourS, EnergyJ: 1}).Err)
-	w.carry(w.motion(msg.Motion_REVOKE, 1, 2))
-	judge := w.nations[0].Mandates().Clone()
-	carried := judge.Concerning(2)[0]
+	hour := w.start / hourS
+	w.must(w.give(2, &ledger.Give{Receiver: 0, Hour: hour, EnergyJ: 1}).Err)
+	w.carry(w.motion(msg.Motion_REVOKE, 2))
+	carried := w.nations[0].Mandates().Concerning(2)[0]
 	votes := append(slices.Clone(carried.Certificate.Votes), w.stolenVote(carried.Motion))
-	if ruling, _ := judge.Add(&msg.Certificate{Votes: votes}); ruling != nil && ruling.Cut < carried.Cut {
-		t.Errorf("the stolen key lowered the cut from %d to %d", carried.Cut, ruling.Cut)
+	w.do(0, &ledger.Command{Does: &ledger.Command_Certificate{Certificate: &msg.Certificate{Votes: votes}}})
+	w.must(w.hear(0, 2, false))
+	gainedJ := w.nations[0].Book().Balance(0, hour, 0).EnergyJ - w.charter.Share(0, 0).EnergyJ
+	if gainedJ != 1 || w.nations[0].Mandates().Concerning(2)[0] != carried {
+		t.Errorf("the stolen key changed the ruling, or the deed of 1 J brought %d J", gainedJ)
 	}
 }

@@ -28,7 +28,7 @@ const (
 type failer interface{ Fatalf(string, ...any) }
 
 // A world is three nations' ledgers and the real rules of one satellite. Nothing
-// passes between them unless a test says so.
+// passes between them unless a test says so, but for pleas.
 //
 // Each nation has one station, which sees the satellite for five minutes of every
 // hour: from :05, :25 and :45. The uplink is slow, so that tests can fill it.
@@ -193,14 +193,10 @@ func (w *world) voices(n int) (keys []ed25519.PrivateKey) {
 	return keys
 }
 
-// give commits a debit, and then publishes its deed.
+// give commits a debit, and publishes its deed if its witnesses countersign that.
 func (w *world) give(n int, give *ledger.Give) ledger.Result {
-	result, publish := w.do(n, &ledger.Command{By: "desk", Does: &ledger.Command_Give{Give: give}}), new(ledger.Publish)
-	for _, deed := range w.nations[n].Unsigned() {
-		signature := w.accord.SignBody(w.private(n, deed.Key), new(msg.Deed), deed.Body).Signature
-		publish.Signatures = append(publish.Signatures, &ledger.Signature{Deed: deed.Number, Signature: signature})
-	}
-	w.do(n, &ledger.Command{Does: &ledger.Command_Publish{Publish: publish}})
+	result := w.do(n, &ledger.Command{By: "desk", Does: &ledger.Command_Give{Give: give}})
+	w.plead(n)
 	return result
 }
 
@@ -208,11 +204,10 @@ func (w *world) vote(n int, vote *msg.Vote) error {
 	return w.do(n, &ledger.Command{By: "desk", Does: &ledger.Command_Vote{Vote: escrow.SignVote(w.accord, vote, w.keys.Nations[n], w.voices(n)...)}}).Err
 }
 
-func (w *world) motion(kind msg.Motion_Kind, proposer, of int) *msg.Motion {
+func (w *world) motion(kind msg.Motion_Kind, of int) *msg.Motion {
 	motion := &msg.Motion{Kind: kind, Nation: int32(of), Mandate: escrow.FirstMandate}
 	if kind == msg.Motion_GRANT {
 		motion.Mandate, motion.Key = escrow.FirstMandate+1, laterKey.Public().(ed25519.PublicKey)
-		motion.DebitsStandTo = w.nations[proposer].LastDeed(of)
 	}
 	return motion
 }
@@ -225,8 +220,10 @@ func (w *world) forge(n int, entry []byte) {
 	authority(n).Append(w.nations[n].twin, entry)
 }
 
-// hear brings a nation all that is new in a partner's log, or all of it again.
+// hear brings a nation all that is new in a partner's log, or all of it again. First the partner
+// pleads again for its pending deeds.
 func (w *world) hear(n, from int, again bool) error {
+	w.plead(from)
 	after, _ := authority(from).End(w.nations[n].store)
 	if again {
 		after = 0

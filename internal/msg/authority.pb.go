@@ -403,17 +403,21 @@ func (x *Plea) GetDeeds() [][]byte {
 // A Deed moves quota within one hour of one satellite. It is signed with the
 // key of the giver's mandate, and counts once a quorum of its witnesses has countersigned it.
 type Deed struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            *DeedID                `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Receiver      int32                  `protobuf:"varint,2,opt,name=receiver,proto3" json:"receiver,omitempty"`
-	Satellite     int32                  `protobuf:"varint,3,opt,name=satellite,proto3" json:"satellite,omitempty"`
-	Hour          int64                  `protobuf:"varint,4,opt,name=hour,proto3" json:"hour,omitempty"`
-	Time          []*Seconds             `protobuf:"bytes,5,rep,name=time,proto3" json:"time,omitempty"` // rising, and not overlapping
-	EnergyJ       int64                  `protobuf:"varint,6,opt,name=energy_j,json=energyJ,proto3" json:"energy_j,omitempty"`
-	StorageMb     int64                  `protobuf:"varint,7,opt,name=storage_mb,json=storageMb,proto3" json:"storage_mb,omitempty"`
-	After         *DeedID                `protobuf:"bytes,8,opt,name=after,proto3" json:"after,omitempty"`                       // the giver's last deed for this hour, if any
-	FundedBy      []*DeedID              `protobuf:"bytes,9,rep,name=funded_by,json=fundedBy,proto3" json:"funded_by,omitempty"` // the credits that the giver needs to give this
-	Loan          bool                   `protobuf:"varint,10,opt,name=loan,proto3" json:"loan,omitempty"`                       // no person gave it, so what is not needed goes back
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Id        *DeedID                `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Receiver  int32                  `protobuf:"varint,2,opt,name=receiver,proto3" json:"receiver,omitempty"`
+	Satellite int32                  `protobuf:"varint,3,opt,name=satellite,proto3" json:"satellite,omitempty"`
+	Hour      int64                  `protobuf:"varint,4,opt,name=hour,proto3" json:"hour,omitempty"`
+	Time      []*Seconds             `protobuf:"bytes,5,rep,name=time,proto3" json:"time,omitempty"` // rising, and not overlapping
+	EnergyJ   int64                  `protobuf:"varint,6,opt,name=energy_j,json=energyJ,proto3" json:"energy_j,omitempty"`
+	StorageMb int64                  `protobuf:"varint,7,opt,name=storage_mb,json=storageMb,proto3" json:"storage_mb,omitempty"`
+	After     *DeedID                `protobuf:"bytes,8,opt,name=after,proto3" json:"after,omitempty"`                       // the giver's last deed for this hour, if any
+	FundedBy  []*DeedID              `protobuf:"bytes,9,rep,name=funded_by,json=fundedBy,proto3" json:"funded_by,omitempty"` // the credits that the giver needs to give this
+	Loan      bool                   `protobuf:"varint,10,opt,name=loan,proto3" json:"loan,omitempty"`                       // no person gave it, so what is not needed goes back
+	// How much of the energy and storage comes out of those credits. Even if witnesses lie, and a book has
+	// other deeds under their numbers, this much is never taken from the giver's share instead.
+	PassedOnJ     int64 `protobuf:"varint,21,opt,name=passed_on_j,json=passedOnJ,proto3" json:"passed_on_j,omitempty"`
+	PassedOnMb    int64 `protobuf:"varint,22,opt,name=passed_on_mb,json=passedOnMb,proto3" json:"passed_on_mb,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -516,6 +520,20 @@ func (x *Deed) GetLoan() bool {
 		return x.Loan
 	}
 	return false
+}
+
+func (x *Deed) GetPassedOnJ() int64 {
+	if x != nil {
+		return x.PassedOnJ
+	}
+	return 0
+}
+
+func (x *Deed) GetPassedOnMb() int64 {
+	if x != nil {
+		return x.PassedOnMb
+	}
+	return 0
 }
 
 type DeedID struct {
@@ -1967,7 +1985,7 @@ const file_internal_msg_authority_proto_rawDesc = "" +
 	"\x04Plea\x12\x14\n" +
 	"\x05giver\x18\x01 \x01(\x05R\x05giver\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12\x14\n" +
-	"\x05deeds\x18\x03 \x03(\fR\x05deeds\"\xba\x02\n" +
+	"\x05deeds\x18\x03 \x03(\fR\x05deeds\"\xfc\x02\n" +
 	"\x04Deed\x12\x1e\n" +
 	"\x02id\x18\x01 \x01(\v2\x0e.boreal.DeedIDR\x02id\x12\x1a\n" +
 	"\breceiver\x18\x02 \x01(\x05R\breceiver\x12\x1c\n" +
@@ -1980,7 +1998,10 @@ const file_internal_msg_authority_proto_rawDesc = "" +
 	"\x05after\x18\b \x01(\v2\x0e.boreal.DeedIDR\x05after\x12+\n" +
 	"\tfunded_by\x18\t \x03(\v2\x0e.boreal.DeedIDR\bfundedBy\x12\x12\n" +
 	"\x04loan\x18\n" +
-	" \x01(\bR\x04loan\"P\n" +
+	" \x01(\bR\x04loan\x12\x1e\n" +
+	"\vpassed_on_j\x18\x15 \x01(\x03R\tpassedOnJ\x12 \n" +
+	"\fpassed_on_mb\x18\x16 \x01(\x03R\n" +
+	"passedOnMb\"P\n" +
 	"\x06DeedID\x12\x14\n" +
 	"\x05giver\x18\x01 \x01(\x05R\x05giver\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12\x16\n" +

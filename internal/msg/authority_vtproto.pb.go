@@ -187,6 +187,20 @@ func (m *Deed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PassedOnMb != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PassedOnMb))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.PassedOnJ != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PassedOnJ))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.Loan {
 		i--
 		if m.Loan {
@@ -1705,6 +1719,12 @@ func (m *Deed) SizeVT() (n int) {
 	if m.Loan {
 		n += 2
 	}
+	if m.PassedOnJ != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PassedOnJ))
+	}
+	if m.PassedOnMb != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PassedOnMb))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2879,6 +2899,44 @@ func (m *Deed) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Loan = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassedOnJ", wireType)
+			}
+			m.PassedOnJ = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PassedOnJ |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassedOnMb", wireType)
+			}
+			m.PassedOnMb = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PassedOnMb |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

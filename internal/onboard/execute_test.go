@@ -70,7 +70,7 @@ func TestStateStopsGrowing(t *testing.T) {
 		gift := &msg.Deed{Id: &msg.DeedID{Giver: 1, Mandate: 1, Number: uint64(hour + 1)}, Hour: now / escrow.HourS, EnergyJ: 1}
 		take(c.Receive(Moment{Now: now}, g.sign(&msg.Segment{
 			Written: now, ReportedWatchS: now - g.start, ReportedBy: now, ReceiptsThrough: through,
-			Deeds:    []*msg.Signed{g.accord.Sign(g.keys.Nations[1], gift)},
+			Deeds:    []*msg.Signed{g.deed(gift)},
 			Commands: []*msg.Command{g.command(uint64(hour*1200 + 1))},
 		})))
 		runUntil(c, now+escrow.HourS-1, take)

@@ -52,6 +52,11 @@ func (g *ground) sign(s *msg.Segment) *msg.Signed {
 	return g.accord.Sign(g.keys.Nations[s.Nation], s)
 }
 
+// deed signs a deed as nation 1, and as its witnesses.
+func (g *ground) deed(d *msg.Deed) *msg.Signed {
+	return escrow.SignAsAll(g.charter, g.keys, 1, g.keys.Nations[1], msg.Encode(d))
+}
+
 func (g *ground) certify(kind msg.Motion_Kind, nation int, mandate uint32, voters ...int) *msg.Certificate {
 	motion := &msg.Motion{Kind: kind, Nation: int32(nation), Mandate: mandate}
 	if kind == msg.Motion_GRANT {

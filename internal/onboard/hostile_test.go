@@ -68,7 +68,7 @@ func FuzzSegment(f *testing.F) {
 			return
 		}
 		if deed.UnmarshalVT(deedBody) == nil {
-			segment.Deeds = append(segment.Deeds, g.accord.Sign(g.keys.Nations[1], deed))
+			segment.Deeds = append(segment.Deeds, g.deed(deed))
 		}
 		withstand(t, g, g.accord.Sign(g.keys.Nations[1], segment))
 	})

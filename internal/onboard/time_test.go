@@ -159,7 +159,7 @@ func TestALeapAndALiarMakeTheSatelliteForgetNoDeed(t *testing.T) {
 	g := newGround(t)
 	c, _ := g.boot(t, Launch, g.start, nil)
 	gift := &msg.Deed{Id: &msg.DeedID{Giver: 1, Mandate: 1, Number: 1}, Hour: g.start / escrow.HourS, EnergyJ: 1}
-	c.Receive(Moment{Now: g.start}, g.sign(&msg.Segment{Deeds: []*msg.Signed{g.accord.Sign(g.keys.Nations[1], gift)}}))
+	c.Receive(Moment{Now: g.start}, g.sign(&msg.Segment{Deeds: []*msg.Signed{g.deed(gift)}}))
 	leapt := Moment{Now: g.start + yearS, SetS: yearS}
 	c.Receive(leapt, g.sign(&msg.Segment{Nation: 1, Written: leapt.Now}))
 	if c.Advance(leapt); len(c.book.Slots()) != 1 {
@@ -220,7 +220,7 @@ func TestADelayedReportAndALiarMakeTheSatelliteForgetNoDeed(t *testing.T) {
 	g := newGround(t)
 	c, _ := g.boot(t, Launch, g.start, nil)
 	gift := &msg.Deed{Id: &msg.DeedID{Giver: 1, Mandate: 1, Number: 1}, Hour: (g.start+heldS)/escrow.HourS + 1, EnergyJ: 1}
-	disk := c.Receive(Moment{Now: g.start}, g.sign(&msg.Segment{Deeds: []*msg.Signed{g.accord.Sign(g.keys.Nations[1], gift)}})).Save
+	disk := c.Receive(Moment{Now: g.start}, g.sign(&msg.Segment{Deeds: []*msg.Signed{g.deed(gift)}})).Save
 	c, _ = g.boot(t, boot, g.start+yearS, disk)
 	later := Moment{Now: g.start + yearS + heldS}
 	c.Receive(later, g.sign(&msg.Segment{Boot: boot, Written: g.start + heldS, ReportedBy: g.start + heldS}))

@@ -116,9 +116,9 @@ func TestAPartnersSegmentMakesNobodyElseMissAWindow(t *testing.T) {
 		t.Fatal(err)
 	}
 
-	hostile := &msg.Segment{Nation: 1, Deeds: []*msg.Signed{msg.Accord(c.Fingerprint()).Sign(keys.Nations[1], &msg.Deed{
+	hostile := &msg.Segment{Nation: 1, Deeds: []*msg.Signed{escrow.SignAsAll(c, keys, 1, keys.Nations[1], msg.Encode(&msg.Deed{
 		Id: &msg.DeedID{Giver: 1, Mandate: 1, Number: 2}, After: &msg.DeedID{Giver: 1, Mandate: 1, Number: 1}, Receiver: 2, Hour: start/escrow.HourS + 1,
-	})}}
+	}))}}
 	long := &msg.Command{Mandate: 1, Start: start + 3600, DurationS: c.HorizonS}
 	share := int(c.Part(1, c.UplinkBytes(480)))
 	for range (share - 300) / (long.SizeVT() + 2) {
