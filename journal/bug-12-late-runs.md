@@ -50,3 +50,9 @@ That change was reviewed by reading, and nothing broke. The whole seconds stay l
 is the same, and so are the bounds on a run that is early, late or repeated. A step forward of under two seconds can go unseen and let two orders overlap by that much.
 That was so before only around zero, and by under a second elsewhere; but witnesses move the clock by five seconds or more, so only a slewed host clock takes such steps.
 A clock that really is set or slewed forward while an order runs still costs the one that begins as it ends. The test passed 400 times in 400, eight at once on four cores, and fails with the truncation put back.
+
+## A second try for a late host
+Once orders had an end ([bug 26](bug-26-an-order-that-is-cut-short.md)), we let each run for its whole duration from its real start, and had the next one wait for it, within
+the grace. That is four lines, and cures `TestALateHostStartsNoTwoOrdersTogether`. `TestAFloodOfGrantsLosesNoneOfThem` passed with it, in one run. But lateness then adds up along orders that
+follow each other closely, until one is `missed` with no fault. The simulator, whose satellites wake every 30 mission seconds, shows that at seed 9 (`grants_run`). So the
+change was not kept. It would need a simulator that wakes a satellite for each window, and a measure of what busy hosts then lose. As it is, an order that a late host starts is finished when its window ends.

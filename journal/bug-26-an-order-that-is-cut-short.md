@@ -18,6 +18,7 @@ The auditor, the trials' judge and `bench/promises` now want a `finished` line f
 The first and the last also want a fault for that.
 
 ## Tests
+`TestAnOrderIsCutShortIfItsSatelliteStops` (real processes, killed and paused),
 `TestAnOrderThatWasCutShortIsNotReportedExecuted`, `TestAnOrderIsExecutedOnlyOnceItsWindowIsOver`, `TestEachBetterRecordOfARunCorrectsItsEnding`,
 `TestAnOrderIsCutShortByAPauseInItsWindow`, `TestSettingTheClockFinishesNoOrderEarly` and `TestWaitDoesNotSayThatAnOrderThatWasCutShortDidNotRun`.
 

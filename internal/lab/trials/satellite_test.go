@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
+	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/launch/launchtest"
 	"accord.example/boreal/internal/onboard"
@@ -47,5 +48,23 @@ func TestASatelliteThatStartsBehindRunsNothingLate(t *testing.T) {
 	lateS := tr.accord.Clock().Setting().At(time.UnixMilli(e.WallMs)).Unix() - order.Window.Start.Unix()
 	if e.Event == onboard.Executed && lateS > leewayS {
 		t.Errorf("an order for 5 s was executed %d s after its window opened; the satellite's log says %d s", lateS, e.At-e.Command.Start)
+	}
+}
+
+// The order's window lasts six wall seconds, and the fault comes as soon as it has started.
+func TestAnOrderIsCutShortIfItsSatelliteStops(t *testing.T) {
+	long(t)
+	for name, stop := range map[string]func(trial){
+		"killed": func(tr trial) { tr.kill(launch.Satellite(0))() },
+		"paused": func(tr trial) { tr.pause(launch.Satellite(0))() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			tr := start(t, launch.Config{Speed: passSpeed, Size: charter.Size{Nations: 1, Replicas: 1, Satellites: 1}})
+			tr.granted(0, client.Request{ID: "long", Satellite: new(0), NotBefore: tr.hour(3), DurationS: 3600})
+			tr.awaitLogged(0, onboard.Executed, anyEntry)
+			stop(tr)
+			tr.awaitOrder(0, "long", client.Expired, "cut_short")
+			tr.judge()
+		})
 	}
 }
