@@ -2310,6 +2310,7 @@ type Totals struct {
 	KeptFromHour   int64                  `protobuf:"varint,53,opt,name=kept_from_hour,json=keptFromHour,proto3" json:"kept_from_hour,omitempty"`     // deeds for earlier hours are forgotten
 	SaysHad        []uint32               `protobuf:"varint,77,rep,packed,name=says_had,json=saysHad,proto3" json:"says_had,omitempty"`               // see Says
 	SaysOverruled  bool                   `protobuf:"varint,78,opt,name=says_overruled,json=saysOverruled,proto3" json:"says_overruled,omitempty"`
+	VoiceShown     []byte                 `protobuf:"bytes,109,opt,name=voice_shown,json=voiceShown,proto3" json:"voice_shown,omitempty"`         // the last voice for which both logs were given an entry
 	BootstrapMark  string                 `protobuf:"bytes,75,opt,name=bootstrap_mark,json=bootstrapMark,proto3" json:"bootstrap_mark,omitempty"` // see Bootstraps
 	BootstrapKept  string                 `protobuf:"bytes,76,opt,name=bootstrap_kept,json=bootstrapKept,proto3" json:"bootstrap_kept,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -2561,6 +2562,13 @@ func (x *Totals) GetSaysOverruled() bool {
 		return x.SaysOverruled
 	}
 	return false
+}
+
+func (x *Totals) GetVoiceShown() []byte {
+	if x != nil {
+		return x.VoiceShown
+	}
+	return nil
 }
 
 func (x *Totals) GetBootstrapMark() string {
@@ -2944,7 +2952,7 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\x04kind\x18\x04 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04what\x18\x05 \x01(\tR\x04what\x12\x1f\n" +
 	"\vafter_order\x18\x06 \x01(\x04R\n" +
-	"afterOrder\"\xd9\a\n" +
+	"afterOrder\"\xfa\a\n" +
 	"\x06Totals\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acharter\x18\x02 \x01(\fR\acharter\x12\x16\n" +
@@ -2980,7 +2988,9 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\bleapt_at\x184 \x01(\x03R\aleaptAt\x12$\n" +
 	"\x0ekept_from_hour\x185 \x01(\x03R\fkeptFromHour\x12\x19\n" +
 	"\bsays_had\x18M \x03(\rR\asaysHad\x12%\n" +
-	"\x0esays_overruled\x18N \x01(\bR\rsaysOverruled\x12%\n" +
+	"\x0esays_overruled\x18N \x01(\bR\rsaysOverruled\x12\x1f\n" +
+	"\vvoice_shown\x18m \x01(\fR\n" +
+	"voiceShown\x12%\n" +
 	"\x0ebootstrap_mark\x18K \x01(\tR\rbootstrapMark\x12%\n" +
 	"\x0ebootstrap_kept\x18L \x01(\tR\rbootstrapKept\"\xdc\x02\n" +
 	"\tLaneState\x12\x1f\n" +

@@ -2182,6 +2182,15 @@ func (m *Totals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if len(m.VoiceShown) > 0 {
+		i -= len(m.VoiceShown)
+		copy(dAtA[i:], m.VoiceShown)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.VoiceShown)))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xea
+	}
 	if m.SaysOverruled {
 		i--
 		if m.SaysOverruled {
@@ -3633,6 +3642,10 @@ func (m *Totals) SizeVT() (n int) {
 	}
 	if m.SaysOverruled {
 		n += 3
+	}
+	l = len(m.VoiceShown)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Provisional {
 		n += 3
@@ -9590,6 +9603,40 @@ func (m *Totals) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SaysOverruled = bool(v != 0)
+		case 109:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VoiceShown", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.VoiceShown = append(m.VoiceShown[:0], dAtA[iNdEx:postIndex]...)
+			if m.VoiceShown == nil {
+				m.VoiceShown = []byte{}
+			}
+			iNdEx = postIndex
 		case 116:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Provisional", wireType)

@@ -6,6 +6,7 @@ package ledger
 // has one say, which can halt the nation as any head did before. After that only the voice counts.
 
 import (
+	"bytes"
 	"slices"
 
 	"accord.example/boreal/internal/msg"
@@ -40,5 +41,25 @@ func (l *Ledger) hearSay(say *Say) {
 				l.halt("a partner holds entries from before the nation's new key that its ledger lacks: it is an old copy, or its key was stolen")
 			}
 		}
+	}
+}
+
+// showVoice adds an empty entry to both logs, once the nation has the key of a new voice. A partner's copy gets
+// a new head only with a new entry, and nobody takes from it a head that lacks the voice. So
+// a log that is quiet could not otherwise be relayed.
+func (l *Ledger) showVoice() {
+	if l.halted() {
+		return
+	}
+	for _, voice := range l.mandates.Voices().Of(l.self) {
+		if !slices.ContainsFunc(l.totals.Keys, func(held []byte) bool { return bytes.Equal(held, voice) }) {
+			continue
+		}
+		if !bytes.Equal(voice, l.totals.VoiceShown) {
+			l.totals.VoiceShown = voice
+			l.publish(new(msg.Notice))
+			logOf(l.self, msg.Log_CLAIMS).Append(l.store, msg.Encode(new(msg.Claims)))
+		}
+		return
 	}
 }

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/store"
 )
 
 // In these tests a thief has nation 0's charter key.
@@ -175,5 +177,41 @@ func TestAReplacedKeyLowersNoCut(t *testing.T) {
 	votes := append(slices.Clone(carried.Certificate.Votes), w.stolenVote(carried.Motion))
 	if ruling, _ := judge.Add(&msg.Certificate{Votes: votes}); ruling != nil && ruling.Cut < carried.Cut {
 		t.Errorf("the stolen key lowered the cut from %d to %d", carried.Cut, ruling.Cut)
+	}
+}
+
+// Nation 1 has a copy of each of nation 0's logs from before the new key, and nation 2 can reach only nation 1.
+func TestAQuietLogIsStillRelayedAfterANewKey(t *testing.T) {
+	for _, kind := range []msg.Log{msg.Log_AUTHORITY, msg.Log_CLAIMS} {
+		w := newWorld(t)
+		owner, log, relay := w.nations[0], chain.Log{Nation: 0, Kind: kind}, store.NewMemory()
+		follow := func(voices ...ed25519.PrivateKey) {
+			after, _ := log.End(relay)
+			_, err := log.Accept(relay, w.charter, log.Publish(owner.store, w.charter, w.keys.Nations[0], after, 1, voices...))
+			w.must(err)
+		}
+		for _, s := range []*store.Memory{owner.store, owner.twin} {
+			log.Append(s, nil)
+		}
+		owner.keys = nil
+		w.replaceKey()
+		w.tick(0)
+		follow()
+
+		voice := owner.Mandates().Voices().Of(0)
+		owner.keys = [][]byte{voice[0]}
+		w.tick(0)
+		follow(w.voices(0)...)
+		chunk, err := log.Relay(relay, w.charter, 0)
+		w.must(err)
+		if _, err := log.Check(store.NewMemory(), w.charter, chunk, voice...); err != nil {
+			t.Errorf("the relay's copy of the %v log got: %v", kind, err)
+		}
+
+		before, _ := log.End(owner.store)
+		w.tick(0)
+		if after, _ := log.End(owner.store); after != before {
+			t.Errorf("the %v log went on growing", kind)
+		}
 	}
 }
