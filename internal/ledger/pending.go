@@ -92,9 +92,24 @@ func (l *Ledger) awaitsKey(slot escrow.Slot) bool {
 	})
 }
 
-// publishDeeds attaches signatures to pending deeds, and publishes them. A borrower takes a higher number to mean
+// InTurn returns those of the countersigned deeds that may be published now. A borrower takes a higher number to mean
 // that its loan has come, so each mandate's deeds go in order. Only one that is stalled, or can't be pleaded for,
-// is passed over. A signature that comes out of turn is ignored, so the command is safe to repeat.
+// is passed over, and never by a deed of its own slot.
+func (l *Ledger) InTurn(countersigned func(number uint64) bool) (deeds []*escrow.Deed) {
+	heldSlots, heldMandates := map[escrow.Slot]bool{}, map[uint32]bool{}
+	for d, u := range l.pleas() {
+		if countersigned(d.ID.Number) && !heldSlots[d.Slot()] && !heldMandates[d.ID.Mandate] {
+			deeds = append(deeds, d)
+			continue
+		}
+		heldSlots[d.Slot()] = true
+		heldMandates[d.ID.Mandate] = heldMandates[d.ID.Mandate] || u.Body != nil && !u.Stalled
+	}
+	return deeds
+}
+
+// publishDeeds attaches signatures to pending deeds, and publishes them. One that comes out of turn is
+// ignored, so the command is safe to repeat.
 func (l *Ledger) publishDeeds(p *Publish) {
 	signatures, stalled := map[uint64]*Signature{}, map[uint64]bool{}
 	for _, s := range p.Signatures {
@@ -111,19 +126,9 @@ func (l *Ledger) publishDeeds(p *Publish) {
 			l.store.Set(key(stalledPrefix, number), nil)
 		}
 	}
-	heldSlots, heldMandates := map[escrow.Slot]bool{}, map[uint32]bool{}
-	var published []*escrow.Deed
-	for d, u := range l.pleas() {
+	for _, d := range l.InTurn(func(number uint64) bool { return signatures[number] != nil }) {
 		s := signatures[d.ID.Number]
-		if s == nil || heldSlots[d.Slot()] || heldMandates[d.ID.Mandate] {
-			heldSlots[d.Slot()] = true
-			heldMandates[d.ID.Mandate] = heldMandates[d.ID.Mandate] || u.Body != nil && !u.Stalled
-			continue
-		}
 		d.Signed = &msg.Signed{Body: d.Signed.Body, Signature: s.Signature, Countersignatures: s.Countersignatures}
-		published = append(published, d)
-	}
-	for _, d := range published {
 		deedKey, _ := l.store.Get(key(unsignedPrefix, d.ID.Number))
 		l.store.Set(deedKey, msg.Encode(d.Signed))
 		l.publish(&msg.Notice{About: &msg.Notice_Deed{Deed: d.Signed}})

@@ -22,7 +22,7 @@ import (
 // These bound the deeds of one plea.
 const (
 	MaxPleaDeeds = 1024
-	MaxPleaBytes = 512 << 10
+	MaxPleaBytes = 384 << 10
 )
 
 // witnessSlackHours is how far a deed's hour may lie before the present one, or beyond the horizon.

@@ -25,7 +25,7 @@ func (v View) Answer(borrower int, ask *msg.Ask) (gifts []*ledger.Give, spent []
 	self, c := l.Nation(), l.Charter()
 	for i, want := range ask.Wants[:min(len(ask.Wants), MaxWants)] {
 		slot := slotOf(want)
-		if slot.Satellite < 0 || slot.Satellite >= len(c.Satellites) || !v.lends(self, borrower, slot.Satellite) ||
+		if slot.Satellite < 0 || slot.Satellite >= len(c.Satellites) || !v.lends(self, borrower, slot.Satellite) || l.Stalled(slot.Satellite) ||
 			slot.Hour < l.Now()/escrow.HourS || slot.Hour > (l.Now()+c.HorizonS)/escrow.HourS {
 			continue
 		}
@@ -71,6 +71,9 @@ func WantsOf(ask *msg.Ask, gifts []*ledger.Give) (wants []int32) {
 // LastGiven is the number of the nation's newest deed to a borrower in any hour of an ask, or 0.
 func (v View) LastGiven(borrower int, ask *msg.Ask) (last uint64) {
 	for _, want := range ask.Wants[:min(len(ask.Wants), MaxWants)] {
+		if v.Ledger.Stalled(int(want.GetSatellite())) {
+			continue // nobody should wait for that
+		}
 		for _, d := range v.Ledger.Book().Deeds(int(want.GetSatellite()), want.GetHour()) {
 			if d.ID.Giver == v.Ledger.Nation() && d.Receiver == borrower && d.Standing == escrow.Honoured {
 				last = max(last, d.ID.Number)

@@ -63,6 +63,7 @@ func (s *server) viewStatus() client.Status {
 	status := client.Status{
 		Nation: s.nation, Name: s.charter.Nations[s.nation].Name, MissionTime: moment(s.node.Now()), Speed: s.node.Speed(),
 		Ready: now.Ready, Waiting: now.Waiting, Halted: now.Halted, AsksSent: now.AsksSent, ClockLeadS: s.node.ClockLeadS(),
+		TooFewWitnesses: !s.node.WitnessesHeard(),
 		Raft: client.Raft{
 			Replica: s.node.Endpoint().Self().Index, Replicas: len(s.leaderHints), Leader: now.Leader,
 			Term: now.Term, Committed: now.Commit, Applied: now.Applied,
@@ -91,7 +92,7 @@ func (s *server) viewStatus() client.Status {
 				status.KeyMissingOn++
 			}
 		}
-		status.OverruledUntil = moment(l.OverruledUntil())
+		status.PendingDeeds, status.OverruledUntil = len(l.Pending()), moment(l.OverruledUntil())
 	})
 	return status
 }

@@ -25,6 +25,154 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Countersignatures struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Signatures    [][]byte               `protobuf:"bytes,1,rep,name=signatures,proto3" json:"signatures,omitempty"` // one for each deed of the plea; empty if it is refused for now
+	Leader        int32                  `protobuf:"zigzag32,2,opt,name=leader,proto3" json:"leader,omitempty"`      // as in Taken
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Countersignatures) Reset() {
+	*x = Countersignatures{}
+	mi := &file_internal_wire_wire_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Countersignatures) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Countersignatures) ProtoMessage() {}
+
+func (x *Countersignatures) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_wire_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Countersignatures.ProtoReflect.Descriptor instead.
+func (*Countersignatures) Descriptor() ([]byte, []int) {
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Countersignatures) GetSignatures() [][]byte {
+	if x != nil {
+		return x.Signatures
+	}
+	return nil
+}
+
+func (x *Countersignatures) GetLeader() int32 {
+	if x != nil {
+		return x.Leader
+	}
+	return 0
+}
+
+type DeedsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Satellite     int32                  `protobuf:"varint,1,opt,name=satellite,proto3" json:"satellite,omitempty"`
+	Held          *msg.DeedsHeld         `protobuf:"bytes,2,opt,name=held,proto3" json:"held,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeedsRequest) Reset() {
+	*x = DeedsRequest{}
+	mi := &file_internal_wire_wire_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeedsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeedsRequest) ProtoMessage() {}
+
+func (x *DeedsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_wire_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeedsRequest.ProtoReflect.Descriptor instead.
+func (*DeedsRequest) Descriptor() ([]byte, []int) {
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *DeedsRequest) GetSatellite() int32 {
+	if x != nil {
+		return x.Satellite
+	}
+	return 0
+}
+
+func (x *DeedsRequest) GetHeld() *msg.DeedsHeld {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+type Fetched struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Deeds         []*msg.Signed          `protobuf:"bytes,1,rep,name=deeds,proto3" json:"deeds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fetched) Reset() {
+	*x = Fetched{}
+	mi := &file_internal_wire_wire_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fetched) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fetched) ProtoMessage() {}
+
+func (x *Fetched) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_wire_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fetched.ProtoReflect.Descriptor instead.
+func (*Fetched) Descriptor() ([]byte, []int) {
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Fetched) GetDeeds() []*msg.Signed {
+	if x != nil {
+		return x.Deeds
+	}
+	return nil
+}
+
 type CertificatesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Known         []byte                 `protobuf:"bytes,1,opt,name=known,proto3" json:"known,omitempty"` // the digest of the last answer that was taken in
@@ -34,7 +182,7 @@ type CertificatesRequest struct {
 
 func (x *CertificatesRequest) Reset() {
 	*x = CertificatesRequest{}
-	mi := &file_internal_wire_wire_proto_msgTypes[0]
+	mi := &file_internal_wire_wire_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -46,7 +194,7 @@ func (x *CertificatesRequest) String() string {
 func (*CertificatesRequest) ProtoMessage() {}
 
 func (x *CertificatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[0]
+	mi := &file_internal_wire_wire_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -59,7 +207,7 @@ func (x *CertificatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificatesRequest.ProtoReflect.Descriptor instead.
 func (*CertificatesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{0}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CertificatesRequest) GetKnown() []byte {
@@ -80,7 +228,7 @@ type Carried struct {
 
 func (x *Carried) Reset() {
 	*x = Carried{}
-	mi := &file_internal_wire_wire_proto_msgTypes[1]
+	mi := &file_internal_wire_wire_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -92,7 +240,7 @@ func (x *Carried) String() string {
 func (*Carried) ProtoMessage() {}
 
 func (x *Carried) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[1]
+	mi := &file_internal_wire_wire_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -105,7 +253,7 @@ func (x *Carried) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Carried.ProtoReflect.Descriptor instead.
 func (*Carried) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Carried) GetCertificates() []*msg.Certificate {
@@ -146,7 +294,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_internal_wire_wire_proto_msgTypes[2]
+	mi := &file_internal_wire_wire_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -158,7 +306,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[2]
+	mi := &file_internal_wire_wire_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -171,7 +319,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Cursor) GetNation() int32 {
@@ -224,7 +372,7 @@ type Taken struct {
 
 func (x *Taken) Reset() {
 	*x = Taken{}
-	mi := &file_internal_wire_wire_proto_msgTypes[3]
+	mi := &file_internal_wire_wire_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -236,7 +384,7 @@ func (x *Taken) String() string {
 func (*Taken) ProtoMessage() {}
 
 func (x *Taken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[3]
+	mi := &file_internal_wire_wire_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -249,7 +397,7 @@ func (x *Taken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Taken.ProtoReflect.Descriptor instead.
 func (*Taken) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Taken) GetLastDeed() uint64 {
@@ -302,7 +450,7 @@ type ToStation struct {
 
 func (x *ToStation) Reset() {
 	*x = ToStation{}
-	mi := &file_internal_wire_wire_proto_msgTypes[4]
+	mi := &file_internal_wire_wire_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -314,7 +462,7 @@ func (x *ToStation) String() string {
 func (*ToStation) ProtoMessage() {}
 
 func (x *ToStation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[4]
+	mi := &file_internal_wire_wire_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -327,7 +475,7 @@ func (x *ToStation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ToStation.ProtoReflect.Descriptor instead.
 func (*ToStation) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ToStation) GetAbout() isToStation_About {
@@ -418,7 +566,7 @@ type Booking struct {
 
 func (x *Booking) Reset() {
 	*x = Booking{}
-	mi := &file_internal_wire_wire_proto_msgTypes[5]
+	mi := &file_internal_wire_wire_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -430,7 +578,7 @@ func (x *Booking) String() string {
 func (*Booking) ProtoMessage() {}
 
 func (x *Booking) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[5]
+	mi := &file_internal_wire_wire_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -443,7 +591,7 @@ func (x *Booking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Booking.ProtoReflect.Descriptor instead.
 func (*Booking) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Booking) GetSatellite() int32 {
@@ -495,7 +643,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_wire_wire_proto_msgTypes[6]
+	mi := &file_internal_wire_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +655,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[6]
+	mi := &file_internal_wire_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +668,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Reply) GetSatellite() int32 {
@@ -558,7 +706,7 @@ type FromStation struct {
 
 func (x *FromStation) Reset() {
 	*x = FromStation{}
-	mi := &file_internal_wire_wire_proto_msgTypes[7]
+	mi := &file_internal_wire_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +718,7 @@ func (x *FromStation) String() string {
 func (*FromStation) ProtoMessage() {}
 
 func (x *FromStation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[7]
+	mi := &file_internal_wire_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +731,7 @@ func (x *FromStation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FromStation.ProtoReflect.Descriptor instead.
 func (*FromStation) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FromStation) GetAbout() isFromStation_About {
@@ -653,7 +801,7 @@ type Downlinked struct {
 
 func (x *Downlinked) Reset() {
 	*x = Downlinked{}
-	mi := &file_internal_wire_wire_proto_msgTypes[8]
+	mi := &file_internal_wire_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +813,7 @@ func (x *Downlinked) String() string {
 func (*Downlinked) ProtoMessage() {}
 
 func (x *Downlinked) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[8]
+	mi := &file_internal_wire_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +826,7 @@ func (x *Downlinked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Downlinked.ProtoReflect.Descriptor instead.
 func (*Downlinked) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Downlinked) GetContactStart() int64 {
@@ -707,7 +855,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_internal_wire_wire_proto_msgTypes[9]
+	mi := &file_internal_wire_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +867,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[9]
+	mi := &file_internal_wire_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +880,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Plan) GetSatellite() int32 {
@@ -770,7 +918,7 @@ type Uplink struct {
 
 func (x *Uplink) Reset() {
 	*x = Uplink{}
-	mi := &file_internal_wire_wire_proto_msgTypes[10]
+	mi := &file_internal_wire_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +930,7 @@ func (x *Uplink) String() string {
 func (*Uplink) ProtoMessage() {}
 
 func (x *Uplink) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[10]
+	mi := &file_internal_wire_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +943,7 @@ func (x *Uplink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Uplink.ProtoReflect.Descriptor instead.
 func (*Uplink) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Uplink) GetAbout() isUplink_About {
@@ -857,7 +1005,7 @@ type Downlink struct {
 
 func (x *Downlink) Reset() {
 	*x = Downlink{}
-	mi := &file_internal_wire_wire_proto_msgTypes[11]
+	mi := &file_internal_wire_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -869,7 +1017,7 @@ func (x *Downlink) String() string {
 func (*Downlink) ProtoMessage() {}
 
 func (x *Downlink) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[11]
+	mi := &file_internal_wire_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -882,7 +1030,7 @@ func (x *Downlink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Downlink.ProtoReflect.Descriptor instead.
 func (*Downlink) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Downlink) GetNation() int32 {
@@ -907,7 +1055,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_internal_wire_wire_proto_msgTypes[12]
+	mi := &file_internal_wire_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +1067,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[12]
+	mi := &file_internal_wire_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +1080,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{15}
 }
 
 // Reached says how many answered a replica. It is empty if that replica should not lead now.
@@ -946,7 +1094,7 @@ type Reached struct {
 
 func (x *Reached) Reset() {
 	*x = Reached{}
-	mi := &file_internal_wire_wire_proto_msgTypes[13]
+	mi := &file_internal_wire_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1106,7 @@ func (x *Reached) String() string {
 func (*Reached) ProtoMessage() {}
 
 func (x *Reached) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[13]
+	mi := &file_internal_wire_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1119,7 @@ func (x *Reached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reached.ProtoReflect.Descriptor instead.
 func (*Reached) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Reached) GetStations() int32 {
@@ -996,7 +1144,7 @@ type ServingRequest struct {
 
 func (x *ServingRequest) Reset() {
 	*x = ServingRequest{}
-	mi := &file_internal_wire_wire_proto_msgTypes[14]
+	mi := &file_internal_wire_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1156,7 @@ func (x *ServingRequest) String() string {
 func (*ServingRequest) ProtoMessage() {}
 
 func (x *ServingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[14]
+	mi := &file_internal_wire_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1169,7 @@ func (x *ServingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServingRequest.ProtoReflect.Descriptor instead.
 func (*ServingRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{17}
 }
 
 type Health struct {
@@ -1034,7 +1182,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_wire_wire_proto_msgTypes[15]
+	mi := &file_internal_wire_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1194,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[15]
+	mi := &file_internal_wire_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1207,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Health) GetCurrent() bool {
@@ -1086,7 +1234,7 @@ type Shelf struct {
 
 func (x *Shelf) Reset() {
 	*x = Shelf{}
-	mi := &file_internal_wire_wire_proto_msgTypes[16]
+	mi := &file_internal_wire_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1246,7 @@ func (x *Shelf) String() string {
 func (*Shelf) ProtoMessage() {}
 
 func (x *Shelf) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[16]
+	mi := &file_internal_wire_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1259,7 @@ func (x *Shelf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shelf.ProtoReflect.Descriptor instead.
 func (*Shelf) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Shelf) GetNation() int32 {
@@ -1138,7 +1286,7 @@ type Reach struct {
 
 func (x *Reach) Reset() {
 	*x = Reach{}
-	mi := &file_internal_wire_wire_proto_msgTypes[17]
+	mi := &file_internal_wire_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1150,7 +1298,7 @@ func (x *Reach) String() string {
 func (*Reach) ProtoMessage() {}
 
 func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[17]
+	mi := &file_internal_wire_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1163,7 +1311,7 @@ func (x *Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reach.ProtoReflect.Descriptor instead.
 func (*Reach) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Reach) GetPosition() uint64 {
@@ -1190,7 +1338,7 @@ type Records struct {
 
 func (x *Records) Reset() {
 	*x = Records{}
-	mi := &file_internal_wire_wire_proto_msgTypes[18]
+	mi := &file_internal_wire_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1350,7 @@ func (x *Records) String() string {
 func (*Records) ProtoMessage() {}
 
 func (x *Records) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[18]
+	mi := &file_internal_wire_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1363,7 @@ func (x *Records) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Records.ProtoReflect.Descriptor instead.
 func (*Records) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Records) GetKeys() [][]byte {
@@ -1240,7 +1388,7 @@ type TimeRequest struct {
 
 func (x *TimeRequest) Reset() {
 	*x = TimeRequest{}
-	mi := &file_internal_wire_wire_proto_msgTypes[19]
+	mi := &file_internal_wire_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1400,7 @@ func (x *TimeRequest) String() string {
 func (*TimeRequest) ProtoMessage() {}
 
 func (x *TimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[19]
+	mi := &file_internal_wire_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1413,7 @@ func (x *TimeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeRequest.ProtoReflect.Descriptor instead.
 func (*TimeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{22}
 }
 
 // A Reading is what one replica's clocks showed; see package timekeeping.
@@ -1282,7 +1430,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_internal_wire_wire_proto_msgTypes[20]
+	mi := &file_internal_wire_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1442,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[20]
+	mi := &file_internal_wire_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1455,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Reading) GetClockMs() int64 {
@@ -1349,7 +1497,17 @@ var File_internal_wire_wire_proto protoreflect.FileDescriptor
 
 const file_internal_wire_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/wire.proto\x12\vboreal.wire\x1a\x1cinternal/msg/authority.proto\"+\n" +
+	"\x18internal/wire/wire.proto\x12\vboreal.wire\x1a\x1cinternal/msg/authority.proto\x1a\x19internal/msg/uplink.proto\"K\n" +
+	"\x11Countersignatures\x12\x1e\n" +
+	"\n" +
+	"signatures\x18\x01 \x03(\fR\n" +
+	"signatures\x12\x16\n" +
+	"\x06leader\x18\x02 \x01(\x11R\x06leader\"S\n" +
+	"\fDeedsRequest\x12\x1c\n" +
+	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12%\n" +
+	"\x04held\x18\x02 \x01(\v2\x11.boreal.DeedsHeldR\x04held\"/\n" +
+	"\aFetched\x12$\n" +
+	"\x05deeds\x18\x01 \x03(\v2\x0e.boreal.SignedR\x05deeds\"+\n" +
 	"\x13CertificatesRequest\x12\x14\n" +
 	"\x05known\x18\x01 \x01(\fR\x05known\"\x80\x01\n" +
 	"\aCarried\x127\n" +
@@ -1432,10 +1590,12 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x05speed\x18\x02 \x01(\x01R\x05speed\x12\x17\n" +
 	"\akept_ms\x18\x03 \x01(\x03R\x06keptMs\x12\x10\n" +
 	"\x03era\x18\x04 \x01(\x04R\x03era\x12&\n" +
-	"\x0fcounted_from_ms\x18\x05 \x01(\x03R\rcountedFromMs2\xe4\x01\n" +
+	"\x0fcounted_from_ms\x18\x05 \x01(\x03R\rcountedFromMs2\xdd\x02\n" +
 	"\aPartner\x12.\n" +
 	"\x06Follow\x12\x13.boreal.wire.Cursor\x1a\r.boreal.Chunk0\x01\x12)\n" +
-	"\x06Borrow\x12\v.boreal.Ask\x1a\x12.boreal.wire.Taken\x12F\n" +
+	"\x06Borrow\x12\v.boreal.Ask\x1a\x12.boreal.wire.Taken\x12=\n" +
+	"\vCountersign\x12\x0e.boreal.Signed\x1a\x1e.boreal.wire.Countersignatures\x128\n" +
+	"\x05Deeds\x12\x19.boreal.wire.DeedsRequest\x1a\x14.boreal.wire.Fetched\x12F\n" +
 	"\fCertificates\x12 .boreal.wire.CertificatesRequest\x1a\x14.boreal.wire.Carried\x126\n" +
 	"\x04Time\x12\x18.boreal.wire.TimeRequest\x1a\x14.boreal.wire.Reading2I\n" +
 	"\aStation\x12>\n" +
@@ -1462,83 +1622,93 @@ func file_internal_wire_wire_proto_rawDescGZIP() []byte {
 	return file_internal_wire_wire_proto_rawDescData
 }
 
-var file_internal_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_wire_wire_proto_goTypes = []any{
-	(*CertificatesRequest)(nil), // 0: boreal.wire.CertificatesRequest
-	(*Carried)(nil),             // 1: boreal.wire.Carried
-	(*Cursor)(nil),              // 2: boreal.wire.Cursor
-	(*Taken)(nil),               // 3: boreal.wire.Taken
-	(*ToStation)(nil),           // 4: boreal.wire.ToStation
-	(*Booking)(nil),             // 5: boreal.wire.Booking
-	(*Reply)(nil),               // 6: boreal.wire.Reply
-	(*FromStation)(nil),         // 7: boreal.wire.FromStation
-	(*Downlinked)(nil),          // 8: boreal.wire.Downlinked
-	(*Plan)(nil),                // 9: boreal.wire.Plan
-	(*Uplink)(nil),              // 10: boreal.wire.Uplink
-	(*Downlink)(nil),            // 11: boreal.wire.Downlink
-	(*ProbeRequest)(nil),        // 12: boreal.wire.ProbeRequest
-	(*Reached)(nil),             // 13: boreal.wire.Reached
-	(*ServingRequest)(nil),      // 14: boreal.wire.ServingRequest
-	(*Health)(nil),              // 15: boreal.wire.Health
-	(*Shelf)(nil),               // 16: boreal.wire.Shelf
-	(*Reach)(nil),               // 17: boreal.wire.Reach
-	(*Records)(nil),             // 18: boreal.wire.Records
-	(*TimeRequest)(nil),         // 19: boreal.wire.TimeRequest
-	(*Reading)(nil),             // 20: boreal.wire.Reading
-	(*msg.Certificate)(nil),     // 21: boreal.Certificate
-	(*msg.Signed)(nil),          // 22: boreal.Signed
-	(msg.Log)(0),                // 23: boreal.Log
-	(*msg.Timetable)(nil),       // 24: boreal.Timetable
-	(*msg.Contact)(nil),         // 25: boreal.Contact
-	(*msg.Ask)(nil),             // 26: boreal.Ask
-	(*msg.Chunk)(nil),           // 27: boreal.Chunk
+	(*Countersignatures)(nil),   // 0: boreal.wire.Countersignatures
+	(*DeedsRequest)(nil),        // 1: boreal.wire.DeedsRequest
+	(*Fetched)(nil),             // 2: boreal.wire.Fetched
+	(*CertificatesRequest)(nil), // 3: boreal.wire.CertificatesRequest
+	(*Carried)(nil),             // 4: boreal.wire.Carried
+	(*Cursor)(nil),              // 5: boreal.wire.Cursor
+	(*Taken)(nil),               // 6: boreal.wire.Taken
+	(*ToStation)(nil),           // 7: boreal.wire.ToStation
+	(*Booking)(nil),             // 8: boreal.wire.Booking
+	(*Reply)(nil),               // 9: boreal.wire.Reply
+	(*FromStation)(nil),         // 10: boreal.wire.FromStation
+	(*Downlinked)(nil),          // 11: boreal.wire.Downlinked
+	(*Plan)(nil),                // 12: boreal.wire.Plan
+	(*Uplink)(nil),              // 13: boreal.wire.Uplink
+	(*Downlink)(nil),            // 14: boreal.wire.Downlink
+	(*ProbeRequest)(nil),        // 15: boreal.wire.ProbeRequest
+	(*Reached)(nil),             // 16: boreal.wire.Reached
+	(*ServingRequest)(nil),      // 17: boreal.wire.ServingRequest
+	(*Health)(nil),              // 18: boreal.wire.Health
+	(*Shelf)(nil),               // 19: boreal.wire.Shelf
+	(*Reach)(nil),               // 20: boreal.wire.Reach
+	(*Records)(nil),             // 21: boreal.wire.Records
+	(*TimeRequest)(nil),         // 22: boreal.wire.TimeRequest
+	(*Reading)(nil),             // 23: boreal.wire.Reading
+	(*msg.DeedsHeld)(nil),       // 24: boreal.DeedsHeld
+	(*msg.Signed)(nil),          // 25: boreal.Signed
+	(*msg.Certificate)(nil),     // 26: boreal.Certificate
+	(msg.Log)(0),                // 27: boreal.Log
+	(*msg.Timetable)(nil),       // 28: boreal.Timetable
+	(*msg.Contact)(nil),         // 29: boreal.Contact
+	(*msg.Ask)(nil),             // 30: boreal.Ask
+	(*msg.Chunk)(nil),           // 31: boreal.Chunk
 }
 var file_internal_wire_wire_proto_depIdxs = []int32{
-	21, // 0: boreal.wire.Carried.certificates:type_name -> boreal.Certificate
-	22, // 1: boreal.wire.Carried.votes:type_name -> boreal.Signed
-	23, // 2: boreal.wire.Cursor.log:type_name -> boreal.Log
-	22, // 3: boreal.wire.Cursor.head:type_name -> boreal.Signed
-	22, // 4: boreal.wire.Cursor.other_head:type_name -> boreal.Signed
-	24, // 5: boreal.wire.ToStation.timetable:type_name -> boreal.Timetable
-	5,  // 6: boreal.wire.ToStation.booking:type_name -> boreal.wire.Booking
-	6,  // 7: boreal.wire.ToStation.reply:type_name -> boreal.wire.Reply
-	22, // 8: boreal.wire.Booking.segment:type_name -> boreal.Signed
-	22, // 9: boreal.wire.Booking.larger:type_name -> boreal.Signed
-	22, // 10: boreal.wire.Reply.segment:type_name -> boreal.Signed
-	22, // 11: boreal.wire.Reply.shorter:type_name -> boreal.Signed
-	8,  // 12: boreal.wire.FromStation.downlinked:type_name -> boreal.wire.Downlinked
-	9,  // 13: boreal.wire.FromStation.plan:type_name -> boreal.wire.Plan
-	22, // 14: boreal.wire.Downlinked.report:type_name -> boreal.Signed
-	25, // 15: boreal.wire.Uplink.contact:type_name -> boreal.Contact
-	22, // 16: boreal.wire.Uplink.segment:type_name -> boreal.Signed
-	22, // 17: boreal.wire.Downlink.report:type_name -> boreal.Signed
-	2,  // 18: boreal.wire.Partner.Follow:input_type -> boreal.wire.Cursor
-	26, // 19: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
-	0,  // 20: boreal.wire.Partner.Certificates:input_type -> boreal.wire.CertificatesRequest
-	19, // 21: boreal.wire.Partner.Time:input_type -> boreal.wire.TimeRequest
-	4,  // 22: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
-	10, // 23: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
-	19, // 24: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
-	14, // 25: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
-	12, // 26: boreal.wire.Sibling.Probe:input_type -> boreal.wire.ProbeRequest
-	16, // 27: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
-	16, // 28: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
-	27, // 29: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
-	3,  // 30: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
-	1,  // 31: boreal.wire.Partner.Certificates:output_type -> boreal.wire.Carried
-	20, // 32: boreal.wire.Partner.Time:output_type -> boreal.wire.Reading
-	7,  // 33: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
-	11, // 34: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
-	20, // 35: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
-	15, // 36: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
-	13, // 37: boreal.wire.Sibling.Probe:output_type -> boreal.wire.Reached
-	17, // 38: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
-	18, // 39: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
-	29, // [29:40] is the sub-list for method output_type
-	18, // [18:29] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	24, // 0: boreal.wire.DeedsRequest.held:type_name -> boreal.DeedsHeld
+	25, // 1: boreal.wire.Fetched.deeds:type_name -> boreal.Signed
+	26, // 2: boreal.wire.Carried.certificates:type_name -> boreal.Certificate
+	25, // 3: boreal.wire.Carried.votes:type_name -> boreal.Signed
+	27, // 4: boreal.wire.Cursor.log:type_name -> boreal.Log
+	25, // 5: boreal.wire.Cursor.head:type_name -> boreal.Signed
+	25, // 6: boreal.wire.Cursor.other_head:type_name -> boreal.Signed
+	28, // 7: boreal.wire.ToStation.timetable:type_name -> boreal.Timetable
+	8,  // 8: boreal.wire.ToStation.booking:type_name -> boreal.wire.Booking
+	9,  // 9: boreal.wire.ToStation.reply:type_name -> boreal.wire.Reply
+	25, // 10: boreal.wire.Booking.segment:type_name -> boreal.Signed
+	25, // 11: boreal.wire.Booking.larger:type_name -> boreal.Signed
+	25, // 12: boreal.wire.Reply.segment:type_name -> boreal.Signed
+	25, // 13: boreal.wire.Reply.shorter:type_name -> boreal.Signed
+	11, // 14: boreal.wire.FromStation.downlinked:type_name -> boreal.wire.Downlinked
+	12, // 15: boreal.wire.FromStation.plan:type_name -> boreal.wire.Plan
+	25, // 16: boreal.wire.Downlinked.report:type_name -> boreal.Signed
+	29, // 17: boreal.wire.Uplink.contact:type_name -> boreal.Contact
+	25, // 18: boreal.wire.Uplink.segment:type_name -> boreal.Signed
+	25, // 19: boreal.wire.Downlink.report:type_name -> boreal.Signed
+	5,  // 20: boreal.wire.Partner.Follow:input_type -> boreal.wire.Cursor
+	30, // 21: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
+	25, // 22: boreal.wire.Partner.Countersign:input_type -> boreal.Signed
+	1,  // 23: boreal.wire.Partner.Deeds:input_type -> boreal.wire.DeedsRequest
+	3,  // 24: boreal.wire.Partner.Certificates:input_type -> boreal.wire.CertificatesRequest
+	22, // 25: boreal.wire.Partner.Time:input_type -> boreal.wire.TimeRequest
+	7,  // 26: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
+	13, // 27: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
+	22, // 28: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
+	17, // 29: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
+	15, // 30: boreal.wire.Sibling.Probe:input_type -> boreal.wire.ProbeRequest
+	19, // 31: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
+	19, // 32: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
+	31, // 33: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
+	6,  // 34: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
+	0,  // 35: boreal.wire.Partner.Countersign:output_type -> boreal.wire.Countersignatures
+	2,  // 36: boreal.wire.Partner.Deeds:output_type -> boreal.wire.Fetched
+	4,  // 37: boreal.wire.Partner.Certificates:output_type -> boreal.wire.Carried
+	23, // 38: boreal.wire.Partner.Time:output_type -> boreal.wire.Reading
+	10, // 39: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
+	14, // 40: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
+	23, // 41: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
+	18, // 42: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
+	16, // 43: boreal.wire.Sibling.Probe:output_type -> boreal.wire.Reached
+	20, // 44: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
+	21, // 45: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
+	33, // [33:46] is the sub-list for method output_type
+	20, // [20:33] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_wire_proto_init() }
@@ -1546,18 +1716,18 @@ func file_internal_wire_wire_proto_init() {
 	if File_internal_wire_wire_proto != nil {
 		return
 	}
-	file_internal_wire_wire_proto_msgTypes[4].OneofWrappers = []any{
+	file_internal_wire_wire_proto_msgTypes[7].OneofWrappers = []any{
 		(*ToStation_Timetable)(nil),
 		(*ToStation_Booking)(nil),
 		(*ToStation_Reply)(nil),
 		(*ToStation_Heartbeat)(nil),
 	}
-	file_internal_wire_wire_proto_msgTypes[7].OneofWrappers = []any{
+	file_internal_wire_wire_proto_msgTypes[10].OneofWrappers = []any{
 		(*FromStation_Downlinked)(nil),
 		(*FromStation_Plan)(nil),
 		(*FromStation_Heartbeat)(nil),
 	}
-	file_internal_wire_wire_proto_msgTypes[10].OneofWrappers = []any{
+	file_internal_wire_wire_proto_msgTypes[13].OneofWrappers = []any{
 		(*Uplink_Contact)(nil),
 		(*Uplink_Segment)(nil),
 	}
@@ -1567,7 +1737,7 @@ func file_internal_wire_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_wire_proto_rawDesc), len(file_internal_wire_wire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   5,
 		},

@@ -25,6 +25,8 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Partner_Follow_FullMethodName       = "/boreal.wire.Partner/Follow"
 	Partner_Borrow_FullMethodName       = "/boreal.wire.Partner/Borrow"
+	Partner_Countersign_FullMethodName  = "/boreal.wire.Partner/Countersign"
+	Partner_Deeds_FullMethodName        = "/boreal.wire.Partner/Deeds"
 	Partner_Certificates_FullMethodName = "/boreal.wire.Partner/Certificates"
 	Partner_Time_FullMethodName         = "/boreal.wire.Partner/Time"
 )
@@ -41,6 +43,11 @@ type PartnerClient interface {
 	// Borrow tells the nation what the caller wants. Quota comes by the
 	// authority log, if at all.
 	Borrow(ctx context.Context, in *msg.Ask, opts ...grpc.CallOption) (*Taken, error)
+	// Countersign answers a signed Plea of the caller's nation, as one of its witnesses.
+	Countersign(ctx context.Context, in *msg.Signed, opts ...grpc.CallOption) (*Countersignatures, error)
+	// Deeds gives the first that the caller lacks of the nation's deeds for one hour of one
+	// satellite, and of all that those rest on.
+	Deeds(ctx context.Context, in *DeedsRequest, opts ...grpc.CallOption) (*Fetched, error)
 	// Certificates gives the certificates and open votes that the nation knows of.
 	// The authority logs have them too, but may be far behind. They may be taken in in any order.
 	Certificates(ctx context.Context, in *CertificatesRequest, opts ...grpc.CallOption) (*Carried, error)
@@ -85,6 +92,26 @@ func (c *partnerClient) Borrow(ctx context.Context, in *msg.Ask, opts ...grpc.Ca
 	return out, nil
 }
 
+func (c *partnerClient) Countersign(ctx context.Context, in *msg.Signed, opts ...grpc.CallOption) (*Countersignatures, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Countersignatures)
+	err := c.cc.Invoke(ctx, Partner_Countersign_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *partnerClient) Deeds(ctx context.Context, in *DeedsRequest, opts ...grpc.CallOption) (*Fetched, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Fetched)
+	err := c.cc.Invoke(ctx, Partner_Deeds_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *partnerClient) Certificates(ctx context.Context, in *CertificatesRequest, opts ...grpc.CallOption) (*Carried, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Carried)
@@ -117,6 +144,11 @@ type PartnerServer interface {
 	// Borrow tells the nation what the caller wants. Quota comes by the
 	// authority log, if at all.
 	Borrow(context.Context, *msg.Ask) (*Taken, error)
+	// Countersign answers a signed Plea of the caller's nation, as one of its witnesses.
+	Countersign(context.Context, *msg.Signed) (*Countersignatures, error)
+	// Deeds gives the first that the caller lacks of the nation's deeds for one hour of one
+	// satellite, and of all that those rest on.
+	Deeds(context.Context, *DeedsRequest) (*Fetched, error)
 	// Certificates gives the certificates and open votes that the nation knows of.
 	// The authority logs have them too, but may be far behind. They may be taken in in any order.
 	Certificates(context.Context, *CertificatesRequest) (*Carried, error)
@@ -137,6 +169,12 @@ func (UnimplementedPartnerServer) Follow(*Cursor, grpc.ServerStreamingServer[msg
 }
 func (UnimplementedPartnerServer) Borrow(context.Context, *msg.Ask) (*Taken, error) {
 	return nil, status.Error(codes.Unimplemented, "method Borrow not implemented")
+}
+func (UnimplementedPartnerServer) Countersign(context.Context, *msg.Signed) (*Countersignatures, error) {
+	return nil, status.Error(codes.Unimplemented, "method Countersign not implemented")
+}
+func (UnimplementedPartnerServer) Deeds(context.Context, *DeedsRequest) (*Fetched, error) {
+	return nil, status.Error(codes.Unimplemented, "method Deeds not implemented")
 }
 func (UnimplementedPartnerServer) Certificates(context.Context, *CertificatesRequest) (*Carried, error) {
 	return nil, status.Error(codes.Unimplemented, "method Certificates not implemented")
@@ -194,6 +232,42 @@ func _Partner_Borrow_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Partner_Countersign_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(msg.Signed)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PartnerServer).Countersign(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Partner_Countersign_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PartnerServer).Countersign(ctx, req.(*msg.Signed))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Partner_Deeds_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DeedsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PartnerServer).Deeds(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Partner_Deeds_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PartnerServer).Deeds(ctx, req.(*DeedsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Partner_Certificates_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CertificatesRequest)
 	if err := dec(in); err != nil {
@@ -240,6 +314,14 @@ var Partner_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Borrow",
 			Handler:    _Partner_Borrow_Handler,
+		},
+		{
+			MethodName: "Countersign",
+			Handler:    _Partner_Countersign_Handler,
+		},
+		{
+			MethodName: "Deeds",
+			Handler:    _Partner_Deeds_Handler,
 		},
 		{
 			MethodName: "Certificates",

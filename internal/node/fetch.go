@@ -1,0 +1,120 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/wire"
+)
+
+const (
+	// fetchEvery is also how long a deed must have waited. What it rests on is usually on its way, in its own giver's log.
+	fetchEvery = time.Second
+	fetchSlots = 16
+	// fruitlessRest is how long a giver is left alone after a round that brought nothing.
+	fruitlessRest = 5 * time.Second
+)
+
+// fetchDeeds asks the givers of waiting deeds for what those rest on. Each giver is asked apart, so that a
+// silent one holds up no other.
+func (n *Node) fetchDeeds(ctx context.Context) {
+	var all sync.WaitGroup
+	defer all.Wait()
+	rounds := make([]chan []escrow.Slot, len(n.charter.Nations))
+	for giver := range rounds {
+		rounds[giver] = make(chan []escrow.Slot)
+		all.Go(func() { n.fetchFrom(ctx, giver, rounds[giver]) })
+	}
+	var before map[ledger.Lack]bool
+	clock.Every(ctx, fetchEvery, func() {
+		var lacks []ledger.Lack
+		n.look(func(l *ledger.Ledger) { lacks = l.Lacking() })
+		now, slots := map[ledger.Lack]bool{}, map[int][]escrow.Slot{}
+		for _, lack := range lacks {
+			if now[lack] = true; before[lack] && lack.Giver != n.Nation() {
+				slots[lack.Giver] = append(slots[lack.Giver], lack.Slot)
+			}
+		}
+		before = now
+		for giver, slots := range slots {
+			select {
+			case rounds[giver] <- slots:
+			default: // it is busy, or resting
+			}
+		}
+	})
+}
+
+// fetchFrom makes a round of some of each list of slots. They take turns.
+func (n *Node) fetchFrom(ctx context.Context, giver int, rounds <-chan []escrow.Slot) {
+	var last escrow.Slot
+	for {
+		var slots []escrow.Slot
+		select {
+		case slots = <-rounds:
+		case <-ctx.Done():
+			return
+		}
+		next := max(slices.IndexFunc(slots, func(slot escrow.Slot) bool { return slot.Compare(last) > 0 }), 0)
+		slots = slices.Concat(slots[next:], slots[:next])[:min(len(slots), fetchSlots)]
+		fetched, answered := &ledger.Fetched{Checked: true}, false
+		for _, last = range slots {
+			deeds, err := n.fetch(ctx, giver, last)
+			if err != nil {
+				break
+			}
+			fetched.Deeds, answered = append(fetched.Deeds, deeds...), true
+			if len(fetched.Deeds) >= ledger.MaxFetchedDeeds || fetched.SizeVT() >= ledger.MaxFetchedBytes {
+				break
+			}
+		}
+		fruitful := len(fetched.Deeds) > 0 && n.duties.do(ctx, &ledger.Command{Does: &ledger.Command_Fetched{Fetched: fetched}}).Applied > 0
+		if answered && !fruitful {
+			clock.Pause(ctx, fruitlessRest)
+		}
+	}
+}
+
+// fetch returns the new deeds of a slot that a giver sends, up to the first that is bad.
+func (n *Node) fetch(ctx context.Context, giver int, slot escrow.Slot) (good []*msg.Signed, err error) {
+	request, book := &wire.DeedsRequest{Satellite: int32(slot.Satellite)}, (*escrow.Book)(nil)
+	known := map[escrow.DeedID]bool{}
+	err = n.Peek(func(l *ledger.Ledger) error {
+		request.Held, book = l.Holds(slot), escrow.NewBook(n.charter, l.Mandates().Clone())
+		for _, d := range l.Book().Deeds(slot.Satellite, slot.Hour) {
+			known[d.ID] = true
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	call, cancel := context.WithTimeout(ctx, 2*askTimeout)
+	defer cancel()
+	partner := n.borrower.partners[giver]
+	replica := partner.await(call)
+	answer, err := wire.NewPartnerClient(partner.replicas[replica]).Deeds(call, request)
+	if err != nil {
+		partner.next.Store(uint32(replica + 1))
+		return nil, err
+	}
+	sent := answer.Deeds[:min(len(answer.Deeds), ledger.MaxFetchedDeeds)]
+	err = n.checkers.take(ctx, func() {
+		for _, signed := range within(sent, 2*ledger.MaxFetchedBytes) {
+			d, bad := book.Open(signed)
+			if bad != nil || d.Slot() != slot {
+				return
+			}
+			if !known[d.ID] {
+				good, known[d.ID] = append(good, d.Signed), true
+			}
+		}
+	})
+	return good, err
+}
