@@ -82,6 +82,9 @@ func statusWarnings(status *client.Status) (warnings []string) {
 	if status.KeyMissingOn > 0 {
 		warnings = append(warnings, fmt.Sprintf("NO KEY on %d satellites: orders there are refused until the mandate's private key is in every replica's --mandate-keys folder.", status.KeyMissingOn))
 	}
+	if status.TooFewWitnesses && status.PendingDeeds > 0 {
+		warnings = append(warnings, fmt.Sprintf("TOO FEW WITNESSES: %d deeds are debited, and stay in transit until more partners are reachable.", status.PendingDeeds))
+	}
 	if status.RevokedOn > 0 {
 		warnings = append(warnings, fmt.Sprintf(`REVOKED on %d satellites: orders there are refused until the partners grant a new mandate. See "boreal mandates".`, status.RevokedOn))
 	}

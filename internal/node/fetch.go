@@ -95,7 +95,7 @@ func (n *Node) fetch(ctx context.Context, giver int, slot escrow.Slot) (good []*
 	if err != nil {
 		return nil, err
 	}
-	call, cancel := context.WithTimeout(ctx, 2*askTimeout)
+	call, cancel := context.WithTimeout(ctx, longestCall)
 	defer cancel()
 	partner := n.borrower.partners[giver]
 	replica := partner.await(call)

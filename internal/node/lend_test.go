@@ -2,6 +2,7 @@ package node
 
 import (
 	"crypto/ed25519"
+	"fmt"
 	"log/slog"
 	"maps"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/lab/ports/portstest"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/replica"
 )
@@ -26,8 +28,9 @@ func TestALongQueueOfUnsignedDeedsIsPublished(t *testing.T) {
 		t.Fatal(err)
 	}
 	for nation := range c.Nations {
-		c.Nations[nation].Replicas[0].Address = "127.0.0.1:0"
+		c.Nations[nation].Replicas[0].Address = portstest.Addresses(t, 1)[0]
 	}
+	startWitness(t, c, keys)
 	dir := t.TempDir()
 	if err := replica.Found(dir); err != nil {
 		t.Fatal(err)
@@ -53,18 +56,19 @@ func TestALongQueueOfUnsignedDeedsIsPublished(t *testing.T) {
 	held := setKeys(map[string]ed25519.PrivateKey{})
 	var gifts []*ledger.Give
 	for i := range int64(45_000) {
-		gifts = append(gifts, &ledger.Give{Receiver: 1, Satellite: int32(i % 24), Hour: c.Start.Unix()/escrow.HourS + 1 + i/24%70, EnergyJ: 1})
+		gifts = append(gifts, &ledger.Give{Id: fmt.Sprint(i), Receiver: 1, Satellite: int32(i % 24), Hour: c.Start.Unix()/escrow.HourS + 1 + i/24%70, EnergyJ: 1})
 	}
 	for some := range slices.Chunk(gifts, 500) {
-		if _, err := n.give(t.Context(), some); err != nil {
+		if _, err := debit(t.Context(), n, some...); err != nil {
 			t.Fatal(err)
 		}
 	}
+	n.look(func(l *ledger.Ledger) { t.Logf("%d deeds are pending", len(l.Pending())) })
 	setKeys(held)
 
 	waiting := -1
 	for began := time.Now(); waiting != 0; time.Sleep(time.Second) {
-		if n.look(func(l *ledger.Ledger) { waiting = len(l.Unsigned()) }); waiting > 0 && time.Since(began) > 30*time.Second {
+		if n.look(func(l *ledger.Ledger) { waiting = len(l.Pending()) }); waiting > 0 && time.Since(began) > 30*time.Second {
 			t.Fatalf("half a minute after the key came back, %d deeds are debited and not published", waiting)
 		}
 	}

@@ -22,6 +22,8 @@ const (
 	// A witness that has refused a deed is asked again after pleadAgainAfter, and then ever later, up to pleadAgainWithin.
 	pleadAgainAfter  = 250 * time.Millisecond
 	pleadAgainWithin = 2 * time.Second
+	// A witness's replica is given askTimeout, and up to longestCall if the link seems slow.
+	longestCall = 8 * time.Second
 	// stalledAfter is how long a deed may hold up the nation's later ones. It outlasts an election at a witness.
 	stalledAfter = 5 * time.Second
 )
@@ -137,7 +139,7 @@ func (p *pleader) nextPlea(witness, most int) (deeds []*pendingDeed, plea *msg.P
 
 func (p *pleader) pleadWith(ctx context.Context, witness int, news clock.Bell) {
 	const leastDeeds = 8
-	n, most := p.node, ledger.MaxPleaDeeds
+	n, most, patience := p.node, ledger.MaxPleaDeeds, askTimeout
 	for ctx.Err() == nil {
 		deeds, plea, key := p.nextPlea(witness, most)
 		if plea == nil {
@@ -145,15 +147,17 @@ func (p *pleader) pleadWith(ctx context.Context, witness int, news clock.Bell) {
 			continue
 		}
 		began := time.Now()
-		signatures, reached := n.plead(ctx, witness, plea, key)
+		call, cancel := context.WithTimeout(ctx, patience)
+		signatures, reached := n.plead(call, witness, plea, key)
+		cancel()
 		if !reached {
-			if time.Since(began) >= askTimeout { // a thin link may not carry so many in time
-				most = max(len(deeds)/2, leastDeeds)
+			if time.Since(began) >= patience { // the link may be slow, or too thin for so many
+				most, patience = max(len(deeds)/2, leastDeeds), min(2*patience, longestCall)
 			}
 			clock.Pause(ctx, time.Until(began.Add(askTimeout/10))) // calls fail at once while it elects a leader
 			continue
 		}
-		most = min(2*most, ledger.MaxPleaDeeds)
+		most, patience = min(2*most, ledger.MaxPleaDeeds), min(max(2*time.Since(began), askTimeout), patience)
 		p.mu.Lock()
 		for i, d := range deeds {
 			if signatures[i] != nil {
@@ -175,8 +179,6 @@ func (n *Node) plead(ctx context.Context, witness int, plea *msg.Plea, public []
 	if err != nil {
 		return signatures, true // the next tick tells the ledger that the key is missing
 	}
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
 	partner := n.borrower.partners[witness]
 	replica := partner.await(ctx)
 	answer, err := wire.NewPartnerClient(partner.replicas[replica]).Countersign(ctx, n.accord.Sign(key, plea))
@@ -200,15 +202,19 @@ func (n *Node) plead(ctx context.Context, witness int, plea *msg.Plea, public []
 // publish commits the signatures of the deeds whose turn has come, and says which have waited too long.
 func (p *pleader) publish(ctx context.Context) error {
 	n, publish, ready := p.node, new(ledger.Publish), map[uint64]pendingDeed{}
+	var pleaKey []byte
 	p.mu.Lock()
 	for _, d := range p.deeds {
-		if p.hasQuorum(d) {
+		if pleaKey = d.PleaKey; p.hasQuorum(d) {
 			ready[d.Number] = pendingDeed{Unsigned: d.Unsigned, signatures: maps.Clone(d.signatures)}
 		} else if !d.Stalled && time.Since(d.since) > stalledAfter {
 			publish.Stalled = append(publish.Stalled, d.Number)
 		}
 	}
 	p.mu.Unlock()
+	if pleaKey != nil {
+		_, _ = n.keys.find(pleaKey) // if the pleas hang on the folder of keys, so does this, and the watchdog sees that
+	}
 	var inTurn []*escrow.Deed
 	if len(ready) > 0 {
 		n.look(func(l *ledger.Ledger) {

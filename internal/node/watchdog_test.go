@@ -2,9 +2,11 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/ledger"
@@ -27,10 +29,10 @@ func leaderOf(t *testing.T, group []*Node) (leader *Node) {
 // giveAJoule commits a debit, whose deed the leader must then sign.
 func giveAJoule(t *testing.T, n *Node) {
 	t.Helper()
-	gift := &ledger.Give{Receiver: 1, Hour: n.Now()/escrow.HourS + 10, EnergyJ: 1}
+	gift := &ledger.Give{Id: fmt.Sprint(time.Now().UnixNano()), Receiver: 1, Hour: n.Now()/escrow.HourS + 10, EnergyJ: 1}
 	until(t, "a gift is committed", func() bool {
-		deed, _ := n.give(t.Context(), []*ledger.Give{gift})
-		return deed > 0
+		results, err := debit(t.Context(), n, gift)
+		return err == nil && results[0].Deed != nil
 	})
 }
 
@@ -41,7 +43,7 @@ func allSigned(n *Node) (signed bool) {
 
 func TestSigningEndsWithItsTermThoughDeedsAreUnsigned(t *testing.T) {
 	t.Parallel()
-	group, _ := startGroup(t)
+	group, _ := startWitnessedGroup(t)
 	leader := leaderOf(t, group)
 	leader.keys.mu.Lock() // so that the deed stays unsigned
 	defer leader.keys.mu.Unlock()
@@ -56,7 +58,7 @@ func TestSigningEndsWithItsTermThoughDeedsAreUnsigned(t *testing.T) {
 
 func TestALeaderWhoseDutyIsStuckGivesUpTheLead(t *testing.T) {
 	t.Parallel()
-	group, _ := startGroup(t)
+	group, _ := startWitnessedGroup(t)
 	stuck := leaderOf(t, group)
 	stuck.keys.mu.Lock() // as when the folder of keys is on a disk that hangs
 	release := sync.OnceFunc(stuck.keys.mu.Unlock)
@@ -112,7 +114,7 @@ func stickInSigning(t *testing.T, group []*Node, stuck *Node) {
 // Or it would turn down the lead for good, even from a leader that reaches no station.
 func TestAReplicaWhoseStuckDutyHasEndedOffersToLeadAgain(t *testing.T) {
 	t.Parallel()
-	group, _ := startGroup(t)
+	group, _ := startWitnessedGroup(t)
 	slow := leaderOf(t, group)
 	slow.keys.mu.Lock()
 	release := sync.OnceFunc(slow.keys.mu.Unlock)
@@ -126,7 +128,7 @@ func TestAReplicaWhoseStuckDutyHasEndedOffersToLeadAgain(t *testing.T) {
 // A replica that is stuck still follows well, so the log does not show which sibling would do better.
 func TestTwoStuckReplicasDoNotKeepTheLeadBetweenThem(t *testing.T) {
 	t.Parallel()
-	group, _ := startGroup(t)
+	group, _ := startWitnessedGroup(t)
 	leaderOf(t, group)
 	for _, stuck := range group[1:] {
 		stuck.keys.mu.Lock()

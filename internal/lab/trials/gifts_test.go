@@ -16,7 +16,7 @@ import (
 func TestAnOrderForAPlaceLooksBeyondAnUnaskedGift(t *testing.T) {
 	a := startAlone(t)
 	c := a.Charter()
-	disk, accord := store.NewMemory(), msg.Accord(c.Fingerprint())
+	disk := store.NewMemory()
 	partner, err := ledger.Load(c, 1, disk)
 	mustNotFail(t, err)
 	gifts, publish, given := &ledger.Batch{Now: a.Now()}, new(ledger.Publish), map[escrow.Slot]bool{}
@@ -34,8 +34,8 @@ func TestAnOrderForAPlaceLooksBeyondAnUnaskedGift(t *testing.T) {
 	}
 	partner.Apply(disk, gifts)
 	for _, deed := range partner.Unsigned() {
-		signature := accord.SignBody(a.keys.Nations[1], new(msg.Deed), deed.Body).Signature
-		publish.Signatures = append(publish.Signatures, &ledger.Signature{Deed: deed.Number, Signature: signature})
+		signed := escrow.SignAsAll(c, a.keys, 1, a.keys.Nations[1], deed.Body)
+		publish.Signatures = append(publish.Signatures, &ledger.Signature{Deed: deed.Number, Signature: signed.Signature, Countersignatures: signed.Countersignatures})
 	}
 	partner.Apply(disk, &ledger.Batch{Now: a.Now(), Commands: []*ledger.Command{{Does: &ledger.Command_Publish{Publish: publish}}}})
 	chunk := chain.Log{Nation: 1, Kind: msg.Log_AUTHORITY}.Publish(disk, c, a.keys.Nations[1], 0, 0)

@@ -44,6 +44,7 @@ func TestADeedThatIsRepeatedOrComesEarlyCountsOnce(t *testing.T) {
 	tr := start(t, launch.Config{})
 	tr.awaitPartners()
 	im, hour := tr.impersonate(1, true), tr.hour(10)
+	im.witnesses.Store(true)
 	had := tr.held(2, 2, hour)
 
 	// Nation 1 passes on more than its own share, and nation 2 hears of that first.
@@ -91,6 +92,7 @@ func TestALyingPartnerIsReportedAndHarmsNobodyElse(t *testing.T) {
 			deedNotice(im.sign(deed(liar, 1, 0, hour, tr.shareJ()+1))), deedNotice(im.sign(theirSeconds)), deedNotice(unsigned),
 			deedNotice(im.sign(deed(victim, 1, 0, hour, 1))), deedNotice(im.sign(deed(liar, 4, 0, hour, -1))), []byte("\xff\xff\xff"),
 			msg.Encode(&msg.Notice{About: &msg.Notice_Certificate{Certificate: &msg.Certificate{Votes: []*msg.Signed{vote, vote}}}}),
+			deedNotice(im.sign(deed(liar, 4, 0, hour, 3)).Bare()),
 			deedNotice(im.sign(deed(liar, 5, 0, hour, 7))), // the rest of the log still counts
 		)
 		reported(tr, "refused")

@@ -77,7 +77,7 @@ func TestWaitingDeedsDoNotFillAReplicasMemory(t *testing.T) {
 	for bytes := 0; bytes < 60<<20; bytes += len(entries[len(entries)-1]) {
 		slot := len(entries) / 150
 		d := deed(liar, uint64(len(entries)+1), 1, tr.hour(2+slot/satellites), 0)
-		d.Satellite, d.FundedBy = int32(slot%satellites), make([]*msg.DeedID, 768)
+		d.Satellite, d.FundedBy = int32(slot%satellites), slices.Repeat([]*msg.DeedID{{Giver: liar}}, 360)
 		entries = append(entries, deedNotice(im.sign(d)))
 	}
 	im.publish(entries...)
@@ -94,7 +94,7 @@ func TestWaitingDeedsDoNotFillAReplicasMemory(t *testing.T) {
 func TestABorrowerCannotBuryTheVotesToRevokeIt(t *testing.T) {
 	const liar, satellites, perAsk = 2, 240, 4
 	tr := besieged(t, 3, satellites)
-	tr.impersonate(liar, false)
+	tr.impersonate(liar, false).witnesses.Store(true)
 	var all sync.WaitGroup
 	var full [2]bool
 	for lender := range 2 {

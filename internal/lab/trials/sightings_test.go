@@ -237,7 +237,7 @@ func TestAQueuedOrderForAPlaceIsGrantedWhenQuotaComes(t *testing.T) {
 	}
 
 	// A partner gives energy for the imagers that see the place three hours from now.
-	disk, accord := store.NewMemory(), msg.Accord(c.Fingerprint())
+	disk := store.NewMemory()
 	partner, err := ledger.Load(c, 1, disk)
 	mustNotFail(t, err)
 	gifts, publish := &ledger.Batch{Now: a.Now()}, new(ledger.Publish)
@@ -247,8 +247,8 @@ func TestAQueuedOrderForAPlaceIsGrantedWhenQuotaComes(t *testing.T) {
 	}
 	partner.Apply(disk, gifts)
 	for _, deed := range partner.Unsigned() {
-		signature := accord.SignBody(a.keys.Nations[1], new(msg.Deed), deed.Body).Signature
-		publish.Signatures = append(publish.Signatures, &ledger.Signature{Deed: deed.Number, Signature: signature})
+		signed := escrow.SignAsAll(c, a.keys, 1, a.keys.Nations[1], deed.Body)
+		publish.Signatures = append(publish.Signatures, &ledger.Signature{Deed: deed.Number, Signature: signed.Signature, Countersignatures: signed.Countersignatures})
 	}
 	partner.Apply(disk, &ledger.Batch{Now: a.Now(), Commands: []*ledger.Command{{Does: &ledger.Command_Publish{Publish: publish}}}})
 	chunk := chain.Log{Nation: 1, Kind: msg.Log_AUTHORITY}.Publish(disk, c, a.keys.Nations[1], 0, 0)

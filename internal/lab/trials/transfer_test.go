@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
+	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/links"
 )
@@ -54,7 +55,7 @@ func (tr trial) watchTransfer(gift client.Gift, giverHad, receiverHad client.Amo
 }
 
 func TestATransferIsWholeAndOnceWhoeverDies(t *testing.T) {
-	tr := start(t, launch.Config{})
+	tr := start(t, launch.Config{Size: charter.Size{Nations: 4}})
 	crash := func(tr trial, nation int) { tr.kill(launch.AllReplicas(nation))() }
 	for i, c := range []struct {
 		name  string

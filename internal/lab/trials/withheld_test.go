@@ -8,7 +8,6 @@ import (
 
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/links"
 	"accord.example/boreal/internal/msg"
@@ -32,14 +31,11 @@ func (w withholder) Follow(cursor *wire.Cursor, stream grpc.ServerStreamingServe
 
 // The liar lends nation 0 a second unasked, which nation 0 gives back by itself. All its later deeds
 // for that hour come after that one. Nation 1 is never shown the loan, and asks no relay for it,
-// since it hears the liar directly.
+// since it hears the liar directly. The liar countersigns nothing for the others.
 func TestAPartnerThatWithholdsItsLogStopsNoTransferBetweenOthers(t *testing.T) {
 	long(t)
-	if knownbug.Open(t, 45, `nation 0 is 1000 J short and nation 1 has gained 0 J`) {
-		return
-	}
 	const liar = 2
-	tr := start(t, launch.Config{Size: charter.Size{Replicas: 1}, Speed: 10})
+	tr := start(t, launch.Config{Size: charter.Size{Nations: 4, Replicas: 1}, Speed: 10})
 	tr.awaitPartners()
 	im, hour := tr.impersonate(liar, false), tr.hour(30)
 	heal := tr.fault(tr.accord.Cut([]int{liar}, links.Reset))
@@ -61,9 +57,13 @@ func TestAPartnerThatWithholdsItsLogStopsNoTransferBetweenOthers(t *testing.T) {
 	for block := range im.charter.Dealt(0, liar, hour.Unix(), hour.Unix()+3600) {
 		loan.Loan, loan.Time = true, []*msg.Seconds{{OffsetS: uint32(block.Start - hour.Unix()), LengthS: 1, Epoch: 1}}
 	}
-	im.publish(deedNotice(im.sign(loan)))
+	im.publish(deedNotice(tr.plead(loan)))
 	for began := time.Now(); len(tr.deeds(0, hour)) < 2 && time.Since(began) < 15*time.Second; {
 		time.Sleep(100 * time.Millisecond)
+	}
+
+	if deeds := tr.deeds(0, hour); len(deeds) != 2 {
+		t.Fatalf("nation 0 has not had the loan and given it back: %+v", deeds)
 	}
 
 	tr.give(0, client.Gift{ID: "gift", Receiver: 1, Hour: hour, EnergyJ: 1000})
