@@ -12,6 +12,9 @@ At the first tick at which a nation has the key of its voice, its ledger adds an
 
 A relay's backlog that is too long for one chunk still begins with old heads, as bug 59's journal says.
 
+Seed 400825 failed in the same check, but was a false alarm. A late key was allowed for only within 10 s of the news, and not of the end of a cut.
+The auditor now counts the wait for a key like a cut (`TestALateKeyExcusesNewsOnlyIfThatWasNotYetOverdue`).
+
 ## Tests
 `TestAQuietLogIsStillRelayedAfterANewKey`.
 

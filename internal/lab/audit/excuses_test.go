@@ -138,3 +138,19 @@ func TestAFaultExcusesAWindowOnlyAsItOpens(t *testing.T) {
 		}
 	}
 }
+
+// Nation 0 is back from a cut at 50 s, and lacks its new key from a time until 70 s.
+func TestALateKeyExcusesNewsOnlyIfThatWasNotYetOverdue(t *testing.T) {
+	for _, c := range []struct {
+		from, looked time.Duration
+		blamed       bool
+	}{{51 * sec, 79 * sec, false}, {51 * sec, 81 * sec, true}, {61 * sec, 65 * sec, true}} {
+		sc := newScene(t)
+		sc.cut(0, 5*sec, 50*sec)
+		sc.LateKeys = []record.LateKey{{From: c.from, To: 70 * sec}}
+		sc.sight(sc.own(9000, 6*sec), 1, c.looked, false)
+		if blamed := sc.blames(t, "partners_within_10s", "did not show"); blamed != c.blamed {
+			t.Errorf("%+v: blamed: %v", c, blamed)
+		}
+	}
+}

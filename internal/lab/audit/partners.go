@@ -63,7 +63,13 @@ func (e *evidence) overdue(owner, observer, replica int, known, now time.Duratio
 			known = max(known, out.to)
 		}
 	}
-	return e.apart[owner][observer].deadline(e.hasKey(owner, known, now), promised) < now
+	unheard := e.apart[owner][observer]
+	for _, late := range e.LateKeys {
+		if late.Nation == owner {
+			unheard = union(unheard, spans{{late.From, late.To}})
+		}
+	}
+	return unheard.deadline(known, promised) < now
 }
 
 // hasKey returns from when, between two times, a nation has had the key that signs its logs.
