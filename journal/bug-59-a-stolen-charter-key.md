@@ -32,7 +32,8 @@ Nothing changes until a nation has a new key. Then:
 - Each of its heads and votes has 102 more bytes and one more signature for each later key, up to four. Each other nation's vote has about 38 more bytes.
 - A replica that lacks the new key isn't heard by partners and can't vote. So the check `partners_within_10s` now counts from when a late key came (seed 590814). In an Accord of one or two, a grant to a key that is lost can't be mended, since that needs the nation's own vote.
 - The nation must cast its open votes again.
-- A relay's copy from before the grant is refused, unless a later head comes in the same chunk. A partner that lacks those entries then waits for the owner, or for the [entry that follows a new key](bug-109-a-quiet-log-after-a-new-key.md).
+- A relay's copy from before the grant counts only once a head with the voice follows it. Claims are held in memory until then, up to 16 MiB (`TestClaimsFromBeforeANewKeyComeThroughARelay`).
+  Authority must come in one chunk with that head, or else waits for the owner. A quiet log gets [an entry after the grant](bug-109-a-quiet-log-after-a-new-key.md).
 - A log that is read again raises an incident for the deeds and timetables that it repeats. What the thief had published of those stays. The mirror keeps only what the log still reaches.
 - Each say is one command. A fork that a partner has taken halts the nation until it is overruled, even if it shows only after the grant.
 

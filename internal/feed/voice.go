@@ -3,6 +3,8 @@ package feed
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
+	"time"
 
 	"accord.example/boreal/internal/chain"
 	"accord.example/boreal/internal/escrow"
@@ -39,4 +41,64 @@ func (fo *follower) disown(ctx context.Context, chunk *msg.Chunk) {
 	}
 	// The ledger erases its copy as it refuses the chunk. If it doesn't get to, the chunk will come again.
 	_ = fo.commit(ctx, fo.log.Nation, &msg.Chunk{After: chunk.After, Previous: chunk.Previous, Entries: chunk.Entries, Head: chunk.Head.Bare()})
+}
+
+// A hold keeps the claims that a relay took before their owner had its voice, until a later head vouches for them.
+type hold struct {
+	chunks []*msg.Chunk
+	bytes  int
+}
+
+const (
+	// mostHeldBytes is a day of a busy nation's claims. More must come from the owner.
+	mostHeldBytes = 16 << 20
+	// holdFor outlasts the time over which a relay spreads a backlog.
+	holdFor = 8 * time.Second
+)
+
+type vouchedFor struct{}
+
+// voiceToTake is voice, but for a chunk that a later head has vouched for.
+func (f *Feed) voiceToTake(ctx context.Context, log chain.Log) []ed25519.PublicKey {
+	if ctx.Value(vouchedFor{}) != nil {
+		return nil
+	}
+	return f.voice(log)
+}
+
+// hearOrHold is hear for a stream. It reports no error for a chunk that it holds.
+func (fo *follower) hearOrHold(ctx context.Context, h *hold, chunk *msg.Chunk, via int) (lease time.Duration, err error) {
+	if len(h.chunks) > 0 && fo.log.Vouches(fo.feed.config.Charter, chunk, h.chunks, fo.feed.voice(fo.log)...) {
+		if err := fo.takeHeld(ctx, h.chunks); err != nil {
+			return 0, err
+		}
+	}
+	lease, err = fo.hear(ctx, chunk, via)
+	if !errors.Is(err, chain.ErrReplacedKey) || fo.log.Kind != msg.Log_CLAIMS || via == fo.log.Nation || len(chunk.Entries) == 0 {
+		h.chunks = nil
+		return lease, err
+	}
+	if h.bytes == 0 {
+		lease = holdFor
+	}
+	const entryBytes = 24 // in memory, besides its own
+	if h.bytes += chunk.SizeVT() + entryBytes*len(chunk.Entries); h.bytes > mostHeldBytes {
+		return 0, err
+	}
+	h.chunks = append(h.chunks, chunk)
+	return lease, nil
+}
+
+// takeHeld believes the chunks' entries, and nothing that their heads say of the time.
+func (fo *follower) takeHeld(ctx context.Context, chunks []*msg.Chunk) error {
+	fo.track.saving.Add(1)
+	defer fo.track.saving.Add(-1)
+	fo.taking.Lock()
+	defer fo.taking.Unlock()
+	for _, chunk := range chunks {
+		if _, err := fo.take(context.WithValue(ctx, vouchedFor{}, true), fo.log, chunk); err != nil {
+			return err
+		}
+	}
+	return nil
 }
