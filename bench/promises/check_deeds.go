@@ -32,11 +32,14 @@ func checkWholeTransfers(f *Facts, v *Finding) {
 			}
 		}
 	}
-	type holding struct {
-		Slot
-		nation, deeds int
+	stranded := map[DeedID]bool{} // still pending, where too many witnesses have lost their ledgers
+	for _, c := range f.tagged("deeds", "final") {
+		for _, d := range c.Deeds {
+			if d.Pending && d.Giver == c.Nation && !f.hasQuorum(d.Giver, func(witness int) bool { return !f.oldLedger(witness) }) {
+				stranded[d.DeedID] = true
+			}
+		}
 	}
-	shown := map[holding]Amounts{} // the deeds may leave a range, but those who have the same deeds must agree
 	for _, c := range f.tagged("deeds", "final") {
 		if f.oldLedger(c.Nation) {
 			continue
@@ -45,9 +48,11 @@ func checkWholeTransfers(f *Facts, v *Finding) {
 		v.expect(len(listed) == len(c.Deeds), "nation %d lists a deed twice", c.Nation)
 		for id, d := range settled {
 			l := listed[id]
-			if v.expect(l != nil, "nation %d does not list %v", c.Nation, d) {
-				v.expect(sameDeed(l, d) && l.Fallen == d.Fallen, "nation %d lists %v as %v", c.Nation, d, l)
-				v.expect(!l.InTransit || l.Fallen || f.oldLedger(d.Receiver) || f.oldLedger(d.Giver), "nation %d shows %v as still in transit", c.Nation, d)
+			if stranded[id] {
+				v.expect(c.Nation != d.Giver || l.InTransit, "nation %d shows %v as pending, but not as in transit", c.Nation, d)
+			} else if v.expect(l != nil, "nation %d does not list %v", c.Nation, d) {
+				v.expect(sameDeed(l, d), "nation %d lists %v as %v", c.Nation, d, l)
+				v.expect(!l.InTransit || f.oldLedger(d.Receiver) || f.oldLedger(d.Giver), "nation %d shows %v as still in transit", c.Nation, d)
 			}
 		}
 		_, earlier := index(before[c.Nation])
@@ -56,14 +61,8 @@ func checkWholeTransfers(f *Facts, v *Finding) {
 				slot := Slot{q.Quota.Satellite, h.Hour}
 				for _, n := range h.Nations {
 					if q.Nation == c.Nation && len(earlier[slot]) == len(after[slot]) {
-						debited := f.held(slot, n.Nation, after[slot])
-						least, most := f.passedOn(n.Nation, after[slot])
-						want, most := debited.plus(least, 1), debited.plus(most, 1)
-						v.expect(n.Held.Seconds == want.Seconds && want.within(n.Held) && n.Held.within(most), "%v: nation %d shows that nation %d holds %+v, but the deeds come to %+v", slot, c.Nation, n.Nation, n.Held, want)
-						key := holding{slot, n.Nation, len(after[slot])}
-						other, seen := shown[key]
-						v.expect(!seen || other == n.Held, "%v: nation %d shows that nation %d holds %+v, and another shows %+v", slot, c.Nation, n.Nation, n.Held, other)
-						shown[key] = n.Held
+						want := f.held(slot, n.Nation, after[slot])
+						v.expect(n.Held == want, "%v: nation %d shows that nation %d holds %+v, but the deeds come to %+v", slot, c.Nation, n.Nation, n.Held, want)
 					}
 				}
 			}
@@ -79,8 +78,7 @@ func checkWholeTransfers(f *Facts, v *Finding) {
 			}
 		}
 		held := f.held(d.slot(), d.Giver, f.Slots[d.slot()])
-		v.expect(seconds == d.Seconds && (Amounts{}.within(held) || f.fault(0, forever, does("revoke")) != nil), "%v doesn't add up, or leaves its giver with %+v", d, held)
-		v.expect(!d.Fallen || f.fault(0, forever, does("revoke")) != nil, "%v has fallen, though no nation was revoked", d)
+		v.expect(seconds == d.Seconds && Amounts{}.within(held), "%v doesn't add up, or leaves its giver with %+v", d, held)
 	}
 	for _, e := range f.Board {
 		if e.Event == "deed_applied" && e.At < f.Ended && !f.oldLedger(e.Nation) {
@@ -90,6 +88,22 @@ func checkWholeTransfers(f *Facts, v *Finding) {
 		}
 	}
 	f.checkGifts(v)
+	f.checkUnwitnessed(v)
+}
+
+// checkUnwitnessed: while its giver is revoked, a gift that no quorum had countersigned is in its giver's list alone, and in transit.
+func (f *Facts) checkUnwitnessed(v *Finding) {
+	for _, c := range f.tagged("deeds", "while revoked") {
+		listed, _ := index(c.Deeds)
+		for _, gift := range f.tagged("gift", "unwitnessed") {
+			d := gift.Deeds[0]
+			if l := listed[d.DeedID]; c.Nation == d.Giver {
+				v.expect(l != nil && l.Pending && l.InTransit, "nation %d does not show %v as pending and in transit", c.Nation, d)
+			} else {
+				v.expect(l == nil, "nation %d has %v, which no quorum can have countersigned", c.Nation, d)
+			}
+		}
+	}
 }
 
 func (f *Facts) checkGifts(v *Finding) {

@@ -129,18 +129,14 @@ func checkWithinQuota(f *Facts, v *Finding) {
 		}
 		for n, grants := range lasting {
 			// What a nation had when its last grant was made counts too, in case it has borrowed since.
-			deeds, last := slices.Clone(f.Slots[slot]), 0.0
+			deeds, last := f.Slots[slot], 0.0
 			for _, g := range grants {
 				last = max(last, g.From)
 			}
 			most := f.share(slot.Satellite)
-			for i, d := range deeds {
+			for _, d := range deeds {
 				if d.Receiver == n && f.couldArrive(d, last) {
 					most = most.plus(d.Amounts, 1)
-				}
-				if d.Fallen { // a satellite that had not heard may have run orders on it
-					standing := *d
-					standing.Fallen, deeds[i] = false, &standing
 				}
 			}
 			if used := peak(grants); grants != nil {
@@ -151,11 +147,13 @@ func checkWithinQuota(f *Facts, v *Finding) {
 	}
 }
 
-// couldArrive is false if a deed was not yet made by then, or was made behind a cut that still stood.
+// couldArrive is false if a deed was not yet made by then, or was made behind a cut that still stood, and kept its giver
+// from its receiver or from a quorum of witnesses.
 func (f *Facts) couldArrive(d *Deed, then float64) bool {
 	made := f.notBefore(d)
 	return made <= then && !slices.ContainsFunc(f.Faults, func(x *Fault) bool {
-		return x.Do == "cut" && x.severs(d.Giver, d.Receiver) && x.From < made && then < x.To
+		reached := func(nation int) bool { return !x.severs(d.Giver, nation) }
+		return x.Do == "cut" && x.From < made && then < x.To && !(reached(d.Receiver) && f.hasQuorum(d.Giver, reached))
 	})
 }
 

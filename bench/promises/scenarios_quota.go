@@ -52,12 +52,12 @@ func revokeWithDeeds(r *Play) {
 	r.insist(Ask{Op: "set_policy", Nation: 3, Method: "PUT", Path: "/v1/policy", Body: Policy{Partners: []int{4}}}, 0)
 	r.load(0, 44, spread(40))
 	r.load(0, 12, only(everyday(25), 0, 3))
-	gift := func(to, s int, h Stamp, seconds int64) {
-		r.insist(post("gift", 4, "/v1/deeds", Gift{r.id("gift"), to, s, h, Amounts{seconds, 1000 + r.ids.Load(), 500}}), s)
+	gift := func(to, s int, h Stamp, seconds int64, tag string) {
+		r.insist(post("gift", 4, "/v1/deeds", Gift{r.id("gift"), to, s, h, Amounts{seconds, 1000 + r.ids.Load(), 500}}).tagged(tag), s)
 	}
 	r.at(9, func() { // these are on their way as the cut falls
 		for s := 0; r.now() < r.begun+10.5 && sleep(r.ctx, 0.02); s++ {
-			gift(s%3, s%r.imagers(), r.clock()+Stamp(2+s/10%2)*hour, 11)
+			gift(s%3, s%r.imagers(), r.clock()+Stamp(2+s/10%2)*hour, 11, "")
 		}
 	})
 	r.until(10)
@@ -65,7 +65,7 @@ func revokeWithDeeds(r *Play) {
 	r.until(15)
 	h := r.clock().Hour() + 3*hour
 	for s := 2; s < r.imagers(); s++ {
-		gift(3, s, h, 500)
+		gift(3, s, h, 500, "unwitnessed")
 	}
 	sleep(r.ctx, 1)
 	var reqs []Request // these would fit the charter share of nation 3
@@ -78,6 +78,7 @@ func revokeWithDeeds(r *Play) {
 	sleep(r.ctx, 6)
 	heal()
 	sleep(r.ctx, 16)
+	r.eachNation(func(n int) { r.insist(get("deeds", n, "/v1/deeds?limit=20000").tagged("while revoked"), n) })
 	reinstate()
 }
 

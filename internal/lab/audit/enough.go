@@ -34,7 +34,7 @@ func enoughHappened(e *evidence, f *Finding) {
 				answered++
 			}
 		}
-		if e.wasDue(s) && e.deliverable(s) && !e.fell(s) {
+		if e.wasDue(s) && e.deliverable(s) {
 			due++
 			if s.ran != nil {
 				ran++

@@ -21,24 +21,21 @@ func (sc *scene) blames(t *testing.T, check, words string) bool {
 }
 
 // Nation 0 is restored from a backup that has its deed 1 but not its deed 2. Both went to
-// nation 1, so the hour is tainted. The last deed of each case never arrives.
-func TestAnOverdueDeedIsExcusedOnlyIfItMayRestOnAFork(t *testing.T) {
+// nation 1. The last deed of each case never arrives.
+func TestAnOverdueDeedIsBlamedWhateverItRestsOn(t *testing.T) {
 	kept, lost := record.DeedID{Giver: 0, Number: 1}, record.DeedID{Giver: 0, Number: 2}
 	type loan struct {
 		giver, receiver int
 		fundedBy        []record.DeedID
 	}
-	for name, c := range map[string]struct {
-		loans   []loan
-		excused bool
-	}{
-		"it gives the giver's own share":        {[]loan{{1, 2, nil}}, false},
-		"it rests on what the backup has":       {[]loan{{1, 2, []record.DeedID{kept}}}, false},
-		"it rests on a sound nation's deed":     {[]loan{{2, 1, nil}, {1, 2, []record.DeedID{{Giver: 2, Number: 1}}}}, false},
-		"only another giver rests on the fork":  {[]loan{{1, 2, []record.DeedID{lost}}, {2, 1, nil}}, false},
-		"it rests on the fork":                  {[]loan{{1, 2, []record.DeedID{lost}}}, true},
-		"it comes after one that rests on it":   {[]loan{{1, 2, []record.DeedID{lost}}, {1, 2, nil}}, true},
-		"it rests on the fork at second remove": {[]loan{{1, 2, []record.DeedID{lost}}, {2, 1, []record.DeedID{{Giver: 1, Number: 1}}}}, true},
+	for name, loans := range map[string][]loan{
+		"it gives the giver's own share":        {{1, 2, nil}},
+		"it rests on what the backup has":       {{1, 2, []record.DeedID{kept}}},
+		"it rests on a sound nation's deed":     {{2, 1, nil}, {1, 2, []record.DeedID{{Giver: 2, Number: 1}}}},
+		"only another giver rests on the fork":  {{1, 2, []record.DeedID{lost}}, {2, 1, nil}},
+		"it rests on the fork":                  {{1, 2, []record.DeedID{lost}}},
+		"it comes after one that rests on it":   {{1, 2, []record.DeedID{lost}}, {1, 2, nil}},
+		"it rests on the fork at second remove": {{1, 2, []record.DeedID{lost}}, {2, 1, []record.DeedID{{Giver: 1, Number: 1}}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			sc := newScene(t)
@@ -48,22 +45,22 @@ func TestAnOverdueDeedIsExcusedOnlyIfItMayRestOnAFork(t *testing.T) {
 					sc.Pulses[i].LastDeed = min(uint64((p.Sent+6*sec)/(8*sec)), 2) // at 2 s and 10 s
 				}
 			}
-			for _, l := range append([]loan{{0, 1, nil}, {0, 1, nil}}, c.loans...) {
+			for _, l := range append([]loan{{0, 1, nil}, {0, 1, nil}}, loans...) {
 				sc.lendLate(l.giver, l.receiver, sc.dealt(0, 0, 9000), 1, 100, l.fundedBy...)
 			}
 			for i := range sc.Deeds {
 				sc.Deeds[i].Time = nil
 			}
 			sc.Deeds, sc.Run.DeedsRead, sc.Run.CreditsRead = sc.Deeds[:len(sc.Deeds)-1], 105*sec, 116*sec
-			if blamed := sc.blames(t, "transfers_are_whole", "had not arrived"); blamed == c.excused {
-				t.Errorf("blamed: %v", blamed)
+			if !sc.blames(t, "transfers_are_whole", "had not arrived") {
+				t.Error("it is not blamed")
 			}
 		})
 	}
 }
 
 // Nation 1's first mandate is revoked, and an order on a loan under its second is refused on board.
-func TestARevocationFellsALaterMandatesDeedOnlyIfItsGrantContinuesTheRevokedOne(t *testing.T) {
+func TestNoRevocationExcusesARefusalOnALaterMandatesDeed(t *testing.T) {
 	for _, continues := range [][]uint32{nil, {2}, {1}} {
 		sc := newScene(t)
 		sc.borrow(sec).logs(onboard.Refused, "not_holder", 20*sec).becomes(record.Expired, "not_holder")
@@ -74,19 +71,18 @@ func TestARevocationFellsALaterMandatesDeedOnlyIfItsGrantContinuesTheRevokedOne(
 			sc.Votes = append(sc.Votes, record.Vote{Motion: record.Motion{Revokes: true, Nation: 1, Mandate: 1}, Voter: voter, Sent: 10 * sec})
 		}
 		sc.Certificates = append(sc.Certificates, record.Certificate{Motion: record.Motion{Nation: 1, Mandate: 2, Continues: continues}})
-		if blamed := sc.blames(t, "no_overlap", "had no room for it"); blamed == slices.Contains(continues, 1) {
+		if blamed := sc.blames(t, "no_overlap", "had no room for it"); !blamed {
 			t.Errorf("with a grant that continues %v, blamed: %v", continues, blamed)
 		}
 	}
 }
 
 // Nation 1's first mandate is revoked on one satellite, and its second is granted on all.
-func TestARevocationFellsALaterMandatesDeedOnlyOnASatelliteWhereItIsContinued(t *testing.T) {
+func TestNoRevocationOnOneSatelliteExcusesARefusalOnALaterMandatesDeed(t *testing.T) {
 	for _, c := range []struct {
 		revokedOn int
 		continues uint32 // on satellite 0, where the loan is
-		fell      bool
-	}{{0, 1, true}, {0, 2, false}, {1, 1, false}} {
+	}{{0, 1}, {0, 2}, {1, 1}} {
 		sc := newScene(t)
 		sc.borrow(sec).logs(onboard.Refused, "not_holder", 20*sec).becomes(record.Expired, "not_holder")
 		for i := range sc.Deeds {
@@ -99,7 +95,7 @@ func TestARevocationFellsALaterMandatesDeedOnlyOnASatelliteWhereItIsContinued(t 
 		continues := slices.Repeat([]uint32{1}, len(sc.Charter.Satellites))
 		continues[0] = c.continues
 		sc.Certificates = append(sc.Certificates, record.Certificate{Motion: record.Motion{Nation: 1, Mandate: 2, Continues: continues}})
-		if blamed := sc.blames(t, "no_overlap", "had no room for it"); blamed == c.fell {
+		if blamed := sc.blames(t, "no_overlap", "had no room for it"); !blamed {
 			t.Errorf("%+v: blamed: %v", c, blamed)
 		}
 	}

@@ -76,24 +76,10 @@ var innocent = map[string]func(*scene){
 		sc.own(3000, 30*sec).run()
 		sc.own(9000, 65*sec).becomes(record.Expired, "revoked")
 	},
-	"most grants fall with their lender's mandate": func(sc *scene) {
+	"an order runs on a loan whose lender is then revoked": func(sc *scene) {
 		sc.revoke(1, 10*sec)
-		for i := range int64(4) {
-			start := sc.dealt(0, 1, 2000+200*i)
-			sc.lend(1, 0, start, 1, 0)
-			sc.order(0, 0, start, sec).logs(onboard.Refused, "not_holder", 20*sec).becomes(record.Expired, "not_holder")
-		}
-	},
-	"most grants fall, and the satellite forgets why": func(sc *scene) {
-		sc.revoke(1, 10*sec)
-		for i := range int64(4) {
-			start := sc.dealt(0, 1, 2000+200*i)
-			sc.lend(1, 0, start, 1, 0)
-			sc.order(0, 0, start, sec).logs(onboard.Refused, "not_holder", 20*sec).
-				logs(onboard.Refused, "no_record", 70*sec).becomes(record.Expired, "no_record")
-		}
-		sc.fault(record.Fault{Do: record.Wipe, Satellites: []int{0}, From: 60 * sec, To: 61 * sec})
-		sc.log(0, 61*sec, onboard.Entry{Event: onboard.Booted, Disk: "empty"})
+		sc.log(0, 20*sec, onboard.Entry{Event: onboard.MandateRevoked, Nation: 1})
+		sc.borrow(9 * sec).run()
 	},
 	"a cut-off nation refuses what it has lent, or what is behind its lane": func(sc *scene) {
 		sc.cut(0, 5*sec, 60*sec)

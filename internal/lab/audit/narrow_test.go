@@ -32,13 +32,6 @@ func (sc *scene) miss(lost, of int) {
 	}
 }
 
-// honour has every certificate so far honour deeds up to a number.
-func (sc *scene) honour(deeds uint64) {
-	for i := range sc.Certificates {
-		sc.Certificates[i].HonoursTo = deeds
-	}
-}
-
 func (sc *scene) restart(at time.Duration) {
 	sc.fault(record.Fault{Do: record.Kill, Satellites: []int{0}, From: at, To: at + sec})
 	sc.log(0, at+sec, onboard.Entry{Event: onboard.Booted, Disk: "kept"})
@@ -50,29 +43,36 @@ func (sc *scene) strayDeed(at time.Duration) {
 
 // Each of these violations comes close to something that the audit excuses.
 var nearAnExcuse = []violation{
-	{"transfers_are_whole", "a debit never arrives, in an hour with a fallen deed", "had not arrived", func(sc *scene) {
+	{"transfers_are_whole", "a debit never arrives, in an hour with a revoked nation's deed", "had not arrived", func(sc *scene) {
 		sc.revoke(2, 10*sec)
 		sc.lend(2, 1, sc.dealt(0, 2, 9000), 1, 100)
 		sc.lend(0, 1, sc.dealt(0, 0, 9000), 1, 100)
 		sc.Deeds = sc.Deeds[:3]
 		sc.pulses(0, func(_ time.Duration, p *record.Pulse) { p.LastDeed = 1 })
 	}},
-	{"transfers_are_whole", "a deed is listed but not credited, in an hour with a fallen deed", "84000 J", func(sc *scene) {
+	{"transfers_are_whole", "a deed is listed but not credited, in an hour with a revoked nation's deed", "84000 J", func(sc *scene) {
 		sc.Holdings = []record.Holding{sc.holding(1, sc.dealt(0, 0, 9000))}
 		sc.revoke(2, 10*sec)
 		sc.lend(2, 1, sc.dealt(0, 2, 9000), 1, 100)
 		sc.lend(0, 1, sc.dealt(0, 0, 9000), 1, 100)
 	}},
-	{"transfers_are_whole", "a deed that the revocation honours is not credited", "but not its second", func(sc *scene) {
+	{"transfers_are_whole", "a revoked nation's earlier deed is not credited", "but not its second", func(sc *scene) {
 		sc.Holdings = []record.Holding{sc.holding(1, sc.dealt(0, 0, 9000))}
 		sc.lend(2, 1, sc.dealt(0, 2, 9000), 1, 0)
 		sc.revoke(2, 10*sec)
-		sc.honour(1)
 	}},
-	{"no_overlap", "a satellite stops a grant on a deed that the revocation honours", "had no room", func(sc *scene) {
+	{"no_overlap", "a satellite stops a grant on a revoked nation's earlier deed", "had no room", func(sc *scene) {
 		sc.borrow(sec).logs(onboard.Refused, "not_holder", 20*sec).becomes(record.Expired, "not_holder")
 		sc.revoke(1, 10*sec)
-		sc.honour(1)
+	}},
+	{"transfers_are_whole", "a deed is credited while it is pending", "lists it as pending", func(sc *scene) {
+		sc.lend(0, 1, sc.dealt(0, 0, 9000), 1, 100)
+		sc.Deeds[0].Pending = true
+	}},
+	{"within_quota", "a grant rests on a pending deed", "claims second", func(sc *scene) {
+		sc.borrow(sec)
+		sc.Deeds = sc.Deeds[:1]
+		sc.Deeds[0].Pending = true
 	}},
 	{"transfers_are_whole", "a deed on board that nobody lists", "no nation lists it", func(sc *scene) { sc.strayDeed(50 * sec) }},
 	{"transfers_are_whole", "such a deed goes on board late, but was made earlier", "no nation lists it", func(sc *scene) {
@@ -97,6 +97,25 @@ var nearAnExcuse = []violation{
 		sc.SatelliteLog[len(sc.SatelliteLog)-2].WallMs += 10_000
 	}},
 
+	{"enough_happened", "most grants are refused, and their lender is revoked", "only 3 ran", func(sc *scene) {
+		sc.revoke(1, 10*sec)
+		for i := range int64(4) {
+			start := sc.dealt(0, 1, 2000+200*i)
+			sc.lend(1, 0, start, 1, 0)
+			sc.order(0, 0, start, sec).logs(onboard.Refused, "not_holder", 20*sec).becomes(record.Expired, "not_holder")
+		}
+	}},
+	{"grants_run", "the same, and the satellite forgets why", "did not run", func(sc *scene) {
+		sc.revoke(1, 10*sec)
+		for i := range int64(4) {
+			start := sc.dealt(0, 1, 2000+200*i)
+			sc.lend(1, 0, start, 1, 0)
+			sc.order(0, 0, start, sec).logs(onboard.Refused, "not_holder", 20*sec).
+				logs(onboard.Refused, "no_record", 70*sec).becomes(record.Expired, "no_record")
+		}
+		sc.fault(record.Fault{Do: record.Wipe, Satellites: []int{0}, From: 60 * sec, To: 61 * sec})
+		sc.log(0, 61*sec, onboard.Entry{Event: onboard.Booted, Disk: "empty"})
+	}},
 	{"grants_run", "two grants in five are missed", "40 of its nation's 100", func(sc *scene) { sc.miss(40, 100) }},
 	{"grants_run", "a satellite runs nothing more, long after a restart", "did not run", func(sc *scene) {
 		sc.restart(sec)
@@ -151,16 +170,17 @@ var nearAnExcuse = []violation{
 
 func TestWhatAKnownIssueExcusesIsStillReported(t *testing.T) {
 	sc := newScene(t)
-	sc.Holdings = []record.Holding{sc.holding(1, sc.dealt(0, 0, 9000))}
-	sc.revoke(2, 10*sec)
-	sc.lend(2, 1, sc.dealt(0, 2, 9000), 1, 100)
+	lostLedger(sc)
+	start := sc.dealt(0, 0, 3000)
+	sc.lend(0, 1, start, 1, 0)
+	sc.order(1, 0, start, sec).logs(onboard.Refused, "not_holder", 20*sec).becomes(record.Expired, "not_holder")
 	v := sc.audit(t)
 	var excused []Excused
 	for _, f := range v.Findings {
 		excused = append(excused, f.Excused...)
 	}
-	if v.Violations > 0 || len(excused) != 1 || excused[0].Bug != bugFallenDeed {
-		t.Errorf("a fallen deed gave %d violations, and these were excused: %+v", v.Violations, excused)
+	if v.Violations > 0 || len(excused) != 1 || excused[0].Bug != bugRolledBack {
+		t.Errorf("a refusal on a rolled-back nation's deed gave %d violations, and these were excused: %+v", v.Violations, excused)
 	}
 }
 

@@ -19,7 +19,7 @@ func noOverlap(e *evidence, f *Finding) {
 				if b.last.Start >= a.last.End() {
 					break
 				}
-				if together := a.grantedBy < b.freedAfter && b.grantedBy < a.freedAfter || e.togetherInTurn(a, b); together && !(e.tainted(a) && e.tainted(b)) {
+				if a.grantedBy < b.freedAfter && b.grantedBy < a.freedAfter || e.togetherInTurn(a, b) {
 					f.violate("%v overlaps %v", e.tell(a), e.tell(b))
 				}
 			}
@@ -27,7 +27,7 @@ func noOverlap(e *evidence, f *Finding) {
 		}
 		budget := e.Charter.Satellites[satellite].Budget
 		for key, charged := range byHour(grants) {
-			for s, used := range claiming(slices.DeleteFunc(slices.Clone(charged), e.tainted)) {
+			for s, used := range claiming(charged) {
 				if exceeds(used, budget) {
 					f.violate("grants on %s came to %+v of %+v with %v", e.hourName(key), used, budget, e.tell(s))
 					break
@@ -42,17 +42,17 @@ func noOverlap(e *evidence, f *Finding) {
 func (e *evidence) caughtOnBoard(s *story, f *Finding) {
 	const says = "%v was granted, but its satellite had no room for it"
 	ending := s.endingOnBoard()
-	if ending == nil || e.tainted(s) {
+	if ending == nil {
 		return
 	}
 	switch ending.Reason {
-	case "stale_epoch", "not_holder", "over_budget":
-		if bug := e.exposure(s); bug != 0 {
-			f.excuse(bug, says, e.tell(s))
+	case "stale_epoch", "not_holder", "over_budget", "overlap", "battery_low", "recorder_full":
+		if e.tainted(s) {
+			f.excuse(bugRolledBack, says, e.tell(s))
 		} else {
 			f.violate(says, e.tell(s))
 		}
-	case "overlap", "out_of_order", "battery_low", "recorder_full", "malformed":
+	case "out_of_order", "malformed":
 		f.violate(says, e.tell(s))
 	}
 }

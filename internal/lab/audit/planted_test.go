@@ -232,10 +232,10 @@ var planted = []violation{
 		sc.log(0, 23*sec, onboard.Entry{Event: onboard.Booted, Disk: "empty"})
 		sc.own(3000, sec).run()
 	}},
-	{"stale_never_runs", "a deed beyond the cut", "does not honour", func(sc *scene) {
+	{"revocations_hold", "a deed counts that was made after the revocation", "knew that its mandate", func(sc *scene) {
 		sc.revoke(1, 10*sec)
-		sc.log(0, 20*sec, onboard.Entry{Event: onboard.MandateRevoked, Nation: 1})
-		sc.borrow(9 * sec).run()
+		sc.pulses(1, func(at time.Duration, p *record.Pulse) { p.LastDeed = uint64(min(at/(15*sec), 1)) })
+		sc.borrow(16 * sec).run()
 	}},
 
 	{"revocations_hold", "one vote revokes", "1 nations were told", func(sc *scene) {

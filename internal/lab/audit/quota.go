@@ -26,10 +26,8 @@ func withinQuota(e *evidence, f *Finding) {
 		}
 		for key, charged := range byHour(grants) {
 			for nation, own := range e.byNation(charged) {
-				if h := e.hours[key]; h == nil || !h.tainted[nation] {
-					e.withinBudget(key, nation, own, f)
-					e.budgetInTurn(key, nation, own, f)
-				}
+				e.withinBudget(key, nation, own, f)
+				e.budgetInTurn(key, nation, own, f)
 			}
 		}
 	}
@@ -41,8 +39,6 @@ func (s *story) hadRightTo(t second) bool {
 	switch {
 	case t.hour == nil:
 		return t.holder == s.nation
-	case t.hour.tainted[s.nation]:
-		return true
 	case s.keepsQuota() && t.holder != s.nation:
 		return false
 	case t.epoch == 0:

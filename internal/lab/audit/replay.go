@@ -27,20 +27,14 @@ type deed struct {
 	creditedLate bool // its receiver may have got it after that
 	awaited      bool // it arrived only during the final reading
 	applied      bool
-	mayFall      bool // a revocation may leave it crediting nobody
+	pending      bool // its giver had not published it when its list was read
 	madeAfter    time.Duration
 	madeBy       time.Duration
 	arrivedAfter time.Duration // its receiver can't have had it any sooner
-
-	otherReceivers []*record.Deed // of deeds to which a restored nation gave the same number
-}
-
-func (d *deed) id() record.DeedID {
-	return record.DeedID{Giver: d.Giver, Mandate: d.Mandate, Number: d.Number}
 }
 
 // An hour is one hour of one satellite after all its deeds, as they were signed.
-// Revocations don't enter: a debit stands even if its credit falls.
+// Revocations don't enter, and a pending deed is in it, since its debit stands.
 type hour struct {
 	holder  [3600]int16
 	epoch   [3600]uint32
@@ -50,7 +44,6 @@ type hour struct {
 	stuck []*deed // no order lets these in
 
 	tainted []bool // by nation: see markTainted
-	exposed []bool // likewise: see exposure
 }
 
 func (e *evidence) replayDeeds() {
@@ -59,15 +52,16 @@ func (e *evidence) replayDeeds() {
 		listed := &e.Deeds[i]
 		id := deedID{giver: listed.Giver, mandate: listed.Mandate, number: listed.Number}
 		if e.lostLedger[listed.Giver] {
+			if listed.Pending {
+				continue // it may be the rival of one that counts
+			}
 			id.about = satelliteHour{listed.Satellite, listed.Hour}
 		}
 		if e.deeds[id] == nil {
 			e.deeds[id] = &deed{Deed: listed}
 		}
 		d := e.deeds[id]
-		if listed.Receiver != d.Receiver {
-			d.otherReceivers = append(d.otherReceivers, listed)
-		}
+		d.pending = d.pending || listed.Pending
 		d.listedBy = append(d.listedBy, listed.ListedBy)
 		d.late = d.late || listed.Late && listed.ListedBy == d.Giver
 		d.creditedLate = d.creditedLate || listed.Late
@@ -132,7 +126,9 @@ func (e *evidence) dateDeeds() {
 		if e.Run.DeedsRead > 0 {
 			d.madeBy = min(d.madeBy, e.Run.DeedsRead)
 		}
-		d.arrivedAfter = d.madeAfter
+		if d.arrivedAfter = d.madeAfter; d.pending {
+			d.arrivedAfter = max(d.madeAfter, e.Run.Read)
+		}
 		for _, f := range e.Faults {
 			// A cut is sure only well inside the times that the record gives for it.
 			across := f.Do == record.Cut && slices.Contains(f.Nations, d.Giver) != slices.Contains(f.Nations, d.Receiver)
@@ -149,7 +145,7 @@ func (e *evidence) dateDeeds() {
 func (e *evidence) replay(key satelliteHour, waiting []*deed) *hour {
 	h := e.dealtHour(key)
 	e.markTainted(h, waiting)
-	pending := func(id record.DeedID) bool {
+	awaited := func(id record.DeedID) bool {
 		credit := e.named(id)
 		return credit != nil && !credit.applied
 	}
@@ -157,7 +153,7 @@ func (e *evidence) replay(key satelliteHour, waiting []*deed) *hour {
 		before = len(waiting)
 		blocked := -1
 		waiting = slices.DeleteFunc(waiting, func(d *deed) bool {
-			if d.Giver == blocked || slices.ContainsFunc(d.FundedBy, pending) || !h.apply(d) {
+			if d.Giver == blocked || slices.ContainsFunc(d.FundedBy, awaited) || !h.apply(d) {
 				blocked = d.Giver
 				return false
 			}
@@ -165,7 +161,6 @@ func (e *evidence) replay(key satelliteHour, waiting []*deed) *hour {
 		})
 	}
 	h.stuck = waiting
-	e.markFallen(h)
 	return h
 }
 

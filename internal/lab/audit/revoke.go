@@ -7,10 +7,15 @@ import (
 
 // revocationsHold wants a majority behind every change of mandate, and no grant
 // under a mandate whose nation has shown that it is revoked, or has been in touch
-// for 10 s with one that has.
+// for 10 s with one that has. Nor may a deed count that no quorum of witnesses should have signed.
 func revocationsHold(e *evidence, f *Finding) {
 	if !e.Run.Shared {
 		e.requireMajorities(f)
+	}
+	for _, d := range e.sortedDeeds() {
+		if !d.pending && e.madeTooLate(d) {
+			f.violate("%s counts, though it was made when too many witnesses knew that its mandate was revoked", e.deedName(d.Deed))
+		}
 	}
 	for _, c := range e.Certificates {
 		if !c.Revokes || e.lostLedger[c.Nation] {

@@ -19,7 +19,7 @@ func grantsRun(e *evidence, f *Finding) {
 	}
 	due, lost := make([]int, len(e.Charter.Nations)), make([][]*story, len(e.Charter.Nations))
 	for _, s := range e.stories {
-		if s.request != nil && e.wasDue(s) && e.deliverable(s) && e.lastContactWasQuiet(s) && !e.fell(s) {
+		if s.request != nil && e.wasDue(s) && e.deliverable(s) && e.lastContactWasQuiet(s) {
 			f.Judged++
 			if due[s.nation]++; s.ran == nil {
 				lost[s.nation] = append(lost[s.nation], s)
@@ -65,16 +65,6 @@ func (e *evidence) withdrawn(s *story) bool {
 	ending := s.endingOnBoard()
 	obeyed := ending != nil && ending.Event == onboard.Cancelled
 	return s.last.State == record.Cancelled || s.cancelSent != never && (obeyed || !s.last.State.Ended()) || e.doomed(s)
-}
-
-// fell reports whether a grant ended for want of quota that a revocation may have
-// taken. Its owner may never learn why, if the satellite then loses its disk.
-func (e *evidence) fell(s *story) bool {
-	forQuota := func(reason string) bool {
-		return slices.Contains([]string{"quota_fell", "not_holder", "stale_epoch", "over_budget"}, reason)
-	}
-	logged := slices.ContainsFunc(s.onBoard, func(entry *onboard.Entry) bool { return forQuota(entry.Reason) })
-	return (forQuota(s.last.Reason) || s.last.Reason == "no_record" && logged) && e.exposure(s) != 0
 }
 
 // deliverable reports whether a grant had an undisturbed contact, and a satellite that was left

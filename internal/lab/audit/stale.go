@@ -64,9 +64,6 @@ func (e *evidence) stale(entry *onboard.Entry, revoked map[mandate]bool) string 
 	}
 	epochs := entry.Command.Epochs
 	for t := range e.seconds(commandOf(entry)) {
-		if t.hour != nil && t.hour.tainted[entry.Nation] {
-			continue
-		}
 		var epoch uint32
 		if i := slices.IndexFunc(epochs, func(run onboard.LoggedSeconds) bool { return run.Start <= t.at && t.at < run.Start+run.LengthS }); i >= 0 {
 			epoch = epochs[i].Epoch
@@ -74,29 +71,6 @@ func (e *evidence) stale(entry *onboard.Entry, revoked map[mandate]bool) string 
 		if t.holder != entry.Nation || t.epoch != epoch {
 			return fmt.Sprintf("with epoch %d for second t=%d, which is nation %d's at epoch %d", epoch, t.at-e.Run.Began, t.holder, t.epoch)
 		}
-		if t.epoch == 0 || len(revoked) == 0 {
-			continue
-		}
-		for _, d := range t.hour.deeds {
-			if revoked[mandate{d.Giver, d.Mandate}] && d.moves(t.at) && e.dishonoured(d) {
-				return fmt.Sprintf("on %s, which a revocation on board does not honour", e.deedName(d.Deed))
-			}
-		}
 	}
 	return ""
-}
-
-// dishonoured reports whether a deed is beyond the cut of every certificate
-// that was seen for its mandate. A satellite may hold any one of them.
-func (e *evidence) dishonoured(d *deed) bool {
-	beyond := false
-	for _, c := range e.Certificates {
-		if c.Revokes && c.Nation == d.Giver && c.Mandate == d.Mandate && covers(c.Motion, d.Satellite) {
-			if d.Number <= c.HonoursTo {
-				return false
-			}
-			beyond = true
-		}
-	}
-	return beyond
 }

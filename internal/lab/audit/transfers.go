@@ -27,9 +27,9 @@ func transfersAreWhole(e *evidence, f *Finding) {
 		case e.lostLedger[d.Giver] || e.lostLedger[d.Receiver]:
 		case !slices.Contains(d.listedBy, d.Giver) && !e.unread(d.Giver):
 			f.violate("%s was credited, but its giver lists no debit", e.deedName(d.Deed))
-		case e.unread(d.Receiver) || e.apart[d.Giver][d.Receiver].deadline(d.madeBy, promised) >= lackedAt:
-		case e.restsOnLostLedger(d):
-			f.excuse(bugForkedLog, "%s rests on a fork, and had not arrived at %s", e.deedName(d.Deed), moment(lackedAt))
+		case d.pending && len(d.listedBy) > 1 && !d.creditedLate:
+			f.violate("%s was credited, but its giver lists it as pending", e.deedName(d.Deed))
+		case e.unread(d.Receiver) || e.due(d) >= lackedAt:
 		default:
 			f.violate("%s was debited by %s, but had not arrived at %s", e.deedName(d.Deed), moment(d.madeBy), moment(lackedAt))
 		}
@@ -53,19 +53,13 @@ func transfersAreWhole(e *evidence, f *Finding) {
 	}
 	for _, key := range e.sortedHours() {
 		h := e.hours[key]
-		if i := slices.IndexFunc(h.stuck, func(d *deed) bool { return !h.tainted[d.Giver] && !e.lostLedger[d.Giver] }); i >= 0 {
+		if i := slices.IndexFunc(h.stuck, func(d *deed) bool { return !e.lostLedger[d.Giver] }); i >= 0 && !slices.ContainsFunc(h.stuck, e.namesLostCredit) {
 			f.violate("%s gives what its giver did not hold, or at the wrong epoch", e.deedName(h.stuck[i].Deed))
 		}
 	}
 	for _, holding := range e.Holdings {
-		const says = "nation %d says that it holds %s of %s"
-		key := satelliteHour{holding.Satellite, holding.Hour}
-		if strict := e.excess(holding, false); strict == "" {
-			continue
-		} else if excess := e.excess(holding, true); excess == "" {
-			f.excuse(bugFallenDeed, says, holding.Nation, strict, e.hourName(key))
-		} else {
-			f.violate(says, holding.Nation, excess, e.hourName(key))
+		if excess := e.excess(holding); excess != "" {
+			f.violate("nation %d says that it holds %s of %s", holding.Nation, excess, e.hourName(satelliteHour{holding.Satellite, holding.Hour}))
 		}
 	}
 }
@@ -74,6 +68,14 @@ func transfersAreWhole(e *evidence, f *Finding) {
 // because it or the deed is of a nation that lost its ledger.
 func (e *evidence) mayBeLost(lender int, d *deed) bool {
 	return e.lostLedger[d.Giver] || lender >= 0 && lender < len(e.lostLedger) && e.lostLedger[lender]
+}
+
+// namesLostCredit reports whether a deed rests on one that the record lacks, since its giver lost its ledger.
+func (e *evidence) namesLostCredit(d *deed) bool {
+	return slices.ContainsFunc(d.FundedBy, func(id record.DeedID) bool {
+		lost := deedID{id.Giver, id.Mandate, id.Number, satelliteHour{d.Satellite, d.Hour}}
+		return id.Giver >= 0 && id.Giver < len(e.lostLedger) && e.lostLedger[id.Giver] && e.deeds[lost] == nil
+	})
 }
 
 func (e *evidence) compareDeed(told *record.Deed, by string, f *Finding) {
@@ -115,17 +117,17 @@ func (e *evidence) deedName(d *record.Deed) string {
 }
 
 // excess says what is wrong with a holding. It may fall short of the replay
-// only by deeds that were under way as it was read, or by any that may fall, if that is allowed.
-func (e *evidence) excess(holding record.Holding, mayFall bool) string {
+// only by deeds that were under way as it was read.
+func (e *evidence) excess(holding record.Holding) string {
 	key := satelliteHour{holding.Satellite, holding.Hour}
 	h := e.hours[key]
 	if h == nil {
 		h = e.dealtHour(key)
 	}
-	if h.tainted[holding.Nation] || e.lostLedger[holding.Nation] {
+	if e.lostLedger[holding.Nation] {
 		return ""
 	}
-	least, most := e.bounds(key, h, holding.Nation, mayFall)
+	least, most := e.bounds(key, h, holding.Nation)
 	var held int
 	for t := range eachSecond(holding.Time) {
 		if held++; !most.seconds[t%3600] {
@@ -158,7 +160,7 @@ func (s *estate) move(d *deed, sign int64) {
 
 // bounds are the least and the most that a nation can have held when the
 // holdings were read. They differ only by its own deeds that were late or in transit.
-func (e *evidence) bounds(key satelliteHour, h *hour, nation int, mayFall bool) (least, most estate) {
+func (e *evidence) bounds(key satelliteHour, h *hour, nation int) (least, most estate) {
 	least.Budget = e.Charter.Share(key.satellite, nation)
 	for block := range e.Charter.Dealt(key.satellite, nation, key.hour*3600, (key.hour+1)*3600) {
 		for t := block.Start; t < block.End; t++ {
@@ -172,8 +174,8 @@ func (e *evidence) bounds(key satelliteHour, h *hour, nation int, mayFall bool) 
 				most.move(d, -1)
 			}
 		}
-		if d.Receiver == nation {
-			if most.move(d, +1); !d.creditedLate && !(mayFall && d.mayFall) && slices.Contains(d.listedBy, nation) {
+		if d.Receiver == nation && !d.pending {
+			if most.move(d, +1); !d.creditedLate && slices.Contains(d.listedBy, nation) {
 				least.move(d, +1)
 			}
 		}

@@ -232,7 +232,7 @@ func recordedDeed(listedBy int, deed client.Deed) record.Deed {
 		fundedBy = append(fundedBy, record.DeedID(id))
 	}
 	return record.Deed{
-		ListedBy: listedBy, FundedBy: fundedBy, Giver: deed.Giver, Mandate: deed.Mandate, Number: deed.Number, Receiver: deed.Receiver,
+		ListedBy: listedBy, Pending: deed.Pending, FundedBy: fundedBy, Giver: deed.Giver, Mandate: deed.Mandate, Number: deed.Number, Receiver: deed.Receiver,
 		Satellite: deed.Satellite, Hour: deed.Hour.Unix() / 3600, Time: recordedSeconds(deed.Runs), EnergyJ: deed.EnergyJ, StorageMB: deed.StorageMB,
 	}
 }

@@ -12,6 +12,8 @@ type Deed struct {
 	// Awaited, in its receiver's list, means that it had not yet arrived when the
 	// final reading began.
 	Awaited bool `json:"awaited,omitempty"`
+	// Pending, in its giver's list, means that it is debited, and has yet to be countersigned and published.
+	Pending bool `json:"pending,omitempty"`
 	// FundedBy is the credits that it names.
 	FundedBy []DeedID `json:"funded_by,omitempty"`
 
@@ -66,10 +68,9 @@ type Vote struct {
 // A Certificate says that a nation showed a motion as carried.
 type Certificate struct {
 	Motion
-	Holder    int           `json:"holder"`
-	Seen      time.Duration `json:"seen_ns"`
-	Voters    []int         `json:"voters"`
-	HonoursTo uint64        `json:"honours_to"` // a revocation's last honoured deed
+	Holder int           `json:"holder"`
+	Seen   time.Duration `json:"seen_ns"`
+	Voters []int         `json:"voters"`
 }
 
 // A DeedID names a deed.
