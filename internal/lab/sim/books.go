@@ -52,34 +52,50 @@ func (w *world) sound() []*nation {
 
 func (w *world) faultInBooks(slot escrow.Slot) string {
 	sound := w.sound()
-	excused := map[int]string{}
+	var books []*escrow.Book
 	for i, a := range sound {
-		for _, b := range sound[:i] {
-			for holder := range w.nations {
-				ofA, ofB := holdingOf(a.ledger.Book(), slot, holder), holdingOf(b.ledger.Book(), slot, holder)
-				if ofA.equal(ofB) {
-					continue
-				}
-				what := fmt.Sprintf("nation %d says that nation %d holds %+v, and nation %d says %+v", a.index, holder, ofA, b.index, ofB)
-				bug := w.bugBehind(a, b, slot, holder)
-				if bug == 0 {
-					return what
-				}
-				excused[bug] = what
+		for _, d := range a.ledger.Book().Deeds(slot.Satellite, slot.Hour) {
+			if d.Pending() && !a.mayStayPending(d) {
+				return fmt.Sprintf("deed %s is pending", d.ID)
+			} else if d.Standing != escrow.Honoured && w.whole(d.ID.Giver) {
+				return fmt.Sprintf("deed %s is %v in nation %d's book", d.ID, d.Standing, a.index)
 			}
 		}
 		if lost := w.unheld(a.ledger.Book(), slot); !lost.equal(holding{}) {
-			what := fmt.Sprintf("in nation %d's book nobody holds %+v", a.index, lost)
-			if !fallenExplains(a.ledger.Book(), slot, lost) {
-				return what
+			return fmt.Sprintf("in nation %d's book nobody holds %+v", a.index, lost)
+		}
+		books = append(books, a.commonBook(slot))
+		for j, b := range sound[:i] {
+			for holder := range w.nations {
+				if ofA, ofB := holdingOf(books[i], slot, holder), holdingOf(books[j], slot, holder); !ofA.equal(ofB) {
+					return fmt.Sprintf("nation %d says that nation %d holds %+v, and nation %d says %+v", a.index, holder, ofA, b.index, ofB)
+				}
 			}
-			excused[bugFallenDeed] = what
 		}
 	}
-	for bug, what := range excused {
-		w.excuse(bug, "books_agree", what)
-	}
 	return ""
+}
+
+// commonBook is the nation's book of a slot, without the deeds that others can't know of: its own pending ones, and those
+// that a restored giver showed only to some before it lost them. No sound nation's deed may rest on one of those.
+func (n *nation) commonBook(slot escrow.Slot) *escrow.Book {
+	all := n.ledger.Book().Deeds(slot.Satellite, slot.Hour)
+	common := slices.DeleteFunc(slices.Clone(all), func(d *escrow.Deed) bool {
+		return d.Pending() || !n.whole(d.ID.Giver) && slices.ContainsFunc(n.sound(), func(other *nation) bool {
+			same := other.ledger.Book().Find(slot, d.ID)
+			return same == nil || same.Standing != escrow.Honoured
+		})
+	})
+	if len(common) == len(all) {
+		return n.ledger.Book()
+	}
+	book := escrow.NewBook(n.charter, n.ledger.Mandates())
+	for _, d := range common {
+		again, err := book.Parse(d.Signed)
+		must(err)
+		book.Restore(again)
+	}
+	return book
 }
 
 // unheld is what the holdings in one book lack of the capacity. A share is rounded down, so that is the shares' sum.

@@ -92,9 +92,11 @@ func (n *nation) ask(asks map[int]*msg.Ask) {
 	}
 }
 
-// give makes no deed after closing, so that holdings can be read at rest.
+// give makes no deed after closing, so that holdings can be read at rest. Nor does it make a loan without a quorum
+// of witnesses in reach, except now and then, since a real node takes a while to miss them.
 func (n *nation) give(gift *ledger.Give) {
-	if n.now < n.closing {
+	inReach := func(witness *nation) bool { return n.connected(n.index, witness.index) && !witness.down }
+	if n.now < n.closing && (gift.Id != "" || n.hasQuorum(inReach) || n.chance(0.2)) {
 		n.propose(&ledger.Command{Does: &ledger.Command_Give{Give: gift}}, nil)
 	}
 }

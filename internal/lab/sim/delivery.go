@@ -1,11 +1,9 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
-	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/lab/record"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
@@ -18,7 +16,7 @@ import (
 func (n *nation) checkDelivered(o *ledger.Order) {
 	sealed := slices.IndexFunc(o.History, func(e *ledger.Event) bool { return e.State == msg.State_SEALED })
 	if sealed < 0 || o.Reason != msg.Reason_MISSED && o.Reason != msg.Reason_NO_RECORD || n.charter.UplinkBitS < ampleBitS ||
-		n.satellites[o.Satellite].mayDoubt(n.index, o.Start) {
+		n.satellites[o.Satellite].votedAgainst[n.index] { // open votes may rightly keep it in safe mode
 		return
 	}
 	const margin = 4 * time.Second
@@ -45,13 +43,8 @@ func (n *nation) checkDelivered(o *ledger.Order) {
 			return f.From <= to && (len(f.Nations) > 0 || slices.Contains(f.Stations, c.Station))
 		}
 		if !slices.ContainsFunc(n.record.Faults, disturbs) {
-			what := fmt.Sprintf("order %d of nation %d expired as %s, though nothing disturbed its contact over station %d at t=%d",
+			n.fail("grants_run", "order %d of nation %d expired as %s, though nothing disturbed its contact over station %d at t=%d",
 				o.Serial, n.index, o.Reason.Word(), c.Station, c.Start-run.Began)
-			if n.satellites[satellite].mayBeOverspent(n.index, o.Start) {
-				n.excuse(bugOverspentLoan, "grants_run", what)
-			} else {
-				n.fail("grants_run", "%s", what)
-			}
 			return
 		}
 	}
@@ -70,14 +63,5 @@ func (n *nation) endedDuring(f record.Fault, o *ledger.Order) bool {
 		at := n.record.Run.Logged(e.WallMs, e.At)
 		return (e.Event == onboard.Expired || e.Event == onboard.Refused) && e.Nation == n.index && e.Command.Order == o.Serial &&
 			f.From-time.Millisecond <= at && at <= f.To
-	})
-}
-
-// mayDoubt reports whether open votes may rightly keep an order in safe mode. They must be against its
-// owner, or against a nation that gave quota that it may rest on.
-func (s *satellite) mayDoubt(owner int, start int64) bool {
-	return s.votedAgainst[owner] || slices.ContainsFunc(s.record.SatelliteLog, func(e onboard.Entry) bool {
-		return e.Event == onboard.DeedApplied && e.Satellite == s.index && s.votedAgainst[e.Nation] &&
-			(e.Deed.Hour == start/escrow.HourS || e.Deed.Hour == start/escrow.HourS+1)
 	})
 }

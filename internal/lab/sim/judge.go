@@ -88,7 +88,7 @@ func (n *nation) readDeeds() {
 		d, err := n.ledger.Book().Parse(signed)
 		must(err)
 		listed := record.Deed{
-			ListedBy: n.index, Giver: d.ID.Giver, Mandate: d.ID.Mandate, Number: d.ID.Number, Receiver: d.Receiver,
+			ListedBy: n.index, Pending: d.Pending(), Giver: d.ID.Giver, Mandate: d.ID.Mandate, Number: d.ID.Number, Receiver: d.Receiver,
 			Satellite: d.Satellite, Hour: d.Hour, EnergyJ: d.Budget.EnergyJ, StorageMB: d.Budget.StorageMB,
 		}
 		for _, t := range d.Time {
@@ -101,7 +101,10 @@ func (n *nation) readDeeds() {
 		if d.ID.Giver == n.index {
 			n.Tally["deeds"]++
 		}
-		if n.ledger.InTransit(d) && n.whole(d.ID.Giver, d.Receiver) {
+		if d.Pending() {
+			n.Tally["deeds pending at the end"]++
+		}
+		if n.archive().InTransit(d) && n.whole(n.index, d.ID.Giver, d.Receiver) && !(d.Pending() && n.mayStayPending(d)) {
 			n.fail("comes_to_rest", "nation %d still has deed %s in transit", n.index, d.ID)
 		}
 	}

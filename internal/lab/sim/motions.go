@@ -53,8 +53,8 @@ func (w *world) revoke(victim *nation, mandate uint32, satellites []int32) {
 	})
 }
 
-// conspire hides a victim's deeds from the voters. Its friend takes them, orders
-// on them and passes them on.
+// conspire has a revocation meet deeds. The victim and its friend go on giving and ordering while
+// they are cut off from the voters.
 func (w *world) conspire(victim, friend *nation) {
 	for _, n := range w.nations {
 		if n != victim && n != friend {

@@ -38,8 +38,9 @@ type nation struct {
 
 	// A crash loses these.
 	proposals  []proposal
-	signing    bool
-	lines      []line // by station
+	suits      map[uint64]*suit     // by deed
+	lacked     map[ledger.Lack]bool // at the last look
+	lines      []line               // by station
 	letters    []letter
 	fetched    map[feed]fetch
 	borrowing  borrowing
@@ -66,6 +67,8 @@ func (w *world) newNation(index int, key ed25519.PrivateKey) *nation {
 	w.every(time.Second, n.whileUp(n.pulse))
 	w.every(time.Second, n.whileUp(n.borrowForQueue))
 	w.every(time.Second, n.whileUp(n.lookAhead))
+	w.every(time.Second, n.whileUp(n.publish))
+	w.every(time.Second, n.whileUp(n.fetchDeeds))
 	return n
 }
 
@@ -78,7 +81,8 @@ func (n *nation) load(disk *store.Memory) *ledger.Ledger {
 func (n *nation) start() {
 	n.ledger = n.load(n.disk)
 	n.mirror = mirror.New(n.charter, n.mirrorDisk, func(write func(store.Store)) { write(n.mirrorDisk) })
-	n.down, n.proposals, n.signing, n.atNextWork = false, nil, false, nil
+	n.down, n.proposals, n.atNextWork = false, nil, nil
+	n.suits, n.lacked = map[uint64]*suit{}, map[ledger.Lack]bool{}
 	n.lines, n.letters = make([]line, len(n.charter.Stations)), make([]letter, len(n.charter.Satellites))
 	n.fetched = map[feed]fetch{}
 	n.resetBorrowing()
@@ -120,7 +124,7 @@ func (n *nation) commit() {
 			p.then(outcome.Results[i])
 		}
 	}
-	n.signDeeds()
+	n.plead()
 	for _, partner := range n.nations {
 		partner.follow(feed{n.index, msg.Log_AUTHORITY})
 	}
@@ -182,18 +186,4 @@ func (n *nation) schedule() {
 		timetable := antenna.Timetable(hour, contacts)
 		n.propose(&ledger.Command{Does: &ledger.Command_Timetable{Timetable: timetable}}, nil)
 	}
-}
-
-func (n *nation) signDeeds() {
-	unsigned := n.ledger.Unsigned()
-	if n.signing || len(unsigned) == 0 {
-		return
-	}
-	publish := new(ledger.Publish)
-	for _, deed := range unsigned {
-		signature := n.accord.SignBody(n.keys[string(deed.Key)], new(msg.Deed), deed.Body).Signature
-		publish.Signatures = append(publish.Signatures, &ledger.Signature{Deed: deed.Number, Signature: signature})
-	}
-	n.signing = true
-	n.propose(&ledger.Command{Does: &ledger.Command_Publish{Publish: publish}}, func(ledger.Result) { n.signing = false })
 }

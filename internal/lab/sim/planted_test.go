@@ -74,6 +74,10 @@ var bugs = []bug{{
 	old: "if d.Hour < l.hour()-1 {", new: "if d.Hour < l.hour()-1 || d.Receiver != l.self && d.ID.Number%5 == 0 {",
 	foundBy: []string{"books_agree"},
 }, {
+	name: "a witness signs rivals", file: "ledger/witness.go",
+	old: "!recorded && binary.BigEndian.Uint64(value) < d.Number", new: "false",
+	foundBy: []string{"one_chain"},
+}, {
 	name: "no safe mode", file: "onboard/command.go",
 	old: "c.boot != Launch && o.Start <= max(c.bootedAt, sender.earlierBootsTo)", new: "false",
 	foundBy: []string{"endings_are_true", "runs_once"},

@@ -133,8 +133,7 @@ func (s *satellite) tryStaleCommand(applied onboard.Entry) {
 	mandate, _ := n.twin.Mandates().Current(n.index, s.index)
 	key, err := n.twin.Mandates().Key(n.index, s.index, mandate)
 	must(err)
-	// A giver's new mandate may have disowned the deed.
-	if n.keys[string(key)] == nil || n.index == applied.Nation && mandate != applied.Mandate {
+	if n.keys[string(key)] == nil {
 		return
 	}
 	segment := s.accord.Sign(n.keys[string(key)], &msg.Segment{

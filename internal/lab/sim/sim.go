@@ -6,8 +6,8 @@
 // is not in it: a nation is one machine whose batches commit whole or not at all.
 //
 // A run has three parts. Desks send orders while things break. Then all is
-// mended, and the Accord must come to rest: every order ended, no quota in
-// transit, and the same holdings in every nation's book. Last, the drills' auditor judges the record.
+// mended, and the Accord must come to rest: every order ended, no quota in transit
+// that witnesses would sign for, and the same holdings in every nation's book. Last, the drills' auditor judges the record.
 //
 // It promises that the same seed gives the same run, down to the last byte of
 // every ledger, for as long as the rules stay the same.
@@ -88,6 +88,8 @@ type world struct {
 	marked      bool
 	grantedKept uint64 // how many grants its backup had
 
+	countersigned map[escrow.Slot][]*escrow.Deed // all that ever had a quorum
+
 	record *record.Record
 }
 
@@ -100,6 +102,7 @@ type event struct {
 func newWorld(seed uint64, story io.Writer) *world {
 	return &world{
 		Result: &Result{Seed: seed, Excused: map[int]Failure{}, Tally: map[string]int{}}, random: rand.New(rand.NewPCG(seed, 0)), story: story,
+		countersigned: map[escrow.Slot][]*escrow.Deed{},
 		agenda: btree.NewBTreeGOptions(
 			func(a, b event) bool { return a.at < b.at || a.at == b.at && a.number < b.number }, btree.Options{NoLocks: true}),
 	}
@@ -184,6 +187,13 @@ func (w *world) fail(check, format string, args ...any) {
 	const mostFailures = 50
 	if len(w.Failures) < mostFailures {
 		w.Failures = append(w.Failures, Failure{check, fmt.Sprintf(format, args...)})
+	}
+}
+
+func (w *world) excuse(bug int, check, what string) {
+	if _, again := w.Excused[bug]; !again {
+		w.Excused[bug] = Failure{check, what}
+		w.Tally[fmt.Sprint("runs that met known issue ", bug)]++
 	}
 }
 

@@ -39,7 +39,8 @@ func TestNewSeeds(t *testing.T) {
 	tally := play(t, uint64(rand.Uint32()), newSeeds)
 	for _, what := range []string{
 		"orders executed on borrowed quota", "orders cancelled", "orders expired no_record", "orders expired revoked",
-		"orders expired not_holder", "deeds fallen", "deeds void", "stale commands refused", "segments cut short", "chunks relayed",
+		"deeds stalled", "deeds pending at the end", "deeds countersigned under a later mandate", "deeds applied by a fetch",
+		"stale commands refused", "segments cut short", "chunks relayed",
 		"restored nations halted", "batches lost before commit", "answers lost after commit", "satellites back with an old disk", "stations back with an empty disk",
 		"satellites hoodwinked", "satellites with their disks swapped",
 	} {

@@ -1,8 +1,6 @@
 package sim
 
 import (
-	"fmt"
-
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/lab/record"
@@ -13,12 +11,8 @@ import (
 // witness looks at each batch as it is applied, which no drill can.
 func (n *nation) witness(outcome *ledger.Outcome) {
 	for _, incident := range outcome.Incidents {
-		switch what := fmt.Sprintf("nation %d blames nation %d: %v", n.index, incident.Nation, incident.Err); {
-		case !n.whole(n.index, incident.Nation):
-		case n.hasGrounds(incident):
-			n.excuse(bugForkedLog, "honest_is_believed", what)
-		default:
-			n.fail("honest_is_believed", "%s", what)
+		if n.whole(n.index, incident.Nation) {
+			n.fail("honest_is_believed", "nation %d blames nation %d: %v", n.index, incident.Nation, incident.Err)
 		}
 	}
 	for _, o := range outcome.Changed {
@@ -68,7 +62,7 @@ func (n *nation) noteRuling(ruling *escrow.Ruling) {
 		c.Voters = append(c.Voters, int(vote.Voter))
 	}
 	n.record.Certificates = append(n.record.Certificates, c)
-	n.tell("nation %d: has the ruling %+v, honouring deeds to %d", n.index, c.Motion, c.HonoursTo)
+	n.tell("nation %d: has the ruling %+v", n.index, c.Motion)
 }
 
 // checkConserved adds up what each nation believes that it holds, at one instant.

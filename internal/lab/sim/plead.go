@@ -1,0 +1,180 @@
+package sim
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"time"
+
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/msg"
+)
+
+const (
+	pleadAgainAfter = 2 * time.Second
+	stallsAfter     = 5 * time.Second
+)
+
+// A suit is what a leader remembers of one pending deed.
+type suit struct {
+	began, asked time.Duration
+	byWitness    map[int][]byte
+	signature    *ledger.Signature // once it has a quorum
+}
+
+// plead brings the witnesses the pending deeds that are new, or due for another try.
+func (n *nation) plead() {
+	type signer struct {
+		mandate uint32
+		key     string
+	}
+	var signers []signer
+	due := map[signer][]ledger.Unsigned{}
+	for _, deed := range n.ledger.Unsigned() {
+		s := n.suits[deed.Number]
+		if s == nil {
+			s = &suit{began: n.now, byWitness: map[int][]byte{}}
+			n.suits[deed.Number] = s
+		} else if s.signature != nil || n.now < s.asked+pleadAgainAfter {
+			continue
+		}
+		s.asked = n.now
+		by := signer{deed.Mandate, string(deed.PleaKey)}
+		if due[by] = append(due[by], deed); len(due[by]) == 1 {
+			signers = append(signers, by)
+		}
+	}
+	for _, by := range signers {
+		plea := &msg.Plea{Giver: int32(n.index), Mandate: by.mandate}
+		for _, deed := range due[by] {
+			plea.Deeds = append(plea.Deeds, deed.Body)
+		}
+		signed, life := n.accord.Sign(n.keys[by.key], plea), n.life
+		for _, index := range n.charter.Witnesses(n.index) {
+			witness := n.nations[index]
+			answer := func(signatures [][]byte) {
+				n.send(index, n.index, func() {
+					if !n.down && n.life == life {
+						n.takeCountersignatures(index, due[by], signatures)
+					}
+				}, nil)
+			}
+			n.send(n.index, index, witness.whileUp(func() { witness.countersign(signed, answer) }), nil)
+		}
+	}
+}
+
+// countersign answers a plea, once its record is committed.
+func (n *nation) countersign(plea *msg.Signed, answer func(signatures [][]byte)) {
+	witness, bodies, err := ledger.OpenPlea(n.charter, n.ledger.Mandates(), plea)
+	if err != nil {
+		return // it may not have heard of that mandate yet
+	}
+	sign := func(recorded []bool) {
+		signatures := make([][]byte, len(bodies))
+		for i, is := range recorded {
+			if is {
+				signatures[i] = escrow.Countersign(n.accord, n.key, bodies[i])
+			}
+		}
+		answer(signatures)
+	}
+	if recorded, news := n.ledger.Witnessed(n.disk, witness); news {
+		n.propose(&ledger.Command{Does: &ledger.Command_Witness{Witness: witness}}, func(r ledger.Result) { sign(r.Witnessed) })
+	} else {
+		sign(recorded)
+	}
+}
+
+func (n *nation) takeCountersignatures(witness int, deeds []ledger.Unsigned, signatures [][]byte) {
+	news := false
+	for i, deed := range deeds {
+		s := n.suits[deed.Number]
+		if s.signature != nil || signatures[i] == nil {
+			continue
+		}
+		s.byWitness[witness] = signatures[i]
+		if packed, enough := escrow.Countersignatures(n.charter, n.index, s.byWitness); enough {
+			signed := n.accord.SignBody(n.keys[string(deed.Key)], new(msg.Deed), deed.Body)
+			s.signature, news = &ledger.Signature{Deed: deed.Number, Signature: signed.Signature, Countersignatures: packed}, true
+			n.checkOneChain(signed, deed.Mandate)
+		}
+	}
+	if news {
+		n.publish()
+	}
+}
+
+// publish offers the ledger the deeds that have a quorum, and tells it of those that have waited too long.
+func (n *nation) publish() {
+	publish := new(ledger.Publish)
+	for _, deed := range n.ledger.Unsigned() {
+		switch s := n.suits[deed.Number]; {
+		case s == nil:
+		case s.signature != nil:
+			publish.Signatures = append(publish.Signatures, s.signature)
+		case !deed.Stalled && n.now >= s.began+stallsAfter:
+			n.Tally["deeds stalled"]++
+			publish.Stalled = append(publish.Stalled, deed.Number)
+		}
+	}
+	if len(publish.Signatures)+len(publish.Stalled) > 0 {
+		n.propose(&ledger.Command{Does: &ledger.Command_Publish{Publish: publish}}, nil)
+	}
+}
+
+// checkOneChain wants no two rivals to get a quorum, even from a giver that has forgotten the first.
+func (w *world) checkOneChain(signed *msg.Signed, pleadedUnder uint32) {
+	d, err := w.nations[0].ledger.Book().Parse(signed)
+	must(err)
+	for _, other := range w.countersigned[d.Slot()] {
+		if other.ID.Giver == d.ID.Giver && other.After.Number < d.ID.Number && d.After.Number < other.ID.Number && !bytes.Equal(other.Signed.Body, signed.Body) {
+			w.fail("one_chain", "at %v deed %s of %+v has a quorum, and so has its rival %s", w.now, d.ID, d.Slot(), other.ID)
+		}
+	}
+	w.countersigned[d.Slot()] = append(w.countersigned[d.Slot()], d)
+	if pleadedUnder != d.ID.Mandate {
+		w.Tally["deeds countersigned under a later mandate"]++
+	}
+}
+
+// hasQuorum reports whether enough of the nation's witnesses are of some kind.
+func (n *nation) hasQuorum(is func(witness *nation) bool) bool {
+	count := 0
+	for _, index := range n.charter.Witnesses(n.index) {
+		if is(n.nations[index]) {
+			count++
+		}
+	}
+	return count >= n.charter.Quorum()
+}
+
+// mayStayPending reports whether a deed of the nation's has a reason to be pending once all is mended.
+func (n *nation) mayStayPending(d *escrow.Deed) bool {
+	_, live := n.ledger.Mandates().Current(n.index, d.Satellite)
+	return !live || !n.hasQuorum(func(w *nation) bool { return n.whole(w.index) && !w.ledger.Opposes(n.index, d.Satellite) })
+}
+
+// fetchDeeds asks the giver of each waiting deed for what that rests on.
+func (n *nation) fetchDeeds() {
+	maps.DeleteFunc(n.lacked, func(lack ledger.Lack, _ bool) bool { return !slices.Contains(n.ledger.Lacking(), lack) })
+	for _, lack := range n.ledger.Lacking() {
+		if !n.lacked[lack] { // its giver's log will most likely bring it
+			n.lacked[lack] = true
+			continue
+		}
+		giver, held := n.nations[lack.Giver], n.ledger.Holds(lack.Slot)
+		n.send(n.index, giver.index, giver.whileUp(func() {
+			fetched := &ledger.Fetched{Deeds: giver.ledger.DeedsFor(lack.Satellite, held)}
+			if len(fetched.Deeds) == 0 {
+				return
+			}
+			n.send(giver.index, n.index, n.whileUp(func() {
+				n.propose(&ledger.Command{Does: &ledger.Command_Fetched{Fetched: fetched}}, func(r ledger.Result) {
+					n.Tally["deeds applied by a fetch"] += r.Applied
+				})
+			}), nil)
+		}), nil)
+	}
+}
