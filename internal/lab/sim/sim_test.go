@@ -83,3 +83,13 @@ func TestNewsGoesRoundALinkThatOnlyLooksWhole(t *testing.T) {
 		}
 	}
 }
+
+// About one seed in three has a deed that meets a revocation.
+func TestAllBooksAgreeAndAddUpAfterARevocation(t *testing.T) {
+	if !long() {
+		t.Skip("TestAFewSeeds has the first of these; set BOREAL_LONG=1")
+	}
+	if play(t, 0, 60)["deeds countersigned under a later mandate"] == 0 {
+		t.Error("no revocation caught a deed pending")
+	}
+}
