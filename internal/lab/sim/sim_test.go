@@ -39,7 +39,8 @@ func TestNewSeeds(t *testing.T) {
 	tally := play(t, uint64(rand.Uint32()), newSeeds)
 	for _, what := range []string{
 		"orders executed on borrowed quota", "orders cancelled", "orders expired no_record", "orders expired revoked",
-		"orders expired not_holder", "deeds fallen", "deeds void", "stale commands refused", "segments cut short", "chunks relayed",
+		"deeds stalled", "deeds pending at the end", "deeds countersigned under a later mandate", "deeds applied by a fetch",
+		"stale commands refused", "segments cut short", "chunks relayed",
 		"restored nations halted", "batches lost before commit", "answers lost after commit", "satellites back with an old disk", "stations back with an empty disk",
 		"satellites hoodwinked", "satellites with their disks swapped",
 	} {
@@ -80,5 +81,15 @@ func TestNewsGoesRoundALinkThatOnlyLooksWhole(t *testing.T) {
 		if observer.position(claims) != 1 {
 			t.Errorf("seed %d: after three tries the news has not come through a third nation", seed)
 		}
+	}
+}
+
+// About one seed in three has a deed that meets a revocation.
+func TestAllBooksAgreeAndAddUpAfterARevocation(t *testing.T) {
+	if !long() {
+		t.Skip("TestAFewSeeds has the first of these; set BOREAL_LONG=1")
+	}
+	if play(t, 0, 60)["deeds countersigned under a later mandate"] == 0 {
+		t.Error("no revocation caught a deed pending")
 	}
 }
