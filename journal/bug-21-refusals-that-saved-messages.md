@@ -30,6 +30,12 @@ One run each, on 16 cores of a busy machine. The earlier figures are those of [p
 | `crisis` | 90 ms | 99.2, 98.6, 97.8 | 30 |
 | exact windows | 145 ms | 100.0, 100.1, 99.6 | |
 
+Those runs were made before bug 53's fix, which puts an order on its nation's own quota wherever its range has any. That moves lanes past the hours that were borrowed.
+With both, `crisis` filled 81.1, 60.7 and 63.5%, with a worst p99 of 95 ms.
+
+The storm did not come back. The first 40 minutes of `crisis-10x` were played on 48 of its satellites, with one replica a nation, at 30 times real speed on four cores.
+Its 187,000 orders made 773 asks. Own p99 was 14 ms, and none of 224 cutoffs was missed.
+
 A busy lender can lose what it expected to need, and must then ask for it back. A want now names its margins apart, and an answer says which wants met the floor.
 
 Orders that ask together for one satellite and hour meet a floor together, so a small one can be refused with a large one. A lender that gives too little six times is passed

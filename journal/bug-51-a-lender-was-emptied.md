@@ -20,5 +20,5 @@ keeps room for a quarter of the typical orders that the nation's share would hol
 Two trials borrowed more than a floor allows. `TestPartnersLendAndPassOnNews` now has four satellites, and `TestALoanIsSoughtFirstForTheOrderThatComesFirstInItsBatch` an hour for each.
 
 ## Cost
-Where a kind has only one satellite, the floor holds back part of that very one. `crisis` [fills as before](bug-21-refusals-that-saved-messages.md#cost).
+Where a kind has only one satellite, the floor holds back part of that very one. It [cost `crisis` no fill](bug-21-refusals-that-saved-messages.md#cost).
 A count visits every satellite, so it is saved for two mission minutes, and quota that comes back counts only from the next. The ledger has a new record for it.
