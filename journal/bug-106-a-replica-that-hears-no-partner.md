@@ -13,7 +13,7 @@ each other don't keep a silent partner alive, since a relayed heartbeat counts o
 
 ## Tests
 `TestAReplicaThatReachesNoPartnerGetsTheirOrdersFromItsSiblings`, and the scenario `deaf-leaders`. The outside check excused such a replica for a while, and no longer does.
-`TestAReplicaWhoseLedgerHangsIsLeftThoughItStillRelays` needs every replica to hear one partner through another, so its siblings now relay nothing. What it demands is unchanged.
+Two tests of the feed demand that a replica hears one partner through a certain other, so in those its siblings now relay nothing (`withoutSiblings`). What they demand is unchanged.
 
 ## Cost
 While a partner is silent, each replica asks its siblings for that log twice a second. A paused sibling delays the turn to a third nation by 0.6 s, or up to 3 s after a long silence.

@@ -89,6 +89,7 @@ func TestNewsGoesRoundABrokenLinkAndBack(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			r := newRig(t, charter.Size{Nations: 4, Replicas: 3}, usual).startAll()
+			r.withoutSiblings(0)
 			r.hears(0, 1, "directly", directly)
 			heal := r.cut(0, 1, how)
 			r.cut(0, 2, how) // the first relay that it would try
