@@ -17,15 +17,15 @@ A grant on all satellites makes its key the nation's *voice* (`escrow/voices.go`
 - A grant that names no key keeps the present one. It used to bring back the charter's.
 
 ## Still open
-- **A vote under the old key can be added to a certificate that has carried,** and lower its cut by one voter, as a lying voter's can. Orders on the deeds that fall then expire.
-  Leaving such votes out would let a cut rise again as more votes came, so that it depended on their order. The thief can also complete a motion whose other votes were all cast before the voters knew of the grant.
+- **The old key can still countersign deeds,** since every satellite must judge [those](countersigning.md) alike. The thief counts as one lying witness.
+- **The thief can complete a motion** whose other votes were all cast before the voters knew of the grant.
   That looks just like a true certificate that comes late.
 - **An accomplice that has not called since the grant can use its say** to halt the nation once. It looks just like a partner that was cut off with proof of a loss.
 - **A replica's or a station's key can't be revoked.** They are the charter's, and to replace them is to amend it. We did not attempt that.
 
 ## Tests
 `TestTheKeyOfAMandateThatHasEndedHaltsNobody`, the tests in `ledger/voices_test.go`, and on real processes `TestANewKeyEndsWhatAThiefOfTheCharterKeyBegan`.
-`TestAReplacedKeyLowersNoCut` and `TestANewMandateShutsOutAStolenReplicaKey` are expected to fail.
+`TestANewMandateShutsOutAStolenReplicaKey` is expected to fail.
 
 ## Cost
 Nothing changes until a nation has a new key. Then:

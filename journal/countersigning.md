@@ -1,22 +1,23 @@
 # A deed counts once its witnesses have countersigned it
 
-A design and a plan for bugs 44, 45, 48, 49 and 105. **It is modelled (`spec/countersign.pml`, `spec/witnesses.pml`) and reviewed, and not yet built.**
+The fix for bugs [44](bug-44-a-transfer-that-meets-a-revocation.md), [45](bug-45-a-third-nations-fork.md), [48](bug-48-backdated-deeds.md), [49](bug-49-a-lender-that-lends-twice.md) and [105](bug-105-a-gift-after-a-fallen-loan.md).
+It was modelled (`spec/countersign.pml`, `spec/witnesses.pml`) and reviewed before it was built.
 
 ## The problem
-A deed counts today on its giver's word, and a revocation later decides which deeds were good. So a liar can sign two (49), a thief can sign
-an old number again (48), and a deed can fall after it was debited (44) or spent (105). A deed is had only from its giver's log (45).
+A deed used to count on its giver's word, and a revocation later decided which deeds were good. So a liar could sign two (49), a thief could sign
+an old number again (48), and a deed could fall after it was debited (44) or spent (105). A deed was had only from its giver's log (45).
 
 ## The rules
 1. **A giver's *witnesses* are the next six nations in the charter's order, going round, or all the others if there are fewer.** A *quorum* is more than half of them.
    Neither ever changes. A revoked nation is still a witness, and so is the receiver.
 2. **A deed counts, in every book and on board, only with its giver's signature and a quorum's countersignatures. It then counts for good.** No ruling bears on it.
-3. **The giver debits first, as now, and is never refunded.** Its leader then sends the witnesses a *plea*, and publishes the deed once a quorum has answered. Until then the deed is *pending*.
+3. **The giver debits first, and is never refunded.** Its leader then sends the witnesses a *plea*, and publishes the deed once a quorum has answered. Until then the deed is *pending*.
 4. **A witness looks at no book.** It commits a record of the deed, and only then signs it, with its charter key. A deed that is in its record is signed again whenever it is asked for. A new one needs all of these:
    - The plea is signed with a key of the giver's present mandate on that satellite, which is live, and is no earlier than the deed's own.
    - The witness has not voted in the last day to revoke that mandate (`Opposes`).
    - It has recorded no *rival*: another deed of that giver, satellite and hour whose span of numbers, `(after, number]`, overlaps this one's. Mandates play no part in that.
      So each deed has one successor, and each number one deed.
-   - Its record has fewer than `MaxDeeds` of that giver, mandate, satellite and hour.
+   - Its record has fewer than `MaxDeeds` of that giver, mandate, satellite and hour, and has grown by less than 48 MiB for that giver today.
    - The hour is from a day ago to a day past the horizon, and not one whose record it has forgotten.
 5. **A halted or restored ledger signs nothing,** and nor does one that lacks the time. Only the giver's own replicas may bring a plea.
 6. **A refusal is never final.** The giver asks again. A deed that a revocation or a change of key caught pending is pleaded for with the next mandate's key, and arrives then.
@@ -61,10 +62,11 @@ None of this is measured.
 - **Loans in a split.** A giver must reach a quorum directly. Among seven, a side of five lends, and in a split of four and three neither side does. An order that needs a loan is then refused or queued, as if no lender could be reached.
 - **Among three nations, one that is away, halted or unwilling stops all transfers.** No design that treats B and C alike avoids that and ends bug 49. B can't tell "A gives me this second, and C is silent" from "A gives it to both of us, and C is cut off from me".
   If B takes the first, then so does C, and both grant on it.
-- **A hop.** Each loan takes one more round trip, to the fourth nearest witness, and a commit there. A lender has one plea under way at a time, so under load it can be two. Each batch of deeds costs six nations a commit.
+- **A hop.** Each loan takes one more round trip, to the fourth nearest witness, and a commit there. A lender has one plea under way to each witness, so under load it can be two. Each batch of deeds costs six nations a commit.
 - **Bytes.** A deed grows by 263, from about 100, in the log, on disk and on the uplink, however large the Accord. A share of an 8-minute contact holds some 750 plain deeds among seven nations, and 165 among 32,
   where it held 600. More grants will get a later window or `no_pass` there.
 - **Processors.** Every reader checks five signatures for each deed, not one, outside `Apply`. A returning nation takes that much longer over its backlog of deeds.
+- **Rooms** are counted in bytes, so they hold fewer deeds: a nation makes some 20,000 a day to one partner, not 40,000, and keeps a fifth fewer in memory.
 - **Formats.** Deeds, votes, the ledger's store and the satellite's disk all change.
 
 ## Where it ends
@@ -72,10 +74,10 @@ None of this is measured.
 - **A giver that splits its witnesses between rivals strands its own quota** for that satellite and hour. Nothing is lent twice. An old copy that was wrongly vouched for can do the same, and a thief can do it to the nation.
   It can even just after the revocation, if the target's own vote made the majority and the other witnesses have not heard (`SELF_VOTE`). The next key's deeds for those hours, four days at most, then stay pending,
   and the nation lends nothing on that satellite. So the runbook must say: **revoke with a majority of the other nations.**
-- **A witness that was wrongly vouched for counts as a liar** (`FORGETS`). It does harm only together with a lying giver, and among seven only with a second such witness.
+- **A witness that was wrongly vouched for counts as a liar** (`FORGETS`), and so does the thief of its charter key, even once that is replaced. It does harm only together with a lying giver, and among seven only with a second such witness.
 - **A voter signs again after a day** (`OLD_VOTES`), or a few mistaken votes would stop a nation's giving for a month. If votes are further apart than that, the revocation stops deeds only once three of the six witnesses have its certificate, or four if one lies (`HEARD`).
   So it is too among more than seven nations, where the voters may not be the witnesses; when the majority needs both the target's own vote and a liar's (`SELF_VOTE`); and after a change of key without a revocation. A deed that slips through counts for everyone.
-- **What a thief got countersigned before the revocation counts** (`EARLY`), and the nation's own ledger doesn't know of it, so it may grant on the same second. That is so today too. The thief now needs a replica's key as well,
+- **What a thief got countersigned before the revocation counts** (`EARLY`), and the nation's own ledger doesn't know of it, so it may grant on the same second. That is what remains of bug 48. The thief now needs a replica's key as well,
   with which it is a member of the nation's Raft group. A cure would have a reinstated nation read five witnesses' records before it grants.
 - **A liar's deed on which nothing honest rests** is known only to those whom it was shown, and one that rule 8 refused may count in the other books alone. Either way only the liar's quota is in doubt.
 - **A reinstatement can't disown a pending deed.** It arrives, if its hour has not passed.
@@ -90,88 +92,23 @@ None of this is measured.
 - *Dropping revoked nations from the witnesses.* Nations that differ on the rulings would have quorums that don't meet.
 - *Every giver repeats the deeds that its own rest on.* It needs no call, but multiplies every log for a case that only a liar causes.
 
-## The plan
-Two builders, **R** (rules) and **N** (nodes and the lab). Each step leaves the tests passing.
-
-1. R adds the messages and the calls under "The seam". Countersignatures are kept if they come, and not yet demanded. Meanwhile N does the calls in `wire.proto`, and goes through the tests of three nations.
-2. N makes the node and the simulator plead and fetch. R does `Heard`, rule 8, the stall and the test worlds.
-3. R demands countersignatures, and makes rulings leave deeds alone. The marks of the five bugs go. N takes the excuses out of the auditor and the simulator.
-4. R deletes what is dead, and N does the API and the documents. Steps 1 to 3 are the whole fix.
-
-### The seam
-    // msg/authority.proto
-    Signed     + bytes countersignatures = 3; // deeds only: exactly a quorum of (nation, 1 byte; signature, 64), by rising nation
-    message Countersigned {}                  // only a kind: accord.SignBody(charterKey, new(msg.Countersigned), deedBody)
-    message Plea { int32 giver = 1; uint32 mandate = 2; repeated bytes deeds = 3; } // bodies; signed with that mandate's key
-    message Heard { repeated Arrival arrivals = 1; } // Arrival: giver, satellite, hour, and the newest deed there that credited the publisher
-
-    // wire.proto, service Partner
-    rpc Countersign(boreal.Signed) returns (Countersignatures); // repeated bytes: one for each deed of the plea, empty if refused
-    rpc Deeds(DeedsRequest) returns (Fetched);                  // satellite and a DeedsHeld; up to 256 deeds that the caller lacks
-
-    // ledger.proto
-    Command    + Witness witness; // giver, the plea's mandate and key, and for each deed: satellite, hour, mandate, after, number, digest
-               + Fetched fetched; // signed deeds, and `checked` as in Hear
-    Signature  + bytes countersignatures;
-    Publish    + repeated uint64 stalled;
-
-    func (c *Charter) Witnesses(giver int) []int
-    func (c *Charter) Quorum() int
-    func escrow.Countersignatures(c *charter.Charter, giver int, byNation map[int][]byte) (packed []byte, enough bool)
-    func ledger.OpenPlea(c *charter.Charter, m *escrow.Mandates, plea *msg.Signed) (*Witness, [][]byte, error) // needs no ledger
-    Result.Witnessed []bool // for Witness: which deeds may be signed
-    func (l *Ledger) Witnessed(w *Witness) (recorded []bool, news bool) // news: a commit would record something
-    Unsigned   + Mandate uint32, PleaKey []byte // the live mandate on its satellite
-    func (l *Ledger) Lacking() []Lack           // the slot and giver of each waiting deed, once each, in order
-    func (l *Ledger) DeedsFor(satellite int, held *msg.DeedsHeld) []*msg.Signed
-
-### R: the rules
-| file | change |
+## Where it is
+| | |
 |---|---|
-| `msg/sign.go` | `Bare` stays for votes and segments. **It would strip the countersignatures,** so deeds need their own, in `Book.Open`, `takeDeed`, `takeDeeds`, `publishDeeds` and wherever one is measured or saved. |
-| `escrow/deed.go`, new `witness.go` | `Open` also checks the countersignatures: the exact length, rising nations, each a witness of the giver, each good under that witness's charter key, **whatever has been ruled of that key.** `Parse` checks none. A deed is `Waiting` or `Honoured`. |
-| `escrow/page.go` | `judge` demands `giver.last == d.After`, across mandates, and `apply` always sets `last`. Wherever it says `Fallen` now, it refuses: credits that don't cover `PassedOn` are `ErrUnfunded`. Applied deeds alone count towards `MaxDeeds` and `MaxDeedBytes`, as a deed is admitted, and waiting ones have the same limits apart. Otherwise a liar's stray deeds could make one book refuse what another takes. Delete `replay` and all that is for fallen deeds. `Restore` judges like `Add`. |
-| `escrow/proof.go` | `uplinkBytes` adds `65 × Quorum + 3`, before signing as after. `Aboard` goes by number alone. Delete `Shaken`. |
-| `escrow/book.go`, `mandates.go`, `ruling.go` | Delete `Reconsider`, `standing`, `Limits`, `Cut` and a ruling's `LastHour`, and `merge`: the first certificate of a motion is the ruling, and its id is the motion's. A vote's `last_hour` stays as its date. `last_deed_seen` and `debits_stand_to` go. Keep `KeepFor` for `Loans`. |
-| `escrow/funding.go` | No change is needed. `pickRepayment` has lost its reason, and may go last. |
-| `onboard/authority.go`, `disk.go` | Skip a deed that is on board before checking its signatures. Delete `Reconsider`, `fell` and the logged cut. A deed is saved whole. |
-| `ledger/witness.go`, new | `OpenPlea` checks the one signature, and parses at most 1,024 canonical deeds of the plea's giver. `witness` applies rules 4 and 5, and checks that the key is one of `Keys` for each deed's satellite. The record is in the store only: **one key for each deed** (hour, satellite, giver, number), with its `after` and digest, and a count for each hour, satellite, giver and mandate. Recorded spans never overlap, so one seek finds a rival: the first number above the new deed's `after`, if its own `after` is below the new number. `Witnessed` is the same judgement, and changes nothing. `forgetDeeds` deletes the record, and raises `Totals.WitnessFrom`, which never falls. |
-| `ledger/give.go` | **A mandate's deeds are still published in order, but a stalled one is passed over,** as is one that `Unsigned` leaves out. No deed is published before its own `after`, and one whose `after` is stalled is stalled too. A borrower takes a higher number to mean that its loan has come (`node/borrow.go`), so no other deed may be overtaken. `Unsigned` gives those that are not stalled first, and no more than 1,024 or 512 KiB. It leaves out those that lack either key, have no live mandate, or are over a day past, and any that come after such a one. `publishDeeds` ignores a signature without countersignatures. `stalled` is saved with the pending deed. While a satellite has a stalled deed for an hour that has not passed, `give` refuses loans there, but not gifts with an id. |
-| `ledger/deeds.go` | Deeds come in any order and by two ways, so `follow` refuses nothing. **It still keeps `LastDeed`,** by mandate, or a thief's huge number would outlast its key, and only for deeds from their giver's log, repeats included. Delete `takeLastDeed`, the daily repeat and `Doubt`. Skip a repeat by a key for each saved deed (hour, satellite, giver, number), past hours included. A deed that is refused leaves no such key. Rule 8 comes after the branch for past hours and before the book: each of `funded_by` in this nation's name must be *in the book, with countersignatures*. It is no incident, since the deed that it names may be a thief's. A fetched deed skips the check on whose log it is in; one in the nation's own name is ignored. No allowance for a giver's deeds may refuse a fetched one, since an honest nation's may rest on it. `DeedsFor` gives applied deeds in their order, and no pending one. |
-| `ledger/partners.go` | One `Heard` for each command, for the deeds that it *applied* with this nation as receiver, woken ones included, and those for past hours. It is kept by hour, satellite, receiver and giver, only for hours within the retention and the horizon, and forgotten with the deeds. `InTransit` reads that. `SignedDeeds` gets the new checks through `Open`. |
-| `ledger/motions.go`, `proof.go` | `count` no longer waits for deeds. `review` keeps `REVOKED`, and nothing is `QUOTA_FELL` any more. Raise `version`. |
+| `escrow/witness.go`, `page.go` | checking countersignatures; one chain for each giver and slot, whatever the rulings |
+| `ledger/witness.go` | the record, with one key for each deed. It is forgotten with the deeds, and nothing is signed for an hour before that |
+| `ledger/pending.go` | pending and stalled deeds, and the order of publishing |
+| `ledger/deeds.go`, `fetch.go`, `arrivals.go` | rules 7 to 9 |
+| `node/plead.go`, `witness.go`, `fetch.go` | the calls. Each partner may bring 4,096 deeds a second, and repeats and refusals cost no commit |
 
-### N: nodes and the lab
-| file | change |
-|---|---|
-| `node/witness.go`, new | `Countersign`: the caller must be a replica of the plea's giver. Each nation has a limiter of its own, of 4,096 a second and twice that at once, charged before `OpenPlea`: 16 for a plea, and one for each 512 bytes or each deed, whichever is more. `OpenPlea` runs on `checkers`. `Peek` at `Witnessed`. **Only if there is news,** propose `Witness` and **wait for the commit.** Sign what is recorded. So repeats, refusals and a revoked nation's pleas cost no commit. Any replica may answer. |
-| `node/lend.go` | `signDeeds` makes one plea for each key, sends it to all witnesses at once over `borrower.partners`, and turns to another replica after `askTimeout`. It checks each answer, publishes as soon as every deed has a quorum, and otherwise what it has when all have answered or timed out. Good signatures are kept between tries. A deed that failed is tried again after 250 ms, doubling to 2 s. New ones are pleaded for meanwhile, and their signatures kept until they can be published. It is reported `stalled` after 5 s. A new leader just asks again. **Call `cameRound` throughout,** or a cut-off leader steps down. |
-| `node/lend.go` | `give` commits nothing unless `vigil.expected` holds for a quorum of the witnesses. `Borrow` then answers with no deed, nothing `Spent` and no `LastGiven`, and likewise for a stalled satellite. The borrower passes that lender over, as it does now. |
-| `node/fetch.go`, new | A duty of the leader, each second. For each giver it takes up to 16 slots, in turn, that were `Lacking` a second ago too. It asks only that giver, and each giver apart, so that a silent one holds up no other. It drops deeds that are for another slot or known, checks the rest on `checkers`, and commits the good ones. **A giver's round ends at 256 deeds or 512 KiB, and after one that applied nothing it is left for 5 s.** `Deeds` is served from `Peek`, under the caller's limiter. |
-| `feed` | No change in logic. See that `authorityBytesS` and its store still pass a crisis, with deeds 3.6 times the size. |
-| `lab/sim` | In `nation.go`, pleas, answers and fetches cross the simulated links, and can be lost. A restored giver is the liar. `mayBeOverspent` goes, with every excuse for a cut or a fallen deed. In the end books must agree, and a deed may be pending only if its giver is revoked, lacks a key or a quorum of sound witnesses, or lost its ledger, or if its hour is over a day past. Plant a witness that signs rivals. |
-| `lab/audit`, `bench/promises` | `shaken`, `late` and `restsOnLostLedger` go. A deed is due 10 s after its giver, with a live mandate, has reached a quorum of willing witnesses as well as its receiver. Promise P59 becomes: a deed that was not countersigned before its giver's revocation credits nobody before a reinstatement, and shows as in transit. |
-| `web`, `client`, `cmd`, console | `fallen`, a motion's cut and `debits_stand_to` go. The giver's list has `pending`. The status counts pending deeds, and says when too few witnesses are heard. `judgeDeeds` need not replay. |
-| `bench/month`, `bench/lending`, `bench/reunion` | They publish deeds by hand, and have every key, so they countersign by hand. |
-| documents | `architecture.md`, `guarantees.md` (2, 4, 6, 7), the glossary, the runbook's stolen key, `api.md`, the README's limits, and a page for each bug. `deeds.pml` loses its cuts, `REFUND_DISOWNED` and `BACKDATED`. |
-
-### Tests that must change
-This list is from reading, not from running. Each change beyond a call needs a second reader.
-- **Calls only.** Whatever signs a deed by hand: `accord_test.go` in `escrow` and `lending`, `onboard/ground_test.go`, `segment_test.go` and `bench_test.go` in `ledger`, `sightings_test.go` and the impostor in `trials`, and `node/lend_test.go` and
-  `watchdog_test.go`, which need a witness. In the ledger's world, `give` must plead with the other ledgers and never forge, and `hear` must try the pending deeds again.
-- **The reproductions.** Both of 44, 48's and 49's pass as they are, with that world. In `TestADeedThatWasNotCreditedIsNotShownAsArrived` the second fork gets no quorum, so it also needs a twin in which the liar withholds a countersigned deed.
-  In 105's the loan comes after the votes, and now never arrives: the order on it must be refused, and the one on the gift run. Add a twin whose loan is countersigned first. `TestAPartnerThatWithholdsItsLogStopsNoTransferBetweenOthers` needs a fourth nation, and a liar that really pleads.
-- **Those that demand a fall** now demand that a countersigned deed stands, and that any other credits nobody: the five on fallen loans in `ledger/deeds_test.go`, `TestAnAccompliceWithABackdatedDeedCausesNoWrongAnswer`,
-  `TestALoanThatARevocationFelledStaysFallenWithoutTheSatellitesDisk`, `TestPassingOnADoubleDealersDeedProvesNothingAgainstThePasser`, `TestARevokedKeyCannotGiveTheFarFutureAway`, `TestARevokedNationDoesNotComeBackUnasked`, `audit/excuses_test.go`,
-  and the stories `fallen_quota`, `stolen_key`, `return_after_revocation`, `lost_deed` and `revocation-and-return`.
-- **Those about cuts** lose their subject: `TestOneVoterCannotRaiseTheCutOfAMajority`, `TestLapsedVotesVoidNoHonestDeeds`, `lying_voter` and `lying_returning_officer`. Keep what they say of majorities and of work.
-- **Those that count bytes:** `uplink_room`, `ledger/proof_test.go` and `TestDeedsThatGoToAndFroStopWhileASatelliteCanStillKeepThem`.
-- **Those in which two of three nations trade while the third is cut off, dead or an impostor** need a fourth, and nothing else changed. Look at `trials/hostile_test.go`, `lending_test.go` and `transfer_test.go`, the `smoke` drill, and the scenarios of `bench/promises`. Those of two nations are safe.
-- **New ones:** a witness refuses a rival after a restart and from a snapshot; a restored one signs nothing; a refused deed holds up no other slot; rule 8; the small side of a split debits nothing; a giver's or a witness's leader dies in the middle of a plea;
-  a vote that never carries stops deeds for a day and no longer; a satellite refuses too few, repeated and strangers' countersignatures.
+Building it changed these parts of the plan:
+- Each witness is asked by a goroutine of its own, so a silent one delays no other. A call gets up to 8 s, and fewer deeds, if the link seems slow or thin.
+- A nation serves only its own deeds and what they rest on, so a liar's other deeds can't fill an answer. A giver whose room is used up is not fetched from.
+- Only the arrivals for the book's hours are in memory. The rest are on disk, and are repeated in turns, for partners that skip to a checkpoint.
+- A witness's own votes now decide what it commits, so their list is worked out afresh from what is saved, and a vote that is dated in the future counts for nothing.
 
 ## Review
-A second reader attacked the model and the plan, against `escrow`, `ledger`, `onboard` and the lending in `node`. **The verdict is to build it.** The rules stand. The plan above has these mends.
+A second reader attacked the model and the plan, against `escrow`, `ledger`, `onboard` and the lending in `node`. **The verdict is to build it.** The rules stand. The plan got these mends.
 
 | what was wrong | mend |
 |---|---|
@@ -187,8 +124,34 @@ These were argued from the code, and not modelled.
 - **A satellite needs no pending deed.** A proof has only credits and what they rest on, and by rule 8 none of that is pending.
 - **A nation that is cut off keeps its share.** Only what it lent or gave back before `vigil` gave up on a quorum is left pending: the first 3 s of a cut, or 6 s after a replica starts. Where witnesses are heard but refuse, it is 5 s of loans on each satellite.
 - **Among seven, with one cut off and one revoked and hostile, the other five still lend,** but each needs all four of the others. An election in any of them then delays every loan.
-- **A liar can still fill a witness's record,** with 256 deeds for each of some 120 hours of each satellite: 7 million keys among 240, in half an hour, and more as the hours pass. That is the order of what its deeds can take of a book today.
-  An allowance for each giver is safe at a witness, since a refusal is never final, and whatever bounds a partner's deeds (bugs 55 and 56) should bound its record too.
 
-Add three tests: a deed that names its victim's next number; a borrower whose loan's first plea fails while a later one succeeds; and repeated or refused pleas that commit nothing.
-A fault test of three nations that gains a fourth should keep its old form too, and there demand that no loan is debited, and that a gift waits in transit and arrives after the cut.
+## Tests that changed
+Apart from calls, names and marks. Wherever a test forged a deed to try a book, a satellite or a limit, it now forges the countersignatures too, so that the deed gets as far as before.
+The ledger's world pleads with its other ledgers, and pleads again before each `hear`.
+
+| test | change, and why |
+|---|---|
+| `TestNoRulingGivesANationQuota` | Now `TestNoRulingMovesQuota`, which is stricter. `TestHoldingsAgreeWithAnArray` has no fallen seconds. |
+| `TestARevokedKeyCannotGiveTheFarFutureAway` | The deed is refused for every hour, where it was honoured for 72. |
+| `TestOneVoterCannotSetTheLastHour`, `TestLapsedVotesVoidNoHonestDeeds`, `TestOneVoterCannotRaiseTheCutOfAMajority`, `TestAReplacedKeyLowersNoCut` | There is no cut or last hour. Now `TestOneVotersDateSpoilsNoCertificate`, `TestLapsedVotesChangeNoRuling`, `TestOneVoterCannotMakeALateDeedCount` and `TestAReplacedKeyTakesNoDeedBack`, which passes. |
+| `TestRulingsAreFewAndAgreeWhateverVotersSign`, `TestRulingsAgreeHoweverFarApartTheirVotesAre`, `TestReissuedCertificatesCostALedgerLittle`, `TestOneVoterCannotMakeEndlessRulings` | Votes differ by date, not by cut. The first allows one ruling, not six. The second draws up to five votes, not seven, since a certificate has at most one for each nation. |
+| `TestAGrantLiftsOnlyTheRevocationsThatItsVotersKnewOf`, `TestAReinstatementRevivesNoOtherKeyOfItsMandate` | They asked whether a deed fell. The first wants it to stand, and the second that the mandate is not live, which is what witnesses go by. |
+| The five on fallen loans in `ledger/deeds_test.go` | The votes come after the loans, which would otherwise never arrive. A loan that was lent on stays with its last receiver, and the top-up test lets nation 0 hold more than its share. |
+| `lateDeed`, for both tests of bug 44 | The reinstated nation gets its new key, without which it can't plead. |
+| `TestAGiftIsGoodThoughItsGiverSpentALoanThatFell` | Now `TestAGiftIsGoodThoughItsGiverBorrowedFromANationThatIsRevoked`, in both orders. |
+| `TestALoanThatARevocationFelledStaysFallenWithoutTheSatellitesDisk` | Now `TestALoanAfterTheVotesCreditsNobodyThoughTheSatelliteHasLostItsDisk`. The order on the loan is refused, where it was granted and never ran. |
+| `TestAnAccompliceWithABackdatedDeedCausesNoWrongAnswer` | The nation's order runs, and not the accomplice's. The thief pleads. |
+| `TestPassingOnADoubleDealersDeedProvesNothingAgainstThePasser` | The honest deed credits its receiver, with no incident. |
+| `TestANationThatReturnsFromACheckpointKnowsAllThatOneWhoStayedDoes` | A deed is in transit exactly if its receiver lacks it; skipped ones used to count as arrived. `LastDeed` must reach every deed in the book, but not skipped ones, since no vote names it now. |
+| `TestAPartnerThatSkipsToACheckpointMissesNothingInForce` | With the 30-day horizon the deed is past the retention, and is not asked about. |
+| `ledger/proof_test.go`, `TestAGiftWithAHugeProofDoesNotBlockTheLane` | Chains of 32, 42, 43 and 47 deeds, for 75, 99, 100 and 110, which take the same bytes. |
+| `TestWaitingDeedsFillOnlyTheirGiversRoomAndOnlyUntilTheirHoursPass`, `TestWaitingDeedsDoNotFillAReplicasMemory` | The missing credits are another nation's, or rule 8 would refuse the deeds. They take twice the bytes, so there are half as many in a slot. The `siege` publishes its gifts, for the same rule. |
+| The stories `fallen_quota` (now `a_deed_outlives_a_revocation`), `lying_voter`, `lying_returning_officer`, `return_after_revocation`, `stolen_key`, `revocation-and-return` | A countersigned deed stands, any other credits nobody, and there are no cuts. |
+| `deeds.pml` | It has no cuts, and so no `REFUND_DISOWNED` or `BACKDATED`; `countersign.pml` has those. Quota in transit is never lost, with a revocation too. |
+| `node/watchdog_test.go`, `TestALongQueueOfUnsignedDeedsIsPublished` | They have a stub witness, and make gifts, since a nation that hears nobody makes no loans. The room takes 41,611 of the 45,000. |
+| `TestATransferIsWholeAndOnceWhoeverDies`, `TestAPartnerThatNeverLendsDoesNotStandInTheOthersWay`, `TestAPartnerThatWithholdsItsLogStopsNoTransferBetweenOthers`, `TestANationAwayForLongerThanTheLogsReachMissesNothingInForce` | Four nations, since one takes no part. The withholder really pleads. The last wants the open vote to be seen, as two votes no longer carry. Three are in `TestAmongThreeNationsOneThatIsAwayStopsTransfersButCostsNoQuota`. |
+| `TestPartnersLendAndPassOnNews` | With one link down among three, the gift is pending until that heals. The relayed gift is in `TestAmongFourNationsATransferNeedsNoLinkBetweenItsEnds`. |
+| `TestADeedThatIsRepeatedOrComesEarlyCountsOnce`, `TestABorrowerCannotBuryTheVotesToRevokeIt` | The impostor countersigns. |
+| `TestARevokedNationDoesNotComeBackUnasked` | The late deed is pending, in no partner's list, and arrives after the reinstatement. |
+
+### In the lab

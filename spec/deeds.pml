@@ -9,26 +9,21 @@
  * or never, which covers every cut, delay, loss, repeat and reordering. For the
  * same reason the satellite is checked against everything that it might know.
  *
- * One nation may be revoked, and may be granted its next mandate. Each ruling
- * names any cut that voters could have seen, so the two may differ.
+ * One nation may be revoked, and may be granted its next mandate. No ruling bears on a
+ * deed. Nobody lies here, so countersigning only delays one: see countersign.pml.
  *
  * Each of these names, if defined, plants a mistake that must be found:
  *   REFUND_ON_TIMEOUT    a giver takes back a deed that it hears nothing of
  *   CREDIT_BEFORE_DEBIT  a deed is sent before its debit is committed
  *   ANSWER_BEFORE_COMMIT an order is acknowledged before it is committed
  *   REUSE_REVOKED        a revoked nation's quota is dealt to another
- *   REFUND_DISOWNED      a ledger takes back a deed that its next mandate disowns
  *   NO_EPOCH_CHECK       the satellite does not fence commands
- * And this one is a limit of the protocol itself, since a cut is only a number:
- *   BACKDATED            a revoked key signs a new deed under an old number, and
- *                        a nation in good standing carries it
  */
 
 #define NATIONS 3
 #ifndef DEEDS
 #define DEEDS   3 /* at most */
 #endif
-#define NOBODY  NATIONS /* as a holder; as the keeper of a book, the satellite */
 
 #define REVOKE 1 /* rulings, as bits */
 #define GRANT  2
@@ -40,9 +35,8 @@
 #define has(set, member) (((set) >> (member)) & 1)
 
 typedef Deed {
-	byte giver, receiver, epoch, number;
-	bool renewed; /* signed under the second mandate */
-	byte after    /* the rulings that existed when it was signed */
+	byte giver, receiver, epoch;
+	bool renewed /* signed under the second mandate */
 }
 
 typedef Nation {
@@ -51,8 +45,7 @@ typedef Nation {
 	byte orderEpoch;
 	bool orderRenewed;
 	bool acknowledged;   /* a desk has been told so */
-	byte proposal;       /* lost in a crash */
-	byte numbered = 1    /* deed 1 was for some other satellite */
+	byte proposal        /* lost in a crash */
 }
 
 Deed deed[DEEDS];
@@ -60,29 +53,19 @@ byte written;
 Nation nation[NATIONS];
 
 byte target, ruled; /* whom the rulings concern, and which have been made */
-byte revokeCut, grantCut, debitsStandTo;
 
 /* Scratch, which only means something within one step. */
-hidden byte holder, epoch, d, late, disowned;
+hidden byte holder, epoch, d;
 hidden byte i, j, promised, holders, sound, admitted, runs, someDeeds, someRulings;
 
-inline judge(keeper, knownDeeds, knownRulings) {
+inline judge(knownDeeds, knownRulings) {
 	holder = 0; epoch = 0;
 	for (d : 0 .. DEEDS - 1) {
-		late = deed[d].giver == target && !deed[d].renewed &&
-			((knownRulings & REVOKE) && deed[d].number > revokeCut ||
-			 (knownRulings & GRANT) && deed[d].number > grantCut);
-		disowned = late && (knownRulings & GRANT) && deed[d].number > debitsStandTo;
-#ifndef REFUND_DISOWNED
-		disowned = disowned && keeper != target;
-#endif
 		if
-		:: has(knownDeeds, d) && !disowned && deed[d].giver == holder && deed[d].epoch == epoch + 1 &&
+		:: has(knownDeeds, d) && deed[d].giver == holder && deed[d].epoch == epoch + 1 &&
 		   (!deed[d].renewed || (knownRulings & GRANT)) ->
-			holder = (late -> NOBODY : deed[d].receiver);
-			epoch++;
-			/* No grant comes back by a deed that was signed after a known ruling. */
-			assert(late || deed[d].giver != target || deed[d].renewed || !(deed[d].after & knownRulings))
+			holder = deed[d].receiver;
+			epoch++
 		:: else
 		fi
 	}
@@ -98,23 +81,17 @@ inline judge(keeper, knownDeeds, knownRulings) {
 #define live(n)      (n != target || nation[n].rulings != REVOKE)
 
 inline sign(n) {
-	judge(n, nation[n].deeds, nation[n].rulings);
-	nation[n].numbered++;
+	judge(nation[n].deeds, nation[n].rulings);
 	deed[written].giver = n;
 	deed[written].receiver = nation[n].proposal - GIVE;
 	deed[written].epoch = epoch + 1;
-	deed[written].number = nation[n].numbered;
 	deed[written].renewed = renewedAt(n);
-	deed[written].after = ruled;
-#ifdef BACKDATED
-	deed[written].number = 1;
-#endif
 	written++
 }
 
 /* A ledger decides from its own book alone, and gives only what is unclaimed. */
 inline propose(n, what) {
-	judge(n, nation[n].deeds, nation[n].rulings);
+	judge(nation[n].deeds, nation[n].rulings);
 	if
 	:: holder == n && live(n) && !nation[n].claimed && (what == ORDER || written < DEEDS) ->
 		nation[n].proposal = what;
@@ -131,7 +108,7 @@ inline propose(n, what) {
 inline commit(n) {
 	if
 	:: nation[n].proposal == ORDER ->
-		judge(n, nation[n].deeds, nation[n].rulings);
+		judge(nation[n].deeds, nation[n].rulings);
 		nation[n].claimed = true;
 		nation[n].orderEpoch = epoch;
 		nation[n].orderRenewed = renewedAt(n);
@@ -178,14 +155,9 @@ active [NATIONS] proctype ledger() {
 active proctype majority() {
 	atomic {
 		select (target : 0 .. 2);
-		select (revokeCut : 1 .. nation[target].numbered);
 		ruled = REVOKE
 	}
-	atomic {
-		select (grantCut : 1 .. nation[target].numbered);
-		select (debitsStandTo : 1 .. nation[target].numbered);
-		ruled = REVOKE | GRANT
-	}
+	ruled = REVOKE | GRANT
 }
 
 /* Whether a satellite that has just judged its book would run a command. */
@@ -201,15 +173,15 @@ inline checkGround() {
 	for (i : 0 .. NATIONS - 1) {
 		assert(!nation[i].acknowledged || nation[i].claimed); /* acknowledged is saved */
 		promised = promised + nation[i].acknowledged;
-		judge(i, nation[i].deeds, nation[i].rulings);
+		judge(nation[i].deeds, nation[i].rulings);
 		holders = holders + (holder == i)
 	}
 	assert(promised <= 1); /* no two acknowledged orders overlap */
 	assert(holders <= 1);  /* the quotas never sum to more than there is */
 
-	/* Without a revocation, quota in transit is late, never lost. */
-	judge(NOBODY, (1 << written) - 1, 0);
-	assert(ruled || holder != NOBODY && epoch == written)
+	/* Quota in transit is late, never lost. */
+	judge((1 << written) - 1, ruled & GRANT);
+	assert(epoch == written)
 }
 
 /*
@@ -219,12 +191,12 @@ inline checkGround() {
 inline checkSatellite() {
 	sound = 0; /* the nations that, for all they know, have an order that will run */
 	for (i : 0 .. NATIONS - 1) {
-		judge(i, nation[i].deeds, nation[i].rulings);
+		judge(nation[i].deeds, nation[i].rulings);
 		sound = sound | (nation[i].claimed && holder == i && live(i) && nation[i].orderRenewed == renewedAt(i)) << i
 	}
 	for (someDeeds : 0 .. (1 << written) - 1) {
 		for (someRulings : 0 .. ruled) {
-			judge(NOBODY, someDeeds, someRulings);
+			judge(someDeeds, someRulings);
 			runs = 0;
 			for (i : 0 .. NATIONS - 1) {
 				admitted = nation[i].claimed && admits(i, nation[i].orderEpoch, nation[i].orderRenewed);

@@ -9,9 +9,7 @@ func TestDeeds(t *testing.T) {
 		{defines: "REFUND_ON_TIMEOUT", violates: "holders<=1"},
 		{defines: "CREDIT_BEFORE_DEBIT", violates: "holders<=1"},
 		{defines: "REUSE_REVOKED", violates: "holders<=1"},
-		{defines: "REFUND_DISOWNED", violates: "promised<=1"},
 		{defines: "ANSWER_BEFORE_COMMIT", violates: "acknowledged"},
 		{defines: "NO_EPOCH_CHECK", violates: "runs<=1"},
-		{defines: "BACKDATED", violates: "after"},
 	})
 }
