@@ -15,11 +15,15 @@ const grace = 2 * time.Second
 // grace at real speed. Nor is there any for a window that opened while the process was paused,
 // because a pause stands for a satellite that really was out of action. It needs mu.
 func (s *Satellite) moment() (m onboard.Moment, wall time.Time) {
+	thaws := s.config.Thaws
+	if thaws != nil {
+		thaws.Last() // dates a pause that is over before the reading, or it would also count against an order that starts now
+	}
 	now := s.clock.Read()
 	graceS := s.clock.Seconds(grace) - int64(grace.Seconds())
 	paused := now.Slept != s.last.Slept
-	if thaws := s.config.Thaws; thaws != nil {
-		thawed := thaws.Last() // asked second, so that it knows of every pause before the reading
+	if thaws != nil {
+		thawed := thaws.Last() // asked again, so that it knows of every pause before the reading
 		graceS, paused = min(graceS, s.clock.Seconds(min(now.Wall.Sub(thawed), grace))), paused || thawed.After(s.last.Wall)
 	}
 	s.last = now

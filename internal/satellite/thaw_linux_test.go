@@ -58,8 +58,11 @@ func pauseAndLook(t *testing.T) {
 		if err := unix.Tgkill(os.Getpid(), unix.Gettid(), unix.SIGSTOP); err != nil {
 			t.Fatal(err)
 		}
-		if m, wall := s.moment(); m.GraceS > s.clock.Seconds(wall.Sub(stopped)) || thaws.Last().Before(stopped) {
+		if m, wall := s.moment(); !m.Paused || m.GraceS > s.clock.Seconds(wall.Sub(stopped)) || thaws.Last().Before(stopped) {
 			t.Fatalf("pause %d went unnoticed, with a grace of %d s", pause, m.GraceS)
+		}
+		if m, _ := s.moment(); m.Paused {
+			t.Fatalf("pause %d counts twice, and would cut short an order that started after it", pause)
 		}
 	}
 }
