@@ -25,7 +25,8 @@ type courier struct {
 	awake clock.Bell
 
 	redialled atomic.Bool // a station may have lost what it was sent
-	deafTicks int         // in a row, with no station heard; only survey uses it
+	// Ticks in a row with no station heard, and with the siblings' answer awaited. Only survey uses them.
+	deafTicks, unsureTicks int
 	// unbeaten is the portion of the stations that the leader reached when it last found that no sibling
 	// would take over. It is nil until then, and again once the leader reaches enough.
 	unbeaten atomic.Pointer[portion]
@@ -124,7 +125,12 @@ func (c *courier) survey() *ledger.Tick {
 	}
 	// When only most do, it may be a cut. So no grant counts on them, and no refusal either, until the siblings have answered.
 	own, unbeaten := portionOf(lively, len(c.lines)), c.unbeaten.Load()
-	tick.Provisional = len(tick.Unreachable) > 0 && own < enough && (unbeaten == nil || own < *unbeaten)
+	if len(tick.Unreachable) > 0 && own < enough && (unbeaten == nil || own < *unbeaten) {
+		c.unsureTicks++
+		tick.Provisional = c.unsureTicks <= int(answeredWithin/tickInterval)
+	} else {
+		c.unsureTicks = 0
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	tick.Sealings, c.sealings = c.sealings, nil

@@ -32,6 +32,8 @@ const (
 	probeWithin = 2 * time.Second
 	// makeWayWithin is what a hand-over takes once the stations are missed, if calls to them time out.
 	makeWayWithin = 2 * probeWithin
+	// answeredWithin outlasts two rounds of asking the siblings. None are asked while stations are only slow to speak.
+	answeredWithin = 4 * makeWayWithin
 	// probeEvery is how often the siblings are asked while nothing changes.
 	probeEvery = 3 * time.Second
 

@@ -99,6 +99,25 @@ func TestALeaderThatLosesTheForeignStationsRefusesNothingThatASiblingCouldSendUp
 	}
 }
 
+// One station is dead, and a partner's are heard so seldom that they always seem about to go. The
+// leader still reaches enough, so it has nothing to ask its siblings.
+func TestStationsThatAreSlowToSpeakDoNotHoldUpRefusalsForEver(t *testing.T) {
+	n := referenceNode(t)
+	n.vigil = newVigil(len(n.charter.Nations), 0, func(int) bool { return false })
+	c := newCourier(n)
+	c.began = c.began.Add(-time.Hour)
+	c.lines[0].lastHeard = time.Now().Add(time.Hour)
+	for range time.Minute / tickInterval {
+		for _, line := range c.lines[2:] {
+			line.lastHeard = time.Now().Add(-unreachableAfter / 2)
+		}
+		if tick := c.survey(); tick.Surveyed && !tick.Provisional {
+			return
+		}
+	}
+	t.Error("after a minute, no order can be refused or queued")
+}
+
 // The liar is all that there is to reach, and always answers every replica but the leader.
 func TestALiarMovesTheLeadOnlyAFewTimesAnHour(t *testing.T) {
 	var holdOffs [3]holdOff
