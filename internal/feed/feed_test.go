@@ -109,6 +109,30 @@ func TestNewsGoesRoundABrokenLinkAndBack(t *testing.T) {
 	}
 }
 
+// Each replica tries its siblings first, though they are cut off from the partner too.
+func TestSiblingsThatRelayToEachOtherStillFindAThirdNation(t *testing.T) {
+	t.Parallel()
+	for name, how := range map[string]links.Break{"silent": links.Silent, "reset": links.Reset} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, charter.Size{Nations: 4, Replicas: 3}, usual).startAll()
+			r.hears(0, 1, "directly", directly)
+			heal := r.cut(0, 1, how)
+			r.cut(0, 2, how)
+			r.announce(1, "by way of a third nation")
+			t.Logf("the detour took %v", r.sees(0, 1, 1))
+			since := time.Now()
+			r.hears(0, 1, "through a relay", func(p Progress) bool { return p.Reachable && !p.Direct && p.AsOf.After(since) })
+
+			healLast := r.cut(0, 3, how)
+			r.hears(0, 1, "not at all", notAtAll)
+			heal()
+			healLast()
+			r.hears(0, 1, "directly again", directly)
+		})
+	}
+}
+
 func TestARelayHandsOnTheLastWordsOfANationThatIsGone(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, charter.Size{Nations: 3, Replicas: 1}, usual)
