@@ -163,6 +163,20 @@ func TestWhatPartnersSaidBeforeAFreezeEndsNoDoubt(t *testing.T) {
 	g.expect(0, 900)
 }
 
+func TestAMinorityOfLiarsHidesNoFreeze(t *testing.T) {
+	const frozenS = 900
+	for honest := range nations/2 + 1 {
+		g := running(t)
+		g.nowMs += frozenS * 1000
+		for _, r := range g.replicas {
+			r.startedMs += frozenS * 1000 // its monotonic clock stood still
+		}
+		g.partners, g.theirDoubtS = append(times(nations/2, -frozenS), times(honest, 0)...), 0
+		g.wait(3)
+		g.expect(-frozenS, frozenS)
+	}
+}
+
 func TestSlowReadingsCountWithMoreDoubt(t *testing.T) {
 	const tookMs = 8000
 	k, m := New(3, nations), Moment{ClockMs: began * 1000, Speed: 1, LedgerS: began - dayS}
