@@ -208,20 +208,19 @@ func (l *Ledger) follow(d *escrow.Deed) {
 	if begun && d.ID.Number <= binary.BigEndian.Uint64(value) {
 		return
 	}
-	opensMandate := !begun
-	if opensMandate { // a scan costs more than all the rest of a deed
-		for range l.store.Scan(k, key(sequencePrefix, giver+1)) {
-			opensMandate = false
-			break
+	superseded := func() bool { // a scan costs more than all the rest of a deed
+		for range l.store.Scan(key(sequencePrefix, giver, uint64(d.ID.Mandate)+1), key(sequencePrefix, giver+1)) {
+			return true
 		}
+		return false
 	}
 	l.store.Set(k, binary.BigEndian.AppendUint64(nil, d.ID.Number))
 	switch newest, _ := l.mandates.Current(d.ID.Giver, d.Satellite); {
-	case opensMandate:
+	case !begun && !superseded():
 		*last = max(d.ID.Number, l.lastOfLiveMandates(d.ID.Giver))
 	case d.ID.Number == *last+1:
 		*last = d.ID.Number
-	case d.ID.Mandate == newest:
+	case d.ID.Mandate == newest || !superseded():
 		*last = max(*last, d.ID.Number)
 	}
 }
