@@ -3,7 +3,6 @@ package onboard
 import (
 	"bytes"
 
-	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/msg"
 )
 
@@ -73,20 +72,5 @@ func mostVotesToEnd(mandate uint32, votes []*msg.OpenVote) (most int) {
 	return most
 }
 
-// outOfSafeMode reports whether an order's mandate is known to stand. If it is on borrowed quota,
-// so must be those under which deeds were made for its hours, since a revocation can fell them.
-func (c *Computer) outOfSafeMode(o *order) bool {
-	if c.boot == Launch {
-		return true
-	}
-	share := c.config.Charter.Share(c.config.Satellite, o.Nation)
-	borrowed := len(o.epochs) > 0 || !escrow.Covers(share, escrow.Plus(c.used(o.Nation, o.hour()).spent, o.Budget))
-	for hour := o.hour(); borrowed && hour*escrow.HourS < o.Start+o.DurationS; hour++ {
-		for _, d := range c.book.Deeds(c.config.Satellite, hour) {
-			if id := d.ID; !c.owners[id.Giver].lane(id.Mandate).stands && c.live(id.Giver, id.Mandate) {
-				return false
-			}
-		}
-	}
-	return c.laneOf(o).resumed
-}
+// outOfSafeMode reports whether an order's mandate is known to stand. Its lenders' need not be, since no ruling bears on a deed.
+func (c *Computer) outOfSafeMode(o *order) bool { return c.boot == Launch || c.laneOf(o).resumed }
