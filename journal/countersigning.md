@@ -155,3 +155,12 @@ The ledger's world pleads with its other ledgers, and pleads again before each `
 | `TestARevokedNationDoesNotComeBackUnasked` | The late deed is pending, in no partner's list, and arrives after the reinstatement. |
 
 ### In the lab
+| test | change, and why |
+|---|---|
+| The simulator | It pleads and fetches, so every seed gives another run. Books are compared with no excuse, but without a nation's own pending deeds, and those that a restored giver showed only to some. A deed may be pending only if its giver is revoked or lacks willing, sound witnesses. One that gets its quorum under 10 s before holdings are read need not be in them. A restored nation's own view of what is in transit is not judged. It no longer excuses an order whose lender has votes against it, and that showed safe mode still waiting for lenders (`TestSafeModeEndsForABorrowerThoughItsLenderIsInDoubt`). `one_chain` and its planted bug are new. |
+| `TestNewSeeds` | It wanted deeds that are fallen and void, and orders refused as `not_holder`. It now wants deeds that are stalled, pending, countersigned under a later mandate, and fetched. |
+| `TestAllBooksAgreeAndAddUpAfterARevocation` | The same 60 seeds must pass every check. It is behind `BOREAL_LONG`, since it no longer stops at the first. |
+| `TestAnOverdueDeedIsExcusedOnlyIfItMayRestOnAFork`, and the two of `audit` on a later mandate's deed | Renamed. The same cases are all blamed. |
+| `TestTheInnocentGoFree`, `TestEachPlantedViolationIsCaught` | The two cases of "most grants fall" were innocent, and are violations. "A deed beyond the cut", which was made before the votes, is innocent, and the violation is one made after the revocation. |
+| `TestWhatAKnownIssueExcusesIsStillReported` | It uses the one excuse that is left, of bug 71. |
+| `bench/promises` | Holdings must be exactly what the deeds come to, and no revocation excuses an expiry or a debt. A deed may stay pending only if too many witnesses have gone back in time. `revoke` also lists deeds before the reinstatement. The plant on a fallen loan's return has a plain loan, and two are new. |

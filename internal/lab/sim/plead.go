@@ -80,7 +80,7 @@ func (n *nation) countersign(plea *msg.Signed, answer func(signatures [][]byte))
 		}
 		answer(signatures)
 	}
-	if recorded, news := n.ledger.Witnessed(n.disk, witness); news {
+	if recorded, more := n.ledger.Witnessed(n.disk, witness); more {
 		n.propose(&ledger.Command{Does: &ledger.Command_Witness{Witness: witness}}, func(r ledger.Result) { sign(r.Witnessed) })
 	} else {
 		sign(recorded)
@@ -88,7 +88,7 @@ func (n *nation) countersign(plea *msg.Signed, answer func(signatures [][]byte))
 }
 
 func (n *nation) takeCountersignatures(witness int, deeds []ledger.Unsigned, signatures [][]byte) {
-	news := false
+	complete := false
 	for i, deed := range deeds {
 		s := n.suits[deed.Number]
 		if s.signature != nil || signatures[i] == nil {
@@ -97,11 +97,12 @@ func (n *nation) takeCountersignatures(witness int, deeds []ledger.Unsigned, sig
 		s.byWitness[witness] = signatures[i]
 		if packed, enough := escrow.Countersignatures(n.charter, n.index, s.byWitness); enough {
 			signed := n.accord.SignBody(n.keys[string(deed.Key)], new(msg.Deed), deed.Body)
-			s.signature, news = &ledger.Signature{Deed: deed.Number, Signature: signed.Signature, Countersignatures: packed}, true
+			s.signature, complete = &ledger.Signature{Deed: deed.Number, Signature: signed.Signature, Countersignatures: packed}, true
+			n.quorumAt[string(deed.Body)] = n.now
 			n.checkOneChain(signed, deed.Mandate)
 		}
 	}
-	if news {
+	if complete {
 		n.publish()
 	}
 }

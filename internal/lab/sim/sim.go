@@ -37,7 +37,8 @@ const (
 	beat = 500 * time.Millisecond
 	// opening lets the nations publish their first timetables.
 	opening = 2 * time.Second
-	// settling is a little more than news may take once it can travel.
+	// news is how long that may take once it can travel, and settling is a little more.
+	news     = 10 * time.Second
 	settling = 15 * time.Second
 	// patience is how long after the last possible window the Accord may take to
 	// come to rest.
@@ -89,6 +90,7 @@ type world struct {
 	grantedKept uint64 // how many grants its backup had
 
 	countersigned map[escrow.Slot][]*escrow.Deed // all that ever had a quorum
+	quorumAt      map[string]time.Duration       // when each last got one, by its body
 
 	record *record.Record
 }
@@ -102,7 +104,7 @@ type event struct {
 func newWorld(seed uint64, story io.Writer) *world {
 	return &world{
 		Result: &Result{Seed: seed, Excused: map[int]Failure{}, Tally: map[string]int{}}, random: rand.New(rand.NewPCG(seed, 0)), story: story,
-		countersigned: map[escrow.Slot][]*escrow.Deed{},
+		countersigned: map[escrow.Slot][]*escrow.Deed{}, quorumAt: map[string]time.Duration{},
 		agenda: btree.NewBTreeGOptions(
 			func(a, b event) bool { return a.at < b.at || a.at == b.at && a.number < b.number }, btree.Options{NoLocks: true}),
 	}
