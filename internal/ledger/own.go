@@ -5,8 +5,8 @@ import (
 	"accord.example/boreal/internal/escrow"
 )
 
-// Whoever gives quota can spoil the orders that rest on it, by showing the satellite another deed under the
-// same number, or by getting itself revoked. And anyone can give without being asked. So an order rests on a
+// Whoever gives quota can spoil the orders that rest on it, by spending it on board first or, if its witnesses
+// lie too, by showing the satellite another deed. And anyone can give without being asked. So an order rests on a
 // deed only if there is no room for it, anywhere in its range, on what the charter dealt its nation and
 // has never left it.
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
 )
@@ -79,5 +80,32 @@ func TestAnOrderForAPlaceTakesAGiftOnlyWhenNoOtherSightingIsLeft(t *testing.T) {
 	}
 	if o := submit("only that", false, gift).Order; o.GetStart() != gift.Start {
 		t.Errorf("with no other sighting, it got %v", o)
+	}
+}
+
+// Nation 0 gives nation 1 all its energy for an hour, and then orders on a loan from nation 2, which has spent
+// that energy itself. None of nation 2's quota reaches nation 1.
+func TestAGiftIsGoodThoughItsGiverBorrowedFromALiar(t *testing.T) {
+	if knownbug.Open(t, 111, `the order on the gift is expired`) {
+		return
+	}
+	w := newWorld(t)
+	hour, shareJ := w.start/hourS+2, w.charter.Share(0, 0).EnergyJ
+	w.must(w.give(0, &ledger.Give{Receiver: 1, Hour: hour, EnergyJ: shareJ}).Err)
+	w.must(w.hear(1, 0, false))
+	w.order(2, &ledger.Request{NotBefore: hour * hourS, NotAfter: hour*hourS + 240, DurationS: 1, EnergyJ: shareJ})
+	w.pass(2)
+	loan := w.bestOf(&msg.Deed{Id: &msg.DeedID{Giver: 2, Mandate: 1, Number: 1}, Hour: hour, EnergyJ: shareJ})
+	w.forge(2, msg.Encode(&msg.Notice{About: &msg.Notice_Deed{Deed: loan}}))
+	w.must(w.hear(0, 2, false))
+	spent := w.order(0, &ledger.Request{NotBefore: hour*hourS + 600, NotAfter: hour*hourS + 1400, DurationS: 1, EnergyJ: shareJ})
+	onGift := w.order(1, &ledger.Request{NotBefore: hour*hourS + 2400, NotAfter: (hour + 1) * hourS, DurationS: 1, EnergyJ: 2 * shareJ})
+	w.wait(hour*hourS + 300)
+	w.pass(0)
+	w.wait(max(spent.Start, hour*hourS+1500))
+	w.pass(1)
+	w.wait(onGift.Start + 60)
+	if w.pass(1); w.orders(1)[0].State != msg.State_EXECUTED {
+		t.Errorf("the order on the gift is %s, %s", w.orders(1)[0].State.Word(), w.orders(1)[0].Reason.Word())
 	}
 }
