@@ -104,3 +104,28 @@ func TestATokenFillsOnlyItsOwnRoomWithOrdersThatUseNoQuota(t *testing.T) {
 		}
 	}
 }
+
+// Nation 2 has a small deed that waits in each slot, and answers each fetch with large ones of its accomplice's.
+func TestFetchedDeedsFillOnlySoMuchMemory(t *testing.T) {
+	const mostBytes = nations*64<<20 + 1<<20
+	w := newWorld(t)
+	l, saved, number := w.nations[0].Ledger, w.nations[0].store, uint64(1)
+	var scraps []*msg.Seconds
+	for second := range uint32(hourS) {
+		scraps = append(scraps, &msg.Seconds{OffsetS: second, LengthS: 1, Epoch: 1})
+	}
+	for hour := w.start / hourS; hour < w.start/hourS+72; hour++ {
+		fetched := &ledger.Fetched{Checked: true}
+		for range 7 {
+			number++
+			fetched.Deeds = append(fetched.Deeds, &msg.Signed{Body: msg.Encode(&msg.Deed{
+				Id: &msg.DeedID{Giver: 1, Mandate: 1, Number: number}, After: &msg.DeedID{Giver: 1, Mandate: 1, Number: number - 1}, Hour: hour, Time: scraps,
+			})})
+		}
+		l.Apply(saved, &ledger.Batch{Now: w.now, Commands: []*ledger.Command{{Does: &ledger.Command_Fetched{Fetched: fetched}}}})
+	}
+	// One liar can fill its room at every other nation, and have their deeds rest on all that.
+	if bytes := l.Book().Weight(1, 0); bytes > mostBytes || bytes < (nations-1)*64<<20 {
+		t.Errorf("one nation's deeds take %d MiB", bytes>>20)
+	}
+}
