@@ -251,7 +251,7 @@ func TestALoanThatWasLentOnIsNotToppedUpFromTheCharterShare(t *testing.T) {
 	}
 	w.forgeCertificate(2, w.castBallot(1, w.motion(msg.Motion_REVOKE, 2)), 0)
 	w.spreadNews()
-	if held := w.nations[0].Book().Balance(0, hour, 0); !escrow.Covers(held, w.charter.Share(0, 0)) {
+	if held := w.nations[0].Book().Balance(0, hour, 0); held != escrow.Plus(w.charter.Share(0, 0), charter.Budget{StorageMB: 1}) {
 		t.Errorf("nation 0 holds %+v of its share of %+v", held, w.charter.Share(0, 0))
 	}
 }
