@@ -89,6 +89,18 @@ func (l *Ledger) arrive(d *escrow.Deed) {
 	}
 }
 
+// arriveAgain notes the deeds that credit the nation only now that the time is set back, and the book has their hours again.
+func (l *Ledger) arriveAgain() {
+	for _, slot := range l.book.Slots() {
+		for _, d := range l.book.Deeds(slot.Satellite, slot.Hour) {
+			if d.Receiver == l.self && d.Standing == escrow.Honoured {
+				l.arrive(d)
+			}
+		}
+	}
+	l.tellArrivals()
+}
+
 func (l *Ledger) tellArrivals() {
 	for some := range slices.Chunk(l.arrivals, arrivalsAtOnce) {
 		l.mention(&msg.Notice{About: &msg.Notice_Heard{Heard: &msg.Heard{Arrivals: some}}})

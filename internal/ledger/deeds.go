@@ -159,6 +159,10 @@ func (l *Ledger) restsOnUnpublished(d *escrow.Deed) bool {
 		if id.Giver != l.self {
 			return false
 		}
+		if d.Hour < l.hour()-1 { // the book has forgotten that hour, but has it again if the time is set back
+			_, pending := l.store.Get(key(unsignedPrefix, id.Number))
+			return pending || id.Number > l.LastDeed(l.self)
+		}
 		own := l.book.Find(d.Slot(), id)
 		return own == nil || own.Pending()
 	})
@@ -166,7 +170,7 @@ func (l *Ledger) restsOnUnpublished(d *escrow.Deed) bool {
 
 // keepPast saves a deed for an hour that the book has forgotten, only for the record.
 func (l *Ledger) keepPast(d *escrow.Deed) error {
-	if _, repeat := l.store.Get(keptKey(d)); repeat {
+	if _, repeat := l.store.Get(keptKey(d)); repeat || l.restsOnUnpublished(d) {
 		return nil
 	}
 	if !l.countPast(d) {

@@ -38,7 +38,7 @@ func (l *Ledger) pleas() iter.Seq2[*escrow.Deed, Unsigned] {
 				stalled[d.Slot()] = true
 			}
 			u := Unsigned{d.ID.Number, d.Signed.Body, key, mandate, pleaKey, stalled[d.Slot()]}
-			if barred[d.Slot()] || !live || !held || !pleaHeld || d.Hour < l.hour()-witnessSlackHours {
+			if barred[d.Slot()] || !live || !held || !pleaHeld || d.Hour < l.hour()-witnessSlackHours || d.Hour > l.horizon()/escrow.HourS+witnessSlackHours {
 				barred[d.Slot()], u = true, Unsigned{}
 			}
 			if !yield(d, u) {
@@ -73,10 +73,11 @@ func (l *Ledger) Unsigned() []Unsigned {
 // Pending returns the nation's deeds that are debited and not yet published, oldest first. The caller must not change them.
 func (l *Ledger) Pending() []*escrow.Deed { return l.unsigned }
 
-// Stalled reports whether a satellite has a stalled deed for an hour that has not passed. The nation then makes no loans there.
+// Stalled reports whether a satellite has a stalled deed for an hour that may be lent. The nation then makes no loans there.
+// One that lies beyond the horizon, since the time was set back, could otherwise stop them for years.
 func (l *Ledger) Stalled(satellite int) bool {
 	return len(l.stalled) > 0 && slices.ContainsFunc(l.unsigned, func(d *escrow.Deed) bool {
-		return d.Satellite == satellite && d.Hour >= l.hour() && l.stalled[d.ID.Number]
+		return d.Satellite == satellite && d.Hour >= l.hour() && d.Hour <= l.horizon()/escrow.HourS && l.stalled[d.ID.Number]
 	})
 }
 

@@ -96,6 +96,7 @@ func (l *Ledger) setBack(to int64, by string) {
 	}
 	fresh.store, fresh.outcome, fresh.claims = l.store, l.outcome, l.claims
 	*l = *fresh
+	l.arriveAgain()
 	for i := range l.lanes {
 		// Its boot may have been dated by the wrong time, and will soon be dated again.
 		if ln := &l.lanes[i]; l.earlierBootsTo(ln) > ln.EarlyTo {
