@@ -12,7 +12,7 @@ import (
 // The scenarios of quota, mandates, old disks and floods.
 
 // drain has nation 0 order all the energy of every imager, hour by hour, through the public API alone.
-// Nation 1 is then cut off, and tries one typical order on each imager in each hour.
+// Nation 1 is then cut off, and tries one typical order on each imager in each hour. Last it orders its whole share of two hours.
 func drain(r *Play) {
 	const hours = 14
 	r.load(0, 6, spread(10))
@@ -43,6 +43,13 @@ func drain(r *Play) {
 	heal := r.strike(cut(1))
 	sleep(r.ctx, 5)
 	each(func(s int, h Stamp) { r.send(order(1, inHour(s, h, 1000, 500)), s) })
+	for _, h := range []Stamp{first + hour, first + 10*hour} {
+		reqs := make([]Request, 90*r.imagers())
+		for i := range reqs {
+			reqs[i] = inHour(i%r.imagers(), h, 1000, 500)
+		}
+		r.send(batch(1, reqs).tagged("floor"), 0)
+	}
 	sleep(r.ctx, 1)
 	heal()
 }
