@@ -135,5 +135,5 @@ func (b *batch) mend(ctx context.Context, open []openOrder) (ready int, err erro
 // isAnswer reports whether an error is about one request, and so need not hold up those after it.
 func isAnswer(err error) bool {
 	_, invalid := errors.AsType[*ledger.InvalidError](err)
-	return invalid || errors.Is(err, ledger.ErrConflict)
+	return invalid || errors.Is(err, ledger.ErrConflict) || errors.Is(err, ledger.ErrNoRoom)
 }

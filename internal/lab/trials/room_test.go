@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/status"
 
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/chain"
@@ -45,11 +44,13 @@ func (tr trial) checkPeakMemory() {
 	}
 }
 
+func lacksRoom(s client.Status) bool {
+	return slices.ContainsFunc(s.Incidents, func(in client.Incident) bool { return strings.Contains(in.Detail, "room is used up") })
+}
+
 func (tr trial) awaitNoRoom() {
 	tr.Helper()
-	tr.awaitStatus(0, "that a partner's room is used up", func(s client.Status) bool {
-		return slices.ContainsFunc(s.Incidents, func(in client.Incident) bool { return strings.Contains(in.Detail, "room is used up") })
-	})
+	tr.awaitStatus(0, "that a partner's room is used up", lacksRoom)
 }
 
 // revokeWithinTenSeconds has nations 0 and 1 vote, without waiting for each other.
@@ -96,7 +97,6 @@ func TestABorrowerCannotBuryTheVotesToRevokeIt(t *testing.T) {
 	tr := besieged(t, 3, satellites)
 	tr.impersonate(liar, false)
 	var all sync.WaitGroup
-	var full [2]bool
 	for lender := range 2 {
 		conn, err := tr.endpoint(liar, 0).Dial(launch.Replica(lender, 0).Identity())
 		tr.must(err)
@@ -114,7 +114,7 @@ func TestABorrowerCannotBuryTheVotesToRevokeIt(t *testing.T) {
 					ask.Wants = append(ask.Wants, &msg.Want{Satellite: int32(sent%satellites + s), Hour: hour / 3600, Time: spans})
 				}
 				_, err := wire.NewPartnerClient(conn).Borrow(ctx, ask, grpc.WaitForReady(true))
-				if full[lender] = strings.Contains(status.Convert(err).Message(), "room is used up"); full[lender] {
+				if s, err := tr.desks[lender].Status(ctx); err == nil && lacksRoom(s) {
 					return
 				}
 				if err == nil {
@@ -128,9 +128,7 @@ func TestABorrowerCannotBuryTheVotesToRevokeIt(t *testing.T) {
 	all.Wait()
 	tr.revokeWithinTenSeconds(liar)
 	tr.checkPeakMemory()
-	if full[0] { // the lending rules may have stopped it sooner
-		tr.awaitNoRoom()
-	}
+	tr.awaitNoRoom()
 	tr.give(1, client.Gift{ID: "afterwards", Receiver: 0, Hour: tr.hour(10), EnergyJ: 1})
 }
 
