@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// leastDiskBytes is what docs/deploy.md provides.
-	leastDiskBytes = 20 << 30
+	// leastRoomBytes is each of six partners' part of the disk that docs/deploy.md provides.
+	leastRoomBytes = 20 << 30 / 5 / 6
 	// weighEveryBytes is how much of a partner's log is taken between two looks at the disk.
 	weighEveryBytes = 1 << 20
 	// fullRest keeps a follower from fetching the same chunk over and over.
@@ -32,10 +32,11 @@ var (
 )
 
 // defaultRoomBytes shares a fifth of the disk among the partners. With seven nations on the least
-// disk, that is three times what the claims of each fill in a month at the reference load.
+// disk, that is three times what the claims of each fill in a month at the reference load. More
+// nations don't make it less, since the ledger lets each give as many deeds as before.
 func defaultRoomBytes(config Config) uint64 {
 	disk, _ := vfs.Default.GetDiskUsage(config.Dir) // if it can't be measured, it is taken for the least
-	return max(disk.TotalBytes, leastDiskBytes) / 5 / uint64(max(len(config.Charter.Nations)-1, 1))
+	return max(disk.TotalBytes/5/uint64(max(len(config.Charter.Nations)-1, 1)), leastRoomBytes)
 }
 
 // checkLedgersRoom refuses a partner's authority while what the ledger has of it fills its room.

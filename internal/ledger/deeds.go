@@ -74,7 +74,7 @@ func (l *Ledger) saveDeed(d *escrow.Deed) (deedKey []byte) {
 	deedKey = key(deedPrefix, uint64(d.Hour), uint64(d.Satellite), l.totals.Records)
 	l.store.Set(deedKey, msg.Encode(d.Signed))
 	if d.ID.Giver == l.self {
-		l.charge(givenTo.of(d.Receiver), escrow.UplinkBytes([]*escrow.Deed{d})+keyBytes, 0)
+		l.charge(givenTo.of(d.Receiver), escrow.UplinkBytes([]*escrow.Deed{d})+keyBytes, forToday)
 	} else {
 		l.chargeRecord(d.ID.Giver, d.Signed.SizeVT())
 	}

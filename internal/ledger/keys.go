@@ -15,7 +15,7 @@ const (
 	lastDeedPrefix  = 'D' // mandate: the Signed deed that the nation published last under it
 	floorPrefix     = 'F' // hour, kind of satellite: FloorCount
 	pastPrefix      = 'P' // hour, satellite, giver, mandate: how many of its deeds came after that hour
-	usagePrefix     = 'U' // day, account: the bytes that are forgotten by then
+	usagePrefix     = 'U' // term, day, account: the bytes that were stored on that day
 	actPrefix       = 'a' // number: Act
 	aboardPrefix    = 'b' // hour, satellite: DeedsHeld by the lane's boot
 	rulingPrefix    = 'c' // record: Certificate

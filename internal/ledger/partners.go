@@ -86,7 +86,7 @@ func (l *Ledger) hear(h *Hear) error {
 	if len(faults) > 0 {
 		l.outcome.Incidents = append(l.outcome.Incidents, Incident{nation, faults[0]})
 		l.note("", "incident", "%s published %d bad notices, the first of them: %v", l.charter.Nations[nation].Name, len(faults), faults[0])
-		l.charge(heardFrom.of(nation), len(faults[0].Error())+4*keyBytes, actRetentionS)
+		l.charge(heardFrom.of(nation), len(faults[0].Error())+4*keyBytes, likeActs)
 	}
 	return nil
 }

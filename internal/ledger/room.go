@@ -22,8 +22,11 @@ import (
 
 const (
 	// loanBytesADay bounds the deeds that partners can make the nation write, and all nations store.
-	// It is some 240,000, of which each partner has an equal part.
-	loanBytesADay = 48 << 20
+	// It is some 240,000, of which each partner has an equal part. That is never less than a sixth,
+	// since a crisis in a larger Accord needs no fewer deeds from each lender.
+	loanBytesADay, mostParts = 48 << 20, 6
+	// deedsRoomBytes is how much memory one giver's deeds may take, for the hours that are not over.
+	deedsRoomBytes = 64 << 20
 	// tokensRoomBytes is for the orders that were refused or cancelled, which no quota bounds.
 	tokensRoomBytes = 4 << 30
 	// keyBytes is what a record costs on top of its contents.
@@ -56,10 +59,30 @@ type usage struct {
 	unsaved   map[charge]int64 // of this batch
 }
 
-// A charge is what an account has that will be forgotten by the same day.
+// A charge is what an account has stored on one day, for one term.
 type charge struct {
-	untilDay int64
-	account  account
+	term    term
+	day     int64
+	account account
+}
+
+// A term names the rule by which something is forgotten. A charge can't bear the date itself, since
+// an administrator may yet change the retention.
+type term uint64
+
+const (
+	forToday term = iota
+	likeLogs
+	likeRecords
+	likeActs
+	terms
+)
+
+func (l *Ledger) keptS(t term) int64 {
+	retentionS := l.totals.Policy.RetentionS
+	return [terms]int64{
+		likeLogs: chain.KeepS(l.charter), likeRecords: l.charter.HorizonS + retentionS, likeActs: max(actRetentionS, retentionS),
+	}[t]
 }
 
 func (u *usage) add(a account, bytes int64) {
@@ -72,7 +95,7 @@ func (u *usage) add(a account, bytes int64) {
 }
 
 func (u *usage) addRecord(k, value []byte, sign int64) {
-	u.add(account(k[len(key(usagePrefix, 0)):]), sign*int64(binary.BigEndian.Uint64(value)))
+	u.add(account(k[len(key(usagePrefix, 0, 0)):]), sign*int64(binary.BigEndian.Uint64(value)))
 }
 
 func (l *Ledger) loadUsage(r store.Reader) {
@@ -83,9 +106,9 @@ func (l *Ledger) loadUsage(r store.Reader) {
 }
 
 // charge counts some bytes against an account, until the end of the day on which they are forgotten.
-func (l *Ledger) charge(a account, bytes int, keptS int64) {
+func (l *Ledger) charge(a account, bytes int, t term) {
 	l.usage.add(a, int64(bytes))
-	l.usage.unsaved[charge{(l.Settled()+keptS)/dayS + 1, a}] += int64(bytes)
+	l.usage.unsaved[charge{t, l.Settled() / dayS, a}] += int64(bytes)
 }
 
 func (l *Ledger) saveUsage() {
@@ -94,7 +117,7 @@ func (l *Ledger) saveUsage() {
 	}
 	byKey := map[string]int64{}
 	for c, bytes := range l.usage.unsaved {
-		byKey[string(key(usagePrefix, uint64(c.untilDay)))+string(c.account)] = bytes
+		byKey[string(key(usagePrefix, uint64(c.term), uint64(c.day)))+string(c.account)] = bytes
 	}
 	for _, k := range slices.Sorted(maps.Keys(byKey)) {
 		bytes := uint64(byKey[k])
@@ -108,30 +131,27 @@ func (l *Ledger) saveUsage() {
 
 func (l *Ledger) forgetUsage() {
 	l.saveUsage()
-	from, to, some := key(usagePrefix), key(usagePrefix, uint64(l.Settled()/dayS+1)), false
-	for k, value := range l.store.Scan(from, to) {
-		l.usage.addRecord(k, value, -1)
-		some = true
-	}
-	if some {
-		l.store.DeleteRange(from, to)
+	for t := range terms {
+		keptFromDay := max(l.Settled()-l.keptS(t), 0) / dayS
+		from, to, some := key(usagePrefix, uint64(t)), key(usagePrefix, uint64(t), uint64(keptFromDay)), false
+		for k, value := range l.store.Scan(from, to) {
+			l.usage.addRecord(k, value, -1)
+			some = true
+		}
+		if some {
+			l.store.DeleteRange(from, to)
+		}
 	}
 }
 
 // chargeLog counts a chunk of a partner's log.
 func (l *Ledger) chargeLog(nation int, chunk *msg.Chunk) {
-	l.charge(heardFrom.of(nation), chunk.SizeVT()+keyBytes, chain.KeepS(l.charter))
+	l.charge(heardFrom.of(nation), chunk.SizeVT()+keyBytes, likeLogs)
 }
 
 // chargeRecord counts a partner's deed or timetable.
 func (l *Ledger) chargeRecord(nation, bytes int) {
-	l.charge(heardFrom.of(nation), bytes+keyBytes, l.charter.HorizonS+l.totals.Policy.RetentionS)
-}
-
-// deedsRoomBytes is how much memory one giver's deeds may take, for the hours that are not over.
-func (l *Ledger) deedsRoomBytes() int64 {
-	const inAll, least, most = 448 << 20, 24 << 20, 64 << 20
-	return min(max(inAll/int64(len(l.charter.Nations)), least), most)
+	l.charge(heardFrom.of(nation), bytes+keyBytes, likeRecords)
 }
 
 func (l *Ledger) weight(giver int) (bytes int64) {
@@ -144,8 +164,8 @@ func (l *Ledger) weight(giver int) (bytes int64) {
 // RoomToHear says why no more of a partner's log should be taken in for now, if so. Nothing is lost
 // by that: the log is read on from the same place once hours have passed, or the disk is larger.
 func (l *Ledger) RoomToHear(nation int, diskBytes int64) error {
-	if room := l.deedsRoomBytes(); l.weight(nation) >= room {
-		return fmt.Errorf("%w: its deeds for hours to come take %d MiB of memory, and its log is not read until some have passed", ErrNoRoom, room>>20)
+	if l.weight(nation) >= deedsRoomBytes {
+		return fmt.Errorf("%w: its deeds for hours to come take %d MiB of memory, and its log is not read until some have passed", ErrNoRoom, deedsRoomBytes>>20)
 	}
 	if l.usage.bytes[heardFrom.of(nation)] >= diskBytes {
 		return fmt.Errorf("%w: its deeds, votes and timetables take %d MiB of the disk, and its log is not read until some are forgotten", ErrNoRoom, diskBytes>>20)
@@ -156,11 +176,11 @@ func (l *Ledger) RoomToHear(nation int, diskBytes int64) error {
 // RoomToGive says why the nation makes no more deeds to a partner for now, if so. It stops well short
 // of the room that others have for its deeds, so that no borrower can make them stop reading its log.
 func (l *Ledger) RoomToGive(receiver int) error {
-	partners := int64(max(len(l.charter.Nations)-1, 1))
-	if l.book.Weight(l.self, receiver) >= l.deedsRoomBytes()*3/4-l.weight(l.self) {
+	parts := int64(min(max(len(l.charter.Nations)-1, 1), mostParts))
+	if l.book.Weight(l.self, receiver) >= deedsRoomBytes*3/4-l.weight(l.self) {
 		return fmt.Errorf("%s: %w for deeds from this nation, until some of their hours have passed", l.charter.Nations[receiver].Name, ErrNoRoom)
 	}
-	if l.usage.bytes[givenTo.of(receiver)] >= loanBytesADay/partners {
+	if l.usage.bytes[givenTo.of(receiver)] >= loanBytesADay/parts {
 		return fmt.Errorf("%s: %w for deeds from this nation, until tomorrow", l.charter.Nations[receiver].Name, ErrNoRoom)
 	}
 	return nil
@@ -182,12 +202,12 @@ func (l *Ledger) roomFor(kind account, by string) error {
 func (l *Ledger) chargeOrder(kind account, by string, o *Order) {
 	had := l.roomFor(kind, by) == nil
 	const keys = 3 // by serial, id and day
-	l.charge(kind+account(by), o.SizeVT()+len(o.Request.Id)+keys*keyBytes, l.charter.HorizonS+l.totals.Policy.RetentionS)
+	l.charge(kind+account(by), o.SizeVT()+len(o.Request.Id)+keys*keyBytes, likeRecords)
 	lineBytes := keyBytes + len(o.Request.Id) + len(by)
 	if kind == cancelledBy {
 		lineBytes *= 2
 	}
-	l.charge(kind+account(by), lineBytes, actRetentionS)
+	l.charge(kind+account(by), lineBytes, likeActs)
 	if err := l.roomFor(kind, by); had && err != nil {
 		l.note(by, "incident", "%v", err)
 	}

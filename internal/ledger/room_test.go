@@ -6,9 +6,11 @@ import (
 	"strings"
 	"testing"
 
+	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/store"
 )
 
 func TestWaitingDeedsFillOnlyTheirGiversRoomAndOnlyUntilTheirHoursPass(t *testing.T) {
@@ -98,6 +100,43 @@ func TestATokenFillsOnlyItsOwnRoomWithOrdersThatUseNoQuota(t *testing.T) {
 		s.must(order("other", 0, false).Err)
 		if !cancels {
 			s.must(order("flood", sent, true).Err)
+		}
+	}
+}
+
+func TestARoomIsFullForAsLongAsTheRetentionThatIsInForce(t *testing.T) {
+	for _, days := range []struct{ was, is int64 }{{3650, 10}, {10, 20}} {
+		s := newSiege(t, 1)
+		retain := func(days int64) {
+			s.must(s.do(&ledger.Command{Does: &ledger.Command_Policy{Policy: &ledger.Policy{RetentionS: days * dayS}}}).Err)
+		}
+		retain(days.was)
+		s.deed(&msg.Deed{Hour: s.hour, EnergyJ: 1})
+		s.must(s.hear())
+		retain(days.is)
+		for day := int64(1); day <= days.is+5; day++ {
+			s.now += dayS
+			s.tick()
+			if full := s.RoomToHear(2, 1) != nil; !full && day <= days.is || full && day == days.is+5 {
+				t.Fatalf("%+v: on day %d, the deed is counted: %v", days, day, full)
+			}
+		}
+	}
+}
+
+// In docs/scale.md, each of three hungry nations had some 1,100 deeds an hour from each lender.
+func TestALongCrisisInALargeAccordUsesUpNoRoom(t *testing.T) {
+	c, _, err := charter.Reference(charter.Size{Nations: 32, Satellites: 250})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := &siege{T: t, saved: store.NewMemory(), now: c.Start.Unix()}
+	s.reload(c)
+	s.tick()
+	for i := range int64(3 * 1100 * 12) {
+		s.now = c.Start.Unix() + i*hourS/(3*1100)
+		if err := s.give(&ledger.Give{Receiver: int32(1 + i%3), Satellite: int32(i % 250), Hour: s.now/hourS + 12, EnergyJ: 1}).Err; err != nil {
+			t.Fatalf("in hour %d: %v", (s.now-c.Start.Unix())/hourS, err)
 		}
 	}
 }
