@@ -185,3 +185,29 @@ func TestATickTriesOnlyAFewCostlyOrdersAndStillGoesRoundTheQueue(t *testing.T) {
 	}
 	t.Error("no tick came to the last order")
 }
+
+// Desks are turned away on that word.
+func TestATickSaysWhetherItHasLeftWorkUndone(t *testing.T) {
+	s := newSiege(t, 1)
+	for i := range 1500 {
+		s.must(s.submit("", &ledger.Request{Id: fmt.Sprint(i), NotBefore: (s.hour + 20) * hourS, DurationS: 1}).Err)
+	}
+	behind := func() bool {
+		outcome := s.Apply(s.saved, &ledger.Batch{Now: s.now, Commands: []*ledger.Command{{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: 5}}}}})
+		if !outcome.Ticked {
+			t.Fatal("the tick went unnoticed")
+		}
+		return outcome.Behind
+	}
+	if behind() {
+		t.Error("it is behind while nothing is due")
+	}
+	if s.now += 60 * hourS; !behind() {
+		t.Error("it is not behind while all are due")
+	}
+	for ticks := 0; behind(); ticks++ {
+		if ticks == 20 {
+			t.Fatal("it never catches up")
+		}
+	}
+}
