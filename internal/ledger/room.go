@@ -164,8 +164,11 @@ func (l *Ledger) weight(giver int) (bytes int64) {
 // RoomToHear says why no more of a partner's log should be taken in for now, if so. Nothing is lost
 // by that: the log is read on from the same place once hours have passed, or the disk is larger.
 func (l *Ledger) RoomToHear(nation int, diskBytes int64) error {
-	if l.weight(nation) >= deedsRoomBytes {
-		return fmt.Errorf("%w: its deeds for hours to come take %d MiB of memory, and its log is not read until some have passed", ErrNoRoom, deedsRoomBytes>>20)
+	// A thief may have filled the rooms, so each new key that a majority gives the nation adds as much again.
+	keys := int64(1 + len(l.mandates.Voices().Ever(nation)))
+	memoryBytes, diskBytes := keys*deedsRoomBytes, keys*diskBytes
+	if l.weight(nation) >= memoryBytes {
+		return fmt.Errorf("%w: its deeds for hours to come take %d MiB of memory, and its log is not read until some have passed", ErrNoRoom, memoryBytes>>20)
 	}
 	if l.usage.bytes[heardFrom.of(nation)] >= diskBytes {
 		return fmt.Errorf("%w: its deeds, votes and timetables take %d MiB of the disk, and its log is not read until some are forgotten", ErrNoRoom, diskBytes>>20)

@@ -140,3 +140,19 @@ func TestALongCrisisInALargeAccordUsesUpNoRoom(t *testing.T) {
 		}
 	}
 }
+
+func TestANewKeyBringsARoomThatTheThiefHasNotFilled(t *testing.T) {
+	w := newWorld(t)
+	w.must(w.give(0, &ledger.Give{Receiver: 1, Hour: w.start / hourS, EnergyJ: 1}).Err)
+	w.must(w.hear(1, 0, false))
+	var diskBytes int64
+	for w.nations[1].RoomToHear(0, diskBytes+1) != nil {
+		diskBytes++
+	}
+	w.carry(w.motion(msg.Motion_REVOKE, 1, 0))
+	if w.nations[1].RoomToHear(0, diskBytes) == nil {
+		t.Error("a revocation made room")
+	}
+	w.carry(w.motion(msg.Motion_GRANT, 1, 0))
+	w.must(w.nations[1].RoomToHear(0, diskBytes))
+}
