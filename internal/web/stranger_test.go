@@ -2,6 +2,7 @@ package web
 
 import (
 	"bufio"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"net"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/socket"
 )
 
@@ -109,4 +111,23 @@ func TestAConnectionThatHasShownATokenMakesWayForNobody(t *testing.T) {
 	dialAPI(t, address) // a stranger, who takes the last place
 	greet("the second desk", dialAPI(t, address))
 	greet("the first desk, on its old connection,", first)
+}
+
+// Each handshake costs a key exchange and a signature before the API can see a token.
+func TestACallerWithNoTokenGetsOnlySoManyHandshakes(t *testing.T) {
+	if knownbug.Racy(t, 107, `a stranger had \d+ handshakes answered`) {
+		return
+	}
+	address := startLoneNation(t, charter.Size{Nations: 1, Stations: 3, Satellites: 6}, 0).listen(t)
+	const tries, atOnce, eachSecond = 600, 300, 50
+	began, answered := time.Now(), 0
+	for range tries {
+		if conn, err := tls.Dial("tcp", address, &tls.Config{InsecureSkipVerify: true}); err == nil {
+			answered++
+			conn.Close()
+		}
+	}
+	if took := time.Since(began); float64(answered) > atOnce+eachSecond*took.Seconds() {
+		t.Errorf("a stranger had %d handshakes answered in %v", answered, took)
+	}
 }

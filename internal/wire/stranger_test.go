@@ -3,10 +3,11 @@ package wire
 import (
 	"crypto/tls"
 	"net"
+	"strings"
 	"testing"
 	"time"
 
-	"accord.example/boreal/internal/knownbug"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
 )
@@ -51,9 +52,6 @@ func TestSilentConnectionsDoNotShutOutASibling(t *testing.T) {
 
 // Each handshake costs a key exchange and a signature before the server can know who is calling.
 func TestAStrangerGetsOnlySoManyHandshakes(t *testing.T) {
-	if knownbug.Racy(t, 107, `a stranger had \d+ handshakes answered`) {
-		return
-	}
 	a := newTestAccord(t)
 	a.serve(a.endpoint(server, ""))
 	const tries, atOnce, eachSecond = 600, 300, 50
@@ -67,5 +65,34 @@ func TestAStrangerGetsOnlySoManyHandshakes(t *testing.T) {
 	}
 	if took := time.Since(began); float64(answered) > atOnce+eachSecond*took.Seconds() {
 		t.Errorf("a stranger had %d handshakes answered in %v", answered, took)
+	}
+}
+
+func TestMembersGetInWhenStrangersHaveUsedUpTheirHandshakes(t *testing.T) {
+	a := newTestAccord(t)
+	e := a.endpoint(server, "")
+	listener, err := e.Listen("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	address := listener.Addr().String()
+	a.charter.Nations[0].Replicas[0].Address = address
+	s := e.NewServer()
+	s.admission.turnstile.strangers = rate.NewLimiter(0, 0)
+	RegisterSiblingServer(s, doorman{callers: make(chan Identity, 8)})
+	go s.Serve(listener)
+	t.Cleanup(s.Stop)
+	for _, id := range []Identity{{Replica, 0, 1}, {Replica, 0, 2}, {Replica, 1, 0}, partner, {Station, 0, 0}, {Station, 0, 1}, {Satellite, 0, 1}} {
+		if err := a.call(a.dial(a.endpoint(id, ""))); err != nil {
+			t.Errorf("%v: %v", id, err)
+		}
+	}
+	caller := a.endpoint(partner, "")
+	good, forAnother := caller.ticket(partner, e.self.key), caller.ticket(partner, a.charter.Stations[0].Key)
+	for _, ticket := range []string{"", "t1-1-2-", "t1-9-9-", "t9-0-0-", forAnother, strings.Replace(good, "t1-1-2", "t1-1-1", 1)} {
+		if conn, err := tls.Dial("tcp", address, &tls.Config{InsecureSkipVerify: true, NextProtos: []string{"h2"}, ServerName: ticket}); err == nil {
+			conn.Close()
+			t.Errorf("the ticket %q got a handshake", ticket)
+		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc/credentials"
 
 	"accord.example/boreal/internal/socket"
@@ -50,9 +51,10 @@ func provenKey(state tls.ConnectionState) ed25519.PublicKey {
 }
 
 // pinned returns a client's credentials, which accept one peer only.
-func pinned(own tls.Certificate, peer member, versions *versionCheck) credentials.TransportCredentials {
+func pinned(own tls.Certificate, ticket string, peer member, versions *versionCheck) credentials.TransportCredentials {
 	return credentials.NewTLS(&tls.Config{
 		Certificates:       []tls.Certificate{own},
+		ServerName:         ticket,
 		MinVersion:         tls.VersionTLS13,
 		InsecureSkipVerify: true, // there is no chain; VerifyConnection checks the key
 		VerifyConnection: func(state tls.ConnectionState) error {
@@ -67,9 +69,10 @@ func pinned(own tls.Certificate, peer member, versions *versionCheck) credential
 // An admission names each caller of a server once, at the handshake, and counts the connections
 // that each holds.
 type admission struct {
-	endpoint *Endpoint
-	tls      credentials.TransportCredentials
-	open     counter[Identity]
+	endpoint  *Endpoint
+	turnstile *turnstile
+	tls       credentials.TransportCredentials
+	open      counter[Identity]
 }
 
 type callerInfo struct {
@@ -80,7 +83,9 @@ type callerInfo struct {
 var errStranger = errors.New("the caller's key is not in the charter")
 
 func newAdmission(e *Endpoint) *admission {
-	return &admission{endpoint: e, tls: credentials.NewTLS(&tls.Config{
+	gate := &turnstile{endpoint: e, strangers: rate.NewLimiter(strangersEachSecond, strangersAtOnce)}
+	return &admission{endpoint: e, turnstile: gate, tls: credentials.NewTLS(&tls.Config{
+		GetConfigForClient:     gate.pass,
 		Certificates:           []tls.Certificate{e.certificate},
 		MinVersion:             tls.VersionTLS13,
 		ClientAuth:             tls.RequireAnyClientCert,
