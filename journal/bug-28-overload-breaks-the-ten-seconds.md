@@ -25,3 +25,7 @@ So the 10 s can still fail for a minority of partners, or where links or process
 ## Cost
 A nation grants no faster than most of its partners take its claims in, and a sudden burst of over 4,000 may wait for their word. One that returns with a backlog takes only
 900 orders a second, at three replicas, until that has crossed. A nation whose only partner lies is held to the same. `Chunk` has a new field, which an older program ignores.
+
+## Review
+Reading found no way for a partner, a cut or a restart to hold a nation below the floor, which is over 500 times a nation's usual load.
+The sealing half's test fed the throttle by hand. `TestATickSaysWhetherItHasLeftWorkUndone` now shows that the ledger says so. No test makes real processes seal late.

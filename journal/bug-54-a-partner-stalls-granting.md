@@ -25,3 +25,14 @@ A vote travelled only in its voter's log.
 Under the worst attack that we built, an order takes 18 ms and a tick 19 ms. The bound is for one command, so a batch of such orders costs that many times as much.
 A search that has used its bound can pass over a window whose proof would have fitted. A vote that claims deeds which no voter has yet still waits for them.
 Each pair of nations has one more connection each way, and a small call a second. `BenchmarkReturn/large` went from 3.1 to 3.2 s. The wire and the ledger have new versions.
+
+## Review
+We took out each bound in turn: on contacts, on proofs, on the queue, the mirror's, and the fetching of votes. Each time a test failed.
+Reading found no way to crowd out votes with large ones, since a vote can't be padded, and no honest timetable with over four visits.
+A search that has used its bound is made again on the nation's own quota. So only a window that needs a proof can be passed over, as the stride could already do.
+
+The changed tests are as strict as before.
+- `TestNoGrantCountsOnARevokedNationsContacts` had to have fewer contacts, or its timetable would be refused for another reason. It fails if a revoked nation's contacts count.
+- `TestARevocationOvertakesABacklogOfAuthorityAndAForgedOneDoesNot` now waits for a replica that is current, and ignores only the digest.
+- `TestANationGoesOnGrantingWhateverAPartnerClaims` fails without the fix at real speed, and passes with it at its first speed of ten too.
+- `TestABorrowerCannotBuryTheVotesToRevokeIt` had come to pass even if the room never filled. It requires that again.

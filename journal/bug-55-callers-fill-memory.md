@@ -30,3 +30,8 @@ What is left: a task token with all 8,192 orders in flight, each with the larges
 ## Cost
 Long lists take more pages. A desk with over 4,096 connections to one replica must dial again for the rest. An ask may have 512 KiB and 32,768 parts, which is 128 spans
 for each of its 256 wants. No format or protocol has changed.
+
+## Review
+We compared the limits with the largest honest chunk and ask, by reading, and found room to spare.
+The tests in `wire/endpoint_test.go` now let everyone call, which is right: they are about who is taken for whom, and `access_test.go` has the table.
+`TestSilentConnectionsDoNotShutOutASibling` sets the same hour for a handshake in its new place.

@@ -24,4 +24,18 @@ The limits were for one slot, or were rates, or were larger than the disk. Nothi
 ## Cost
 A batch with deeds or refusals writes a record or two more. The ledger has a new version. The rooms are by calculation: no test fills a real disk.
 An honest nation that goes far beyond the reference load for weeks is unheard until its partners have larger disks. One borrower can hold some 30,000 of a lender's deeds
-for hours to come, and is then refused. A room that a thief has filled stays full for its nation, for up to the retention.
+for hours to come, and is then refused. A room that a thief has filled stays full for up to the retention, or until its nation is given a new key.
+
+## Review
+We looked for honest traffic that a room turns away, and found five cases. Each test fails without its mend.
+- **One order's 409 was passed on to the rest of its batch,** even to orders that fitted (`TestAnOrderThatHasNoRoomDoesNotTakeTheRestOfItsBatchWithIt`).
+- **A lender answered a full room with an error,** which a borrower takes for a stall. It now says a plain no (`TestABorrowerThatHasUsedUpItsRoomGetsAPlainNo`).
+- **With 32 nations the rooms shrank,** and a crisis at the rate of [scale.md](../docs/scale.md) used them up in its eighth hour. None shrinks now, and a larger
+  Accord must provide for them (`TestALongCrisisInALargeAccordUsesUpNoRoom`).
+- **A room kept the retention under which it had filled,** for up to ten years. It now goes by the one in force (`TestARoomIsFullForAsLongAsTheRetentionThatIsInForce`).
+- **A nation stayed unheard after its stolen key was replaced.** A new key now brings new rooms in the ledger (`TestANewKeyBringsARoomThatTheThiefHasNotFilled`).
+
+A token's 409 is saved nowhere, so the same id may be granted later. That is a no like a gift's, and the client holds it back while another attempt is in doubt.
+
+By calculation, and with no test: two borrowers that both fill their rooms for a month, or one under a retention of some three months, can fill their lender's room
+at a partner with the least disk. The lender has an incident each day meanwhile. A single token meets its room after two weeks of a crisis's refusals.
