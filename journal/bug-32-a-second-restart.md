@@ -27,5 +27,13 @@ The scenario `clean-restart` is new. `TestAReplicaRestartsWhileAnotherIsLongDead
 A stop takes one more round trip and fsync, or up to 0.9 s more if no sibling answers. The replicas have a new call, which an older one refuses harmlessly.
 The token is lost if its holder restarts meanwhile, or if the next start fails before it stops cleanly. The replica then waits as before. Groups of five have no tokens, and need none for this.
 
-A start on an operator's word needs no answer from the holder. If that is running but cut off throughout, it keeps the token, and would later accept a copy of the stopped disk.
-So the word now also says that the silent replicas are stopped (`docs/deploy.md`).
+An operator's word is refused for a disk whose token's holder is silent. So if a replica stops cleanly, and its holder is lost before it starts again,
+the holder must be started, with an empty disk if need be. A word used to be enough for that.
+
+## Review
+**The fix could lose confirmed orders.** B stopped with A's token, and started on a true word while A was cut off. B and C saved an order. Then B came back with a copy of the stopped disk,
+and A accepted it (`TestNoWordLetsAReplicaSlipPastItsTokensHolder`). A and B see the same there as in a clean restart, so only refusing the word helps, short of trusting clocks.
+The disk now names the holder, and drops the token once that has answered (`TestASpentTokenBarsNoWord`, `TestAReplicaGoesOnOnceItsTokensDeadHolderIsReplaced`).
+
+`TestATokenEndsWhenItsReplicaIsHeardAtWork` relied on the word that is now refused. It now vouches for a disk from just before the stop, and still fails without the rule that it tests.
+Late and repeated calls, two holders and a holder's restart were read through, and showed nothing. The model still has no operator.

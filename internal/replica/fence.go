@@ -90,7 +90,7 @@ func (l *loop) receive(from *peer, envelope *replicapb.Envelope, m *raftpb.Messa
 		l.forgetTallies()
 	}
 	if m != nil && envelope.Session != from.parting.leftIn {
-		from.parting.token = "" // it is back at work. If an operator vouched for it, its roll call may never have come here
+		from.parting.token = "" // it is back at work. If an operator vouched for an older disk, its roll call may never have come here
 	}
 	if envelope.Challenge != from.challenge {
 		l.flush() // what Raft has made so far was meant for whoever drew the old challenge

@@ -6,16 +6,14 @@ package replica
 //   - Once it has stopped writing, it asks its siblings for a token, and saves the first that comes.
 //   - The sibling keeps that token only in memory, and spends it at the next start that it hears of, matching or not.
 //
-// In a group of three, the holder hears of every start: one without a token needs its answer. So a copy of the disk is
-// good only until the replica has next started. In a larger group the holder need not hear, so those have no tokens.
-// They can spare one replica anyway.
+// In a group of three, the holder hears of every start: one without a token needs its answer, and no operator's word is
+// taken for a disk whose token's holder is silent. So a copy of the disk is good only until the replica has next started.
+// In a larger group the holder need not hear, so those have no tokens. They can spare one replica anyway.
 
 import (
 	"context"
 	"crypto/rand"
-
-	"github.com/cockroachdb/pebble/v2"
-	"google.golang.org/protobuf/proto"
+	"fmt"
 
 	"accord.example/boreal/internal/replica/replicapb"
 )
@@ -34,23 +32,41 @@ func (l *loop) takeToken() {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), 3*l.config.ElectionTimeout)
 	defer cancel()
-	tokens := make(chan string, len(l.peers))
+	type offer struct {
+		token  string
+		holder int
+	}
+	offers := make(chan offer, len(l.peers))
 	for _, p := range l.peers {
 		go func() {
 			answer, _ := p.client.Leave(ctx, &replicapb.Leaving{Session: l.session}) // with no token, the next start is like any other
-			tokens <- answer.GetToken()
+			offers <- offer{answer.GetToken(), p.member}
 		}()
 	}
 	for range l.peers {
-		if token := <-tokens; token != "" {
-			head := proto.CloneOf(l.disk.log.currentHead())
-			head.Token = token
-			if err := writeHead(l.disk.log.db, head, pebble.Sync); err != nil {
+		if o := <-offers; o.token != "" {
+			if err := l.disk.log.setToken(o.token, o.holder); err != nil {
 				l.disk.fuse.Blow(err)
 			}
 			return
 		}
 	}
+}
+
+// spendToken makes sure that the holder of the disk's token, if it has one, has heard of this start. One that is only
+// cut off would keep the token while the others went on, and then take a copy of the stopped disk for current.
+func (l *loop) spendToken(ctx context.Context) error {
+	head := l.disk.log.currentHead()
+	holder := l.peers[int(head.TokenHolder)]
+	if head.Token == "" || holder == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, 3*l.config.ElectionTimeout)
+	defer cancel()
+	if l.askPeer(ctx, holder, l.rollCall()) == nil {
+		return fmt.Errorf("replica %d saw this one stop, and must hear that it has started: start replica %[1]d, with an empty disk if need be", holder.member)
+	}
+	return nil
 }
 
 // Leave has the sibling draw the token, so that a request which comes late makes one that no disk has.

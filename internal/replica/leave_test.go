@@ -1,6 +1,10 @@
 package replica
 
-import "testing"
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
 
 func TestACleanRestartNeedsNoAnswerFromTheDead(t *testing.T) {
 	withGroup(t, 3, func(g *group) {
@@ -44,16 +48,18 @@ func TestACopyOfACleanlyStoppedDiskIsAnOldDisk(t *testing.T) {
 	})
 }
 
-// An operator's word lets B start without calling the roll at A.
+// An operator's word for a disk from just before the stop lets B start without calling the roll at A.
 func TestATokenEndsWhenItsReplicaIsHeardAtWork(t *testing.T) {
 	withGroup(t, 3, func(g *group) {
 		a, others := g.cast()
 		b, c := others[0], others[1]
 		g.network.cut(b, c)
+		running := g.copyDisk(b)
 		g.stop(b)
 		stopped := g.copyDisk(b)
 		g.network.heal()
 		g.network.cut(a, b)
+		g.disks[b] = running
 		g.start(b)
 		g.vouch(b)
 		g.await("B has caught up", func() bool { return g.at(b).Status().Role != Starting })
@@ -66,5 +72,72 @@ func TestATokenEndsWhenItsReplicaIsHeardAtWork(t *testing.T) {
 		g.disks[b] = stopped
 		g.start(b)
 		g.expectSilence(a, b)
+	})
+}
+
+// A holds B's token, and is cut off. If a word let B and C go on without it, A would later take a copy of the stopped disk for current.
+func TestNoWordLetsAReplicaSlipPastItsTokensHolder(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		a, others := g.cast()
+		b, c := others[0], others[1]
+		g.network.cut(b, c)
+		g.stop(b)
+		stopped := g.copyDisk(b)
+		g.network.heal()
+		g.network.cut(a, b)
+		g.network.cut(a, c)
+		g.start(b)
+		orders := 0
+		if err := g.tryVouch(b); err == nil {
+			g.awaitReady(b, c)
+			g.add(b, "orders", 1)
+			orders++
+		} else if !strings.Contains(err.Error(), fmt.Sprintf("start replica %d", a)) {
+			g.Errorf("the refusal shows no way on: %v", err)
+		}
+
+		g.network.cut(b, c)
+		g.crash(b)
+		g.disks[b] = stopped
+		g.network.join(a, b)
+		g.start(b)
+		if count, answered := g.tryRead(b, "orders"); answered && count != orders {
+			g.Errorf("a copy of the stopped disk shows %d orders of %d", count, orders)
+		}
+	})
+}
+
+func TestAReplicaGoesOnOnceItsTokensDeadHolderIsReplaced(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		a, others := g.cast()
+		b, c := others[0], others[1]
+		g.add(a, "orders", 1)
+		g.crash(c)
+		g.stop(b)
+		g.crash(a)
+		g.wipe(a)
+		g.start(b)
+		g.start(a)
+		g.vouch(b)
+		g.start(c)
+		g.expect("orders", 1, a, b, c)
+	})
+}
+
+func TestASpentTokenBarsNoWord(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		a, others := g.cast()
+		b, c := others[0], others[1]
+		g.network.cut(b, c)
+		g.stop(b)
+		g.network.heal()
+		g.start(b)
+		g.awaitReady(a, b, c)
+		g.add(b, "orders", 1)
+		g.crash(a)
+		g.crash(b)
+		g.start(b)
+		g.vouch(b)
+		g.expect("orders", 1, b, c)
 	})
 }

@@ -141,6 +141,9 @@ func (l *loop) takeWord(ctx context.Context) error {
 	if l.disk.log.last().index == 0 {
 		return errors.New("this replica's disk is empty: vouch for the best one that is left")
 	}
+	if err := l.spendToken(ctx); err != nil {
+		return err
+	}
 	_, err := ask(ctx, l.Replica, func() bool { l.vouched = !l.ready; return l.vouched })
 	return err
 }

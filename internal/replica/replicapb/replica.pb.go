@@ -619,8 +619,9 @@ type Head struct {
 	Seed bool `protobuf:"varint,7,opt,name=seed,proto3" json:"seed,omitempty"`
 	// Drawn by each founding and restore, and copied by the disks that join it. Zero on a disk that has joined none.
 	History uint64 `protobuf:"fixed64,8,opt,name=history,proto3" json:"history,omitempty"`
-	// From a sibling, at the last clean stop.
+	// From a sibling, at the last clean stop, until the next start's roll call is answered.
 	Token         string `protobuf:"bytes,9,opt,name=token,proto3" json:"token,omitempty"`
+	TokenHolder   uint32 `protobuf:"varint,32,opt,name=token_holder,json=tokenHolder,proto3" json:"token_holder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -718,6 +719,13 @@ func (x *Head) GetToken() string {
 	return ""
 }
 
+func (x *Head) GetTokenHolder() uint32 {
+	if x != nil {
+		return x.TokenHolder
+	}
+	return 0
+}
+
 var File_internal_replica_replicapb_replica_proto protoreflect.FileDescriptor
 
 const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
@@ -763,7 +771,7 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05Chunk\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\ahistory\x18\x03 \x01(\x06R\ahistory\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xde\x01\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\x81\x02\n" +
 	"\x04Head\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x1b\n" +
@@ -774,7 +782,8 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\amembers\x18\x06 \x01(\rR\amembers\x12\x12\n" +
 	"\x04seed\x18\a \x01(\bR\x04seed\x12\x18\n" +
 	"\ahistory\x18\b \x01(\x06R\ahistory\x12\x14\n" +
-	"\x05token\x18\t \x01(\tR\x05token2\x8c\x02\n" +
+	"\x05token\x18\t \x01(\tR\x05token\x12!\n" +
+	"\ftoken_holder\x18  \x01(\rR\vtokenHolder2\x8c\x02\n" +
 	"\aReplica\x12>\n" +
 	"\x04Send\x12\x1b.boreal.replica.v1.Envelope\x1a\x17.boreal.replica.v1.Done(\x01\x12B\n" +
 	"\bCallRoll\x12\x1b.boreal.replica.v1.RollCall\x1a\x19.boreal.replica.v1.Answer\x12>\n" +
