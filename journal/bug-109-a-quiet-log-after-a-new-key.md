@@ -10,7 +10,7 @@ Since [bug 59](bug-59-a-stolen-charter-key.md), nobody takes a head that lacks i
 ## Fix
 At the first tick at which a nation has the key of its voice, its ledger adds an empty entry to both logs. A halted one waits until it is overruled.
 
-A relay's backlog that is too long for one chunk still begins with old heads. Its claims are held until a new head vouches for them, as bug 59's journal says.
+A relay's backlog that is too long for one chunk still begins with old heads. They are held until a new head vouches for them, as bug 59's journal says.
 
 Seed 400825 failed in the same check, but was a false alarm. A late key was allowed for only within 10 s of the news, and not of the end of a cut.
 The auditor now counts the wait for a key like a cut (`TestALateKeyExcusesNewsOnlyIfThatWasNotYetOverdue`).
@@ -20,3 +20,6 @@ The auditor now counts the wait for a key like a cut (`TestALateKeyExcusesNewsOn
 
 ## Cost
 Two empty entries for each new key, and one more field in the ledger's totals.
+
+## Review
+The test fails without the empty entries. A long authority log was still not relayed, and now is: see bug 59's review, which also judges the auditor's change.

@@ -25,16 +25,32 @@ A grant on all satellites makes its key the nation's *voice* (`escrow/voices.go`
 
 ## Tests
 `TestTheKeyOfAMandateThatHasEndedHaltsNobody`, the tests in `ledger/voices_test.go`, and on real processes `TestANewKeyEndsWhatAThiefOfTheCharterKeyBegan`.
-`TestAReplacedKeyLowersNoCut` and `TestANewMandateShutsOutAStolenReplicaKey` are expected to fail.
+`TestAReplacedKeyLowersNoCut`, `TestAReplacedKeyCompletesNoMotionFromBeforeTheGrant`, `TestAReplacedKeyHaltsNobodyThroughAnAccomplice` and `TestANewMandateShutsOutAStolenReplicaKey` are expected to fail.
 
 ## Cost
 Nothing changes until a nation has a new key. Then:
 - Each of its heads and votes has 102 more bytes and one more signature for each later key, up to four. Each other nation's vote has about 38 more bytes.
 - A replica that lacks the new key isn't heard by partners and can't vote. So the check `partners_within_10s` now counts from when a late key came (seed 590814). In an Accord of one or two, a grant to a key that is lost can't be mended, since that needs the nation's own vote.
 - The nation must cast its open votes again.
-- A relay's copy from before the grant counts only once a head with the voice follows it. Claims are held in memory until then, up to 16 MiB (`TestClaimsFromBeforeANewKeyComeThroughARelay`).
-  Authority must come in one chunk with that head, or else waits for the owner. A quiet log gets [an entry after the grant](bug-109-a-quiet-log-after-a-new-key.md).
+- A relay's copy from before the grant counts only once a head with the voice follows it. It is held in memory until then, up to 16 MiB of each log (`TestLogsFromBeforeANewKeyComeThroughARelay`).
+  A quiet log gets [an entry after the grant](bug-109-a-quiet-log-after-a-new-key.md).
 - A log that is read again raises an incident for the deeds and timetables that it repeats. What the thief had published of those stays. The mirror keeps only what the log still reaches.
 - Each say is one command. A fork that a partner has taken halts the nation until it is overruled, even if it shows only after the grant.
 
 Votes and heads have new fields, and an older program would refuse such a vote, so the wire version rises.
+
+## Review
+The fix harmed honest nations in four ways. Each test failed before its mend.
+- **A liar could keep itself from being revoked,** by a vote that named keys which other voters had lost. Their votes were struck out. Now its own is, if that keeps more (`TestALiarCannotStrikeOutVotesByNamingLostKeys`).
+- **An honest vote that named a key which was then found lost** could not count beside that nation's, nor be cast again. Now it can be (`TestAVoteThatNamesALostKeyCanBeCastAgain`).
+- **Authority from before the grant could not be relayed** beyond 256 notices. It is now held like claims, and the leader tells the ledger that it was vouched for (`TestLogsFromBeforeANewKeyComeThroughARelay`).
+- **A true copy was erased as a fork,** if it came from a replica without the key, and a sibling with the key was a moment behind. A contradiction must now last 5 s (`TestAReplicaThatIsAMomentBehindDisownsNothing`).
+
+Two open parts had no expected failure, and now have. Neither was mended: each looks just like an honest partner that is late.
+A grant to a lost key in an Accord of one or two still can't be mended, and has no test.
+
+The changed checks stand:
+- The wait for a late key is a real loss of availability, which any fix must have: until then the nation has only what the thief has. The excuse covers only that nation's logs, from the grant until the key is in.
+- The simulator may pass over `ErrReplacedKey`, since a nation that goes unheard still breaks `partners_within_10s`.
+- `w.hear` swaps certificates once, as the feeds do, and still returns a second refusal.
+- `--keep-token-file` keeps tests of other things at work. `TestARestoreBringsNoRevokedBootstrapSecretBack` restores without it.

@@ -31,9 +31,20 @@ var noVoicing = &Voicing{
 // voice returns the keys of which one must endorse a log's heads, if its owner's charter key has been replaced.
 func (f *Feed) voice(log chain.Log) []ed25519.PublicKey { return f.config.Voicing.All().Of(log.Nation) }
 
+// disownAfter outlasts the time by which a replica that calls itself current may be behind. Until then, what it
+// contradicts may be true entries that came from a sibling which lacked the new key.
+const disownAfter = 5 * time.Second
+
 // disown erases our copy of a log, which the chunk contradicts. That must come from the owner itself. It
 // sends none before it has seen our copy's head, which may be the only proof that its ledger is an old one.
 func (fo *follower) disown(ctx context.Context, chunk *msg.Chunk) {
+	if end := fo.cursor().After; fo.contradicted.IsZero() || end != fo.contradictedEnd {
+		fo.contradicted, fo.contradictedEnd = time.Now(), end
+	}
+	if time.Since(fo.contradicted) < disownAfter {
+		return
+	}
+	fo.contradicted = time.Time{}
 	fo.track.forget()
 	if fo.log.Kind == msg.Log_CLAIMS {
 		_ = fo.feed.WithMirror(func(m *mirror.Mirror) { m.Erase(fo.log.Nation) }) // a damaged one is thrown away whole
@@ -43,7 +54,7 @@ func (fo *follower) disown(ctx context.Context, chunk *msg.Chunk) {
 	_ = fo.commit(ctx, fo.log.Nation, &msg.Chunk{After: chunk.After, Previous: chunk.Previous, Entries: chunk.Entries, Head: chunk.Head.Bare()})
 }
 
-// A hold keeps the claims that a relay took before their owner had its voice, until a later head vouches for them.
+// A hold keeps the entries that a relay took before their owner had its voice, until a later head vouches for them.
 type hold struct {
 	chunks []*msg.Chunk
 	bytes  int
@@ -58,9 +69,12 @@ const (
 
 type vouchedFor struct{}
 
+// VouchedFor reports whether the chunk that is committed with ctx needs no voice, since a later head has vouched for it.
+func VouchedFor(ctx context.Context) bool { return ctx.Value(vouchedFor{}) != nil }
+
 // voiceToTake is voice, but for a chunk that a later head has vouched for.
 func (f *Feed) voiceToTake(ctx context.Context, log chain.Log) []ed25519.PublicKey {
-	if ctx.Value(vouchedFor{}) != nil {
+	if VouchedFor(ctx) {
 		return nil
 	}
 	return f.voice(log)
@@ -74,7 +88,7 @@ func (fo *follower) hearOrHold(ctx context.Context, h *hold, chunk *msg.Chunk, v
 		}
 	}
 	lease, err = fo.hear(ctx, chunk, via)
-	if !errors.Is(err, chain.ErrReplacedKey) || fo.log.Kind != msg.Log_CLAIMS || via == fo.log.Nation || len(chunk.Entries) == 0 {
+	if !errors.Is(err, chain.ErrReplacedKey) || via == fo.log.Nation || len(chunk.Entries) == 0 {
 		h.chunks = nil
 		return lease, err
 	}

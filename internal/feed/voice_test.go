@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/escrow"
@@ -13,10 +14,21 @@ import (
 	"accord.example/boreal/internal/wire"
 )
 
-// Nation 1's claims, which fill several chunks, reach nation 2 under its charter key. Then it gets a new key, and nation 0 can reach only nation 2.
-func TestClaimsFromBeforeANewKeyComeThroughARelay(t *testing.T) {
+func (r *rig) voiceOfNation1(public ed25519.PublicKey) *escrow.Voices {
+	mandates, certificate := escrow.NewMandates(r.charter), new(msg.Certificate)
+	for _, voter := range []int32{0, 2} {
+		vote := &msg.Vote{Voter: voter, Motion: &msg.Motion{Kind: msg.Motion_GRANT, Nation: 1, Mandate: 2, Key: public}}
+		certificate.Votes = append(certificate.Votes, escrow.SignVote(r.charter.Fingerprint(), vote, r.keys.Nations[voter]))
+	}
+	_, err := mandates.Add(certificate)
+	check(r.t, err)
+	return mandates.Voices()
+}
+
+// Nation 1's claims and notices, which fill several chunks each, reach nation 2 under its charter key. Then it gets a new key, and nation 0 can reach only nation 2.
+func TestLogsFromBeforeANewKeyComeThroughARelay(t *testing.T) {
 	t.Parallel()
-	const orders = 50_000
+	const orders, notices = 50_000, 1000
 	r := newRig(t, charter.Size{Nations: 3, Replicas: 1}, usual)
 	public, private := charter.NewKey()
 	var voices atomic.Pointer[escrow.Voices]
@@ -33,17 +45,49 @@ func TestClaimsFromBeforeANewKeyComeThroughARelay(t *testing.T) {
 			all = append(all, &msg.Claim{Order: serial + 1, Start: 100 + int64(serial), DurationS: 1, State: msg.State_ACCEPTED})
 		}
 		claims(1).AppendClaims(s, all)
+		for range notices {
+			authority(1).Append(s, []byte("notice"))
+		}
 	})
-	r.startAll().until("the relay has them", func() bool { return r.leader(2).Partner(1).Orders == orders })
+	has := func(n int) bool { return r.leader(n).Partner(1).Orders == orders && len(r.notices(n, 1)) == notices }
+	r.startAll().until("the relay has them", func() bool { return has(2) })
 
-	mandates, certificate := escrow.NewMandates(r.charter), new(msg.Certificate)
-	for _, voter := range []int32{0, 2} {
-		vote := &msg.Vote{Voter: voter, Motion: &msg.Motion{Kind: msg.Motion_GRANT, Nation: 1, Mandate: 2, Key: public}}
-		certificate.Votes = append(certificate.Votes, escrow.SignVote(r.charter.Fingerprint(), vote, r.keys.Nations[voter]))
-	}
-	_, err := mandates.Add(certificate)
-	check(t, err)
-	voices.Store(mandates.Voices())
+	voices.Store(r.voiceOfNation1(public))
 	heal()
-	r.until("they are relayed", func() bool { return r.leader(0).Partner(1).Orders == orders })
+	r.until("they are relayed", func() bool { return has(0) })
+}
+
+// Nation 0 has taken a claim from a replica that lacked the new key. Then it hears one that has the key, and is a moment behind.
+func TestAReplicaThatIsAMomentBehindDisownsNothing(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, charter.Size{Nations: 3, Replicas: 1}, usual)
+	public, private := charter.NewKey()
+	var voices atomic.Pointer[escrow.Voices]
+	r.voicing = func(int) *Voicing {
+		return &Voicing{All: voices.Load, Own: noVoicing.Own, AwaitsSay: noVoicing.AwaitsSay}
+	}
+	r.cut(2, 1, links.Reset)
+	r.cut(2, 0, links.Reset)
+	r.announce(1, "first")
+	behind := r.nations[1].state.Clone()
+	r.announce(1, "second")
+	r.startAll().sees(0, 1, 2)
+
+	var told atomic.Bool
+	var next atomic.Pointer[wire.Cursor]
+	r.leader(1).lie.Store(new(func(cursor *wire.Cursor, stream chunkStream) error {
+		if cursor.Nation != 1 || cursor.Log != msg.Log_CLAIMS {
+			return nil
+		}
+		if told.Swap(true) {
+			next.Store(cursor)
+			return nil
+		}
+		return stream.Send(claims(1).Publish(behind, r.charter, r.keys.Nations[1], cursor.After, time.Now().UnixMilli(), private))
+	}))
+	voices.Store(r.voiceOfNation1(public))
+	r.until("it asks again", func() bool { return next.Load() != nil })
+	if next.Load().After == 0 {
+		t.Error("a true copy was erased")
+	}
 }

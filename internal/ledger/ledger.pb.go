@@ -1695,7 +1695,9 @@ type Hear struct {
 	Checked bool `protobuf:"varint,3,opt,name=checked,proto3" json:"checked,omitempty"`
 	// The places in the chunk of timetables that the orbits rule out. That takes floating point, on
 	// which replicas might differ.
-	OutOfSight    []int32 `protobuf:"varint,9,rep,packed,name=out_of_sight,json=outOfSight,proto3" json:"out_of_sight,omitempty"`
+	OutOfSight []int32 `protobuf:"varint,9,rep,packed,name=out_of_sight,json=outOfSight,proto3" json:"out_of_sight,omitempty"`
+	// Its head may lack its nation's voice: the proposer has seen a later one that bears it, and vouches for these entries.
+	VouchedFor    bool `protobuf:"varint,59,opt,name=vouched_for,json=vouchedFor,proto3" json:"vouched_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1756,6 +1758,13 @@ func (x *Hear) GetOutOfSight() []int32 {
 		return x.OutOfSight
 	}
 	return nil
+}
+
+func (x *Hear) GetVouchedFor() bool {
+	if x != nil {
+		return x.VouchedFor
+	}
+	return false
 }
 
 // Give debits unclaimed quota. With an id it is a person's gift, made whole or
@@ -2893,13 +2902,15 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\anations\x18\x04 \x03(\x05R\anations\"[\n" +
 	"\bDownlink\x12&\n" +
 	"\x06report\x18\x01 \x01(\v2\x0e.boreal.ReportR\x06report\x12'\n" +
-	"\x04pass\x18\x02 \x01(\v2\x13.boreal.ledger.PassR\x04pass\"\x7f\n" +
+	"\x04pass\x18\x02 \x01(\v2\x13.boreal.ledger.PassR\x04pass\"\xa0\x01\n" +
 	"\x04Hear\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12#\n" +
 	"\x05chunk\x18\x02 \x01(\v2\r.boreal.ChunkR\x05chunk\x12\x18\n" +
 	"\achecked\x18\x03 \x01(\bR\achecked\x12 \n" +
 	"\fout_of_sight\x18\t \x03(\x05R\n" +
-	"outOfSight\"\xb8\x02\n" +
+	"outOfSight\x12\x1f\n" +
+	"\vvouched_for\x18; \x01(\bR\n" +
+	"vouchedFor\"\xb8\x02\n" +
 	"\x04Give\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\breceiver\x18\x02 \x01(\x05R\breceiver\x12\x1c\n" +

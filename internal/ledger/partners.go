@@ -50,7 +50,11 @@ func (l *Ledger) hear(h *Hear) error {
 	if h.Checked {
 		accept = chain.Log.AcceptChecked
 	}
-	entries, err := accept(logOf(nation, msg.Log_AUTHORITY), l.store, l.charter, h.Chunk, l.mandates.Voices().Of(nation)...)
+	voice := l.mandates.Voices().Of(nation)
+	if h.VouchedFor {
+		voice = nil
+	}
+	entries, err := accept(logOf(nation, msg.Log_AUTHORITY), l.store, l.charter, h.Chunk, voice...)
 	if errors.Is(err, chain.ErrDisowned) {
 		logOf(nation, msg.Log_AUTHORITY).Erase(l.store)
 		l.note("", "incident", "the log of %s was forked under a key that has been replaced, and is read again", l.charter.Nations[nation].Name)

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"accord.example/boreal/internal/chain"
+	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/ledger"
@@ -213,5 +214,98 @@ func TestAQuietLogIsStillRelayedAfterANewKey(t *testing.T) {
 		if after, _ := log.End(owner.store); after != before {
 			t.Errorf("the %v log went on growing", kind)
 		}
+	}
+}
+
+func TestAChunkThatALaterHeadVouchesForNeedsNoVoice(t *testing.T) {
+	w := newWorld(t)
+	w.replaceKey()
+	w.voteFor(0, w.motion(msg.Motion_REVOKE, 0, 2))
+	after, _ := authority(0).End(w.nations[1].store)
+	chunk := authority(0).Publish(w.nations[0].store, w.charter, w.keys.Nations[0], after, 0)
+	w.must(w.do(1, &ledger.Command{Does: &ledger.Command_Hear{Hear: &ledger.Hear{Chunk: chunk, VouchedFor: true}}}).Err)
+	if end, _ := authority(0).End(w.nations[1].store); end == after {
+		t.Error("nothing was taken in")
+	}
+}
+
+// Nation 2 votes to revoke nation 1 before it knows of the grant. The thief adds nation 0's vote long after it.
+func TestAReplacedKeyCompletesNoMotionFromBeforeTheGrant(t *testing.T) {
+	if knownbug.Open(t, 59, `the stolen key completed the motion`) {
+		return
+	}
+	w := newWorld(t)
+	motion := w.motion(msg.Motion_REVOKE, 2, 1)
+	w.voteFor(2, motion)
+	honest := w.voteOf(2, 2, motion)
+	w.replaceKey()
+	certificate := &msg.Certificate{Votes: []*msg.Signed{honest, w.stolenVote(motion)}}
+	if w.do(1, &ledger.Command{Does: &ledger.Command_Certificate{Certificate: certificate}}); len(w.nations[1].Mandates().Concerning(1)) > 0 {
+		t.Error("the stolen key completed the motion")
+	}
+}
+
+// Nation 2 keeps its say for days, and then shows a head that the thief has just signed.
+func TestAReplacedKeyHaltsNobodyThroughAnAccomplice(t *testing.T) {
+	if knownbug.Open(t, 59, `the accomplice halted the nation`) {
+		return
+	}
+	w := newWorld(t)
+	w.replaceKey()
+	w.wait(w.now + 2*dayS)
+	forged := w.nations[0].store.Clone()
+	authority(0).Append(forged, msg.Encode(new(msg.Notice)))
+	after, _ := authority(0).End(w.nations[0].store)
+	head := authority(0).Publish(forged, w.charter, w.keys.Nations[0], after, 0).Head
+	if w.do(0, &ledger.Command{Does: &ledger.Command_Say{Say: &ledger.Say{Nation: 2, Heads: []*msg.Signed{head}}}}); w.nations[0].Halted() != "" {
+		t.Error("the accomplice halted the nation")
+	}
+}
+
+// Nation 1 votes while nation 0's voice is a key that it has lost. The next grant mends that, and nation 0 votes too.
+func TestAVoteThatNamesALostKeyCanBeCastAgain(t *testing.T) {
+	w := newWorld(t)
+	lost, next := w.motion(msg.Motion_GRANT, 1, 0), w.motion(msg.Motion_GRANT, 1, 0)
+	lost.Key, _ = charter.NewKey()
+	next.Mandate++
+	w.carry(lost)
+	motion := w.motion(msg.Motion_REVOKE, 1, 2)
+	w.voteFor(1, motion)
+	w.carry(next)
+	w.voteFor(0, motion)
+	w.voteFor(1, motion)
+	w.must(w.hear(0, 1, false))
+	if len(w.nations[0].Mandates().Concerning(2)) == 0 {
+		t.Error("a majority's votes did not carry the motion")
+	}
+}
+
+// Nations 0 and 1 have each lost a key, and been given another. Nation 2 votes for its own revocation first, and names the lost ones.
+func TestALiarCannotStrikeOutVotesByNamingLostKeys(t *testing.T) {
+	w := newWorld(t)
+	motion := w.motion(msg.Motion_REVOKE, 1, 2)
+	lie, err := w.nations[2].Ballot(motion)
+	w.must(err)
+	for of := range 2 {
+		lost, next := w.motion(msg.Motion_GRANT, 2, of), w.motion(msg.Motion_GRANT, 2, of)
+		lost.Key, _ = charter.NewKey()
+		next.Mandate++
+		lie.Voices = append(lie.Voices, &msg.Voice{Nation: int32(of), Key: lost.Key})
+		for _, grant := range []*msg.Motion{lost, next} {
+			certificate := new(msg.Certificate)
+			for _, voter := range []int32{1, 2} {
+				certificate.Votes = append(certificate.Votes, w.accord.Sign(w.keys.Nations[voter], &msg.Vote{Motion: grant, Voter: voter, LastHour: lie.LastHour}))
+			}
+			for n := range nations {
+				w.must(w.do(n, &ledger.Command{Does: &ledger.Command_Certificate{Certificate: certificate}}).Err)
+			}
+		}
+	}
+	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_PartnerVote{PartnerVote: w.accord.Sign(w.keys.Nations[2], lie)}}).Err)
+	w.voteFor(0, motion)
+	w.voteFor(1, motion)
+	w.must(w.hear(0, 1, false))
+	if len(w.nations[0].Mandates().Concerning(2)) == 0 {
+		t.Error("the liar kept itself from being revoked")
 	}
 }
