@@ -118,6 +118,9 @@ func (n *nation) ask(asks map[int]*msg.Ask) {
 		if ask == nil {
 			continue
 		}
+		if asking := n.ledger.Asking(lender.index, ask); asking != nil {
+			n.apply(asking)
+		}
 		n.asks++
 		if ask.Ahead {
 			n.allowance.Sent(n.nowMs, lender.index)

@@ -192,11 +192,24 @@ func (b *Book) Unspent(slot Slot, nation int) charter.Budget {
 	return charter.Budget{}
 }
 
-// Moved returns the seconds of a slot that have changed hands, even if they have come back.
-func (b *Book) Moved(slot Slot) (moved Runs) {
+// Credits is all the budget that deeds have brought a nation in a slot, except those of some givers.
+func (b *Book) Credits(slot Slot, nation int, except []int) (credits charter.Budget) {
+	for _, d := range b.Deeds(slot.Satellite, slot.Hour) {
+		if d.Receiver == nation && d.Standing == Honoured && !slices.Contains(except, d.ID.Giver) {
+			credits = Plus(credits, d.Budget)
+		}
+	}
+	return credits
+}
+
+// Moved returns the seconds of a slot that have changed hands, even if they have come back, except
+// those that last came from some givers.
+func (b *Book) Moved(slot Slot, except []int) (moved Runs) {
 	if p := b.pages[slot]; p != nil {
 		for _, t := range p.moved {
-			moved.Add(t.Run)
+			if t.via == nil || !slices.Contains(except, t.via.ID.Giver) {
+				moved.Add(t.Run)
+			}
 		}
 	}
 	return moved

@@ -12,6 +12,7 @@ import (
 // The layout of the store. A key is a prefix and big-endian numbers, or a
 // prefix and a name. Package chain has the prefix 'f'.
 const (
+	askedPrefix     = 'Q' // hour, satellite, lender: nothing; the nation has asked it for some of that hour
 	lastDeedPrefix  = 'D' // mandate: the Signed deed that the nation published last under it
 	floorPrefix     = 'F' // hour, kind of satellite: FloorCount
 	pastPrefix      = 'P' // hour, satellite, giver, mandate: how many of its deeds came after that hour

@@ -71,7 +71,7 @@ func (x Request_Acknowledge) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Request_Acknowledge.Descriptor instead.
 func (Request_Acknowledge) EnumDescriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{4, 0}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{5, 0}
 }
 
 type Event_Kind int32
@@ -123,7 +123,7 @@ func (x Event_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Kind.Descriptor instead.
 func (Event_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{10, 0}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type Token_Role int32
@@ -172,7 +172,7 @@ func (x Token_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Token_Role.Descriptor instead.
 func (Token_Role) EnumDescriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{21, 0}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{22, 0}
 }
 
 // A Batch is one entry of the Raft log.
@@ -286,6 +286,7 @@ type Command struct {
 	//	*Command_SetTime
 	//	*Command_Say
 	//	*Command_Resight
+	//	*Command_Asked
 	Does          isCommand_Does `protobuf_oneof:"does"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -506,6 +507,15 @@ func (x *Command) GetResight() *Resight {
 	return nil
 }
 
+func (x *Command) GetAsked() *Asked {
+	if x != nil {
+		if x, ok := x.Does.(*Command_Asked); ok {
+			return x.Asked
+		}
+	}
+	return nil
+}
+
 type isCommand_Does interface {
 	isCommand_Does()
 }
@@ -589,6 +599,10 @@ type Command_Resight struct {
 	Resight *Resight `protobuf:"bytes,20,opt,name=resight,proto3,oneof"`
 }
 
+type Command_Asked struct {
+	Asked *Asked `protobuf:"bytes,21,opt,name=asked,proto3,oneof"`
+}
+
 func (*Command_Submit) isCommand_Does() {}
 
 func (*Command_Cancel) isCommand_Does() {}
@@ -627,6 +641,61 @@ func (*Command_Say) isCommand_Does() {}
 
 func (*Command_Resight) isCommand_Does() {}
 
+func (*Command_Asked) isCommand_Does() {}
+
+// Asked says that the nation has asked a lender for quota in some hours of some satellites.
+type Asked struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Lender        int32                  `protobuf:"varint,1,opt,name=lender,proto3" json:"lender,omitempty"`
+	Wants         []*msg.Want            `protobuf:"bytes,2,rep,name=wants,proto3" json:"wants,omitempty"` // only their satellites and hours
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Asked) Reset() {
+	*x = Asked{}
+	mi := &file_internal_ledger_ledger_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Asked) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Asked) ProtoMessage() {}
+
+func (x *Asked) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_ledger_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Asked.ProtoReflect.Descriptor instead.
+func (*Asked) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Asked) GetLender() int32 {
+	if x != nil {
+		return x.Lender
+	}
+	return 0
+}
+
+func (x *Asked) GetWants() []*msg.Want {
+	if x != nil {
+		return x.Wants
+	}
+	return nil
+}
+
 // A Say is the heads of the nation's logs that a partner's replica held when it first called after a change of voice.
 type Say struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -639,7 +708,7 @@ type Say struct {
 
 func (x *Say) Reset() {
 	*x = Say{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[2]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +720,7 @@ func (x *Say) String() string {
 func (*Say) ProtoMessage() {}
 
 func (x *Say) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[2]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +733,7 @@ func (x *Say) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Say.ProtoReflect.Descriptor instead.
 func (*Say) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{2}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Say) GetNation() int32 {
@@ -700,7 +769,7 @@ type SetTime struct {
 
 func (x *SetTime) Reset() {
 	*x = SetTime{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[3]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -712,7 +781,7 @@ func (x *SetTime) String() string {
 func (*SetTime) ProtoMessage() {}
 
 func (x *SetTime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[3]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -725,7 +794,7 @@ func (x *SetTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTime.ProtoReflect.Descriptor instead.
 func (*SetTime) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{3}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SetTime) GetTo() int64 {
@@ -769,7 +838,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[4]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +850,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[4]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +863,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{4}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Request) GetId() string {
@@ -897,7 +966,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[5]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +978,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[5]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +991,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{5}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Submit) GetRequest() *Request {
@@ -985,7 +1054,7 @@ type Resight struct {
 
 func (x *Resight) Reset() {
 	*x = Resight{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[6]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1066,7 @@ func (x *Resight) String() string {
 func (*Resight) ProtoMessage() {}
 
 func (x *Resight) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[6]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1079,7 @@ func (x *Resight) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resight.ProtoReflect.Descriptor instead.
 func (*Resight) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{6}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Resight) GetSerial() uint64 {
@@ -1038,7 +1107,7 @@ type Sighting struct {
 
 func (x *Sighting) Reset() {
 	*x = Sighting{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[7]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1119,7 @@ func (x *Sighting) String() string {
 func (*Sighting) ProtoMessage() {}
 
 func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[7]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1132,7 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
 func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{7}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Sighting) GetSatellite() int32 {
@@ -1116,7 +1185,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[8]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1197,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[8]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1210,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{8}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Order) GetSerial() uint64 {
@@ -1287,7 +1356,7 @@ type Advice struct {
 
 func (x *Advice) Reset() {
 	*x = Advice{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[9]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1368,7 @@ func (x *Advice) String() string {
 func (*Advice) ProtoMessage() {}
 
 func (x *Advice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[9]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1381,7 @@ func (x *Advice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advice.ProtoReflect.Descriptor instead.
 func (*Advice) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{9}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Advice) GetCouldStart() int64 {
@@ -1347,7 +1416,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[10]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1428,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[10]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1441,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{10}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Event) GetKind() Event_Kind {
@@ -1434,7 +1503,7 @@ type Pass struct {
 
 func (x *Pass) Reset() {
 	*x = Pass{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[11]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +1515,7 @@ func (x *Pass) String() string {
 func (*Pass) ProtoMessage() {}
 
 func (x *Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[11]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1459,7 +1528,7 @@ func (x *Pass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pass.ProtoReflect.Descriptor instead.
 func (*Pass) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{11}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Pass) GetStation() int32 {
@@ -1493,7 +1562,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[12]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1574,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[12]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1587,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{12}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Tick) GetNoticeS() int64 {
@@ -1576,7 +1645,7 @@ type Sealing struct {
 
 func (x *Sealing) Reset() {
 	*x = Sealing{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[13]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1657,7 @@ func (x *Sealing) String() string {
 func (*Sealing) ProtoMessage() {}
 
 func (x *Sealing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[13]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1670,7 @@ func (x *Sealing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sealing.ProtoReflect.Descriptor instead.
 func (*Sealing) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{13}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Sealing) GetStation() int32 {
@@ -1643,7 +1712,7 @@ type Downlink struct {
 
 func (x *Downlink) Reset() {
 	*x = Downlink{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[14]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +1724,7 @@ func (x *Downlink) String() string {
 func (*Downlink) ProtoMessage() {}
 
 func (x *Downlink) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[14]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,7 +1737,7 @@ func (x *Downlink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Downlink.ProtoReflect.Descriptor instead.
 func (*Downlink) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{14}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Downlink) GetReport() *msg.Report {
@@ -1704,7 +1773,7 @@ type Hear struct {
 
 func (x *Hear) Reset() {
 	*x = Hear{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[15]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1785,7 @@ func (x *Hear) String() string {
 func (*Hear) ProtoMessage() {}
 
 func (x *Hear) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[15]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1798,7 @@ func (x *Hear) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hear.ProtoReflect.Descriptor instead.
 func (*Hear) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{15}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Hear) GetNation() int32 {
@@ -1789,7 +1858,7 @@ type Give struct {
 
 func (x *Give) Reset() {
 	*x = Give{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[16]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1801,7 +1870,7 @@ func (x *Give) String() string {
 func (*Give) ProtoMessage() {}
 
 func (x *Give) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[16]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1814,7 +1883,7 @@ func (x *Give) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Give.ProtoReflect.Descriptor instead.
 func (*Give) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{16}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Give) GetId() string {
@@ -1907,7 +1976,7 @@ type FloorCount struct {
 
 func (x *FloorCount) Reset() {
 	*x = FloorCount{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[17]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1919,7 +1988,7 @@ func (x *FloorCount) String() string {
 func (*FloorCount) ProtoMessage() {}
 
 func (x *FloorCount) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[17]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1932,7 +2001,7 @@ func (x *FloorCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FloorCount.ProtoReflect.Descriptor instead.
 func (*FloorCount) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{17}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FloorCount) GetCountedAt() int64 {
@@ -1966,7 +2035,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[18]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1978,7 +2047,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[18]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1991,7 +2060,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{18}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Publish) GetSignatures() []*Signature {
@@ -2011,7 +2080,7 @@ type Signature struct {
 
 func (x *Signature) Reset() {
 	*x = Signature{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[19]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2023,7 +2092,7 @@ func (x *Signature) String() string {
 func (*Signature) ProtoMessage() {}
 
 func (x *Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[19]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2036,7 +2105,7 @@ func (x *Signature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signature.ProtoReflect.Descriptor instead.
 func (*Signature) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{19}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Signature) GetDeed() uint64 {
@@ -2068,7 +2137,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[20]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +2149,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[20]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +2162,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{20}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Policy) GetReservePercent() int64 {
@@ -2137,7 +2206,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[21]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2149,7 +2218,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[21]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2162,7 +2231,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{21}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Token) GetName() string {
@@ -2215,7 +2284,7 @@ type Act struct {
 
 func (x *Act) Reset() {
 	*x = Act{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[22]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2227,7 +2296,7 @@ func (x *Act) String() string {
 func (*Act) ProtoMessage() {}
 
 func (x *Act) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[22]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2240,7 +2309,7 @@ func (x *Act) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Act.ProtoReflect.Descriptor instead.
 func (*Act) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{22}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Act) GetNumber() uint64 {
@@ -2328,7 +2397,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[23]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2340,7 +2409,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[23]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2353,7 +2422,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{23}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Totals) GetVersion() uint32 {
@@ -2614,7 +2683,7 @@ type LaneState struct {
 
 func (x *LaneState) Reset() {
 	*x = LaneState{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[24]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2626,7 +2695,7 @@ func (x *LaneState) String() string {
 func (*LaneState) ProtoMessage() {}
 
 func (x *LaneState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[24]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2639,7 +2708,7 @@ func (x *LaneState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneState.ProtoReflect.Descriptor instead.
 func (*LaneState) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{24}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LaneState) GetLastNumber() uint64 {
@@ -2723,7 +2792,7 @@ type Gift struct {
 
 func (x *Gift) Reset() {
 	*x = Gift{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[25]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2735,7 +2804,7 @@ func (x *Gift) String() string {
 func (*Gift) ProtoMessage() {}
 
 func (x *Gift) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[25]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2748,7 +2817,7 @@ func (x *Gift) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gift.ProtoReflect.Descriptor instead.
 func (*Gift) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{25}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Gift) GetGive() *Give {
@@ -2776,7 +2845,7 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\adoubt_s\x18\x03 \x01(\x03R\x06doubtS\x12\x17\n" +
 	"\adelay_s\x18\x04 \x01(\x03R\x06delayS\x12\x10\n" +
 	"\x03era\x18( \x01(\x04R\x03era\x12!\n" +
-	"\fcounted_from\x18) \x01(\x03R\vcountedFrom\"\x86\a\n" +
+	"\fcounted_from\x18) \x01(\x03R\vcountedFrom\"\xb4\a\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12/\n" +
 	"\x06submit\x18\x02 \x01(\v2\x15.boreal.ledger.SubmitH\x00R\x06submit\x12\x18\n" +
@@ -2798,8 +2867,12 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\fpartner_vote\x186 \x01(\v2\x0e.boreal.SignedH\x00R\vpartnerVote\x123\n" +
 	"\bset_time\x18( \x01(\v2\x16.boreal.ledger.SetTimeH\x00R\asetTime\x12&\n" +
 	"\x03say\x18; \x01(\v2\x12.boreal.ledger.SayH\x00R\x03say\x122\n" +
-	"\aresight\x18\x14 \x01(\v2\x16.boreal.ledger.ResightH\x00R\aresightB\x06\n" +
-	"\x04does\"]\n" +
+	"\aresight\x18\x14 \x01(\v2\x16.boreal.ledger.ResightH\x00R\aresight\x12,\n" +
+	"\x05asked\x18\x15 \x01(\v2\x14.boreal.ledger.AskedH\x00R\x05askedB\x06\n" +
+	"\x04does\"C\n" +
+	"\x05Asked\x12\x16\n" +
+	"\x06lender\x18\x01 \x01(\x05R\x06lender\x12\"\n" +
+	"\x05wants\x18\x02 \x03(\v2\f.boreal.WantR\x05wants\"]\n" +
 	"\x03Say\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x05R\areplica\x12$\n" +
@@ -3037,98 +3110,102 @@ func file_internal_ledger_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ledger_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_ledger_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_ledger_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_ledger_ledger_proto_goTypes = []any{
 	(Request_Acknowledge)(0), // 0: boreal.ledger.Request.Acknowledge
 	(Event_Kind)(0),          // 1: boreal.ledger.Event.Kind
 	(Token_Role)(0),          // 2: boreal.ledger.Token.Role
 	(*Batch)(nil),            // 3: boreal.ledger.Batch
 	(*Command)(nil),          // 4: boreal.ledger.Command
-	(*Say)(nil),              // 5: boreal.ledger.Say
-	(*SetTime)(nil),          // 6: boreal.ledger.SetTime
-	(*Request)(nil),          // 7: boreal.ledger.Request
-	(*Submit)(nil),           // 8: boreal.ledger.Submit
-	(*Resight)(nil),          // 9: boreal.ledger.Resight
-	(*Sighting)(nil),         // 10: boreal.ledger.Sighting
-	(*Order)(nil),            // 11: boreal.ledger.Order
-	(*Advice)(nil),           // 12: boreal.ledger.Advice
-	(*Event)(nil),            // 13: boreal.ledger.Event
-	(*Pass)(nil),             // 14: boreal.ledger.Pass
-	(*Tick)(nil),             // 15: boreal.ledger.Tick
-	(*Sealing)(nil),          // 16: boreal.ledger.Sealing
-	(*Downlink)(nil),         // 17: boreal.ledger.Downlink
-	(*Hear)(nil),             // 18: boreal.ledger.Hear
-	(*Give)(nil),             // 19: boreal.ledger.Give
-	(*FloorCount)(nil),       // 20: boreal.ledger.FloorCount
-	(*Publish)(nil),          // 21: boreal.ledger.Publish
-	(*Signature)(nil),        // 22: boreal.ledger.Signature
-	(*Policy)(nil),           // 23: boreal.ledger.Policy
-	(*Token)(nil),            // 24: boreal.ledger.Token
-	(*Act)(nil),              // 25: boreal.ledger.Act
-	(*Totals)(nil),           // 26: boreal.ledger.Totals
-	(*LaneState)(nil),        // 27: boreal.ledger.LaneState
-	(*Gift)(nil),             // 28: boreal.ledger.Gift
-	(*msg.Timetable)(nil),    // 29: boreal.Timetable
-	(*msg.Signed)(nil),       // 30: boreal.Signed
-	(*msg.Certificate)(nil),  // 31: boreal.Certificate
-	(*msg.Point)(nil),        // 32: boreal.Point
-	(msg.State)(0),           // 33: boreal.State
-	(msg.Reason)(0),          // 34: boreal.Reason
-	(*msg.Stretch)(nil),      // 35: boreal.Stretch
-	(*msg.Report)(nil),       // 36: boreal.Report
-	(*msg.Chunk)(nil),        // 37: boreal.Chunk
-	(*msg.Span)(nil),         // 38: boreal.Span
+	(*Asked)(nil),            // 5: boreal.ledger.Asked
+	(*Say)(nil),              // 6: boreal.ledger.Say
+	(*SetTime)(nil),          // 7: boreal.ledger.SetTime
+	(*Request)(nil),          // 8: boreal.ledger.Request
+	(*Submit)(nil),           // 9: boreal.ledger.Submit
+	(*Resight)(nil),          // 10: boreal.ledger.Resight
+	(*Sighting)(nil),         // 11: boreal.ledger.Sighting
+	(*Order)(nil),            // 12: boreal.ledger.Order
+	(*Advice)(nil),           // 13: boreal.ledger.Advice
+	(*Event)(nil),            // 14: boreal.ledger.Event
+	(*Pass)(nil),             // 15: boreal.ledger.Pass
+	(*Tick)(nil),             // 16: boreal.ledger.Tick
+	(*Sealing)(nil),          // 17: boreal.ledger.Sealing
+	(*Downlink)(nil),         // 18: boreal.ledger.Downlink
+	(*Hear)(nil),             // 19: boreal.ledger.Hear
+	(*Give)(nil),             // 20: boreal.ledger.Give
+	(*FloorCount)(nil),       // 21: boreal.ledger.FloorCount
+	(*Publish)(nil),          // 22: boreal.ledger.Publish
+	(*Signature)(nil),        // 23: boreal.ledger.Signature
+	(*Policy)(nil),           // 24: boreal.ledger.Policy
+	(*Token)(nil),            // 25: boreal.ledger.Token
+	(*Act)(nil),              // 26: boreal.ledger.Act
+	(*Totals)(nil),           // 27: boreal.ledger.Totals
+	(*LaneState)(nil),        // 28: boreal.ledger.LaneState
+	(*Gift)(nil),             // 29: boreal.ledger.Gift
+	(*msg.Timetable)(nil),    // 30: boreal.Timetable
+	(*msg.Signed)(nil),       // 31: boreal.Signed
+	(*msg.Certificate)(nil),  // 32: boreal.Certificate
+	(*msg.Want)(nil),         // 33: boreal.Want
+	(*msg.Point)(nil),        // 34: boreal.Point
+	(msg.State)(0),           // 35: boreal.State
+	(msg.Reason)(0),          // 36: boreal.Reason
+	(*msg.Stretch)(nil),      // 37: boreal.Stretch
+	(*msg.Report)(nil),       // 38: boreal.Report
+	(*msg.Chunk)(nil),        // 39: boreal.Chunk
+	(*msg.Span)(nil),         // 40: boreal.Span
 }
 var file_internal_ledger_ledger_proto_depIdxs = []int32{
 	4,  // 0: boreal.ledger.Batch.commands:type_name -> boreal.ledger.Command
-	8,  // 1: boreal.ledger.Command.submit:type_name -> boreal.ledger.Submit
-	15, // 2: boreal.ledger.Command.tick:type_name -> boreal.ledger.Tick
-	17, // 3: boreal.ledger.Command.downlink:type_name -> boreal.ledger.Downlink
-	29, // 4: boreal.ledger.Command.timetable:type_name -> boreal.Timetable
-	18, // 5: boreal.ledger.Command.hear:type_name -> boreal.ledger.Hear
-	19, // 6: boreal.ledger.Command.give:type_name -> boreal.ledger.Give
-	21, // 7: boreal.ledger.Command.publish:type_name -> boreal.ledger.Publish
-	30, // 8: boreal.ledger.Command.vote:type_name -> boreal.Signed
-	30, // 9: boreal.ledger.Command.own_head:type_name -> boreal.Signed
-	23, // 10: boreal.ledger.Command.policy:type_name -> boreal.ledger.Policy
-	24, // 11: boreal.ledger.Command.add_token:type_name -> boreal.ledger.Token
-	31, // 12: boreal.ledger.Command.certificate:type_name -> boreal.Certificate
-	30, // 13: boreal.ledger.Command.partner_vote:type_name -> boreal.Signed
-	6,  // 14: boreal.ledger.Command.set_time:type_name -> boreal.ledger.SetTime
-	5,  // 15: boreal.ledger.Command.say:type_name -> boreal.ledger.Say
-	9,  // 16: boreal.ledger.Command.resight:type_name -> boreal.ledger.Resight
-	30, // 17: boreal.ledger.Say.heads:type_name -> boreal.Signed
-	32, // 18: boreal.ledger.Request.target:type_name -> boreal.Point
-	0,  // 19: boreal.ledger.Request.acknowledge:type_name -> boreal.ledger.Request.Acknowledge
-	7,  // 20: boreal.ledger.Submit.request:type_name -> boreal.ledger.Request
-	10, // 21: boreal.ledger.Submit.sightings:type_name -> boreal.ledger.Sighting
-	10, // 22: boreal.ledger.Resight.sightings:type_name -> boreal.ledger.Sighting
-	7,  // 23: boreal.ledger.Order.request:type_name -> boreal.ledger.Request
-	33, // 24: boreal.ledger.Order.state:type_name -> boreal.State
-	34, // 25: boreal.ledger.Order.reason:type_name -> boreal.Reason
-	35, // 26: boreal.ledger.Order.epochs:type_name -> boreal.Stretch
-	13, // 27: boreal.ledger.Order.history:type_name -> boreal.ledger.Event
-	12, // 28: boreal.ledger.Order.advice:type_name -> boreal.ledger.Advice
-	10, // 29: boreal.ledger.Order.sightings:type_name -> boreal.ledger.Sighting
-	1,  // 30: boreal.ledger.Event.kind:type_name -> boreal.ledger.Event.Kind
-	33, // 31: boreal.ledger.Event.state:type_name -> boreal.State
-	14, // 32: boreal.ledger.Event.pass:type_name -> boreal.ledger.Pass
-	16, // 33: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
-	36, // 34: boreal.ledger.Downlink.report:type_name -> boreal.Report
-	14, // 35: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
-	37, // 36: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
-	38, // 37: boreal.ledger.Give.time:type_name -> boreal.Span
-	19, // 38: boreal.ledger.Give.least:type_name -> boreal.ledger.Give
-	22, // 39: boreal.ledger.Publish.signatures:type_name -> boreal.ledger.Signature
-	2,  // 40: boreal.ledger.Token.role:type_name -> boreal.ledger.Token.Role
-	23, // 41: boreal.ledger.Totals.policy:type_name -> boreal.ledger.Policy
-	19, // 42: boreal.ledger.Gift.give:type_name -> boreal.ledger.Give
-	30, // 43: boreal.ledger.Gift.deed:type_name -> boreal.Signed
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	9,  // 1: boreal.ledger.Command.submit:type_name -> boreal.ledger.Submit
+	16, // 2: boreal.ledger.Command.tick:type_name -> boreal.ledger.Tick
+	18, // 3: boreal.ledger.Command.downlink:type_name -> boreal.ledger.Downlink
+	30, // 4: boreal.ledger.Command.timetable:type_name -> boreal.Timetable
+	19, // 5: boreal.ledger.Command.hear:type_name -> boreal.ledger.Hear
+	20, // 6: boreal.ledger.Command.give:type_name -> boreal.ledger.Give
+	22, // 7: boreal.ledger.Command.publish:type_name -> boreal.ledger.Publish
+	31, // 8: boreal.ledger.Command.vote:type_name -> boreal.Signed
+	31, // 9: boreal.ledger.Command.own_head:type_name -> boreal.Signed
+	24, // 10: boreal.ledger.Command.policy:type_name -> boreal.ledger.Policy
+	25, // 11: boreal.ledger.Command.add_token:type_name -> boreal.ledger.Token
+	32, // 12: boreal.ledger.Command.certificate:type_name -> boreal.Certificate
+	31, // 13: boreal.ledger.Command.partner_vote:type_name -> boreal.Signed
+	7,  // 14: boreal.ledger.Command.set_time:type_name -> boreal.ledger.SetTime
+	6,  // 15: boreal.ledger.Command.say:type_name -> boreal.ledger.Say
+	10, // 16: boreal.ledger.Command.resight:type_name -> boreal.ledger.Resight
+	5,  // 17: boreal.ledger.Command.asked:type_name -> boreal.ledger.Asked
+	33, // 18: boreal.ledger.Asked.wants:type_name -> boreal.Want
+	31, // 19: boreal.ledger.Say.heads:type_name -> boreal.Signed
+	34, // 20: boreal.ledger.Request.target:type_name -> boreal.Point
+	0,  // 21: boreal.ledger.Request.acknowledge:type_name -> boreal.ledger.Request.Acknowledge
+	8,  // 22: boreal.ledger.Submit.request:type_name -> boreal.ledger.Request
+	11, // 23: boreal.ledger.Submit.sightings:type_name -> boreal.ledger.Sighting
+	11, // 24: boreal.ledger.Resight.sightings:type_name -> boreal.ledger.Sighting
+	8,  // 25: boreal.ledger.Order.request:type_name -> boreal.ledger.Request
+	35, // 26: boreal.ledger.Order.state:type_name -> boreal.State
+	36, // 27: boreal.ledger.Order.reason:type_name -> boreal.Reason
+	37, // 28: boreal.ledger.Order.epochs:type_name -> boreal.Stretch
+	14, // 29: boreal.ledger.Order.history:type_name -> boreal.ledger.Event
+	13, // 30: boreal.ledger.Order.advice:type_name -> boreal.ledger.Advice
+	11, // 31: boreal.ledger.Order.sightings:type_name -> boreal.ledger.Sighting
+	1,  // 32: boreal.ledger.Event.kind:type_name -> boreal.ledger.Event.Kind
+	35, // 33: boreal.ledger.Event.state:type_name -> boreal.State
+	15, // 34: boreal.ledger.Event.pass:type_name -> boreal.ledger.Pass
+	17, // 35: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
+	38, // 36: boreal.ledger.Downlink.report:type_name -> boreal.Report
+	15, // 37: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
+	39, // 38: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
+	40, // 39: boreal.ledger.Give.time:type_name -> boreal.Span
+	20, // 40: boreal.ledger.Give.least:type_name -> boreal.ledger.Give
+	23, // 41: boreal.ledger.Publish.signatures:type_name -> boreal.ledger.Signature
+	2,  // 42: boreal.ledger.Token.role:type_name -> boreal.ledger.Token.Role
+	24, // 43: boreal.ledger.Totals.policy:type_name -> boreal.ledger.Policy
+	20, // 44: boreal.ledger.Gift.give:type_name -> boreal.ledger.Give
+	31, // 45: boreal.ledger.Gift.deed:type_name -> boreal.Signed
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_ledger_proto_init() }
@@ -3156,6 +3233,7 @@ func file_internal_ledger_ledger_proto_init() {
 		(*Command_SetTime)(nil),
 		(*Command_Say)(nil),
 		(*Command_Resight)(nil),
+		(*Command_Asked)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3163,7 +3241,7 @@ func file_internal_ledger_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ledger_ledger_proto_rawDesc), len(file_internal_ledger_ledger_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

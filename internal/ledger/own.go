@@ -8,14 +8,15 @@ import (
 // Whoever gives quota can spoil the orders that rest on it, by showing the satellite another deed under the
 // same number, or by getting itself revoked. And anyone can give without being asked. So an order rests on a
 // deed only if there is no room for it, anywhere in its range, on what the charter dealt its nation and
-// has never left it.
+// has never left it. The one exception is in asked.go.
 
 // A quota says what a search for a window may use.
-type quota bool
+type quota int
 
 const (
-	anyQuota quota = false
-	ownQuota quota = true
+	anyQuota quota = iota
+	ownQuota
+	askedQuota // its own, and what came from lenders that it has asked for that hour
 )
 
 func (l *Ledger) budgetOf(q quota, ln *lane, hour int64) charter.Budget {
@@ -23,14 +24,24 @@ func (l *Ledger) budgetOf(q quota, ln *lane, hour int64) charter.Budget {
 	if q == anyQuota {
 		return free
 	}
-	return escrow.Least(free, escrow.Excess(free, l.book.Unspent(escrow.Slot{Satellite: ln.satellite, Hour: hour}, l.self)))
+	slot := escrow.Slot{Satellite: ln.satellite, Hour: hour}
+	barred := l.book.Unspent(slot, l.self)
+	if lenders := l.asked[slot]; q == askedQuota && lenders != nil {
+		barred = escrow.Least(barred, l.book.Credits(slot, l.self, lenders))
+	}
+	return escrow.Least(free, escrow.Excess(free, barred))
 }
 
 func (l *Ledger) timeOf(q quota, ln *lane, hour int64) escrow.Runs {
 	if q == anyQuota {
 		return l.freeTime(ln, hour)
 	}
-	return l.freeTime(ln, hour).Minus(l.book.Moved(escrow.Slot{Satellite: ln.satellite, Hour: hour}))
+	slot := escrow.Slot{Satellite: ln.satellite, Hour: hour}
+	var lenders []int
+	if q == askedQuota {
+		lenders = l.asked[slot]
+	}
+	return l.freeTime(ln, hour).Minus(l.book.Moved(slot, lenders))
 }
 
 // restsOnDeeds reports whether a window that has been found needs more than the nation's own quota.

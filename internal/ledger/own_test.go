@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"fmt"
 	"testing"
 
 	"accord.example/boreal/internal/escrow"
@@ -79,5 +80,36 @@ func TestAnOrderForAPlaceTakesAGiftOnlyWhenNoOtherSightingIsLeft(t *testing.T) {
 	}
 	if o := submit("only that", false, gift).Order; o.GetStart() != gift.Start {
 		t.Errorf("with no other sighting, it got %v", o)
+	}
+}
+
+// Nation 2's gift is false. Nation 0's orders move its lane, and need more than its share of that hour.
+func TestAnOrderGoesOnALoanBeforeItsOwnQuotaOnlyIfThatLenderWasAsked(t *testing.T) {
+	for name, c := range map[string]struct {
+		lender     int
+		hoursLater int64
+		orders     int
+		borrows    bool
+	}{
+		"another lender was asked":         {lender: 1, orders: 40},
+		"it was asked for another hour":    {lender: 2, hoursLater: 1, orders: 40},
+		"the nation needs little":          {lender: 2, orders: 15},
+		"it was asked by a nation in need": {lender: 2, orders: 40, borrows: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			hour, shareJ := w.start/hourS+1, w.charter.Share(0, 0).EnergyJ
+			w.must(w.do(0, w.nations[0].Asking(c.lender, &msg.Ask{Wants: []*msg.Want{{Hour: hour + c.hoursLater}}})).Err)
+			w.falseLoan(&ledger.Give{Hour: hour, EnergyJ: shareJ, Seconds: w.nations[2].Free(0, hour).Time.Len()}, 0)
+			var last *ledger.Order
+			for i := range c.orders {
+				last = w.submit(0, &ledger.Request{Id: fmt.Sprint(i), NotBefore: hour * hourS, DurationS: 10, EnergyJ: shareJ / 30, Acknowledge: ledger.Request_NOW})
+			}
+			if !c.borrows {
+				w.runAll(4)
+			} else if w.compareTwins(); !last.Borrowed || last.Start/hourS != hour {
+				t.Errorf("the last order left the loan behind: %v", last)
+			}
+		})
 	}
 }

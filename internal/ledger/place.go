@@ -75,7 +75,7 @@ func (l *Ledger) placeCounting(r *Request, sightings []*Sighting, spent *effort)
 	// A search among borrowed quota may also have spent itself on proofs, which the nation's own does not need.
 	if p.OnDeeds = p.Reason == msg.Reason_NO_REASON && l.restsOnDeeds(r, p); p.OnDeeds || *spent-before >= proofsEffort {
 		if own := l.place(r, sightings, ownQuota, spent); own.Reason == msg.Reason_NO_REASON {
-			return own
+			return l.orOnLoans(r, p, own, spent)
 		}
 	}
 	return p

@@ -133,6 +133,9 @@ func (a *accord) asksFor(i int, requests ...*ledger.Request) map[int]*msg.Ask {
 
 func (a *accord) deliver(i int, asks map[int]*msg.Ask) {
 	for lender, ask := range asks {
+		if asking := a.nations[i].Ledger.Asking(lender, ask); asking != nil {
+			a.apply(i, asking)
+		}
 		gifts, spent := a.nations[lender].Answer(i, ask)
 		a.give(lender, gifts)
 		a.nations[i].Memory.NoteSpent(a.now, lender, ask, spent)

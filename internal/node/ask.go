@@ -78,6 +78,7 @@ type answer struct {
 func (b *borrower) askAll(ctx context.Context, asks map[int]*msg.Ask) []answer {
 	var asking sync.WaitGroup
 	answers := make([]answer, len(b.partners))
+	asking.Go(func() { b.record(ctx, asks) })
 	for lender, ask := range asks {
 		asking.Go(func() {
 			a := &answers[lender]
@@ -97,6 +98,23 @@ func (b *borrower) askAll(ctx context.Context, asks map[int]*msg.Ask) []answer {
 	return answers
 }
 
+// record tells the ledger whom we ask. If that fails, it takes the loans for unasked gifts, which is safe.
+func (b *borrower) record(ctx context.Context, asks map[int]*msg.Ask) {
+	var commands []*ledger.Command
+	b.node.look(func(l *ledger.Ledger) {
+		for lender, ask := range asks {
+			if command := l.Asking(lender, ask); command != nil {
+				commands = append(commands, command)
+			}
+		}
+	})
+	if commands != nil {
+		ctx, cancel := context.WithTimeout(ctx, askTries*askTimeout)
+		defer cancel()
+		_, _ = b.node.propose(ctx, commands...)
+	}
+}
+
 // ask tries a few times while the lender is heard. If neither its answer nor its deed has come by then, it returns
 // nil, and the lender has faltered: that is no reason for a refusal, since the loan may be on its way.
 func (b *borrower) ask(ctx context.Context, lender int, ask *msg.Ask) (taken *wire.Taken) {
@@ -108,6 +126,7 @@ func (b *borrower) ask(ctx context.Context, lender int, ask *msg.Ask) (taken *wi
 		ctx, cancel := context.WithTimeout(heard, askTimeout)
 		var err error
 		if taken == nil {
+			b.pace.Reserve() // the next round waits for it
 			if b.asksSent.Add(1); ask.Ahead {
 				b.allowance.Sent(b.nowMs(), lender)
 			}

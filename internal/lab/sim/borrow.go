@@ -83,6 +83,9 @@ func (n *nation) lookAhead() {
 func (n *nation) ask(asks map[int]*msg.Ask) {
 	for _, index := range slices.Sorted(maps.Keys(asks)) {
 		lender := n.nations[index]
+		if asking := n.ledger.Asking(index, asks[index]); asking != nil {
+			n.propose(asking, nil)
+		}
 		n.send(n.index, index, lender.whileUp(func() {
 			gifts, _ := lender.lending().Answer(n.index, asks[index])
 			for _, gift := range gifts {

@@ -116,6 +116,50 @@ func TestAFloodOfOrdersThatMustAskMakesNoStorm(t *testing.T) {
 	}
 }
 
+// Each round asks one lender after the other, and every replica has rounds.
+func TestAFloodAtEveryReplicaMakesNoStormOfAllTheirAsks(t *testing.T) {
+	long(t)
+	const replicas, desks, ordersEach = 3, 30, 20
+	tr := start(t, launch.Config{Speed: 1, Size: charter.Size{Nations: 3, Replicas: replicas}})
+	tr.awaitPartners()
+	hour, began := tr.hour(10), time.Now()
+	var flood sync.WaitGroup
+	for desk := range desks {
+		replica := tr.replica(0, desk%replicas)
+		flood.Go(func() {
+			for i := range ordersEach { // only the asks are judged here
+				_, _ = replica.Submit(tr.ctx(), during(fmt.Sprint(desk, "-", i), hour, tr.shareJ()*29/10))
+			}
+		})
+	}
+	flood.Wait()
+	asks := 0.0
+	for replica := range replicas {
+		tr.await(func(ctx context.Context) error {
+			status, err := tr.replica(0, replica).Status(ctx)
+			asks += float64(status.AsksSent)
+			return err
+		})
+	}
+	// That is the pace and its store, with room for the last rounds and for asks ahead.
+	if most := 80 + 40*time.Since(began).Seconds(); asks == 0 || asks > most {
+		t.Errorf("%d orders made %.0f asks, want 1 to %.0f", desks*ordersEach, asks, most)
+	}
+}
+
+// The nation's own quota of the next hour would do too, but the lane could never come back for the loan.
+func TestAnOrderUsesUpALoanBeforeItMovesTheLanePastIt(t *testing.T) {
+	tr := start(t, launch.Config{Speed: 1, Size: charter.Size{Replicas: 1, Satellites: 4}})
+	tr.awaitPartners()
+	hour := tr.hour(10)
+	tr.granted(0, during("borrows", hour, tr.shareJ()+1)) // a lender gives more than is asked for
+	wide := during("wide", hour, tr.shareJ()/100)
+	wide.NotAfter, wide.Acknowledge = hour.Add(3*time.Hour), client.Now
+	if order := tr.submit(0, wide); order.Window == nil || !order.Window.Start.Before(hour.Add(time.Hour)) {
+		t.Errorf("it is %s in %v, and the loan is for %v", order.State, order.Window, hour)
+	}
+}
+
 // A partner asks for all that there is. The lender is then cut off, and has granted nothing yet.
 func TestABorrowerLeavesALenderAShareToTask(t *testing.T) {
 	long(t)
