@@ -38,5 +38,21 @@ Its 187,000 orders made 773 asks. Own p99 was 14 ms, and none of 224 cutoffs was
 
 A busy lender can lose what it expected to need, and must then ask for it back. A want now names its margins apart, and an answer says which wants met the floor.
 
-Orders that ask together for one satellite and hour meet a floor together, so a small one can be refused with a large one. A lender that gives too little six times is passed
-over for that round's orders, which bounds a liar. Both are in [guarantees.md](../docs/guarantees.md#8-sealing-waits-for-nobody-and-a-crisis-makes-no-storm).
+## Review
+Four things broke, and were mended. Each of their tests fails without the mending.
+- **The loss of fill beside bug 53's fix.** The ledger now notes whom the nation has asked for which hour (`ledger/asked.go`), and a hungry nation's `now` orders use those loans
+  up first. `crisis` fills 98.2, 97.0 and 96.5%, with a worst p99 of 100 ms on a very busy machine. It costs a command in the log beside the first ask for an hour, and
+  [some exposure to a lender that lies](bug-53-a-partner-spoils-anothers-orders.md#review). `TestAHungryNationFillsEachHourBeforeItsLaneMovesOn`, `TestAnOrderUsesUpALoanBeforeItMovesTheLanePastIt`.
+- **A storm after all:** 73 asks a second for each lender in the scenario `overload`. Rounds were paced, but each could ask every lender in turn, at every replica.
+  A nation's replicas now share 33 asks a second, and a round waits until its replica is within its part. In a flood, orders wait longer for a loan, and more are told to try again.
+  `TestAFloodAtEveryReplicaMakesNoStormOfAllTheirAsks`.
+- **The floor gave all or nothing.** A small order was refused with a large one, and so was one that several lenders could have covered together. A lender now gives what its floor allows,
+  even if the order then fails. `TestASmallOrderIsNotRefusedWithALargeOneThatMeetsTheFloor`, `TestLendersNearTheirFloorsCoverAnOrderTogether`, `TestTheFloorWithholdsALongWindowAndNotAShortOneWithIt`.
+- **A stale count of the floor** refused loans ([bug 51](bug-51-a-lender-was-emptied.md#review)).
+
+**Still open:** a lender is passed over after six short answers, so a wide order is refused if only a later hour is above the floor (`TestAWideOrderGetsTheOneHourThatItsLenderCanSpare`).
+Without that bound it would take a round trip for each of 72 hours and each lender, and never be answered. The fix is for an answer to say which hours are above the floor.
+Likewise an order for a place asks for only 16 sightings. Among dozens of drained lenders, even six answers each outlast an order's five seconds. Those two were read, and not run.
+
+**Changed tests:** the two that were inverted required the bug, and the new ones are as exact. The deleted one tested the rationing that was the bug. What it guarded is now
+held by the two tests of a storm, of which the first alone was too weak, with one replica and one lender.

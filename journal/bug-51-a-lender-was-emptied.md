@@ -21,4 +21,11 @@ Two trials borrowed more than a floor allows. `TestPartnersLendAndPassOnNews` no
 
 ## Cost
 Where a kind has only one satellite, the floor holds back part of that very one. It [cost `crisis` no fill](bug-21-refusals-that-saved-messages.md#cost).
-A count visits every satellite, so it is saved for two mission minutes, and quota that comes back counts only from the next. The ledger has a new record for it.
+A count visits every satellite, so it is saved for two mission minutes. The ledger has a new record for it.
+
+## Review
+- **Broke, and mended:** a loan that had come back could not be lent again until the next count, so orders were refused above the floor. Deeds that come in now change
+  the saved count too (`TestALoanThatHasComeBackCanBeLentAgainAtOnce`, which also shows that taking and returning wins no room).
+- **Read, and nothing found:** several borrowers lower one count, in the ledger, and a partner's gift repays only its own loans.
+- **It rests on other bugs:** a loan that was given back counts as kept, so a liar's false return (bug 49), or one that falls with a revocation (bug 44), can leave less than the floor.
+- **Changed tests:** the two trials and the fixture of `lending` only gained room above the floor, and assert what they did. They are as strict.

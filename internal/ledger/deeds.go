@@ -43,7 +43,8 @@ func (l *Ledger) loadDeeds(r store.Reader) {
 // addDeed puts a deed into the book. The store keeps only the deeds that the book keeps, or a
 // replica that restarts would judge again one that the others have refused.
 func (l *Ledger) addDeed(d *escrow.Deed) (applied []*escrow.Deed, err error) {
-	applied, refused, err := l.book.Take(d)
+	var refused []*escrow.Deed
+	l.recountAfter(d, func() { applied, refused, err = l.book.Take(d) })
 	if len(refused) == 0 {
 		return applied, err
 	}

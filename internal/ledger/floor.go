@@ -1,7 +1,10 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
+	"slices"
+	"sort"
 
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/escrow"
@@ -18,7 +21,7 @@ const (
 	// The part kept is 1/nearFloor, or 1/farFloor of an hour that is more than farS away.
 	nearFloor, farFloor = 4, 2
 	farS                = 6 * escrow.HourS
-	// Counting visits every satellite, so a count is saved, and lowered by each loan, until it is recountS old.
+	// Counting visits every satellite, so a count is saved, and changed by each deed, until it is recountS old.
 	recountS = 120
 )
 
@@ -108,12 +111,20 @@ func (l *Ledger) floorKey(slot escrow.Slot) []byte {
 	return key(floorPrefix, uint64(slot.Hour), uint64(l.charter.Satellites[slot.Satellite].Kind))
 }
 
-// floorCount returns the count for a slot's hour and kind of satellite.
-func (l *Ledger) floorCount(slot escrow.Slot) *FloorCount {
+// savedCount returns nil unless a recent count is saved.
+func (l *Ledger) savedCount(slot escrow.Slot) *FloorCount {
 	if value, ok := l.store.Get(l.floorKey(slot)); ok {
 		if count := decode(value, new(FloorCount)); count.CountedAt <= l.Now() && l.Now() < count.CountedAt+recountS {
 			return count
 		}
+	}
+	return nil
+}
+
+// floorCount returns the count for a slot's hour and kind of satellite.
+func (l *Ledger) floorCount(slot escrow.Slot) *FloorCount {
+	if count := l.savedCount(slot); count != nil {
+		return count
 	}
 	kind := l.charter.Satellites[slot.Satellite].Kind
 	lengths := typical[kind].longestS - typical[kind].shortestS + 1
@@ -142,10 +153,7 @@ func (l *Ledger) saveCount(slot escrow.Slot, count *FloorCount) {
 // countAfter returns the count as it would be after a gift, and whether the gift would take it below the floor.
 // One that lowers no count never does.
 func (l *Ledger) countAfter(slot escrow.Slot, receiver int, gift escrow.Bundle) (count *FloorCount, low bool) {
-	kind, part := l.charter.Satellites[slot.Satellite].Kind, int64(nearFloor)
-	if slot.Hour*escrow.HourS > l.Now()+farS {
-		part = farFloor
-	}
+	kind, part := l.charter.Satellites[slot.Satellite].Kind, l.floorPart(slot)
 	count = l.floorCount(slot)
 	share, lost := l.shareIfCutOff(slot), make([]int64, len(count.Kept))
 	addFitting(lost, 1, kind, l.kept(slot, share, receiver, escrow.Bundle{}))
@@ -155,4 +163,56 @@ func (l *Ledger) countAfter(slot escrow.Slot, receiver int, gift escrow.Bundle) 
 		low = low || lost[i] > 0 && count.Kept[i] < count.Dealt[i]/part
 	}
 	return count, low
+}
+
+func (l *Ledger) floorPart(slot escrow.Slot) int64 {
+	if slot.Hour*escrow.HourS > l.Now()+farS {
+		return farFloor
+	}
+	return nearFloor
+}
+
+// aboveFloor returns as much of a gift as the floor allows, and the count after it. The gift may be for several
+// orders, or other lenders may have the rest. It is low if that is only crumbs.
+func (l *Ledger) aboveFloor(slot escrow.Slot, receiver int, gift escrow.Bundle) (part escrow.Bundle, count *FloorCount, low bool) {
+	const mostRuns = 31 // the search is work that a partner can order
+	runs := slices.SortedStableFunc(slices.Values(gift.Time), func(a, b escrow.Run) int { return cmp.Compare(a.Len(), b.Len()) })
+	shortest := func(n int) (some escrow.Bundle) {
+		for _, run := range runs[:n] {
+			some.Time.Add(run)
+		}
+		return some
+	}
+	part = shortest(sort.Search(min(len(runs), mostRuns), func(i int) bool {
+		_, low := l.countAfter(slot, receiver, shortest(i+1))
+		return low
+	}))
+
+	// What stays must pay for the orders of each length that the rest of the fleet has no room for.
+	kind := l.charter.Satellites[slot.Satellite].Kind
+	count, _ = l.countAfter(slot, receiver, part)
+	kept, here, keepS := l.kept(slot, l.shareIfCutOff(slot), receiver, part), make([]int64, len(count.Kept)), int64(0)
+	addFitting(here, 1, kind, kept)
+	for i := range here {
+		spare := max(0, count.Kept[i]-count.Dealt[i]/l.floorPart(slot))
+		keepS = max(keepS, (here[i]-spare)*(typical[kind].shortestS+int64(i)))
+	}
+	part.Budget = escrow.Least(gift.Budget, escrow.Excess(kept.Budget, escrow.Scale(typical[kind].perS, keepS, 1)))
+	count, low = l.countAfter(slot, receiver, part)
+	return part, count, low || len(part.Time) == 0 && slices.Equal(count.Kept, l.floorCount(slot).Kept)
+}
+
+// recountAfter keeps a saved count true while a deed comes in, so that quota that has come back can be lent again at once.
+func (l *Ledger) recountAfter(d *escrow.Deed, add func()) {
+	slot := escrow.Slot{Satellite: d.Satellite, Hour: d.Hour}
+	count := l.savedCount(slot)
+	if d.Receiver != l.self || count == nil {
+		add()
+		return
+	}
+	kind, share := l.charter.Satellites[slot.Satellite].Kind, l.shareIfCutOff(slot)
+	addFitting(count.Kept, -1, kind, l.kept(slot, share, l.self, escrow.Bundle{}))
+	add()
+	addFitting(count.Kept, 1, kind, l.kept(slot, share, l.self, escrow.Bundle{}))
+	l.saveCount(slot, count)
 }

@@ -48,7 +48,9 @@ func (v View) Answer(borrower int, ask *msg.Ask) (gifts []*ledger.Give, spent []
 		gift := give(borrower, slot, whole)
 		if !ask.Ahead && !needed.Empty() && (needed.Budget != whole.Budget || needed.Time.Len() < whole.Time.Len()) {
 			gift.Least = give(borrower, slot, needed)
+			gift.Least.InPart = true
 		}
+		gift.InPart = !ask.Ahead && !needed.Empty()
 		gifts = append(gifts, gift)
 	}
 	return gifts, spent

@@ -1,0 +1,126 @@
+package lending_test
+
+import (
+	"errors"
+	"testing"
+
+	"accord.example/boreal/internal/knownbug"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/lending"
+	"accord.example/boreal/internal/msg"
+)
+
+// borrow plays a whole round for nation 0, as a node does.
+func (a *accord) borrow(requests ...*ledger.Request) {
+	view := a.nations[0].View
+	view.Declined = lending.NewDeclined()
+	for short := true; short; {
+		round := lending.NewRound(view)
+		for _, r := range requests {
+			round.Add(view.Ledger.Shortfalls(r, nil))
+		}
+		short = false
+		for lender, ask := range round.Asks() {
+			seen := view.Ledger.LastDeed(lender)
+			gifts, _ := a.nations[lender].Answer(0, ask)
+			var kept []*ledger.Give
+			for _, gift := range gifts {
+				if errors.Is(a.do(lender, &ledger.Command{Does: &ledger.Command_Give{Give: gift}}).Err, ledger.ErrFloor) {
+					kept = append(kept, gift)
+				}
+			}
+			short = view.Weigh(lender, ask, seen, lending.WantsOf(ask, kept)) || short
+		}
+	}
+}
+
+// drain has a lender give nation 0 its energy of an hour on every satellite but the first.
+func (a *accord) drain(lender int, hour int64) {
+	for satellite := 1; satellite < len(a.charter.Satellites); satellite++ {
+		a.give(lender, []*ledger.Give{{Satellite: int32(satellite), Hour: hour, EnergyJ: a.charter.Share(satellite, lender).EnergyJ}})
+	}
+}
+
+// nearTheirFloors leaves each lender one imager of five and some of another, so that it can spare about a tenth of one.
+func nearTheirFloors(t *testing.T, nations int) (a *accord, spareJ int64) {
+	a = newAccordOf(t, nations)
+	share := a.charter.Share(0, 0)
+	for lender := 1; lender < nations; lender++ {
+		imagers := 0
+		for satellite, model := range a.charter.Satellites {
+			if model.Kind != a.charter.Satellites[0].Kind {
+				continue
+			}
+			if imagers++; imagers > 1 {
+				keptJ := map[int]int64{2: share.EnergyJ * 35 / 100}[imagers]
+				a.give(lender, []*ledger.Give{{Satellite: int32(satellite), Hour: a.slot.Hour, EnergyJ: share.EnergyJ - keptJ}})
+			}
+		}
+	}
+	a.submit(0, a.request(1, share.EnergyJ))
+	return a, share.EnergyJ / 10
+}
+
+func TestASmallOrderIsNotRefusedWithALargeOneThatMeetsTheFloor(t *testing.T) {
+	a, spareJ := nearTheirFloors(t, 2)
+	large, small := a.request(5, 5*spareJ), a.request(5, spareJ/2)
+	if a.borrow(large, small); a.submit(0, large) || !a.submit(0, small) {
+		t.Error("the small order alone should have been granted")
+	}
+}
+
+func TestLendersNearTheirFloorsCoverAnOrderTogether(t *testing.T) {
+	a, spareJ := nearTheirFloors(t, 4)
+	r := a.request(5, 2*spareJ)
+	if a.borrow(r); !a.submit(0, r) {
+		t.Error("each of three lenders could spare half of it, and it was refused")
+	}
+}
+
+func TestALoanThatHasComeBackCanBeLentAgainAtOnce(t *testing.T) {
+	a, spareJ := nearTheirFloors(t, 2)
+	for i := range 5 {
+		lend := func(energyJ int64) error {
+			gift := &ledger.Give{Hour: a.slot.Hour, EnergyJ: energyJ, KeepFloor: true}
+			return a.do(1, &ledger.Command{Does: &ledger.Command_Give{Give: gift}}).Err
+		}
+		if first, second := lend(spareJ*3/4), lend(spareJ*3/4); first != nil || second == nil {
+			t.Fatalf("after %d returns, the loan that fits got %v, and the next %v", i, first, second)
+		}
+		a.give(0, []*ledger.Give{{Receiver: 1, Hour: a.slot.Hour, EnergyJ: spareJ * 3 / 4, Back: true, KeepFloor: true}})
+	}
+}
+
+// The mirror shows the lender's quota in every hour, but it is at its floor in all but the last.
+func TestAWideOrderGetsTheOneHourThatItsLenderCanSpare(t *testing.T) {
+	if knownbug.Open(t, 21, `refused, though`) {
+		return
+	}
+	const hours = 8
+	a := newAccordOf(t, 2)
+	r := a.request(5, 1000)
+	r.NotAfter += (hours - 1) * 3600
+	for i := range hours {
+		if a.submit(0, a.request(1, a.freeJ(0))); i < hours-1 {
+			a.drain(1, a.slot.Hour)
+		}
+		a.slot.Hour++
+	}
+	if a.borrow(r); !a.submit(0, r) {
+		t.Error("it was refused, though the lender would have lent its last hour")
+	}
+}
+
+// Two windows are asked for together, and the floor allows only the shorter.
+func TestTheFloorWithholdsALongWindowAndNotAShortOneWithIt(t *testing.T) {
+	a, _ := nearTheirFloors(t, 2)
+	free := a.nations[1].Ledger.Free(0, a.slot.Hour).Time
+	want := &msg.Want{Hour: a.slot.Hour, Time: []*msg.Span{{Start: free[0].Start, End: free[0].Start + 5}}}
+	for _, run := range free[1:] {
+		want.Time = append(want.Time, &msg.Span{Start: run.Start, End: run.End})
+	}
+	a.deliver(0, map[int]*msg.Ask{1: {Wants: []*msg.Want{want}}})
+	if left := a.nations[1].Ledger.Free(0, a.slot.Hour).Time; len(left) == 0 || left[0].Start == free[0].Start {
+		t.Errorf("of %v, the lender kept %v", free, left)
+	}
+}
