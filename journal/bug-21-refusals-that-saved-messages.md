@@ -44,7 +44,7 @@ Four things broke, and were mended. Each of their tests fails without the mendin
   up first. `crisis` fills 98.2, 97.0 and 96.5%, with a worst p99 of 100 ms on a very busy machine. It costs a command in the log beside the first ask for an hour, and
   [some exposure to a lender that lies](bug-53-a-partner-spoils-anothers-orders.md#review). `TestAHungryNationFillsEachHourBeforeItsLaneMovesOn`, `TestAnOrderUsesUpALoanBeforeItMovesTheLanePastIt`.
 - **A storm after all:** 73 asks a second for each lender in the scenario `overload`. Rounds were paced, but each could ask every lender in turn, at every replica.
-  A nation's replicas now share 33 asks a second, and a round waits until its replica is within its part. In a flood, orders wait longer for a loan, and more are told to try again.
+  A nation's replicas now share 33 asks a second, and no round starts while an ask waits its turn. In a flood, orders wait longer for a loan, and more are told to try again.
   `TestAFloodAtEveryReplicaMakesNoStormOfAllTheirAsks`.
 - **The floor gave all or nothing.** A small order was refused with a large one, and so was one that several lenders could have covered together. A lender now gives what its floor allows,
   even if the order then fails. `TestASmallOrderIsNotRefusedWithALargeOneThatMeetsTheFloor`, `TestLendersNearTheirFloorsCoverAnOrderTogether`, `TestTheFloorWithholdsALongWindowAndNotAShortOneWithIt`.

@@ -19,7 +19,7 @@ In four ways, each against orders within their owner's share.
 1. A reply that still waits gives way to its owner's next, and costs nothing. Those that only give the time go first, and have their own allowance (`station/replies.go`).
 2. The satellite starts due orders between the certificates, deeds and commands of a segment, since signatures alone can take most of a second. And it checks one segment's commands
    for no more seconds than the horizon has.
-3. An order takes quota that a deed brought only if its whole range has no room on the nation's own (`ledger/own.go`). That needs no record of asks, and a deed's word that it is a loan counts for nothing.
+3. An order takes quota that a deed brought only if its whole range has no room on the nation's own (`ledger/own.go`). A deed's word that it is a loan counts for nothing.
    A deed says how much of it comes out of its credits. If a book's credits are smaller, the deed falls, and that much is not taken from the share.
 4. The proposer checks a partner's timetables against the orbits. No new grant counts on a revoked nation's stations, though segments still go there for earlier grants.
 
@@ -38,3 +38,8 @@ And a partner in good standing can publish a true pass and not keep it, as any s
 - An order that rests on a deed is searched for twice. One for a place, with more sightings than the first few, may take a second trip through Raft.
 - A revocation takes that nation's stations from new grants, so earliest windows can be later.
 - Deeds, and the commands `Submit` and `Hear`, have new fields, so the wire version rose.
+
+## Review
+The third fix moved hungry nations' lanes past all that they had borrowed, and `crisis` filled 81% ([bug 21](bug-21-refusals-that-saved-messages.md#review)). So it has one exception (`ledger/asked.go`).
+A `now` order for a satellite takes a lender's quota before the nation's own, if the nation has asked that lender for that hour, and has used half of its own share of it. A lender that was asked, and lies,
+can then spoil an order that would have fitted the share later in its range, which is bug 49. An unasked gift still can't (`TestAnOrderGoesOnALoanBeforeItsOwnQuotaOnlyIfThatLenderWasAsked`).

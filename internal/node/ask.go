@@ -122,11 +122,13 @@ func (b *borrower) ask(ctx context.Context, lender int, ask *msg.Ask) (taken *wi
 	heard, giveUp := whileHeard(ctx, lender, n.vigil.hears)
 	defer giveUp()
 	for try := 0; try < askTries && heard.Err() == nil; try++ {
+		if taken == nil && b.pace.Wait(heard) != nil {
+			break
+		}
 		began := time.Now()
 		ctx, cancel := context.WithTimeout(heard, askTimeout)
 		var err error
 		if taken == nil {
-			b.pace.Reserve() // the next round waits for it
 			if b.asksSent.Add(1); ask.Ahead {
 				b.allowance.Sent(b.nowMs(), lender)
 			}
