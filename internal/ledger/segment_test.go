@@ -93,7 +93,12 @@ func TestAGiftWithAHugeProofDoesNotBlockTheLane(t *testing.T) {
 
 func TestNoOrderIsGrantedOnAProofThatCannotGoUp(t *testing.T) {
 	w := newWorld(t)
-	w.submitFrom(w.heavyGift(200).Start)
+	gifted := w.heavyGift(200)
+	// Only an order that has nothing else in its range would take the gift.
+	if p := w.nations[0].Place(&ledger.Request{NotBefore: gifted.Start, NotAfter: gifted.Start + 1, DurationS: 1}, nil); p.Reason != msg.Reason_NO_PASS {
+		t.Errorf("an order for the gift alone gets %+v", p)
+	}
+	w.submitFrom(gifted.Start)
 	w.pass(0)
 	if o := w.orders(0)[0]; o.State != msg.State_ON_BOARD {
 		t.Errorf("after a whole contact the order is %v, and not on board with other seconds", o.State)

@@ -232,7 +232,10 @@ func TestAShareIsSafeFromOtherOwnersAtAStationThatWasDown(t *testing.T) {
 		p := NewPlanner(draftCharter(t), 0, cutoff+1, nil)
 		expect(t, p.Timetable(cutoff+1, timetable), nil)
 		expect(t, p.Book(cutoff+1, 0, c.first), nil)
-		p.Seal(cutoff + 1)
+		// What the first plan holds may be on the antenna before anyone else has booked.
+		if bytes := p.Seal(cutoff + 1)[0].In[0].bytes(); bytes > 200_000 {
+			t.Errorf("%s: nation 0 is given %d bytes, though others have yet to book", name, bytes)
+		}
 		err := p.Book(cutoff+1, 2, booking(1, c.bytes))
 		plans := p.Seal(cutoff + 1)
 		if len(plans) != 1 || !slices.ContainsFunc(plans[0].In, func(b Booked) bool { return b.Nation == 2 }) {
