@@ -16,3 +16,7 @@ can take. The other has no commands, and needs no room in the plan.
 
 ## Cost
 Up to two more signatures for a reply that has commands. `Reply` has a new field, and a reply is now at most 1 MiB. Orders that the shorter reply leaves out still wait for the next contact.
+
+## Review
+The test fails without the shorter replies. A brief reply can overtake an older, longer one, which is no more than any station can do: we found nothing in the older one that undoes the newer and that a replay could not.
+That is by reading. A reply with no commands still needs room in the plan if certificates or open votes take it over 512 bytes.

@@ -19,3 +19,19 @@ starts. An owner that books again during the contact goes after those that have 
 ## Cost
 Every share of a contact is an eighth smaller. A station that was down at a cutoff carries no larger segments in that contact.
 Nodes and stations must agree on the shares, so they must both have this change. A station that comes back after the contact has begun still has only the rest of it.
+
+## Review
+The station could give larger segments away before all had booked, and no test failed. `TestAShareIsSafeFromOtherOwnersAtAStationThatWasDown` now looks at the first plan too.
+The planner tests' longer contact and the ledger tests' faster uplink only restore the room in bytes that they had, so they are as strict.
+
+The smaller shares were suspected of bringing `TestAFloodOfGrantsLosesNoneOfThem` near its floor of 50,000 due orders. They don't: each of its contacts has room for over 20,000 commands,
+and no satellite has 2,100 that are due. The count is the seconds from the end of each satellite's first usable contact to the 35th minute. From the timetables alone, that is at most:
+
+| a contact must start this long after the flood does | due orders |
+|---|---|
+| 150 s: the cutoff and the usual notice | 74,284 |
+| 330 s: with the most [further notice](sealing-in-a-flood.md) that slow commits bring | 55,391 |
+| 450 s: and the grants come two wall seconds late | 45,362 |
+
+So the floor measures how fast the host is in the flood's first seconds. On four overloaded cores we saw 45,737 and 50,727, and 48,182 from before these fixes.
+In the one run that we broke down, 98% of the due orders were granted in the first four seconds, before the rate fell. The test is unchanged, and needs a machine to itself, which CI gives it.

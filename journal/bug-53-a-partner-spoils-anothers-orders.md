@@ -23,7 +23,7 @@ In four ways, each against orders within their owner's share.
    A deed says how much of it comes out of its credits. If a book's credits are smaller, the deed falls, and that much is not taken from the share.
 4. The proposer checks a partner's timetables against the orbits. No new grant counts on a revoked nation's stations, though segments still go there for earlier grants.
 
-Two things remain, and are limits of their own. An order that doesn't fit its nation's share may rest on a liar's deed, asked for or not, which is bug 49.
+Two things remain, and are among the known issues. An order that doesn't fit its nation's share may rest on a liar's deed, asked for or not, which is bug 49.
 And a partner in good standing can publish a true pass and not keep it, as any station can drop what it carries.
 
 ## Tests
@@ -43,3 +43,15 @@ And a partner in good standing can publish a true pass and not keep it, as any s
 The third fix moved hungry nations' lanes past all that they had borrowed, and `crisis` filled 81% ([bug 21](bug-21-refusals-that-saved-messages.md#review)). So it has one exception (`ledger/asked.go`).
 A `now` order for a satellite takes a lender's quota before the nation's own, if the nation has asked that lender for that hour, and has used half of its own share of it. A lender that was asked, and lies,
 can then spoil an order that would have fitted the share later in its range, which is bug 49. An unasked gift still can't (`TestAnOrderGoesOnALoanBeforeItsOwnQuotaOnlyIfThatLenderWasAsked`).
+
+- **Starting orders within a segment.** We found no way to a second run, a late one, or one after a confirmed cancellation: an order that starts there has the same checks as any, and is saved before any report leaves.
+  Nothing tested that the satellite's process asks for it. `TestAnOrderThatFallsDueWithinASegmentEndsOnceAndOnTime` does, with a repeat and a cancellation in the segment.
+- **Timetables.** Only the proposer uses floating point, and its verdict is in the command, so replicas agree. None of 58,512 planned contacts was refused, in Accords of three sizes and up to 24 years on.
+- **The reproductions** of the first two ways fail without their fixes, and so do `TestAnInventedContactIsLeftOut` and `TestNoGrantCountsOnARevokedNationsContacts`.
+- **Still open:** `TestAPartnerThatKeepsNoContactMakesNoOrderExpire` is expected to fail. Nothing shows beforehand that a pass won't be kept. A grant could wait for one of its nation's own stations, but
+  every earliest window would then do so. We did not try that.
+
+Changed tests:
+- `TestNoOrderIsGrantedOnAProofThatCannotGoUp` was not changed, but could no longer fail, since its order now took own quota. It now also asks for the gift alone.
+- The three tests that got deadlines need them to keep their orders on a gift, and assert what they did. `TestLeftoversGoToTheLeastGreedy` now sends each reply, since only those that went up count. All are as strict.
+- The check from outside no longer wants a grant on a revoked partner's contact. That is looser, by just what the fourth way forbids. A nation's own stations and other partners' still count.

@@ -18,3 +18,6 @@ stretches count as one more. Commands beyond it go unanswered, so their owner se
 ## Cost
 None to an honest owner, which has at most one order for each second, unless it seals and cancels faster than that for days. The log is still never trimmed: a hostile partner adds
 some tens of megabytes a day to it, and has a new allowance after each restart.
+
+## Review
+Both tests fail without the fix. The allowance only slows the log's growth, so the bug stays among the known issues: `TestAPartnersRefusalsDoNotStayInTheLogForEver` is expected to fail.

@@ -38,3 +38,14 @@ Two innocent scenes lacked a fact that any real record has, and were given it: a
 
 ## Cost
 None to the system. A drill's report has two more checks, and `excused`.
+
+## Review
+Every violation that was planted before is still caught. Two checks are looser than they were:
+- `partners_within_10s` doesn't count the time in which a nation lacks its newest key. That is a cost of [bug 59](bug-59-a-stolen-charter-key.md), and is in the guarantees. Only the simulator records such a time, so no drill gets the excuse.
+- `cut_off_keeps_granting` leaves out an order that names both a satellite and a target, since free seconds needn't be in view. And it looks for stations' faults from an order's first sending, since a retry gets the first answer.
+
+The old `TestNoViolationIsExcused` had two cases, which are both caught now. The new one wants more, and is expected to fail.
+
+Could the new checks blame an honest drill? A 429 or a 503 is no answer to them, and an order may wait for any time while others are answered. The auditor allows 5 s of notice, and a ledger asks for at most 4.
+`grants_run` allows a tenth, where the last full-size `chaos` lost 1.6%. One way is left: a host that stalls for over 1.2 s makes a leader take its own station for lost, and
+`working_nations_grant` forgives the `no_pass` that follows, but not a `no_time` or a `no_energy`. We did not see that happen, and added no excuse for it.

@@ -36,3 +36,7 @@ We can't judge these again either. Bugs that have been fixed since would cause s
 | A swamped `return` left orders unended, and 1,025 deeds had not arrived with no cut. | [1](bug-01-a-leader-that-is-elected-again.md) |
 | `go test ./...` failed once in 22 idle runs. | [20](bug-20-tests-that-fail-now-and-then.md) |
 | Catch-ups of 11 to 21 s, two replicas apart for 80 s after a cut, eight missed cutoffs, and leaders that changed by themselves. | None is known. |
+
+## Review
+The checks by turns come on top of those by the clock, so a ledger that miscounts gets past nothing that was caught before. The old `TestARecordShowsWhichOfTwoCloseEventsCameFirst` wanted blame from
+a record that could not show it. The new one has the same case with turns, both ways round, and three more. The old failures are still not explained for certain, and the README now says so.

@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"testing"
 
+	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
 )
@@ -42,6 +43,18 @@ func TestNoGrantCountsOnARevokedNationsContacts(t *testing.T) {
 	w.voteFor(0, revoke)
 	w.voteFor(1, revoke)
 	w.must(w.hear(0, 1, false))
+	orderAmongUnkeptContacts(t, w)
+}
+
+// Nation 2 is in good standing, and nothing shows that it won't keep the contacts that it publishes.
+func TestAPartnerThatKeepsNoContactMakesNoOrderExpire(t *testing.T) {
+	if knownbug.Open(t, 53, `orders with no deadline ended .*missed`) {
+		return
+	}
+	orderAmongUnkeptContacts(t, newWorld(t))
+}
+
+func orderAmongUnkeptContacts(t *testing.T, w *world) {
 	hour := w.start/hourS + 14
 	fake := &msg.Timetable{Hour: hour}
 	for s := int64(840); s < hourS; s += 900 { // as many as a timetable may have

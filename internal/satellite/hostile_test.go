@@ -10,6 +10,7 @@ import (
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/onboard"
 )
@@ -58,6 +59,29 @@ func TestARefusedSegmentDoesNotSwellTheLog(t *testing.T) {
 	}
 	if info.Size() > int64(sent) {
 		t.Errorf("four refused commands in %d bytes added %d bytes to the log", sent, info.Size())
+	}
+}
+
+// An allowance bounds only how fast a partner adds to the log.
+func TestAPartnersRefusalsDoNotStayInTheLogForEver(t *testing.T) {
+	if knownbug.Open(t, 56, `still has the refusal`) {
+		return
+	}
+	s, keys := standingStill(t)
+	refusals := func(event event) int {
+		_, err := s.step(event)
+		log, unread := os.ReadFile(LogPath(s.config.LogDir, 0))
+		if err != nil || unread != nil {
+			t.Fatal(err, unread)
+		}
+		return bytes.Count(log, []byte(onboard.Refused))
+	}
+	if refusals(load(signedBy(s, keys, &msg.Segment{Nation: 1, Commands: []*msg.Command{{Order: 1, Mandate: 1}}}))) != 1 {
+		t.Fatal("the command was not refused")
+	}
+	s.config.Clock.Set(clock.Setting{Mission: s.config.Charter.Start.AddDate(2, 0, 0)})
+	if refusals((*onboard.Computer).Advance) > 0 {
+		t.Error("two years later, the log still has the refusal")
 	}
 }
 
