@@ -108,3 +108,16 @@ func (s Runs) Covers(r Run) bool {
 func (s Runs) firstEndingAfter(t int64) int {
 	return sort.Search(len(s), func(i int) bool { return s[i].End > t })
 }
+
+// First returns the earliest so many seconds of a set.
+func (s Runs) First(seconds int64) (taken Runs) {
+	for _, run := range s {
+		if seconds <= 0 {
+			break
+		}
+		run.End = run.Start + min(run.Len(), seconds)
+		taken.Add(run)
+		seconds -= run.Len()
+	}
+	return taken
+}

@@ -25,6 +25,22 @@ func (l *Ledger) Reserve(satellite, nation int) charter.Budget {
 	return escrow.Scale(l.charter.Share(satellite, nation), l.terms[nation].ReservePercent, 100)
 }
 
+// LeavingReserve cuts a loan, or the return of one, to what leaves the nation holding its reserve.
+// A nation that has borrowed can lend nearly all its own share, and the loans are then its reserve.
+func (l *Ledger) LeavingReserve(slot escrow.Slot, gift escrow.Bundle) escrow.Bundle {
+	percent, hour := l.terms[l.self].ReservePercent, escrow.Hour(slot.Hour)
+	if percent == 0 {
+		return gift
+	}
+	var dealtS int64
+	for block := range l.charter.Dealt(slot.Satellite, l.self, hour.Start, hour.End) {
+		dealtS += block.End - block.Start
+	}
+	above := escrow.Excess(l.book.Balance(slot.Satellite, slot.Hour, l.self), l.Reserve(slot.Satellite, l.self))
+	aboveS := l.book.Held(slot.Satellite, slot.Hour, l.self).Len() - dealtS*percent/100
+	return escrow.Bundle{Time: gift.Time.First(aboveS), Budget: escrow.Least(gift.Budget, above)}
+}
+
 func (p *Policy) terms() *msg.Terms {
 	return &msg.Terms{ReservePercent: p.ReservePercent, RefusedPartners: p.RefusedPartners, RefusedSatellites: p.RefusedSatellites}
 }

@@ -89,7 +89,7 @@ func (v View) Returns(slot escrow.Slot) (gifts []*ledger.Give) {
 	// would be lost if the loan then fell.
 	free.Budget = escrow.Least(free.Budget, l.Book().Unspent(slot, self))
 	for lender, debt := range v.owed(slot) {
-		gift := escrow.Bundle{Time: debt.Time.Intersect(free.Time), Budget: escrow.Least(escrow.NotNegative(debt.Budget), free.Budget)}
+		gift := l.LeavingReserve(slot, escrow.Bundle{Time: debt.Time.Intersect(free.Time), Budget: escrow.Least(escrow.NotNegative(debt.Budget), free.Budget)})
 		// Seconds alone are not worth a deed to a lender that has no budget to use them.
 		useful := gift.Budget != (charter.Budget{}) || len(gift.Time) > 0 && v.spareBudget(lender, slot) != (charter.Budget{})
 		if useful && v.lends(self, lender, slot.Satellite) && v.Reachable(lender) {

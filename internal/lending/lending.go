@@ -127,18 +127,5 @@ func (v View) spareTime(nation int, slot escrow.Slot) escrow.Runs {
 	for block := range v.Ledger.Charter().Dealt(slot.Satellite, nation, hour.Start, hour.End) {
 		dealtS += block.End - block.Start
 	}
-	return first(free, free.Len()-dealtS*percent/100)
-}
-
-// first returns the earliest so many seconds of a set.
-func first(runs escrow.Runs, seconds int64) (taken escrow.Runs) {
-	for _, run := range runs {
-		if seconds <= 0 {
-			break
-		}
-		run.End = run.Start + min(run.Len(), seconds)
-		taken.Add(run)
-		seconds -= run.Len()
-	}
-	return taken
+	return free.First(free.Len() - dealtS*percent/100)
 }

@@ -4,15 +4,11 @@ import (
 	"testing"
 
 	"accord.example/boreal/internal/escrow"
-	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
 )
 
 func TestGivingALoanBackLeavesTheReserveWhole(t *testing.T) {
-	if knownbug.Open(t, 110, "of a reserve of") {
-		return
-	}
 	a := newAccord(t)
 	a.do(0, &ledger.Command{Does: &ledger.Command_Policy{Policy: &ledger.Policy{ReservePercent: 30, RetentionS: ledger.DefaultPolicy().RetentionS}}})
 	hour := escrow.Hour(a.slot.Hour)
