@@ -66,7 +66,7 @@ None of this is measured.
 - **Bytes.** A deed grows by 263, from about 100, in the log, on disk and on the uplink, however large the Accord. A share of an 8-minute contact holds some 750 plain deeds among seven nations, and 165 among 32,
   where it held 600. More grants will get a later window or `no_pass` there.
 - **Processors.** Every reader checks five signatures for each deed, not one, outside `Apply`. A returning nation takes that much longer over its backlog of deeds.
-- **Rooms** are counted in bytes, so they hold fewer deeds: a nation makes some 20,000 a day to one partner, not 40,000, and keeps a fifth fewer in memory.
+- **Rooms.** A partner's deeds fill its room on the disk about twice as fast, and a fifth fewer fit in memory. A witness also keeps some 100 bytes for each.
 - **Formats.** Deeds, votes, the ledger's store and the satellite's disk all change.
 
 ## Where it ends

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -43,7 +44,8 @@ func (l *Ledger) loadDeeds(r store.Reader) {
 // addDeed puts a deed into the book. The store keeps only the deeds that the book keeps, or a
 // replica that restarts would judge again one that the others have refused.
 func (l *Ledger) addDeed(d *escrow.Deed) (applied []*escrow.Deed, err error) {
-	applied, refused, err := l.book.Take(d)
+	var refused []*escrow.Deed
+	l.recountAfter(d, func() { applied, refused, err = l.book.Take(d) })
 	if len(refused) == 0 {
 		return applied, err
 	}
@@ -81,7 +83,7 @@ func (l *Ledger) saveDeed(d *escrow.Deed) (deedKey []byte) {
 	deedKey = key(deedPrefix, uint64(d.Hour), uint64(d.Satellite), l.totals.Records)
 	l.store.Set(deedKey, msg.Encode(d.Signed))
 	if d.ID.Giver == l.self {
-		l.charge(givenTo.of(d.Receiver), escrow.UplinkBytes([]*escrow.Deed{d})+keyBytes, 0)
+		l.charge(givenTo.of(d.Receiver), len(d.Signed.Body)+ed25519.SignatureSize+keyBytes, forToday)
 	} else {
 		l.store.Set(keptKey(d), nil)
 		l.chargeRecord(d.ID.Giver, d.Signed.SizeVT()+keyBytes)

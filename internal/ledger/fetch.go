@@ -35,7 +35,7 @@ func (l *Ledger) Lacking() (lacks []Lack) {
 		}
 		slices.Sort(givers)
 		for _, giver := range slices.Compact(givers) {
-			if l.weight(giver) < l.deedsRoomBytes() {
+			if l.weight(giver) < deedsRoomBytes {
 				lacks = append(lacks, Lack{slot, giver})
 			}
 		}

@@ -12,10 +12,11 @@ import (
 // The layout of the store. A key is a prefix and big-endian numbers, or a
 // prefix and a name. Package chain has the prefix 'f'.
 const (
+	askedPrefix          = 'Q' // hour, satellite, lender: nothing; the nation has asked it for some of that hour
 	keptPrefix           = 'D' // hour, satellite, giver, number: nothing; a partner's deed is saved
 	floorPrefix          = 'F' // hour, kind of satellite: FloorCount
 	pastPrefix           = 'P' // hour, satellite, giver, mandate: how many of its deeds came after that hour
-	usagePrefix          = 'U' // day, account: the bytes that are forgotten by then
+	usagePrefix          = 'U' // term, day, account: the bytes that were stored on that day
 	witnessedCountPrefix = 'N' // hour, satellite, giver, mandate: how many of its deeds are in the witness's record
 	stalledPrefix        = 'S' // number: nothing; that pending deed is stalled
 	witnessedPrefix      = 'W' // hour, satellite, giver, number: the number that the deed comes after, and its digest

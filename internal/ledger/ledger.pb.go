@@ -71,7 +71,7 @@ func (x Request_Acknowledge) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Request_Acknowledge.Descriptor instead.
 func (Request_Acknowledge) EnumDescriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{4, 0}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{5, 0}
 }
 
 type Event_Kind int32
@@ -123,7 +123,7 @@ func (x Event_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Kind.Descriptor instead.
 func (Event_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{10, 0}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type Token_Role int32
@@ -172,7 +172,7 @@ func (x Token_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Token_Role.Descriptor instead.
 func (Token_Role) EnumDescriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{24, 0}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{25, 0}
 }
 
 // A Batch is one entry of the Raft log.
@@ -288,6 +288,7 @@ type Command struct {
 	//	*Command_Resight
 	//	*Command_Witness
 	//	*Command_Fetched
+	//	*Command_Asked
 	Does          isCommand_Does `protobuf_oneof:"does"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -526,6 +527,15 @@ func (x *Command) GetFetched() *Fetched {
 	return nil
 }
 
+func (x *Command) GetAsked() *Asked {
+	if x != nil {
+		if x, ok := x.Does.(*Command_Asked); ok {
+			return x.Asked
+		}
+	}
+	return nil
+}
+
 type isCommand_Does interface {
 	isCommand_Does()
 }
@@ -617,6 +627,10 @@ type Command_Fetched struct {
 	Fetched *Fetched `protobuf:"bytes,45,opt,name=fetched,proto3,oneof"`
 }
 
+type Command_Asked struct {
+	Asked *Asked `protobuf:"bytes,21,opt,name=asked,proto3,oneof"`
+}
+
 func (*Command_Submit) isCommand_Does() {}
 
 func (*Command_Cancel) isCommand_Does() {}
@@ -659,6 +673,61 @@ func (*Command_Witness) isCommand_Does() {}
 
 func (*Command_Fetched) isCommand_Does() {}
 
+func (*Command_Asked) isCommand_Does() {}
+
+// Asked says that the nation has asked a lender for quota in some hours of some satellites.
+type Asked struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Lender        int32                  `protobuf:"varint,1,opt,name=lender,proto3" json:"lender,omitempty"`
+	Wants         []*msg.Want            `protobuf:"bytes,2,rep,name=wants,proto3" json:"wants,omitempty"` // only their satellites and hours
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Asked) Reset() {
+	*x = Asked{}
+	mi := &file_internal_ledger_ledger_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Asked) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Asked) ProtoMessage() {}
+
+func (x *Asked) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_ledger_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Asked.ProtoReflect.Descriptor instead.
+func (*Asked) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Asked) GetLender() int32 {
+	if x != nil {
+		return x.Lender
+	}
+	return 0
+}
+
+func (x *Asked) GetWants() []*msg.Want {
+	if x != nil {
+		return x.Wants
+	}
+	return nil
+}
+
 // A Say is the heads of the nation's logs that a partner's replica held when it first called after a change of voice.
 type Say struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -671,7 +740,7 @@ type Say struct {
 
 func (x *Say) Reset() {
 	*x = Say{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[2]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +752,7 @@ func (x *Say) String() string {
 func (*Say) ProtoMessage() {}
 
 func (x *Say) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[2]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +765,7 @@ func (x *Say) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Say.ProtoReflect.Descriptor instead.
 func (*Say) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{2}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Say) GetNation() int32 {
@@ -732,7 +801,7 @@ type SetTime struct {
 
 func (x *SetTime) Reset() {
 	*x = SetTime{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[3]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +813,7 @@ func (x *SetTime) String() string {
 func (*SetTime) ProtoMessage() {}
 
 func (x *SetTime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[3]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +826,7 @@ func (x *SetTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTime.ProtoReflect.Descriptor instead.
 func (*SetTime) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{3}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SetTime) GetTo() int64 {
@@ -801,7 +870,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[4]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +882,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[4]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +895,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{4}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Request) GetId() string {
@@ -929,7 +998,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[5]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +1010,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[5]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +1023,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{5}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Submit) GetRequest() *Request {
@@ -1017,7 +1086,7 @@ type Resight struct {
 
 func (x *Resight) Reset() {
 	*x = Resight{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[6]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1098,7 @@ func (x *Resight) String() string {
 func (*Resight) ProtoMessage() {}
 
 func (x *Resight) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[6]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1111,7 @@ func (x *Resight) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resight.ProtoReflect.Descriptor instead.
 func (*Resight) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{6}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Resight) GetSerial() uint64 {
@@ -1070,7 +1139,7 @@ type Sighting struct {
 
 func (x *Sighting) Reset() {
 	*x = Sighting{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[7]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1151,7 @@ func (x *Sighting) String() string {
 func (*Sighting) ProtoMessage() {}
 
 func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[7]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1164,7 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
 func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{7}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Sighting) GetSatellite() int32 {
@@ -1148,7 +1217,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[8]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1229,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[8]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1242,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{8}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Order) GetSerial() uint64 {
@@ -1319,7 +1388,7 @@ type Advice struct {
 
 func (x *Advice) Reset() {
 	*x = Advice{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[9]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1400,7 @@ func (x *Advice) String() string {
 func (*Advice) ProtoMessage() {}
 
 func (x *Advice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[9]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1413,7 @@ func (x *Advice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advice.ProtoReflect.Descriptor instead.
 func (*Advice) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{9}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Advice) GetCouldStart() int64 {
@@ -1379,7 +1448,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[10]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1460,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[10]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1473,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{10}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Event) GetKind() Event_Kind {
@@ -1466,7 +1535,7 @@ type Pass struct {
 
 func (x *Pass) Reset() {
 	*x = Pass{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[11]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1478,7 +1547,7 @@ func (x *Pass) String() string {
 func (*Pass) ProtoMessage() {}
 
 func (x *Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[11]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1491,7 +1560,7 @@ func (x *Pass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pass.ProtoReflect.Descriptor instead.
 func (*Pass) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{11}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Pass) GetStation() int32 {
@@ -1525,7 +1594,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[12]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1537,7 +1606,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[12]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1550,7 +1619,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{12}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Tick) GetNoticeS() int64 {
@@ -1608,7 +1677,7 @@ type Sealing struct {
 
 func (x *Sealing) Reset() {
 	*x = Sealing{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[13]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1620,7 +1689,7 @@ func (x *Sealing) String() string {
 func (*Sealing) ProtoMessage() {}
 
 func (x *Sealing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[13]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1633,7 +1702,7 @@ func (x *Sealing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sealing.ProtoReflect.Descriptor instead.
 func (*Sealing) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{13}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Sealing) GetStation() int32 {
@@ -1675,7 +1744,7 @@ type Downlink struct {
 
 func (x *Downlink) Reset() {
 	*x = Downlink{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[14]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1687,7 +1756,7 @@ func (x *Downlink) String() string {
 func (*Downlink) ProtoMessage() {}
 
 func (x *Downlink) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[14]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1700,7 +1769,7 @@ func (x *Downlink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Downlink.ProtoReflect.Descriptor instead.
 func (*Downlink) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{14}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Downlink) GetReport() *msg.Report {
@@ -1727,14 +1796,16 @@ type Hear struct {
 	Checked bool `protobuf:"varint,3,opt,name=checked,proto3" json:"checked,omitempty"`
 	// The places in the chunk of timetables that the orbits rule out. That takes floating point, on
 	// which replicas might differ.
-	OutOfSight    []int32 `protobuf:"varint,9,rep,packed,name=out_of_sight,json=outOfSight,proto3" json:"out_of_sight,omitempty"`
+	OutOfSight []int32 `protobuf:"varint,9,rep,packed,name=out_of_sight,json=outOfSight,proto3" json:"out_of_sight,omitempty"`
+	// Its head may lack its nation's voice: the proposer has seen a later one that bears it, and vouches for these entries.
+	VouchedFor    bool `protobuf:"varint,59,opt,name=vouched_for,json=vouchedFor,proto3" json:"vouched_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hear) Reset() {
 	*x = Hear{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[15]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1746,7 +1817,7 @@ func (x *Hear) String() string {
 func (*Hear) ProtoMessage() {}
 
 func (x *Hear) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[15]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1759,7 +1830,7 @@ func (x *Hear) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hear.ProtoReflect.Descriptor instead.
 func (*Hear) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{15}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Hear) GetNation() int32 {
@@ -1790,6 +1861,13 @@ func (x *Hear) GetOutOfSight() []int32 {
 	return nil
 }
 
+func (x *Hear) GetVouchedFor() bool {
+	if x != nil {
+		return x.VouchedFor
+	}
+	return false
+}
+
 // Give debits unclaimed quota. With an id it is a person's gift, made whole or
 // not at all, and once. Without, it gives as much of this as is still free,
 // as a loan.
@@ -1806,13 +1884,14 @@ type Give struct {
 	Back          bool                   `protobuf:"varint,9,opt,name=back,proto3" json:"back,omitempty"`                             // it returns a loan, which may take the nation below its reserve
 	KeepFloor     bool                   `protobuf:"varint,10,opt,name=keep_floor,json=keepFloor,proto3" json:"keep_floor,omitempty"` // no person decided on it, so it must leave the nation its floor
 	Least         *Give                  `protobuf:"bytes,11,opt,name=least,proto3" json:"least,omitempty"`                           // what to give instead, if this would not
+	InPart        bool                   `protobuf:"varint,32,opt,name=in_part,json=inPart,proto3" json:"in_part,omitempty"`          // orders wait for it, so failing that, give what the floor allows
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Give) Reset() {
 	*x = Give{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[16]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1824,7 +1903,7 @@ func (x *Give) String() string {
 func (*Give) ProtoMessage() {}
 
 func (x *Give) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[16]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1837,7 +1916,7 @@ func (x *Give) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Give.ProtoReflect.Descriptor instead.
 func (*Give) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{16}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Give) GetId() string {
@@ -1917,6 +1996,13 @@ func (x *Give) GetLeast() *Give {
 	return nil
 }
 
+func (x *Give) GetInPart() bool {
+	if x != nil {
+		return x.InPart
+	}
+	return false
+}
+
 // A FloorCount says how many orders of each typical length the nation has room for in one
 // hour, on all satellites of one kind.
 type FloorCount struct {
@@ -1930,7 +2016,7 @@ type FloorCount struct {
 
 func (x *FloorCount) Reset() {
 	*x = FloorCount{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[17]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +2028,7 @@ func (x *FloorCount) String() string {
 func (*FloorCount) ProtoMessage() {}
 
 func (x *FloorCount) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[17]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +2041,7 @@ func (x *FloorCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FloorCount.ProtoReflect.Descriptor instead.
 func (*FloorCount) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{17}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FloorCount) GetCountedAt() int64 {
@@ -1990,7 +2076,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[18]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2002,7 +2088,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[18]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2015,7 +2101,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{18}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Publish) GetSignatures() []*Signature {
@@ -2043,7 +2129,7 @@ type Signature struct {
 
 func (x *Signature) Reset() {
 	*x = Signature{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[19]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2055,7 +2141,7 @@ func (x *Signature) String() string {
 func (*Signature) ProtoMessage() {}
 
 func (x *Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[19]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2068,7 +2154,7 @@ func (x *Signature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signature.ProtoReflect.Descriptor instead.
 func (*Signature) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{19}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Signature) GetDeed() uint64 {
@@ -2105,7 +2191,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[20]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2117,7 +2203,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[20]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2130,7 +2216,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{20}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Witness) GetGiver() int32 {
@@ -2176,7 +2262,7 @@ type Pleaded struct {
 
 func (x *Pleaded) Reset() {
 	*x = Pleaded{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[21]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2188,7 +2274,7 @@ func (x *Pleaded) String() string {
 func (*Pleaded) ProtoMessage() {}
 
 func (x *Pleaded) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[21]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2201,7 +2287,7 @@ func (x *Pleaded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pleaded.ProtoReflect.Descriptor instead.
 func (*Pleaded) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{21}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Pleaded) GetSatellite() int32 {
@@ -2257,7 +2343,7 @@ type Fetched struct {
 
 func (x *Fetched) Reset() {
 	*x = Fetched{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[22]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2269,7 +2355,7 @@ func (x *Fetched) String() string {
 func (*Fetched) ProtoMessage() {}
 
 func (x *Fetched) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[22]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2282,7 +2368,7 @@ func (x *Fetched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetched.ProtoReflect.Descriptor instead.
 func (*Fetched) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{22}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Fetched) GetDeeds() []*msg.Signed {
@@ -2314,7 +2400,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[23]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2412,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[23]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +2425,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{23}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Policy) GetReservePercent() int64 {
@@ -2383,7 +2469,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[24]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2395,7 +2481,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[24]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2408,7 +2494,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{24}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Token) GetName() string {
@@ -2461,7 +2547,7 @@ type Act struct {
 
 func (x *Act) Reset() {
 	*x = Act{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[25]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2473,7 +2559,7 @@ func (x *Act) String() string {
 func (*Act) ProtoMessage() {}
 
 func (x *Act) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[25]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2486,7 +2572,7 @@ func (x *Act) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Act.ProtoReflect.Descriptor instead.
 func (*Act) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{25}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Act) GetNumber() uint64 {
@@ -2574,7 +2660,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[26]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2586,7 +2672,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[26]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2599,7 +2685,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{26}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Totals) GetVersion() uint32 {
@@ -2860,7 +2946,7 @@ type LaneState struct {
 
 func (x *LaneState) Reset() {
 	*x = LaneState{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[27]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2872,7 +2958,7 @@ func (x *LaneState) String() string {
 func (*LaneState) ProtoMessage() {}
 
 func (x *LaneState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[27]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2885,7 +2971,7 @@ func (x *LaneState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneState.ProtoReflect.Descriptor instead.
 func (*LaneState) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{27}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LaneState) GetLastNumber() uint64 {
@@ -2969,7 +3055,7 @@ type Gift struct {
 
 func (x *Gift) Reset() {
 	*x = Gift{}
-	mi := &file_internal_ledger_ledger_proto_msgTypes[28]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2981,7 +3067,7 @@ func (x *Gift) String() string {
 func (*Gift) ProtoMessage() {}
 
 func (x *Gift) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledger_proto_msgTypes[28]
+	mi := &file_internal_ledger_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2994,7 +3080,7 @@ func (x *Gift) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gift.ProtoReflect.Descriptor instead.
 func (*Gift) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{28}
+	return file_internal_ledger_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Gift) GetGive() *Give {
@@ -3022,7 +3108,7 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\adoubt_s\x18\x03 \x01(\x03R\x06doubtS\x12\x17\n" +
 	"\adelay_s\x18\x04 \x01(\x03R\x06delayS\x12\x10\n" +
 	"\x03era\x18( \x01(\x04R\x03era\x12!\n" +
-	"\fcounted_from\x18) \x01(\x03R\vcountedFrom\"\xee\a\n" +
+	"\fcounted_from\x18) \x01(\x03R\vcountedFrom\"\x9c\b\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12/\n" +
 	"\x06submit\x18\x02 \x01(\v2\x15.boreal.ledger.SubmitH\x00R\x06submit\x12\x18\n" +
@@ -3046,8 +3132,12 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\x03say\x18; \x01(\v2\x12.boreal.ledger.SayH\x00R\x03say\x122\n" +
 	"\aresight\x18\x14 \x01(\v2\x16.boreal.ledger.ResightH\x00R\aresight\x122\n" +
 	"\awitness\x18, \x01(\v2\x16.boreal.ledger.WitnessH\x00R\awitness\x122\n" +
-	"\afetched\x18- \x01(\v2\x16.boreal.ledger.FetchedH\x00R\afetchedB\x06\n" +
-	"\x04does\"]\n" +
+	"\afetched\x18- \x01(\v2\x16.boreal.ledger.FetchedH\x00R\afetched\x12,\n" +
+	"\x05asked\x18\x15 \x01(\v2\x14.boreal.ledger.AskedH\x00R\x05askedB\x06\n" +
+	"\x04does\"C\n" +
+	"\x05Asked\x12\x16\n" +
+	"\x06lender\x18\x01 \x01(\x05R\x06lender\x12\"\n" +
+	"\x05wants\x18\x02 \x03(\v2\f.boreal.WantR\x05wants\"]\n" +
 	"\x03Say\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x05R\areplica\x12$\n" +
@@ -3150,13 +3240,15 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\anations\x18\x04 \x03(\x05R\anations\"[\n" +
 	"\bDownlink\x12&\n" +
 	"\x06report\x18\x01 \x01(\v2\x0e.boreal.ReportR\x06report\x12'\n" +
-	"\x04pass\x18\x02 \x01(\v2\x13.boreal.ledger.PassR\x04pass\"\x7f\n" +
+	"\x04pass\x18\x02 \x01(\v2\x13.boreal.ledger.PassR\x04pass\"\xa0\x01\n" +
 	"\x04Hear\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12#\n" +
 	"\x05chunk\x18\x02 \x01(\v2\r.boreal.ChunkR\x05chunk\x12\x18\n" +
 	"\achecked\x18\x03 \x01(\bR\achecked\x12 \n" +
 	"\fout_of_sight\x18\t \x03(\x05R\n" +
-	"outOfSight\"\xb8\x02\n" +
+	"outOfSight\x12\x1f\n" +
+	"\vvouched_for\x18; \x01(\bR\n" +
+	"vouchedFor\"\xd1\x02\n" +
 	"\x04Give\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\breceiver\x18\x02 \x01(\x05R\breceiver\x12\x1c\n" +
@@ -3171,7 +3263,8 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\n" +
 	"keep_floor\x18\n" +
 	" \x01(\bR\tkeepFloor\x12)\n" +
-	"\x05least\x18\v \x01(\v2\x13.boreal.ledger.GiveR\x05least\"U\n" +
+	"\x05least\x18\v \x01(\v2\x13.boreal.ledger.GiveR\x05least\x12\x17\n" +
+	"\ain_part\x18  \x01(\bR\x06inPart\"U\n" +
 	"\n" +
 	"FloorCount\x12\x1d\n" +
 	"\n" +
@@ -3300,105 +3393,109 @@ func file_internal_ledger_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ledger_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_ledger_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_internal_ledger_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_internal_ledger_ledger_proto_goTypes = []any{
 	(Request_Acknowledge)(0), // 0: boreal.ledger.Request.Acknowledge
 	(Event_Kind)(0),          // 1: boreal.ledger.Event.Kind
 	(Token_Role)(0),          // 2: boreal.ledger.Token.Role
 	(*Batch)(nil),            // 3: boreal.ledger.Batch
 	(*Command)(nil),          // 4: boreal.ledger.Command
-	(*Say)(nil),              // 5: boreal.ledger.Say
-	(*SetTime)(nil),          // 6: boreal.ledger.SetTime
-	(*Request)(nil),          // 7: boreal.ledger.Request
-	(*Submit)(nil),           // 8: boreal.ledger.Submit
-	(*Resight)(nil),          // 9: boreal.ledger.Resight
-	(*Sighting)(nil),         // 10: boreal.ledger.Sighting
-	(*Order)(nil),            // 11: boreal.ledger.Order
-	(*Advice)(nil),           // 12: boreal.ledger.Advice
-	(*Event)(nil),            // 13: boreal.ledger.Event
-	(*Pass)(nil),             // 14: boreal.ledger.Pass
-	(*Tick)(nil),             // 15: boreal.ledger.Tick
-	(*Sealing)(nil),          // 16: boreal.ledger.Sealing
-	(*Downlink)(nil),         // 17: boreal.ledger.Downlink
-	(*Hear)(nil),             // 18: boreal.ledger.Hear
-	(*Give)(nil),             // 19: boreal.ledger.Give
-	(*FloorCount)(nil),       // 20: boreal.ledger.FloorCount
-	(*Publish)(nil),          // 21: boreal.ledger.Publish
-	(*Signature)(nil),        // 22: boreal.ledger.Signature
-	(*Witness)(nil),          // 23: boreal.ledger.Witness
-	(*Pleaded)(nil),          // 24: boreal.ledger.Pleaded
-	(*Fetched)(nil),          // 25: boreal.ledger.Fetched
-	(*Policy)(nil),           // 26: boreal.ledger.Policy
-	(*Token)(nil),            // 27: boreal.ledger.Token
-	(*Act)(nil),              // 28: boreal.ledger.Act
-	(*Totals)(nil),           // 29: boreal.ledger.Totals
-	(*LaneState)(nil),        // 30: boreal.ledger.LaneState
-	(*Gift)(nil),             // 31: boreal.ledger.Gift
-	(*msg.Timetable)(nil),    // 32: boreal.Timetable
-	(*msg.Signed)(nil),       // 33: boreal.Signed
-	(*msg.Certificate)(nil),  // 34: boreal.Certificate
-	(*msg.Point)(nil),        // 35: boreal.Point
-	(msg.State)(0),           // 36: boreal.State
-	(msg.Reason)(0),          // 37: boreal.Reason
-	(*msg.Stretch)(nil),      // 38: boreal.Stretch
-	(*msg.Report)(nil),       // 39: boreal.Report
-	(*msg.Chunk)(nil),        // 40: boreal.Chunk
-	(*msg.Span)(nil),         // 41: boreal.Span
+	(*Asked)(nil),            // 5: boreal.ledger.Asked
+	(*Say)(nil),              // 6: boreal.ledger.Say
+	(*SetTime)(nil),          // 7: boreal.ledger.SetTime
+	(*Request)(nil),          // 8: boreal.ledger.Request
+	(*Submit)(nil),           // 9: boreal.ledger.Submit
+	(*Resight)(nil),          // 10: boreal.ledger.Resight
+	(*Sighting)(nil),         // 11: boreal.ledger.Sighting
+	(*Order)(nil),            // 12: boreal.ledger.Order
+	(*Advice)(nil),           // 13: boreal.ledger.Advice
+	(*Event)(nil),            // 14: boreal.ledger.Event
+	(*Pass)(nil),             // 15: boreal.ledger.Pass
+	(*Tick)(nil),             // 16: boreal.ledger.Tick
+	(*Sealing)(nil),          // 17: boreal.ledger.Sealing
+	(*Downlink)(nil),         // 18: boreal.ledger.Downlink
+	(*Hear)(nil),             // 19: boreal.ledger.Hear
+	(*Give)(nil),             // 20: boreal.ledger.Give
+	(*FloorCount)(nil),       // 21: boreal.ledger.FloorCount
+	(*Publish)(nil),          // 22: boreal.ledger.Publish
+	(*Signature)(nil),        // 23: boreal.ledger.Signature
+	(*Witness)(nil),          // 24: boreal.ledger.Witness
+	(*Pleaded)(nil),          // 25: boreal.ledger.Pleaded
+	(*Fetched)(nil),          // 26: boreal.ledger.Fetched
+	(*Policy)(nil),           // 27: boreal.ledger.Policy
+	(*Token)(nil),            // 28: boreal.ledger.Token
+	(*Act)(nil),              // 29: boreal.ledger.Act
+	(*Totals)(nil),           // 30: boreal.ledger.Totals
+	(*LaneState)(nil),        // 31: boreal.ledger.LaneState
+	(*Gift)(nil),             // 32: boreal.ledger.Gift
+	(*msg.Timetable)(nil),    // 33: boreal.Timetable
+	(*msg.Signed)(nil),       // 34: boreal.Signed
+	(*msg.Certificate)(nil),  // 35: boreal.Certificate
+	(*msg.Want)(nil),         // 36: boreal.Want
+	(*msg.Point)(nil),        // 37: boreal.Point
+	(msg.State)(0),           // 38: boreal.State
+	(msg.Reason)(0),          // 39: boreal.Reason
+	(*msg.Stretch)(nil),      // 40: boreal.Stretch
+	(*msg.Report)(nil),       // 41: boreal.Report
+	(*msg.Chunk)(nil),        // 42: boreal.Chunk
+	(*msg.Span)(nil),         // 43: boreal.Span
 }
 var file_internal_ledger_ledger_proto_depIdxs = []int32{
 	4,  // 0: boreal.ledger.Batch.commands:type_name -> boreal.ledger.Command
-	8,  // 1: boreal.ledger.Command.submit:type_name -> boreal.ledger.Submit
-	15, // 2: boreal.ledger.Command.tick:type_name -> boreal.ledger.Tick
-	17, // 3: boreal.ledger.Command.downlink:type_name -> boreal.ledger.Downlink
-	32, // 4: boreal.ledger.Command.timetable:type_name -> boreal.Timetable
-	18, // 5: boreal.ledger.Command.hear:type_name -> boreal.ledger.Hear
-	19, // 6: boreal.ledger.Command.give:type_name -> boreal.ledger.Give
-	21, // 7: boreal.ledger.Command.publish:type_name -> boreal.ledger.Publish
-	33, // 8: boreal.ledger.Command.vote:type_name -> boreal.Signed
-	33, // 9: boreal.ledger.Command.own_head:type_name -> boreal.Signed
-	26, // 10: boreal.ledger.Command.policy:type_name -> boreal.ledger.Policy
-	27, // 11: boreal.ledger.Command.add_token:type_name -> boreal.ledger.Token
-	34, // 12: boreal.ledger.Command.certificate:type_name -> boreal.Certificate
-	33, // 13: boreal.ledger.Command.partner_vote:type_name -> boreal.Signed
-	6,  // 14: boreal.ledger.Command.set_time:type_name -> boreal.ledger.SetTime
-	5,  // 15: boreal.ledger.Command.say:type_name -> boreal.ledger.Say
-	9,  // 16: boreal.ledger.Command.resight:type_name -> boreal.ledger.Resight
-	23, // 17: boreal.ledger.Command.witness:type_name -> boreal.ledger.Witness
-	25, // 18: boreal.ledger.Command.fetched:type_name -> boreal.ledger.Fetched
-	33, // 19: boreal.ledger.Say.heads:type_name -> boreal.Signed
-	35, // 20: boreal.ledger.Request.target:type_name -> boreal.Point
-	0,  // 21: boreal.ledger.Request.acknowledge:type_name -> boreal.ledger.Request.Acknowledge
-	7,  // 22: boreal.ledger.Submit.request:type_name -> boreal.ledger.Request
-	10, // 23: boreal.ledger.Submit.sightings:type_name -> boreal.ledger.Sighting
-	10, // 24: boreal.ledger.Resight.sightings:type_name -> boreal.ledger.Sighting
-	7,  // 25: boreal.ledger.Order.request:type_name -> boreal.ledger.Request
-	36, // 26: boreal.ledger.Order.state:type_name -> boreal.State
-	37, // 27: boreal.ledger.Order.reason:type_name -> boreal.Reason
-	38, // 28: boreal.ledger.Order.epochs:type_name -> boreal.Stretch
-	13, // 29: boreal.ledger.Order.history:type_name -> boreal.ledger.Event
-	12, // 30: boreal.ledger.Order.advice:type_name -> boreal.ledger.Advice
-	10, // 31: boreal.ledger.Order.sightings:type_name -> boreal.ledger.Sighting
-	1,  // 32: boreal.ledger.Event.kind:type_name -> boreal.ledger.Event.Kind
-	36, // 33: boreal.ledger.Event.state:type_name -> boreal.State
-	14, // 34: boreal.ledger.Event.pass:type_name -> boreal.ledger.Pass
-	16, // 35: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
-	39, // 36: boreal.ledger.Downlink.report:type_name -> boreal.Report
-	14, // 37: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
-	40, // 38: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
-	41, // 39: boreal.ledger.Give.time:type_name -> boreal.Span
-	19, // 40: boreal.ledger.Give.least:type_name -> boreal.ledger.Give
-	22, // 41: boreal.ledger.Publish.signatures:type_name -> boreal.ledger.Signature
-	24, // 42: boreal.ledger.Witness.deeds:type_name -> boreal.ledger.Pleaded
-	33, // 43: boreal.ledger.Fetched.deeds:type_name -> boreal.Signed
-	2,  // 44: boreal.ledger.Token.role:type_name -> boreal.ledger.Token.Role
-	26, // 45: boreal.ledger.Totals.policy:type_name -> boreal.ledger.Policy
-	19, // 46: boreal.ledger.Gift.give:type_name -> boreal.ledger.Give
-	33, // 47: boreal.ledger.Gift.deed:type_name -> boreal.Signed
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	9,  // 1: boreal.ledger.Command.submit:type_name -> boreal.ledger.Submit
+	16, // 2: boreal.ledger.Command.tick:type_name -> boreal.ledger.Tick
+	18, // 3: boreal.ledger.Command.downlink:type_name -> boreal.ledger.Downlink
+	33, // 4: boreal.ledger.Command.timetable:type_name -> boreal.Timetable
+	19, // 5: boreal.ledger.Command.hear:type_name -> boreal.ledger.Hear
+	20, // 6: boreal.ledger.Command.give:type_name -> boreal.ledger.Give
+	22, // 7: boreal.ledger.Command.publish:type_name -> boreal.ledger.Publish
+	34, // 8: boreal.ledger.Command.vote:type_name -> boreal.Signed
+	34, // 9: boreal.ledger.Command.own_head:type_name -> boreal.Signed
+	27, // 10: boreal.ledger.Command.policy:type_name -> boreal.ledger.Policy
+	28, // 11: boreal.ledger.Command.add_token:type_name -> boreal.ledger.Token
+	35, // 12: boreal.ledger.Command.certificate:type_name -> boreal.Certificate
+	34, // 13: boreal.ledger.Command.partner_vote:type_name -> boreal.Signed
+	7,  // 14: boreal.ledger.Command.set_time:type_name -> boreal.ledger.SetTime
+	6,  // 15: boreal.ledger.Command.say:type_name -> boreal.ledger.Say
+	10, // 16: boreal.ledger.Command.resight:type_name -> boreal.ledger.Resight
+	24, // 17: boreal.ledger.Command.witness:type_name -> boreal.ledger.Witness
+	26, // 18: boreal.ledger.Command.fetched:type_name -> boreal.ledger.Fetched
+	5,  // 19: boreal.ledger.Command.asked:type_name -> boreal.ledger.Asked
+	36, // 20: boreal.ledger.Asked.wants:type_name -> boreal.Want
+	34, // 21: boreal.ledger.Say.heads:type_name -> boreal.Signed
+	37, // 22: boreal.ledger.Request.target:type_name -> boreal.Point
+	0,  // 23: boreal.ledger.Request.acknowledge:type_name -> boreal.ledger.Request.Acknowledge
+	8,  // 24: boreal.ledger.Submit.request:type_name -> boreal.ledger.Request
+	11, // 25: boreal.ledger.Submit.sightings:type_name -> boreal.ledger.Sighting
+	11, // 26: boreal.ledger.Resight.sightings:type_name -> boreal.ledger.Sighting
+	8,  // 27: boreal.ledger.Order.request:type_name -> boreal.ledger.Request
+	38, // 28: boreal.ledger.Order.state:type_name -> boreal.State
+	39, // 29: boreal.ledger.Order.reason:type_name -> boreal.Reason
+	40, // 30: boreal.ledger.Order.epochs:type_name -> boreal.Stretch
+	14, // 31: boreal.ledger.Order.history:type_name -> boreal.ledger.Event
+	13, // 32: boreal.ledger.Order.advice:type_name -> boreal.ledger.Advice
+	11, // 33: boreal.ledger.Order.sightings:type_name -> boreal.ledger.Sighting
+	1,  // 34: boreal.ledger.Event.kind:type_name -> boreal.ledger.Event.Kind
+	38, // 35: boreal.ledger.Event.state:type_name -> boreal.State
+	15, // 36: boreal.ledger.Event.pass:type_name -> boreal.ledger.Pass
+	17, // 37: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
+	41, // 38: boreal.ledger.Downlink.report:type_name -> boreal.Report
+	15, // 39: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
+	42, // 40: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
+	43, // 41: boreal.ledger.Give.time:type_name -> boreal.Span
+	20, // 42: boreal.ledger.Give.least:type_name -> boreal.ledger.Give
+	23, // 43: boreal.ledger.Publish.signatures:type_name -> boreal.ledger.Signature
+	25, // 44: boreal.ledger.Witness.deeds:type_name -> boreal.ledger.Pleaded
+	34, // 45: boreal.ledger.Fetched.deeds:type_name -> boreal.Signed
+	2,  // 46: boreal.ledger.Token.role:type_name -> boreal.ledger.Token.Role
+	27, // 47: boreal.ledger.Totals.policy:type_name -> boreal.ledger.Policy
+	20, // 48: boreal.ledger.Gift.give:type_name -> boreal.ledger.Give
+	34, // 49: boreal.ledger.Gift.deed:type_name -> boreal.Signed
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_ledger_proto_init() }
@@ -3428,6 +3525,7 @@ func file_internal_ledger_ledger_proto_init() {
 		(*Command_Resight)(nil),
 		(*Command_Witness)(nil),
 		(*Command_Fetched)(nil),
+		(*Command_Asked)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3435,7 +3533,7 @@ func file_internal_ledger_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ledger_ledger_proto_rawDesc), len(file_internal_ledger_ledger_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

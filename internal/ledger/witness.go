@@ -28,8 +28,8 @@ const (
 // witnessSlackHours is how far a deed's hour may lie before the present one, or beyond the horizon.
 const witnessSlackHours = 24
 
-// recordBytes is what a witness keeps of a deed. That is a fraction of what the deed counts for towards its giver's
-// own loanBytesADay, so only a liar meets that limit here.
+// recordBytes is what a witness keeps of a deed. That is less than the deed counts for towards its giver's
+// own loanBytesADay, so among seven nations only a liar meets that limit here.
 const recordBytes = 2*keyBytes + 8 + sha256.Size
 
 // OpenPlea checks a plea's signature and form. It returns the command that records its deeds, and their
@@ -107,7 +107,7 @@ func (l *Ledger) witness(w *Witness) (recorded []bool) {
 		}
 		l.store.Set(d.key(witnessedPrefix, w, d.Number), d.record())
 		l.store.Set(d.key(witnessedCountPrefix, w, uint64(d.Mandate)), binary.AppendUvarint(nil, recordedKin(l.store, w, d)+1))
-		l.charge(witnessedFor.of(int(w.Giver)), recordBytes, 0)
+		l.charge(witnessedFor.of(int(w.Giver)), recordBytes, forToday)
 		recorded[i] = true
 	}
 	return recorded
