@@ -35,7 +35,7 @@ func (l *Ledger) Lacking() (lacks []Lack) {
 		}
 		slices.Sort(givers)
 		for _, giver := range slices.Compact(givers) {
-			if l.weight(giver) < deedsRoomBytes {
+			if l.weight(giver) < l.rooms(giver)*deedsRoomBytes {
 				lacks = append(lacks, Lack{slot, giver})
 			}
 		}
@@ -79,7 +79,7 @@ func (l *Ledger) takeFetched(f *Fetched) (applied int, err error) {
 	}
 	for _, signed := range f.Deeds {
 		d, err := l.openDeed(signed, f.Checked)
-		if err != nil || d.ID.Giver == l.self || d.Hour < l.hour()-1 || l.weight(d.ID.Giver) >= int64(len(l.charter.Nations))*deedsRoomBytes {
+		if err != nil || d.ID.Giver == l.self || d.Hour < l.hour()-1 || l.weight(d.ID.Giver) >= int64(len(l.charter.Nations))*l.rooms(d.ID.Giver)*deedsRoomBytes {
 			continue
 		}
 		woken, _ := l.keepDeed(d)

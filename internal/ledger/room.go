@@ -162,12 +162,13 @@ func (l *Ledger) weight(giver int) (bytes int64) {
 	return bytes
 }
 
+// rooms counts a partner's rooms of each kind. A thief may have filled them, so each new key that a majority gives the nation adds one.
+func (l *Ledger) rooms(nation int) int64 { return int64(1 + len(l.mandates.Voices().Ever(nation))) }
+
 // RoomToHear says why no more of a partner's log should be taken in for now, if so. Nothing is lost
 // by that: the log is read on from the same place once hours have passed, or the disk is larger.
 func (l *Ledger) RoomToHear(nation int, diskBytes int64) error {
-	// A thief may have filled the rooms, so each new key that a majority gives the nation adds as much again.
-	keys := int64(1 + len(l.mandates.Voices().Ever(nation)))
-	memoryBytes, diskBytes := keys*deedsRoomBytes, keys*diskBytes
+	memoryBytes, diskBytes := l.rooms(nation)*deedsRoomBytes, l.rooms(nation)*diskBytes
 	if l.weight(nation) >= memoryBytes {
 		return fmt.Errorf("%w: its deeds for hours to come take %d MiB of memory, and its log is not read until some have passed", ErrNoRoom, memoryBytes>>20)
 	}

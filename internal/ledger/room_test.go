@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -183,4 +184,28 @@ func TestANewKeyBringsARoomThatTheThiefHasNotFilled(t *testing.T) {
 	}
 	w.carry(w.motion(msg.Motion_GRANT, 0))
 	w.must(w.nations[1].RoomToHear(0, diskBytes))
+}
+
+// The thief has filled nation 0's room at nation 2. The nation's deed under its new key then waits there for nation 1's.
+func TestANewKeysRoomServesForFetchingToo(t *testing.T) {
+	w := newWorld(t)
+	w.replaceKey()
+	l, saved, hour := w.nations[2].Ledger, w.nations[2].store, w.start/hourS
+	var scraps []*msg.Seconds
+	for second := range uint32(hourS) {
+		scraps = append(scraps, &msg.Seconds{OffsetS: second, LengthS: 1, Epoch: 1})
+	}
+	take := func(d *msg.Deed) {
+		d.FundedBy, d.Receiver = []*msg.DeedID{{Giver: 1, Mandate: 1, Number: 1}}, 2
+		fetched := &ledger.Fetched{Checked: true, Deeds: []*msg.Signed{{Body: msg.Encode(d)}}}
+		l.Apply(saved, &ledger.Batch{Now: w.now, Commands: []*ledger.Command{{Does: &ledger.Command_Fetched{Fetched: fetched}}}})
+	}
+	for i := range int64(150) {
+		take(&msg.Deed{Id: &msg.DeedID{Mandate: 1, Number: uint64(i + 1)}, Hour: hour + 1 + i%70, Time: scraps})
+	}
+	take(&msg.Deed{Id: &msg.DeedID{Mandate: 2, Number: 1}, Hour: hour, EnergyJ: 1})
+	w.must(l.RoomToHear(0, 1<<30))
+	if l.Book().Weight(0, 2) < 64<<20 || !slices.Contains(l.Lacking(), ledger.Lack{Slot: escrow.Slot{Hour: hour}}) {
+		t.Errorf("with %d MiB of its deeds, the nation's log is read, but nothing is fetched for it", l.Book().Weight(0, 2)>>20)
+	}
 }
