@@ -8,7 +8,7 @@ One replica of three lost its way to the stations, and kept that to its siblings
 Only the leader talks to the stations and commits the partners' authority, but Raft asks only whether it reaches its siblings.
 
 ## Fix
-`node/reach.go`. A replica reaches none, some, or half and more of the stations, and likewise of the partners. A leader that hears less than half of either
+`node/reach.go`. A replica reaches none, some, or half and more of the stations, and likewise of the partners, of which it needs more than half since deeds have [witnesses](countersigning.md). A leader that hears less than that of either
 asks its siblings to make a new handshake with each. If one does better, stations first, and the leader's own later try does not, it hands the lead to that one.
 
 - The lead moves only up one order that all replicas share. So it can't go round in a circle when each reaches a different part, and a nation that

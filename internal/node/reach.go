@@ -70,7 +70,11 @@ func (r reach) beats(other reach) bool {
 }
 
 func (n *Node) reachOf(r *wire.Reached) reach {
-	return reach{portionOf(int(r.GetStations()), len(n.charter.Stations)), portionOf(int(r.GetPartners()), len(n.charter.Nations)-1)}
+	partners := len(n.charter.Nations) - 1
+	if partners > 0 {
+		partners++ // exactly half is not enough, since a deed needs more than half of its witnesses
+	}
+	return reach{portionOf(int(r.GetStations()), len(n.charter.Stations)), portionOf(int(r.GetPartners()), partners)}
 }
 
 // heard counts those that the leader hears anyway, which costs nothing.

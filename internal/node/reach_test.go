@@ -48,6 +48,7 @@ func TestWhenALeaderMakesWay(t *testing.T) {
 		"it reaches no station":                               {[2]int32{0, 6}, [2]int32{9, 0}, true},
 		"it reaches only its own stations":                    {[2]int32{9, 0}, [2]int32{60, 6}, true},
 		"it reaches no partner, and a station shuns siblings": {[2]int32{60, 0}, [2]int32{59, 6}, true},
+		"it reaches too few witnesses":                        {[2]int32{60, 3}, [2]int32{60, 4}, true},
 		"all are cut off alike":                               {[2]int32{9, 0}, [2]int32{9, 0}, false},
 		"a nation and all its stations answer only followers": {[2]int32{51, 5}, [2]int32{60, 6}, false},
 	} {
