@@ -16,3 +16,17 @@ That holds with one lying witness among three, five, or seven and more nations, 
 
 ## Cost
 See [countersigning](countersigning.md#what-it-costs), which the five bugs share.
+
+## Review of the nodes and the lab
+Two faults came with the fix, and are mended.
+- **Just after a cut, an order was refused for good** though its lender was heard and had the quota: the lender had yet to hear its witnesses again, and said no (4 of 10 heals of one kind among two nations).
+  While a cut may be ending, it now tells the borrower to try again (`TestAnOrderIsNotRefusedWhileItsLendersWitnessesComeBack`). If it still lacks a quorum, that puts off refusals by up to 6 s,
+  and by up to 20 s if it can be called by a borrower that it never hears.
+- **A leader that reached exactly half of its partners kept the lead,** though its siblings reached all, so none of the nation's deeds was published. Half is no longer enough (`TestALeaderThatReachesTooFewWitnessesMakesWay`).
+  Among three nations, siblings are therefore probed while one nation is away, and one partner that answers only followers can move the lead, within the usual hold-off.
+
+These held, with real processes: malformed and extreme pleas and fetches; and seven nations with one cut off, one revoked and silent, and a needed witness that pauses for 1.8 s, where every order got its loan and the cut-off nation debited nothing.
+A witness signs only what its replica has applied, and a record only grows, so a stale follower can't sign a rival.
+
+The changed trials, the auditor, the simulator and `bench/promises` are as strict as before, except where a deed now lacks a quorum, and have lost the excuses for fallen and forked deeds.
+The trials that went from three nations to four did so for a cost that is recorded: among three, one that is away stops all transfers.
