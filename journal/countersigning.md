@@ -58,7 +58,9 @@ It leaves out energy and storage, limits and forgetting by the hour, more than f
 `witnesses.pml` has the real quorum of four in six, and a liar that overspends its energy, with any spans and two mandates. One lying witness does no harm, and two do.
 
 ## What it costs
-None of this is measured.
+One `crisis` (seed 1), with all 321 processes on four cores, kept every promise and missed none of its 6,180 cutoffs. It filled 81.2% overall, 61.0% on the hot satellites and 63.5% for the worst nation,
+as [before](bug-21-refusals-that-saved-messages.md). Of its borrowed grants 92% were answered within a round trip, and the slowest 1% waited 290 ms. But on so few cores those on a nation's own quota
+waited 198 ms too, and no run without countersigning was made there. The rest is argued, and not measured.
 - **Loans in a split.** A giver must reach a quorum directly. Among seven, a side of five lends, and in a split of four and three neither side does. An order that needs a loan is then refused or queued, as if no lender could be reached.
 - **Among three nations, one that is away, halted or unwilling stops all transfers.** No design that treats B and C alike avoids that and ends bug 49. B can't tell "A gives me this second, and C is silent" from "A gives it to both of us, and C is cut off from me".
   If B takes the first, then so does C, and both grant on it.
@@ -158,6 +160,7 @@ The ledger's world pleads with its other ledgers, and pleads again before each `
 | test | change, and why |
 |---|---|
 | The simulator | It pleads and fetches, so every seed gives another run. Books are compared with no excuse, but without a nation's own pending deeds, and those that a restored giver showed only to some. A deed may be pending only if its giver is revoked or lacks willing, sound witnesses. One that gets its quorum under 10 s before holdings are read need not be in them. A restored nation's own view of what is in transit is not judged. It no longer excuses an order whose lender has votes against it, and that showed safe mode still waiting for lenders (`TestSafeModeEndsForABorrowerThoughItsLenderIsInDoubt`). `one_chain` and its planted bug are new. |
+| `TestPlantedBugsAreFound` | "Credit twice" is planted in the book, since a second deed under another mandate no longer fits the chain. The two on an old boot follow their lines, which had changed. |
 | `TestNewSeeds` | It wanted deeds that are fallen and void, and orders refused as `not_holder`. It now wants deeds that are stalled, pending, countersigned under a later mandate, and fetched. |
 | `TestAllBooksAgreeAndAddUpAfterARevocation` | The same 60 seeds must pass every check. It is behind `BOREAL_LONG`, since it no longer stops at the first. |
 | `TestAnOverdueDeedIsExcusedOnlyIfItMayRestOnAFork`, and the two of `audit` on a later mandate's deed | Renamed. The same cases are all blamed. |

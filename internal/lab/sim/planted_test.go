@@ -61,12 +61,11 @@ var bugs = []bug{{
 		work -= l.retire(ln, work)`,
 	foundBy: []string{"endings_are_true"},
 }, {
-	name: "credit twice", file: "ledger/deeds.go",
-	old: "applied, err := l.addDeed(d)",
-	new: `applied, err := l.addDeed(d)
-		if again := *d; d.Receiver == l.self && d.ID.Number%5 == 0 {
-			again.ID.Mandate, again.After, again.Time = 99, escrow.DeedID{}, nil
-			l.book.Add(&again)
+	name: "credit twice", file: "escrow/page.go",
+	old: "receiver.credits, d.unspent = Plus(receiver.credits, d.Budget), d.Budget",
+	new: `receiver.credits, d.unspent = Plus(receiver.credits, d.Budget), d.Budget
+		if d.ID.Number%5 == 0 {
+			receiver.credits = Plus(receiver.credits, d.Budget)
 		}`,
 	foundBy: []string{"quota_is_conserved", "within_quota", "transfers_are_whole"},
 }, {
@@ -99,11 +98,11 @@ var bugs = []bug{{
 	foundBy: []string{"grants_run"},
 }, {
 	name: "an old boot is believed", file: "ledger/receipts.go",
-	old: "if current || receipt.State == msg.State_EXECUTED {", new: "if true {",
+	old: "if current || started(receipt) {", new: "if true {",
 	foundBy: []string{"on_board_is_true"},
 }, {
 	name: "an old boot's certificates are counted on", file: "ledger/segment.go",
-	old: "l.roomBytes(c), held)", new: "l.roomBytes(c), append(held, report.CertificatesHeld...))",
+	old: "msg.MaxSegmentBytes/2), held)", new: "msg.MaxSegmentBytes/2), append(held, report.CertificatesHeld...))",
 	foundBy: []string{"safe_mode_restores_rulings"},
 }, {
 	name: "a partner's proof of a lost ledger is ignored", file: "ledger/halt.go",
