@@ -99,7 +99,7 @@ func TestAClientThatFloodsANodeDoesNotStarveSealing(t *testing.T) {
 // satellite. It too runs by itself.
 func TestAFloodOfGrantsLosesNoneOfThem(t *testing.T) {
 	long(t)
-	const satellites, senders, floodS = 240, 24, 900
+	const satellites, senders, floodS, enough = 240, 24, 900, 50_000
 	tr := attend(t, launchtest.Start(t, launch.Config{
 		Speed: 60, SatellitesPerProcess: 20, Size: charter.Size{Nations: 1, Satellites: satellites, Stations: 60},
 	}))
@@ -121,17 +121,27 @@ func TestAFloodOfGrantsLosesNoneOfThem(t *testing.T) {
 		}
 	}
 	flood.Wait()
-	judged := until.Add(20 * time.Minute)
-	launchtest.Await(tr, passPatience, func(context.Context) error {
-		return unless(tr.now().After(judged.Add(5*time.Minute)), nil, "the first windows are still ahead")
-	})
 
 	// Receipts can take an orbit to come down, so what ran is read from the satellites' own logs.
 	ran := map[uint64]bool{}
-	for satellite := range satellites {
-		for _, entry := range tr.logged(satellite, onboard.Executed) {
-			ran[entry.Command.Order] = true
+	ranBefore := func(judged time.Time) int {
+		launchtest.Await(tr, passPatience, func(context.Context) error {
+			return unless(tr.now().After(judged.Add(5*time.Minute)), nil, "the first windows are still ahead")
+		})
+		for satellite := range satellites {
+			for _, entry := range tr.logged(satellite, onboard.Executed) {
+				if entry.Command.Start < judged.Unix() {
+					ran[entry.Command.Order] = true
+				}
+			}
 		}
+		return len(ran)
+	}
+	// While commits are slow, grants get up to three minutes more notice, so enough windows take longer to come.
+	judged := until.Add(20 * time.Minute)
+	if ranBefore(judged) < enough {
+		judged = judged.Add(5 * time.Minute)
+		ranBefore(judged)
 	}
 	due, lost := 0, 0
 	for order, err := range tr.desks[0].AllOrders(tr.within(passPatience), client.OrderFilter{Paging: client.Paging{Limit: 10_000}}) {
@@ -146,7 +156,7 @@ func TestAFloodOfGrantsLosesNoneOfThem(t *testing.T) {
 			}
 		}
 	}
-	if lost > 0 || due < 50_000 {
+	if lost > 0 || due < enough {
 		t.Errorf("%d orders were lost, and the windows of %d have come", lost, due)
 	}
 	t.Logf("%d were sent, and the windows of %d have come", ids.Load(), due)
