@@ -24,3 +24,7 @@ By itself it can't tell a leap of its clocks from a freeze of its machines, and 
 
 ## Cost
 A partner's answer about the time has one more number. A lying majority of the nations could hide a real freeze.
+
+## Review
+Nothing broke, and `time-server` held on seed 7731. No test failed if the doubt went by the lowest bound of any partner, so `TestAMinorityOfLiarsHidesNoFreeze` was added.
+A partner whose own clocks are all behind counts as a liar here.

@@ -17,3 +17,7 @@ Two tests of the feed demand that a replica hears one partner through a certain 
 
 ## Cost
 While a partner is silent, each replica asks its siblings for that log twice a second. A paused sibling delays the turn to a third nation by 0.6 s, or up to 3 s after a long silence.
+
+## Review
+The trial fails without the fix, and `deaf-leaders` held on seed 7731. The two tests that name their relay were right to change, but `withoutSiblings` left nothing to show that
+siblings who are all cut off still find a third nation, and give up when that is lost too. `TestSiblingsThatRelayToEachOtherStillFindAThirdNation` does. The detour took 1.2 to 1.9 s, with siblings or without.

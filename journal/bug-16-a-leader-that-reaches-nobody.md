@@ -45,3 +45,6 @@ The hold-off has a price, which was read and not tried: a leader that loses its 
 - **Tests.** `TestNoOrderIsRefusedForStationsThatOnlyTheLeaderMayHaveLost` and `TestALeaderThatLosesTheForeignStationsRefusesNothingThatASiblingCouldSendUp`.
   The second first demanded that the loss be kept from the ledger. It now demands both halves: no grant counts on those stations, and no refusal does.
 - **Cost.** At the start of a real cut, and after an election during one, refusals wait for the siblings' probes: about 2 s if calls time out. `Tick` and the ledger's totals have a new field.
+- **Review.** `provisional` could last for ever. With one station dead and most others heard only every 0.6 to 1.2 s, as a partner can arrange, the leader felt unsure but never asked its siblings.
+  No order could then be refused or queued. It now lasts 16 s at most (`TestStationsThatAreSlowToSpeakDoNotHoldUpRefusalsForEver`). The changed reproduction is sound: the old one
+  forbade the only report that keeps a cut-off nation's grants true, and the new one, with the ledger's test, still forbids the refusal. `deaf-leaders` held on seed 7731.

@@ -26,3 +26,6 @@ The search for loans counted on the usual notice, and so saw a window that the l
 ## Cost
 A refusal may look at the seconds of hours that it used to skip. A queued order is saved again when its reason changes, which is no step in its history, so watches don't show it.
 Programs may meet the new word `lane_full`.
+
+## Review
+Read, and nothing found. The three changed expectations are right, and as exact as before: both stories had passes, and the lane was full.

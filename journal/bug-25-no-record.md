@@ -24,3 +24,10 @@ first contact, which can be most of an orbit away. A claim had a state and no re
 Two bytes in such a claim. The mirror has layout 5, so an older one is fetched again.
 
 Windows that pass while a satellite is down stay `no_record` even if its disk is intact, since an old disk looks the same. That is bug 70.
+
+## Review
+Nothing broke. `TestEndingsStayTrueAroundRestarts` puts a window every 7 s, and mixes restarts from any old disk, satellites' clocks that are up to ten minutes off or are set, replayed segments
+and reports, a ledger that lags, and leaps that are undone. In 5,000 walks no order ran twice, none that started was `missed`, and none was `executed` unfinished. It fails if the owner's bound loses its
+leeway, or if a start is saved as `executed`.
+
+Left as they were: no test looks at the console's marks, and partners' sums of claimed quota leave out orders that may have run.

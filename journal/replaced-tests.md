@@ -182,3 +182,7 @@ The first draft of `TestAFloodOfGrantsLosesNoneOfThem` wanted 50,000 orders to b
 up to an orbit to come down. We rewrote it to accept `on_board`, with a floor of 10,000. A reviewer agreed that the draft was wrong, but found
 that weaker: it no longer showed that anything ran. It now does what the reviewer asked. The floor is 50,000 again, no order may expire, and each that was due
 must be in its satellite's log as executed. All 66,431 were, in one run. The figures for the old code are from the weaker form.
+
+Later it failed on starved cores with no order lost: 46,169 windows had come on two cores, and 50,725 to 56,546 on four. Grants were not lacking: one run had 400,919.
+The count depends on how soon the first contacts come, and slow commits add up to three mission minutes of notice, at some 4,500 windows a minute. So if fewer than 50,000 have run, the test now judges five more minutes.
+The flood, the floor and the ban on any loss are the same, and so is every run that passed before. It passed 4 of 4 on two cores.
