@@ -51,6 +51,7 @@ A grant to a lost key in an Accord of one or two still can't be mended, and has 
 
 The changed checks stand:
 - The wait for a late key is a real loss of availability, which any fix must have: until then the nation has only what the thief has. The excuse covers only that nation's logs, from the grant until the key is in.
+  Seeds 2520144, 2520248, 2520396 and 2520407 failed until bug 109 was fixed, and pass without the excuse.
 - The simulator may pass over `ErrReplacedKey`, since a nation that goes unheard still breaks `partners_within_10s`.
 - `w.hear` swaps certificates once, as the feeds do, and still returns a second refusal.
 - `--keep-token-file` keeps tests of other things at work. `TestARestoreBringsNoRevokedBootstrapSecretBack` restores without it.
