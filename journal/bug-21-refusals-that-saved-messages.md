@@ -41,10 +41,11 @@ A busy lender can lose what it expected to need, and must then ask for it back. 
 ## Review
 Four things broke, and were mended. Each of their tests fails without the mending.
 - **The loss of fill beside bug 53's fix.** The ledger now notes whom the nation has asked for which hour (`ledger/asked.go`), and a hungry nation's `now` orders use those loans
-  up first. `crisis` fills 98.2, 97.0 and 96.5%, with a worst p99 of 100 ms on a very busy machine. It costs a command in the log beside the first ask for an hour, and
+  up first. `crisis` fills 98.0, 96.7 and 96.0%, with a worst p99 of 163 ms on a very busy machine. It costs a command in the log beside the first ask for an hour, and
   [some exposure to a lender that lies](bug-53-a-partner-spoils-anothers-orders.md#review). `TestAHungryNationFillsEachHourBeforeItsLaneMovesOn`, `TestAnOrderUsesUpALoanBeforeItMovesTheLanePastIt`.
 - **A storm after all:** 73 asks a second for each lender in the scenario `overload`. Rounds were paced, but each could ask every lender in turn, at every replica.
   A nation's replicas now share 33 asks a second, and no round starts while an ask waits its turn. In a flood, orders wait longer for a loan, and more are told to try again.
+  `overload` now holds, at 33 asks a second. Exact windows still fill 100.0%, but their worst p99 was 1.2 s, on a very busy machine. The pace is the likely cause.
   `TestAFloodAtEveryReplicaMakesNoStormOfAllTheirAsks`.
 - **The floor gave all or nothing.** A small order was refused with a large one, and so was one that several lenders could have covered together. A lender now gives what its floor allows,
   even if the order then fails. `TestASmallOrderIsNotRefusedWithALargeOneThatMeetsTheFloor`, `TestLendersNearTheirFloorsCoverAnOrderTogether`, `TestTheFloorWithholdsALongWindowAndNotAShortOneWithIt`.
