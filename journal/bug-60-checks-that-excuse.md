@@ -48,4 +48,5 @@ The old `TestNoViolationIsExcused` had two cases, which are both caught now. The
 
 Could the new checks blame an honest drill? A 429 or a 503 is no answer to them, and an order may wait for any time while others are answered. The auditor allows 5 s of notice, and a ledger asks for at most 4.
 `grants_run` allows a tenth, where the last full-size `chaos` lost 1.6%. One way is left: a host that stalls for over 1.2 s makes a leader take its own station for lost, and
-`working_nations_grant` forgives the `no_pass` that follows, but not a `no_time` or a `no_energy`. We did not see that happen, and added no excuse for it.
+`working_nations_grant` forgives the `no_pass` that follows, but not a `no_time` or a `no_energy`. We added no excuse for that, since we could not make it happen: a small crisis held
+with all its stations stopped ten times for 1.7 s, unknown to the auditor. So did three more, and nine runs of `smoke`, on overloaded cores. No full-size drill was played for this review.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -156,7 +157,9 @@ func TestAPartnersSegmentMakesNobodyElseMissAWindow(t *testing.T) {
 	// At real speed, the segment comes two seconds before the first window.
 	first, last := honest.Commands[0].Start, honest.Commands[4].Start
 	s.config.Clock.Set(clock.Setting{Mission: time.Unix(first-2, 0), Wall: time.Now(), Speed: 1})
-	go s.fly(t.Context())
+	var flying sync.WaitGroup
+	flying.Go(func() { s.fly(t.Context()) })
+	t.Cleanup(flying.Wait) // before its disk is closed
 	began := time.Now()
 	if _, err := s.step(load(signed)); err != nil {
 		t.Fatal(err)
