@@ -19,7 +19,7 @@ See [countersigning](countersigning.md#what-it-costs), which the five bugs share
 
 ## Review of the nodes and the lab
 Two faults came with the fix, and are mended.
-- **Just after a cut, an order was refused for good** though its lender was heard and had the quota: the lender had yet to hear its witnesses again, and said no (4 of 10 heals of one kind among two nations).
+- **Just after a cut, an order was refused for good** though its lender was heard and had the quota: the lender had yet to hear its witnesses again, and said no (4 of 10 heals among two nations).
   While a cut may be ending, it now tells the borrower to try again (`TestAnOrderIsNotRefusedWhileItsLendersWitnessesComeBack`). If it still lacks a quorum, that puts off refusals by up to 6 s,
   and by up to 20 s if it can be called by a borrower that it never hears.
 - **A leader that reached exactly half of its partners kept the lead,** though its siblings reached all, so none of the nation's deeds was published. Half is no longer enough (`TestALeaderThatReachesTooFewWitnessesMakesWay`).
