@@ -4,3 +4,6 @@ package ledger
 func TakeTokensRoom(l *Ledger, leftBytes int64) {
 	l.usage.add(refusedTo+"others", tokensRoomBytes-leftBytes)
 }
+
+// TakeWitnessRoom leaves room for one more of a giver's deeds in today's record, until the ledger is loaded again.
+func TakeWitnessRoom(l *Ledger, giver int) { l.usage.add(witnessedFor.of(giver), loanBytesADay-1) }

@@ -31,6 +31,9 @@ func TestWaitingDeedsFillOnlyTheirGiversRoomAndOnlyUntilTheirHoursPass(t *testin
 		s.must(s.hear())
 	}
 	s.must(s.RoomToHear(1, diskBytes))
+	if len(s.Lacking()) > 0 {
+		t.Error("it could bring more as the answer to a fetch")
+	}
 	if s.reload(s.Charter()); !errors.Is(s.RoomToHear(2, diskBytes), ledger.ErrNoRoom) {
 		t.Error("a restart made room")
 	}
@@ -207,5 +210,20 @@ func TestANewKeysRoomServesForFetchingToo(t *testing.T) {
 	w.must(l.RoomToHear(0, 1<<30))
 	if l.Book().Weight(0, 2) < 64<<20 || !slices.Contains(l.Lacking(), ledger.Lack{Slot: escrow.Slot{Hour: hour}}) {
 		t.Errorf("with %d MiB of its deeds, the nation's log is read, but nothing is fetched for it", l.Book().Weight(0, 2)>>20)
+	}
+}
+
+func TestAPartnersWordOnArrivalsIsKeptOnlyForHoursThatCanHaveDeeds(t *testing.T) {
+	s := newSiege(t, 1)
+	s.now += 400 * dayS
+	s.tick()
+	now := s.now / hourS
+	for hour, want := range map[int64]bool{s.hour: false, now: true, now + 500: false} {
+		heard := &msg.Heard{Arrivals: []*msg.Arrival{{Hour: hour, Deed: 1}}}
+		authority(2).Append(s.theirs, msg.Encode(&msg.Notice{About: &msg.Notice_Heard{Heard: heard}}))
+		s.must(s.hear())
+		if kept := !(ledger.Archive{Reader: s.saved}).InTransit(&escrow.Deed{ID: escrow.DeedID{Number: 1}, Receiver: 2, Hour: hour}); kept != want {
+			t.Errorf("its word on hour %+d is kept: %t", hour-now, kept)
+		}
 	}
 }

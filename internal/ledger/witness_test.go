@@ -194,3 +194,56 @@ func TestARefusedDeedHoldsUpOthersOnlyUntilItIsStalled(t *testing.T) {
 	w.must(give("", 0, thiefs.Hour+1))
 	w.compareTwins()
 }
+
+// Nation 0's own vote, if it cast one, is over a day old each time.
+func TestAWitnessSignsOnlyOnAPleaUnderTheLiveMandate(t *testing.T) {
+	w := newWorld(t)
+	number, charterKey, newKey := uint64(0), w.charter.Nations[2].Key, w.motion(msg.Motion_GRANT, 2).Key
+	expect := func(when string, key []byte, pleaMandate, deedMandate uint32, want bool) {
+		number++
+		deed := &ledger.Pleaded{Hour: w.now / hourS, Mandate: deedMandate, After: number - 1, Number: number, Digest: make([]byte, 32)}
+		witness := &ledger.Witness{Giver: 2, Mandate: pleaMandate, Key: key, Deeds: []*ledger.Pleaded{deed}}
+		if got := w.do(0, &ledger.Command{Does: &ledger.Command_Witness{Witness: witness}}).Witnessed[0]; got != want {
+			t.Errorf("%s, it signs a deed of mandate %d on a plea under mandate %d: %t", when, deedMandate, pleaMandate, got)
+		}
+	}
+	expect("at first", charterKey, 1, 1, true)
+	expect("at first", charterKey, 1, 2, false)
+	w.carry(w.motion(msg.Motion_REVOKE, 2))
+	w.wait(w.now + 2*dayS)
+	expect("after the revocation", charterKey, 1, 1, false)
+	w.carry(w.motion(msg.Motion_GRANT, 2))
+	expect("with the old key", charterKey, 1, 1, false)
+	expect("with the old key", charterKey, 2, 1, false)
+	expect("with the new key", newKey, 1, 1, false)
+	expect("with the new key", newKey, 2, 1, true)
+	expect("with the new key", newKey, 2, 2, true)
+}
+
+func TestAWitnessRecordsOnlySoMuchInADayAndNoDeedOfItsOwn(t *testing.T) {
+	w := newWorld(t)
+	own := w.spanning(0, 1, 1)
+	if own.Id.Giver, own.Receiver = 0, 1; w.signs(own) {
+		t.Error("it signs as its own witness")
+	}
+	ledger.TakeWitnessRoom(w.nations[0].Ledger, 2)
+	if !w.signs(w.spanning(0, 1, 1)) || w.signs(w.spanning(1, 2, 1)) {
+		t.Error("it should sign the deed that fills the room, and not the next")
+	}
+	if w.wait(w.now + dayS); !w.signs(w.spanning(1, 2, 1)) {
+		t.Error("the next day it still refuses")
+	}
+}
+
+// The witnesses lie. A thief's deed in nation 0's name would change the chain that its own deeds follow.
+func TestABookTakesNoForkAndNoFetchedDeedInItsOwnName(t *testing.T) {
+	w := newWorld(t)
+	own, fetched := w.spanning(0, 1, 1), new(ledger.Fetched)
+	own.Id.Giver, own.Receiver = 0, 1
+	for _, d := range []*msg.Deed{w.spanning(0, 1, 1), w.spanning(0, 2, 1), own} {
+		fetched.Deeds = append(fetched.Deeds, w.collude(int(d.Id.Giver), msg.Encode(d)))
+	}
+	if applied := w.do(0, &ledger.Command{Does: &ledger.Command_Fetched{Fetched: fetched}}).Applied; applied != 1 {
+		t.Errorf("it applied %d deeds, and not just the first", applied)
+	}
+}
