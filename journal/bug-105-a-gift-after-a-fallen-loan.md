@@ -15,3 +15,6 @@ Loans no longer fall. One that was [countersigned](countersigning.md) stands wha
 
 ## Cost
 See [countersigning](countersigning.md#what-it-costs), which the five bugs share.
+
+## Review
+The fix holds. A lender that lies can still do the same harm, which is [bug 111](bug-111-a-gift-after-a-false-loan.md). See [the rules as built](countersigning.md#the-rules-as-built), also for the tests that changed.

@@ -15,3 +15,6 @@ Cuts, fallen and void deeds, `debits_stand_to` and `quota_fell` are gone.
 
 ## Cost
 See [countersigning](countersigning.md#what-it-costs), which the five bugs share.
+
+## Review
+Leaps of the time that are undone broke three things, which are mended. See [the rules as built](countersigning.md#the-rules-as-built), also for the tests that changed.

@@ -16,3 +16,6 @@ A deed could be forked, and could be had only from its giver's log. A receiver s
 
 ## Cost
 See [countersigning](countersigning.md#what-it-costs), which the five bugs share.
+
+## Review
+Fetching had no bound against two liars, and missed the room of a new key. Both are mended. See [the rules as built](countersigning.md#the-rules-as-built), also for the tests that changed.

@@ -19,3 +19,6 @@ The thief needs a replica's key as well. A cure would have a reinstated nation r
 
 ## Cost
 See [countersigning](countersigning.md#what-it-costs), which the five bugs share.
+
+## Review
+No test of the ledger failed if a witness signed for a revoked or replaced key. `TestAWitnessSignsOnlyOnAPleaUnderTheLiveMandate` now does. See [the rules as built](countersigning.md#the-rules-as-built), also for the tests that changed.

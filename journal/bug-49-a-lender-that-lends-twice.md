@@ -16,3 +16,6 @@ That holds with one lying witness among three, five, or seven and more nations, 
 
 ## Cost
 See [countersigning](countersigning.md#what-it-costs), which the five bugs share.
+
+## Review
+No way was found to get rivals countersigned: by spans, mandates, encodings, forgotten hours or a leap of the time. See [the rules as built](countersigning.md#the-rules-as-built), also for the tests that changed.

@@ -84,7 +84,9 @@ waited 198 ms too, and no run without countersigning was made there. The rest is
 - **A liar's deed on which nothing honest rests** is known only to those whom it was shown, and one that rule 8 refused may count in the other books alone. Either way only the liar's quota is in doubt.
 - **A reinstatement can't disown a pending deed.** It arrives, if its hour has not passed.
 - **A ledger that is halted for good never witnesses again.** Among three nations that ends all transfers, and among seven it uses up one of the two that may be away.
-- **A lender can still run an order of its own on energy that it has lent,** and the satellite then refuses the deed. That takes no second honest nation, and is unchanged.
+- **A lender can still run an order of its own on energy that it has lent,** and the satellite then refuses the deed. That is unchanged, and can reach a third nation ([bug 111](bug-111-a-gift-after-a-false-loan.md)).
+- **A deed that is still pending a day after its hour stays in transit,** since no witness signs it then. Nobody could have used it any more.
+- **Only the oldest 1,024 stalled deeds are pleaded for.** If witnesses refuse so many for good, later stalled ones wait behind them. This is read from the code, and has no test.
 
 ## Not chosen
 - *Witnesses judge a deed by their own books.* They would wait for third nations' logs, which is bug 45 again.
@@ -127,6 +129,21 @@ These were argued from the code, and not modelled.
 - **A nation that is cut off keeps its share.** Only what it lent or gave back before `vigil` gave up on a quorum is left pending: the first 3 s of a cut, or 6 s after a replica starts. Where witnesses are heard but refuse, it is 5 s of loans on each satellite.
 - **Among seven, with one cut off and one revoked and hostile, the other five still lend,** but each needs all four of the others. An election in any of them then delays every loan.
 
+### The rules as built
+A further reader attacked `escrow`, `ledger`, `onboard` and `lending`, and found no way to get two rivals countersigned, to make a satellite take a deed without a quorum, or to make replicas diverge. These broke:
+
+| what was wrong | mend, and its test |
+|---|---|
+| A deed that was written during a leap of the time, and stalled, stopped its satellite's loans after the time was set back, until its hour came. | Only an hour within the horizon stalls. `TestADeedFromALeapThatWasUndoneStopsNoLending` |
+| Rule 8 was skipped for a deed that came during a leap, and was in the book once that was undone. | It holds for past hours too. `TestALeapLetsInNoDeedThatRestsOnTheReceiversUnpublishedOne` |
+| A deed that credited only once a leap was undone stayed in transit for good. | `TestADeedThatCreditsOnceALeapIsUndoneIsShownAsArrived` |
+| A liar could answer fetches with an accomplice's deeds, which no room bounded. | They stop at one room for each nation, which one liar alone should not reach. `TestFetchedDeedsFillOnlySoMuchMemory` |
+| A new key brought a room for reading a giver's log, but not for fetching. | `TestANewKeysRoomServesForFetchingToo` |
+| Ten checks could be deleted without failing the tests of `ledger` and `escrow`, among them that the plea's mandate is live. | Each now has one, such as `TestAWitnessSignsOnlyOnAPleaUnderTheLiveMandate`. |
+
+The changed tests of those packages were compared with the old ones. They follow from the new rules, and all but two were as strict. The top-up test wants an exact balance again.
+`TestARevokedKeyCannotGiveTheFarFutureAway` now shows only that a deed needs countersignatures; that a revoked key gets none is in the last test above.
+
 ## Tests that changed
 Apart from calls, names and marks. Wherever a test forged a deed to try a book, a satellite or a limit, it now forges the countersignatures too, so that the deed gets as far as before.
 The ledger's world pleads with its other ledgers, and pleads again before each `hear`.
@@ -138,7 +155,7 @@ The ledger's world pleads with its other ledgers, and pleads again before each `
 | `TestOneVoterCannotSetTheLastHour`, `TestLapsedVotesVoidNoHonestDeeds`, `TestOneVoterCannotRaiseTheCutOfAMajority`, `TestAReplacedKeyLowersNoCut` | There is no cut or last hour. Now `TestOneVotersDateSpoilsNoCertificate`, `TestLapsedVotesChangeNoRuling`, `TestOneVoterCannotMakeALateDeedCount` and `TestAReplacedKeyTakesNoDeedBack`, which passes. |
 | `TestRulingsAreFewAndAgreeWhateverVotersSign`, `TestRulingsAgreeHoweverFarApartTheirVotesAre`, `TestReissuedCertificatesCostALedgerLittle`, `TestOneVoterCannotMakeEndlessRulings` | Votes differ by date, not by cut. The first allows one ruling, not six. The second draws up to five votes, not seven, since a certificate has at most one for each nation. |
 | `TestAGrantLiftsOnlyTheRevocationsThatItsVotersKnewOf`, `TestAReinstatementRevivesNoOtherKeyOfItsMandate` | They asked whether a deed fell. The first wants it to stand, and the second that the mandate is not live, which is what witnesses go by. |
-| The five on fallen loans in `ledger/deeds_test.go` | The votes come after the loans, which would otherwise never arrive. A loan that was lent on stays with its last receiver, and the top-up test lets nation 0 hold more than its share. |
+| The five on fallen loans in `ledger/deeds_test.go` | The votes come after the loans, which would otherwise never arrive. A loan that was lent on stays with its last receiver, and in the top-up test nation 0 keeps the 1 MB that it was lent. |
 | `lateDeed`, for both tests of bug 44 | The reinstated nation gets its new key, without which it can't plead. |
 | `TestAGiftIsGoodThoughItsGiverSpentALoanThatFell` | Now `TestAGiftIsGoodThoughItsGiverBorrowedFromANationThatIsRevoked`, in both orders. |
 | `TestALoanThatARevocationFelledStaysFallenWithoutTheSatellitesDisk` | Now `TestALoanAfterTheVotesCreditsNobodyThoughTheSatelliteHasLostItsDisk`. The order on the loan is refused, where it was granted and never ran. |
