@@ -17,6 +17,9 @@ That holds with one lying witness among three, five, or seven and more nations, 
 ## Cost
 See [countersigning](countersigning.md#what-it-costs), which the five bugs share.
 
+## Review
+No way was found to get rivals countersigned: by spans, mandates, encodings, forgotten hours or a leap of the time. See [the rules as built](countersigning.md#the-rules-as-built), also for the tests that changed.
+
 ## Review of the nodes and the lab
 Two faults came with the fix, and are mended.
 - **Just after a cut, an order was refused for good** though its lender was heard and had the quota: the lender had yet to hear its witnesses again, and said no (4 of 10 heals among two nations).
