@@ -183,4 +183,4 @@ The ledger's world pleads with its other ledgers, and pleads again before each `
 | `TestAnOverdueDeedIsExcusedOnlyIfItMayRestOnAFork`, and the two of `audit` on a later mandate's deed | Renamed. The same cases are all blamed. |
 | `TestTheInnocentGoFree`, `TestEachPlantedViolationIsCaught` | The two cases of "most grants fall" were innocent, and are violations. "A deed beyond the cut", which was made before the votes, is innocent, and the violation is one made after the revocation. |
 | `TestWhatAKnownIssueExcusesIsStillReported` | It uses the one excuse that is left, of bug 71. |
-| `bench/promises` | Holdings must be exactly what the deeds come to, and no revocation excuses an expiry or a debt. A deed may stay pending only if too many witnesses have gone back in time. `revoke` also lists deeds before the reinstatement. The plant on a fallen loan's return has a plain loan, and two are new. |
+| `bench/promises` | Holdings must be exactly what the deeds come to, and no revocation excuses an expiry or a debt. A deed may stay pending only if too many witnesses have gone back in time or voted against its giver. So it is in `crisis`, where three votes of seven, which revoke nobody, strand 36 deeds of nation 6. `revoke` also lists deeds before the reinstatement. The plant on a fallen loan's return has a plain loan, and two are new. |

@@ -32,10 +32,10 @@ func checkWholeTransfers(f *Facts, v *Finding) {
 			}
 		}
 	}
-	stranded := map[DeedID]bool{} // still pending, where too many witnesses have lost their ledgers
+	stranded := map[DeedID]bool{} // still pending, where too many witnesses have lost their ledgers or oppose its giver
 	for _, c := range f.tagged("deeds", "final") {
 		for _, d := range c.Deeds {
-			if d.Pending && d.Giver == c.Nation && !f.hasQuorum(d.Giver, func(witness int) bool { return !f.oldLedger(witness) }) {
+			if d.Pending && d.Giver == c.Nation && !f.hasQuorum(d.Giver, func(witness int) bool { return !f.oldLedger(witness) && !f.opposes(witness, d.Giver) }) {
 				stranded[d.DeedID] = true
 			}
 		}
@@ -49,7 +49,7 @@ func checkWholeTransfers(f *Facts, v *Finding) {
 		for id, d := range settled {
 			l := listed[id]
 			if stranded[id] {
-				v.expect(c.Nation != d.Giver || l.InTransit, "nation %d shows %v as pending, but not as in transit", c.Nation, d)
+				v.expect(c.Nation == d.Giver && l.InTransit || c.Nation != d.Giver && l == nil, "%v is pending, but nation %d shows it as given", d, c.Nation)
 			} else if v.expect(l != nil, "nation %d does not list %v", c.Nation, d) {
 				v.expect(sameDeed(l, d), "nation %d lists %v as %v", c.Nation, d, l)
 				v.expect(!l.InTransit || f.oldLedger(d.Receiver) || f.oldLedger(d.Giver), "nation %d shows %v as still in transit", c.Nation, d)
@@ -89,6 +89,18 @@ func checkWholeTransfers(f *Facts, v *Finding) {
 	}
 	f.checkGifts(v)
 	f.checkUnwitnessed(v)
+}
+
+// opposes says whether a nation has voted to revoke another, and nobody has voted to reinstate that.
+func (f *Facts) opposes(voter, nation int) (opposes bool) {
+	for _, c := range f.ByOp["vote"] {
+		if m := c.Motions[0]; m.Nation == nation && m.Kind == "grant" {
+			return false
+		} else if m.Nation == nation && c.Nation == voter {
+			opposes = true
+		}
+	}
+	return opposes
 }
 
 // checkUnwitnessed: while its giver is revoked, a gift that no quorum had countersigned is in its giver's list alone, and in transit.
