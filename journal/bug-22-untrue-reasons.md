@@ -24,8 +24,10 @@ The search for loans counted on the usual notice, and so saw a window that the l
 `a_leap_is_undone` expected `no_pass` where there had been passes, and now expect `missed`.
 
 ## Cost
-A refusal may look at the seconds of hours that it used to skip. A queued order is saved again when its reason changes, which is no step in its history, so watches don't show it.
+A refusal may look at the seconds of hours that it used to skip. A queued order is saved again when its reason changes, which is no step in its history, though watches show it.
 Programs may meet the new word `lane_full`.
 
 ## Review
 Read, and nothing found. The three changed expectations are right, and as exact as before: both stories had passes, and the lane was full.
+
+A second review found that watches promise each change, and left out that of a reason. They now show it (`TestWatchesAreToldOfAQueuedOrdersNewReason`, which failed before).

@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"crypto/ed25519"
 	"errors"
+	"slices"
 	"testing"
 
 	"accord.example/boreal/internal/ledger"
@@ -128,5 +129,25 @@ func TestALaterOrderRunsFirstOnlyIfTheDeskAskedForThat(t *testing.T) {
 	first := w.submit(0, &ledger.Request{Id: "first", NotBefore: w.now + 7*hourS, DurationS: 1})
 	if second := w.submit(0, &ledger.Request{Id: "second", DurationS: 1}); second.Start != 0 && second.Start < first.Start {
 		t.Errorf("the later order runs first, at %s, and the earlier one at %s", w.clock(second.Start), w.clock(first.Start))
+	}
+}
+
+func TestWatchesAreToldOfAQueuedOrdersNewReason(t *testing.T) {
+	w := newWorld(t)
+	var told []msg.Reason
+	w.onOutcome = func(_ int, outcome *ledger.Outcome) {
+		for _, o := range outcome.Changed {
+			told = append(told, o.Reason)
+		}
+	}
+	hour, share := w.now/hourS+2, w.charter.Share(0, 0)
+	w.submit(0, &ledger.Request{
+		Id: "a", NotBefore: hour * hourS, NotAfter: (hour + 1) * hourS, DurationS: 5, EnergyJ: share.EnergyJ + 1, StorageMb: share.StorageMB + 1, Queue: true,
+	})
+	w.must(w.give(1, &ledger.Give{Id: "gift", Hour: hour, EnergyJ: 1}).Err)
+	w.must(w.hear(0, 1, false))
+	w.wait(w.now + 600)
+	if o := w.archive(0).Find("a"); o.State != msg.State_QUEUED || !slices.Equal(told, []msg.Reason{msg.Reason_NO_ENERGY, msg.Reason_NO_STORAGE}) {
+		t.Errorf("it is %s %s, and watches were told %v", o.State.Word(), o.Reason.Word(), told)
 	}
 }
