@@ -35,7 +35,8 @@ We looked for honest traffic that a room turns away, and found five cases. Each 
 - **A room kept the retention under which it had filled,** for up to ten years. It now goes by the one in force (`TestARoomIsFullForAsLongAsTheRetentionThatIsInForce`).
 - **A nation stayed unheard after its stolen key was replaced.** A new key now brings new rooms in the ledger (`TestANewKeyBringsARoomThatTheThiefHasNotFilled`).
 
-A token's 409 is saved nowhere, so the same id may be granted later. That is a no like a gift's, and the client holds it back while another attempt is in doubt.
+A token's 409 was saved nowhere, so the same id could be granted later, though an order's 409 is otherwise final. It is now 429 (`TestATokensFullRoomIsNoFinalAnswer`, which failed before).
+That costs availability: a batch with such an order gets 503, though those of its orders that fit are saved, and the client tries until its time is up. Another token ends that.
 
 By calculation, and with no test: two borrowers that both fill their rooms for a month, or one under a retention of some three months, can fill their lender's room
 at a partner with the least disk. The lender has an incident each day meanwhile. A single token meets its room after two weeks of a crisis's refusals.

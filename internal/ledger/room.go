@@ -36,6 +36,9 @@ const (
 // ErrNoRoom means that a partner or a token has used up what the ledger keeps on its behalf.
 var ErrNoRoom = errors.New("its room is used up")
 
+// ErrNoRoomForToken is ErrNoRoom for an order. Nothing is saved of that, so it is no final answer.
+var ErrNoRoomForToken = fmt.Errorf("%w", ErrNoRoom)
+
 // An account is one of the kinds below, followed by a nation's number or a token's name.
 type account string
 
@@ -198,7 +201,7 @@ func (l *Ledger) roomFor(kind account, by string) error {
 	if kind == cancelledBy {
 		what = "cancelled"
 	}
-	return fmt.Errorf("token %s: %w for %s orders, until older ones are forgotten", by, ErrNoRoom, what)
+	return fmt.Errorf("token %s: %w for %s orders, until older ones are forgotten", by, ErrNoRoomForToken, what)
 }
 
 // chargeOrder counts an order that has ended without using quota, and notes it if that fills the token's room.

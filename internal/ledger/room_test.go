@@ -93,7 +93,7 @@ func TestATokenFillsOnlyItsOwnRoomWithOrdersThatUseNoQuota(t *testing.T) {
 			}
 		}
 		archive := ledger.Archive{Reader: s.saved}
-		if !errors.Is(err, ledger.ErrNoRoom) || !strings.Contains(err.Error(), "flood") || archive.Find(fmt.Sprint("flood", sent-1)) != nil {
+		if !errors.Is(err, ledger.ErrNoRoomForToken) || !strings.Contains(err.Error(), "flood") || archive.Find(fmt.Sprint("flood", sent-1)) != nil {
 			t.Fatalf("after %d orders: %v", sent, err)
 		}
 		s.must(order("flood", 0, cancels).Err) // a retry still gets its answer

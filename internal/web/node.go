@@ -77,6 +77,8 @@ func explain(err error) *problem {
 		return errRevokedToken
 	case is(ledger.ErrNotFound):
 		return notFound.say("%v", err)
+	case is(ledger.ErrNoRoomForToken):
+		return overloaded.say("%v; send it with another token, or have the retention shortened", err)
 	case is(ledger.ErrConflict, ledger.ErrNotFree, ledger.ErrNoRoom, ledger.ErrRevoked, ledger.ErrNoKey, ledger.ErrNotHalted, ledger.ErrOldCopy, ledger.ErrCannotSetTime, escrow.ErrTooManyDeeds):
 		return conflict.say("%v", err)
 	case is(ledger.ErrHalted):
