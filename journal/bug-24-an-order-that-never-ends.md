@@ -23,3 +23,6 @@ Nothing broke. The order's hour is a week past, so its quota can't be used again
 step from `expired` to `cancelled`. That a leap of the time gives up no order had no test, and now has `TestALeapOfTheTimeGivesUpNoOrder`.
 The rewritten tests are stricter than the reproductions: they fix the day and the ending. P19 had been widened to any `no_record` and any receipt. It now allows another
 ending than `executed` only where the nation gave the `no_record` by itself. The check `saved` was never widened.
+
+One part is open: an order that was given up is never asked after, so `no_record` stays where the satellite could say `missed`. That is vague, and not false. To ask, the ledger would have to keep
+ended orders in their lanes for as long as a satellite is silent. We have not tried that. `TestASatelliteIsAskedAfterAnOrderThatWasGivenUp` is expected to fail.

@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"testing"
 
+	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
 )
@@ -78,5 +79,24 @@ func TestALeapOfTheTimeGivesUpNoOrder(t *testing.T) {
 	w.leap(0, yearS)
 	if o := w.orders(0)[0]; o.State.Ended() {
 		t.Errorf("it is %s %s", o.State.Word(), o.Reason.Word())
+	}
+}
+
+// The order never goes on board, and its satellite runs on with the same disk.
+func TestASatelliteIsAskedAfterAnOrderThatWasGivenUp(t *testing.T) {
+	if knownbug.Open(t, 24, `back after 8 days, and it is expired no_record`) {
+		return
+	}
+	for _, days := range []int64{6, 8} {
+		w := newWorld(t)
+		w.pass(0)
+		w.order(0, &ledger.Request{DurationS: 5})
+		w.tick(0)
+		w.wait(w.start + days*dayS)
+		w.pass(0)
+		w.pass(0)
+		if o := w.orders(0)[0]; o.Reason != msg.Reason_MISSED {
+			t.Fatalf("the satellite is back after %d days, and it is %s %s", days, o.State.Word(), o.Reason.Word())
+		}
 	}
 }
