@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"accord.example/boreal/client"
+	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/launch/launchtest"
 	"accord.example/boreal/internal/onboard"
 )
@@ -119,6 +120,9 @@ func (tr trial) judge() (granted, ran int) {
 		}
 		if o.Reason == "cut_short" {
 			want = 1
+			if _, stopped := tr.stopped.Load(launch.Satellite(*o.Satellite).Identity()); !stopped {
+				tr.Errorf("this was cut short, though nothing stopped its satellite: %+v", o)
+			}
 		}
 		if runs[key] != want {
 			tr.Errorf("this ran %d times: %+v", runs[key], o)
