@@ -28,3 +28,7 @@ Browsers and curl have no ticket, so the API has no fix. We weighed two on paper
 ## Cost
 One more key exchange for each peer that a process dials or is first called by. The caller's number in the charter now crosses the wire in the clear.
 What is open costs time, and no right answer.
+
+## Review
+Read, and nothing broke. Every process dials through `Endpoint.Dial`, and no limit applies to a ticket, so restarts of many at once are not slowed. A ticket rests on the two processes' keys alone,
+which no mandate changes, and shows only a keyed hash of their secret. A program from before tickets counts as a stranger, and so may be kept waiting during a flood.

@@ -37,3 +37,6 @@ The disk now names the holder, and drops the token once that has answered (`Test
 
 `TestATokenEndsWhenItsReplicaIsHeardAtWork` relied on the word that is now refused. It now vouches for a disk from just before the stop, and still fails without the rule that it tests.
 Late and repeated calls, two holders and a holder's restart were read through, and showed nothing. The model still has no operator.
+
+A second review checked that change. The old test needed a word that loses orders, so it was wrong. The new one ends with the same demand, and fails when the rule is taken out of `fence.go`.
+We read through a holder that is dead, empty or moved, and a stop of all three. Starting the holder with an empty disk is a way on in each. That needs its key, of which `docs/deploy.md` has a copy kept.

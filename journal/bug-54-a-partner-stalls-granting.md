@@ -36,3 +36,6 @@ The changed tests are as strict as before.
 - `TestARevocationOvertakesABacklogOfAuthorityAndAForgedOneDoesNot` now waits for a replica that is current, and ignores only the digest.
 - `TestANationGoesOnGrantingWhateverAPartnerClaims` fails without the fix at real speed, and passes with it at its first speed of ten too.
 - `TestABorrowerCannotBuryTheVotesToRevokeIt` had come to pass even if the room never filled. It requires that again.
+
+A second review checked that test's new way to stop. A full room is no longer an error, so the old one could never be met. The lender raises the incident at the very ask that used to
+get the error, so the flood is as long, and the incident is now required. It is stricter, and passed 13 of 13 on busy cores.
