@@ -186,3 +186,8 @@ must be in its satellite's log as executed. All 66,431 were, in one run. The fig
 Later it failed on starved cores with no order lost: 46,169 windows had come on two cores, and 50,725 to 56,546 on four. Grants were not lacking: one run had 400,919.
 The count depends on how soon the first contacts come, and slow commits add up to three mission minutes of notice, at some 4,500 windows a minute. So if fewer than 50,000 have run, the test now judges five more minutes.
 The flood, the floor and the ban on any loss are the same, and so is every run that passed before. It passed 4 of 4 on two cores.
+
+A second reviewer checked that, on four cores of a busy machine. Before these fixes (`2f6f656`), 55,516, 59,293 and 59,489 windows had come. With them it was 54,248, 56,736, 57,524, 58,136 and 61,743.
+So a slowing of a few percent can't be ruled out, but the ranges overlap, and the further notice is older than the fixes. The old floor was wrong: it is there so that the test judges enough orders,
+and it failed runs that broke no promise, also from before the fixes. The new test is as strict about losses, and judges no fewer orders. It no longer fails if the first windows are only a few minutes later.
+The first of those older counts is from a run that failed otherwise, while builds shared its cores: 293 orders had not run in their windows. We did not find out why. None of the five runs with the fixes lost an order.
