@@ -75,6 +75,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 ## Bugs
 One file for each that was fixed or tried. [The README](../README.md#known-issues) lists those that are open.
 - [work-that-did-not-land](work-that-did-not-land.md): where the mending began, and leads that have not been tried.
+- [countersigning](countersigning.md): a deed counts once its witnesses have signed it, and then for good.
 - [Bug 1](bug-01-a-leader-that-is-elected-again.md): a leader that was elected again never resumed its duties.
 - [Bug 2](bug-02-clocks-wrong-in-turn.md): two clocks that were wrong one after the other made orders run twice.
 - [Bug 3](bug-03-histories-that-mix.md): disks from before and after a restore mixed.
@@ -97,28 +98,53 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 18](bug-18-thin-links-and-long-absences.md): a thin link never caught up, and a relay kept only a day.
 - [Bug 19](bug-19-a-lender-that-blinks.md): an order was refused for good because a lender blinked.
 - [Bug 20](bug-20-tests-that-fail-now-and-then.md): tests that failed now and then.
-- [Bug 23, in part](bug-23-a-batch-in-turn.md): a batch was not decided in turn.
+- [Bug 21](bug-21-refusals-that-saved-messages.md): orders were refused for quota that an idle partner held.
+- [Bug 22](bug-22-untrue-reasons.md): refusals and expiries gave untrue reasons.
+- [Bug 23](bug-23-a-batch-in-turn.md): a later order ran first, though the desk never asked for that.
 - [Bug 24](bug-24-an-order-that-never-ends.md): a sealed order never ended.
+- [Bug 25](bug-25-no-record.md): `no_record` was hidden, and given too freely.
+- [Bug 26](bug-26-an-order-that-is-cut-short.md): an order was `executed` though its satellite died in its first second.
 - [Bug 27](bug-27-stale-views.md): a stale or short view of partners passed for complete.
+- [Bug 28](bug-28-overload-breaks-the-ten-seconds.md): desks were not turned away while partners fell behind.
 - [Bug 29](bug-29-the-back-of-the-queue.md): only the oldest 2,048 queued orders were borrowed for.
 - [Bug 30](bug-30-a-batch-that-is-sent-again.md): a batch of orders for places was never answered.
 - [Bug 31](bug-31-replicas-that-never-rejoin.md): a slow disk never rejoined, and a restart stranded a restore.
+- [Bug 32](bug-32-a-second-restart.md): with one replica dead, restarting a second stopped the nation.
 - [Bug 33](bug-33-a-flipped-bit-in-a-page.md): one flipped bit hung a start, or dropped a record silently.
 - [Bug 34](bug-34-lists-and-watches.md): lists and watches lost things silently.
 - [Bug 35](bug-35-the-command-line-misreads.md): the command line misread, and hung.
+- [Bug 36](bug-36-a-share-that-does-not-go-up.md): a segment within its owner's share did not go up.
 - [Bug 37](bug-37-a-slow-nation.md): orders ran twice if all of an owner's replicas were behind.
 - [Bug 41](bug-41-returned-loans.md): giving back a loan that later fell cost the borrower its own share.
 - [Bug 42](bug-42-own-debits.md): a ruling refunded a nation's own debit.
 - [Bug 43](bug-43-old-votes.md): old votes undid a revocation, changed a key in use, or revoked a nation.
+- [Bug 44](bug-44-a-transfer-that-meets-a-revocation.md): a transfer that met a revocation was debited and never credited.
+- [Bug 45](bug-45-a-third-nations-fork.md): a third nation's fork, or its withheld log, killed transfers between two honest ones.
 - [Bug 46](bug-46-unsigned-deeds.md): unsigned deeds jammed.
 - [Bug 47](bug-47-reissued-certificates.md): one voter stalled every ledger by reissuing a certificate, or raised its cut.
+- [Bug 48](bug-48-backdated-deeds.md): the thief of a revoked key could backdate a deed.
+- [Bug 49](bug-49-a-lender-that-lends-twice.md): a lender that lent the same seconds twice got two honest nations' orders acknowledged.
 - [Bug 50](bug-50-strangers-stop-a-replica.md): callers with no key or token could stop a replica.
+- [Bug 51](bug-51-a-lender-was-emptied.md): one borrower could leave a lender no share to task.
 - [Bug 52](bug-52-a-pasted-target.md): a partner could have a satellite image another's secret target.
+- [Bug 53](bug-53-a-partner-spoils-anothers-orders.md): a partner could make another nation's orders expire.
+- [Bug 54](bug-54-a-partner-stalls-granting.md): a partner could stall a nation's granting, and bury the votes against it.
+- [Bug 55](bug-55-callers-fill-memory.md): a station, a partner or a token could fill a replica's memory.
+- [Bug 56](bug-56-a-satellites-log.md): a partner could fill a satellite's disk with its log.
+- [Bug 56](bug-56-rooms.md): a partner or a token could fill the replicas' disks.
 - [Bug 57](bug-57-a-partner-breaks-lists.md): a partner could make one list panic, and another endless.
 - [Bug 58](bug-58-tokens-leak-or-never-end.md): tokens leaked, or could not be ended.
+- [Bug 59](bug-59-a-stolen-charter-key.md): a stolen charter key could vote, fork and halt its nation for ever.
+- [Bug 60](bug-60-checks-that-excuse.md): the auditor and the simulator excused real violations.
+- [Bug 62](bug-62-failures-never-explained.md): four failures of `within_quota` were met by changing the checker, and never explained.
 - [Bug 101](bug-101-away-for-over-a-week.md): away for over a week, a nation hears nothing through a relay (open).
 - [Bug 102](bug-102-replicas-differ-over-the-queue.md): a replica that had restarted could differ from the others.
 - [Bug 103](bug-103-a-slow-mirror-calls-itself-filled.md): a mirror that was slow to save called itself filled.
 - [Bug 104](bug-104-days-of-doubt.md): days of large doubt make all of a nation's orders miss.
-- [Bug 105](bug-105-a-gift-after-a-fallen-loan.md): a satellite refuses an honest gift, once its giver has spent a loan that fell.
-- [Bug 106](bug-106-a-replica-that-hears-no-partner.md): a replica that can call no partner doesn't get their orders from its siblings.
+- [Bug 105](bug-105-a-gift-after-a-fallen-loan.md): a satellite refused an honest gift, once its giver had spent a loan that fell.
+- [Bug 106](bug-106-a-replica-that-hears-no-partner.md): a replica that can call no partner didn't get their orders from its siblings.
+- [Bug 107](bug-107-strangers-handshakes.md): nothing bounds the processor time of strangers' handshakes.
+- [Bug 108](bug-108-a-reply-that-fills-its-share.md): a reply that filled its owner's share never went up.
+- [Bug 109](bug-109-a-quiet-log-after-a-new-key.md): after a new key, a quiet log could not be relayed.
+- [Bug 110](bug-110-a-reserve-is-given-back.md): giving a loan back took a nation below its reserve.
+- [Bug 111](bug-111-a-gift-after-a-false-loan.md): a lender that spends what it has lent can spoil its borrower's gift to a third nation.

@@ -15,3 +15,6 @@ No loan or return may leave the nation *holding* less than its reserve, claimed 
 
 ## Cost
 Such a nation keeps the last part of a loan until its own loans come back. Nothing changes for one without a reserve, which is the default.
+
+## Review
+A second reader found nothing against it, by reading alone.

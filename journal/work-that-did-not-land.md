@@ -6,14 +6,12 @@ open are under [Known issues](../README.md#known-issues).
 
 From `ff3034a` we took only ideas, fixes and tests for those bugs. Its journal also showed three that were on no list:
 [102](bug-102-replicas-differ-over-the-queue.md), [103](bug-103-a-slow-mirror-calls-itself-filled.md) and [105](bug-105-a-gift-after-a-fallen-loan.md).
-A lead from its page on the clocks became [108](bug-108-a-reply-that-fills-its-share.md).
+A lead from its page on the clocks became [108](bug-108-a-reply-that-fills-its-share.md). Two about void deeds and cuts lost their subject with [countersigning](countersigning.md).
 
 ## Leads that have not been tried here
 Its `docs/limits.md`, and its journal's pages on sweeps and attacks, report these. Each may be here too, and none has been reproduced.
 
 | where there | what | what it cost |
 |---|---|---|
-| `sweeping-seeds.md` | A giver keeps the debit of its own void deed, so its book alone honours its next one. It is akin to bug 44. | Books that disagree |
 | `sweeping-seeds.md` | At 600 bit/s, a satellite that lost its disk gets orders back out of turn or with an old time, and a proof grows after a deed has fallen. | An order expires |
 | `attacking-the-carriage.md` | An order's only booking waits for a paced refresh, and a cut comes first. | An order expires |
-| `attacking-authority.md` | A revoked nation completes the majority against itself with a high cut, and goes on giving. It is akin to bug 48. | Deeds that should have fallen stand |

@@ -1,16 +1,5 @@
 package replica
 
-// A replica that starts may have forgotten votes and acknowledgments that are still on the wire, or in a candidate's
-// or a leader's tally. They must never be counted together with what others say after answering its roll call. It is
-// not enough for those who answer to drop them: of five, the one who is counting may not be among them. So the news
-// travels with every message:
-//
-//   - A replica's session changes when it starts, and when it first answers another's roll call.
-//   - Whoever sees a session change, its own too, throws away its tallies and draws a new challenge.
-//   - A Raft message is heard only if it echoes the receiver's present challenge, which no earlier life can know.
-//
-// Sessions and challenges are random, since a disk that forgets can't count. A change costs one round of probes.
-
 import (
 	"math/rand/v2"
 
