@@ -34,7 +34,7 @@ func enoughHappened(e *evidence, f *Finding) {
 				answered++
 			}
 		}
-		if e.wasDue(s) && e.deliverable(s) {
+		if e.wasDue(s) && e.deliverable(s) && !e.missedByOwnersTime(s) {
 			due++
 			if s.ran != nil {
 				ran++
@@ -55,6 +55,15 @@ func enoughHappened(e *evidence, f *Finding) {
 	case len(e.Charter.Nations) > 1 && len(e.losses) == 0 && len(e.Sightings)+len(e.Mirrors) == 0:
 		f.violate("nobody looked for an order at a partner")
 	}
+}
+
+// missedByOwnersTime reports whether a grant was missed while its satellite may have had a wrong time from its owner.
+// A satellite starts no order whose window has passed by its owner's word, until a later contact corrects that.
+func (e *evidence) missedByOwnersTime(s *story) bool {
+	start := e.Run.Wall(s.last.Start)
+	return s.ran == nil && s.last.Reason == "missed" && e.ownTimeWasWrong(s.nation, start) && slices.ContainsFunc(e.Faults, func(f record.Fault) bool {
+		return f.Do == record.Skew && slices.Contains(f.Nations, s.nation) && f.From <= start && e.heardFrom(s.nation, s.last.Satellite, f.To) >= start
+	})
 }
 
 // requireScript wants a request for each of the workload's events. A drill that dropped some

@@ -135,6 +135,31 @@ func TestAFaultExcusesAWindowOnlyAsItOpens(t *testing.T) {
 	}
 }
 
+// The windows open at about 70 s.
+func TestAnOwnersWrongClockExcusesAMissOnlyUntilALaterContact(t *testing.T) {
+	for _, c := range []struct {
+		nation   int
+		replicas []int
+		from, to time.Duration
+		excused  bool
+	}{
+		{0, []int{0, 1, 2}, 50 * sec, 80 * sec, true},
+		{0, []int{0, 1, 2}, 20 * sec, 40 * sec, false},
+		{0, []int{0, 1, 2}, 80 * sec, 90 * sec, false},
+		{0, []int{0}, 50 * sec, 80 * sec, false},
+		{1, []int{0, 1, 2}, 50 * sec, 80 * sec, false},
+	} {
+		sc := newScene(t)
+		for satellite := range 4 {
+			sc.order(0, satellite, sc.dealt(satellite, 0, 4200), sec).logs(onboard.Expired, "missed", 75*sec).becomes(record.Expired, "missed")
+		}
+		sc.fault(record.Fault{Do: record.Skew, Nations: []int{c.nation}, Replicas: c.replicas, From: c.from, To: c.to})
+		if blamed := sc.blames(t, "enough_happened", "only 3 ran"); blamed == c.excused {
+			t.Errorf("%+v: blamed: %v", c, blamed)
+		}
+	}
+}
+
 // Nation 0 is back from a cut at 50 s, and lacks its new key from a time until 70 s.
 func TestALateKeyExcusesNewsOnlyIfThatWasNotYetOverdue(t *testing.T) {
 	for _, c := range []struct {
