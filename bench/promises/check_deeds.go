@@ -35,7 +35,7 @@ func checkWholeTransfers(f *Facts, v *Finding) {
 	stranded := map[DeedID]bool{} // still pending, where too many witnesses have lost their ledgers or oppose its giver
 	for _, c := range f.tagged("deeds", "final") {
 		for _, d := range c.Deeds {
-			if d.Pending && d.Giver == c.Nation && !f.hasQuorum(d.Giver, func(witness int) bool { return !f.oldLedger(witness) && !f.opposes(witness, d.Giver) }) {
+			if d.Pending && d.Giver == c.Nation && !f.hasQuorum(d.Giver, func(witness int) bool { return !f.oldLedger(witness) && !f.opposes(witness, d.Giver, c.Sent) }) {
 				stranded[d.DeedID] = true
 			}
 		}
@@ -91,12 +91,13 @@ func checkWholeTransfers(f *Facts, v *Finding) {
 	f.checkUnwitnessed(v)
 }
 
-// opposes says whether a nation has voted to revoke another, and nobody has voted to reinstate that.
-func (f *Facts) opposes(voter, nation int) (opposes bool) {
+// opposes says whether a nation's vote to revoke another was taken in the day before some time, and nobody has voted to reinstate that.
+// Votes are dated by the hour, so the day may have 25.
+func (f *Facts) opposes(voter, nation int, at float64) (opposes bool) {
 	for _, c := range f.ByOp["vote"] {
 		if m := c.Motions[0]; m.Nation == nation && m.Kind == "grant" {
 			return false
-		} else if m.Nation == nation && c.Nation == voter {
+		} else if m.Nation == nation && m.Kind == "revoke" && c.Nation == voter && c.ok() && c.Sent < at && (at-c.Got)*f.Speed <= 25*hour {
 			opposes = true
 		}
 	}
