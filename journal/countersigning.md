@@ -184,3 +184,22 @@ The ledger's world pleads with its other ledgers, and pleads again before each `
 | `TestTheInnocentGoFree`, `TestEachPlantedViolationIsCaught` | The two cases of "most grants fall" were innocent, and are violations. "A deed beyond the cut", which was made before the votes, is innocent, and the violation is one made after the revocation. |
 | `TestWhatAKnownIssueExcusesIsStillReported` | It uses the one excuse that is left, of bug 71. |
 | `bench/promises` | Holdings must be exactly what the deeds come to, and no revocation excuses an expiry or a debt. A deed may stay pending only if too many witnesses have gone back in time or voted against its giver. So it is in `crisis`, where three votes of seven, which revoke nobody, strand 36 deeds of nation 6. `revoke` also lists deeds before the reinstatement. The plant on a fallen loan's return has a plain loan, and two are new. |
+
+### A second reader, on what the lab excuses
+All four excuses follow from the rules, and stand. Each was wider than its cause, and is narrowed.
+
+| excuse | verdict |
+|---|---|
+| The simulator compares books without a nation's own pending deeds | Needed, since nobody else has them. The whole book must still add up. But the reason for a deed to stay pending was the word of the ledgers on trial. A witness now counts as unwilling only if the run cast its vote too, and a restored one as away only if it is halted or marked. Only the giver may have the deed. |
+| And without a restored giver's deeds that only some saw | Needed in about one seed of a thousand. It now covers only deeds that were published after the backup. |
+| A deed that got its quorum under 10 s before the reading may be absent | That is the promise's own 10 s, and `books_agree` still looks again. But it also excused a giver that was merely slow to plead. It now needs a vote to reinstate that giver. |
+| `whole_transfers` lets deeds stay pending where votes leave no quorum | It took any call to vote, even a refused one, and for ever. The vote must now have been taken, in the last day. |
+
+**The target of such votes goes on making loans that it can't deliver.** Rule 10 goes by the witnesses that it hears and the deeds that have stalled, and not by votes. In one `crisis` of `bench/promises`, 45 of nation 6's 73 deeds
+stayed pending, on 15 satellites. No answer was wrong, but that quota went unused. The guarantees and the README's limits now say so.
+
+Two seeds failed because a check was wrong:
+- **5307** (at 3ee309f), `enough_happened`. An owner's clock was 1,468 s ahead at the last contact, so the satellite missed an order that it had on board, as [bug 12](bug-12-late-runs.md) wants. It was the run's only grant that counted.
+  A grant that is `missed` now doesn't count if most of its owner's clocks had been wrong, and no quiet contact came between that fault's end and its window (`TestAnOwnersWrongClockExcusesAMissOnlyUntilALaterContact`).
+- **9100210**, `transfers_are_whole`. A restored nation had lost a deed, which its receiver got from a third nation 75 s after the holdings were read. The lists are read last, so the auditor wanted it in those holdings.
+  Such a deed is now marked as late, if it was published after the backup and the receiver's book did lack it at the reading.

@@ -77,11 +77,11 @@ func (w *world) faultInBooks(slot escrow.Slot) string {
 }
 
 // commonBook is the nation's book of a slot, without the deeds that others can't know of: its own pending ones, and those
-// that a restored giver showed only to some before it lost them. No sound nation's deed may rest on one of those.
+// that a restored giver published after its backup, and showed only to some. No sound nation's deed may rest on one of those.
 func (n *nation) commonBook(slot escrow.Slot) *escrow.Book {
 	all := n.ledger.Book().Deeds(slot.Satellite, slot.Hour)
 	common := slices.DeleteFunc(slices.Clone(all), func(d *escrow.Deed) bool {
-		return d.Pending() || !n.whole(d.ID.Giver) && slices.ContainsFunc(n.sound(), func(other *nation) bool {
+		return d.Pending() || n.lost(d) && slices.ContainsFunc(n.sound(), func(other *nation) bool {
 			same := other.ledger.Book().Find(slot, d.ID)
 			return same == nil || same.Standing != escrow.Honoured
 		})

@@ -91,8 +91,7 @@ func (n *nation) readDeeds() {
 			ListedBy: n.index, Pending: d.Pending(), Giver: d.ID.Giver, Mandate: d.ID.Mandate, Number: d.ID.Number, Receiver: d.Receiver,
 			Satellite: d.Satellite, Hour: d.Hour, EnergyJ: d.Budget.EnergyJ, StorageMB: d.Budget.StorageMB,
 		}
-		// A reinstatement may free a deed long after closing.
-		listed.Late = d.ID.Giver != n.index && n.quorumAt[string(signed.Body)] > n.closing+settling-news
+		listed.Late = d.Receiver == n.index && n.lackedAtReading(d) && (n.freedLate(d) || n.lost(d))
 		for _, t := range d.Time {
 			listed.Time = append(listed.Time, record.Seconds{Start: t.Start, LengthS: t.Len(), Epoch: t.Epoch})
 		}

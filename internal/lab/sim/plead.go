@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/lab/record"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
 )
@@ -154,7 +155,21 @@ func (n *nation) hasQuorum(is func(witness *nation) bool) bool {
 // mayStayPending reports whether a deed of the nation's has a reason to be pending once all is mended.
 func (n *nation) mayStayPending(d *escrow.Deed) bool {
 	_, live := n.ledger.Mandates().Current(n.index, d.Satellite)
-	return !live || !n.hasQuorum(func(w *nation) bool { return n.whole(w.index) && !w.ledger.Opposes(n.index, d.Satellite) })
+	return d.ID.Giver == n.index && (!live || !n.hasQuorum(func(w *nation) bool {
+		stopped := !n.whole(w.index) && (n.marked || w.ledger.Halted() != "")
+		// The witness's ledger is on trial too, so its word is not enough.
+		opposes := w.ledger.Opposes(n.index, d.Satellite) && slices.ContainsFunc(n.record.Votes, func(v record.Vote) bool {
+			return v.Voter == w.index && v.Motion.Revokes && v.Motion.Nation == n.index &&
+				(len(v.Motion.Satellites) == 0 || slices.Contains(v.Motion.Satellites, d.Satellite))
+		})
+		return !stopped && !opposes
+	}))
+}
+
+// freedLate reports whether a reinstatement may have brought a deed its quorum too late for the reading of holdings.
+func (w *world) freedLate(d *escrow.Deed) bool {
+	return w.quorumAt[string(d.Signed.Body)] > w.closing+settling-news &&
+		slices.ContainsFunc(w.record.Votes, func(v record.Vote) bool { return !v.Motion.Revokes && v.Motion.Nation == d.ID.Giver })
 }
 
 // fetchDeeds asks the giver of each waiting deed for what that rests on.

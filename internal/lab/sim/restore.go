@@ -29,6 +29,10 @@ func (w *world) restoreNation(length time.Duration, aimed bool) {
 	if w.grantedKept = granted; w.marked {
 		must(ledger.MarkRestored(backup))
 	}
+	w.deedsKept = map[string]bool{}
+	for _, signed := range n.archive().Deeds(ledger.DeedPlace{}) {
+		w.deedsKept[string(signed.Body)] = len(signed.Countersignatures) > 0
+	}
 	var restore func()
 	restore = func() {
 		satellite, aboard := n.aboardSince(kept)
@@ -56,6 +60,12 @@ func (w *world) restoreNation(length time.Duration, aimed bool) {
 		}
 	}
 	w.after(length-outage, restore)
+}
+
+// lost reports whether a deed is one that a restored nation published after its backup. Its log then ends or forks
+// before the deed, so a partner that lacks it may get it from a third nation at any time, or never.
+func (w *world) lost(d *escrow.Deed) bool {
+	return !w.whole(d.ID.Giver) && !w.deedsKept[string(d.Signed.Body)]
 }
 
 // aboardSince finds a satellite that has an order of the nation's, later than a serial.

@@ -87,10 +87,12 @@ type world struct {
 	skewedTo   time.Duration
 	// marked has some nation restored as "boreal restore" does it, and not by a rollback that it can't notice.
 	marked      bool
-	grantedKept uint64 // how many grants its backup had
+	grantedKept uint64          // how many grants its backup had
+	deedsKept   map[string]bool // the bodies of the deeds that it had published by then
 
 	countersigned map[escrow.Slot][]*escrow.Deed // all that ever had a quorum
 	quorumAt      map[string]time.Duration       // when each last got one, by its body
+	creditsRead   map[string]bool                // the bodies of those that had credited their receivers when holdings were read
 
 	record *record.Record
 }
@@ -104,7 +106,7 @@ type event struct {
 func newWorld(seed uint64, story io.Writer) *world {
 	return &world{
 		Result: &Result{Seed: seed, Excused: map[int]Failure{}, Tally: map[string]int{}}, random: rand.New(rand.NewPCG(seed, 0)), story: story,
-		countersigned: map[escrow.Slot][]*escrow.Deed{}, quorumAt: map[string]time.Duration{},
+		countersigned: map[escrow.Slot][]*escrow.Deed{}, quorumAt: map[string]time.Duration{}, creditsRead: map[string]bool{},
 		agenda: btree.NewBTreeGOptions(
 			func(a, b event) bool { return a.at < b.at || a.at == b.at && a.number < b.number }, btree.Options{NoLocks: true}),
 	}

@@ -109,6 +109,11 @@ func (w *world) readHoldings() {
 			for _, n := range w.nations {
 				book := n.ledger.Book()
 				balance := book.Balance(satellite, hour, n.index)
+				for _, d := range book.Deeds(satellite, hour) {
+					if d.Receiver == n.index && d.Standing == escrow.Honoured {
+						w.creditsRead[string(d.Signed.Body)] = true
+					}
+				}
 				h := record.Holding{Nation: n.index, Satellite: satellite, Hour: hour, EnergyJ: balance.EnergyJ, StorageMB: balance.StorageMB}
 				for _, run := range book.Held(satellite, hour, n.index) {
 					h.Time = append(h.Time, record.Seconds{Start: run.Start, LengthS: run.Len()})
@@ -122,4 +127,9 @@ func (w *world) readHoldings() {
 			}
 		}
 	}
+}
+
+// lackedAtReading reports whether a deed is for an hour whose holdings were read, and had not credited its receiver by then.
+func (w *world) lackedAtReading(d *escrow.Deed) bool {
+	return d.Hour >= w.record.Run.Mission(w.closing+settling)/escrow.HourS && !w.creditsRead[string(d.Signed.Body)]
 }
