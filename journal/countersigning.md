@@ -172,6 +172,7 @@ The ledger's world pleads with its other ledgers, and pleads again before each `
 | `TestPartnersLendAndPassOnNews` | With one link down among three, the gift is pending until that heals. The relayed gift is in `TestAmongFourNationsATransferNeedsNoLinkBetweenItsEnds`. |
 | `TestADeedThatIsRepeatedOrComesEarlyCountsOnce`, `TestABorrowerCannotBuryTheVotesToRevokeIt` | The impostor countersigns. |
 | `TestARevokedNationDoesNotComeBackUnasked` | The late deed is pending, in no partner's list, and arrives after the reinstatement. |
+| `TestAPartnersSegmentMakesNobodyElseMissAWindow` | Its segment still fills the share. It measures its deed, for which it had allowed a fixed 300 bytes. |
 
 ### In the lab
 | test | change, and why |

@@ -146,7 +146,7 @@ func TestAPartnersSegmentMakesNobodyElseMissAWindow(t *testing.T) {
 	}))}}
 	long := &msg.Command{Mandate: 1, Start: start + 3600, DurationS: c.HorizonS}
 	share := int(c.Part(1, c.UplinkBytes(480)))
-	for range (share - 300) / (long.SizeVT() + 2) {
+	for range (share - signedBy(s, keys, hostile).WireBytes() - 8) / (long.SizeVT() + 2) {
 		hostile.Commands = append(hostile.Commands, long)
 	}
 	signed := signedBy(s, keys, hostile)
