@@ -45,9 +45,19 @@ type Config struct {
 	HedgeAfter time.Duration
 	// Spread sends requests to every live replica in turn. Otherwise they go to the
 	// leader, and to the others only while it has many unanswered.
+	//
+	// It gains throughput: flat out, three replicas granted 64,000 to 66,500 orders a second,
+	// and the leader alone 43,300 to 45,800. It is off because a follower costs a hop, and the
+	// default spreads by itself under load. What it gains over that default was not measured.
+	// Turn it on if so many clients share the load that the leader is full, though no one
+	// of them has many unanswered. See journal/flat-out.md.
 	Spread bool
 	// NoRetry gives each call one attempt at each replica at most. With one
 	// endpoint, that shows just what this replica says.
+	//
+	// It gains a prompt error in place of a wait; that was not measured. It is off because
+	// retries carry a call over a leader's death or pause, in 43 to 394 ms. Turn it on to probe
+	// one replica, or if the caller retries by itself. See journal/client-failover.md.
 	NoRetry bool
 	// Window is how many calls may be under way before others wait their turn. One
 	// that later calls have overtaken no longer counts. The default is 1,024, which

@@ -16,6 +16,11 @@ const (
 //
 // Nil Satellites are left out, and so mean all. Build a list from []int{}, which
 // is refused if nothing is added to it.
+//
+// Reinstates saves proposing a grant again once its revocation has carried; the time that saves
+// was not measured. It is off so that no vote lifts a revocation unless its voter meant that.
+// Turn it on to reinstate a nation whose revocation this one has voted for, but
+// not yet seen carry, as across a cut. See journal/bug-43-old-votes.md.
 type Proposal struct {
 	Kind       string  `json:"kind" enum:"revoke,grant"`
 	Nation     int     `json:"nation" doc:"Whose mandate"`

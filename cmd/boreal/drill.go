@@ -65,6 +65,7 @@ only if every promise held. "boreal workload --help" lists the built-in names.`,
 	flags.BoolVar(&f.asJSON, "json", false, "print only the report, as JSON")
 	flags.StringVar(&f.out, "out", "", "keep the record, the page of plots and every process's output in `DIR`")
 	flags.StringVar(&f.options.DataDir, "data", "", "put the Accord's disks under `DIR` while it runs (default: the temporary folder)")
+	// drill.Options says what pinning gains, and why it is off.
 	flags.IntVar(&f.options.PinCores, "pin", 0, "give each replica of the busiest nation `N` cores to itself (Linux only)")
 	flags.StringVar(&f.profile, "profile", "", "drive the running Accord that this profile `FILE` leads to")
 	flags.StringVar(&f.charter, "charter", "", "the charter `FILE` of the running Accord")

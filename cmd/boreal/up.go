@@ -51,6 +51,7 @@ between. The size is fixed at founding; delete the folder to start afresh.`,
 	flags.IntVar(&config.Size.Stations, "stations", 0, "how many ground stations (default 60)")
 	flags.IntVar(&config.Size.Satellites, "satellites", 0, "how many satellites (default 240)")
 	flags.Int64SliceVar(&config.Size.Shares, "shares", nil, "one whole `weight` a nation, such as 3,1,1; equal if left out")
+	// launch.Config says what sharing a process gains, and why it is off.
 	flags.IntVar(&config.SatellitesPerProcess, "satellites-per-process", 1, "raise this for a fleet of thousands")
 	flags.Float64Var(&config.Speed, "speed", 60, "mission seconds to a real one")
 	flags.DurationVar(&config.Links.RTT, "rtt", 80*time.Millisecond, "the round trip between two nations")

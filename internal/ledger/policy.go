@@ -11,6 +11,11 @@ import (
 )
 
 // DefaultPolicy is a new nation's. It lends to all, and keeps no reserve.
+//
+// A reserve keeps quota on the busiest satellites for a cut: in one crisis, a lender that was cut off granted
+// 138 of its 163 orders for them with 25%, and 66 with none. It is off because nobody else can use that
+// quota: their fill fell from 99.0% to 86.6%. Those runs were before lenders kept a floor. Set 25% if
+// the nation fears a cut more than it minds waste. See journal/the-reserve.md.
 func DefaultPolicy() *Policy { return &Policy{RetentionS: 30 * dayS} }
 
 // Policy returns what the administrators have set. It is replaced and never changed, so the caller

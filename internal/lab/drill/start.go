@@ -32,7 +32,12 @@ type Options struct {
 	DataDir string // where the Accord's disks go, in a new folder that is removed afterwards
 	LogDir  string // gets a copy of every process's output
 	// PinCores, if set, gives each replica of the nation that sends the most orders
-	// this many cores to itself.
+	// this many cores to itself, and touches the machine's memory first.
+	//
+	// It gains figures that other nations' processes don't disturb. Touching the memory took a burst's
+	// p99 on a new machine from 15 s to 48 ms; the cores' own gain was not measured apart. It is off
+	// because it needs Linux and cores to spare, 16 in all for 4, and half a minute more.
+	// Turn it on to measure a burst. See journal/a-backlog-waits-in-the-client.md.
 	PinCores int
 
 	// For Running.

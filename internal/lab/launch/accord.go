@@ -36,7 +36,10 @@ type Config struct {
 
 	// These are fixed when the Accord is founded. To resume, leave them zero or
 	// give them again.
-	Size                 charter.Size
+	Size charter.Size
+	// SatellitesPerProcess above 1 saves processes and their memory; how much was not measured. It is
+	// off because satellites that share a process fail together. Raise it if a fleet of thousands
+	// must fit on one machine. See journal/a-whole-accord-on-one-machine.md.
 	SatellitesPerProcess int   // default 1
 	Alone                []int // satellites that get a process of their own anyway, as faults need
 
