@@ -191,3 +191,11 @@ A second reviewer checked that, on four cores of a busy machine. Before these fi
 So a slowing of a few percent can't be ruled out, but the ranges overlap, and the further notice is older than the fixes. The old floor was wrong: it is there so that the test judges enough orders,
 and it failed runs that broke no promise, also from before the fixes. The new test is as strict about losses, and judges no fewer orders. It no longer fails if the first windows are only a few minutes later.
 The first of those older counts is from a run that failed otherwise, while builds shared its cores: 293 orders had not run in their windows. We did not find out why. None of the five runs with the fixes lost an order.
+
+## A review of `68be1b7`
+
+Both tests are as strict as before, but one was too weak already.
+- **The planted bug** is the same change on the same line. Its text had come to match a second line too. Seed 7 finds it, by `books_agree`.
+- **`TestAPartnersSegmentMakesNobodyElseMissAWindow`** still fills the share, to within 8 bytes. It has 17,112 commands for 17,121, since its deed is larger now.
+  But it passed with both of its fixes taken out, as it does at `d8f5e15`: a fast machine is held for only 1.5 to 1.8 s, and the segment came 2 s before the first window.
+  It now comes 0.1 s before. Without the fixes that failed 5 times of 5, and with them it passed 20 of 20. Nobody else has checked this change.

@@ -154,9 +154,9 @@ func TestAPartnersSegmentMakesNobodyElseMissAWindow(t *testing.T) {
 		t.Fatalf("the segment has %d bytes, and the share is %d", signed.WireBytes(), share)
 	}
 
-	// At real speed, the segment comes two seconds before the first window.
+	// At real speed, the segment comes just before the first window, which a hold of little over a second would cost.
 	first, last := honest.Commands[0].Start, honest.Commands[4].Start
-	s.config.Clock.Set(clock.Setting{Mission: time.Unix(first-2, 0), Wall: time.Now(), Speed: 1})
+	s.config.Clock.Set(clock.Setting{Mission: time.Unix(first, 0).Add(-100 * time.Millisecond), Wall: time.Now(), Speed: 1})
 	var flying sync.WaitGroup
 	flying.Go(func() { s.fly(t.Context()) })
 	t.Cleanup(flying.Wait) // before its disk is closed
