@@ -136,6 +136,7 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 58](bug-58-tokens-leak-or-never-end.md): tokens leaked, or could not be ended.
 - [Bug 59](bug-59-a-stolen-charter-key.md): a stolen charter key could vote, fork and halt its nation for ever.
 - [Bug 60](bug-60-checks-that-excuse.md): the auditor and the simulator excused real violations.
+- [Bug 61](bug-61-false-claims.md): the documents made false claims, and cited tests that don't show them.
 - [Bug 62](bug-62-failures-never-explained.md): four failures of `within_quota` were met by changing the checker, and never explained.
 - [Bug 101](bug-101-away-for-over-a-week.md): away for over a week, a nation hears nothing through a relay (open).
 - [Bug 102](bug-102-replicas-differ-over-the-queue.md): a replica that had restarted could differ from the others.

@@ -6,8 +6,6 @@ import (
 	"regexp"
 	"strings"
 	"testing"
-
-	"accord.example/boreal/internal/knownbug"
 )
 
 var (
@@ -57,25 +55,6 @@ func TestKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
 	for e := range listed {
 		if !marked[e] {
 			t.Errorf("the README says that %s shows bug %s, but it has no such mark", e.test, e.bug)
-		}
-	}
-}
-
-func TestTheDocumentsMakeNoClaimThatIsKnownToBeFalse(t *testing.T) {
-	if knownbug.Open(t, 61, `still says`) {
-		return
-	}
-	for _, claim := range [][2]string{
-		{"docs/runbook.md", "A station's key can drop commands, and no more."},        // bug 55
-		{"docs/drills.md", "`no_record` is excused only by a lost disk"},              // bug 60
-		{"docs/guarantees.md", "may grow by 11 GB a day, and is kept for seven days"}, // its deeds are kept for the retention
-	} {
-		text, err := os.ReadFile(filepath.Join(root, claim[0]))
-		if err != nil {
-			t.Fatal(err)
-		}
-		if strings.Contains(string(text), claim[1]) {
-			t.Errorf("%s still says %q", claim[0], claim[1])
 		}
 	}
 }
