@@ -16,8 +16,7 @@ A relay kept a day of a partner's log of claims, and only the owner can sign the
 - A line that hears and has not spoken for 2.5 s makes a call. The server's ping may be stuck behind the backlog, and it would otherwise hang up.
 - Relays keep a log for as long as its owner does: the horizon and four days (`chain.KeepS`).
 
-**Still open, as bug 101:** after an absence longer than that, no relay can help. Owners would have to sign checkpoints ahead of time for
-relays to pass on, which changes the protocol. We have not tried that.
+A longer absence was [bug 101](bug-101-away-for-over-a-week.md).
 
 ## Tests
 `TestABacklogCrossesAThinLink`, `TestOrdersReachAPartnerOverAThinLinkAfterACut`, `TestANationAwayForDaysGetsOrdersThroughAThirdNation` and

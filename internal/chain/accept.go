@@ -39,14 +39,17 @@ type Extension struct {
 	Skips bool
 	// Repeats says that the chunk has entries that our copy has too.
 	Repeats bool
+	// Checkpoint is the newest that our copy will have, if the chunk came with one.
+	Checkpoint *msg.Signed
 
 	log      Log
 	from, to link
 	signed   *msg.Signed
+	renews   bool // Checkpoint is not yet saved
 }
 
 // Grows reports whether saving the extension would change our copy.
-func (e *Extension) Grows() bool { return e.Skips || len(e.Fresh) > 0 }
+func (e *Extension) Grows() bool { return e.Skips || e.renews || len(e.Fresh) > 0 }
 
 // Accept checks a chunk of a partner's log, stores what is new in it, and
 // returns those entries. It changes nothing if it returns an error. If the owner has been
@@ -110,6 +113,9 @@ func (l Log) check(r store.Reader, c *charter.Charter, chunk *msg.Chunk, head *m
 	} else if head.WallMs > 0 && head.Position < end.position && unendorsed() {
 		return nil, ErrDisowned // it goes on past the log's end
 	}
+	if chunk.Checkpoint != nil && !e.Skips {
+		e.consider(r, c, chunk.Checkpoint, voice)
+	}
 	return e, nil
 }
 
@@ -142,23 +148,32 @@ func (l Log) extend(chunk *msg.Chunk, head *msg.Head, end uint64) (*Extension, e
 	return e, nil
 }
 
-// Chunk returns a chunk with only the new entries. It leaves out any unsigned bytes that the
+// Chunk returns a chunk with only what is new. It leaves out any unsigned bytes that the
 // sender added.
 func (e *Extension) Chunk() *msg.Chunk {
-	return &msg.Chunk{After: e.from.position, Previous: e.from.hash[:], Entries: e.Fresh, Head: e.signed.Bare()}
+	chunk := &msg.Chunk{After: e.from.position, Previous: e.from.hash[:], Entries: e.Fresh, Head: e.signed.Bare()}
+	if e.renews {
+		chunk.Checkpoint = e.Checkpoint
+	}
+	return chunk
 }
 
 // Save is the other half of Accept. The log must not have changed since Check.
 func (e *Extension) Save(s store.Store) {
-	if !e.Grows() {
+	l := e.log
+	if e.renews {
+		s.Set(l.key(partCheckpoint), msg.Encode(e.Checkpoint))
+	}
+	if !e.Skips && len(e.Fresh) == 0 {
 		return
 	}
-	l := e.log
 	chunk := e.Chunk()
+	chunk.Checkpoint = nil
 	stretch := msg.Encode(chunk)
 	if e.Skips {
 		s.DeleteRange(l.key(partStretch), l.key(partStretch+1))
 		s.Set(l.key(partStart), stretch)
+		s.Set(l.key(partCheckpoint), msg.Encode(chunk.Head))
 	} else {
 		s.Set(l.keyAt(partStretch, e.to.position), stretch)
 	}

@@ -30,12 +30,13 @@ type Log struct {
 
 // The parts of a log in the store.
 const (
-	partEnd       = 'e' // a link
-	partStart     = 's' // an empty chunk where trimming stopped
-	partHead      = 'h' // the Head at the end of a partner's log
-	partStretch   = 'c' // by last position: an own entry, or a chunk as it was accepted
-	partMark      = 'm' // by mission time: where the log ended then
-	partTrimmedAt = 't' // the mission time by which all that is trimmed was written
+	partEnd        = 'e' // a link
+	partStart      = 's' // an empty chunk where trimming stopped
+	partHead       = 'h' // the Head at the end of a partner's log
+	partStretch    = 'c' // by last position: an own entry, or a chunk as it was accepted
+	partMark       = 'm' // by mission time: where the log ended then
+	partTrimmedAt  = 't' // the mission time by which all that is trimmed was written
+	partCheckpoint = 'k' // the newest checkpoint of a partner's log
 )
 
 // Prefix begins every key of the log.

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 
@@ -11,7 +12,7 @@ import (
 )
 
 // ErrTrimmed means that our copy of a partner's log no longer reaches so far
-// back, and that only its owner can sign a checkpoint.
+// back, and that the reader needs a checkpoint from elsewhere.
 var ErrTrimmed = errors.New("that part of the log is no longer kept here")
 
 var errUnlinked = errors.New("its entries don't lead from one to the next")
@@ -60,6 +61,7 @@ func (l Log) Join(chunk, next *msg.Chunk) bool {
 		return false
 	}
 	chunk.Entries, chunk.Head = append(chunk.Entries, next.Entries...), next.Head
+	chunk.Checkpoint = cmp.Or(next.Checkpoint, chunk.Checkpoint)
 	return true
 }
 
@@ -94,8 +96,13 @@ func (l Log) PublishLagging(r store.Reader, c *charter.Charter, key ed25519.Priv
 		head.WallMs, head.LagMs = wallMs, lagMs
 	}
 	accord := msg.Accord(c.Fingerprint())
-	head.Endorsements = accord.Endorse(head, voices)
-	chunk.Head = accord.Sign(key, head)
+	sign := func(head *msg.Head) *msg.Signed {
+		head.Endorsements = accord.Endorse(head, voices)
+		return accord.Sign(key, head)
+	}
+	if chunk.Head = sign(head); head.TrimmedAt == 0 {
+		chunk.Checkpoint = l.signCheckpoint(r, sign)
+	}
 	return chunk
 }
 
@@ -112,6 +119,7 @@ func (l Log) Relay(r store.Reader, c *charter.Charter, after uint64) (*msg.Chunk
 			return nil, ErrTrimmed
 		}
 	}
+	chunk.Checkpoint, _ = l.checkpoint(r)
 	if _, err := l.verify(c, chunk, 0); err != nil {
 		damaged(err)
 	}

@@ -20,11 +20,20 @@ func KeepS(c *charter.Charter) int64 { return c.HorizonS + 4*24*3600 }
 // dropped. So keepS must exceed how far ahead orders, deeds and timetables
 // reach, and whatever matters for longer, such as a certificate, must be
 // published again within it.
+//
+// A copy keeps what follows its newest checkpoint for up to twice as long, so that it can be
+// relayed. If the owner has been silent for all that time, nothing that it wrote is still in force.
 func (l Log) Retain(s store.Store, now, keepS int64) {
 	s.Set(l.keyAt(partMark, uint64(now)), binary.BigEndian.AppendUint64(nil, l.end(s).position))
+	_, checkpoint := l.checkpoint(s)
+	isCopy := l.Head(s) != nil
 	for key, value := range s.ScanBack(l.key(partMark), l.keyAt(partMark, uint64(max(now-keepS+1, 0)))) {
 		at := binary.BigEndian.Uint64(key[len(key)-8:])
-		l.trim(s, binary.BigEndian.Uint64(value), int64(at))
+		through := binary.BigEndian.Uint64(value)
+		if isCopy && through > checkpoint.Position && int64(at) > now-2*keepS {
+			continue
+		}
+		l.trim(s, through, int64(at))
 		s.DeleteRange(l.key(partMark), l.keyAt(partMark, at+1))
 		break
 	}

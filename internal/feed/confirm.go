@@ -11,7 +11,7 @@ import (
 // against the reader's own backlog, so no backlog delays it.
 func (f *Feed) confirming(chunk *msg.Chunk, reader int) *msg.Chunk {
 	return &msg.Chunk{
-		After: chunk.After, Entries: chunk.Entries, Head: chunk.Head, Previous: chunk.Previous,
+		After: chunk.After, Entries: chunk.Entries, Head: chunk.Head, Previous: chunk.Previous, Checkpoint: chunk.Checkpoint,
 		Confirms: new(f.tracks[reader][msg.Log_CLAIMS].position.Load()),
 	}
 }

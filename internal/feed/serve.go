@@ -126,7 +126,7 @@ func (f *Feed) serve(ctx context.Context, caller wire.Identity, log chain.Log, c
 		}
 		return f.publish(ctx, caller, log, newDoubts(log, cursor), out)
 	}
-	return f.relay(ctx, log, out)
+	return f.relay(ctx, caller, log, out)
 }
 
 // publish streams one of our own logs. A replica that is not current still sends what it has, since
@@ -173,7 +173,11 @@ func (f *Feed) publish(ctx context.Context, reader wire.Identity, log chain.Log,
 
 // relay streams our copy of a partner's log, and that partner's heartbeats as
 // they come.
-func (f *Feed) relay(ctx context.Context, log chain.Log, out *outlet) error {
+func (f *Feed) relay(ctx context.Context, reader wire.Identity, log chain.Log, out *outlet) error {
+	next := log.RelayOrSkip
+	if reader.Nation == f.self.Nation {
+		next = log.Relay // a sibling that is refused copies our whole mirror, with its history
+	}
 	track := f.track(log)
 	var sent *msg.Chunk
 	for {
@@ -184,7 +188,7 @@ func (f *Feed) relay(ctx context.Context, log chain.Log, out *outlet) error {
 		heartbeat, reachable := track.heartbeat(time.Now())
 		var chunk *msg.Chunk
 		err := errNoState
-		relay := func(r store.Reader) { chunk, err = log.Relay(r, f.config.Charter, out.at) }
+		relay := func(r store.Reader) { chunk, err = next(r, f.config.Charter, out.at) }
 		switch inTime := out.read(func() { f.view(log, relay) }); {
 		case !inTime:
 			return errStuck

@@ -1703,7 +1703,9 @@ type Chunk struct {
 	// from a log that its owner forked.
 	Previous []byte `protobuf:"bytes,4,opt,name=previous,proto3" json:"previous,omitempty"`
 	// With its own claims, a nation says how far it has the reader's. No signature covers that.
-	Confirms      *uint64 `protobuf:"varint,5,opt,name=confirms,proto3,oneof" json:"confirms,omitempty"`
+	Confirms *uint64 `protobuf:"varint,5,opt,name=confirms,proto3,oneof" json:"confirms,omitempty"`
+	// The owner's newest checkpoint, a Head, for the reader to keep and relay.
+	Checkpoint    *Signed `protobuf:"bytes,6,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1771,6 +1773,13 @@ func (x *Chunk) GetConfirms() uint64 {
 		return *x.Confirms
 	}
 	return 0
+}
+
+func (x *Chunk) GetCheckpoint() *Signed {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
 }
 
 // An Ask is all that a nation wants of one partner just now.
@@ -2089,13 +2098,16 @@ const file_internal_msg_authority_proto_rawDesc = "" +
 	"\n" +
 	"trimmed_at\x18\x06 \x01(\x03R\ttrimmedAt\x12\x15\n" +
 	"\x06lag_ms\x18\a \x01(\rR\x05lagMs\x127\n" +
-	"\fendorsements\x18\x0f \x03(\v2\x13.boreal.EndorsementR\fendorsements\"\xa5\x01\n" +
+	"\fendorsements\x18\x0f \x03(\v2\x13.boreal.EndorsementR\fendorsements\"\xd5\x01\n" +
 	"\x05Chunk\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x18\n" +
 	"\aentries\x18\x02 \x03(\fR\aentries\x12\"\n" +
 	"\x04head\x18\x03 \x01(\v2\x0e.boreal.SignedR\x04head\x12\x1a\n" +
 	"\bprevious\x18\x04 \x01(\fR\bprevious\x12\x1f\n" +
-	"\bconfirms\x18\x05 \x01(\x04H\x00R\bconfirms\x88\x01\x01B\v\n" +
+	"\bconfirms\x18\x05 \x01(\x04H\x00R\bconfirms\x88\x01\x01\x12.\n" +
+	"\n" +
+	"checkpoint\x18\x06 \x01(\v2\x0e.boreal.SignedR\n" +
+	"checkpointB\v\n" +
 	"\t_confirms\"?\n" +
 	"\x03Ask\x12\"\n" +
 	"\x05wants\x18\x01 \x03(\v2\f.boreal.WantR\x05wants\x12\x14\n" +
@@ -2203,14 +2215,15 @@ var file_internal_msg_authority_proto_depIdxs = []int32{
 	2,  // 21: boreal.Head.log:type_name -> boreal.Log
 	13, // 22: boreal.Head.endorsements:type_name -> boreal.Endorsement
 	4,  // 23: boreal.Chunk.head:type_name -> boreal.Signed
-	26, // 24: boreal.Ask.wants:type_name -> boreal.Want
-	27, // 25: boreal.Want.time:type_name -> boreal.Span
-	27, // 26: boreal.Want.margin:type_name -> boreal.Span
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	4,  // 24: boreal.Chunk.checkpoint:type_name -> boreal.Signed
+	26, // 25: boreal.Ask.wants:type_name -> boreal.Want
+	27, // 26: boreal.Want.time:type_name -> boreal.Span
+	27, // 27: boreal.Want.margin:type_name -> boreal.Span
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_msg_authority_proto_init() }
