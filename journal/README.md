@@ -138,7 +138,7 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 60](bug-60-checks-that-excuse.md): the auditor and the simulator excused real violations.
 - [Bug 61](bug-61-false-claims.md): the documents made false claims, and cited tests that don't show them.
 - [Bug 62](bug-62-failures-never-explained.md): four failures of `within_quota` were met by changing the checker, and never explained.
-- [Bug 101](bug-101-away-for-over-a-week.md): away for over a week, a nation hears nothing through a relay (open).
+- [Bug 101](bug-101-away-for-over-a-week.md): away for over a week, a nation hears nothing through a relay.
 - [Bug 102](bug-102-replicas-differ-over-the-queue.md): a replica that had restarted could differ from the others.
 - [Bug 103](bug-103-a-slow-mirror-calls-itself-filled.md): a mirror that was slow to save called itself filled.
 - [Bug 104](bug-104-days-of-doubt.md): days of large doubt make all of a nation's orders miss.

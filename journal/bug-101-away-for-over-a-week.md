@@ -18,7 +18,8 @@ The owner sends its present checkpoint with its chunks and heartbeats (`chain/ch
 
 ## Tests
 `TestANationAwayForOverAWeekGetsOrdersThroughAThirdNation`, `TestANationAwayForAMonthStartsAtCheckpointsFromARelay`, those in `chain/checkpoint_test.go`,
-and the case with a checkpoint in `TestAMirrorIsFilledOnlyOnceItHasAllThatItsNationSaw`. None runs on separate processes.
+and the case with a checkpoint in `TestAMirrorIsFilledOnlyOnceItHasAllThatItsNationSaw`.
+`TestANationAwayForAMonthHearsAPartnerThroughAThirdNation` runs on separate processes.
 Two tests of refilling now let twice as long pass, so that their copies are still trimmed.
 
 ## Cost
@@ -26,3 +27,11 @@ Not measured. Chunks have a new field. Once a log has been trimmed, each chunk a
 A reader checks that only if it is news, which is about once an hour. For an authority log that can be one more command.
 
 A partner that withholds its checkpoints has its logs kept twice as long. The mirror's room counts that. The ledger's does not, so such a partner can take up to twice that room.
+
+## Review
+We found no way to make a reader skip more than the owner would, to have an honest relay blamed, or to make a copy keep a checkpoint of another history. Two heads of the largest size fit a chunk's message.
+- **Mended:** the versions of the wire and the ledger had not risen, though an older replica would trim its ledger differently from its siblings. No test ran on real processes.
+  The advice on disks left out the second week.
+- **The two tests of refilling** are as strict. The time that passes serves only to trim the siblings' copies, and with one week they would no longer have reached the copying that they test.
+- **The doubled room stays.** Counting the second week would keep a partner whose room is full unread for a week longer, since its checkpoints are refused with its chunks.
+  For that reason a full room in the mirror can now take up to a week longer to get back what its log takes.

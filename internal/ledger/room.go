@@ -148,7 +148,7 @@ func (l *Ledger) forgetUsage() {
 	}
 }
 
-// chargeLog counts a chunk of a partner's log.
+// chargeLog counts a chunk of a partner's log. Without a later checkpoint it is kept for twice as long as it counts.
 func (l *Ledger) chargeLog(nation int, chunk *msg.Chunk) {
 	l.charge(heardFrom.of(nation), chunk.SizeVT()+keyBytes, likeLogs)
 }
