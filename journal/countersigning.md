@@ -196,8 +196,7 @@ All four excuses follow from the rules, and stand. Each was wider than its cause
 | A deed that got its quorum under 10 s before the reading may be absent | That is the promise's own 10 s, and `books_agree` still looks again. But it also excused a giver that was merely slow to plead. It now needs a vote to reinstate that giver. |
 | `whole_transfers` lets deeds stay pending where votes leave no quorum | It took any call to vote, even a refused one, and for ever. The vote must now have been taken, in the last day. |
 
-**The target of such votes goes on making loans that it can't deliver.** Rule 10 goes by the witnesses that it hears and the deeds that have stalled, and not by votes. In one `crisis` of `bench/promises`, 45 of nation 6's 73 deeds
-stayed pending, on 15 satellites. No answer was wrong, but that quota went unused. The guarantees and the README's limits now say so.
+**The target of such votes went on making loans that it couldn't deliver.** That was [bug 112](bug-112-loans-that-nobody-will-sign.md), and rule 10 now goes by the votes too.
 
 Two seeds failed because a check was wrong:
 - **5307** (at 3ee309f), `enough_happened`. An owner's clock was 1,468 s ahead at the last contact, so the satellite missed an order that it had on board, as [bug 12](bug-12-late-runs.md) wants. It was the run's only grant that counted.

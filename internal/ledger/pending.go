@@ -11,8 +11,8 @@ import (
 	"accord.example/boreal/internal/msg"
 )
 
-// ErrStalled means that the nation makes no loans on a satellite, since its witnesses have not countersigned an earlier deed there.
-var ErrStalled = errors.New("an earlier deed on that satellite still waits for its witnesses")
+// ErrStalled means that the nation makes no loans on a satellite, since its witnesses have not countersigned an earlier deed there, or won't.
+var ErrStalled = errors.New("too few witnesses countersign the nation's deeds on that satellite")
 
 // An Unsigned is a pending deed, and the keys that it needs.
 type Unsigned struct {
@@ -73,10 +73,10 @@ func (l *Ledger) Unsigned() []Unsigned {
 // Pending returns the nation's deeds that are debited and not yet published, oldest first. The caller must not change them.
 func (l *Ledger) Pending() []*escrow.Deed { return l.unsigned }
 
-// Stalled reports whether a satellite has a stalled deed for an hour that may be lent. The nation then makes no loans there.
-// One that lies beyond the horizon, since the time was set back, could otherwise stop them for years.
+// Stalled reports whether a satellite has a stalled deed for an hour that may be lent, or any new one would stall. The nation
+// then makes no loans there. One that lies beyond the horizon, since the time was set back, could otherwise stop them for years.
 func (l *Ledger) Stalled(satellite int) bool {
-	return len(l.stalled) > 0 && slices.ContainsFunc(l.unsigned, func(d *escrow.Deed) bool {
+	return l.votedOut(satellite) || len(l.stalled) > 0 && slices.ContainsFunc(l.unsigned, func(d *escrow.Deed) bool {
 		return d.Satellite == satellite && d.Hour >= l.hour() && d.Hour <= l.horizon()/escrow.HourS && l.stalled[d.ID.Number]
 	})
 }

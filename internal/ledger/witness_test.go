@@ -128,6 +128,24 @@ func TestAVoteThatNeverCarriesStopsDeedsForADayAndNoLonger(t *testing.T) {
 	w.compareTwins()
 }
 
+func TestANationMakesNoLoanWhileVotesLeaveItNoQuorum(t *testing.T) {
+	w := newWorldOfTwoSatellites(t)
+	lend := func(satellite int32) error {
+		return w.give(2, &ledger.Give{Satellite: satellite, Hour: w.now/hourS + 2, EnergyJ: 1}).Err
+	}
+	motion := w.motion(msg.Motion_REVOKE, 2)
+	motion.Satellites = []int32{0}
+	w.voteFor(0, motion)
+	w.must(w.hear(2, 0, false))
+	if err := lend(0); !errors.Is(err, ledger.ErrStalled) {
+		t.Errorf("a loan that one of its two witnesses won't sign: %v", err)
+	}
+	w.must(lend(1))
+	w.wait(w.now + dayS + hourS)
+	w.must(lend(0))
+	w.compareTwins()
+}
+
 // The vote lapses at once, since its key is replaced. Replicas that differed on it would keep different records.
 func TestReplicasWitnessAlikeOnceTheirVoteHasLapsed(t *testing.T) {
 	w := newWorld(t)
