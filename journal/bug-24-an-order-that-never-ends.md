@@ -15,8 +15,7 @@ that this was not the satellite's word. So any receipt that would have ended it 
 `TestAnOrderEndsThoughItsSatelliteIsNeverHeardAgain` and `TestALateReceiptCorrectsAnOrderThatWasGivenUp`.
 
 ## Cost
-`no_record` could change only to `executed`. Now one that the ledger gave by itself can change to any ending. An order that was given up is no longer
-sent to ask after it, so if it never got on board it stays `no_record`. An order's record has one more field.
+`no_record` could change only to `executed`. Now one that the ledger gave by itself can change to any ending. An order's record has one more field.
 
 ## Review
 Nothing broke. The order's hour is a week past, so its quota can't be used again, and a receipt for an order that has been swept is ignored. Partners' mirrors take the
@@ -24,5 +23,16 @@ step from `expired` to `cancelled`. That a leap of the time gives up no order ha
 The rewritten tests are stricter than the reproductions: they fix the day and the ending. P19 had been widened to any `no_record` and any receipt. It now allows another
 ending than `executed` only where the nation gave the `no_record` by itself. The check `saved` was never widened.
 
-One part is open: an order that was given up is never asked after, so `no_record` stays where the satellite could say `missed`. That is vague, and not false. To ask, the ledger would have to keep
-ended orders in their lanes for as long as a satellite is silent. We have not tried that. `TestASatelliteIsAskedAfterAnOrderThatWasGivenUp` is expected to fail.
+## Asking after it
+The review found that an order that was given up was never asked after. If it had never got on board, it stayed `no_record` though the satellite could say `missed`.
+
+It now leaves an enquiry (`ledger/enquiries.go`): its command, which segments repeat until the satellite answers or the order is forgotten. The satellite's rules are unchanged,
+and it answers as it would on the sixth day. We did not keep such orders in their lanes, where they would fill memory for the whole retention and hold up the sweep.
+
+Setting the time back ends all enquiries, and an order that was sealed before that leaves none. It may have run early under one boot, and the next would call it `missed`. So there `no_record` stays, and is true.
+
+`TestASatelliteIsAskedAfterAnOrderThatWasGivenUp`, `TestManyOrdersThatWereGivenUpAreAllAskedAfterAndHoldUpNoNewOne`, `TestAnOrderThatRanIsNotReportedMissedWhenItIsAskedAfter` and
+`TestAnOrderIsAskedAfterNoLongerOnceItIsForgottenOrTheTimeIsSetBack` all fail without it.
+
+It costs a record of some 60 bytes for each order that is given up, and about 100 KiB of memory at most for each silent satellite. A segment has up to 1,024 enquiries, in room that orders
+which can still run have left. The ledger has a new version.

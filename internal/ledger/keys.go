@@ -40,6 +40,7 @@ const (
 	unsignedPrefix       = 'u' // number: the key of an own deed that is not published yet
 	votePrefix           = 'v' // motion, voter: Signed vote
 	lapsedPrefix         = 'w' // motion: the nation's own lapsed Signed vote, until it is known not to have carried
+	enquiryPrefix        = 'x' // satellite, start, serial: the Command of a sealed order that was given up
 	dayPrefix            = 'y' // day, serial: a glance at an ended order that touches the day
 )
 

@@ -19,12 +19,13 @@ type lane struct {
 	*LaneState
 	satellite int
 
-	bookings *btree.BTreeG[booking]  // by start
-	end      int64                   // of the last acknowledged booking
-	uses     map[int64]*use          // by hour
-	queued   []uint64                // rising serials; some may have left the queue
-	contacts []Contact               // every nation's, by start
-	aboard   map[int64]escrow.Aboard // by hour: the deeds that the satellite's present boot says it has
+	bookings  *btree.BTreeG[booking]  // by start
+	end       int64                   // of the last acknowledged booking
+	uses      map[int64]*use          // by hour
+	queued    []uint64                // rising serials; some may have left the queue
+	contacts  []Contact               // every nation's, by start
+	aboard    map[int64]escrow.Aboard // by hour: the deeds that the satellite's present boot says it has
+	enquiries []booking               // the oldest, by start; they start before every booking that is sealed
 
 	unconfirmed int // bookings that are not on board yet
 	// These bounds spare a tick from walking all the bookings. No booking starts before bookedFrom,

@@ -1,11 +1,12 @@
 package ledger_test
 
 import (
+	"fmt"
 	"testing"
 
-	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/onboard"
 )
 
 func TestAnOrderEndsThoughItsSatelliteIsNeverHeardAgain(t *testing.T) {
@@ -84,9 +85,6 @@ func TestALeapOfTheTimeGivesUpNoOrder(t *testing.T) {
 
 // The order never goes on board, and its satellite runs on with the same disk.
 func TestASatelliteIsAskedAfterAnOrderThatWasGivenUp(t *testing.T) {
-	if knownbug.Open(t, 24, `back after 8 days, and it is expired no_record`) {
-		return
-	}
 	for _, days := range []int64{6, 8} {
 		w := newWorld(t)
 		w.pass(0)
@@ -98,5 +96,76 @@ func TestASatelliteIsAskedAfterAnOrderThatWasGivenUp(t *testing.T) {
 		if o := w.orders(0)[0]; o.Reason != msg.Reason_MISSED {
 			t.Fatalf("the satellite is back after %d days, and it is %s %s", days, o.State.Word(), o.Reason.Word())
 		}
+	}
+}
+
+// The order runs, and the satellite then comes back empty.
+func TestAnOrderThatRanIsNotReportedMissedWhenItIsAskedAfter(t *testing.T) {
+	w := newWorld(t)
+	w.order(0, &ledger.Request{DurationS: 5})
+	w.pass(0)
+	w.wait(w.start + 8*dayS)
+	w.reboot(onboard.Disk{})
+	w.pass(0)
+	w.pass(0)
+	if o := w.orders(0)[0]; o.Reason != msg.Reason_NO_RECORD || o.GivenUp {
+		t.Errorf("it is %v", o)
+	}
+	if asked := w.nations[0].Draft(0, w.contact()).Segment.Commands; len(asked) > 0 {
+		t.Errorf("the satellite has answered, and is still asked after %v", asked)
+	}
+	w.compareTwins()
+}
+
+// They are more than a lane keeps in memory, and more than a contact has room for.
+func TestManyOrdersThatWereGivenUpAreAllAskedAfterAndHoldUpNoNewOne(t *testing.T) {
+	const many = 1100
+	w := newWorld(t)
+	w.pass(0)
+	for i := range int64(many) {
+		w.order(0, &ledger.Request{Id: fmt.Sprint(i), NotBefore: w.start + (1+i/100)*hourS, DurationS: 1})
+	}
+	w.wait(w.start + hourS/2)
+	for hour := range int64(12) {
+		w.wait(w.start + (1+hour)*hourS)
+	}
+	w.wait(w.start + 8*dayS)
+	w.compareTwins()
+	fresh := w.order(0, &ledger.Request{Id: "fresh", DurationS: 1})
+	w.pass(0)
+	w.wait(fresh.Window().End)
+	for range 10 {
+		w.pass(0)
+	}
+	for _, o := range w.orders(0) {
+		if old := o.Serial != fresh.Serial; old && o.Reason != msg.Reason_MISSED || !old && o.State != msg.State_EXECUTED {
+			t.Fatalf("order %s is %s %s", o.Request.Id, o.State.Word(), o.Reason.Word())
+		}
+	}
+	w.compareTwins()
+}
+
+func TestAnOrderIsAskedAfterNoLongerOnceItIsForgottenOrTheTimeIsSetBack(t *testing.T) {
+	for name, befalls := range map[string]func(*world){
+		"forgotten": func(w *world) { w.wait(w.now + ledger.DefaultPolicy().RetentionS + dayS) },
+		"set back": func(w *world) {
+			w.now = w.start + 60 // before its window
+			w.must(w.do(0, &ledger.Command{Does: &ledger.Command_SetTime{SetTime: &ledger.SetTime{To: w.now, Why: "a test"}}}).Err)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.order(0, &ledger.Request{DurationS: 5})
+			w.tick(0)
+			w.wait(w.start + 8*dayS)
+			asked := func() int { return len(w.nations[0].Draft(0, w.contact()).Segment.Commands) }
+			if asked() != 1 {
+				t.Fatal("it is not asked after")
+			}
+			if befalls(w); asked() != 0 {
+				t.Error("it is still asked after")
+			}
+			w.compareTwins()
+		})
 	}
 }

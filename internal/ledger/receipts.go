@@ -143,6 +143,7 @@ func (l *Ledger) receive(ln *lane, receipt *msg.Receipt, pass *Pass) {
 	if mayHaveRun := started(receipt) || o.Reason.MayHaveRun(); mayHaveRun && o.LaneNumber == 0 && !l.stranded(o) {
 		l.number(o)
 	}
+	l.endEnquiry(o)
 	o.Cancelling, o.GivenUp = o.Cancelling && !receipt.State.Ended(), false
 	l.move(o, state, &Event{Pass: pass})
 }
@@ -152,7 +153,7 @@ func (l *Ledger) receive(ln *lane, receipt *msg.Receipt, pass *Pass) {
 func (l *Ledger) receiveAnothers(ln *lane, o *Order, receipt *msg.Receipt, pass *Pass) {
 	l.haltForUnsent(ln, receipt)
 	// The satellite will never answer for o, so nobody can say more of it than this.
-	if int(o.Satellite) == ln.satellite && o.Mandate == receipt.Mandate && o.sealed() && o.Window().End <= l.Now() {
+	if int(o.Satellite) == ln.satellite && o.Mandate == receipt.Mandate && (o.sealed() || l.enquiring(o)) && o.Window().End <= l.Now() {
 		l.receive(ln, &msg.Receipt{
 			Order: o.Serial, Mandate: o.Mandate, Start: o.Start, AheadS: o.aheadS(), State: msg.State_EXPIRED, Reason: msg.Reason_NO_RECORD,
 		}, pass)

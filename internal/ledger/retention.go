@@ -51,6 +51,7 @@ func (l *Ledger) forgetIfDue(o *Order) bool {
 	}
 	l.store.Set(key(submittedPrefix, o.Serial), msg.Encode(o.submission()))
 	l.store.Delete(key(endedPrefix, o.Serial))
+	l.endEnquiry(o)
 	l.store.Delete(nameKey(idPrefix, o.Request.Id))
 	for k := range glanceAt(o, l.charter.HorizonS).days() {
 		l.store.Delete(k)
