@@ -5,7 +5,7 @@ Each of these passed when it was planted in a record. The simulator also never c
 
 | planted | why it passed | now |
 |---|---|---|
-| A deed is debited and never credited. | One deed of a mandate that was ever revoked excused its whole hour. | Every deed must arrive. Only one beyond a ruling's limits, or funded by such a one, may credit nobody. |
+| A deed is debited and never credited. | One deed of a mandate that was ever revoked excused its whole hour. | Every deed must arrive. Only one that lacks a quorum of witnesses may stay pending. |
 | Two sound nations overlap. | One deed to or from a restored nation excused its whole hour. | Both must have been given quota that comes, through any hands, from a deed that the backup may lack. |
 | An order runs ten minutes late. | Lateness was read from the satellite's own clock. | The true clock is used, since [bug 12](bug-12-late-runs.md). |
 | Two grants in five are missed. | Half had to run, of all nations together. | `grants_run`: nine in ten of each nation's undisturbed grants. |
@@ -21,18 +21,16 @@ The auditor [takes any innocent reading](judging-a-drill.md) of a record. Each f
 The table's last column. And once its faults have ended, the simulator compares all books but a restored nation's (`books_agree`): any two must agree on what
 every nation holds, and the holdings must add up to the capacity.
 
-Bugs 44, 45, 49 and 105 are open, so the strict checks fail on them. Their exceptions are in `open.go`, in `audit` and in `sim`, each under its bug's number.
-Reports count what was excused for 44, 45 and 105.
+The strict checks failed on bugs 44, 45, 49 and 105, and had exceptions for them until those were fixed. The one that is left in `audit/open.go` is for bug 71, and reports count it.
 
 **What is left**, and keeps this among the known issues:
 - A host that stalls a satellite costs it windows, and the record doesn't show that. So a nation may lose a tenth of its undisturbed grants, or two.
   Below 32 kbit/s only half must run. On ample uplinks the simulator's own check allows no `missed` at all.
-- A nation counts as down until the last of its struck replicas is back.
+- A nation counts as down until the last of its restarted replicas is back. After a crash it really may be ([bug 32](bug-32-a-second-restart.md)).
 - The simulator runs none of `node`, so it can't show bugs like 1 and 2. It sets one clock wrong at a time, by at most 6,000 s.
 
 ## Tests
 `TestEachPlantedViolationIsCaught` has the cases of `narrow_test.go`. `TestPlantedBugsAreFound` has a ledger that drops some deeds between others.
-The tests in the two `open_test.go` are expected to fail until their bugs are fixed.
 
 Two innocent scenes lacked a fact that any real record has, and were given it: a wiped satellite's boot, and the lost credit that a deed names.
 
@@ -50,3 +48,12 @@ Could the new checks blame an honest drill? A 429 or a 503 is no answer to them,
 `grants_run` allows a tenth, where the last full-size `chaos` lost 1.6%. One way is left: a host that stalls for over 1.2 s makes a leader take its own station for lost, and
 `working_nations_grant` forgives the `no_pass` that follows, but not a `no_time` or a `no_energy`. We added no excuse for that, since we could not make it happen: a small crisis held
 with all its stations stopped ten times for 1.7 s, unknown to the auditor. So did three more, and nine runs of `smoke`, on overloaded cores. No full-size drill was played for this review.
+
+## Narrowed again
+- **Any fault on one replica excused all of its nation's refusals,** for as long as it lasted. `working_nations_grant` now judges from 10 s after a replica was stopped, while a majority is left.
+  A wrong clock, a lost link or a bad disk still excuses its whole length.
+- **A replica that was only paused** counted as down until the others were back. It now counts as back by itself.
+
+`narrow_test.go` has a plant for each. Three small drills with long kills and pauses held, on three cores of a busy machine. No full-size drill was played.
+
+We left the tenth. Only the process that a host has stalled can know of it, and stations and leaders don't log that. Without such a record, a lower limit would fail honest drills now and then.

@@ -37,7 +37,8 @@ func cutOffKeepsGranting(e *evidence, f *Finding) {
 const fitted = "%v fitted its nation's own quota on satellite %d at t=%d"
 
 // workingNationsGrant looks at all other orders, from 10 s after a nation's last fault on. So it catches a nation
-// that never recovers. An overloaded nation may keep an order waiting for any time, but only if it answers others.
+// that never recovers, or does so only once a stopped replica is back.
+// An overloaded nation may keep an order waiting for any time, but only if it answers others.
 // A busy host can make a leader take its own stations for lost, so no_pass is blamed only if no grant follows.
 func workingNationsGrant(e *evidence, f *Finding) {
 	lastAnswer, lastGrant := make([]time.Duration, len(e.Charter.Nations)), make([]time.Duration, len(e.Charter.Nations))
@@ -51,7 +52,7 @@ func workingNationsGrant(e *evidence, f *Finding) {
 	}
 	lanes := laneUses{}
 	for _, s := range e.stories {
-		workedTo := func(t time.Duration) bool { return !e.nationUpset[s.nation].touch(s.due-promised, t) }
+		workedTo := func(t time.Duration) bool { return !e.nationShaken[s.nation].touch(s.due-promised, t) }
 		if s.request == nil || e.lostLedger[s.nation] || e.cutOff[s.nation].touch(s.due, s.due) || !workedTo(s.sent) {
 			continue
 		}

@@ -100,6 +100,11 @@ var innocent = map[string]func(*scene){
 		sc.sight(sc.own(9000, 6*sec), 1, 59*sec, false)
 		sc.mirroring(5*sec, 59*sec)
 	},
+	"a replica that has crashed waits for a dead one": func(sc *scene) {
+		sc.fault(record.Fault{Do: record.Kill, Nations: []int{0}, Replicas: []int{0}, From: 5 * sec, To: 80 * sec})
+		sc.fault(record.Fault{Do: record.Kill, Nations: []int{0}, Replicas: []int{1}, From: 10 * sec, To: 20 * sec})
+		sc.draft(0, 0, sc.dealt(0, 0, 9000)).refuse(40 * sec)
+	},
 	"a replica is killed while it catches up": func(sc *scene) {
 		sc.cut(0, 5*sec, 50*sec)
 		sc.fault(record.Fault{Do: record.Kill, Nations: []int{1}, Replicas: []int{0}, From: 58 * sec, To: 70 * sec})

@@ -134,6 +134,15 @@ var nearAnExcuse = []violation{
 		sc.own(4700, 50*sec).forgotten()
 	}},
 
+	{"working_nations_grant", "own quota is refused while one replica is long dead", "fitted its nation's own quota", func(sc *scene) {
+		sc.fault(record.Fault{Do: record.Kill, Nations: []int{0}, Replicas: []int{0}, From: 5 * sec, To: 80 * sec})
+		sc.draft(0, 0, sc.dealt(0, 0, 9000)).refuse(40 * sec)
+	}},
+	{"working_nations_grant", "own quota is refused after a pause, while a third replica is still dead", "fitted its nation's own quota", func(sc *scene) {
+		sc.fault(record.Fault{Do: record.Kill, Nations: []int{0}, Replicas: []int{0}, From: 5 * sec, To: 80 * sec})
+		sc.fault(record.Fault{Do: record.Pause, Nations: []int{0}, Replicas: []int{1}, From: 10 * sec, To: 20 * sec})
+		sc.draft(0, 0, sc.dealt(0, 0, 9000)).refuse(40 * sec)
+	}},
 	{"working_nations_grant", "own quota is refused after a fault", "fitted its nation's own quota", func(sc *scene) {
 		sc.fault(record.Fault{Do: record.Skew, Nations: []int{0}, Replicas: []int{0}, From: 5 * sec, To: 20 * sec})
 		sc.draft(0, 0, sc.dealt(0, 0, 9000)).refuse(40 * sec)

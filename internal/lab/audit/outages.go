@@ -78,6 +78,7 @@ type outages struct {
 	replicaOut   map[[2]int]spans // by nation and replica
 	nationOut    []spans          // too few replicas to serve
 	nationUpset  []spans          // any fault on any replica
+	nationShaken []spans          // the same, but for the time in which a majority should be serving without a stopped one
 	cutOff       []spans          // by nation
 	stationOut   []spans
 	stationUpset []spans   // out, or on a wrong clock
@@ -103,7 +104,8 @@ func newOutages(r *record.Record) *outages {
 	o := &outages{
 		replicaOut: map[[2]int]spans{}, lostLedger: make([]bool, nations),
 		nationOut: make([]spans, nations), nationUpset: make([]spans, nations), cutOff: make([]spans, nations),
-		stationOut: make([]spans, stations), stationUpset: make([]spans, stations),
+		nationShaken: make([]spans, nations),
+		stationOut:   make([]spans, stations), stationUpset: make([]spans, stations),
 		satelliteOut: make([]spans, satellites), diskLost: make([]spans, satellites),
 	}
 	stopped := make([][]record.Fault, nations)
@@ -131,6 +133,11 @@ func newOutages(r *record.Record) *outages {
 		}
 		nation := f.Nations[0]
 		o.nationUpset[nation] = union(o.nationUpset[nation], during)
+		if f.Do == record.Kill || f.Do == record.Pause || losesDisk(f) {
+			o.nationShaken[nation] = union(o.nationShaken[nation], spans{{f.From, f.From + restart}, {f.To, f.To + restart}})
+		} else {
+			o.nationShaken[nation] = union(o.nationShaken[nation], during)
+		}
 		if f.Do != record.Skew {
 			stopped[nation] = append(stopped[nation], f)
 			for _, i := range f.Replicas {
@@ -140,6 +147,7 @@ func newOutages(r *record.Record) *outages {
 	}
 	for nation, faults := range stopped {
 		o.weighNation(nation, len(r.Charter.Nations[nation].Replicas), faults)
+		o.nationShaken[nation] = union(o.nationShaken[nation], o.nationOut[nation])
 	}
 	o.weighLinks(r.Faults)
 	return o
@@ -148,36 +156,48 @@ func newOutages(r *record.Record) *outages {
 func losesDisk(f record.Fault) bool { return f.Do == record.Wipe || f.Do == record.Rollback }
 
 // weighNation looks at each chain of overlapping faults as a whole, because a
-// replica that restarts waits for the others: once half of them have been
-// struck, the nation may be out until the last is back.
+// replica that restarts waits for the others: it may be out until the last is back.
+// One that was only paused waits for nobody. The nation is out while half of them are.
 func (o *outages) weighNation(nation, replicas int, faults []record.Fault) {
 	slices.SortFunc(faults, func(a, b record.Fault) int { return cmp.Compare(a.From, b.From) })
 	for len(faults) > 0 {
-		struck, lost := map[int]bool{}, map[int]bool{}
-		out := span{from: never, to: faults[0].To + restart}
+		n, end := 0, faults[0].From
+		for ; n < len(faults) && faults[n].From <= end; n++ {
+			end = max(end, faults[n].To+restart)
+		}
+		struck, lost := make([]spans, replicas), map[int]bool{}
 		var keptTo, backAt time.Duration
-		for ; len(faults) > 0 && faults[0].From <= out.to; faults = faults[1:] {
-			f := faults[0]
-			out.to = max(out.to, f.To+restart)
+		for _, f := range faults[:n] {
+			away := span{f.From, end}
+			if f.Do == record.Pause {
+				away.to = f.To + restart
+			}
 			for _, i := range f.Replicas {
-				struck[i] = true
+				struck[i] = union(struck[i], spans{away})
 				if losesDisk(f) {
 					lost[i], keptTo, backAt = true, max(keptTo, f.DiskFrom), max(backAt, f.To)
 				}
 			}
-			if 2*len(struck) >= replicas {
-				out.from = min(out.from, f.From)
-			}
 		}
+		out := atLeast((replicas+1)/2, struck)
 		if len(lost) >= replicas {
 			o.lostLedger[nation] = true
-			o.losses = append(o.losses, loss{nation, out, keptTo, backAt})
-			out.to = never
+			o.losses = append(o.losses, loss{nation, span{out[0].from, end}, keptTo, backAt})
+			out = spans{{out[0].from, never}}
 		}
-		if out.from != never {
-			o.nationOut[nation] = union(o.nationOut[nation], spans{out})
-		}
+		o.nationOut[nation], faults = union(o.nationOut[nation], out), faults[n:]
 	}
+}
+
+// atLeast is when so many of some parts were out together.
+func atLeast(count int, parts []spans) spans {
+	switch {
+	case count > len(parts):
+		return nil
+	case count == 1:
+		return union(parts...)
+	}
+	return union(intersect(parts[0], atLeast(count-1, parts[1:])), atLeast(count, parts[1:]))
 }
 
 // cutBetween is when the network between two nations was broken. A link that
