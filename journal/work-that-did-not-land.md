@@ -8,10 +8,12 @@ From `ff3034a` we took only ideas, fixes and tests for those bugs. Its journal a
 [102](bug-102-replicas-differ-over-the-queue.md), [103](bug-103-a-slow-mirror-calls-itself-filled.md) and [105](bug-105-a-gift-after-a-fallen-loan.md).
 A lead from its page on the clocks became [108](bug-108-a-reply-that-fills-its-share.md). Two about void deeds and cuts lost their subject with [countersigning](countersigning.md).
 
-## Leads that have not been tried here
-Its `docs/limits.md`, and its journal's pages on sweeps and attacks, report these. Each may be here too, and none has been reproduced.
+## Its last leads
+Its `docs/limits.md`, and its journal's pages on sweeps and attacks, report these. Each cost an order there.
 
-| where there | what | what it cost |
+| where there | what | here |
 |---|---|---|
-| `sweeping-seeds.md` | At 600 bit/s, a satellite that lost its disk gets orders back out of turn or with an old time, and a proof grows after a deed has fallen. | An order expires |
-| `attacking-the-carriage.md` | An order's only booking waits for a paced refresh, and a cut comes first. | An order expires |
+| `sweeping-seeds.md` | On a thin uplink, a satellite that lost its disk gets orders back out of turn, and refuses one as over budget. | Not reproduced: `TestOrdersOnLoansRunInWhateverTurnTheyGetBackOnBoard`. There it lacked a lender's mandate, and here the certificates come first. |
+| the same | It gets them back with an old time. | It asks again, and the answer has no commands, so it goes first (`TestAnOrderRunsThoughItGetsBackOnBoardWithAnOldTime`). If the contact ends before that, the order is still `missed`, as the guarantees say. |
+| the same | A proof grows after a deed has fallen. | Deeds no longer fall. |
+| `attacking-the-carriage.md` | An order's only booking waits for a paced refresh, and a cut comes first. | [Bug 113](bug-113-a-booking-waits-for-its-refresh.md). |
