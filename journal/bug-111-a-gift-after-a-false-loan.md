@@ -7,12 +7,23 @@ A's order runs, and B's expires as `over_budget`, though B had no dealings with 
 ## Cause
 The satellite refuses C's deed. It has not seen A's gift, so it charges A's order to A's share. When B brings the gift, the energy is gone. Witnesses can't help, since they see no orders.
 
+While fixing that we found a second way. A gives the false loan back, and then gives B some of its share. The return rests on the deed that was refused, and the gift comes after the return
+in A's chain, so the satellite applies neither.
+
 ## Fix
-None yet. A command could say how much credit it was granted on, and be refused without that. But it must not count a false loan that was given back, or the liar could spoil orders within A's own share
-(`TestGivingBackAFalseLoanCostsNoneOfTheShareOnBoard`). We have not tried that.
+- **A segment says what its owner had given away** in each hour in which its commands need more than the share, as of the grant, since that is what the proof covers. The satellite saves that, and sets it aside
+  (`escrow/given.go`). It is counted by source: the share, and each lender. One sum would count a false loan that was given back, and let the liar spoil orders on the share or on true loans.
+  Sending the gifts themselves would not do, since they may be pending.
+- **A satellite no longer refuses a deed whose giver has spent what it gives.** It applies the deed, and the part that was spent is *unpaid*: it debits and credits nobody. A deed that passes
+  that part on is unpaid by as much. So no chain is broken, and nobody spends more than it really has.
+
+Whoever ends up with the liar's quota can still lose an order. That energy is gone, so some order must be lost, and any other choice would take it from a nation that never had it or had passed it on.
 
 ## Tests
-`TestAGiftIsGoodThoughItsGiverBorrowedFromALiar` is expected to fail.
+`TestAGiftIsGoodThoughItsGiverBorrowedFromALiar`, `TestALoanThatWasGivenBackIsNotSpentInPlaceOfAFalseOne` and `TestAGiftIsSetAsideFromOrdersThatComeLater` fail without the first rule.
+`TestAGiftIsGoodThoughItsGiverHadGivenBackAFalseLoan` and `TestAFalseLoanThatIsPassedOnPaysForNoOrder` fail without the second, and `TestGivingBackAFalseLoanCostsNoneOfATrueOne` with one sum.
+In the story `over-budget` a spent gift is now applied, and the order on it is refused as before.
 
 ## Cost
-None.
+About 20 bytes of a segment for each source, in each hour in which a nation has both given and granted on credit. A grant counts those against its contact. The satellite writes a small record when they change.
+The wire and the satellite's disk have new versions, and so has the ledger.

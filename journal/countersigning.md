@@ -84,7 +84,7 @@ waited 198 ms too, and no run without countersigning was made there. The rest is
 - **A liar's deed on which nothing honest rests** is known only to those whom it was shown, and one that rule 8 refused may count in the other books alone. Either way only the liar's quota is in doubt.
 - **A reinstatement can't disown a pending deed.** It arrives, if its hour has not passed.
 - **A ledger that is halted for good never witnesses again.** Among three nations that ends all transfers, and among seven it uses up one of the two that may be away.
-- **A lender can still run an order of its own on energy that it has lent,** and the satellite then refuses the deed. That is unchanged, and can reach a third nation ([bug 111](bug-111-a-gift-after-a-false-loan.md)).
+- **A lender can still run an order of its own on energy that it has lent,** and that part of the deed then doesn't move on board. It could harm a nation that had none of it, until [bug 111](bug-111-a-gift-after-a-false-loan.md) was fixed.
 - **A deed that is still pending a day after its hour stays in transit,** since no witness signs it then. Nobody could have used it any more.
 - **Only the oldest 1,024 stalled deeds are pleaded for.** If witnesses refuse so many for good, later stalled ones wait behind them. This is read from the code, and has no test.
 

@@ -80,7 +80,7 @@ func NewBook(c *charter.Charter, mandates *Mandates) *Book {
 	return &Book{charter: c, mandates: mandates, pages: map[Slot]*page{}, keeper: Nobody, lentIn: map[Slot]struct{}{}, incomplete: map[Slot]struct{}{}, weights: map[[2]int]int64{}}
 }
 
-// KeepFor makes this a nation's own book, which notes where that nation has had Loans.
+// KeepFor makes this a nation's own book, which notes where that nation has had Loans, and what it has Given.
 func (b *Book) KeepFor(nation int) { b.keeper = nation }
 
 // Add takes in a deed. It returns the deeds that this lets it apply: none for a

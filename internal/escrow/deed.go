@@ -52,6 +52,9 @@ type Deed struct {
 	Signed    *msg.Signed
 	// Standing is set by the Book that holds the deed.
 	Standing Standing
+	// Unpaid is the part of Budget that doesn't move, since it was spent on board before the deed came. Only a
+	// satellite sets it, before it adds the deed. The Book raises it to what the deed passes on of unpaid credits.
+	Unpaid charter.Budget
 	// unspent is the part of Budget that its receiver's deeds have not passed on.
 	unspent charter.Budget
 	// awaits is a deed that this one still waits for. It is remembered because a page can have
@@ -63,6 +66,8 @@ type Deed struct {
 
 // Slot is the hour and satellite that the deed is for.
 func (d *Deed) Slot() Slot { return Slot{d.Satellite, d.Hour} }
+
+func (d *Deed) paid() charter.Budget { return Minus(d.Budget, d.Unpaid) }
 
 // Seconds is how much time the deed moves.
 func (d *Deed) Seconds() (total int64) {

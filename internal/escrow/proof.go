@@ -121,10 +121,10 @@ func (p *page) closure(needed map[DeedID]bool, aboard Aboard) (proof []*Deed) {
 	return proof
 }
 
-// MostProofBytes is a quick upper bound on the UplinkBytes of any proof in a slot.
+// MostProofBytes is a quick upper bound on the UplinkBytes of any proof in a slot, and what is Given with it.
 func (b *Book) MostProofBytes(slot Slot) int {
 	if p := b.pages[slot]; p != nil {
-		return p.bytes
+		return p.bytes + min(len(p.draws), len(p.accounts))*givenBytes
 	}
 	return 0
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"accord.example/boreal/internal/escrow"
-	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
 )
@@ -87,9 +86,6 @@ func TestAnOrderForAPlaceTakesAGiftOnlyWhenNoOtherSightingIsLeft(t *testing.T) {
 // Nation 0 gives nation 1 all its energy for an hour, and then orders on a loan from nation 2, which has spent
 // that energy itself. None of nation 2's quota reaches nation 1.
 func TestAGiftIsGoodThoughItsGiverBorrowedFromALiar(t *testing.T) {
-	if knownbug.Open(t, 111, `the order on the gift is expired`) {
-		return
-	}
 	w := newWorld(t)
 	hour, shareJ := w.start/hourS+2, w.charter.Share(0, 0).EnergyJ
 	w.must(w.give(0, &ledger.Give{Receiver: 1, Hour: hour, EnergyJ: shareJ}).Err)

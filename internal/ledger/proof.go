@@ -11,12 +11,13 @@ import (
 	"accord.example/boreal/internal/store"
 )
 
-// proof returns the deeds that a satellite must be sent before it will accept some bookings.
+// proof returns the deeds that a satellite must be sent before it will accept some bookings, and what
+// the nation had given away when it granted them.
 //
 // The proof does not grow while the bookings wait, whatever the nation borrows, lends or grants
 // meanwhile. Each booking keeps the backing that it was granted on, and a running satellite
 // forgets no deed. Only a restart can add to it.
-func (l *Ledger) proof(ln *lane, load []booking) (proof []*escrow.Deed) {
+func (l *Ledger) proof(ln *lane, load []booking) (proof []*escrow.Deed, given []*msg.Given) {
 	type claim struct {
 		time    escrow.Runs
 		backing escrow.Backing
@@ -35,8 +36,9 @@ func (l *Ledger) proof(ln *lane, load []booking) (proof []*escrow.Deed) {
 	for _, hour := range slices.Sorted(maps.Keys(claims)) {
 		c, slot := claims[hour], escrow.Slot{Satellite: ln.satellite, Hour: hour}
 		proof = append(proof, l.book.Proof(l.self, slot, c.time, c.backing, ln.aboard[hour])...)
+		given = append(given, l.book.Given(slot, c.backing)...)
 	}
-	return proof
+	return proof, given
 }
 
 // backing works out how much borrowed energy and storage an hour's bookings need now, with the
@@ -80,8 +82,8 @@ func (l *Ledger) provable(ln *lane, c Contact, until int64, window escrow.Run, b
 			load = append(load, b)
 		}
 	}
-	proof := l.proof(ln, load)
-	bytes := escrow.UplinkBytes(proof) + len(load)*commandBytes
+	proof, given := l.proof(ln, load)
+	bytes := escrow.UplinkBytes(proof) + (&msg.Segment{Given: given}).SizeVT() + len(load)*commandBytes
 	fits := bytes <= room && len(proof) <= msg.MaxSegmentDeeds
 	if !fits {
 		*inVain += effort(bytes)

@@ -160,8 +160,9 @@ type Segment struct {
 	OpenVotes []*OpenVote `protobuf:"bytes,14,rep,name=open_votes,json=openVotes,proto3" json:"open_votes,omitempty"` // at most one for each nation
 	// The owner had this boot's report with that watch_s by this time at the latest, if it has had
 	// any. So the satellite can tell how late it may be.
-	ReportedWatchS int64 `protobuf:"varint,15,opt,name=reported_watch_s,json=reportedWatchS,proto3" json:"reported_watch_s,omitempty"`
-	ReportedBy     int64 `protobuf:"varint,16,opt,name=reported_by,json=reportedBy,proto3" json:"reported_by,omitempty"`
+	ReportedWatchS int64    `protobuf:"varint,15,opt,name=reported_watch_s,json=reportedWatchS,proto3" json:"reported_watch_s,omitempty"`
+	ReportedBy     int64    `protobuf:"varint,16,opt,name=reported_by,json=reportedBy,proto3" json:"reported_by,omitempty"`
+	Given          []*Given `protobuf:"bytes,17,rep,name=given,proto3" json:"given,omitempty"` // for the hours in which its commands need more than the owner's share
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -315,6 +316,83 @@ func (x *Segment) GetReportedBy() int64 {
 	return 0
 }
 
+func (x *Segment) GetGiven() []*Given {
+	if x != nil {
+		return x.Given
+	}
+	return nil
+}
+
+// A Given says how much the owner's deeds for an hour had taken of what it had from one source,
+// when the last of that hour's commands was granted. The satellite may not have those deeds yet.
+type Given struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hour          int64                  `protobuf:"varint,1,opt,name=hour,proto3" json:"hour,omitempty"`
+	Source        int32                  `protobuf:"varint,2,opt,name=source,proto3" json:"source,omitempty"` // a nation, or the owner itself for its share
+	EnergyJ       int64                  `protobuf:"varint,3,opt,name=energy_j,json=energyJ,proto3" json:"energy_j,omitempty"`
+	StorageMb     int64                  `protobuf:"varint,4,opt,name=storage_mb,json=storageMb,proto3" json:"storage_mb,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Given) Reset() {
+	*x = Given{}
+	mi := &file_internal_msg_uplink_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Given) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Given) ProtoMessage() {}
+
+func (x *Given) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_msg_uplink_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Given.ProtoReflect.Descriptor instead.
+func (*Given) Descriptor() ([]byte, []int) {
+	return file_internal_msg_uplink_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Given) GetHour() int64 {
+	if x != nil {
+		return x.Hour
+	}
+	return 0
+}
+
+func (x *Given) GetSource() int32 {
+	if x != nil {
+		return x.Source
+	}
+	return 0
+}
+
+func (x *Given) GetEnergyJ() int64 {
+	if x != nil {
+		return x.EnergyJ
+	}
+	return 0
+}
+
+func (x *Given) GetStorageMb() int64 {
+	if x != nil {
+		return x.StorageMb
+	}
+	return 0
+}
+
 // An OpenVote says that a segment's sender has voted to end a nation's mandate on the satellite,
 // and has seen no certificate. Others may have made one.
 type OpenVote struct {
@@ -328,7 +406,7 @@ type OpenVote struct {
 
 func (x *OpenVote) Reset() {
 	*x = OpenVote{}
-	mi := &file_internal_msg_uplink_proto_msgTypes[1]
+	mi := &file_internal_msg_uplink_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -340,7 +418,7 @@ func (x *OpenVote) String() string {
 func (*OpenVote) ProtoMessage() {}
 
 func (x *OpenVote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_uplink_proto_msgTypes[1]
+	mi := &file_internal_msg_uplink_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -353,7 +431,7 @@ func (x *OpenVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenVote.ProtoReflect.Descriptor instead.
 func (*OpenVote) Descriptor() ([]byte, []int) {
-	return file_internal_msg_uplink_proto_rawDescGZIP(), []int{1}
+	return file_internal_msg_uplink_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *OpenVote) GetNation() int32 {
@@ -399,7 +477,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_msg_uplink_proto_msgTypes[2]
+	mi := &file_internal_msg_uplink_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -411,7 +489,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_uplink_proto_msgTypes[2]
+	mi := &file_internal_msg_uplink_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -424,7 +502,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_msg_uplink_proto_rawDescGZIP(), []int{2}
+	return file_internal_msg_uplink_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Command) GetOrder() uint64 {
@@ -508,7 +586,7 @@ type Stretch struct {
 
 func (x *Stretch) Reset() {
 	*x = Stretch{}
-	mi := &file_internal_msg_uplink_proto_msgTypes[3]
+	mi := &file_internal_msg_uplink_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -520,7 +598,7 @@ func (x *Stretch) String() string {
 func (*Stretch) ProtoMessage() {}
 
 func (x *Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_uplink_proto_msgTypes[3]
+	mi := &file_internal_msg_uplink_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -533,7 +611,7 @@ func (x *Stretch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stretch.ProtoReflect.Descriptor instead.
 func (*Stretch) Descriptor() ([]byte, []int) {
-	return file_internal_msg_uplink_proto_rawDescGZIP(), []int{3}
+	return file_internal_msg_uplink_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Stretch) GetLengthS() int64 {
@@ -559,7 +637,7 @@ type Targets struct {
 
 func (x *Targets) Reset() {
 	*x = Targets{}
-	mi := &file_internal_msg_uplink_proto_msgTypes[4]
+	mi := &file_internal_msg_uplink_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +649,7 @@ func (x *Targets) String() string {
 func (*Targets) ProtoMessage() {}
 
 func (x *Targets) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_uplink_proto_msgTypes[4]
+	mi := &file_internal_msg_uplink_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +662,7 @@ func (x *Targets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Targets.ProtoReflect.Descriptor instead.
 func (*Targets) Descriptor() ([]byte, []int) {
-	return file_internal_msg_uplink_proto_rawDescGZIP(), []int{4}
+	return file_internal_msg_uplink_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Targets) GetTargets() []*Target {
@@ -604,7 +682,7 @@ type Target struct {
 
 func (x *Target) Reset() {
 	*x = Target{}
-	mi := &file_internal_msg_uplink_proto_msgTypes[5]
+	mi := &file_internal_msg_uplink_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +694,7 @@ func (x *Target) String() string {
 func (*Target) ProtoMessage() {}
 
 func (x *Target) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_uplink_proto_msgTypes[5]
+	mi := &file_internal_msg_uplink_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +707,7 @@ func (x *Target) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Target.ProtoReflect.Descriptor instead.
 func (*Target) Descriptor() ([]byte, []int) {
-	return file_internal_msg_uplink_proto_rawDescGZIP(), []int{5}
+	return file_internal_msg_uplink_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Target) GetOrder() uint64 {
@@ -656,7 +734,7 @@ type Point struct {
 
 func (x *Point) Reset() {
 	*x = Point{}
-	mi := &file_internal_msg_uplink_proto_msgTypes[6]
+	mi := &file_internal_msg_uplink_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +746,7 @@ func (x *Point) String() string {
 func (*Point) ProtoMessage() {}
 
 func (x *Point) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_uplink_proto_msgTypes[6]
+	mi := &file_internal_msg_uplink_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +759,7 @@ func (x *Point) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Point.ProtoReflect.Descriptor instead.
 func (*Point) Descriptor() ([]byte, []int) {
-	return file_internal_msg_uplink_proto_rawDescGZIP(), []int{6}
+	return file_internal_msg_uplink_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Point) GetLonDeg() float64 {
@@ -727,7 +805,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_msg_uplink_proto_msgTypes[7]
+	mi := &file_internal_msg_uplink_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +817,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_uplink_proto_msgTypes[7]
+	mi := &file_internal_msg_uplink_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +830,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_msg_uplink_proto_rawDescGZIP(), []int{7}
+	return file_internal_msg_uplink_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Report) GetSatellite() int32 {
@@ -872,7 +950,7 @@ type DeedsHeld struct {
 
 func (x *DeedsHeld) Reset() {
 	*x = DeedsHeld{}
-	mi := &file_internal_msg_uplink_proto_msgTypes[8]
+	mi := &file_internal_msg_uplink_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +962,7 @@ func (x *DeedsHeld) String() string {
 func (*DeedsHeld) ProtoMessage() {}
 
 func (x *DeedsHeld) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_uplink_proto_msgTypes[8]
+	mi := &file_internal_msg_uplink_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +975,7 @@ func (x *DeedsHeld) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeedsHeld.ProtoReflect.Descriptor instead.
 func (*DeedsHeld) Descriptor() ([]byte, []int) {
-	return file_internal_msg_uplink_proto_rawDescGZIP(), []int{8}
+	return file_internal_msg_uplink_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DeedsHeld) GetHour() int64 {
@@ -931,7 +1009,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_msg_uplink_proto_msgTypes[9]
+	mi := &file_internal_msg_uplink_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1021,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_uplink_proto_msgTypes[9]
+	mi := &file_internal_msg_uplink_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1034,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_msg_uplink_proto_rawDescGZIP(), []int{9}
+	return file_internal_msg_uplink_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Receipt) GetOrder() uint64 {
@@ -1019,7 +1097,7 @@ var File_internal_msg_uplink_proto protoreflect.FileDescriptor
 
 const file_internal_msg_uplink_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/msg/uplink.proto\x12\x06boreal\x1a\x1cinternal/msg/authority.proto\"\xcb\x04\n" +
+	"\x19internal/msg/uplink.proto\x12\x06boreal\x1a\x1cinternal/msg/authority.proto\"\xf0\x04\n" +
 	"\aSegment\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12\x1c\n" +
@@ -1042,7 +1120,14 @@ const file_internal_msg_uplink_proto_rawDesc = "" +
 	"open_votes\x18\x0e \x03(\v2\x10.boreal.OpenVoteR\topenVotes\x12(\n" +
 	"\x10reported_watch_s\x18\x0f \x01(\x03R\x0ereportedWatchS\x12\x1f\n" +
 	"\vreported_by\x18\x10 \x01(\x03R\n" +
-	"reportedBy\"T\n" +
+	"reportedBy\x12#\n" +
+	"\x05given\x18\x11 \x03(\v2\r.boreal.GivenR\x05given\"m\n" +
+	"\x05Given\x12\x12\n" +
+	"\x04hour\x18\x01 \x01(\x03R\x04hour\x12\x16\n" +
+	"\x06source\x18\x02 \x01(\x05R\x06source\x12\x19\n" +
+	"\benergy_j\x18\x03 \x01(\x03R\aenergyJ\x12\x1d\n" +
+	"\n" +
+	"storage_mb\x18\x04 \x01(\x03R\tstorageMb\"T\n" +
 	"\bOpenVote\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12\x16\n" +
@@ -1148,43 +1233,45 @@ func file_internal_msg_uplink_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_msg_uplink_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_msg_uplink_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_msg_uplink_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_msg_uplink_proto_goTypes = []any{
 	(Reason)(0),         // 0: boreal.Reason
 	(*Segment)(nil),     // 1: boreal.Segment
-	(*OpenVote)(nil),    // 2: boreal.OpenVote
-	(*Command)(nil),     // 3: boreal.Command
-	(*Stretch)(nil),     // 4: boreal.Stretch
-	(*Targets)(nil),     // 5: boreal.Targets
-	(*Target)(nil),      // 6: boreal.Target
-	(*Point)(nil),       // 7: boreal.Point
-	(*Report)(nil),      // 8: boreal.Report
-	(*DeedsHeld)(nil),   // 9: boreal.DeedsHeld
-	(*Receipt)(nil),     // 10: boreal.Receipt
-	(*Certificate)(nil), // 11: boreal.Certificate
-	(*Signed)(nil),      // 12: boreal.Signed
-	(*DeedID)(nil),      // 13: boreal.DeedID
-	(State)(0),          // 14: boreal.State
+	(*Given)(nil),       // 2: boreal.Given
+	(*OpenVote)(nil),    // 3: boreal.OpenVote
+	(*Command)(nil),     // 4: boreal.Command
+	(*Stretch)(nil),     // 5: boreal.Stretch
+	(*Targets)(nil),     // 6: boreal.Targets
+	(*Target)(nil),      // 7: boreal.Target
+	(*Point)(nil),       // 8: boreal.Point
+	(*Report)(nil),      // 9: boreal.Report
+	(*DeedsHeld)(nil),   // 10: boreal.DeedsHeld
+	(*Receipt)(nil),     // 11: boreal.Receipt
+	(*Certificate)(nil), // 12: boreal.Certificate
+	(*Signed)(nil),      // 13: boreal.Signed
+	(*DeedID)(nil),      // 14: boreal.DeedID
+	(State)(0),          // 15: boreal.State
 }
 var file_internal_msg_uplink_proto_depIdxs = []int32{
-	11, // 0: boreal.Segment.certificates:type_name -> boreal.Certificate
-	12, // 1: boreal.Segment.deeds:type_name -> boreal.Signed
-	3,  // 2: boreal.Segment.commands:type_name -> boreal.Command
-	2,  // 3: boreal.Segment.open_votes:type_name -> boreal.OpenVote
-	4,  // 4: boreal.Command.epochs:type_name -> boreal.Stretch
-	6,  // 5: boreal.Targets.targets:type_name -> boreal.Target
-	7,  // 6: boreal.Target.point:type_name -> boreal.Point
-	10, // 7: boreal.Report.receipts:type_name -> boreal.Receipt
-	11, // 8: boreal.Report.certificates:type_name -> boreal.Certificate
-	9,  // 9: boreal.Report.deeds_held:type_name -> boreal.DeedsHeld
-	13, // 10: boreal.DeedsHeld.newest:type_name -> boreal.DeedID
-	14, // 11: boreal.Receipt.state:type_name -> boreal.State
-	0,  // 12: boreal.Receipt.reason:type_name -> boreal.Reason
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	12, // 0: boreal.Segment.certificates:type_name -> boreal.Certificate
+	13, // 1: boreal.Segment.deeds:type_name -> boreal.Signed
+	4,  // 2: boreal.Segment.commands:type_name -> boreal.Command
+	3,  // 3: boreal.Segment.open_votes:type_name -> boreal.OpenVote
+	2,  // 4: boreal.Segment.given:type_name -> boreal.Given
+	5,  // 5: boreal.Command.epochs:type_name -> boreal.Stretch
+	7,  // 6: boreal.Targets.targets:type_name -> boreal.Target
+	8,  // 7: boreal.Target.point:type_name -> boreal.Point
+	11, // 8: boreal.Report.receipts:type_name -> boreal.Receipt
+	12, // 9: boreal.Report.certificates:type_name -> boreal.Certificate
+	10, // 10: boreal.Report.deeds_held:type_name -> boreal.DeedsHeld
+	14, // 11: boreal.DeedsHeld.newest:type_name -> boreal.DeedID
+	15, // 12: boreal.Receipt.state:type_name -> boreal.State
+	0,  // 13: boreal.Receipt.reason:type_name -> boreal.Reason
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_msg_uplink_proto_init() }
@@ -1193,14 +1280,14 @@ func file_internal_msg_uplink_proto_init() {
 		return
 	}
 	file_internal_msg_authority_proto_init()
-	file_internal_msg_uplink_proto_msgTypes[9].OneofWrappers = []any{}
+	file_internal_msg_uplink_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_msg_uplink_proto_rawDesc), len(file_internal_msg_uplink_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

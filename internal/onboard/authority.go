@@ -68,9 +68,16 @@ func (c *Computer) takeDeed(signed *msg.Signed) (applied bool, err error) {
 	case d.Hour > c.horizon()/escrow.HourS:
 		return false, escrow.ErrNotYet
 	}
-	if err := c.vet(d); err != nil {
-		return false, err
+	// Unlike a ledger, a satellite keeps no deed waiting for another: every segment brings all the deeds that
+	// its commands rest on, except those that this boot has reported having.
+	missing := func(id escrow.DeedID) bool { return c.book.Find(d.Slot(), id) == nil }
+	if d.After != (escrow.DeedID{}) && missing(d.After) || slices.ContainsFunc(d.FundedBy, missing) {
+		return false, escrow.ErrNotYet
 	}
+	// A nation can't give away what it has already spent. Otherwise two nations could spend one share in turn, and drain
+	// the battery that a third is counting on. The deed is applied all the same, since honest ones may come after it.
+	left := escrow.Excess(c.book.Balance(d.Satellite, d.Hour, d.ID.Giver), c.used(d.ID.Giver, d.Hour).spent)
+	d.Unpaid = escrow.Excess(d.Budget, left)
 	if _, err := c.book.Add(d); err != nil {
 		return false, err
 	}
@@ -78,6 +85,7 @@ func (c *Computer) takeDeed(signed *msg.Signed) (applied bool, err error) {
 
 	logged := &LoggedDeed{
 		Number: d.ID.Number, Receiver: d.Receiver, Hour: d.Hour, EnergyJ: d.Budget.EnergyJ, StorageMB: d.Budget.StorageMB,
+		UnpaidJ: d.Unpaid.EnergyJ, UnpaidMB: d.Unpaid.StorageMB,
 	}
 	for _, t := range d.Time {
 		logged.Time = append(logged.Time, LoggedSeconds{Start: t.Start, LengthS: t.Len(), Epoch: t.Epoch})
@@ -86,21 +94,33 @@ func (c *Computer) takeDeed(signed *msg.Signed) (applied bool, err error) {
 	return true, nil
 }
 
-// vet makes the checks on a new deed that only a satellite needs. Unlike a ledger, a satellite
-// keeps no deed waiting for another: every segment brings all the deeds that its commands rest
-// on, except those that this boot has reported having.
-func (c *Computer) vet(d *escrow.Deed) error {
-	missing := func(id escrow.DeedID) bool { return c.book.Find(d.Slot(), id) == nil }
-	if d.After != (escrow.DeedID{}) && missing(d.After) || slices.ContainsFunc(d.FundedBy, missing) {
-		return escrow.ErrNotYet
+// A giver is one mandate's part of one hour. What a thief of its key says of gifts binds no later mandate.
+type giver struct {
+	Nation  int
+	Mandate uint32
+	Hour    int64
+}
+
+// takeGiven saves what a segment says that its owner has given away. That holds for all the hour's
+// commands, since one that was granted earlier may come later, and take what an earlier comer left.
+func (c *Computer) takeGiven(s *msg.Segment) {
+	news := map[giver]bool{}
+	for _, record := range s.Given {
+		g := giver{int(s.Nation), s.Mandate, record.Hour}
+		if !c.live(g.Nation, g.Mandate) || g.Hour < c.now/escrow.HourS || g.Hour > c.horizon()/escrow.HourS ||
+			record.Source < 0 || int(record.Source) >= len(c.owners) {
+			continue
+		}
+		if c.given[g] == nil {
+			c.given[g] = escrow.Given{}
+		}
+		if c.given[g].Learn(record) {
+			news[g] = true
+		}
 	}
-	// A nation can't give away what it has already spent. Otherwise two nations could spend one
-	// share in turn, and drain the battery that a third is counting on.
-	left := escrow.Excess(c.book.Balance(d.Satellite, d.Hour, d.ID.Giver), c.used(d.ID.Giver, d.Hour).spent)
-	if !escrow.Covers(left, d.Budget) {
-		return escrow.ErrUnfunded
+	for g := range news {
+		c.saveJSON(g.key(), savedGiven{g, c.given[g]})
 	}
-	return nil
 }
 
 // fence expires the waiting commands that have lost their authority. Waiting until their

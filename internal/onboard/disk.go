@@ -1,6 +1,7 @@
 package onboard
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -8,12 +9,13 @@ import (
 	"slices"
 	"strings"
 
+	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/msg"
 )
 
 // DiskFormat names the layout of a Disk's keys and values.
-const DiskFormat = "satellite 4"
+const DiskFormat = "satellite 5"
 
 // A Disk is what a satellite keeps across boots. Values are never changed in
 // place, so a shallow copy is a snapshot.
@@ -34,6 +36,7 @@ func (d Disk) Apply(save Disk) {
 const (
 	certificatePrefix = "certificate/"
 	deedPrefix        = "deed/"
+	givenPrefix       = "given/"
 	hardwareKey       = "hardware"
 	highestPrefix     = "highest/"
 	outcomePrefix     = "outcome/"
@@ -51,6 +54,15 @@ func (o *order) key() string {
 }
 
 func (h *highestOrder) key() string { return fmt.Sprintf("%s%d", highestPrefix, h.Nation) }
+
+func (g giver) key() string {
+	return fmt.Sprintf("%s%08d/%d/%d", givenPrefix, g.Hour, g.Nation, g.Mandate)
+}
+
+type savedGiven struct {
+	Giver giver
+	Given escrow.Given
+}
 
 func (c *Computer) save(key string, value []byte) {
 	if c.out.Save == nil {
@@ -70,7 +82,8 @@ func (c *Computer) saveJSON(key string, value any) {
 func (c *Computer) saveDeed(d *escrow.Deed) {
 	key := fmt.Sprintf("%s%08d/%08d", deedPrefix, d.Hour, len(c.deedKeys[d.Hour]))
 	c.deedKeys[d.Hour] = append(c.deedKeys[d.Hour], key)
-	c.save(key, msg.Encode(d.Signed))
+	unpaid, _ := binary.Append(nil, binary.BigEndian, d.Unpaid) // it can't fail for whole numbers
+	c.save(key, append(unpaid, msg.Encode(d.Signed)...))
 }
 
 func (c *Computer) restore(disk Disk) error {
@@ -81,6 +94,10 @@ func (c *Computer) restore(disk Disk) error {
 			err = c.restoreCertificate(value)
 		case strings.HasPrefix(key, deedPrefix):
 			err = c.restoreDeed(key, value)
+		case strings.HasPrefix(key, givenPrefix):
+			saved := savedGiven{Given: escrow.Given{}}
+			err = json.Unmarshal(value, &saved)
+			c.given[saved.Giver] = saved.Given
 		case key == hardwareKey:
 			err = json.Unmarshal(value, &c.hardware)
 		case strings.HasPrefix(key, highestPrefix):
@@ -107,14 +124,20 @@ func (c *Computer) restoreCertificate(value []byte) error {
 }
 
 func (c *Computer) restoreDeed(key string, value []byte) error {
+	var unpaid charter.Budget
+	n, err := binary.Decode(value, binary.BigEndian, &unpaid)
+	if err != nil {
+		return err
+	}
 	signed := new(msg.Signed)
-	if err := signed.UnmarshalVT(value); err != nil {
+	if err := signed.UnmarshalVT(value[n:]); err != nil {
 		return err
 	}
 	d, err := c.book.Parse(signed)
 	if err != nil {
 		return err
 	}
+	d.Unpaid = unpaid
 	c.deedKeys[d.Hour] = append(c.deedKeys[d.Hour], key)
 	c.book.Restore(d)
 	return nil
@@ -171,6 +194,12 @@ func (c *Computer) compact() {
 				c.save(key, nil)
 			}
 			delete(c.deedKeys, deedHour)
+		}
+	}
+	for g := range c.given {
+		if g.Hour < hour {
+			c.save(g.key(), nil)
+			delete(c.given, g)
 		}
 	}
 	maps.DeleteFunc(c.usage, func(a account, _ *usage) bool { return a.hour < hour })

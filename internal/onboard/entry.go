@@ -59,6 +59,9 @@ type LoggedDeed struct {
 	Time      []LoggedSeconds `json:"time,omitempty"`
 	EnergyJ   int64           `json:"energy_j"`
 	StorageMB int64           `json:"storage_mb"`
+	// The part of those that did not move, since its giver, or one before that, had spent it.
+	UnpaidJ  int64 `json:"unpaid_j,omitempty"`
+	UnpaidMB int64 `json:"unpaid_mb,omitempty"`
 }
 
 // LoggedSeconds is a run of seconds and its epoch.

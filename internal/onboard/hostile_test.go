@@ -105,6 +105,7 @@ func TestEmptyRecordsDoNotBlowUpInMemory(t *testing.T) {
 	for name, body := range map[string][]byte{
 		"commands": repeated(10, nil, 1_000_000),
 		"epochs":   repeated(10, repeated(8, nil, 1_000_000), 1),
+		"gifts":    repeated(17, nil, 600_000),
 		"votes":    repeated(8, repeated(1, nil, 1_000_000), 1),
 	} {
 		var before, after runtime.MemStats
@@ -112,7 +113,7 @@ func TestEmptyRecordsDoNotBlowUpInMemory(t *testing.T) {
 		out := c.Receive(Moment{Now: g.start}, &msg.Signed{Body: body})
 		runtime.ReadMemStats(&after)
 		if spent := after.TotalAlloc - before.TotalAlloc; spent > 1<<20 || out.Log[0].Event != Rejected {
-			t.Errorf("a million empty %s took %d bytes, and gave %+v", name, spent, out.Log)
+			t.Errorf("a flood of empty %s took %d bytes, and gave %+v", name, spent, out.Log)
 		}
 	}
 }

@@ -62,8 +62,8 @@ var bugs = []bug{{
 	foundBy: []string{"endings_are_true"},
 }, {
 	name: "credit twice", file: "escrow/page.go",
-	old: "receiver.credits, d.unspent = Plus(receiver.credits, d.Budget), d.Budget",
-	new: `receiver.credits, d.unspent = Plus(receiver.credits, d.Budget), d.Budget
+	old: "receiver.credits, d.unspent = Plus(receiver.credits, d.paid()), d.Budget",
+	new: `receiver.credits, d.unspent = Plus(receiver.credits, d.paid()), d.Budget
 		if d.ID.Number%5 == 0 {
 			receiver.credits = Plus(receiver.credits, d.Budget)
 		}`,
