@@ -6,10 +6,12 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 )
 
 // Lines encodes entries as JSON Lines, for Commit.
@@ -22,6 +24,12 @@ func Lines[Entry any](entries []Entry) ([]byte, error) {
 		}
 	}
 	return lines.Bytes(), nil
+}
+
+// EarlierPath returns where the lines before a log's are. It sorts just before a path that ends in .jsonl, so
+// whoever reads a folder's logs by name has their lines in order.
+func EarlierPath(logPath string) string {
+	return strings.TrimSuffix(logPath, filepath.Ext(logPath)) + ".earlier" + filepath.Ext(logPath)
 }
 
 // A logFile holds only whole lines, once it is open.
@@ -94,13 +102,31 @@ func (l *logFile) complete(offset int64, lines []byte) error {
 	if err != nil || bytes.Equal(there, lines) {
 		return err
 	}
+	if has, err := hasNear(EarlierPath(l.file.Name()), offset, lines); err != nil || has {
+		return err // the state is an old copy
+	}
 	if offset+int64(len(there)) == l.size && bytes.HasPrefix(lines, there) {
 		return l.append(lines[len(there):])
 	}
-	const nearBytes = 16 << 20
-	near, err := io.ReadAll(io.NewSectionReader(l.file, max(0, min(offset, l.size)-nearBytes), 2*nearBytes))
-	if err != nil || bytes.Contains(near, lines) {
+	if has, err := hasNear(l.file.Name(), offset, lines); err != nil || has {
 		return err
 	}
 	return l.append(lines)
+}
+
+func hasNear(path string, offset int64, lines []byte) (bool, error) {
+	file, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	defer file.Close()
+	size, err := file.Seek(0, io.SeekEnd)
+	if err != nil {
+		return false, err
+	}
+	const nearBytes = 16 << 20
+	near, err := io.ReadAll(io.NewSectionReader(file, max(0, min(offset, size)-nearBytes), 2*nearBytes))
+	return bytes.Contains(near, lines), err
 }

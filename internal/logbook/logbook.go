@@ -6,6 +6,9 @@
 // at all if it doesn't, wherever the process is killed. A state that is
 // corrupt is set aside and taken as empty. The log is never rewritten, so it
 // can be kept where a wipe or a rollback of the state doesn't reach.
+//
+// A log that is full becomes the earlier log, in place of the one before. So the
+// two have at least the last MaxLogBytes of lines, and take about twice that at most.
 package logbook
 
 import (
@@ -18,11 +21,16 @@ import (
 	"syscall"
 
 	"go.etcd.io/bbolt"
+
+	"accord.example/boreal/internal/durable"
 )
 
 // ErrFormat means that the state was written by a program that this one
 // doesn't understand. It is left alone.
 var ErrFormat = errors.New("unknown disk format")
+
+// MaxLogBytes is the size at which a log is full. It holds weeks of the reference load, and far more than any drill writes.
+const MaxLogBytes = 128 << 20
 
 // maxTail is the most commits whose lines the state keeps a copy of, to
 // complete a log that lacks its end.
@@ -88,6 +96,11 @@ func (l *Logbook) Commit(changes map[string][]byte, lines []byte) error {
 	if l.log == nil {
 		lines = nil
 	}
+	if len(lines) > 0 && l.log.size >= MaxLogBytes {
+		if err := l.rotate(); err != nil {
+			return err
+		}
+	}
 	if len(changes) == 0 && len(lines) > 0 {
 		l.loose = true
 	} else if l.loose {
@@ -110,6 +123,32 @@ func (l *Logbook) Commit(changes map[string][]byte, lines []byte) error {
 	// The state has a copy of these lines, but that isn't enough: the power cut that loses the
 	// log's end may come with the loss of the state's disk.
 	return l.log.sync()
+}
+
+// rotate makes the log the earlier one, and begins another. The tail goes first, since its offsets are the old log's.
+func (l *Logbook) rotate() error {
+	if err := l.log.sync(); err != nil {
+		return err
+	}
+	if l.tail > 0 {
+		if err := l.db.Update(func(tx *bbolt.Tx) error { return tx.DeleteBucket(tailBucket) }); err != nil {
+			return err
+		}
+	}
+	l.tail, l.loose = 0, false
+	if err := durable.Rename(l.config.LogPath, EarlierPath(l.config.LogPath)); err != nil {
+		return err
+	}
+	if err := durable.Create(l.config.LogPath, nil, 0o600); err != nil {
+		return err
+	}
+	next, err := openLog(l.config.LogPath, nil)
+	if err != nil {
+		return err
+	}
+	full := l.log
+	l.log = next
+	return full.file.Close()
 }
 
 func (l *Logbook) write(tx *bbolt.Tx, changes map[string][]byte, lines []byte) error {

@@ -151,6 +151,57 @@ func TestAnOldStateRepeatsNoLine(t *testing.T) {
 	}
 }
 
+// fillBut pads the log, with a line of zeros that takes no room on the disk, until it lacks some bytes of being full.
+func fillBut(t *testing.T, config Config, lacking int64) {
+	file, err := os.OpenFile(config.LogPath, os.O_WRONLY|os.O_CREATE, 0o600)
+	must(t, err)
+	_, err = file.WriteAt([]byte("\n"), MaxLogBytes-lacking-1)
+	must(t, errors.Join(err, file.Close()))
+}
+
+// wantLogs checks what follows the earlier log's padding, and all of the log.
+func wantLogs(t *testing.T, config Config, earlier, later string) {
+	t.Helper()
+	if got := contents(t, EarlierPath(config.LogPath)); !bytes.HasSuffix(got, []byte("\x00\n"+earlier)) || got[0] != 0 {
+		t.Errorf("the earlier log is %q...%q, want %q", got[:min(len(got), 20)], got[max(len(got)-20, 0):], earlier)
+	}
+	if got := contents(t, config.LogPath); string(got) != later {
+		t.Errorf("the log is %.40q, want %q", got, later)
+	}
+}
+
+func TestAFullLogBecomesTheEarlierOneAndNoLineIsLostOrRepeated(t *testing.T) {
+	config := in(t.TempDir())
+	fillBut(t, config, 4)
+	must(t, count(config, 2, io.Discard))
+	old := contents(t, config.StatePath)
+	must(t, count(config, 2, io.Discard))
+	wantLogs(t, config, "0\n1\n", "2\n3\n")
+
+	must(t, os.Truncate(config.LogPath, 3))
+	must(t, count(config, 0, io.Discard))
+	wantLogs(t, config, "0\n1\n", "2\n3\n")
+
+	must(t, os.WriteFile(config.StatePath, old, 0o600))
+	must(t, count(config, 0, io.Discard))
+	wantLogs(t, config, "0\n1\n", "2\n3\n")
+}
+
+// The state has a copy of the first line, which must not bring it back.
+func TestLinesBeforeTheEarlierLogAreGoneForGood(t *testing.T) {
+	config := in(t.TempDir())
+	l, _, err := Open(config)
+	must(t, err)
+	must(t, l.Commit(map[string][]byte{"key": []byte("value")}, []byte("first\n")))
+	filler := append(make([]byte, MaxLogBytes), '\n')
+	for _, lines := range [][]byte{filler, filler, []byte("last\n")} {
+		must(t, l.Commit(nil, lines))
+	}
+	must(t, l.Close())
+	must(t, count(config, 0, io.Discard))
+	wantLogs(t, config, "", "last\n")
+}
+
 func TestAnotherFormatIsRefusedAndLeftAlone(t *testing.T) {
 	config := in(t.TempDir())
 	must(t, count(config, 3, io.Discard))

@@ -2,7 +2,7 @@ package onboard
 
 import "accord.example/boreal/internal/msg"
 
-// The log is never trimmed, and a satellite falls silent when its disk is full. A command of a dozen bytes
+// The log has only so much room, and one owner's lines push out the others'. A command of a dozen bytes
 // makes a line of a few hundred, so the uplink is no bound on that. Each mandate has an allowance of lines, and its
 // commands beyond that go unanswered until it has more. An honest owner has at most one order for
 // each second, and can send all that it may have open twice over at once.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/durable"
+	"accord.example/boreal/internal/logbook"
 )
 
 // LaunchWithin is how soon after Found a satellite must start, or it starts in safe mode. A folder that
@@ -60,8 +61,11 @@ func takeLaunch(config Config) (bool, error) {
 		return false, err
 	}
 	flown := hasStarted(config.DataDir, config.Satellite)
-	if log, err := os.Stat(LogPath(config.LogDir, config.Satellite)); config.LogDir != "" && err == nil && log.Size() > 0 {
-		flown = true
+	logPath := LogPath(config.LogDir, config.Satellite)
+	for _, path := range []string{logPath, logbook.EarlierPath(logPath)} {
+		if log, err := os.Stat(path); config.LogDir != "" && err == nil && log.Size() > 0 {
+			flown = true
+		}
 	}
 	// If a power cut undoes this, the state that the boot saves still shows that it has started.
 	if err := os.Remove(path); err != nil {

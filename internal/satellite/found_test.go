@@ -10,6 +10,7 @@ import (
 
 	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/knownbug"
+	"accord.example/boreal/internal/logbook"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/onboard"
 )
@@ -37,6 +38,10 @@ func TestASatelliteIsLaunchedOnlyOnce(t *testing.T) {
 		},
 		"its folder is emptied and founded again, and its log is kept": func(c *Config) error {
 			return errors.Join(os.RemoveAll(c.DataDir), Found(c.DataDir, 0))
+		},
+		"the same, just as its log has become the earlier one": func(c *Config) error {
+			log := LogPath(c.LogDir, 0)
+			return errors.Join(os.Rename(log, logbook.EarlierPath(log)), os.RemoveAll(c.DataDir), Found(c.DataDir, 0))
 		},
 	} {
 		t.Run(name, func(t *testing.T) { expectNoSecondLaunch(t, lose) })

@@ -3,6 +3,7 @@ package satellite
 import (
 	"bytes"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -11,7 +12,7 @@ import (
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/escrow"
-	"accord.example/boreal/internal/knownbug"
+	"accord.example/boreal/internal/logbook"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/onboard"
 )
@@ -38,8 +39,7 @@ func signedBy(s *Satellite, keys *charter.Keyring, segment *msg.Segment) *msg.Si
 	return msg.Accord(s.config.Charter.Fingerprint()).Sign(keys.Nations[segment.Nation], segment)
 }
 
-// A satellite falls silent when its log can't be written, and the log is never trimmed. So what a
-// partner can add to it should at least be no more than it sends.
+// New lines push old ones out of the log. So a partner should add no more to it than it sends.
 func TestARefusedSegmentDoesNotSwellTheLog(t *testing.T) {
 	s, keys := standingStill(t)
 	c, sent := s.config.Charter, 0
@@ -63,26 +63,51 @@ func TestARefusedSegmentDoesNotSwellTheLog(t *testing.T) {
 	}
 }
 
-// An allowance bounds only how fast a partner adds to the log.
+// An allowance bounds only how fast a partner adds to the log, and each boot brings a new one. This partner
+// goes on until it has written the log's size three times over.
 func TestAPartnersRefusalsDoNotStayInTheLogForEver(t *testing.T) {
-	if knownbug.Open(t, 56, `still has the refusal`) {
-		return
+	if os.Getenv("BOREAL_LONG") != "1" {
+		t.Skip("set BOREAL_LONG=1 to run it")
 	}
 	s, keys := standingStill(t)
-	refusals := func(event event) int {
-		_, err := s.step(event)
-		log, unread := os.ReadFile(LogPath(s.config.LogDir, 0))
-		if err != nil || unread != nil {
-			t.Fatal(err, unread)
+	flood := &msg.Segment{Nation: 1}
+	stretches := slices.Repeat([]*msg.Stretch{{LengthS: 1 << 40, Epoch: 1 << 30}}, 7)
+	for serial := range uint64(10_000) {
+		flood.Commands = append(flood.Commands, &msg.Command{Order: serial, Mandate: 1, Start: 1, DurationS: 7, Epochs: stretches})
+	}
+	signed := signedBy(s, keys, flood)
+	refuse := func(signed *msg.Signed) {
+		var err error
+		if s.computer, _, err = onboard.Boot(onboard.Config{Charter: s.config.Charter, Key: keys.Satellites[0]}, onboard.Launch, s.clock.Now(), nil); err == nil {
+			_, err = s.step(load(signed))
 		}
-		return bytes.Count(log, []byte(onboard.Refused))
+		if err != nil {
+			t.Fatal(err)
+		}
 	}
-	if refusals(load(signedBy(s, keys, &msg.Segment{Nation: 1, Commands: []*msg.Command{{Order: 1, Mandate: 1}}}))) != 1 {
-		t.Fatal("the command was not refused")
+	logs := func() (text []byte) {
+		paths, _ := filepath.Glob(filepath.Join(s.config.LogDir, "*"))
+		for _, path := range paths {
+			lines, err := os.ReadFile(path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			text = append(text, lines...)
+		}
+		return text
 	}
-	s.config.Clock.Set(clock.Setting{Mission: s.config.Charter.Start.AddDate(2, 0, 0)})
-	if refusals((*onboard.Computer).Advance) > 0 {
-		t.Error("two years later, the log still has the refusal")
+	first := []byte(`"order":77777`)
+	refuse(signedBy(s, keys, &msg.Segment{Nation: 1, Commands: []*msg.Command{{Order: 77777, Mandate: 1}}}))
+	refuse(signed)
+	floodBytes := len(logs())
+	if !bytes.Contains(logs(), first) || floodBytes < 1<<20 {
+		t.Fatal("the commands were not refused")
+	}
+	for range 3 * logbook.MaxLogBytes / floodBytes {
+		refuse(signed)
+	}
+	if kept := logs(); bytes.Contains(kept, first) || len(kept) < logbook.MaxLogBytes || len(kept) > 2*(logbook.MaxLogBytes+floodBytes) {
+		t.Errorf("the logs have %d MiB, and the first refusal %d times", len(kept)>>20, bytes.Count(kept, first))
 	}
 }
 

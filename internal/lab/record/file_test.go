@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"accord.example/boreal/internal/logbook"
 )
 
 func TestReadLogs(t *testing.T) {
@@ -30,5 +32,19 @@ func TestReadLogs(t *testing.T) {
 	write("b/station-0.jsonl", "{}\n{\n")
 	if err := r.ReadLogs(dir); err == nil || !strings.Contains(err.Error(), "station-0.jsonl: line 2") {
 		t.Errorf("got %v, want an error that names the file and the line", err)
+	}
+}
+
+func TestAnEarlierLogIsReadFirst(t *testing.T) {
+	dir := t.TempDir()
+	later := filepath.Join(dir, "satellite-0.jsonl")
+	for path, text := range map[string]string{logbook.EarlierPath(later): "{\"at\":1}\n", later: "{\"at\":2}\n"} {
+		if err := os.WriteFile(path, []byte(text), 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	var r Record
+	if err := r.ReadLogs(dir); err != nil || len(r.SatelliteLog) != 2 || r.SatelliteLog[0].At != 1 {
+		t.Errorf("got %+v, %v", r.SatelliteLog, err)
 	}
 }
