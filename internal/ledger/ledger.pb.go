@@ -184,6 +184,7 @@ type Batch struct {
 	DelayS        int64                  `protobuf:"varint,4,opt,name=delay_s,json=delayS,proto3" json:"delay_s,omitempty"`                 // how much more notice its grants need, because the log has been slow
 	Era           uint64                 `protobuf:"varint,40,opt,name=era,proto3" json:"era,omitempty"`                                    // that of now; see SetTime
 	CountedFrom   int64                  `protobuf:"varint,41,opt,name=counted_from,json=countedFrom,proto3" json:"counted_from,omitempty"` // a monotonic clock has measured the way from here to now
+	Alone         bool                   `protobuf:"varint,42,opt,name=alone,proto3" json:"alone,omitempty"`                                // no majority of the nations, with this one, is heard to go by now
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -258,6 +259,13 @@ func (x *Batch) GetCountedFrom() int64 {
 		return x.CountedFrom
 	}
 	return 0
+}
+
+func (x *Batch) GetAlone() bool {
+	if x != nil {
+		return x.Alone
+	}
+	return false
 }
 
 // A Command is one event for the ledger. Each is safe to repeat, except a Give
@@ -2649,6 +2657,9 @@ type Totals struct {
 	LeaptS         int64                  `protobuf:"varint,51,opt,name=leapt_s,json=leaptS,proto3" json:"leapt_s,omitempty"`                         // how much of now is leaps that may yet be undone
 	LeaptAt        int64                  `protobuf:"varint,52,opt,name=leapt_at,json=leaptAt,proto3" json:"leapt_at,omitempty"`                      // the last of them
 	KeptFromHour   int64                  `protobuf:"varint,53,opt,name=kept_from_hour,json=keptFromHour,proto3" json:"kept_from_hour,omitempty"`     // deeds for earlier hours are forgotten
+	CountedFrom    int64                  `protobuf:"varint,54,opt,name=counted_from,json=countedFrom,proto3" json:"counted_from,omitempty"`          // the latest that any batch of this era has said
+	Gap            uint64                 `protobuf:"varint,55,opt,name=gap,proto3" json:"gap,omitempty"`                                             // names the last gap in the time, if any; see gaps.go
+	FoundedAlone   bool                   `protobuf:"varint,56,opt,name=founded_alone,json=foundedAlone,proto3" json:"founded_alone,omitempty"`       // no majority of the nations has yet borne out the time of its founding
 	SaysHad        []uint32               `protobuf:"varint,77,rep,packed,name=says_had,json=saysHad,proto3" json:"says_had,omitempty"`               // see Says
 	SaysOverruled  bool                   `protobuf:"varint,78,opt,name=says_overruled,json=saysOverruled,proto3" json:"says_overruled,omitempty"`
 	VoiceShown     []byte                 `protobuf:"bytes,109,opt,name=voice_shown,json=voiceShown,proto3" json:"voice_shown,omitempty"`         // the last voice for which both logs were given an entry
@@ -2891,6 +2902,27 @@ func (x *Totals) GetKeptFromHour() int64 {
 	return 0
 }
 
+func (x *Totals) GetCountedFrom() int64 {
+	if x != nil {
+		return x.CountedFrom
+	}
+	return 0
+}
+
+func (x *Totals) GetGap() uint64 {
+	if x != nil {
+		return x.Gap
+	}
+	return 0
+}
+
+func (x *Totals) GetFoundedAlone() bool {
+	if x != nil {
+		return x.FoundedAlone
+	}
+	return false
+}
+
 func (x *Totals) GetSaysHad() []uint32 {
 	if x != nil {
 		return x.SaysHad
@@ -2940,8 +2972,12 @@ type LaneState struct {
 	ReportedWatchS int64 `protobuf:"varint,20,opt,name=reported_watch_s,json=reportedWatchS,proto3" json:"reported_watch_s,omitempty"`
 	ReportedBy     int64 `protobuf:"varint,21,opt,name=reported_by,json=reportedBy,proto3" json:"reported_by,omitempty"`
 	EarlyTo        int64 `protobuf:"varint,40,opt,name=early_to,json=earlyTo,proto3" json:"early_to,omitempty"` // see lane.untraceable
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Since this gap in the ledger's time, boot is known to be at most lead_s ahead of that.
+	Gap           uint64 `protobuf:"varint,41,opt,name=gap,proto3" json:"gap,omitempty"`
+	LeadS         int64  `protobuf:"varint,42,opt,name=lead_s,json=leadS,proto3" json:"lead_s,omitempty"`
+	GapTo         int64  `protobuf:"varint,43,opt,name=gap_to,json=gapTo,proto3" json:"gap_to,omitempty"` // an earlier boot may have got so far in a gap, whenever boot began
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LaneState) Reset() {
@@ -3044,6 +3080,27 @@ func (x *LaneState) GetEarlyTo() int64 {
 	return 0
 }
 
+func (x *LaneState) GetGap() uint64 {
+	if x != nil {
+		return x.Gap
+	}
+	return 0
+}
+
+func (x *LaneState) GetLeadS() int64 {
+	if x != nil {
+		return x.LeadS
+	}
+	return 0
+}
+
+func (x *LaneState) GetGapTo() int64 {
+	if x != nil {
+		return x.GapTo
+	}
+	return 0
+}
+
 // A Gift is what a Give with an id came to.
 type Gift struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3101,14 +3158,15 @@ var File_internal_ledger_ledger_proto protoreflect.FileDescriptor
 
 const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/ledger/ledger.proto\x12\rboreal.ledger\x1a\x1cinternal/msg/authority.proto\x1a\x19internal/msg/uplink.proto\"\xb4\x01\n" +
+	"\x1cinternal/ledger/ledger.proto\x12\rboreal.ledger\x1a\x1cinternal/msg/authority.proto\x1a\x19internal/msg/uplink.proto\"\xca\x01\n" +
 	"\x05Batch\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x122\n" +
 	"\bcommands\x18\x02 \x03(\v2\x16.boreal.ledger.CommandR\bcommands\x12\x17\n" +
 	"\adoubt_s\x18\x03 \x01(\x03R\x06doubtS\x12\x17\n" +
 	"\adelay_s\x18\x04 \x01(\x03R\x06delayS\x12\x10\n" +
 	"\x03era\x18( \x01(\x04R\x03era\x12!\n" +
-	"\fcounted_from\x18) \x01(\x03R\vcountedFrom\"\x9c\b\n" +
+	"\fcounted_from\x18) \x01(\x03R\vcountedFrom\x12\x14\n" +
+	"\x05alone\x18* \x01(\bR\x05alone\"\x9c\b\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12/\n" +
 	"\x06submit\x18\x02 \x01(\v2\x15.boreal.ledger.SubmitH\x00R\x06submit\x12\x18\n" +
@@ -3319,7 +3377,7 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\x04kind\x18\x04 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04what\x18\x05 \x01(\tR\x04what\x12\x1f\n" +
 	"\vafter_order\x18\x06 \x01(\x04R\n" +
-	"afterOrder\"\xfa\a\n" +
+	"afterOrder\"\xd4\b\n" +
 	"\x06Totals\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acharter\x18\x02 \x01(\fR\acharter\x12\x16\n" +
@@ -3353,13 +3411,16 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\x03era\x182 \x01(\x04R\x03era\x12\x17\n" +
 	"\aleapt_s\x183 \x01(\x03R\x06leaptS\x12\x19\n" +
 	"\bleapt_at\x184 \x01(\x03R\aleaptAt\x12$\n" +
-	"\x0ekept_from_hour\x185 \x01(\x03R\fkeptFromHour\x12\x19\n" +
+	"\x0ekept_from_hour\x185 \x01(\x03R\fkeptFromHour\x12!\n" +
+	"\fcounted_from\x186 \x01(\x03R\vcountedFrom\x12\x10\n" +
+	"\x03gap\x187 \x01(\x04R\x03gap\x12#\n" +
+	"\rfounded_alone\x188 \x01(\bR\ffoundedAlone\x12\x19\n" +
 	"\bsays_had\x18M \x03(\rR\asaysHad\x12%\n" +
 	"\x0esays_overruled\x18N \x01(\bR\rsaysOverruled\x12\x1f\n" +
 	"\vvoice_shown\x18m \x01(\fR\n" +
 	"voiceShown\x12%\n" +
 	"\x0ebootstrap_mark\x18K \x01(\tR\rbootstrapMark\x12%\n" +
-	"\x0ebootstrap_kept\x18L \x01(\tR\rbootstrapKept\"\xdc\x02\n" +
+	"\x0ebootstrap_kept\x18L \x01(\tR\rbootstrapKept\"\x9c\x03\n" +
 	"\tLaneState\x12\x1f\n" +
 	"\vlast_number\x18\x01 \x01(\x04R\n" +
 	"lastNumber\x12\x12\n" +
@@ -3375,7 +3436,10 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\x10reported_watch_s\x18\x14 \x01(\x03R\x0ereportedWatchS\x12\x1f\n" +
 	"\vreported_by\x18\x15 \x01(\x03R\n" +
 	"reportedBy\x12\x19\n" +
-	"\bearly_to\x18( \x01(\x03R\aearlyTo\"S\n" +
+	"\bearly_to\x18( \x01(\x03R\aearlyTo\x12\x10\n" +
+	"\x03gap\x18) \x01(\x04R\x03gap\x12\x15\n" +
+	"\x06lead_s\x18* \x01(\x03R\x05leadS\x12\x15\n" +
+	"\x06gap_to\x18+ \x01(\x03R\x05gapTo\"S\n" +
 	"\x04Gift\x12'\n" +
 	"\x04give\x18\x01 \x01(\v2\x13.boreal.ledger.GiveR\x04give\x12\"\n" +
 	"\x04deed\x18\x02 \x01(\v2\x0e.boreal.SignedR\x04deedB'Z%accord.example/boreal/internal/ledgerb\x06proto3"

@@ -50,6 +50,18 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Alone {
+		i--
+		if m.Alone {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.CountedFrom != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CountedFrom))
 		i--
@@ -2607,6 +2619,32 @@ func (m *Totals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xda
 	}
+	if m.FoundedAlone {
+		i--
+		if m.FoundedAlone {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.Gap != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Gap))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.CountedFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CountedFrom))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.KeptFromHour != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptFromHour))
 		i--
@@ -2855,6 +2893,27 @@ func (m *LaneState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.GapTo != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GapTo))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.LeadS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeadS))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.Gap != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Gap))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.EarlyTo != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarlyTo))
 		i--
@@ -2999,6 +3058,9 @@ func (m *Batch) SizeVT() (n int) {
 	}
 	if m.CountedFrom != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CountedFrom))
+	}
+	if m.Alone {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4141,6 +4203,15 @@ func (m *Totals) SizeVT() (n int) {
 	if m.KeptFromHour != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeptFromHour))
 	}
+	if m.CountedFrom != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CountedFrom))
+	}
+	if m.Gap != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Gap))
+	}
+	if m.FoundedAlone {
+		n += 3
+	}
 	l = len(m.BootstrapMark)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -4208,6 +4279,15 @@ func (m *LaneState) SizeVT() (n int) {
 	}
 	if m.EarlyTo != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EarlyTo))
+	}
+	if m.Gap != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Gap))
+	}
+	if m.LeadS != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeadS))
+	}
+	if m.GapTo != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GapTo))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4389,6 +4469,26 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Alone", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Alone = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10778,6 +10878,64 @@ func (m *Totals) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 54:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CountedFrom", wireType)
+			}
+			m.CountedFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CountedFrom |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 55:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Gap", wireType)
+			}
+			m.Gap = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Gap |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 56:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FoundedAlone", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FoundedAlone = bool(v != 0)
 		case 75:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BootstrapMark", wireType)
@@ -11224,6 +11382,63 @@ func (m *LaneState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EarlyTo |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Gap", wireType)
+			}
+			m.Gap = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Gap |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeadS", wireType)
+			}
+			m.LeadS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeadS |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GapTo", wireType)
+			}
+			m.GapTo = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GapTo |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

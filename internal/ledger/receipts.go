@@ -31,6 +31,7 @@ func (l *Ledger) downlink(d *Downlink) Result {
 	// echoes the lane's generation was written after we took up the lane's boot, so its own
 	// boot is the later one.
 	if report.Boot != ln.Boot && report.Generation == ln.Generation && l.timed {
+		l.allowForGaps(ln, report.UptimeS)
 		l.restart(ln, report.Boot)
 	}
 	// A ledger that was restored from an old copy can have a lower generation than its own
@@ -54,6 +55,7 @@ func (l *Ledger) downlink(d *Downlink) Result {
 				ln.ReportedWatchS, ln.ReportedBy = report.WatchS, l.latest()
 			}
 		}
+		l.noteLead(ln, report)
 		ln.ReceiptsThrough = max(ln.ReceiptsThrough, report.ReceiptsThrough)
 		ln.CertificatesHeld = slices.Clone(report.CertificatesHeld)
 		l.noteAboard(ln, report.DeedsHeld)
@@ -68,6 +70,7 @@ func (l *Ledger) restart(ln *lane, boot uint64) {
 	ln.FormerBoot, ln.Boot = ln.Boot, boot
 	ln.BootedBy, ln.ReceiptsThrough = l.latest(), 0
 	ln.ReportedWatchS, ln.ReportedBy = 0, 0
+	ln.Gap, ln.LeadS = 0, 0
 	if l.Era() > 0 {
 		ln.EarlyTo = max(ln.EarlyTo, ln.lastSetBack())
 	}
@@ -85,14 +88,16 @@ func (l *Ledger) latest() int64 { return l.Now() + l.doubtS }
 
 // earlierBootsTo returns the latest window start that an earlier boot of the satellite can have
 // run, whatever its clock showed. Every such boot had ended by BootedBy, and its clock was
-// never more than the leeway ahead of this ledger's. The extra quarter covers rounding, and the
-// lag with which replicas read each other's clocks.
+// never more than the leeway ahead of this ledger's, unless that has had a gap.
 func (l *Ledger) earlierBootsTo(ln *lane) int64 {
 	if ln.BootedBy == 0 {
 		return 0
 	}
-	return ln.BootedBy + (msg.LeastLeewayS+l.totals.LeewayS)*5/4
+	return max(ln.BootedBy+l.earlyByS(), ln.GapTo)
 }
+
+// earlyByS is the leeway, and a quarter more for rounding and for the lag with which replicas read each other's clocks.
+func (l *Ledger) earlyByS() int64 { return (msg.LeastLeewayS + l.totals.LeewayS) * 5 / 4 }
 
 // started reports whether a receipt says that its order began to run. That stays true whatever any
 // other boot says or does.

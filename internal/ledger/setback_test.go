@@ -51,9 +51,6 @@ func TestAnOrderThatWasQueuedInALongLeapHaltsNothing(t *testing.T) {
 // A nation and a satellite are ahead. The nation's clocks are mended in an outage that is longer than
 // the leap, so its ledger only goes forward, and nobody sets the time.
 func TestNoOrderRunsTwiceThoughAnOutageHidesAWholeLeap(t *testing.T) {
-	if knownbug.Open(t, 37, `it ran 2 times`) {
-		return
-	}
 	const aheadS = 900
 	w, runs := newWorld(t), 0
 	w.onEntry = func(e onboard.Entry) {
@@ -67,7 +64,8 @@ func TestNoOrderRunsTwiceThoughAnOutageHidesAWholeLeap(t *testing.T) {
 	w.pass(0)
 	w.standStill(0, o.Start-aheadS+1)
 
-	w.nations[0].leadS, w.skewS = 0, 0
+	w.leap(0, -w.nations[0].leadS) // its machines start with the true time
+	w.skewS = 0
 	w.reboot(onboard.Disk{})
 	w.pass(0)
 	w.pass(1)

@@ -49,6 +49,7 @@ func (l *Ledger) advance(now, countedFrom int64) {
 	} else if now > t.LeaptAt+leapUndoneWithinS {
 		t.LeaptS = 0
 	}
+	l.noteGap(countedFrom)
 	t.Now = max(t.Now, now)
 	if l.hour() > was {
 		l.turnHour(was)
@@ -65,7 +66,7 @@ func (l *Ledger) setTime(s *SetTime, by string) error {
 	case s.To/escrow.HourS <= l.totals.KeptFromHour:
 		return fmt.Errorf("%w: the ledger has forgotten its deeds and orders up to %s", ErrCannotSetTime, stamp(l.totals.KeptFromHour*escrow.HourS))
 	}
-	l.totals.Era++
+	l.totals.Era, l.totals.CountedFrom = l.totals.Era+1, 0
 	if s.To < was {
 		l.setBack(s.To, by)
 	}
@@ -99,11 +100,13 @@ func (l *Ledger) setBack(to int64, by string) {
 	*l = *fresh
 	l.arriveAgain()
 	for i := range l.lanes {
+		ln := &l.lanes[i]
 		// Its boot may have been dated by the wrong time, and will soon be dated again.
-		if ln := &l.lanes[i]; l.earlierBootsTo(ln) > ln.EarlyTo {
+		if l.earlierBootsTo(ln) > ln.EarlyTo {
 			ln.EarlyTo = max(ln.EarlyTo, min(l.earlierBootsTo(ln), ln.lastSetBack()))
-			l.saveLane(ln)
 		}
+		ln.GapTo = 0 // EarlyTo now covers those orders, and no new ones
+		l.saveLane(ln)
 	}
 	for _, id := range inTheWay {
 		l.cancel(id, by)

@@ -6,7 +6,6 @@ import (
 
 	"pgregory.net/rapid"
 
-	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/onboard"
@@ -170,9 +169,6 @@ func TestATimeThatWasTakenBackVouchesForNothing(t *testing.T) {
 // All of a cut-off nation's machines restart after half an hour, with clocks that are a quarter of an
 // hour behind. Nothing that they can see says so. A satellite then loses its disk, and starts behind too.
 func TestNoOrderRunsTwiceThoughACutOffNationsMachinesAllRestartBehind(t *testing.T) {
-	if knownbug.Open(t, 37, `it ran 2 times`) {
-		return
-	}
 	const behindS = 900
 	w, runs := newWorld(t), 0
 	w.onEntry = func(e onboard.Entry) {
@@ -188,6 +184,7 @@ func TestNoOrderRunsTwiceThoughACutOffNationsMachinesAllRestartBehind(t *testing
 
 	told := timekeeping.New(1, nations).Tell(timekeeping.Moment{ClockMs: (w.now - behindS) * 1000, Speed: 1, LedgerS: stoppedAt})
 	w.nations[0].leadS, w.lagS = told.Now+told.DoubtS-w.now, told.DoubtS
+	w.commit(0, &ledger.Batch{Now: told.Now, DoubtS: told.DoubtS, CountedFrom: told.CountedFrom})
 	w.skewS = -behindS
 	w.reboot(onboard.Disk{})
 	w.pass(0)

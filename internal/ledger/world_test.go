@@ -61,6 +61,7 @@ type nation struct {
 	unreachable []int32
 	keys        [][]byte
 	leadS       int64 // how far ahead of the truth its time has leapt
+	alone       bool  // no majority bears out its time
 }
 
 var founding = sync.OnceValues(func() (*charter.Charter, *charter.Keyring) {
@@ -113,7 +114,7 @@ func (w *world) restore(n int, from *store.Memory) {
 
 func (w *world) apply(n int, commands ...*ledger.Command) []ledger.Result {
 	nation := w.nations[n]
-	return w.commit(n, &ledger.Batch{Now: w.now + nation.leadS - w.lagS, DoubtS: w.lagS, Era: nation.Era(), Commands: commands})
+	return w.commit(n, &ledger.Batch{Now: w.now + nation.leadS - w.lagS, DoubtS: w.lagS, Era: nation.Era(), Alone: nation.alone, Commands: commands})
 }
 
 func (w *world) commit(n int, batch *ledger.Batch) []ledger.Result {

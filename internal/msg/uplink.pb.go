@@ -156,7 +156,9 @@ type Segment struct {
 	// So an earlier boot may have run a command that starts up to here, and no other.
 	EarlierBootsTo int64 `protobuf:"varint,13,opt,name=earlier_boots_to,json=earlierBootsTo,proto3" json:"earlier_boots_to,omitempty"`
 	// How often the owner's time has been set. The times of an earlier era no longer count.
-	Era       uint64      `protobuf:"varint,40,opt,name=era,proto3" json:"era,omitempty"`
+	Era uint64 `protobuf:"varint,40,opt,name=era,proto3" json:"era,omitempty"`
+	// Rises whenever the owner loses count of the time, as when all its machines restart.
+	Gap       uint64      `protobuf:"varint,41,opt,name=gap,proto3" json:"gap,omitempty"`
 	OpenVotes []*OpenVote `protobuf:"bytes,14,rep,name=open_votes,json=openVotes,proto3" json:"open_votes,omitempty"` // at most one for each nation
 	// The owner had this boot's report with that watch_s by this time at the latest, if it has had
 	// any. So the satellite can tell how late it may be.
@@ -291,6 +293,13 @@ func (x *Segment) GetEarlierBootsTo() int64 {
 func (x *Segment) GetEra() uint64 {
 	if x != nil {
 		return x.Era
+	}
+	return 0
+}
+
+func (x *Segment) GetGap() uint64 {
+	if x != nil {
+		return x.Gap
 	}
 	return 0
 }
@@ -799,8 +808,12 @@ type Report struct {
 	WantsTime           bool         `protobuf:"varint,13,opt,name=wants_time,json=wantsTime,proto3" json:"wants_time,omitempty"` // its clock is well off what the owner has vouched for
 	WatchS              int64        `protobuf:"varint,14,opt,name=watch_s,json=watchS,proto3" json:"watch_s,omitempty"`          // how long this boot has lasted, as measured on board
 	DeedsHeld           []*DeedsHeld `protobuf:"bytes,20,rep,name=deeds_held,json=deedsHeld,proto3" json:"deeds_held,omitempty"`  // for each hour that has any, rising
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The highest gap in the owner's segments, during this boot. The time that was vouched for
+	// before it is at most lead_s ahead of the owner's time since.
+	Gap           uint64 `protobuf:"varint,41,opt,name=gap,proto3" json:"gap,omitempty"`
+	LeadS         int64  `protobuf:"varint,42,opt,name=lead_s,json=leadS,proto3" json:"lead_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -936,6 +949,20 @@ func (x *Report) GetDeedsHeld() []*DeedsHeld {
 		return x.DeedsHeld
 	}
 	return nil
+}
+
+func (x *Report) GetGap() uint64 {
+	if x != nil {
+		return x.Gap
+	}
+	return 0
+}
+
+func (x *Report) GetLeadS() int64 {
+	if x != nil {
+		return x.LeadS
+	}
+	return 0
 }
 
 // DeedsHeld says which of an hour's deeds are on board, whoever brought them.
@@ -1097,7 +1124,7 @@ var File_internal_msg_uplink_proto protoreflect.FileDescriptor
 
 const file_internal_msg_uplink_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/msg/uplink.proto\x12\x06boreal\x1a\x1cinternal/msg/authority.proto\"\xf0\x04\n" +
+	"\x19internal/msg/uplink.proto\x12\x06boreal\x1a\x1cinternal/msg/authority.proto\"\x82\x05\n" +
 	"\aSegment\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12\x1c\n" +
@@ -1115,7 +1142,8 @@ const file_internal_msg_uplink_proto_rawDesc = "" +
 	"\atargets\x18\v \x01(\fR\atargets\x12\x19\n" +
 	"\bleeway_s\x18\f \x01(\x03R\aleewayS\x12(\n" +
 	"\x10earlier_boots_to\x18\r \x01(\x03R\x0eearlierBootsTo\x12\x10\n" +
-	"\x03era\x18( \x01(\x04R\x03era\x12/\n" +
+	"\x03era\x18( \x01(\x04R\x03era\x12\x10\n" +
+	"\x03gap\x18) \x01(\x04R\x03gap\x12/\n" +
 	"\n" +
 	"open_votes\x18\x0e \x03(\v2\x10.boreal.OpenVoteR\topenVotes\x12(\n" +
 	"\x10reported_watch_s\x18\x0f \x01(\x03R\x0ereportedWatchS\x12\x1f\n" +
@@ -1157,7 +1185,7 @@ const file_internal_msg_uplink_proto_rawDesc = "" +
 	"\x05point\x18\x02 \x01(\v2\r.boreal.PointR\x05point\"9\n" +
 	"\x05Point\x12\x17\n" +
 	"\alon_deg\x18\x01 \x01(\x01R\x06lonDeg\x12\x17\n" +
-	"\alat_deg\x18\x02 \x01(\x01R\x06latDeg\"\xa4\x04\n" +
+	"\alat_deg\x18\x02 \x01(\x01R\x06latDeg\"\xcd\x04\n" +
 	"\x06Report\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x16\n" +
 	"\x06nation\x18\x02 \x01(\x05R\x06nation\x12\x12\n" +
@@ -1178,7 +1206,9 @@ const file_internal_msg_uplink_proto_rawDesc = "" +
 	"wants_time\x18\r \x01(\bR\twantsTime\x12\x17\n" +
 	"\awatch_s\x18\x0e \x01(\x03R\x06watchS\x120\n" +
 	"\n" +
-	"deeds_held\x18\x14 \x03(\v2\x11.boreal.DeedsHeldR\tdeedsHeld\"G\n" +
+	"deeds_held\x18\x14 \x03(\v2\x11.boreal.DeedsHeldR\tdeedsHeld\x12\x10\n" +
+	"\x03gap\x18) \x01(\x04R\x03gap\x12\x15\n" +
+	"\x06lead_s\x18* \x01(\x03R\x05leadS\"G\n" +
 	"\tDeedsHeld\x12\x12\n" +
 	"\x04hour\x18\x01 \x01(\x03R\x04hour\x12&\n" +
 	"\x06newest\x18\x02 \x03(\v2\x0e.boreal.DeedIDR\x06newest\"\xf2\x01\n" +

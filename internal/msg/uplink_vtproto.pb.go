@@ -50,6 +50,13 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Gap != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Gap))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.Era != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Era))
 		i--
@@ -596,6 +603,20 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LeadS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeadS))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.Gap != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Gap))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
 	if len(m.DeedsHeld) > 0 {
 		for iNdEx := len(m.DeedsHeld) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.DeedsHeld[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -912,6 +933,9 @@ func (m *Segment) SizeVT() (n int) {
 	if m.Era != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Era))
 	}
+	if m.Gap != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Gap))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1128,6 +1152,12 @@ func (m *Report) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Gap != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Gap))
+	}
+	if m.LeadS != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeadS))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1634,6 +1664,25 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Era |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Gap", wireType)
+			}
+			m.Gap = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Gap |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2885,6 +2934,44 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Gap", wireType)
+			}
+			m.Gap = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Gap |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeadS", wireType)
+			}
+			m.LeadS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeadS |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

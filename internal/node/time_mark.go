@@ -17,8 +17,9 @@ import (
 // damaged costs only that.
 type timeMark struct {
 	clock.Mark
-	Era uint64
-	Sum uint32 // of the rest
+	Era           uint64
+	CountedFromMs int64
+	Sum           uint32 // of the rest
 }
 
 func (m timeMark) sum() uint32 {
@@ -37,7 +38,7 @@ func (t *timekeeper) resume() {
 	}
 	t.with(func(k *timekeeping.Keeper, m timekeeping.Moment) {
 		if nowMs, ok := t.node.config.Clock.Carry(mark.Mark); ok {
-			k.Resume(m, mark.Era, mark.MissionMs, nowMs)
+			k.Resume(m, mark.Era, mark.CountedFromMs, nowMs)
 		}
 	})
 }
@@ -52,10 +53,10 @@ func (t *timekeeper) keepMark(ctx context.Context) {
 		mark, ok := own.Mark(r.KeptMs)
 		carriedMs, carried := own.Carry(saved.Mark)
 		offMs := max(carriedMs-r.KeptMs, r.KeptMs-carriedMs)
-		if !ok || r.KeptMs == 0 || carried && saved.Era == r.Era && float64(offMs) <= closeWallMs*max(r.Speed, 1) {
+		if !ok || r.KeptMs == 0 || carried && saved.Era == r.Era && saved.CountedFromMs == r.CountedFromMs && float64(offMs) <= closeWallMs*max(r.Speed, 1) {
 			return
 		}
-		next := timeMark{Mark: mark, Era: r.Era}
+		next := timeMark{Mark: mark, Era: r.Era, CountedFromMs: r.CountedFromMs}
 		next.Sum = next.sum()
 		text, err := json.Marshal(next)
 		if err == nil {

@@ -72,6 +72,8 @@ type Time struct {
 	LatestS int64
 	// CountedFrom is the time since which the monotonic clock has measured the way to Now.
 	CountedFrom int64
+	// Alone says that no majority of the nations, with this one, is heard to go by Now.
+	Alone bool
 	// Clocks is what a majority of the machines' clocks agree on, or 0 if none does.
 	Clocks int64
 	// Disputed says that they don't agree on Now.
@@ -112,10 +114,10 @@ func New(replicas, nations int) *Keeper {
 	return &Keeper{siblings: make([]heard, replicas), partners: make([]heard, nations), patientToMs: siblingFreshMs}
 }
 
-// Resume takes up the kept clock of an earlier process, which showed markedMs then and would show
+// Resume takes up the kept clock of an earlier process, which had counted from countedFromMs and would show
 // nowMs now.
-func (k *Keeper) Resume(m Moment, era uint64, markedMs, nowMs int64) {
-	k.state, k.era, k.offsetMs, k.countedFromMs = set, era, nowMs-m.SteadyMs, markedMs
+func (k *Keeper) Resume(m Moment, era uint64, countedFromMs, nowMs int64) {
+	k.state, k.era, k.offsetMs, k.countedFromMs = set, era, nowMs-m.SteadyMs, countedFromMs
 }
 
 // Read returns the replica's own reading.
@@ -195,6 +197,7 @@ func (k *Keeper) Tell(m Moment) Time {
 		told.latest += m.toleranceMs() // the ledger may have followed such a correction
 	}
 	t.Now = told.earliest / 1000
+	t.Alone = k.partnersAt(m, instant(told.earliest))+1 <= len(k.partners)/2
 	t.LatestS = max(told.latest, shown.latest)/1000 + 1
 	if leadMs := shown.latest - told.earliest; !m.agree(instant(leadMs), instant(k.leadMs)) {
 		k.leadMs, k.leadSinceMs = leadMs, m.UptimeMs
@@ -227,6 +230,7 @@ func (k *Keeper) steer(m Moment, shown span, agreed bool, kept []span) {
 	case k.state != set && m.behindLedger(shown):
 		if k.state == unset && agreed {
 			k.guess(m)
+			k.countedFromMs = m.LedgerS * 1000
 		}
 	case k.state != set && agreed:
 		k.countedFromMs = k.setTo(m, shown)
@@ -250,13 +254,17 @@ func (k *Keeper) setTo(m Moment, to span) (ms int64) {
 
 // partnersConfirm reports whether most of the partners go by a time.
 func (k *Keeper) partnersConfirm(m Moment, shown span) bool {
-	confirming := 0
+	return k.partnersAt(m, shown) > (len(k.partners)-1)/2
+}
+
+// partnersAt counts the partners that go by a time.
+func (k *Keeper) partnersAt(m Moment, shown span) (confirming int) {
 	for _, p := range k.partners {
 		if p.fresh(m) && m.agree(p.now(m, p.KeptMs), shown) {
 			confirming++
 		}
 	}
-	return confirming > (len(k.partners)-1)/2
+	return confirming
 }
 
 // accordHasReached returns the time that a majority of the nations say that they have reached, if

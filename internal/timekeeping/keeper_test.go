@@ -344,3 +344,24 @@ func TestClocksThatWereBehindTheLedgerAreNotBelievedForOvertakingIt(t *testing.T
 	g.wait(2)
 	g.expect(-600, UnknownS)
 }
+
+func TestAGuessIsNotCountedFromBeforeItsOutage(t *testing.T) {
+	g := running(t)
+	g.wait(100)
+	stoppedS := g.ledgerS
+	g.skew(-900, 0, 1, 2)
+	g.outage(60)
+	if g.wait(5); g.tell(0).CountedFrom < stoppedS {
+		t.Errorf("it says that it has counted since %d s before the outage", stoppedS-g.tell(0).CountedFrom)
+	}
+}
+
+func TestANationIsAloneUnlessAMajorityGoesByItsTime(t *testing.T) {
+	for agreeing := range nations {
+		g := newGroup(t, 0, 0, 0)
+		g.partners = append(times(agreeing, 0), times(nations-1-agreeing, 900)...)
+		if g.wait(5); g.tell(0).Alone != (agreeing < 3) {
+			t.Errorf("with %d partners of six at its time, it tells %+v", agreeing, g.tell(0))
+		}
+	}
+}

@@ -109,6 +109,32 @@ func (tr trial) awaitTimeMarks(count int) (marks []string) {
 	return marks
 }
 
+// A ledger takes any later start of the count for a gap in its time, which can cost orders.
+func TestReplicasThatRestartGoOnCountingFromTheSameTime(t *testing.T) {
+	tr := start(t, launch.Config{Size: charter.Size{Nations: 1}})
+	agreed := func() (fromMs int64) {
+		marks := tr.awaitTimeMarks(3)
+		tr.await(func(context.Context) error {
+			from := map[int64]bool{}
+			for _, path := range marks {
+				var mark struct{ CountedFromMs int64 }
+				text, _ := os.ReadFile(path)
+				_ = json.Unmarshal(text, &mark)
+				fromMs, from[mark.CountedFromMs] = mark.CountedFromMs, true
+			}
+			return unless(len(from) == 1 && fromMs != 0, nil, "they count from %v", from)
+		})
+		return fromMs
+	}
+	before, marks := agreed(), tr.awaitTimeMarks(3)
+	restart := tr.kill(launch.AllReplicas(0))
+	tr.must(os.Remove(marks[0])) // so that a new one shows what the others have taken up
+	restart()
+	if after := agreed(); after != before {
+		t.Errorf("they counted from %d, and now from %d", before, after)
+	}
+}
+
 func TestClocksThatGoWrongInTurnMoveNoLedger(t *testing.T) {
 	const dayS = 24 * 3600
 	tr := start(t, launch.Config{Size: charter.Size{Nations: 1}})
