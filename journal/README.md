@@ -151,3 +151,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 111](bug-111-a-gift-after-a-false-loan.md): a lender that spends what it has lent can spoil its borrower's gift to a third nation.
 - [Bug 112](bug-112-loans-that-nobody-will-sign.md): a nation went on lending though open votes left it no quorum of witnesses.
 - [Bug 113](bug-113-a-booking-waits-for-its-refresh.md): an order waits to be sent to the only station that can take it up.
+- [Bug 114](bug-114-an-order-on-a-false-loan.md): an order on a false loan took the quota of one within the share.

@@ -61,6 +61,26 @@ func (b *Book) Kept(slot Slot, nation int, given Given) charter.Budget {
 	if len(given) == 0 {
 		return balance
 	}
+	var kept charter.Budget
+	for source, budget := range b.had(slot, nation) {
+		kept = Plus(kept, Excess(budget, given[source]))
+	}
+	return Least(balance, kept)
+}
+
+// Credit is what the book has towards a nation's Backing. An unpaid credit counts as far as the nation has
+// given it away, since the backing counts that debit too.
+func (b *Book) Credit(slot Slot, nation int, given Given) (credit charter.Budget) {
+	for source, budget := range b.had(slot, nation) {
+		if source != nation {
+			credit = Plus(credit, Most(budget, given[source]))
+		}
+	}
+	return credit
+}
+
+// had returns what a nation has been paid in a slot, by giver. Its share is under its own number.
+func (b *Book) had(slot Slot, nation int) []charter.Budget {
 	had := make([]charter.Budget, len(b.charter.Nations))
 	had[nation] = b.charter.Share(slot.Satellite, nation)
 	if p := b.pages[slot]; p != nil {
@@ -70,9 +90,5 @@ func (b *Book) Kept(slot Slot, nation int, given Given) charter.Budget {
 			}
 		}
 	}
-	var kept charter.Budget
-	for source, budget := range had {
-		kept = Plus(kept, Excess(budget, given[source]))
-	}
-	return Least(balance, kept)
+	return had
 }

@@ -479,7 +479,10 @@ type Command struct {
 	Cancel     bool                   `protobuf:"varint,9,opt,name=cancel,proto3" json:"cancel,omitempty"`
 	// How long before its start the order was saved. With the start, it tells apart
 	// two orders to which a ledger and an old copy of it gave the same serial.
-	AheadS        int64 `protobuf:"varint,10,opt,name=ahead_s,json=aheadS,proto3" json:"ahead_s,omitempty"`
+	AheadS int64 `protobuf:"varint,10,opt,name=ahead_s,json=aheadS,proto3" json:"ahead_s,omitempty"`
+	// How much its owner needed beyond its share of the hour when it granted this order, for that, the earlier ones and its deeds.
+	CreditJ       int64 `protobuf:"varint,11,opt,name=credit_j,json=creditJ,proto3" json:"credit_j,omitempty"`
+	CreditMb      int64 `protobuf:"varint,12,opt,name=credit_mb,json=creditMb,proto3" json:"credit_mb,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -580,6 +583,20 @@ func (x *Command) GetCancel() bool {
 func (x *Command) GetAheadS() int64 {
 	if x != nil {
 		return x.AheadS
+	}
+	return 0
+}
+
+func (x *Command) GetCreditJ() int64 {
+	if x != nil {
+		return x.CreditJ
+	}
+	return 0
+}
+
+func (x *Command) GetCreditMb() int64 {
+	if x != nil {
+		return x.CreditMb
 	}
 	return 0
 }
@@ -1159,7 +1176,7 @@ const file_internal_msg_uplink_proto_rawDesc = "" +
 	"\bOpenVote\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12\x16\n" +
-	"\x06motion\x18\x03 \x01(\fR\x06motion\"\xa3\x02\n" +
+	"\x06motion\x18\x03 \x01(\fR\x06motion\"\xdb\x02\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12\x1f\n" +
@@ -1174,7 +1191,9 @@ const file_internal_msg_uplink_proto_rawDesc = "" +
 	"\x06epochs\x18\b \x03(\v2\x0f.boreal.StretchR\x06epochs\x12\x16\n" +
 	"\x06cancel\x18\t \x01(\bR\x06cancel\x12\x17\n" +
 	"\aahead_s\x18\n" +
-	" \x01(\x03R\x06aheadS\":\n" +
+	" \x01(\x03R\x06aheadS\x12\x19\n" +
+	"\bcredit_j\x18\v \x01(\x03R\acreditJ\x12\x1b\n" +
+	"\tcredit_mb\x18\f \x01(\x03R\bcreditMb\":\n" +
 	"\aStretch\x12\x19\n" +
 	"\blength_s\x18\x01 \x01(\x03R\alengthS\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\"3\n" +

@@ -327,6 +327,16 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CreditMb != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreditMb))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.CreditJ != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreditJ))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.AheadS != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AheadS))
 		i--
@@ -1020,6 +1030,12 @@ func (m *Command) SizeVT() (n int) {
 	}
 	if m.AheadS != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AheadS))
+	}
+	if m.CreditJ != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CreditJ))
+	}
+	if m.CreditMb != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CreditMb))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2190,6 +2206,44 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AheadS |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreditJ", wireType)
+			}
+			m.CreditJ = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CreditJ |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreditMb", wireType)
+			}
+			m.CreditMb = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CreditMb |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
