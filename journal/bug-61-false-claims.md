@@ -6,9 +6,9 @@ A reader who sorted all that the documents admit, at `43124bd`, listed nineteen 
 | claim | now |
 |---|---|
 | Safe mode ends once a majority is heard. A 4xx changed nothing. What clients make a replica hold is bounded. | True since bugs 14, 9 and 55. Open votes can make safe mode wait for more, which the glossary now says too. |
-| Nothing undoes a revocation. An expired order never ran. None runs twice, or late. A wrong clock only costs passes. | Mostly true since bugs 2, 12, 13 and 37. What is left of those is named beside each claim. |
+| Nothing undoes a revocation. An expired order never ran. None runs twice, or late. A wrong clock only costs passes. | Mostly true since bugs 2, 12, 13 and 37. What is still open is named beside each claim. |
 | A hostile partner's log is kept for seven days. `no_record` is excused only by a lost disk. A stolen key is answered by revoking. | Rewritten with bugs 56, 60 and 59. |
-| 8 GiB of disk is enough. | It had become 20, which holds the full rooms of only two partners. `deploy.md` says so, and what all six take. |
+| 8 GiB of disk is enough. | It had become 20, which does not hold the full rooms of all partners. `deploy.md` says what those take. |
 | Overload is turned away with 429. | Only by a replica that gets processor time to say so. |
 | A station's key can drop commands, and no more. | The runbook lists the rest. |
 | `runs_once` finds an order off its window. | `drills.md` gives the allowance and the excuse. `transfers_are_whole` lost its excuses with bug 60. |
