@@ -19,6 +19,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -145,6 +146,34 @@ func TestAWatchDoesNotSkipChangesInSilence(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAStreamOpensAtAnyReplicaThatHasRoomOrSaysThatItDidNot(t *testing.T) {
+	full := func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/readyz" {
+			fail(http.StatusTooManyRequests, CodeOverloaded)(w, r)
+		}
+	}
+	open := func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "event: order\ndata: {\"id\":\"a\"}\n\n") }
+	synctest.Test(t, func(t *testing.T) {
+		first := func(replicas ...http.HandlerFunc) (seen string) {
+			c, _ := form(t, Config{}, replicas...)
+			for order, err := range c.Watch(soon(t), WatchFilter{Opened: func() { seen = "opened, " }}) {
+				return fmt.Sprint(seen, order.ID, ", broke: ", errors.Is(err, ErrWatchBroke))
+			}
+			return "nothing"
+		}
+		if got := first(full, full, open); got != "opened, a, broke: false" {
+			t.Errorf("with room at the last replica: %s", got)
+		}
+		if got := first(full, full, full); got != ", broke: true" {
+			t.Errorf("with no room: %s", got)
+		}
+		c, _ := form(t, Config{}, full, open)
+		if _, err := c.Backup(soon(t), io.Discard); err != nil {
+			t.Errorf("a backup: %v", err)
+		}
+	})
 }
 
 func TestAProfileIsPrivateAndReadsBack(t *testing.T) {

@@ -58,6 +58,8 @@ type Policy struct {
 	BarredPartners   []int `json:"barred_partners" required:"false"`
 	BarredSatellites []int `json:"barred_satellites" required:"false"`
 	RetentionS       int64 `json:"retention_s,omitzero" doc:"How long ended orders and deeds are kept, and so how long an id stays a retry. Left out: unchanged"`
+
+	Revision uint64 `json:"revision,omitzero" doc:"Rises with each change. If it is given, only that revision is replaced, and any other is a conflict"`
 }
 
 // Deeds returns one page of the deeds that the nation knows of, between any partners.

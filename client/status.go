@@ -12,6 +12,7 @@ type Status struct {
 	Nation      int       `json:"nation"`
 	Name        string    `json:"name,omitempty"`
 	MissionTime time.Time `json:"mission_time"`
+	TimeUnknown bool      `json:"time_unknown,omitzero" doc:"The replica has yet to learn the nation's time, so mission_time is only its machine's"`
 	Speed       float64   `json:"speed" doc:"Mission seconds to a wall second"`
 	Ready       bool      `json:"ready"`
 	Waiting     string    `json:"waiting,omitempty" doc:"Why the replica is not ready"`

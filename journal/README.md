@@ -152,3 +152,8 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 112](bug-112-loans-that-nobody-will-sign.md): a nation went on lending though open votes left it no quorum of witnesses.
 - [Bug 113](bug-113-a-booking-waits-for-its-refresh.md): an order waits to be sent to the only station that can take it up.
 - [Bug 114](bug-114-an-order-on-a-false-loan.md): an order on a false loan took the quota of one within the share.
+- [Bug 115](bug-115-a-body-that-breaks-off.md): the Go client gave a final 400 for a batch that was granted.
+- [Bug 116](bug-116-a-search-by-a-wrong-clock.md): one replica's wrong clock had orders for places refused for good.
+- [Bug 117](bug-117-a-policy-undoes-another.md): a change of the policy undid another that it didn't touch.
+- [Bug 118](bug-118-acting-as-another-nation.md): the command line could give or vote as another nation than the one that was named.
+- [Bug 119](bug-119-a-watch-that-opens-late.md): a watch skipped changes in silence while one replica had no room for it.

@@ -72,9 +72,34 @@ func atDesk(cmd *cobra.Command, run func(ctx context.Context, d *desk, args []st
 		defer giveUp(nil)
 		patience := time.AfterFunc(f.timeout, func() { giveUp(fmt.Errorf("gave up after %v", f.timeout)) })
 		defer patience.Stop()
-		return run(ctx, &desk{Client: c, out: cmd.OutOrStdout(), asJSON: f.asJSON, patience: patience, timeout: f.timeout}, args)
+		d := &desk{Client: c, out: cmd.OutOrStdout(), asJSON: f.asJSON, patience: patience, timeout: f.timeout}
+		if err := f.checkNation(ctx, d); err != nil {
+			return err
+		}
+		return run(ctx, d, args)
 	}
 	return cmd
+}
+
+// checkNation fails if endpoints that were given by hand are not those of the nation that was named.
+func (f deskFlags) checkNation(ctx context.Context, d *desk) error {
+	nation := cmp.Or(f.nation, os.Getenv("BOREAL_NATION"))
+	if nation == "" || len(f.givenEndpoints()) == 0 {
+		return nil
+	}
+	status, err := d.accord(ctx)
+	if err == nil && !isNamed(nation, status.Name, status.Nation) {
+		err = fmt.Errorf("you named the nation %q, but the endpoints are %s's", nation, printable(status.Name))
+	}
+	return err
+}
+
+// givenEndpoints leaves the environment's out if a flag names a profile or a charter.
+func (f deskFlags) givenEndpoints() []string {
+	if list := os.Getenv("BOREAL_ENDPOINT"); list != "" && len(f.endpoints) == 0 && f.profile == "" && f.charter == "" {
+		return strings.Split(list, ",")
+	}
+	return f.endpoints
 }
 
 // offerNations completes a nation's name from the profile, if there is one.
@@ -92,11 +117,11 @@ func (f deskFlags) access() (access client.Access, err error) {
 	nation := cmp.Or(f.nation, os.Getenv("BOREAL_NATION"))
 	token := cmp.Or(f.token, os.Getenv("BOREAL_TOKEN"))
 	profile := cmp.Or(f.profile, os.Getenv("BOREAL_PROFILE"))
-	endpoints := f.endpoints
-	if list := os.Getenv("BOREAL_ENDPOINT"); len(endpoints) == 0 && list != "" {
-		endpoints = strings.Split(list, ",")
+	endpoints, path := f.givenEndpoints(), f.charter
+	if f.profile == "" {
+		path = cmp.Or(path, os.Getenv("BOREAL_CHARTER"))
 	}
-	if path := cmp.Or(f.charter, os.Getenv("BOREAL_CHARTER")); path != "" {
+	if path != "" {
 		access, err = accessByCharter(path, nation)
 	} else if profile != "" || len(endpoints) == 0 {
 		// The default profile's token is never sent to endpoints that it doesn't name.

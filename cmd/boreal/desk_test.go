@@ -10,7 +10,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -103,6 +105,23 @@ func TestCommandsDoWhatTheirFlagsSay(t *testing.T) {
 		}
 		if output, ok := submit("5h"); ok {
 			t.Errorf("another time passed for a retry: %s", output)
+		}
+	})
+	t.Run("changes to different parts of the policy all stay", func(t *testing.T) {
+		for round := range 12 {
+			round %= len(a.Charter.Satellites)
+			var both sync.WaitGroup
+			for _, flag := range []string{"--reserve", "--bar-satellites"} {
+				both.Go(func() {
+					if output, ok := runBoreal(t, env, "policy", flag, fmt.Sprint(round)); !ok {
+						t.Errorf("%s: %s", flag, output)
+					}
+				})
+			}
+			both.Wait()
+			if p, err := c.Policy(t.Context()); err != nil || p.ReservePercent != round || !slices.Equal(p.BarredSatellites, []int{round}) {
+				t.Fatalf("round %d: %+v, %v", round, p, err)
+			}
 		}
 	})
 	// The first command leaves what "2h" would have, had it taken 40 wall seconds to get through.

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"accord.example/boreal/client"
 )
 
 const timeHelp = `Times are mission time, in UTC: "now", an offset from now such as 90m or -2h,
@@ -43,11 +45,26 @@ func (d *desk) when(ctx context.Context, text string) (time.Time, error) {
 	if text == "" {
 		return time.Time{}, nil
 	}
-	status, err := d.accord(ctx)
+	status, err := d.timedAccord(ctx)
 	if err != nil {
 		return time.Time{}, err
 	}
 	return parseWhen(text, status.MissionTime)
+}
+
+// timedAccord returns the status of a replica that knows the nation's time.
+func (d *desk) timedAccord(ctx context.Context) (*client.Status, error) {
+	for {
+		status, err := d.accord(ctx)
+		if err != nil || !status.TimeUnknown {
+			return status, err
+		}
+		// Only such a replica says where the satellites are, so this leads the client to one.
+		if _, err := d.Satellites(ctx); err != nil {
+			return nil, err
+		}
+		d.status = nil
+	}
 }
 
 // spanFlags are a pair of times.

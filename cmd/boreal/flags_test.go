@@ -5,9 +5,12 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os/exec"
+	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
+	"accord.example/boreal/client"
 	"accord.example/boreal/internal/lab/launch/launchtest"
 )
 
@@ -51,5 +54,58 @@ func TestTheCommandLineSendsOnlyWhatItWasPlainlyTold(t *testing.T) {
 		if body := sent(test.command, test.input); !strings.Contains(body, test.want) || test.want == "" && body != "" {
 			t.Errorf("%s %s sent %q, want %q", test.command, test.input, body, test.want)
 		}
+	}
+}
+
+// A stub answers every read with a status, and passes on the bodies of writes.
+func stub(t *testing.T, status func(*http.Request) string) (url string, writes chan string) {
+	writes = make(chan string, 100)
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodGet {
+			body, _ := io.ReadAll(r.Body)
+			writes <- string(body)
+		}
+		io.WriteString(w, status(r))
+	}))
+	t.Cleanup(node.Close)
+	return node.URL, writes
+}
+
+func TestACommandActsAsTheNationThatWasNamedOrNotAtAll(t *testing.T) {
+	a, byA := stub(t, func(*http.Request) string { return `{"name":"a","partners":[{"nation":1,"name":"b"}]}` })
+	b, byB := stub(t, func(*http.Request) string { return `{"nation":1,"name":"b","partners":[{"nation":0,"name":"a"}]}` })
+	profile := filepath.Join(t.TempDir(), "profile.json")
+	if err := (client.Profile{Nations: []client.Access{{Nation: 1, Name: "b", Endpoints: []string{b}, Token: "t"}}}).Save(profile); err != nil {
+		t.Fatal(err)
+	}
+	for flags, want := range map[string][2]int{"--nation=a": {1, 0}, "--nation=b": {0, 0}, "--nation=nowhere": {0, 0}, "--profile=" + profile: {0, 1}} {
+		output, ok := runBoreal(t, []string{"BOREAL_ENDPOINT=" + a, "BOREAL_TOKEN=t"}, "motion", "revoke", "1", flags)
+		if got := [2]int{len(byA), len(byB)}; got != want || ok != (want != [2]int{}) {
+			t.Errorf("with %s the two nations voted %v times, want %v: %s", flags, got, want, output)
+		}
+		for _, writes := range []chan string{byA, byB} {
+			for len(writes) > 0 {
+				<-writes
+			}
+		}
+	}
+}
+
+func TestARelativeTimeIsNotReckonedFromAClockThatNoSiblingHasConfirmed(t *testing.T) {
+	var knows atomic.Bool
+	url, writes := stub(t, func(r *http.Request) string {
+		if r.URL.Path == "/v1/satellites" {
+			knows.Store(true)
+		}
+		return `{"partners":[{"nation":1}],` + map[bool]string{
+			false: `"mission_time":"2027-01-02T00:00:00Z","time_unknown":true}`, true: `"mission_time":"2027-01-01T00:00:00Z"}`,
+		}[knows.Load()]
+	})
+	output, _ := runBoreal(t, []string{"BOREAL_ENDPOINT=" + url, "BOREAL_TOKEN=t"}, strings.Fields("lend --to 1 --satellite 1 --hour 3h --seconds 1")...)
+	if len(writes) == 0 {
+		t.Fatal(output)
+	}
+	if gift := <-writes; !strings.Contains(gift, "2027-01-01T03:00:00Z") {
+		t.Errorf("it gave %s", gift)
 	}
 }

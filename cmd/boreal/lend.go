@@ -24,7 +24,7 @@ func lendCommand() *cobra.Command {
 		Long:    "Give a partner some of one hour's quota, by hand. It comes back only if the partner gives it back.\n\n" + timeHelp,
 		Example: "  boreal lend --to 2 --satellite 17 --hour 3h --seconds 40 --energy 8000 --storage 4000",
 	}
-	cmd.Flags().StringVar(&gift.ID, "id", "", "the gift's name; the same again is a retry (default random)")
+	cmd.Flags().StringVar(&gift.ID, "id", "", "the gift's name; it is given once, and the same gift for the same hour is a retry (default random)")
 	to := cmd.Flags().String("to", "", "the `partner`, by name or number")
 	hour := cmd.Flags().String("hour", "", "any `time` in the hour")
 	cmd.Flags().IntVar(&gift.Satellite, "satellite", 0, "the satellite")
@@ -48,6 +48,10 @@ func lendCommand() *cobra.Command {
 		deed, err := d.Give(ctx, gift)
 		if err != nil && client.CodeOf(err) == "" {
 			return fmt.Errorf("%w; it may have been given, so retry with --id %s --hour %s", err, gift.ID, gift.Hour.Format(time.RFC3339))
+		} else if client.CodeOf(err) == client.CodeIDReused {
+			// A time such as 3h moves with the clock, so the very same command can come here.
+			return fmt.Errorf(`the gift %s has been given already, for another hour than that of %s or with other contents: see "boreal deeds". A new id would give again`,
+				gift.ID, showTime(gift.Hour))
 		} else if err != nil {
 			return err
 		}
@@ -104,10 +108,11 @@ func policyCommand() *cobra.Command {
 	partners := flags.StringSlice("bar-partners", nil, "lend nothing to these `partners`")
 	satellites := flags.String("bar-satellites", "", "lend nothing on these satellites, as a `list` such as 0-11,40")
 	retention := flags.Duration("retention", 0, "keep ended orders and deeds for this long")
-	return atDesk(cmd, func(ctx context.Context, d *desk, _ []string) error {
+	// change sends the policy back with its revision, so that it undoes nobody else's change.
+	change := func(ctx context.Context, d *desk) (client.Policy, error) {
 		policy, err := d.Policy(ctx)
-		if err != nil {
-			return err
+		if err != nil || !slices.ContainsFunc([]string{"reserve", "bar-partners", "bar-satellites", "retention"}, flags.Changed) {
+			return policy, err
 		}
 		if flags.Changed("reserve") {
 			policy.ReservePercent = *reserve
@@ -116,20 +121,25 @@ func policyCommand() *cobra.Command {
 			policy.BarredPartners = make([]int, len(*partners))
 			for i, name := range *partners {
 				if policy.BarredPartners[i], err = d.needNation(ctx, name); err != nil {
-					return err
+					return policy, err
 				}
 			}
 		}
 		if flags.Changed("bar-satellites") {
 			if policy.BarredSatellites, err = parseNumberList(*satellites); err != nil {
-				return err
+				return policy, err
 			}
 		}
-		if slices.ContainsFunc([]string{"reserve", "bar-partners", "bar-satellites", "retention"}, flags.Changed) {
-			policy.RetentionS = int64(*retention / time.Second)
-			if policy, err = d.SetPolicy(ctx, policy); err != nil {
-				return err
-			}
+		policy.RetentionS = int64(*retention / time.Second)
+		return d.SetPolicy(ctx, policy)
+	}
+	return atDesk(cmd, func(ctx context.Context, d *desk, _ []string) error {
+		policy, err := change(ctx, d)
+		for client.CodeOf(err) == client.CodeConflict {
+			policy, err = change(ctx, d)
+		}
+		if err != nil {
+			return err
 		}
 		names, err := d.nationNames(ctx)
 		if err != nil {

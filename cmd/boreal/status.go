@@ -48,7 +48,7 @@ func showStatus(ctx context.Context, d *desk, _ []string) error {
 	}
 	s := d.sheet()
 	s.row("nation", fmt.Sprintf("%s (%d)", status.Name, status.Nation))
-	s.row("mission time", fmt.Sprintf("%s, at %g times real speed", showTime(status.MissionTime), status.Speed))
+	s.row("mission time", fmt.Sprintf("%s%s, at %g times real speed", showTime(status.MissionTime), wordIf(status.TimeUnknown, " by this machine's clock alone"), status.Speed))
 	s.row("replicas", fmt.Sprintf("%d; %s in term %d; replica %d answered, having applied %d of %d",
 		raft.Replicas, leader, raft.Term, raft.Replica, raft.Applied, raft.Committed))
 	s.row("orders granted", status.Feeds.Orders)

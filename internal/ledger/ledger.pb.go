@@ -2401,7 +2401,10 @@ type Policy struct {
 	RefusedPartners   []int32 `protobuf:"varint,2,rep,packed,name=refused_partners,json=refusedPartners,proto3" json:"refused_partners,omitempty"`
 	RefusedSatellites []int32 `protobuf:"varint,3,rep,packed,name=refused_satellites,json=refusedSatellites,proto3" json:"refused_satellites,omitempty"`
 	// How long ended orders and deeds are kept, and so how long an id stays a retry.
-	RetentionS    int64 `protobuf:"varint,4,opt,name=retention_s,json=retentionS,proto3" json:"retention_s,omitempty"`
+	// In a command, 0 leaves it as it is.
+	RetentionS int64 `protobuf:"varint,4,opt,name=retention_s,json=retentionS,proto3" json:"retention_s,omitempty"`
+	// Rises with each change. A command that gives one replaces only that revision.
+	Revision      uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2460,6 +2463,13 @@ func (x *Policy) GetRefusedSatellites() []int32 {
 func (x *Policy) GetRetentionS() int64 {
 	if x != nil {
 		return x.RetentionS
+	}
+	return 0
+}
+
+func (x *Policy) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
 	}
 	return 0
 }
@@ -3352,13 +3362,14 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\x06digest\x18\x06 \x01(\fR\x06digest\"I\n" +
 	"\aFetched\x12$\n" +
 	"\x05deeds\x18\x01 \x03(\v2\x0e.boreal.SignedR\x05deeds\x12\x18\n" +
-	"\achecked\x18\x02 \x01(\bR\achecked\"\xac\x01\n" +
+	"\achecked\x18\x02 \x01(\bR\achecked\"\xc8\x01\n" +
 	"\x06Policy\x12'\n" +
 	"\x0freserve_percent\x18\x01 \x01(\x03R\x0ereservePercent\x12)\n" +
 	"\x10refused_partners\x18\x02 \x03(\x05R\x0frefusedPartners\x12-\n" +
 	"\x12refused_satellites\x18\x03 \x03(\x05R\x11refusedSatellites\x12\x1f\n" +
 	"\vretention_s\x18\x04 \x01(\x03R\n" +
-	"retentionS\"\xbe\x01\n" +
+	"retentionS\x12\x1a\n" +
+	"\brevision\x18\x05 \x01(\x04R\brevision\"\xbe\x01\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x19.boreal.ledger.Token.RoleR\x04role\x12\x12\n" +

@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
 	"slices"
 
 	"accord.example/boreal/internal/charter"
@@ -77,14 +79,27 @@ func (l *Ledger) checkTerms(p *msg.Terms) error {
 	return nil
 }
 
-func (l *Ledger) setPolicy(p *Policy, by string) error {
+// ErrPolicyChanged means that a policy was meant to replace one that is no longer in force.
+var ErrPolicyChanged = errors.New("the policy has changed since that revision; read it again")
+
+// setPolicy fills in what a command leaves as it is. Only here can no other change come between the reading and the writing.
+func (l *Ledger) setPolicy(given *Policy, by string) error {
+	old := l.totals.Policy
+	if given.Revision != 0 && given.Revision != old.Revision {
+		return ErrPolicyChanged
+	}
+	p := &Policy{
+		ReservePercent: given.ReservePercent, RefusedPartners: given.RefusedPartners, RefusedSatellites: given.RefusedSatellites,
+		RetentionS: cmp.Or(given.RetentionS, old.RetentionS), Revision: old.Revision,
+	}
 	if err := l.checkTerms(p.terms()); err != nil {
 		return err
 	}
 	if p.RetentionS < dayS || p.RetentionS > 3650*dayS {
 		return invalid("retention", "give a day to ten years")
 	}
-	if !bytes.Equal(msg.Encode(p), msg.Encode(l.totals.Policy)) {
+	if !bytes.Equal(msg.Encode(p), msg.Encode(old)) {
+		p.Revision++
 		l.totals.Policy = p
 		terms := p.terms()
 		l.setTerms(l.self, terms)

@@ -218,7 +218,7 @@ func (ln *line) bookings() (outgoing []*wire.ToStation) {
 // timetables, from the hour toldTo on, and advances toldTo.
 func (ln *line) beat(toldTo *int64) (outgoing []*wire.ToStation) {
 	n := ln.courier.node
-	now := n.Now()
+	now, _ := n.GuessNow()
 	ln.mu.Lock()
 	maps.DeleteFunc(ln.booked, func(_ bookingKey, b booked) bool { return b.end+escrow.HourS < now })
 	ln.mu.Unlock()

@@ -53,9 +53,13 @@ type sighter struct {
 	offered map[orbit.Opportunity]prospect
 }
 
-func (n *Node) newSighter(r *ledger.Request) *sighter {
-	allowed := r.Range(n.Now()+n.charter.CutoffS, n.charter.HorizonS)
-	return &sighter{node: n, request: r, allowed: allowed, offered: map[orbit.Opportunity]prospect{}}
+func (n *Node) newSighter(ctx context.Context, r *ledger.Request) (*sighter, error) {
+	now, err := n.AwaitNow(ctx)
+	if err != nil {
+		return nil, err
+	}
+	allowed := r.Range(now+n.charter.CutoffS, n.charter.HorizonS)
+	return &sighter{node: n, request: r, allowed: allowed, offered: map[orbit.Opportunity]prospect{}}, nil
 }
 
 // first returns the earliest few sightings, whatever they offer.
@@ -180,7 +184,11 @@ func (n *Node) resightQueue(ctx context.Context) {
 // resight gives a queued order other sightings, if they offer more than its own. The ledger then
 // grants it, or borrowForQueue asks for what it lacks. It returns how long the search took.
 func (n *Node) resight(ctx context.Context, o *ledger.Order) (took time.Duration) {
-	s, has := n.newSighter(o.Request), tooBrief
+	s, err := n.newSighter(ctx, o.Request)
+	if err != nil {
+		return 0
+	}
+	has := tooBrief
 	var better []*ledger.Sighting
 	_ = n.ration.searchers.take(ctx, func() {
 		began := time.Now()

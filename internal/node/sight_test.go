@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -80,4 +81,36 @@ func TestOrdersThatAreSavedAreAnsweredWithoutASearch(t *testing.T) {
 		n.ration.searchers <- struct{}{}
 	}
 	send()
+}
+
+// Its one try could otherwise wait for the true time, and be refused for good for what a search by the wrong one had found.
+func TestNoPlaceIsSearchedForByAClockThatNoSiblingHasConfirmed(t *testing.T) {
+	t.Parallel()
+	c, keys, err := charter.Reference(charter.Size{Nations: 1, Replicas: 3, Stations: 1, Satellites: 2})
+	if err == nil {
+		err = keys.SignAll(c)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i := range c.Nations[0].Replicas {
+		c.Nations[0].Replicas[i].Address = fmt.Sprint("127.0.0.1:", i+1) // nobody is there
+	}
+	n, err := Open(Config{
+		Charter: c, Key: keys.Replicas[0][0], NationKey: keys.Nations[0], Dir: t.TempDir(), Listen: "127.0.0.1:0",
+		Clock: clock.Fixed(clock.Setting{Mission: c.Start.Add(24 * time.Hour), Wall: time.Now()}), Log: slog.New(slog.DiscardHandler),
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { _ = n.Run(t.Context()) })
+	request := &ledger.Request{Id: "a", Target: &msg.Point{LonDeg: 15, LatDeg: 70}, DurationS: 4}
+	if _, err := n.prepare(t.Context(), request, "", nil); !errors.Is(err, ErrUnavailable) {
+		t.Errorf("an order's search went by this machine's clock: %v", err)
+	}
+	if now := n.Now(); now > c.Start.Unix() {
+		t.Errorf("orders would be called overdue as of %d s after the start", now-c.Start.Unix())
+	}
 }

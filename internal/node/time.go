@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -218,12 +219,21 @@ func (n *Node) SetTime(ctx context.Context, stated int64, why, by string) error 
 // ClockLeadS is how far this machine's clock is ahead of Now, or 0 if they agree.
 func (n *Node) ClockLeadS() int64 { return n.time.tell().LeadS }
 
-// Now is the mission time that the nation goes by, or failing that this machine's.
-func (n *Node) Now() int64 {
+// AwaitNow is the mission time that the nation goes by. Whatever is searched or decided by the time must use this.
+func (n *Node) AwaitNow(ctx context.Context) (int64, error) {
+	told, err := n.time.await(ctx)
+	return told.Now, err
+}
+
+// Now is a mission time that has come: the one that the nation goes by, or failing that its ledger's last.
+func (n *Node) Now() int64 { return cmp.Or(n.time.tell().Now, n.machine.dated.Load().now) }
+
+// GuessNow is the mission time that the nation goes by, if that is known, and otherwise this machine's.
+func (n *Node) GuessNow() (now int64, known bool) {
 	if now := n.time.tell().Now; now != 0 {
-		return now
+		return now, true
 	}
-	return n.config.Clock.Now()
+	return n.config.Clock.Now(), false
 }
 
 // Speed is how many mission seconds pass in a wall second.

@@ -41,9 +41,13 @@ func (s *server) mountConsole(r *router) {
 	}
 }
 
-func (s *server) getTracks(context.Context, *struct{}) (client.Tracks, error) {
+func (s *server) getTracks(ctx context.Context, _ *struct{}) (client.Tracks, error) {
+	now, err := s.node.AwaitNow(ctx)
+	if err != nil {
+		return client.Tracks{}, err
+	}
 	// Starting a step early serves a page whose clock is a little behind ours.
-	from := s.node.Now() - trackStepS
+	from := now - trackStepS
 	tracks := client.Tracks{From: moment(from), StepS: trackStepS, Satellites: make([][]client.Point, len(s.charter.Satellites))}
 	for satellite := range tracks.Satellites {
 		for step := range int64(trackPoints + 1) {
@@ -58,7 +62,11 @@ func (s *server) getTracks(context.Context, *struct{}) (client.Tracks, error) {
 }
 
 func (s *server) getLoans(ctx context.Context, _ *struct{}) (view client.Loans, err error) {
-	page, err := s.listDeeds(ctx, &deedQuery{PageQuery: PageQuery{Limit: maxLoanDeeds, Cursor: cursorAt(uint64(s.node.Now()/escrow.HourS), 0, 0)}})
+	now, err := s.node.AwaitNow(ctx)
+	if err != nil {
+		return view, err
+	}
+	page, err := s.listDeeds(ctx, &deedQuery{PageQuery: PageQuery{Limit: maxLoanDeeds, Cursor: cursorAt(uint64(now/escrow.HourS), 0, 0)}})
 	loans := map[[2]int]client.Loan{}
 	for _, d := range page.Items {
 		loan := loans[[2]int{d.Giver, d.Receiver}]

@@ -27,8 +27,11 @@ func (s *server) mountFleet(r *router) {
 		summary: "List when a point can be imaged, and on whose quota", details: "By start. The span is by default the next six hours."}, s.listOpportunities)
 }
 
-func (s *server) listSatellites(context.Context, *struct{}) (page client.Page[client.Satellite], _ error) {
-	now := s.node.Now()
+func (s *server) listSatellites(ctx context.Context, _ *struct{}) (page client.Page[client.Satellite], _ error) {
+	now, err := s.node.AwaitNow(ctx)
+	if err != nil {
+		return page, err
+	}
 	for i, satellite := range s.charter.Satellites {
 		at, _ := s.node.Sky().Position(i, now) // one whose orbit has decayed is nowhere
 		page.Items = append(page.Items, client.Satellite{
@@ -70,7 +73,11 @@ type quotaQuery struct {
 
 func (s *server) getQuota(ctx context.Context, q *quotaQuery) (client.Quota, error) {
 	quota := client.Quota{Satellite: q.Satellite}
-	from, _, wrong := SpanQuery{From: q.From}.span(s.node.Now(), 0)
+	now, err := s.node.AwaitNow(ctx)
+	if err != nil {
+		return quota, err
+	}
+	from, _, wrong := SpanQuery{From: q.From}.span(now, 0)
 	if wrong := cmp.Or(wrong, checkIndex("satellite", q.Satellite, len(s.charter.Satellites))); wrong != nil {
 		return quota, wrong
 	}
@@ -148,7 +155,10 @@ func (p passPlace) compare(other passPlace) int { return slices.Compare(p[:], ot
 
 func (s *server) listPasses(ctx context.Context, q *passQuery) (page client.Page[client.Pass], err error) {
 	var first passPlace
-	now := s.node.Now()
+	now, err := s.node.AwaitNow(ctx)
+	if err != nil {
+		return page, err
+	}
 	from, to, wrong := q.span(now, 3*escrow.HourS)
 	if wrong := cmp.Or(wrong, q.Satellite.check("satellite", len(s.charter.Satellites)), q.Station.check("station", len(s.charter.Stations)),
 		q.place(&first[0], &first[1], &first[2])); wrong != nil {

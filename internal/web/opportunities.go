@@ -36,7 +36,10 @@ func (s *server) listOpportunities(ctx context.Context, q *opportunityQuery) (cl
 // An opportunity that is under way is shown as starting now. So that it keeps its place while the
 // clock runs, every page sorts them as they were at the origin, which is where the first page began.
 func (s *server) findOpportunities(ctx context.Context, q *opportunityQuery) (page client.Page[client.Opportunity], cursors []string, err error) {
-	now := s.node.Now()
+	now, err := s.node.AwaitNow(ctx)
+	if err != nil {
+		return page, nil, err
+	}
 	from, to, wrong := q.span(now, 6*escrow.HourS)
 	from = max(from, now)
 	origin, start, satellite := uint64(from), uint64(0), uint64(0)

@@ -52,7 +52,8 @@ func (s *server) mountSTAPI(r *router) {
 
 	// Some clients look for these two at the root of the host, whatever URL they are given.
 	landing := answerSTAPI(http.StatusOK, stapi.JSON, func(c stapiCall) (stapi.Document, error) {
-		return c.site.Landing(s.charter.Nations[s.nation].Name, moment(s.node.Now())), nil
+		now, _ := s.node.GuessNow() // for an example
+		return c.site.Landing(s.charter.Nations[s.nation].Name, moment(now)), nil
 	})
 	r.mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) {
 		if strings.Contains(r.Header.Get("Accept"), "text/html") {
@@ -123,7 +124,7 @@ func (c stapiCall) body() ([]byte, error) {
 	body, err := io.ReadAll(io.LimitReader(c.Body, maxOrderBytes+1))
 	switch {
 	case err != nil:
-		return nil, malformed.say("the body broke off: send it again")
+		return nil, errBodyBroke
 	case len(body) > maxOrderBytes:
 		return nil, tooLarge.say("the body may have at most %d bytes", maxOrderBytes)
 	}

@@ -60,8 +60,9 @@ func (s *server) mountPartners(r *router) {
 
 func (s *server) viewStatus() client.Status {
 	now, own := s.node.Status(), s.node.Feed().Partner(s.nation)
+	mission, known := s.node.GuessNow()
 	status := client.Status{
-		Nation: s.nation, Name: s.charter.Nations[s.nation].Name, MissionTime: moment(s.node.Now()), Speed: s.node.Speed(),
+		Nation: s.nation, Name: s.charter.Nations[s.nation].Name, MissionTime: moment(mission), TimeUnknown: !known, Speed: s.node.Speed(),
 		Ready: now.Ready, Waiting: now.Waiting, Halted: now.Halted, AsksSent: now.AsksSent, ClockLeadS: s.node.ClockLeadS(),
 		TooFewWitnesses: !s.node.WitnessesHeard(),
 		Raft: client.Raft{

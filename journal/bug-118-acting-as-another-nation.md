@@ -1,0 +1,17 @@
+# Bug 118: the command line could give or vote as another nation than the one that was named
+
+## How it showed
+A tester of the clients found it. In a shell with one nation's `BOREAL_ENDPOINT` and `BOREAL_TOKEN`, a command with `--nation` or `--profile` for another acted as the first.
+Also, `lend --id X --hour 3h` was told to choose a new id if it was repeated after the hour had turned, and that would have given twice.
+
+## Cause
+With endpoints given, nothing looked at the nation. The environment's endpoints and charter came before the flag `--profile`.
+
+## Fix
+A flag that names a profile or a charter comes before the environment's. If a nation is named and endpoints are given, the command checks that they are that nation's. `lend` says that the gift has been given, and that a new id would give again.
+
+## Tests
+`TestACommandActsAsTheNationThatWasNamedOrNotAtAll`. The tester's commands now fail with a clear error.
+
+## Cost
+One more request, if both a nation and endpoints are given.
