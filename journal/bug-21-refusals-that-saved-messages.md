@@ -51,9 +51,18 @@ Four things broke, and were mended. Each of their tests fails without the mendin
   even if the order then fails. `TestASmallOrderIsNotRefusedWithALargeOneThatMeetsTheFloor`, `TestLendersNearTheirFloorsCoverAnOrderTogether`, `TestTheFloorWithholdsALongWindowAndNotAShortOneWithIt`.
 - **A stale count of the floor** refused loans ([bug 51](bug-51-a-lender-was-emptied.md#review)).
 
-**Still open:** a lender is passed over after six short answers, so a wide order is refused if only a later hour is above the floor (`TestAWideOrderGetsTheOneHourThatItsLenderCanSpare`).
-Without that bound it would take a round trip for each of 72 hours and each lender, and never be answered. The fix is for an answer to say which hours are above the floor.
-Likewise an order for a place asks for only 16 sightings. Among dozens of drained lenders, even six answers each outlast an order's five seconds. Those two were read, and not run.
+**A wide order was still refused** if only a later hour was above the floor, since a lender is passed over after six short answers. Without that bound it would take a round trip for
+each of 72 hours and each lender. Now a round that has fallen short three times sends a *survey* (`lending/survey.go`): it asks all lenders at once what their floors allow of each hour
+that its orders could use. They try those gifts in their ledgers, and give nothing. The round then asks only where there is enough.
+`TestAWideOrderGetsTheOneHourThatItsLenderCanSpare`, `TestAWideOrderPassesHoursOfWhichTooLittleCanBeSpared` and `TestManyLendersAtTheirFloorsTakeFewRoundTrips` fail without it,
+as does `TestAWideOrderPassesTheHoursInWhichLendersAreAtTheirFloors`, with real processes. 31 lenders at their floors took 186 round trips, and now take at most six.
+An ask, its answer and a gift each have one more field. A survey counts against the pace of asks, and costs its lender up to 160 commands and a count of the floor for each hour. That was not timed.
+A survey covers 80 to 160 hours of satellites. An order that it had no room for is not refused, but waits for another round (`TestAnOrderThatASurveyLeftOutIsNotRefused`).
+
+**So was an order for a place,** which asked only for its 16 earliest sightings. The review of the survey showed that with real processes. Sightings that nobody would lend for
+now count as short, and the order asks for the next 64 (`node/sight.go`, `TestAnOrderForAPlacePassesTheSightingsInWhichLendersAreAtTheirFloors`). Each 64 take a round. So an order with
+many hundreds of sightings, all at lenders' floors and none on its own quota, is told to try again after five seconds and is never refused. It needs a narrower range, or the queue.
+That review also narrowed what a survey rules out to the seconds from the first that was tried, since earlier ones may be no part of the floor.
 
 **Changed tests:** the two that were inverted required the bug, and the new ones are as exact. The deleted one tested the rationing that was the bug. What it guarded is now
 held by the two tests of a storm, of which the first alone was too weak, with one replica and one lender.

@@ -1893,6 +1893,7 @@ type Give struct {
 	KeepFloor     bool                   `protobuf:"varint,10,opt,name=keep_floor,json=keepFloor,proto3" json:"keep_floor,omitempty"` // no person decided on it, so it must leave the nation its floor
 	Least         *Give                  `protobuf:"bytes,11,opt,name=least,proto3" json:"least,omitempty"`                           // what to give instead, if this would not
 	InPart        bool                   `protobuf:"varint,32,opt,name=in_part,json=inPart,proto3" json:"in_part,omitempty"`          // orders wait for it, so failing that, give what the floor allows
+	Trial         bool                   `protobuf:"varint,33,opt,name=trial,proto3" json:"trial,omitempty"`                          // give nothing, and answer with a deed that has only the budget that would have been given
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2007,6 +2008,13 @@ func (x *Give) GetLeast() *Give {
 func (x *Give) GetInPart() bool {
 	if x != nil {
 		return x.InPart
+	}
+	return false
+}
+
+func (x *Give) GetTrial() bool {
+	if x != nil {
+		return x.Trial
 	}
 	return false
 }
@@ -3316,7 +3324,7 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\fout_of_sight\x18\t \x03(\x05R\n" +
 	"outOfSight\x12\x1f\n" +
 	"\vvouched_for\x18; \x01(\bR\n" +
-	"vouchedFor\"\xd1\x02\n" +
+	"vouchedFor\"\xe7\x02\n" +
 	"\x04Give\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\breceiver\x18\x02 \x01(\x05R\breceiver\x12\x1c\n" +
@@ -3332,7 +3340,8 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"keep_floor\x18\n" +
 	" \x01(\bR\tkeepFloor\x12)\n" +
 	"\x05least\x18\v \x01(\v2\x13.boreal.ledger.GiveR\x05least\x12\x17\n" +
-	"\ain_part\x18  \x01(\bR\x06inPart\"U\n" +
+	"\ain_part\x18  \x01(\bR\x06inPart\x12\x14\n" +
+	"\x05trial\x18! \x01(\bR\x05trial\"U\n" +
 	"\n" +
 	"FloorCount\x12\x1d\n" +
 	"\n" +

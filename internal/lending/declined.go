@@ -18,16 +18,18 @@ const mostDeclines = 6
 type Declined struct {
 	times    map[int]int // by lender
 	withheld map[source]withheld
+	surveyed map[source]bool // false if a survey had no room for it
 }
 
 type withheld struct {
 	all, budget bool
 	time        escrow.Runs
+	most        *charter.Budget // that its floor allows, as a survey has shown
 }
 
 // NewDeclined returns an empty Declined.
 func NewDeclined() *Declined {
-	return &Declined{times: map[int]int{}, withheld: map[source]withheld{}}
+	return &Declined{times: map[int]int{}, withheld: map[source]withheld{}, surveyed: map[source]bool{}}
 }
 
 // PassOver notes that a lender has failed altogether.

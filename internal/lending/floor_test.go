@@ -4,22 +4,28 @@ import (
 	"errors"
 	"testing"
 
-	"accord.example/boreal/internal/knownbug"
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/lending"
 	"accord.example/boreal/internal/msg"
 )
 
-// borrow plays a whole round for nation 0, as a node does.
-func (a *accord) borrow(requests ...*ledger.Request) {
+// borrow plays a whole round for nation 0, as a node does. It returns how many round trips and asks that took.
+func (a *accord) borrow(requests ...*ledger.Request) (trips, asks int) {
 	view := a.nations[0].View
 	view.Declined = lending.NewDeclined()
-	for short := true; short; {
+	for short, tries := true, 0; short; tries++ {
+		if tries >= lending.SurveyAfter {
+			sent := a.survey(view, requests)
+			trips, asks = trips+min(sent, 1), asks+sent
+		}
 		round := lending.NewRound(view)
 		for _, r := range requests {
 			round.Add(view.Ledger.Shortfalls(r, nil))
 		}
 		short = false
+		trips, asks = trips+min(len(round.Asks()), 1), asks+len(round.Asks())
 		for lender, ask := range round.Asks() {
 			seen := view.Ledger.LastDeed(lender)
 			gifts, _ := a.nations[lender].Answer(0, ask)
@@ -32,6 +38,27 @@ func (a *accord) borrow(requests ...*ledger.Request) {
 			short = view.Weigh(lender, ask, seen, lending.WantsOf(ask, kept)) || short
 		}
 	}
+	return trips, asks
+}
+
+func (a *accord) survey(view lending.View, requests []*ledger.Request) (asks int) {
+	var orders [][]ledger.Demand
+	for _, r := range requests {
+		orders = append(orders, view.Ledger.Shortfalls(r, nil))
+	}
+	for lender, ask := range view.Survey(orders) {
+		trials := a.nations[lender].Trials(0, ask)
+		var results []ledger.Result
+		for _, trial := range trials {
+			results = append(results, a.apply(lender, &ledger.Command{Does: &ledger.Command_Give{Give: trial}}))
+		}
+		if len(a.nations[lender].Ledger.Unsigned()) > 0 {
+			a.t.Fatal("a survey made a deed")
+		}
+		view.Declined.Limit(lender, lending.Limits(trials, results))
+		asks++
+	}
+	return asks
 }
 
 // drain has a lender give nation 0 its energy of an hour on every satellite but the first.
@@ -93,9 +120,6 @@ func TestALoanThatHasComeBackCanBeLentAgainAtOnce(t *testing.T) {
 
 // The mirror shows the lender's quota in every hour, but it is at its floor in all but the last.
 func TestAWideOrderGetsTheOneHourThatItsLenderCanSpare(t *testing.T) {
-	if knownbug.Open(t, 21, `refused, though`) {
-		return
-	}
 	const hours = 8
 	a := newAccordOf(t, 2)
 	r := a.request(5, 1000)
@@ -108,6 +132,74 @@ func TestAWideOrderGetsTheOneHourThatItsLenderCanSpare(t *testing.T) {
 	}
 	if a.borrow(r); !a.submit(0, r) {
 		t.Error("it was refused, though the lender would have lent its last hour")
+	}
+}
+
+// Every lender is at its floor in every hour, but for one lender's last hour in one case.
+func TestManyLendersAtTheirFloorsTakeFewRoundTrips(t *testing.T) {
+	const nations, hours = many, 8
+	a := newAccordOf(t, nations)
+	wide, wider := a.request(5, 1000), a.request(5, 1000)
+	wide.NotAfter += (hours - 2) * 3600
+	wider.NotAfter += (hours - 1) * 3600
+	for i := range hours {
+		a.submit(0, a.request(1, a.freeJ(0)))
+		for lender := 1; lender < nations; lender++ {
+			for satellite := int32(1); satellite < int32(len(a.charter.Satellites)) && (i < hours-1 || lender != 3); satellite++ {
+				gift := &ledger.Give{Satellite: satellite, Hour: a.slot.Hour, EnergyJ: a.charter.Share(int(satellite), lender).EnergyJ}
+				a.apply(lender, &ledger.Command{Does: &ledger.Command_Give{Give: gift}})
+			}
+		}
+		a.slot.Hour++
+	}
+	for lender := 1; lender < nations; lender++ {
+		a.do(lender, &ledger.Command{Does: &ledger.Command_Asked{Asked: new(ledger.Asked)}}) // publishes its deeds
+	}
+	for _, r := range []*ledger.Request{wide, wider} {
+		trips, asks := a.borrow(r)
+		if granted := a.submit(0, r); granted != (r == wider) || trips > 6 || asks > nations+5 {
+			t.Errorf("granted: %t, after %d round trips and %d asks", granted, trips, asks)
+		}
+	}
+}
+
+// In each hour but the last, the lender can spare some of what the order needs.
+func TestAWideOrderPassesHoursOfWhichTooLittleCanBeSpared(t *testing.T) {
+	const hours = 8
+	a := newAccordOf(t, 2)
+	share := a.charter.Share(0, 1)
+	r := a.request(5, share.EnergyJ*9/10)
+	r.NotAfter += (hours - 1) * 3600
+	for i := range hours {
+		a.submit(0, a.request(1, a.freeJ(0)))
+		for satellite, imagers := 1, 1; satellite < len(a.charter.Satellites) && i < hours-1; satellite++ {
+			if a.charter.Satellites[satellite].Kind == a.charter.Satellites[0].Kind {
+				imagers++
+				keptJ := map[int]int64{2: share.EnergyJ * 35 / 100, 3: share.EnergyJ * int64(i/4)}[imagers]
+				a.give(1, []*ledger.Give{{Satellite: int32(satellite), Hour: a.slot.Hour, EnergyJ: max(1, share.EnergyJ-keptJ)}})
+			}
+		}
+		a.slot.Hour++
+	}
+	if a.borrow(r); !a.submit(0, r) {
+		t.Error("it was refused, though the lender would have lent its last hour")
+	}
+}
+
+func TestAnOrderThatASurveyLeftOutIsNotRefused(t *testing.T) {
+	a := newAccordOf(t, 2)
+	var orders [][]ledger.Demand
+	for satellite := range a.charter.Satellites {
+		within := escrow.Run{Start: a.now, End: a.now + a.charter.HorizonS}
+		budget := charter.Budget{EnergyJ: a.charter.Share(satellite, 0).EnergyJ + 1}
+		orders = append(orders, []ledger.Demand{{Placement: ledger.Placement{Satellite: satellite, Range: within}, DurationS: 1, Budget: budget}})
+	}
+	view := a.nations[0].View
+	view.Declined = lending.NewDeclined()
+	view.Survey(orders)
+	view.Declined.PassOver(1)
+	if !view.Hopeless(orders[0], false) || view.Hopeless(orders[len(orders)-1], false) {
+		t.Error("only an order whose hours were all surveyed may be refused")
 	}
 }
 

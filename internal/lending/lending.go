@@ -3,7 +3,7 @@
 // Quota should be there before the order is, so a nation asks ahead for what its
 // forecast lacks (forecast.go, ahead.go). An order that is short all the same waits
 // for a round of asks, unless nobody could lend (round.go), and turns to other lenders
-// if one declines (declined.go). It may have all that a lender has free, down to the
+// if one declines (declined.go, survey.go). It may have all that a lender has free, down to the
 // ledger's floor. Against a guess, lenders keep what they expect to need, and a cushion
 // until the borrower's last call (give.go). Borrowers fill the cushions again, and return
 // what goes unused (back.go). However many are hungry, a lender hears only so many

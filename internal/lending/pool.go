@@ -43,6 +43,10 @@ func (r *Round) pool(slot escrow.Slot) *pool {
 		if !r.ahead || said != noCushion && !v.hasBorrowed(partner, slot) {
 			p.cushions[partner] = escrow.Excess(v.lendableBudget(partner, slot), p.budgets[partner])
 		}
+		if most := v.Declined.of(partner, slot).most; most != nil {
+			p.budgets[partner] = escrow.Least(p.budgets[partner], *most)
+			p.cushions[partner] = escrow.Least(p.cushions[partner], escrow.Minus(*most, p.budgets[partner]))
+		}
 	}
 	if r.pools == nil {
 		r.pools = map[escrow.Slot]*pool{}

@@ -1786,7 +1786,8 @@ func (x *Chunk) GetCheckpoint() *Signed {
 type Ask struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Wants         []*Want                `protobuf:"bytes,1,rep,name=wants,proto3" json:"wants,omitempty"`
-	Ahead         bool                   `protobuf:"varint,2,opt,name=ahead,proto3" json:"ahead,omitempty"` // it is for orders that are expected, and not for any that wait
+	Ahead         bool                   `protobuf:"varint,2,opt,name=ahead,proto3" json:"ahead,omitempty"`   // it is for orders that are expected, and not for any that wait
+	Survey        bool                   `protobuf:"varint,3,opt,name=survey,proto3" json:"survey,omitempty"` // nothing is to be given: it asks what the floor would allow of each want alone
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1831,6 +1832,13 @@ func (x *Ask) GetWants() []*Want {
 func (x *Ask) GetAhead() bool {
 	if x != nil {
 		return x.Ahead
+	}
+	return false
+}
+
+func (x *Ask) GetSurvey() bool {
+	if x != nil {
+		return x.Survey
 	}
 	return false
 }
@@ -2108,10 +2116,11 @@ const file_internal_msg_authority_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\x06 \x01(\v2\x0e.boreal.SignedR\n" +
 	"checkpointB\v\n" +
-	"\t_confirms\"?\n" +
+	"\t_confirms\"W\n" +
 	"\x03Ask\x12\"\n" +
 	"\x05wants\x18\x01 \x03(\v2\f.boreal.WantR\x05wants\x12\x14\n" +
-	"\x05ahead\x18\x02 \x01(\bR\x05ahead\"\xd7\x01\n" +
+	"\x05ahead\x18\x02 \x01(\bR\x05ahead\x12\x16\n" +
+	"\x06survey\x18\x03 \x01(\bR\x06survey\"\xd7\x01\n" +
 	"\x04Want\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x12\n" +
 	"\x04hour\x18\x02 \x01(\x03R\x04hour\x12 \n" +

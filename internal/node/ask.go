@@ -27,7 +27,10 @@ func (b *borrower) round(ctx context.Context, waiters []*waiter) {
 		return v
 	}
 	var asked time.Time
-	for short := true; short && ctx.Err() == nil; replanned = replanned || short {
+	for short, tries := true, 0; short && ctx.Err() == nil; replanned, tries = replanned || short, tries+1 {
+		if tries >= lending.SurveyAfter {
+			b.survey(ctx, waiters, declined)
+		}
 		var asks map[int]*msg.Ask
 		seen := map[int]uint64{}
 		n.look(func(l *ledger.Ledger) {
@@ -59,12 +62,36 @@ func (b *borrower) round(ctx context.Context, waiters []*waiter) {
 			}
 		})
 	}
-	for _, w := range waiters {
+	for i, w := range waiters {
 		if replanned && w.queued == 0 && ctx.Err() == nil {
 			// Each is judged alone, since those that came before it may yet leave it something.
-			n.look(func(l *ledger.Ledger) { w.hopeless = !lending.NewRound(view(l)).Add(w.shortfalls) })
+			n.look(func(l *ledger.Ledger) { w.hopeless = view(l).Hopeless(w.shortfalls, i == 0) })
 		}
 		close(w.done)
+	}
+}
+
+// survey adds to declined what lenders' floors would withhold from some orders. One that doesn't answer
+// has faltered, and is asked as if it had no floor.
+func (b *borrower) survey(ctx context.Context, waiters []*waiter, declined *lending.Declined) {
+	var orders [][]ledger.Demand
+	for _, w := range waiters {
+		orders = append(orders, w.shortfalls)
+	}
+	var asks map[int]*msg.Ask
+	b.node.look(func(l *ledger.Ledger) {
+		view := b.node.Lending(l)
+		view.Declined = declined
+		asks = view.Survey(orders)
+	})
+	var asking sync.WaitGroup
+	answers := make([]*wire.Taken, len(b.partners))
+	for lender, ask := range asks {
+		asking.Go(func() { answers[lender] = b.ask(ctx, lender, ask) })
+	}
+	asking.Wait()
+	for lender, taken := range answers {
+		declined.Limit(lender, taken.GetLimits())
 	}
 }
 

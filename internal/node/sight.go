@@ -51,6 +51,9 @@ type sighter struct {
 	// offered has those that were picked as given or free, and which. The ledger may ask for more notice than a look at it
 	// does, so an order could otherwise be sent back to the same ones for ever.
 	offered map[orbit.Opportunity]prospect
+	// The mirror shows no floors. So those that seemed lendable are asked for in turn, and then count as short.
+	asked    []orbit.Opportunity
+	declined map[orbit.Opportunity]bool
 }
 
 func (n *Node) newSighter(ctx context.Context, r *ledger.Request) (*sighter, error) {
@@ -59,7 +62,7 @@ func (n *Node) newSighter(ctx context.Context, r *ledger.Request) (*sighter, err
 		return nil, err
 	}
 	allowed := r.Range(now+n.charter.CutoffS, n.charter.HorizonS)
-	return &sighter{node: n, request: r, allowed: allowed, offered: map[orbit.Opportunity]prospect{}}, nil
+	return &sighter{node: n, request: r, allowed: allowed, offered: map[orbit.Opportunity]prospect{}, declined: map[orbit.Opportunity]bool{}}, nil
 }
 
 // first returns the earliest few sightings, whatever they offer.
@@ -90,6 +93,10 @@ func (s *sighter) findMore() {
 // it is free, every sighting in the order's range has been looked at.
 func (s *sighter) best(ctx context.Context) (sightings []*ledger.Sighting, best prospect, err error) {
 	var picked, again []orbit.Opportunity
+	few := fewSightings
+	if len(s.declined) > 0 {
+		few = freeSightings
+	}
 	for next := 0; next < len(s.found) || !s.whole && best < free; {
 		if next == len(s.found) {
 			s.findMore()
@@ -98,13 +105,13 @@ func (s *sighter) best(ctx context.Context) (sightings []*ledger.Sighting, best 
 		next += len(some)
 		err := s.node.Peek(func(l *ledger.Ledger) error {
 			for _, o := range some {
-				loansMatter := best < lendable || best == lendable && len(picked) < fewSightings
+				loansMatter := !s.declined[o] && (best < lendable || best == lendable && len(picked) < few)
 				switch p := s.judge(l, sightingOf(o), loansMatter); {
 				case p >= given && s.offered[o] == given || p == free && s.offered[o] == free:
 					again = append(again, o)
 				case p > best:
 					best, picked = p, append(picked[:0], o)
-				case p == best && (len(picked) < fewSightings || p >= given && len(picked) < freeSightings):
+				case p == best && (len(picked) < few || p >= given && len(picked) < freeSightings):
 					picked = append(picked, o)
 				}
 			}
@@ -122,7 +129,18 @@ func (s *sighter) best(ctx context.Context) (sightings []*ledger.Sighting, best 
 			s.offered[o] = min(best, cmp.Or(s.offered[o], free))
 		}
 	}
+	if s.asked = nil; best == lendable {
+		s.asked = picked
+	}
 	return sightings, best, nil
+}
+
+// decline notes that nobody would lend for the sightings that best returned. It reports whether others may be worth asking for.
+func (s *sighter) decline() bool {
+	for _, o := range s.asked {
+		s.declined[o] = true
+	}
+	return len(s.asked) >= fewSightings
 }
 
 // judge returns a sighting's prospect. It takes a while to tell whether anyone could lend, so that is optional.

@@ -361,11 +361,13 @@ type Taken struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last deed that the ask led to, or else the last to this borrower in its
 	// hours, if any. Nothing more is coming for it.
-	LastDeed      uint64  `protobuf:"varint,1,opt,name=last_deed,json=lastDeed,proto3" json:"last_deed,omitempty"`
-	Spent         []int32 `protobuf:"varint,2,rep,packed,name=spent,proto3" json:"spent,omitempty"`                    // the wants, by index, for whose hours it has no more to spare
-	AsksLeft      int32   `protobuf:"zigzag32,3,opt,name=asks_left,json=asksLeft,proto3" json:"asks_left,omitempty"`   // how many more asks ahead of need the caller may send at once
-	Leader        int32   `protobuf:"zigzag32,4,opt,name=leader,proto3" json:"leader,omitempty"`                       // the replica to ask next time, or -1
-	AtFloor       []int32 `protobuf:"varint,5,rep,packed,name=at_floor,json=atFloor,proto3" json:"at_floor,omitempty"` // the wants, by index, that would take it below its floor
+	LastDeed uint64  `protobuf:"varint,1,opt,name=last_deed,json=lastDeed,proto3" json:"last_deed,omitempty"`
+	Spent    []int32 `protobuf:"varint,2,rep,packed,name=spent,proto3" json:"spent,omitempty"`                    // the wants, by index, for whose hours it has no more to spare
+	AsksLeft int32   `protobuf:"zigzag32,3,opt,name=asks_left,json=asksLeft,proto3" json:"asks_left,omitempty"`   // how many more asks ahead of need the caller may send at once
+	Leader   int32   `protobuf:"zigzag32,4,opt,name=leader,proto3" json:"leader,omitempty"`                       // the replica to ask next time, or -1
+	AtFloor  []int32 `protobuf:"varint,5,rep,packed,name=at_floor,json=atFloor,proto3" json:"at_floor,omitempty"` // the wants, by index, that would take it below its floor
+	// For a survey: the seconds that its floor withholds, or else the most budget that it allows, where that is less than was asked.
+	Limits        []*msg.Want `protobuf:"bytes,6,rep,name=limits,proto3" json:"limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -431,6 +433,13 @@ func (x *Taken) GetLeader() int32 {
 func (x *Taken) GetAtFloor() []int32 {
 	if x != nil {
 		return x.AtFloor
+	}
+	return nil
+}
+
+func (x *Taken) GetLimits() []*msg.Want {
+	if x != nil {
+		return x.Limits
 	}
 	return nil
 }
@@ -1520,13 +1529,14 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12\"\n" +
 	"\x04head\x18\x04 \x01(\v2\x0e.boreal.SignedR\x04head\x12-\n" +
 	"\n" +
-	"other_head\x18\x05 \x01(\v2\x0e.boreal.SignedR\totherHead\"\x8a\x01\n" +
+	"other_head\x18\x05 \x01(\v2\x0e.boreal.SignedR\totherHead\"\xb0\x01\n" +
 	"\x05Taken\x12\x1b\n" +
 	"\tlast_deed\x18\x01 \x01(\x04R\blastDeed\x12\x14\n" +
 	"\x05spent\x18\x02 \x03(\x05R\x05spent\x12\x1b\n" +
 	"\tasks_left\x18\x03 \x01(\x11R\basksLeft\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\x11R\x06leader\x12\x19\n" +
-	"\bat_floor\x18\x05 \x03(\x05R\aatFloor\"\xc5\x01\n" +
+	"\bat_floor\x18\x05 \x03(\x05R\aatFloor\x12$\n" +
+	"\x06limits\x18\x06 \x03(\v2\f.boreal.WantR\x06limits\"\xc5\x01\n" +
 	"\tToStation\x121\n" +
 	"\ttimetable\x18\x01 \x01(\v2\x11.boreal.TimetableH\x00R\ttimetable\x120\n" +
 	"\abooking\x18\x02 \x01(\v2\x14.boreal.wire.BookingH\x00R\abooking\x12*\n" +
@@ -1652,10 +1662,11 @@ var file_internal_wire_wire_proto_goTypes = []any{
 	(*msg.Signed)(nil),          // 25: boreal.Signed
 	(*msg.Certificate)(nil),     // 26: boreal.Certificate
 	(msg.Log)(0),                // 27: boreal.Log
-	(*msg.Timetable)(nil),       // 28: boreal.Timetable
-	(*msg.Contact)(nil),         // 29: boreal.Contact
-	(*msg.Ask)(nil),             // 30: boreal.Ask
-	(*msg.Chunk)(nil),           // 31: boreal.Chunk
+	(*msg.Want)(nil),            // 28: boreal.Want
+	(*msg.Timetable)(nil),       // 29: boreal.Timetable
+	(*msg.Contact)(nil),         // 30: boreal.Contact
+	(*msg.Ask)(nil),             // 31: boreal.Ask
+	(*msg.Chunk)(nil),           // 32: boreal.Chunk
 }
 var file_internal_wire_wire_proto_depIdxs = []int32{
 	24, // 0: boreal.wire.DeedsRequest.held:type_name -> boreal.DeedsHeld
@@ -1665,50 +1676,51 @@ var file_internal_wire_wire_proto_depIdxs = []int32{
 	27, // 4: boreal.wire.Cursor.log:type_name -> boreal.Log
 	25, // 5: boreal.wire.Cursor.head:type_name -> boreal.Signed
 	25, // 6: boreal.wire.Cursor.other_head:type_name -> boreal.Signed
-	28, // 7: boreal.wire.ToStation.timetable:type_name -> boreal.Timetable
-	8,  // 8: boreal.wire.ToStation.booking:type_name -> boreal.wire.Booking
-	9,  // 9: boreal.wire.ToStation.reply:type_name -> boreal.wire.Reply
-	25, // 10: boreal.wire.Booking.segment:type_name -> boreal.Signed
-	25, // 11: boreal.wire.Booking.larger:type_name -> boreal.Signed
-	25, // 12: boreal.wire.Reply.segment:type_name -> boreal.Signed
-	25, // 13: boreal.wire.Reply.shorter:type_name -> boreal.Signed
-	11, // 14: boreal.wire.FromStation.downlinked:type_name -> boreal.wire.Downlinked
-	12, // 15: boreal.wire.FromStation.plan:type_name -> boreal.wire.Plan
-	25, // 16: boreal.wire.Downlinked.report:type_name -> boreal.Signed
-	29, // 17: boreal.wire.Uplink.contact:type_name -> boreal.Contact
-	25, // 18: boreal.wire.Uplink.segment:type_name -> boreal.Signed
-	25, // 19: boreal.wire.Downlink.report:type_name -> boreal.Signed
-	5,  // 20: boreal.wire.Partner.Follow:input_type -> boreal.wire.Cursor
-	30, // 21: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
-	25, // 22: boreal.wire.Partner.Countersign:input_type -> boreal.Signed
-	1,  // 23: boreal.wire.Partner.Deeds:input_type -> boreal.wire.DeedsRequest
-	3,  // 24: boreal.wire.Partner.Certificates:input_type -> boreal.wire.CertificatesRequest
-	22, // 25: boreal.wire.Partner.Time:input_type -> boreal.wire.TimeRequest
-	7,  // 26: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
-	13, // 27: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
-	22, // 28: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
-	17, // 29: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
-	15, // 30: boreal.wire.Sibling.Probe:input_type -> boreal.wire.ProbeRequest
-	19, // 31: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
-	19, // 32: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
-	31, // 33: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
-	6,  // 34: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
-	0,  // 35: boreal.wire.Partner.Countersign:output_type -> boreal.wire.Countersignatures
-	2,  // 36: boreal.wire.Partner.Deeds:output_type -> boreal.wire.Fetched
-	4,  // 37: boreal.wire.Partner.Certificates:output_type -> boreal.wire.Carried
-	23, // 38: boreal.wire.Partner.Time:output_type -> boreal.wire.Reading
-	10, // 39: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
-	14, // 40: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
-	23, // 41: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
-	18, // 42: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
-	16, // 43: boreal.wire.Sibling.Probe:output_type -> boreal.wire.Reached
-	20, // 44: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
-	21, // 45: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
-	33, // [33:46] is the sub-list for method output_type
-	20, // [20:33] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	28, // 7: boreal.wire.Taken.limits:type_name -> boreal.Want
+	29, // 8: boreal.wire.ToStation.timetable:type_name -> boreal.Timetable
+	8,  // 9: boreal.wire.ToStation.booking:type_name -> boreal.wire.Booking
+	9,  // 10: boreal.wire.ToStation.reply:type_name -> boreal.wire.Reply
+	25, // 11: boreal.wire.Booking.segment:type_name -> boreal.Signed
+	25, // 12: boreal.wire.Booking.larger:type_name -> boreal.Signed
+	25, // 13: boreal.wire.Reply.segment:type_name -> boreal.Signed
+	25, // 14: boreal.wire.Reply.shorter:type_name -> boreal.Signed
+	11, // 15: boreal.wire.FromStation.downlinked:type_name -> boreal.wire.Downlinked
+	12, // 16: boreal.wire.FromStation.plan:type_name -> boreal.wire.Plan
+	25, // 17: boreal.wire.Downlinked.report:type_name -> boreal.Signed
+	30, // 18: boreal.wire.Uplink.contact:type_name -> boreal.Contact
+	25, // 19: boreal.wire.Uplink.segment:type_name -> boreal.Signed
+	25, // 20: boreal.wire.Downlink.report:type_name -> boreal.Signed
+	5,  // 21: boreal.wire.Partner.Follow:input_type -> boreal.wire.Cursor
+	31, // 22: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
+	25, // 23: boreal.wire.Partner.Countersign:input_type -> boreal.Signed
+	1,  // 24: boreal.wire.Partner.Deeds:input_type -> boreal.wire.DeedsRequest
+	3,  // 25: boreal.wire.Partner.Certificates:input_type -> boreal.wire.CertificatesRequest
+	22, // 26: boreal.wire.Partner.Time:input_type -> boreal.wire.TimeRequest
+	7,  // 27: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
+	13, // 28: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
+	22, // 29: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
+	17, // 30: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
+	15, // 31: boreal.wire.Sibling.Probe:input_type -> boreal.wire.ProbeRequest
+	19, // 32: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
+	19, // 33: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
+	32, // 34: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
+	6,  // 35: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
+	0,  // 36: boreal.wire.Partner.Countersign:output_type -> boreal.wire.Countersignatures
+	2,  // 37: boreal.wire.Partner.Deeds:output_type -> boreal.wire.Fetched
+	4,  // 38: boreal.wire.Partner.Certificates:output_type -> boreal.wire.Carried
+	23, // 39: boreal.wire.Partner.Time:output_type -> boreal.wire.Reading
+	10, // 40: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
+	14, // 41: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
+	23, // 42: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
+	18, // 43: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
+	16, // 44: boreal.wire.Sibling.Probe:output_type -> boreal.wire.Reached
+	20, // 45: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
+	21, // 46: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
+	34, // [34:47] is the sub-list for method output_type
+	21, // [21:34] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_wire_proto_init() }

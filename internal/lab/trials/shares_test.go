@@ -65,6 +65,56 @@ func TestAnOrderTurnsToAnotherLenderWhenOneIsAtItsFloor(t *testing.T) {
 	}
 }
 
+// Both lenders are at their floors in every hour but the last.
+func TestAWideOrderPassesTheHoursInWhichLendersAreAtTheirFloors(t *testing.T) {
+	long(t)
+	const satellites, hours = 4, 8
+	tr := start(t, launch.Config{Speed: 1, Size: charter.Size{Replicas: 1, Satellites: satellites}})
+	first := tr.hour(10)
+	for i := range (hours - 1) * 2 {
+		lender, hour := 1+i%2, first.Add(time.Duration(i/2)*time.Hour)
+		for satellite := 1; satellite < satellites; satellite++ {
+			gift := client.Gift{ID: fmt.Sprint(i, "-", satellite), Satellite: satellite, Hour: hour}
+			gift.EnergyJ = tr.accord.Charter.Share(satellite, lender).EnergyJ
+			tr.give(lender, gift)
+		}
+	}
+	tr.awaitPartners()
+	request := during("early", first, tr.shareJ()*3/2)
+	request.NotAfter = first.Add((hours - 1) * time.Hour)
+	tr.denied(0, request, client.Refused, "no_energy")
+	request.ID, request.NotAfter = "wide", first.Add(hours*time.Hour)
+	tr.granted(0, request)
+}
+
+// Only nation 1 lends, and only of one satellite. It is at its floor until that has seen the place 18 times.
+func TestAnOrderForAPlacePassesTheSightingsInWhichLendersAreAtTheirFloors(t *testing.T) {
+	long(t)
+	const satellites, barred = 4, 18
+	tr := start(t, launch.Config{Speed: 1, Size: charter.Size{Replicas: 1, Satellites: satellites}})
+	request := imageOf("early", client.Point{0, 82})
+	request.EnergyJ, request.NotBefore = tr.shareJ()*3/2, tr.hour(10)
+	found, err := tr.desks[0].Opportunities(tr.ctx(), client.Search{Target: *request.Target, From: request.NotBefore, To: tr.hour(70), Paging: client.Paging{Limit: 500}})
+	tr.must(err)
+	seen := slices.DeleteFunc(found.Items, func(o client.Opportunity) bool { return o.Satellite != 0 })
+	if len(seen) <= barred+1 {
+		t.Fatalf("satellite 0 sees the place only %d times", len(seen))
+	}
+	spared := seen[barred].Start.Truncate(time.Hour)
+	for hour := request.NotBefore; hour.Before(spared); hour = hour.Add(time.Hour) {
+		for satellite := 1; satellite < satellites; satellite++ {
+			gift := client.Gift{ID: fmt.Sprint(hour.Unix(), "-", satellite), Receiver: 2, Satellite: satellite, Hour: hour}
+			gift.EnergyJ = tr.accord.Charter.Share(satellite, 1).EnergyJ
+			tr.give(1, gift)
+		}
+	}
+	tr.setPolicy(2, client.Policy{BarredPartners: []int{0}})
+	request.NotAfter = spared
+	tr.denied(0, request, client.Refused, "no_energy")
+	request.ID, request.NotAfter = "wide", tr.hour(70)
+	tr.granted(0, request)
+}
+
 // Desks at every replica take each other's loans. Together they need nearly all the energy of each hour.
 func TestOrdersThatRaceForLoansAllGetThem(t *testing.T) {
 	const desks, hours = 9, 8
