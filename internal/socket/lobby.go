@@ -6,6 +6,9 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -24,7 +27,9 @@ const (
 // the most. A flood thus pushes out itself, and nobody is turned away while there is room.
 type lobby struct {
 	net.Listener
-	most int
+	most           int
+	freeHandshakes *rate.Limiter
+	turns          turns
 
 	mu        sync.Mutex // guards all below, and each guest's place and bytes
 	left      sync.Cond  // rung when a connection or the lobby closes
@@ -39,6 +44,8 @@ type lobby struct {
 // given to Admit may be closed to make room. The connections are Quiet.
 func Lobby(l net.Listener, most int) net.Listener {
 	lobby := &lobby{Listener: l, most: most, strangers: map[netip.Prefix]*list.List{}}
+	lobby.freeHandshakes = rate.NewLimiter(rate.Every(freeAgainAfter/time.Duration(most)), most)
+	lobby.turns.lines = map[netip.Prefix]*line{}
 	lobby.left.L = &lobby.mu
 	return lobby
 }
@@ -57,7 +64,7 @@ func (l *lobby) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := &guest{Conn: Quiet(conn), lobby: l, from: addressOf(conn), bufferBytes: usualBufferBytes}
+	g := &guest{Conn: Quiet(conn), lobby: l, from: addressOf(conn), bufferBytes: usualBufferBytes, gone: make(chan struct{})}
 	l.mu.Lock()
 	for l.open >= l.most && len(l.strangers) == 0 && !l.closed {
 		l.left.Wait()
@@ -150,9 +157,15 @@ type guest struct {
 	// discharged spares the reads of an admitted connection the lobby's lock.
 	discharged atomic.Bool
 	closing    sync.Once
+	gone       chan struct{} // closed with the connection
+
+	takesTurns atomic.Bool // during a handshake that must
+	turnMu     sync.Mutex  // guards hasTurn, since whoever closes a TLS connection writes to it
+	hasTurn    bool
 }
 
 func (g *guest) Read(p []byte) (int, error) {
+	g.pause()
 	if !g.discharged.Load() && len(p) > g.bufferBytes {
 		hangUp(g.lobby.charge(g, len(p)-g.bufferBytes))
 		g.bufferBytes = len(p)
@@ -161,11 +174,18 @@ func (g *guest) Read(p []byte) (int, error) {
 	if n > 0 && !g.discharged.Load() {
 		hangUp(g.lobby.charge(g, n))
 	}
-	return n, err
+	return n, g.resume(err)
+}
+
+func (g *guest) Write(p []byte) (int, error) {
+	g.pause()
+	n, err := g.Conn.Write(p)
+	return n, g.resume(err)
 }
 
 func (g *guest) Close() error {
 	g.closing.Do(func() {
+		close(g.gone)
 		g.lobby.mu.Lock()
 		defer g.lobby.mu.Unlock()
 		g.lobby.discharge(g)

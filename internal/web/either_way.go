@@ -5,6 +5,8 @@ import (
 	"io"
 	"net"
 	"net/http"
+
+	"accord.example/boreal/internal/socket"
 )
 
 // tlsHandshake is the first byte of a TLS connection, and of no HTTP request.
@@ -25,7 +27,8 @@ func (c *eitherWay) Read(p []byte) (int, error) {
 			return 0, err
 		}
 		if c.chosen = (&rewound{c.Conn, first}); first[0] == tlsHandshake {
-			c.chosen = tls.Server(c.chosen, c.secure)
+			secure := tls.Server(c.chosen, c.secure)
+			c.chosen, _ = secure, socket.Handshake(c.Conn, secure.Handshake) // the read returns the same error
 		}
 	}
 	return c.chosen.Read(p)

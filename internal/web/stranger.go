@@ -34,6 +34,7 @@ type visit struct {
 	lines, laterLines int
 	inLine            bool
 	pastHeader        bool
+	greeted           bool // its TLS handshake is over
 }
 
 // A secureVisit tells net/http that its requests came over TLS.
@@ -66,6 +67,9 @@ func (l visits) Accept() (net.Conn, error) {
 func (v *visit) Read(p []byte) (int, error) {
 	if v.lines > maxHeaderLines || v.awaited.Load() && v.laterLines > maxHeaderLines {
 		return 0, errTooManyLines // net/http may have passed over the first
+	}
+	if secure, ok := v.Conn.(*tls.Conn); ok && !v.greeted {
+		v.greeted, _ = true, socket.Handshake(v.socket, secure.Handshake) // the read returns the same error
 	}
 	n, err := v.Conn.Read(p)
 	if clear, ok := errors.AsType[tls.RecordHeaderError](err); ok && clear.Conn != nil {

@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"runtime"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -111,6 +113,50 @@ func TestAConnectionThatHasShownATokenMakesWayForNobody(t *testing.T) {
 	dialAPI(t, address) // a stranger, who takes the last place
 	greet("the second desk", dialAPI(t, address))
 	greet("the first desk, on its old connection,", first)
+}
+
+// A lobby of eight places runs eight handshakes at full speed. The rest are all answered, but one at a time.
+func TestAFloodOfHandshakesTakesOneProcessor(t *testing.T) {
+	const places = 8
+	for _, orClear := range []bool{false, true} {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		var busy, overlaps atomic.Int32
+		secure := startNode(t).Endpoint().APITLS()
+		secure.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
+			if busy.Add(1) > 1 {
+				overlaps.Add(1)
+			}
+			time.Sleep(5 * time.Millisecond) // stands for the work
+			busy.Add(-1)
+			return nil, nil
+		}
+		door := &http.Server{Handler: http.NotFoundHandler()}
+		go door.Serve(visits{Listener: socket.Lobby(listener, places), secure: secure, orClear: orClear})
+		defer door.Close()
+		call := func() {
+			conn := tls.Client(dialAPI(t, listener.Addr().String()), &tls.Config{InsecureSkipVerify: true})
+			io.WriteString(conn, "GET / HTTP/1.0\r\n\r\n")
+			if answer, err := io.ReadAll(conn); len(answer) == 0 {
+				t.Errorf("a caller got no answer: %v", err)
+			}
+		}
+		for range places {
+			call()
+		}
+		for range 5 {
+			var callers sync.WaitGroup
+			for range places / 2 {
+				callers.Go(call)
+			}
+			callers.Wait()
+		}
+		if overlaps.Load() > 0 {
+			t.Errorf("%d handshakes ran beside another", overlaps.Load())
+		}
+	}
 }
 
 // Each handshake costs a key exchange and a signature before the API can see a token.

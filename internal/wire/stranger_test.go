@@ -2,14 +2,20 @@ package wire
 
 import (
 	"crypto/tls"
+	"io"
 	"net"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/credentials"
+
+	"accord.example/boreal/internal/socket"
 )
 
 // Connections count against the server's limit before their handshake, so they need no key. A
@@ -94,5 +100,46 @@ func TestMembersGetInWhenStrangersHaveUsedUpTheirHandshakes(t *testing.T) {
 			conn.Close()
 			t.Errorf("the ticket %q got a handshake", ticket)
 		}
+	}
+}
+
+// A ticket can be overheard, and is held to no rate. A lobby of eight places runs eight handshakes at full speed.
+func TestAFloodOfHandshakesWithATicketTakesOneProcessor(t *testing.T) {
+	const places = 8
+	e := newTestAccord(t).endpoint(server, "")
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var busy, overlaps, answered atomic.Int32
+	s := e.NewServer()
+	s.admission.tls = credentials.NewTLS(&tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+		if answered.Add(1); busy.Add(1) > 1 {
+			overlaps.Add(1)
+		}
+		time.Sleep(5 * time.Millisecond) // stands for the work
+		busy.Add(-1)
+		return &e.certificate, nil
+	}})
+	go s.Serve(socket.Lobby(listener, places))
+	t.Cleanup(s.Stop)
+	call := func() {
+		if conn, err := tls.Dial("tcp", listener.Addr().String(), &tls.Config{InsecureSkipVerify: true, NextProtos: []string{"h2"}}); err == nil {
+			io.Copy(io.Discard, conn) // until it is turned away for want of a key
+			conn.Close()
+		}
+	}
+	for range places {
+		call()
+	}
+	for range 5 {
+		var callers sync.WaitGroup
+		for range places / 2 {
+			callers.Go(call)
+		}
+		callers.Wait()
+	}
+	if overlaps.Load() > 0 || answered.Load() != places+5*places/2 {
+		t.Errorf("of %d handshakes, %d ran beside another", answered.Load(), overlaps.Load())
 	}
 }

@@ -94,7 +94,12 @@ func newAdmission(e *Endpoint) *admission {
 }
 
 func (a *admission) admit(raw net.Conn) (*admitted, error) {
-	conn, auth, err := a.tls.ServerHandshake(raw)
+	var conn net.Conn
+	var auth credentials.AuthInfo
+	err := socket.Handshake(raw, func() (err error) {
+		conn, auth, err = a.tls.ServerHandshake(raw)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
