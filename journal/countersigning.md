@@ -18,7 +18,7 @@ an old number again (48), and a deed could fall after it was debited (44) or spe
    - It has recorded no *rival*: another deed of that giver, satellite and hour whose span of numbers, `(after, number]`, overlaps this one's. Mandates play no part in that.
      So each deed has one successor, and each number one deed.
    - Its record has fewer than `MaxDeeds` of that giver, mandate, satellite and hour, and has grown by less than 48 MiB for that giver today.
-   - The hour is from a day ago to a day past the horizon, and not one whose record it has forgotten.
+   - The hour is at most a day past the horizon, and not one whose record it has forgotten.
 5. **A halted or restored ledger signs nothing,** and nor does one that lacks the time. Only the giver's own replicas may bring a plea.
 6. **A refusal is never final.** The giver asks again. A deed that a revocation or a change of key caught pending is pleaded for with the next mandate's key, and arrives then.
 7. **A countersigned deed is good from anyone.** A nation whose deed waits for another fetches that from the waiting deed's giver, which has it if it is honest.
@@ -85,7 +85,7 @@ waited 198 ms too, and no run without countersigning was made there. The rest is
 - **A reinstatement can't disown a pending deed.** It arrives, if its hour has not passed.
 - **A ledger that is halted for good never witnesses again.** Among three nations that ends all transfers, and among seven it uses up one of the two that may be away.
 - **A lender can still run an order of its own on energy that it has lent,** and that part of the deed then doesn't move on board. It could harm a nation that had none of it, until [bug 111](bug-111-a-gift-after-a-false-loan.md) was fixed.
-- **A deed that is still pending a day after its hour stays in transit,** since no witness signs it then. Nobody could have used it any more.
+- **A deed that is still pending after its hour is of use to nobody** ([bug 129](bug-129-deeds-that-nobody-signs.md)).
 - **Only the oldest 1,024 stalled deeds are pleaded for.** If witnesses refuse so many for good, later stalled ones wait behind them. This is read from the code, and has no test.
 
 ## Not chosen

@@ -109,3 +109,16 @@ func TestARelativeTimeIsNotReckonedFromAClockThatNoSiblingHasConfirmed(t *testin
 		t.Errorf("it gave %s", gift)
 	}
 }
+
+func TestACommandPassesOnWhatTheAnswerAdmits(t *testing.T) {
+	url, _ := stub(t, func(*http.Request) string {
+		return `{"ready":true,"partial":true,"state":"expired","reason":"cut_short"}`
+	})
+	env := []string{"BOREAL_ENDPOINT=" + url, "BOREAL_TOKEN=t"}
+	if output, _ := runBoreal(t, env, "status"); !strings.Contains(output, "at least 0 deeds") {
+		t.Errorf("a partial count of loans is shown as whole:\n%s", output)
+	}
+	if output, ok := runBoreal(t, env, "order", "cancel", "a"); ok || !strings.Contains(output, "too late") {
+		t.Errorf("cancelling an order that had started passes for a success:\n%s", output)
+	}
+}

@@ -38,6 +38,8 @@ func orderCancelCommand() *cobra.Command {
 		}
 		if order.State == client.Executed {
 			return fmt.Errorf("too late: order %s has run", order.ID)
+		} else if order.Reason == "cut_short" || order.Reason == "no_record" {
+			return fmt.Errorf("too late: order %s has ended, and may have run", order.ID)
 		}
 		return nil
 	})

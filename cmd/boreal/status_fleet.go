@@ -46,7 +46,8 @@ func (d *desk) fleetRows(ctx context.Context, status *client.Status, names []str
 				received += loan.Deeds
 			}
 		}
-		return fmt.Sprintf("for this hour and later, %d deeds received and %d given, %d of those in transit", received, given, inTransit), err
+		return fmt.Sprintf("for this hour and later, %s%d deeds received and %d given, %d of those in transit",
+			wordIf(loans.Partial, "at least "), received, given, inTransit), err
 	})
 	motions, err := d.Motions(ctx)
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
 )
@@ -113,4 +114,57 @@ func newWorldOfTwoSatellites(t *testing.T) *world {
 		t.Fatal("there is no charter: ", err)
 	}
 	return newWorldOf(t, c, keys)
+}
+
+// A replica plans its loans on a ledger that may be behind, so only the commit can keep a bar.
+func TestNoLoanIsCommittedAfterABar(t *testing.T) {
+	w := newWorldOfTwoSatellites(t)
+	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Policy{Policy: &ledger.Policy{RefusedPartners: []int32{2}, RefusedSatellites: []int32{1}}}}).Err)
+	for _, c := range []struct {
+		id                  string
+		receiver, satellite int32
+		want                error
+	}{{"", 2, 0, ledger.ErrBarred}, {"", 1, 1, ledger.ErrBarred}, {"", 1, 0, nil}, {"by hand", 2, 1, nil}} {
+		if err := w.give(0, &ledger.Give{Id: c.id, Receiver: c.receiver, Satellite: c.satellite, Hour: w.now/hourS + 2, EnergyJ: 1}).Err; !errors.Is(err, c.want) {
+			t.Errorf("%+v: %v", c, err)
+		}
+	}
+}
+
+func (w *world) debit(n int, hour int64) *escrow.Deed {
+	result := w.do(n, &ledger.Command{Does: &ledger.Command_Give{Give: &ledger.Give{Id: "gift", Receiver: 0, Hour: hour, EnergyJ: 1}}})
+	w.must(result.Err)
+	return result.Deed
+}
+
+func TestADeedIsPublishedHoweverLongItsWitnessesWereAway(t *testing.T) {
+	w := newWorld(t)
+	d := w.debit(2, w.now/hourS+1)
+	w.now += 3 * dayS
+	for n := range w.nations {
+		w.tick(n)
+	}
+	w.plead(2)
+	w.spreadNews()
+	if giver := w.nations[2]; len(giver.Pending()) > 0 || w.archive(2).InTransit(d) {
+		t.Errorf("with all its witnesses in reach, the giver has %d deeds pending, and this one is in transit: %t", len(giver.Pending()), w.archive(2).InTransit(d))
+	}
+	w.compareTwins()
+}
+
+func TestAGiftThatNoWitnessSignsInTimeIsOfUseToOneOfItsParties(t *testing.T) {
+	if knownbug.Open(t, 129, `in its hour, the nations hold all but 1 J`) {
+		return
+	}
+	w := newWorld(t)
+	hour := w.debit(2, w.now/hourS+1).Hour
+	w.now = hour * hourS
+	lackingJ := w.charter.Satellites[0].Budget.EnergyJ
+	for n, nation := range w.nations {
+		w.do(n, &ledger.Command{Does: &ledger.Command_Tick{Tick: new(ledger.Tick)}})
+		lackingJ -= nation.Book().Balance(0, hour, n).EnergyJ
+	}
+	if lackingJ != 0 {
+		t.Errorf("in its hour, the nations hold all but %d J", lackingJ)
+	}
 }

@@ -38,7 +38,7 @@ func (l *Ledger) pleas() iter.Seq2[*escrow.Deed, Unsigned] {
 				stalled[d.Slot()] = true
 			}
 			u := Unsigned{d.ID.Number, d.Signed.Body, key, mandate, pleaKey, stalled[d.Slot()]}
-			if barred[d.Slot()] || !live || !held || !pleaHeld || d.Hour < l.hour()-witnessSlackHours || d.Hour > l.horizon()/escrow.HourS+witnessSlackHours {
+			if barred[d.Slot()] || !live || !held || !pleaHeld || d.Hour > l.horizon()/escrow.HourS+witnessSlackHours {
 				barred[d.Slot()], u = true, Unsigned{}
 			}
 			if !yield(d, u) {
@@ -49,11 +49,13 @@ func (l *Ledger) pleas() iter.Seq2[*escrow.Deed, Unsigned] {
 }
 
 // Unsigned returns the next deeds to sign and plead for, as many as fit in one plea. They are oldest first,
-// except that the stalled ones come last.
+// except that the stalled ones come last, and last of those the ones whose hours are over.
 func (l *Ledger) Unsigned() []Unsigned {
-	var fresh, stalled []Unsigned
-	for _, u := range l.pleas() {
-		if u.Stalled {
+	var fresh, stalled, past []Unsigned
+	for d, u := range l.pleas() {
+		if u.Stalled && d.Hour < l.hour() {
+			past = append(past, u)
+		} else if u.Stalled {
 			stalled = append(stalled, u)
 		} else if u.Body != nil {
 			if fresh = append(fresh, u); len(fresh) == MaxPleaDeeds {
@@ -61,7 +63,7 @@ func (l *Ledger) Unsigned() []Unsigned {
 			}
 		}
 	}
-	unsigned, bytes := append(fresh, stalled...), 0
+	unsigned, bytes := slices.Concat(fresh, stalled, past), 0
 	for i, u := range unsigned {
 		if bytes += len(u.Body); i == MaxPleaDeeds || bytes > MaxPleaBytes {
 			return unsigned[:i]

@@ -130,3 +130,16 @@ func TestReplicasAgreeOnOrdersForPlaces(t *testing.T) {
 		}
 	})
 }
+
+func TestAQueuedOrderGetsNoWindowBeyondTheHorizonOfItsSaving(t *testing.T) {
+	w := newWorld(t)
+	share, last := w.charter.Share(0, 0).EnergyJ, w.now+w.charter.HorizonS
+	w.submit(0, &ledger.Request{Id: "queued", DurationS: 1, EnergyJ: share + 1, Queue: true})
+	w.wait(w.now + 3*hourS)
+	w.must(w.give(1, &ledger.Give{Id: "gift", Receiver: 0, Hour: last/hourS + 1, EnergyJ: 1}).Err)
+	w.must(w.hear(0, 1, false))
+	w.tick(0)
+	if o := w.findOrder(0, "queued"); o.State != msg.State_QUEUED {
+		t.Errorf("it is %v, %d s after its range has ended", o.State, o.Start-last)
+	}
+}

@@ -25,7 +25,7 @@ const (
 	MaxPleaBytes = 384 << 10
 )
 
-// witnessSlackHours is how far a deed's hour may lie before the present one, or beyond the horizon.
+// witnessSlackHours is how far a deed's hour may lie beyond the horizon.
 const witnessSlackHours = 24
 
 // recordBytes is what a witness keeps of a deed. That is less than the deed counts for towards its giver's
@@ -151,6 +151,6 @@ func (l *Ledger) mayRecord(r store.Reader, w *Witness, d *Pleaded) bool {
 	signedPlea := func(key ed25519.PublicKey) bool { return bytes.Equal(key, w.Key) }
 	return live && w.Mandate == mandate && d.Mandate <= mandate && slices.ContainsFunc(l.mandates.Keys(giver, satellite, mandate), signedPlea) &&
 		!l.Opposes(giver, satellite) &&
-		d.Hour >= max(l.hour()-witnessSlackHours, l.totals.KeptFromHour) && d.Hour <= l.horizon()/escrow.HourS+witnessSlackHours &&
+		d.Hour >= l.totals.KeptFromHour && d.Hour <= l.horizon()/escrow.HourS+witnessSlackHours &&
 		recordedKin(r, w, d) < escrow.MaxDeeds && l.usage.bytes[witnessedFor.of(giver)] < loanBytesADay
 }

@@ -202,7 +202,9 @@ func (n *Node) resightQueue(ctx context.Context) {
 // resight gives a queued order other sightings, if they offer more than its own. The ledger then
 // grants it, or borrowForQueue asks for what it lacks. It returns how long the search took.
 func (n *Node) resight(ctx context.Context, o *ledger.Order) (took time.Duration) {
-	s, err := n.newSighter(ctx, o.Request)
+	request := o.Request
+	n.look(func(l *ledger.Ledger) { request = l.Awaiting(o) })
+	s, err := n.newSighter(ctx, request)
 	if err != nil {
 		return 0
 	}

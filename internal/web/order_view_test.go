@@ -17,3 +17,10 @@ func TestARefusalForQuotaDoesNotSayThatNobodyHasIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOrderThatAFullQueueRefusedIsNotToldToQueue(t *testing.T) {
+	advice := advise(&ledger.Order{State: msg.State_REFUSED, Reason: msg.Reason_NO_ENERGY, Request: &ledger.Request{Queue: true}})
+	if strings.Contains(advice, "set if_short") || !strings.Contains(advice, "queue is full") {
+		t.Error(advice)
+	}
+}

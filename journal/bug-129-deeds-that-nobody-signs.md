@@ -1,0 +1,23 @@
+# Bug 129: a gift was debited though no quorum would sign it, and a deed that was a day late stayed pending for ever
+
+## How it showed
+The check of promises found both, once an excuse had been taken out of it. After votes that revoke nobody, gifts were still answered and debited, and their hours passed unsigned: 17 in one `crisis`.
+And in `lone-vote`, a deed was still `pending` with all its witnesses willing and in reach.
+
+## Cause
+[Bug 112](bug-112-loans-that-nobody-will-sign.md)'s fix stopped only loans. And a witness signed nothing for an hour that was over a day past.
+
+## Fix
+A gift gets 409 while votes leave no quorum. A witness signs for any hour whose record it still keeps, which is its retention. Stalled deeds of past hours are pleaded for last, so that they keep no other waiting.
+
+## Still open
+A deed that no quorum signs before its hour is of use to neither party. It arrives later, whole and once, unless its giver is never reinstated, a thief has taken its place, or the retention passes first.
+We know of no fix. Take a giver that is cut off just after it has sent a signed deed. In one history the receiver has it, and may grant on it with no word from anyone, as the brief demands. In another it was lost.
+The giver can't tell them apart, so it can't take the quota back, and in the second the receiver can't use it. Another round of messages only moves the moment at which a cut does this.
+
+## Tests
+`TestANationMakesNoLoanWhileVotesLeaveItNoQuorum` now also gives, and `TestADeedIsPublishedHoweverLongItsWitnessesWereAway` is new. `TestAGiftThatNoWitnessSignsInTimeIsOfUseToOneOfItsParties` is expected to fail.
+The test of a witness's bounds required that it refuse 25 hours back, which was the bug. `TestAWitnessSignsNothingForAnHourWhoseRecordItHasForgotten` holds the bound that is left.
+
+## Cost
+For a day after such votes a nation can't give by hand either, even for a later hour.
