@@ -141,7 +141,7 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 101](bug-101-away-for-over-a-week.md): away for over a week, a nation hears nothing through a relay.
 - [Bug 102](bug-102-replicas-differ-over-the-queue.md): a replica that had restarted could differ from the others.
 - [Bug 103](bug-103-a-slow-mirror-calls-itself-filled.md): a mirror that was slow to save called itself filled.
-- [Bug 104](bug-104-days-of-doubt.md): days of large doubt make all of a nation's orders miss.
+- [Bug 104](bug-104-days-of-doubt.md): days of large doubt made all of a nation's orders miss.
 - [Bug 105](bug-105-a-gift-after-a-fallen-loan.md): a satellite refused an honest gift, once its giver had spent a loan that fell.
 - [Bug 106](bug-106-a-replica-that-hears-no-partner.md): a replica that can call no partner didn't get their orders from its siblings.
 - [Bug 107](bug-107-strangers-handshakes.md): nothing bounds the processor time of strangers' handshakes.

@@ -1,6 +1,6 @@
 # Bug 104: days of large doubt make all of a nation's orders miss
 
-Fixed for a nation that hears a majority. It came with the fix of bug 12, which stays: an order that runs late and is logged as on time is worse than one that is truly reported `missed`.
+Fixed for a nation that hears a majority, and on satellites that stay up. It came with the fix of bug 12, which stays: an order that runs late and is logged as on time is worse than one that is truly reported `missed`.
 
 ## How it showed
 A ledger had the right time, and a doubt of a year. From the fifth day on, every order was `missed`.
@@ -14,16 +14,24 @@ most of the machines' clocks are ahead, while one is ahead and another replica i
 A ceiling without the doubt would let orders run late when the nation really is behind, as after its machines were frozen. So the doubt is narrowed instead.
 Each nation tells its partners the latest that its own clocks allow. Machines' clocks that are ahead count only up to what a majority of the nations has said since they leapt (`timekeeping/keeper.go`).
 
+We then thought that a cut-off nation could not be helped, since it can't tell a leap of its clocks from a freeze of its machines. But a satellite can: its uptime ran on through any freeze.
+So a segment now says how much of its ceiling is doubt, and the satellite leaves that out if the owner's time has kept pace with its uptime since the last ceiling (`hasKeptPace` in `onboard/time.go`).
+
 ## What is left
-A nation that is cut off for three days, with most of its clocks ahead all that time, still misses its orders. So does one in an Accord of two, where the partner alone is no majority.
-By itself it can't tell a leap of its clocks from a freeze of its machines, and after a freeze its orders would run late. We know of no fix. The reports are true,
+A satellite that restarts during the doubt runs none of that nation's orders. The new boot has no uptime from before, so it and the nation see the same in two histories:
+- The nation's clocks leapt a day ahead. The order's window is still to come, and it should run.
+- The nation's machines were frozen for a day. The last boot ran the order, and this one came back empty and behind. It must not run again.
+
+Other satellites that have stayed up could tell the nation which it is, so this is no proof that nothing can be done. That has not been built. Only availability is lost: no report is false,
 `boreal status` says `CLOCK`, and mending the clocks ends the doubt.
 
 ## Tests
-`TestAMajorityOfTheNationsEndsTheDoubtThatALeapBrings` and `TestWhatPartnersSaidBeforeAFreezeEndsNoDoubt`. `TestOrdersStillRunAfterDaysOfDoubt`, in which nothing narrows the doubt, is still expected to fail.
+`TestAMajorityOfTheNationsEndsTheDoubtThatALeapBrings` and `TestWhatPartnersSaidBeforeAFreezeEndsNoDoubt`. `TestOrdersStillRunAfterDaysOfDoubt` fails without the satellite's part,
+and `TestANationInDoubtThatHasLostTimeHasNothingRunLate` if it leaves out every doubt. `TestOrdersRunOnASatelliteThatRestartsDuringADoubt` is expected to fail.
 
 ## Cost
 A partner's answer about the time has one more number. A lying majority of the nations could hide a real freeze.
+A segment has one more too, while there is doubt. A freeze that is shorter than the allowance for drift since the last ceiling, at most 17 s a day, passes for none.
 
 ## Review
 Nothing broke, and `time-server` held on seed 7731. No test failed if the doubt went by the lowest bound of any partner, so `TestAMinorityOfLiarsHidesNoFreeze` was added.

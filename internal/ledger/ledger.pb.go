@@ -2989,7 +2989,8 @@ type LaneState struct {
 	// The highest watch_s in that boot's reports, and the latest that it can have been when that came.
 	ReportedWatchS int64 `protobuf:"varint,20,opt,name=reported_watch_s,json=reportedWatchS,proto3" json:"reported_watch_s,omitempty"`
 	ReportedBy     int64 `protobuf:"varint,21,opt,name=reported_by,json=reportedBy,proto3" json:"reported_by,omitempty"`
-	EarlyTo        int64 `protobuf:"varint,40,opt,name=early_to,json=earlyTo,proto3" json:"early_to,omitempty"` // see lane.untraceable
+	ReportedDoubtS int64 `protobuf:"varint,44,opt,name=reported_doubt_s,json=reportedDoubtS,proto3" json:"reported_doubt_s,omitempty"` // how much of that was doubt
+	EarlyTo        int64 `protobuf:"varint,40,opt,name=early_to,json=earlyTo,proto3" json:"early_to,omitempty"`                        // see lane.untraceable
 	// Since this gap in the ledger's time, boot is known to be at most lead_s ahead of that.
 	Gap           uint64 `protobuf:"varint,41,opt,name=gap,proto3" json:"gap,omitempty"`
 	LeadS         int64  `protobuf:"varint,42,opt,name=lead_s,json=leadS,proto3" json:"lead_s,omitempty"`
@@ -3087,6 +3088,13 @@ func (x *LaneState) GetReportedWatchS() int64 {
 func (x *LaneState) GetReportedBy() int64 {
 	if x != nil {
 		return x.ReportedBy
+	}
+	return 0
+}
+
+func (x *LaneState) GetReportedDoubtS() int64 {
+	if x != nil {
+		return x.ReportedDoubtS
 	}
 	return 0
 }
@@ -3440,7 +3448,7 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\vvoice_shown\x18m \x01(\fR\n" +
 	"voiceShown\x12%\n" +
 	"\x0ebootstrap_mark\x18K \x01(\tR\rbootstrapMark\x12%\n" +
-	"\x0ebootstrap_kept\x18L \x01(\tR\rbootstrapKept\"\x9c\x03\n" +
+	"\x0ebootstrap_kept\x18L \x01(\tR\rbootstrapKept\"\xc6\x03\n" +
 	"\tLaneState\x12\x1f\n" +
 	"\vlast_number\x18\x01 \x01(\x04R\n" +
 	"lastNumber\x12\x12\n" +
@@ -3455,7 +3463,8 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"formerBoot\x12(\n" +
 	"\x10reported_watch_s\x18\x14 \x01(\x03R\x0ereportedWatchS\x12\x1f\n" +
 	"\vreported_by\x18\x15 \x01(\x03R\n" +
-	"reportedBy\x12\x19\n" +
+	"reportedBy\x12(\n" +
+	"\x10reported_doubt_s\x18, \x01(\x03R\x0ereportedDoubtS\x12\x19\n" +
 	"\bearly_to\x18( \x01(\x03R\aearlyTo\x12\x10\n" +
 	"\x03gap\x18) \x01(\x04R\x03gap\x12\x15\n" +
 	"\x06lead_s\x18* \x01(\x03R\x05leadS\x12\x15\n" +

@@ -2910,6 +2910,13 @@ func (m *LaneState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReportedDoubtS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReportedDoubtS))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.GapTo != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GapTo))
 		i--
@@ -4311,6 +4318,9 @@ func (m *LaneState) SizeVT() (n int) {
 	}
 	if m.GapTo != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.GapTo))
+	}
+	if m.ReportedDoubtS != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReportedDoubtS))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11501,6 +11511,25 @@ func (m *LaneState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.GapTo |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportedDoubtS", wireType)
+			}
+			m.ReportedDoubtS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReportedDoubtS |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

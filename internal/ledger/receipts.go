@@ -52,7 +52,7 @@ func (l *Ledger) downlink(d *Downlink) Result {
 		if l.timed {
 			ln.BootedBy = min(ln.BootedBy, l.latest()-report.UptimeS)
 			if ln.ReportedBy == 0 || report.WatchS > ln.ReportedWatchS {
-				ln.ReportedWatchS, ln.ReportedBy = report.WatchS, l.latest()
+				ln.ReportedWatchS, ln.ReportedBy, ln.ReportedDoubtS = report.WatchS, l.latest(), l.doubtS
 			}
 		}
 		l.noteLead(ln, report)
@@ -69,7 +69,7 @@ func (l *Ledger) downlink(d *Downlink) Result {
 func (l *Ledger) restart(ln *lane, boot uint64) {
 	ln.FormerBoot, ln.Boot = ln.Boot, boot
 	ln.BootedBy, ln.ReceiptsThrough = l.latest(), 0
-	ln.ReportedWatchS, ln.ReportedBy = 0, 0
+	ln.ReportedWatchS, ln.ReportedBy, ln.ReportedDoubtS = 0, 0, 0
 	ln.Gap, ln.LeadS = 0, 0
 	if l.Era() > 0 {
 		ln.EarlyTo = max(ln.EarlyTo, ln.lastSetBack())

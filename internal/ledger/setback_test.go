@@ -74,26 +74,64 @@ func TestNoOrderRunsTwiceThoughAnOutageHidesAWholeLeap(t *testing.T) {
 	}
 }
 
-// The nation's time is right, but its machines' clocks say for days that it may be a year later.
-func TestOrdersStillRunAfterDaysOfDoubt(t *testing.T) {
-	if knownbug.Open(t, 104, `it is expired, missed`) {
+// passInDoubt is a contact while nation 0's machines' clocks say that it may be a year later.
+func (w *world) passInDoubt() {
+	w.tick(0)
+	report := w.uplink(0, w.sign(0, w.nations[0].Draft(0, w.contact())))
+	if report == nil {
 		return
 	}
+	downlink := &ledger.Command{Does: &ledger.Command_Downlink{Downlink: &ledger.Downlink{Report: report, Pass: new(ledger.Pass)}}}
+	w.commit(0, &ledger.Batch{Now: w.now + w.nations[0].leadS, DoubtS: yearS, Commands: []*ledger.Command{downlink}})
+}
+
+// The nation's time is right, but its machines' clocks say for days that it may be a year later.
+func TestOrdersStillRunAfterDaysOfDoubt(t *testing.T) {
 	w := newWorld(t)
-	pass := func() {
-		w.tick(0)
-		report := w.uplink(0, w.sign(0, w.nations[0].Draft(0, w.contact())))
-		downlink := &ledger.Command{Does: &ledger.Command_Downlink{Downlink: &ledger.Downlink{Report: report, Pass: new(ledger.Pass)}}}
-		w.commit(0, &ledger.Batch{Now: w.now, DoubtS: yearS, Commands: []*ledger.Command{downlink}})
-	}
 	for day := range 6 {
 		w.order(0, &ledger.Request{DurationS: 1})
-		pass()
-		pass()
+		w.passInDoubt()
+		w.passInDoubt()
 		w.wait(w.now + dayS)
-		pass()
+		w.passInDoubt()
 		if o := w.orders(0)[day]; o.State != msg.State_EXECUTED {
 			t.Fatalf("on day %d it is %s, %s", day, o.State.Word(), o.Reason.Word())
 		}
+	}
+}
+
+// This time the doubt is right: the nation's machines were frozen. Stations set the satellite's clock behind too.
+func TestANationInDoubtThatHasLostTimeHasNothingRunLate(t *testing.T) {
+	const frozenS = 300
+	w := newWorld(t)
+	logged := w.logged(0)
+	w.standStill(0, w.now+frozenS)
+	w.skewS = -frozenS
+	w.order(0, &ledger.Request{NotBefore: w.now + 1800, DurationS: 1})
+	for range 3 {
+		w.wait(w.now + 1)
+		w.passInDoubt()
+	}
+	if w.wait(w.now + hourS); logged[onboard.Loaded] != 1 || logged[onboard.Executed] != 0 {
+		t.Errorf("the satellite logged %v", logged)
+	}
+}
+
+// The nation's time is right, but the satellite has no uptime from before the doubt that could show that.
+func TestOrdersRunOnASatelliteThatRestartsDuringADoubt(t *testing.T) {
+	if knownbug.Open(t, 104, `it is expired, no_record`) {
+		return
+	}
+	w := newWorld(t)
+	w.reboot(w.disk)
+	w.pass(1)
+	w.order(0, &ledger.Request{NotBefore: w.now + 1800, DurationS: 1})
+	for range 3 {
+		w.passInDoubt()
+		w.passInDoubt()
+		w.wait(w.now + hourS)
+	}
+	if o := w.orders(0)[0]; o.State != msg.State_EXECUTED {
+		t.Errorf("it is %s, %s", o.State.Word(), o.Reason.Word())
 	}
 }

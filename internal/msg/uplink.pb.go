@@ -164,7 +164,8 @@ type Segment struct {
 	// any. So the satellite can tell how late it may be.
 	ReportedWatchS int64    `protobuf:"varint,15,opt,name=reported_watch_s,json=reportedWatchS,proto3" json:"reported_watch_s,omitempty"`
 	ReportedBy     int64    `protobuf:"varint,16,opt,name=reported_by,json=reportedBy,proto3" json:"reported_by,omitempty"`
-	Given          []*Given `protobuf:"bytes,17,rep,name=given,proto3" json:"given,omitempty"` // for the hours in which its commands need more than the owner's share
+	ReportedDoubtS int64    `protobuf:"varint,42,opt,name=reported_doubt_s,json=reportedDoubtS,proto3" json:"reported_doubt_s,omitempty"` // how much of reported_by is the owner's doubt of its own time
+	Given          []*Given `protobuf:"bytes,17,rep,name=given,proto3" json:"given,omitempty"`                                            // for the hours in which its commands need more than the owner's share
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -321,6 +322,13 @@ func (x *Segment) GetReportedWatchS() int64 {
 func (x *Segment) GetReportedBy() int64 {
 	if x != nil {
 		return x.ReportedBy
+	}
+	return 0
+}
+
+func (x *Segment) GetReportedDoubtS() int64 {
+	if x != nil {
+		return x.ReportedDoubtS
 	}
 	return 0
 }
@@ -1141,7 +1149,7 @@ var File_internal_msg_uplink_proto protoreflect.FileDescriptor
 
 const file_internal_msg_uplink_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/msg/uplink.proto\x12\x06boreal\x1a\x1cinternal/msg/authority.proto\"\x82\x05\n" +
+	"\x19internal/msg/uplink.proto\x12\x06boreal\x1a\x1cinternal/msg/authority.proto\"\xac\x05\n" +
 	"\aSegment\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12\x1c\n" +
@@ -1165,7 +1173,8 @@ const file_internal_msg_uplink_proto_rawDesc = "" +
 	"open_votes\x18\x0e \x03(\v2\x10.boreal.OpenVoteR\topenVotes\x12(\n" +
 	"\x10reported_watch_s\x18\x0f \x01(\x03R\x0ereportedWatchS\x12\x1f\n" +
 	"\vreported_by\x18\x10 \x01(\x03R\n" +
-	"reportedBy\x12#\n" +
+	"reportedBy\x12(\n" +
+	"\x10reported_doubt_s\x18* \x01(\x03R\x0ereportedDoubtS\x12#\n" +
 	"\x05given\x18\x11 \x03(\v2\r.boreal.GivenR\x05given\"m\n" +
 	"\x05Given\x12\x12\n" +
 	"\x04hour\x18\x01 \x01(\x03R\x04hour\x12\x16\n" +

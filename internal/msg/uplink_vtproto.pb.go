@@ -50,6 +50,13 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReportedDoubtS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReportedDoubtS))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.Gap != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Gap))
 		i--
@@ -946,6 +953,9 @@ func (m *Segment) SizeVT() (n int) {
 	if m.Gap != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Gap))
 	}
+	if m.ReportedDoubtS != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReportedDoubtS))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1699,6 +1709,25 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Gap |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportedDoubtS", wireType)
+			}
+			m.ReportedDoubtS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReportedDoubtS |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
