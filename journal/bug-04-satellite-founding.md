@@ -22,5 +22,20 @@ ran in all three. Also `TestASatelliteThatHasFlownCannotBeFounded` and `TestAnOl
 A command line with `--found` is refused. The launcher runs one more command for each satellite's process, at the first start.
 
 ## Review
-A second founding with no trace of the first is open: `TestASatelliteThatIsFoundedTwiceRunsNoCancelledOrder`. So is a folder that is put back within ten minutes of its founding,
-if the log is gone too. A launch is by definition a start that asks nobody, so the only cure is not to found, and the unit in `deploy/` doesn't.
+A second founding with no trace of the first still ran the cancelled order. So did a folder that was put back within ten minutes of its founding, if the log was gone too.
+But a launch's clock is trusted. So a launch now takes no command from a segment that was written before it started, and asks the owner for a new one. It also says `no_record`
+of any window before its start, where it used to say `missed` of orders that the first launch had run.
+
+`TestASatelliteThatIsFoundedTwiceRunsNoCancelledOrder`, `TestAFolderThatIsPutBackJustAfterItsFoundingRunsNoCancelledOrder` and `TestASecondLaunchDeniesNoRunOfTheFirst` fail without that.
+In the first two, the second launch now comes a second after the first: their clock used to stand still. Segments in the tests of `onboard` and `satellite` that had no date now have one.
+The cost is a reply in the first contact of a satellite that is launched after its owners have booked (`TestALateLaunchAsksAgainForWhatWasBookedBeforeIt`).
+
+## What is left
+A second launch has no safe mode, and the first one's boot id. So it has forgotten revocations (`TestASecondLaunchRunsNothingUnderARevokedMandate`, expected to fail). By reading, it can also
+run an order that the first refused, if that refusal is still on its way, or one that the first started early, within the leeway of the second's start.
+
+A satellite that is told that it is new, and hears one owner, sees the same in two histories:
+- It is new. The owner's command should run, though no other nation is heard. That is all that founding is for.
+- It has flown, and had a certificate that revokes this owner. The command must not run.
+
+So no start that skips safe mode can check the operator's word. The one fix is never to found a satellite, and the unit in `deploy/` doesn't. Trials still do, since they last only a few contacts.

@@ -1,6 +1,7 @@
 package onboard
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"testing"
 
@@ -46,9 +47,9 @@ func (g *ground) key(nation int, mandate uint32) ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(seed[:])
 }
 
-// sign signs a segment under its nation's first mandate.
+// sign signs a segment under its nation's first mandate. One with no date is from the start.
 func (g *ground) sign(s *msg.Segment) *msg.Signed {
-	s.Mandate = escrow.FirstMandate
+	s.Mandate, s.Written = escrow.FirstMandate, cmp.Or(s.Written, g.start)
 	return g.accord.Sign(g.keys.Nations[s.Nation], s)
 }
 

@@ -31,8 +31,7 @@ func lastReport(t *testing.T, s *Satellite, e event) *msg.Report {
 }
 
 func uplink(s *Satellite, keys *charter.Keyring, segment *msg.Segment) event {
-	segment.Mandate = 1
-	return load(msg.Accord(s.config.Charter.Fingerprint()).Sign(keys.Nations[segment.Nation], segment))
+	return load(signedBy(s, keys, segment))
 }
 
 // lastReceipt is the newest receipt, or an empty one.

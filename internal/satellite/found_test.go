@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/clock"
-	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/logbook"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/onboard"
@@ -50,9 +49,6 @@ func TestASatelliteIsLaunchedOnlyOnce(t *testing.T) {
 
 // Nothing is left that shows the first launch.
 func TestASatelliteThatIsFoundedTwiceRunsNoCancelledOrder(t *testing.T) {
-	if knownbug.Open(t, 4, `ran an order that was reported cancelled`) {
-		return
-	}
 	expectNoSecondLaunch(t, func(c *Config) error {
 		c.LogDir = ""
 		return errors.Join(os.RemoveAll(c.DataDir), Found(c.DataDir, 0))
@@ -61,9 +57,6 @@ func TestASatelliteThatIsFoundedTwiceRunsNoCancelledOrder(t *testing.T) {
 
 // The folder goes back to how it was between the founding and the launch, and the log is gone.
 func TestAFolderThatIsPutBackJustAfterItsFoundingRunsNoCancelledOrder(t *testing.T) {
-	if knownbug.Open(t, 4, `ran an order that was reported cancelled`) {
-		return
-	}
 	copied := founded(t)
 	expectNoSecondLaunch(t, func(c *Config) error {
 		c.LogDir, c.DataDir = "", copied
@@ -85,6 +78,7 @@ func expectNoSecondLaunch(t *testing.T, lose func(*Config) error) {
 		t.Fatal(err)
 	}
 
+	config.Clock.Set(clock.Setting{Mission: time.Unix(s.clock.Now()+1, 0)})
 	again, err := Open(config)
 	if err != nil {
 		t.Fatal(err)

@@ -2,6 +2,7 @@ package satellite
 
 import (
 	"bytes"
+	"cmp"
 	"os"
 	"path/filepath"
 	"slices"
@@ -35,7 +36,7 @@ func standingStill(t *testing.T) (*Satellite, *charter.Keyring) {
 }
 
 func signedBy(s *Satellite, keys *charter.Keyring, segment *msg.Segment) *msg.Signed {
-	segment.Mandate = escrow.FirstMandate
+	segment.Mandate, segment.Written = escrow.FirstMandate, cmp.Or(segment.Written, s.config.Charter.Start.Unix())
 	return msg.Accord(s.config.Charter.Fingerprint()).Sign(keys.Nations[segment.Nation], segment)
 }
 

@@ -32,7 +32,7 @@ func TestSegmentsAreReceivedWhileTheDiskIsBusy(t *testing.T) {
 	go func() { ended <- s.talk(t.Context(), l, s.clock.Now()+600) }()
 	for nation, key := range keys.Nations {
 		segment := msg.Accord(s.config.Charter.Fingerprint()).Sign(key, &msg.Segment{
-			Nation: int32(nation), Mandate: 1, Commands: []*msg.Command{{Order: 1, Mandate: 1, Start: s.clock.Now() + 900, DurationS: 1, Cancel: true}},
+			Nation: int32(nation), Mandate: 1, Written: s.clock.Now(), Commands: []*msg.Command{{Order: 1, Mandate: 1, Start: s.clock.Now() + 900, DurationS: 1, Cancel: true}},
 		})
 		select {
 		case l.uplinks <- &wire.Uplink{About: &wire.Uplink_Segment{Segment: segment}}:
@@ -62,7 +62,7 @@ func TestAWindowIsNotMissedBehindSegmentsThatShareACommit(t *testing.T) {
 		defer s.disk.Close()
 		s.config.Clock.Set(clock.Setting{Mission: s.config.Charter.Start, Wall: time.Now(), Speed: 1})
 		order := msg.Accord(s.config.Charter.Fingerprint()).Sign(keys.Nations[0], &msg.Segment{
-			Mandate: 1, Commands: []*msg.Command{{Order: 1, Mandate: 1, Start: s.clock.Now() + 1, DurationS: 1}},
+			Mandate: 1, Written: s.clock.Now(), Commands: []*msg.Command{{Order: 1, Mandate: 1, Start: s.clock.Now() + 1, DurationS: 1}},
 		})
 		if _, err := s.step(load(order)); err != nil {
 			t.Fatal(err)

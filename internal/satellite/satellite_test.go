@@ -52,7 +52,7 @@ func TestAFailingDiskConfirmsNothingAndThenReboots(t *testing.T) {
 		t.Fatal(err)
 	}
 	tombstone := msg.Accord(s.config.Charter.Fingerprint()).Sign(keys.Nations[0], &msg.Segment{
-		Mandate: 1, Commands: []*msg.Command{{Order: 1, Mandate: 1, Start: s.clock.Now() + 600, DurationS: 1, Cancel: true}},
+		Mandate: 1, Written: s.clock.Now(), Commands: []*msg.Command{{Order: 1, Mandate: 1, Start: s.clock.Now() + 600, DurationS: 1, Cancel: true}},
 	})
 	for range 2 {
 		reports, err := s.step(func(c *onboard.Computer, m onboard.Moment) onboard.Output { return c.Receive(m, tombstone) })
