@@ -138,6 +138,11 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 60](bug-60-checks-that-excuse.md): the auditor and the simulator excused real violations.
 - [Bug 61](bug-61-false-claims.md): the documents made false claims, and cited tests that don't show them.
 - [Bug 62](bug-62-failures-never-explained.md): four failures of `within_quota` were met by changing the checker, and never explained.
+- [Bug 70](bug-70-a-run-that-is-lost-with-the-disk.md): an order that ran on a satellite whose disk was then lost ends `expired no_record` (open).
+- [Bug 71](bug-71-most-disks-lost.md): if most of a nation's disks are lost or rolled back, saved orders are gone (open).
+- [Bug 72](bug-72-a-revocation-not-yet-heard.md): a revoked nation's commands run until the satellite hears of it (open).
+- [Bug 73](bug-73-a-clock-within-the-leeway.md): an order can start early or late, by up to the leeway (open).
+- [Bug 74](bug-74-a-backlog-too-large-for-its-link.md): a slow link or machine shows a backlog after more than 10 s (open).
 - [Bug 101](bug-101-away-for-over-a-week.md): away for over a week, a nation hears nothing through a relay.
 - [Bug 102](bug-102-replicas-differ-over-the-queue.md): a replica that had restarted could differ from the others.
 - [Bug 103](bug-103-a-slow-mirror-calls-itself-filled.md): a mirror that was slow to save called itself filled.

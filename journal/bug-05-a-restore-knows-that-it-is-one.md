@@ -50,3 +50,13 @@ The satellite that a restored nation keeps in safe mode is open too: `TestASatel
 The check `no_record` excused every order of a ledger that stayed old. It now excuses only those that ended during its halt, and has a plant. The simulator's excuse
 for a restarted satellite was needed in 6 of 300 runs with a restore, all in Accords of two, and is now confined to those. `TestAnAdministratorCanOverruleAHalt` has all that
 left `TestANationRestoredFromAnOldBackupHalts`, and the rewritten reproduction asks more than the first did. Taking out the mark, the revoking of tokens or either rule on endings fails a test.
+
+## Why the rest stays
+A satellite has restarted, and hears nation 0. Nation 1 was restored from a backup that shows no vote, and nation 2 is silent. All three see the same in two histories:
+- Nation 1 lost no vote. The brief wants nation 0's order to run.
+- After the backup, nations 1 and 2 revoked nation 0, and told only the satellite, which has lost its disk. The brief wants the command refused.
+
+So whatever the restored nation could say, it must not count. Nothing is lost but the windows, and the reports are true.
+
+For an Accord of two we tried to do without it. Every certificate has both votes there, so either nation's word should do, and deleting one condition in `onboard/safemode.go` allows that.
+But a thief of a key that both had replaced could then end safe mode alone, and run its commands (`TestAThiefAloneEndsNoSafeModeInAnAccordOfTwo`). That is worse, so it was not kept.

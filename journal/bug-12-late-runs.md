@@ -56,3 +56,10 @@ Once orders had an end ([bug 26](bug-26-an-order-that-is-cut-short.md)), we let 
 the grace. That is four lines, and cures `TestALateHostStartsNoTwoOrdersTogether`. `TestAFloodOfGrantsLosesNoneOfThem` passed with it, in one run. But lateness then adds up along orders that
 follow each other closely, until one is `missed` with no fault. The simulator, whose satellites wake every 30 mission seconds, shows that at seed 9 (`grants_run`). So the
 change was not kept. It would need a simulator that wakes a satellite for each window, and a measure of what busy hosts then lose. As it is, an order that a late host starts is finished when its window ends.
+
+## Why a frozen satellite stays late
+Between two contacts a satellite's only inputs are its clocks. They read the same in two histories:
+- Nothing stopped. The window opens now, and the order should run.
+- A hypervisor stopped every clock for five minutes. The window has passed, and the order should be missed.
+
+To miss in both would run no order but during a contact. The order still runs once and in its turn, and no other runs at the same time. The owner's next segment ends the lateness.

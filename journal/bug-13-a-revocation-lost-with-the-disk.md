@@ -30,3 +30,16 @@ bound, several votes against one nation go as one, which counts for any motion. 
 ## Review
 False votes, replays and new keys did no more than silence does. A voter that hides its vote still defeats the rule, which `TestARevocationOutlivesTheDiskThoughAVoterHidesItsVote`
 shows as an expected failure. The story `an-old-disk` only logs a line earlier: two nations had been heard by then.
+
+## Why the rest stays
+Among three nations, a satellite with an empty disk hears nations 0 and 1. Neither shows a vote, and nation 2 is cut off. It sees the same in two histories:
+- Nobody has voted. The brief wants nation 0's order to run, since owners must be able to act while others are offline.
+- Nations 1 and 2 revoked nation 0, and nation 1 hides that. The brief wants the command refused.
+
+In general, let a certificate take *m* of *n* votes, and safe mode end once *h* nations are heard. The unheard may all have voted, so *m* + *h* − *n* hidden votes defeat the rule.
+Among seven that is one for four heard, two for five, and three for six. So only hearing all seven holds against any minority of liars. Then one nation that is cut off stops all the others on
+every satellite that restarts, and one liar can do that by silence.
+
+We tried one more nation than a majority, which is a change of one line. The test above then holds, but among three that is everybody. In the simulator's runs with a restored nation, which is silent, the other nations' orders expired after
+undisturbed contacts (`grants_run`, seeds 1 and 3). One false vote also stopped an honest nation though all three were heard (`TestFalseVotesDoNoMoreThanSilence`). It was not kept.
+For seven nations alone, five in place of four would take a second liar to defeat, and fail when three are away. That moves the bug, and was not built.

@@ -32,3 +32,11 @@ One open vote excused every nation's orders on a satellite in `grants_run`. It m
 The excuse for withheld replies covers only the contact in which they were, and stays.
 Taking out the old excuse had left a false alarm (seed 1401010). A ruling voided a deed that its receiver had already spent on board, so the satellite refused
 that nation's gift, and a third's order that rested on it was missed. The energy was really gone. The check now excuses an hour in which a ruling came after such a deed and a run.
+
+## Why the rest stays
+A satellite restarts with certificates that revoke nations 1 and 2, and hears only nation 0, which knows of no others. It sees the same in two histories:
+- The disk is the newest. The brief wants nation 0's order to run.
+- The disk is an old one. Nations 1 and 2 have since revoked nation 0, which never heard of it, and the satellite had that certificate. The brief wants the command refused.
+
+The second needs revoked nations to keep their votes. They must: otherwise the one nation left could make no majority, and nobody could be granted a mandate again.
+Hardware with a counter that can't be put back would tell the two apart. A simulated satellite has only files.

@@ -18,6 +18,9 @@ a copy of the stopped disk is good only until the replica has next started. A ma
 A and B see the same in both, and serving in the second loses confirmed orders. Removing a long-silent C from the voters would rule the second run out, but only by forbidding B and C to
 serve without A. That stops a running majority with sound disks after a cut and one death, so it moves the fault. A clean stop escapes the argument because A hears of it.
 
+The argument assumes that a crash leaves B nothing but its disk, as a power cut does. If only the process dies, its machine's memory could keep a count of its saves, which an old disk would not match.
+That would narrow the bug to crashes of the machine, and has not been built. It costs availability only.
+
 ## Tests
 `TestACleanRestartNeedsNoAnswerFromTheDead` fails without the fix. `TestACopyOfACleanlyStoppedDiskIsAnOldDisk` fails if a token isn't spent, and
 `TestATokenEndsWhenItsReplicaIsHeardAtWork` if it outlives a start on an operator's word. `spec/rejoin.pml` has the token as `CLEAN_STOP`, and finds two leaders in a term if it can be used twice.
