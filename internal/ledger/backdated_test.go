@@ -47,7 +47,7 @@ func TestAnAccompliceWithABackdatedDeedCausesNoWrongAnswer(t *testing.T) {
 		}
 	}
 	w.uplink(2, w.accord.Sign(w.keys.Nations[2], &msg.Segment{
-		Nation: 2, Mandate: escrow.FirstMandate, Deeds: []*msg.Signed{backdated},
+		Nation: 2, Mandate: escrow.FirstMandate, Written: w.now, Deeds: []*msg.Signed{backdated},
 		Commands: []*msg.Command{{
 			Order: 1, Mandate: escrow.FirstMandate, Start: w.orders(0)[0].Start, DurationS: 1, Epochs: []*msg.Stretch{{LengthS: 1, Epoch: 1}},
 		}},

@@ -137,7 +137,7 @@ func (s *satellite) tryStaleCommand(applied onboard.Entry) {
 		return
 	}
 	segment := s.accord.Sign(n.keys[string(key)], &msg.Segment{
-		Nation: int32(n.index), Mandate: mandate, Satellite: int32(s.index), Commands: []*msg.Command{{
+		Nation: int32(n.index), Mandate: mandate, Satellite: int32(s.index), Written: s.clock(), Commands: []*msg.Command{{
 			Order: math.MaxUint32, Mandate: mandate, Start: seconds.Start, DurationS: seconds.LengthS,
 			Epochs: []*msg.Stretch{{LengthS: seconds.LengthS, Epoch: seconds.Epoch - 1}},
 		}},
