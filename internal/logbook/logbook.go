@@ -4,7 +4,7 @@
 // It promises that a commit is durable and whole when it returns, and that the
 // log gains a commit's lines exactly once if the state has the commit, and not
 // at all if it doesn't, wherever the process is killed. A state that is
-// corrupt is set aside and taken as empty. The log is never rewritten, so it
+// corrupt, or another Accord's, is set aside and taken as empty. The log is never rewritten, so it
 // can be kept where a wipe or a rollback of the state doesn't reach.
 //
 // A log that is full becomes the earlier log, in place of the one before. So the
@@ -39,8 +39,9 @@ const maxTail = 16
 // Config says where a logbook is.
 type Config struct {
 	StatePath string
-	LogPath   string // empty for no log
-	Format    string // names the layout of the state
+	LogPath   string   // empty for no log
+	Format    string   // names the layout of the state
+	Accord    [32]byte // the charter's fingerprint
 }
 
 // A Logbook is not safe for concurrent use.
@@ -68,8 +69,10 @@ func (l *Logbook) open() (state map[string][]byte, err error) {
 		return nil, err
 	}
 	state, tail, err := read(l.config)
-	if errors.Is(err, errCorrupt) {
-		state, tail, err = map[string][]byte{}, nil, setAside(l.config.StatePath, err)
+	if other, ok := errors.AsType[otherAccord](err); ok {
+		state, tail, err = map[string][]byte{}, nil, setAside(l.config.StatePath, ".accord-"+string(other), err)
+	} else if errors.Is(err, errCorrupt) {
+		state, tail, err = map[string][]byte{}, nil, setAside(l.config.StatePath, corruptSuffix, err)
 	}
 	if err != nil {
 		return nil, err
@@ -170,7 +173,7 @@ func (l *Logbook) write(tx *bbolt.Tx, changes map[string][]byte, lines []byte) e
 
 // SetAside closes the logbook and renames its state, so that it next opens empty.
 func (l *Logbook) SetAside(why error) error {
-	return errors.Join(setAside(l.config.StatePath, why), l.Close())
+	return errors.Join(setAside(l.config.StatePath, corruptSuffix, why), l.Close())
 }
 
 // Close may be called more than once.

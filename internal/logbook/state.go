@@ -28,7 +28,16 @@ var (
 	labelBucket = []byte("label")
 )
 
-const formatKey = "format"
+const (
+	formatKey, accordKey = "format", "accord"
+	corruptSuffix        = ".corrupt"
+)
+
+// An otherAccord is the start of the fingerprint under which a state was saved. Order numbers, deeds and
+// versions all begin again under a new charter, so nothing in that state is true here.
+type otherAccord string
+
+func (a otherAccord) Error() string { return "the disk is of another charter, " + string(a) }
 
 // read trusts nothing in the file.
 func read(config Config) (state, tail map[string][]byte, err error) {
@@ -59,6 +68,11 @@ func read(config Config) (state, tail map[string][]byte, err error) {
 	} else if string(format) != config.Format {
 		return nil, nil, fmt.Errorf("%w: it is %q and this program reads %q; run the version that wrote it", ErrFormat, format, config.Format)
 	}
+	if accord := label[accordKey]; len(accord) != len(config.Accord) {
+		return nil, nil, fmt.Errorf("%w: it names no charter", errCorrupt)
+	} else if [32]byte(accord) != config.Accord {
+		return nil, nil, otherAccord(fmt.Sprintf("%x", accord[:8]))
+	}
 	state, stateWhole, stateErr := buckets.get(stateBucket)
 	tail, tailWhole, tailErr := buckets.get(tailBucket)
 	if err = cmp.Or(stateErr, tailErr); err == nil && !(stateWhole && tailWhole) {
@@ -80,7 +94,7 @@ func rewrite(config Config, state map[string][]byte) (*bbolt.DB, error) {
 		return nil, err
 	}
 	err = db.Update(func(tx *bbolt.Tx) error {
-		label := map[string][]byte{formatKey: []byte(config.Format)}
+		label := map[string][]byte{formatKey: []byte(config.Format), accordKey: config.Accord[:]}
 		return errors.Join(put(tx, labelBucket, label), put(tx, stateBucket, state), put(tx, tailBucket, nil))
 	})
 	if err == nil {
@@ -92,9 +106,9 @@ func rewrite(config Config, state map[string][]byte) (*bbolt.DB, error) {
 	return db, nil
 }
 
-func setAside(path string, why error) error {
-	slog.Error("setting a disk aside, and carrying on without it", "to", path+".corrupt", "why", why)
-	return durable.Rename(path, path+".corrupt")
+func setAside(path, suffix string, why error) error {
+	slog.Error("setting a disk aside, and carrying on without it", "to", path+suffix, "why", why)
+	return durable.Rename(path, path+suffix)
 }
 
 // bbolt has checksums only for its first two pages, so each value ends in one.

@@ -1,6 +1,8 @@
 package satellite
 
 import (
+	"errors"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -76,4 +78,30 @@ func TestASatelliteWhoseClockIsSetRightWorksAgain(t *testing.T) {
 			t.Errorf("ten minutes later an order is %s (%s), as will be all for a year", last.State.Word(), last.Reason.Word())
 		}
 	})
+}
+
+// Order numbers begin again under a new charter, so a satellite that named an old one would halt the new ledger.
+func TestASatelliteRemembersNothingOfAnotherAccord(t *testing.T) {
+	s, keys := launch(t)
+	cancel := &msg.Command{Order: 18, Mandate: 1, Start: s.clock.Now() + 600, DurationS: 1, Cancel: true}
+	if got := lastReceipt(lastReport(t, s, uplink(s, keys, &msg.Segment{Commands: []*msg.Command{cancel}}))); got.Order != 18 {
+		t.Fatalf("the receipt is %v", got)
+	}
+	config := s.config
+	next, nextKeys, err := charter.Reference(charter.Size{Nations: 3, Stations: 4, Satellites: 6})
+	if err := errors.Join(err, s.disk.Close()); err != nil {
+		t.Fatal(err)
+	}
+	config.Charter, config.Key = next, nextKeys.Satellites[0]
+	again, err := Open(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer again.disk.Close()
+	if report := lastReport(t, again, (*onboard.Computer).Hail); report.HighestOrder != 0 || len(report.Receipts) > 0 || report.Boot == onboard.Launch {
+		t.Errorf("the new Accord is told %v", report)
+	}
+	if kept, _ := filepath.Glob(statePath(config.DataDir, 0) + ".accord-*"); len(kept) != 1 {
+		t.Errorf("the old disk is kept as %q", kept)
+	}
 }
