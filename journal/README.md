@@ -162,6 +162,7 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 117](bug-117-a-policy-undoes-another.md): a change of the policy undid another that it didn't touch.
 - [Bug 118](bug-118-acting-as-another-nation.md): the command line could give or vote as another nation than the one that was named.
 - [Bug 119](bug-119-a-watch-that-opens-late.md): a watch skipped changes in silence while one replica had no room for it.
+- [Bug 121](bug-121-versions-that-go-back.md): after a restore, stations kept the lost ledger's bookings.
 - [Bug 125](bug-125-a-disk-of-another-accord.md): a satellite's disk from an earlier charter halted every nation.
 - [Bug 127](bug-127-a-loan-after-a-bar.md): a nation lent to a partner after its bar on that partner was answered.
 - [Bug 129](bug-129-deeds-that-nobody-signs.md): a gift was debited though no quorum would sign it, and a deed that was a day late stayed pending for ever.

@@ -114,7 +114,7 @@ func (l *Ledger) checkTimetable(nation int, t *msg.Timetable) error {
 }
 
 func (l *Ledger) indexTimetable(t *msg.Timetable) {
-	l.contactsRevision = l.totals.Batches
+	l.contactsRevision = l.totals.Revision
 	for _, c := range t.Contacts {
 		ln, contact := &l.lanes[c.Satellite], Contact{int(c.Station), c.Start, c.End}
 		i, _ := slices.BinarySearchFunc(ln.contacts, contact, func(a, b Contact) int {
@@ -132,7 +132,7 @@ func (l *Ledger) loadContacts(r store.Reader) {
 
 // survey notes which stations the leader can't reach.
 func (l *Ledger) survey(unreachable []int32) {
-	l.contactsRevision = l.totals.Batches
+	l.contactsRevision = l.totals.Revision
 	l.totals.Unreachable, l.unreachable = unreachable, make([]bool, len(l.charter.Stations))
 	for _, station := range unreachable {
 		l.unreachable[station] = true

@@ -244,3 +244,28 @@ func TestASatelliteLeavesSafeModeThoughItNeedsARestoredNation(t *testing.T) {
 		t.Error("the satellite is still in safe mode")
 	}
 }
+
+// A station keeps the booking with the highest version. An idle ledger publishes nothing, so nothing shows that it was lost.
+func TestVersionsDoNotGoBackWithTheDisks(t *testing.T) {
+	for _, back := range []string{"restored", "rolled back"} {
+		w := newWorld(t)
+		backup := w.nations[0].store.Clone()
+		for range 2 { // to the same backup
+			for range 100 {
+				w.tick(0)
+			}
+			lost := w.nations[0].Version()
+			if w.now += 60; back == "restored" {
+				w.restoreMarked(0, backup)
+				w.must(w.overrule(0))
+			} else {
+				w.restore(0, backup)
+			}
+			w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 5})
+			if got := w.nations[0].Version(); got <= lost {
+				t.Errorf("%s, it books an order at version %d, and stations have an empty segment at %d", back, got, lost)
+			}
+		}
+		w.compareTwins()
+	}
+}

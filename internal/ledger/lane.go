@@ -232,7 +232,7 @@ func (ln *lane) forgetFree(hour int64) {
 }
 
 // touch notes that a lane's segment has changed.
-func (l *Ledger) touch(ln *lane) { ln.revision = l.totals.Batches }
+func (l *Ledger) touch(ln *lane) { ln.revision = l.totals.Revision }
 
 func (l *Ledger) touchAll() {
 	for i := range l.lanes {

@@ -2650,7 +2650,7 @@ type Totals struct {
 	Charter        []byte                 `protobuf:"bytes,2,opt,name=charter,proto3" json:"charter,omitempty"` // its fingerprint
 	Nation         int32                  `protobuf:"varint,3,opt,name=nation,proto3" json:"nation,omitempty"`
 	Now            int64                  `protobuf:"varint,4,opt,name=now,proto3" json:"now,omitempty"`
-	Batches        uint64                 `protobuf:"varint,5,opt,name=batches,proto3" json:"batches,omitempty"`
+	Revision       uint64                 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"` // see Ledger.Version
 	Orders         uint64                 `protobuf:"varint,6,opt,name=orders,proto3" json:"orders,omitempty"`
 	Granted        uint64                 `protobuf:"varint,7,opt,name=granted,proto3" json:"granted,omitempty"`
 	Acts           uint64                 `protobuf:"varint,8,opt,name=acts,proto3" json:"acts,omitempty"`
@@ -2745,9 +2745,9 @@ func (x *Totals) GetNow() int64 {
 	return 0
 }
 
-func (x *Totals) GetBatches() uint64 {
+func (x *Totals) GetRevision() uint64 {
 	if x != nil {
-		return x.Batches
+		return x.Revision
 	}
 	return 0
 }
@@ -3405,13 +3405,13 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\x04kind\x18\x04 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04what\x18\x05 \x01(\tR\x04what\x12\x1f\n" +
 	"\vafter_order\x18\x06 \x01(\x04R\n" +
-	"afterOrder\"\xd4\b\n" +
+	"afterOrder\"\xd6\b\n" +
 	"\x06Totals\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acharter\x18\x02 \x01(\fR\acharter\x12\x16\n" +
 	"\x06nation\x18\x03 \x01(\x05R\x06nation\x12\x10\n" +
-	"\x03now\x18\x04 \x01(\x03R\x03now\x12\x18\n" +
-	"\abatches\x18\x05 \x01(\x04R\abatches\x12\x16\n" +
+	"\x03now\x18\x04 \x01(\x03R\x03now\x12\x1a\n" +
+	"\brevision\x18\x05 \x01(\x04R\brevision\x12\x16\n" +
 	"\x06orders\x18\x06 \x01(\x04R\x06orders\x12\x18\n" +
 	"\agranted\x18\a \x01(\x04R\agranted\x12\x12\n" +
 	"\x04acts\x18\b \x01(\x04R\x04acts\x12\x18\n" +

@@ -2850,8 +2850,8 @@ func (m *Totals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x30
 	}
-	if m.Batches != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Batches))
+	if m.Revision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Revision))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -4148,8 +4148,8 @@ func (m *Totals) SizeVT() (n int) {
 	if m.Now != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Now))
 	}
-	if m.Batches != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Batches))
+	if m.Revision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Revision))
 	}
 	if m.Orders != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Orders))
@@ -10338,9 +10338,9 @@ func (m *Totals) UnmarshalVT(dAtA []byte) error {
 			}
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Batches", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Revision", wireType)
 			}
-			m.Batches = 0
+			m.Revision = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -10350,7 +10350,7 @@ func (m *Totals) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Batches |= uint64(b&0x7F) << shift
+				m.Revision |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
