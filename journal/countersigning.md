@@ -79,8 +79,8 @@ waited 198 ms too, and no run without countersigning was made there. The rest is
 - **A witness that was wrongly vouched for counts as a liar** (`FORGETS`), and so does the thief of its charter key, even once that is replaced. It does harm only together with a lying giver, and among seven only with a second such witness.
 - **A voter signs again after a day** (`OLD_VOTES`), or a few mistaken votes would stop a nation's giving for a month. If votes are further apart than that, the revocation stops deeds only once three of the six witnesses have its certificate, or four if one lies (`HEARD`).
   So it is too among more than seven nations, where the voters may not be the witnesses; when the majority needs both the target's own vote and a liar's (`SELF_VOTE`); and after a change of key without a revocation. A deed that slips through counts for everyone.
-- **What a thief got countersigned before the revocation counts** (`EARLY`), and the nation's own ledger doesn't know of it, so it may grant on the same second. That is what remains of bug 48. The thief now needs a replica's key as well,
-  with which it is a member of the nation's Raft group. A cure would have a reinstated nation read five witnesses' records before it grants.
+- **What a thief got countersigned before the revocation counts** (`EARLY`), and the nation's own ledger doesn't have it. The thief needs a replica's key as well.
+  A reinstated nation keeps off those hours, by [its witnesses' testimony](bug-48-backdated-deeds.md#deeds-from-before-the-votes).
 - **A liar's deed on which nothing honest rests** is known only to those whom it was shown, and one that rule 8 refused may count in the other books alone. Either way only the liar's quota is in doubt.
 - **A reinstatement can't disown a pending deed.** It arrives, if its hour has not passed.
 - **A ledger that is halted for good never witnesses again.** Among three nations that ends all transfers, and among seven it uses up one of the two that may be away.

@@ -186,6 +186,17 @@ func (m *Mandates) Current(nation, satellite int) (mandate uint32, live bool) {
 	return mandate, !slices.ContainsFunc(m.rulings[nation], func(r *Ruling) bool { return r.EndsMandate(satellite, mandate, earliest) })
 }
 
+// Floor returns the mandate below which rulings have ended all of a nation's on a satellite. It never falls.
+func (m *Mandates) Floor(nation, satellite int) uint32 {
+	floor := uint32(FirstMandate)
+	for _, r := range m.rulings[nation] {
+		if r.Covers(satellite) {
+			floor = max(floor, r.floor())
+		}
+	}
+	return floor
+}
+
 // Rulings returns all that apply on a satellite.
 func (m *Mandates) Rulings(satellite int) (rulings []*Ruling) {
 	for _, known := range m.rulings {

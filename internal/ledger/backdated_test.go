@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"accord.example/boreal/internal/escrow"
-	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/onboard"
@@ -18,6 +17,7 @@ func reinstated(t *testing.T) (w *world, backdated *msg.Signed) {
 	w.must(w.hear(1, 0, false))
 	w.carry(w.motion(msg.Motion_REVOKE, 0))
 	w.carry(w.motion(msg.Motion_GRANT, 0))
+	w.must(w.hear(0, 2, false))
 	w.nations[0].keys = [][]byte{w.motion(msg.Motion_GRANT, 0).Key}
 	w.tick(0)
 	o := w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 1})
@@ -71,9 +71,6 @@ func TestAnAccompliceCannotUseABackdatedDeed(t *testing.T) {
 
 // The thief pleads before anybody has voted, and keeps the deed to itself until the nation is reinstated.
 func TestAThiefCannotUseADeedThatWasCountersignedBeforeTheRevocation(t *testing.T) {
-	if knownbug.Open(t, 48, `the thief took the second`) {
-		return
-	}
 	w := newWorld(t)
 	second := w.dealtBlock(0, w.start/hourS+2)
 	stolen := w.bestOf(&msg.Deed{
@@ -83,6 +80,7 @@ func TestAThiefCannotUseADeedThatWasCountersignedBeforeTheRevocation(t *testing.
 	w.carry(w.motion(msg.Motion_REVOKE, 0))
 	w.carry(w.motion(msg.Motion_GRANT, 0))
 	w.nations[0].keys = [][]byte{w.motion(msg.Motion_GRANT, 0).Key}
+	w.spreadNews()
 	w.tick(0)
 	w.orderExactly(0, "own", second, 0)
 	w.pass(0)

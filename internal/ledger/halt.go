@@ -109,5 +109,6 @@ func (l *Ledger) overrule(why, by string) error {
 	for i := range l.lanes {
 		l.review(&l.lanes[i]) // by the rulings that came during the halt
 	}
+	l.testifyAgain()
 	return nil
 }

@@ -19,13 +19,14 @@ type lane struct {
 	*LaneState
 	satellite int
 
-	bookings  *btree.BTreeG[booking]  // by start
-	end       int64                   // of the last acknowledged booking
-	uses      map[int64]*use          // by hour
-	queued    []uint64                // rising serials; some may have left the queue
-	contacts  []Contact               // every nation's, by start
-	aboard    map[int64]escrow.Aboard // by hour: the deeds that the satellite's present boot says it has
-	enquiries []booking               // the oldest, by start; they start before every booking that is sealed
+	bookings    *btree.BTreeG[booking]  // by start
+	end         int64                   // of the last acknowledged booking
+	uses        map[int64]*use          // by hour
+	queued      []uint64                // rising serials; some may have left the queue
+	contacts    []Contact               // every nation's, by start
+	aboard      map[int64]escrow.Aboard // by hour: the deeds that the satellite's present boot says it has
+	enquiries   []booking               // the oldest, by start; they start before every booking that is sealed
+	testimonies map[int]*msg.Testimony  // by witness
 
 	unconfirmed int // bookings that are not on board yet
 	// These bounds spare a tick from walking all the bookings. No booking starts before bookedFrom,
@@ -69,7 +70,7 @@ func newLanes(satellites int) []lane {
 	lanes := make([]lane, satellites)
 	for i := range lanes {
 		lanes[i] = lane{
-			LaneState: new(LaneState), satellite: i, uses: map[int64]*use{}, aboard: map[int64]escrow.Aboard{},
+			LaneState: new(LaneState), satellite: i, uses: map[int64]*use{}, aboard: map[int64]escrow.Aboard{}, testimonies: map[int]*msg.Testimony{},
 			bookedFrom: maxTime, heldFrom: maxTime, unsealedFrom: maxTime,
 			bookings: btree.NewBTreeGOptions(
 				func(a, b booking) bool { return a.Start < b.Start }, btree.Options{NoLocks: true, Degree: 16}),
@@ -269,6 +270,9 @@ func (l *Ledger) FreeBudget(satellite int, hour int64) charter.Budget {
 }
 
 func (l *Ledger) freeBudget(ln *lane, hour int64) charter.Budget {
+	if l.Uncleared(ln.satellite, hour) {
+		return charter.Budget{}
+	}
 	return escrow.Minus(l.book.Balance(ln.satellite, hour, l.self), ln.used(hour))
 }
 
@@ -276,6 +280,9 @@ func (l *Ledger) freeBudget(ln *lane, hour int64) charter.Budget {
 // good only until the lane next changes. It is cached only during Apply, because at other times
 // several readers may share the ledger.
 func (l *Ledger) freeTime(ln *lane, hour int64) escrow.Runs {
+	if l.Uncleared(ln.satellite, hour) {
+		return nil
+	}
 	if u := ln.uses[hour]; u != nil && u.freeKnown {
 		return u.free
 	}

@@ -2910,6 +2910,27 @@ func (m *LaneState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SuspectToHour != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SuspectToHour))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.ReinstatedAs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReinstatedAs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.ReinstatedFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReinstatedFrom))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.ReportedDoubtS != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReportedDoubtS))
 		i--
@@ -4321,6 +4342,15 @@ func (m *LaneState) SizeVT() (n int) {
 	}
 	if m.ReportedDoubtS != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReportedDoubtS))
+	}
+	if m.ReinstatedFrom != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReinstatedFrom))
+	}
+	if m.ReinstatedAs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReinstatedAs))
+	}
+	if m.SuspectToHour != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SuspectToHour))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11530,6 +11560,63 @@ func (m *LaneState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReportedDoubtS |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 48:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReinstatedFrom", wireType)
+			}
+			m.ReinstatedFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReinstatedFrom |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 49:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReinstatedAs", wireType)
+			}
+			m.ReinstatedAs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReinstatedAs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuspectToHour", wireType)
+			}
+			m.SuspectToHour = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SuspectToHour |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -115,6 +115,8 @@ func (l *Ledger) take(nation int, entry []byte, checked bool) error {
 			return err
 		}
 		l.setTerms(nation, about.Terms)
+	case *msg.Notice_Testimonies:
+		return l.takeTestimonies(nation, about.Testimonies)
 	case *msg.Notice_Heard:
 		return l.takeHeard(nation, about.Heard)
 	}

@@ -44,7 +44,7 @@ func (p Placement) nearness() int {
 		return 3
 	case p.Reason == msg.Reason_NO_PASS:
 		return 2
-	case p.Reason == msg.Reason_REVOKED, p.Reason == msg.Reason_NO_KEY:
+	case p.Reason == msg.Reason_REVOKED, p.Reason == msg.Reason_NO_KEY, p.Reason == msg.Reason_UNCLEARED:
 		return 1
 	}
 	return 0
@@ -187,12 +187,17 @@ func (l *Ledger) firstFit(ln *lane, r *Request, within escrow.Run, q quota, spen
 		}
 	}
 	// Seconds are to blame only if no hour has them.
+	blamed := msg.Reason_UNCLEARED
 	for hour := first; hour <= last; hour++ {
+		if l.Uncleared(ln.satellite, hour) {
+			continue
+		}
+		blamed = msg.Reason_NO_TIME
 		if lack = l.budgetLack(ln, r, hour, q); lack != msg.Reason_NO_REASON && (!affordable || l.firstSeconds(ln, r, within, hour, q, spent) != 0) {
 			return 0, lack
 		}
 	}
-	return 0, msg.Reason_NO_TIME
+	return 0, blamed
 }
 
 // budgetLack says whether an hour lacks a request's energy or its storage.

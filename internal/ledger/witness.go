@@ -83,7 +83,7 @@ func parsePleaded(book *escrow.Book, plea *msg.Plea, body []byte) (*escrow.Deed,
 // the command would record any more. The reader is the ledger's store.
 func (l *Ledger) Witnessed(r store.Reader, w *Witness) (recorded []bool, news bool) {
 	recorded = make([]bool, len(w.Deeds))
-	if !l.witnesses(w) {
+	if !l.witnesses(int(w.Giver)) {
 		return recorded, false
 	}
 	for i, d := range w.Deeds {
@@ -97,7 +97,7 @@ func (l *Ledger) Witnessed(r store.Reader, w *Witness) (recorded []bool, news bo
 // witness records what it may of a plea's deeds, and says which are in the record.
 func (l *Ledger) witness(w *Witness) (recorded []bool) {
 	recorded = make([]bool, len(w.Deeds))
-	if !l.witnesses(w) || !l.timed {
+	if !l.witnesses(int(w.Giver)) || !l.timed {
 		return recorded
 	}
 	for i, d := range w.Deeds {
@@ -114,8 +114,8 @@ func (l *Ledger) witness(w *Witness) (recorded []bool) {
 }
 
 // witnesses reports whether the nation answers a giver at all. A halted ledger may have lost part of its record.
-func (l *Ledger) witnesses(w *Witness) bool {
-	return !l.halted() && slices.Contains(l.charter.Witnesses(int(w.Giver)), l.self)
+func (l *Ledger) witnesses(giver int) bool {
+	return !l.halted() && slices.Contains(l.charter.Witnesses(giver), l.self)
 }
 
 func (d *Pleaded) key(prefix byte, w *Witness, last uint64) []byte {

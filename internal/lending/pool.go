@@ -60,7 +60,7 @@ func (r *Round) pool(slot escrow.Slot) *pool {
 func (r *Round) willing(partner int, slot escrow.Slot) bool {
 	v := r.view
 	return v.lends(partner, r.self, slot.Satellite) && v.Reachable(partner) && !v.Ledger.Opposes(partner, slot.Satellite) &&
-		!v.Declined.of(partner, slot).all && !(r.ahead && v.hasBorrowed(partner, slot))
+		!v.Ledger.Uncleared(slot.Satellite, slot.Hour) && !v.Declined.of(partner, slot).all && !(r.ahead && v.hasBorrowed(partner, slot))
 }
 
 // own returns the nation's own free seconds of a slot.

@@ -1225,6 +1225,172 @@ func (x *Arrival) GetDeed() uint64 {
 	return 0
 }
 
+// A Testimony is a witness's word on what it has recorded in a giver's name, on one satellite.
+type Testimony struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Giver         int32                  `protobuf:"varint,1,opt,name=giver,proto3" json:"giver,omitempty"`
+	Satellite     int32                  `protobuf:"varint,2,opt,name=satellite,proto3" json:"satellite,omitempty"`
+	Floor         uint32                 `protobuf:"varint,3,opt,name=floor,proto3" json:"floor,omitempty"`  // it will record nothing more on a plea under a lower mandate
+	Newest        []*Recorded            `protobuf:"bytes,4,rep,name=newest,proto3" json:"newest,omitempty"` // one for each hour that has any, by rising hour
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Testimony) Reset() {
+	*x = Testimony{}
+	mi := &file_internal_msg_authority_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Testimony) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Testimony) ProtoMessage() {}
+
+func (x *Testimony) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_msg_authority_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Testimony.ProtoReflect.Descriptor instead.
+func (*Testimony) Descriptor() ([]byte, []int) {
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Testimony) GetGiver() int32 {
+	if x != nil {
+		return x.Giver
+	}
+	return 0
+}
+
+func (x *Testimony) GetSatellite() int32 {
+	if x != nil {
+		return x.Satellite
+	}
+	return 0
+}
+
+func (x *Testimony) GetFloor() uint32 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
+func (x *Testimony) GetNewest() []*Recorded {
+	if x != nil {
+		return x.Newest
+	}
+	return nil
+}
+
+// Recorded is the deed with the highest number in a witness's record of one hour.
+type Recorded struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hour          int64                  `protobuf:"varint,1,opt,name=hour,proto3" json:"hour,omitempty"`
+	Digest        []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"` // SHA-256 of its body
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recorded) Reset() {
+	*x = Recorded{}
+	mi := &file_internal_msg_authority_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recorded) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recorded) ProtoMessage() {}
+
+func (x *Recorded) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_msg_authority_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recorded.ProtoReflect.Descriptor instead.
+func (*Recorded) Descriptor() ([]byte, []int) {
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Recorded) GetHour() int64 {
+	if x != nil {
+		return x.Hour
+	}
+	return 0
+}
+
+func (x *Recorded) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+type Testimonies struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Testimonies   []*Testimony           `protobuf:"bytes,1,rep,name=testimonies,proto3" json:"testimonies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Testimonies) Reset() {
+	*x = Testimonies{}
+	mi := &file_internal_msg_authority_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Testimonies) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Testimonies) ProtoMessage() {}
+
+func (x *Testimonies) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_msg_authority_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Testimonies.ProtoReflect.Descriptor instead.
+func (*Testimonies) Descriptor() ([]byte, []int) {
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Testimonies) GetTestimonies() []*Testimony {
+	if x != nil {
+		return x.Testimonies
+	}
+	return nil
+}
+
 // Terms say what a nation will not lend, so that nobody waits for it in vain.
 type Terms struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -1237,7 +1403,7 @@ type Terms struct {
 
 func (x *Terms) Reset() {
 	*x = Terms{}
-	mi := &file_internal_msg_authority_proto_msgTypes[15]
+	mi := &file_internal_msg_authority_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1415,7 @@ func (x *Terms) String() string {
 func (*Terms) ProtoMessage() {}
 
 func (x *Terms) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[15]
+	mi := &file_internal_msg_authority_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1428,7 @@ func (x *Terms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms.ProtoReflect.Descriptor instead.
 func (*Terms) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{15}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Terms) GetReservePercent() int64 {
@@ -1297,6 +1463,7 @@ type Notice struct {
 	//	*Notice_Timetable
 	//	*Notice_Heard
 	//	*Notice_Terms
+	//	*Notice_Testimonies
 	About         isNotice_About `protobuf_oneof:"about"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1304,7 +1471,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_internal_msg_authority_proto_msgTypes[16]
+	mi := &file_internal_msg_authority_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1483,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[16]
+	mi := &file_internal_msg_authority_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1496,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{16}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Notice) GetAbout() isNotice_About {
@@ -1393,6 +1560,15 @@ func (x *Notice) GetTerms() *Terms {
 	return nil
 }
 
+func (x *Notice) GetTestimonies() *Testimonies {
+	if x != nil {
+		if x, ok := x.About.(*Notice_Testimonies); ok {
+			return x.Testimonies
+		}
+	}
+	return nil
+}
+
 type isNotice_About interface {
 	isNotice_About()
 }
@@ -1421,6 +1597,10 @@ type Notice_Terms struct {
 	Terms *Terms `protobuf:"bytes,6,opt,name=terms,proto3,oneof"`
 }
 
+type Notice_Testimonies struct {
+	Testimonies *Testimonies `protobuf:"bytes,7,opt,name=testimonies,proto3,oneof"`
+}
+
 func (*Notice_Deed) isNotice_About() {}
 
 func (*Notice_Vote) isNotice_About() {}
@@ -1432,6 +1612,8 @@ func (*Notice_Timetable) isNotice_About() {}
 func (*Notice_Heard) isNotice_About() {}
 
 func (*Notice_Terms) isNotice_About() {}
+
+func (*Notice_Testimonies) isNotice_About() {}
 
 // A Claim is what partners may know of a granted order. It is published whole
 // when the order is granted and whenever its state or doubt changes.
@@ -1452,7 +1634,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_internal_msg_authority_proto_msgTypes[17]
+	mi := &file_internal_msg_authority_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1646,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[17]
+	mi := &file_internal_msg_authority_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1659,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{17}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Claim) GetOrder() uint64 {
@@ -1553,7 +1735,7 @@ type Claims struct {
 
 func (x *Claims) Reset() {
 	*x = Claims{}
-	mi := &file_internal_msg_authority_proto_msgTypes[18]
+	mi := &file_internal_msg_authority_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1747,7 @@ func (x *Claims) String() string {
 func (*Claims) ProtoMessage() {}
 
 func (x *Claims) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[18]
+	mi := &file_internal_msg_authority_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1760,7 @@ func (x *Claims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claims.ProtoReflect.Descriptor instead.
 func (*Claims) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{18}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Claims) GetClaims() []*Claim {
@@ -1609,7 +1791,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_internal_msg_authority_proto_msgTypes[19]
+	mi := &file_internal_msg_authority_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1621,7 +1803,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[19]
+	mi := &file_internal_msg_authority_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1634,7 +1816,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{19}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Head) GetNation() int32 {
@@ -1712,7 +1894,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_msg_authority_proto_msgTypes[20]
+	mi := &file_internal_msg_authority_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +1906,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[20]
+	mi := &file_internal_msg_authority_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1737,7 +1919,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{20}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Chunk) GetAfter() uint64 {
@@ -1794,7 +1976,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_internal_msg_authority_proto_msgTypes[21]
+	mi := &file_internal_msg_authority_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1806,7 +1988,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[21]
+	mi := &file_internal_msg_authority_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1819,7 +2001,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{21}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Ask) GetWants() []*Want {
@@ -1859,7 +2041,7 @@ type Want struct {
 
 func (x *Want) Reset() {
 	*x = Want{}
-	mi := &file_internal_msg_authority_proto_msgTypes[22]
+	mi := &file_internal_msg_authority_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1871,7 +2053,7 @@ func (x *Want) String() string {
 func (*Want) ProtoMessage() {}
 
 func (x *Want) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[22]
+	mi := &file_internal_msg_authority_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1884,7 +2066,7 @@ func (x *Want) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Want.ProtoReflect.Descriptor instead.
 func (*Want) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{22}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Want) GetSatellite() int32 {
@@ -1947,7 +2129,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_internal_msg_authority_proto_msgTypes[23]
+	mi := &file_internal_msg_authority_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1959,7 +2141,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[23]
+	mi := &file_internal_msg_authority_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1972,7 +2154,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{23}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Span) GetStart() int64 {
@@ -2070,18 +2252,29 @@ const file_internal_msg_authority_proto_rawDesc = "" +
 	"\x05giver\x18\x01 \x01(\x05R\x05giver\x12\x1c\n" +
 	"\tsatellite\x18\x02 \x01(\x05R\tsatellite\x12\x12\n" +
 	"\x04hour\x18\x03 \x01(\x03R\x04hour\x12\x12\n" +
-	"\x04deed\x18\x04 \x01(\x04R\x04deed\"\x8a\x01\n" +
+	"\x04deed\x18\x04 \x01(\x04R\x04deed\"\x7f\n" +
+	"\tTestimony\x12\x14\n" +
+	"\x05giver\x18\x01 \x01(\x05R\x05giver\x12\x1c\n" +
+	"\tsatellite\x18\x02 \x01(\x05R\tsatellite\x12\x14\n" +
+	"\x05floor\x18\x03 \x01(\rR\x05floor\x12(\n" +
+	"\x06newest\x18\x04 \x03(\v2\x10.boreal.RecordedR\x06newest\"6\n" +
+	"\bRecorded\x12\x12\n" +
+	"\x04hour\x18\x01 \x01(\x03R\x04hour\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\"B\n" +
+	"\vTestimonies\x123\n" +
+	"\vtestimonies\x18\x01 \x03(\v2\x11.boreal.TestimonyR\vtestimonies\"\x8a\x01\n" +
 	"\x05Terms\x12'\n" +
 	"\x0freserve_percent\x18\x01 \x01(\x03R\x0ereservePercent\x12)\n" +
 	"\x10refused_partners\x18\x02 \x03(\x05R\x0frefusedPartners\x12-\n" +
-	"\x12refused_satellites\x18\x03 \x03(\x05R\x11refusedSatellites\"\x97\x02\n" +
+	"\x12refused_satellites\x18\x03 \x03(\x05R\x11refusedSatellites\"\xd0\x02\n" +
 	"\x06Notice\x12$\n" +
 	"\x04deed\x18\x01 \x01(\v2\x0e.boreal.SignedH\x00R\x04deed\x12$\n" +
 	"\x04vote\x18\x02 \x01(\v2\x0e.boreal.SignedH\x00R\x04vote\x127\n" +
 	"\vcertificate\x18\x03 \x01(\v2\x13.boreal.CertificateH\x00R\vcertificate\x121\n" +
 	"\ttimetable\x18\x04 \x01(\v2\x11.boreal.TimetableH\x00R\ttimetable\x12%\n" +
 	"\x05heard\x18\x05 \x01(\v2\r.boreal.HeardH\x00R\x05heard\x12%\n" +
-	"\x05terms\x18\x06 \x01(\v2\r.boreal.TermsH\x00R\x05termsB\a\n" +
+	"\x05terms\x18\x06 \x01(\v2\r.boreal.TermsH\x00R\x05terms\x127\n" +
+	"\vtestimonies\x18\a \x01(\v2\x13.boreal.TestimoniesH\x00R\vtestimoniesB\a\n" +
 	"\x05about\"\x95\x02\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x1c\n" +
@@ -2168,7 +2361,7 @@ func file_internal_msg_authority_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_msg_authority_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_msg_authority_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_msg_authority_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_msg_authority_proto_goTypes = []any{
 	(State)(0),            // 0: boreal.State
 	(Doubt)(0),            // 1: boreal.Doubt
@@ -2189,15 +2382,18 @@ var file_internal_msg_authority_proto_goTypes = []any{
 	(*Timetable)(nil),     // 16: boreal.Timetable
 	(*Heard)(nil),         // 17: boreal.Heard
 	(*Arrival)(nil),       // 18: boreal.Arrival
-	(*Terms)(nil),         // 19: boreal.Terms
-	(*Notice)(nil),        // 20: boreal.Notice
-	(*Claim)(nil),         // 21: boreal.Claim
-	(*Claims)(nil),        // 22: boreal.Claims
-	(*Head)(nil),          // 23: boreal.Head
-	(*Chunk)(nil),         // 24: boreal.Chunk
-	(*Ask)(nil),           // 25: boreal.Ask
-	(*Want)(nil),          // 26: boreal.Want
-	(*Span)(nil),          // 27: boreal.Span
+	(*Testimony)(nil),     // 19: boreal.Testimony
+	(*Recorded)(nil),      // 20: boreal.Recorded
+	(*Testimonies)(nil),   // 21: boreal.Testimonies
+	(*Terms)(nil),         // 22: boreal.Terms
+	(*Notice)(nil),        // 23: boreal.Notice
+	(*Claim)(nil),         // 24: boreal.Claim
+	(*Claims)(nil),        // 25: boreal.Claims
+	(*Head)(nil),          // 26: boreal.Head
+	(*Chunk)(nil),         // 27: boreal.Chunk
+	(*Ask)(nil),           // 28: boreal.Ask
+	(*Want)(nil),          // 29: boreal.Want
+	(*Span)(nil),          // 30: boreal.Span
 }
 var file_internal_msg_authority_proto_depIdxs = []int32{
 	8,  // 0: boreal.Deed.id:type_name -> boreal.DeedID
@@ -2211,28 +2407,31 @@ var file_internal_msg_authority_proto_depIdxs = []int32{
 	4,  // 8: boreal.Certificate.votes:type_name -> boreal.Signed
 	15, // 9: boreal.Timetable.contacts:type_name -> boreal.Contact
 	18, // 10: boreal.Heard.arrivals:type_name -> boreal.Arrival
-	4,  // 11: boreal.Notice.deed:type_name -> boreal.Signed
-	4,  // 12: boreal.Notice.vote:type_name -> boreal.Signed
-	14, // 13: boreal.Notice.certificate:type_name -> boreal.Certificate
-	16, // 14: boreal.Notice.timetable:type_name -> boreal.Timetable
-	17, // 15: boreal.Notice.heard:type_name -> boreal.Heard
-	19, // 16: boreal.Notice.terms:type_name -> boreal.Terms
-	0,  // 17: boreal.Claim.state:type_name -> boreal.State
-	0,  // 18: boreal.Claim.was:type_name -> boreal.State
-	1,  // 19: boreal.Claim.doubt:type_name -> boreal.Doubt
-	21, // 20: boreal.Claims.claims:type_name -> boreal.Claim
-	2,  // 21: boreal.Head.log:type_name -> boreal.Log
-	13, // 22: boreal.Head.endorsements:type_name -> boreal.Endorsement
-	4,  // 23: boreal.Chunk.head:type_name -> boreal.Signed
-	4,  // 24: boreal.Chunk.checkpoint:type_name -> boreal.Signed
-	26, // 25: boreal.Ask.wants:type_name -> boreal.Want
-	27, // 26: boreal.Want.time:type_name -> boreal.Span
-	27, // 27: boreal.Want.margin:type_name -> boreal.Span
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	20, // 11: boreal.Testimony.newest:type_name -> boreal.Recorded
+	19, // 12: boreal.Testimonies.testimonies:type_name -> boreal.Testimony
+	4,  // 13: boreal.Notice.deed:type_name -> boreal.Signed
+	4,  // 14: boreal.Notice.vote:type_name -> boreal.Signed
+	14, // 15: boreal.Notice.certificate:type_name -> boreal.Certificate
+	16, // 16: boreal.Notice.timetable:type_name -> boreal.Timetable
+	17, // 17: boreal.Notice.heard:type_name -> boreal.Heard
+	22, // 18: boreal.Notice.terms:type_name -> boreal.Terms
+	21, // 19: boreal.Notice.testimonies:type_name -> boreal.Testimonies
+	0,  // 20: boreal.Claim.state:type_name -> boreal.State
+	0,  // 21: boreal.Claim.was:type_name -> boreal.State
+	1,  // 22: boreal.Claim.doubt:type_name -> boreal.Doubt
+	24, // 23: boreal.Claims.claims:type_name -> boreal.Claim
+	2,  // 24: boreal.Head.log:type_name -> boreal.Log
+	13, // 25: boreal.Head.endorsements:type_name -> boreal.Endorsement
+	4,  // 26: boreal.Chunk.head:type_name -> boreal.Signed
+	4,  // 27: boreal.Chunk.checkpoint:type_name -> boreal.Signed
+	29, // 28: boreal.Ask.wants:type_name -> boreal.Want
+	30, // 29: boreal.Want.time:type_name -> boreal.Span
+	30, // 30: boreal.Want.margin:type_name -> boreal.Span
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_msg_authority_proto_init() }
@@ -2240,22 +2439,23 @@ func file_internal_msg_authority_proto_init() {
 	if File_internal_msg_authority_proto != nil {
 		return
 	}
-	file_internal_msg_authority_proto_msgTypes[16].OneofWrappers = []any{
+	file_internal_msg_authority_proto_msgTypes[19].OneofWrappers = []any{
 		(*Notice_Deed)(nil),
 		(*Notice_Vote)(nil),
 		(*Notice_Certificate)(nil),
 		(*Notice_Timetable)(nil),
 		(*Notice_Heard)(nil),
 		(*Notice_Terms)(nil),
+		(*Notice_Testimonies)(nil),
 	}
-	file_internal_msg_authority_proto_msgTypes[20].OneofWrappers = []any{}
+	file_internal_msg_authority_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_msg_authority_proto_rawDesc), len(file_internal_msg_authority_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   24,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

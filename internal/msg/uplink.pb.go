@@ -37,6 +37,7 @@ const (
 	Reason_NOT_VISIBLE Reason = 6  // no imager sees the target in that range
 	Reason_NO_KEY      Reason = 19 // the nation lacks the private key of its mandate
 	Reason_LANE_FULL   Reason = 21 // the nation has as many orders open on the satellite as that keeps
+	Reason_UNCLEARED   Reason = 22 // the nation was reinstated, and its witnesses have not cleared those hours
 	// From either.
 	Reason_REVOKED Reason = 8
 	Reason_MISSED  Reason = 16 // its window passed, and it certainly did not run
@@ -65,6 +66,7 @@ var (
 		6:  "NOT_VISIBLE",
 		19: "NO_KEY",
 		21: "LANE_FULL",
+		22: "UNCLEARED",
 		8:  "REVOKED",
 		16: "MISSED",
 		9:  "STALE_EPOCH",
@@ -88,6 +90,7 @@ var (
 		"NOT_VISIBLE":   6,
 		"NO_KEY":        19,
 		"LANE_FULL":     21,
+		"UNCLEARED":     22,
 		"REVOKED":       8,
 		"MISSED":        16,
 		"STALE_EPOCH":   9,
@@ -1249,7 +1252,7 @@ const file_internal_msg_uplink_proto_rawDesc = "" +
 	"\bended_by\x18\x06 \x01(\x06H\x00R\aendedBy\x88\x01\x01\x12\x14\n" +
 	"\x05start\x18\a \x01(\x03R\x05start\x12\x17\n" +
 	"\aahead_s\x18\b \x01(\x03R\x06aheadSB\v\n" +
-	"\t_ended_by*\xc8\x02\n" +
+	"\t_ended_by*\xd7\x02\n" +
 	"\x06Reason\x12\r\n" +
 	"\tNO_REASON\x10\x00\x12\v\n" +
 	"\aNO_TIME\x10\x01\x12\r\n" +
@@ -1261,7 +1264,8 @@ const file_internal_msg_uplink_proto_rawDesc = "" +
 	"\vNOT_VISIBLE\x10\x06\x12\n" +
 	"\n" +
 	"\x06NO_KEY\x10\x13\x12\r\n" +
-	"\tLANE_FULL\x10\x15\x12\v\n" +
+	"\tLANE_FULL\x10\x15\x12\r\n" +
+	"\tUNCLEARED\x10\x16\x12\v\n" +
 	"\aREVOKED\x10\b\x12\n" +
 	"\n" +
 	"\x06MISSED\x10\x10\x12\x0f\n" +

@@ -94,6 +94,8 @@ func (e *evidence) plainlyFits(s *story, answer *record.Exchange, lanes laneUses
 		return 0, false
 	case o != nil && o.Reason == "no_key" && e.revocationBegan(s.nation) < answer.Answered: // an operator has yet to bring it
 		return 0, false
+	case o != nil && o.Reason == "uncleared" && e.awaitsTestimony(s.nation, *r.Satellite, s.sent, answer.Answered):
+		return 0, false
 	}
 	key := [2]int{s.nation, *r.Satellite}
 	if lanes[key] == nil {

@@ -75,3 +75,22 @@ func TestADeedMayStayPendingOnlyForWantOfWitnesses(t *testing.T) {
 		}
 	}
 }
+
+// Nation 0 refuses an order at 60 s that fits its own quota.
+func TestAnHourMayStayUnclearedOnlyForWantOfWitnessesAfterARevocation(t *testing.T) {
+	for _, c := range []struct{ reinstated, witnessAway, blamed bool }{{true, true, false}, {true, false, true}, {false, true, true}} {
+		sc := newScene(t)
+		if c.reinstated {
+			sc.revoke(0, 10*sec)
+			sc.Certificates = append(sc.Certificates, record.Certificate{Motion: record.Motion{Mandate: 1}, Holder: 1, Seen: 30 * sec})
+		}
+		if c.witnessAway {
+			sc.cut(2, 5*sec, 70*sec)
+		}
+		a := sc.draft(0, 0, sc.dealt(0, 0, 9000)).refuse(60*sec).becomes(record.Refused, "uncleared")
+		*a.answer().Order = a.Order
+		if sc.blames(t, "working_nations_grant", "fitted its nation's own quota") != c.blamed {
+			t.Errorf("%+v: blamed is %v", c, !c.blamed)
+		}
+	}
+}

@@ -11,7 +11,7 @@ const soonestS = 300; // nothing sooner leaves time for a cutoff and a pass
 const availabilities = { own: 'our quota', borrow: 'would borrow', none: 'can’t be had' };
 const lacks = {
   no_time: 'no seconds', no_energy: 'no energy', no_storage: 'no storage', no_pass: 'no pass in time',
-  behind_lane: 'behind the lane', lane_full: 'lane is full', no_key: 'no key', not_visible: 'too brief', revoked: 'revoked',
+  behind_lane: 'behind the lane', lane_full: 'lane is full', no_key: 'no key', not_visible: 'too brief', revoked: 'revoked', uncleared: 'not cleared',
 };
 
 // openDesk returns the function that picks a place. It tells scene what to mark.

@@ -1,0 +1,148 @@
+package ledger_test
+
+import (
+	"errors"
+	"testing"
+
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/msg"
+)
+
+// steal has the thief of nation 0's key get a gift of 1 J countersigned.
+func (w *world) steal(hour int64, after *msg.DeedID, number uint64) {
+	id := &msg.DeedID{Mandate: escrow.FirstMandate, Number: number}
+	if stolen := w.bestOf(&msg.Deed{Id: id, After: after, Receiver: 2, Hour: hour, EnergyJ: 1}); len(stolen.Countersignatures) == 0 {
+		w.t.Fatalf("the thief got no quorum")
+	}
+}
+
+// reinstate gives nation 0 its next mandate and that one's key. It hears only nation 1.
+func (w *world) reinstate() {
+	w.replaceKey()
+	w.fetchKey()
+}
+
+func (w *world) fetchKey() {
+	w.nations[0].keys = [][]byte{w.motion(msg.Motion_GRANT, 0).Key}
+	w.tick(0)
+}
+
+// expectOrder has nation 0 ask for seconds of its own in some hour.
+func (w *world) expectOrder(id string, hour int64, want msg.Reason) {
+	if o := w.orderExactly(0, id, w.dealtBlock(0, hour), 0); o.Reason != want {
+		w.t.Fatalf("order %q is %v %v, want %v", id, o.State, o.Reason, want)
+	}
+}
+
+func TestAReinstatedNationKeepsOffJustTheHoursThatAThiefHasTouched(t *testing.T) {
+	w := newWorld(t)
+	hour := w.start/hourS + 2
+	own := &msg.DeedID{Mandate: escrow.FirstMandate, Number: 1}
+	w.must(w.give(0, &ledger.Give{Receiver: 1, Hour: hour + 1, EnergyJ: 1}).Err)
+	w.must(w.give(0, &ledger.Give{Receiver: 1, Hour: hour + 2, EnergyJ: 1}).Err)
+	w.steal(hour, nil, 1)
+	w.steal(hour+1, own, 2)
+	w.reinstate()
+	w.expectOrder("one witness heard", hour+2, msg.Reason_UNCLEARED)
+	w.spreadNews()
+	w.expectOrder("under a number that the nation has used", hour, msg.Reason_UNCLEARED)
+	w.expectOrder("after the nation's own deed", hour+1, msg.Reason_UNCLEARED)
+	if err := w.give(0, &ledger.Give{Id: "gift", Receiver: 1, Hour: hour, EnergyJ: 1}).Err; !errors.Is(err, ledger.ErrNotFree) {
+		t.Errorf("a gift of that hour got %v", err)
+	}
+	if o := w.order(0, &ledger.Request{NotBefore: hour * hourS, DurationS: 1}); o.Start/hourS != hour+2 {
+		t.Errorf("an order with a wide range is %v %v at %s", o.State, o.Reason, w.clock(o.Start))
+	}
+	w.compareTwins()
+}
+
+// The accomplice is a witness, and says that it has recorded nothing.
+func TestOneWitnessCannotHideAThiefsDeed(t *testing.T) {
+	w := newWorld(t)
+	hour := w.start/hourS + 2
+	w.steal(hour, nil, 1)
+	lie := &msg.Testimonies{Testimonies: []*msg.Testimony{{Floor: 1000}}}
+	w.forge(2, msg.Encode(&msg.Notice{About: &msg.Notice_Testimonies{Testimonies: lie}}))
+	w.reinstate()
+	w.spreadNews()
+	w.expectOrder("stolen", hour, msg.Reason_UNCLEARED)
+	w.expectOrder("untouched", hour+1, msg.Reason_NO_REASON)
+}
+
+func TestTestimonyFromBeforeASecondTheftClearsNothing(t *testing.T) {
+	w := newWorld(t)
+	w.reinstate()
+	w.spreadNews()
+	revoke, grant := w.motion(msg.Motion_REVOKE, 0), w.motion(msg.Motion_GRANT, 0)
+	revoke.Mandate, grant.Mandate = 2, 3
+	w.carry(revoke)
+	w.carry(grant)
+	w.expectOrder("one witness heard", w.start/hourS+2, msg.Reason_UNCLEARED)
+	w.spreadNews()
+	w.expectOrder("both heard", w.start/hourS+2, msg.Reason_NO_REASON)
+}
+
+// One witness has recorded the deed, and the other has voted by then.
+func TestAPendingDeedOfTheNationsOwnBarsItsHourOnlyUntilItIsPublished(t *testing.T) {
+	w := newWorld(t)
+	hour := w.start/hourS + 2
+	w.voteFor(1, w.motion(msg.Motion_REVOKE, 0))
+	w.must(w.give(0, &ledger.Give{Id: "gift", Receiver: 1, Hour: hour, EnergyJ: 1}).Err)
+	w.reinstate()
+	w.must(w.hear(0, 2, false))
+	w.expectOrder("pending", hour, msg.Reason_UNCLEARED)
+	w.plead(0)
+	w.expectOrder("published", hour, msg.Reason_NO_REASON)
+	w.compareTwins()
+}
+
+func TestASilentWitnessBarsNoHourThatAThiefCouldNotReach(t *testing.T) {
+	w := newWorld(t)
+	w.reinstate()
+	w.wait(w.start + hourS)
+	reach := (w.now + w.charter.HorizonS + 2*dayS) / hourS
+	w.wait(w.start + 3*dayS)
+	w.expectOrder("within reach", reach, msg.Reason_UNCLEARED)
+	w.expectOrder("beyond", reach+1, msg.Reason_NO_REASON)
+	w.compareTwins()
+}
+
+func TestAChangeOfKeyWithoutARevocationWaitsForNoWitness(t *testing.T) {
+	w := newWorld(t)
+	w.carry(w.motion(msg.Motion_GRANT, 0))
+	w.fetchKey()
+	w.expectOrder("alone", w.start/hourS+2, msg.Reason_NO_REASON)
+}
+
+func TestANationThatSkipsToACheckpointStillGetsItsWitnessesTestimony(t *testing.T) {
+	w := newWorld(t)
+	w.carry(w.motion(msg.Motion_REVOKE, 0))
+	w.voteFor(1, w.motion(msg.Motion_GRANT, 0))
+	w.voteFor(2, w.motion(msg.Motion_GRANT, 0))
+	w.must(w.hear(1, 2, false))
+	for range 20 {
+		w.wait(w.now + dayS)
+	}
+	w.spreadNews()
+	w.fetchKey()
+	w.expectOrder("back", w.now/hourS+2, msg.Reason_NO_REASON)
+}
+
+// Its ledger may lack the thief's deed.
+func TestARestoredWitnessTestifiesOnlyOnceItIsVouchedFor(t *testing.T) {
+	w := newWorld(t)
+	backup := w.nations[2].store.Clone()
+	w.must(ledger.MarkRestored(backup))
+	w.restore(2, backup)
+	for _, kind := range []msg.Motion_Kind{msg.Motion_REVOKE, msg.Motion_GRANT} {
+		w.voteFor(0, w.motion(kind, 0))
+		w.voteFor(1, w.motion(kind, 0))
+		w.spreadNews()
+	}
+	w.fetchKey()
+	w.expectOrder("halted", w.start/hourS+2, msg.Reason_UNCLEARED)
+	w.must(w.do(2, &ledger.Command{Does: &ledger.Command_Overrule{Overrule: "it lacks nothing"}}).Err)
+	w.spreadNews()
+	w.expectOrder("vouched for", w.start/hourS+2, msg.Reason_NO_REASON)
+}
