@@ -14,23 +14,27 @@ A grant on all satellites makes its key the nation's *voice* (`escrow/voices.go`
   So each replica of each partner has one *say* after a change of voice, before it is sent anything (`ledger/says.go`). What it holds then can halt the nation. One overruling after the grant ends that for good.
 - **Votes.** A ledger drops the open votes that lack the voice. Certificates could not be judged so: those who knew of the grant would refuse one that others had taken, and disagree for good.
   Instead each vote names the voices that its voter knows of, and no vote makes a majority with one that names a voice which it lacks. That needs nothing but the certificate.
+- **Countersignatures.** Every book must judge a deed alike at any time, so none can just refuse the old key. Instead a witness signs, with the deed, a *roll*: the mandate whose key it knows each of the giver's witnesses by (`escrow/panel.go`).
+  A quorum must have signed one roll, each with the key that it names. So the old key makes no quorum with any witness that knows of the grant. A book that lacks the grant treats the deed as one under a mandate that it doesn't know.
+  The giver's log and every segment bring the certificate first. The old keys of a whole quorum, together with a lying giver, can still forge a deed.
 - A grant that names no key keeps the present one. It used to bring back the charter's.
 
 ## Still open
-- **The old key can still countersign deeds,** since every satellite must judge [those](countersigning.md) alike. The thief counts as one lying witness.
 - **The thief can complete a motion** whose other votes were all cast before the voters knew of the grant.
   That looks just like a true certificate that comes late.
 - **An accomplice that has not called since the grant can use its say** to halt the nation once. It looks just like a partner that was cut off with proof of a loss.
 - **A replica's or a station's key can't be revoked.** They are the charter's, and to replace them is to amend it. We did not attempt that.
 
 ## Tests
-`TestTheKeyOfAMandateThatHasEndedHaltsNobody`, the tests in `ledger/voices_test.go`, and on real processes `TestANewKeyEndsWhatAThiefOfTheCharterKeyBegan`.
+`TestTheKeyOfAMandateThatHasEndedHaltsNobody`, the tests in `ledger/voices_test.go` and `panel_test.go`, and on real processes `TestANewKeyEndsWhatAThiefOfTheCharterKeyBegan`.
 `TestAReplacedKeyCompletesNoMotionFromBeforeTheGrant`, `TestAReplacedKeyHaltsNobodyThroughAnAccomplice` and `TestANewMandateShutsOutAStolenReplicaKey` are expected to fail.
 
 ## Cost
 Nothing changes until a nation has a new key. Then:
 - Each of its heads and votes has 102 more bytes and one more signature for each later key, up to four. Each other nation's vote has about 38 more bytes.
 - A replica that lacks the new key isn't heard by partners and can't vote. So the check `partners_within_10s` now counts from when a late key came (seed 590814). In an Accord of one or two, a grant to a key that is lost can't be mended, since that needs the nation's own vote.
+- The deeds of those whom it witnesses have up to 24 more bytes. Its replicas countersign only with the new key, and the auditor allows for that while the key is late.
+  A witness's signature is no use to a giver until both know of the same grants.
 - The nation must cast its open votes again.
 - A relay's copy from before the grant counts only once a head with the voice follows it. It is held in memory until then, up to 16 MiB of each log (`TestLogsFromBeforeANewKeyComeThroughARelay`).
   A quiet log gets [an entry after the grant](bug-109-a-quiet-log-after-a-new-key.md).

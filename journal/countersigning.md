@@ -12,7 +12,7 @@ an old number again (48), and a deed could fall after it was debited (44) or spe
    Neither ever changes. A revoked nation is still a witness, and so is the receiver.
 2. **A deed counts, in every book and on board, only with its giver's signature and a quorum's countersignatures. It then counts for good.** No ruling bears on it.
 3. **The giver debits first, and is never refunded.** Its leader then sends the witnesses a *plea*, and publishes the deed once a quorum has answered. Until then the deed is *pending*.
-4. **A witness looks at no book.** It commits a record of the deed, and only then signs it, with its charter key. A deed that is in its record is signed again whenever it is asked for. A new one needs all of these:
+4. **A witness looks at no book.** It commits a record of the deed, and only then signs it, with its charter key or the one that has replaced that. A deed that is in its record is signed again whenever it is asked for. A new one needs all of these:
    - The plea is signed with a key of the giver's present mandate on that satellite, which is live, and is no earlier than the deed's own.
    - The witness has not voted in the last day to revoke that mandate (`Opposes`).
    - It has recorded no *rival*: another deed of that giver, satellite and hour whose span of numbers, `(after, number]`, overlaps this one's. Mandates play no part in that.
@@ -76,7 +76,7 @@ waited 198 ms too, and no run without countersigning was made there. The rest is
 - **A giver that splits its witnesses between rivals strands its own quota** for that satellite and hour. Nothing is lent twice. An old copy that was wrongly vouched for can do the same, and a thief can do it to the nation.
   It can even just after the revocation, if the target's own vote made the majority and the other witnesses have not heard (`SELF_VOTE`). The next key's deeds for those hours, four days at most, then stay pending,
   and the nation lends nothing on that satellite. So the runbook must say: **revoke with a majority of the other nations.**
-- **A witness that was wrongly vouched for counts as a liar** (`FORGETS`), and so does the thief of its charter key, even once that is replaced. It does harm only together with a lying giver, and among seven only with a second such witness.
+- **A witness that was wrongly vouched for counts as a liar** (`FORGETS`), and so does the thief of its key, until the other witnesses know that it is [replaced](bug-59-a-stolen-charter-key.md). It does harm only together with a lying giver, and among seven only with a second such witness.
 - **A voter signs again after a day** (`OLD_VOTES`), or a few mistaken votes would stop a nation's giving for a month. If votes are further apart than that, the revocation stops deeds only once three of the six witnesses have its certificate, or four if one lies (`HEARD`).
   So it is too among more than seven nations, where the voters may not be the witnesses; when the majority needs both the target's own vote and a liar's (`SELF_VOTE`); and after a change of key without a revocation. A deed that slips through counts for everyone.
 - **What a thief got countersigned before the revocation counts** (`EARLY`), and the nation's own ledger doesn't have it. The thief needs a replica's key as well.

@@ -60,7 +60,7 @@ type Deed struct {
 	// awaits is a deed that this one still waits for. It is remembered because a page can have
 	// hundreds of waiting deeds after a network cut, too many to check afresh at each arrival.
 	awaits *DeedID
-	// uplinkBytes is the most that it takes of a segment. It is the same before and after it is signed.
+	// uplinkBytes is the most that it takes of a segment, but for a roll. It is the same before and after it is signed.
 	uplinkBytes int
 }
 

@@ -124,7 +124,7 @@ func (p *page) closure(needed map[DeedID]bool, aboard Aboard) (proof []*Deed) {
 // MostProofBytes is a quick upper bound on the UplinkBytes of any proof in a slot, and what is Given with it.
 func (b *Book) MostProofBytes(slot Slot) int {
 	if p := b.pages[slot]; p != nil {
-		return p.bytes + min(len(p.draws), len(p.accounts))*givenBytes
+		return p.bytes + len(p.applied)*MaxRollBytes + min(len(p.draws), len(p.accounts))*givenBytes
 	}
 	return 0
 }
@@ -132,7 +132,9 @@ func (b *Book) MostProofBytes(slot Slot) int {
 // UplinkBytes is the most that some deeds take of a segment.
 func UplinkBytes(deeds []*Deed) (bytes int) {
 	for _, d := range deeds {
-		bytes += d.uplinkBytes
+		if bytes += d.uplinkBytes; d.hasRoll() {
+			bytes += MaxRollBytes
+		}
 	}
 	return bytes
 }

@@ -18,6 +18,7 @@ import (
 // Voices are the keys that grants on all satellites have given to nations. They never change, and nil has none.
 type Voices struct {
 	present, ever [][]ed25519.PublicKey // by nation
+	mandates      []uint32              // of the present ones
 }
 
 // Of returns the keys of which one must endorse what a nation says. There are none while the charter key is enough.
@@ -44,7 +45,7 @@ func (m *Mandates) givesVoice(motion *msg.Motion) bool {
 }
 
 func (m *Mandates) findVoices() *Voices {
-	v := &Voices{make([][]ed25519.PublicKey, len(m.rulings)), make([][]ed25519.PublicKey, len(m.rulings))}
+	v := &Voices{make([][]ed25519.PublicKey, len(m.rulings)), make([][]ed25519.PublicKey, len(m.rulings)), make([]uint32, len(m.rulings))}
 	for nation, rulings := range m.rulings {
 		var grants []*msg.Motion
 		for _, r := range rulings {
@@ -62,8 +63,8 @@ func (m *Mandates) findVoices() *Voices {
 				v.ever[nation] = append(v.ever[nation], grant.Key)
 			}
 		}
-		if !hasKey(present, m.charter.Nations[nation].Key) {
-			v.present[nation] = present
+		if !hasKey(present, m.charter.Nations[nation].Key) && len(grants) > 0 {
+			v.present[nation], v.mandates[nation] = present, grants[0].Mandate
 		}
 	}
 	return v

@@ -16,15 +16,9 @@ var ErrNoQuorum = errors.New("a quorum of its giver's witnesses has not counters
 // countersignatureBytes is a nation's number and its signature.
 const countersignatureBytes = 1 + ed25519.SignatureSize
 
-// Countersign is a witness's signature on a deed's body. It must have committed its record of the deed first.
+// Countersign is a witness's signature on a deed's body. It is good only on a Panel that has no voices.
 func Countersign(accord msg.Accord, charterKey ed25519.PrivateKey, body []byte) []byte {
 	return accord.SignBody(charterKey, new(msg.Countersigned), body).Signature
-}
-
-// IsCountersignature reports whether a signature is a nation's on a deed's body. It goes by the charter key,
-// whatever has been ruled of that, so that every book and satellite comes to the same answer at any time.
-func IsCountersignature(c *charter.Charter, accord msg.Accord, nation int, body, signature []byte) bool {
-	return accord.Verifies(c.Nations[nation].Key, new(msg.Countersigned), &msg.Signed{Body: body, Signature: signature})
 }
 
 // Countersignatures packs a quorum of the signatures of a giver's witnesses, if there are so many. It checks none.
@@ -53,13 +47,18 @@ func SignAsAll(c *charter.Charter, keys *charter.Keyring, giver int, key ed25519
 
 func (b *Book) checkCountersignatures(d *Deed) error {
 	packed := d.Signed.Countersignatures
-	if len(packed) != b.charter.Quorum()*countersignatureBytes {
+	quorumBytes := b.charter.Quorum() * countersignatureBytes
+	if len(packed) < quorumBytes {
 		return fmt.Errorf("deed %s: %w", d.ID, ErrNoQuorum)
 	}
-	witnesses, last := b.charter.Witnesses(d.ID.Giver), Nobody
-	for one := range slices.Chunk(packed, countersignatureBytes) {
+	panel, err := b.mandates.panel(d.ID.Giver, packed[quorumBytes:])
+	if err != nil {
+		return fmt.Errorf("deed %s: %w", d.ID, err)
+	}
+	last := Nobody
+	for one := range slices.Chunk(packed[:quorumBytes], countersignatureBytes) {
 		nation := int(one[0])
-		if nation <= last || !slices.Contains(witnesses, nation) || !IsCountersignature(b.charter, b.mandates.accord, nation, d.Signed.Body, one[1:]) {
+		if nation <= last || !panel.Verifies(nation, d.Signed.Body, one[1:]) {
 			return fmt.Errorf("deed %s: %w", d.ID, ErrNoQuorum)
 		}
 		last = nation

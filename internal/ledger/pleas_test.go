@@ -23,11 +23,15 @@ func (w *world) plead(n int) {
 
 // gather brings a plea for one deed to all its giver's witnesses.
 func (w *world) gather(giver int, plea *msg.Signed) (packed []byte, enough bool) {
-	byNation := map[int][]byte{}
+	byNation, panel := map[int][]byte{}, w.nations[giver].Mandates().Panel(giver)
+	pleaded := new(msg.Plea)
+	w.must(pleaded.UnmarshalVT(plea.Body))
 	for _, n := range w.charter.Witnesses(giver) {
-		byNation[n] = w.countersign(n, plea)
+		if signature := w.countersign(n, plea); panel.Verifies(n, pleaded.Deeds[0], signature) {
+			byNation[n] = signature
+		}
 	}
-	return escrow.Countersignatures(w.charter, giver, byNation)
+	return panel.Pack(byNation)
 }
 
 // countersign is a witness's answer to a plea for one deed, or nil.
@@ -43,7 +47,8 @@ func (w *world) countersign(n int, plea *msg.Signed) []byte {
 	if !recorded[0] {
 		return nil
 	}
-	return escrow.Countersign(w.accord, w.keys.Nations[n], bodies[0])
+	panel := w.nations[n].Mandates().Panel(int(witness.Giver))
+	return panel.Countersign(w.private(n, panel.Keys(n)[0]), bodies[0])
 }
 
 // pleaFor is what anyone can make who has a giver's charter key.

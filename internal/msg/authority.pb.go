@@ -235,7 +235,7 @@ func (x Motion_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Motion_Kind.Descriptor instead.
 func (Motion_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{6, 0}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{7, 0}
 }
 
 // Signed is a record's exact bytes and a signature over them. The record says
@@ -245,6 +245,7 @@ type Signed struct {
 	Body      []byte                 `protobuf:"bytes,1,opt,name=body,proto3" json:"body,omitempty"`
 	Signature []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
 	// Only for a deed: exactly a quorum of (nation, 1 byte; signature, 64 bytes), by rising nation.
+	// If any of its giver's witnesses has a voice, a Roll's mandates follow.
 	Countersignatures []byte `protobuf:"bytes,3,opt,name=countersignatures,proto3" json:"countersignatures,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -338,6 +339,60 @@ func (*Countersigned) Descriptor() ([]byte, []int) {
 	return file_internal_msg_authority_proto_rawDescGZIP(), []int{1}
 }
 
+// A Roll is what a witness signs instead, once it knows that any of the giver's witnesses has a voice.
+type Roll struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Deed  []byte                 `protobuf:"bytes,1,opt,name=deed,proto3" json:"deed,omitempty"` // its body
+	// For each of those witnesses in turn, in 4 bytes: the mandate whose key it signs with, or 0 for its charter key.
+	Mandates      []byte `protobuf:"bytes,2,opt,name=mandates,proto3" json:"mandates,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Roll) Reset() {
+	*x = Roll{}
+	mi := &file_internal_msg_authority_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Roll) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Roll) ProtoMessage() {}
+
+func (x *Roll) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_msg_authority_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Roll.ProtoReflect.Descriptor instead.
+func (*Roll) Descriptor() ([]byte, []int) {
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Roll) GetDeed() []byte {
+	if x != nil {
+		return x.Deed
+	}
+	return nil
+}
+
+func (x *Roll) GetMandates() []byte {
+	if x != nil {
+		return x.Mandates
+	}
+	return nil
+}
+
 // A Plea asks a giver's witnesses to countersign some of its deeds. It is signed with
 // the key of the giver's present mandate on their satellites.
 type Plea struct {
@@ -351,7 +406,7 @@ type Plea struct {
 
 func (x *Plea) Reset() {
 	*x = Plea{}
-	mi := &file_internal_msg_authority_proto_msgTypes[2]
+	mi := &file_internal_msg_authority_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -363,7 +418,7 @@ func (x *Plea) String() string {
 func (*Plea) ProtoMessage() {}
 
 func (x *Plea) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[2]
+	mi := &file_internal_msg_authority_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -376,7 +431,7 @@ func (x *Plea) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plea.ProtoReflect.Descriptor instead.
 func (*Plea) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{2}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Plea) GetGiver() int32 {
@@ -424,7 +479,7 @@ type Deed struct {
 
 func (x *Deed) Reset() {
 	*x = Deed{}
-	mi := &file_internal_msg_authority_proto_msgTypes[3]
+	mi := &file_internal_msg_authority_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +491,7 @@ func (x *Deed) String() string {
 func (*Deed) ProtoMessage() {}
 
 func (x *Deed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[3]
+	mi := &file_internal_msg_authority_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +504,7 @@ func (x *Deed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deed.ProtoReflect.Descriptor instead.
 func (*Deed) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{3}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Deed) GetId() *DeedID {
@@ -547,7 +602,7 @@ type DeedID struct {
 
 func (x *DeedID) Reset() {
 	*x = DeedID{}
-	mi := &file_internal_msg_authority_proto_msgTypes[4]
+	mi := &file_internal_msg_authority_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +614,7 @@ func (x *DeedID) String() string {
 func (*DeedID) ProtoMessage() {}
 
 func (x *DeedID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[4]
+	mi := &file_internal_msg_authority_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +627,7 @@ func (x *DeedID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeedID.ProtoReflect.Descriptor instead.
 func (*DeedID) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{4}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DeedID) GetGiver() int32 {
@@ -608,7 +663,7 @@ type Seconds struct {
 
 func (x *Seconds) Reset() {
 	*x = Seconds{}
-	mi := &file_internal_msg_authority_proto_msgTypes[5]
+	mi := &file_internal_msg_authority_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +675,7 @@ func (x *Seconds) String() string {
 func (*Seconds) ProtoMessage() {}
 
 func (x *Seconds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[5]
+	mi := &file_internal_msg_authority_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +688,7 @@ func (x *Seconds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seconds.ProtoReflect.Descriptor instead.
 func (*Seconds) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{5}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Seconds) GetOffsetS() uint32 {
@@ -675,7 +730,7 @@ type Motion struct {
 
 func (x *Motion) Reset() {
 	*x = Motion{}
-	mi := &file_internal_msg_authority_proto_msgTypes[6]
+	mi := &file_internal_msg_authority_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +742,7 @@ func (x *Motion) String() string {
 func (*Motion) ProtoMessage() {}
 
 func (x *Motion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[6]
+	mi := &file_internal_msg_authority_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +755,7 @@ func (x *Motion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Motion.ProtoReflect.Descriptor instead.
 func (*Motion) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{6}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Motion) GetKind() Motion_Kind {
@@ -766,7 +821,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_internal_msg_authority_proto_msgTypes[7]
+	mi := &file_internal_msg_authority_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +833,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[7]
+	mi := &file_internal_msg_authority_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +846,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{7}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Vote) GetMotion() *Motion {
@@ -840,7 +895,7 @@ type Voice struct {
 
 func (x *Voice) Reset() {
 	*x = Voice{}
-	mi := &file_internal_msg_authority_proto_msgTypes[8]
+	mi := &file_internal_msg_authority_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +907,7 @@ func (x *Voice) String() string {
 func (*Voice) ProtoMessage() {}
 
 func (x *Voice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[8]
+	mi := &file_internal_msg_authority_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +920,7 @@ func (x *Voice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Voice.ProtoReflect.Descriptor instead.
 func (*Voice) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{8}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Voice) GetNation() int32 {
@@ -893,7 +948,7 @@ type Endorsement struct {
 
 func (x *Endorsement) Reset() {
 	*x = Endorsement{}
-	mi := &file_internal_msg_authority_proto_msgTypes[9]
+	mi := &file_internal_msg_authority_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +960,7 @@ func (x *Endorsement) String() string {
 func (*Endorsement) ProtoMessage() {}
 
 func (x *Endorsement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[9]
+	mi := &file_internal_msg_authority_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +973,7 @@ func (x *Endorsement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Endorsement.ProtoReflect.Descriptor instead.
 func (*Endorsement) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{9}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Endorsement) GetKey() []byte {
@@ -945,7 +1000,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_internal_msg_authority_proto_msgTypes[10]
+	mi := &file_internal_msg_authority_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +1012,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[10]
+	mi := &file_internal_msg_authority_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +1025,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{10}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Certificate) GetVotes() []*Signed {
@@ -994,7 +1049,7 @@ type Contact struct {
 
 func (x *Contact) Reset() {
 	*x = Contact{}
-	mi := &file_internal_msg_authority_proto_msgTypes[11]
+	mi := &file_internal_msg_authority_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1061,7 @@ func (x *Contact) String() string {
 func (*Contact) ProtoMessage() {}
 
 func (x *Contact) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[11]
+	mi := &file_internal_msg_authority_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1019,7 +1074,7 @@ func (x *Contact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contact.ProtoReflect.Descriptor instead.
 func (*Contact) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{11}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Contact) GetStation() int32 {
@@ -1068,7 +1123,7 @@ type Timetable struct {
 
 func (x *Timetable) Reset() {
 	*x = Timetable{}
-	mi := &file_internal_msg_authority_proto_msgTypes[12]
+	mi := &file_internal_msg_authority_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +1135,7 @@ func (x *Timetable) String() string {
 func (*Timetable) ProtoMessage() {}
 
 func (x *Timetable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[12]
+	mi := &file_internal_msg_authority_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +1148,7 @@ func (x *Timetable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timetable.ProtoReflect.Descriptor instead.
 func (*Timetable) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{12}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Timetable) GetHour() int64 {
@@ -1120,7 +1175,7 @@ type Heard struct {
 
 func (x *Heard) Reset() {
 	*x = Heard{}
-	mi := &file_internal_msg_authority_proto_msgTypes[13]
+	mi := &file_internal_msg_authority_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1187,7 @@ func (x *Heard) String() string {
 func (*Heard) ProtoMessage() {}
 
 func (x *Heard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[13]
+	mi := &file_internal_msg_authority_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1200,7 @@ func (x *Heard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heard.ProtoReflect.Descriptor instead.
 func (*Heard) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{13}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Heard) GetArrivals() []*Arrival {
@@ -1169,7 +1224,7 @@ type Arrival struct {
 
 func (x *Arrival) Reset() {
 	*x = Arrival{}
-	mi := &file_internal_msg_authority_proto_msgTypes[14]
+	mi := &file_internal_msg_authority_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1236,7 @@ func (x *Arrival) String() string {
 func (*Arrival) ProtoMessage() {}
 
 func (x *Arrival) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[14]
+	mi := &file_internal_msg_authority_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1249,7 @@ func (x *Arrival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrival.ProtoReflect.Descriptor instead.
 func (*Arrival) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{14}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Arrival) GetGiver() int32 {
@@ -1238,7 +1293,7 @@ type Testimony struct {
 
 func (x *Testimony) Reset() {
 	*x = Testimony{}
-	mi := &file_internal_msg_authority_proto_msgTypes[15]
+	mi := &file_internal_msg_authority_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1305,7 @@ func (x *Testimony) String() string {
 func (*Testimony) ProtoMessage() {}
 
 func (x *Testimony) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[15]
+	mi := &file_internal_msg_authority_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1318,7 @@ func (x *Testimony) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Testimony.ProtoReflect.Descriptor instead.
 func (*Testimony) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{15}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Testimony) GetGiver() int32 {
@@ -1305,7 +1360,7 @@ type Recorded struct {
 
 func (x *Recorded) Reset() {
 	*x = Recorded{}
-	mi := &file_internal_msg_authority_proto_msgTypes[16]
+	mi := &file_internal_msg_authority_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1372,7 @@ func (x *Recorded) String() string {
 func (*Recorded) ProtoMessage() {}
 
 func (x *Recorded) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[16]
+	mi := &file_internal_msg_authority_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1385,7 @@ func (x *Recorded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recorded.ProtoReflect.Descriptor instead.
 func (*Recorded) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{16}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Recorded) GetHour() int64 {
@@ -1356,7 +1411,7 @@ type Testimonies struct {
 
 func (x *Testimonies) Reset() {
 	*x = Testimonies{}
-	mi := &file_internal_msg_authority_proto_msgTypes[17]
+	mi := &file_internal_msg_authority_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1423,7 @@ func (x *Testimonies) String() string {
 func (*Testimonies) ProtoMessage() {}
 
 func (x *Testimonies) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[17]
+	mi := &file_internal_msg_authority_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1436,7 @@ func (x *Testimonies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Testimonies.ProtoReflect.Descriptor instead.
 func (*Testimonies) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{17}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Testimonies) GetTestimonies() []*Testimony {
@@ -1403,7 +1458,7 @@ type Terms struct {
 
 func (x *Terms) Reset() {
 	*x = Terms{}
-	mi := &file_internal_msg_authority_proto_msgTypes[18]
+	mi := &file_internal_msg_authority_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1415,7 +1470,7 @@ func (x *Terms) String() string {
 func (*Terms) ProtoMessage() {}
 
 func (x *Terms) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[18]
+	mi := &file_internal_msg_authority_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1428,7 +1483,7 @@ func (x *Terms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms.ProtoReflect.Descriptor instead.
 func (*Terms) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{18}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Terms) GetReservePercent() int64 {
@@ -1471,7 +1526,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_internal_msg_authority_proto_msgTypes[19]
+	mi := &file_internal_msg_authority_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1483,7 +1538,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[19]
+	mi := &file_internal_msg_authority_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1496,7 +1551,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{19}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Notice) GetAbout() isNotice_About {
@@ -1634,7 +1689,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_internal_msg_authority_proto_msgTypes[20]
+	mi := &file_internal_msg_authority_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1701,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[20]
+	mi := &file_internal_msg_authority_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +1714,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{20}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Claim) GetOrder() uint64 {
@@ -1735,7 +1790,7 @@ type Claims struct {
 
 func (x *Claims) Reset() {
 	*x = Claims{}
-	mi := &file_internal_msg_authority_proto_msgTypes[21]
+	mi := &file_internal_msg_authority_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1747,7 +1802,7 @@ func (x *Claims) String() string {
 func (*Claims) ProtoMessage() {}
 
 func (x *Claims) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[21]
+	mi := &file_internal_msg_authority_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1760,7 +1815,7 @@ func (x *Claims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claims.ProtoReflect.Descriptor instead.
 func (*Claims) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{21}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Claims) GetClaims() []*Claim {
@@ -1791,7 +1846,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_internal_msg_authority_proto_msgTypes[22]
+	mi := &file_internal_msg_authority_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1803,7 +1858,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[22]
+	mi := &file_internal_msg_authority_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1816,7 +1871,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{22}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Head) GetNation() int32 {
@@ -1894,7 +1949,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_msg_authority_proto_msgTypes[23]
+	mi := &file_internal_msg_authority_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1906,7 +1961,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[23]
+	mi := &file_internal_msg_authority_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1919,7 +1974,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{23}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Chunk) GetAfter() uint64 {
@@ -1976,7 +2031,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_internal_msg_authority_proto_msgTypes[24]
+	mi := &file_internal_msg_authority_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2043,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[24]
+	mi := &file_internal_msg_authority_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2056,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{24}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Ask) GetWants() []*Want {
@@ -2041,7 +2096,7 @@ type Want struct {
 
 func (x *Want) Reset() {
 	*x = Want{}
-	mi := &file_internal_msg_authority_proto_msgTypes[25]
+	mi := &file_internal_msg_authority_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2053,7 +2108,7 @@ func (x *Want) String() string {
 func (*Want) ProtoMessage() {}
 
 func (x *Want) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[25]
+	mi := &file_internal_msg_authority_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2066,7 +2121,7 @@ func (x *Want) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Want.ProtoReflect.Descriptor instead.
 func (*Want) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{25}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Want) GetSatellite() int32 {
@@ -2129,7 +2184,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_internal_msg_authority_proto_msgTypes[26]
+	mi := &file_internal_msg_authority_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2141,7 +2196,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[26]
+	mi := &file_internal_msg_authority_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2154,7 +2209,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{26}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Span) GetStart() int64 {
@@ -2180,7 +2235,10 @@ const file_internal_msg_authority_proto_rawDesc = "" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12,\n" +
 	"\x11countersignatures\x18\x03 \x01(\fR\x11countersignatures\"\x0f\n" +
-	"\rCountersigned\"L\n" +
+	"\rCountersigned\"6\n" +
+	"\x04Roll\x12\x12\n" +
+	"\x04deed\x18\x01 \x01(\fR\x04deed\x12\x1a\n" +
+	"\bmandates\x18\x02 \x01(\fR\bmandates\"L\n" +
 	"\x04Plea\x12\x14\n" +
 	"\x05giver\x18\x01 \x01(\x05R\x05giver\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12\x14\n" +
@@ -2361,7 +2419,7 @@ func file_internal_msg_authority_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_msg_authority_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_msg_authority_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_msg_authority_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_msg_authority_proto_goTypes = []any{
 	(State)(0),            // 0: boreal.State
 	(Doubt)(0),            // 1: boreal.Doubt
@@ -2369,64 +2427,65 @@ var file_internal_msg_authority_proto_goTypes = []any{
 	(Motion_Kind)(0),      // 3: boreal.Motion.Kind
 	(*Signed)(nil),        // 4: boreal.Signed
 	(*Countersigned)(nil), // 5: boreal.Countersigned
-	(*Plea)(nil),          // 6: boreal.Plea
-	(*Deed)(nil),          // 7: boreal.Deed
-	(*DeedID)(nil),        // 8: boreal.DeedID
-	(*Seconds)(nil),       // 9: boreal.Seconds
-	(*Motion)(nil),        // 10: boreal.Motion
-	(*Vote)(nil),          // 11: boreal.Vote
-	(*Voice)(nil),         // 12: boreal.Voice
-	(*Endorsement)(nil),   // 13: boreal.Endorsement
-	(*Certificate)(nil),   // 14: boreal.Certificate
-	(*Contact)(nil),       // 15: boreal.Contact
-	(*Timetable)(nil),     // 16: boreal.Timetable
-	(*Heard)(nil),         // 17: boreal.Heard
-	(*Arrival)(nil),       // 18: boreal.Arrival
-	(*Testimony)(nil),     // 19: boreal.Testimony
-	(*Recorded)(nil),      // 20: boreal.Recorded
-	(*Testimonies)(nil),   // 21: boreal.Testimonies
-	(*Terms)(nil),         // 22: boreal.Terms
-	(*Notice)(nil),        // 23: boreal.Notice
-	(*Claim)(nil),         // 24: boreal.Claim
-	(*Claims)(nil),        // 25: boreal.Claims
-	(*Head)(nil),          // 26: boreal.Head
-	(*Chunk)(nil),         // 27: boreal.Chunk
-	(*Ask)(nil),           // 28: boreal.Ask
-	(*Want)(nil),          // 29: boreal.Want
-	(*Span)(nil),          // 30: boreal.Span
+	(*Roll)(nil),          // 6: boreal.Roll
+	(*Plea)(nil),          // 7: boreal.Plea
+	(*Deed)(nil),          // 8: boreal.Deed
+	(*DeedID)(nil),        // 9: boreal.DeedID
+	(*Seconds)(nil),       // 10: boreal.Seconds
+	(*Motion)(nil),        // 11: boreal.Motion
+	(*Vote)(nil),          // 12: boreal.Vote
+	(*Voice)(nil),         // 13: boreal.Voice
+	(*Endorsement)(nil),   // 14: boreal.Endorsement
+	(*Certificate)(nil),   // 15: boreal.Certificate
+	(*Contact)(nil),       // 16: boreal.Contact
+	(*Timetable)(nil),     // 17: boreal.Timetable
+	(*Heard)(nil),         // 18: boreal.Heard
+	(*Arrival)(nil),       // 19: boreal.Arrival
+	(*Testimony)(nil),     // 20: boreal.Testimony
+	(*Recorded)(nil),      // 21: boreal.Recorded
+	(*Testimonies)(nil),   // 22: boreal.Testimonies
+	(*Terms)(nil),         // 23: boreal.Terms
+	(*Notice)(nil),        // 24: boreal.Notice
+	(*Claim)(nil),         // 25: boreal.Claim
+	(*Claims)(nil),        // 26: boreal.Claims
+	(*Head)(nil),          // 27: boreal.Head
+	(*Chunk)(nil),         // 28: boreal.Chunk
+	(*Ask)(nil),           // 29: boreal.Ask
+	(*Want)(nil),          // 30: boreal.Want
+	(*Span)(nil),          // 31: boreal.Span
 }
 var file_internal_msg_authority_proto_depIdxs = []int32{
-	8,  // 0: boreal.Deed.id:type_name -> boreal.DeedID
-	9,  // 1: boreal.Deed.time:type_name -> boreal.Seconds
-	8,  // 2: boreal.Deed.after:type_name -> boreal.DeedID
-	8,  // 3: boreal.Deed.funded_by:type_name -> boreal.DeedID
+	9,  // 0: boreal.Deed.id:type_name -> boreal.DeedID
+	10, // 1: boreal.Deed.time:type_name -> boreal.Seconds
+	9,  // 2: boreal.Deed.after:type_name -> boreal.DeedID
+	9,  // 3: boreal.Deed.funded_by:type_name -> boreal.DeedID
 	3,  // 4: boreal.Motion.kind:type_name -> boreal.Motion.Kind
-	10, // 5: boreal.Vote.motion:type_name -> boreal.Motion
-	12, // 6: boreal.Vote.voices:type_name -> boreal.Voice
-	13, // 7: boreal.Vote.endorsements:type_name -> boreal.Endorsement
+	11, // 5: boreal.Vote.motion:type_name -> boreal.Motion
+	13, // 6: boreal.Vote.voices:type_name -> boreal.Voice
+	14, // 7: boreal.Vote.endorsements:type_name -> boreal.Endorsement
 	4,  // 8: boreal.Certificate.votes:type_name -> boreal.Signed
-	15, // 9: boreal.Timetable.contacts:type_name -> boreal.Contact
-	18, // 10: boreal.Heard.arrivals:type_name -> boreal.Arrival
-	20, // 11: boreal.Testimony.newest:type_name -> boreal.Recorded
-	19, // 12: boreal.Testimonies.testimonies:type_name -> boreal.Testimony
+	16, // 9: boreal.Timetable.contacts:type_name -> boreal.Contact
+	19, // 10: boreal.Heard.arrivals:type_name -> boreal.Arrival
+	21, // 11: boreal.Testimony.newest:type_name -> boreal.Recorded
+	20, // 12: boreal.Testimonies.testimonies:type_name -> boreal.Testimony
 	4,  // 13: boreal.Notice.deed:type_name -> boreal.Signed
 	4,  // 14: boreal.Notice.vote:type_name -> boreal.Signed
-	14, // 15: boreal.Notice.certificate:type_name -> boreal.Certificate
-	16, // 16: boreal.Notice.timetable:type_name -> boreal.Timetable
-	17, // 17: boreal.Notice.heard:type_name -> boreal.Heard
-	22, // 18: boreal.Notice.terms:type_name -> boreal.Terms
-	21, // 19: boreal.Notice.testimonies:type_name -> boreal.Testimonies
+	15, // 15: boreal.Notice.certificate:type_name -> boreal.Certificate
+	17, // 16: boreal.Notice.timetable:type_name -> boreal.Timetable
+	18, // 17: boreal.Notice.heard:type_name -> boreal.Heard
+	23, // 18: boreal.Notice.terms:type_name -> boreal.Terms
+	22, // 19: boreal.Notice.testimonies:type_name -> boreal.Testimonies
 	0,  // 20: boreal.Claim.state:type_name -> boreal.State
 	0,  // 21: boreal.Claim.was:type_name -> boreal.State
 	1,  // 22: boreal.Claim.doubt:type_name -> boreal.Doubt
-	24, // 23: boreal.Claims.claims:type_name -> boreal.Claim
+	25, // 23: boreal.Claims.claims:type_name -> boreal.Claim
 	2,  // 24: boreal.Head.log:type_name -> boreal.Log
-	13, // 25: boreal.Head.endorsements:type_name -> boreal.Endorsement
+	14, // 25: boreal.Head.endorsements:type_name -> boreal.Endorsement
 	4,  // 26: boreal.Chunk.head:type_name -> boreal.Signed
 	4,  // 27: boreal.Chunk.checkpoint:type_name -> boreal.Signed
-	29, // 28: boreal.Ask.wants:type_name -> boreal.Want
-	30, // 29: boreal.Want.time:type_name -> boreal.Span
-	30, // 30: boreal.Want.margin:type_name -> boreal.Span
+	30, // 28: boreal.Ask.wants:type_name -> boreal.Want
+	31, // 29: boreal.Want.time:type_name -> boreal.Span
+	31, // 30: boreal.Want.margin:type_name -> boreal.Span
 	31, // [31:31] is the sub-list for method output_type
 	31, // [31:31] is the sub-list for method input_type
 	31, // [31:31] is the sub-list for extension type_name
@@ -2439,7 +2498,7 @@ func file_internal_msg_authority_proto_init() {
 	if File_internal_msg_authority_proto != nil {
 		return
 	}
-	file_internal_msg_authority_proto_msgTypes[19].OneofWrappers = []any{
+	file_internal_msg_authority_proto_msgTypes[20].OneofWrappers = []any{
 		(*Notice_Deed)(nil),
 		(*Notice_Vote)(nil),
 		(*Notice_Certificate)(nil),
@@ -2448,14 +2507,14 @@ func file_internal_msg_authority_proto_init() {
 		(*Notice_Terms)(nil),
 		(*Notice_Testimonies)(nil),
 	}
-	file_internal_msg_authority_proto_msgTypes[23].OneofWrappers = []any{}
+	file_internal_msg_authority_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_msg_authority_proto_rawDesc), len(file_internal_msg_authority_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -48,6 +48,16 @@ func (k *keyring) find(public ed25519.PublicKey) (ed25519.PrivateKey, error) {
 	return nil, fmt.Errorf("the key of the nation's mandate (%x) is missing: put it in the --mandate-keys folder, readable only by its owner", public)
 }
 
+// findAny returns the first that it has of some keys. If there are none, it needs none.
+func (k *keyring) findAny(publics []ed25519.PublicKey) (key ed25519.PrivateKey, err error) {
+	for _, public := range publics {
+		if key, err = k.find(public); err == nil {
+			break
+		}
+	}
+	return key, err
+}
+
 // heldKeys returns the public halves of those keys of the nation's later mandates
 // that this replica has.
 func (n *Node) heldKeys() (held [][]byte) {

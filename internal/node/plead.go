@@ -39,6 +39,7 @@ type pleader struct {
 
 	mu    sync.Mutex
 	deeds []*pendingDeed // as the ledger last gave them
+	panel *escrow.Panel  // likewise; their signatures are all good on it
 }
 
 type pendingDeed struct {
@@ -64,7 +65,7 @@ func (n *Node) signDeeds(ctx context.Context) {
 		all.Go(func() { p.pleadWith(ctx, witness, news) })
 	}
 	all.Go(func() {
-		_ = n.machine.await(ctx, func(l *ledger.Ledger) bool { p.follow(l.Unsigned()); return false })
+		_ = n.machine.await(ctx, func(l *ledger.Ledger) bool { p.follow(l.Unsigned(), l.Mandates().Panel(n.Nation())); return false })
 	})
 	for awaitBell(ctx, p.witnessed) {
 		n.watchdog.cameRound(signing)
@@ -87,9 +88,15 @@ func awaitBell(ctx context.Context, bell clock.Bell) bool {
 }
 
 // follow brings the pleader's list up to date with the ledger's.
-func (p *pleader) follow(unsigned []ledger.Unsigned) {
+func (p *pleader) follow(unsigned []ledger.Unsigned, panel *escrow.Panel) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	for _, d := range p.deeds {
+		if !panel.Agrees(p.panel) {
+			clear(d.signatures)
+		}
+	}
+	p.panel = panel
 	same := func(d *pendingDeed, u ledger.Unsigned) bool {
 		return d.Number == u.Number && d.Stalled == u.Stalled && d.Mandate == u.Mandate && bytes.Equal(d.Key, u.Key) && bytes.Equal(d.PleaKey, u.PleaKey)
 	}
@@ -117,7 +124,7 @@ func (p *pleader) follow(unsigned []ledger.Unsigned) {
 func (p *pleader) hasQuorum(d *pendingDeed) bool { return len(d.signatures) >= p.node.charter.Quorum() }
 
 // nextPlea returns some deeds for which a witness should be asked now. They all need the key that it returns.
-func (p *pleader) nextPlea(witness, most int) (deeds []*pendingDeed, plea *msg.Plea, key []byte) {
+func (p *pleader) nextPlea(witness, most int) (deeds []*pendingDeed, plea *msg.Plea, key []byte, panel *escrow.Panel) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, d := range p.deeds {
@@ -134,21 +141,21 @@ func (p *pleader) nextPlea(witness, most int) (deeds []*pendingDeed, plea *msg.P
 			deeds, plea.Deeds = append(deeds, d), append(plea.Deeds, d.Body)
 		}
 	}
-	return deeds, plea, key
+	return deeds, plea, key, p.panel
 }
 
 func (p *pleader) pleadWith(ctx context.Context, witness int, news clock.Bell) {
 	const leastDeeds = 8
 	n, most, patience := p.node, ledger.MaxPleaDeeds, askTimeout
 	for ctx.Err() == nil {
-		deeds, plea, key := p.nextPlea(witness, most)
+		deeds, plea, key, panel := p.nextPlea(witness, most)
 		if plea == nil {
 			awaitBell(ctx, news)
 			continue
 		}
 		began := time.Now()
 		call, cancel := context.WithTimeout(ctx, patience)
-		signatures, reached := n.plead(call, witness, plea, key)
+		signatures, reached := n.plead(call, witness, plea, key, panel)
 		cancel()
 		if !reached {
 			if time.Since(began) >= patience { // the link may be slow, or too thin for so many
@@ -160,7 +167,7 @@ func (p *pleader) pleadWith(ctx context.Context, witness int, news clock.Bell) {
 		most, patience = min(2*most, ledger.MaxPleaDeeds), min(max(2*time.Since(began), askTimeout), patience)
 		p.mu.Lock()
 		for i, d := range deeds {
-			if signatures[i] != nil {
+			if signatures[i] != nil && panel.Agrees(p.panel) {
 				d.signatures[witness] = signatures[i]
 			} else {
 				d.refusedAt[witness] = time.Now()
@@ -173,7 +180,7 @@ func (p *pleader) pleadWith(ctx context.Context, witness int, news clock.Bell) {
 
 // plead brings a plea to one of a witness's replicas. It returns the good countersignatures by their
 // deeds' places, or else that this replica could not answer, and the next should be tried.
-func (n *Node) plead(ctx context.Context, witness int, plea *msg.Plea, public []byte) (signatures [][]byte, reached bool) {
+func (n *Node) plead(ctx context.Context, witness int, plea *msg.Plea, public []byte, panel *escrow.Panel) (signatures [][]byte, reached bool) {
 	signatures = make([][]byte, len(plea.Deeds))
 	key, err := n.keys.find(public)
 	if err != nil {
@@ -192,7 +199,7 @@ func (n *Node) plead(ctx context.Context, witness int, plea *msg.Plea, public []
 		partner.next.Store(uint32(answer.Leader))
 	}
 	for i, signature := range answer.Signatures[:min(len(answer.Signatures), len(plea.Deeds))] {
-		if len(signature) > 0 && escrow.IsCountersignature(n.charter, n.accord, witness, plea.Deeds[i], signature) {
+		if len(signature) > 0 && panel.Verifies(witness, plea.Deeds[i], signature) {
 			signatures[i] = signature
 		}
 	}
@@ -204,6 +211,7 @@ func (p *pleader) publish(ctx context.Context) error {
 	n, publish, ready := p.node, new(ledger.Publish), map[uint64]pendingDeed{}
 	var pleaKey []byte
 	p.mu.Lock()
+	panel := p.panel
 	for _, d := range p.deeds {
 		if pleaKey = d.PleaKey; p.hasQuorum(d) {
 			ready[d.Number] = pendingDeed{Unsigned: d.Unsigned, signatures: maps.Clone(d.signatures)}
@@ -227,7 +235,7 @@ func (p *pleader) publish(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		packed, _ := escrow.Countersignatures(n.charter, n.Nation(), d.signatures)
+		packed, _ := panel.Pack(d.signatures)
 		publish.Signatures = append(publish.Signatures, &ledger.Signature{
 			Deed: d.Number, Signature: n.accord.SignBody(key, new(msg.Deed), d.Body).Signature, Countersignatures: packed,
 		})

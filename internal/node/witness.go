@@ -57,6 +57,11 @@ func (s *partnerService) Countersign(ctx context.Context, plea *msg.Signed) (*wi
 	if err := s.spend(ctx, max(len(bodies)-paid, 0)); err != nil {
 		return nil, err
 	}
+	panel := mandates.Panel(int(witness.Giver))
+	key, err := n.keys.findAny(panel.Keys(n.Nation()))
+	if err != nil { // a sibling may have it
+		return nil, status.Error(codes.Unavailable, "this replica lacks its nation's newest key")
+	}
 	recorded, err := n.record(ctx, witness)
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
@@ -64,7 +69,7 @@ func (s *partnerService) Countersign(ctx context.Context, plea *msg.Signed) (*wi
 	answer := &wire.Countersignatures{Signatures: make([][]byte, len(bodies)), Leader: int32(n.replica.Status().Leader)}
 	for i, body := range bodies {
 		if recorded[i] {
-			answer.Signatures[i] = escrow.Countersign(n.accord, n.config.NationKey, body)
+			answer.Signatures[i] = panel.Countersign(key, body)
 		}
 	}
 	return answer, nil

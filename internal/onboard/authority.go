@@ -53,7 +53,7 @@ func (c *Computer) takeDeeds(deeds []*msg.Signed) (incomplete bool) {
 }
 
 func (c *Computer) takeDeed(signed *msg.Signed) (applied bool, err error) {
-	if signed.WireBytes() > escrow.MaxDeedBytes {
+	if signed.WireBytes() > escrow.MaxDeedBytes+escrow.MaxRollBytes {
 		return false, escrow.ErrTooManyDeeds
 	}
 	if d, err := c.book.Parse(signed); err != nil || c.book.Find(d.Slot(), d.ID) != nil {

@@ -52,7 +52,7 @@ func (e *evidence) unwilling(witness, giver, satellite int) (unwilling spans) {
 		}
 	}
 	for _, late := range e.LateKeys {
-		if late.Nation == giver {
+		if late.Nation == giver || late.Nation == witness {
 			unwilling = append(unwilling, span{late.From, late.To})
 		}
 	}

@@ -61,6 +61,8 @@ func TestADeedMayStayPendingOnlyForWantOfWitnesses(t *testing.T) {
 		"a witness voted against the giver": {func(sc *scene) { vote(sc, 0) }, false},
 		"it did so on another satellite":    {func(sc *scene) { vote(sc, 0, 1) }, true},
 		"it voted against the receiver":     {func(sc *scene) { vote(sc, 1) }, true},
+		"a witness lacks its new key":       {func(sc *scene) { sc.LateKeys = []record.LateKey{{Nation: 2, From: sec, To: 95 * sec}} }, false},
+		"it has long had that":              {func(sc *scene) { sc.LateKeys = []record.LateKey{{Nation: 2, From: sec, To: 85 * sec}} }, true},
 		"the giver is revoked":              {func(sc *scene) { sc.revoke(0, sec) }, false},
 		"the giver has been reinstated":     {func(sc *scene) { reinstate(sc, 1) }, true},
 		"its new key is revoked too":        {func(sc *scene) { reinstate(sc, 0) }, false},

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"maps"
 	"slices"
 	"time"
@@ -21,6 +22,7 @@ const (
 type suit struct {
 	began, asked time.Duration
 	byWitness    map[int][]byte
+	panel        *escrow.Panel     // on which those are good
 	signature    *ledger.Signature // once it has a quorum
 }
 
@@ -35,7 +37,7 @@ func (n *nation) plead() {
 	for _, deed := range n.ledger.Unsigned() {
 		s := n.suits[deed.Number]
 		if s == nil {
-			s = &suit{began: n.now, byWitness: map[int][]byte{}}
+			s = &suit{began: n.now, byWitness: map[int][]byte{}, panel: n.ledger.Mandates().Panel(n.index)}
 			n.suits[deed.Number] = s
 		} else if s.signature != nil || n.now < s.asked+pleadAgainAfter {
 			continue
@@ -72,11 +74,17 @@ func (n *nation) countersign(plea *msg.Signed, answer func(signatures [][]byte))
 	if err != nil {
 		return // it may not have heard of that mandate yet
 	}
+	panel := n.ledger.Mandates().Panel(int(witness.Giver))
+	held := slices.IndexFunc(panel.Keys(n.index), func(key ed25519.PublicKey) bool { return n.keys[string(key)] != nil })
+	if held < 0 {
+		return
+	}
+	key := n.keys[string(panel.Keys(n.index)[held])]
 	sign := func(recorded []bool) {
 		signatures := make([][]byte, len(bodies))
 		for i, is := range recorded {
 			if is {
-				signatures[i] = escrow.Countersign(n.accord, n.key, bodies[i])
+				signatures[i] = panel.Countersign(key, bodies[i])
 			}
 		}
 		answer(signatures)
@@ -89,14 +97,17 @@ func (n *nation) countersign(plea *msg.Signed, answer func(signatures [][]byte))
 }
 
 func (n *nation) takeCountersignatures(witness int, deeds []ledger.Unsigned, signatures [][]byte) {
-	complete := false
+	complete, panel := false, n.ledger.Mandates().Panel(n.index)
 	for i, deed := range deeds {
 		s := n.suits[deed.Number]
-		if s.signature != nil || signatures[i] == nil {
+		if s.signature != nil || !panel.Verifies(witness, deed.Body, signatures[i]) {
 			continue
 		}
+		if !panel.Agrees(s.panel) {
+			s.panel, s.byWitness = panel, map[int][]byte{}
+		}
 		s.byWitness[witness] = signatures[i]
-		if packed, enough := escrow.Countersignatures(n.charter, n.index, s.byWitness); enough {
+		if packed, enough := panel.Pack(s.byWitness); enough {
 			signed := n.accord.SignBody(n.keys[string(deed.Key)], new(msg.Deed), deed.Body)
 			s.signature, complete = &ledger.Signature{Deed: deed.Number, Signature: signed.Signature, Countersignatures: packed}, true
 			n.quorumAt[string(deed.Body)] = n.now

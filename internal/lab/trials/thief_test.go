@@ -68,6 +68,9 @@ func TestANewKeyEndsWhatAThiefOfTheCharterKeyBegan(t *testing.T) {
 	gift := client.Gift{ID: "afresh", Receiver: 0, Hour: far, EnergyJ: 100}
 	tr.give(victim, gift)
 	tr.awaitHeld(0, 0, far, plus(had, 1, gift))
+	hadOfOne, witnessed := tr.held(1, 1, far), client.Gift{ID: "witnessed", Receiver: 1, Hour: far, EnergyJ: 10}
+	tr.give(0, witnessed)
+	tr.awaitHeld(1, 1, far, plus(hadOfOne, 1, witnessed))
 	tr.awaitClaim(0, victim, before.Serial, client.Expired)
 	for replica := range 3 {
 		tr.await(func(ctx context.Context) error {
