@@ -21,8 +21,12 @@ A grant on all satellites makes its key the nation's *voice* (`escrow/voices.go`
 
 ## Still open
 - **The thief can complete a motion** whose other votes were all cast before the voters knew of the grant.
-  That looks just like a true certificate that comes late.
+  That looks just like a true certificate that comes late. Whoever has not heard of the grant must take it, so the others must too, or they would differ for good.
+  [A second round of signatures](bug-43-old-votes.md#fix) did stop it, but kept a majority's votes from revoking a thief once a voter was cut off, and was dropped.
 - **An accomplice that has not called since the grant can use its say** to halt the nation once. It looks just like a partner that was cut off with proof of a loss.
+  Take two runs. In one the nation's disks were rolled back, and only one partner, since cut off, has the head of the lost entries. In the other nothing was lost, and a thief signs that same head for that partner.
+  The nation has the same ledger and gets the same bytes in both, and no other partner knows anything. So it halts in both or in neither. In neither, it would deny orders that it had saved, and call ones that ran expired.
+  A halt costs one overruling, so we keep it. A deadline for the say would only choose "neither" for a long cut.
 - **A replica's or a station's key can't be revoked.** They are the charter's, and to replace them is to amend it. We did not attempt that.
 
 ## Tests
