@@ -165,6 +165,7 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 121](bug-121-versions-that-go-back.md): after a restore, stations kept the lost ledger's bookings.
 - [Bug 125](bug-125-a-disk-of-another-accord.md): a satellite's disk from an earlier charter halted every nation.
 - [Bug 127](bug-127-a-loan-after-a-bar.md): a nation lent to a partner after its bar on that partner was answered.
+- [Bug 128](bug-128-crossed-loans.md): an order was refused for quota that its nation had only just lent.
 - [Bug 129](bug-129-deeds-that-nobody-signs.md): a gift was debited though no quorum would sign it, and a deed that was a day late stayed pending for ever.
 - [Bug 130](bug-130-a-queued-order-beyond-its-range.md): a queued order could get a window beyond its 72 hours.
 - [Bug 131](bug-131-three-small-untruths.md): three answers said less than was known.

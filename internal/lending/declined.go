@@ -35,9 +35,52 @@ func NewDeclined() *Declined {
 // PassOver notes that a lender has failed altogether.
 func (d *Declined) PassOver(lender int) { d.times[lender] = mostDeclines }
 
-// Weigh compares an ask with what the lender's deeds after a given one have brought, adds the rest to the view's
+// Before is how a lender stood when an ask was planned. Its answer can be no older than that, but may be
+// older than anything that the ledger has learnt since.
+type Before struct {
+	lastDeed uint64
+	arrived  []int // by want: how many of that slot's deeds it had said that it has
+}
+
+// Before must be called before the ask is sent.
+func (v View) Before(lender int, ask *msg.Ask) Before {
+	b := Before{lastDeed: v.Ledger.LastDeed(lender)}
+	for _, want := range ask.Wants {
+		arrived, _ := v.deedsTo(lender, slotOf(want))
+		b.arrived = append(b.arrived, arrived)
+	}
+	return b
+}
+
+func (v View) deedsTo(lender int, slot escrow.Slot) (arrived int, inTransit []*escrow.Deed) {
+	for _, d := range v.Ledger.Book().Deeds(slot.Satellite, slot.Hour) {
+		switch {
+		case d.Receiver != lender:
+		case v.Ledger.InTransit(d):
+			inTransit = append(inTransit, d)
+		default:
+			arrived++
+		}
+	}
+	return arrived, inTransit
+}
+
+// Awaited returns the deeds that should reach a lender before it is asked for the last time. A lender
+// that is nearer than the witnesses could otherwise use up its answers while they countersign.
+func (v View) Awaited(lender int, ask *msg.Ask) (deeds []*escrow.Deed) {
+	if v.Declined.times[lender] != mostDeclines-1 {
+		return nil
+	}
+	for _, want := range ask.Wants {
+		_, inTransit := v.deedsTo(lender, slotOf(want))
+		deeds = append(deeds, inTransit...)
+	}
+	return deeds
+}
+
+// Weigh compares an ask with what the lender's deeds have brought since it was planned, adds the rest to the view's
 // Declined, and reports whether there was any. It goes by the ledger, not by what the lender says that it gave.
-func (v View) Weigh(lender int, ask *msg.Ask, afterDeed uint64, atFloor []int32) (short bool) {
+func (v View) Weigh(lender int, ask *msg.Ask, before Before, atFloor []int32) (short bool) {
 	self, book := v.Ledger.Nation(), v.Ledger.Book()
 	for i, want := range ask.Wants {
 		slot, came := slotOf(want), charter.Budget{}
@@ -45,10 +88,8 @@ func (v View) Weigh(lender int, ask *msg.Ask, afterDeed uint64, atFloor []int32)
 		for _, span := range want.Time {
 			lacking.Add(escrow.Run{Start: span.Start, End: span.End})
 		}
-		awaits := false // quota that we count as the lender's, and it may not have had yet
 		for _, d := range book.Deeds(slot.Satellite, slot.Hour) {
-			awaits = awaits || d.Receiver == lender && v.Ledger.InTransit(d)
-			if d.ID.Giver == lender && d.Receiver == self && d.ID.Number > afterDeed && d.Standing == escrow.Honoured {
+			if d.ID.Giver == lender && d.Receiver == self && d.ID.Number > before.lastDeed && d.Standing == escrow.Honoured {
 				came = escrow.Plus(came, d.Budget)
 			}
 		}
@@ -57,6 +98,8 @@ func (v View) Weigh(lender int, ask *msg.Ask, afterDeed uint64, atFloor []int32)
 		if len(lacking) == 0 && !lacksBudget {
 			continue
 		}
+		arrived, inTransit := v.deedsTo(lender, slot)
+		awaits := arrived+len(inTransit) > before.arrived[i] // quota that we count as the lender's, and it may not have had yet
 		w, floor := v.Declined.withheld[source{lender, slot}], slices.Contains(atFloor, int32(i))
 		if short = true; awaits && !floor {
 			continue // it is asked again

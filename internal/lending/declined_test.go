@@ -37,7 +37,7 @@ func TestARoundTurnsToOthersWhenALenderGivesTooLittle(t *testing.T) {
 		round := lending.NewRound(view)
 		round.Add(view.Ledger.Shortfalls(r, nil))
 		for lender, ask := range round.Asks() {
-			seen := view.Ledger.LastDeed(lender)
+			seen := view.Before(lender, ask)
 			if lender == generous {
 				a.deliver(0, map[int]*msg.Ask{lender: ask})
 			} else {
@@ -75,5 +75,42 @@ func TestTheFloorWithholdsTheExtrasBeforeWhatAnOrderNeeds(t *testing.T) {
 	a.deliver(0, map[int]*msg.Ask{1: {Wants: []*msg.Want{{Hour: a.slot.Hour, EnergyJ: 1}}}})
 	if lentJ := hadJ - a.freeJ(1); lentJ != 1 {
 		t.Errorf("of %d J, it lent %d for an order that lacks 1", hadJ, lentJ)
+	}
+}
+
+// crossing has nation 0 lend half its energy to nation 1, and then plan to ask for all that there is.
+// The deed stays pending until the nation's next command.
+func crossing(t *testing.T) (a *accord, view lending.View, r *ledger.Request, ask *msg.Ask) {
+	a = newAccordOf(t, 2)
+	r = a.request(5, a.freeJ(0)+a.freeJ(1))
+	a.apply(0, &ledger.Command{Does: &ledger.Command_Give{Give: &ledger.Give{Receiver: 1, Hour: a.slot.Hour, EnergyJ: a.freeJ(0) / 2}}})
+	view = a.nations[0].View
+	view.Declined = lending.NewDeclined()
+	return a, view, r, a.asksFor(0, r)[1]
+}
+
+// The lender answers before our deed has come. By the time that its loan is in, it has said that it has the deed.
+func TestALenderIsAskedAgainIfOurLoanCrossedItsAnswer(t *testing.T) {
+	a, view, r, ask := crossing(t)
+	before := view.Before(1, ask)
+	gifts, _ := a.nations[1].Answer(0, ask)
+	a.do(0, &ledger.Command{Does: &ledger.Command_Publish{Publish: new(ledger.Publish)}})
+	if a.give(1, gifts); !view.Weigh(1, ask, before, nil) {
+		t.Fatal("it gave what it did not have")
+	}
+	round := lending.NewRound(view)
+	round.Add(view.Ledger.Shortfalls(r, nil))
+	if a.deliver(0, round.Asks()); !a.submit(0, r) {
+		t.Errorf("the order is refused, and the lender has %d J free", a.freeJ(1))
+	}
+}
+
+func TestALendersLastAnswerWaitsForOurLoanToReachIt(t *testing.T) {
+	_, view, r, ask := crossing(t)
+	for len(view.Awaited(1, ask)) == 0 {
+		view.Weigh(1, ask, view.Before(1, ask), nil)
+		if !view.WorthWaiting(view.Ledger.Shortfalls(r, nil)) {
+			t.Fatal("the lender is given up while our deed is on its way")
+		}
 	}
 }

@@ -27,7 +27,7 @@ func (a *accord) borrow(requests ...*ledger.Request) (trips, asks int) {
 		short = false
 		trips, asks = trips+min(len(round.Asks()), 1), asks+len(round.Asks())
 		for lender, ask := range round.Asks() {
-			seen := view.Ledger.LastDeed(lender)
+			seen := view.Before(lender, ask)
 			gifts, _ := a.nations[lender].Answer(0, ask)
 			var kept []*ledger.Give
 			for _, gift := range gifts {

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/connectivity"
 
 	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/lending"
 	"accord.example/boreal/internal/msg"
@@ -32,7 +33,7 @@ func (b *borrower) round(ctx context.Context, waiters []*waiter) {
 			b.survey(ctx, waiters, declined)
 		}
 		var asks map[int]*msg.Ask
-		seen := map[int]uint64{}
+		before := map[int]lending.Before{}
 		n.look(func(l *ledger.Ledger) {
 			round := lending.NewRound(view(l))
 			for _, w := range waiters {
@@ -41,8 +42,8 @@ func (b *borrower) round(ctx context.Context, waiters []*waiter) {
 				}
 			}
 			asks = round.Asks()
-			for lender := range asks {
-				seen[lender] = l.LastDeed(lender)
+			for lender, ask := range asks {
+				before[lender] = view(l).Before(lender, ask)
 			}
 		})
 		if len(asks) > 0 {
@@ -51,16 +52,18 @@ func (b *borrower) round(ctx context.Context, waiters []*waiter) {
 		}
 		answers := b.askAll(ctx, asks)
 		short = false
+		var awaited []*escrow.Deed
 		n.look(func(l *ledger.Ledger) {
 			for lender, ask := range asks {
 				if answer := answers[lender]; answer.failed {
 					declined.PassOver(lender)
 					short = true
-				} else if view(l).Weigh(lender, ask, seen[lender], answer.atFloor) {
-					short = true
+				} else if view(l).Weigh(lender, ask, before[lender], answer.atFloor) {
+					short, awaited = true, append(awaited, view(l).Awaited(lender, ask)...)
 				}
 			}
 		})
+		b.awaitArrival(ctx, awaited)
 	}
 	for i, w := range waiters {
 		if replanned && w.queued == 0 && ctx.Err() == nil {
@@ -92,6 +95,15 @@ func (b *borrower) survey(ctx context.Context, waiters []*waiter, declined *lend
 	asking.Wait()
 	for lender, taken := range answers {
 		declined.Limit(lender, taken.GetLimits())
+	}
+}
+
+// awaitArrival waits for some deeds' receivers to say that they have them. A liar never will.
+func (b *borrower) awaitArrival(ctx context.Context, deeds []*escrow.Deed) {
+	if len(deeds) > 0 {
+		ctx, cancel := context.WithTimeout(ctx, askTimeout)
+		defer cancel()
+		_ = b.node.machine.await(ctx, func(l *ledger.Ledger) bool { return !slices.ContainsFunc(deeds, l.InTransit) })
 	}
 }
 
