@@ -192,6 +192,19 @@ func (l *Ledger) firstEnd(ln *lane, from int64) int64 {
 	return end
 }
 
+// noteSealed must follow touch. It notes an order that no contact of the nation's own can take up, since a cut leaves only those.
+func (l *Ledger) noteSealed(ln *lane, start int64) {
+	for c := range l.usable(ln) {
+		if c.Start >= start {
+			break
+		}
+		if c.End <= start && l.owns(c) {
+			return
+		}
+	}
+	ln.exposedIn, ln.exposedTo = ln.revision, max(ln.exposedTo, start)
+}
+
 // near returns the latest start of a contact that counts as close. Its cutoff is within three
 // notices, so its segment must be on its way.
 func (l *Ledger) near() int64 { return l.Now() + l.charter.CutoffS + 3*l.totals.NoticeS }

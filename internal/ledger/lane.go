@@ -35,6 +35,10 @@ type lane struct {
 	bookedFrom, heldFrom, unsealedFrom, sealedTo int64
 	// revision is the ledger's version when the lane's segment last changed.
 	revision uint64
+	// exposedIn is the revision that last sealed an order which only partners' stations can take up,
+	// and exposedTo the latest start of such an order. They bear only on when segments are sent.
+	exposedIn uint64
+	exposedTo int64
 }
 
 // A booking is the part of a granted order that stays in memory. It has no pointers, so that a

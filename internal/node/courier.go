@@ -12,9 +12,14 @@ import (
 	"accord.example/boreal/internal/wire"
 )
 
-// refreshBytesPerSecond paces the resending of a segment that keeps changing
-// while its cutoff is far. A small one still goes at every tick.
-const refreshBytesPerSecond = 10_000
+const (
+	// refreshBytesPerSecond paces the resending of a segment that keeps changing
+	// while its cutoff is far. A small one still goes at every tick.
+	refreshBytesPerSecond = 10_000
+	// A segment is rushed, whatever that pace, if a cut would leave a new order in it with no way up. All
+	// that are rushed share one budget, or a flood would resend whole segments at every tick.
+	rushBytesPerSecond, rushBytesAtOnce = 250_000, 1_000_000
+)
 
 // A courier keeps every station supplied with the nation's segments, for one
 // term of leadership. It remembers nothing that the next leader can't work out.
@@ -41,6 +46,8 @@ type courier struct {
 	contacts uint64   // the revision of the ledger's contacts at the last look at all satellites
 	sweptAt  time.Time
 	warnedAt time.Time
+	rushPaid time.Time // when the budget will have paid for all that was rushed
+	rushed   int       // the satellite that last drew on it
 }
 
 // A letter is a signed segment. It is kept, so that further contacts can have it without another
@@ -95,8 +102,9 @@ func (c *courier) round() (satellites []int) {
 		if all {
 			c.contacts, c.sweptAt = l.ContactsRevision(), time.Now()
 		}
-		for satellite, supplied := range c.supplied {
-			if all || supplied != 1+l.Revision(satellite) || c.opensAt[satellite] <= l.Now() {
+		for i := range c.supplied {
+			satellite := (c.rushed + 1 + i) % len(c.supplied) // they take turns at the budget
+			if all || c.supplied[satellite] != 1+l.Revision(satellite) || c.opensAt[satellite] <= l.Now() {
 				satellites = append(satellites, satellite)
 			}
 		}
@@ -161,7 +169,12 @@ func (c *courier) sealed(station int, plan *wire.Plan) {
 
 // supply books the nation's newest segment on each of a satellite's open contacts.
 func (c *courier) supply(satellite int) {
-	for _, contact := range c.due(satellite) {
+	due, needed := c.due(satellite)
+	for i, contact := range append(due, needed...) {
+		rush := i >= len(due)
+		if rush && !c.mayRush() {
+			return
+		}
 		letter, err := c.write(satellite, contact)
 		if err != nil {
 			c.warn(err)
@@ -169,27 +182,39 @@ func (c *courier) supply(satellite int) {
 		}
 		booking := &wire.Booking{Satellite: int32(satellite), ContactStart: contact.Start, Version: letter.version, Segment: letter.signed, Larger: letter.signedLarger}
 		c.lines[contact.Station].book(booking, contact, letter.revision)
+		if rush {
+			owed := max(time.Until(c.rushPaid), 0) + time.Duration(bookingBytes(booking))*time.Second/rushBytesPerSecond
+			c.rushPaid, c.rushed = time.Now().Add(owed), satellite
+		}
 	}
 }
 
-// due returns the open contacts that should be sent a segment now, and notes when to look again.
-func (c *courier) due(satellite int) (contacts []ledger.Contact) {
+func (c *courier) mayRush() bool {
+	return time.Until(c.rushPaid) < rushBytesAtOnce*time.Second/rushBytesPerSecond
+}
+
+// due returns the open contacts that should be sent a segment now, and those that it should be rushed to.
+// It notes when to look again.
+func (c *courier) due(satellite int) (contacts, needed []ledger.Contact) {
 	n := c.node
 	n.look(func(l *ledger.Ledger) {
 		revision, noticeS := l.Revision(satellite), n.noticeS()
 		c.supplied[satellite], c.opensAt[satellite] = 1+revision, l.OpensMore(satellite)
 		for _, contact := range l.Open(satellite) {
 			leftS := contact.Start - n.charter.CutoffS - l.Now()
-			lacks, due := c.lines[contact.Station].lacks(satellite, contact, revision, leftS, noticeS)
+			line := c.lines[contact.Station]
+			lacks, due := line.lacks(satellite, contact, revision, leftS, noticeS)
 			if lacks {
 				c.supplied[satellite] = 0
 			}
 			if due {
 				contacts = append(contacts, contact)
+			} else if lacks && line.behind(satellite, contact, l.Needed(satellite, contact)) {
+				needed = append(needed, contact)
 			}
 		}
 	})
-	return contacts
+	return contacts, needed
 }
 
 // write returns a signed letter for a contact: the last one, if that will do. A crowded

@@ -108,6 +108,16 @@ func (ln *line) lacks(satellite int, c ledger.Contact, revision uint64, leftS, n
 	return lacks, lacks && (leftS <= 2*noticeS || time.Now().After(was.refreshAt))
 }
 
+// behind reports whether the station has been sent a segment for a contact, but only one from before a revision.
+func (ln *line) behind(satellite int, c ledger.Contact, revision uint64) bool {
+	ln.mu.Lock()
+	defer ln.mu.Unlock()
+	was, ever := ln.booked[bookingKey{satellite, c.Start}]
+	return ever && was.revision < revision
+}
+
+func bookingBytes(b *wire.Booking) int { return len(b.Segment.Body) + len(b.Larger.GetBody()) }
+
 func (ln *line) book(b *wire.Booking, c ledger.Contact, revision uint64) {
 	ln.mu.Lock()
 	defer ln.mu.Unlock()
@@ -115,7 +125,7 @@ func (ln *line) book(b *wire.Booking, c ledger.Contact, revision uint64) {
 		return
 	}
 	n, key := ln.courier.node, bookingKey{int(b.Satellite), c.Start}
-	rest := time.Duration(len(b.Segment.Body)+len(b.Larger.GetBody())) * time.Second / refreshBytesPerSecond
+	rest := time.Duration(bookingBytes(b)) * time.Second / refreshBytesPerSecond
 	ln.booked[key] = booked{revision: revision, refreshAt: time.Now().Add(rest), end: c.End, slackS: c.Start - n.charter.CutoffS - n.Now()}
 	ln.unsent[key] = b
 	ln.awake.Ring()
