@@ -40,7 +40,7 @@ Nothing changes until a nation has a new key. Then:
 - The deeds of those whom it witnesses have up to 24 more bytes. Its replicas countersign only with the new key, and the auditor allows for that while the key is late.
   A witness's signature is no use to a giver until both know of the same grants.
 - The nation must cast its open votes again.
-- A relay's copy from before the grant counts only once a head with the voice follows it. It is held in memory until then, up to 16 MiB of each log (`TestLogsFromBeforeANewKeyComeThroughARelay`).
+- A relay's copy from before the grant counts only once a head with the voice follows it. It is held in memory until then, up to 16 MiB of each log (`TestLogsFromBeforeANewKeyComeThroughARelay`). [More is fetched twice](bug-132-a-long-log-from-before-a-new-key.md).
   A quiet log gets [an entry after the grant](bug-109-a-quiet-log-after-a-new-key.md).
 - A log that is read again raises an incident for the deeds and timetables that it repeats. What the thief had published of those stays. The mirror keeps only what the log still reaches.
 - Each say is one command. A fork that a partner has taken halts the nation until it is overruled, even if it shows only after the grant.

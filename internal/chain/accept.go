@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"slices"
 
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/msg"
@@ -179,22 +178,6 @@ func (e *Extension) Save(s store.Store) {
 	}
 	s.Set(l.key(partHead), msg.Encode(chunk.Head))
 	l.setEnd(s, e.to)
-}
-
-// Vouches reports whether a chunk bears its owner's voice and follows on from some earlier ones,
-// whose entries are then the owner's whatever signed their heads.
-func (l Log) Vouches(c *charter.Charter, chunk *msg.Chunk, earlier []*msg.Chunk, voice ...ed25519.PublicKey) bool {
-	if e, err := l.verify(c, chunk, 0); err != nil || !msg.Endorsed(e.Head.Endorsements, voice) {
-		return false
-	}
-	next := before(chunk)
-	for _, one := range slices.Backward(earlier) {
-		if before(one).then(one.Entries...) != next {
-			return false
-		}
-		next = before(one)
-	}
-	return true
 }
 
 // Erase empties our copy of a partner's log.

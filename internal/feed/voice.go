@@ -55,15 +55,20 @@ func (fo *follower) disown(ctx context.Context, chunk *msg.Chunk) {
 }
 
 // A hold keeps the entries that a relay took before their owner had its voice, until a later head vouches for them.
+// Of those that it has no room for it keeps only hashes, and they are fetched a second time.
 type hold struct {
-	chunks []*msg.Chunk
-	bytes  int
+	trail   chain.Trail
+	chunks  []*msg.Chunk
+	bytes   int
+	voucher *msg.Chunk // of the whole trail, during the second time
 }
 
+var errFetchAgain = errors.New("entries that there was no room to hold have been vouched for")
+
 const (
-	// mostHeldBytes is a day of a busy nation's claims. More must come from the owner.
+	// mostHeldBytes is a day of a busy nation's claims.
 	mostHeldBytes = 16 << 20
-	// holdFor outlasts the time over which a relay spreads a backlog.
+	// holdFor outlasts the time over which a relay spreads a backlog. One that takes longer is followed on the side.
 	holdFor = 8 * time.Second
 )
 
@@ -82,25 +87,33 @@ func (f *Feed) voiceToTake(ctx context.Context, log chain.Log) []ed25519.PublicK
 
 // hearOrHold is hear for a stream. It reports no error for a chunk that it holds.
 func (fo *follower) hearOrHold(ctx context.Context, h *hold, chunk *msg.Chunk, via int) (lease time.Duration, err error) {
-	if len(h.chunks) > 0 && fo.log.Vouches(fo.feed.config.Charter, chunk, h.chunks, fo.feed.voice(fo.log)...) {
+	vouches := func(chunk *msg.Chunk) bool {
+		return fo.log.Vouches(fo.feed.config.Charter, chunk, &h.trail, fo.feed.voice(fo.log)...)
+	}
+	switch {
+	case h.voucher != nil && len(chunk.Entries) > 0 && h.trail.Has(chunk) && vouches(h.voucher):
+		return 0, fo.takeHeld(ctx, []*msg.Chunk{chunk})
+	case h.voucher != nil:
+		*h = hold{}
+	case vouches(chunk):
 		if err := fo.takeHeld(ctx, h.chunks); err != nil {
 			return 0, err
 		}
+		if h.bytes > mostHeldBytes {
+			*h = hold{trail: h.trail, voucher: chunk}
+			return 0, errFetchAgain
+		}
 	}
 	lease, err = fo.hear(ctx, chunk, via)
-	if !errors.Is(err, chain.ErrReplacedKey) || via == fo.log.Nation || len(chunk.Entries) == 0 {
-		h.chunks = nil
+	if !errors.Is(err, chain.ErrReplacedKey) || via == fo.log.Nation || len(chunk.Entries) == 0 || !h.trail.Add(chunk) {
+		*h = hold{}
 		return lease, err
 	}
-	if h.bytes == 0 {
-		lease = holdFor
-	}
 	const entryBytes = 24 // in memory, besides its own
-	if h.bytes += chunk.SizeVT() + entryBytes*len(chunk.Entries); h.bytes > mostHeldBytes {
-		return 0, err
+	if h.bytes += chunk.SizeVT() + entryBytes*len(chunk.Entries); h.bytes <= mostHeldBytes {
+		h.chunks = append(h.chunks, chunk)
 	}
-	h.chunks = append(h.chunks, chunk)
-	return lease, nil
+	return 0, nil
 }
 
 // takeHeld believes the chunks' entries, and nothing that their heads say of the time.

@@ -2,12 +2,14 @@ package feed
 
 import (
 	"crypto/ed25519"
+	"os"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/lab/links"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/store"
@@ -90,4 +92,78 @@ func TestAReplicaThatIsAMomentBehindDisownsNothing(t *testing.T) {
 	if next.Load().After == 0 {
 		t.Error("a true copy was erased")
 	}
+}
+
+// behindARelay has nation 2 take nation 1's notices, of 256 KiB each, under its charter key. Then nation 1 gets a new key.
+// The function that is returned lets nation 0 reach nation 2, and waits for it to have the notices.
+func behindARelay(t *testing.T, notices int) (r *rig, catchUp func()) {
+	r = newRig(t, charter.Size{Nations: 3, Replicas: 1}, usual)
+	public, private := charter.NewKey()
+	var voices atomic.Pointer[escrow.Voices]
+	r.voicing = func(n int) *Voicing {
+		return &Voicing{All: voices.Load, AwaitsSay: noVoicing.AwaitsSay, Own: func() []ed25519.PrivateKey {
+			return []ed25519.PrivateKey{private}[:len(voices.Load().Of(n))]
+		}}
+	}
+	r.cut(0, 1, links.Reset)
+	heal := r.cut(0, 2, links.Reset)
+	r.write(1, func(s store.Store) {
+		for range notices {
+			authority(1).Append(s, make([]byte, 256<<10))
+		}
+	})
+	await := func(n int) {
+		for began := time.Now(); len(r.notices(n, 1)) < notices; time.Sleep(10 * time.Millisecond) {
+			if time.Since(began) > 90*time.Second {
+				t.Fatalf("nation %d has %d of %d notices", n, len(r.notices(n, 1)), notices)
+			}
+		}
+	}
+	r.startAll()
+	await(2)
+	voices.Store(r.voiceOfNation1(public))
+	return r, func() { heal(); await(0) }
+}
+
+func TestMoreFromBeforeANewKeyThanMemoryHoldsComesThroughARelay(t *testing.T) {
+	t.Parallel()
+	_, catchUp := behindARelay(t, mostHeldBytes>>18+8)
+	catchUp()
+}
+
+type slowStream struct{ chunkStream }
+
+func (s slowStream) Send(chunk *msg.Chunk) error {
+	if len(chunk.Entries) > 0 {
+		time.Sleep(holdFor / 16)
+	}
+	return s.chunkStream.Send(chunk)
+}
+
+func TestALogFromBeforeANewKeyComesThroughASlowRelay(t *testing.T) {
+	if os.Getenv("BOREAL_LONG") != "1" {
+		t.Skip("set BOREAL_LONG=1 to run it")
+	}
+	t.Parallel()
+	r, catchUp := behindARelay(t, 20)
+	relay := r.leader(2)
+	relay.lie.Store(new(func(cursor *wire.Cursor, stream chunkStream) error {
+		return relay.Feed.Follow(cursor, slowStream{stream})
+	}))
+	catchUp()
+}
+
+// Nation 1 saved an order before it was granted a key, which none of its replicas has yet. Then its link comes back.
+func TestANationThatLacksItsNewKeyIsStillHeard(t *testing.T) {
+	if knownbug.Open(t, 134, `gave up waiting until the order is seen`) {
+		return
+	}
+	r := newRig(t, charter.Size{Nations: 3, Replicas: 1}, usual)
+	public, _ := charter.NewKey()
+	voices := r.voiceOfNation1(public)
+	r.voicing = func(int) *Voicing {
+		return &Voicing{All: func() *escrow.Voices { return voices }, Own: noVoicing.Own, AwaitsSay: noVoicing.AwaitsSay}
+	}
+	r.announce(1, "first")
+	r.startAll().until("the order is seen", func() bool { return r.leader(0).Partner(1).Orders == 1 })
 }
