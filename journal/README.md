@@ -170,4 +170,5 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 130](bug-130-a-queued-order-beyond-its-range.md): a queued order could get a window beyond its 72 hours.
 - [Bug 131](bug-131-three-small-untruths.md): three answers said less than was known.
 - [Bug 132](bug-132-a-long-log-from-before-a-new-key.md): a long log from before a new key never came through a relay.
+- [Bug 133](bug-133-a-count-after-a-checkpoint.md): after a checkpoint, the status gave too low a count of a partner's deeds.
 - [Bug 134](bug-134-a-nation-that-lacks-its-key.md): a nation that lacks its new key is not heard (open).

@@ -72,3 +72,24 @@ func TestAPartnerThatSkipsToACheckpointMissesNothingInForce(t *testing.T) {
 		w.compareTwins()
 	}
 }
+
+// Nation 1 gives twice, and then nothing for longer than its log reaches. Nation 0 hears none of it until then.
+func TestAPartnerThatSkipsToACheckpointKnowsHowManyDeedsWereGiven(t *testing.T) {
+	w := newWorld(t)
+	for range 2 {
+		w.must(w.give(1, &ledger.Give{Receiver: 0, Hour: w.now/hourS + 1, EnergyJ: 1}).Err)
+	}
+	for range 4 * 10 {
+		w.now += dayS / 4
+		w.tick(1)
+	}
+	w.tick(0)
+	w.must(w.hear(0, 1, false))
+	if w.nations[0].LastDeed(1) != 0 {
+		t.Fatal("the log still has the deeds")
+	}
+	if got := w.nations[0].DeedsGiven(1); got != 2 {
+		t.Errorf("it counts %d deeds of 2", got)
+	}
+	w.compareTwins()
+}

@@ -251,3 +251,19 @@ func (l *Ledger) lastOfLiveMandates(giver int) (last uint64) {
 // LastDeed says how far the nation has seen a giver's deeds. For an honest giver, it is the highest
 // number seen.
 func (l *Ledger) LastDeed(giver int) uint64 { return l.totals.LastDeed[giver] }
+
+// DeedsGiven is LastDeed, with the deeds that a checkpoint has skipped. For those it goes by the giver's bare word,
+// so it is only for showing.
+func (l *Ledger) DeedsGiven(giver int) uint64 {
+	return max(l.LastDeed(giver), l.totals.SaidDeed[giver])
+}
+
+// republishLastDeed keeps the count of the nation's published deeds within the part of its log that is retained.
+func (l *Ledger) republishLastDeed() {
+	for last := l.LastDeed(l.self); last > 0; last-- {
+		if _, pending := l.store.Get(key(unsignedPrefix, last)); !pending {
+			l.mention(&msg.Notice{About: &msg.Notice_LastDeed{LastDeed: last}})
+			return
+		}
+	}
+}

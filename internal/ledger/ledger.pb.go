@@ -2666,6 +2666,7 @@ type Totals struct {
 	VouchedAt      int64                  `protobuf:"varint,41,opt,name=vouched_at,json=vouchedAt,proto3" json:"vouched_at,omitempty"` // when one last said so
 	Policy         *Policy                `protobuf:"bytes,16,opt,name=policy,proto3" json:"policy,omitempty"`
 	LastDeed       []uint64               `protobuf:"varint,17,rep,packed,name=last_deed,json=lastDeed,proto3" json:"last_deed,omitempty"` // by giver: see Ledger.LastDeed
+	SaidDeed       []uint64               `protobuf:"varint,79,rep,packed,name=said_deed,json=saidDeed,proto3" json:"said_deed,omitempty"` // by giver: the last deed that it says it has published
 	NextLane       int32                  `protobuf:"varint,18,opt,name=next_lane,json=nextLane,proto3" json:"next_lane,omitempty"`        // where a tick that ran out of time goes on
 	NextQueued     uint64                 `protobuf:"varint,19,opt,name=next_queued,json=nextQueued,proto3" json:"next_queued,omitempty"`
 	OverruledUntil int64                  `protobuf:"varint,30,opt,name=overruled_until,json=overruledUntil,proto3" json:"overruled_until,omitempty"` // nothing halts the nation before then
@@ -2853,6 +2854,13 @@ func (x *Totals) GetPolicy() *Policy {
 func (x *Totals) GetLastDeed() []uint64 {
 	if x != nil {
 		return x.LastDeed
+	}
+	return nil
+}
+
+func (x *Totals) GetSaidDeed() []uint64 {
+	if x != nil {
+		return x.SaidDeed
 	}
 	return nil
 }
@@ -3431,7 +3439,7 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\x04kind\x18\x04 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04what\x18\x05 \x01(\tR\x04what\x12\x1f\n" +
 	"\vafter_order\x18\x06 \x01(\x04R\n" +
-	"afterOrder\"\xd6\b\n" +
+	"afterOrder\"\xf3\b\n" +
 	"\x06Totals\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acharter\x18\x02 \x01(\fR\acharter\x12\x16\n" +
@@ -3456,6 +3464,7 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"vouched_at\x18) \x01(\x03R\tvouchedAt\x12-\n" +
 	"\x06policy\x18\x10 \x01(\v2\x15.boreal.ledger.PolicyR\x06policy\x12\x1b\n" +
 	"\tlast_deed\x18\x11 \x03(\x04R\blastDeed\x12\x1b\n" +
+	"\tsaid_deed\x18O \x03(\x04R\bsaidDeed\x12\x1b\n" +
 	"\tnext_lane\x18\x12 \x01(\x05R\bnextLane\x12\x1f\n" +
 	"\vnext_queued\x18\x13 \x01(\x04R\n" +
 	"nextQueued\x12'\n" +

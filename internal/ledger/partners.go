@@ -117,6 +117,8 @@ func (l *Ledger) take(nation int, entry []byte, checked bool) error {
 		l.setTerms(nation, about.Terms)
 	case *msg.Notice_Testimonies:
 		return l.takeTestimonies(nation, about.Testimonies)
+	case *msg.Notice_LastDeed:
+		l.totals.SaidDeed[nation] = about.LastDeed
 	case *msg.Notice_Heard:
 		return l.takeHeard(nation, about.Heard)
 	}

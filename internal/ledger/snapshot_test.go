@@ -165,6 +165,7 @@ func (w *world) inForce(r reader) (facts []string) {
 		mandate, live := r.Mandates().Current(n, 0)
 		key, _ := r.Mandates().Key(n, 0, mandate)
 		say("nation %d: mandate %d, live %t, key %x, terms %v", n, mandate, live, key, r.Terms(n))
+		say("nation %d has given %d deeds", n, r.DeedsGiven(n))
 	}
 	for _, m := range r.Motions() {
 		if m.Ruling != nil {

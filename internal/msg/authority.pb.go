@@ -1519,6 +1519,7 @@ type Notice struct {
 	//	*Notice_Heard
 	//	*Notice_Terms
 	//	*Notice_Testimonies
+	//	*Notice_LastDeed
 	About         isNotice_About `protobuf_oneof:"about"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1624,6 +1625,15 @@ func (x *Notice) GetTestimonies() *Testimonies {
 	return nil
 }
 
+func (x *Notice) GetLastDeed() uint64 {
+	if x != nil {
+		if x, ok := x.About.(*Notice_LastDeed); ok {
+			return x.LastDeed
+		}
+	}
+	return 0
+}
+
 type isNotice_About interface {
 	isNotice_About()
 }
@@ -1656,6 +1666,10 @@ type Notice_Testimonies struct {
 	Testimonies *Testimonies `protobuf:"bytes,7,opt,name=testimonies,proto3,oneof"`
 }
 
+type Notice_LastDeed struct {
+	LastDeed uint64 `protobuf:"varint,8,opt,name=last_deed,json=lastDeed,proto3,oneof"` // the highest number that the log has had, for a reader that skipped it
+}
+
 func (*Notice_Deed) isNotice_About() {}
 
 func (*Notice_Vote) isNotice_About() {}
@@ -1669,6 +1683,8 @@ func (*Notice_Heard) isNotice_About() {}
 func (*Notice_Terms) isNotice_About() {}
 
 func (*Notice_Testimonies) isNotice_About() {}
+
+func (*Notice_LastDeed) isNotice_About() {}
 
 // A Claim is what partners may know of a granted order. It is published whole
 // when the order is granted and whenever its state or doubt changes.
@@ -2324,7 +2340,7 @@ const file_internal_msg_authority_proto_rawDesc = "" +
 	"\x05Terms\x12'\n" +
 	"\x0freserve_percent\x18\x01 \x01(\x03R\x0ereservePercent\x12)\n" +
 	"\x10refused_partners\x18\x02 \x03(\x05R\x0frefusedPartners\x12-\n" +
-	"\x12refused_satellites\x18\x03 \x03(\x05R\x11refusedSatellites\"\xd0\x02\n" +
+	"\x12refused_satellites\x18\x03 \x03(\x05R\x11refusedSatellites\"\xef\x02\n" +
 	"\x06Notice\x12$\n" +
 	"\x04deed\x18\x01 \x01(\v2\x0e.boreal.SignedH\x00R\x04deed\x12$\n" +
 	"\x04vote\x18\x02 \x01(\v2\x0e.boreal.SignedH\x00R\x04vote\x127\n" +
@@ -2332,7 +2348,8 @@ const file_internal_msg_authority_proto_rawDesc = "" +
 	"\ttimetable\x18\x04 \x01(\v2\x11.boreal.TimetableH\x00R\ttimetable\x12%\n" +
 	"\x05heard\x18\x05 \x01(\v2\r.boreal.HeardH\x00R\x05heard\x12%\n" +
 	"\x05terms\x18\x06 \x01(\v2\r.boreal.TermsH\x00R\x05terms\x127\n" +
-	"\vtestimonies\x18\a \x01(\v2\x13.boreal.TestimoniesH\x00R\vtestimoniesB\a\n" +
+	"\vtestimonies\x18\a \x01(\v2\x13.boreal.TestimoniesH\x00R\vtestimonies\x12\x1d\n" +
+	"\tlast_deed\x18\b \x01(\x04H\x00R\blastDeedB\a\n" +
 	"\x05about\"\x95\x02\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x1c\n" +
@@ -2506,6 +2523,7 @@ func file_internal_msg_authority_proto_init() {
 		(*Notice_Heard)(nil),
 		(*Notice_Terms)(nil),
 		(*Notice_Testimonies)(nil),
+		(*Notice_LastDeed)(nil),
 	}
 	file_internal_msg_authority_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}

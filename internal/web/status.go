@@ -84,7 +84,7 @@ func (s *server) viewStatus() client.Status {
 		_, status.Feeds.Orders, _ = l.Counts()
 		status.Feeds.Deeds = l.LastDeed(s.nation)
 		for i, partner := range status.Partners {
-			status.Partners[i].Feeds.Deeds = l.LastDeed(partner.Nation)
+			status.Partners[i].Feeds.Deeds = l.DeedsGiven(partner.Nation)
 		}
 		for satellite := range s.charter.Satellites {
 			if _, live := l.Mandates().Current(s.nation, satellite); !live {
