@@ -172,3 +172,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 132](bug-132-a-long-log-from-before-a-new-key.md): a long log from before a new key never came through a relay.
 - [Bug 133](bug-133-a-count-after-a-checkpoint.md): after a checkpoint, the status gave too low a count of a partner's deeds.
 - [Bug 134](bug-134-a-nation-that-lacks-its-key.md): a nation that lacks its new key is not heard (open).
+- [Bug 135](bug-135-a-restore-changes-the-timetables.md): a restore from an old backup changed the nation's contacts, and partners' orders expired.

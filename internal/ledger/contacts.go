@@ -57,7 +57,7 @@ func (l *Ledger) firstUnscheduled(hour int64) int64 {
 }
 
 func (l *Ledger) addTimetable(nation int, t *msg.Timetable) error {
-	if t.Hour < l.Settled()/escrow.HourS-1 {
+	if t.Hour < l.Settled()/escrow.HourS-1 && !(nation == l.self && l.replans()) {
 		return nil
 	}
 	if err := l.checkTimetable(nation, t); err != nil {
@@ -144,6 +144,18 @@ func (l *Ledger) Reachable(station int) bool { return !l.unreachable[station] }
 
 // ScheduledTo is the first hour for which the nation has no timetable of its own.
 func (l *Ledger) ScheduledTo() int64 { return l.totals.ScheduledTo }
+
+// NextToSchedule is the hour to plan next. Hours that went by in an outage are skipped. But a restored ledger's were
+// planned by the lost one, and each plan follows from those before it. So only by planning them all again does it come to
+// the contacts that were published, on which partners have granted.
+func (l *Ledger) NextToSchedule() int64 {
+	if l.replans() {
+		return l.totals.ScheduledTo
+	}
+	return max(l.totals.ScheduledTo, l.hour())
+}
+
+func (l *Ledger) replans() bool { return l.totals.Restored && l.totals.ScheduledTo != 0 }
 
 // Contacts returns every nation's contacts with a satellite, by start, from the
 // last hour on. The slice is the ledger's own.

@@ -269,3 +269,21 @@ func TestVersionsDoNotGoBackWithTheDisks(t *testing.T) {
 		w.compareTwins()
 	}
 }
+
+// Each timetable follows from those before it, however long ago the backup was made.
+func TestARestoredLedgerKeepsTheTimetablesThatItMustPlanOnFrom(t *testing.T) {
+	w := newWorld(t)
+	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Policy{Policy: &ledger.Policy{RetentionS: dayS}}}).Err)
+	next := w.nations[0].ScheduledTo()
+	w.restoreMarked(0, w.nations[0].store)
+	for range 10 * 24 {
+		w.now += hourS
+		w.do(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: new(ledger.Tick)}})
+	}
+	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Timetable{Timetable: &msg.Timetable{Hour: next}}}).Err)
+	for _, hour := range []int64{next - 1, next} {
+		if w.archive(0).Timetable(0, hour) == nil {
+			t.Errorf("it lacks the timetable of %d hours after the backup's last", hour-next+1)
+		}
+	}
+}

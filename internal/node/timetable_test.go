@@ -1,14 +1,22 @@
 package node
 
 import (
+	"bytes"
+	"context"
+	"log/slog"
 	"slices"
+	"sync"
 	"testing"
+	"time"
 
 	"accord.example/boreal/internal/antenna"
 	"accord.example/boreal/internal/chain"
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/replica"
 	"accord.example/boreal/internal/store"
 )
 
@@ -41,4 +49,63 @@ func TestAnInventedContactIsLeftOut(t *testing.T) {
 	if len(heard) != 1 || heard[0].Start != planned.Start {
 		t.Errorf("it counts on %v, and only %v is true", heard, planned)
 	}
+}
+
+// Partners grant on the contacts that the lost ledger published, and a station drops every one that its nation no longer names.
+func TestARestoredNationPlansTheContactsThatItHadPublished(t *testing.T) {
+	t.Parallel()
+	c, keys, err := charter.Reference(charter.Size{Nations: 1, Replicas: 1, Stations: 1, Satellites: 24})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.Nations[0].Replicas[0].Address, c.Stations[0].Address, c.Stations[0].Antennas = "127.0.0.1:1", "127.0.0.1:1", 1
+	if err := keys.SignAll(c); err != nil {
+		t.Fatal(err)
+	}
+	// run keeps a nation at an hour until it has planned that.
+	run := func(dir string, hour int64, use func(*Node)) {
+		n, err := Open(Config{
+			Charter: c, Key: keys.Replicas[0][0], NationKey: keys.Nations[0], Dir: dir, Listen: "127.0.0.1:0",
+			Clock: clock.Fixed(clock.Setting{Mission: time.Unix(hour*escrow.HourS, 0)}), Log: slog.New(slog.DiscardHandler),
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		ctx, stop := context.WithCancel(t.Context())
+		var running sync.WaitGroup
+		defer running.Wait()
+		defer stop()
+		running.Go(func() { _ = n.Run(ctx) })
+		until(t, "the hour is planned", func() (planned bool) {
+			n.look(func(l *ledger.Ledger) { planned = l.ScheduledTo() > hour })
+			return planned
+		})
+		use(n)
+	}
+	first, lost, restored := c.Start.Unix()/escrow.HourS, t.TempDir(), t.TempDir()
+	if err := replica.Found(lost); err != nil {
+		t.Fatal(err)
+	}
+	var backup bytes.Buffer
+	run(lost, first, func(n *Node) { err = n.Replica().Backup(t.Context(), &backup) })
+	if err == nil {
+		_, err = Restore(restored, &backup, "")
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	const laterHours = 70
+	var published []antenna.Contact
+	var want *msg.Timetable
+	for hour, planner := first, antenna.NewPlanner(c, 0); hour <= first+laterHours; hour++ {
+		contacts := planner.Hour(hour, published)
+		published, want = append(published, contacts...), antenna.Timetable(hour, contacts)
+	}
+	run(restored, first+laterHours, func(n *Node) {
+		n.machine.view(func(r store.Reader) {
+			if got := (ledger.Archive{Reader: r}).Timetable(0, want.Hour); !bytes.Equal(msg.Encode(got), msg.Encode(want)) {
+				t.Errorf("it plans\n%v\nand had published\n%v", got, want)
+			}
+		})
+	})
 }

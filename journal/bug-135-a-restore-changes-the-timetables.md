@@ -1,0 +1,17 @@
+# Bug 135: a restore from an old backup changed the nation's contacts, and partners' orders expired
+
+## How it showed
+A tester of the operator's tools found it. After a backup of 61 hours was restored, 102 of the 119 contacts that the nation had published for the next hour were not kept. Three of 336 partners' orders were `missed`.
+
+## Cause
+Each hour's plan follows from the hours before. The restored ledger skipped to the present, and so made other plans than the lost one had published. Its stations then dropped the contacts that it no longer named, with all owners' bookings.
+
+## Fix
+A restored ledger plans every hour since its backup's last, which gives the published plans again. It keeps the timetables that it needs for that, whatever the retention.
+The plans still differ if the lost ledger was itself down for over two days after the backup. The nation is then a partner that doesn't keep its contacts, as in [bug 53](bug-53-a-partner-spoils-anothers-orders.md).
+
+## Tests
+`TestARestoredNationPlansTheContactsThatItHadPublished` and `TestARestoredLedgerKeepsTheTimetablesThatItMustPlanOnFrom`. In the tester's case no contact is dropped, and no order is missed.
+
+## Cost
+A plan and a commit for each hour by which the backup is over two days old, before its stations get new contacts.
