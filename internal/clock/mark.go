@@ -22,9 +22,12 @@ func (c *Clock) Mark(missionMs int64) (_ Mark, ok bool) {
 }
 
 // Carry returns the mission time that a mark has come to. It fails if the machine has restarted
-// since, or a trial has given the clock another setting.
+// since, or a trial has given a running clock another setting.
 func (c *Clock) Carry(m Mark) (missionMs int64, ok bool) {
 	now, ok := c.Mark(0)
+	if ok && m.Boot != "" && now.Pace.Speed == 0 { // a trial that has stopped the clock knows how much time has passed
+		return m.MissionMs + now.Pace.Mission.Sub(m.Pace.At(m.Wall)).Milliseconds(), true
+	}
 	if !ok || now.Boot != m.Boot || now.SinceBoot < m.SinceBoot ||
 		now.Pace.Speed != m.Pace.Speed || !now.Pace.Mission.Equal(m.Pace.Mission) || !now.Pace.Wall.Equal(m.Pace.Wall) {
 		return 0, false

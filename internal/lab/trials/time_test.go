@@ -15,6 +15,7 @@ import (
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/lab/launch"
+	"accord.example/boreal/internal/lab/launch/launchtest"
 )
 
 // All of a nation's replicas are killed, and start again hours later. Every clock is right.
@@ -109,28 +110,53 @@ func (tr trial) awaitTimeMarks(count int) (marks []string) {
 	return marks
 }
 
+// powerOff kills a nation's replicas as if their machines had stopped too, so that they lose count of the time.
+func (tr trial) powerOff(nation int) (restart func()) {
+	restart = tr.kill(launch.AllReplicas(nation))
+	for replica := range tr.accord.APIs(nation) {
+		tr.must(os.RemoveAll(filepath.Join(tr.dataDir(nation, replica), "time.json")))
+	}
+	return restart
+}
+
+// countedFrom returns the time from which three replicas agree that they have counted.
+func (tr trial) countedFrom() (fromMs int64) {
+	marks := tr.awaitTimeMarks(3)
+	tr.await(func(context.Context) error {
+		from := map[int64]bool{}
+		for _, path := range marks {
+			var mark struct{ CountedFromMs int64 }
+			text, _ := os.ReadFile(path)
+			_ = json.Unmarshal(text, &mark)
+			fromMs, from[mark.CountedFromMs] = mark.CountedFromMs, true
+		}
+		return unless(len(from) == 1 && fromMs != 0, nil, "they count from %v", from)
+	})
+	return fromMs
+}
+
 // A ledger takes any later start of the count for a gap in its time, which can cost orders.
 func TestReplicasThatRestartGoOnCountingFromTheSameTime(t *testing.T) {
 	tr := start(t, launch.Config{Size: charter.Size{Nations: 1}})
-	agreed := func() (fromMs int64) {
-		marks := tr.awaitTimeMarks(3)
-		tr.await(func(context.Context) error {
-			from := map[int64]bool{}
-			for _, path := range marks {
-				var mark struct{ CountedFromMs int64 }
-				text, _ := os.ReadFile(path)
-				_ = json.Unmarshal(text, &mark)
-				fromMs, from[mark.CountedFromMs] = mark.CountedFromMs, true
-			}
-			return unless(len(from) == 1 && fromMs != 0, nil, "they count from %v", from)
-		})
-		return fromMs
-	}
-	before, marks := agreed(), tr.awaitTimeMarks(3)
+	before, marks := tr.countedFrom(), tr.awaitTimeMarks(3)
 	restart := tr.kill(launch.AllReplicas(0))
 	tr.must(os.Remove(marks[0])) // so that a new one shows what the others have taken up
 	restart()
-	if after := agreed(); after != before {
+	if after := tr.countedFrom(); after != before {
+		t.Errorf("they counted from %d, and now from %d", before, after)
+	}
+}
+
+// Its satellites all restart too, so a gap would cost every order that is sealed.
+func TestAnAccordThatIsResumedHasNoGapInItsTime(t *testing.T) {
+	config := launch.Config{Dir: t.TempDir(), Size: charter.Size{Nations: 1, Satellites: 1}}
+	tr := start(t, config)
+	before := tr.countedFrom()
+	tr.await(func(context.Context) error {
+		return unless(tr.now().UnixMilli() > before+60_000, nil, "no time has passed")
+	})
+	tr.must(tr.accord.Stop())
+	if after := attend(t, launchtest.Start(t, config)).countedFrom(); after != before {
 		t.Errorf("they counted from %d, and now from %d", before, after)
 	}
 }
