@@ -52,3 +52,12 @@ A nation that is founded behind is believed if enough partners share its error, 
 ## Review
 Clocks that were known to be behind were believed, with no doubt, once they had overtaken a ledger that stood still. They must now reach the guess,
 which runs on (`TestClocksThatWereBehindTheLedgerAreNotBelievedForOvertakingIt`).
+
+## Review of the second fix
+With real processes, every machine of three nations came back 2,600 s behind after a longer outage, and satellites came back empty, some at once and some later. Before the fix, the check of promises found 167 second
+runs and 109 false endings. With it there were none. Orders ran late either way, since nobody knew the true time. Two things did not hold:
+- **An idle nation's second gap was taken for its founding,** if it seemed to end within ten minutes of the first. The old leads then stood, and an order ran twice. Now only a nation that has had no gap
+  can be at its founding (`TestAnIdleNationsSecondGapIsNotTakenForItsFounding`, which failed before). This was not shown with real processes. The ledger has a new version.
+- **A resumed `boreal up` lost its sealed orders:** [bug 136](bug-136-a-resumed-accord.md).
+
+The two tests that were expected to fail are as strict. They only gained what a replica's first batch says, and they fail if no gap is noted. So do the others, but the random walk did in only five runs of nine.

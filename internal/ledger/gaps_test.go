@@ -104,6 +104,23 @@ func TestOnlyANationThatWasFoundedAloneDoubtsALaunch(t *testing.T) {
 	}
 }
 
+// The nation has had no order yet, and its second outage seems to end soon after its first.
+func TestAnIdleNationsSecondGapIsNotTakenForItsFounding(t *testing.T) {
+	w := newWorld(t)
+	logged := w.logged(0)
+	w.outage(1800, 1800)
+	w.passes(0, 0)
+	w.outage(1000, 100)
+	o := w.order(0, &ledger.Request{NotBefore: w.now + hourS, DurationS: 1})
+	w.pass(0)
+	w.wait(o.Start + 1)
+	w.wipe()
+	w.wait(w.now + 2*hourS)
+	if w.pass(0); logged[onboard.Executed] != 1 {
+		t.Errorf("the satellite logged %v, and the order is %v", logged, w.orders(0)[0])
+	}
+}
+
 // Outages seem longer or shorter than they are, and the satellite's clock may share the error.
 func TestNothingRunsTwiceWhateverOutagesSeemToLast(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
