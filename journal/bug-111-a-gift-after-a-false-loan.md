@@ -27,3 +27,12 @@ In the story `over-budget` a spent gift is now applied, and the order on it is r
 ## Cost
 About 20 bytes of a segment for each source, in each hour in which a nation has both given and granted on credit. A grant counts those against its contact. The satellite writes a small record when they change.
 The wire and the satellite's disk have new versions, and so has the ledger.
+
+## Review
+Nothing broke. With real processes, four honest nations made 255 gifts and 578 orders on tight budgets, and cancelled many, while satellites and replicas were killed.
+No deed was unpaid, and no order was `over_budget`. A liar was tried only by reading and in these tests.
+
+The two tests of the second rule fail without it. The three of the first rule now fail only if [bug 114's rule](bug-114-an-order-on-a-false-loan.md) is taken out too, since that refuses the same orders sooner.
+Other tests need what a segment says of gifts, but none of those on false loans needs `Book.Kept` to set it aside. We found no case that does, so that part may be spare.
+
+The changed tests are as strict. The planted bug follows its line, and the story `over-budget` still wants the order refused.

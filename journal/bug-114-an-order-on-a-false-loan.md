@@ -19,3 +19,7 @@ To take a segment's commands in the order of their grants would not do, since th
 ## Cost
 Up to some 8 bytes for a command on borrowed budget, and a new wire version. A grant still allows 80 bytes for each command.
 An order that needed the false loan is now refused even if quota happens to be left on board, as when an earlier order was cancelled or refused.
+
+## Review
+Nothing broke, and the test fails without the fix. The risk is that an honest order is refused. None was in [the run with gifts and cancellations](bug-111-a-gift-after-a-false-loan.md#review) on real processes.
+An owner can get past the rule by claiming gifts that it never made, but is still held to its balance.

@@ -36,3 +36,8 @@ Setting the time back ends all enquiries, and an order that was sealed before th
 
 It costs a record of some 60 bytes for each order that is given up, and about 100 KiB of memory at most for each silent satellite. A segment has up to 1,024 enquiries, in room that orders
 which can still run have left. The ledger has a new version.
+
+## Review of the asking
+Nothing broke. With real processes, three satellites were paused for over seven days, until their 30 orders were given up, and the nation was then restarted. The orders of the two that woke became `missed`,
+whether or not they had got on board. Those of one that was restarted stayed `no_record`. The four tests fail if no enquiry is left, and the one that was expected to fail is otherwise unchanged.
+Not tried: a revoked or restored nation that asks.

@@ -32,3 +32,10 @@ the clock on by two years, was rewritten: a partner now writes 384 MiB of refusa
 
 The cost is history. By calculation, 128 MiB is about a month of an average satellite's lines, two days of a crisis, and a day of a hostile partner's, or less in its first burst. No decision rests on the log, and the ledgers
 keep each order's ending. A state that is put back from before the earlier log repeats the lines of its last 16 commits. A satellite whose disk is smaller than [deploy.md](../docs/deploy.md) asks for still falls silent when that is full.
+
+## Review of the trimming
+Nothing broke. Three real satellites' logs were padded to just under the limit, and filled under load while the satellites were killed. Each of the 305 orders that ran is in the two files once.
+No kill was aimed at the change of files itself, and no station's log was filled. The tests fail without the fix.
+
+The rewritten test no longer wants an old line gone from a log that is nearly empty. That was one way to mend the bug, and no promise. It is stricter about the disk, which the old one never measured, and it also wants the
+newest 128 MiB kept. It now runs only with `BOREAL_LONG=1`, as in CI.

@@ -198,4 +198,5 @@ Both tests are as strict as before, but one was too weak already.
 - **The planted bug** is the same change on the same line. Its text had come to match a second line too. Seed 7 finds it, by `books_agree`.
 - **`TestAPartnersSegmentMakesNobodyElseMissAWindow`** still fills the share, to within 8 bytes. It has 17,112 commands for 17,121, since its deed is larger now.
   But it passed with both of its fixes taken out, as it does at `d8f5e15`: a fast machine is held for only 1.5 to 1.8 s, and the segment came 2 s before the first window.
-  It now comes 0.1 s before. Without the fixes that failed 5 times of 5, and with them it passed 20 of 20. Nobody else has checked this change.
+  It now comes 0.1 s before. Without the fixes that failed 5 times of 5, and with them it passed 20 of 20.
+  A second reviewer found it stricter, with the same verdict on the orders. It failed 5 of 5 without the fixes, and passed 15 of 15 with them on three busy cores.
