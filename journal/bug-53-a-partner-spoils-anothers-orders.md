@@ -24,7 +24,7 @@ In four ways, each against orders within their owner's share.
 4. The proposer checks a partner's timetables against the orbits. No new grant counts on a revoked nation's stations, though segments still go there for earlier grants.
 
 Two things remain, and are among the known issues. An order that doesn't fit its nation's share may rest on a liar's deed, asked for or not, which is bug 49.
-And a partner in good standing can publish a true pass and not keep it, as any station can drop what it carries.
+And a partner in good standing can publish a true pass and not keep it, for which [see below](#passes-that-are-not-kept).
 
 ## Tests
 1. `TestAPartnerCannotKeepAnOwnersTimeFromASatellite`, `TestRepliesThatNeverWentUpCostTheirOwnerNothing`, `TestLongRepliesLeaveRoomForTheTime`.
@@ -48,10 +48,30 @@ can then spoil an order that would have fitted the share later in its range, whi
   Nothing tested that the satellite's process asks for it. `TestAnOrderThatFallsDueWithinASegmentEndsOnceAndOnTime` does, with a repeat and a cancellation in the segment.
 - **Timetables.** Only the proposer uses floating point, and its verdict is in the command, so replicas agree. None of 58,512 planned contacts was refused, in Accords of three sizes and up to 24 years on.
 - **The reproductions** of the first two ways fail without their fixes, and so do `TestAnInventedContactIsLeftOut` and `TestNoGrantCountsOnARevokedNationsContacts`.
-- **Still open:** `TestAPartnerThatKeepsNoContactMakesNoOrderExpire` is expected to fail. Nothing shows beforehand that a pass won't be kept. A grant could wait for one of its nation's own stations, but
-  every earliest window would then do so. We did not try that.
 
 Changed tests:
 - `TestNoOrderIsGrantedOnAProofThatCannotGoUp` was not changed, but could no longer fail, since its order now took own quota. It now also asks for the gift alone.
 - The three tests that got deadlines need them to keep their orders on a gift, and assert what they did. `TestLeftoversGoToTheLeastGreedy` now sends each reply, since only those that went up count. All are as strict.
 - The check from outside no longer wants a grant on a revoked partner's contact. That is looser, by just what the fourth way forbids. A nation's own stations and other partners' still count.
+
+## Passes that are not kept
+Nothing shows beforehand that a pass won't be kept, and a partner that has kept all so far can drop the next. So no record of the past would do.
+A window now comes after a contact over the nation's own stations, or after those of two different partners (`assuredFrom`). No one partner can then spoil it.
+An order for a place prefers such a sighting, among those that it brings. `TestAPartnerThatKeepsNoContactMakesNoOrderExpire` and `TestAGrantWaitsForASecondPartnersContactOnlyIfItsRangeAllows` fail without that.
+
+**Cost.** By the reference charter's timetables, for every nation and satellite over eight hours, this is how soon a window can be:
+
+| a grant counts on | median | 90% | 99% |
+|---|---|---|---|
+| any one contact, as before | 26 min | 46 | 53 |
+| its own, or two partners' | 29 min | 49 | 58 |
+| only its own, which we did not take | 42 min | 81 | 101 |
+
+A `now` order moves its lane that much further, so an urgent order that follows it may be refused `behind_lane`. An order whose first window is too early is searched for twice.
+The ledger's version rose. The fill in a crisis was not measured.
+
+**Still open** (`TestAnUrgentOrderRunsThoughAPartnerKeepsNoContact`): an order with no room after such contacts is granted as before. If only one partner's stations see the satellite before its deadline, no
+rule can make it run when that partner drops it. To refuse it would only lose it when the partner is honest too. Two partners together can also spoil an order, and so can one if the other's station is down.
+An order that has room on its own quota only before such contacts takes that, and not a later loan.
+
+`TestNoGrantCountsOnARevokedNationsContacts` would now pass without its own fix, so it also sends an urgent order.

@@ -217,6 +217,28 @@ func (l *Ledger) noteSealed(ln *lane, start int64) {
 	ln.exposedIn, ln.exposedTo = ln.revision, max(ln.exposedTo, start)
 }
 
+// assuredFrom is the soonest time by which a new command has had a contact over the nation's own stations, or over those of two partners.
+func (l *Ledger) assuredFrom(ln *lane) int64 {
+	from, firstEnd, firstNation := int64(maxTime), int64(maxTime), -1
+	for c := range l.usable(ln) {
+		nation := l.charter.Stations[c.Station].Nation
+		switch {
+		case c.Start >= from:
+			return from
+		case c.Start < l.soonest()+l.delayS:
+			continue
+		case nation == l.self:
+			from = min(from, c.End)
+		case nation != firstNation:
+			from = min(from, max(c.End, firstEnd))
+		}
+		if c.End < firstEnd {
+			firstEnd, firstNation = c.End, nation
+		}
+	}
+	return from
+}
+
 // near returns the latest start of a contact that counts as close. Its cutoff is within three
 // notices, so its segment must be on its way.
 func (l *Ledger) near() int64 { return l.Now() + l.charter.CutoffS + 3*l.totals.NoticeS }

@@ -44,26 +44,71 @@ func TestNoGrantCountsOnARevokedNationsContacts(t *testing.T) {
 	w.voteFor(1, revoke)
 	w.must(w.hear(0, 1, false))
 	orderAmongUnkeptContacts(t, w)
+
+	w = newWorld(t)
+	w.voteFor(0, revoke)
+	w.voteFor(1, revoke)
+	w.must(w.hear(0, 1, false))
+	hour := w.publishUnkeptContacts(2)
+	if o := w.order(0, &ledger.Request{NotAfter: (hour + 1) * hourS, DurationS: 10}); o.Reason != msg.Reason_NO_PASS {
+		t.Errorf("an order that only those contacts could carry is %s %s", o.State.Word(), o.Reason.Word())
+	}
 }
 
 // Nation 2 is in good standing, and nothing shows that it won't keep the contacts that it publishes.
 func TestAPartnerThatKeepsNoContactMakesNoOrderExpire(t *testing.T) {
-	if knownbug.Open(t, 53, `orders with no deadline ended .*missed`) {
-		return
-	}
 	orderAmongUnkeptContacts(t, newWorld(t))
 }
 
-func orderAmongUnkeptContacts(t *testing.T, w *world) {
-	hour := w.start/hourS + 14
+// No other station sees the satellite before the order's deadline, so it can be granted only on nation 2's word.
+func TestAnUrgentOrderRunsThoughAPartnerKeepsNoContact(t *testing.T) {
+	if knownbug.Open(t, 53, `the order is expired missed`) {
+		return
+	}
+	w := newWorld(t)
+	hour := w.publishUnkeptContacts(2)
+	w.order(0, &ledger.Request{NotAfter: (hour + 1) * hourS, DurationS: 10})
+	w.wait((hour+1)*hourS + 300)
+	w.pass(0)
+	if o := w.orders(0)[0]; o.State != msg.State_EXECUTED {
+		t.Errorf("the order is %s %s", o.State.Word(), o.Reason.Word())
+	}
+}
+
+func TestAGrantWaitsForASecondPartnersContactOnlyIfItsRangeAllows(t *testing.T) {
+	w := newWorld(t)
+	hour := w.publishUnkeptContacts(2)
+	second := &msg.Contact{Station: 1, Start: hour*hourS + 2000, End: hour*hourS + 2100}
+	w.forge(1, msg.Encode(&msg.Notice{About: &msg.Notice_Timetable{Timetable: &msg.Timetable{Hour: hour, Contacts: []*msg.Contact{second}}}}))
+	w.must(w.hear(0, 1, false))
+	if o := w.order(0, &ledger.Request{DurationS: 10}); o.Start < second.End || o.Start/hourS != hour {
+		t.Errorf("an order with no deadline starts %d s after the second contact", o.Start-second.End)
+	}
+	if o := w.order(0, &ledger.Request{NotAfter: second.End, DurationS: 10}); o.Start == 0 {
+		t.Errorf("an urgent order is %s %s", o.State.Word(), o.Reason.Word())
+	}
+	sightings := []*ledger.Sighting{{Start: w.now, End: second.Start}, {Start: second.End, End: (hour + 1) * hourS}}
+	if p := w.nations[0].Place(&ledger.Request{Target: new(msg.Point), DurationS: 10}, sightings); p.Start < second.End {
+		t.Errorf("an order for a place gets %+v", p)
+	}
+}
+
+// publishUnkeptContacts returns their hour, and moves the time to just after nation 0's real contact in it.
+func (w *world) publishUnkeptContacts(n int) (hour int64) {
+	hour = w.start/hourS + 14
 	fake := &msg.Timetable{Hour: hour}
 	for s := int64(840); s < hourS; s += 900 { // as many as a timetable may have
-		fake.Contacts = append(fake.Contacts, &msg.Contact{Station: 2, Start: hour*hourS + s, End: hour*hourS + s + 30})
+		fake.Contacts = append(fake.Contacts, &msg.Contact{Station: int32(n), Start: hour*hourS + s, End: hour*hourS + s + 30})
 	}
-	w.forge(2, msg.Encode(&msg.Notice{About: &msg.Notice_Timetable{Timetable: fake}}))
-	w.must(w.hear(0, 2, false))
-	w.now = hour*hourS + 700 // just after nation 0's real contact
+	w.forge(n, msg.Encode(&msg.Notice{About: &msg.Notice_Timetable{Timetable: fake}}))
+	w.must(w.hear(0, n, false))
+	w.now = hour*hourS + 700
 	w.tick(0)
+	return hour
+}
+
+func orderAmongUnkeptContacts(t *testing.T, w *world) {
+	hour := w.publishUnkeptContacts(2)
 	for range 20 {
 		w.order(0, &ledger.Request{DurationS: 10})
 	}

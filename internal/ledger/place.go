@@ -16,6 +16,8 @@ type Placement struct {
 	Reason msg.Reason // NO_REASON if it has a window
 	// OnDeeds says that the window needs quota that a partner gave.
 	OnDeeds bool
+	// OnTrust says that only one partner's stations can carry the order up before the window.
+	OnTrust bool
 }
 
 // Short reports whether more quota is all that it lacks.
@@ -27,7 +29,7 @@ func (p Placement) Short() bool {
 // prefers an earlier window, and among refusals the one nearest to a grant.
 func (p Placement) beats(other Placement) bool {
 	if p.Reason == msg.Reason_NO_REASON && other.Reason == msg.Reason_NO_REASON {
-		return p.Start < other.Start
+		return p.OnTrust == other.OnTrust && p.Start < other.Start || other.OnTrust && !p.OnTrust
 	}
 	return p.nearness() > other.nearness()
 }
@@ -88,7 +90,7 @@ func (l *Ledger) place(r *Request, sightings []*Sighting, q quota, spent *effort
 	}
 	best := Placement{Satellite: -1, Reason: msg.Reason_NOT_VISIBLE}
 	for _, s := range sightings {
-		if best.Reason == msg.Reason_NO_REASON && s.Start >= best.Start {
+		if best.Reason == msg.Reason_NO_REASON && !best.OnTrust && s.Start >= best.Start {
 			continue
 		}
 		if seen := allowed.Clip(escrow.Run{Start: s.Start, End: s.End}); seen.Len() >= r.DurationS {
@@ -127,9 +129,25 @@ func (l *Ledger) Shortfalls(r *Request, sightings []*Sighting) (shortfalls []Dem
 	return shortfalls
 }
 
-// placeOn finds the earliest window on one satellite. Free quota is not enough: the last contact
-// before the window must also have room to carry the order up, with its deeds.
+// placeOn finds a window on one satellite. A partner may not keep the contacts that it publishes, so
+// that is the earliest that no one partner can spoil. Only if the range has none is it the earliest of all.
 func (l *Ledger) placeOn(ln *lane, r *Request, allowed escrow.Run, q quota, spent *effort) Placement {
+	p := l.earliestOn(ln, r, allowed, q, spent)
+	if p.Reason != msg.Reason_NO_REASON {
+		return p
+	}
+	if allowed.Start = l.assuredFrom(ln); p.Start < allowed.Start {
+		if later := l.earliestOn(ln, r, allowed, q, spent); later.Reason == msg.Reason_NO_REASON {
+			return later
+		}
+		p.OnTrust = true
+	}
+	return p
+}
+
+// earliestOn finds the earliest window on one satellite. Free quota is not enough: the last contact
+// before the window must also have room to carry the order up, with its deeds.
+func (l *Ledger) earliestOn(ln *lane, r *Request, allowed escrow.Run, q quota, spent *effort) Placement {
 	p := Placement{Satellite: ln.satellite, Range: allowed}
 	if _, live := l.mandates.Current(l.self, ln.satellite); !live {
 		p.Reason = msg.Reason_REVOKED
