@@ -163,6 +163,8 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 118](bug-118-acting-as-another-nation.md): the command line could give or vote as another nation than the one that was named.
 - [Bug 119](bug-119-a-watch-that-opens-late.md): a watch skipped changes in silence while one replica had no room for it.
 - [Bug 121](bug-121-versions-that-go-back.md): after a restore, stations kept the lost ledger's bookings.
+- [Bug 122](bug-122-no-key-just-after-a-grant.md): just after a grant, orders were refused for a key that was there.
+- [Bug 124](bug-124-a-leader-without-the-key.md): a leader without the mandate's key kept the lead.
 - [Bug 125](bug-125-a-disk-of-another-accord.md): a satellite's disk from an earlier charter halted every nation.
 - [Bug 127](bug-127-a-loan-after-a-bar.md): a nation lent to a partner after its bar on that partner was answered.
 - [Bug 128](bug-128-crossed-loans.md): an order was refused for quota that its nation had only just lent.

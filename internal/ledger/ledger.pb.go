@@ -1595,7 +1595,9 @@ type Tick struct {
 	Sealings    []*Sealing             `protobuf:"bytes,4,rep,name=sealings,proto3" json:"sealings,omitempty"` // since the last tick
 	Keys        [][]byte               `protobuf:"bytes,5,rep,name=keys,proto3" json:"keys,omitempty"`         // the later mandates' public keys whose private halves the leader has
 	// The leader has lost many stations, and doesn't yet know whether a sibling reaches them.
-	Provisional   bool `protobuf:"varint,16,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	Provisional bool `protobuf:"varint,16,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	// Keys of present mandates that the leader lacks, and for which it has found no sibling to take over.
+	MissingKeys   [][]byte `protobuf:"bytes,17,rep,name=missing_keys,json=missingKeys,proto3" json:"missing_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1670,6 +1672,13 @@ func (x *Tick) GetProvisional() bool {
 		return x.Provisional
 	}
 	return false
+}
+
+func (x *Tick) GetMissingKeys() [][]byte {
+	if x != nil {
+		return x.MissingKeys
+	}
+	return nil
 }
 
 // A Sealing is a station's word on whose segments made a contact's cutoff.
@@ -2671,6 +2680,7 @@ type Totals struct {
 	NextQueued     uint64                 `protobuf:"varint,19,opt,name=next_queued,json=nextQueued,proto3" json:"next_queued,omitempty"`
 	OverruledUntil int64                  `protobuf:"varint,30,opt,name=overruled_until,json=overruledUntil,proto3" json:"overruled_until,omitempty"` // nothing halts the nation before then
 	Keys           [][]byte               `protobuf:"bytes,31,rep,name=keys,proto3" json:"keys,omitempty"`                                            // as in the last Tick
+	MissingKeys    [][]byte               `protobuf:"bytes,122,rep,name=missing_keys,json=missingKeys,proto3" json:"missing_keys,omitempty"`          // likewise
 	LeewayS        int64                  `protobuf:"varint,32,opt,name=leeway_s,json=leewayS,proto3" json:"leeway_s,omitempty"`                      // the most that any segment has allowed
 	Era            uint64                 `protobuf:"varint,50,opt,name=era,proto3" json:"era,omitempty"`                                             // how often an administrator has set the time
 	LeaptS         int64                  `protobuf:"varint,51,opt,name=leapt_s,json=leaptS,proto3" json:"leapt_s,omitempty"`                         // how much of now is leaps that may yet be undone
@@ -2889,6 +2899,13 @@ func (x *Totals) GetOverruledUntil() int64 {
 func (x *Totals) GetKeys() [][]byte {
 	if x != nil {
 		return x.Keys
+	}
+	return nil
+}
+
+func (x *Totals) GetMissingKeys() [][]byte {
+	if x != nil {
+		return x.MissingKeys
 	}
 	return nil
 }
@@ -3343,14 +3360,15 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\tRESTARTED\x10\x03\"6\n" +
 	"\x04Pass\x12\x18\n" +
 	"\astation\x18\x01 \x01(\x05R\astation\x12\x14\n" +
-	"\x05start\x18\x02 \x01(\x03R\x05start\"\xc9\x01\n" +
+	"\x05start\x18\x02 \x01(\x03R\x05start\"\xec\x01\n" +
 	"\x04Tick\x12\x19\n" +
 	"\bnotice_s\x18\x01 \x01(\x03R\anoticeS\x12\x1a\n" +
 	"\bsurveyed\x18\x02 \x01(\bR\bsurveyed\x12 \n" +
 	"\vunreachable\x18\x03 \x03(\x05R\vunreachable\x122\n" +
 	"\bsealings\x18\x04 \x03(\v2\x16.boreal.ledger.SealingR\bsealings\x12\x12\n" +
 	"\x04keys\x18\x05 \x03(\fR\x04keys\x12 \n" +
-	"\vprovisional\x18\x10 \x01(\bR\vprovisional\"q\n" +
+	"\vprovisional\x18\x10 \x01(\bR\vprovisional\x12!\n" +
+	"\fmissing_keys\x18\x11 \x03(\fR\vmissingKeys\"q\n" +
 	"\aSealing\x12\x18\n" +
 	"\astation\x18\x01 \x01(\x05R\astation\x12\x1c\n" +
 	"\tsatellite\x18\x02 \x01(\x05R\tsatellite\x12\x14\n" +
@@ -3439,7 +3457,7 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\x04kind\x18\x04 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04what\x18\x05 \x01(\tR\x04what\x12\x1f\n" +
 	"\vafter_order\x18\x06 \x01(\x04R\n" +
-	"afterOrder\"\xf3\b\n" +
+	"afterOrder\"\x96\t\n" +
 	"\x06Totals\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acharter\x18\x02 \x01(\fR\acharter\x12\x16\n" +
@@ -3469,7 +3487,8 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\vnext_queued\x18\x13 \x01(\x04R\n" +
 	"nextQueued\x12'\n" +
 	"\x0foverruled_until\x18\x1e \x01(\x03R\x0eoverruledUntil\x12\x12\n" +
-	"\x04keys\x18\x1f \x03(\fR\x04keys\x12\x19\n" +
+	"\x04keys\x18\x1f \x03(\fR\x04keys\x12!\n" +
+	"\fmissing_keys\x18z \x03(\fR\vmissingKeys\x12\x19\n" +
 	"\bleeway_s\x18  \x01(\x03R\aleewayS\x12\x10\n" +
 	"\x03era\x182 \x01(\x04R\x03era\x12\x17\n" +
 	"\aleapt_s\x183 \x01(\x03R\x06leaptS\x12\x19\n" +

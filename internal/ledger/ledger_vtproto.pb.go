@@ -1507,6 +1507,17 @@ func (m *Tick) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.MissingKeys) > 0 {
+		for iNdEx := len(m.MissingKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.MissingKeys[iNdEx])
+			copy(dAtA[i:], m.MissingKeys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MissingKeys[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0x8a
+		}
+	}
 	if m.Provisional {
 		i--
 		if m.Provisional {
@@ -2562,6 +2573,17 @@ func (m *Totals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.MissingKeys) > 0 {
+		for iNdEx := len(m.MissingKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.MissingKeys[iNdEx])
+			copy(dAtA[i:], m.MissingKeys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MissingKeys[iNdEx])))
+			i--
+			dAtA[i] = 0x7
+			i--
+			dAtA[i] = 0xd2
+		}
 	}
 	if m.Provisional {
 		i--
@@ -3804,6 +3826,12 @@ func (m *Tick) SizeVT() (n int) {
 	if m.Provisional {
 		n += 3
 	}
+	if len(m.MissingKeys) > 0 {
+		for _, b := range m.MissingKeys {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4316,6 +4344,12 @@ func (m *Totals) SizeVT() (n int) {
 	}
 	if m.Provisional {
 		n += 3
+	}
+	if len(m.MissingKeys) > 0 {
+		for _, b := range m.MissingKeys {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7775,6 +7809,38 @@ func (m *Tick) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Provisional = bool(v != 0)
+		case 17:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissingKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MissingKeys = append(m.MissingKeys, make([]byte, postIndex-iNdEx))
+			copy(m.MissingKeys[len(m.MissingKeys)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11357,6 +11423,38 @@ func (m *Totals) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Provisional = bool(v != 0)
+		case 122:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissingKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MissingKeys = append(m.MissingKeys, make([]byte, postIndex-iNdEx))
+			copy(m.MissingKeys[len(m.MissingKeys)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

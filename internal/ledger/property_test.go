@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"cmp"
+	"errors"
 	"crypto/ed25519"
 	"fmt"
 	"maps"
@@ -70,11 +71,17 @@ func (w *walk) step(t *rapid.T, n int) {
 	switch steps[rapid.Uint16().Draw(t, "step")%uint16(len(steps))] {
 	case "order":
 		w.ids++
-		w.must(w.do(n, &ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: &ledger.Request{
+		submit := &ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: &ledger.Request{
 			Id: fmt.Sprint(w.ids), NotBefore: soon, NotAfter: soon + rapid.Int64Range(100, 2*hourS).Draw(t, "range"),
 			DurationS: rapid.Int64Range(1, 70).Draw(t, "duration"), EnergyJ: energyJ, StorageMb: 1,
 			Queue: rapid.Bool().Draw(t, "queue"), Acknowledge: ledger.Request_Acknowledge(rapid.IntRange(0, 2).Draw(t, "acknowledge")),
-		}}}}).Err)
+		}}}}
+		err := w.do(n, submit).Err
+		if errors.Is(err, ledger.ErrNotReady) && w.nations[n].LacksKey(0) { // the leader has yet to look for a new key
+			w.tick(n)
+			err = w.do(n, submit).Err
+		}
+		w.must(err)
 	case "cancel":
 		if orders := w.orders(n); len(orders) > 0 {
 			id := orders[rapid.IntRange(0, len(orders)-1).Draw(t, "which")].Request.Id

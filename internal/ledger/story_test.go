@@ -128,6 +128,8 @@ func (s *story) step(a args) error {
 		s.forge(n, msg.Encode(&msg.Notice{About: &msg.Notice_Certificate{Certificate: certificate}}))
 	case "wait":
 		s.wait(a.time("until"))
+	case "tick":
+		s.tick(n)
 	case "fetch-key":
 		nation.keys = [][]byte{laterKey.Public().(ed25519.PublicKey)}
 		s.tick(n)

@@ -163,7 +163,8 @@ func (w *world) tick(n int) {
 		timetable := &msg.Timetable{Hour: hour, Contacts: []*msg.Contact{{Station: int32(n), Start: start, End: start + 300}}}
 		commands = append(commands, &ledger.Command{Does: &ledger.Command_Timetable{Timetable: timetable}})
 	}
-	tick := &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: 5, Surveyed: true, Unreachable: nation.unreachable, Keys: nation.keys}}}
+	_, missing := nation.Keyless(nation.keys)
+	tick := &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: 5, Surveyed: true, Unreachable: nation.unreachable, Keys: nation.keys, MissingKeys: missing}}}
 	for results := w.apply(n, append(commands, tick)...); results[len(results)-1].More; {
 		results = w.apply(n, tick)
 	}

@@ -35,6 +35,8 @@ type courier struct {
 	// unbeaten is the portion of the stations that the leader reached when it last found that no sibling
 	// would take over. It is nil until then, and again once the leader reaches enough.
 	unbeaten atomic.Pointer[portion]
+	// missingKeys are those that it lacked then.
+	missingKeys atomic.Pointer[[][]byte]
 
 	mu       sync.Mutex
 	sealings []*ledger.Sealing

@@ -77,6 +77,13 @@ func (n *Node) heldKeys() (held [][]byte) {
 	return held
 }
 
+// keyless returns on how many satellites this replica could not sign, and the keys that it lacks there.
+func (n *Node) keyless() (satellites int, missing [][]byte) {
+	held := n.heldKeys()
+	n.look(func(l *ledger.Ledger) { satellites, missing = l.Keyless(held) })
+	return satellites, missing
+}
+
 // ownVoices returns the keys with which this replica endorses the nation's logs and votes. It takes no lock on the ledger.
 func (n *Node) ownVoices() (held []ed25519.PrivateKey) {
 	for _, public := range n.machine.voices.Load().Ever(n.Nation()) {

@@ -16,7 +16,8 @@ import (
 )
 
 // Only the leader talks to the stations and hears the partners' authority. So one that has lost its
-// way to them, but not to its siblings, must make way for a sibling that hasn't. Three things keep
+// way to them, but not to its siblings, must make way for a sibling that hasn't. So must one that
+// lacks the key of a mandate, since only the leader signs. Three things keep
 // the lead from going round and round:
 //
 //   - It goes only to a replica that is strictly better placed, by one order that all of them share. So
@@ -60,13 +61,17 @@ func portionOf(reached, all int) portion {
 }
 
 // A reach is how well a replica is placed to lead.
-type reach struct{ stations, partners portion }
+type reach struct {
+	stations, partners portion
+	keyless            int32 // satellites; 0 if it reaches no station, since a key is then of no use
+}
 
-var fullReach = reach{enough, enough}
+var fullReach = reach{stations: enough, partners: enough}
 
-// beats puts the stations first, since without them no order runs.
+// beats puts first what no order runs without: some station, and the key.
 func (r reach) beats(other reach) bool {
-	return cmp.Or(cmp.Compare(r.stations, other.stations), cmp.Compare(r.partners, other.partners)) > 0
+	return cmp.Or(cmp.Compare(min(r.stations, some), min(other.stations, some)), cmp.Compare(other.keyless, r.keyless),
+		cmp.Compare(r.stations, other.stations), cmp.Compare(r.partners, other.partners)) > 0
 }
 
 func (n *Node) reachOf(r *wire.Reached) reach {
@@ -74,12 +79,17 @@ func (n *Node) reachOf(r *wire.Reached) reach {
 	if partners > 0 {
 		partners++ // exactly half is not enough, since a deed needs more than half of its witnesses
 	}
-	return reach{portionOf(int(r.GetStations()), len(n.charter.Stations)), portionOf(int(r.GetPartners()), partners)}
+	placed := reach{stations: portionOf(int(r.GetStations()), len(n.charter.Stations)), partners: portionOf(int(r.GetPartners()), partners)}
+	if placed.stations != none {
+		placed.keyless = r.GetKeyless()
+	}
+	return placed
 }
 
 // heard counts those that the leader hears anyway, which costs nothing.
 func (n *Node) heard(courier *courier) *wire.Reached {
-	heard := &wire.Reached{Stations: int32(courier.heardWithin(unreachableAfter))}
+	keyless, _ := n.keyless()
+	heard := &wire.Reached{Stations: int32(courier.heardWithin(unreachableAfter)), Keyless: int32(keyless)}
 	for nation := range n.charter.Nations {
 		if nation != n.Nation() && n.feed.Direct(nation) {
 			heard.Partners++
@@ -92,9 +102,13 @@ func (n *Node) heard(courier *courier) *wire.Reached {
 func (n *Node) makeWayIfCutOff(ctx context.Context, courier *courier) {
 	asked, askedAt := fullReach, time.Now()
 	for wait := unreachableAfter; clock.Pause(ctx, wait); wait = reachEvery {
+		_, missing := n.keyless() // first, so that the siblings are asked about all of these
 		own := n.reachOf(n.heard(courier))
 		if own.stations == enough {
 			courier.unbeaten.Store(nil)
+		}
+		if len(missing) == 0 {
+			courier.missingKeys.Store(nil)
 		}
 		if own == fullReach || !asked.beats(own) && time.Since(askedAt) < probeEvery {
 			continue
@@ -103,7 +117,7 @@ func (n *Node) makeWayIfCutOff(ctx context.Context, courier *courier) {
 		// After a cut has healed, new calls get through before the old lines are back. So the
 		// leader makes the same calls as its sibling did, and makes them later.
 		if sibling >= 0 && theirs.beats(n.reachOf(n.probe(ctx))) && theirs.beats(n.reachOf(n.heard(courier))) && ctx.Err() == nil {
-			n.log.Warn("a sibling reaches stations or partners that this leader can't, so it makes way", "sibling", sibling)
+			n.log.Warn("a sibling reaches stations or partners that this leader can't, or has a key that it lacks, so it makes way", "sibling", sibling, "missing_keys", len(missing))
 			n.replica.HandOverTo(ctx, sibling)
 			if !clock.Pause(ctx, probeEvery) {
 				n.holdOff.begin(time.Now())
@@ -112,6 +126,7 @@ func (n *Node) makeWayIfCutOff(ctx context.Context, courier *courier) {
 		asked, askedAt = own, time.Now()
 		if ctx.Err() == nil {
 			courier.unbeaten.Store(&own.stations)
+			courier.missingKeys.Store(&missing)
 		}
 	}
 }
@@ -133,7 +148,7 @@ func (n *Node) betterPlaced(ctx context.Context, than reach) (sibling int, their
 				return
 			}
 			defer conn.Close()
-			if reached, err := wire.NewSiblingClient(conn).Probe(ctx, new(wire.ProbeRequest)); err == nil && n.reachOf(reached).beats(than) {
+			if reached, err := wire.NewSiblingClient(conn).Probe(ctx, &wire.ProbeRequest{Keyless: than.keyless}); err == nil && n.reachOf(reached).beats(than) {
 				first.Do(func() { sibling, theirs = member, n.reachOf(reached); stop() })
 			}
 		})
@@ -142,12 +157,17 @@ func (n *Node) betterPlaced(ctx context.Context, than reach) (sibling int, their
 	return sibling, theirs
 }
 
-func (s siblingService) Probe(ctx context.Context, _ *wire.ProbeRequest) (*wire.Reached, error) {
+func (s siblingService) Probe(ctx context.Context, leader *wire.ProbeRequest) (*wire.Reached, error) {
 	n := s.node
 	if _, err := n.sibling(ctx); err != nil {
 		return nil, status.Error(codes.PermissionDenied, err.Error())
 	}
-	if _, stuck := n.watchdog.stuck(); stuck || !n.current() || n.holdOff.lasts(time.Now()) {
+	if leader.Keyless > 0 && n.replica.Barrier(ctx) != nil { // it must know of the same grants
+		return new(wire.Reached), nil
+	}
+	keyless, _ := n.keyless()
+	holdsOff := n.holdOff.lasts(time.Now()) && int32(keyless) >= leader.Keyless // no liar can take a key away
+	if _, stuck := n.watchdog.stuck(); stuck || !n.current() || holdsOff {
 		return new(wire.Reached), nil
 	}
 	return n.probe(ctx), nil
@@ -182,7 +202,10 @@ func (n *Node) probe(ctx context.Context) *wire.Reached {
 		}
 	}
 	calling.Wait()
-	return counted()
+	reached := counted()
+	keyless, _ := n.keyless()
+	reached.Keyless = int32(keyless)
+	return reached
 }
 
 // answers reports whether one try at a new connection succeeds before ctx ends.

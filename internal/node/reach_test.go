@@ -22,7 +22,9 @@ func TestTheLeadNeverGoesRoundInACircle(t *testing.T) {
 	all := map[reach]bool{}
 	for stations := range int32(61) {
 		for partners := range int32(7) {
-			all[n.reachOf(&wire.Reached{Stations: stations, Partners: partners})] = true
+			for keyless := range int32(3) {
+				all[n.reachOf(&wire.Reached{Stations: stations, Partners: partners, Keyless: keyless})] = true
+			}
 		}
 	}
 	for a := range all {
@@ -42,18 +44,22 @@ func TestTheLeadNeverGoesRoundInACircle(t *testing.T) {
 func TestWhenALeaderMakesWay(t *testing.T) {
 	n := referenceNode(t)
 	for name, c := range map[string]struct {
-		leader, sibling [2]int32 // stations and partners
+		leader, sibling [3]int32 // stations, partners, and satellites without a key
 		makesWay        bool
 	}{
-		"it reaches no station":                               {[2]int32{0, 6}, [2]int32{9, 0}, true},
-		"it reaches only its own stations":                    {[2]int32{9, 0}, [2]int32{60, 6}, true},
-		"it reaches no partner, and a station shuns siblings": {[2]int32{60, 0}, [2]int32{59, 6}, true},
-		"it reaches too few witnesses":                        {[2]int32{60, 3}, [2]int32{60, 4}, true},
-		"all are cut off alike":                               {[2]int32{9, 0}, [2]int32{9, 0}, false},
-		"a nation and all its stations answer only followers": {[2]int32{51, 5}, [2]int32{60, 6}, false},
+		"it reaches no station":                               {[3]int32{0, 6}, [3]int32{9, 0}, true},
+		"it reaches only its own stations":                    {[3]int32{9, 0}, [3]int32{60, 6}, true},
+		"it reaches no partner, and a station shuns siblings": {[3]int32{60, 0}, [3]int32{59, 6}, true},
+		"it reaches too few witnesses":                        {[3]int32{60, 3}, [3]int32{60, 4}, true},
+		"it lacks the key":                                    {[3]int32{60, 6, 1}, [3]int32{9, 0}, true},
+		"all lack the key":                                    {[3]int32{60, 6, 1}, [3]int32{60, 6, 1}, false},
+		"only a sibling that reaches no station has the key":  {[3]int32{9, 0, 1}, [3]int32{0, 6}, false},
+		"it has nothing, and its sibling should not lead":     {[3]int32{0, 0, 1}, [3]int32{}, false},
+		"all are cut off alike":                               {[3]int32{9, 0}, [3]int32{9, 0}, false},
+		"a nation and all its stations answer only followers": {[3]int32{51, 5}, [3]int32{60, 6}, false},
 	} {
-		leader := n.reachOf(&wire.Reached{Stations: c.leader[0], Partners: c.leader[1]})
-		if got := n.reachOf(&wire.Reached{Stations: c.sibling[0], Partners: c.sibling[1]}).beats(leader); got != c.makesWay {
+		leader := n.reachOf(&wire.Reached{Stations: c.leader[0], Partners: c.leader[1], Keyless: c.leader[2]})
+		if got := n.reachOf(&wire.Reached{Stations: c.sibling[0], Partners: c.sibling[1], Keyless: c.sibling[2]}).beats(leader); got != c.makesWay {
 			t.Errorf("%s: it makes way: %v", name, got)
 		}
 	}

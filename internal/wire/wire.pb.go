@@ -1058,6 +1058,7 @@ func (x *Downlink) GetReport() *msg.Signed {
 
 type ProbeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keyless       int32                  `protobuf:"varint,1,opt,name=keyless,proto3" json:"keyless,omitempty"` // the leader's, as in Reached
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1092,11 +1093,19 @@ func (*ProbeRequest) Descriptor() ([]byte, []int) {
 	return file_internal_wire_wire_proto_rawDescGZIP(), []int{15}
 }
 
+func (x *ProbeRequest) GetKeyless() int32 {
+	if x != nil {
+		return x.Keyless
+	}
+	return 0
+}
+
 // Reached says how many answered a replica. It is empty if that replica should not lead now.
 type Reached struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stations      int32                  `protobuf:"varint,1,opt,name=stations,proto3" json:"stations,omitempty"`
 	Partners      int32                  `protobuf:"varint,2,opt,name=partners,proto3" json:"partners,omitempty"`
+	Keyless       int32                  `protobuf:"varint,3,opt,name=keyless,proto3" json:"keyless,omitempty"` // on how many satellites it lacks the key of the nation's mandate
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1141,6 +1150,13 @@ func (x *Reached) GetStations() int32 {
 func (x *Reached) GetPartners() int32 {
 	if x != nil {
 		return x.Partners
+	}
+	return 0
+}
+
+func (x *Reached) GetKeyless() int32 {
+	if x != nil {
+		return x.Keyless
 	}
 	return 0
 }
@@ -1576,11 +1592,13 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x05about\"J\n" +
 	"\bDownlink\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12&\n" +
-	"\x06report\x18\x02 \x01(\v2\x0e.boreal.SignedR\x06report\"\x0e\n" +
-	"\fProbeRequest\"A\n" +
+	"\x06report\x18\x02 \x01(\v2\x0e.boreal.SignedR\x06report\"(\n" +
+	"\fProbeRequest\x12\x18\n" +
+	"\akeyless\x18\x01 \x01(\x05R\akeyless\"[\n" +
 	"\aReached\x12\x1a\n" +
 	"\bstations\x18\x01 \x01(\x05R\bstations\x12\x1a\n" +
-	"\bpartners\x18\x02 \x01(\x05R\bpartners\"\x10\n" +
+	"\bpartners\x18\x02 \x01(\x05R\bpartners\x12\x18\n" +
+	"\akeyless\x18\x03 \x01(\x05R\akeyless\"\x10\n" +
 	"\x0eServingRequest\"<\n" +
 	"\x06Health\x12\x18\n" +
 	"\acurrent\x18\x01 \x01(\bR\acurrent\x12\x18\n" +

@@ -1069,6 +1069,11 @@ func (m *ProbeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Keyless != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Keyless))
+		i--
+		dAtA[i] = 0x8
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -1101,6 +1106,11 @@ func (m *Reached) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Keyless != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Keyless))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Partners != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Partners))
@@ -1875,6 +1885,9 @@ func (m *ProbeRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.Keyless != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Keyless))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1890,6 +1903,9 @@ func (m *Reached) SizeVT() (n int) {
 	}
 	if m.Partners != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Partners))
+	}
+	if m.Keyless != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Keyless))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4250,6 +4266,25 @@ func (m *ProbeRequest) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: ProbeRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Keyless", wireType)
+			}
+			m.Keyless = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Keyless |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4335,6 +4370,25 @@ func (m *Reached) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Partners |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Keyless", wireType)
+			}
+			m.Keyless = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Keyless |= int32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

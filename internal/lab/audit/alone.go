@@ -90,9 +90,13 @@ func (e *evidence) plainlyFits(s *story, answer *record.Exchange, lanes laneUses
 		return 0, false
 	case o == nil && s.last != nil: // its id may have been taken
 		return 0, false
-	case o != nil && (o.Granted() || o.State == record.Cancelled), e.barred(s.nation, *r.Satellite, s.sent, answer.Answered):
+	case o != nil && (o.Granted() || o.State == record.Cancelled):
 		return 0, false
-	case o != nil && o.Reason == "no_key" && e.revocationBegan(s.nation) < answer.Answered: // an operator has yet to bring it
+	case o != nil && o.Reason == "no_key": // so the nation knew that its mandate was live
+		if e.keyAway(s.nation, s.sent, answer.Answered) {
+			return 0, false
+		}
+	case e.barred(s.nation, *r.Satellite, s.sent, answer.Answered):
 		return 0, false
 	case o != nil && o.Reason == "uncleared" && e.awaitsTestimony(s.nation, *r.Satellite, s.sent, answer.Answered):
 		return 0, false
@@ -102,6 +106,14 @@ func (e *evidence) plainlyFits(s *story, answer *record.Exchange, lanes laneUses
 		lanes[key] = e.newLaneUse(key[0], key[1])
 	}
 	return e.plainRoom(lanes[key], s.sent, answer)
+}
+
+// keyAway reports whether the record shows a nation without a new key, at some time between two others.
+func (e *evidence) keyAway(nation int, from, to time.Duration) bool {
+	const foundWithin = 2 * time.Second // a replica reads its folder once a second
+	return slices.ContainsFunc(e.KeysAway, func(k record.LateKey) bool {
+		return k.Nation == nation && k.From < to && from < k.To+foundWithin
+	})
 }
 
 // barred reports whether a nation may have gone without a mandate on a satellite, as far as it

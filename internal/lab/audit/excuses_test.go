@@ -175,3 +175,18 @@ func TestALateKeyExcusesNewsOnlyIfThatWasNotYetOverdue(t *testing.T) {
 		}
 	}
 }
+
+// Nation 0 is revoked, is granted its next mandate at 30 s, and refuses an order for want of the key at 33 s.
+func TestOnlyAKeyThatWasAwayExcusesARefusalForIt(t *testing.T) {
+	for broughtAt, want := range map[time.Duration]bool{28 * sec: true, 35 * sec: false} {
+		sc := newScene(t)
+		sc.revoke(0, 10*sec)
+		sc.Certificates = append(sc.Certificates, record.Certificate{Motion: record.Motion{Mandate: 1}, Holder: 1, Seen: 30 * sec})
+		sc.KeysAway = []record.LateKey{{From: 20 * sec, To: broughtAt}}
+		a := sc.draft(0, 0, sc.dealt(0, 0, 9000)).refuse(33*sec).becomes(record.Refused, "no_key")
+		*a.answer().Order = a.Order
+		if blamed := sc.blames(t, "working_nations_grant", "fitted its nation's own quota"); blamed != want {
+			t.Errorf("with the key brought at %v, blamed: %v", broughtAt, blamed)
+		}
+	}
+}

@@ -33,6 +33,7 @@ type Record struct {
 	Pulses       []Pulse
 	Mishaps      []Mishap
 	LateKeys     []LateKey
+	KeysAway     []LateKey // from when any new key was proposed until its nation had it, if that was later
 
 	// Read through the API from Run.Read on.
 	Orders   []Order // every order of every nation

@@ -40,7 +40,11 @@ func (w *world) revoke(victim *nation, mandate uint32, satellites []int32) {
 		key := victim.key
 		if w.chance(0.7) {
 			key = w.newKey()
-			w.after(w.between(0, pick(w, 0, longestVote)), func() { victim.installKey(mandate+1, key) }) // it may be late
+			late := w.between(0, pick(w, 0, longestVote))
+			if late > 0 {
+				w.record.KeysAway = append(w.record.KeysAway, record.LateKey{Nation: victim.index, From: w.now, To: w.now + late})
+			}
+			w.after(late, func() { victim.installKey(mandate+1, key) })
 		}
 		if w.chance(0.3) {
 			satellites = w.someSatellites()

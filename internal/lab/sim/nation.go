@@ -168,6 +168,7 @@ func (n *nation) tick() {
 	for _, key := range slices.Sorted(maps.Keys(n.keys)) {
 		tick.Keys = append(tick.Keys, []byte(key))
 	}
+	_, tick.MissingKeys = n.ledger.Keyless(tick.Keys)
 	n.propose(&ledger.Command{Does: &ledger.Command_Tick{Tick: tick}}, func(ledger.Result) { n.supply() })
 	for owner := range n.nations {
 		n.follow(feed{owner, msg.Log_AUTHORITY})

@@ -55,10 +55,22 @@ func TestALeaderThatIsElectedAgainTakesUpItsDuties(t *testing.T) {
 // startAstray starts an Accord in which replica 0 of nation 0 can be led astray: it is then restarted with
 // a charter in which some addresses lead nowhere. The lab itself cuts links only between nations.
 func startAstray(t *testing.T, config launch.Config) (tr trial, leadAstray func(spoil func(*charter.Charter))) {
+	tr, astray := startWithOddReplica(t, config, "--charter")
+	return tr, func(spoil func(*charter.Charter)) {
+		c, err := charter.Load(tr.accord.CharterPath())
+		tr.must(err)
+		spoil(c)
+		tr.must(c.Save(astray))
+		tr.restartOddReplicaAsLeader()
+	}
+}
+
+// startWithOddReplica starts an Accord in which replica 0 of nation 0 takes another path for a flag, once that path exists.
+func startWithOddReplica(t *testing.T, config launch.Config, flag string) (tr trial, path string) {
 	dir := t.TempDir()
-	wrapper, astray := filepath.Join(dir, "boreal"), filepath.Join(dir, "astray.yaml")
-	script := fmt.Sprintf("#!/bin/sh\nif [ \"$1-$3-$5\" = node-0-0 ] && [ -e %[1]q ]; then exec %[2]q \"$@\" --charter %[1]q; fi\nexec %[2]q \"$@\"\n",
-		astray, launchtest.Binary(t))
+	wrapper, path := filepath.Join(dir, "boreal"), filepath.Join(dir, "odd")
+	script := fmt.Sprintf("#!/bin/sh\nif [ \"$1-$3-$5\" = node-0-0 ] && [ -e %[1]q ]; then exec %[2]q \"$@\" %[3]s %[1]q; fi\nexec %[2]q \"$@\"\n",
+		path, launchtest.Binary(t), flag)
 	// A child that another test forks meanwhile would hold the file open for writing, and so keep it from running.
 	write := exec.Command("sh", "-c", `cat >"$0" && chmod 700 "$0"`, wrapper)
 	write.Stdin = strings.NewReader(script)
@@ -66,21 +78,18 @@ func startAstray(t *testing.T, config launch.Config) (tr trial, leadAstray func(
 		t.Fatal(err)
 	}
 	config.Binary = wrapper
-	tr = start(t, config)
-	return tr, func(spoil func(*charter.Charter)) {
-		c, err := charter.Load(tr.accord.CharterPath())
-		tr.must(err)
-		spoil(c)
-		tr.must(c.Save(astray))
-		tr.kill(launch.Replica(0, 0))()
-		// A leader that is killed is followed by the first replica that has all of the log.
-		for leader := -1; leader != 0; {
-			tr.awaitStatus(0, "that it is ready", func(s client.Status) bool { return s.Ready })
-			if leader = tr.leader(0); leader != 0 {
-				restart := tr.kill(launch.Replica(0, leader))
-				leader = tr.leader(0)
-				restart()
-			}
+	return start(t, config), path
+}
+
+func (tr trial) restartOddReplicaAsLeader() {
+	tr.kill(launch.Replica(0, 0))()
+	// A leader that is killed is followed by the first replica that has all of the log.
+	for leader := -1; leader != 0; {
+		tr.awaitStatus(0, "that it is ready", func(s client.Status) bool { return s.Ready })
+		if leader = tr.leader(0); leader != 0 {
+			restart := tr.kill(launch.Replica(0, leader))
+			leader = tr.leader(0)
+			restart()
 		}
 	}
 }
@@ -159,4 +168,28 @@ func TestANationThatIsCutOffAsAWholeKeepsItsLeader(t *testing.T) {
 		log, err := os.ReadFile(tr.process(launch.Replica(0, replica).Identity()).Log)
 		tr.must(unless(!strings.Contains(string(log), "makes way"), err, "replica %d made way:\n%s", replica, log))
 	}
+}
+
+// A new machine has not been given the key of the nation's mandate, which both of its siblings have.
+func TestALeaderThatLacksTheKeyMakesWay(t *testing.T) {
+	tr, noKeys := startWithOddReplica(t, launch.Config{Size: charter.Size{Nations: 2}}, "--mandate-keys")
+	public, private := charter.NewKey()
+	tr.must(charter.SaveKey(filepath.Join(tr.accord.MandateKeysDir(0), "next.key"), private))
+	motion, err := tr.desks[0].Propose(tr.ctx(), client.Proposal{Kind: client.Grant, Nation: 0, Key: public})
+	tr.must(err)
+	tr.second(1, motion)
+	tr.await(func(ctx context.Context) error {
+		mandates, err := tr.desks[0].Mandates(ctx)
+		return unless(err == nil && mandates[0].Mandate == 2, err, "the mandates are %v", mandates)
+	})
+	tr.granted(0, during("before", tr.hour(8), 1))
+
+	tr.must(os.Mkdir(noKeys, 0o700))
+	tr.restartOddReplicaAsLeader()
+	orders := 0
+	tr.await(func(context.Context) error {
+		orders++
+		tr.granted(0, during(fmt.Sprint("after-", orders), tr.hour(9+orders/20), 1))
+		return unless(tr.leader(0) != 0, nil, "the replica without the key leads")
+	})
 }
