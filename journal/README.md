@@ -162,6 +162,7 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 117](bug-117-a-policy-undoes-another.md): a change of the policy undid another that it didn't touch.
 - [Bug 118](bug-118-acting-as-another-nation.md): the command line could give or vote as another nation than the one that was named.
 - [Bug 119](bug-119-a-watch-that-opens-late.md): a watch skipped changes in silence while one replica had no room for it.
+- [Bug 120](bug-120-a-halted-nations-vote.md): a halted nation's vote got out, and revoked a partner.
 - [Bug 121](bug-121-versions-that-go-back.md): after a restore, stations kept the lost ledger's bookings.
 - [Bug 122](bug-122-no-key-just-after-a-grant.md): just after a grant, orders were refused for a key that was there.
 - [Bug 124](bug-124-a-leader-without-the-key.md): a leader without the mandate's key kept the lead.

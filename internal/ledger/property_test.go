@@ -2,8 +2,8 @@ package ledger_test
 
 import (
 	"cmp"
-	"errors"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"

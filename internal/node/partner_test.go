@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"strings"
 	"testing"
 
 	"google.golang.org/grpc"
@@ -9,6 +10,7 @@ import (
 
 	"accord.example/boreal/internal/chain"
 	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/feed"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/store"
@@ -120,4 +122,39 @@ func TestAVoteOvertakesABacklogOfAuthorityAndAForgedOneDoesNot(t *testing.T) {
 	if len(carried.Votes) != 1 || !proto.Equal(carried.Votes[0], good) {
 		t.Errorf("it passes on %d votes, and not just the good one", len(carried.Votes))
 	}
+}
+
+// An old copy can vote before it is shown that it is one.
+func TestAHaltedNationPassesOnNoVote(t *testing.T) {
+	group, keys := startGroup(t)
+	n, c := group[0], group[0].charter
+	until(t, "the nation has voted", func() bool {
+		return n.Vote(t.Context(), &msg.Motion{Kind: msg.Motion_REVOKE, Nation: 1, Mandate: escrow.FirstMandate}, "desk") == nil && n.ownVotes() > 0
+	})
+	log, lost := chain.Log{Kind: msg.Log_CLAIMS}, store.NewMemory()
+	log.Append(lost, nil)
+	n.suspect(log, log.Publish(lost, c, keys.Nations[0], 0, 0).Head)
+	until(t, "the nation has halted", func() bool { return n.machine.standing() == feed.Halted })
+
+	endpoint, err := wire.NewEndpoint(c, wire.Identity{Role: wire.Replica, Nation: 1}, keys.Replicas[1][0], "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	line, err := endpoint.Dial(wire.Identity{Role: wire.Replica})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer line.Close()
+	until(t, "it says that it has halted", func() bool {
+		carried, err := wire.NewPartnerClient(line).Certificates(t.Context(), new(wire.CertificatesRequest))
+		if len(carried.GetVotes()) > 0 {
+			t.Fatal("its vote has got out")
+		}
+		return err != nil && strings.Contains(err.Error(), ledger.ErrHalted.Error())
+	})
+}
+
+func (n *Node) ownVotes() (votes int) {
+	n.look(func(l *ledger.Ledger) { votes = len(l.OpenVotes()) })
+	return votes
 }

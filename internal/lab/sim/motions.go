@@ -113,7 +113,7 @@ func (n *nation) vote(motion *msg.Motion) {
 		ballot, err := n.ledger.Ballot(motion)
 		must(err)
 		n.propose(&ledger.Command{Does: &ledger.Command_Vote{Vote: escrow.SignVote(n.accord, ballot, n.key, n.ownVoices()...)}}, func(r ledger.Result) {
-			if saved = !errors.Is(r.Err, ledger.ErrNoVoice); saved {
+			if saved = !errors.Is(r.Err, ledger.ErrNoVoice) && !errors.Is(r.Err, ledger.ErrHalted); saved {
 				must(r.Err)
 			}
 		})
