@@ -165,6 +165,7 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 120](bug-120-a-halted-nations-vote.md): a halted nation's vote got out, and revoked a partner.
 - [Bug 121](bug-121-versions-that-go-back.md): after a restore, stations kept the lost ledger's bookings.
 - [Bug 122](bug-122-no-key-just-after-a-grant.md): just after a grant, orders were refused for a key that was there.
+- [Bug 123](bug-123-a-grant-that-is-revoked-already.md): a grant was given a mandate that was revoked already.
 - [Bug 124](bug-124-a-leader-without-the-key.md): a leader without the mandate's key kept the lead.
 - [Bug 125](bug-125-a-disk-of-another-accord.md): a satellite's disk from an earlier charter halted every nation.
 - [Bug 127](bug-127-a-loan-after-a-bar.md): a nation lent to a partner after its bar on that partner was answered.

@@ -215,3 +215,29 @@ func TestALapsedVoteRevokesNobodyWithABackdatedOne(t *testing.T) {
 		t.Error("nation 0 was revoked with a lapsed vote")
 	}
 }
+
+// A revocation on all satellites names the highest mandate that the nation has on any, which is not the one it has here.
+func TestAGrantPassesOverMandatesThatAreRevokedAlready(t *testing.T) {
+	w := newWorld(t)
+	l, revoke := w.nations[1], w.motion(msg.Motion_REVOKE, 0)
+	grant := func() *msg.Motion {
+		motion := w.motion(msg.Motion_GRANT, 0)
+		motion.Satellites = []int32{0}
+		return motion
+	}
+	revoke.Mandate = grant().Mandate
+	w.voteFor(1, revoke)
+	if got := l.Propose(grant(), false, true).Mandate; got != revoke.Mandate+1 {
+		t.Errorf("to reinstate after its own vote, it proposes mandate %d", got)
+	}
+	w.carry(revoke)
+	if l.CheckVote(l.Propose(grant(), true, false)) == nil {
+		t.Error("it would vote for a mandate that is revoked")
+	}
+	next := l.Propose(grant(), false, false)
+	w.must(l.CheckVote(next))
+	w.carry(next)
+	if mandate, live := l.Mandates().Current(0, 0); !live {
+		t.Errorf("the grant has carried, and mandate %d is revoked", mandate)
+	}
+}
