@@ -168,6 +168,7 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 123](bug-123-a-grant-that-is-revoked-already.md): a grant was given a mandate that was revoked already.
 - [Bug 124](bug-124-a-leader-without-the-key.md): a leader without the mandate's key kept the lead.
 - [Bug 125](bug-125-a-disk-of-another-accord.md): a satellite's disk from an earlier charter halted every nation.
+- [Bug 126](bug-126-a-change-of-key-is-no-revocation.md): after a change of key, orders were told of a revocation that nobody had voted for.
 - [Bug 127](bug-127-a-loan-after-a-bar.md): a nation lent to a partner after its bar on that partner was answered.
 - [Bug 128](bug-128-crossed-loans.md): an order was refused for quota that its nation had only just lent.
 - [Bug 129](bug-129-deeds-that-nobody-signs.md): a gift was debited though no quorum would sign it, and a deed that was a day late stayed pending for ever.

@@ -197,6 +197,18 @@ func (m *Mandates) Floor(nation, satellite int) uint32 {
 	return floor
 }
 
+// WhyEnded gives the reason why a mandate is not the live one on a satellite. A mere change of key is no revocation.
+func (m *Mandates) WhyEnded(nation, satellite int, mandate uint32) msg.Reason {
+	earliest := m.Continues(nation, satellite, mandate)
+	revokes := func(r *Ruling) bool {
+		return r.Motion.Kind == msg.Motion_REVOKE && r.EndsMandate(satellite, mandate, earliest)
+	}
+	if current, _ := m.Current(nation, satellite); mandate < current && !slices.ContainsFunc(m.rulings[nation], revokes) {
+		return msg.Reason_SUPERSEDED
+	}
+	return msg.Reason_REVOKED
+}
+
 // Rulings returns all that apply on a satellite.
 func (m *Mandates) Rulings(satellite int) (rulings []*Ruling) {
 	for _, known := range m.rulings {

@@ -151,3 +151,27 @@ func TestWatchesAreToldOfAQueuedOrdersNewReason(t *testing.T) {
 		t.Errorf("it is %s %s, and watches were told %v", o.State.Word(), o.Reason.Word(), told)
 	}
 }
+
+// One order is on board, and the other is not sealed yet.
+func TestAMereChangeOfKeyIsNotCalledARevocation(t *testing.T) {
+	for want, kinds := range map[msg.Reason][]msg.Motion_Kind{
+		msg.Reason_SUPERSEDED: {msg.Motion_GRANT},
+		msg.Reason_REVOKED:    {msg.Motion_REVOKE, msg.Motion_GRANT},
+	} {
+		w := newWorld(t)
+		w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 5})
+		w.pass(0)
+		w.order(0, &ledger.Request{NotBefore: w.start + 10*hourS, DurationS: 5})
+		for _, kind := range kinds {
+			w.carry(w.motion(kind, 0))
+		}
+		w.nations[0].keys = [][]byte{laterKey.Public().(ed25519.PublicKey)}
+		w.tick(0)
+		w.pass(0)
+		for _, o := range w.orders(0) {
+			if o.State != msg.State_EXPIRED || o.Reason != want {
+				t.Errorf("after %v, order %d is %s %s", kinds, o.Serial, o.State.Word(), o.Reason.Word())
+			}
+		}
+	}
+}

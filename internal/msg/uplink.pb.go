@@ -39,8 +39,9 @@ const (
 	Reason_LANE_FULL   Reason = 21 // the nation has as many orders open on the satellite as that keeps
 	Reason_UNCLEARED   Reason = 22 // the nation was reinstated, and its witnesses have not cleared those hours
 	// From either.
-	Reason_REVOKED Reason = 8
-	Reason_MISSED  Reason = 16 // its window passed, and it certainly did not run
+	Reason_REVOKED    Reason = 8
+	Reason_SUPERSEDED Reason = 23 // a later mandate was granted, and the order's own is not known to be revoked
+	Reason_MISSED     Reason = 16 // its window passed, and it certainly did not run
 	// From the satellite.
 	Reason_STALE_EPOCH   Reason = 9
 	Reason_NOT_HOLDER    Reason = 10
@@ -68,6 +69,7 @@ var (
 		21: "LANE_FULL",
 		22: "UNCLEARED",
 		8:  "REVOKED",
+		23: "SUPERSEDED",
 		16: "MISSED",
 		9:  "STALE_EPOCH",
 		10: "NOT_HOLDER",
@@ -92,6 +94,7 @@ var (
 		"LANE_FULL":     21,
 		"UNCLEARED":     22,
 		"REVOKED":       8,
+		"SUPERSEDED":    23,
 		"MISSED":        16,
 		"STALE_EPOCH":   9,
 		"NOT_HOLDER":    10,
@@ -1252,7 +1255,7 @@ const file_internal_msg_uplink_proto_rawDesc = "" +
 	"\bended_by\x18\x06 \x01(\x06H\x00R\aendedBy\x88\x01\x01\x12\x14\n" +
 	"\x05start\x18\a \x01(\x03R\x05start\x12\x17\n" +
 	"\aahead_s\x18\b \x01(\x03R\x06aheadSB\v\n" +
-	"\t_ended_by*\xd7\x02\n" +
+	"\t_ended_by*\xe7\x02\n" +
 	"\x06Reason\x12\r\n" +
 	"\tNO_REASON\x10\x00\x12\v\n" +
 	"\aNO_TIME\x10\x01\x12\r\n" +
@@ -1266,7 +1269,9 @@ const file_internal_msg_uplink_proto_rawDesc = "" +
 	"\x06NO_KEY\x10\x13\x12\r\n" +
 	"\tLANE_FULL\x10\x15\x12\r\n" +
 	"\tUNCLEARED\x10\x16\x12\v\n" +
-	"\aREVOKED\x10\b\x12\n" +
+	"\aREVOKED\x10\b\x12\x0e\n" +
+	"\n" +
+	"SUPERSEDED\x10\x17\x12\n" +
 	"\n" +
 	"\x06MISSED\x10\x10\x12\x0f\n" +
 	"\vSTALE_EPOCH\x10\t\x12\x0e\n" +

@@ -92,6 +92,17 @@ func (e *evidence) revocationBegan(nation int) time.Duration {
 	return first
 }
 
+// supersedingBegan is when the first vote was sent to grant a later mandate than an order's, on its satellite.
+func (e *evidence) supersedingBegan(s *story) time.Duration {
+	first := never
+	for _, v := range e.Votes {
+		if !v.Revokes && v.Nation == s.nation && v.Mandate > s.last.Mandate && covers(v.Motion, s.last.Satellite) {
+			first = min(first, v.Sent)
+		}
+	}
+	return first
+}
+
 // votedAgainst reports whether a majority was told to revoke a mandate, or one that its grant continues on a satellite.
 func (e *evidence) votedAgainst(nation int, mandate uint32, satellite int) bool {
 	for earliest := e.earliestContinued(nation, mandate, satellite); earliest < mandate; earliest++ {

@@ -164,6 +164,8 @@ func (e *evidence) earliestRelease(s *story) time.Duration {
 		after = max(after, s.cancelSent)
 	case s.last.Reason == "revoked" && e.revocationBegan(s.nation) != never:
 		after = max(after, e.revocationBegan(s.nation))
+	case s.last.Reason == "superseded" && e.supersedingBegan(s) != never:
+		after = max(after, e.supersedingBegan(s))
 	}
 	if ending := s.endingOnBoard(); ending != nil {
 		after = max(after, e.logged(ending)-e.Run.ClockSlack)
@@ -193,7 +195,7 @@ func (e *evidence) doomed(s *story) bool {
 	if s.last == nil || s.ran != nil || s.last.State == record.Executed {
 		return false
 	}
-	return s.last.Reason == "revoked" || s.granted() && e.votedAgainst(s.nation, s.last.Mandate, s.last.Satellite)
+	return s.last.Reason == "revoked" || s.last.Reason == "superseded" || s.granted() && e.votedAgainst(s.nation, s.last.Mandate, s.last.Satellite)
 }
 
 // told is an order's story in one line. It is put together only if it is printed.

@@ -63,6 +63,8 @@ func (e *evidence) untruth(s *story, l look) string {
 		return "expired for no reason"
 	case l.Reason == "revoked" && e.revocationBegan(s.nation) > l.answered && !e.Run.Shared:
 		return "was reported revoked, but nobody had voted for that"
+	case l.Reason == "superseded" && e.supersedingBegan(s) > l.answered && !e.Run.Shared:
+		return "was reported superseded, but nobody had voted for a later mandate"
 	case e.wasSealed(s) && s.endingOnBoard() == nil:
 		return "was sealed, and ended without its satellite's word"
 	}
