@@ -179,3 +179,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 134](bug-134-a-nation-that-lacks-its-key.md): a nation that lacks its new key is not heard (open).
 - [Bug 135](bug-135-a-restore-changes-the-timetables.md): a restore from an old backup changed the nation's contacts, and partners' orders expired.
 - [Bug 136](bug-136-a-resumed-accord.md): an Accord that was stopped and resumed lost its sealed orders.
+- [Bug 138](bug-138-an-order-for-the-old-place.md): the console ordered another place than the one in its form.

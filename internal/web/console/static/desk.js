@@ -87,7 +87,12 @@ export function openDesk(root, parameters, scene, signal) {
     search();
   }
 
-  request.addEventListener('change', search);
+  // Each row orders the place that it was found for, so none may outlast a change of the place.
+  request.addEventListener('change', () => {
+    const typed = [+inputs.lon.value, +inputs.lat.value];
+    if (request.checkValidity() && `${typed}` !== `${scene.target}`) pick(typed);
+    else search();
+  });
   show(found, h('p.empty', 'Click the map, or give a place above, to see when it can be imaged and on whose quota.'));
   if (request.checkValidity()) pick([+parameters.lon, +parameters.lat]);
   watch(id);
