@@ -15,3 +15,8 @@ A flag that names a profile or a charter comes before the environment's. If a na
 
 ## Cost
 One more request, if both a nation and endpoints are given.
+
+## Review
+The fix let a token leak. In a shell with one nation's `BOREAL_ENDPOINT` and `BOREAL_TOKEN`, `--profile` for another set the endpoints aside but not the token. So the first nation's token was sent to the other's replicas, as a proxy before a real one showed.
+Now `BOREAL_TOKEN` is passed over if a flag's profile or charter has none of the replicas in `BOREAL_ENDPOINT`. `TestTheEnvironmentsTokenGoesOnlyToTheNationOfItsEndpoints` fails without that.
+Without `BOREAL_ENDPOINT`, or with `--endpoint`, the token still goes where it is told to. The first test fails without its fix; the words of `lend` have none.

@@ -115,7 +115,6 @@ func (f *deskFlags) offerNations(*cobra.Command, []string, string) (names []stri
 // access prefers flags to the environment, and that to the charter or profile.
 func (f deskFlags) access() (access client.Access, err error) {
 	nation := cmp.Or(f.nation, os.Getenv("BOREAL_NATION"))
-	token := cmp.Or(f.token, os.Getenv("BOREAL_TOKEN"))
 	profile := cmp.Or(f.profile, os.Getenv("BOREAL_PROFILE"))
 	endpoints, path := f.givenEndpoints(), f.charter
 	if f.profile == "" {
@@ -130,13 +129,24 @@ func (f deskFlags) access() (access client.Access, err error) {
 	if err != nil {
 		return access, err
 	}
+	token, remedy := os.Getenv("BOREAL_TOKEN"), "set BOREAL_TOKEN, or name a --profile that has one"
 	if len(endpoints) > 0 {
 		access.Endpoints = endpoints
+	} else if list := os.Getenv("BOREAL_ENDPOINT"); list != "" && !shareAReplica(strings.Split(list, ","), access.Endpoints) {
+		// The flag may lead to another nation, which could act with this token.
+		token, remedy = "", "BOREAL_TOKEN goes with BOREAL_ENDPOINT, which names none of these replicas; unset that, or give --token"
 	}
-	if access.Token = cmp.Or(token, access.Token); access.Token == "" {
-		return access, errors.New("no token: set BOREAL_TOKEN, or name a --profile that has one")
+	if access.Token = cmp.Or(f.token, token, access.Token); access.Token == "" {
+		return access, errors.New("no token: " + remedy)
 	}
 	return access, nil
+}
+
+func shareAReplica(some, others []string) bool {
+	bare := strings.NewReplacer("https://", "", "http://", "", "/", "").Replace
+	return slices.ContainsFunc(some, func(one string) bool {
+		return slices.ContainsFunc(others, func(other string) bool { return bare(one) == bare(other) })
+	})
 }
 
 // profilePath prefers a flag to the environment, and that to the profile that

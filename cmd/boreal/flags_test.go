@@ -122,3 +122,25 @@ func TestACommandPassesOnWhatTheAnswerAdmits(t *testing.T) {
 		t.Errorf("cancelling an order that had started passes for a success:\n%s", output)
 	}
 }
+
+// Whoever is shown a nation's token can act as that nation.
+func TestTheEnvironmentsTokenGoesOnlyToTheNationOfItsEndpoints(t *testing.T) {
+	shown := make(chan string, 100)
+	url, _ := stub(t, func(r *http.Request) string { shown <- r.Header.Get("Authorization"); return "{}" })
+	profile := filepath.Join(t.TempDir(), "profile.json")
+	if err := (client.Profile{Nations: []client.Access{{Endpoints: []string{url}, Token: "profile"}}}).Save(profile); err != nil {
+		t.Fatal(err)
+	}
+	for endpoints, want := range map[string]string{
+		"": "shell", "127.0.0.1:1," + strings.TrimPrefix(url, "http://"): "shell", "127.0.0.1:1": "profile",
+	} {
+		if output, ok := runBoreal(t, []string{"BOREAL_ENDPOINT=" + endpoints, "BOREAL_TOKEN=shell"}, "policy", "--profile", profile); !ok {
+			t.Fatal(output)
+		}
+		for len(shown) > 0 {
+			if got := <-shown; got != "Bearer "+want {
+				t.Errorf("with BOREAL_ENDPOINT=%s, the profile's replica was shown %q", endpoints, got)
+			}
+		}
+	}
+}
