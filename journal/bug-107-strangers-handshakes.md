@@ -46,3 +46,6 @@ stranger's one request still cost time outside the turns. What is open costs tim
 Of the tickets; the turns came later.
 Read, and nothing broke. Every process dials through `Endpoint.Dial`, and no limit applies to a ticket, so restarts of many at once are not slowed. A ticket rests on the two processes' keys alone,
 which no mandate changes, and shows only a keyed hash of their secret. A program from before tickets counts as a stranger, and so may be kept waiting during a flood.
+
+The turns were reviewed later, and held. A real replica on three cores was flooded with hellos over 4,000 connections, after its free handshakes were gone. It answered 2,400 a second on 1.06 cores.
+A new connection had its first answer in 30 ms at most from another address, and in 3.6 s from the flood's. Both tests of a flood fail without the turns. A flood from many addresses, or with tickets, was not run.

@@ -14,3 +14,7 @@ A body that doesn't arrive gets 503 `unavailable`, at every door.
 
 ## Cost
 None.
+
+## Review
+Held. The tester's case passes, and seven routes of a real replica said 503 to a body that was cut off, with a length or in chunks. The test fails without the fix.
+A header that breaks off can still get a bare 400 from `net/http`. By its code, the client waits for its other attempts before it believes that.

@@ -14,3 +14,7 @@ Searches and lists wait for the nation's time (`AwaitNow`), or say 503. `Now` fa
 
 ## Cost
 A replica that doesn't know the time also says 503 to the list of satellites and to the console's tracks. The status has a new field.
+
+## Review
+Held. With real processes and a clock a day ahead, no order was falsely refused in five starts, and `3h` and `2h` meant what they should. Both tests fail without the fix.
+No test covers the lists' wait. The console's clock doesn't look at `time_unknown`, but its orders take their times from the list of opportunities, which waits.

@@ -14,3 +14,7 @@ The ledger itself fills in a retention that is left out. A policy has a `revisio
 
 ## Cost
 A new field in the ledger and the API.
+
+## Review
+Held. Five writers raced by revision at three real replicas, while the leader was killed five times. Of 1,944 changes that were saved, no two had replaced the same revision, and none of 1,466 that got a no was seen to take effect.
+The test of the retention is a race, and caught the old way in only 9 runs of 20. `TestTheLedgerItselfKeepsARetentionThatAPolicyLeavesOut` now holds the ledger's part every time. The other two tests fail without the fix.

@@ -14,3 +14,6 @@ A stream goes on to the next replica after a 429 or a failure, and so does a bac
 
 ## Cost
 A watch of many that begins while no replica is ready for 2 s ends with an error, where it used to wait.
+
+## Review
+Held. With real processes all 400 watches opened, and the watch of all showed 100 orders of 100. The test fails if a stream tries only one replica. A watch that opens during an election was not run.

@@ -14,3 +14,6 @@ Only the lending rules looked at the bars, on a replica's own ledger, which may 
 
 ## Cost
 None.
+
+## Review
+Held. The tester's case made no loan after the bar in six rounds with a pause and six without. The test fails without the fix. A survey's trial that is barred is passed over, as any other that fails.

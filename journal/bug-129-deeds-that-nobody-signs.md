@@ -21,3 +21,10 @@ The test of a witness's bounds required that it refuse 25 hours back, which was 
 
 ## Cost
 For a day after such votes a nation can't give by hand either, even for a later hour.
+
+## Review
+With real processes, a gift after a vote was refused, and the retry of an earlier one still got its deed. Three deeds that a cut and a restart had made over a day late all arrived.
+The retention that ends a deed's hope is the shortest among the witnesses that it needs. With one that kept a day, deeds that were three days late stayed `pending`, as they will until their giver forgets them. Later gifts arrived.
+
+The new tests fail without the fix. The changed test of a witness's bounds was right to drop 25 hours, but was less strict: nothing held the new bound to the hour.
+`TestAWitnessSignsBackToTheFirstHourOfItsRetentionAndNoFurther` now does. `TestStalledDeedsOfPastHoursArePleadedForLast` holds the order of pleas, which had no test.

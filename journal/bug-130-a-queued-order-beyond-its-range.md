@@ -14,3 +14,6 @@ The queue expired such an order one horizon after its saving, but placed it with
 
 ## Cost
 None.
+
+## Review
+Held. The tester's case was run again with real processes, and the order stayed queued. The test fails without the fix. A queued order for a place was read, and not run.

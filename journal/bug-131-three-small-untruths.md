@@ -14,3 +14,6 @@ The count says "at least", the advice says that the queue is full, and `order ca
 
 ## Cost
 None.
+
+## Review
+Read, and nothing broke. The ledger refuses a short order that asked to queue only if the queue is full, so the advice is true. Both tests fail without the fix, in each of the three parts. None was run again with real processes.

@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"accord.example/boreal/internal/charter"
@@ -150,6 +151,35 @@ func TestADeedIsPublishedHoweverLongItsWitnessesWereAway(t *testing.T) {
 		t.Errorf("with all its witnesses in reach, the giver has %d deeds pending, and this one is in transit: %t", len(giver.Pending()), w.archive(2).InTransit(d))
 	}
 	w.compareTwins()
+}
+
+// A plea holds only so many, and those of past hours may stay unsigned for as long as they are kept.
+func TestStalledDeedsOfPastHoursArePleadedForLast(t *testing.T) {
+	w := newWorld(t)
+	hour := w.now / hourS
+	for _, ahead := range []int64{1, 9, 8} {
+		w.must(w.do(2, &ledger.Command{Does: &ledger.Command_Give{Give: &ledger.Give{Hour: hour + ahead, EnergyJ: 1}}}).Err)
+	}
+	w.do(2, &ledger.Command{Does: &ledger.Command_Publish{Publish: &ledger.Publish{Stalled: []uint64{1, 2}}}})
+	w.now += 3 * hourS
+	w.do(2, &ledger.Command{Does: &ledger.Command_Tick{Tick: new(ledger.Tick)}})
+	var numbers []uint64
+	for _, u := range w.nations[2].Unsigned() {
+		numbers = append(numbers, u.Number)
+	}
+	if !slices.Equal(numbers, []uint64{3, 2, 1}) {
+		t.Errorf("they are pleaded for in the order %v", numbers)
+	}
+}
+
+func TestTheLedgerItselfKeepsARetentionThatAPolicyLeavesOut(t *testing.T) {
+	w := newWorld(t)
+	for _, policy := range []*ledger.Policy{{RetentionS: 90 * dayS}, {ReservePercent: 40}} {
+		w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Policy{Policy: policy}}).Err)
+	}
+	if p := w.nations[0].Policy(); p.RetentionS != 90*dayS || p.ReservePercent != 40 {
+		t.Errorf("the policy is %v", p)
+	}
 }
 
 func TestAGiftThatNoWitnessSignsInTimeIsOfUseToOneOfItsParties(t *testing.T) {

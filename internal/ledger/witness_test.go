@@ -84,6 +84,20 @@ func TestAWitnessKeepsOnlySoMuch(t *testing.T) {
 	}
 }
 
+func TestAWitnessSignsBackToTheFirstHourOfItsRetentionAndNoFurther(t *testing.T) {
+	w := newWorld(t)
+	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Policy{Policy: &ledger.Policy{RetentionS: 2 * dayS}}}).Err)
+	for range 60 {
+		w.wait(w.now + hourS)
+	}
+	for back, want := range map[int64]bool{48: true, 49: false} {
+		d := w.spanning(0, 1, 1)
+		if d.Hour = w.now/hourS - back; w.signs(d) != want {
+			t.Errorf("it signs for %d hours back: %t", back, !want)
+		}
+	}
+}
+
 // The record of an hour is past the shortest retention, and then the time is set back as far as it may be.
 func TestAWitnessSignsNothingForAnHourWhoseRecordItHasForgotten(t *testing.T) {
 	w := newWorld(t)
