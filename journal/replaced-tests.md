@@ -200,3 +200,11 @@ Both tests are as strict as before, but one was too weak already.
   But it passed with both of its fixes taken out, as it does at `d8f5e15`: a fast machine is held for only 1.5 to 1.8 s, and the segment came 2 s before the first window.
   It now comes 0.1 s before. Without the fixes that failed 5 times of 5, and with them it passed 20 of 20.
   A second reviewer found it stricter, with the same verdict on the orders. It failed 5 of 5 without the fixes, and passed 15 of 15 with them on three busy cores.
+
+## A jump in a satellite's clock
+
+`TestASatelliteRunsOnTimeThroughAJumpInItsClock` failed once on a starved machine. It ran the clock at 600 times real speed, and its hand-made segment gave no leeway beyond the least, 20 s. So the satellite had to wake
+within 33 ms, or it rightly called the order `missed`. A real owner adds its notice to the leeway, which grows with the speed. With the process stopped for 150 ms at a time, the test failed 5 times of 5.
+
+It is now in `satellite`, on a fake wall clock, with the same speed, jump and leeway. It wants the very second, where 20 s late used to pass, and the jump can no longer come after the run.
+It fails if the jump is followed, if the sleep counts it wrongly, or if the satellite wakes 2 s late. The segment no longer goes over a socket, as it does in the other tests of `station`. Nobody else has checked this change yet.

@@ -6,9 +6,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -198,29 +196,6 @@ func TestAStationCanNeitherForgeNorHurry(t *testing.T) {
 	leastS := int64(len(segments)*genuine.WireBytes()) * 8 / r.charter.UplinkBitS
 	if tookS := r.onBoard(onboard.Loaded)[0].At - r.contact.Start; tookS < leastS {
 		t.Errorf("the segments went up in %d s, and need %d", tookS, leastS)
-	}
-}
-
-func TestASatelliteRunsOnTimeThroughAJumpInItsClock(t *testing.T) {
-	r := newRig(t)
-	r.startSatellite(true)
-	r.setTime(r.contact.Start)
-	commands := r.commands(0, 300)[299:]
-	stream := r.link(wire.Identity{Role: wire.Station}, r.keys.Stations[0], r.contact)
-	_ = stream.Send(&wire.Uplink{About: &wire.Uplink_Segment{Segment: r.accord.Sign(r.keys.Nations[0], r.segment(0, onboard.Launch, commands))}})
-	r.await("the order to load", true, func() bool { return len(r.onBoard(onboard.Loaded)) > 0 })
-
-	running := clock.Setting{Mission: time.Unix(r.clock.Now(), 0), Wall: time.Now(), Speed: 600}
-	r.clock.Set(running)
-	for err := error(nil); err == nil; { // it has taken up the new speed by the time that it signs off
-		_, err = stream.Recv()
-	}
-	skewed := running
-	skewed.SkewS = 24 * 3600
-	r.clock.Set(skewed)
-	r.await("the window", false, func() bool { return len(slices.Concat(r.onBoard(onboard.Executed), r.onBoard(onboard.Expired))) > 0 })
-	if ran := r.onBoard(onboard.Executed); len(ran) != 1 || running.At(time.UnixMilli(ran[0].WallMs+1)).Unix() < commands[0].Start {
-		t.Errorf("the order ran early or not at all: %+v", ran)
 	}
 }
 
