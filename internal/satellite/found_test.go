@@ -43,13 +43,13 @@ func TestASatelliteIsLaunchedOnlyOnce(t *testing.T) {
 			return errors.Join(os.Rename(log, logbook.EarlierPath(log)), os.RemoveAll(c.DataDir), Found(c.DataDir, 0))
 		},
 	} {
-		t.Run(name, func(t *testing.T) { expectNoSecondLaunch(t, lose) })
+		t.Run(name, func(t *testing.T) { expectNoSecondLaunch(t, 0, lose) })
 	}
 }
 
 // Nothing is left that shows the first launch.
 func TestASatelliteThatIsFoundedTwiceRunsNoCancelledOrder(t *testing.T) {
-	expectNoSecondLaunch(t, func(c *Config) error {
+	expectNoSecondLaunch(t, 1, func(c *Config) error {
 		c.LogDir = ""
 		return errors.Join(os.RemoveAll(c.DataDir), Found(c.DataDir, 0))
 	})
@@ -58,13 +58,14 @@ func TestASatelliteThatIsFoundedTwiceRunsNoCancelledOrder(t *testing.T) {
 // The folder goes back to how it was between the founding and the launch, and the log is gone.
 func TestAFolderThatIsPutBackJustAfterItsFoundingRunsNoCancelledOrder(t *testing.T) {
 	copied := founded(t)
-	expectNoSecondLaunch(t, func(c *Config) error {
+	expectNoSecondLaunch(t, 1, func(c *Config) error {
 		c.LogDir, c.DataDir = "", copied
 		return nil
 	})
 }
 
-func expectNoSecondLaunch(t *testing.T, lose func(*Config) error) {
+// With a laterS of 0 the old segment is not from before the second start, so only safe mode can keep it out.
+func expectNoSecondLaunch(t *testing.T, laterS int64, lose func(*Config) error) {
 	s, keys := launch(t)
 	start := s.clock.Now() + 600
 	original := uplink(s, keys, &msg.Segment{Commands: []*msg.Command{{Order: 1, Mandate: 1, Start: start, DurationS: 1}}})
@@ -78,7 +79,7 @@ func expectNoSecondLaunch(t *testing.T, lose func(*Config) error) {
 		t.Fatal(err)
 	}
 
-	config.Clock.Set(clock.Setting{Mission: time.Unix(s.clock.Now()+1, 0)})
+	config.Clock.Set(clock.Setting{Mission: time.Unix(s.clock.Now()+laterS, 0)})
 	again, err := Open(config)
 	if err != nil {
 		t.Fatal(err)
