@@ -44,6 +44,22 @@ func TestALateLaunchAsksAgainForWhatWasBookedBeforeIt(t *testing.T) {
 	}
 }
 
+// The stations then set the clock right.
+func TestALaunchWhoseClockWasAheadTakesCommandsOnceItIsSetRight(t *testing.T) {
+	w := newWorld(t)
+	w.skewS = dayS
+	w.launchAgain()
+	w.skewS = 0
+	w.passes(0, 1, 2)
+	o := w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 1})
+	w.passes(0)
+	w.wait(o.Start + 60)
+	w.passes(0)
+	if o := w.orders(0)[0]; o.State != msg.State_EXECUTED {
+		t.Errorf("the order is %s (%s)", o.State.Word(), o.Reason.Word())
+	}
+}
+
 // The first launch had the certificate. Nation 0 has not heard of it.
 func TestASecondLaunchRunsNothingUnderARevokedMandate(t *testing.T) {
 	if knownbug.Open(t, 4, `a revoked mandate's command ran`) {
