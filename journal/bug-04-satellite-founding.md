@@ -30,6 +30,10 @@ of any window before its start, where it used to say `missed` of orders that the
 In the first two, the second launch now comes a second after the first: their clock used to stand still. Segments in the tests of `onboard` and `satellite` that had no date now have one.
 The cost is a reply in the first contact of a satellite that is launched after its owners have booked (`TestALateLaunchAsksAgainForWhatWasBookedBeforeIt`).
 
+A second review tried that narrowing. Each of its three parts has a test that fails without it, and no test still sends a launch undated commands. Two things broke, and were mended:
+- **A launch whose clock was ahead** took no command for as long as it had been ahead ([bug 139](bug-139-a-launch-whose-clock-was-ahead.md)).
+- **`TestASatelliteIsLaunchedOnlyOnce` had become weaker.** It shared the later start of the two tests above, and so passed though a log no longer stopped a second launch. Its clock stands still again.
+
 ## What is left
 A second launch has no safe mode, and the first one's boot id. So it has forgotten revocations (`TestASecondLaunchRunsNothingUnderARevokedMandate`, expected to fail). By reading, it can also
 run an order that the first refused, if that refusal is still on its way, or one that the first started early, within the leeway of the second's start.

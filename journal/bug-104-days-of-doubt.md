@@ -36,3 +36,6 @@ A segment has one more too, while there is doubt. A freeze that is shorter than 
 ## Review
 Nothing broke, and `time-server` held on seed 7731. No test failed if the doubt went by the lowest bound of any partner, so `TestAMinorityOfLiarsHidesNoFreeze` was added.
 A partner whose own clocks are all behind counts as a liar here.
+
+A review of the satellite's part broke nothing either. Its two tests fail as said above, and the one that was expected to fail kept its workload. `time-server` held on seed 77.
+Days of doubt were not played with real processes: on a fast clock the leeway is far more than the drift.

@@ -15,3 +15,8 @@ The plans still differ if the lost ledger was itself down for over two days afte
 
 ## Cost
 A plan and a commit for each hour by which the backup is over two days old, before its stations get new contacts.
+
+## Review
+Nothing broke, with real processes. A backup of 121 hours was restored to three replicas, which were all killed before they had planned up to the present. Ten seconds later the nation listed just the 293 contacts
+that a partner counted on for the next four hours. Until then it listed none. Both tests fail without the fix.
+By reading, an overrule that comes before it has caught up ends the replanning, and the plans then differ as before. That was not run.

@@ -66,3 +66,7 @@ That review also narrowed what a survey rules out to the seconds from the first 
 
 **Changed tests:** the two that were inverted required the bug, and the new ones are as exact. The deleted one tested the rationing that was the bug. What it guarded is now
 held by the two tests of a storm, of which the first alone was too weak, with one replica and one lender.
+
+**A second review of the survey** broke nothing, with real processes and two lenders at their floors for 50 hours. Twenty wide orders at once were refused within 2 s, and no deed was made for them.
+Twelve whose ranges had later hours were all granted, six of them at once. Three tests of `lending` fail without the survey.
+The helper `borrow` of those tests now surveys as a node does, and no assertion was loosened. Orders for a place were not tried again.

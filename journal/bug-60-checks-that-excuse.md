@@ -57,3 +57,5 @@ with all its stations stopped ten times for 1.7 s, unknown to the auditor. So di
 `narrow_test.go` has a plant for each. Three small drills with long kills and pauses held, on three cores of a busy machine. No full-size drill was played.
 
 We left the tenth. Only the process that a host has stalled can know of it, and stations and leaders don't log that. Without such a record, a lower limit would fail honest drills now and then.
+
+A reviewer found both changes stricter: each new excuse lies within the old one, and no plant or innocent scene was changed or dropped. Both new plants pass unseen with the old rules.
