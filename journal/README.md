@@ -180,3 +180,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 135](bug-135-a-restore-changes-the-timetables.md): a restore from an old backup changed the nation's contacts, and partners' orders expired.
 - [Bug 136](bug-136-a-resumed-accord.md): an Accord that was stopped and resumed lost its sealed orders.
 - [Bug 138](bug-138-an-order-for-the-old-place.md): the console ordered another place than the one in its form.
+- [Bug 139](bug-139-a-launch-whose-clock-was-ahead.md): a satellite that was launched with its clock ahead took no command, even once it was set right.
