@@ -45,10 +45,10 @@ func behindInBatch(a, b *Life) bool {
 	return place(a) < place(b)
 }
 
-// checkBorrows: with no fault and no policy, no order is turned down for quota while its seconds were never anybody's, and
+// checkBorrows: with no fault, policy or vote, no order is turned down for quota while its seconds were never anybody's, and
 // all nations' orders together leave three quarters of its satellite's energy and storage unused.
 func checkBorrows(f *Facts, v *Finding) {
-	if slices.ContainsFunc(f.Faults, func(x *Fault) bool { return x.Do != "stall" }) || f.ByOp["set_policy"] != nil {
+	if slices.ContainsFunc(f.Faults, func(x *Fault) bool { return x.Do != "stall" }) || f.ByOp["set_policy"] != nil || f.ByOp["vote"] != nil {
 		return
 	}
 	slots := f.bySlot()
