@@ -20,6 +20,10 @@ func TestALenderCatchesUpBeforeItSaysNo(t *testing.T) {
 	group, keys := startGroup(t)
 	leader := leaderOf(t, group)
 	behind := group[(leader.config.Replica+1)%len(group)]
+	// The borrower is the only witness too, and has no node here. A replica expects it only for its first six seconds.
+	behind.vigil.mu.Lock()
+	behind.vigil.abreast = func(int) bool { return true }
+	behind.vigil.mu.Unlock()
 	refuse := func(partners ...int32) {
 		until(t, "the policy is set", func() bool {
 			policy := &ledger.Policy{RefusedPartners: partners, RetentionS: 48 * escrow.HourS}
