@@ -181,3 +181,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 136](bug-136-a-resumed-accord.md): an Accord that was stopped and resumed lost its sealed orders.
 - [Bug 138](bug-138-an-order-for-the-old-place.md): the console ordered another place than the one in its form.
 - [Bug 139](bug-139-a-launch-whose-clock-was-ahead.md): a satellite that was launched with its clock ahead took no command, even once it was set right.
+- [Bug 140](bug-140-a-stride-over-own-seconds.md): a gift whose proof was too large hid the nation's own seconds, and an order for them was refused.

@@ -74,8 +74,8 @@ func (l *Ledger) Place(r *Request, sightings []*Sighting) Placement {
 func (l *Ledger) placeCounting(r *Request, sightings []*Sighting, spent *effort) Placement {
 	before := *spent
 	p := l.place(r, sightings, anyQuota, spent)
-	// A search among borrowed quota may also have spent itself on proofs, which the nation's own does not need.
-	if p.OnDeeds = p.Reason == msg.Reason_NO_REASON && l.restsOnDeeds(r, p); p.OnDeeds || *spent-before >= proofsEffort {
+	// A search that passed over a window may also have stridden over the nation's own quota, which needs no proof.
+	if p.OnDeeds = p.Reason == msg.Reason_NO_REASON && l.restsOnDeeds(r, p); p.OnDeeds || *spent-before >= tryEffort {
 		if own := l.place(r, sightings, ownQuota, spent); own.Reason == msg.Reason_NO_REASON {
 			return l.orOnLoans(r, p, own, spent)
 		}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/onboard"
@@ -97,5 +98,24 @@ func TestDeedsOnBoardAreNotSentAgainUntilARestart(t *testing.T) {
 
 	w.reboot(onboard.Disk{})
 	w.pass(0)
+	w.lastChance()
+}
+
+// The gift's seconds come first, and their proof is too large. The search strides on from them, over the nation's own.
+func TestAGiftThatCannotBeProvedHidesNoOwnSeconds(t *testing.T) {
+	w := newWorld(t)
+	hour := w.start/hourS + 1
+	var gift, own charter.Block
+	for block := range w.charter.Deal(0, hour*hourS, (hour+1)*hourS) {
+		if gift, own = own, block; own.Nation == 0 && gift.End != 0 {
+			break
+		}
+	}
+	w.chain(gift.Nation, 0, hour, 80, 1)
+	w.must(w.give(gift.Nation, &ledger.Give{Hour: hour, Time: []*msg.Span{{Start: gift.End - 1, End: gift.End}}}).Err)
+	w.must(w.hear(0, gift.Nation, false))
+	if o := w.order(0, &ledger.Request{NotBefore: gift.End - 1, NotAfter: own.End, DurationS: 1}); o.Start != own.Start {
+		t.Fatalf("the order is %s %s; want it granted at %s", o.State.Word(), o.Reason.Word(), w.clock(own.Start))
+	}
 	w.lastChance()
 }
