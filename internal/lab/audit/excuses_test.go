@@ -190,3 +190,29 @@ func TestOnlyAKeyThatWasAwayExcusesARefusalForIt(t *testing.T) {
 		}
 	}
 }
+
+// Nation 0 lends at 19.5 s, after its last pulse. It is restored at 20 s, and at 50 s its count of deeds is
+// back at 1. Nation 1 grants the lent seconds at 30 s, which is too soon only if the restored ledger made the deed.
+func TestARestoredLedgersPulsesDateOnlyItsOwnDeeds(t *testing.T) {
+	for name, c := range map[string]struct {
+		otherJ    int64 // in the giver's list
+		grantedAt time.Duration
+		blamed    bool
+	}{
+		"the lost ledger made it":                   {1, 30 * sec, false},
+		"the restored ledger made it":               {0, 30 * sec, true},
+		"the lost ledger had not made it that soon": {1, 10 * sec, true},
+	} {
+		sc := newScene(t)
+		sc.fault(record.Fault{Do: record.Rollback, Nations: []int{0}, Replicas: []int{0, 1, 2}, DiskFrom: 5 * sec, From: 20 * sec, To: 22 * sec})
+		sc.pulses(0, func(at time.Duration, p *record.Pulse) { p.LastDeed = uint64(min(at/(50*sec), 1)) })
+		start := sc.dealt(0, 0, 9000)
+		sc.lend(0, 1, start, 1, 0)
+		sc.Deeds[0].EnergyJ = c.otherJ
+		slices.Reverse(sc.Deeds)
+		sc.order(1, 0, start, c.grantedAt)
+		if blamed := sc.blames(t, "within_quota", "claims second"); blamed != c.blamed {
+			t.Errorf("%s, blamed: %v", name, blamed)
+		}
+	}
+}

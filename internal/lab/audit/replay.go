@@ -28,6 +28,7 @@ type deed struct {
 	awaited      bool // it arrived only during the final reading
 	applied      bool
 	pending      bool // its giver had not published it when its list was read
+	kept         bool // its giver's own list has it, just as it is here
 	madeAfter    time.Duration
 	madeBy       time.Duration
 	arrivedAfter time.Duration // its receiver can't have had it any sooner
@@ -62,6 +63,7 @@ func (e *evidence) replayDeeds() {
 		}
 		d := e.deeds[id]
 		d.pending = d.pending || listed.Pending
+		d.kept = d.kept || listed.ListedBy == d.Giver && sameDeed(listed, d.Deed)
 		d.listedBy = append(d.listedBy, listed.ListedBy)
 		d.late = d.late || listed.Late && listed.ListedBy == d.Giver
 		d.creditedLate = d.creditedLate || listed.Late
@@ -105,6 +107,7 @@ func (e *evidence) dateDeeds() {
 		after, by time.Duration
 	}
 	steps := make([][]step, len(e.pulses))
+	lastHeard := map[loss]time.Duration{} // of each ledger that was lost
 	for nation, pulses := range e.pulses {
 		var now step
 		for _, p := range pulses {
@@ -115,6 +118,11 @@ func (e *evidence) dateDeeds() {
 			if p.Leader && p.Ready && !e.replicaOut[[2]int{nation, p.Replica}].touch(p.Sent, p.Answered) {
 				now.after = max(now.after, p.Sent-deposed)
 			}
+			for _, l := range e.losses {
+				if l.nation == nation && p.Sent <= l.from {
+					lastHeard[l] = now.after
+				}
+			}
 		}
 	}
 	for _, d := range e.deeds {
@@ -122,6 +130,12 @@ func (e *evidence) dateDeeds() {
 		d.madeBy = never
 		if i := sort.Search(len(own), func(i int) bool { return own[i].reached >= d.Number }); i < len(own) {
 			d.madeAfter, d.madeBy = own[i].after, own[i].by
+		}
+		// A restored ledger counts again from its backup, so its pulses don't date a deed that only the lost one made.
+		for _, l := range e.losses {
+			if l.nation == d.Giver && !d.kept {
+				d.madeAfter = min(d.madeAfter, lastHeard[l])
+			}
 		}
 		if e.Run.DeedsRead > 0 {
 			d.madeBy = min(d.madeBy, e.Run.DeedsRead)

@@ -83,10 +83,14 @@ func (e *evidence) compareDeed(told *record.Deed, by string, f *Finding) {
 	if d == nil || e.lostLedger[d.Giver] {
 		return
 	}
-	if told.Receiver != d.Receiver || told.Satellite != d.Satellite || told.Hour != d.Hour ||
-		told.EnergyJ != d.EnergyJ || told.StorageMB != d.StorageMB || !slices.Equal(told.Time, d.Time) {
+	if !sameDeed(told, d.Deed) {
 		f.violate("nation %d has %s, but %s has %s", d.ListedBy, e.deedName(d.Deed), by, e.deedName(told))
 	}
+}
+
+func sameDeed(a, b *record.Deed) bool {
+	return a.Receiver == b.Receiver && a.Satellite == b.Satellite && a.Hour == b.Hour &&
+		a.EnergyJ == b.EnergyJ && a.StorageMB == b.StorageMB && slices.Equal(a.Time, b.Time)
 }
 
 // unlisted reports whether a deed that a satellite had at some time is missing from a list that

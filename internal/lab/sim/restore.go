@@ -43,6 +43,7 @@ func (w *world) restoreNation(length time.Duration, aimed bool) {
 		if n.down || n.atNextWork != nil {
 			return
 		}
+		n.pulse() // the restored ledger may make the very same deed again, and nothing else would tell that this one had
 		n.crash()
 		n.compareWithTwin()
 		saved, _, _ := n.twin.Counts()
