@@ -17,6 +17,7 @@ import (
 //   - after all that the lane ever held,
 //   - on seconds that were never lent,
 //   - after a contact over one of the nation's own stations,
+//   - where the last contact before it has room on the uplink,
 //   - and within the budget that is left if everything that the nation ever granted or gave
 //     away in that hour is charged to it.
 func cutOffKeepsGranting(e *evidence, f *Finding) {
@@ -176,7 +177,7 @@ func (e *evidence) plainRoom(lane *laneUse, sent time.Duration, answer *record.E
 				}
 			}
 		}
-		if !lent && !exceeds(need, e.Charter.Share(lane.satellite, lane.nation)) {
+		if !lent && !exceeds(need, e.Charter.Share(lane.satellite, lane.nation)) && e.uplinkHasRoom(lane, g.Start, sent, answer.Answered) {
 			return g.Start, true
 		}
 	}
@@ -187,10 +188,14 @@ func (e *evidence) plainRoom(lane *laneUse, sent time.Duration, answer *record.E
 // count on over one of its own stations, at an order sent and answered then.
 func (e *evidence) ownContactEnds(lane *laneUse, sent, answered time.Duration) int64 {
 	for _, c := range e.contacts[lane.satellite] {
-		if e.Charter.Stations[c.Station].Nation == lane.nation && e.cutoff(c) >= answered+notice &&
-			!e.stationUpset[c.Station].touch(sent-promised, answered) {
+		if e.countsOn(lane.nation, c, sent, answered) {
 			return c.End
 		}
 	}
 	return 1 << 62
+}
+
+func (e *evidence) countsOn(nation int, c record.Contact, sent, answered time.Duration) bool {
+	return e.Charter.Stations[c.Station].Nation == nation && e.cutoff(c) >= answered+notice &&
+		!e.stationUpset[c.Station].touch(sent-promised, answered)
 }

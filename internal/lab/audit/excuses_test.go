@@ -216,3 +216,34 @@ func TestARestoredLedgersPulsesDateOnlyItsOwnDeeds(t *testing.T) {
 		}
 	}
 }
+
+// Nation 0 has an order in an hour with some deeds, and is cut off. It refuses one for its own seconds just after that.
+func TestOnlyAContactThatMayBeFullExcusesARefusal(t *testing.T) {
+	for name, c := range map[string]struct {
+		bitS            int64
+		deeds, receiver int
+		orderAt         int64
+		blamed          bool
+	}{
+		"its deeds fill a slow uplink":           {300, 10, 0, 9300, false},
+		"the uplink is fast":                     {32_000, 10, 0, 9300, true},
+		"the deeds are few":                      {300, 3, 0, 9300, true},
+		"the deeds are to another nation":        {300, 10, 2, 9300, true},
+		"their order goes in an earlier contact": {300, 10, 0, 7200, true},
+	} {
+		sc := newScene(t)
+		sc.Charter.UplinkBitS = c.bitS
+		sc.Contacts = append(sc.Contacts, record.Contact{Start: sc.Run.Began + 8900, End: sc.Run.Began + 9200})
+		first := sc.own(c.orderAt, sec)
+		for i := range int64(c.deeds) {
+			sc.lend(1, c.receiver, sc.dealt(0, 1, first.Start-sc.Run.Began)+i, 1, 0)
+			sc.Deeds[2*i].Time, sc.Deeds[2*i+1].Time = nil, nil
+		}
+		sc.cut(0, 5*sec, 30*sec)
+		a := sc.draft(0, 0, sc.dealt(0, 0, 9800)).refuse(10*sec).becomes(record.Refused, "no_pass")
+		*a.answer().Order = a.Order
+		if blamed := sc.blames(t, "cut_off_keeps_granting", "fitted its nation's own quota"); blamed != c.blamed {
+			t.Errorf("%s, blamed: %v", name, blamed)
+		}
+	}
+}
