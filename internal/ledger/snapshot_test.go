@@ -115,6 +115,9 @@ func (w *world) act(random *rand.Rand, n int) {
 		}
 		w.give(n, &ledger.Give{Receiver: 0, Hour: hour, EnergyJ: 1})
 	case "order":
+		if w.nations[n].LacksKey(0) { // no order is decided until a tick has looked for the key
+			w.tick(n)
+		}
 		w.must(w.do(n, &ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: &ledger.Request{
 			Id: fmt.Sprint(len(w.orders(n))), NotBefore: (hour - 1) * hourS, DurationS: 5, EnergyJ: 1, Acknowledge: ledger.Request_IN_TURN,
 		}}}}).Err)
