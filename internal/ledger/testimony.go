@@ -158,3 +158,15 @@ func (l *Ledger) Uncleared(satellite int, hour int64) bool {
 	}
 	return clearing < l.charter.Quorum()
 }
+
+// reasonToTell is why an order has no window. One that is short of quota in its cleared hours may borrow or wait for that,
+// but is not told that the nation lacks what its book shows in an uncleared one.
+func (l *Ledger) reasonToTell(r *Request, p Placement) msg.Reason {
+	for hour := p.Range.Start / escrow.HourS; p.Short() && hour <= (p.Range.End-r.DurationS)/escrow.HourS; hour++ {
+		if l.Uncleared(p.Satellite, hour) &&
+			escrow.Covers(l.book.Balance(p.Satellite, hour, l.self), escrow.Plus(l.lanes[p.Satellite].used(hour), r.Budget())) {
+			return msg.Reason_UNCLEARED
+		}
+	}
+	return p.Reason
+}

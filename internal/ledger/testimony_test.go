@@ -57,6 +57,27 @@ func TestAReinstatedNationKeepsOffJustTheHoursThatAThiefHasTouched(t *testing.T)
 	w.compareTwins()
 }
 
+// Of the range's two hours, a thief has touched one, and the nation has lent the other's energy.
+func TestAnOrderThatFitsOnlyAnUnclearedHourIsToldSo(t *testing.T) {
+	w := newWorld(t)
+	hour, shareJ := w.start/hourS+2, w.charter.Share(0, 0).EnergyJ
+	w.must(w.give(0, &ledger.Give{Receiver: 1, Hour: hour + 1, EnergyJ: shareJ / 2}).Err)
+	w.steal(hour, nil, 1)
+	w.reinstate()
+	w.spreadNews()
+	for energyJ, want := range map[int64]msg.Reason{shareJ: msg.Reason_UNCLEARED, shareJ + 1: msg.Reason_NO_ENERGY} {
+		for queue, state := range map[bool]msg.State{false: msg.State_REFUSED, true: msg.State_QUEUED} {
+			r := &ledger.Request{NotBefore: hour * hourS, NotAfter: (hour + 2) * hourS, DurationS: 1, EnergyJ: energyJ, Queue: queue}
+			serial := w.order(0, r).Serial
+			w.tick(0)
+			if o := w.archive(0).Order(serial); o.State != state || o.Reason != want {
+				t.Errorf("an order for %d J is %v %v, want %v %v", energyJ, o.State, o.Reason, state, want)
+			}
+		}
+	}
+	w.compareTwins()
+}
+
 // The accomplice is a witness, and says that it has recorded nothing.
 func TestOneWitnessCannotHideAThiefsDeed(t *testing.T) {
 	w := newWorld(t)
