@@ -32,3 +32,21 @@ func TestNothingIsRefusedForAKeyUntilTheLeaderHasLookedForIt(t *testing.T) {
 		w.compareTwins()
 	}
 }
+
+// The order's range has no pass left, so it keeps whichever reason it was last given.
+func TestAQueuedOrderDoesNotBlameAKeyThatWasNotYetLookedFor(t *testing.T) {
+	w := newWorld(t)
+	hour, grant := w.now/hourS+2, w.motion(msg.Motion_GRANT, 0)
+	w.submit(0, &ledger.Request{
+		Id: "a", NotBefore: hour * hourS, NotAfter: (hour + 1) * hourS, DurationS: 5, EnergyJ: w.charter.Share(0, 0).EnergyJ + 1, Queue: true,
+	})
+	w.wait((hour+1)*hourS - 600)
+	w.carry(grant)
+	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: 5}}}).Err) // made before the grant carried
+	w.fetchKey()
+	w.wait((hour + 1) * hourS)
+	if o := w.archive(0).Find("a"); o.State != msg.State_EXPIRED || o.Reason != msg.Reason_NO_ENERGY {
+		t.Errorf("it is %s %s", o.State.Word(), o.Reason.Word())
+	}
+	w.compareTwins()
+}
