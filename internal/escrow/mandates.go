@@ -203,7 +203,9 @@ func (m *Mandates) WhyEnded(nation, satellite int, mandate uint32) msg.Reason {
 	revokes := func(r *Ruling) bool {
 		return r.Motion.Kind == msg.Motion_REVOKE && r.EndsMandate(satellite, mandate, earliest)
 	}
-	if current, _ := m.Current(nation, satellite); mandate < current && !slices.ContainsFunc(m.rulings[nation], revokes) {
+	current, _ := m.Current(nation, satellite)
+	lifts := mandate < m.Continues(nation, satellite, current) // so its voters knew of a revocation, which may come after it
+	if mandate < current && !lifts && !slices.ContainsFunc(m.rulings[nation], revokes) {
 		return msg.Reason_SUPERSEDED
 	}
 	return msg.Reason_REVOKED

@@ -175,3 +175,19 @@ func TestAMereChangeOfKeyIsNotCalledARevocation(t *testing.T) {
 		}
 	}
 }
+
+// Certificates that overtake a log come in any order.
+func TestAReinstatementThatIsHeardFirstIsNotCalledAChangeOfKey(t *testing.T) {
+	w := newWorld(t)
+	w.order(0, &ledger.Request{NotBefore: w.start + 10*hourS, DurationS: 5})
+	for _, kind := range []msg.Motion_Kind{msg.Motion_REVOKE, msg.Motion_GRANT} {
+		w.voteFor(1, w.motion(kind, 0))
+		w.voteFor(2, w.motion(kind, 0))
+		w.must(errors.Join(w.hear(1, 2, false), w.hear(2, 1, false)))
+	}
+	grant := w.nations[1].Mandates().Concerning(0)[1]
+	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Certificate{Certificate: grant.Certificate}}).Err)
+	if o := w.orders(0)[0]; o.State != msg.State_EXPIRED || o.Reason != msg.Reason_REVOKED {
+		t.Errorf("it is %s %s", o.State.Word(), o.Reason.Word())
+	}
+}
