@@ -147,7 +147,7 @@ func (l *Ledger) boundSuspicion(ln *lane) {
 // The nation then neither grants on it, gives it nor borrows there. That happens only after a reinstatement.
 func (l *Ledger) Uncleared(satellite int, hour int64) bool {
 	ln := &l.lanes[satellite]
-	if ln.ReinstatedAs == 0 || hour > ln.SuspectToHour {
+	if ln.ReinstatedAs == 0 || hour > ln.SuspectToHour || len(l.charter.Nations) == 1 { // with no witness, no deed counts
 		return false
 	}
 	clearing := 0

@@ -4,9 +4,11 @@ import (
 	"errors"
 	"testing"
 
+	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/store"
 )
 
 // steal has the thief of nation 0's key get a gift of 1 J countersigned.
@@ -166,4 +168,22 @@ func TestARestoredWitnessTestifiesOnlyOnceItIsVouchedFor(t *testing.T) {
 	w.must(w.do(2, &ledger.Command{Does: &ledger.Command_Overrule{Overrule: "it lacks nothing"}}).Err)
 	w.spreadNews()
 	w.expectOrder("vouched for", w.start/hourS+2, msg.Reason_NO_REASON)
+}
+
+// No deed can be countersigned there, so no thief can have had one.
+func TestANationThatHasNoWitnessesWaitsForNone(t *testing.T) {
+	c, keys, err := charter.Reference(charter.Size{Nations: 1, Stations: 1, Satellites: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	w := &world{t: t, charter: c, keys: keys, now: c.Start.Unix(), onOutcome: func(int, *ledger.Outcome) {}}
+	w.must(keys.SignAll(c))
+	w.accord = c.Fingerprint()
+	w.restore(0, store.NewMemory())
+	w.tick(0)
+	w.voteFor(0, w.motion(msg.Motion_REVOKE, 0))
+	w.voteFor(0, w.motion(msg.Motion_GRANT, 0))
+	if mandate, live := w.nations[0].Mandates().Current(0, 0); mandate != 2 || !live || w.nations[0].Uncleared(0, w.now/hourS+2) {
+		t.Errorf("it has mandate %d, which is live: %v, and may not use its quota", mandate, live)
+	}
 }
