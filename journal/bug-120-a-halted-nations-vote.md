@@ -16,3 +16,7 @@ the halted log. It now wants that vote refused, and changes the lending terms in
 
 ## Cost
 A nation that a thief has halted must overrule before it votes. Partners that can't reach each other get no certificates through a halted nation.
+
+## Review
+The tester's case now holds, and each test fails without its half of the fix. The changed trial is as strict, since new terms go into the same log as a vote did.
+The simulator may pass over `ErrHalted`, since it does not count that vote as saved.

@@ -16,3 +16,8 @@ The auditor excuses `no_key` only while the record shows that a key was away, wh
 
 ## Cost
 Those orders must be sent again, which clients do by themselves. That lasts until the next tick, or if the key is missing, until the siblings have been asked ([bug 124](bug-124-a-leader-without-the-key.md)).
+
+## Review
+The tester's case now holds, and the test fails without the fix. The auditor is stricter than it was, and the walk and the story only add a tick.
+- **Queued orders still blamed the key.** A retry just after the grant gave them that reason, and they kept it if their range had no pass left. Over eight changes of key, 42 of 52 expired as `no_key`.
+  Now an order keeps its reason while a key is looked for (`TestAQueuedOrderDoesNotBlameAKeyThatWasNotYetLookedFor`), and none does. The auditor does not judge that reason at an expiry.

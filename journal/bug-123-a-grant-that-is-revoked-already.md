@@ -14,3 +14,6 @@ A grant took the number after the newest mandate on its satellites. But a revoca
 
 ## Cost
 A satellite's mandates can skip a number.
+
+## Review
+The tester's case now holds, and the test fails without the fix. A run under load that mixed revocations and grants left no nation revoked.

@@ -15,3 +15,8 @@ The orders still expire: a mandate is a fencing token, and the old key may be th
 
 ## Cost
 One more reason, in receipts and in the API.
+
+## Review
+The tester's case now holds, and the test fails without the fix. The auditor and `bench/promises` ask as much of `superseded` as they did of `revoked`.
+- **A revocation was called a change of key,** if the nation was also reinstated during a cut, and heard of the grant first. A grant says whether it lifts a revocation,
+  so that now counts too (`TestAReinstatementThatIsHeardFirstIsNotCalledAChangeOfKey`).

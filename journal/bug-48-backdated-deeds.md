@@ -40,3 +40,9 @@ See [countersigning](countersigning.md#what-it-costs), which the five bugs share
 
 ## Review
 No test of the ledger failed if a witness signed for a revoked or replaced key. `TestAWitnessSignsOnlyOnAPleaUnderTheLiveMandate` now does. See [the rules as built](countersigning.md#the-rules-as-built), also for the tests that changed.
+
+A second review tried the testimony on real processes. A copy of a nation's disk had a gift countersigned, and was stopped. After the reinstatement, the hours that were tried were `uncleared` while a witness
+was cut off. Then only the thief's was, also after a restart and another change of key. Under load, with gifts, loans, cuts and nine reinstatements, no honest hour stayed uncleared. No lying witness was tried there.
+- **An Accord of one waited for days** for witnesses that it doesn't have. Now it waits for none (`TestANationThatHasNoWitnessesWaitsForNone`).
+
+The tests fail without the fix, and the changed ones are as strict. The auditor's 10 s begin only when the witnesses must have heard of the grant, so it allows up to 20 s from that.
