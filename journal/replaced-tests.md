@@ -208,3 +208,13 @@ within 33 ms, or it rightly called the order `missed`. A real owner adds its not
 
 It is now in `satellite`, on a fake wall clock, with the same speed, jump and leeway. It wants the very second, where 20 s late used to pass, and the jump can no longer come after the run.
 It fails if the jump is followed, if the sleep counts it wrongly, or if the satellite wakes 2 s late. The segment no longer goes over a socket, as it does in the other tests of `station`. Nobody else has checked this change yet.
+
+## Four that failed in CI now and then
+
+- **`TestALenderCatchesUpBeforeItSaysNo`** gave up waiting for a loan. Its borrower is also the only witness, and has no node. A replica expects such a witness only for its first 6 s, and the test took 5.5.
+  With 3 s added it failed too. Its replica now hears the witness throughout. It passes with those 3 s, and still fails if a no is said without catching up.
+- **`TestALongQueueOfUnsignedDeedsIsPublished`** had published 18,932 of 41,611 deeds when its 30 s were over. It needs about 6 s of one processor, and ran beside the simulator, Spin and every other long computation.
+  The test is unchanged. The node's long tests now run in the stage that has the machine to itself.
+- **`TestNewSeeds`** wanted a deed that was applied by a fetch among its 300 seeds, and two of 18 runs of up to 500 had none. It now plays on, for up to 2,000 seeds, until it has seen all that it wants.
+- **Seed 1197781445** failed the simulator's `grants_run`. A satellite had dropped an order because its mandate was revoked, and then restarted twice before its receipt came down, so the order ended `no_record`.
+  The check wanted that order to run. It now passes over one that ends `no_record` if the satellite's own log shows that it was dropped for its mandate.

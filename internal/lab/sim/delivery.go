@@ -19,6 +19,9 @@ func (n *nation) checkDelivered(o *ledger.Order) {
 		n.satellites[o.Satellite].votedAgainst[n.index] { // open votes may rightly keep it in safe mode
 		return
 	}
+	if n.endedOnBoardForItsMandate(o) {
+		return // it must not run, and the auditor judges whether a restart explains its no_record
+	}
 	const margin = 4 * time.Second
 	run, satellite := &n.record.Run, int(o.Satellite)
 	ended := run.Wall(o.History[len(o.History)-1].At)
@@ -48,6 +51,14 @@ func (n *nation) checkDelivered(o *ledger.Order) {
 			return
 		}
 	}
+}
+
+// endedOnBoardForItsMandate reports whether an order's satellite dropped it because its mandate had ended, and the receipt was then doubted.
+func (n *nation) endedOnBoardForItsMandate(o *ledger.Order) bool {
+	return o.Reason == msg.Reason_NO_RECORD && slices.ContainsFunc(n.record.SatelliteLog, func(e onboard.Entry) bool {
+		return (e.Reason == msg.Reason_REVOKED.Word() || e.Reason == msg.Reason_SUPERSEDED.Word()) &&
+			e.Nation == n.index && e.Command != nil && e.Command.Order == o.Serial
+	})
 }
 
 // restarted reports whether a satellite has booted since its launch, by some time.

@@ -36,7 +36,9 @@ func TestNewSeeds(t *testing.T) {
 	if !long() {
 		t.Skip("it takes minutes; set BOREAL_LONG=1")
 	}
-	tally := play(t, uint64(rand.Uint32()), newSeeds)
+	const moreSeeds, mostSeeds = 50, 2000
+	first, played := uint64(rand.Uint32()), uint64(newSeeds)
+	tally := play(t, first, newSeeds)
 	for _, what := range []string{
 		"orders executed on borrowed quota", "orders cancelled", "orders expired no_record", "orders expired revoked",
 		"deeds stalled", "deeds pending at the end", "deeds countersigned under a later mandate", "deeds applied by a fetch",
@@ -44,6 +46,12 @@ func TestNewSeeds(t *testing.T) {
 		"restored nations halted", "batches lost before commit", "answers lost after commit", "satellites back with an old disk", "stations back with an empty disk",
 		"satellites hoodwinked", "satellites with their disks swapped",
 	} {
+		// The rarest comes only about ten times in 500 seeds, and several at once, so the first ones may well lack it.
+		for ; tally[what] == 0 && played < mostSeeds; played += moreSeeds {
+			for what, count := range play(t, first+played, moreSeeds) {
+				tally[what] += count
+			}
+		}
 		if tally[what] == 0 {
 			t.Errorf("there were no %s", what)
 		}
