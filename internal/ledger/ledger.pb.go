@@ -999,7 +999,9 @@ type Submit struct {
 	// is still to be decided, save nothing.
 	InTurn bool `protobuf:"varint,6,opt,name=in_turn,json=inTurn,proto3" json:"in_turn,omitempty"`
 	// Other sightings may have room on the nation's own quota, so it is short if these need a partner's.
-	OwnQuota      bool `protobuf:"varint,19,opt,name=own_quota,json=ownQuota,proto3" json:"own_quota,omitempty"`
+	OwnQuota bool `protobuf:"varint,19,opt,name=own_quota,json=ownQuota,proto3" json:"own_quota,omitempty"`
+	// Other sightings may come after more contacts, so it is short if one partner's stations could spoil these.
+	Assured       bool `protobuf:"varint,53,opt,name=assured,proto3" json:"assured,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1079,6 +1081,13 @@ func (x *Submit) GetInTurn() bool {
 func (x *Submit) GetOwnQuota() bool {
 	if x != nil {
 		return x.OwnQuota
+	}
+	return false
+}
+
+func (x *Submit) GetAssured() bool {
+	if x != nil {
+		return x.Assured
 	}
 	return false
 }
@@ -3300,7 +3309,7 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\vAcknowledge\x12\f\n" +
 	"\bUNSTATED\x10\x00\x12\a\n" +
 	"\x03NOW\x10\x01\x12\v\n" +
-	"\aIN_TURN\x10\x02\"\xf1\x01\n" +
+	"\aIN_TURN\x10\x02\"\x8b\x02\n" +
 	"\x06Submit\x120\n" +
 	"\arequest\x18\x01 \x01(\v2\x16.boreal.ledger.RequestR\arequest\x125\n" +
 	"\tsightings\x18\x02 \x03(\v2\x17.boreal.ledger.SightingR\tsightings\x12\x18\n" +
@@ -3308,7 +3317,8 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\x05again\x18\x04 \x01(\bR\x05again\x12\x18\n" +
 	"\apartial\x18\x05 \x01(\bR\apartial\x12\x17\n" +
 	"\ain_turn\x18\x06 \x01(\bR\x06inTurn\x12\x1b\n" +
-	"\town_quota\x18\x13 \x01(\bR\bownQuota\"X\n" +
+	"\town_quota\x18\x13 \x01(\bR\bownQuota\x12\x18\n" +
+	"\aassured\x185 \x01(\bR\aassured\"X\n" +
 	"\aResight\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x125\n" +
 	"\tsightings\x18\x02 \x03(\v2\x17.boreal.ledger.SightingR\tsightings\"P\n" +

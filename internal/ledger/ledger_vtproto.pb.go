@@ -953,6 +953,18 @@ func (m *Submit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Assured {
+		i--
+		if m.Assured {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.OwnQuota {
 		i--
 		if m.OwnQuota {
@@ -3604,6 +3616,9 @@ func (m *Submit) SizeVT() (n int) {
 		n += 2
 	}
 	if m.OwnQuota {
+		n += 3
+	}
+	if m.Assured {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -6446,6 +6461,26 @@ func (m *Submit) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OwnQuota = bool(v != 0)
+		case 53:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Assured", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Assured = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

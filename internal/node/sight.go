@@ -36,7 +36,8 @@ const (
 	short          // it lacks only quota
 	lendableLately // by a partner that has only just gone silent
 	lendable
-	given // it has room, but only on quota that a partner gave
+	given   // it has room, but only on quota that a partner gave
+	onTrust // it has room, but only one partner's stations can take the order up
 	free
 )
 
@@ -48,7 +49,7 @@ type sighter struct {
 	allowed escrow.Run
 	found   []orbit.Opportunity // earliest first
 	whole   bool                // there are no more
-	// offered has those that were picked as given or free, and which. The ledger may ask for more notice than a look at it
+	// offered has those that were picked as given or better, and as what. The ledger may ask for more notice than a look at it
 	// does, so an order could otherwise be sent back to the same ones for ever.
 	offered map[orbit.Opportunity]prospect
 	// The mirror shows no floors. So those that seemed lendable are asked for in turn, and then count as short.
@@ -107,7 +108,7 @@ func (s *sighter) best(ctx context.Context) (sightings []*ledger.Sighting, best 
 			for _, o := range some {
 				loansMatter := !s.declined[o] && (best < lendable || best == lendable && len(picked) < few)
 				switch p := s.judge(l, sightingOf(o), loansMatter); {
-				case p >= given && s.offered[o] == given || p == free && s.offered[o] == free:
+				case s.offered[o] >= given && p >= s.offered[o]:
 					again = append(again, o)
 				case p > best:
 					best, picked = p, append(picked[:0], o)
@@ -155,6 +156,8 @@ func (s *sighter) judge(l *ledger.Ledger, sighting *ledger.Sighting, withLoans b
 		return tooBrief
 	case p.OnDeeds:
 		return given
+	case p.OnTrust:
+		return onTrust
 	case p.Reason == msg.Reason_NO_REASON:
 		return free
 	case p.Reason == msg.Reason_BEHIND_LANE, p.Reason == msg.Reason_LANE_FULL:

@@ -76,6 +76,31 @@ func ownOpportunities(t *testing.T, a *launch.Accord, c *client.Client, r client
 	return own
 }
 
+// A place's first few sightings may all come after the contacts of just one partner (bug 53).
+func TestAnOrderForAPlaceLooksBeyondTheSightingsThatOnePartnerCouldSpoil(t *testing.T) {
+	a, c := startSeven(t, 240, 1)
+	for i := range 200 {
+		now := time.Unix(a.Clock().Now(), 0)
+		o, err := c.Submit(t.Context(), imageOf(fmt.Sprint(i), client.Point{float64(i*37%360 - 180), float64(60 + i%23)}))
+		if err != nil || o.Window == nil {
+			t.Fatalf("order %d is %s %s: %v", i, o.State, o.Reason, err)
+		}
+		passes, err := c.Passes(t.Context(), client.PassFilter{Satellite: o.Satellite, From: now, To: o.Window.Start})
+		if err != nil {
+			t.Fatal(err)
+		}
+		carriers := map[int]bool{}
+		for _, p := range passes.Items {
+			if !p.Cutoff.Before(now) && !p.End.After(o.Window.Start) {
+				carriers[p.Nation] = true
+			}
+		}
+		if !carriers[0] && len(carriers) < 2 {
+			t.Errorf("order %d has no deadline, and can go up only through %v", i, carriers)
+		}
+	}
+}
+
 // Orders that are sent together all begin with the same few sightings, and most find those full.
 func TestOrdersForOnePlaceAreNotRefusedWhileOwnQuotaSeesIt(t *testing.T) {
 	a, c := startSeven(t, 48, 1)
