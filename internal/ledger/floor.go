@@ -15,7 +15,8 @@ import (
 // part of the typical orders that its share would hold, on the imagers together and on the relays together.
 //
 // It is counted in orders, since scraps of seconds, or energy without seconds, are of no use. It is counted across the
-// fleet, so that a crisis can still have all of one satellite. The nation's own orders count as room, since they use it.
+// fleet, so that a crisis can still have all of one satellite. It is a part of the whole share, but only what the
+// nation could still use alone counts towards it. The nation's own orders count as room, since they use it.
 
 const (
 	// The part kept is 1/nearFloor, or 1/farFloor of an hour that is more than farS away.
@@ -55,12 +56,17 @@ func addFitting(counts []int64, times int64, kind charter.Kind, quota escrow.Bun
 
 // shareIfCutOff is the nation's share of a slot, with only those seconds in which it could still place an order if
 // it were cut off now: under a live mandate, after its lane, and after a contact over its own stations.
-func (l *Ledger) shareIfCutOff(slot escrow.Slot) (share escrow.Bundle) {
+func (l *Ledger) shareIfCutOff(slot escrow.Slot) escrow.Bundle {
+	ln := &l.lanes[slot.Satellite]
+	return l.shareFrom(slot, max(ln.end, l.ownContactEnd(ln)))
+}
+
+func (l *Ledger) shareFrom(slot escrow.Slot, from int64) (share escrow.Bundle) {
 	if _, live := l.mandates.Current(l.self, slot.Satellite); !live {
 		return share
 	}
-	ln, hour := &l.lanes[slot.Satellite], escrow.Hour(slot.Hour)
-	for block := range l.charter.Dealt(slot.Satellite, l.self, min(max(hour.Start, ln.end, l.ownContactEnd(ln)), hour.End), hour.End) {
+	hour := escrow.Hour(slot.Hour)
+	for block := range l.charter.Dealt(slot.Satellite, l.self, min(max(hour.Start, from), hour.End), hour.End) {
 		share.Time.Add(escrow.Run{Start: block.Start, End: block.End})
 	}
 	share.Budget = l.charter.Share(slot.Satellite, l.self)
@@ -133,7 +139,7 @@ func (l *Ledger) floorCount(slot escrow.Slot) *FloorCount {
 		if l.charter.Satellites[satellite].Kind == kind {
 			other := escrow.Slot{Satellite: satellite, Hour: slot.Hour}
 			share := l.shareIfCutOff(other)
-			addFitting(count.Dealt, 1, kind, share)
+			addFitting(count.Dealt, 1, kind, l.shareFrom(other, 0))
 			addFitting(count.Kept, 1, kind, l.kept(other, share, l.self, escrow.Bundle{}))
 		}
 	}

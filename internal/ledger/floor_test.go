@@ -110,6 +110,23 @@ func TestNoRaidLeavesANationLessThanItsFloor(t *testing.T) {
 	}
 }
 
+// Half of the imagers' lanes are past the hour. That leaves less to keep, and no less to be kept.
+func TestTheFloorIsAPartOfTheWholeShareThoughSomeIsOutOfReach(t *testing.T) {
+	f, perS := newLender(t, 3), charter.Budget{EnergyJ: 200, StorageMB: 100}
+	for satellite := range int32(5) {
+		request := &ledger.Request{Id: fmt.Sprint("later", satellite), Satellite: satellite, NotBefore: f.hour.End, DurationS: 1}
+		f.do(&ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: request}}})
+	}
+	for bite := int64(1); bite <= 64; bite *= 2 {
+		for satellite := range f.Charter().Satellites {
+			_ = f.lend(satellite, &ledger.Give{EnergyJ: f.Charter().Share(satellite, 0).EnergyJ / bite})
+		}
+	}
+	if left, all := f.room(charter.Imaging, 6, perS), newLender(t, 3).room(charter.Imaging, 6, perS); left < all/4 {
+		t.Errorf("room is left for %d of %d orders", left, all)
+	}
+}
+
 func TestACrisisCanHaveAllOfOneSatelliteAndAPersonCanGiveTheFloor(t *testing.T) {
 	f := newLender(t, 8)
 	all := func(satellite int, id string) error {
