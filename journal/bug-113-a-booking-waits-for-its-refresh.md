@@ -24,3 +24,7 @@ A greater flood still waits. These were weighed, and not built:
 
 ## Cost
 Up to 250 kB a second more from a leader to partners' stations, and the signing of it. The usual pace allows 360 kB a second for twelve busy satellites with three contacts each.
+
+## Review
+Read, and nothing found. A new leader sends every segment anyway, so the ledger needn't save which were rushed, and one that the budget turns away is tried at the next round. No cut was played with real processes.
+The three passing tests each fail without their part of the fix. The changed one is as strict: it has the same 4,000 orders, wants three more sent in place of one, and the usual pace can no longer pass it.

@@ -17,3 +17,7 @@ A lender has six answers, and a near one could use them up while far witnesses c
 
 ## Cost
 An ask more where loans cross. A lender that gives too little, and never says that a deed has arrived, holds a round up for a second more.
+
+## Review
+`crossed-loans` held with real processes, and each test fails without its half of the fix. A lender that never owns to a deed still has only six answers.
+The two changed tests only follow a new signature, and are as strict. No test covers the wait itself in `node`, only which deeds it is for.

@@ -16,3 +16,7 @@ A relay that takes over 8 s is followed on the side, like any slow one, so that 
 
 ## Cost
 What is over 16 MiB crosses twice, and a slow relay's first 8 s once more. That can take over 10 s (bug 74). Each slow relay can have 16 MiB held for a log, and 3 MiB of hashes.
+
+## Review
+Read, and nothing found. A chunk of the second fetch is taken only if it ends at a hash that was vouched for. If a relay cuts its chunks differently then, each try still gains 16 MiB.
+Both tests fail without the fix, and no test was changed. It was not tried with real processes.

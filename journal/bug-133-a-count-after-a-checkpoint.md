@@ -18,3 +18,7 @@ The same reader doubted that a skipped deed may stay `in_transit` until it is fo
 
 ## Cost
 One notice a day, and a new version of the ledger. A liar can raise its own count in partners' status.
+
+## Review
+Read. A borrower waits only for deeds to itself, so the count that it goes by can't hold it up. What a thief of the giver's key said stays in the status until the giver's next daily notice, and one that has never given sends none.
+The test fails without the fix. The snapshot's test now also compares the count, which is stricter. It was not tried with real processes.

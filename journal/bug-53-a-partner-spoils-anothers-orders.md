@@ -57,7 +57,7 @@ Changed tests:
 ## Passes that are not kept
 Nothing shows beforehand that a pass won't be kept, and a partner that has kept all so far can drop the next. So no record of the past would do.
 A window now comes after a contact over the nation's own stations, or after those of two different partners (`assuredFrom`). No one partner can then spoil it.
-An order for a place prefers such a sighting, among those that it brings. `TestAPartnerThatKeepsNoContactMakesNoOrderExpire` and `TestAGrantWaitsForASecondPartnersContactOnlyIfItsRangeAllows` fail without that.
+An order for a place prefers such a sighting. `TestAPartnerThatKeepsNoContactMakesNoOrderExpire` and `TestAGrantWaitsForASecondPartnersContactOnlyIfItsRangeAllows` fail without that.
 
 **Cost.** By the reference charter's timetables, for every nation and satellite over eight hours, this is how soon a window can be:
 
@@ -68,10 +68,20 @@ An order for a place prefers such a sighting, among those that it brings. `TestA
 | only its own, which we did not take | 42 min | 81 | 101 |
 
 A `now` order moves its lane that much further, so an urgent order that follows it may be refused `behind_lane`. An order whose first window is too early is searched for twice.
-The ledger's version rose. The fill in a crisis was not measured.
+The ledger's version rose.
 
 **Still open** (`TestAnUrgentOrderRunsThoughAPartnerKeepsNoContact`): an order with no room after such contacts is granted as before. If only one partner's stations see the satellite before its deadline, no
 rule can make it run when that partner drops it. To refuse it would only lose it when the partner is honest too. Two partners together can also spoil an order, and so can one if the other's station is down.
 An order that has room on its own quota only before such contacts takes that, and not a later loan.
 
 `TestNoGrantCountsOnARevokedNationsContacts` would now pass without its own fix, so it also sends an urgent order.
+
+### Review
+- **Broke, and mended:** an order for a place was granted on its first 16 sightings. With no deadline, 4 of 60 rested on one partner. It now looks further, as it does past a gift
+  (`TestAnOrderForAPlaceLooksBeyondTheSightingsThatOnePartnerCouldSpoil`). That costs those orders a second trip through Raft. If no sighting will do, all are looked at: 40 to 190 ms
+  for 240 satellites, with two nations and the nation's own stations down. `Submit` has a new field, so the ledger's and the wire's versions rose.
+- **Held,** with real processes: in Accords of 1, 2, 3 and 7, whole and cut off, every order without a deadline was granted, after its own contact or two partners'.
+  `crisis`, cut down to 72 satellites, filled 93.8% with the rule and 92.1% without, and 93.7% and 96.0% on the hot satellites, in one run of each.
+- **Read, and left:** an order that must borrow, or that leaves the queue, takes the window that the loan gives it, which may rest on one partner.
+  A refusal's advice names the first window that no one partner can spoil, which is true, though an earlier one may fit too.
+- **Changed tests:** as strict. `TestAPartnerThatKeepsNoContactMakesNoOrderExpire` only lost its mark. It, the other new test and `TestNoGrantCountsOnARevokedNationsContacts` fail without their fixes.
