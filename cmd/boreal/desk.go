@@ -135,6 +135,8 @@ func (f deskFlags) access() (access client.Access, err error) {
 	} else if list := os.Getenv("BOREAL_ENDPOINT"); list != "" && !shareAReplica(strings.Split(list, ","), access.Endpoints) {
 		// The flag may lead to another nation, which could act with this token.
 		token, remedy = "", "BOREAL_TOKEN goes with BOREAL_ENDPOINT, which names none of these replicas; unset that, or give --token"
+	} else if own := os.Getenv("BOREAL_NATION"); own != "" && !isNamed(own, access.Name, access.Nation) {
+		token, remedy = "", "BOREAL_TOKEN goes with BOREAL_NATION, which names another nation; unset that, or give --token"
 	}
 	if access.Token = cmp.Or(f.token, token, access.Token); access.Token == "" {
 		return access, errors.New("no token: " + remedy)
@@ -181,6 +183,7 @@ func accessByCharter(path, nation string) (access client.Access, err error) {
 	if access.Nation, err = c.FindNation(nation); err != nil {
 		return access, err
 	}
+	access.Name = c.Nations[access.Nation].Name
 	for _, replica := range c.Nations[access.Nation].Replicas {
 		// Addresses aren't signed, so none may choose to go without the proof of a key.
 		access.Endpoints = append(access.Endpoints, "https://"+replica.API)

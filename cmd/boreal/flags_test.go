@@ -144,3 +144,23 @@ func TestTheEnvironmentsTokenGoesOnlyToTheNationOfItsEndpoints(t *testing.T) {
 		}
 	}
 }
+
+// deploy.md has a shell name its nation beside its token.
+func TestTheEnvironmentsTokenGoesOnlyToTheNationThatItNames(t *testing.T) {
+	shown := make(chan string, 100)
+	url, _ := stub(t, func(r *http.Request) string { shown <- r.Header.Get("Authorization"); return "{}" })
+	profile := filepath.Join(t.TempDir(), "profile.json")
+	if err := (client.Profile{Nations: []client.Access{{Nation: 1, Name: "Brennia", Endpoints: []string{url}, Token: "profile"}}}).Save(profile); err != nil {
+		t.Fatal(err)
+	}
+	for nation, want := range map[string]string{"": "shell", "1": "shell", "brennia": "shell", "0": "profile", "Aldmark": "profile"} {
+		if output, ok := runBoreal(t, []string{"BOREAL_NATION=" + nation, "BOREAL_TOKEN=shell"}, "policy", "--profile", profile, "-n", "1"); !ok {
+			t.Fatal(output)
+		}
+		for len(shown) > 0 {
+			if got := <-shown; got != "Bearer "+want {
+				t.Errorf("with BOREAL_NATION=%s, Brennia's replica was shown %q", nation, got)
+			}
+		}
+	}
+}
