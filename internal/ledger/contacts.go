@@ -155,7 +155,11 @@ func (l *Ledger) NextToSchedule() int64 {
 	return max(l.totals.ScheduledTo, l.hour())
 }
 
-func (l *Ledger) replans() bool { return l.totals.Restored && l.totals.ScheduledTo != 0 }
+// replans reports whether a lost ledger may have planned the next hour. An overrule doesn't end that, since it may be wrong.
+func (l *Ledger) replans() bool {
+	t := l.totals
+	return t.ScheduledTo != 0 && (t.Restored || t.VouchedAt != 0 && t.ScheduledTo <= t.VouchedAt/escrow.HourS+ScheduleHours)
+}
 
 // Contacts returns every nation's contacts with a satellite, by start, from the
 // last hour on. The slice is the ledger's own.

@@ -300,3 +300,16 @@ func TestAHaltedNationCastsNoVote(t *testing.T) {
 	w.must(w.overrule(0))
 	w.must(w.vote(0, ballot))
 }
+
+// The word may be wrong, and partners have then granted on the contacts that the lost ledger published.
+func TestAnOverruleDoesNotCutTheReplanningShort(t *testing.T) {
+	w := newWorld(t)
+	next := w.nations[0].ScheduledTo()
+	w.restoreMarked(0, w.nations[0].store)
+	w.now += 5 * dayS
+	w.must(w.overrule(0))
+	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Timetable{Timetable: &msg.Timetable{Hour: next}}}).Err)
+	if got := w.nations[0].NextToSchedule(); got != next+1 || w.archive(0).Timetable(0, next) == nil {
+		t.Errorf("it skips %d hours, or keeps no plan for them", got-next-1)
+	}
+}
