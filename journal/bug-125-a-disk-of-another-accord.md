@@ -17,3 +17,7 @@ It is not refused, because a satellite must heal by itself from any old disk.
 ## Cost
 The disk formats are now `satellite 6` and `station 3`. A satellite that is started with a wrong charter, which also has its key, comes back in safe mode and
 without its outcomes, unless someone renames the disk back.
+
+## Review
+Nothing broke, with real processes. A new Accord's four satellites and six stations all started from an old one's disks. All ten were set aside, no nation halted, and 60 of 60 orders ran.
+By reading, the fingerprint leaves out addresses, so moving a machine costs no disk.

@@ -20,3 +20,7 @@ A plan and a commit for each hour by which the backup is over two days old, befo
 Nothing broke, with real processes. A backup of 121 hours was restored to three replicas, which were all killed before they had planned up to the present. Ten seconds later the nation listed just the 293 contacts
 that a partner counted on for the next four hours. Until then it listed none. Both tests fail without the fix.
 By reading, an overrule that comes before it has caught up ends the replanning, and the plans then differ as before. That was not run.
+
+A second review ran it, and it broke. A backup of 60 hours was restored during a cut, and overruled as soon as it answered. Of the 421 contacts that partners counted on for four hours, 319 were dropped.
+With no overrule none was. The word was wrong, but it was the partners' contacts that went. Now the replanning covers every hour that a lost ledger can have planned by the time of the word, and the same case drops none.
+`TestAnOverruleDoesNotCutTheReplanningShort` fails without that. The ledger has a new version. After an early overrule, the nation has no contacts of its own until it has caught up. Nobody else has checked this mending.

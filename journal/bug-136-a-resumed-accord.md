@@ -12,7 +12,11 @@ An Accord resumes with its clock stopped, at a time that the launcher has measur
 ## Tests
 `TestAnAccordThatIsResumedHasNoGapInItsTime` fails without the fix. With it, all 60 orders ran again.
 
-Two trials let days pass at once while a nation is down, and so gave it a gap without saying so. They now remove its saved times (`powerOff`), which keeps that fault. Nobody else has checked this change.
+Two trials let days pass at once while a nation is down, and so gave it a gap without saying so. They now remove its saved times (`powerOff`), which keeps that fault. [A reviewer](replaced-tests.md#a-review-of-poweroff-and-of-the-jump) found them as strict.
 
 ## Cost
 None. Off Linux no time is saved, so there a resumed Accord still has a gap.
+
+## Review
+Nothing broke, with real processes. An Accord with 48 orders sealed or on board was resumed three times, at other speeds. Twice its launcher had been killed, once with a nation down and once with a leader paused.
+No order ran twice or ended `no_record`, and 47 ran. The other was `missed`: it reached its restarted satellite 3 s after its window had opened.

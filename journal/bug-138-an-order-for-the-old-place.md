@@ -14,3 +14,7 @@ A step of `TestShift`: "an order is for the place in the form, though Search was
 
 ## Cost
 None.
+
+## Review
+Nothing broke, in Chromium. We clicked Order with the mouse straight after typing a latitude, and again after changing it while another field was invalid. Each time the old rows went, and that click ordered nothing.
+The next click ordered the place in the form.

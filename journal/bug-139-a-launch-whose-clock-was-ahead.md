@@ -15,3 +15,9 @@ It goes by the start of the boot, which is set back with the time, as far as a m
 
 ## Cost
 None. A launch whose clock is ahead still takes no command until it has heard a majority.
+
+## Review
+With real processes, a satellite was launched with its clock a day ahead at the start of an Accord. All 24 orders of three nations ran, once each.
+Then one was founded a second time, nearly three hours into its life, with its clock a day ahead. A cancelled order did not run, nothing ran twice, and all 12 new orders ran.
+Three orders that were on board the first launch were `missed`, as they are with a right clock. So were two more, which a right clock runs. By reading, owners go on answering the first launch's
+report, so nothing lowers the second's bound on the time until it has been up for as long. That is part of what is left of [bug 4](bug-04-satellite-founding.md#what-is-left).

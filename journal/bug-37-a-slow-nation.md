@@ -61,3 +61,7 @@ runs and 109 false endings. With it there were none. Orders ran late either way,
 - **A resumed `boreal up` lost its sealed orders:** [bug 136](bug-136-a-resumed-accord.md).
 
 The two tests that were expected to fail are as strict. They only gained what a replica's first batch says, and they fail if no gap is noted. So do the others, but the random walk did in only five runs of nine.
+
+## Review of the second gap
+By reading, the change only turns a founding into a gap, which is the more careful of the two. With real processes, a nation that had had no order restarted twice within seconds, each time without its saved time.
+Its first four orders then ran, once each, in five runs of five. Its clocks were right, so this shows that the fix costs no order, and not that it is needed.

@@ -218,3 +218,15 @@ It fails if the jump is followed, if the sleep counts it wrongly, or if the sate
 - **`TestNewSeeds`** wanted a deed that was applied by a fetch among its 300 seeds, and two of 18 runs of up to 500 had none. It now plays on, for up to 2,000 seeds, until it has seen all that it wants.
 - **Seed 1197781445** failed the simulator's `grants_run`. A satellite had dropped an order because its mandate was revoked, and then restarted twice before its receipt came down, so the order ended `no_record`.
   The check wanted that order to run. It now passes over one that ends `no_record` if the satellite's own log shows that it was dropped for its mandate.
+
+It fails if the jump is followed, if the sleep counts it wrongly, or if the satellite wakes 2 s late. The segment no longer goes over a socket, as it does in the other tests of `station`. [It has been reviewed](#a-review-of-poweroff-and-of-the-jump).
+
+## A review of `powerOff`, and of the jump
+
+It covers `e3b7e0d`, and the tests that `72cee65`, `1c0facc`, `deb5e64`, `2d16ca6`, `e864d71`, `85348de` and `89ceb3e` changed. We wrote none of them. All are as strict.
+- **The two `TestANationAwayFor…` trials** keep their limits, timing and checks. Their nation used to come back with no count of the time, as the clock had another setting. Without `powerOff` it would now keep its count,
+  which is the easier case. With it, the fault is as before. Both pass.
+- **`TestReplicasThatRestartGoOnCountingFromTheSameTime`** only had its wait moved into a helper. The other commits only add tests, and a step to `TestShift`.
+- **The jump's test is stricter.** The old one let a run be late by the leeway. The new one passed 30 of 30. It failed when the jump was followed, and never ended when the sleep left the jump out.
+  It loads its order before the satellite sleeps, so it no longer shows that a new order wakes one. `TestABurstGoesUpAtTheBitRateWithItsTargetsHidden` fails without that waking.
+  Nor does it change the speed under a sleeping satellite, which only trials do.
