@@ -207,7 +207,7 @@ Both tests are as strict as before, but one was too weak already.
 within 33 ms, or it rightly called the order `missed`. A real owner adds its notice to the leeway, which grows with the speed. With the process stopped for 150 ms at a time, the test failed 5 times of 5.
 
 It is now in `satellite`, on a fake wall clock, with the same speed, jump and leeway. It wants the very second, where 20 s late used to pass, and the jump can no longer come after the run.
-It fails if the jump is followed, if the sleep counts it wrongly, or if the satellite wakes 2 s late. The segment no longer goes over a socket, as it does in the other tests of `station`. Nobody else has checked this change yet.
+It fails if the jump is followed, if the sleep counts it wrongly, or if the satellite wakes 2 s late. The segment no longer goes over a socket, as it does in the other tests of `station`. [It has been reviewed](#a-review-of-poweroff-and-of-the-jump).
 
 ## Four that failed in CI now and then
 
@@ -218,8 +218,6 @@ It fails if the jump is followed, if the sleep counts it wrongly, or if the sate
 - **`TestNewSeeds`** wanted a deed that was applied by a fetch among its 300 seeds, and two of 18 runs of up to 500 had none. It now plays on, for up to 2,000 seeds, until it has seen all that it wants.
 - **Seed 1197781445** failed the simulator's `grants_run`. A satellite had dropped an order because its mandate was revoked, and then restarted twice before its receipt came down, so the order ended `no_record`.
   The check wanted that order to run. It now passes over one that ends `no_record` if the satellite's own log shows that it was dropped for its mandate.
-
-It fails if the jump is followed, if the sleep counts it wrongly, or if the satellite wakes 2 s late. The segment no longer goes over a socket, as it does in the other tests of `station`. [It has been reviewed](#a-review-of-poweroff-and-of-the-jump).
 
 ## A review of `powerOff`, and of the jump
 
