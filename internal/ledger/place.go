@@ -37,16 +37,18 @@ func (p Placement) beats(other Placement) bool {
 func (p Placement) nearness() int {
 	switch {
 	case p.Reason == msg.Reason_NO_REASON:
-		return 6
+		return 7
 	case p.Reason == msg.Reason_NO_ENERGY, p.Reason == msg.Reason_NO_STORAGE:
-		return 5
+		return 6
 	case p.Reason == msg.Reason_NO_TIME:
-		return 4
+		return 5
 	case p.Reason == msg.Reason_BEHIND_LANE, p.Reason == msg.Reason_LANE_FULL:
-		return 3
+		return 4
 	case p.Reason == msg.Reason_NO_PASS:
+		return 3
+	case p.Reason == msg.Reason_NO_KEY, p.Reason == msg.Reason_UNCLEARED:
 		return 2
-	case p.Reason == msg.Reason_REVOKED, p.Reason == msg.Reason_NO_KEY, p.Reason == msg.Reason_UNCLEARED:
+	case p.Reason == msg.Reason_REVOKED: // it ends a queued order, so it must hold of every sighting
 		return 1
 	}
 	return 0

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
 )
@@ -46,6 +47,30 @@ func TestAQueuedOrderDoesNotBlameAKeyThatWasNotYetLookedFor(t *testing.T) {
 	w.fetchKey()
 	w.wait((hour + 1) * hourS)
 	if o := w.archive(0).Find("a"); o.State != msg.State_EXPIRED || o.Reason != msg.Reason_NO_ENERGY {
+		t.Errorf("it is %s %s", o.State.Word(), o.Reason.Word())
+	}
+	w.compareTwins()
+}
+
+// The place is seen by two satellites. The nation is revoked on one, and then changes its key on the other.
+func TestAQueuedOrderIsNotRevokedWhileOneOfItsSatellitesAwaitsAKey(t *testing.T) {
+	c, keys, err := charter.Reference(charter.Size{Nations: nations, Stations: nations, Satellites: 2})
+	if err = errors.Join(err, keys.SignAll(c)); err != nil {
+		t.Fatal(err)
+	}
+	w := newWorldOf(t, c, keys)
+	revocation, grant := w.motion(msg.Motion_REVOKE, 0), w.motion(msg.Motion_GRANT, 0)
+	revocation.Satellites, grant.Satellites = []int32{1}, []int32{0}
+	w.carry(revocation)
+	from := w.start + 3*hourS
+	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{
+		Request:   &ledger.Request{Id: "a", Target: &msg.Point{LatDeg: 70}, DurationS: 1, EnergyJ: c.Share(0, 0).EnergyJ + 1, Queue: true},
+		Sightings: []*ledger.Sighting{{Satellite: 1, Start: from, End: from + hourS}, {Start: from + hourS, End: from + 2*hourS}},
+	}}}).Err)
+	w.carry(grant)
+	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: 5}}}).Err) // made before the grant carried
+	w.fetchKey()
+	if o := w.archive(0).Find("a"); o.State != msg.State_QUEUED || o.Reason != msg.Reason_NO_ENERGY {
 		t.Errorf("it is %s %s", o.State.Word(), o.Reason.Word())
 	}
 	w.compareTwins()
