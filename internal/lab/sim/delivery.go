@@ -56,8 +56,14 @@ func (n *nation) checkDelivered(o *ledger.Order) {
 // endedOnBoardForItsMandate reports whether an order's satellite dropped it because its mandate had ended, and the receipt was then doubted.
 func (n *nation) endedOnBoardForItsMandate(o *ledger.Order) bool {
 	return o.Reason == msg.Reason_NO_RECORD && slices.ContainsFunc(n.record.SatelliteLog, func(e onboard.Entry) bool {
-		return (e.Reason == msg.Reason_REVOKED.Word() || e.Reason == msg.Reason_SUPERSEDED.Word()) &&
-			e.Nation == n.index && e.Command != nil && e.Command.Order == o.Serial
+		if e.Reason != msg.Reason_REVOKED.Word() && e.Reason != msg.Reason_SUPERSEDED.Word() || e.Command == nil ||
+			e.Nation != n.index || e.Satellite != int(o.Satellite) || e.Command.Order != o.Serial || e.Command.Start != o.Start {
+			return false
+		}
+		// The auditor judges only the reason that a client is told, so the satellite's word needs a vote behind it here.
+		return slices.ContainsFunc(n.record.Votes, func(v record.Vote) bool {
+			return v.Nation == n.index && (v.Revokes || v.Mandate > o.Mandate)
+		})
 	})
 }
 
