@@ -21,3 +21,5 @@ Those orders must be sent again, which clients do by themselves. That lasts unti
 The tester's case now holds, and the test fails without the fix. The auditor is stricter than it was, and the walk and the story only add a tick.
 - **Queued orders still blamed the key.** A retry just after the grant gave them that reason, and they kept it if their range had no pass left. Over eight changes of key, 42 of 52 expired as `no_key`.
   Now an order keeps its reason while a key is looked for (`TestAQueuedOrderDoesNotBlameAKeyThatWasNotYetLookedFor`), and none does. The auditor does not judge that reason at an expiry.
+
+A second review found that this test fails without its fix, and that such a retry could still end an order for a place: [bug 143](bug-143-revoked-on-one-satellite-only.md).

@@ -20,3 +20,5 @@ One more reason, in receipts and in the API.
 The tester's case now holds, and the test fails without the fix. The auditor and `bench/promises` ask as much of `superseded` as they did of `revoked`.
 - **A revocation was called a change of key,** if the nation was also reinstated during a cut, and heard of the grant first. A grant says whether it lifts a revocation,
   so that now counts too (`TestAReinstatementThatIsHeardFirstIsNotCalledAChangeOfKey`).
+
+A second review read that change and found no fault. Its test fails without it.

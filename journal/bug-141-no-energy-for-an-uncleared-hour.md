@@ -16,3 +16,7 @@ An order for a place is judged by the sighting that came nearest to a grant, and
 
 ## Cost
 One look at each hour of the range, for an order that is short. Not measured.
+
+## Review
+The test fails without the fix, and only the reason changes: what is granted, borrowed or queued does not. Seconds are not looked at, so an order that also lacks them in the uncleared hour is told `uncleared` too.
+That is true of the hour, where nothing can be borrowed either.

@@ -46,3 +46,5 @@ was cut off. Then only the thief's was, also after a restart and another change 
 - **An Accord of one waited for days** for witnesses that it doesn't have. Now it waits for none (`TestANationThatHasNoWitnessesWaitsForNone`).
 
 The tests fail without the fix, and the changed ones are as strict. The auditor's 10 s begin only when the witnesses must have heard of the grant, so it allows up to 20 s from that.
+
+A third review read the change for an Accord of one, and found no fault: every larger one has witnesses. Its test fails without it.

@@ -228,3 +228,15 @@ It covers `e3b7e0d`, and the tests that `72cee65`, `1c0facc`, `deb5e64`, `2d16ca
 - **The jump's test is stricter.** The old one let a run be late by the leeway. The new one passed 30 of 30. It failed when the jump was followed, and never ended when the sleep left the jump out.
   It loads its order before the satellite sleeps, so it no longer shows that a new order wakes one. `TestABurstGoesUpAtTheBitRateWithItsTargetsHidden` fails without that waking.
   Nor does it change the speed under a sleeping satellite, which only trials do.
+
+## A review of the four that failed in CI, and of `a3d84b6`, `6f62c49` and `36be0e0`
+
+In each case the test or the check was wrong, and not the system. One excuse was too wide.
+- **The lender's test** still fails if a no is said without catching up, 2 times of 2. **The long queue's** limits are the same, and CI still runs it.
+- **`TestNewSeeds`** judges every seed that it plays, and never fewer than before. It would no longer notice if one of its cases merely became several times rarer.
+- **`grants_run`** was wrong: that order was revoked, and the first of the two restarts lost the disk. But the excuse took the satellite's word, which no other check judges
+  once the order ends `no_record`. It now also wants a vote against that nation's mandate, and the same satellite and window, since a restored nation uses serials again.
+- **Room on the uplink (`6f62c49`).** We had the ledger refuse every fourth order that fitted. In 60 seeds the auditor blamed 83 refusals without the excuse, and the same 83 with it.
+  It is wider than it need be: it holds for any reason, and for a partner's contact that a cut-off nation can't use.
+- **A lost ledger's deeds (`a3d84b6`).** Only a deed that its restored giver does not list gets an earlier date. In those seeds it moved none of 5,631, of which 94 were by such givers.
+- **The return from a checkpoint (`36be0e0`)** ticks only while a key is lacking, and compares what it did. Any other error still fails it.
