@@ -13,4 +13,4 @@ An order for a place takes the reason of the sighting that came nearest to a gra
 `TestAQueuedOrderIsNotRevokedWhileOneOfItsSatellitesAwaitsAKey`. Nobody else has checked this fix yet.
 
 ## Cost
-None.
+The ledger's version rose.
