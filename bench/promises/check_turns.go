@@ -45,10 +45,10 @@ func behindInBatch(a, b *Life) bool {
 	return place(a) < place(b)
 }
 
-// checkBorrows: with no fault, policy or vote, no order is turned down for quota while its seconds were never anybody's, and
-// all nations' orders together leave three quarters of its satellite's energy and storage unused.
+// checkBorrows: with no fault or policy, no order is turned down for quota while its seconds were never anybody's, and
+// all nations' orders together leave three quarters of its satellite's energy and storage unused. A vote excuses only its target's seconds.
 func checkBorrows(f *Facts, v *Finding) {
-	if slices.ContainsFunc(f.Faults, func(x *Fault) bool { return x.Do != "stall" }) || f.ByOp["set_policy"] != nil || f.ByOp["vote"] != nil {
+	if slices.ContainsFunc(f.Faults, func(x *Fault) bool { return x.Do != "stall" }) || f.ByOp["set_policy"] != nil {
 		return
 	}
 	slots := f.bySlot()
@@ -60,7 +60,7 @@ func checkBorrows(f *Facts, v *Finding) {
 		if v.Examined++; !slices.Contains([]string{"no_time", "no_energy", "no_storage"}, t.Order.Reason) || t.Order.Window != nil {
 			continue
 		}
-		idle, s := f.room(l, t).Anyones, *l.Request.Satellite
+		idle, s := f.room(l, t).Lendable, *l.Request.Satellite
 		need := Amounts{0, l.Request.Energy, l.Request.Storage}
 		for _, g := range slots[Slot{s, idle.Hour()}] {
 			need = need.plus(Amounts{0, g.Energy, g.Storage}, 1)
