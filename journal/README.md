@@ -185,3 +185,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 141](bug-141-no-energy-for-an-uncleared-hour.md): an order that fitted an uncleared hour was told that its nation lacked energy.
 - [Bug 142](bug-142-a-floor-of-what-was-left.md): the floor was a quarter of what was still in reach, and not of the share.
 - [Bug 143](bug-143-revoked-on-one-satellite-only.md): a queued order for a place expired as revoked, though one of its satellites only awaited a key.
+- [Bug 144](bug-144-revoked-in-its-sightings-only.md): a queued order for a place expired as revoked, though other imagers could have taken it.

@@ -1,7 +1,7 @@
 # Bug 112: a nation went on lending though open votes left it no quorum of witnesses
 
 ## How it showed
-In `crisis` of `bench/promises`, three nations of seven vote to revoke nation 6. That revokes nobody, but they sign none of its deeds for a day. At seed 1, 45 of its 73 deeds stayed pending.
+The check of promises found it. In `crisis` of `bench/promises`, three nations of seven vote to revoke nation 6. That revokes nobody, but they sign none of its deeds for a day. At seed 1, 45 of its 73 deeds stayed pending.
 No answer was wrong. But it lost the use of that quota, nobody gained it, and its borrowers waited before they turned to others.
 
 ## Cause

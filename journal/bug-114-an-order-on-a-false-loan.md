@@ -1,7 +1,7 @@
 # Bug 114: an order on a false loan took the quota of one within the share
 
 ## How it showed
-While trying [a lead](work-that-did-not-land.md#its-last-leads) about orders that get on board out of turn. A nation grants an order on its share. A partner gives it energy, unasked, and spends that on board.
+The reviewer of the documents found it, while trying [a lead](work-that-did-not-land.md#its-last-leads) about orders that get on board out of turn. A nation grants an order on its share. A partner gives it energy, unasked, and spends that on board.
 The nation grants a second order on the gift, for an earlier window. That one ran, and the first expired as `over_budget`, though the guarantees call it safe.
 
 ## Cause

@@ -143,3 +143,26 @@ func TestAQueuedOrderGetsNoWindowBeyondTheHorizonOfItsSaving(t *testing.T) {
 		t.Errorf("it is %v, %d s after its range has ended", o.State, o.Start-last)
 	}
 }
+
+// The ledger knows only a few of a place's sightings, and the leader has yet to bring it others.
+func TestAQueuedOrderForAPlaceOutlivesTheRevocationOfItsSightings(t *testing.T) {
+	c, keys, err := charter.Reference(charter.Size{Nations: nations, Stations: nations, Satellites: 2})
+	if err != nil || keys.SignAll(c) != nil {
+		t.Fatal("no charter", err)
+	}
+	w := newWorldOf(t, c, keys)
+	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{
+		Request:   &ledger.Request{Id: "a", Target: &msg.Point{LatDeg: 70}, DurationS: 1, EnergyJ: c.Share(0, 0).EnergyJ + 1, Queue: true},
+		Sightings: []*ledger.Sighting{{Start: w.start + 3*hourS, End: w.start + 4*hourS}},
+	}}}).Err)
+	for i, want := range []msg.State{msg.State_QUEUED, msg.State_EXPIRED} {
+		revocation := w.motion(msg.Motion_REVOKE, 0)
+		revocation.Satellites, revocation.Mandate = []int32{int32(i)}, 1
+		w.carry(revocation)
+		w.tick(0)
+		if o := w.archive(0).Find("a"); o.State != want {
+			t.Fatalf("with %d of two imagers revoked it is %s %s", i+1, o.State.Word(), o.Reason.Word())
+		}
+	}
+	w.compareTwins()
+}

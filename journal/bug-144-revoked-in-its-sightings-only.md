@@ -1,0 +1,16 @@
+# Bug 144: a queued order for a place expired as revoked, though other imagers could have taken it
+
+## How it showed
+The reviewer of [bug 143](bug-143-revoked-on-one-satellite-only.md) read it in the code, and a test of the ledger showed it. It was not tried with real processes.
+
+## Cause
+The ledger knows only a few of an order's sightings, and ended the order once all of those were on revoked satellites.
+
+## Fix
+It stays queued while the nation has a live mandate on any imager. The leader then brings it other sightings, or it expires at the end of its range. Nobody else has reviewed this yet.
+
+## Tests
+`TestAQueuedOrderForAPlaceOutlivesTheRevocationOfItsSightings`.
+
+## Cost
+An order that only revoked satellites see waits until its range has passed. The ledger's version rose.
