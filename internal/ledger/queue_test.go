@@ -146,7 +146,7 @@ func TestAQueuedOrderGetsNoWindowBeyondTheHorizonOfItsSaving(t *testing.T) {
 
 // The ledger knows only a few of a place's sightings, and the leader has yet to bring it others.
 func TestAQueuedOrderForAPlaceOutlivesTheRevocationOfItsSightings(t *testing.T) {
-	c, keys, err := charter.Reference(charter.Size{Nations: nations, Stations: nations, Satellites: 2})
+	c, keys, err := charter.Reference(charter.Size{Nations: nations, Stations: nations, Satellites: 3}) // the last is a relay
 	if err != nil || keys.SignAll(c) != nil {
 		t.Fatal("no charter", err)
 	}
