@@ -240,3 +240,8 @@ In each case the test or the check was wrong, and not the system. One excuse was
   It is wider than it need be: it holds for any reason, and for a partner's contact that a cut-off nation can't use.
 - **A lost ledger's deeds (`a3d84b6`).** Only a deed that its restored giver does not list gets an earlier date. In those seeds it moved none of 5,631, of which 94 were by such givers.
 - **The return from a checkpoint (`36be0e0`)** ticks only while a key is lacking, and compares what it did. Any other error still fails it.
+
+## Two nations that each know only the other's new key
+
+Seed 10302045 broke `partners_within_10s`. Each of two nations had heard of the other's grant and not of its own, so each refused the other's log for 13 s. A node also fetches certificates past the logs, every second,
+and the simulator had no such path. It now has one, for when a log is refused for its key. No check has changed. We have not played that case with real processes.

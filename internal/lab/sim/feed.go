@@ -76,6 +76,9 @@ func (n *nation) follow(f feed) {
 
 func (n *nation) fetch(f feed, source *nation, chunk *msg.Chunk) {
 	check := func(err error) {
+		if errors.Is(err, chain.ErrReplacedKey) {
+			n.showCertificates(n.nations[f.Nation])
+		}
 		if err != nil && !errors.Is(err, chain.ErrGap) && !errors.Is(err, chain.ErrReplacedKey) && n.whole(f.Nation) {
 			n.fail("honest_is_believed", "nation %d refused a chunk of nation %d's %v log: %v", n.index, f.Nation, f.Kind, err)
 		}
@@ -97,4 +100,18 @@ func (n *nation) fetch(f feed, source *nation, chunk *msg.Chunk) {
 		hear := &ledger.Hear{Nation: int32(f.Nation), Chunk: chunk}
 		n.propose(&ledger.Command{Does: &ledger.Command_Hear{Hear: hear}}, func(r ledger.Result) { check(r.Err) })
 	}), nil)
+}
+
+// showCertificates tells a partner of the rulings about it, past the logs, as a node does every second. Two nations that
+// have each heard only of the other's new key would otherwise refuse each other's logs.
+func (n *nation) showCertificates(partner *nation) {
+	if n.down || n.ledger.Halted() != "" {
+		return
+	}
+	for _, m := range n.ledger.Motions() {
+		if m.Ruling != nil && int(m.Motion.Nation) == partner.index {
+			shown := &ledger.Command{Does: &ledger.Command_Certificate{Certificate: m.Ruling.Certificate}}
+			n.send(n.index, partner.index, partner.whileUp(func() { partner.propose(shown, nil) }), nil)
+		}
+	}
 }
