@@ -1,0 +1,135 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/test/bufconn"
+
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/feed"
+	"accord.example/boreal/internal/knownbug"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/store"
+	"accord.example/boreal/internal/wire"
+)
+
+// An unwitnessedLender answers at once, and as partnerService.Borrow does when it hears too few witnesses.
+type unwitnessedLender struct {
+	wire.UnimplementedPartnerServer
+}
+
+func (unwitnessedLender) Borrow(context.Context, *msg.Ask) (*wire.Taken, error) {
+	return new(wire.Taken), nil
+}
+
+func dialUnwitnessedLender(t *testing.T) *partner {
+	listener, server := bufconn.Listen(1<<20), grpc.NewServer()
+	wire.RegisterPartnerServer(server, unwitnessedLender{})
+	go server.Serve(listener)
+	t.Cleanup(server.Stop)
+	conn, err := grpc.NewClient("passthrough:lender", grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &partner{replicas: []*grpc.ClientConn{conn}, unanswered: clock.NewBell()}
+}
+
+// firstOfThreeNations is a replica with a ledger and an empty mirror, which has no group and runs nothing.
+func firstOfThreeNations(t *testing.T) (n *Node, apply func(*ledger.Command) ledger.Result) {
+	c, keys, err := charter.Reference(charter.Size{Nations: 3, Replicas: 3, Stations: 3, Satellites: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, nation := range c.Nations {
+		for i := range nation.Replicas {
+			nation.Replicas[i].Address = "127.0.0.1:1" // never called
+		}
+	}
+	n = &Node{charter: c, machine: newMachine(c, 0, nil)}
+	if n.endpoint, err = wire.NewEndpoint(c, wire.Identity{Role: wire.Replica}, keys.Replicas[0][0], ""); err != nil {
+		t.Fatal(err)
+	}
+	if n.feed, err = feed.Open(feed.Config{Charter: c, Endpoint: n.endpoint, Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler)}); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { n.feed.Close() })
+	saved, now := store.NewMemory(), c.Start.Unix()
+	l, err := ledger.Load(c, 0, saved)
+	if err != nil {
+		t.Fatal(err)
+	}
+	n.machine.replace(nil, l)
+	apply = func(command *ledger.Command) ledger.Result {
+		return l.Apply(saved, &ledger.Batch{Now: now, Commands: []*ledger.Command{command}}).Results[0]
+	}
+	apply(&ledger.Command{Does: &ledger.Command_Timetable{Timetable: &msg.Timetable{Hour: now / escrow.HourS, Contacts: []*msg.Contact{{Start: now + 600, End: now + 1200}}}}})
+	apply(&ledger.Command{Does: &ledger.Command_Timetable{Timetable: &msg.Timetable{Hour: now/escrow.HourS + 2}}})
+	apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: leastNoticeS}}})
+	// The ledger knows whom it has asked, so that a round has nothing to commit.
+	ask := new(msg.Ask)
+	for hour := range c.HorizonS/escrow.HourS + 1 {
+		ask.Wants = append(ask.Wants, &msg.Want{Hour: now/escrow.HourS + hour})
+	}
+	apply(l.Asking(1, ask))
+	apply(l.Asking(2, ask))
+	return n, apply
+}
+
+// The link between the other two nations is cut, so both answer and neither can lend. Only the leader borrows for the queue.
+func TestAQueuedOrderHoldsUpNoOtherWhileNobodyCanLend(t *testing.T) {
+	if knownbug.Open(t, 146, `with one order queued, another waits`) {
+		return
+	}
+	n, apply := firstOfThreeNations(t)
+	synctest.Test(t, func(t *testing.T) {
+		n.config.Clock = clock.Fixed(clock.Setting{Mission: n.charter.Start, Speed: 1})
+		n.time, n.ration, n.vigil = newTimekeeper(n), newRation(), newVigil(3, 0, func(int) bool { return true })
+		b, err := newBorrower(n)
+		if err != nil {
+			t.Fatal(err)
+		}
+		b.close()
+		n.borrower, b.partners = b, []*partner{nil, dialUnwitnessedLender(t), dialUnwitnessedLender(t)}
+		ctx, stop := context.WithCancel(t.Context())
+		var running sync.WaitGroup
+		defer running.Wait()
+		defer stop()
+		running.Go(func() { b.run(ctx) })
+
+		short := func(id string) *ledger.Request {
+			return &ledger.Request{Id: id, DurationS: 1, EnergyJ: n.charter.Share(0, 0).EnergyJ + 1}
+		}
+		wait := func() time.Duration {
+			s := &submission{node: n, request: short("live"), began: time.Now()}
+			b.awaitRound(ctx, s)
+			return time.Since(s.began)
+		}
+		const most = 2 * time.Second
+		if alone := wait(); alone == 0 || alone > most {
+			t.Fatalf("with nothing queued, an order's round takes %v", alone)
+		}
+
+		queued := short("queued")
+		queued.Queue = true
+		if result := apply(&ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: queued}}}); result.Order.GetState() != msg.State_QUEUED {
+			t.Fatalf("the order is not queued: %+v", result)
+		}
+		running.Go(func() { b.borrowForQueue(ctx) })
+		time.Sleep(20 * time.Second)
+		if behind := wait(); behind > most {
+			t.Errorf("with one order queued, another waits %v for its lenders' no", behind)
+		}
+	})
+}
