@@ -13,7 +13,7 @@ A station that has been silent for 1.2 s is unreachable, unless the leader itsel
 The test shows that this rule gives such a refusal. That it gave those two is only probable: the checker's proxy, which carries partners' stations, may have been what was late.
 
 ## Fix
-None has landed. One is left to try, on the branch `wip-last`: `survey` marks a tick as provisional while any unreachable station has been silent for less than `unreachableAfter + hearAgainWithin`.
+None has landed. One is left to try, which the history keeps as 51c36c9: `survey` marks a tick as provisional while any unreachable station has been silent for less than `unreachableAfter + hearAgainWithin`.
 No grant then counts on that station, and what would be refused gets 503. With that, the test and the rest of `node`'s short tests pass. It has not been run with real processes.
 
 It is not whole. A provisional tick holds up nearly all refusals and queueing, whichever station an order needs. So one station that speaks every four seconds could hold them up most of the time.

@@ -17,7 +17,7 @@ A run with each round logged showed this. The leader was up to 13 asks behind it
 The records of `chaos-of-three` have no such log, so there the cause is inferred.
 
 ## Fix
-None has landed. One is left to try, on the branch `wip-last`:
+None has landed. One is left to try, which the history keeps as 6259b28:
 - `Taken` gets a field that says that the lender hears too few witnesses, and `askAll` then passes that lender over for the round.
 - The queue starts no round until its last has ended. Alone, this passes the test, but the very next order waits 2.5 s.
 

@@ -245,3 +245,8 @@ In each case the test or the check was wrong, and not the system. One excuse was
 
 Seed 10302045 broke `partners_within_10s`. Each of two nations had heard of the other's grant and not of its own, so each refused the other's log for 13 s. A node also fetches certificates past the logs, every second,
 and the simulator had no such path. It now has one, for when a log is refused for its key. No check has changed. We have not played that case with real processes.
+
+## An order's date, against a slow answer
+
+`TestClocksThatGoWrongInTurnMoveNoLedger` failed in CI before its first fault: an order was dated 91 s before the present, which is 1.5 s on the wall. `expectRightTime` read the clock only after the answer and a second request,
+so a slow commit passed for a wrong date. In 40 runs on four cores, the worst such difference was 42 s, for an order that was dated 1 s after its sending. The date must now be within the same minute of the span from the sending to the answer.

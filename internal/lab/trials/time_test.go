@@ -55,14 +55,16 @@ func TestTheFirstOrdersAfterAnOutageGetWindowsThatAreStillToCome(t *testing.T) {
 // expectRightTime fails unless a nation's ledger dates a new order by the true time.
 func (tr trial) expectRightTime(nation int, id string) {
 	tr.Helper()
+	sent := tr.now()
 	tr.granted(nation, during(id, tr.hour(10), 1))
+	answered := tr.now()
 	var order client.Order
 	tr.await(func(ctx context.Context) (err error) {
 		order, err = tr.desks[nation].Order(ctx, id)
 		return err
 	})
-	if off := order.History[0].At.Sub(tr.now()); off.Abs() > time.Minute {
-		tr.Fatalf("order %s is dated %v from now", id, off)
+	if at := order.History[0].At; at.Before(sent.Add(-time.Minute)) || at.After(answered.Add(time.Minute)) {
+		tr.Fatalf("order %s is dated %v after it was sent, and was answered after %v", id, at.Sub(sent), answered.Sub(sent))
 	}
 }
 
