@@ -141,6 +141,10 @@ func (c *courier) survey() *ledger.Tick {
 	} else {
 		c.unsureTicks = 0
 	}
+	// A refusal is final, so a station gets as long as a lender does before one counts on its silence.
+	for _, station := range tick.Unreachable {
+		tick.Provisional = tick.Provisional || c.lines[station].silence() < unreachableAfter+hearAgainWithin
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	tick.Sealings, c.sealings = c.sealings, nil

@@ -6,7 +6,6 @@ import (
 
 	"accord.example/boreal/internal/chain"
 	"accord.example/boreal/internal/escrow"
-	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/store"
@@ -14,9 +13,6 @@ import (
 
 // A refusal is final, so a station should get as long as a lender does. The only contact in the order's range is a partner's.
 func TestAnOrderIsNotRefusedForAStationThatIsSilentForAMoment(t *testing.T) {
-	if knownbug.Open(t, 145, `refused for good, NO_PASS, after 2 s of silence`) {
-		return
-	}
 	ln, keys := lineToAStation(t)
 	n, saved := ln.courier.node, store.NewMemory()
 	now := n.charter.Start.Unix()
