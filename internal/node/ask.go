@@ -70,6 +70,9 @@ func (b *borrower) round(ctx context.Context, waiters []*waiter) {
 			// Each is judged alone, since those that came before it may yet leave it something.
 			n.look(func(l *ledger.Ledger) { w.hopeless = view(l).Hopeless(w.shortfalls, i == 0) })
 		}
+		if w.queued != 0 {
+			b.forQueue.Add(-1)
+		}
 		close(w.done)
 	}
 }
@@ -124,7 +127,7 @@ func (b *borrower) askAll(ctx context.Context, asks map[int]*msg.Ask) []answer {
 			for first := 0; first < len(ask.Wants); first += lending.MaxWants {
 				part := &msg.Ask{Ahead: ask.Ahead, Wants: ask.Wants[first:min(first+lending.MaxWants, len(ask.Wants))]}
 				taken := b.ask(ctx, lender, part)
-				if a.failed = taken == nil; a.failed {
+				if a.failed = taken == nil || taken.Unwitnessed; a.failed {
 					return
 				}
 				for _, i := range taken.AtFloor[:min(len(taken.AtFloor), len(part.Wants))] {

@@ -17,7 +17,6 @@ import (
 	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/feed"
-	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/store"
@@ -30,7 +29,7 @@ type unwitnessedLender struct {
 }
 
 func (unwitnessedLender) Borrow(context.Context, *msg.Ask) (*wire.Taken, error) {
-	return new(wire.Taken), nil
+	return &wire.Taken{Unwitnessed: true}, nil
 }
 
 func dialUnwitnessedLender(t *testing.T) *partner {
@@ -89,9 +88,6 @@ func firstOfThreeNations(t *testing.T) (n *Node, apply func(*ledger.Command) led
 
 // The link between the other two nations is cut, so both answer and neither can lend. Only the leader borrows for the queue.
 func TestAQueuedOrderHoldsUpNoOtherWhileNobodyCanLend(t *testing.T) {
-	if knownbug.Open(t, 146, `with one order queued, another waits`) {
-		return
-	}
 	n, apply := firstOfThreeNations(t)
 	synctest.Test(t, func(t *testing.T) {
 		n.config.Clock = clock.Fixed(clock.Setting{Mission: n.charter.Start, Speed: 1})
