@@ -16,3 +16,7 @@ It looks again whenever it has passed over a window (`placeCounting` in `ledger/
 
 ## Cost
 One more search for an order that meets a full contact. Not measured.
+
+## Review
+The fix is not whole. The second search looks only at the nation's own quota, so an order that needs those seconds and some borrowed energy is still refused. Without the unprovable gift it is granted.
+`TestAGiftThatCannotBeProvedHidesNoOwnSecondsFromAnOrderOnOtherCredit` is expected to fail. A stride that stops at the nation's next own second is left to try.

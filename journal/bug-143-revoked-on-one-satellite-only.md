@@ -10,7 +10,10 @@ An order for a place takes the reason of the sighting that came nearest to a gra
 `revoked` now ranks below the other two (`ledger/place.go`), so it is given only if it holds of every sighting that the order has brought.
 
 ## Tests
-`TestAQueuedOrderIsNotRevokedWhileOneOfItsSatellitesAwaitsAKey`. Nobody else has checked this fix yet.
+`TestAQueuedOrderIsNotRevokedWhileOneOfItsSatellitesAwaitsAKey`.
 
 ## Cost
 The ledger's version rose.
+
+## Review
+The fix held, but its test passed without it once [bug 144](bug-144-revoked-in-its-sightings-only.md) was fixed. It now also looks at which sighting's reason is given.

@@ -7,10 +7,14 @@ The reviewer of [bug 143](bug-143-revoked-on-one-satellite-only.md) read it in t
 The ledger knows only a few of an order's sightings, and ended the order once all of those were on revoked satellites.
 
 ## Fix
-It stays queued while the nation has a live mandate on any imager. The leader then brings it other sightings, or it expires at the end of its range. Nobody else has reviewed this yet.
+It stays queued while the nation has a live mandate on any imager. The leader then brings it other sightings, or it expires at the end of its range.
 
 ## Tests
 `TestAQueuedOrderForAPlaceOutlivesTheRevocationOfItsSightings`.
 
 ## Cost
 An order that only revoked satellites see waits until its range has passed. The ledger's version rose.
+
+## Review
+No order expired early, in tests of the ledger. But one that lacked energy on a live imager ends as `revoked` if its last sighting is on a revoked one. `TestAQueuedOrderThatLackedEnergyDoesNotExpireAsRevoked`
+is expected to fail. It is left to try keeping the earlier reason, as `obstacle` does when the passes run out.

@@ -250,3 +250,5 @@ and the simulator had no such path. It now has one, for when a log is refused fo
 
 `TestClocksThatGoWrongInTurnMoveNoLedger` failed in CI before its first fault: an order was dated 91 s before the present, which is 1.5 s on the wall. `expectRightTime` read the clock only after the answer and a second request,
 so a slow commit passed for a wrong date. In 40 runs on four cores, the worst such difference was 42 s, for an order that was dated 1 s after its sending. The date must now be within the same minute of the span from the sending to the answer.
+
+A reviewer read this change and the simulator's new path for certificates, and accepted both. The failed run did not log how long its answer took, so that cause is inferred.

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/onboard"
@@ -118,4 +119,28 @@ func TestAGiftThatCannotBeProvedHidesNoOwnSeconds(t *testing.T) {
 		t.Fatalf("the order is %s %s; want it granted at %s", o.State.Word(), o.Reason.Word(), w.clock(own.Start))
 	}
 	w.lastChance()
+}
+
+// As above, but the order also needs a little energy from a third nation's gift, which can be proved.
+func TestAGiftThatCannotBeProvedHidesNoOwnSecondsFromAnOrderOnOtherCredit(t *testing.T) {
+	if knownbug.Open(t, 140, `the order is refused no_pass`) {
+		return
+	}
+	w := newWorld(t)
+	hour, shareJ := w.start/hourS+1, w.charter.Share(0, 0).EnergyJ
+	var gift, own charter.Block
+	for block := range w.charter.Deal(0, hour*hourS, (hour+1)*hourS) {
+		if gift, own = own, block; own.Nation == 0 && gift.End != 0 {
+			break
+		}
+	}
+	third := 3 - gift.Nation
+	w.must(w.give(third, &ledger.Give{Hour: hour, EnergyJ: shareJ / 2}).Err)
+	w.must(w.hear(0, third, false))
+	w.chain(gift.Nation, 0, hour, 80, 1)
+	w.must(w.give(gift.Nation, &ledger.Give{Hour: hour, Time: []*msg.Span{{Start: gift.End - 1, End: gift.End}}}).Err)
+	w.must(w.hear(0, gift.Nation, false))
+	if o := w.order(0, &ledger.Request{NotBefore: gift.End - 1, NotAfter: own.End, DurationS: 1, EnergyJ: shareJ + 1}); o.Start != own.Start {
+		t.Fatalf("the order is %s %s; want it granted at %s", o.State.Word(), o.Reason.Word(), w.clock(own.Start))
+	}
 }

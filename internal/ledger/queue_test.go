@@ -7,6 +7,7 @@ import (
 	"pgregory.net/rapid"
 
 	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
 )
@@ -165,4 +166,29 @@ func TestAQueuedOrderForAPlaceOutlivesTheRevocationOfItsSightings(t *testing.T) 
 		}
 	}
 	w.compareTwins()
+}
+
+// It lacks energy on a live imager, and its last sighting is that of a revoked one.
+func TestAQueuedOrderThatLackedEnergyDoesNotExpireAsRevoked(t *testing.T) {
+	if knownbug.Open(t, 144, `it is expired revoked`) {
+		return
+	}
+	c, keys, err := charter.Reference(charter.Size{Nations: nations, Stations: nations, Satellites: 3})
+	if err != nil || keys.SignAll(c) != nil {
+		t.Fatal("no charter", err)
+	}
+	w := newWorldOf(t, c, keys)
+	request := &ledger.Request{Id: "a", Target: &msg.Point{LatDeg: 70}, NotAfter: w.start + 6*hourS, DurationS: 1, EnergyJ: c.Share(0, 0).EnergyJ + 1, Queue: true}
+	sightings := []*ledger.Sighting{{Start: w.start + 3*hourS, End: w.start + 4*hourS}, {Satellite: 1, Start: w.start + hourS, End: w.start + 2*hourS}}
+	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: request, Sightings: sightings}}}).Err)
+	revocation := w.motion(msg.Motion_REVOKE, 0)
+	revocation.Satellites = []int32{0}
+	w.carry(revocation)
+	for w.now < request.NotAfter {
+		w.now += 300
+		w.tick(0)
+	}
+	if o := w.archive(0).Find("a"); o.State != msg.State_EXPIRED || o.Reason == msg.Reason_REVOKED {
+		t.Errorf("it is %s %s", o.State.Word(), o.Reason.Word())
+	}
 }

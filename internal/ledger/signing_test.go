@@ -68,6 +68,9 @@ func TestAQueuedOrderIsNotRevokedWhileOneOfItsSatellitesAwaitsAKey(t *testing.T)
 		Sightings: []*ledger.Sighting{{Satellite: 1, Start: from, End: from + hourS}, {Start: from + hourS, End: from + 2*hourS}},
 	}}}).Err)
 	w.carry(grant)
+	if o := w.archive(0).Find("a"); w.nations[0].Place(o.Request, o.Sightings).Reason != msg.Reason_NO_KEY {
+		t.Error("the revoked satellite speaks for both")
+	}
 	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: 5}}}).Err) // made before the grant carried
 	w.fetchKey()
 	if o := w.archive(0).Find("a"); o.State != msg.State_QUEUED || o.Reason != msg.Reason_NO_ENERGY {
