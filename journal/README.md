@@ -188,3 +188,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 144](bug-144-revoked-in-its-sightings-only.md): a queued order for a place expired as revoked, though other imagers could have taken it.
 - [Bug 145](bug-145-a-station-that-is-silent-for-a-moment.md): an order is refused for good though its station was silent only for a moment (open).
 - [Bug 146](bug-146-a-queue-that-uses-up-the-asks.md): while no lender has its witnesses, queued orders hold up new ones at the leader (open).
+- [Bug 149](bug-149-a-rotation-loses-the-state.md): a satellite that restarted just after its log was rotated threw away a sound disk.

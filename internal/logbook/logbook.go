@@ -134,7 +134,7 @@ func (l *Logbook) rotate() error {
 		return err
 	}
 	if l.tail > 0 {
-		if err := l.db.Update(func(tx *bbolt.Tx) error { return tx.DeleteBucket(tailBucket) }); err != nil {
+		if err := l.db.Update(emptyTail); err != nil {
 			return err
 		}
 	}
@@ -162,13 +162,21 @@ func (l *Logbook) write(tx *bbolt.Tx, changes map[string][]byte, lines []byte) e
 		return nil
 	}
 	if l.tail == maxTail {
-		if err := tx.DeleteBucket(tailBucket); err != nil {
+		if err := emptyTail(tx); err != nil {
 			return err
 		}
 		l.tail = 0
 	}
 	l.tail++
 	return put(tx, tailBucket, map[string][]byte{string(binary.BigEndian.AppendUint64(nil, uint64(l.log.size))): lines})
+}
+
+// emptyTail leaves the bucket there, since a state without it is taken for corrupt.
+func emptyTail(tx *bbolt.Tx) error {
+	if err := tx.DeleteBucket(tailBucket); err != nil {
+		return err
+	}
+	return put(tx, tailBucket, nil)
 }
 
 // SetAside closes the logbook and renames its state, so that it next opens empty.

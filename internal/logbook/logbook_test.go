@@ -202,6 +202,23 @@ func TestLinesBeforeTheEarlierLogAreGoneForGood(t *testing.T) {
 	wantLogs(t, config, "", "last\n")
 }
 
+// A crash between a rotation and its commit leaves the same state as these lines do.
+func TestTheStateOutlivesARotationForLinesWithoutChanges(t *testing.T) {
+	config := in(t.TempDir())
+	fillBut(t, config, 2)
+	l, _, err := Open(config)
+	must(t, err)
+	must(t, l.Commit(map[string][]byte{"order": []byte("executed")}, []byte("0\n")))
+	must(t, errors.Join(l.Commit(nil, []byte("rejected\n")), l.Close()))
+	l, state, err := Open(config)
+	must(t, err)
+	must(t, l.Close())
+	if string(state["order"]) != "executed" {
+		t.Errorf("the state is %q, and has lost the order", state)
+	}
+	wantLogs(t, config, "0\n", "rejected\n")
+}
+
 func TestAnotherFormatIsRefusedAndLeftAlone(t *testing.T) {
 	config := in(t.TempDir())
 	must(t, count(config, 3, io.Discard))
