@@ -16,5 +16,7 @@ It stays queued while the nation has a live mandate on any imager. The leader th
 An order that only revoked satellites see waits until its range has passed. The ledger's version rose.
 
 ## Review
-No order expired early, in tests of the ledger. But one that lacked energy on a live imager ends as `revoked` if its last sighting is on a revoked one. `TestAQueuedOrderThatLackedEnergyDoesNotExpireAsRevoked`
-is expected to fail. It is left to try keeping the earlier reason, as `obstacle` does when the passes run out.
+No order expired early, in tests of the ledger. But one that lacked energy on a live imager ends as `revoked` if its last sighting is on a revoked one. `TestAQueuedOrderThatLackedEnergyDoesNotExpireAsRevoked` showed that.
+
+## The rest of the fix
+The order keeps its earlier reason while any of its sightings, past ones too, is on a satellite where its nation has a live mandate (`obstacle` in `ledger/queue.go`). That test now passes.

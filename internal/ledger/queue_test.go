@@ -7,7 +7,6 @@ import (
 	"pgregory.net/rapid"
 
 	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
 )
@@ -170,9 +169,6 @@ func TestAQueuedOrderForAPlaceOutlivesTheRevocationOfItsSightings(t *testing.T) 
 
 // It lacks energy on a live imager, and its last sighting is that of a revoked one.
 func TestAQueuedOrderThatLackedEnergyDoesNotExpireAsRevoked(t *testing.T) {
-	if knownbug.Open(t, 144, `it is expired revoked`) {
-		return
-	}
 	c, keys, err := charter.Reference(charter.Size{Nations: nations, Stations: nations, Satellites: 3})
 	if err != nil || keys.SignAll(c) != nil {
 		t.Fatal("no charter", err)
