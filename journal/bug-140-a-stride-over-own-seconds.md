@@ -19,4 +19,9 @@ One more search for an order that meets a full contact. Not measured.
 
 ## Review
 The fix is not whole. The second search looks only at the nation's own quota, so an order that needs those seconds and some borrowed energy is still refused. Without the unprovable gift it is granted.
-`TestAGiftThatCannotBeProvedHidesNoOwnSecondsFromAnOrderOnOtherCredit` is expected to fail. A stride that stops at the nation's next own second is left to try.
+`TestAGiftThatCannotBeProvedHidesNoOwnSecondsFromAnOrderOnOtherCredit` showed that.
+
+## The rest of the fix
+A stride now stops at the next seconds that are the nation's own, or that came from a giver on whose seconds no window has failed in that hour and after that contact (`ledger/stride.go`).
+That test passes, as does `TestAGiftThatCannotBeProvedHidesNoOtherPartnersSeconds`; both fail without it. It costs up to one try more for each giver, within the same 2 MiB of proofs.
+A stride can still pass a provable gift that comes just after an unprovable one from the same giver, who could as well have withheld it.

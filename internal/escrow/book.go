@@ -219,6 +219,16 @@ func (b *Book) Moved(slot Slot, except []int) (moved Runs) {
 	return moved
 }
 
+// Givers returns the nations from which some seconds last came, or nil if none has changed hands.
+func (b *Book) Givers(satellite int, run Run) (givers []int) {
+	for t := range b.Tenures(satellite, run) {
+		if t.via != nil && !slices.Contains(givers, t.via.ID.Giver) {
+			givers = append(givers, t.via.ID.Giver)
+		}
+	}
+	return givers
+}
+
 // Held returns a nation's seconds in an hour, claimed or not.
 func (b *Book) Held(satellite int, hour int64, nation int) (held Runs) {
 	var moved []Tenure

@@ -171,21 +171,20 @@ func (l *Ledger) earliestOn(ln *lane, r *Request, allowed escrow.Run, q quota, s
 		p.Reason = msg.Reason_BEHIND_LANE
 		return p
 	}
-	// When a window's proof is too large, the search skips ahead by strideS. The stride doubles,
-	// because each try costs a walk over the hour's deeds.
-	strideS, inVain := int64(150), effort(0)
+	skip, inVain := stride{}, effort(0)
 	defer func() { *spent += inVain }()
 	for rest := p.Range; rest.Len() >= r.DurationS; *spent += tryEffort {
 		if p.Start, p.Reason = l.firstFit(ln, r, rest, q, spent); p.Reason != msg.Reason_NO_REASON {
 			return p
 		}
+		window := escrow.Run{Start: p.Start, End: p.Start + r.DurationS}
 		switch last, until, known := l.lastContact(ln, p.Start); {
 		case !known:
 			return p
 		case l.crowded(ln, last, until):
 			rest.Start = until
-		case !l.provable(ln, last, until, escrow.Run{Start: p.Start, End: p.Start + r.DurationS}, r.Budget(), &inVain):
-			rest.Start, strideS = min(p.Start+strideS, until), min(2*strideS, escrow.HourS)
+		case !l.provable(ln, last, until, window, r.Budget(), &inVain):
+			rest.Start = l.strideFrom(&skip, ln, window, until, q, inVain)
 		default:
 			return p
 		}

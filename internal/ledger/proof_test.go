@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/onboard"
@@ -123,9 +122,6 @@ func TestAGiftThatCannotBeProvedHidesNoOwnSeconds(t *testing.T) {
 
 // As above, but the order also needs a little energy from a third nation's gift, which can be proved.
 func TestAGiftThatCannotBeProvedHidesNoOwnSecondsFromAnOrderOnOtherCredit(t *testing.T) {
-	if knownbug.Open(t, 140, `the order is refused no_pass`) {
-		return
-	}
 	w := newWorld(t)
 	hour, shareJ := w.start/hourS+1, w.charter.Share(0, 0).EnergyJ
 	var gift, own charter.Block
@@ -143,4 +139,54 @@ func TestAGiftThatCannotBeProvedHidesNoOwnSecondsFromAnOrderOnOtherCredit(t *tes
 	if o := w.order(0, &ledger.Request{NotBefore: gift.End - 1, NotAfter: own.End, DurationS: 1, EnergyJ: shareJ + 1}); o.Start != own.Start {
 		t.Fatalf("the order is %s %s; want it granted at %s", o.State.Word(), o.Reason.Word(), w.clock(own.Start))
 	}
+}
+
+// Two partners each give one second, side by side. Only the later gift can be proved.
+func TestAGiftThatCannotBeProvedHidesNoOtherPartnersSeconds(t *testing.T) {
+	w := newWorld(t)
+	hour := w.start/hourS + 1
+	var heavy, light charter.Block
+	for block := range w.charter.Deal(0, hour*hourS, (hour+1)*hourS) {
+		if heavy, light = light, block; heavy.Nation != 0 && light.Nation != 0 && heavy.Nation != light.Nation {
+			break
+		}
+	}
+	w.must(w.give(light.Nation, &ledger.Give{Hour: hour, Time: []*msg.Span{{Start: light.Start, End: light.Start + 1}}}).Err)
+	w.must(w.hear(0, light.Nation, false))
+	w.chain(heavy.Nation, 0, hour, 80, 1)
+	w.must(w.give(heavy.Nation, &ledger.Give{Hour: hour, Time: []*msg.Span{{Start: heavy.End - 1, End: heavy.End}}}).Err)
+	w.must(w.hear(0, heavy.Nation, false))
+	if o := w.order(0, &ledger.Request{NotBefore: heavy.End - 1, NotAfter: light.End, DurationS: 1}); o.Start != light.Start {
+		t.Fatalf("the order is %s %s; want it granted at %s", o.State.Word(), o.Reason.Word(), w.clock(light.Start))
+	}
+}
+
+// The order needs a gift of energy. In the first hour that can't be proved, and in the next it can.
+func TestAnHourThatCannotBeProvedHidesNoneOfTheNext(t *testing.T) {
+	w := newWorld(t)
+	hour, shareJ := w.start/hourS+1, w.charter.Share(0, 0).EnergyJ
+	w.chain(1, 0, hour, 80, 1)
+	w.chain(2, 0, hour+1, 0, 1)
+	var last, first charter.Block
+	for last = range w.charter.Dealt(0, 0, hour*hourS, (hour+1)*hourS) {
+	}
+	for first = range w.charter.Dealt(0, 0, (hour+1)*hourS, (hour+2)*hourS) {
+		break
+	}
+	if o := w.order(0, &ledger.Request{NotBefore: last.End - 1, NotAfter: first.Start + 1, DurationS: 1, EnergyJ: shareJ + 1}); o.Start != first.Start {
+		t.Fatalf("the order is %s %s; want it granted at %s", o.State.Word(), o.Reason.Word(), w.clock(first.Start))
+	}
+}
+
+// A partner lends by a way that is too long for the uplink, and the nation gives the loan back.
+func TestALoanThatWasGivenBackAddsNothingToTheProofOfTheNationsOwnShare(t *testing.T) {
+	w := newWorld(t)
+	hour := w.start/hourS + 1
+	w.chain(1, 0, hour, 80, 1000)
+	w.must(w.give(0, &ledger.Give{Receiver: 1, Hour: hour, EnergyJ: 1000, Back: true}).Err)
+	o := w.order(0, &ledger.Request{NotBefore: hour * hourS, NotAfter: hour*hourS + 600, DurationS: 1, EnergyJ: w.charter.Share(0, 0).EnergyJ})
+	if o.Start == 0 {
+		t.Fatalf("the order is %s %s", o.State.Word(), o.Reason.Word())
+	}
+	w.lastChance()
 }
