@@ -30,7 +30,8 @@ type prospect int
 
 const (
 	tooBrief prospect = iota
-	barred            // by a revocation, or for want of a key
+	revoked
+	barred // for want of a key, or of witnesses
 	noPass
 	behindLane
 	short          // it lacks only quota
@@ -164,6 +165,8 @@ func (s *sighter) judge(l *ledger.Ledger, sighting *ledger.Sighting, withLoans b
 		return behindLane
 	case p.Reason == msg.Reason_NO_PASS:
 		return noPass
+	case p.Reason == msg.Reason_REVOKED:
+		return revoked
 	case !p.Short():
 		return barred
 	case !withLoans:

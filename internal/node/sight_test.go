@@ -15,7 +15,9 @@ import (
 	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/orbit"
 	"accord.example/boreal/internal/replica"
+	"accord.example/boreal/internal/store"
 )
 
 func TestSightingsThatAreFoundInStepsAreThoseOfOneSearch(t *testing.T) {
@@ -112,5 +114,43 @@ func TestNoPlaceIsSearchedForByAClockThatNoSiblingHasConfirmed(t *testing.T) {
 	}
 	if now := n.Now(); now > c.Start.Unix() {
 		t.Errorf("orders would be called overdue as of %d s after the start", now-c.Start.Unix())
+	}
+}
+
+// The nation is revoked on the first satellite, and lacks its new key on the second, which sees the place last.
+func TestSightingsOnARevokedSatelliteDoNotCrowdOutOneThatAwaitsAKey(t *testing.T) {
+	c, keys, err := charter.Reference(charter.Size{Nations: 3, Stations: 3, Satellites: 2})
+	if err = errors.Join(err, keys.SignAll(c)); err != nil {
+		t.Fatal(err)
+	}
+	disk, now := store.NewMemory(), c.Start.Unix()
+	l, err := ledger.Load(c, 0, disk)
+	if err != nil {
+		t.Fatal(err)
+	}
+	batch := &ledger.Batch{Now: now}
+	for _, motion := range []*msg.Motion{
+		{Kind: msg.Motion_REVOKE, Mandate: escrow.FirstMandate, Satellites: []int32{0}},
+		{Kind: msg.Motion_GRANT, Mandate: escrow.FirstMandate + 1, Satellites: []int32{1}, Key: c.Nations[0].Replicas[0].Key},
+	} {
+		certificate := new(msg.Certificate)
+		for voter := int32(1); voter <= 2; voter++ {
+			vote := &msg.Vote{Motion: motion, Voter: voter, LastHour: now / escrow.HourS}
+			certificate.Votes = append(certificate.Votes, msg.Accord(c.Fingerprint()).Sign(keys.Nations[voter], vote))
+		}
+		batch.Commands = append(batch.Commands, &ledger.Command{Does: &ledger.Command_Certificate{Certificate: certificate}})
+	}
+	for _, result := range l.Apply(disk, batch).Results {
+		if result.Err != nil {
+			t.Fatal(result.Err)
+		}
+	}
+	s := &sighter{node: &Node{machine: &machine{ledger: l}}, request: &ledger.Request{Target: &msg.Point{}, DurationS: 1}, whole: true}
+	for i := range int64(fewSightings + 1) {
+		s.found = append(s.found, orbit.Opportunity{Satellite: int(i / fewSightings), Start: now + (i+1)*escrow.HourS, End: now + (i+1)*escrow.HourS + 60})
+	}
+	sightings, _, err := s.best(t.Context())
+	if reason := l.Place(s.request, sightings).Reason; err != nil || reason != msg.Reason_NO_KEY {
+		t.Errorf("the order would be told %s (%v)", reason.Word(), err)
 	}
 }
