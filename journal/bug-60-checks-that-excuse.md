@@ -59,3 +59,5 @@ with all its stations stopped ten times for 1.7 s, unknown to the auditor. So di
 We left the tenth. Only the process that a host has stalled can know of it, and stations and leaders don't log that. Without such a record, a lower limit would fail honest drills now and then.
 
 A reviewer found both changes stricter: each new excuse lies within the old one, and no plant or innocent scene was changed or dropped. Both new plants pass unseen with the old rules.
+
+An order that ended `no_key` was not judged at all. It now needs a vote for a new key, and has a plant.

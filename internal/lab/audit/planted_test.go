@@ -94,6 +94,7 @@ var planted = []violation{
 	}},
 	{"endings_are_true", "cancelled by nobody", "nobody had cancelled", func(sc *scene) { sc.own(9000, sec).becomes(record.Cancelled, "") }},
 	{"endings_are_true", "superseded by nothing", "nobody had voted", func(sc *scene) { sc.own(9000, sec).becomes(record.Expired, "superseded") }},
+	{"endings_are_true", "no key, though it was never changed", "nobody had voted", func(sc *scene) { sc.own(9000, sec).becomes(record.Expired, "no_key") }},
 	{"endings_are_true", "revoked by nobody", "nobody had voted", func(sc *scene) { sc.own(9000, sec).becomes(record.Expired, "revoked") }},
 	{"endings_are_true", "a command from nowhere runs", "has no order with serial", func(sc *scene) { sc.draft(0, 0, sc.dealt(0, 0, 2000)).run().vanishes() }},
 

@@ -65,6 +65,10 @@ func (e *evidence) untruth(s *story, l look) string {
 		return "was reported revoked, but nobody had voted for that"
 	case l.Reason == "superseded" && e.supersedingBegan(s) > l.answered && !e.Run.Shared:
 		return "was reported superseded, but nobody had voted for a later mandate"
+	case l.Reason == "no_key" && !e.Run.Shared && !slices.ContainsFunc(e.Votes, func(v record.Vote) bool {
+		return !v.Revokes && v.Nation == s.nation && v.Sent <= l.answered
+	}):
+		return "was reported no_key, but nobody had voted for a new key"
 	case e.wasSealed(s) && s.endingOnBoard() == nil:
 		return "was sealed, and ended without its satellite's word"
 	}
