@@ -192,3 +192,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 147](bug-147-a-stride-over-the-hours-edge.md): a search strode over the next hour, and refused an order that fitted its nation's own quota.
 - [Bug 148](bug-148-a-returned-loan-in-the-proof.md): a loan that had been given back made the nation's own share need a proof.
 - [Bug 155](bug-155-revoked-sightings-crowd-out-the-rest.md): an order for a place was refused as revoked, though a later sighting only awaited a key.
+- [Bug 158](bug-158-a-pause-without-a-clock-file.md): a deployed satellite that was paused in an order's window reported it executed.

@@ -37,10 +37,8 @@ to it. Only its first start after 'boreal satellite found' is spared that.`,
 			if keyPath != "" && len(names) > 1 {
 				return errors.New("--key is for one satellite; for several, use --keys")
 			}
-			if clockPath != "" { // or else the clock can't be fast
-				if shared.Thaws, err = satellite.WatchThaws(); err != nil {
-					return err
-				}
+			if shared.Thaws, err = satellite.WatchThaws(); err != nil {
+				return err
 			}
 			if shared.Clock, err = clock.Open(cmd.Context(), clockPath); err != nil {
 				return err

@@ -1,0 +1,17 @@
+# Bug 158: a deployed satellite that was paused in an order's window reported it executed
+
+## How it showed
+A review of `cmd/boreal`. A satellite that was started as in `deploy/` was stopped and continued while an order ran, and did not cut it short.
+
+## Cause
+It watched for pauses only if it had a clock file, since they once mattered only to the grace of a fast clock. The fix of
+[bug 26](bug-26-an-order-that-is-cut-short.md) relied on that watch. Every trial gives its satellites a clock file, so none showed it.
+
+## Fix
+A satellite always watches (`cmd/boreal/satellite.go`). Off Linux a pause still leaves no sign.
+
+## Tests
+`TestAPauseCutsAnOrderShortOnADeployedSatellite`, with a real process on UTC.
+
+## Cost
+Every satellite's process execs itself once as it starts, to block SIGCONT.
