@@ -45,7 +45,7 @@ func (fo *follower) disown(ctx context.Context, chunk *msg.Chunk) {
 		return
 	}
 	fo.contradicted = time.Time{}
-	fo.track.forget()
+	fo.track.unhear() // and no more, or a partner that now falls silent would stop the lists of all the others
 	if fo.log.Kind == msg.Log_CLAIMS {
 		_ = fo.feed.WithMirror(func(m *mirror.Mirror) { m.Erase(fo.log.Nation) }) // a damaged one is thrown away whole
 		return

@@ -167,3 +167,40 @@ func TestANationThatLacksItsNewKeyIsStillHeard(t *testing.T) {
 	r.announce(1, "first")
 	r.startAll().until("the order is seen", func() bool { return r.leader(0).Partner(1).Orders == 1 })
 }
+
+// Nation 1 gets a new key, contradicts nation 0's copy of its claims until that is erased, and then falls silent.
+// A mirror that isn't filled for one partner lists no partner's orders.
+func TestAPartnerThatDisownsItsLogAndFallsSilentStopsNoList(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, charter.Size{Nations: 3, Replicas: 1}, usual)
+	public, private := charter.NewKey()
+	var voices atomic.Pointer[escrow.Voices]
+	r.voicing = func(int) *Voicing {
+		return &Voicing{All: voices.Load, Own: noVoicing.Own, AwaitsSay: noVoicing.AwaitsSay}
+	}
+	r.cut(2, 1, links.Reset)
+	r.cut(2, 0, links.Reset)
+	r.announce(1, "first")
+	own := r.nations[1].state.Clone()
+	r.announce(1, "a thief's")
+	r.startAll().sees(0, 1, 2)
+	r.until("the mirror is filled", func() bool { return r.leader(0).Filled(1) })
+
+	var erased atomic.Bool
+	r.leader(1).lie.Store(new(func(cursor *wire.Cursor, stream chunkStream) error {
+		if cursor.Nation != 1 || cursor.Log != msg.Log_CLAIMS {
+			return nil
+		}
+		if cursor.After == 0 {
+			erased.Store(true)
+			return nil
+		}
+		return stream.Send(claims(1).Publish(own, r.charter, r.keys.Nations[1], cursor.After, time.Now().UnixMilli(), private))
+	}))
+	voices.Store(r.voiceOfNation1(public))
+	r.until("the copy is erased", erased.Load)
+	r.until("the mirror may be read", func() bool { return r.leader(0).Filled(1) })
+	if p := r.leader(0).Partner(1); r.leader(0).Hears(1) || !p.Claims.AsOf.IsZero() {
+		t.Errorf("the empty copy passes for a fresh one: %+v", p.Claims)
+	}
+}
