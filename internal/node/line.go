@@ -192,8 +192,8 @@ func (ln *line) send(ctx context.Context, stream wire.Station_AttachClient) erro
 	}
 	heartbeat := time.NewTimer(untilBeat())
 	defer heartbeat.Stop()
-	var toldTo int64
-	for outgoing := ln.beat(&toldTo); ; {
+	var sent timetablesSent
+	for outgoing := ln.beat(&sent); ; {
 		for _, message := range outgoing {
 			if err := stream.Send(message); err != nil {
 				return err
@@ -202,7 +202,7 @@ func (ln *line) send(ctx context.Context, stream wire.Station_AttachClient) erro
 		select {
 		case <-heartbeat.C:
 			heartbeat.Reset(untilBeat())
-			outgoing = ln.beat(&toldTo)
+			outgoing = ln.beat(&sent)
 		case <-ln.awake:
 			outgoing = ln.bookings()
 		case reply := <-ln.replies:
@@ -224,9 +224,12 @@ func (ln *line) bookings() (outgoing []*wire.ToStation) {
 	return outgoing
 }
 
+// timetablesSent says up to which hour one stream has had its timetables, and in which hour that was last looked at.
+type timetablesSent struct{ toHour, inHour int64 }
+
 // beat returns a heartbeat. For one of the nation's own stations it adds that station's part of the
-// timetables, from the hour toldTo on, and advances toldTo.
-func (ln *line) beat(toldTo *int64) (outgoing []*wire.ToStation) {
+// timetables, those that have yet to be sent.
+func (ln *line) beat(sent *timetablesSent) (outgoing []*wire.ToStation) {
 	n := ln.courier.node
 	now, _ := n.GuessNow()
 	ln.mu.Lock()
@@ -235,15 +238,19 @@ func (ln *line) beat(toldTo *int64) (outgoing []*wire.ToStation) {
 
 	outgoing = append(outgoing, &wire.ToStation{About: &wire.ToStation_Heartbeat{Heartbeat: now}})
 	hour := now / escrow.HourS
-	if n.charter.Stations[ln.station].Nation != n.Nation() || *toldTo > hour+timetableHours {
+	if hour < sent.inHour { // the time was wrong, so the hours that come now may have been skipped
+		sent.toHour = 0
+	}
+	sent.inHour = hour
+	if n.charter.Stations[ln.station].Nation != n.Nation() || sent.toHour > hour+timetableHours {
 		return outgoing
 	}
 	n.machine.view(func(r store.Reader) {
-		for next := max(*toldTo, hour-1); next <= hour+timetableHours; next++ {
+		for next := max(sent.toHour, hour-1); next <= hour+timetableHours; next++ {
 			if timetable := (ledger.Archive{Reader: r}).Timetable(n.Nation(), next); timetable != nil {
 				timetable.Contacts = slices.DeleteFunc(timetable.Contacts, func(c *msg.Contact) bool { return int(c.Station) != ln.station })
 				outgoing = append(outgoing, &wire.ToStation{About: &wire.ToStation_Timetable{Timetable: timetable}})
-				*toldTo = next + 1
+				sent.toHour = next + 1
 			}
 		}
 	})

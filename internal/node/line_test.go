@@ -10,7 +10,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/store"
@@ -118,5 +123,41 @@ func TestAStationsWaitingReportsAreBoundedByTheirBytes(t *testing.T) {
 	}
 	if waiting := len(ln.reports); waiting == 0 || waiting > 8 {
 		t.Errorf("%d reports of 1 MiB wait", waiting)
+	}
+}
+
+// The stream to a station outlasts a setting of the time.
+func TestAStationIsToldItsContactsAgainOnceTheTimeIsSetBack(t *testing.T) {
+	partners, _ := lineToAStation(t)
+	n := partners.courier.node
+	ln, right := newLine(partners.courier, 0), n.charter.Start
+	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	n.machine = newMachine(n.charter, 0, nil)
+	if err := n.machine.Load(db); err != nil {
+		t.Fatal(err)
+	}
+	var sent timetablesSent
+	// toldAt plans the hour that it is, and reports whether the next heartbeat brings that to the station.
+	toldAt := func(now time.Time) bool {
+		hour := now.Unix() / escrow.HourS
+		n.config.Clock = clock.Fixed(clock.Setting{Mission: now})
+		n.time = newTimekeeper(n)
+		plan := &ledger.Command{Does: &ledger.Command_Timetable{Timetable: &msg.Timetable{Hour: hour}}}
+		batch := db.NewIndexedBatch()
+		defer batch.Close()
+		if _, err := n.machine.apply(batch, []*ledger.Batch{{Now: now.Unix(), Commands: []*ledger.Command{plan}}}); err != nil {
+			t.Fatal(err)
+		}
+		return slices.ContainsFunc(ln.beat(&sent), func(m *wire.ToStation) bool { return m.GetTimetable().GetHour() == hour })
+	}
+	if !toldAt(right) || toldAt(right) || !toldAt(right.Add(24*time.Hour)) {
+		t.Fatal("the station is not told each hour once")
+	}
+	if !toldAt(right) {
+		t.Error("the station is told nothing until the wrong time has come")
 	}
 }
