@@ -194,4 +194,5 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 150](bug-150-a-disowned-log.md): A partner that disowned its log and fell silent stopped every list.
 - [Bug 155](bug-155-revoked-sightings-crowd-out-the-rest.md): an order for a place was refused as revoked, though a later sighting only awaited a key.
 - [Bug 156](bug-156-timetables-after-a-set-back.md): After the time was set back, a nation's own stations kept no contact.
+- [Bug 157](bug-157-a-station-that-was-far-behind.md): A station that started far behind lost the bookings that came before its clock was set.
 - [Bug 158](bug-158-a-pause-without-a-clock-file.md): a deployed satellite that was paused in an order's window reported it executed.

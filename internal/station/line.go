@@ -33,7 +33,10 @@ type line struct {
 	nation  int
 	outbox  chan *wire.FromStation
 	hangUp  context.CancelCauseFunc
-	heardAt time.Time // guarded by the station's mu
+
+	// These are guarded by the station's mu.
+	heardAt    time.Time
+	turnedDown bool // a message, which may have been too far ahead only by the station's own clock
 }
 
 // Attach serves one owner until its line fails or is replaced.
@@ -101,12 +104,13 @@ func (s *Station) listen(ctx context.Context, l *line, stream wire.Station_Attac
 	}
 }
 
-func (s *Station) take(l *line, message *wire.ToStation) error {
+func (s *Station) take(l *line, message *wire.ToStation) (err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.lines[l.nation] != l {
 		return errReplaced
 	}
+	defer func() { l.turnedDown = l.turnedDown || errors.Is(err, ErrMalformed) }()
 	l.heardAt = time.Now()
 	now := s.clock.Now()
 	switch about := message.About.(type) {
@@ -159,9 +163,12 @@ func (s *Station) steer(nation int, mission int64) {
 	}
 	slog.Warn("the station has set its clock by the owners'", "by_s", s.clock.Now()-before)
 	s.excuse()
-	if s.clock.Now() < before { // it may have sealed or dropped contacts that are still to come
+	setBack := s.clock.Now() < before // it may have sealed or dropped contacts that are still to come
+	if setBack {
 		s.wake.Ring()
-		for _, l := range s.lines {
+	}
+	for _, l := range s.lines {
+		if setBack || l.turnedDown {
 			l.hangUp(errClockMoved)
 		}
 	}

@@ -125,6 +125,26 @@ func TestAStationWithAWrongClockGoesByTheOwners(t *testing.T) {
 	})
 }
 
+// Until a second owner calls, the station goes by its own clock, and takes the first one's booking for one that is too far ahead.
+func TestAStationThatWasFarBehindAsksAgainForWhatItTurnedDown(t *testing.T) {
+	r := newRig(t)
+	wrong := r.clock.Setting()
+	wrong.SkewS = -365 * 24 * 3600
+	r.startStation(clock.Fixed(wrong))
+	first := r.attach(1, nil)
+	booking := &wire.Booking{Satellite: r.contact.Satellite, ContactStart: r.contact.Start, Version: 1, Segment: first.sign(r.segment(1, onboard.Launch, nil))}
+	first.send(&wire.ToStation{About: &wire.ToStation_Booking{Booking: booking}})
+	// A line's messages are taken in turn, and this one is for a time that the station believes in.
+	near := &wire.Booking{Satellite: r.contact.Satellite, ContactStart: r.contact.Start + int64(wrong.SkewS), Version: 1, Segment: first.sign(r.segment(1, onboard.Launch, r.commands(1, 1)))}
+	first.send(&wire.ToStation{About: &wire.ToStation_Booking{Booking: near}})
+	r.await("the station to save a booking", false, func() bool { return bytes.Contains(r.stationDisk(), near.Segment.Signature) })
+
+	r.attach(2, nil)
+	r.await("the station to have the booking, or to hang up", false, func() bool {
+		return first.stream.Context().Err() != nil || bytes.Contains(r.stationDisk(), booking.Segment.Signature)
+	})
+}
+
 func TestOnlyItsOwnNationSchedulesAStation(t *testing.T) {
 	r := newRig(t)
 	r.startStation(r.clock)
