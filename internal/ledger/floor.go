@@ -93,24 +93,29 @@ func (l *Ledger) ownContactEnd(ln *lane) int64 {
 // counts only as far as it repays their own loans. Otherwise one could make a gift that will fall or go back, and
 // borrow the share in its place.
 func (l *Ledger) kept(slot escrow.Slot, share escrow.Bundle, receiver int, gift escrow.Bundle) escrow.Bundle {
-	deeds := l.book.Deeds(slot.Satellite, slot.Hour)
-	if len(deeds) == 0 && gift.Empty() {
+	if len(l.book.Deeds(slot.Satellite, slot.Hour)) == 0 && gift.Empty() {
 		return share
 	}
+	lent := l.lent(slot)
+	lent[receiver] = escrow.Plus(lent[receiver], gift.Budget)
+	for _, out := range lent {
+		share.Budget = escrow.Excess(share.Budget, escrow.NotNegative(out))
+	}
+	share.Time = share.Time.Intersect(l.book.Held(slot.Satellite, slot.Hour, l.self)).Minus(gift.Time)
+	return share
+}
+
+// lent returns, by partner, what the nation has given it of a slot's budget, less what has come from it.
+func (l *Ledger) lent(slot escrow.Slot) []charter.Budget {
 	lent := make([]charter.Budget, len(l.charter.Nations))
-	lent[receiver] = gift.Budget
-	for _, d := range deeds {
+	for _, d := range l.book.Deeds(slot.Satellite, slot.Hour) {
 		if d.ID.Giver == l.self {
 			lent[d.Receiver] = escrow.Plus(lent[d.Receiver], d.Budget)
 		} else if d.Receiver == l.self && d.Standing == escrow.Honoured {
 			lent[d.ID.Giver] = escrow.Minus(lent[d.ID.Giver], d.Budget)
 		}
 	}
-	for _, out := range lent {
-		share.Budget = escrow.Excess(share.Budget, escrow.NotNegative(out))
-	}
-	share.Time = share.Time.Intersect(l.book.Held(slot.Satellite, slot.Hour, l.self)).Minus(gift.Time)
-	return share
+	return lent
 }
 
 func (l *Ledger) floorKey(slot escrow.Slot) []byte {
@@ -203,9 +208,17 @@ func (l *Ledger) aboveFloor(slot escrow.Slot, receiver int, gift escrow.Bundle) 
 		spare := max(0, count.Kept[i]-count.Dealt[i]/l.floorPart(slot))
 		keepS = max(keepS, (here[i]-spare)*(typical[kind].shortestS+int64(i)))
 	}
-	part.Budget = escrow.Least(gift.Budget, escrow.Excess(kept.Budget, escrow.Scale(typical[kind].perS, keepS, 1)))
+	owed := escrow.Excess(charter.Budget{}, l.lent(slot)[receiver]) // which is no part of the share
+	part.Budget = escrow.Least(gift.Budget, escrow.Plus(owed, escrow.Excess(kept.Budget, escrow.Scale(typical[kind].perS, keepS, 1))))
 	count, low = l.countAfter(slot, receiver, part)
-	return part, count, low || len(part.Time) == 0 && slices.Equal(count.Kept, l.floorCount(slot).Kept)
+	return part, count, low || len(part.Time) == 0 && slices.Equal(count.Kept, l.floorCount(slot).Kept) && crumbs(kind, part.Budget, gift.Budget)
+}
+
+// crumbs reports whether a part of what was asked is no more than a count in whole orders leaves over: of neither energy
+// nor storage is it all that was asked, or enough for the shortest typical order.
+func crumbs(kind charter.Kind, part, asked charter.Budget) bool {
+	worth := escrow.Least(asked, escrow.Scale(typical[kind].perS, typical[kind].shortestS, 1))
+	return part.EnergyJ < max(worth.EnergyJ, 1) && part.StorageMB < max(worth.StorageMB, 1)
 }
 
 // recountAfter keeps a saved count true while a deed comes in, so that quota that has come back can be lent again at once.

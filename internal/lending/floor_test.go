@@ -216,3 +216,38 @@ func TestTheFloorWithholdsALongWindowAndNotAShortOneWithIt(t *testing.T) {
 		t.Errorf("of %v, the lender kept %v", free, left)
 	}
 }
+
+// The lender is at its floor, and has the seconds for only a few orders here. The rest of its energy is no part of that floor.
+func TestWhatIsNoPartOfTheFloorIsLentThoughMoreWasAsked(t *testing.T) {
+	for _, nations := range []int{2, 3} {
+		a := newAccordOf(t, nations)
+		share := a.charter.Share(0, 1)
+		for lender := 1; lender < nations; lender++ {
+			a.drain(lender, a.slot.Hour)
+			free := a.nations[lender].Ledger.Free(0, a.slot.Hour).Time
+			a.give(lender, []*ledger.Give{{Hour: a.slot.Hour, Seconds: free.Len() - share.EnergyJ/2/200}})
+		}
+		a.submit(0, a.request(1, a.freeJ(0)))
+		large, small := a.request(5, share.EnergyJ*8/10), a.request(5, share.EnergyJ/10)
+		if nations == 2 {
+			if a.borrow(large, small); a.submit(0, large) || !a.submit(0, small) {
+				t.Error("the small order alone should have been granted")
+			}
+		} else if a.borrow(large); !a.submit(0, large) {
+			t.Error("each of two lenders could spare half of the large order, and it was refused")
+		}
+	}
+}
+
+// The lender is at its floor, and holds a loan of the borrower's, which is no part of that.
+func TestALoanComesBackFromALenderAtItsFloorThoughMoreWasAsked(t *testing.T) {
+	a := newAccordOf(t, 2)
+	share := a.charter.Share(0, 1)
+	a.drain(1, a.slot.Hour)
+	a.give(0, []*ledger.Give{{Receiver: 1, Hour: a.slot.Hour, EnergyJ: share.EnergyJ / 5}})
+	a.submit(0, a.request(1, a.freeJ(0)))
+	large, small := a.request(5, share.EnergyJ/2), a.request(5, share.EnergyJ/10)
+	if a.borrow(large, small); a.submit(0, large) || !a.submit(0, small) {
+		t.Error("the small order alone should have been granted")
+	}
+}
