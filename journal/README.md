@@ -193,6 +193,7 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 149](bug-149-a-rotation-loses-the-state.md): a satellite that restarted just after its log was rotated threw away a sound disk.
 - [Bug 150](bug-150-a-disowned-log.md): A partner that disowned its log and fell silent stopped every list.
 - [Bug 153](bug-153-a-floor-that-withheld-too-much.md): a lender at its floor withheld what was no part of it, if it was asked for more.
+- [Bug 154](bug-154-a-thiefs-word-outlives-its-fork.md): a thief's timetables, terms and testimonies outlived its fork.
 - [Bug 155](bug-155-revoked-sightings-crowd-out-the-rest.md): an order for a place was refused as revoked, though a later sighting only awaited a key.
 - [Bug 156](bug-156-timetables-after-a-set-back.md): After the time was set back, a nation's own stations kept no contact.
 - [Bug 157](bug-157-a-station-that-was-far-behind.md): A station that started far behind lost the bookings that came before its clock was set.

@@ -42,7 +42,7 @@ Nothing changes until a nation has a new key. Then:
 - The nation must cast its open votes again.
 - A relay's copy from before the grant counts only once a head with the voice follows it. It is held in memory until then, up to 16 MiB of each log (`TestLogsFromBeforeANewKeyComeThroughARelay`). [More is fetched twice](bug-132-a-long-log-from-before-a-new-key.md).
   A quiet log gets [an entry after the grant](bug-109-a-quiet-log-after-a-new-key.md).
-- A log that is read again raises an incident for the deeds and timetables that it repeats. What the thief had published of those stays. The mirror keeps only what the log still reaches.
+- The deeds that the thief had published stay, but [not its other notices](bug-154-a-thiefs-word-outlives-its-fork.md). The mirror keeps only what the log still reaches.
 - Each say is one command. A fork that a partner has taken halts the nation until it is overruled, even if it shows only after the grant.
 
 Votes and heads have new fields, and an older program would refuse such a vote, so the wire version rises.

@@ -64,7 +64,7 @@ func (l *Ledger) addTimetable(nation int, t *msg.Timetable) error {
 		return err
 	}
 	k := key(timetablePrefix, uint64(t.Hour), uint64(nation))
-	if _, known := l.store.Get(k); known {
+	if _, known := l.store.Get(k); known && !l.dropDoubted(nation, t.Hour) {
 		return errors.New("a second timetable for one hour")
 	}
 	l.store.Set(k, msg.Encode(t))

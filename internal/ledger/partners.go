@@ -38,13 +38,19 @@ func (l *Ledger) hear(h *Hear) error {
 	if h.VouchedFor {
 		voice = nil
 	}
+	end, _ := logOf(nation, msg.Log_AUTHORITY).End(l.store)
 	entries, err := accept(logOf(nation, msg.Log_AUTHORITY), l.store, l.charter, h.Chunk, voice...)
 	if errors.Is(err, chain.ErrDisowned) {
 		logOf(nation, msg.Log_AUTHORITY).Erase(l.store)
+		l.forgetWord(nation)
+		l.doubtTimetables(nation)
 		l.note("", "incident", "the log of %s was forked under a key that has been replaced, and is read again", l.charter.Nations[nation].Name)
 	}
 	if err != nil {
 		return err
+	}
+	if h.Chunk.After > end { // it is a checkpoint
+		l.forgetWord(nation)
 	}
 	if len(entries) > 0 {
 		l.chargeLog(nation, h.Chunk)

@@ -85,6 +85,7 @@ func (l *Ledger) setBack(to int64, by string) {
 	t.VouchedAt = min(t.VouchedAt, to)
 	// Partners have turned down the timetables that were so far ahead.
 	l.store.DeleteRange(key(timetablePrefix, uint64(l.hour()+2*ScheduleHours+1)), key(timetablePrefix+1))
+	l.store.DeleteRange(key(doubtedPrefix, uint64(l.hour()+2*ScheduleHours+1)), key(doubtedPrefix+1))
 	t.ScheduledTo = l.firstUnscheduled(l.hour())
 	l.store.DeleteRange(key(enquiryPrefix), key(enquiryPrefix+1))
 	l.restoreSpent()
