@@ -20,6 +20,7 @@ type inbox struct {
 	mu      sync.Mutex
 	changed sync.Cond
 	chunk   *msg.Chunk
+	level   bool  // a heartbeat has come, in chunk or before it
 	err     error // why no more will come
 }
 
@@ -46,15 +47,21 @@ func (in *inbox) add(log chain.Log, chunk *msg.Chunk) {
 	defer in.mu.Unlock()
 	for in.err == nil && in.chunk != nil {
 		if log.Join(in.chunk, chunk) {
-			in.chunk.Confirms = cmp.Or(chunk.Confirms, in.chunk.Confirms)
+			in.chunk.Confirms, in.level = cmp.Or(chunk.Confirms, in.chunk.Confirms), in.level || isHeartbeat(chunk)
 			return
 		}
 		in.changed.Wait()
 	}
 	if in.err == nil {
-		in.chunk = chunk
+		in.chunk, in.level = chunk, in.level || isHeartbeat(chunk)
 		in.changed.Broadcast()
 	}
+}
+
+// isHeartbeat leaves checking the head to whoever takes the chunk.
+func isHeartbeat(chunk *msg.Chunk) bool {
+	head := new(msg.Head)
+	return len(chunk.Entries) == 0 && head.UnmarshalVT(chunk.Head.GetBody()) == nil && head.WallMs > 0
 }
 
 func (in *inbox) close(err error) {
@@ -66,18 +73,18 @@ func (in *inbox) close(err error) {
 	}
 }
 
-// next waits for a chunk. What came before the stream ended is given first.
-func (in *inbox) next() (*msg.Chunk, error) {
+// next waits for a chunk. What came before the stream ended is given first. It also says whether
+// the source's backlog has ended by that chunk.
+func (in *inbox) next() (chunk *msg.Chunk, level bool, err error) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	for in.chunk == nil {
 		if in.err != nil {
-			return nil, in.err
+			return nil, false, in.err
 		}
 		in.changed.Wait()
 	}
-	chunk := in.chunk
-	in.chunk = nil
+	chunk, in.chunk = in.chunk, nil
 	in.changed.Broadcast()
-	return chunk, nil
+	return chunk, in.level, nil
 }

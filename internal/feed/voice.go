@@ -86,7 +86,7 @@ func (f *Feed) voiceToTake(ctx context.Context, log chain.Log) []ed25519.PublicK
 }
 
 // hearOrHold is hear for a stream. It reports no error for a chunk that it holds.
-func (fo *follower) hearOrHold(ctx context.Context, h *hold, chunk *msg.Chunk, via int) (lease time.Duration, err error) {
+func (fo *follower) hearOrHold(ctx context.Context, h *hold, chunk *msg.Chunk, via int, level bool) (lease time.Duration, err error) {
 	vouches := func(chunk *msg.Chunk) bool {
 		return fo.log.Vouches(fo.feed.config.Charter, chunk, &h.trail, fo.feed.voice(fo.log)...)
 	}
@@ -104,7 +104,7 @@ func (fo *follower) hearOrHold(ctx context.Context, h *hold, chunk *msg.Chunk, v
 			return 0, errFetchAgain
 		}
 	}
-	lease, err = fo.hear(ctx, chunk, via)
+	lease, err = fo.hear(ctx, chunk, via, level)
 	if !errors.Is(err, chain.ErrReplacedKey) || via == fo.log.Nation || len(chunk.Entries) == 0 || !h.trail.Add(chunk) {
 		*h = hold{}
 		return lease, err
