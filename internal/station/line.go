@@ -30,9 +30,9 @@ var (
 
 // A line is the stream between the station and one nation's leader.
 type line struct {
-	nation  int
-	outbox  chan *wire.FromStation
-	hangUp  context.CancelCauseFunc
+	nation int
+	outbox chan *wire.FromStation
+	hangUp context.CancelCauseFunc
 
 	// These are guarded by the station's mu.
 	heardAt    time.Time
