@@ -199,3 +199,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 157](bug-157-a-station-that-was-far-behind.md): A station that started far behind lost the bookings that came before its clock was set.
 - [Bug 158](bug-158-a-pause-without-a-clock-file.md): a deployed satellite that was paused in an order's window reported it executed.
 - [Bug 168](bug-168-kept-heads-pass-for-heartbeats.md): With a wrong clock, what a relay had kept passed for fresh news.
+- [Bug 167](bug-167-a-fraction-of-a-second.md): `boreal policy --retention 500ms` succeeded and changed nothing.

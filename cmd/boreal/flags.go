@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -33,6 +34,9 @@ func (o *optionalNumber) Set(text string) error {
 
 // mayBeEmpty names the flags for which nothing is a value, and not their default.
 var mayBeEmpty = []string{"note", "reason", "bar-partners", "bar-satellites"}
+
+// inSeconds names the flags that the API takes in whole seconds, and where 0 passes for left out.
+var inSeconds = []string{"duration", "retention"}
 
 // A strictValue takes its default only when its flag is left out. An empty one is most often a
 // script's unset variable, and would otherwise mean every satellite, or the profile's first nation.
@@ -64,6 +68,10 @@ func (v strictValue) Set(text string) error {
 			return errors.New("want a whole number")
 		}
 		text = strconv.FormatInt(n, 10)
+	case slices.Contains(inSeconds, v.flag.Name):
+		if span, err := time.ParseDuration(text); err != nil || span < time.Second || span%time.Second != 0 {
+			return errors.New("want one or more whole seconds, such as 4s or 48h")
+		}
 	}
 	return v.Value.Set(text)
 }

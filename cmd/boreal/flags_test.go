@@ -45,10 +45,17 @@ func TestTheCommandLineSendsOnlyWhatItWasPlainlyTold(t *testing.T) {
 		{command: "motion grant 2 --key="},
 		{command: "lend --to 1 --to 2 --satellite 1 --hour 3h --seconds 1"},
 		{command: "order submit --satellite 1 --not-before="},
+		{command: "policy --retention 500ms"},
+		{command: "policy --retention 0 --reserve 40"},
+		{command: "policy --retention 48h500ms"},
+		{command: "opportunities --target 10,60 --duration 500ms"},
+		{command: "opportunities --target 10,60 --duration 1500ms"},
+		{command: "order submit --satellite 1 --duration 1500ms"},
 		{command: "order submit --file -", input: `{"id":"a","satellite":1,"satellite":2,"duration_s":4}`},
 		{command: "order submit --file -", input: `{"id":"a","satellite":1,"not_before":null,"duration_s":4}`},
 		{command: "lend --to 1 --satellite 010 --hour 3h --seconds 1", want: `"satellite":10,`},
 		{command: "motion revoke 2 --satellites 1-2,5 --reason=", want: `"satellites":[1,2,5]`},
+		{command: "policy --retention 48h", want: `"retention_s":172800`},
 		{command: "policy --bar-satellites= --bar-partners 1 --bar-partners 2", want: `"barred_partners":[1,2],"barred_satellites":[]`},
 	} {
 		if body := sent(test.command, test.input); !strings.Contains(body, test.want) || test.want == "" && body != "" {

@@ -52,6 +52,7 @@ func TestAFieldTakesItsDefaultOnlyByBeingLeftOut(t *testing.T) {
 		{"POST", "/v1/motions/" + motion.ID + "/votes", `{"vote":"no"}`},
 		{"PUT", "/v1/policy", `{"Reserve_Percent":40,"Barred_Partners":[2]}`},
 		{"PUT", "/v1/policy", `{"reserve_percent":40,"barred_partners":null}`},
+		{"PUT", "/v1/policy", `{"reserve_percent":40,"retention_s":0}`},
 		{"POST", "/v1/tokens", `{"name":"desk","Role":"task"}`},
 		{"POST", "/v1/orders", `{"id":"a","satellite":0,"duration_s":4,"not_before":null}`},
 		{"POST", "/v1/orders", `{"id":"b","satellite":0,"duration_s":4,"energy_j":null}`},
