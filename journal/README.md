@@ -200,3 +200,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 158](bug-158-a-pause-without-a-clock-file.md): a deployed satellite that was paused in an order's window reported it executed.
 - [Bug 168](bug-168-kept-heads-pass-for-heartbeats.md): With a wrong clock, what a relay had kept passed for fresh news.
 - [Bug 167](bug-167-a-fraction-of-a-second.md): `boreal policy --retention 500ms` succeeded and changed nothing.
+- [Bug 166](bug-166-a-watch-that-goes-back.md): a watch of one order could show an older state after a newer one.

@@ -2,15 +2,26 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"sync"
 
 	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/store/disk"
 )
 
-// Watch returns the orders as they change, for reading only. The channel closes
-// when ctx ends, or as soon as a change would be missed.
-func (n *Node) Watch(ctx context.Context) <-chan []*ledger.Order {
-	return n.machine.watchers.add(ctx)
+// Watch returns the order with an id, if this replica's copy has one, and all orders as they change
+// from exactly then on, for reading only. The channel closes when ctx ends, or as soon as a change
+// would be missed.
+func (n *Node) Watch(ctx context.Context, id string) (*ledger.Order, <-chan []*ledger.Order, error) {
+	m := n.machine
+	m.open.RLock()
+	defer m.open.RUnlock()
+	if m.db == nil {
+		return nil, nil, fmt.Errorf("%w: it is catching up", ErrUnavailable)
+	}
+	m.untold.RLock()
+	defer m.untold.RUnlock()
+	return ledger.Archive{Reader: disk.Reader(m.db)}.Find(id), m.watchers.add(ctx), nil
 }
 
 // watchBacklog is how many batches a watcher may fall behind.

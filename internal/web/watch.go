@@ -1,6 +1,7 @@
 package web
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -61,8 +62,7 @@ func (s *server) watch(w http.ResponseWriter, r *http.Request) {
 		writeProblem(w, wrong)
 		return
 	}
-	changes := s.node.Watch(r.Context()) // before the read, so that nothing falls between the two
-	orders, err := s.watchFrom(r.Context(), filter)
+	orders, changes, err := s.watchFrom(r.Context(), filter)
 	if err != nil {
 		writeProblem(w, explain(err))
 		return
@@ -72,16 +72,10 @@ func (s *server) watch(w http.ResponseWriter, r *http.Request) {
 	out := stream{w}
 	beat := time.NewTicker(heartbeat)
 	defer beat.Stop()
-	// When one order is watched, changes from just before the read may still arrive. Those have
-	// a shorter history than what was sent last, and are skipped.
-	var steps int
 	for open := true; open; {
 		for _, o := range orders {
-			if !filter.matches(o) || len(o.History) < steps {
+			if !filter.matches(o) {
 				continue
-			}
-			if filter.id != "" {
-				steps = len(o.History)
 			}
 			data, _ := json.Marshal(s.doubted(viewOrderWithHistory(o, s.nation, s.node.Now())), leniently)
 			fmt.Fprintf(out, "event: order\ndata: %s\n\n", data)
@@ -100,18 +94,19 @@ func (s *server) watch(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// watchFrom returns what a stream starts with.
-func (s *server) watchFrom(ctx context.Context, filter watchFilter) (orders []*ledger.Order, err error) {
-	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+// watchFrom returns what a stream starts with, and the changes since.
+func (s *server) watchFrom(ctx context.Context, filter watchFilter) ([]*ledger.Order, <-chan []*ledger.Order, error) {
+	soon, cancel := context.WithTimeout(ctx, answerWithin)
 	defer cancel()
-	err = s.browse(ctx, func(archive ledger.Archive) error {
-		if filter.id == "" {
-			return nil
-		}
-		if orders = append(orders, archive.Find(filter.id)); orders[0] == nil {
-			return s.noSuchOrder(filter.id)
-		}
-		return nil
-	})
-	return orders, err
+	if err := s.node.Barrier(soon); err != nil {
+		return nil, nil, err
+	}
+	order, changes, err := s.node.Watch(ctx, filter.id)
+	switch err = cmp.Or(err, s.stillLive(ctx)); {
+	case err != nil || filter.id == "":
+		return nil, changes, err
+	case order == nil:
+		return nil, nil, s.noSuchOrder(filter.id)
+	}
+	return []*ledger.Order{order}, changes, nil
 }

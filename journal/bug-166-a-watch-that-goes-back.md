@@ -1,0 +1,17 @@
+# Bug 166: a watch of one order could show an older state after a newer one
+
+## How it showed
+The review of the round's changes, by reading. A test then saw a queued order lack energy, then storage, then energy, though only the last was true once the stream had opened.
+
+## Cause
+The watch subscribed, then read the order, and told the changes in between by their shorter history. But a history stops growing at 32 events,
+and a queued order's new reason adds none. No newer state was dropped, since a history never shrinks.
+
+## Fix
+`Node.Watch` reads the order and subscribes in one step, between two changes (`node/watch.go`). The filter is gone.
+
+## Tests
+`TestAWatchShowsNothingOlderThanItsFirstState`.
+
+## Cost
+Changes wait for the lookup of one order whenever a watch opens.
