@@ -100,6 +100,27 @@ func OutOfSight(c *charter.Charter, chunk *msg.Chunk) (places []int32) {
 	return places
 }
 
+// EarliestHour returns the first hour in which a ledger would take none of a chunk's notices to be too far ahead.
+// Such a notice is left out for good, so the time that it is judged by must be the true one.
+func EarliestHour(c *charter.Charter, chunk *msg.Chunk) (hour int64) {
+	horizonHours := c.HorizonS / escrow.HourS
+	reaches := func(to, aheadHours int64) { hour = max(hour, max(to, 0)-aheadHours) }
+	for _, entry := range chunk.Entries {
+		notice, deed, vote := new(msg.Notice), new(msg.Deed), new(msg.Vote)
+		if msg.Decode(entry, notice) != nil {
+			continue
+		}
+		_, _ = msg.Decode(notice.GetDeed().GetBody(), deed), msg.Decode(notice.GetVote().GetBody(), vote) // what is malformed is left out at any time
+		reaches(deed.Hour, horizonHours+witnessSlackHours)
+		reaches(vote.LastHour, horizonHours+clockSlackHours)
+		reaches(notice.GetTimetable().GetHour(), 2*ScheduleHours)
+		for _, a := range notice.GetHeard().GetArrivals() {
+			reaches(a.GetHour(), horizonHours+witnessSlackHours)
+		}
+	}
+	return hour
+}
+
 // take acts on one notice.
 func (l *Ledger) take(nation int, entry []byte, checked bool) error {
 	notice := new(msg.Notice)

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/timekeeping"
 	"accord.example/boreal/internal/wire"
@@ -80,6 +82,25 @@ func (t *timekeeper) await(ctx context.Context) (timekeeping.Time, error) {
 			return told, nil
 		} else if time.Now().After(until) || !clock.Pause(ctx, compareEvery/25) {
 			return told, errNoTime
+		}
+	}
+}
+
+var errTimeInDoubt = errors.New("it is too far ahead to judge until most nations bear out the time")
+
+// awaitHour returns once an hour has come, or most nations have said afresh that it hasn't.
+func (t *timekeeper) awaitHour(ctx context.Context, hour int64) error {
+	ctx, cancel := context.WithTimeout(ctx, partnersEvery+timeWithin)
+	defer cancel()
+	for sinceMs, known := time.Since(t.started).Milliseconds(), false; ; {
+		t.with(func(k *timekeeping.Keeper, m timekeeping.Moment) {
+			known = hour <= max(m.LedgerS, k.Tell(m).Now)/escrow.HourS || k.BorneOut(m, sinceMs)
+		})
+		if known {
+			return nil
+		}
+		if !clock.Pause(ctx, compareEvery/5) {
+			return errTimeInDoubt
 		}
 	}
 }

@@ -267,6 +267,18 @@ func (k *Keeper) partnersAt(m Moment, shown span) (confirming int) {
 	return confirming
 }
 
+// BorneOut reports whether a majority of the nations, with this one, go by its time, as they have said when asked after some uptime.
+// What they said earlier doesn't count, since a freeze would have kept that from growing old.
+func (k *Keeper) BorneOut(m Moment, sinceMs int64) bool {
+	nations, now := 1, instant(k.Tell(m).Now*1000)
+	for _, p := range k.partners {
+		if p.fresh(m) && p.cameMs-p.tookMs > sinceMs && m.agree(p.now(m, p.KeptMs), now) {
+			nations++
+		}
+	}
+	return nations > len(k.partners)/2
+}
+
 // accordHasReached returns the time that a majority of the nations say that they have reached, if
 // that is clearly later than ours, and otherwise 0. So many could revoke this nation anyway.
 func (k *Keeper) accordHasReached(m Moment, ours span) int64 {

@@ -216,3 +216,39 @@ func TestAnAdministratorUndoesALeap(t *testing.T) {
 	}
 	tr.expectRightTime(0, "after")
 }
+
+// It comes back after four days with a clock that has stood still, and hears its partners before that is mended.
+func TestANationThatIsBehindLosesNoDeedThatSeemsTooFarAhead(t *testing.T) {
+	const away = 100 * time.Hour
+	tr := start(t, launch.Config{Size: charter.Size{Nations: 4, Replicas: 1}})
+	tr.awaitPartners()
+	comeBack := tr.powerOff(0)
+	tr.must(tr.accord.Advance(away))
+	hour := tr.hour(60)
+	tr.await(func(ctx context.Context) error {
+		_, err := tr.desks[1].Give(ctx, client.Gift{ID: "far", Receiver: 0, Hour: hour, EnergyJ: 1000})
+		return err
+	})
+	awaitCredit := func(believer int) {
+		tr.await(func(ctx context.Context) error {
+			quota, err := tr.desks[believer].Quota(ctx, 0, hour, 1)
+			credited := len(quota.Hours) == 1 && quota.Hours[0].Nations[0].Held.EnergyJ == tr.shareJ()+1000
+			return unless(credited, err, "nation %d does not know of the gift", believer)
+		})
+	}
+	awaitCredit(2)
+	theirs := tr.granted(1, during("theirs", tr.hour(10), 1))
+
+	mend := tr.fault(tr.accord.Skew(tr.ctx(), launch.AllReplicas(0), -away.Seconds()))
+	comeBack()
+	tr.await(func(ctx context.Context) error {
+		_, err := tr.desks[0].Claim(ctx, 1, theirs.Serial)
+		return err
+	})
+	tr.await(func(ctx context.Context) error { // so it has committed something by the wrong time
+		_, err := tr.desks[0].Submit(ctx, during("astray", tr.hour(-90), 1))
+		return err
+	})
+	mend()
+	awaitCredit(0)
+}
