@@ -22,5 +22,4 @@ A new version of the ledger's format. A booking is about five bytes longer.
 ## Review
 With real processes, an idle nation's backup was restored and overruled twice over. All of the next 4 orders went up, and all 16 in a second run.
 They also went up when the lost ledger's time had been set after the backup, but no station's log showed a plan from that era, so those runs prove nothing.
-By reading, that case is worse than is said above. A satellite that has heard the later era takes no command from the restored ledger, and nothing halts it, since reports name no era.
-Setting the time again should mend that. Such a backup lacks something, so the overrule is a wrong one (bug 71).
+That case was worse than is said above, and is [bug 151](bug-151-a-lost-setting-of-the-time.md).

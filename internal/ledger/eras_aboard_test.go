@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"strings"
 	"testing"
 
 	"accord.example/boreal/internal/ledger"
@@ -59,4 +60,48 @@ func TestALaneWorksAgainOnceALeapInWhichItRanIsUndone(t *testing.T) {
 	w.expectToRun(0, 0, 1, 2)
 	w.reboot(w.disk)
 	w.expectToRun(0, 0, 1, 2)
+}
+
+// The satellite takes no command from an earlier era, so a ledger that has lost a setting of its time must not go on granting.
+func TestALedgerThatHasLostASettingOfItsTimeHalts(t *testing.T) {
+	w := newWorld(t)
+	backup := w.nations[0].store.Clone()
+	w.must(w.setTime(0))
+	w.pass(0)
+	w.restoreMarked(0, backup)
+	w.must(w.overrule(0))
+	w.pass(0)
+	if !strings.Contains(w.nations[0].Halted(), "set the time") {
+		t.Fatalf("the satellite takes none of its commands, and the halt is %q", w.nations[0].Halted())
+	}
+
+	w.wait(w.now + w.charter.HorizonS + hourS)
+	w.must(w.setTime(0))
+	w.must(w.overrule(0))
+	w.wait(w.now + dayS)
+	o := w.order(0, &ledger.Request{NotBefore: w.now + hourS, DurationS: 1})
+	w.passes(0)
+	w.wait(o.Start + 60)
+	if w.pass(0); w.orders(0)[0].State != msg.State_EXECUTED || w.nations[0].Halted() != "" {
+		t.Errorf("after the way on the order is %v, and the halt %q", w.orders(0)[0], w.nations[0].Halted())
+	}
+}
+
+func TestAnOldSegmentOrAnEndedMandatesEraHaltsNobody(t *testing.T) {
+	w := newWorld(t)
+	old := w.sign(0, w.nations[0].Draft(0, w.contact()))
+	w.must(w.setTime(0))
+	w.pass(0)
+	if w.downlink(0, w.uplink(0, old)); w.nations[0].Halted() != "" {
+		t.Errorf("after a replay: %s", w.nations[0].Halted())
+	}
+
+	stolen := w.nations[0].Draft(0, w.contact())
+	stolen.Segment.Era = 99
+	w.uplink(0, w.sign(0, stolen))
+	keptBack := w.uplink(0, old)
+	w.carry(w.motion(msg.Motion_GRANT, 0))
+	if w.downlink(0, keptBack); keptBack.GetEra() != 99 || w.nations[0].Halted() != "" {
+		t.Errorf("after a thief's era %d: %s", keptBack.GetEra(), w.nations[0].Halted())
+	}
 }

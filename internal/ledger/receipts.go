@@ -21,10 +21,14 @@ func (l *Ledger) downlink(d *Downlink) Result {
 	for _, certificate := range report.Certificates {
 		_ = l.rule(certificate) // the satellite has checked it too
 	}
-	if mandate, live := l.mandates.Current(l.self, ln.satellite); live &&
-		report.HighestOrderMandate == mandate && report.HighestOrder > l.totals.Orders {
+	mandate, live := l.mandates.Current(l.self, ln.satellite)
+	if live && report.HighestOrderMandate == mandate && report.HighestOrder > l.totals.Orders {
 		l.halt(fmt.Sprintf("satellite %d has seen order %d, but this ledger ends at %d: it is an old copy, or its key is stolen",
 			ln.satellite, report.HighestOrder, l.totals.Orders))
+	}
+	if live && report.EraMandate == mandate && report.Era > l.Era() {
+		l.halt(fmt.Sprintf("satellite %d has seen this nation set the time %d times, but this ledger only %d: it is an old copy, or its key is stolen",
+			ln.satellite, report.Era, l.Era()))
 	}
 
 	// Boot ids are random, so they don't say which of two boots is the later. But a report that

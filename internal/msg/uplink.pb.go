@@ -841,8 +841,11 @@ type Report struct {
 	DeedsHeld           []*DeedsHeld `protobuf:"bytes,20,rep,name=deeds_held,json=deedsHeld,proto3" json:"deeds_held,omitempty"`  // for each hour that has any, rising
 	// The highest gap in the owner's segments, during this boot. The time that was vouched for
 	// before it is at most lead_s ahead of the owner's time since.
-	Gap           uint64 `protobuf:"varint,41,opt,name=gap,proto3" json:"gap,omitempty"`
-	LeadS         int64  `protobuf:"varint,42,opt,name=lead_s,json=leadS,proto3" json:"lead_s,omitempty"`
+	Gap   uint64 `protobuf:"varint,41,opt,name=gap,proto3" json:"gap,omitempty"`
+	LeadS int64  `protobuf:"varint,42,opt,name=lead_s,json=leadS,proto3" json:"lead_s,omitempty"`
+	// The latest era under the owner's newest mandate, during this boot. Commands from an earlier one are not taken.
+	Era           uint64 `protobuf:"varint,43,opt,name=era,proto3" json:"era,omitempty"`
+	EraMandate    uint32 `protobuf:"varint,44,opt,name=era_mandate,json=eraMandate,proto3" json:"era_mandate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -992,6 +995,20 @@ func (x *Report) GetGap() uint64 {
 func (x *Report) GetLeadS() int64 {
 	if x != nil {
 		return x.LeadS
+	}
+	return 0
+}
+
+func (x *Report) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *Report) GetEraMandate() uint32 {
+	if x != nil {
+		return x.EraMandate
 	}
 	return 0
 }
@@ -1219,7 +1236,7 @@ const file_internal_msg_uplink_proto_rawDesc = "" +
 	"\x05point\x18\x02 \x01(\v2\r.boreal.PointR\x05point\"9\n" +
 	"\x05Point\x12\x17\n" +
 	"\alon_deg\x18\x01 \x01(\x01R\x06lonDeg\x12\x17\n" +
-	"\alat_deg\x18\x02 \x01(\x01R\x06latDeg\"\xcd\x04\n" +
+	"\alat_deg\x18\x02 \x01(\x01R\x06latDeg\"\x80\x05\n" +
 	"\x06Report\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x16\n" +
 	"\x06nation\x18\x02 \x01(\x05R\x06nation\x12\x12\n" +
@@ -1242,7 +1259,10 @@ const file_internal_msg_uplink_proto_rawDesc = "" +
 	"\n" +
 	"deeds_held\x18\x14 \x03(\v2\x11.boreal.DeedsHeldR\tdeedsHeld\x12\x10\n" +
 	"\x03gap\x18) \x01(\x04R\x03gap\x12\x15\n" +
-	"\x06lead_s\x18* \x01(\x03R\x05leadS\"G\n" +
+	"\x06lead_s\x18* \x01(\x03R\x05leadS\x12\x10\n" +
+	"\x03era\x18+ \x01(\x04R\x03era\x12\x1f\n" +
+	"\vera_mandate\x18, \x01(\rR\n" +
+	"eraMandate\"G\n" +
 	"\tDeedsHeld\x12\x12\n" +
 	"\x04hour\x18\x01 \x01(\x03R\x04hour\x12&\n" +
 	"\x06newest\x18\x02 \x03(\v2\x0e.boreal.DeedIDR\x06newest\"\xf2\x01\n" +

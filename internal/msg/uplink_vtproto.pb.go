@@ -620,6 +620,20 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EraMandate != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EraMandate))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.Era != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Era))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.LeadS != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeadS))
 		i--
@@ -1184,6 +1198,12 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.LeadS != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeadS))
+	}
+	if m.Era != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Era))
+	}
+	if m.EraMandate != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EraMandate))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3051,6 +3071,44 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LeadS |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Era", wireType)
+			}
+			m.Era = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Era |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EraMandate", wireType)
+			}
+			m.EraMandate = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EraMandate |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
