@@ -22,6 +22,7 @@ func (l *Ledger) noteGap(countedFrom int64) {
 	if countedFrom <= was {
 		return
 	}
+	t.AloneSinceGap = true
 	if t.CountedFrom = countedFrom; t.Now == 0 || t.Gap == 0 && t.Orders == 0 && countedFrom < was+foundingS {
 		t.FoundedAlone = true
 		return

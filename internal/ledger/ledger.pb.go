@@ -2698,6 +2698,7 @@ type Totals struct {
 	CountedFrom    int64                  `protobuf:"varint,54,opt,name=counted_from,json=countedFrom,proto3" json:"counted_from,omitempty"`          // the latest that any batch of this era has said
 	Gap            uint64                 `protobuf:"varint,55,opt,name=gap,proto3" json:"gap,omitempty"`                                             // names the last gap in the time, if any; see gaps.go
 	FoundedAlone   bool                   `protobuf:"varint,56,opt,name=founded_alone,json=foundedAlone,proto3" json:"founded_alone,omitempty"`       // no majority of the nations has yet borne out the time of its founding
+	AloneSinceGap  bool                   `protobuf:"varint,104,opt,name=alone_since_gap,json=aloneSinceGap,proto3" json:"alone_since_gap,omitempty"` // nor its time since the last gap, or since its founding
 	SaysHad        []uint32               `protobuf:"varint,77,rep,packed,name=says_had,json=saysHad,proto3" json:"says_had,omitempty"`               // see Says
 	SaysOverruled  bool                   `protobuf:"varint,78,opt,name=says_overruled,json=saysOverruled,proto3" json:"says_overruled,omitempty"`
 	VoiceShown     []byte                 `protobuf:"bytes,109,opt,name=voice_shown,json=voiceShown,proto3" json:"voice_shown,omitempty"`         // the last voice for which both logs were given an entry
@@ -2971,6 +2972,13 @@ func (x *Totals) GetGap() uint64 {
 func (x *Totals) GetFoundedAlone() bool {
 	if x != nil {
 		return x.FoundedAlone
+	}
+	return false
+}
+
+func (x *Totals) GetAloneSinceGap() bool {
+	if x != nil {
+		return x.AloneSinceGap
 	}
 	return false
 }
@@ -3467,7 +3475,7 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\x04kind\x18\x04 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04what\x18\x05 \x01(\tR\x04what\x12\x1f\n" +
 	"\vafter_order\x18\x06 \x01(\x04R\n" +
-	"afterOrder\"\x96\t\n" +
+	"afterOrder\"\xbe\t\n" +
 	"\x06Totals\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acharter\x18\x02 \x01(\fR\acharter\x12\x16\n" +
@@ -3506,7 +3514,8 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\x0ekept_from_hour\x185 \x01(\x03R\fkeptFromHour\x12!\n" +
 	"\fcounted_from\x186 \x01(\x03R\vcountedFrom\x12\x10\n" +
 	"\x03gap\x187 \x01(\x04R\x03gap\x12#\n" +
-	"\rfounded_alone\x188 \x01(\bR\ffoundedAlone\x12\x19\n" +
+	"\rfounded_alone\x188 \x01(\bR\ffoundedAlone\x12&\n" +
+	"\x0falone_since_gap\x18h \x01(\bR\raloneSinceGap\x12\x19\n" +
 	"\bsays_had\x18M \x03(\rR\asaysHad\x12%\n" +
 	"\x0esays_overruled\x18N \x01(\bR\rsaysOverruled\x12\x1f\n" +
 	"\vvoice_shown\x18m \x01(\fR\n" +

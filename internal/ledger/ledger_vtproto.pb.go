@@ -2618,6 +2618,18 @@ func (m *Totals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xea
 	}
+	if m.AloneSinceGap {
+		i--
+		if m.AloneSinceGap {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.SaidDeed) > 0 {
 		var pksize2 int
 		for _, num := range m.SaidDeed {
@@ -4352,6 +4364,9 @@ func (m *Totals) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.AloneSinceGap {
+		n += 3
 	}
 	l = len(m.VoiceShown)
 	if l > 0 {
@@ -11404,6 +11419,26 @@ func (m *Totals) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SaidDeed", wireType)
 			}
+		case 104:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AloneSinceGap", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AloneSinceGap = bool(v != 0)
 		case 109:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field VoiceShown", wireType)

@@ -100,6 +100,11 @@ func (l *Ledger) earlierBootsTo(ln *lane) int64 {
 	return max(ln.BootedBy+l.earlyByS(), ln.GapTo)
 }
 
+// undoubtedBootsTo is what earlierBootsTo would be by the last report, if the ledger had lost no time and the satellite did not drift.
+func (l *Ledger) undoubtedBootsTo(ln *lane) int64 {
+	return max(ln.ReportedBy-ln.ReportedDoubtS-ln.ReportedWatchS+l.earlyByS(), ln.GapTo)
+}
+
 // earlyByS is the leeway, and a quarter more for rounding and for the lag with which replicas read each other's clocks.
 func (l *Ledger) earlyByS() int64 { return (msg.LeastLeewayS + l.totals.LeewayS) * 5 / 4 }
 

@@ -82,7 +82,7 @@ func (w *world) passInDoubt() {
 		return
 	}
 	downlink := &ledger.Command{Does: &ledger.Command_Downlink{Downlink: &ledger.Downlink{Report: report, Pass: new(ledger.Pass)}}}
-	w.commit(0, &ledger.Batch{Now: w.now + w.nations[0].leadS, DoubtS: yearS, Commands: []*ledger.Command{downlink}})
+	w.commit(0, &ledger.Batch{Now: w.now + w.nations[0].leadS, DoubtS: yearS, Alone: w.nations[0].alone, Commands: []*ledger.Command{downlink}})
 }
 
 // The nation's time is right, but its machines' clocks say for days that it may be a year later.
@@ -133,5 +133,79 @@ func TestOrdersRunOnASatelliteThatRestartsDuringADoubt(t *testing.T) {
 	}
 	if o := w.orders(0)[0]; o.State != msg.State_EXECUTED {
 		t.Errorf("it is %s, %s", o.State.Word(), o.Reason.Word())
+	}
+}
+
+// The satellite hears both partners, though the nation doesn't.
+func TestAMajorityOfTheOwnersEndsADoubtOnASatelliteThatRestarts(t *testing.T) {
+	for name, partnersFirst := range map[string]bool{"the partners are heard first": true, "the partners are heard last": false} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.reboot(onboard.Disk{})
+			w.order(0, &ledger.Request{NotBefore: w.now + 1800, DurationS: 1})
+			if partnersFirst {
+				w.passes(1, 2)
+			}
+			w.passInDoubt()
+			w.passInDoubt()
+			w.passes(1, 2)
+			w.passInDoubt()
+			w.wait(w.now + 2*hourS)
+			if w.passInDoubt(); w.orders(0)[0].State != msg.State_EXECUTED {
+				t.Errorf("it is %v", w.orders(0)[0])
+			}
+		})
+	}
+}
+
+// The doubt is right: the nation's machines were frozen while its order ran. The satellite comes back empty, and as far behind.
+func TestNoOrderRunsTwiceForANationInDoubtThatHasLostTime(t *testing.T) {
+	for _, c := range []struct {
+		name        string
+		aheadS      int64
+		liar, alone bool
+	}{
+		{name: "honest partners"},
+		{name: "one partner bears out the nation's time", liar: true},
+		{name: "the nation and the satellite were ahead, by less than the freeze", aheadS: 900},
+		{name: "they were ahead by just as much, and nobody bore that out", aheadS: 900, alone: true},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			w := newWorld(t)
+			logged := w.logged(0)
+			w.nations[0].alone, w.nations[0].leadS = true, c.aheadS
+			w.commit(0, &ledger.Batch{Now: w.now + c.aheadS, CountedFrom: w.now + c.aheadS, Alone: c.alone})
+			w.skewS = c.aheadS
+			w.reboot(w.disk)
+			w.passes(0, 1, 2)
+			o := w.order(0, &ledger.Request{NotBefore: w.now + c.aheadS + 1800, DurationS: 1})
+			w.passes(0)
+			if c.alone {
+				w.wait(o.Start - 2*c.aheadS)
+			}
+			frozenAt := w.now
+			w.standStill(0, o.Start-c.aheadS+1)
+			if logged[onboard.Executed] != 1 {
+				t.Fatalf("the first boot logged %v", logged)
+			}
+			if w.skewS = 0; c.aheadS == 0 {
+				w.skewS = frozenAt - w.now
+			}
+			w.reboot(onboard.Disk{})
+			for range 3 {
+				w.passInDoubt()
+				w.passes(2)
+				if !c.liar {
+					w.passes(1)
+					continue
+				}
+				lie := w.nations[0].Draft(0, w.contact())
+				lie.Segment.Nation, lie.Segment.Commands, lie.Segment.ReportedDoubtS, lie.Segment.ReportedBy = 1, nil, 0, lie.Segment.Written
+				w.uplink(1, w.sign(1, lie))
+			}
+			if logged[onboard.Loaded] != 1 {
+				t.Errorf("the second boot took the order too: %v", logged)
+			}
+		})
 	}
 }

@@ -168,12 +168,13 @@ type Segment struct {
 	OpenVotes []*OpenVote `protobuf:"bytes,14,rep,name=open_votes,json=openVotes,proto3" json:"open_votes,omitempty"` // at most one for each nation
 	// The owner had this boot's report with that watch_s by this time at the latest, if it has had
 	// any. So the satellite can tell how late it may be.
-	ReportedWatchS int64    `protobuf:"varint,15,opt,name=reported_watch_s,json=reportedWatchS,proto3" json:"reported_watch_s,omitempty"`
-	ReportedBy     int64    `protobuf:"varint,16,opt,name=reported_by,json=reportedBy,proto3" json:"reported_by,omitempty"`
-	ReportedDoubtS int64    `protobuf:"varint,42,opt,name=reported_doubt_s,json=reportedDoubtS,proto3" json:"reported_doubt_s,omitempty"` // how much of reported_by is the owner's doubt of its own time
-	Given          []*Given `protobuf:"bytes,17,rep,name=given,proto3" json:"given,omitempty"`                                            // for the hours in which its commands need more than the owner's share
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	ReportedWatchS   int64    `protobuf:"varint,15,opt,name=reported_watch_s,json=reportedWatchS,proto3" json:"reported_watch_s,omitempty"`
+	ReportedBy       int64    `protobuf:"varint,16,opt,name=reported_by,json=reportedBy,proto3" json:"reported_by,omitempty"`
+	ReportedDoubtS   int64    `protobuf:"varint,42,opt,name=reported_doubt_s,json=reportedDoubtS,proto3" json:"reported_doubt_s,omitempty"`       // how much of reported_by is the owner's doubt of its own time
+	UndoubtedBootsTo int64    `protobuf:"varint,43,opt,name=undoubted_boots_to,json=undoubtedBootsTo,proto3" json:"undoubted_boots_to,omitempty"` // what earlier_boots_to would be without that doubt, if there is any
+	Given            []*Given `protobuf:"bytes,17,rep,name=given,proto3" json:"given,omitempty"`                                                  // for the hours in which its commands need more than the owner's share
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Segment) Reset() {
@@ -335,6 +336,13 @@ func (x *Segment) GetReportedBy() int64 {
 func (x *Segment) GetReportedDoubtS() int64 {
 	if x != nil {
 		return x.ReportedDoubtS
+	}
+	return 0
+}
+
+func (x *Segment) GetUndoubtedBootsTo() int64 {
+	if x != nil {
+		return x.UndoubtedBootsTo
 	}
 	return 0
 }
@@ -1172,7 +1180,7 @@ var File_internal_msg_uplink_proto protoreflect.FileDescriptor
 
 const file_internal_msg_uplink_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/msg/uplink.proto\x12\x06boreal\x1a\x1cinternal/msg/authority.proto\"\xac\x05\n" +
+	"\x19internal/msg/uplink.proto\x12\x06boreal\x1a\x1cinternal/msg/authority.proto\"\xda\x05\n" +
 	"\aSegment\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12\x1c\n" +
@@ -1197,7 +1205,8 @@ const file_internal_msg_uplink_proto_rawDesc = "" +
 	"\x10reported_watch_s\x18\x0f \x01(\x03R\x0ereportedWatchS\x12\x1f\n" +
 	"\vreported_by\x18\x10 \x01(\x03R\n" +
 	"reportedBy\x12(\n" +
-	"\x10reported_doubt_s\x18* \x01(\x03R\x0ereportedDoubtS\x12#\n" +
+	"\x10reported_doubt_s\x18* \x01(\x03R\x0ereportedDoubtS\x12,\n" +
+	"\x12undoubted_boots_to\x18+ \x01(\x03R\x10undoubtedBootsTo\x12#\n" +
 	"\x05given\x18\x11 \x03(\v2\r.boreal.GivenR\x05given\"m\n" +
 	"\x05Given\x12\x12\n" +
 	"\x04hour\x18\x01 \x01(\x03R\x04hour\x12\x16\n" +

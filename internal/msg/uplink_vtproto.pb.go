@@ -50,6 +50,13 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UndoubtedBootsTo != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UndoubtedBootsTo))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.ReportedDoubtS != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReportedDoubtS))
 		i--
@@ -970,6 +977,9 @@ func (m *Segment) SizeVT() (n int) {
 	if m.ReportedDoubtS != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReportedDoubtS))
 	}
+	if m.UndoubtedBootsTo != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UndoubtedBootsTo))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1748,6 +1758,25 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReportedDoubtS |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UndoubtedBootsTo", wireType)
+			}
+			m.UndoubtedBootsTo = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UndoubtedBootsTo |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
