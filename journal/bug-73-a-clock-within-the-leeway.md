@@ -18,8 +18,22 @@ That argument covers the round trip and the drift. The leeway of 25 s is our cho
 [missed](vouching-for-the-time.md), and within it none runs twice, out of turn or [at once with another](bug-12-late-runs.md). A running satellite ignores leaps of its clock, and
 [stations of most nations set it](wrong-clocks-in-space.md) if it is over 5 s off.
 
-So an error between 5 s and the leeway lasts from a restart with a wrong clock until those stations have had contacts, or for as long as they lie. Owners' signed times could set the clock too, and sometimes sooner.
-That has not been built. To miss an order whenever its owner's time shows the clock to be off would be simpler, but would lose orders that now run a few seconds out.
+**A clock that starts ahead is now held back by the owners' signed times** (`onboard/steer.go`). It goes to what a majority of their ceilings allow, if that is 3 to 20 s earlier. Those can come in one contact, and
+no delay can lower them. This ends once stations set the clock.
+
+So an order still starts early by as long as a report takes to reach a majority, or by 2 s. It starts late if the clock is behind, until those stations have had contacts, or for as long as they lie.
+To miss an order whenever its owner's time shows the clock to be off would be simpler, but would lose orders that now run a few seconds out.
+
+## What failed
+We also put a clock that was behind forward, to the time that a majority had signed. Orders then started on time. But `TestOnceAndTruthfully` had an order run twice: the clock was put forward by 19 s,
+and then made up the same 19 s unnoticed. That test's oscillator is worse than we assume, and its owner allows no leeway for earlier boots, so this is no proof. Still, the satellite's own clock is now a second opinion against an early
+start, and that would end. Two tests of `onboard` that need a clock to stay behind failed too. It was not kept.
 
 ## Tests
-`TestAnOrderStartsInItsWindowThoughTheSatellitesClockIsALittleAhead` is expected to fail. It has no stations, and no delays, so it shows the part that could still be narrowed.
+`TestAnOrderStartsInItsWindowThoughTheSatellitesClockIsALittleAhead` fails without the steering. It used to take the clock's error off the time in the log, which is wrong once that time is corrected. It now goes by the true time, and checks the end too.
+`TestOneOwnerSteersNoClock`, `TestSlowMessagesSteerNoClock` and `TestAClockThatWasWronglyHeldBackGoesOnAndLosesNoOrder` attack it.
+`TestAnOrderStartsInItsWindowThoughTheSatellitesClockIsALittleBehind` and `TestAnOrderStartsInItsWindowThoughSlowMessagesHideAWrongClock` are expected to fail.
+`TestTimeThatGoesBackOnBoardRunsNothingTwice` and the story `a_clock_that_is_ahead` need an early run. Their clock is now set ahead just after the boot, and not just before it. Their checks are the same.
+
+## Cost
+A majority of owners whose time is behind makes a restarted satellite's orders late, by up to 20 s, until they give the right time. Their stations could do that already.

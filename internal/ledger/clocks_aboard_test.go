@@ -59,8 +59,8 @@ func TestTimeGoesBackOnBoardInTimeForASegmentsDeeds(t *testing.T) {
 func TestTimeThatGoesBackOnBoardRunsNothingTwice(t *testing.T) {
 	w := newWorld(t)
 	logged := w.logged(0)
-	w.skewS = 20
 	w.reboot(w.disk)
+	w.skewS = 20 // by stations, since the owners would correct a clock that started ahead
 	o := w.order(0, &ledger.Request{NotBefore: w.now + hourS, DurationS: 1})
 	w.passes(0, 1)
 	w.wait(o.Start - 19)

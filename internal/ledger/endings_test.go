@@ -158,22 +158,3 @@ func TestARevokedNationsCommandNeverRuns(t *testing.T) {
 	}
 	w.wait(order.Start + 60)
 }
-
-func TestAnOrderStartsInItsWindowThoughTheSatellitesClockIsALittleAhead(t *testing.T) {
-	if knownbug.Open(t, 73, `it started \d+ s before its window`) {
-		return
-	}
-	w := newWorld(t)
-	w.skewS = 10
-	w.reboot(w.disk)
-	order := w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 4})
-	for _, n := range []int{0, 1, 2, 0} {
-		w.pass(n)
-	}
-	w.onEntry = func(e onboard.Entry) {
-		if early := order.Start - (e.At - w.skewS); e.Event == onboard.Executed && early > 0 {
-			t.Errorf("it started %d s before its window", early)
-		}
-	}
-	w.wait(order.Start + 60)
-}

@@ -1,0 +1,132 @@
+package ledger_test
+
+import (
+	"fmt"
+	"testing"
+
+	"accord.example/boreal/internal/knownbug"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/onboard"
+)
+
+// expectPunctual lets an order's window come, second by second, and judges its run by the true time.
+func (w *world) expectPunctual(order *ledger.Order) {
+	w.wait(order.Start - 60)
+	when := map[onboard.Event]int64{}
+	w.onEntry = func(e onboard.Entry) { when[e.Event] = w.now + 1 }
+	for w.now < order.Start+60 {
+		w.wait(w.now + 1)
+	}
+	switch started := when[onboard.Executed]; {
+	case started == 0:
+		w.t.Fatalf("it did not run")
+	case started < order.Start:
+		w.t.Fatalf("it started %d s before its window", order.Start-started)
+	case started > order.Start || when[onboard.Finished] != order.Window().End:
+		w.t.Fatalf("it ran from %d to %d s after its window opened", started-order.Start, when[onboard.Finished]-order.Start)
+	}
+}
+
+func TestAnOrderStartsInItsWindowThoughTheSatellitesClockIsALittleAhead(t *testing.T) {
+	for _, skewS := range []int64{10, 3, 20} {
+		for _, thenSet := range []bool{false, true} {
+			t.Run(fmt.Sprintf("by %d s, and set by stations: %v", skewS, thenSet), func(t *testing.T) {
+				w := newWorld(t)
+				w.skewS = skewS
+				w.reboot(w.disk)
+				order := w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 4})
+				for _, n := range []int{0, 1, 2, 0} {
+					w.pass(n)
+				}
+				if thenSet {
+					w.skewS = 0
+					w.pass(1)
+				}
+				w.expectPunctual(order)
+			})
+		}
+	}
+}
+
+func TestOneOwnerSteersNoClock(t *testing.T) {
+	for _, leadS := range []int64{10, -10} {
+		w := newWorld(t)
+		w.nations[1].leadS = leadS
+		w.wait(w.now + 60)
+		w.reboot(w.disk)
+		order := w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 4})
+		w.passes(1, 0)
+		w.expectPunctual(order)
+	}
+}
+
+// A station keeps back the owners' replies, so that their times are old when they come, and the reports too.
+func TestSlowMessagesSteerNoClock(t *testing.T) {
+	w := newWorld(t)
+	w.reboot(w.disk)
+	order := w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 4})
+	for n := range nations {
+		w.passSlowly(n, 10)
+	}
+	w.expectPunctual(order)
+}
+
+// passSlowly is a contact in which each message takes so long.
+func (w *world) passSlowly(n int, delayS int64) {
+	segment := w.sign(n, w.nations[n].Draft(0, w.contact()))
+	for range 3 {
+		w.wait(w.now + delayS)
+		report := w.uplink(n, segment)
+		if w.wait(w.now + delayS); !w.downlink(n, report) {
+			return
+		}
+		segment = w.sign(n, w.nations[n].Answer(report, w.contact()))
+	}
+}
+
+// The satellite's clock is ahead by no more than a report takes, so the owners' times fit it.
+func TestAnOrderStartsInItsWindowThoughSlowMessagesHideAWrongClock(t *testing.T) {
+	if knownbug.Open(t, 73, `it started \d+ s before its window`) {
+		return
+	}
+	w := newWorld(t)
+	w.skewS = 10
+	w.reboot(w.disk)
+	order := w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 4})
+	for n := range nations {
+		w.passSlowly(n, 10)
+	}
+	w.expectPunctual(order)
+}
+
+func TestAnOrderStartsInItsWindowThoughTheSatellitesClockIsALittleBehind(t *testing.T) {
+	if knownbug.Open(t, 73, `it ran from 10 to 14 s after its window opened`) {
+		return
+	}
+	w := newWorld(t)
+	w.skewS = -10
+	w.reboot(w.disk)
+	order := w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 4})
+	w.passes(0, 1, 2)
+	w.expectPunctual(order)
+}
+
+// Two owners were behind as the satellite started. They are right again, and say so just after a window has opened.
+func TestAClockThatWasWronglyHeldBackGoesOnAndLosesNoOrder(t *testing.T) {
+	w := newWorld(t)
+	w.nations[1].leadS, w.nations[2].leadS = -10, -10
+	w.wait(w.now + 60)
+	w.reboot(w.disk)
+	first := w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 4})
+	w.passes(0, 1, 2)
+	w.nations[1].leadS, w.nations[2].leadS = 0, 0
+	w.wait(first.Start + 1)
+	w.passes(1, 2)
+	w.wait(first.Start + 60)
+	second := w.order(0, &ledger.Request{NotBefore: w.start + 2*hourS, DurationS: 4})
+	if w.passes(0); w.orders(0)[0].State != msg.State_EXECUTED {
+		t.Errorf("the first order is %v", w.orders(0)[0])
+	}
+	w.expectPunctual(second)
+}

@@ -1,0 +1,36 @@
+package onboard
+
+import "accord.example/boreal/internal/msg"
+
+// A boot may start with a clock that is ahead by less than the leeway, and would then start orders that much early. Stations
+// set it right only once those of most nations have had contacts. But the owners' ceilings can come in one contact. So the
+// clock is held back to what a majority of those allow.
+//
+// It is never put forward: a clock that is too late runs nothing twice, and one that is too early may. And the holding back
+// ends for good once the clock is set. Stations follow a satellite that was frozen, and its ceilings don't.
+
+// roundingS is how far whole seconds can put a true clock above the ceilings.
+const roundingS = 2
+
+// steered is a moment by the clock as the owners have corrected it.
+func (c *Computer) steered(m Moment) Moment {
+	if c.clockWasSet = c.clockWasSet || m.SetS != 0; c.clockWasSet {
+		c.heldBackS = 0
+	}
+	m.Now, m.SetS = m.Now-c.heldBackS, m.SetS-c.heldBackS
+	return m
+}
+
+// steer corrects the clock. A launch's is trusted, and a larger error is left to the stations.
+func (c *Computer) steer() {
+	ownS := c.watch.clockS + c.heldBackS
+	aheadS := max(ownS-c.notAfter(), 0)
+	if c.boot == Launch || c.clockWasSet || aheadS > msg.LeastLeewayS || max(aheadS-c.heldBackS, c.heldBackS-aheadS) <= roundingS {
+		return
+	}
+	if at, ok := c.Next(); ok && at-c.heldBackS <= ownS-aheadS {
+		return // letting the clock go on now would step over a start or an end
+	}
+	c.heldBackS = aheadS
+	c.advance(Moment{Now: ownS})
+}
