@@ -35,8 +35,12 @@ A second review tried that narrowing. Each of its three parts has a test that fa
 - **`TestASatelliteIsLaunchedOnlyOnce` had become weaker.** It shared the later start of the two tests above, and so passed though a log no longer stopped a second launch. Its clock stands still again.
 
 ## What is left
-A second launch has no safe mode, and the first one's boot id. So it has forgotten revocations (`TestASecondLaunchRunsNothingUnderARevokedMandate`, expected to fail). By reading, it can also
-run an order that the first refused, if that refusal is still on its way, or one that the first started early, within the leeway of the second's start.
+A second launch has no safe mode, and the first one's boot id. So it has forgotten revocations (`TestASecondLaunchRunsNothingUnderARevokedMandate`, expected to fail). It can also
+run an order that the first refused, if that refusal is still on its way, and the order is then reported as refused (`TestASecondLaunchRunsNothingThatTheFirstIsBelievedToHaveRefused`, likewise).
+An order that the first started early was [bug 152](bug-152-an-early-run-of-the-first-launch.md).
+
+We tried to believe no refusal of a launch's, and to end such an order `no_record`. That test then holds. But no satellite that was founded can give a reason any more, such as `revoked` or `stale_epoch`,
+and nine other tests and stories failed. It was not kept. An id for each launch should do, if a refusal counted only once the launch had echoed that its owner knows that id. That is a restart's handshake, and has not been built.
 
 A satellite that is told that it is new, and hears one owner, sees the same in two histories:
 - It is new. The owner's command should run, though no other nation is heard. That is all that founding is for.

@@ -80,3 +80,43 @@ func TestASecondLaunchRunsNothingUnderARevokedMandate(t *testing.T) {
 		t.Error("a revoked mandate's command ran")
 	}
 }
+
+// Stations have put the first launch's clock ahead, within the leeway. Its reports are lost.
+func TestASecondLaunchRunsNothingThatTheFirstStartedEarly(t *testing.T) {
+	w := newWorld(t)
+	logged := w.logged(0)
+	o := w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 1})
+	w.tick(0)
+	w.uplink(0, w.sign(0, w.nations[0].Draft(0, w.contact())))
+	w.skewS = 24
+	w.wait(o.Start - 23)
+	w.skewS = 0
+	w.launchAgain()
+	w.pass(0)
+	if w.wait(o.Start + 60); logged[onboard.Executed] != 1 {
+		t.Errorf("it ran %d times", logged[onboard.Executed])
+	}
+}
+
+// The first launch's clock has leapt past the window, and a station keeps its refusal back.
+func TestASecondLaunchRunsNothingThatTheFirstIsBelievedToHaveRefused(t *testing.T) {
+	if knownbug.Open(t, 4, `it ran, and is reported expired \(missed\)`) {
+		return
+	}
+	w := newWorld(t)
+	logged := w.logged(0)
+	o := w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 1})
+	w.tick(0)
+	w.skewS = 2 * hourS
+	refusal := w.uplink(0, w.sign(0, w.nations[0].Draft(0, w.contact())))
+	w.wait(w.now + 5)
+	w.skewS = 0
+	w.launchAgain()
+	w.uplink(0, w.sign(0, w.nations[0].Draft(0, w.contact())))
+	w.downlink(0, refusal)
+	w.wait(o.Start + 60)
+	w.passes(0)
+	if o := w.orders(0)[0]; logged[onboard.Executed] > 0 && o.State != msg.State_EXECUTED && !o.Reason.MayHaveRun() {
+		t.Errorf("it ran, and is reported %s (%s)", o.State.Word(), o.Reason.Word())
+	}
+}

@@ -125,7 +125,7 @@ func TestAFloodOfTombstonesFillsOnlyItsOwnLane(t *testing.T) {
 		flood := &msg.Segment{Nation: 1}
 		for range 20_200 {
 			serial++
-			flood.Commands = append(flood.Commands, &msg.Command{Order: serial, Mandate: 1, Start: g.start + 1, DurationS: 1, Cancel: true})
+			flood.Commands = append(flood.Commands, &msg.Command{Order: serial, Mandate: 1, Start: g.start + 600, DurationS: 1, Cancel: true})
 		}
 		c.Receive(Moment{Now: g.start}, g.sign(flood))
 	}

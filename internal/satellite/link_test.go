@@ -60,7 +60,7 @@ func TestAWindowIsNotMissedBehindSegmentsThatShareACommit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, keys := launch(t)
 		defer s.disk.Close()
-		s.config.Clock.Set(clock.Setting{Mission: s.config.Charter.Start, Wall: time.Now(), Speed: 1})
+		s.config.Clock.Set(clock.Setting{Mission: s.config.Charter.Start.Add(time.Minute), Wall: time.Now(), Speed: 1})
 		order := msg.Accord(s.config.Charter.Fingerprint()).Sign(keys.Nations[0], &msg.Segment{
 			Mandate: 1, Written: s.clock.Now(), Commands: []*msg.Command{{Order: 1, Mandate: 1, Start: s.clock.Now() + 1, DurationS: 1}},
 		})
