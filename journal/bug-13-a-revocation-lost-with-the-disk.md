@@ -42,4 +42,11 @@ every satellite that restarts, and one liar can do that by silence.
 
 We tried one more nation than a majority, which is a change of one line. The test above then holds, but among three that is everybody. In the simulator's runs with a restored nation, which is silent, the other nations' orders expired after
 undisturbed contacts (`grants_run`, seeds 1 and 3). One false vote also stopped an honest nation though all three were heard (`TestFalseVotesDoNoMoreThanSilence`). It was not kept.
-For seven nations alone, five in place of four would take a second liar to defeat, and fail when three are away. That moves the bug, and was not built.
+
+## Five of seven
+Among seven or more, safe mode now allows for one hidden vote (`hiddenVotes`), so it takes five nations and not four. That ends once all are heard, or a minority's open votes would stop a nation.
+`TestOneHiddenVoteEndsNoSafeModeAmongSeven` fails without it. Two liars still defeat it, and so does one among six or fewer. So does a last voter that shows its certificate to the satellite alone.
+
+A nation that is cut off is still heard through its own stations, so a cut only makes safe mode last longer. In a split of four from three, a satellite now needs a contact with each side.
+The real cost is that three nations that are down, or silent on purpose, keep a restarted satellite in safe mode, where it took four (bug 14). Each open vote counts as one of those, as before.
+We kept it, since that only loses windows, and says so. The simulator was made to draw seven nations for seeds 1 to 20. All passed, with 72 restarts of satellites, and 817 orders ran where 820 had.

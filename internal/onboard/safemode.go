@@ -16,6 +16,17 @@ import (
 //
 // A revoked nation is heard like any other, since it too may have voted. To claim a vote falsely
 // does no more than to keep silent.
+//
+// A voter may also hide its vote. Where the Accord is large enough, safe mode allows for one such, until every nation is
+// heard. It can't go on after that, or the open votes of a minority would stop a nation.
+
+// hiddenVotes is how many to allow for. Each takes one more nation to be heard, and two must still be free to stay silent.
+func (c *Computer) hiddenVotes(unheard int) int {
+	if unheard == 0 || len(c.owners)-c.config.Charter.Majority() < 3 {
+		return 0
+	}
+	return 1
+}
 
 // heard reports whether an owner has shown that it knows of this boot.
 func (c *Computer) heard(nation int) bool { return c.boot == Launch || c.currentLane(nation).heard }
@@ -50,7 +61,7 @@ func (c *Computer) resume() {
 	for nation := range c.owners {
 		mandate, live := c.mandates.Current(nation, c.config.Satellite)
 		l := c.owners[nation].lane(mandate)
-		l.stands = l.stands || unheard+mostVotesToEnd(c.mandates.Continues(nation, c.config.Satellite, mandate), votes[nation]) < majority
+		l.stands = l.stands || unheard+c.hiddenVotes(unheard)+mostVotesToEnd(c.mandates.Continues(nation, c.config.Satellite, mandate), votes[nation]) < majority
 		if live && l.stands && l.heard && !l.resumed {
 			l.resumed = true
 			c.log(Entry{Event: OwnerResumed, Nation: nation, Mandate: mandate})
