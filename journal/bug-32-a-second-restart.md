@@ -19,7 +19,13 @@ A and B see the same in both, and serving in the second loses confirmed orders. 
 serve without A. That stops a running majority with sound disks after a cut and one death, so it moves the fault. A clean stop escapes the argument because A hears of it.
 
 The argument assumes that a crash leaves B nothing but its disk, as a power cut does. If only the process dies, its machine's memory could keep a count of its saves, which an old disk would not match.
-That would narrow the bug to crashes of the machine, and has not been built. It costs availability only.
+We built that, as a note outside the disk that each save renewed: the start's nonce, the history, the vote and the log's end. A start whose disk matched the note needed only
+one sibling, which had to have heard of no start since that one. A crash with one replica dead then stopped nothing, and a disk that was rolled back on that machine still waited.
+
+**But it lost a confirmed order.** B's process crashed, and its disk was copied to another machine. With A cut off, an operator truly vouched for it there, and B and C saved an order. Then the first machine started B again,
+and A took its disk for current (`TestTheDiskThatAReplicaCrashedWithCanBeAnOldDisk` plays this, and holds without the note). Neither A nor that machine can tell this from a plain crash.
+A clean stop escapes because its disk names the one holder, and no word is taken while that is silent. The same rule for every running replica would refuse the word in just the crashes for which it exists, if the holder is among the dead.
+So the note was not kept. Moving a disk is rare, but the bug costs availability only.
 
 ## Tests
 `TestACleanRestartNeedsNoAnswerFromTheDead` fails without the fix. `TestACopyOfACleanlyStoppedDiskIsAnOldDisk` fails if a token isn't spent, and

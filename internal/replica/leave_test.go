@@ -141,3 +141,29 @@ func TestASpentTokenBarsNoWord(t *testing.T) {
 		g.expect("orders", 1, b, c)
 	})
 }
+
+// B crashes. Its disk is copied to another machine and truly vouched for, and there it saves an order with C.
+// Then the first machine starts B again, with the very disk that it crashed with, and hears only A.
+func TestTheDiskThatAReplicaCrashedWithCanBeAnOldDisk(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		a, others := g.cast()
+		b, c := others[0], others[1]
+		g.crash(b)
+		first := g.copyDisk(b)
+		g.network.cut(a, b)
+		g.network.cut(a, c)
+		g.start(b)
+		g.vouch(b)
+		g.awaitReady(b, c)
+		g.add(b, "orders", 1)
+
+		g.network.cut(b, c)
+		g.crash(b)
+		g.disks[b] = first
+		g.network.join(a, b)
+		g.start(b)
+		g.expectSilence(a, b)
+		g.network.heal()
+		g.expect("orders", 1, a, b, c)
+	})
+}
