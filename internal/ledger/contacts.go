@@ -142,6 +142,23 @@ func (l *Ledger) survey(unreachable []int32) {
 // Reachable reports whether the nation's leader could reach a station at its last survey.
 func (l *Ledger) Reachable(station int) bool { return !l.unreachable[station] }
 
+// DoubtsStations reports whether any unreachable station may not be lost after all.
+func (l *Ledger) DoubtsStations() bool { return len(l.totals.Doubted) > 0 }
+
+// hangsOnDoubted reports whether an order that has no window would get another answer if the stations in doubt were back.
+func (l *Ledger) hangsOnDoubted(s *Submit, p Placement) bool {
+	if !l.DoubtsStations() {
+		return false
+	}
+	unreachable := slices.Clone(l.unreachable)
+	defer func() { l.unreachable = unreachable }()
+	for _, station := range l.totals.Doubted {
+		l.unreachable[station] = false
+	}
+	hoped := l.Place(s.Request, s.Sightings)
+	return hoped.Reason != p.Reason || p.Short() && !s.Request.Queue && hoped.Range != p.Range // a partner may lend in the wider range
+}
+
 // ScheduledTo is the first hour for which the nation has no timetable of its own.
 func (l *Ledger) ScheduledTo() int64 { return l.totals.ScheduledTo }
 

@@ -1001,7 +1001,9 @@ type Submit struct {
 	// Other sightings may have room on the nation's own quota, so it is short if these need a partner's.
 	OwnQuota bool `protobuf:"varint,19,opt,name=own_quota,json=ownQuota,proto3" json:"own_quota,omitempty"`
 	// Other sightings may come after more contacts, so it is short if one partner's stations could spoil these.
-	Assured       bool `protobuf:"varint,53,opt,name=assured,proto3" json:"assured,omitempty"`
+	Assured bool `protobuf:"varint,53,opt,name=assured,proto3" json:"assured,omitempty"`
+	// The sightings were picked while stations were in doubt, so others may have room. Unless it is granted, save nothing.
+	Unsure        bool `protobuf:"varint,54,opt,name=unsure,proto3" json:"unsure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1088,6 +1090,13 @@ func (x *Submit) GetOwnQuota() bool {
 func (x *Submit) GetAssured() bool {
 	if x != nil {
 		return x.Assured
+	}
+	return false
+}
+
+func (x *Submit) GetUnsure() bool {
+	if x != nil {
+		return x.Unsure
 	}
 	return false
 }
@@ -1603,8 +1612,8 @@ type Tick struct {
 	Unreachable []int32                `protobuf:"varint,3,rep,packed,name=unreachable,proto3" json:"unreachable,omitempty"`
 	Sealings    []*Sealing             `protobuf:"bytes,4,rep,name=sealings,proto3" json:"sealings,omitempty"` // since the last tick
 	Keys        [][]byte               `protobuf:"bytes,5,rep,name=keys,proto3" json:"keys,omitempty"`         // the later mandates' public keys whose private halves the leader has
-	// The leader has lost many stations, and doesn't yet know whether a sibling reaches them.
-	Provisional bool `protobuf:"varint,16,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	// Those of the unreachable that may be back in a moment, or that a sibling may reach.
+	Doubted []int32 `protobuf:"varint,18,rep,packed,name=doubted,proto3" json:"doubted,omitempty"`
 	// Keys of present mandates that the leader lacks, and for which it has found no sibling to take over.
 	MissingKeys   [][]byte `protobuf:"bytes,17,rep,name=missing_keys,json=missingKeys,proto3" json:"missing_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1676,11 +1685,11 @@ func (x *Tick) GetKeys() [][]byte {
 	return nil
 }
 
-func (x *Tick) GetProvisional() bool {
+func (x *Tick) GetDoubted() []int32 {
 	if x != nil {
-		return x.Provisional
+		return x.Doubted
 	}
-	return false
+	return nil
 }
 
 func (x *Tick) GetMissingKeys() [][]byte {
@@ -2675,7 +2684,7 @@ type Totals struct {
 	Records        uint64                 `protobuf:"varint,9,opt,name=records,proto3" json:"records,omitempty"` // deeds and certificates, which are saved in the order that they came
 	NoticeS        int64                  `protobuf:"varint,10,opt,name=notice_s,json=noticeS,proto3" json:"notice_s,omitempty"`
 	Unreachable    []int32                `protobuf:"varint,11,rep,packed,name=unreachable,proto3" json:"unreachable,omitempty"`
-	Provisional    bool                   `protobuf:"varint,116,opt,name=provisional,proto3" json:"provisional,omitempty"`                      // as in the last Tick that was surveyed
+	Doubted        []int32                `protobuf:"varint,145,rep,packed,name=doubted,proto3" json:"doubted,omitempty"`                       // as in the last Tick that was surveyed
 	ScheduledTo    int64                  `protobuf:"varint,12,opt,name=scheduled_to,json=scheduledTo,proto3" json:"scheduled_to,omitempty"`    // the first hour without a timetable of the nation's own
 	SweptThrough   uint64                 `protobuf:"varint,13,opt,name=swept_through,json=sweptThrough,proto3" json:"swept_through,omitempty"` // orders up to this serial are past retention
 	SweepAfter     int64                  `protobuf:"varint,14,opt,name=sweep_after,json=sweepAfter,proto3" json:"sweep_after,omitempty"`
@@ -2815,11 +2824,11 @@ func (x *Totals) GetUnreachable() []int32 {
 	return nil
 }
 
-func (x *Totals) GetProvisional() bool {
+func (x *Totals) GetDoubted() []int32 {
 	if x != nil {
-		return x.Provisional
+		return x.Doubted
 	}
-	return false
+	return nil
 }
 
 func (x *Totals) GetScheduledTo() int64 {
@@ -3317,7 +3326,7 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\vAcknowledge\x12\f\n" +
 	"\bUNSTATED\x10\x00\x12\a\n" +
 	"\x03NOW\x10\x01\x12\v\n" +
-	"\aIN_TURN\x10\x02\"\x8b\x02\n" +
+	"\aIN_TURN\x10\x02\"\xa3\x02\n" +
 	"\x06Submit\x120\n" +
 	"\arequest\x18\x01 \x01(\v2\x16.boreal.ledger.RequestR\arequest\x125\n" +
 	"\tsightings\x18\x02 \x03(\v2\x17.boreal.ledger.SightingR\tsightings\x12\x18\n" +
@@ -3326,7 +3335,8 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\apartial\x18\x05 \x01(\bR\apartial\x12\x17\n" +
 	"\ain_turn\x18\x06 \x01(\bR\x06inTurn\x12\x1b\n" +
 	"\town_quota\x18\x13 \x01(\bR\bownQuota\x12\x18\n" +
-	"\aassured\x185 \x01(\bR\aassured\"X\n" +
+	"\aassured\x185 \x01(\bR\aassured\x12\x16\n" +
+	"\x06unsure\x186 \x01(\bR\x06unsure\"X\n" +
 	"\aResight\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x125\n" +
 	"\tsightings\x18\x02 \x03(\v2\x17.boreal.ledger.SightingR\tsightings\"P\n" +
@@ -3378,14 +3388,14 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\tRESTARTED\x10\x03\"6\n" +
 	"\x04Pass\x12\x18\n" +
 	"\astation\x18\x01 \x01(\x05R\astation\x12\x14\n" +
-	"\x05start\x18\x02 \x01(\x03R\x05start\"\xec\x01\n" +
+	"\x05start\x18\x02 \x01(\x03R\x05start\"\xe4\x01\n" +
 	"\x04Tick\x12\x19\n" +
 	"\bnotice_s\x18\x01 \x01(\x03R\anoticeS\x12\x1a\n" +
 	"\bsurveyed\x18\x02 \x01(\bR\bsurveyed\x12 \n" +
 	"\vunreachable\x18\x03 \x03(\x05R\vunreachable\x122\n" +
 	"\bsealings\x18\x04 \x03(\v2\x16.boreal.ledger.SealingR\bsealings\x12\x12\n" +
-	"\x04keys\x18\x05 \x03(\fR\x04keys\x12 \n" +
-	"\vprovisional\x18\x10 \x01(\bR\vprovisional\x12!\n" +
+	"\x04keys\x18\x05 \x03(\fR\x04keys\x12\x18\n" +
+	"\adoubted\x18\x12 \x03(\x05R\adoubted\x12!\n" +
 	"\fmissing_keys\x18\x11 \x03(\fR\vmissingKeys\"q\n" +
 	"\aSealing\x12\x18\n" +
 	"\astation\x18\x01 \x01(\x05R\astation\x12\x1c\n" +
@@ -3475,7 +3485,7 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\x04kind\x18\x04 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04what\x18\x05 \x01(\tR\x04what\x12\x1f\n" +
 	"\vafter_order\x18\x06 \x01(\x04R\n" +
-	"afterOrder\"\xbe\t\n" +
+	"afterOrder\"\xb7\t\n" +
 	"\x06Totals\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acharter\x18\x02 \x01(\fR\acharter\x12\x16\n" +
@@ -3488,8 +3498,8 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\arecords\x18\t \x01(\x04R\arecords\x12\x19\n" +
 	"\bnotice_s\x18\n" +
 	" \x01(\x03R\anoticeS\x12 \n" +
-	"\vunreachable\x18\v \x03(\x05R\vunreachable\x12 \n" +
-	"\vprovisional\x18t \x01(\bR\vprovisional\x12!\n" +
+	"\vunreachable\x18\v \x03(\x05R\vunreachable\x12\x19\n" +
+	"\adoubted\x18\x91\x01 \x03(\x05R\adoubted\x12!\n" +
 	"\fscheduled_to\x18\f \x01(\x03R\vscheduledTo\x12#\n" +
 	"\rswept_through\x18\r \x01(\x04R\fsweptThrough\x12\x1f\n" +
 	"\vsweep_after\x18\x0e \x01(\x03R\n" +

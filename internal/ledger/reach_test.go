@@ -124,21 +124,50 @@ func TestNoOrderIsRefusedForStationsThatOnlyTheLeaderMayHaveLost(t *testing.T) {
 	for station := range w.charter.Stations {
 		all = append(all, int32(station))
 	}
-	try := func(id string, unreachable []int32, provisional bool) ledger.Result {
-		w.do(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: 5, Surveyed: true, Unreachable: unreachable, Provisional: provisional}}})
+	try := func(id string, unreachable, doubted []int32) ledger.Result {
+		w.do(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: 5, Surveyed: true, Unreachable: unreachable, Doubted: doubted}}})
 		request := &ledger.Request{Id: id, NotAfter: w.now + 5*hourS, DurationS: 1}
 		return w.do(0, &ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: request}}})
 	}
-	if got := try("first", all, true); !errors.Is(got.Err, ledger.ErrNotReady) {
+	if got := try("first", all, all); !errors.Is(got.Err, ledger.ErrNotReady) {
 		t.Errorf("before the siblings have answered, the order is %v (%v)", got.Order, got.Err)
 	}
-	if got := try("first", nil, false); got.Order.GetState() != msg.State_ACCEPTED {
+	if got := try("first", nil, nil); got.Order.GetState() != msg.State_ACCEPTED {
 		t.Errorf("once a sibling has taken over, it is %v (%v)", got.Order, got.Err)
 	}
-	if got := try("second", all[1:], true); got.Order.GetState() != msg.State_ACCEPTED {
+	if got := try("second", all[1:], all[1:]); got.Order.GetState() != msg.State_ACCEPTED {
 		t.Errorf("one that the nation's own station can take up is %v (%v)", got.Order, got.Err)
 	}
-	if got := try("third", all, false); got.Order.GetReason() != msg.Reason_NO_PASS {
+	if got := try("third", all, nil); got.Order.GetReason() != msg.Reason_NO_PASS {
 		t.Errorf("in a real cut, an order is %v (%v)", got.Order, got.Err)
+	}
+}
+
+// The stations' contacts end at :10, :30 and :50. The first two are unreachable, and the second is in doubt.
+func TestAStationInDoubtHoldsUpOnlyTheRefusalsThatItCouldChange(t *testing.T) {
+	tooMuch := newWorld(t).charter.Share(0, 0).EnergyJ + 1
+	for name, c := range map[string]struct {
+		fromS, toS, energyJ int64
+		queue               bool
+		want                msg.State // STATE_UNKNOWN if the desk is told to try again
+	}{
+		"only that station could take it up":  {toS: 49 * 60},
+		"no station could":                    {toS: 29 * 60, want: msg.State_REFUSED},
+		"it lacks energy after any contact":   {fromS: hourS, toS: 2 * hourS, energyJ: tooMuch, want: msg.State_REFUSED},
+		"it could borrow over a wider range":  {toS: 2 * hourS, energyJ: tooMuch},
+		"it loses nothing by being queued":    {toS: 2 * hourS, energyJ: tooMuch, queue: true, want: msg.State_QUEUED},
+		"a station that is heard takes it up": {toS: 2 * hourS, want: msg.State_ACCEPTED},
+	} {
+		w := newWorld(t)
+		w.spreadNews()
+		w.do(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: 5, Surveyed: true, Unreachable: []int32{0, 1}, Doubted: []int32{1}}}})
+		request := &ledger.Request{Id: "a", NotBefore: w.now + c.fromS, NotAfter: w.now + c.toS, DurationS: 1, EnergyJ: c.energyJ, Queue: c.queue}
+		got := w.do(0, &ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: request}}})
+		if got.Order.GetState() != c.want || got.Order == nil && !errors.Is(got.Err, ledger.ErrNotReady) {
+			t.Errorf("%s: the order is %v (%v)", name, got.Order, got.Err)
+		}
+		if w.nations[0].Reachable(1) {
+			t.Errorf("%s: later grants would count on the station", name)
+		}
 	}
 }

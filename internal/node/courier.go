@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,6 +33,9 @@ type courier struct {
 	redialled atomic.Bool // a station may have lost what it was sent
 	// Ticks in a row with no station heard, and with the siblings' answer awaited. Only survey uses them.
 	deafTicks, unsureTicks int
+	// By nation, how much longer its stations may be in doubt, and when that was last worked out. Only doubt uses them.
+	patience  []time.Duration
+	doubtedAt time.Time
 	// unbeaten is the portion of the stations that the leader reached when it last found that no sibling
 	// would take over. It is nil until then, and again once the leader reaches enough.
 	unbeaten atomic.Pointer[portion]
@@ -63,6 +67,7 @@ type letter struct {
 func newCourier(n *Node) *courier {
 	c := &courier{node: n, began: time.Now(), awake: clock.NewBell(), letters: make([]letter, len(n.charter.Satellites))}
 	c.supplied, c.opensAt = make([]uint64, len(c.letters)), make([]int64, len(c.letters))
+	c.patience, c.doubtedAt = slices.Repeat([]time.Duration{mostPatience}, len(n.charter.Nations)), c.began
 	for station := range n.charter.Stations {
 		c.lines = append(c.lines, newLine(c, station))
 	}
@@ -123,6 +128,7 @@ func (c *courier) survey() *ledger.Tick {
 			tick.Unreachable = append(tick.Unreachable, int32(station))
 		}
 	}
+	tick.Doubted = c.doubt(tick.Unreachable)
 	// A new leader has yet to call them all, and keeps its predecessor's view till then.
 	tick.Surveyed = len(tick.Unreachable) == 0 || time.Since(c.began) > 2*unreachableAfter
 	// A cut leaves a nation its own stations. When all fall silent at once, the fault is probably this
@@ -136,8 +142,9 @@ func (c *courier) survey() *ledger.Tick {
 	// When only most do, it may be a cut. So no grant counts on them, and no refusal either, until the siblings have answered.
 	own, unbeaten := portionOf(lively, len(c.lines)), c.unbeaten.Load()
 	if len(tick.Unreachable) > 0 && own < enough && (unbeaten == nil || own < *unbeaten) {
-		c.unsureTicks++
-		tick.Provisional = c.unsureTicks <= int(answeredWithin/tickInterval)
+		if c.unsureTicks++; c.unsureTicks <= int(answeredWithin/tickInterval) {
+			tick.Doubted = tick.Unreachable
+		}
 	} else {
 		c.unsureTicks = 0
 	}
@@ -145,6 +152,26 @@ func (c *courier) survey() *ledger.Tick {
 	defer c.mu.Unlock()
 	tick.Sealings, c.sealings = c.sealings, nil
 	return tick
+}
+
+// doubt returns those of the unreachable stations that fell silent only just now. A refusal is final, so they get as long as a
+// lender does, and the same patience. That is by nation, or one partner's stations could take turns to use it.
+func (c *courier) doubt(unreachable []int32) (doubted []int32) {
+	passed, stations := min(time.Since(c.doubtedAt), hearAgainWithin), c.node.charter.Stations
+	c.doubtedAt = time.Now()
+	for _, station := range unreachable {
+		silence := min(c.lines[station].silence(), time.Since(c.began))
+		if silence < unreachableAfter+hearAgainWithin && c.patience[stations[station].Nation] > 0 {
+			doubted = append(doubted, station)
+		}
+	}
+	for nation := range c.patience {
+		if slices.ContainsFunc(doubted, func(station int32) bool { return stations[station].Nation == nation }) {
+			c.patience[nation] -= passed
+		}
+		c.patience[nation] = min(c.patience[nation]+passed/patiencePart, mostPatience)
+	}
+	return doubted
 }
 
 func (c *courier) heardWithin(d time.Duration) (stations int) {

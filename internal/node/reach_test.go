@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -98,10 +99,10 @@ func TestALeaderThatLosesTheForeignStationsRefusesNothingThatASiblingCouldSendUp
 	}
 	if tick := c.survey(); !tick.Surveyed || len(tick.Unreachable) == 0 {
 		t.Error("orders would be granted that count on stations which nobody may reach")
-	} else if !tick.Provisional {
+	} else if !slices.Equal(tick.Doubted, tick.Unreachable) {
 		t.Errorf("orders would be refused for want of %d stations that a sibling may reach", len(tick.Unreachable))
 	}
-	if c.unbeaten.Store(new(some)); c.survey().Provisional {
+	if c.unbeaten.Store(new(some)); len(c.survey().Doubted) > 0 {
 		t.Error("no order can be refused, though no sibling does better")
 	}
 }
@@ -118,7 +119,7 @@ func TestStationsThatAreSlowToSpeakDoNotHoldUpRefusalsForEver(t *testing.T) {
 		for _, line := range c.lines[2:] {
 			line.lastHeard = time.Now().Add(-unreachableAfter / 2)
 		}
-		if tick := c.survey(); tick.Surveyed && !tick.Provisional {
+		if tick := c.survey(); tick.Surveyed && len(tick.Doubted) == 0 {
 			return
 		}
 	}

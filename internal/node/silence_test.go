@@ -1,22 +1,22 @@
 package node
 
 import (
+	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"accord.example/boreal/internal/chain"
+	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/escrow"
-	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/lending"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/store"
 )
 
 // A refusal is final, so a station should get as long as a lender does. The only contact in the order's range is a partner's.
 func TestAnOrderIsNotRefusedForAStationThatIsSilentForAMoment(t *testing.T) {
-	if knownbug.Open(t, 145, `refused for good, NO_PASS, after 2 s of silence`) {
-		return
-	}
 	ln, keys := lineToAStation(t)
 	n, saved := ln.courier.node, store.NewMemory()
 	now := n.charter.Start.Unix()
@@ -54,5 +54,91 @@ func TestAnOrderIsNotRefusedForAStationThatIsSilentForAMoment(t *testing.T) {
 	}
 	if during.Order.GetState() == msg.State_REFUSED {
 		t.Errorf("the order was refused for good, %v, after 2 s of silence", during.Order.Reason)
+	}
+}
+
+// surveyWhile has a leader of the reference Accord tick for a while, and returns for how long of it each station was in doubt.
+func surveyWhile(t *testing.T, lasts time.Duration, silent func(station int, at time.Duration) bool) (inDoubt map[int32]time.Duration) {
+	n := referenceNode(t)
+	synctest.Test(t, func(*testing.T) {
+		n.vigil, inDoubt = newVigil(len(n.charter.Nations), 0, func(int) bool { return true }), map[int32]time.Duration{}
+		c := newCourier(n)
+		for at := time.Duration(0); at < lasts; at += tickInterval {
+			for station, line := range c.lines {
+				if !silent(station, at) {
+					line.lastHeard = time.Now()
+				}
+			}
+			n.vigil.beat()
+			if tick := c.survey(); tick.Surveyed {
+				for _, station := range tick.Doubted {
+					inDoubt[station] += tickInterval
+				}
+			}
+			time.Sleep(tickInterval)
+		}
+	})
+	return inDoubt
+}
+
+func TestAStationThatStaysSilentIsSoonNoLongerInDoubt(t *testing.T) {
+	inDoubt := surveyWhile(t, time.Minute, func(station int, at time.Duration) bool { return station == 1 && at > 10*time.Second })
+	if len(inDoubt) != 1 || inDoubt[1] != hearAgainWithin {
+		t.Errorf("in doubt: %v", inDoubt)
+	}
+}
+
+func TestANewLeaderWaitsAsLongForAStationThatItHasYetToHear(t *testing.T) {
+	inDoubt := surveyWhile(t, time.Minute, func(station int, _ time.Duration) bool { return station == 1 })
+	if inDoubt[1] == 0 || inDoubt[1] > hearAgainWithin {
+		t.Errorf("in doubt: %v", inDoubt)
+	}
+}
+
+// The stations of one partner take turns to be silent for 4 s. At the end, one of another partner's is silent too.
+func TestStationsThatKeepFalteringHoldUpRefusalsOnlyPartOfTheTime(t *testing.T) {
+	const lasts, turn = 10 * time.Minute, 4 * time.Second
+	byNation := map[int][]int{}
+	for i, station := range referenceNode(t).charter.Stations {
+		byNation[station.Nation] = append(byNation[station.Nation], i)
+	}
+	faltering, honest := byNation[1], byNation[2][0]
+	inDoubt := surveyWhile(t, lasts, func(station int, at time.Duration) bool {
+		return station == faltering[int(at/turn)%len(faltering)] || station == honest && at > lasts-2*turn
+	})
+	var heldUp time.Duration
+	for _, station := range faltering {
+		heldUp += inDoubt[int32(station)]
+	}
+	if heldUp < mostPatience || heldUp > mostPatience+lasts/5+tickInterval {
+		t.Errorf("they held refusals up for %v of ten minutes", heldUp)
+	}
+	if got := inDoubt[int32(honest)]; got != hearAgainWithin {
+		t.Errorf("the other partner's station was in doubt for %v", got)
+	}
+}
+
+// An order for a place brings only some of its sightings to the ledger. Others may have room, now that the station is back.
+func TestAnOrderForAPlaceIsNotRefusedByASearchThatLackedAStationInDoubt(t *testing.T) {
+	n, apply := firstOfThreeNations(t)
+	n.charter.Satellites[0].Kind = charter.Imaging
+	n.sky, n.ration, n.vigil = n.charter.NewSky(), newRation(), newVigil(3, 0, func(int) bool { return false })
+	n.borrower = &borrower{memory: lending.NewMemory(n.charter)}
+	now := n.charter.Start.Unix()
+	request := &ledger.Request{Id: "a", Target: &msg.Point{LonDeg: 15, LatDeg: 80}, DurationS: 1, EnergyJ: n.charter.Share(0, 0).EnergyJ + 1}
+	try := func(doubted ...int32) ledger.Result {
+		apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: leastNoticeS, Surveyed: true, Unreachable: []int32{1}, Doubted: doubted}}})
+		s := &submission{node: n, request: request, last: true, sighter: &sighter{node: n, request: request, allowed: request.Range(now, n.charter.HorizonS)}}
+		if err := s.plan(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: leastNoticeS, Surveyed: true}}})
+		return apply(s.command())
+	}
+	if got := try(1); !errors.Is(got.Err, ledger.ErrNotReady) {
+		t.Fatalf("after a search with a station in doubt, the order is %v (%v)", got.Order, got.Err)
+	}
+	if got := try(); got.Order.GetState() != msg.State_REFUSED {
+		t.Errorf("after a search with none, it is %v (%v)", got.Order, got.Err)
 	}
 }
