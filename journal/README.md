@@ -187,7 +187,7 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 143](bug-143-revoked-on-one-satellite-only.md): a queued order for a place expired as revoked, though one of its satellites only awaited a key.
 - [Bug 144](bug-144-revoked-in-its-sightings-only.md): a queued order for a place expired as revoked, though other imagers could have taken it.
 - [Bug 145](bug-145-a-station-that-is-silent-for-a-moment.md): an order is refused for good though its station was silent only for a moment.
-- [Bug 146](bug-146-a-queue-that-uses-up-the-asks.md): while no lender has its witnesses, queued orders hold up new ones at the leader (open).
+- [Bug 146](bug-146-a-queue-that-uses-up-the-asks.md): while no lender has its witnesses, queued orders hold up new ones at the leader.
 - [Bug 147](bug-147-a-stride-over-the-hours-edge.md): a search strode over the next hour, and refused an order that fitted its nation's own quota.
 - [Bug 148](bug-148-a-returned-loan-in-the-proof.md): a loan that had been given back made the nation's own share need a proof.
 - [Bug 149](bug-149-a-rotation-loses-the-state.md): a satellite that restarted just after its log was rotated threw away a sound disk.

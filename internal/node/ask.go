@@ -124,7 +124,7 @@ func (b *borrower) askAll(ctx context.Context, asks map[int]*msg.Ask) []answer {
 			for first := 0; first < len(ask.Wants); first += lending.MaxWants {
 				part := &msg.Ask{Ahead: ask.Ahead, Wants: ask.Wants[first:min(first+lending.MaxWants, len(ask.Wants))]}
 				taken := b.ask(ctx, lender, part)
-				if a.failed = taken == nil; a.failed {
+				if a.failed = taken == nil || taken.Unwitnessed; a.failed {
 					return
 				}
 				for _, i := range taken.AtFloor[:min(len(taken.AtFloor), len(part.Wants))] {

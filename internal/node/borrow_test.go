@@ -17,25 +17,25 @@ import (
 	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/feed"
-	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/store"
 	"accord.example/boreal/internal/wire"
 )
 
-// An unwitnessedLender answers at once, and as partnerService.Borrow does when it hears too few witnesses.
-type unwitnessedLender struct {
+// An emptyLender answers at once, and gives nothing.
+type emptyLender struct {
 	wire.UnimplementedPartnerServer
+	unwitnessed bool
 }
 
-func (unwitnessedLender) Borrow(context.Context, *msg.Ask) (*wire.Taken, error) {
-	return new(wire.Taken), nil
+func (e emptyLender) Borrow(context.Context, *msg.Ask) (*wire.Taken, error) {
+	return &wire.Taken{Unwitnessed: e.unwitnessed}, nil
 }
 
-func dialUnwitnessedLender(t *testing.T) *partner {
+func dialLender(t *testing.T, lender emptyLender) *partner {
 	listener, server := bufconn.Listen(1<<20), grpc.NewServer()
-	wire.RegisterPartnerServer(server, unwitnessedLender{})
+	wire.RegisterPartnerServer(server, lender)
 	go server.Serve(listener)
 	t.Cleanup(server.Stop)
 	conn, err := grpc.NewClient("passthrough:lender", grpc.WithTransportCredentials(insecure.NewCredentials()),
@@ -89,9 +89,41 @@ func firstOfThreeNations(t *testing.T) (n *Node, apply func(*ledger.Command) led
 
 // The link between the other two nations is cut, so both answer and neither can lend. Only the leader borrows for the queue.
 func TestAQueuedOrderHoldsUpNoOtherWhileNobodyCanLend(t *testing.T) {
-	if knownbug.Open(t, 146, `with one order queued, another waits`) {
-		return
+	waitBehindTheQueue(t, emptyLender{unwitnessed: true})
+}
+
+// A lender may also say a plain no, as when its deeds are stalled. Each round then takes many asks.
+func TestAQueuedOrderHoldsUpNoOtherWhileLendersSayNo(t *testing.T) {
+	waitBehindTheQueue(t, emptyLender{})
+}
+
+func TestALenderThatLacksItsWitnessesIsAskedOnlyOnceInARound(t *testing.T) {
+	if asks := waitBehindTheQueue(t, emptyLender{unwitnessed: true}); asks > 2 {
+		t.Errorf("two lenders were asked %d times", asks)
 	}
+}
+
+func TestALenderSaysThatItLacksItsWitnesses(t *testing.T) {
+	t.Parallel()
+	group, keys := startGroup(t) // its only witness has no node
+	leader := leaderOf(t, group)
+	endpoint, err := wire.NewEndpoint(leader.charter, wire.Identity{Role: wire.Replica, Nation: 1}, keys.Replicas[1][0], "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	conn, err := endpoint.Dial(leader.endpoint.Self())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	until(t, "it says so", func() bool {
+		taken, _ := wire.NewPartnerClient(conn).Borrow(t.Context(), &msg.Ask{Ahead: true})
+		return taken.GetUnwitnessed()
+	})
+}
+
+// waitBehindTheQueue times an order's round, alone and then behind a queued order. It returns how many asks the first took.
+func waitBehindTheQueue(t *testing.T, lender emptyLender) (asks uint64) {
 	n, apply := firstOfThreeNations(t)
 	synctest.Test(t, func(t *testing.T) {
 		n.config.Clock = clock.Fixed(clock.Setting{Mission: n.charter.Start, Speed: 1})
@@ -101,7 +133,7 @@ func TestAQueuedOrderHoldsUpNoOtherWhileNobodyCanLend(t *testing.T) {
 			t.Fatal(err)
 		}
 		b.close()
-		n.borrower, b.partners = b, []*partner{nil, dialUnwitnessedLender(t), dialUnwitnessedLender(t)}
+		n.borrower, b.partners = b, []*partner{nil, dialLender(t, lender), dialLender(t, lender)}
 		ctx, stop := context.WithCancel(t.Context())
 		var running sync.WaitGroup
 		defer running.Wait()
@@ -120,6 +152,7 @@ func TestAQueuedOrderHoldsUpNoOtherWhileNobodyCanLend(t *testing.T) {
 		if alone := wait(); alone == 0 || alone > most {
 			t.Fatalf("with nothing queued, an order's round takes %v", alone)
 		}
+		asks = b.asksSent.Load()
 
 		queued := short("queued")
 		queued.Queue = true
@@ -132,4 +165,5 @@ func TestAQueuedOrderHoldsUpNoOtherWhileNobodyCanLend(t *testing.T) {
 			t.Errorf("with one order queued, another waits %v for its lenders' no", behind)
 		}
 	})
+	return asks
 }

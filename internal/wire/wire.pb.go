@@ -368,6 +368,7 @@ type Taken struct {
 	AtFloor  []int32 `protobuf:"varint,5,rep,packed,name=at_floor,json=atFloor,proto3" json:"at_floor,omitempty"` // the wants, by index, that would take it below its floor
 	// For a survey: the seconds that its floor withholds, or else the most budget that it allows, where that is less than was asked.
 	Limits        []*msg.Want `protobuf:"bytes,6,rep,name=limits,proto3" json:"limits,omitempty"`
+	Unwitnessed   bool        `protobuf:"varint,7,opt,name=unwitnessed,proto3" json:"unwitnessed,omitempty"` // it hears too few witnesses to lend anything
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -442,6 +443,13 @@ func (x *Taken) GetLimits() []*msg.Want {
 		return x.Limits
 	}
 	return nil
+}
+
+func (x *Taken) GetUnwitnessed() bool {
+	if x != nil {
+		return x.Unwitnessed
+	}
+	return false
 }
 
 type ToStation struct {
@@ -1545,14 +1553,15 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12\"\n" +
 	"\x04head\x18\x04 \x01(\v2\x0e.boreal.SignedR\x04head\x12-\n" +
 	"\n" +
-	"other_head\x18\x05 \x01(\v2\x0e.boreal.SignedR\totherHead\"\xb0\x01\n" +
+	"other_head\x18\x05 \x01(\v2\x0e.boreal.SignedR\totherHead\"\xd2\x01\n" +
 	"\x05Taken\x12\x1b\n" +
 	"\tlast_deed\x18\x01 \x01(\x04R\blastDeed\x12\x14\n" +
 	"\x05spent\x18\x02 \x03(\x05R\x05spent\x12\x1b\n" +
 	"\tasks_left\x18\x03 \x01(\x11R\basksLeft\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\x11R\x06leader\x12\x19\n" +
 	"\bat_floor\x18\x05 \x03(\x05R\aatFloor\x12$\n" +
-	"\x06limits\x18\x06 \x03(\v2\f.boreal.WantR\x06limits\"\xc5\x01\n" +
+	"\x06limits\x18\x06 \x03(\v2\f.boreal.WantR\x06limits\x12 \n" +
+	"\vunwitnessed\x18\a \x01(\bR\vunwitnessed\"\xc5\x01\n" +
 	"\tToStation\x121\n" +
 	"\ttimetable\x18\x01 \x01(\v2\x11.boreal.TimetableH\x00R\ttimetable\x120\n" +
 	"\abooking\x18\x02 \x01(\v2\x14.boreal.wire.BookingH\x00R\abooking\x12*\n" +
