@@ -64,14 +64,23 @@ func portionOf(reached, all int) portion {
 type reach struct {
 	stations, partners portion
 	keyless            int32 // satellites; 0 if it reaches no station, since a key is then of no use
+	mostlyKeyless      bool  // those are half of the fleet or more
 }
 
 var fullReach = reach{stations: enough, partners: enough}
 
-// beats puts first what no order runs without: some station, and the key.
+// beats puts first what costs most passes: reaching no station, lacking the key for half of the fleet, reaching
+// under half of the stations, and then lacking the key for fewer satellites.
 func (r reach) beats(other reach) bool {
-	return cmp.Or(cmp.Compare(min(r.stations, some), min(other.stations, some)), cmp.Compare(other.keyless, r.keyless),
-		cmp.Compare(r.stations, other.stations), cmp.Compare(r.partners, other.partners)) > 0
+	return cmp.Or(cmp.Compare(min(r.stations, some), min(other.stations, some)), cmp.Compare(other.greatLack(), r.greatLack()),
+		cmp.Compare(r.stations, other.stations), cmp.Compare(other.keyless, r.keyless), cmp.Compare(r.partners, other.partners)) > 0
+}
+
+func (r reach) greatLack() (keyless int32) {
+	if r.mostlyKeyless {
+		return r.keyless
+	}
+	return 0
 }
 
 func (n *Node) reachOf(r *wire.Reached) reach {
@@ -82,6 +91,7 @@ func (n *Node) reachOf(r *wire.Reached) reach {
 	placed := reach{stations: portionOf(int(r.GetStations()), len(n.charter.Stations)), partners: portionOf(int(r.GetPartners()), partners)}
 	if placed.stations != none {
 		placed.keyless = r.GetKeyless()
+		placed.mostlyKeyless = portionOf(int(placed.keyless), len(n.charter.Satellites)) == enough
 	}
 	return placed
 }

@@ -9,8 +9,10 @@ import (
 	"accord.example/boreal/internal/wire"
 )
 
-func referenceNode(t *testing.T) *Node {
-	c, _, err := charter.Reference(charter.Size{Nations: 7, Stations: 60, Satellites: 1})
+func referenceNode(t *testing.T) *Node { return referenceNodeOf(t, 1) }
+
+func referenceNodeOf(t *testing.T, satellites int) *Node {
+	c, _, err := charter.Reference(charter.Size{Nations: 7, Stations: 60, Satellites: satellites})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -19,11 +21,11 @@ func referenceNode(t *testing.T) *Node {
 
 // Whatever part of the Accord each replica reaches, no chain of hand-overs leads back to its start.
 func TestTheLeadNeverGoesRoundInACircle(t *testing.T) {
-	n := referenceNode(t)
+	n := referenceNodeOf(t, 6)
 	all := map[reach]bool{}
 	for stations := range int32(61) {
 		for partners := range int32(7) {
-			for keyless := range int32(3) {
+			for keyless := range int32(7) {
 				all[n.reachOf(&wire.Reached{Stations: stations, Partners: partners, Keyless: keyless})] = true
 			}
 		}
@@ -61,6 +63,23 @@ func TestWhenALeaderMakesWay(t *testing.T) {
 	} {
 		leader := n.reachOf(&wire.Reached{Stations: c.leader[0], Partners: c.leader[1], Keyless: c.leader[2]})
 		if got := n.reachOf(&wire.Reached{Stations: c.sibling[0], Partners: c.sibling[1], Keyless: c.sibling[2]}).beats(leader); got != c.makesWay {
+			t.Errorf("%s: it makes way: %v", name, got)
+		}
+	}
+}
+
+func TestALeaderThatLacksAFewKeysGivesUpNoMorePassesThanItGains(t *testing.T) {
+	n := referenceNodeOf(t, 240)
+	for name, c := range map[string]struct {
+		keyless, stations, partners int32 // of the leader, which reaches everybody, and then of its sibling
+		makesWay                    bool
+	}{
+		"one key, and the sibling reaches only its own stations": {1, 9, 0, false},
+		"one key, and the sibling reaches half of the stations":  {1, 30, 0, true},
+		"half of the keys": {120, 9, 0, true},
+	} {
+		leader := n.reachOf(&wire.Reached{Stations: 60, Partners: 6, Keyless: c.keyless})
+		if got := n.reachOf(&wire.Reached{Stations: c.stations, Partners: c.partners}).beats(leader); got != c.makesWay {
 			t.Errorf("%s: it makes way: %v", name, got)
 		}
 	}
