@@ -205,3 +205,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 151](bug-151-a-lost-setting-of-the-time.md): a ledger that had lost a setting of its time granted orders that no satellite took.
 - [Bug 152](bug-152-an-early-run-of-the-first-launch.md): a second launch ran an order that the first had started early.
 - [Bug 159](bug-159-one-key-outweighs-the-stations.md): a leader that lacked one satellite's key made way for a sibling that reached few stations.
+- [Bug 160](bug-160-a-hand-over-that-fails.md): after a hand-over that failed, orders were refused for a key or stations that the sibling had.

@@ -112,7 +112,7 @@ func (n *Node) heard(courier *courier) *wire.Reached {
 func (n *Node) makeWayIfCutOff(ctx context.Context, courier *courier) {
 	asked, askedAt := fullReach, time.Now()
 	for wait := unreachableAfter; clock.Pause(ctx, wait); wait = reachEvery {
-		_, missing := n.keyless() // first, so that the siblings are asked about all of these
+		keyless, missing := n.keyless() // first, so that the siblings are asked about all of these
 		own := n.reachOf(n.heard(courier))
 		if own.stations == enough {
 			courier.unbeaten.Store(nil)
@@ -126,7 +126,8 @@ func (n *Node) makeWayIfCutOff(ctx context.Context, courier *courier) {
 		sibling, theirs := n.betterPlaced(ctx, own)
 		// After a cut has healed, new calls get through before the old lines are back. So the
 		// leader makes the same calls as its sibling did, and makes them later.
-		if sibling >= 0 && theirs.beats(n.reachOf(n.probe(ctx))) && theirs.beats(n.reachOf(n.heard(courier))) && ctx.Err() == nil {
+		beaten := sibling >= 0 && theirs.beats(n.reachOf(n.probe(ctx))) && theirs.beats(n.reachOf(n.heard(courier)))
+		if beaten && ctx.Err() == nil {
 			n.log.Warn("a sibling reaches stations or partners that this leader can't, or has a key that it lacks, so it makes way", "sibling", sibling, "missing_keys", len(missing))
 			n.replica.HandOverTo(ctx, sibling)
 			if !clock.Pause(ctx, probeEvery) {
@@ -134,8 +135,16 @@ func (n *Node) makeWayIfCutOff(ctx context.Context, courier *courier) {
 			}
 		}
 		asked, askedAt = own, time.Now()
-		if ctx.Err() == nil {
+		if ctx.Err() != nil {
+			return
+		}
+		// A hand-over that has failed is tried again. Meanwhile no order is refused for what that sibling has.
+		if !beaten || theirs.stations <= own.stations {
 			courier.unbeaten.Store(&own.stations)
+		}
+		if beaten && int(theirs.keyless) < keyless {
+			courier.missingKeys.Store(nil)
+		} else {
 			courier.missingKeys.Store(&missing)
 		}
 	}

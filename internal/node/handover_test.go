@@ -1,0 +1,122 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/lab/ports/portstest"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/replica"
+	"accord.example/boreal/internal/wire"
+)
+
+// A handOverCounter is a log that counts how often its replica has tried to make way.
+type handOverCounter struct{ atomic.Int32 }
+
+func (c *handOverCounter) Write(line []byte) (int, error) {
+	if bytes.Contains(line, []byte("so it makes way")) {
+		c.Add(1)
+	}
+	return len(line), nil
+}
+
+// A follower stands in for the leader, since Raft ignores its hand-overs. The real leader is the sibling that has the key.
+func TestAFailedHandOverRefusesNothingThatTheSiblingCouldSendUp(t *testing.T) {
+	t.Parallel()
+	c, keys, err := charter.Reference(charter.Size{Nations: 1, Replicas: 3, Stations: 1, Satellites: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	addresses := portstest.Addresses(t, 4)
+	for i := range c.Nations[0].Replicas {
+		c.Nations[0].Replicas[i].Address = addresses[i]
+	}
+	c.Stations[0].Address = addresses[3]
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+
+	endpoint, err := wire.NewEndpoint(c, wire.Identity{Role: wire.Station}, keys.Stations[0], "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	listener, err := endpoint.Listen("")
+	if err != nil {
+		t.Fatal(err)
+	}
+	station := endpoint.NewServer() // it answers probes, and nothing else
+	context.AfterFunc(t.Context(), station.Stop)
+	running.Go(func() { _ = station.Serve(listener) })
+
+	var group []*Node
+	for i, key := range keys.Replicas[0] {
+		dir := t.TempDir()
+		if err := replica.Found(dir); err != nil {
+			t.Fatal(err)
+		}
+		n, err := Open(Config{
+			Charter: c, Replica: i, Key: key, NationKey: keys.Nations[0], Dir: dir,
+			Clock: clock.Fixed(clock.Setting{Mission: c.Start}), Log: slog.New(slog.DiscardHandler),
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		running.Go(func() { _ = n.Run(t.Context()) })
+		t.Cleanup(running.Wait)
+		group = append(group, n)
+	}
+	leader := leaderOf(t, group)
+	follower := group[(leader.config.Replica+1)%len(group)]
+	public, private := charter.NewKey()
+	setKey := func(to ed25519.PrivateKey) {
+		leader.keys.mu.Lock()
+		defer leader.keys.mu.Unlock()
+		leader.keys.keys[string(public)] = to
+	}
+	setKey(private)
+	grant := &msg.Motion{Kind: msg.Motion_GRANT, Mandate: 2, Key: public}
+	leader.look(func(l *ledger.Ledger) { grant = l.Propose(grant, true, false) })
+	until(t, "the new key is granted", func() bool {
+		_ = leader.Vote(t.Context(), grant, "")
+		satellites, _ := follower.keyless()
+		return satellites > 0
+	})
+
+	// failTwice plays a leader that finds the station at an address, and returns once it has gone on to a second hand-over.
+	failTwice := func(address string, lastHeard time.Time) *courier {
+		view, tries := &charter.Charter{Nations: c.Nations, Stations: slices.Clone(c.Stations)}, new(handOverCounter)
+		view.Stations[0].Address = address
+		n := &Node{
+			charter: c, config: follower.config, machine: follower.machine, keys: follower.keys, feed: follower.feed, replica: follower.replica,
+			log: slog.New(slog.NewTextHandler(tries, nil)),
+		}
+		if n.endpoint, err = wire.NewEndpoint(view, follower.endpoint.Self(), follower.config.Key, ""); err != nil {
+			t.Fatal(err)
+		}
+		courier := newCourier(n)
+		courier.lines[0].lastHeard = lastHeard
+		running.Go(func() { n.makeWayIfCutOff(t.Context(), courier) })
+		until(t, "it tries to make way", func() bool { return tries.Load() > 0 })
+		until(t, "it tries again", func() bool { return tries.Load() > 1 })
+		return courier
+	}
+	keyless := failTwice(c.Stations[0].Address, time.Now().Add(time.Hour))
+	if keyless.missingKeys.Load() != nil {
+		t.Error("orders would be refused for a key that a sibling has")
+	}
+	setKey(nil)
+	until(t, "a key that nobody has is missing", func() bool { return keyless.missingKeys.Load() != nil })
+
+	if cutOff := failTwice("127.0.0.1:1", time.Time{}); cutOff.unbeaten.Load() != nil {
+		t.Error("orders would be refused for a station that a sibling reaches")
+	}
+}
