@@ -77,6 +77,9 @@ func (v View) AskAhead(satellite int, asks map[int]*msg.Ask) {
 func (v View) rehearse(satellite int, withinS int64) *Round {
 	round := NewRound(v)
 	round.ahead = true
+	if v.Ledger.Stalled(satellite) { // what a wrong guess left over could be neither lent nor given back
+		return round
+	}
 	if expected := v.Memory.expect(v.Ledger, satellite, withinS); len(expected) >= leastExpected {
 		imminent := v.Ledger.Now() + imminentS
 		if v.amongMany() {

@@ -317,6 +317,29 @@ func TestAPlanThatIsTypedInHourByHourIsNoFlood(t *testing.T) {
 	}
 }
 
+// Three of seven revoke nobody, but no deed of that nation's is signed for a day. What it didn't use would be lost to all.
+func TestANationThatCanGiveNothingBackBorrowsNothingAhead(t *testing.T) {
+	a := newAccord(t)
+	for voter := 1; voter <= 3; voter++ {
+		ballot, err := a.nations[voter].Ledger.Ballot(&msg.Motion{Kind: msg.Motion_REVOKE, Mandate: escrow.FirstMandate})
+		if err != nil {
+			t.Fatal(err)
+		}
+		a.do(voter, &ledger.Command{Does: &ledger.Command_Vote{Vote: msg.Accord(a.charter.Fingerprint()).Sign(a.keys.Nations[voter], ballot)}})
+	}
+	for range shareJ / 1000 {
+		a.submit(0, a.request(5, 1000))
+		a.wait(10)
+		a.lookAhead(0)
+	}
+	if idleJ := a.freeJ(0); idleJ > 0 {
+		t.Errorf("it holds %d J that no order has asked for", idleJ)
+	}
+	if !a.place(a.request(5, 1000)) {
+		t.Error("an order that waits gets no loan")
+	}
+}
+
 // The revocation may carry seconds later, or hours, and voids what its voters had not seen.
 func TestANationDoesNotBorrowFromOneThatItHasVotedToRevoke(t *testing.T) {
 	a := newAccord(t)
