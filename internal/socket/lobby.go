@@ -40,10 +40,10 @@ type lobby struct {
 	strangers map[netip.Prefix]*list.List // of *guest, the oldest first
 }
 
-// Lobby returns a listener with at most so many connections, of which those that have not been
+// Lobby returns a listener with at most so many connections, or as many as it can Afford, of which those that have not been
 // given to Admit may be closed to make room. The connections are Quiet.
 func Lobby(l net.Listener, most int) net.Listener {
-	lobby := &lobby{Listener: l, most: most, strangers: map[netip.Prefix]*list.List{}}
+	lobby := &lobby{Listener: l, most: Afford(most), strangers: map[netip.Prefix]*list.List{}}
 	lobby.freeHandshakes = rate.NewLimiter(rate.Every(freeAgainAfter/time.Duration(most)), most)
 	lobby.turns.lines = map[netip.Prefix]*line{}
 	lobby.left.L = &lobby.mu

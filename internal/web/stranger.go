@@ -148,7 +148,7 @@ type keptConnections struct {
 }
 
 func newKeptConnections() *keptConnections {
-	return &keptConnections{most: maxConnections / 4, byToken: map[string]int{}}
+	return &keptConnections{most: socket.Afford(maxConnections) / 4, byToken: map[string]int{}}
 }
 
 // change reports whether a token has room for so many more, and if so counts them.

@@ -1,0 +1,5 @@
+//go:build !unix
+
+package socket
+
+func mostFiles() uint64 { return 0 }
