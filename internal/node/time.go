@@ -78,7 +78,7 @@ func (t *timekeeper) tell() (told timekeeping.Time) {
 // time, which may be hours old.
 func (t *timekeeper) await(ctx context.Context) (timekeeping.Time, error) {
 	for until := time.Now().Add(timeWithin); ; {
-		if told := t.tell(); told.Now != 0 {
+		if told := t.tell(); told.Now != 0 && !told.Premature {
 			return told, nil
 		} else if time.Now().After(until) || !clock.Pause(ctx, compareEvery/25) {
 			return told, errNoTime

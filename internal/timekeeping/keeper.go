@@ -10,7 +10,7 @@
 // clock, most of the partners, or an administrator, who begins a new era. If no replica has a kept
 // clock, as when all their machines have restarted, they believe the machines.
 //
-// Nothing waits for a partner, and partners can't move the time by themselves.
+// Nothing waits for a partner, but for a moment after a leap, and partners can't move the time by themselves.
 package timekeeping
 
 import (
@@ -26,6 +26,8 @@ const (
 	partnerFreshMs = 15_000
 	// A replica that hears too few siblings goes on for this long by its own two clocks, if they agree.
 	aloneForMs = 10_000
+	// After its machine's clock has leapt ahead, a replica allows this long to learn whether it had been frozen.
+	askAroundMs = 3000
 
 	// UnknownS is the doubt when nothing says how late it may be.
 	UnknownS = 100 * 365 * 24 * 3600
@@ -80,6 +82,9 @@ type Time struct {
 	Disputed bool
 	// LeadS is how far this machine's clock is ahead of Now, or 0 if they agree.
 	LeadS int64
+	// Premature says that this machine's clock has only just leapt ahead, and nobody has yet said whether that is right.
+	// Nothing should be decided by Now meanwhile.
+	Premature bool
 }
 
 // A Keeper is one replica's part in keeping the time. It is not safe for concurrent use.
@@ -94,6 +99,9 @@ type Keeper struct {
 
 	// How far the machines' clocks are ahead of the time that it tells, and since which uptime.
 	leadMs, leadSinceMs int64
+
+	// How far this machine's clock has been set, and the uptime at which that last leapt ahead, or 0.
+	setByMs, leaptMs int64
 
 	trustedToMs int64 // the kept time until which it can do without its siblings
 	patientToMs int64 // the uptime until which it waits for the last siblings
@@ -150,6 +158,10 @@ func (k *Keeper) Tell(m Moment) Time {
 	if k.era != m.Era {
 		k.state, k.era, k.countedFromMs, k.trustedToMs = unset, m.Era, 0, 0
 	}
+	if k.state == set && m.ClockMs-m.SteadyMs > k.setByMs+m.toleranceMs() {
+		k.leaptMs = m.UptimeMs
+	}
+	k.setByMs = m.ClockMs - m.SteadyMs
 	clocks, kept := append(make([]span, 0, 5), instant(m.ClockMs)), make([]span, 0, 5)
 	// A replica whose two clocks agree lets no slow reading hold it back, if that allows for its time.
 	var sureMs int64
@@ -206,6 +218,7 @@ func (k *Keeper) Tell(m Moment) Time {
 	if !m.agree(instant(told.earliest), clocks[0]) {
 		t.LeadS = m.ClockMs/1000 - t.Now
 	}
+	t.Premature = t.LeadS > 0 && k.leaptMs != 0 && m.UptimeMs < k.leaptMs+askAroundMs && !k.leapIsRefuted(m, instant(told.earliest))
 	if t.CountedFrom = t.Now; k.state != unset {
 		t.CountedFrom = min(k.countedFromMs/1000, t.Now)
 	}
@@ -267,18 +280,6 @@ func (k *Keeper) partnersAt(m Moment, shown span) (confirming int) {
 	return confirming
 }
 
-// BorneOut reports whether a majority of the nations, with this one, go by its time, as they have said when asked after some uptime.
-// What they said earlier doesn't count, since a freeze would have kept that from growing old.
-func (k *Keeper) BorneOut(m Moment, sinceMs int64) bool {
-	nations, now := 1, instant(k.Tell(m).Now*1000)
-	for _, p := range k.partners {
-		if p.fresh(m) && p.cameMs-p.tookMs > sinceMs && m.agree(p.now(m, p.KeptMs), now) {
-			nations++
-		}
-	}
-	return nations > len(k.partners)/2
-}
-
 // accordHasReached returns the time that a majority of the nations say that they have reached, if
 // that is clearly later than ours, and otherwise 0. So many could revoke this nation anyway.
 func (k *Keeper) accordHasReached(m Moment, ours span) int64 {
@@ -302,7 +303,7 @@ func (k *Keeper) accordHasReached(m Moment, ours span) int64 {
 func (k *Keeper) accordHasNotPassed(m Moment) int64 {
 	var bounds []int64
 	for _, p := range k.partners {
-		if p.fresh(m) && p.cameMs-p.tookMs > k.leadSinceMs {
+		if p.askedAfter(m, k.leadSinceMs) {
 			bounds = append(bounds, p.now(m, p.ClockMs).latest)
 		}
 	}

@@ -1,0 +1,34 @@
+package timekeeping
+
+// A freeze keeps what a replica has heard from growing old. So after anything that may have been one,
+// only answers to later questions count.
+
+func (h heard) askedAfter(m Moment, sinceMs int64) bool {
+	return h.fresh(m) && h.cameMs-h.tookMs > sinceMs
+}
+
+// BorneOut reports whether a majority of the nations, with this one, have said since some uptime that they go by its time.
+func (k *Keeper) BorneOut(m Moment, sinceMs int64) bool {
+	return k.borneOut(m, instant(k.Tell(m).Now*1000), sinceMs)
+}
+
+func (k *Keeper) borneOut(m Moment, now span, sinceMs int64) bool {
+	nations := 1
+	for _, p := range k.partners {
+		if p.askedAfter(m, sinceMs) && m.agree(p.now(m, p.KeptMs), now) {
+			nations++
+		}
+	}
+	return nations > len(k.partners)/2
+}
+
+// leapIsRefuted reports whether most of the nation's machines, or most nations, have kept to a time since this machine's clock left it.
+func (k *Keeper) leapIsRefuted(m Moment, now span) bool {
+	machines := 0
+	for _, s := range k.siblings {
+		if s.askedAfter(m, k.leaptMs) && m.agree(s.now(m, s.ClockMs), now) {
+			machines++
+		}
+	}
+	return machines > len(k.siblings)/2 || k.borneOut(m, now, k.leaptMs)
+}
