@@ -18,6 +18,25 @@ A greater flood still waits. These were weighed, and not built:
 - **Send the changed bytes.** Targets are encrypted as one block, which changes whole.
 - **Send the new orders in a segment of their own.** That is the cure, but a station must then keep several signed pieces for one owner and contact, and count them against its share.
 
+## An attempt on the flood, which failed
+Patches were built: a booking was compressed with the one before it as the dictionary, and rebuilt from that byte for byte. That would leave the stations' and satellites' rules as they are.
+A real ledger and courier, of one nation among seven, wrote the segments for a contact of 600 s. Each row is for one more order. The times are the least of 30.
+
+| orders booked | whole | patch | drafting, with the ledger held | left of the share |
+|---|---|---|---|---|
+| 4,000 | 76 kB | 118 B | 0.6 ms | 224 kB |
+| 4,000 with targets | 176 kB | 101 kB | 0.8 ms | 124 kB |
+| 20,000 | 683 kB | 414 B | 42 ms | 102 B |
+| 20,000 with targets | 720 kB | 410 kB | 83 ms | 70 B |
+
+Patches were not put on the line, since the figures show that they don't end the bug:
+- With targets they save under half. Encrypting those in blocks would mend that, and change the uplink's format.
+- Even then each patch needs a whole draft. One or two satellites with full shares would hold the ledger for all of every tick, so a budget would still be needed, and orders would wait for it.
+
+The last column bears on separate pieces too. A full segment has filled the share with later orders, and a station can't take those out of what is signed. So a piece has no room that it is sure of, in just the case that waits longest.
+What is left to try is to send the whole segment in signed pieces from the start, each for a span of windows, and have the station fill the share with the soonest. A new order then changes one small piece.
+That changes the booking, the station's plan and log, and how deeds are shared between pieces.
+
 ## Tests
 `TestAnOrderIsSentAtOnceToTheOnlyStationThatCanTakeItUp` has a real ledger and courier, and plays no cut. `TestAnOrderThatItsNationsOwnStationCanTakeUpIsNotRushed` and
 `TestAFloodOfOrdersRushesOnlySoManyBytes` hold the load down. `TestEveryOrderOfAFloodIsSentAtOnceToItsOnlyStation` is expected to fail.
