@@ -28,6 +28,7 @@ func (b *borrower) round(ctx context.Context, waiters []*waiter) {
 		return v
 	}
 	var asked time.Time
+	began, bid := time.Now(), new(lending.Bid)
 	for short, tries := true, 0; short && ctx.Err() == nil; replanned, tries = replanned || short, tries+1 {
 		if tries >= lending.SurveyAfter {
 			b.survey(ctx, waiters, declined)
@@ -44,6 +45,7 @@ func (b *borrower) round(ctx context.Context, waiters []*waiter) {
 			asks = round.Asks()
 			for lender, ask := range asks {
 				before[lender] = view(l).Before(lender, ask)
+				view(l).NoteAsk(bid, ask)
 			}
 		})
 		if len(asks) > 0 {
@@ -70,7 +72,20 @@ func (b *borrower) round(ctx context.Context, waiters []*waiter) {
 			// Each is judged alone, since those that came before it may yet leave it something.
 			n.look(func(l *ledger.Ledger) { w.hopeless = view(l).Hopeless(w.shortfalls, i == 0) })
 		}
+		w.bid, w.took = bid, time.Since(began)
 		close(w.done)
+	}
+}
+
+// giveWay pauses if a senior nation has outbid any of some orders since their round began. That
+// nation's next round comes within idle, and takes about as long as theirs did.
+func (b *borrower) giveWay(ctx context.Context, idle time.Duration, waiters ...*waiter) {
+	for _, w := range waiters {
+		outbid := false
+		if b.node.look(func(l *ledger.Ledger) { outbid = b.node.Lending(l).Outbid(w.bid, w.shortfalls) }); outbid {
+			clock.Pause(ctx, idle+2*min(w.took, askTimeout))
+			return
+		}
 	}
 }
 
