@@ -208,5 +208,6 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 160](bug-160-a-hand-over-that-fails.md): after a hand-over that failed, orders were refused for a key or stations that the sibling had.
 - [Bug 161](bug-161-borrowing-ahead-with-no-way-back.md): a nation that could make no deed went on borrowing ahead.
 - [Bug 162](bug-162-rivals-swap-for-ever.md): two nations that wanted the same window swapped its seconds for ever.
+- [Bug 171](bug-171-refusals-for-want-of-a-mirror.md): a leader whose mirror could not be written refused every order that had to borrow.
 - [Bug 173](bug-173-windows-in-the-past-after-a-thaw.md): just after a thaw, orders got windows hours in the past.
 - [Bug 176](bug-176-a-flood-takes-the-disks-files.md): callers with no token crashed replicas that had a low limit on open files.

@@ -35,6 +35,7 @@ type keeper struct {
 	log     *slog.Logger
 
 	damaged atomic.Bool
+	renewed atomic.Bool // at least once
 	alarm   clock.Bell // rung once for each mirror that proves damaged
 
 	mu     sync.RWMutex // shared while the mirror is lent
@@ -132,6 +133,7 @@ func (k *keeper) discard() {
 func (k *keeper) renew() {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	k.renewed.Store(true)
 	k.damaged.Store(false)
 	if err := k.open(true); err != nil {
 		k.condemn(err)

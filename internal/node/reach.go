@@ -215,7 +215,7 @@ func (n *Node) probe(ctx context.Context) *wire.Reached {
 	for nation, partner := range n.charter.Nations {
 		count := sync.OnceFunc(func() { partners.Add(1) })
 		for index := range partner.Replicas {
-			if nation != n.Nation() {
+			if nation != n.Nation() && !n.feed.Damaged() { // without a mirror it borrows from nobody
 				call(wire.Identity{Role: wire.Replica, Nation: nation, Index: index}, count)
 			}
 		}
@@ -251,6 +251,19 @@ func (n *Node) lendersHeard() (lenders []int32) {
 	}
 	return lenders
 }
+
+// blind reports whether the replica might ask more partners if its mirror were whole.
+func (n *Node) blind() bool {
+	for nation := range n.charter.Nations {
+		if nation != n.Nation() && n.feed.Blind(nation) {
+			return true
+		}
+	}
+	return false
+}
+
+// expects reports whether an order should count on a partner as a lender, though it may not be heard just now.
+func (n *Node) expects(nation int) bool { return n.vigil.expected(nation) || n.feed.Blind(nation) }
 
 func (n *Node) missesLenders() bool { return len(n.lendersHeard()) < len(n.charter.Nations)-1 }
 

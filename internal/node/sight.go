@@ -178,7 +178,7 @@ func (s *sighter) judge(l *ledger.Ledger, sighting *ledger.Sighting, withLoans b
 		return lending.NewRound(view).Add([]ledger.Demand{{Placement: p, DurationS: r.DurationS, Budget: r.Budget()}})
 	}
 	switch {
-	case !lends(n.vigil.expected):
+	case !lends(n.expects):
 		return short
 	case !lends(n.feed.Abreast):
 		return lendableLately

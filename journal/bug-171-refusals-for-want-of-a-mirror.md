@@ -1,0 +1,16 @@
+# Bug 171: a leader whose mirror could not be written refused every order that had to borrow
+
+## How it showed
+A tester made one replica's mirror a link to a volume that was gone. It was elected, stayed ready, and refused orders `no_time` for good, for seconds that an idle partner held. Queued orders got no loans.
+
+## Cause
+Without a mirror no partner counts as heard, so the replica took its nation for cut off. A follower asks its leader about that, and a leader asks nobody. Nor did it make way, since its handshakes with partners succeeded.
+
+## Fix
+A replica whose mirror is damaged, or is still being filled, answers 503 for an order that a partner might lend for (`blind` in `node/reach.go`). One with a damaged mirror counts no partner as reached, so a sibling takes the lead.
+
+## Tests
+`TestAReplicaWithoutAMirrorRefusesNoOrderThatAPartnerWouldLendFor` fails without it. The tester's case, which needs the hand-over too, now holds.
+
+## Cost
+Such orders get 503 in place of a refusal, even if the nation is also cut off. For a nation of one replica that lasts until its mirror is mended, and its queue borrows nothing meanwhile.
