@@ -211,3 +211,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 171](bug-171-refusals-for-want-of-a-mirror.md): a leader whose mirror could not be written refused every order that had to borrow.
 - [Bug 173](bug-173-windows-in-the-past-after-a-thaw.md): just after a thaw, orders got windows hours in the past.
 - [Bug 176](bug-176-a-flood-takes-the-disks-files.md): callers with no token crashed replicas that had a low limit on open files.
+- [Bug 187](bug-187-slow-watchers.md): slow readers of a watch filled a replica's memory, and were not disconnected.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/store/disk"
@@ -24,43 +25,68 @@ func (n *Node) Watch(ctx context.Context, id string) (*ledger.Order, <-chan []*l
 	return ledger.Archive{Reader: disk.Reader(m.db)}.Find(id), m.watchers.add(ctx), nil
 }
 
-// watchBacklog is how many batches a watcher may fall behind.
-const watchBacklog = 1024
+// A watcher may fall behind by so many batches, and so many orders. All watchers share the same
+// changes, so that also bounds what they hold together.
+const watchBacklog, watchBacklogOrders = 1024, 1 << 16
 
 type watchers struct {
 	mu  sync.Mutex
-	all map[chan []*ledger.Order]struct{}
+	all map[*watcher]struct{}
 }
 
+type watcher struct {
+	backlog chan []*ledger.Order
+	orders  atomic.Int64 // in the backlog
+	drop    context.CancelFunc
+}
+
+// add returns a channel that has no buffer, so that a reader who is dropped keeps none of the backlog.
 func (w *watchers) add(ctx context.Context) <-chan []*ledger.Order {
+	ctx, drop := context.WithCancel(ctx)
+	one, out := &watcher{backlog: make(chan []*ledger.Order, watchBacklog), drop: drop}, make(chan []*ledger.Order)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.all == nil {
-		w.all = map[chan []*ledger.Order]struct{}{}
+		w.all = map[*watcher]struct{}{}
 	}
-	watcher := make(chan []*ledger.Order, watchBacklog)
-	w.all[watcher] = struct{}{}
-	context.AfterFunc(ctx, func() {
+	w.all[one] = struct{}{}
+	go func() {
+		one.pass(ctx, out)
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		w.drop(watcher)
-	})
-	return watcher
+		delete(w.all, one)
+		close(out)
+	}()
+	return out
 }
 
-// drop ends a watch. The caller holds mu.
-func (w *watchers) drop(watcher chan []*ledger.Order) {
-	if _, ok := w.all[watcher]; ok {
-		delete(w.all, watcher)
-		close(watcher)
+func (one *watcher) pass(ctx context.Context, out chan<- []*ledger.Order) {
+	for {
+		select {
+		case changed := <-one.backlog:
+			one.orders.Add(-int64(len(changed)))
+			select {
+			case out <- changed:
+			case <-ctx.Done():
+				return
+			}
+		case <-ctx.Done():
+			return
+		}
 	}
+}
+
+// drop ends a watch. The caller holds mu, so no change gets into its backlog after one that it has missed.
+func (w *watchers) drop(one *watcher) {
+	delete(w.all, one)
+	one.drop()
 }
 
 func (w *watchers) dropAll() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for watcher := range w.all {
-		w.drop(watcher)
+	for one := range w.all {
+		w.drop(one)
 	}
 }
 
@@ -70,11 +96,12 @@ func (w *watchers) tell(changed []*ledger.Order) {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for watcher := range w.all {
-		select {
-		case watcher <- changed:
-		default:
-			w.drop(watcher)
+	for one := range w.all {
+		if len(one.backlog) == watchBacklog || one.orders.Load() >= watchBacklogOrders {
+			w.drop(one)
+			continue
 		}
+		one.orders.Add(int64(len(changed)))
+		one.backlog <- changed
 	}
 }

@@ -1,0 +1,27 @@
+package node
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"accord.example/boreal/internal/ledger"
+)
+
+func TestAWatcherThatFallsBehindIsEndedAndKeepsNoBacklog(t *testing.T) {
+	for _, c := range []struct{ batches, orders int }{{100, 1000}, {2000, 1}} {
+		synctest.Test(t, func(t *testing.T) {
+			var w watchers
+			slow, fast := w.add(t.Context()), w.add(t.Context())
+			for range c.batches {
+				w.tell(make([]*ledger.Order, c.orders))
+				if _, open := <-fast; !open {
+					t.Fatal("a watcher that keeps up was dropped")
+				}
+			}
+			synctest.Wait()
+			if changed, open := <-slow; open {
+				t.Errorf("after %d batches of %d, the slow watcher is still sent %d orders", c.batches, c.orders, len(changed))
+			}
+		})
+	}
+}
