@@ -212,3 +212,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 173](bug-173-windows-in-the-past-after-a-thaw.md): just after a thaw, orders got windows hours in the past.
 - [Bug 176](bug-176-a-flood-takes-the-disks-files.md): callers with no token crashed replicas that had a low limit on open files.
 - [Bug 187](bug-187-slow-watchers.md): slow readers of a watch filled a replica's memory, and were not disconnected.
+- [Bug 177](bug-177-testimony-in-a-leap.md): a testimony that was heard in a leap barred the nation's own hours.

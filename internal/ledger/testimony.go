@@ -110,6 +110,17 @@ func (l *Ledger) acquit(d *escrow.Deed) {
 	}
 }
 
+// acquitAgain follows a setting back. Testimonies may have come while the book lacked the hours that they name.
+func (l *Ledger) acquitAgain() {
+	for _, slot := range l.book.Slots() {
+		for _, d := range l.book.Deeds(slot.Satellite, slot.Hour) {
+			if d.ID.Giver == l.self && !d.Pending() {
+				l.acquit(d)
+			}
+		}
+	}
+}
+
 func names(t *msg.Testimony, hour int64) (i int, named bool) {
 	return slices.BinarySearchFunc(t.Newest, hour, func(r *msg.Recorded, hour int64) int { return cmp.Compare(r.Hour, hour) })
 }

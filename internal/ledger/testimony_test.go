@@ -187,3 +187,17 @@ func TestANationThatHasNoWitnessesWaitsForNone(t *testing.T) {
 		t.Errorf("it has mandate %d, which is live: %v, and may not use its quota", mandate, live)
 	}
 }
+
+func TestTestimonyThatIsHeardInALeapBarsNoHourForTheNationsOwnDeed(t *testing.T) {
+	w := newWorld(t)
+	hour := w.start/hourS + 2
+	w.must(w.give(0, &ledger.Give{Receiver: 1, Hour: hour, EnergyJ: 1}).Err)
+	w.steal(hour+1, nil, 2)
+	w.leap(0, 12*hourS)
+	w.reinstate()
+	w.spreadNews()
+	w.must(w.setTime(0))
+	w.expectOrder("own", hour, msg.Reason_NO_REASON)
+	w.expectOrder("stolen", hour+1, msg.Reason_UNCLEARED)
+	w.compareTwins()
+}

@@ -100,6 +100,7 @@ func (l *Ledger) setBack(to int64, by string) {
 	fresh.store, fresh.outcome, fresh.claims = l.store, l.outcome, l.claims
 	*l = *fresh
 	l.arriveAgain()
+	l.acquitAgain()
 	for i := range l.lanes {
 		ln := &l.lanes[i]
 		// Its boot may have been dated by the wrong time, and will soon be dated again.
