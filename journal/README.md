@@ -213,3 +213,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 176](bug-176-a-flood-takes-the-disks-files.md): callers with no token crashed replicas that had a low limit on open files.
 - [Bug 187](bug-187-slow-watchers.md): slow readers of a watch filled a replica's memory, and were not disconnected.
 - [Bug 177](bug-177-testimony-in-a-leap.md): a testimony that was heard in a leap barred the nation's own hours.
+- [Bug 178](bug-178-a-set-back-in-a-halt.md): setting the time back in a halt left lanes closed.

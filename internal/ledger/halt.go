@@ -110,5 +110,6 @@ func (l *Ledger) overrule(why, by string) error {
 		l.review(&l.lanes[i]) // by the rulings that came during the halt
 	}
 	l.testifyAgain()
+	l.clearTheWay(by)
 	return nil
 }

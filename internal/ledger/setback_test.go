@@ -209,3 +209,20 @@ func TestNoOrderRunsTwiceForANationInDoubtThatHasLostTime(t *testing.T) {
 		})
 	}
 }
+
+// A halted nation cancels nothing, so that waits for the end of the halt.
+func TestAnOrderFromALeapClosesNoLaneThoughTheTimeWasSetBackInAHalt(t *testing.T) {
+	w := newWorld(t)
+	before := w.order(0, &ledger.Request{NotBefore: w.now + 60*hourS, DurationS: 1})
+	w.leap(0, 2*dayS)
+	leapt := w.do(0, &ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: &ledger.Request{Id: "a", DurationS: 1, Acknowledge: ledger.Request_NOW}}}}).Order
+	w.restoreMarked(0, w.nations[0].store)
+	w.must(w.setTime(0))
+	w.must(w.overrule(0))
+	for serial, want := range map[uint64]bool{before.Serial: false, leapt.Serial: true} {
+		if o := w.archive(0).Order(serial); (o.Cancelling || o.State == msg.State_CANCELLED) != want {
+			t.Errorf("order %d is %s, and being cancelled: %t", serial, o.State.Word(), o.Cancelling)
+		}
+	}
+	w.compareTwins()
+}

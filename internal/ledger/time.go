@@ -89,7 +89,7 @@ func (l *Ledger) setBack(to int64, by string) {
 	t.ScheduledTo = l.firstUnscheduled(l.hour())
 	l.store.DeleteRange(key(enquiryPrefix), key(enquiryPrefix+1))
 	l.restoreSpent()
-	inTheWay := l.markOrders()
+	l.markOrders()
 
 	l.saveUsage()
 	l.store.Set(totalsKey, msg.Encode(t))
@@ -110,8 +110,23 @@ func (l *Ledger) setBack(to int64, by string) {
 		ln.GapTo = 0 // EarlyTo now covers those orders, and no new ones
 		l.saveLane(ln)
 	}
-	for _, id := range inTheWay {
-		l.cancel(id, by)
+	l.clearTheWay(by)
+}
+
+// clearTheWay cancels the orders that were acknowledged at a time which is now in the future, and would close their
+// lanes until then, and those that such a time put beyond the horizon. A halt puts that off until it is overruled.
+func (l *Ledger) clearTheWay(by string) {
+	for _, o := range slices.Collect(records[Order](scan(l.store, livePrefix))) {
+		if o.State == msg.State_QUEUED || o.State.Ended() {
+			continue
+		}
+		granted := o.History[slices.IndexFunc(o.History, func(e *Event) bool { return e.State != msg.State_QUEUED })]
+		acknowledgedLater := slices.ContainsFunc(o.History, func(e *Event) bool {
+			return e.At > l.Now() && (e.State == msg.State_ACCEPTED || e.Kind == Event_ACKNOWLEDGED)
+		})
+		if granted.At > l.Now() && (acknowledgedLater || o.Start > l.horizon()) {
+			l.cancel(o.Request.Id, by)
+		}
 	}
 }
 
@@ -131,18 +146,9 @@ func (l *Ledger) restoreSpent() {
 	}
 }
 
-// markOrders records the new time on each live order that a satellite may have been sent. It
-// returns the ids of those that must be cancelled: they were granted at a time which is now in the
-// future, and would close their lanes until then, or lie beyond the horizon.
-func (l *Ledger) markOrders() (inTheWay []string) {
+// markOrders records the new time on each live order that a satellite may have been sent.
+func (l *Ledger) markOrders() {
 	for _, o := range slices.Collect(records[Order](scan(l.store, livePrefix))) {
-		if o.State == msg.State_QUEUED {
-			continue
-		}
-		granted := o.History[slices.IndexFunc(o.History, func(e *Event) bool { return e.State != msg.State_QUEUED })]
-		if !o.State.Ended() && granted.At > l.Now() && (o.LaneNumber != 0 || o.Start > l.horizon()) {
-			inTheWay = append(inTheWay, o.Request.Id)
-		}
 		if o.State < msg.State_SEALED {
 			continue
 		}
@@ -156,7 +162,6 @@ func (l *Ledger) markOrders() (inTheWay []string) {
 			l.store.Delete(key(livePrefix, o.Serial))
 		}
 	}
-	return inTheWay
 }
 
 // stranded reports whether setting the time back left an order's window beyond the horizon. Once
