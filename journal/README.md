@@ -214,3 +214,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 187](bug-187-slow-watchers.md): slow readers of a watch filled a replica's memory, and were not disconnected.
 - [Bug 177](bug-177-testimony-in-a-leap.md): a testimony that was heard in a leap barred the nation's own hours.
 - [Bug 178](bug-178-a-set-back-in-a-halt.md): setting the time back in a halt left lanes closed.
+- [Bug 179](bug-179-timetables-turned-down-in-a-leap.md): timetables that partners had turned down in a leap were never published again.

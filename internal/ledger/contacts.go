@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"iter"
@@ -48,6 +49,15 @@ func (l *Ledger) schedule(t *msg.Timetable) error {
 	return nil
 }
 
+// republishTimetables follows a setting back. Partners turned down those that were too far ahead when they came.
+func (l *Ledger) republishTimetables() {
+	for hour := l.hour(); hour <= l.hour()+2*ScheduleHours; hour++ {
+		if t := l.archive().Timetable(l.self, hour); t != nil {
+			l.publish(&msg.Notice{About: &msg.Notice_Timetable{Timetable: t}})
+		}
+	}
+}
+
 // firstUnscheduled returns the first hour, from a given one on, without a timetable of the nation's own.
 func (l *Ledger) firstUnscheduled(hour int64) int64 {
 	for l.archive().Timetable(l.self, hour) != nil {
@@ -64,7 +74,10 @@ func (l *Ledger) addTimetable(nation int, t *msg.Timetable) error {
 		return err
 	}
 	k := key(timetablePrefix, uint64(t.Hour), uint64(nation))
-	if _, known := l.store.Get(k); known && !l.dropDoubted(nation, t.Hour) {
+	if first, known := l.store.Get(k); known && !l.dropDoubted(nation, t.Hour) {
+		if bytes.Equal(first, msg.Encode(t)) {
+			return nil
+		}
 		return errors.New("a second timetable for one hour")
 	}
 	l.store.Set(k, msg.Encode(t))

@@ -226,3 +226,24 @@ func TestAnOrderFromALeapClosesNoLaneThoughTheTimeWasSetBackInAHalt(t *testing.T
 	}
 	w.compareTwins()
 }
+
+// Partners turn down what is more than 96 hours ahead, and some of that is nearer by the time of the setting.
+func TestPartnersGetTheTimetablesThatTheyTurnedDownInALeap(t *testing.T) {
+	w := newWorld(t)
+	w.leap(0, 90*hourS)
+	w.must(w.hear(1, 0, false))
+	w.onOutcome = func(n int, outcome *ledger.Outcome) {
+		for _, incident := range outcome.Incidents {
+			t.Errorf("nation %d blames nation %d: %v", n, incident.Nation, incident.Err)
+		}
+	}
+	w.now += 3 * hourS
+	w.must(w.setTime(0))
+	w.must(w.hear(1, 0, false))
+	for hour := w.start/hourS + 90; hour <= w.now/hourS+2*ledger.ScheduleHours; hour++ {
+		if w.archive(1).Timetable(0, hour) == nil {
+			t.Errorf("the partner has no timetable for %s", w.clock(hour*hourS))
+		}
+	}
+	w.compareTwins()
+}

@@ -101,6 +101,7 @@ func (l *Ledger) setBack(to int64, by string) {
 	*l = *fresh
 	l.arriveAgain()
 	l.acquitAgain()
+	l.republishTimetables()
 	for i := range l.lanes {
 		ln := &l.lanes[i]
 		// Its boot may have been dated by the wrong time, and will soon be dated again.
