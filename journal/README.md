@@ -215,3 +215,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 177](bug-177-testimony-in-a-leap.md): a testimony that was heard in a leap barred the nation's own hours.
 - [Bug 178](bug-178-a-set-back-in-a-halt.md): setting the time back in a halt left lanes closed.
 - [Bug 179](bug-179-timetables-turned-down-in-a-leap.md): timetables that partners had turned down in a leap were never published again.
+- [Bug 180](bug-180-a-segment-that-was-counted-short.md): a nation could write a segment with more records than a satellite decodes.
