@@ -216,3 +216,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 178](bug-178-a-set-back-in-a-halt.md): setting the time back in a halt left lanes closed.
 - [Bug 179](bug-179-timetables-turned-down-in-a-leap.md): timetables that partners had turned down in a leap were never published again.
 - [Bug 180](bug-180-a-segment-that-was-counted-short.md): a nation could write a segment with more records than a satellite decodes.
+- [Bug 181](bug-181-a-log-disowned-again-and-again.md): a partner with a new key could disown its log every five seconds.

@@ -90,9 +90,6 @@ func (l Log) check(r store.Reader, c *charter.Charter, chunk *msg.Chunk, head *m
 	if !msg.Endorsed(head.Endorsements, voice) {
 		return nil, ErrReplacedKey
 	}
-	unendorsed := func() bool {
-		return len(voice) > 0 && !msg.Endorsed(decode(l.Head(r).GetBody(), new(msg.Head)).Endorsements, voice)
-	}
 	end := l.end(r)
 	e, err := l.extend(chunk, head, end.position)
 	if err != nil {
@@ -105,11 +102,11 @@ func (l Log) check(r store.Reader, c *charter.Charter, chunk *msg.Chunk, head *m
 		e.Skips = true
 	} else if ours, ok := l.at(r, e.from.position); ok && ours != e.from {
 		l.mustBeSigned(r, c, ours)
-		if unendorsed() {
+		if l.Unendorsed(r, voice) {
 			return nil, ErrDisowned
 		}
 		return nil, fmt.Errorf("%w: they differ by entry %d", ErrForked, ours.position)
-	} else if head.WallMs > 0 && head.Position < end.position && unendorsed() {
+	} else if head.WallMs > 0 && head.Position < end.position && l.Unendorsed(r, voice) {
 		return nil, ErrDisowned // it goes on past the log's end
 	}
 	if chunk.Checkpoint != nil && !e.Skips {
@@ -191,6 +188,15 @@ func (l Log) Head(r store.Reader) *msg.Signed {
 		return nil
 	}
 	return decode(value, new(msg.Signed))
+}
+
+// Unendorsed reports whether our copy has a head, and only a replaced key has signed that.
+func (l Log) Unendorsed(r store.Reader, voice []ed25519.PublicKey) bool {
+	if len(voice) == 0 {
+		return false
+	}
+	head := l.Head(r)
+	return head != nil && !msg.Endorsed(decode(head.Body, new(msg.Head)).Endorsements, voice)
 }
 
 // Lost reports whether head is our own signature on entries that our log lacks. That proves

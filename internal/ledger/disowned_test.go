@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"bytes"
 	"errors"
 	"math"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"accord.example/boreal/internal/chain"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/store"
 )
 
 // disown gives nation 0 a new key, and has nation 1 drop the thief's fork and read the true log.
@@ -103,4 +105,20 @@ func TestAThiefsTermsDoNotOutliveACheckpoint(t *testing.T) {
 		t.Error("the thief's terms still stand")
 	}
 	w.compareTwins()
+}
+
+// A liar signs a log that starts from another hash than all logs do. Each disowning is a line in the audit trail.
+func TestALogCannotBeDisownedAgainAndAgain(t *testing.T) {
+	w := newWorld(t)
+	w.must(w.hear(1, 0, false))
+	w.replaceKey()
+	forged, hash := store.NewMemory(), bytes.Repeat([]byte{1}, 32)
+	forged.Set(authority(0).EndKey(), append(make([]byte, 8), hash...))
+	authority(0).Append(forged, nil)
+	chunk := authority(0).Publish(forged, w.charter, w.keys.Nations[0], 0, 1, laterKey)
+	for _, want := range []error{chain.ErrDisowned, chain.ErrForked} {
+		if err := w.do(1, &ledger.Command{Does: &ledger.Command_Hear{Hear: &ledger.Hear{Chunk: chunk}}}).Err; !errors.Is(err, want) {
+			t.Errorf("got %v, want %v", err, want)
+		}
+	}
 }
