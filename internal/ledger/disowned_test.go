@@ -122,3 +122,23 @@ func TestALogCannotBeDisownedAgainAndAgain(t *testing.T) {
 		}
 	}
 }
+
+// The partner hears only the thief for more than a week, and the thief says little.
+func TestAThiefsTimetableDoesNotOutliveACheckpoint(t *testing.T) {
+	w := newWorld(t)
+	w.must(w.hear(1, 0, false))
+	thief := w.nations[0].store.Clone()
+	for range 9 {
+		w.wait(w.now + dayS)
+	}
+	hour := w.now/hourS + 5
+	authority(0).Append(thief, msg.Encode(&msg.Notice{About: &msg.Notice_Timetable{Timetable: &msg.Timetable{Hour: hour}}}))
+	after, _ := authority(0).End(w.nations[1].store)
+	chunk := authority(0).Publish(thief, w.charter, w.keys.Nations[0], after, 1)
+	w.must(w.do(1, &ledger.Command{Does: &ledger.Command_Hear{Hear: &ledger.Hear{Chunk: chunk}}}).Err)
+	w.replaceKey()
+	if w.must(w.hear(1, 0, false)); len(w.archive(1).Timetable(0, hour).GetContacts()) == 0 {
+		t.Error("the thief's timetable still stands")
+	}
+	w.compareTwins()
+}

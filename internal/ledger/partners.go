@@ -39,6 +39,8 @@ func (l *Ledger) hear(h *Hear) error {
 		voice = nil
 	}
 	end, _ := logOf(nation, msg.Log_AUTHORITY).End(l.store)
+	skips := h.Chunk.After > end // only a checkpoint may
+	mayBeForked := skips && logOf(nation, msg.Log_AUTHORITY).Unendorsed(l.store, voice)
 	entries, err := accept(logOf(nation, msg.Log_AUTHORITY), l.store, l.charter, h.Chunk, voice...)
 	if errors.Is(err, chain.ErrDisowned) {
 		logOf(nation, msg.Log_AUTHORITY).Erase(l.store)
@@ -49,8 +51,11 @@ func (l *Ledger) hear(h *Hear) error {
 	if err != nil {
 		return err
 	}
-	if h.Chunk.After > end { // it is a checkpoint
+	if skips {
 		l.forgetWord(nation)
+	}
+	if mayBeForked { // once for each new key, or a partner could change its timetables at will
+		l.doubtTimetables(nation)
 	}
 	if len(entries) > 0 {
 		l.chargeLog(nation, h.Chunk)
