@@ -19,3 +19,10 @@ lenders, for twice the asks that `TestManyLendersAtTheirFloorsTakeFewRoundTrips`
 
 ## Cost
 A lender may make a deed for a part that then covers no order. It could be asked for that part alone before, so its floor is the same. The ledger's version rose.
+
+## Review
+Both tests fail without the fix. But it was not whole, and the guarantee had been narrowed to fit. With 300 J to spare, a lender gave 100 J to an order that came alone, and nothing if one for 1,000 J came with it.
+A want now names the least that any waiting order needs, and a remainder that covers that is given (`TestATinyOrderIsNotRefusedWithALargeOneThatMeetsTheFloor`, which fails without it).
+That adds two fields to an ask, and a round with a tiny order in it may collect remainders for its large ones too. None of this was tried with real processes.
+
+Still open: a large order alone is not pieced together from remainders, for the reason above (`TestLendersCoverAnOrderWithTheRemaindersOfTheirFloors`).

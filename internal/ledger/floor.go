@@ -185,7 +185,7 @@ func (l *Ledger) floorPart(slot escrow.Slot) int64 {
 
 // aboveFloor returns as much of a gift as the floor allows, and the count after it. The gift may be for several
 // orders, or other lenders may have the rest. It is low if that is only crumbs.
-func (l *Ledger) aboveFloor(slot escrow.Slot, receiver int, gift escrow.Bundle) (part escrow.Bundle, count *FloorCount, low bool) {
+func (l *Ledger) aboveFloor(slot escrow.Slot, receiver int, gift escrow.Bundle, smallestOrder charter.Budget) (part escrow.Bundle, count *FloorCount, low bool) {
 	const mostRuns = 31 // the search is work that a partner can order
 	runs := slices.SortedStableFunc(slices.Values(gift.Time), func(a, b escrow.Run) int { return cmp.Compare(a.Len(), b.Len()) })
 	shortest := func(n int) (some escrow.Bundle) {
@@ -211,11 +211,11 @@ func (l *Ledger) aboveFloor(slot escrow.Slot, receiver int, gift escrow.Bundle) 
 	owed := escrow.Excess(charter.Budget{}, l.lent(slot)[receiver]) // which is no part of the share
 	part.Budget = escrow.Least(gift.Budget, escrow.Plus(owed, escrow.Excess(kept.Budget, escrow.Scale(typical[kind].perS, keepS, 1))))
 	count, low = l.countAfter(slot, receiver, part)
-	return part, count, low || len(part.Time) == 0 && slices.Equal(count.Kept, l.floorCount(slot).Kept) && crumbs(kind, part.Budget, gift.Budget)
+	return part, count, low || len(part.Time) == 0 && slices.Equal(count.Kept, l.floorCount(slot).Kept) && crumbs(kind, part.Budget, escrow.Smallest(gift.Budget, smallestOrder))
 }
 
 // crumbs reports whether a part of what was asked is no more than a count in whole orders leaves over: of neither energy
-// nor storage is it all that was asked, or enough for the shortest typical order.
+// nor storage is it all that an order asks for, or enough for the shortest typical order.
 func crumbs(kind charter.Kind, part, asked charter.Budget) bool {
 	worth := escrow.Least(asked, escrow.Scale(typical[kind].perS, typical[kind].shortestS, 1))
 	return part.EnergyJ < max(worth.EnergyJ, 1) && part.StorageMB < max(worth.StorageMB, 1)

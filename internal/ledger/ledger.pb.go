@@ -1921,6 +1921,8 @@ type Give struct {
 	Least         *Give                  `protobuf:"bytes,11,opt,name=least,proto3" json:"least,omitempty"`                           // what to give instead, if this would not
 	InPart        bool                   `protobuf:"varint,32,opt,name=in_part,json=inPart,proto3" json:"in_part,omitempty"`          // orders wait for it, so failing that, give what the floor allows
 	Trial         bool                   `protobuf:"varint,33,opt,name=trial,proto3" json:"trial,omitempty"`                          // give nothing, and answer with a deed that has only the budget that would have been given
+	SmallestJ     int64                  `protobuf:"varint,34,opt,name=smallest_j,json=smallestJ,proto3" json:"smallest_j,omitempty"` // as in a Want
+	SmallestMb    int64                  `protobuf:"varint,35,opt,name=smallest_mb,json=smallestMb,proto3" json:"smallest_mb,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2044,6 +2046,20 @@ func (x *Give) GetTrial() bool {
 		return x.Trial
 	}
 	return false
+}
+
+func (x *Give) GetSmallestJ() int64 {
+	if x != nil {
+		return x.SmallestJ
+	}
+	return 0
+}
+
+func (x *Give) GetSmallestMb() int64 {
+	if x != nil {
+		return x.SmallestMb
+	}
+	return 0
 }
 
 // A FloorCount says how many orders of each typical length the nation has room for in one
@@ -3412,7 +3428,7 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\fout_of_sight\x18\t \x03(\x05R\n" +
 	"outOfSight\x12\x1f\n" +
 	"\vvouched_for\x18; \x01(\bR\n" +
-	"vouchedFor\"\xe7\x02\n" +
+	"vouchedFor\"\xa7\x03\n" +
 	"\x04Give\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\breceiver\x18\x02 \x01(\x05R\breceiver\x12\x1c\n" +
@@ -3429,7 +3445,11 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	" \x01(\bR\tkeepFloor\x12)\n" +
 	"\x05least\x18\v \x01(\v2\x13.boreal.ledger.GiveR\x05least\x12\x17\n" +
 	"\ain_part\x18  \x01(\bR\x06inPart\x12\x14\n" +
-	"\x05trial\x18! \x01(\bR\x05trial\"U\n" +
+	"\x05trial\x18! \x01(\bR\x05trial\x12\x1d\n" +
+	"\n" +
+	"smallest_j\x18\" \x01(\x03R\tsmallestJ\x12\x1f\n" +
+	"\vsmallest_mb\x18# \x01(\x03R\n" +
+	"smallestMb\"U\n" +
 	"\n" +
 	"FloorCount\x12\x1d\n" +
 	"\n" +

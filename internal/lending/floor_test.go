@@ -6,6 +6,7 @@ import (
 
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/lending"
 	"accord.example/boreal/internal/msg"
@@ -249,5 +250,40 @@ func TestALoanComesBackFromALenderAtItsFloorThoughMoreWasAsked(t *testing.T) {
 	large, small := a.request(5, share.EnergyJ/2), a.request(5, share.EnergyJ/10)
 	if a.borrow(large, small); a.submit(0, large) || !a.submit(0, small) {
 		t.Error("the small order alone should have been granted")
+	}
+}
+
+// The lender's floor leaves it 300 J to spare, which is less than a typical order.
+func TestATinyOrderIsNotRefusedWithALargeOneThatMeetsTheFloor(t *testing.T) {
+	for _, company := range []string{"alone", "with a large one"} {
+		a := newAccordOf(t, 2)
+		share := a.charter.Share(0, 1)
+		a.drain(1, a.slot.Hour)
+		a.give(1, []*ledger.Give{{Hour: a.slot.Hour, EnergyJ: share.EnergyJ - 1600 - 300}})
+		a.submit(0, a.request(1, a.freeJ(0)))
+		orders := []*ledger.Request{a.request(1, 100)}
+		if company != "alone" {
+			orders = append(orders, a.request(5, 1000))
+		}
+		if a.borrow(orders...); !a.submit(0, orders[0]) {
+			t.Errorf("the tiny order was refused %s", company)
+		}
+	}
+}
+
+// Each of four lenders can spare 300 J.
+func TestLendersCoverAnOrderWithTheRemaindersOfTheirFloors(t *testing.T) {
+	if knownbug.Open(t, 153, `the order was refused`) {
+		return
+	}
+	a := newAccordOf(t, 5)
+	for lender := 1; lender < 5; lender++ {
+		a.drain(lender, a.slot.Hour)
+		a.give(lender, []*ledger.Give{{Hour: a.slot.Hour, EnergyJ: a.charter.Share(0, lender).EnergyJ - 1600 - 300}})
+	}
+	a.submit(0, a.request(1, a.freeJ(0)))
+	r := a.request(5, 1000)
+	if a.borrow(r); !a.submit(0, r) {
+		t.Error("the order was refused")
 	}
 }

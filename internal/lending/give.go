@@ -48,9 +48,9 @@ func (v View) Answer(borrower int, ask *msg.Ask) (gifts []*ledger.Give, spent []
 		gift := give(borrower, slot, whole)
 		if !ask.Ahead && !needed.Empty() && (needed.Budget != whole.Budget || needed.Time.Len() < whole.Time.Len()) {
 			gift.Least = give(borrower, slot, needed)
-			gift.Least.InPart = true
+			gift.Least.InPart, gift.Least.SmallestJ, gift.Least.SmallestMb = true, want.SmallestJ, want.SmallestMb
 		}
-		gift.InPart = !ask.Ahead && !needed.Empty()
+		gift.InPart, gift.SmallestJ, gift.SmallestMb = !ask.Ahead && !needed.Empty(), want.SmallestJ, want.SmallestMb
 		gifts = append(gifts, gift)
 	}
 	return gifts, spent

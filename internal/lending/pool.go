@@ -11,6 +11,7 @@ import (
 type pool struct {
 	budgets  []charter.Budget
 	cushions []charter.Budget // besides, for a last call or an order that waits
+	smallest charter.Budget   // of the orders that have tried the slot
 	// Seconds cost more to work out, and partners' are seldom needed.
 	times  []escrow.Runs
 	pooled bool        // whether times has the partners' yet

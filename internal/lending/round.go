@@ -70,6 +70,8 @@ func (r *Round) Add(shortfalls []ledger.Demand) bool {
 func (r *Round) book(d ledger.Demand, imminent bool) bool {
 	for hour := d.Range.Start / escrow.HourS; hour*escrow.HourS+d.DurationS <= d.Range.End; hour++ {
 		slot := escrow.Slot{Satellite: d.Satellite, Hour: hour}
+		p := r.pool(slot)
+		p.smallest = escrow.Smallest(p.smallest, d.Budget)
 		if !r.affords(slot, d.Budget, imminent) || r.ahead && r.betterNextHour(slot, d) {
 			continue
 		}
@@ -249,10 +251,11 @@ func (r *Round) Asks() map[int]*msg.Ask {
 	for lender, wants := range r.wants {
 		ask := &msg.Ask{Ahead: r.ahead}
 		for _, slot := range slices.SortedFunc(maps.Keys(wants), escrow.Slot.Compare) {
-			want := wants[slot]
+			want, smallest := wants[slot], r.pools[slot].smallest
 			ask.Wants = append(ask.Wants, &msg.Want{
 				Satellite: int32(slot.Satellite), Hour: slot.Hour, Time: spans(want.Time), Margin: spans(want.margin.Minus(want.Time)),
 				EnergyJ: want.Budget.EnergyJ, StorageMb: want.Budget.StorageMB, LastCall: want.lastCall,
+				SmallestJ: smallest.EnergyJ, SmallestMb: smallest.StorageMB,
 			})
 		}
 		asks[lender] = ask

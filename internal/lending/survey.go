@@ -43,7 +43,7 @@ func (v View) Survey(orders [][]ledger.Demand) map[int]*msg.Ask {
 			}
 			n := needs[slot]
 			if budget := escrow.Least(n.budget, v.lendableBudget(lender, slot)); budget != (charter.Budget{}) {
-				add(&msg.Want{EnergyJ: budget.EnergyJ, StorageMb: budget.StorageMB})
+				add(&msg.Want{EnergyJ: budget.EnergyJ, StorageMb: budget.StorageMB, SmallestJ: n.smallest.EnergyJ, SmallestMb: n.smallest.StorageMB})
 			}
 			if n.durationS > 0 {
 				if time := v.spareTime(lender, slot).Within(n.within).First(n.durationS); len(time) > 0 {
@@ -74,6 +74,7 @@ func (v View) Hopeless(shortfalls []ledger.Demand, first bool) bool {
 // A need is the most budget that any order lacks in one slot, and the shortest window.
 type need struct {
 	budget    charter.Budget
+	smallest  charter.Budget // of the orders themselves
 	durationS int64
 	within    escrow.Run
 }
@@ -93,6 +94,7 @@ func (r *Round) needs(orders [][]ledger.Demand) (slots []escrow.Slot, needs map[
 			if !known {
 				slots = append(slots, slot)
 			}
+			n.smallest = escrow.Smallest(n.smallest, d.Budget)
 			if n.budget = escrow.Most(n.budget, lacking); !hasTime && (n.durationS == 0 || d.DurationS < n.durationS) {
 				n.durationS, n.within = d.DurationS, d.Range
 			}

@@ -2098,14 +2098,17 @@ func (x *Ask) GetSurvey() bool {
 
 // A Want is quota that is lacking in one hour of one satellite.
 type Want struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Satellite     int32                  `protobuf:"varint,1,opt,name=satellite,proto3" json:"satellite,omitempty"`
-	Hour          int64                  `protobuf:"varint,2,opt,name=hour,proto3" json:"hour,omitempty"`
-	Time          []*Span                `protobuf:"bytes,3,rep,name=time,proto3" json:"time,omitempty"`
-	EnergyJ       int64                  `protobuf:"varint,4,opt,name=energy_j,json=energyJ,proto3" json:"energy_j,omitempty"`
-	StorageMb     int64                  `protobuf:"varint,5,opt,name=storage_mb,json=storageMb,proto3" json:"storage_mb,omitempty"`
-	LastCall      bool                   `protobuf:"varint,6,opt,name=last_call,json=lastCall,proto3" json:"last_call,omitempty"` // nobody has more than a cushion left, and the nation is about to run out
-	Margin        []*Span                `protobuf:"bytes,7,rep,name=margin,proto3" json:"margin,omitempty"`                      // seconds that would be welcome too, though no order waits for them
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Satellite int32                  `protobuf:"varint,1,opt,name=satellite,proto3" json:"satellite,omitempty"`
+	Hour      int64                  `protobuf:"varint,2,opt,name=hour,proto3" json:"hour,omitempty"`
+	Time      []*Span                `protobuf:"bytes,3,rep,name=time,proto3" json:"time,omitempty"`
+	EnergyJ   int64                  `protobuf:"varint,4,opt,name=energy_j,json=energyJ,proto3" json:"energy_j,omitempty"`
+	StorageMb int64                  `protobuf:"varint,5,opt,name=storage_mb,json=storageMb,proto3" json:"storage_mb,omitempty"`
+	LastCall  bool                   `protobuf:"varint,6,opt,name=last_call,json=lastCall,proto3" json:"last_call,omitempty"` // nobody has more than a cushion left, and the nation is about to run out
+	Margin    []*Span                `protobuf:"bytes,7,rep,name=margin,proto3" json:"margin,omitempty"`                      // seconds that would be welcome too, though no order waits for them
+	// The least that any of the waiting orders needs in all, or 0. So small a part is worth giving.
+	SmallestJ     int64 `protobuf:"varint,8,opt,name=smallest_j,json=smallestJ,proto3" json:"smallest_j,omitempty"`
+	SmallestMb    int64 `protobuf:"varint,9,opt,name=smallest_mb,json=smallestMb,proto3" json:"smallest_mb,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2187,6 +2190,20 @@ func (x *Want) GetMargin() []*Span {
 		return x.Margin
 	}
 	return nil
+}
+
+func (x *Want) GetSmallestJ() int64 {
+	if x != nil {
+		return x.SmallestJ
+	}
+	return 0
+}
+
+func (x *Want) GetSmallestMb() int64 {
+	if x != nil {
+		return x.SmallestMb
+	}
+	return 0
 }
 
 // A Span is the seconds from start up to, but without, end.
@@ -2388,7 +2405,7 @@ const file_internal_msg_authority_proto_rawDesc = "" +
 	"\x03Ask\x12\"\n" +
 	"\x05wants\x18\x01 \x03(\v2\f.boreal.WantR\x05wants\x12\x14\n" +
 	"\x05ahead\x18\x02 \x01(\bR\x05ahead\x12\x16\n" +
-	"\x06survey\x18\x03 \x01(\bR\x06survey\"\xd7\x01\n" +
+	"\x06survey\x18\x03 \x01(\bR\x06survey\"\x97\x02\n" +
 	"\x04Want\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x12\n" +
 	"\x04hour\x18\x02 \x01(\x03R\x04hour\x12 \n" +
@@ -2397,7 +2414,11 @@ const file_internal_msg_authority_proto_rawDesc = "" +
 	"\n" +
 	"storage_mb\x18\x05 \x01(\x03R\tstorageMb\x12\x1b\n" +
 	"\tlast_call\x18\x06 \x01(\bR\blastCall\x12$\n" +
-	"\x06margin\x18\a \x03(\v2\f.boreal.SpanR\x06margin\".\n" +
+	"\x06margin\x18\a \x03(\v2\f.boreal.SpanR\x06margin\x12\x1d\n" +
+	"\n" +
+	"smallest_j\x18\b \x01(\x03R\tsmallestJ\x12\x1f\n" +
+	"\vsmallest_mb\x18\t \x01(\x03R\n" +
+	"smallestMb\".\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end*\x8f\x01\n" +

@@ -1773,6 +1773,16 @@ func (m *Want) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SmallestMb != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SmallestMb))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.SmallestJ != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SmallestJ))
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.Margin) > 0 {
 		for iNdEx := len(m.Margin) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Margin[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2627,6 +2637,12 @@ func (m *Want) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.SmallestJ != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SmallestJ))
+	}
+	if m.SmallestMb != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SmallestMb))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6938,6 +6954,44 @@ func (m *Want) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SmallestJ", wireType)
+			}
+			m.SmallestJ = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SmallestJ |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SmallestMb", wireType)
+			}
+			m.SmallestMb = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SmallestMb |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
