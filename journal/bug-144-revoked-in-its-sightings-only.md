@@ -20,3 +20,6 @@ No order expired early, in tests of the ledger. But one that lacked energy on a 
 
 ## The rest of the fix
 The order keeps its earlier reason while any of its sightings, past ones too, is on a satellite where its nation has a live mandate (`obstacle` in `ledger/queue.go`). That test now passes.
+
+## Second review
+The test fails without the fix. By reading, a later choice of sightings can't lose the live ones for revoked ones, since it is made only for a better prospect. Nothing new was found. Not tried with real processes.

@@ -14,3 +14,6 @@ A stride ends with its hour (`ledger/stride.go`).
 
 ## Cost
 Up to one more try for each hour of an order's range. The ledger's version rose.
+
+## Review
+The test fails without the fix. By reading, no stride passes the end of its hour or of its contact. Its length is not reset there, so it passes more of the same giver's seconds in the next. Not tried with real processes.

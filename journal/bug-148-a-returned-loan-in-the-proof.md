@@ -16,3 +16,7 @@ An order that does need borrowed budget still brings the returned loans with it.
 
 ## Cost
 None known. The ledger's version rose.
+
+## Review
+The test fails without the fix. With real processes, three nations made 888 gifts at random in the same twelve slots, so that many were passed on or given back, among orders that used up what they held.
+One nation was killed meanwhile. All 451 granted orders ran, and no hour's energy was overspent. No partner lied in those runs.

@@ -20,3 +20,7 @@ Those in `ledger/disowned_test.go`.
 ## Cost
 Until the log has been read again, the nation seems to lend on the default terms, deeds to it are in transit, and it has cleared no hour for a reinstated partner.
 The thief's timetables and arrivals for hours that are over stay in the archive. The ledger has a new record, and its version rose.
+
+## Review
+All four tests fail without the fix. Tests of the ledger then showed that a liar could disown its log [again and again](bug-181-a-log-disowned-again-and-again.md), and that a thief's timetables [outlived a checkpoint](bug-182-a-thiefs-timetables-and-a-checkpoint.md).
+By reading, a liar's checkpoints take back only its own word, and leave nothing on disk. They are paced by their bytes, to some hundreds a second, and each now walks all arrivals in memory. That was not measured. No liar was run as a process.

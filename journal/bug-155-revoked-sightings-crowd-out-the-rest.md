@@ -14,3 +14,6 @@ The node ranks them as the ledger does (`node/sight.go`).
 
 ## Cost
 None.
+
+## Review
+The test fails without the fix. The node's ranks were compared with the ledger's, reason by reason, and agree for refusals. Not tried with real processes.

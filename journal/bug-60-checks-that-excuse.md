@@ -61,3 +61,6 @@ We left the tenth. Only the process that a host has stalled can know of it, and 
 A reviewer found both changes stricter: each new excuse lies within the old one, and no plant or innocent scene was changed or dropped. Both new plants pass unseen with the old rules.
 
 An order that ended `no_key` was not judged at all. It now needs a vote for a new key, and has a plant.
+
+## Review of the check of `no_key`
+The planted `no_key` goes uncaught without the check. By reading, a nation lacks a key only after a grant, and drills and the simulator record each vote before they send it. 300 seeds blamed no honest run.
