@@ -192,8 +192,8 @@ func (ln *line) send(ctx context.Context, stream wire.Station_AttachClient) erro
 	}
 	heartbeat := time.NewTimer(untilBeat())
 	defer heartbeat.Stop()
-	var sent timetablesSent
-	for outgoing := ln.beat(&sent); ; {
+	sent := timetablesSent{}
+	for outgoing := ln.beat(sent); ; {
 		for _, message := range outgoing {
 			if err := stream.Send(message); err != nil {
 				return err
@@ -202,7 +202,7 @@ func (ln *line) send(ctx context.Context, stream wire.Station_AttachClient) erro
 		select {
 		case <-heartbeat.C:
 			heartbeat.Reset(untilBeat())
-			outgoing = ln.beat(&sent)
+			outgoing = ln.beat(sent)
 		case <-ln.awake:
 			outgoing = ln.bookings()
 		case reply := <-ln.replies:
@@ -224,12 +224,13 @@ func (ln *line) bookings() (outgoing []*wire.ToStation) {
 	return outgoing
 }
 
-// timetablesSent says up to which hour one stream has had its timetables, and in which hour that was last looked at.
-type timetablesSent struct{ toHour, inHour int64 }
+// timetablesSent has the hours, of those that are near, whose timetables one stream has had. After
+// the time is set back, an earlier hour may be planned after a later one.
+type timetablesSent map[int64]bool
 
 // beat returns a heartbeat. For one of the nation's own stations it adds that station's part of the
 // timetables, those that have yet to be sent.
-func (ln *line) beat(sent *timetablesSent) (outgoing []*wire.ToStation) {
+func (ln *line) beat(sent timetablesSent) (outgoing []*wire.ToStation) {
 	n := ln.courier.node
 	now, _ := n.GuessNow()
 	ln.mu.Lock()
@@ -237,20 +238,20 @@ func (ln *line) beat(sent *timetablesSent) (outgoing []*wire.ToStation) {
 	ln.mu.Unlock()
 
 	outgoing = append(outgoing, &wire.ToStation{About: &wire.ToStation_Heartbeat{Heartbeat: now}})
-	hour := now / escrow.HourS
-	if hour < sent.inHour { // the time was wrong, so the hours that come now may have been skipped
-		sent.toHour = 0
-	}
-	sent.inHour = hour
-	if n.charter.Stations[ln.station].Nation != n.Nation() || sent.toHour > hour+timetableHours {
+	first, last := now/escrow.HourS-1, now/escrow.HourS+timetableHours
+	maps.DeleteFunc(sent, func(hour int64, _ bool) bool { return hour < first || hour > last })
+	if n.charter.Stations[ln.station].Nation != n.Nation() || int64(len(sent)) > last-first {
 		return outgoing
 	}
 	n.machine.view(func(r store.Reader) {
-		for next := max(sent.toHour, hour-1); next <= hour+timetableHours; next++ {
-			if timetable := (ledger.Archive{Reader: r}).Timetable(n.Nation(), next); timetable != nil {
+		for hour := first; hour <= last; hour++ {
+			if sent[hour] {
+				continue
+			}
+			if timetable := (ledger.Archive{Reader: r}).Timetable(n.Nation(), hour); timetable != nil {
 				timetable.Contacts = slices.DeleteFunc(timetable.Contacts, func(c *msg.Contact) bool { return int(c.Station) != ln.station })
 				outgoing = append(outgoing, &wire.ToStation{About: &wire.ToStation_Timetable{Timetable: timetable}})
-				sent.toHour = next + 1
+				sent[hour] = true
 			}
 		}
 	})

@@ -140,24 +140,38 @@ func TestAStationIsToldItsContactsAgainOnceTheTimeIsSetBack(t *testing.T) {
 	if err := n.machine.Load(db); err != nil {
 		t.Fatal(err)
 	}
-	var sent timetablesSent
+	sent := timetablesSent{}
+	apply := func(now time.Time, command *ledger.Command) {
+		batch := db.NewIndexedBatch()
+		defer batch.Close()
+		if _, err := n.machine.apply(batch, []*ledger.Batch{{Now: now.Unix(), Era: n.machine.dated.Load().era, Commands: []*ledger.Command{command}}}); err != nil {
+			t.Fatal(err)
+		}
+	}
 	// toldAt plans the hour that it is, and reports whether the next heartbeat brings that to the station.
 	toldAt := func(now time.Time) bool {
 		hour := now.Unix() / escrow.HourS
 		n.config.Clock = clock.Fixed(clock.Setting{Mission: now})
 		n.time = newTimekeeper(n)
-		plan := &ledger.Command{Does: &ledger.Command_Timetable{Timetable: &msg.Timetable{Hour: hour}}}
-		batch := db.NewIndexedBatch()
-		defer batch.Close()
-		if _, err := n.machine.apply(batch, []*ledger.Batch{{Now: now.Unix(), Commands: []*ledger.Command{plan}}}); err != nil {
-			t.Fatal(err)
-		}
-		return slices.ContainsFunc(ln.beat(&sent), func(m *wire.ToStation) bool { return m.GetTimetable().GetHour() == hour })
+		apply(now, &ledger.Command{Does: &ledger.Command_Timetable{Timetable: &msg.Timetable{Hour: hour}}})
+		return slices.ContainsFunc(ln.beat(sent), func(m *wire.ToStation) bool { return m.GetTimetable().GetHour() == hour })
 	}
 	if !toldAt(right) || toldAt(right) || !toldAt(right.Add(24*time.Hour)) {
 		t.Fatal("the station is not told each hour once")
 	}
 	if !toldAt(right) {
 		t.Error("the station is told nothing until the wrong time has come")
+	}
+
+	// The nation was away for days, and came back three hours ahead. It plans the hours between only once it is set back.
+	right = right.Add(100 * time.Hour)
+	toldAt(right.Add(3 * time.Hour))
+	n.config.Clock = clock.Fixed(clock.Setting{Mission: right})
+	setBack := &ledger.Command{Does: &ledger.Command_SetTime{SetTime: &ledger.SetTime{To: right.Unix(), Why: "a time zone"}}}
+	apply(right.Add(3*time.Hour), setBack)
+	n.time = newTimekeeper(n)
+	ln.beat(sent)
+	if !toldAt(right) {
+		t.Error("the station is never told an hour that was planned after a later one")
 	}
 }
