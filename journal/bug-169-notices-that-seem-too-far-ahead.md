@@ -7,11 +7,19 @@ A tester froze a nation's machines for 100 hours, or started them with clocks th
 A ledger leaves out a notice that is more than a day beyond what an honest nation could publish, and the log moves on. It judged that by its own time, which was still the old one.
 
 ## Fix
-A chunk with such a notice waits until its hour has come, or a majority of the nations, asked after the chunk came, go by this nation's time (`awaitHour` in `node/time.go`). Only then is the notice left out.
-If a majority of the nations are all more than a day behind, they still drop it.
+A chunk with such a notice waits until its hour has come, or its own nation, asked after the chunk came, says that its hour is no later than ours (`awaitHour` in `node/time.go`). Only then is the notice left out.
 
 ## Tests
-`TestANationThatIsBehindLosesNoDeedThatSeemsTooFarAhead` fails without it. The tester's case now holds, frozen and restarted.
+`TestANationThatIsBehindLosesNoDeedThatSeemsTooFarAhead`, `TestAMajorityThatIsBehindLosesNoTimetable` and `TestPartnersWhoseNoticesAreNotDueHoldUpNoOther`. The tester's case now holds, frozen and restarted.
 
 ## Cost
-A partner whose time is over a day ahead has each such chunk held up for as much as 5 s. Where no majority is heard without it, as in an Accord of two, its deeds and timetables wait until its time is mended.
+The deeds and timetables of a partner whose time is over two days ahead wait until their hour is near, or its time is mended. Then each such chunk takes up to 5 s more, and needs a direct link to that partner.
+Its votes and certificates don't wait. No incident names it until it is mended.
+
+## Review
+The first fix asked a majority of the nations, and two cases on real processes broke that. Both hold now.
+- Two nations of three were 100 hours behind, bore each other out, and knew none of the third's 105 passes. A liar that repeats our time would do as well.
+- One nation was 60 hours ahead for six hours. Its partners rightly took it to be ahead, and dropped its furthest timetables. When it was set back, some of those were no longer too far ahead, so it never published them again. Partners lacked 11 of 96 passes.
+
+The wait also held room that all partners' chunks share, so four such partners held up the rest. It now comes before that.
+Votes that come while a nation is ahead still lapse there, as the guarantees say.

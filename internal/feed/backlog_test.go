@@ -80,6 +80,25 @@ func TestManyPartnersBacklogsGoThroughRaftAFewChunksAtATime(t *testing.T) {
 	})
 }
 
+func TestPartnersWhoseNoticesAreNotDueHoldUpNoOther(t *testing.T) {
+	t.Parallel()
+	const nations, last = 6, 5
+	r := newRig(t, charter.Size{Nations: nations, Replicas: 1}, links.Conditions{})
+	var waiting atomic.Int32
+	r.due = func(nation int) bool { waiting.Add(1); return nation == last }
+	for n := 1; n < last; n++ {
+		for range noticesAtOnce / (last - 1) {
+			r.announce(n, "a timetable for next year")
+		}
+	}
+	r.startAll().until("every nation has those chunks", func() bool { return waiting.Load() >= (nations-1)*(last-1) })
+	r.announce(last, "a deed")
+	r.sees(0, last, 1)
+	if early := r.notices(0, 1); len(early) > 0 {
+		t.Errorf("%d notices were committed before they were due", len(early))
+	}
+}
+
 func TestOnlyALongBacklogOfAuthorityYieldsToClaims(t *testing.T) {
 	w, now := newRightOfWay(), time.Now()
 	const all = 10 * unyieldingNotices

@@ -20,6 +20,7 @@ import (
 const heartbeatEvery = 200 * time.Millisecond
 
 var (
+	errNoState    = errors.New("the replica has no state to read yet")
 	errNotCurrent = status.Error(codes.Unavailable, "this replica is out of touch with its group")
 	errNoSource   = status.Error(codes.Unavailable, "this replica does not hear that log either")
 	errStuck      = status.Error(codes.Unavailable, "this replica's disk does not answer")

@@ -86,15 +86,17 @@ func (t *timekeeper) await(ctx context.Context) (timekeeping.Time, error) {
 	}
 }
 
-var errTimeInDoubt = errors.New("it is too far ahead to judge until most nations bear out the time")
+var errTimeInDoubt = errors.New("it is too far ahead to judge while its nation may be ahead of this one")
 
-// awaitHour returns once an hour has come, or most nations have said afresh that it hasn't.
-func (t *timekeeper) awaitHour(ctx context.Context, hour int64) error {
+// awaitHour returns once an hour has come, or a partner has said afresh that its own hour is no later than ours.
+func (t *timekeeper) awaitHour(ctx context.Context, hour int64, partner int) error {
 	ctx, cancel := context.WithTimeout(ctx, partnersEvery+timeWithin)
 	defer cancel()
 	for sinceMs, known := time.Since(t.started).Milliseconds(), false; ; {
 		t.with(func(k *timekeeping.Keeper, m timekeeping.Moment) {
-			known = hour <= max(m.LedgerS, k.Tell(m).Now)/escrow.HourS || k.BorneOut(m, sinceMs)
+			ours := max(m.LedgerS, k.Tell(m).Now) / escrow.HourS
+			theirsS, said := k.PartnersTime(m, partner, sinceMs)
+			known = hour <= ours || said && theirsS/escrow.HourS <= ours
 		})
 		if known {
 			return nil

@@ -7,11 +7,13 @@ func (h heard) askedAfter(m Moment, sinceMs int64) bool {
 	return h.fresh(m) && h.cameMs-h.tookMs > sinceMs
 }
 
-// BorneOut reports whether a majority of the nations, with this one, have said since some uptime that they go by its time.
-func (k *Keeper) BorneOut(m Moment, sinceMs int64) bool {
-	return k.borneOut(m, instant(k.Tell(m).Now*1000), sinceMs)
+// PartnersTime returns the latest time that a partner may go by, if it has been asked since some uptime.
+func (k *Keeper) PartnersTime(m Moment, nation int, sinceMs int64) (latestS int64, known bool) {
+	p := k.partners[nation]
+	return p.now(m, p.KeptMs).latest / 1000, p.askedAfter(m, sinceMs)
 }
 
+// borneOut reports whether a majority of the nations, with this one, have said since some uptime that they go by a time.
 func (k *Keeper) borneOut(m Moment, now span, sinceMs int64) bool {
 	nations := 1
 	for _, p := range k.partners {

@@ -252,3 +252,40 @@ func TestANationThatIsBehindLosesNoDeedThatSeemsTooFarAhead(t *testing.T) {
 	mend()
 	awaitCredit(0)
 }
+
+// Two nations of three come back after four days with clocks that have stood still. They agree with each other.
+func TestAMajorityThatIsBehindLosesNoTimetable(t *testing.T) {
+	const away = 100 * time.Hour
+	tr := start(t, launch.Config{Size: charter.Size{Nations: 3, Replicas: 1}})
+	tr.awaitPartners()
+	comeBack := []func(){tr.powerOff(0), tr.powerOff(1)}
+	tr.must(tr.accord.Advance(away))
+	coming := client.PassFilter{Station: new(2), From: tr.hour(1), To: tr.hour(7)}
+	awaitPasses := func(believer int) {
+		tr.await(func(ctx context.Context) error {
+			passes, err := tr.desks[believer].Passes(ctx, coming)
+			return unless(len(passes.Items) > 0, err, "nation %d knows no pass over nation 2's station", believer)
+		})
+	}
+	awaitPasses(2)
+	theirs := tr.granted(2, during("theirs", tr.hour(10), 1))
+
+	var mends []func()
+	for nation := range comeBack {
+		mends = append(mends, tr.fault(tr.accord.Skew(tr.ctx(), launch.AllReplicas(nation), -away.Seconds())))
+		comeBack[nation]()
+	}
+	tr.await(func(ctx context.Context) error {
+		_, err := tr.desks[0].Claim(ctx, 2, theirs.Serial)
+		return err
+	})
+	time.Sleep(6 * time.Second) // the length of the fault, in which each nation asks the others the time again
+	for nation, mend := range mends {
+		mend()
+		tr.await(func(ctx context.Context) error {
+			_, err := tr.desks[nation].SetTime(ctx, tr.now(), "the clocks are mended")
+			return err
+		})
+	}
+	awaitPasses(0)
+}
