@@ -122,10 +122,10 @@ func (fo *follower) drawLevel(ctx context.Context, sibling *grpc.ClientConn, pos
 			_, err = fo.take(ctx, fo.log, chunk)
 		}
 	}
-	if status.Code(err) != codes.OutOfRange && !errors.Is(err, chain.ErrForked) && !errors.Is(err, chain.ErrReplacedKey) {
+	if status.Code(err) != codes.OutOfRange && !errors.Is(err, chain.ErrForked) && !errors.Is(err, chain.ErrReplacedKey) && !errors.Is(err, chain.ErrDisowned) {
 		return err
 	}
-	// The sibling keeps only the last day of the log, or was told another history, or was told it under a key that has since been replaced.
+	// The sibling keeps only the last day of the log, or was told another history, or one of us was told it under a key that has since been replaced.
 	return fo.copyFrom(call, sibling, watchdog)
 }
 

@@ -204,3 +204,40 @@ func TestAPartnerThatDisownsItsLogAndFallsSilentStopsNoList(t *testing.T) {
 		t.Errorf("the empty copy passes for a fresh one: %+v", p.Claims)
 	}
 }
+
+// One replica was down while nation 1 disowned a thief's claims. It comes back when nation 1 can't be reached.
+func TestAReplicaThatHoldsADisownedLogIsFilledByItsSiblings(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, charter.Size{Nations: 3, Replicas: 3}, usual)
+	public, private := charter.NewKey()
+	var voices atomic.Pointer[escrow.Voices]
+	r.voicing = func(n int) *Voicing {
+		return &Voicing{All: voices.Load, AwaitsSay: noVoicing.AwaitsSay, Own: func() []ed25519.PrivateKey {
+			return []ed25519.PrivateKey{private}[:len(voices.Load().Of(n))]
+		}}
+	}
+	r.cut(2, 1, links.Reset)
+	r.cut(2, 0, links.Reset)
+	r.announce(1, "first")
+	own := r.nations[1].state.Clone()
+	r.write(1, func(s store.Store) {
+		claims(1).AppendClaims(s, []*msg.Claim{{Order: 9, Start: 100, DurationS: 9, State: msg.State_ACCEPTED}})
+	})
+	replicas := r.startAll().nations[0].replicas
+	r.until("the thief's claim is mirrored", func() bool { return replicas[0].Partner(1).Orders == 2 })
+
+	r.restart(0, 0, func(*replica) {
+		replicas[1].stop()
+		replicas[2].stop()
+		r.write(1, func(store.Store) { r.nations[1].state = own })
+		voices.Store(r.voiceOfNation1(public))
+		r.announce(1, "second")
+		r.announce(1, "third")
+		for i := 1; i < len(replicas); i++ {
+			r.restart(0, i, func(rep *replica) { check(t, os.RemoveAll(rep.dir)) }) // which saves waiting for the erasure
+			r.until("a sibling has the true log", func() bool { return replicas[i].Used(1, 0, 0).Seconds == 3 })
+		}
+		r.cut(0, 1, links.Reset)
+	})
+	r.fills(replicas[0], 1, 3)
+}
