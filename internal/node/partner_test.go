@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"testing"
 
@@ -157,4 +158,41 @@ func TestAHaltedNationPassesOnNoVote(t *testing.T) {
 func (n *Node) ownVotes() (votes int) {
 	n.look(func(l *ledger.Ledger) { votes = len(l.OpenVotes()) })
 	return votes
+}
+
+func TestTheNewestCertificateOvertakesHoweverManyCameBefore(t *testing.T) {
+	group, keys := startGroup(t)
+	n := group[0]
+	endpoint, err := wire.NewEndpoint(n.charter, wire.Identity{Role: wire.Replica, Nation: 1, Index: 2}, keys.Replicas[1][2], "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	line, err := endpoint.Dial(wire.Identity{Role: wire.Replica})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer line.Close()
+	newest := map[int32]*msg.Certificate{}
+	for i := range uint32(4 * feed.MostCertificates) {
+		motion := &msg.Motion{Kind: msg.Motion_REVOKE, Nation: int32(i % 2), Mandate: escrow.FirstMandate + i/2}
+		certificate := new(msg.Certificate)
+		for voter, key := range keys.Nations {
+			certificate.Votes = append(certificate.Votes, n.accord.Sign(key, &msg.Vote{Motion: motion, Voter: int32(voter), LastHour: n.charter.Start.Unix() / escrow.HourS}))
+		}
+		until(t, "a certificate is taken", func() bool {
+			_, err := n.Do(t.Context(), &ledger.Command{Does: &ledger.Command_Certificate{Certificate: certificate}})
+			return err == nil
+		})
+		newest[motion.Nation] = certificate
+	}
+	var carried *wire.Carried
+	until(t, "the replica is in touch with its group", func() bool {
+		carried, err = wire.NewPartnerClient(line).Certificates(t.Context(), new(wire.CertificatesRequest))
+		return err == nil
+	})
+	for nation, certificate := range newest {
+		if !slices.ContainsFunc(carried.Certificates, func(c *msg.Certificate) bool { return proto.Equal(c, certificate) }) {
+			t.Errorf("the newest ruling on nation %d is not passed on", nation)
+		}
+	}
 }
