@@ -220,3 +220,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 182](bug-182-a-thiefs-timetables-and-a-checkpoint.md): a thief's timetables outlived a checkpoint.
 - [Bug 183](bug-183-a-disowned-log-and-a-sibling.md): a replica that held a disowned log was never filled by its siblings.
 - [Bug 185](bug-185-the-newest-certificate.md): beyond 64 rulings, a new certificate might not overtake its log.
+- [Bug 186](bug-186-a-liars-hours.md): a liar could make each page of its claims read millions of records.

@@ -99,6 +99,9 @@ func (m *Mirror) search(of nation, q Query) iter.Seq2[uint64, *msg.Claim] {
 // read the list of all claims, between the first serial and the last.
 const mostDays = 8
 
+// mostHours is the most hours whose heads a query reads, which is over a year of them. A liar can name millions.
+const mostHours = 10_000
+
 // candidates yields every claim that matches, and as few others as it can. If the query names a
 // satellite, all are of that satellite.
 func (m *Mirror) candidates(of nation, q Query) iter.Seq[glance] {
@@ -106,8 +109,13 @@ func (m *Mirror) candidates(of nation, q Query) iter.Seq[glance] {
 	onlyOpen := len(q.States) > 0 && !slices.ContainsFunc(q.States, msg.State.Ended)
 	if q.From != 0 || q.To != 0 || onlyOpen {
 		within = serials{}
+		hours := 0
 		// An open claim counts in the hour in which it starts, which may be the one before.
 		for number, h := range of.hourHeads(m.saved, max(q.From-hourS, 0)/hourS, max(cmp.Or(q.To, lastSecond)-1, 0)/hourS+1) {
+			if hours++; hours > mostHours {
+				within, days = serials{0, lastSerial + 1}, nil
+				break
+			}
 			if onlyOpen && h.open <= 0 || !onlyOpen && number < q.From/hourS {
 				continue
 			}
