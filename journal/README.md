@@ -198,7 +198,7 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 156](bug-156-timetables-after-a-set-back.md): After the time was set back, a nation's own stations kept no contact.
 - [Bug 157](bug-157-a-station-that-was-far-behind.md): A station that started far behind lost the bookings that came before its clock was set.
 - [Bug 158](bug-158-a-pause-without-a-clock-file.md): a deployed satellite that was paused in an order's window reported it executed.
-- [Bug 168](bug-168-kept-heads-pass-for-heartbeats.md): With a wrong clock, what a relay had kept passed for fresh news.
+- [Bug 168](bug-168-kept-heads-pass-for-heartbeats.md): With a wrong clock, what a relay had kept passed for fresh news (open, for a relay that lies).
 - [Bug 167](bug-167-a-fraction-of-a-second.md): `boreal policy --retention 500ms` succeeded and changed nothing.
 - [Bug 166](bug-166-a-watch-that-goes-back.md): a watch of one order could show an older state after a newer one.
 - [Bug 169](bug-169-notices-that-seem-too-far-ahead.md): a nation whose time was behind dropped partners' deeds, timetables and votes for good.
@@ -219,5 +219,6 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 181](bug-181-a-log-disowned-again-and-again.md): a partner with a new key could disown its log every five seconds.
 - [Bug 182](bug-182-a-thiefs-timetables-and-a-checkpoint.md): a thief's timetables outlived a checkpoint.
 - [Bug 183](bug-183-a-disowned-log-and-a-sibling.md): a replica that held a disowned log was never filled by its siblings.
+- [Bug 184](bug-184-a-heartbeat-from-the-future.md): after one heartbeat from a clock that was ahead, a partner was not heard through relays.
 - [Bug 185](bug-185-the-newest-certificate.md): beyond 64 rulings, a new certificate might not overtake its log.
 - [Bug 186](bug-186-a-liars-hours.md): a liar could make each page of its claims read millions of records.

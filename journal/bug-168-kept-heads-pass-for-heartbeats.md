@@ -9,10 +9,14 @@ A relay keeps each chunk with its head, and so with the time that its owner wrot
 
 ## Fix
 A relay sends a heartbeat without entries only once we lack nothing, and only while it hears the owner. Until one has come on a stream, a head that seems recent says nothing of freshness.
-A relay that lies can still replay each head once, if its owner's clock is ahead. Telling that apart would need the owner to sign a challenge of each reader's.
+A relay that lies can still replay each head once or twice, if its owner's clock is ahead, so the bug is open. Telling that apart would need the owner to sign a challenge of each reader's.
 
 ## Tests
-`TestWhatARelayHasKeptIsNotFreshThoughItsOwnersClockIsAhead`.
+`TestWhatARelayHasKeptIsNotFreshThoughItsOwnersClockIsAhead` and `TestARelayThatIsCatchingUpPassesOnNoHeartbeatFromBeforeTheCut`. `TestALyingRelayPassesOffNoOldHeartbeatAsFresh` is expected to fail.
 
 ## Cost
 A partner is `unheard` through a relay whose link is too thin ever to get level, even while that is under 5 s behind.
+
+## Review
+An honest relay that was itself catching up passed on its last heartbeat from before the cut. It now forgets that when a backlog begins.
+No fix for the lying relay was built. Refusing every head that is dated ahead would not do, since the liar can keep each until its date. It would also shut out every owner whose clock is fast.
