@@ -36,7 +36,7 @@ type keeper struct {
 
 	damaged atomic.Bool
 	renewed atomic.Bool // at least once
-	alarm   clock.Bell // rung once for each mirror that proves damaged
+	alarm   clock.Bell  // rung once for each mirror that proves damaged
 
 	mu     sync.RWMutex // shared while the mirror is lent
 	lock   io.Closer    // nil if the disk has yet to allow one
