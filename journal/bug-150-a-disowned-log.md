@@ -16,3 +16,8 @@ Running the loop again would not do: it copies the disowned log back from a sibl
 
 ## Cost
 Until the true log has come, quota shows that partner with only the claims that have. No grant rests on that.
+
+## Review
+On real processes a thief's five orders were mirrored, the true nation came back with a new key, and it was killed as the first replica erased its copy. Lists and quota answered 200 throughout, and named it as `unheard`.
+An order on the reader's own quota was accepted. When the partner returned, all three replicas listed only its true order. The test fails without the fix.
+A replica that is down during the erasure was never filled again, which is bug 183.

@@ -15,3 +15,7 @@ When its clock is set forward, it hangs up on each owner whose message it has tu
 
 ## Cost
 One more call from such an owner.
+
+## Review
+On real processes four stations started with empty disks, two a year behind and two a year ahead, and heard only a partner. It granted eight orders, its own stations were killed, and the other nations came back.
+All eight ran, and the four stations flew all 55 of their contacts. The test fails without the fix.

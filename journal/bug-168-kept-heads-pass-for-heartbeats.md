@@ -20,3 +20,4 @@ A partner is `unheard` through a relay whose link is too thin ever to get level,
 ## Review
 An honest relay that was itself catching up passed on its last heartbeat from before the cut. It now forgets that when a backlog begins.
 No fix for the lying relay was built. Refusing every head that is dated ahead would not do, since the liar can keep each until its date. It would also shut out every owner whose clock is fast.
+On real processes a partner granted about 800 orders a second, and was heard only through a relay after a cut of 8 s. It was `unheard` for the first 2.2 s. No list called it heard while an order of 5.5 s before was missing.
