@@ -11,7 +11,7 @@ A station that has been silent for 1.2 s is unreachable, unless the leader itsel
 The test shows that this rule gives such a refusal. That it gave those two is only probable: the checker's proxy, which carries partners' stations, may have been what was late.
 
 ## Fix
-A tick names the unreachable stations that are in *doubt*: those that have been silent for under 4.2 s, counted from the start of the term at the earliest. No grant counts on them.
+A tick names the unreachable stations that are in *doubt*: those that have been silent for under 4.2 s, counted from the start of the term at the earliest. As with a lender, silence does not count while the leader is itself missing beats. No grant counts on them.
 Before the ledger saves a refusal, it looks for a window again as if they were back. If that gives another answer, or a wider range in which to borrow, nothing is saved and the desk gets 503.
 The list replaces the flag `provisional` of [bug 16](bug-16-a-leader-that-reaches-nobody.md), which held up nearly every refusal. While the siblings are asked, all unreachable stations are in doubt.
 
@@ -21,7 +21,7 @@ The doubt has a lender's patience: 20 s, which grows back at a fifth of the rate
 A first fix (51c36c9) had no such bound, and was not kept.
 
 ## Tests
-`TestAnOrderIsNotRefusedForAStationThatIsSilentForAMoment`, `TestANewLeaderWaitsAsLongForAStationThatItHasYetToHear` and `TestAnOrderForAPlaceIsNotRefusedByASearchThatLackedAStationInDoubt`.
+`TestAnOrderIsNotRefusedForAStationThatIsSilentForAMoment`, `TestANewLeaderWaitsAsLongForAStationThatItHasYetToHear`, `TestSilenceDoesNotCountAgainstAStationWhileTheLeaderIsStarved` and `TestAnOrderForAPlaceIsNotRefusedByASearchThatLackedAStationInDoubt`.
 The bounds: `TestAStationThatStaysSilentIsSoonNoLongerInDoubt`, `TestStationsThatKeepFalteringHoldUpRefusalsOnlyPartOfTheTime` and `TestAStationInDoubtHoldsUpOnlyTheRefusalsThatItCouldChange`.
 The three tests of `provisional` now say the same of the list.
 

@@ -157,14 +157,20 @@ func (c *courier) survey() *ledger.Tick {
 // doubt returns those of the unreachable stations that fell silent only just now. A refusal is final, so they get as long as a
 // lender does, and the same patience. That is by nation, or one partner's stations could take turns to use it.
 func (c *courier) doubt(unreachable []int32) (doubted []int32) {
-	passed, stations := min(time.Since(c.doubtedAt), hearAgainWithin), c.node.charter.Stations
+	passed, stations, starved := time.Since(c.doubtedAt), c.node.charter.Stations, c.node.vigil.starved()
 	c.doubtedAt = time.Now()
-	for _, station := range unreachable {
-		silence := min(c.lines[station].silence(), time.Since(c.began))
-		if silence < unreachableAfter+hearAgainWithin && c.patience[stations[station].Nation] > 0 {
-			doubted = append(doubted, station)
+	for station, line := range c.lines {
+		silence := min(line.silence(), time.Since(c.began))
+		if silence < unreachableAfter {
+			line.excused = 0
+		} else if starved { // this replica may be too slow to hear it
+			line.excused += passed
+		}
+		if silence-line.excused < unreachableAfter+hearAgainWithin && c.patience[stations[station].Nation] > 0 && slices.Contains(unreachable, int32(station)) {
+			doubted = append(doubted, int32(station))
 		}
 	}
+	passed = min(passed, hearAgainWithin) // no order has waited through a pause
 	for nation := range c.patience {
 		if slices.ContainsFunc(doubted, func(station int32) bool { return stations[station].Nation == nation }) {
 			c.patience[nation] -= passed

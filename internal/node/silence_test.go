@@ -59,11 +59,15 @@ func TestAnOrderIsNotRefusedForAStationThatIsSilentForAMoment(t *testing.T) {
 
 // surveyWhile has a leader of the reference Accord tick for a while, and returns for how long of it each station was in doubt.
 func surveyWhile(t *testing.T, lasts time.Duration, silent func(station int, at time.Duration) bool) (inDoubt map[int32]time.Duration) {
+	return surveyEvery(t, tickInterval, lasts, silent)
+}
+
+func surveyEvery(t *testing.T, interval, lasts time.Duration, silent func(station int, at time.Duration) bool) (inDoubt map[int32]time.Duration) {
 	n := referenceNode(t)
 	synctest.Test(t, func(*testing.T) {
 		n.vigil, inDoubt = newVigil(len(n.charter.Nations), 0, func(int) bool { return true }), map[int32]time.Duration{}
 		c := newCourier(n)
-		for at := time.Duration(0); at < lasts; at += tickInterval {
+		for at := time.Duration(0); at < lasts; at += interval {
 			for station, line := range c.lines {
 				if !silent(station, at) {
 					line.lastHeard = time.Now()
@@ -72,10 +76,10 @@ func surveyWhile(t *testing.T, lasts time.Duration, silent func(station int, at 
 			n.vigil.beat()
 			if tick := c.survey(); tick.Surveyed {
 				for _, station := range tick.Doubted {
-					inDoubt[station] += tickInterval
+					inDoubt[station] += interval
 				}
 			}
-			time.Sleep(tickInterval)
+			time.Sleep(interval)
 		}
 	})
 	return inDoubt
@@ -84,6 +88,15 @@ func surveyWhile(t *testing.T, lasts time.Duration, silent func(station int, at 
 func TestAStationThatStaysSilentIsSoonNoLongerInDoubt(t *testing.T) {
 	inDoubt := surveyWhile(t, time.Minute, func(station int, at time.Duration) bool { return station == 1 && at > 10*time.Second })
 	if len(inDoubt) != 1 || inDoubt[1] != hearAgainWithin {
+		t.Errorf("in doubt: %v", inDoubt)
+	}
+}
+
+// The leader keeps missing beats. So only the patience ends the doubt about the station.
+func TestSilenceDoesNotCountAgainstAStationWhileTheLeaderIsStarved(t *testing.T) {
+	const lasts = 2 * time.Minute
+	inDoubt := surveyEvery(t, 3*vigilEvery, lasts, func(station int, at time.Duration) bool { return station == 1 && at > 10*time.Second })
+	if inDoubt[1] < mostPatience || inDoubt[1] > mostPatience+lasts/5 {
 		t.Errorf("in doubt: %v", inDoubt)
 	}
 }
