@@ -222,3 +222,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 184](bug-184-a-heartbeat-from-the-future.md): after one heartbeat from a clock that was ahead, a partner was not heard through relays.
 - [Bug 185](bug-185-the-newest-certificate.md): beyond 64 rulings, a new certificate might not overtake its log.
 - [Bug 186](bug-186-a-liars-hours.md): a liar could make each page of its claims read millions of records.
+- [Bug 165](bug-165-a-timeline-of-one-page.md): the console drew only the first page of a satellite's orders.

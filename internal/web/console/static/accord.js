@@ -1,6 +1,6 @@
 // The Accord: who is reachable and how fresh, who has lent what, mandates and votes.
 
-import { get, list, poll, post } from './api.js';
+import { first, get, list, poll, post } from './api.js';
 import { field, form, h, panel, select, show, svg, table } from './dom.js';
 import { linkTo, live, mayAdminister, nations, partner, tick } from './live.js';
 import { badge, count, energy, length, nationName, nationTag, plural, satelliteName, sentence, storage, time, tint, together } from './words.js';
@@ -13,7 +13,7 @@ export function open(root, _, signal) {
   let mandates = [];
 
   const hurry = poll(signal, 2000, async () => {
-    const [motions, acts, fresh] = await Promise.all([list('motions'), list('audit', { limit: 30 }), list('mandates')]);
+    const [motions, acts, fresh] = await Promise.all([list('motions'), first('audit', { limit: 30 }), list('mandates')]);
     mandates = fresh;
     show(votes, motionList(motions, motion => cast(`motions/${motion.id}/votes`, {}, `Vote to ${purpose(motion)}?`)));
     show(trail, trailTable(acts));

@@ -38,8 +38,23 @@ async function call(path, options) {
 
 export const query = parameters => new URLSearchParams(Object.entries(parameters).filter(([, value]) => value != null && value !== ''));
 export const get = (path, parameters = {}) => call(`${path}?${query(parameters)}`);
-export const list = async (path, parameters) => (await get(path, parameters)).items;
 export const post = (path, body = {}) => call(path, { method: 'POST', body: JSON.stringify(body) });
+
+// A page may end early, even empty, so only its next says whether there is more.
+// list returns every item, and its limit is only the size of a page.
+export async function list(path, parameters, most = Infinity) {
+  const items = [];
+  let cursor;
+  do {
+    const page = await get(path, { ...parameters, cursor });
+    items.push(...page.items);
+    cursor = page.next;
+  } while (cursor && items.length < most);
+  return items.slice(0, most);
+}
+
+// first returns as many items as its limit says, if there are so many.
+export const first = (path, parameters) => list(path, parameters, parameters.limit);
 
 export const pause = ms => new Promise(resolve => setTimeout(resolve, ms));
 

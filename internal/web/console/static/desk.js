@@ -1,6 +1,6 @@
 // The tasking desk: from a place to its opportunities, to an order and its receipt.
 
-import { list, pause, poll, post } from './api.js';
+import { first, pause, poll, post } from './api.js';
 import { field, form, h, panel, select, show, table } from './dom.js';
 import { mayTask, now, remember, stamp } from './live.js';
 import { followOrder } from './order.js';
@@ -40,7 +40,7 @@ export function openDesk(root, parameters, scene, signal) {
     if (!target || !request.checkValidity()) return;
     // Rows must not slide from under a hand that is about to order.
     if (!from || !found.matches(':hover, :focus-within')) from = now() + soonestS;
-    const opportunities = await list('opportunities', { lon: target[0], lat: target[1], from: stamp(from), to: stamp(from + searchS), limit: 40, ...amounts() });
+    const opportunities = await first('opportunities', { lon: target[0], lat: target[1], from: stamp(from), to: stamp(from + searchS), limit: 40, ...amounts() });
     if (target !== scene.target) return;
     const isFirst = !found.querySelector('table');
     show(found, table(['Starts', 'Satellite', 'Availability', ''], opportunities.map(o => row(o, target)), 'No imager sees this place in the next 12 hours.'));

@@ -1,6 +1,6 @@
 // The map: the fleet, the stations and their contacts, with the desk beside it.
 
-import { get, list, poll } from './api.js';
+import { first, get, list, poll } from './api.js';
 import { openDesk } from './desk.js';
 import { h, panel, show, table } from './dom.js';
 import { Globe, flat, polar, position } from './globe.js';
@@ -37,7 +37,7 @@ export function open(root, parameters, signal) {
     for (const pass of passes) [pass.startS, pass.endS] = [seconds(pass.start), seconds(pass.end)];
   });
   poll(signal, 2000, async () => {
-    scene.orders = await list('orders', { newest: true, limit: 200 });
+    scene.orders = await first('orders', { newest: true, limit: 200 });
     show(latest, table(['Order', 'State', 'Satellite', 'When, or why not'], scene.orders.slice(0, 12).map(order =>
       h('tr', { 'data-key': order.id }, h('td.id', orderLink(order)), h('td', stateOf(order)), h('td', satelliteLink(order.satellite)),
         order.window ? h('td.time', time(order.window.start)) : h('td.dim', spaced(order.reason ?? '–')))), 'No orders yet.'));

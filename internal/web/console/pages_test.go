@@ -1,0 +1,35 @@
+package console_test
+
+import (
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"accord.example/boreal/client"
+	"accord.example/boreal/internal/lab/launch/launchtest"
+)
+
+// A node may end any page early. Here each ends after two items.
+func TestATimelineHasTheOrdersOfEveryPage(t *testing.T) {
+	if os.Getenv("BOREAL_LONG") != "1" {
+		t.Skip("it needs a browser beside an Accord; set BOREAL_LONG=1")
+	}
+	b := openTab(t)
+	accord := up(t)
+	from := accord.Charter.Start.Add(12 * time.Hour)
+	for i := range 5 {
+		_, err := launchtest.Client(t, accord, 0).Submit(t.Context(), client.Request{ID: fmt.Sprint(i), Satellite: new(0), NotBefore: from, DurationS: 4})
+		check(t, err)
+	}
+	b.do(t, chromedp.Navigate(accord.APIs(0)[0]+"/console/#token="+accord.Token(0)))
+	b.see(t, "h1", "Aldmark")
+	b.eval(t, `(real => window.fetch = (path, options) => real(path.replace(/^(\/v1\/orders.*limit=)\d+/, (_, start) => start + 2), options))(fetch)`)
+	b.eval(t, fmt.Sprintf("location.hash = 'satellite?satellite=0&from=%d'", from.Unix()))
+	b.see(t, ".timeline .holder", "Corvany")
+	b.expect(t, "document.querySelectorAll('.timeline a .claim').length", "5")
+	b.expect(t, "import('./api.js').then(api => api.first('orders', { limit: 3 })).then(orders => orders.map(o => o.id))", "0,1,2")
+	b.expect(t, "trouble", "")
+}

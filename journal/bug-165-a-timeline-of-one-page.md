@@ -1,0 +1,16 @@
+# Bug 165: the console drew only the first page of a satellite's orders
+
+## How it showed
+The review of the round's changes, by reading. With pages of two, a timeline then showed two of five orders, and no sign of the rest.
+
+## Cause
+The console's `list` ignored `next`. A page ends at its limit, at 512 KiB, or after so many records were searched.
+
+## Fix
+`list` follows `next` to the end, for orders, claims and passes alike. `first` does so until it has as many items as it asked for (`console/static/api.js`).
+
+## Tests
+`TestATimelineHasTheOrdersOfEveryPage`, in a browser.
+
+## Cost
+A busy satellite's timeline takes more requests.
