@@ -223,3 +223,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 185](bug-185-the-newest-certificate.md): beyond 64 rulings, a new certificate might not overtake its log.
 - [Bug 186](bug-186-a-liars-hours.md): a liar could make each page of its claims read millions of records.
 - [Bug 165](bug-165-a-timeline-of-one-page.md): the console drew only the first page of a satellite's orders.
+- [Bug 164](bug-164-a-sleep-through-a-suspension.md): after a suspension, satellites and stations woke late by its length.

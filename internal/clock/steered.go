@@ -173,6 +173,10 @@ func (s *Steered) Dismiss(witness int) {
 	delete(s.witnesses, witness)
 }
 
+// Glance is how often a sleeper looks at the clock. Timers stand still while the machine is
+// suspended, so one that was set for the whole sleep would be late by that long.
+const Glance = 250 * time.Millisecond
+
 // SleepUntil returns true once NowMilli is at least missionMs, or false if ctx
 // ends or wake is ready first.
 func (s *Steered) SleepUntil(ctx context.Context, missionMs int64, wake <-chan struct{}) bool {
@@ -187,7 +191,7 @@ func (s *Steered) SleepUntil(ctx context.Context, missionMs int64, wake <-chan s
 		}
 		var due <-chan time.Time
 		if setting.Speed > 0 {
-			due = time.After(max(time.Microsecond, time.Until(setting.When(time.UnixMilli(untilMs)))))
+			due = time.After(min(UntilBeat(Glance, 0), max(time.Microsecond, time.Until(setting.When(time.UnixMilli(untilMs))))))
 		}
 		select {
 		case <-ctx.Done():
