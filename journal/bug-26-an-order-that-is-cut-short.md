@@ -29,6 +29,6 @@ An order that did finish is `cut_short` if the satellite died before it had save
 ## Review
 - **Broke:** a pause could count twice, and so cut short an order that started in the very second of the thaw. The pause is now dated before the clock is read.
   `TestAPauseIsKnownTheInstantThatItEnds` shows it. `TestOnlyASuspensionSinceTheLastMomentIsAPause` covers the suspension, which had no test.
-- **Held:** a host that is only busy cuts nothing short. That takes a restart, a failed commit, a SIGCONT or a suspension. See also the review of [bug 25](bug-25-no-record.md#review).
+- **Held:** a host that is only busy cuts nothing short. That takes a restart, a failed commit, a SIGCONT or a suspension (and, since [bug 163](bug-163-a-freeze-without-a-signal.md), a long stall). See also the review of [bug 25](bug-25-no-record.md#review).
 - **Changed tests:** the stories only gained `finished` lines, and the auditor and the outside check demand more than before. The trials' judge, `TestOnceAndTruthfully` and the ledger's walk take
   `cut_short` for any order that started, as they took `executed`. Only the auditor and the outside check want a fault for it.

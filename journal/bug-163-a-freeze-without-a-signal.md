@@ -1,0 +1,21 @@
+# Bug 163: an order was `executed` though its satellite was frozen for its whole window
+
+## How it showed
+The review of the round's changes, by reading: a frozen cgroup, as in `docker pause`, sends no signal. A process that was stopped while it watched for none then showed it.
+
+## Cause
+[Bug 26](bug-26-an-order-that-is-cut-short.md) knew a pause only by SIGCONT, or by the kernel's count of suspensions.
+
+## Fix
+A satellite also looks at the monotonic clock four times a second, and takes a long gap for a pause (`satellite/stall.go`). The clocks can't tell
+a freeze from a busy host, so the gap must be as long as one that can already cost a window: a second at real speed, and nearly two on a fast clock.
+Waiting for the disk leaves no gap. A shorter freeze still passes for a busy host.
+
+## Tests
+`TestAFreezeThatSendsNoSignalCutsAnOrderShort` (a real process, but no real cgroup), `TestOnlyAStallThatCouldMissAWindowIsAPause`,
+`TestAWindowThatOpenedInAStallHasNoGrace` and `TestWaitingForTheDiskIsNoStall`.
+On busy cores the first found a fault in the first try, which overlooked a stall if a trial stopped the clock just as it ended.
+
+## Cost
+A host that starves a satellite for that long cuts its order short, and gives no grace to a window that opened meanwhile.
+The looks are four times a second, so a stall can count from a quarter of a second less. For the CPU, see [bug 164](bug-164-a-sleep-through-a-suspension.md).
