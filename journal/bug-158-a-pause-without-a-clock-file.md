@@ -15,3 +15,8 @@ A satellite always watches (`cmd/boreal/satellite.go`). Off Linux a pause still 
 
 ## Cost
 Every satellite's process execs itself once as it starts, to block SIGCONT.
+
+## Review
+- **Broke:** the exec lost a SIGTERM that came just before it ([bug 170](bug-170-a-stop-that-the-exec-forgot.md)). A pause that sends no signal was not seen ([bug 163](bug-163-a-freeze-without-a-signal.md)).
+- **Held, by reading:** the unit allows the exec. `@system-service` has `execve`, `signalfd4`, `ppoll` and `rt_sigprocmask`, and `ProtectProc=invisible` leaves `/proc/self/exe`.
+  The program needs no privilege, and the process keeps its id. There are no images in `deploy/`. One without `/proc` would fail at the start, and say why. Nothing was run under systemd.

@@ -17,8 +17,16 @@ import (
 )
 
 func init() {
-	runtime.LockOSThread() // satellite.WatchThaws needs the main thread
+	runtime.LockOSThread() // satellite.BlockThaws needs the main thread
 	root.AddCommand(satelliteCommand())
+}
+
+// prepareSatellite must come before any signal is caught, since the exec would forget it.
+func prepareSatellite(args []string) error {
+	if cmd, _, _ := root.Find(args); cmd.Parent() == root && cmd.Name() == "satellite" {
+		return satellite.BlockThaws()
+	}
+	return nil
 }
 
 func satelliteCommand() *cobra.Command {

@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc"
 
 	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/lab/launch/launchtest"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/onboard"
@@ -53,6 +54,28 @@ func TestAPauseCutsAnOrderShortOnADeployedSatellite(t *testing.T) {
 	o.uplinkUntilLogged(contact, &msg.Command{Order: serial + 1, Mandate: 1, Start: contact.End + 3600, DurationS: 1, Cancel: true}, onboard.Cancelled)
 	if ending, ok := o.logged(serial, onboard.Finished); !ok || ending.Reason != msg.Reason_CUT_SHORT.Word() {
 		t.Errorf("the order was not cut short, and will be reported executed: %+v", ending)
+	}
+}
+
+// A satellite execs itself as it starts, and so forgets any signal that it has caught by then.
+func TestASatelliteStopsHoweverSoonItIsAskedTo(t *testing.T) {
+	o := &operator{terminal: newTerminal(t), network: fmt.Sprintf("127.%d.%d.", 1+rand.N(250), rand.N(250))}
+	o.expect("charter new accord.yaml --nations 1 --stations 1 --satellites 1", "")
+	o.move([3]int{1, 2, 3})
+	o.expect("keys new . --charter accord.yaml --nation Aldmark --satellites all", "")
+	o.expect("charter sign accord.yaml --key nation-0.key", "")
+	began := time.Now()
+	o.expect("satellite --help", "")
+	loading := min(time.Since(began), 50*time.Millisecond)
+
+	const tries = 300
+	for try := range time.Duration(tries) {
+		cmd := o.start("boreal-satellite@", 0)
+		clock.Pause(t.Context(), loading*try/tries)
+		patience := time.AfterFunc(30*time.Second, func() { _ = cmd.Process.Kill() })
+		if stopWith(cmd, syscall.SIGTERM); !patience.Stop() {
+			t.Fatalf("it ignored a SIGTERM that came %v after its start", loading*try/tries)
+		}
 	}
 }
 

@@ -22,25 +22,38 @@ type Thaws struct {
 	last time.Time
 }
 
-// WatchThaws blocks SIGCONT. The only way to do that in all of Go's threads is to block it in
-// one and exec the program again, so call this before doing anything else. Call it on the main
-// thread, which alone keeps the launcher's request for a signal at its death across the exec.
-func WatchThaws() (*Thaws, error) {
+func thawSignal() *unix.Sigset_t {
+	var thaw unix.Sigset_t
+	thaw.Val[0] = 1 << (unix.SIGCONT - 1)
+	return &thaw
+}
+
+// BlockThaws blocks SIGCONT. The only way to do that in all of Go's threads is to block it in one
+// and exec the program again, so call this before doing anything else, even catching signals. Call it
+// on the main thread, which alone keeps the launcher's request for a signal at its death across the exec.
+func BlockThaws() error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	var thaw, blocked unix.Sigset_t
-	thaw.Val[0] = 1 << (unix.SIGCONT - 1)
-	if err := unix.PthreadSigmask(unix.SIG_BLOCK, &thaw, &blocked); err != nil {
-		return nil, fmt.Errorf("blocking SIGCONT: %w", err)
+	var blocked unix.Sigset_t
+	if err := unix.PthreadSigmask(unix.SIG_BLOCK, thawSignal(), &blocked); err != nil {
+		return fmt.Errorf("blocking SIGCONT: %w", err)
 	}
-	if blocked.Val[0]&thaw.Val[0] == 0 {
-		program, err := os.Executable()
-		if err == nil {
-			err = unix.Exec(program, os.Args, os.Environ())
-		}
-		return nil, fmt.Errorf("starting over with SIGCONT blocked: %w", err)
+	if blocked.Val[0]&thawSignal().Val[0] != 0 {
+		return nil
 	}
-	signals, err := unix.Signalfd(-1, &thaw, unix.SFD_NONBLOCK|unix.SFD_CLOEXEC)
+	program, err := os.Executable()
+	if err == nil {
+		err = unix.Exec(program, os.Args, os.Environ())
+	}
+	return fmt.Errorf("starting over with SIGCONT blocked: %w", err)
+}
+
+// WatchThaws calls BlockThaws, which does nothing the second time, and starts watching.
+func WatchThaws() (*Thaws, error) {
+	if err := BlockThaws(); err != nil {
+		return nil, err
+	}
+	signals, err := unix.Signalfd(-1, thawSignal(), unix.SFD_NONBLOCK|unix.SFD_CLOEXEC)
 	if err != nil {
 		return nil, fmt.Errorf("watching for SIGCONT: %w", err)
 	}
