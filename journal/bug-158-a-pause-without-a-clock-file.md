@@ -20,3 +20,6 @@ Every satellite's process execs itself once as it starts, to block SIGCONT.
 - **Broke:** the exec lost a SIGTERM that came just before it ([bug 170](bug-170-a-stop-that-the-exec-forgot.md)). A pause that sends no signal was not seen ([bug 163](bug-163-a-freeze-without-a-signal.md)).
 - **Held, by reading:** the unit allows the exec. `@system-service` has `execve`, `signalfd4`, `ppoll` and `rt_sigprocmask`, and `ProtectProc=invisible` leaves `/proc/self/exe`.
   The program needs no privilege, and the process keeps its id. There are no images in `deploy/`. One without `/proc` would fail at the start, and say why. Nothing was run under systemd.
+- **The test failed now and then:** it signed its only segment while the satellite started. If a second turned before the boot, the launch rightly ignored it.
+  A start just before the turn showed that. Then it always failed, since a launch skips the windows of its first leeway (bug 152).
+  It now waits for the boot, orders a later window, and checks the same.
