@@ -11,7 +11,7 @@ A station that has been silent for 1.2 s is unreachable, unless the leader itsel
 The test shows that this rule gives such a refusal. That it gave those two is only probable: the checker's proxy, which carries partners' stations, may have been what was late.
 
 ## Fix
-A tick names the unreachable stations that are in *doubt*: those that have been silent for under 4.2 s, counted from the start of the term at the earliest. As with a lender, silence does not count while the leader is itself missing beats. No grant counts on them.
+A tick names the unreachable stations that are in *doubt*: those that have been silent for under 4.2 s, counted from the start of the term at the earliest, unless an earlier leader had given up on them. As with a lender, silence does not count while the leader is itself missing beats. No grant counts on them.
 Before the ledger saves a refusal, it looks for a window again as if they were back. If that gives another answer, or a wider range in which to borrow, nothing is saved and the desk gets 503.
 The list replaces the flag `provisional` of [bug 16](bug-16-a-leader-that-reaches-nobody.md), which held up nearly every refusal. While the siblings are asked, all unreachable stations are in doubt.
 
@@ -22,9 +22,15 @@ A first fix (51c36c9) had no such bound, and was not kept.
 
 ## Tests
 `TestAnOrderIsNotRefusedForAStationThatIsSilentForAMoment`, `TestANewLeaderWaitsAsLongForAStationThatItHasYetToHear`, `TestSilenceDoesNotCountAgainstAStationWhileTheLeaderIsStarved` and `TestAnOrderForAPlaceIsNotRefusedByASearchThatLackedAStationInDoubt`.
-The bounds: `TestAStationThatStaysSilentIsSoonNoLongerInDoubt`, `TestStationsThatKeepFalteringHoldUpRefusalsOnlyPartOfTheTime` and `TestAStationInDoubtHoldsUpOnlyTheRefusalsThatItCouldChange`.
+The bounds: `TestAStationThatStaysSilentIsSoonNoLongerInDoubt`, `TestAnElectionPutsNoLostStationInDoubtAgain`, `TestStationsThatKeepFalteringHoldUpRefusalsOnlyPartOfTheTime` and `TestAStationInDoubtHoldsUpOnlyTheRefusalsThatItCouldChange`.
 The three tests of `provisional` now say the same of the list.
 
 ## Cost
-After a cut or the loss of a station, the refusals that it could change wait up to 3 s longer, and so do all of orders for places. The same holds for 2 s after an election while a station is down.
+After a cut or the loss of a station, the refusals that it could change wait up to 3 s longer, and so do all of orders for places.
 Meanwhile a refusal costs a second search. `Tick`, `Submit` and the totals have changed, and the ledger's version has risen.
+
+## With real processes
+- The cost shows with seed 2802 of `chaos-of-three`. A link is cut 1.7 s before another cut ends, and orders for places then wait up to 2.4 s for their refusals. That is over the 2 s that `no_stall` allows
+  for 1% of orders. It would be less often if only the sightings that the silent stations could serve held such an order up, which has not been built.
+- `overload` with seed 2802 was played on three processors, where it wants eight. Calls took 20 s, leaders kept changing, and it judges little. It had 37 untrue refusals while silence still counted
+  against a station of a starved leader, and 4 of 3,220 after that. A station that is silent for longer than its doubt lasts is still taken for lost.

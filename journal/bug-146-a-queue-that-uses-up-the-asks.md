@@ -27,3 +27,8 @@ They run the real borrower on a simulated clock, against two stand-ins. With one
 ## Cost
 The protocol has one more field, which an older program would ignore. A slow lender holds up the queue's next round: by 3 s if it doesn't answer, and by as many for each of its six tries if it answers as late as it may.
 A long queue is gone through more slowly, by the time that its rounds take. That is by argument.
+
+## With real processes
+`chaos-of-three` held with seed 2801. With seed 2802 it still broke `no_stall`, in all three runs in which that was judged: 1% of orders waited 2.3 to 4.1 s, where the wait had been 7 to 11 s.
+Some of those waited for [a station in doubt](bug-145-a-station-that-is-silent-for-a-moment.md). Others, at the third nation, waited up to 6.2 s, and were all answered within 9 s of the cut's end.
+That is probably the six seconds in which a lender says that its witnesses are coming back (`vigil.mending`), which here they were not. It has not been traced.

@@ -155,6 +155,11 @@ func (l *Ledger) survey(unreachable []int32) {
 // Reachable reports whether the nation's leader could reach a station at its last survey.
 func (l *Ledger) Reachable(station int) bool { return !l.unreachable[station] }
 
+// Lost reports whether a station is unreachable, and no longer in doubt.
+func (l *Ledger) Lost(station int) bool {
+	return l.unreachable[station] && !slices.Contains(l.totals.Doubted, int32(station))
+}
+
 // DoubtsStations reports whether any unreachable station may not be lost after all.
 func (l *Ledger) DoubtsStations() bool { return len(l.totals.Doubted) > 0 }
 

@@ -74,6 +74,13 @@ func newCourier(n *Node) *courier {
 	return c
 }
 
+// inherit notes the stations that earlier leaders had given up on. An election is no reason to doubt those again.
+func (c *courier) inherit(l *ledger.Ledger) {
+	for station, line := range c.lines {
+		line.lostBefore = l.Lost(station)
+	}
+}
+
 func (c *courier) run(ctx context.Context) {
 	var lines sync.WaitGroup
 	defer lines.Wait()
@@ -160,7 +167,10 @@ func (c *courier) doubt(unreachable []int32) (doubted []int32) {
 	passed, stations, starved := time.Since(c.doubtedAt), c.node.charter.Stations, c.node.vigil.starved()
 	c.doubtedAt = time.Now()
 	for station, line := range c.lines {
-		silence := min(line.silence(), time.Since(c.began))
+		silence := line.silence()
+		if !line.lostBefore {
+			silence = min(silence, time.Since(c.began))
+		}
 		if silence < unreachableAfter {
 			line.excused = 0
 		} else if starved { // this replica may be too slow to hear it

@@ -45,8 +45,9 @@ type line struct {
 	reports chan *wire.Downlinked
 	room    *semaphore.Weighted // in bytes, for reports
 
-	ticksLeft int           // only reachable uses it
-	excused   time.Duration // how much of its silence does not count; only doubt uses it
+	ticksLeft  int           // only reachable uses it
+	excused    time.Duration // how much of its silence does not count; only doubt uses it
+	lostBefore bool          // this term began
 
 	mu        sync.Mutex
 	lastHeard time.Time

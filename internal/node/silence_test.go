@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -106,6 +107,19 @@ func TestANewLeaderWaitsAsLongForAStationThatItHasYetToHear(t *testing.T) {
 	if inDoubt[1] == 0 || inDoubt[1] > hearAgainWithin {
 		t.Errorf("in doubt: %v", inDoubt)
 	}
+}
+
+func TestAnElectionPutsNoLostStationInDoubtAgain(t *testing.T) {
+	n, apply := firstOfThreeNations(t)
+	apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: leastNoticeS, Surveyed: true, Unreachable: []int32{1, 2}, Doubted: []int32{2}}}})
+	synctest.Test(t, func(t *testing.T) {
+		n.vigil = newVigil(3, 0, func(int) bool { return true })
+		c := newCourier(n)
+		n.look(c.inherit)
+		if doubted := c.doubt([]int32{1, 2}); !slices.Equal(doubted, []int32{2}) {
+			t.Errorf("in doubt: %v", doubted)
+		}
+	})
 }
 
 // The stations of one partner take turns to be silent for 4 s. At the end, one of another partner's is silent too.
