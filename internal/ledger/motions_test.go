@@ -241,3 +241,21 @@ func TestAGrantPassesOverMandatesThatAreRevokedAlready(t *testing.T) {
 		t.Errorf("the grant has carried, and mandate %d is revoked", mandate)
 	}
 }
+
+// Partners drop a vote that is dated over a day ahead.
+func TestAVoteThatIsCastAgainAfterTheTimeIsSetBackCounts(t *testing.T) {
+	for _, hours := range []int64{25, 36, 48, 60} {
+		w := newWorld(t)
+		motion := w.motion(msg.Motion_REVOKE, 2)
+		w.leap(0, hours*hourS)
+		w.voteFor(0, motion)
+		w.must(w.setTime(0))
+		w.voteFor(0, motion)
+		w.must(w.hear(1, 0, false))
+		w.voteFor(1, motion)
+		if _, live := w.nations[1].Mandates().Current(2, 0); live {
+			t.Errorf("after a leap of %d hours, the second vote did not count", hours)
+		}
+		w.compareTwins()
+	}
+}
