@@ -227,3 +227,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 163](bug-163-a-freeze-without-a-signal.md): an order was `executed` though its satellite was frozen for its whole window.
 - [Bug 170](bug-170-a-stop-that-the-exec-forgot.md): a satellite that was told to stop just as it started ran on.
 - [Bug 175](bug-175-a-vote-cast-again-after-a-set-back.md): a vote that was cast again after `set-time` vanished.
+- [Bug 172](bug-172-a-lapsed-vote-holds-safe-mode.md): a lapsed vote kept a nation in safe mode for 33 days.

@@ -160,3 +160,39 @@ func TestALapsedVoteIsForgottenOnceAllPartnersAreHeard(t *testing.T) {
 	w.expectToRun(0, 0, 1)
 	w.compareTwins()
 }
+
+// Nation 1's vote lapses before nation 2 casts its own, so the motion never has a majority.
+func TestALapsedVoteKeepsNobodyInSafeModeOnceAllAreHeard(t *testing.T) {
+	for name, lapse := range map[string]func(*world){
+		"with age": func(w *world) { w.wait(w.start + 31*dayS) },
+		"with its key": func(w *world) {
+			grant := w.motion(msg.Motion_GRANT, 1)
+			w.carry(grant)
+			w.nations[1].keys = [][]byte{grant.Key}
+			w.tick(1)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			motion := w.motion(msg.Motion_REVOKE, 0)
+			w.voteFor(1, motion)
+			lapse(w)
+			w.voteFor(2, motion)
+			w.reboot(w.disk)
+			w.expectToRun(0, 0, 1, 2)
+			w.compareTwins()
+		})
+	}
+}
+
+// A segment doesn't name the motions of a nation that has voted for several, so they might be any.
+func TestVotesForSeveralMotionsKeepNobodyInSafeModeOnceAllAreHeard(t *testing.T) {
+	w := newWorld(t)
+	for reason, voter := range map[string]int{"one reason": 1, "another": 1, "a third": 2} {
+		motion := w.motion(msg.Motion_REVOKE, 0)
+		motion.Reason = reason
+		w.voteFor(voter, motion)
+	}
+	w.reboot(w.disk)
+	w.expectToRun(0, 0, 1, 2)
+}

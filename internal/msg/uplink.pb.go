@@ -431,6 +431,7 @@ type OpenVote struct {
 	Nation        int32                  `protobuf:"varint,1,opt,name=nation,proto3" json:"nation,omitempty"`
 	Mandate       uint32                 `protobuf:"varint,2,opt,name=mandate,proto3" json:"mandate,omitempty"` // the highest that it would end
 	Motion        []byte                 `protobuf:"bytes,3,opt,name=motion,proto3" json:"motion,omitempty"`    // its id, or empty if the sender has voted for several
+	Lapsed        bool                   `protobuf:"varint,4,opt,name=lapsed,proto3" json:"lapsed,omitempty"`   // it can go into no new certificate; says nothing if there are several
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -484,6 +485,13 @@ func (x *OpenVote) GetMotion() []byte {
 		return x.Motion
 	}
 	return nil
+}
+
+func (x *OpenVote) GetLapsed() bool {
+	if x != nil {
+		return x.Lapsed
+	}
+	return false
 }
 
 // A Command is an order as its satellite sees it. Owner, mandate and order
@@ -1213,11 +1221,12 @@ const file_internal_msg_uplink_proto_rawDesc = "" +
 	"\x06source\x18\x02 \x01(\x05R\x06source\x12\x19\n" +
 	"\benergy_j\x18\x03 \x01(\x03R\aenergyJ\x12\x1d\n" +
 	"\n" +
-	"storage_mb\x18\x04 \x01(\x03R\tstorageMb\"T\n" +
+	"storage_mb\x18\x04 \x01(\x03R\tstorageMb\"l\n" +
 	"\bOpenVote\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12\x16\n" +
-	"\x06motion\x18\x03 \x01(\fR\x06motion\"\xdb\x02\n" +
+	"\x06motion\x18\x03 \x01(\fR\x06motion\x12\x16\n" +
+	"\x06lapsed\x18\x04 \x01(\bR\x06lapsed\"\xdb\x02\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12\x1f\n" +

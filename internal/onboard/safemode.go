@@ -19,6 +19,9 @@ import (
 //
 // A voter may also hide its vote. Where the Accord is large enough, safe mode allows for one such, until every nation is
 // heard. It can't go on after that, or the open votes of a minority would stop a nation.
+//
+// Once every nation is heard, a certificate can be missing only if a liar keeps it back. Then votes count only if they
+// stand and name their motion. A majority of those will carry when they meet, but others could stop a nation for weeks.
 
 // hiddenVotes is how many to allow for. Each takes one more nation to be heard, and two must still be free to stay silent.
 func (c *Computer) hiddenVotes(unheard int) int {
@@ -43,12 +46,16 @@ func (c *Computer) resume() {
 	}
 	unheard, votes := 0, make([][]*msg.OpenVote, len(c.owners))
 	for voter := range c.owners {
-		l := c.currentLane(voter)
-		if !l.heard {
+		if !c.currentLane(voter).heard {
 			unheard++
 		}
+	}
+	for voter := range c.owners {
 		last := int32(-1) // so that no voter counts twice
-		for _, vote := range l.openVotes {
+		for _, vote := range c.currentLane(voter).openVotes {
+			if unheard == 0 && (vote.Lapsed || len(vote.Motion) == 0) {
+				continue
+			}
 			if last < vote.Nation && int(vote.Nation) < len(votes) {
 				votes[vote.Nation], last = append(votes[vote.Nation], vote), vote.Nation
 			}
