@@ -20,14 +20,15 @@ const (
 // Reinstates saves proposing a grant again once its revocation has carried; the time that saves
 // was not measured. It is off so that no vote lifts a revocation unless its voter meant that.
 // Turn it on to reinstate a nation whose revocation this one has voted for, but
-// not yet seen carry, as across a cut. See journal/bug-43-old-votes.md.
+// not yet seen carry, as across a cut, or one that still commands some of the grant's satellites.
+// See journal/bug-43-old-votes.md.
 type Proposal struct {
 	Kind       string  `json:"kind" enum:"revoke,grant"`
 	Nation     int     `json:"nation" doc:"Whose mandate"`
 	Mandate    *uint32 `json:"mandate,omitempty" doc:"Left out: revoke the present one, or grant the next"`
 	Satellites []int   `json:"satellites,omitzero" doc:"Left out: all. An empty list is refused"`
 	Key        []byte  `json:"key,omitzero" doc:"For grant: the new mandate's Ed25519 public key. Left out: the one that signs the nation's votes now"`
-	Reinstates bool    `json:"reinstates,omitzero" doc:"For grant: also lift a revocation that this nation has voted for, but not yet seen carry"`
+	Reinstates bool    `json:"reinstates,omitzero" doc:"For grant: lift every revocation on its satellites that this nation has seen carry or has voted for. Without it, a grant lifts those that have carried, and only if the nation commands none of its satellites"`
 	Reason     string  `json:"reason,omitempty"`
 }
 
@@ -40,6 +41,7 @@ type Motion struct {
 	Satellites []int    `json:"satellites,omitempty" doc:"Left out: all"`
 	Key        []byte   `json:"key,omitempty"`
 	Continues  []uint32 `json:"continues,omitempty" doc:"For a grant: the earliest mandate that its voters did not know to be revoked, on all its satellites or on each. To revoke that one ends this one too. Left out: none"`
+	Lifts      []int    `json:"lifts,omitempty" doc:"For a grant: the satellites on which it lifts a revocation. Left out: none"`
 	Reason     string   `json:"reason,omitempty"`
 	Voters     []int    `json:"voters"`
 	Needed     int      `json:"needed"`

@@ -228,3 +228,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 170](bug-170-a-stop-that-the-exec-forgot.md): a satellite that was told to stop just as it started ran on.
 - [Bug 175](bug-175-a-vote-cast-again-after-a-set-back.md): a vote that was cast again after `set-time` vanished.
 - [Bug 172](bug-172-a-lapsed-vote-holds-safe-mode.md): a lapsed vote kept a nation in safe mode for 33 days.
+- [Bug 188](bug-188-a-change-of-key-lifts-a-revocation.md): a routine change of key lifted a revocation on some satellites.

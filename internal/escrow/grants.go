@@ -86,13 +86,59 @@ func (m *Mandates) Bind(motion *msg.Motion, votedFor ...*msg.Motion) *msg.Motion
 	if !changed {
 		return motion
 	}
+	return continuing(motion, earliest)
+}
+
+// continuing returns a copy of a grant that continues those mandates, one for each of its satellites.
+func continuing(grant *msg.Motion, earliest []uint32) *msg.Motion {
 	if slices.Min(earliest) == slices.Max(earliest) {
 		earliest = earliest[:1]
 	}
 	bound := new(msg.Motion)
-	_ = bound.UnmarshalVT(msg.Encode(motion))
+	_ = bound.UnmarshalVT(msg.Encode(grant))
 	bound.Continues = earliest
 	return bound
+}
+
+// KeepRevocations words a well-formed grant as a mere change of key, which lifts no revocation. It leaves alone
+// one whose nation is revoked on all its satellites, since that can only be meant to reinstate.
+func (m *Mandates) KeepRevocations(motion *msg.Motion) *msg.Motion {
+	var earliest []uint32
+	revoked, nation := 0, int(motion.Nation)
+	for satellite := range m.charter.Satellites {
+		if motion.Kind != msg.Motion_GRANT || !(&Ruling{Motion: motion}).Covers(satellite) {
+			continue
+		}
+		stated := continues(motion, satellite)
+		if current, live := m.Current(nation, satellite); !live {
+			revoked, stated = revoked+1, min(stated, m.Continues(nation, satellite, current))
+		}
+		earliest = append(earliest, stated)
+	}
+	if revoked == 0 || revoked == len(earliest) {
+		return motion
+	}
+	return continuing(motion, earliest)
+}
+
+// Lifts returns the satellites on which a grant lifts a revocation, heard of here or not: those where
+// it continues less than the mandate before it does.
+func (m *Mandates) Lifts(motion *msg.Motion) (satellites []int) {
+	for satellite := range m.charter.Satellites {
+		if motion.Kind != msg.Motion_GRANT || !(&Ruling{Motion: motion}).Covers(satellite) {
+			continue
+		}
+		before := uint32(FirstMandate)
+		for _, r := range m.rulings[motion.Nation] {
+			if r.Motion.Mandate < motion.Mandate && r.grants(r.Motion.Mandate, satellite) {
+				before = max(before, r.Motion.Mandate)
+			}
+		}
+		if continues(motion, satellite) > m.Continues(int(motion.Nation), satellite, before) {
+			satellites = append(satellites, satellite)
+		}
+	}
+	return satellites
 }
 
 // Keys returns the keys of a mandate, revoked or not, in the order in which they came. There are

@@ -79,8 +79,9 @@ function loanTable(loans) {
   }))), '');
 }
 
-const purpose = ({ kind, nation, mandate, satellites }) =>
-  `${kind} ${nationName(nation)}’s mandate ${mandate} on ${satellites ? plural(satellites.length, 'satellite') : 'every satellite'}`;
+const purpose = ({ kind, nation, mandate, satellites, lifts }) =>
+  `${kind} ${nationName(nation)}’s mandate ${mandate} on ${satellites ? plural(satellites.length, 'satellite') : 'every satellite'}` +
+  (lifts ? `, and lift its revocation on ${plural(lifts.length, 'satellite')}` : '');
 
 function motionList(motions, vote) {
   if (!motions.length) return h('p.empty', 'There is no motion. It takes a majority of nations to revoke a mandate, or to grant the next.');
