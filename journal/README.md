@@ -229,3 +229,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 175](bug-175-a-vote-cast-again-after-a-set-back.md): a vote that was cast again after `set-time` vanished.
 - [Bug 172](bug-172-a-lapsed-vote-holds-safe-mode.md): a lapsed vote kept a nation in safe mode for 33 days.
 - [Bug 188](bug-188-a-change-of-key-lifts-a-revocation.md): a routine change of key lifted a revocation on some satellites.
+- [Bug 192](bug-192-a-revocation-that-ends-nothing.md): a revocation could carry and end nothing.

@@ -141,6 +141,19 @@ func (m *Mandates) Lifts(motion *msg.Motion) (satellites []int) {
 	return satellites
 }
 
+// Outlives reports whether the motions are a grant and a revocation, and the grant's mandate would stand on a satellite of both.
+func (m *Mandates) Outlives(grant, revocation *msg.Motion) bool {
+	if grant.Kind != msg.Motion_GRANT || revocation.Kind != msg.Motion_REVOKE || grant.Nation != revocation.Nation {
+		return false
+	}
+	for satellite := range m.charter.Satellites {
+		if (&Ruling{Motion: grant}).Covers(satellite) && (&Ruling{Motion: revocation}).Covers(satellite) && continues(grant, satellite) > revocation.Mandate {
+			return true
+		}
+	}
+	return false
+}
+
 // Keys returns the keys of a mandate, revoked or not, in the order in which they came. There are
 // several only if majorities have granted it twice. All are then good, since any may be in use.
 func (m *Mandates) Keys(nation, satellite int, mandate uint32) (keys []ed25519.PublicKey) {

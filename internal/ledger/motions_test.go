@@ -259,3 +259,30 @@ func TestAVoteThatIsCastAgainAfterTheTimeIsSetBackCounts(t *testing.T) {
 		w.compareTwins()
 	}
 }
+
+// Nation 1 voted to reinstate nation 0, and has not heard that this carried. Nation 2 has.
+func TestNoNationVotesForARevocationThatAReinstatementOutlives(t *testing.T) {
+	w := newWorld(t)
+	again := func() *msg.Motion {
+		motion := w.motion(msg.Motion_REVOKE, 0)
+		motion.Reason = "once more"
+		return motion
+	}
+	w.carry(w.motion(msg.Motion_REVOKE, 0))
+	w.voteFor(1, w.motion(msg.Motion_GRANT, 0))
+	w.must(w.hear(2, 1, false))
+	w.voteFor(2, w.motion(msg.Motion_GRANT, 0))
+	for n := 1; n <= 2; n++ {
+		if w.nations[n].CheckVote(again()) == nil {
+			t.Errorf("nation %d would vote for a revocation that ends nothing", n)
+		}
+		w.must(w.nations[n].CheckVote(w.motion(msg.Motion_REVOKE, 0))) // a repeat
+	}
+	motion := w.nations[1].Propose(again(), false, false)
+	w.must(w.nations[1].CheckVote(motion))
+	w.must(w.nations[2].CheckVote(motion))
+	w.carry(motion)
+	if mandate, live := w.nations[2].Mandates().Current(0, 0); live {
+		t.Errorf("the revocation has carried, and nation 0 commands under mandate %d", mandate)
+	}
+}
