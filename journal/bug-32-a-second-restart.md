@@ -34,7 +34,7 @@ The scenario `clean-restart` is new. `TestAReplicaRestartsWhileAnotherIsLongDead
 
 ## Cost
 A stop takes one more round trip and fsync, or up to 0.9 s more if no sibling answers. The replicas have a new call, which an older one refuses harmlessly.
-The token is lost if its holder restarts meanwhile, or if the next start fails before it stops cleanly. The replica then waits as before. Groups of five have no tokens, and need none for this.
+The token is lost if its holder restarts meanwhile, or if the next start fails before it stops cleanly. The replica then waits as before. Groups of five have no tokens, and [wait if two are dead](bug-174-a-clean-restart-among-five.md).
 
 An operator's word is refused for a disk whose token's holder is silent. So if a replica stops cleanly, and its holder is lost before it starts again,
 the holder must be started, with an empty disk if need be. A word used to be enough for that.

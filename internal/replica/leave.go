@@ -8,7 +8,8 @@ package replica
 //
 // In a group of three, the holder hears of every start: one without a token needs its answer, and no operator's word is
 // taken for a disk whose token's holder is silent. So a copy of the disk is good only until the replica has next started.
-// In a larger group the holder need not hear, so those have no tokens. They can spare one replica anyway.
+// The exception is a word for another copy, which names no holder (bug 193). Two holders would do as much for a group of
+// five, and open the same hole there, so those have no tokens (bug 174).
 
 import (
 	"context"

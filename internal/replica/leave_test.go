@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
+
+	"accord.example/boreal/internal/knownbug"
 )
 
 func TestACleanRestartNeedsNoAnswerFromTheDead(t *testing.T) {
@@ -166,4 +169,71 @@ func TestTheDiskThatAReplicaCrashedWithCanBeAnOldDisk(t *testing.T) {
 		g.network.heal()
 		g.expect("orders", 1, a, b, c)
 	})
+}
+
+func TestACleanRestartAmongFiveNeedsNoAnswerFromTheDead(t *testing.T) {
+	if knownbug.Open(t, 32, `three replicas of five are up with sound disks, and give no answer`) {
+		return
+	}
+	withGroup(t, 5, func(g *group) {
+		a, others := g.cast()
+		b, c := others[0], others[1]
+		g.crash(others[2])
+		g.crash(others[3])
+		g.add(a, "orders", 1)
+		g.stop(b)
+		g.start(b)
+		if pass(time.Minute); !g.at(b).Status().Ready {
+			g.Fatalf("three replicas of five are up with sound disks, and give no answer: %+v", g.at(b).Status())
+		}
+		g.expect("orders", 1, a, b, c)
+	})
+}
+
+// B stops where only the near siblings hear it. A copy of its disk from just before is vouched for, and saves an order
+// with the far ones. Then the stopped disk comes back among the near ones, which have heard nothing since.
+func stoppedDiskReturnsAfterAWord(g *group) {
+	leader, others := g.cast()
+	b, siblings := others[0], append([]int{leader}, others[1:]...)
+	near, far := siblings[:len(siblings)/2], siblings[len(siblings)/2:]
+	side := func(with, without []int) {
+		for _, one := range without {
+			for _, other := range append([]int{b}, with...) {
+				g.network.cut(one, other)
+			}
+		}
+		for _, one := range with {
+			g.network.join(one, b)
+		}
+	}
+	side(near, far)
+	running := g.copyDisk(b)
+	g.stop(b)
+	stopped := g.copyDisk(b)
+
+	side(far, near)
+	g.disks[b] = running
+	g.start(b)
+	g.vouch(b)
+	g.awaitReady(append([]int{b}, far...)...)
+	g.add(b, "orders", 1)
+	g.crash(b)
+
+	side(near, far)
+	g.disks[b] = stopped
+	g.start(b)
+	if count, answered := g.tryRead(b, "orders"); answered && count != 1 {
+		g.Errorf("the stopped disk shows %d orders of 1", count)
+	}
+}
+
+func TestAStoppedDiskIsOldAfterAWordForACopyAmongFive(t *testing.T) {
+	withGroup(t, 5, stoppedDiskReturnsAfterAWord)
+}
+
+func TestAStoppedDiskIsOldAfterAWordForACopyAmongThree(t *testing.T) {
+	if knownbug.Open(t, 193, `the stopped disk shows 0 orders of 1`) {
+		return
+	}
+	withGroup(t, 3, stoppedDiskReturnsAfterAWord)
 }

@@ -1,0 +1,20 @@
+# Bug 193: after a word for a copy of a disk, the cleanly stopped original passes for current
+
+## How it showed
+The work on [bug 174](bug-174-a-clean-restart-among-five.md) found it. B stops cleanly with A's token, and A is cut off. An operator vouches for a copy of B's disk from just before the stop, which lacks no order, and B and C save one.
+Then the stopped disk starts beside A, and the two answer without that order.
+
+## Cause
+A word is refused while a token's holder is silent, but only the stopped disk names the holder.
+
+## Fix
+None. The copy and C see just what they would after a crash of B with A dead, where the word must be taken. The stopped disk and A see just what they would after a clean restart with C dead, where they must go on.
+No message passes between the pairs, so one of those two must be given up, unless clocks are trusted.
+- Without tokens nothing is lost, as among five. But then every restart beside a dead replica stops the nation ([bug 32](bug-32-a-second-restart.md)).
+- A token could lapse, and a word wait for that long. A stop that outlasted it would wait too, and a frozen holder would still be wrong. This has not been built.
+
+## Tests
+`TestAStoppedDiskIsOldAfterAWordForACopyAmongThree` is expected to fail.
+
+## Cost
+None.
