@@ -94,6 +94,13 @@ func (f deskFlags) checkNation(ctx context.Context, d *desk) error {
 	return err
 }
 
+// findReplica makes a read, so that the first write goes to a replica that answers. An attempt that was
+// left at a hung one would put any no in doubt, however often the command was run.
+func (d *desk) findReplica(ctx context.Context) error {
+	_, err := d.accord(ctx)
+	return err
+}
+
 // givenEndpoints leaves the environment's out if a flag names a profile or a charter.
 func (f deskFlags) givenEndpoints() []string {
 	if list := os.Getenv("BOREAL_ENDPOINT"); list != "" && len(f.endpoints) == 0 && f.profile == "" && f.charter == "" {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -148,6 +149,38 @@ func TestABackupGivesUpOnASilentReplica(t *testing.T) {
 	runBoreal(t, []string{"BOREAL_ENDPOINT=" + node.URL, "BOREAL_TOKEN=t"}, "backup", filepath.Join(t.TempDir(), "b"), "--timeout", "2s")
 	if took := time.Since(began); took > time.Minute {
 		t.Errorf("with --timeout 2s, it was still waiting for its first byte after %v", took.Round(time.Second))
+	}
+}
+
+func TestAHungFirstReplicaPutsNoAnswerInDoubt(t *testing.T) {
+	t.Parallel()
+	hung := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body) // or it would not notice that its caller has gone
+		<-r.Context().Done()
+	}))
+	defer hung.Close()
+	live := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case "/v1/status":
+			fmt.Fprint(w, "{}")
+		case "/v1/orders/none/cancel":
+			w.Header().Set("Content-Type", "application/problem+json")
+			w.WriteHeader(http.StatusNotFound)
+			fmt.Fprint(w, `{"status":404,"code":"not_found","detail":"no such order"}`)
+		default:
+			fmt.Fprint(w, `{"results":[{"problem":{"status":422,"code":"invalid","detail":"no such satellite"}}]}`)
+		}
+	}))
+	defer live.Close()
+	file := filepath.Join(t.TempDir(), "orders")
+	if err := os.WriteFile(file, []byte(`{"id":"a","satellite":99,"duration_s":1}`), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for _, args := range [][]string{{"order", "cancel", "none"}, {"order", "submit", "--file", file}} {
+		out := fmt.Sprint(runBoreal(t, []string{"BOREAL_ENDPOINT=" + hung.URL + "," + live.URL, "BOREAL_TOKEN=t"}, append(args, "--timeout", "1m")...))
+		if !strings.Contains(out, "no such") || strings.Contains(out, "may have taken effect") {
+			t.Errorf("%v said %s", args, out)
+		}
 	}
 }
 
