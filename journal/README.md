@@ -233,3 +233,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 174](bug-174-a-clean-restart-among-five.md): with two replicas of five dead, a clean restart of a third stops the nation.
 - [Bug 193](bug-193-a-word-for-a-copy.md): after a word for a copy of a disk, the cleanly stopped original passes for current.
 - [Bug 189](bug-189-a-hung-first-replica.md): while the first replica hung, a file with one invalid order never got through.
+- [Bug 190](bug-190-what-a-revoked-token-kept.md): a revoked token went on downloading a backup, and kept its connections.

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
+	"io"
 	"iter"
 	"net/http"
 	"slices"
@@ -183,11 +184,24 @@ func (s *server) backup(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Header().Set("Content-Type", "application/octet-stream")
-	if err := s.node.Replica().Backup(r.Context(), stream{w}); err != nil {
+	if err := s.node.Replica().Backup(r.Context(), checked{stream{w}, func() error { return s.stillLive(ctx) }}); err != nil {
 		s.log.Warn("a backup broke off", "error", err)
 		panic(http.ErrAbortHandler) // so that the client can't take half of one for a whole
 	}
 	s.log.Info("a backup was taken", "by", ledger.Shown(callerOf(ctx).Name))
+}
+
+// A checked writer takes no more once its check fails.
+type checked struct {
+	io.Writer
+	check func() error
+}
+
+func (c checked) Write(data []byte) (int, error) {
+	if err := c.check(); err != nil {
+		return 0, err
+	}
+	return c.Writer.Write(data)
 }
 
 // A stream is an answer of any length, to a client that keeps reading.

@@ -71,7 +71,7 @@ func (s *server) admit(to route, handle http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		who, wrong := s.authenticate(r)
 		if wrong == nil {
-			welcome(w, r, s.kept, who.Name)
+			welcome(w, r, s.kept, who.Name, func() bool { return s.revoked(who) })
 		}
 		switch {
 		case wrong != nil:
@@ -182,8 +182,12 @@ var errRevokedToken = unauthorized.say("that token is revoked: ask an administra
 
 // stillLive checks a request's token again, against what the replica knows by now.
 func (s *server) stillLive(ctx context.Context) error {
-	if c := callerOf(ctx); s.node.Token(c.secret).GetRevoked() || s.node.Bootstraps().Bars(c.GetName()) {
+	if s.revoked(callerOf(ctx)) {
 		return errRevokedToken
 	}
 	return nil
+}
+
+func (s *server) revoked(c caller) bool {
+	return s.node.Token(c.secret).GetRevoked() || s.node.Bootstraps().Bars(c.GetName())
 }

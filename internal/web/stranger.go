@@ -26,7 +26,8 @@ type visit struct {
 	net.Conn          // in the clear
 	socket   net.Conn // the lobby's
 	known    atomic.Bool
-	leave    func() // gives its token's place back
+	leave    func()      // gives its token's place back
+	revoked  func() bool // of that token
 	// awaited is set while a request after the first has yet to reach its handler.
 	awaited atomic.Bool
 
@@ -128,7 +129,7 @@ func oneRequestForStrangers(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		v := r.Context().Value(visitKey{}).(*visit)
 		v.awaited.Store(false)
-		if !v.known.Load() || len(r.Header) > maxHeaderLines {
+		if !v.known.Load() || v.revoked() || len(r.Header) > maxHeaderLines {
 			w.Header().Set("Connection", "close")
 		}
 		if len(r.Header) > maxHeaderLines {
@@ -165,15 +166,15 @@ func (k *keptConnections) change(token string, by int) bool {
 }
 
 // welcome says that a request has shown a live token. It will be answered, but its connection is kept
-// only if the token has room for it.
-func welcome(w http.ResponseWriter, r *http.Request, kept *keptConnections, token string) {
+// only if the token has room for it, and until the token is revoked.
+func welcome(w http.ResponseWriter, r *http.Request, kept *keptConnections, token string, revoked func() bool) {
 	v, ok := r.Context().Value(visitKey{}).(*visit)
 	if !ok || v.known.Load() {
 		return
 	}
 	socket.Admit(v.socket)
 	if kept.change(token, +1) {
-		v.leave = func() { kept.change(token, -1) }
+		v.leave, v.revoked = func() { kept.change(token, -1) }, revoked
 		v.known.Store(true)
 		w.Header().Del("Connection")
 	}

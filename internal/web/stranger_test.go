@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"runtime"
 	"strings"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"accord.example/boreal/client"
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/socket"
@@ -175,5 +177,54 @@ func TestACallerWithNoTokenGetsOnlySoManyHandshakes(t *testing.T) {
 	}
 	if took := time.Since(began); float64(answered) > atOnce+eachSecond*took.Seconds() {
 		t.Errorf("a stranger had %d handshakes answered in %v", answered, took)
+	}
+}
+
+// A thief's writer lets the token be revoked once the first bytes have gone.
+type thief struct {
+	*httptest.ResponseRecorder
+	revoke func()
+}
+
+func (thief) SetWriteDeadline(time.Time) error { return nil }
+
+func (w thief) Write(data []byte) (int, error) {
+	defer w.revoke()
+	return w.ResponseRecorder.Write(data)
+}
+
+func TestARevokedTokenKeepsNeitherItsBackupNorItsConnection(t *testing.T) {
+	d := startLoneNation(t, charter.Size{Nations: 1, Stations: 60, Satellites: 240}, 0)
+	token, _, _ := answerTo[client.Token](t, d, "POST", "/v1/tokens", `{"name":"thief","role":"administer"}`)
+	conn := dialAPI(t, d.listen(t))
+	answers := bufio.NewReader(conn)
+	closesAfter := func(path, secret string) bool {
+		fmt.Fprintf(conn, "HEAD %s HTTP/1.1\r\nHost: 127.0.0.1\r\nAuthorization: Bearer %s\r\n\r\n", path, secret)
+		answer, err := http.ReadResponse(answers, &http.Request{Method: "HEAD"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return answer.Close
+	}
+	if closesAfter("/v1/whoami", token.Secret) || closesAfter("/healthz", "") {
+		t.Fatal("a live token's connection was not kept")
+	}
+
+	r := httptest.NewRequestWithContext(t.Context(), "GET", "http://localhost/v1/backup", nil)
+	r.Header.Set("Authorization", "Bearer "+token.Secret)
+	func() {
+		defer func() {
+			if ended := recover(); ended != http.ErrAbortHandler {
+				t.Errorf("the backup was not broken off: %v", ended)
+			}
+		}()
+		d.handler.ServeHTTP(thief{httptest.NewRecorder(), sync.OnceFunc(func() {
+			if _, status, text := answerTo[client.Token](t, d, "DELETE", "/v1/tokens/thief", ""); status >= 300 {
+				t.Error(text)
+			}
+		})}, r)
+	}()
+	if !closesAfter("/healthz", "") {
+		t.Error("a revoked token's connection is still kept")
 	}
 }
