@@ -1232,11 +1232,12 @@ type Order struct {
 	Advice     *Advice                `protobuf:"bytes,13,opt,name=advice,proto3" json:"advice,omitempty"`       // for one that is refused or queued
 	Sightings  []*Sighting            `protobuf:"bytes,14,rep,name=sightings,proto3" json:"sightings,omitempty"` // while it is queued
 	// Its escrow.Backing when it was granted.
-	BackingJ      int64 `protobuf:"varint,15,opt,name=backing_j,json=backingJ,proto3" json:"backing_j,omitempty"`
-	BackingMb     int64 `protobuf:"varint,16,opt,name=backing_mb,json=backingMb,proto3" json:"backing_mb,omitempty"`
-	BackingDeeds  int32 `protobuf:"varint,17,opt,name=backing_deeds,json=backingDeeds,proto3" json:"backing_deeds,omitempty"`
-	GivenUp       bool  `protobuf:"varint,24,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`         // it ended as NO_RECORD without its satellite's word, which may still come
-	SetBackTo     int64 `protobuf:"varint,40,opt,name=set_back_to,json=setBackTo,proto3" json:"set_back_to,omitempty"` // if the ledger's time was set back after it was sealed
+	BackingJ      int64  `protobuf:"varint,15,opt,name=backing_j,json=backingJ,proto3" json:"backing_j,omitempty"`
+	BackingMb     int64  `protobuf:"varint,16,opt,name=backing_mb,json=backingMb,proto3" json:"backing_mb,omitempty"`
+	BackingDeeds  int32  `protobuf:"varint,17,opt,name=backing_deeds,json=backingDeeds,proto3" json:"backing_deeds,omitempty"`
+	GivenUp       bool   `protobuf:"varint,24,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`          // it ended as NO_RECORD without its satellite's word, which may still come
+	QueuedOn      *int32 `protobuf:"varint,41,opt,name=queued_on,json=queuedOn,proto3,oneof" json:"queued_on,omitempty"` // the satellite that it showed while queued, if it was granted on another
+	SetBackTo     int64  `protobuf:"varint,40,opt,name=set_back_to,json=setBackTo,proto3" json:"set_back_to,omitempty"`  // if the ledger's time was set back after it was sealed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1395,6 +1396,13 @@ func (x *Order) GetGivenUp() bool {
 		return x.GivenUp
 	}
 	return false
+}
+
+func (x *Order) GetQueuedOn() int32 {
+	if x != nil && x.QueuedOn != nil {
+		return *x.QueuedOn
+	}
+	return 0
 }
 
 func (x *Order) GetSetBackTo() int64 {
@@ -3359,7 +3367,7 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\bSighting\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\x03R\x03end\"\xa4\x05\n" +
+	"\x03end\x18\x03 \x01(\x03R\x03end\"\xd4\x05\n" +
 	"\x05Order\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x120\n" +
 	"\arequest\x18\x02 \x01(\v2\x16.boreal.ledger.RequestR\arequest\x12#\n" +
@@ -3383,8 +3391,11 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\n" +
 	"backing_mb\x18\x10 \x01(\x03R\tbackingMb\x12#\n" +
 	"\rbacking_deeds\x18\x11 \x01(\x05R\fbackingDeeds\x12\x19\n" +
-	"\bgiven_up\x18\x18 \x01(\bR\agivenUp\x12\x1e\n" +
-	"\vset_back_to\x18( \x01(\x03R\tsetBackTo\"L\n" +
+	"\bgiven_up\x18\x18 \x01(\bR\agivenUp\x12 \n" +
+	"\tqueued_on\x18) \x01(\x05H\x00R\bqueuedOn\x88\x01\x01\x12\x1e\n" +
+	"\vset_back_to\x18( \x01(\x03R\tsetBackToB\f\n" +
+	"\n" +
+	"_queued_on\"L\n" +
 	"\x06Advice\x12\x1f\n" +
 	"\vcould_start\x18\x01 \x01(\x03R\n" +
 	"couldStart\x12!\n" +
@@ -3726,6 +3737,7 @@ func file_internal_ledger_ledger_proto_init() {
 		(*Command_Fetched)(nil),
 		(*Command_Asked)(nil),
 	}
+	file_internal_ledger_ledger_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

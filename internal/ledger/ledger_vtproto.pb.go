@@ -1182,6 +1182,13 @@ func (m *Order) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.QueuedOn != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.QueuedOn))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.SetBackTo != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SetBackTo))
 		i--
@@ -3799,6 +3806,9 @@ func (m *Order) SizeVT() (n int) {
 	}
 	if m.SetBackTo != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SetBackTo))
+	}
+	if m.QueuedOn != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.QueuedOn))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7287,6 +7297,26 @@ func (m *Order) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueuedOn", wireType)
+			}
+			var v int32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.QueuedOn = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

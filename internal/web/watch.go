@@ -37,7 +37,7 @@ type watchFilter struct {
 }
 
 func (f watchFilter) matches(o *ledger.Order) bool {
-	return (f.id == "" || f.id == o.Request.Id) && f.satellite.matches(int(o.Satellite))
+	return (f.id == "" || f.id == o.Request.Id) && (f.satellite.matches(int(o.Satellite)) || o.QueuedOn != nil && f.satellite.matches(int(*o.QueuedOn)))
 }
 
 func (s *server) parseWatchFilter(query url.Values) (f watchFilter, _ *problem) {

@@ -14,6 +14,8 @@ import (
 
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/msg"
 )
 
 // A heldUpRequest calls meanwhile as the handler sets the time limit for its first read.
@@ -83,5 +85,45 @@ func TestAWatchShowsNothingOlderThanItsFirstState(t *testing.T) {
 	d.handler.ServeHTTP(w, r)
 	if want := []string{"queued no_energy", "cancelled"}; !slices.Equal(w.seen, want) {
 		t.Errorf("the watch saw %q, want %q", w.seen, want)
+	}
+}
+
+// The order has two sightings, and room comes free only in the second.
+func TestAWatchOfASatelliteFollowsAnOrderThatWasQueuedThere(t *testing.T) {
+	d := startLoneNation(t, charter.Size{Nations: 1, Stations: 6, Satellites: 4}, 0)
+	hour, shareJ := d.start.Add(12*time.Hour).Unix(), d.node.Charter().Share(0, 0).EnergyJ
+	do := func(command *ledger.Command) *ledger.Order {
+		result, err := d.node.Do(t.Context(), command)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return result.Order
+	}
+	submit := func(r *ledger.Request, sightings ...*ledger.Sighting) *ledger.Order {
+		r.NotBefore, r.NotAfter, r.DurationS, r.EnergyJ, r.Acknowledge = hour, hour+600, 4, shareJ, ledger.Request_IN_TURN
+		return do(&ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: r, Sightings: sightings}}})
+	}
+	answerTo[client.Order](t, d, "POST", "/v1/orders", `{"id":"ready","satellite":0,"duration_s":4,"acknowledge":"in_turn"}`)
+	submit(&ledger.Request{Id: "first"})
+	submit(&ledger.Request{Id: "second", Satellite: 1})
+	seen := []*ledger.Sighting{{Start: hour, End: hour + 600}, {Satellite: 1, Start: hour, End: hour + 600}}
+	if o := submit(&ledger.Request{Id: "watched", Target: &msg.Point{}, Queue: true}, seen...); o.State != msg.State_QUEUED || o.Satellite != 0 {
+		t.Fatalf("the order is %s on satellite %d", o.State.Word(), o.Satellite)
+	}
+
+	ctx, stop := context.WithTimeout(t.Context(), 20*time.Second)
+	defer stop()
+	r := httptest.NewRequestWithContext(ctx, "GET", "http://localhost/v1/watch?id=watched&satellite=0", nil)
+	r.Header.Set("Authorization", "Bearer "+testToken)
+	w := &watcher{ResponseRecorder: httptest.NewRecorder(), saw: func(o client.Order) {
+		if o.State != client.Queued {
+			stop()
+		} else if _, status, text := answerTo[client.Order](t, d, "POST", "/v1/orders/second/cancel", ""); status >= 300 {
+			t.Error(text)
+		}
+	}}
+	if d.handler.ServeHTTP(w, r); len(w.seen) < 2 {
+		o, _, _ := answerTo[client.Order](t, d, "GET", "/v1/orders/watched", "")
+		t.Errorf("the watch saw only %q, and the order is %s %s", w.seen, o.State, o.Reason)
 	}
 }
