@@ -2,8 +2,12 @@ package node
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"accord.example/boreal/internal/knownbug"
 )
 
 func TestALenderThatIsBackAlreadyIsStillInDoubtForThePlanThatMissedIt(t *testing.T) {
@@ -80,4 +84,20 @@ func TestALenderThatCannotHearUsIsInDoubtNoLongerThanASilentOne(t *testing.T) {
 	if v.noteDeaf(1, false); !v.hears(1) {
 		t.Error("it is not asked once it hears us again")
 	}
+}
+
+func TestALenderSoonStopsWaitingForAWitnessThatStaysAway(t *testing.T) {
+	if knownbug.Open(t, 197, `still has its borrower wait`) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		var back atomic.Bool
+		v := newVigil(3, 0, func(nation int) bool { return nation == 1 && back.Load() })
+		go v.run(t.Context())
+		time.Sleep(time.Minute)
+		back.Store(true)
+		if time.Sleep(2 * time.Second); v.mending(1) {
+			t.Error("two seconds after a cut, the lender still has its borrower wait")
+		}
+	})
 }
