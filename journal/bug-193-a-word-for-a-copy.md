@@ -18,3 +18,5 @@ No message passes between the pairs, so one of those two must be given up, unles
 
 ## Cost
 None.
+
+We kept the tokens. This takes a word for a copy that is older than a disk which still exists, and that disk's return during a cut. Without tokens, every upgrade beside a dead replica would need a word, and a wrong one loses orders too.

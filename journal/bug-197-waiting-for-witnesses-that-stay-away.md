@@ -5,7 +5,7 @@ The check of promises broke `no_stall` in `old-backup` with seeds 2703, 2802 and
 In each, a partner had just come back, and lenders still lacked a quorum of witnesses.
 
 ## Cause
-For 6 s after any lost partner is back, a lender without a quorum says that its witnesses are coming back, and the borrower waits (`mending` in `node/vigil.go`). That came with the fix of [bug 21](bug-21-refusals-that-saved-messages.md): links come back one by one, and a refusal is final.
+For 6 s after any lost partner is back, a lender without a quorum says that its witnesses are coming back, and the borrower waits (`mending` in `node/vigil.go`). That came with the fix of [bug 49](bug-49-a-lender-that-lends-twice.md): links come back one by one, and a refusal is final.
 The times fit, but no run has been traced ask by ask. A batch is decided in turn, so its later orders wait too.
 
 ## Fix
