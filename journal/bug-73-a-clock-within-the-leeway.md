@@ -37,3 +37,12 @@ start, and that would end. Two tests of `onboard` that need a clock to stay behi
 
 ## Cost
 A majority of owners whose time is behind makes a restarted satellite's orders late, by up to 20 s, until they give the right time. Their stations could do that already.
+
+## Review
+With real processes at 30 times real speed, four satellites restarted 13 s ahead, which is too little for stations to set. All 240 orders started in their first second, as they did with right clocks.
+The test fails without the steering. We found no way to a second run, but tests showed three new ways to miss an order on a clock that is held back. All are mended, and each test fails without its mend:
+- One liar let the clock go on while an order ran, and the adjacent one was missed. It now waits for the end (`TestOneOwnerCannotLetAClockGoOnIntoARunningOrder`).
+- A station set the clock, and no contact followed. The satellite slept on by the old offset. The rules now hear of a setting at once (`TestAClockThatWasHeldBackAndIsThenSetMissesNoWindow`).
+- A step of one second counted as a setting, and ended the holding back just as a window opened. It now takes more than 2 s (`TestALeapSecondLetsNoClockGoOnPastAWindow`).
+
+The mends cost nothing that we know of. None of the three was shown with real processes.

@@ -130,3 +130,39 @@ func TestAClockThatWasWronglyHeldBackGoesOnAndLosesNoOrder(t *testing.T) {
 	}
 	w.expectPunctual(second)
 }
+
+// The clock is ahead, and nation 2's slow contact hides that. So it is held back on the word of nations 0 and 1,
+// and nation 1 takes its word back while the first of two adjacent orders runs.
+func TestOneOwnerCannotLetAClockGoOnIntoARunningOrder(t *testing.T) {
+	w := newWorld(t)
+	logged := w.logged(0)
+	w.skewS = 4
+	w.reboot(w.disk)
+	first := w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 10})
+	second := w.order(0, &ledger.Request{NotBefore: first.Window().End, DurationS: 1})
+	if second.Start != first.Window().End {
+		t.Fatalf("the windows are %v and %v", first.Window(), second.Window())
+	}
+	w.passSlowly(2, 10)
+	w.passes(0, 1)
+	w.wait(first.Start + 1)
+	lie := w.nations[1].Draft(0, w.contact())
+	lie.Segment.Written += 60
+	w.uplink(1, w.sign(1, lie))
+	if w.wait(second.Start + 60); logged[onboard.Executed] != 2 {
+		t.Errorf("the satellite logged %v", logged)
+	}
+}
+
+func TestALeapSecondLetsNoClockGoOnPastAWindow(t *testing.T) {
+	w := newWorld(t)
+	logged := w.logged(0)
+	w.skewS = 10
+	w.reboot(w.disk)
+	order := w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 4})
+	w.passes(0, 1, 2)
+	w.skewS--
+	if w.wait(order.Start + 60); logged[onboard.Executed] != 1 {
+		t.Errorf("the satellite logged %v", logged)
+	}
+}

@@ -12,9 +12,9 @@ import "accord.example/boreal/internal/msg"
 // roundingS is how far whole seconds can put a true clock above the ceilings.
 const roundingS = 2
 
-// steered is a moment by the clock as the owners have corrected it.
+// steered is a moment by the clock as the owners have corrected it. A leap second is no setting of the clock.
 func (c *Computer) steered(m Moment) Moment {
-	if c.clockWasSet = c.clockWasSet || m.SetS != 0; c.clockWasSet {
+	if c.clockWasSet = c.clockWasSet || max(m.SetS, -m.SetS) > roundingS; c.clockWasSet {
 		c.heldBackS = 0
 	}
 	m.Now, m.SetS = m.Now-c.heldBackS, m.SetS-c.heldBackS
@@ -23,14 +23,14 @@ func (c *Computer) steered(m Moment) Moment {
 
 // steer corrects the clock. A launch's is trusted, and a larger error is left to the stations.
 func (c *Computer) steer() {
-	ownS := c.watch.clockS + c.heldBackS
-	aheadS := max(ownS-c.notAfter(), 0)
+	own := Moment{Now: c.watch.clockS + c.heldBackS, SetS: c.watch.setS + c.heldBackS}
+	aheadS := max(own.Now-c.notAfter(), 0)
 	if c.boot == Launch || c.clockWasSet || aheadS > msg.LeastLeewayS || max(aheadS-c.heldBackS, c.heldBackS-aheadS) <= roundingS {
 		return
 	}
-	if at, ok := c.Next(); ok && at-c.heldBackS <= ownS-aheadS {
-		return // letting the clock go on now would step over a start or an end
+	if at, ok := c.Next(); ok && at-c.heldBackS <= own.Now-aheadS || c.running != nil && aheadS < c.heldBackS {
+		return // letting the clock go on now would step over a start, or bring one forward into the order that is running
 	}
 	c.heldBackS = aheadS
-	c.advance(Moment{Now: ownS})
+	c.advance(own)
 }

@@ -81,6 +81,7 @@ func (s *Satellite) serve(ctx context.Context, caller wire.Identity, l *link) er
 	// The station is a witness to the time. All of one nation's stations count as one witness.
 	if fresh && s.clock.Hear(caller.Nation, first.MissionMs, s.config.Charter.Majority()) {
 		slog.Warn("the satellite has set its clock by the stations'", "satellite", s.config.Satellite)
+		_, _ = s.step((*onboard.Computer).Advance) // or the next window would be awaited by a clock that the owners held back
 	}
 	marginS := max(leastMarginS, s.clock.Seconds(margin))
 	if now := s.clock.Now(); now < contact.Start-marginS || now >= contact.End {
