@@ -212,12 +212,13 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 173](bug-173-windows-in-the-past-after-a-thaw.md): just after a thaw, orders got windows hours in the past.
 - [Bug 176](bug-176-a-flood-takes-the-disks-files.md): callers with no token crashed replicas that had a low limit on open files.
 - [Bug 187](bug-187-slow-watchers.md): slow readers of a watch filled a replica's memory, and were not disconnected.
+- [Bug 196](bug-196-a-setting-that-did-nothing.md): the way out of a halt for a lost setting of the time did nothing.
 - [Bug 177](bug-177-testimony-in-a-leap.md): a testimony that was heard in a leap barred the nation's own hours.
 - [Bug 178](bug-178-a-set-back-in-a-halt.md): setting the time back in a halt left lanes closed.
 - [Bug 179](bug-179-timetables-turned-down-in-a-leap.md): timetables that partners had turned down in a leap were never published again.
 - [Bug 180](bug-180-a-segment-that-was-counted-short.md): a nation could write a segment with more records than a satellite decodes.
 - [Bug 181](bug-181-a-log-disowned-again-and-again.md): a partner with a new key could disown its log every five seconds.
-- [Bug 182](bug-182-a-thiefs-timetables-and-a-checkpoint.md): a thief's timetables outlived a checkpoint.
+- [Bug 182](bug-182-a-thiefs-timetables-and-a-checkpoint.md): a thief's timetables outlived a checkpoint (partly open).
 - [Bug 183](bug-183-a-disowned-log-and-a-sibling.md): a replica that held a disowned log was never filled by its siblings.
 - [Bug 184](bug-184-a-heartbeat-from-the-future.md): after one heartbeat from a clock that was ahead, a partner was not heard through relays.
 - [Bug 185](bug-185-the-newest-certificate.md): beyond 64 rulings, a new certificate might not overtake its log.

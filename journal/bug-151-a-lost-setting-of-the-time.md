@@ -17,3 +17,7 @@ It does not just skip to that era: it has also lost which orders [may have run e
 ## Cost
 Four bytes or so in each report to a nation whose time has been set. A thief of the key has one more way to cause a halt. Orders that are granted before the first report are still lost, as after any wrong overruling (bug 71).
 So is the proof, if the restored ledger's time is set as often as the lost one's was before any report comes.
+
+## Review
+The test fails without the halt, and without the report. With real processes a nation that was rolled back over two settings halted, and one that had lost none did not. But the runbook's way out [did nothing](bug-196-a-setting-that-did-nothing.md).
+While halts are overruled this one is too, so for that day a satellite can still drop commands unseen.

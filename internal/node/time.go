@@ -231,8 +231,8 @@ func (n *Node) SetTime(ctx context.Context, stated int64, why, by string) error 
 	case max(offS, -offS) > max(300, int64(typingTakes.Seconds()*n.Speed())):
 		return fmt.Errorf("%w: the replicas' clocks show %s; mend them first, if that is wrong",
 			ledger.ErrCannotSetTime, time.Unix(told.Clocks, 0).UTC().Format(time.RFC3339))
-	case !told.Disputed:
-		return nil // it goes by them already
+	case !told.Disputed && (n.Status().Halted == "" || n.Restored()):
+		return nil // it goes by them already, and no halt suggests that it has lost a setting
 	}
 	set := &ledger.SetTime{To: told.Clocks, Era: told.Era, Why: why}
 	_, err = n.Do(ctx, &ledger.Command{By: by, Does: &ledger.Command_SetTime{SetTime: set}})
