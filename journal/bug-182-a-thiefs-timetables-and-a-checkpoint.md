@@ -14,3 +14,7 @@ It does so if the new key has signed the checkpoint, and not the copy that it sk
 
 ## Cost
 None. The ledger's version rose.
+
+## Review
+The test fails without the fix. The case that is left now has a test that is expected to fail, `TestAThiefsTimetableDoesNotOutliveACheckpointThatComesBeforeTheNewKey`, and a row in the README.
+Doubting at every checkpoint would end it, but any partner can sign checkpoints, and could then change its timetables at will. Left to try: remember the last checkpoint, and read the log again from there when a new key comes.

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"accord.example/boreal/internal/chain"
+	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/store"
@@ -123,22 +124,48 @@ func TestALogCannotBeDisownedAgainAndAgain(t *testing.T) {
 	}
 }
 
-// The partner hears only the thief for more than a week, and the thief says little.
-func TestAThiefsTimetableDoesNotOutliveACheckpoint(t *testing.T) {
-	w := newWorld(t)
+// hearOnlyTheThief has nation 1 hear only a thief of nation 0's key for more than a week. The thief says only that an hour has no contacts.
+func (w *world) hearOnlyTheThief() (hour int64) {
 	w.must(w.hear(1, 0, false))
 	thief := w.nations[0].store.Clone()
 	for range 9 {
 		w.wait(w.now + dayS)
 	}
-	hour := w.now/hourS + 5
+	hour = w.now/hourS + 5
 	authority(0).Append(thief, msg.Encode(&msg.Notice{About: &msg.Notice_Timetable{Timetable: &msg.Timetable{Hour: hour}}}))
 	after, _ := authority(0).End(w.nations[1].store)
 	chunk := authority(0).Publish(thief, w.charter, w.keys.Nations[0], after, 1)
 	w.must(w.do(1, &ledger.Command{Does: &ledger.Command_Hear{Hear: &ledger.Hear{Chunk: chunk}}}).Err)
+	return hour
+}
+
+func TestAThiefsTimetableDoesNotOutliveACheckpoint(t *testing.T) {
+	w := newWorld(t)
+	hour := w.hearOnlyTheThief()
 	w.replaceKey()
 	if w.must(w.hear(1, 0, false)); len(w.archive(1).Timetable(0, hour).GetContacts()) == 0 {
 		t.Error("the thief's timetable still stands")
 	}
 	w.compareTwins()
+}
+
+// Nations 0 and 2 grant the new key, and nation 1 learns of it from the log that it takes up at the checkpoint.
+func TestAThiefsTimetableDoesNotOutliveACheckpointThatComesBeforeTheNewKey(t *testing.T) {
+	if knownbug.Open(t, 182, `the thief's timetable still stands`) {
+		return
+	}
+	w := newWorld(t)
+	hour := w.hearOnlyTheThief()
+	grant := w.motion(msg.Motion_GRANT, 0)
+	w.voteFor(0, grant)
+	w.voteFor(2, grant)
+	w.must(w.hear(0, 2, false))
+	w.must(w.hear(1, 0, false))
+	w.spreadNews()
+	if mandate, _ := w.nations[1].Mandates().Current(0, 0); mandate != grant.Mandate {
+		t.Fatalf("nation 1 knows of mandate %d", mandate)
+	}
+	if len(w.archive(1).Timetable(0, hour).GetContacts()) == 0 {
+		t.Error("the thief's timetable still stands")
+	}
 }
