@@ -47,3 +47,6 @@ A partner whose own clocks are all behind counts as a liar here.
 
 A review of the satellite's part broke nothing either. Its two tests fail as said above, and the one that was expected to fail kept its workload. `time-server` held on seed 77.
 Days of doubt were not played with real processes: on a fast clock the leeway is far more than the drift.
+
+A review of the owners' part read it against a liar, held reports, a new era and a freeze, and broke nothing. Its tests fail without it, and with each weaker form. With real processes, a cut-off nation's clock leapt 30 days.
+A restarted satellite that had heard both partners ran its six orders on time, and one that had heard only one ran none. No freeze was played with real processes.

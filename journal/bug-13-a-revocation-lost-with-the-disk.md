@@ -50,3 +50,6 @@ Among seven or more, safe mode now allows for one hidden vote (`hiddenVotes`), s
 A nation that is cut off is still heard through its own stations, so a cut only makes safe mode last longer. In a split of four from three, a satellite now needs a contact with each side.
 The real cost is that three nations that are down, or silent on purpose, keep a restarted satellite in safe mode, where it took four (bug 14). Each open vote counts as one of those, as before.
 We kept it, since that only loses windows, and says so. The simulator was made to draw seven nations for seeds 1 to 20. All passed, with 72 restarts of satellites, and 817 orders ran where 820 had.
+
+A review of this saw the test fail without it. With real processes and seven nations, a satellite with no disk resumed nobody while three were down, and all five that it heard once one was back.
+Among an even number, a majority already allows for one hidden vote, so it takes no more. The documents now say so.

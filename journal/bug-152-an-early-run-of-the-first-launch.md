@@ -16,3 +16,6 @@ For the same reason `TestAWindowIsNotMissedBehindSegmentsThatShareACommit` begin
 
 ## Cost
 A launch runs nothing in its first 25 s, which is less than the cutoff before its first contact.
+
+## Review
+The test fails without the fix. The bound is just that of an early start, and a segment's leeway counts before its commands do. It was only read and tested: real processes would have to be founded again within a leeway.

@@ -26,3 +26,5 @@ A want now names the least that any waiting order needs, and a remainder that co
 That adds two fields to an ask, and a round with a tiny order in it may collect remainders for its large ones too. None of this was tried with real processes.
 
 Still open: a large order alone is not pieced together from remainders, for the reason above (`TestLendersCoverAnOrderWithTheRemaindersOfTheirFloors`).
+
+A second review saw that test fail without its fix, and read the change. A false least amount gets a borrower only what it could have asked for alone, and the floor is counted as before.

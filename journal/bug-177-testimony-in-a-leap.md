@@ -14,3 +14,6 @@ Setting the time back strikes the nation's own published deeds from the testimon
 
 ## Cost
 One walk over the book when the time is set back. The ledger's version rose.
+
+## Review
+The test fails without the fix. Reading found no fault. It strikes only deeds that the nation itself has published. The review ran no real processes.

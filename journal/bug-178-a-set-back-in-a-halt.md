@@ -14,3 +14,6 @@ An overruling cancels them too (`clearTheWay` in `ledger/time.go`).
 
 ## Cost
 One walk over the live orders at an overruling. The ledger's version rose.
+
+## Review
+The test fails without the fix. Reading found no fault. A second overruling cancels nothing twice, and an order that was granted after the setting is left alone. The review ran no real processes.

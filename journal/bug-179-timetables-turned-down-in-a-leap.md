@@ -14,3 +14,6 @@ Setting the time back publishes the kept timetables again (`republishTimetables`
 
 ## Cost
 Up to 97 notices at each setting back. The ledger's version rose.
+
+## Review
+The test fails without the fix. Reading found no fault. A repeat that differs from the first timetable is still a fault. The review ran no real processes.

@@ -14,3 +14,6 @@ It counts those too.
 
 ## Cost
 None.
+
+## Review
+The test fails without the fix. Reading found no fault. The review ran no real processes.

@@ -14,3 +14,6 @@ An empty copy can't be disowned (`Unendorsed` in `chain/accept.go`). Such a log 
 
 ## Cost
 None. The ledger's version rose.
+
+## Review
+The test fails without the fix. Reading found no fault. A copy that only the replaced key has signed is still disowned. The review ran no real processes.

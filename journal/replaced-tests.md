@@ -252,3 +252,13 @@ and the simulator had no such path. It now has one, for when a log is refused fo
 so a slow commit passed for a wrong date. In 40 runs on four cores, the worst such difference was 42 s, for an order that was dated 1 s after its sending. The date must now be within the same minute of the span from the sending to the answer.
 
 A reviewer read this change and the simulator's new path for certificates, and accepted both. The failed run did not log how long its answer took, so that cause is inferred.
+
+## Tests that the fixes of bugs 73, 104 and 152 changed
+
+A reviewer who wrote none of them accepted each, after planting the fault that it is there to find.
+- **`TestTimeThatGoesBackOnBoardRunsNothingTwice` and the story `a_clock_that_is_ahead`** need an early run, so stations now set the clock ahead after the boot. Their checks and output are the same.
+  Both pass without the steering too, and both fail if a boot ignores the owner's word on earlier boots.
+- **`TestAnOrderStartsInItsWindowThoughTheSatellitesClockIsALittleAhead`** keeps its case and adds five. It is stricter: it wants a run, and judges both ends by the true time. It fails without the steering.
+- **`TestAFloodOfTombstonesFillsOnlyItsOwnLane`** has later windows, and the same flood and checks. It fails without the bound on a lane.
+- **`TestAWindowIsNotMissedBehindSegmentsThatShareACommit`** begins a minute later. Its window is still a second away, and it fails if the clock is read once for all the segments.
+- **`passInDoubt`** now passes on whether the nation is alone, which no older test that uses it sets. The fixes of bugs 13 and 151 changed no test.
