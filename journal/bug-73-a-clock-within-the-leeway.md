@@ -46,3 +46,6 @@ The test fails without the steering. We found no way to a second run, but tests 
 - A step of one second counted as a setting, and ended the holding back just as a window opened. It now takes more than 2 s (`TestALeapSecondLetsNoClockGoOnPastAWindow`).
 
 The mends cost nothing that we know of. None of the three was shown with real processes.
+
+CI then found a fourth fault: `TestSafeModeEndsWithinTheContactInWhichTheSatelliteRestarts` failed now and then on busy cores. An owner's ceiling can be just the time at which a segment was written, and a slow uplink
+made a right clock seem ahead of that. Such a ceiling no longer steers (`TestSlowSegmentsHoldBackNoClockThatIsRight`). The first test, unchanged, failed in 9 of 24 busy processes before, and in none after.

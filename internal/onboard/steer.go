@@ -24,7 +24,7 @@ func (c *Computer) steered(m Moment) Moment {
 // steer corrects the clock. A launch's is trusted, and a larger error is left to the stations.
 func (c *Computer) steer() {
 	own := Moment{Now: c.watch.clockS + c.heldBackS, SetS: c.watch.setS + c.heldBackS}
-	aheadS := max(own.Now-c.notAfter(), 0)
+	aheadS := max(own.Now-c.byMajority(c.surelyLatest), 0)
 	if c.boot == Launch || c.clockWasSet || aheadS > msg.LeastLeewayS || max(aheadS-c.heldBackS, c.heldBackS-aheadS) <= roundingS {
 		return
 	}
@@ -33,4 +33,12 @@ func (c *Computer) steer() {
 	}
 	c.heldBackS = aheadS
 	c.advance(own)
+}
+
+// surelyLatest leaves out a ceiling that a slow uplink may have made too low. It would hold back a clock that is right.
+func (c *Computer) surelyLatest(l *lane) int64 {
+	if l.lowCeiling {
+		return lastTime
+	}
+	return c.latest(l)
 }

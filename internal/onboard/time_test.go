@@ -261,3 +261,18 @@ func TestAnOwnerWhoseCommandsWerePutOffIsAskedAgainInTheSameContact(t *testing.T
 		t.Errorf("it was asked %v times, want once, as soon as a majority had given the time", got)
 	}
 }
+
+// Two owners' first segments answer no report, and take ten seconds to come up.
+func TestSlowSegmentsHoldBackNoClockThatIsRight(t *testing.T) {
+	const boot, delayS = 1, 10
+	g := newGround(t)
+	c, _ := g.boot(t, boot, g.start, nil)
+	command := g.command(1)
+	for _, s := range []*msg.Segment{{Nation: 1}, {Commands: []*msg.Command{command}}} {
+		s.Boot, s.Written = boot, g.start
+		c.Receive(Moment{Now: g.start + delayS}, g.sign(s))
+	}
+	if !started(c.Advance(Moment{Now: command.Start})) {
+		t.Error("the order did not start as its window opened")
+	}
+}
