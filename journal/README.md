@@ -236,4 +236,5 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 189](bug-189-a-hung-first-replica.md): while the first replica hung, a file with one invalid order never got through.
 - [Bug 190](bug-190-what-a-revoked-token-kept.md): a revoked token went on downloading a backup, and kept its connections.
 - [Bug 191](bug-191-a-watch-loses-a-queued-order.md): a watch of one satellite showed an order as queued, and never its grant or its ending.
+- [Bug 194](bug-194-seconds-that-had-just-moved.md): an order was refused for quota that its lender had just passed on.
 - [Bug 197](bug-197-waiting-for-witnesses-that-stay-away.md): for six seconds after a cut, orders that must borrow wait for witnesses that are not coming back.

@@ -85,12 +85,17 @@ func (v View) Weigh(lender int, ask *msg.Ask, before Before, atFloor []int32) (s
 	for i, want := range ask.Wants {
 		slot, came := slotOf(want), charter.Budget{}
 		var lacking escrow.Runs
+		passedOn := false // to another nation, from which it may have it back
 		for _, span := range want.Time {
 			lacking.Add(escrow.Run{Start: span.Start, End: span.End})
 		}
 		for _, d := range book.Deeds(slot.Satellite, slot.Hour) {
-			if d.ID.Giver == lender && d.Receiver == self && d.ID.Number > before.lastDeed && d.Standing == escrow.Honoured {
+			switch {
+			case d.ID.Giver != lender || d.ID.Number <= before.lastDeed || d.Standing != escrow.Honoured:
+			case d.Receiver == self:
 				came = escrow.Plus(came, d.Budget)
+			default:
+				passedOn = true
 			}
 		}
 		lacking = lacking.Minus(book.Held(slot.Satellite, slot.Hour, self))
@@ -101,7 +106,7 @@ func (v View) Weigh(lender int, ask *msg.Ask, before Before, atFloor []int32) (s
 		arrived, inTransit := v.deedsTo(lender, slot)
 		awaits := arrived+len(inTransit) > before.arrived[i] // quota that we count as the lender's, and it may not have had yet
 		w, floor := v.Declined.withheld[source{lender, slot}], slices.Contains(atFloor, int32(i))
-		if short = true; awaits && !floor {
+		if short = true; (awaits || passedOn) && !floor {
 			continue // it is asked again
 		}
 		w.all, w.budget = w.all || floor, w.budget || lacksBudget

@@ -114,3 +114,20 @@ func TestALendersLastAnswerWaitsForOurLoanToReachIt(t *testing.T) {
 		}
 	}
 }
+
+// Nation 1 lends to nation 2 just before our ask comes, and borrows it back just after. No other nation has anything.
+func TestWhatALenderHadPassedOnIsAskedForAgainOnceItIsBack(t *testing.T) {
+	a := newAccordOf(t, 3)
+	a.submit(2, a.request(1, a.freeJ(2)))
+	r, view, allJ := a.request(5, a.freeJ(0)+1), a.nations[0].View, a.freeJ(1)
+	view.Declined = lending.NewDeclined()
+	ask := a.asksFor(0, r)[1]
+	before := view.Before(1, ask)
+	if a.give(1, []*ledger.Give{{Receiver: 2, Hour: a.slot.Hour, EnergyJ: allJ}}); !view.Weigh(1, ask, before, nil) {
+		t.Fatal("it gave what it did not have")
+	}
+	a.give(2, []*ledger.Give{{Receiver: 1, Hour: a.slot.Hour, EnergyJ: allJ}})
+	if !view.WorthWaiting(view.Ledger.Shortfalls(r, nil)) {
+		t.Errorf("the order is refused, and the lender has %d J free", a.freeJ(1))
+	}
+}

@@ -70,14 +70,14 @@ func WantsOf(ask *msg.Ask, gifts []*ledger.Give) (wants []int32) {
 	return wants
 }
 
-// LastGiven is the number of the nation's newest deed to a borrower in any hour of an ask, or 0.
-func (v View) LastGiven(borrower int, ask *msg.Ask) (last uint64) {
+// LastGiven is the number of the nation's newest deed in any hour of an ask, or 0.
+func (v View) LastGiven(ask *msg.Ask) (last uint64) {
 	for _, want := range ask.Wants[:min(len(ask.Wants), MaxWants)] {
 		if v.Ledger.Stalled(int(want.GetSatellite())) {
 			continue // nobody should wait for that
 		}
 		for _, d := range v.Ledger.Book().Deeds(int(want.GetSatellite()), want.GetHour()) {
-			if d.ID.Giver == v.Ledger.Nation() && d.Receiver == borrower && d.Standing == escrow.Honoured {
+			if d.ID.Giver == v.Ledger.Nation() && d.Standing == escrow.Honoured {
 				last = max(last, d.ID.Number)
 			}
 		}

@@ -54,3 +54,21 @@ func TestOneOfTwoNationsGetsTheWindowThatBothWant(t *testing.T) {
 		}
 	}
 }
+
+// The order's nation hears of that deed only once it is countersigned, which takes longer than the giver's no.
+func TestAnOrderFollowsSecondsThatTheirHolderHasJustGivenToAnother(t *testing.T) {
+	long(t)
+	tr := start(t, launch.Config{Speed: 1, Size: charter.Size{Nations: 4, Replicas: 1, Satellites: 4}, Links: links.Conditions{RTT: 200 * time.Millisecond}})
+	tr.awaitPartners()
+	for i := range 3 {
+		id, satellite, hour := fmt.Sprint("moved-", i), 0, tr.hour(10+2*i)
+		var all []client.Window // or the giver would lend those nearby, and the order would wait for that deed
+		for block := range tr.accord.Charter.Dealt(satellite, 1, hour.Unix()+600, hour.Unix()+3000) {
+			all = append(all, client.Window{Start: time.Unix(block.Start, 0), End: time.Unix(block.End, 0)})
+		}
+		_, err := tr.desks[1].Give(tr.ctx(), client.Gift{ID: id, Receiver: 2, Hour: hour, Windows: all})
+		tr.must(err)
+		wanted := all[len(all)/2].Start
+		tr.granted(0, client.Request{ID: id, Satellite: &satellite, NotBefore: wanted, NotAfter: wanted.Add(time.Second), DurationS: 1})
+	}
+}
