@@ -14,3 +14,11 @@ A replica whose mirror is damaged, or is still being filled, answers 503 for an 
 
 ## Cost
 Such orders get 503 in place of a refusal, even if the nation is also cut off. For a nation of one replica that lasts until its mirror is mended, and its queue borrows nothing meanwhile.
+
+## Review
+On real processes, a leader without a mirror made way within 5 s of its election, refused nothing, and the queue got its loan. Once mended it borrowed again, though a partner was down, and in a cut it refused as ever.
+The test fails without the fix, and passed 20 times on busy cores.
+
+A slow refill was not covered. A replica started with its mirror deleted, and was elected while starved siblings copied 64 MB to it. From 6 s after its start until the copy ended, it refused 11 orders for good.
+It had yet to call its partners, so they didn't count as direct. It is now blind to a partner while it draws on a sibling, and for 3 s more, and the same case gives 503s (`TestAMirrorIsBlindToAPartnerWhileItsSiblingsFillIt`).
+Such a leader does not make way, so its queue borrows nothing until the copy ends.

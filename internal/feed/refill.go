@@ -110,6 +110,8 @@ func (fo *follower) drawLevel(ctx context.Context, sibling *grpc.ClientConn, pos
 		return nil // by the partner, just now, so readers may be looking
 	}
 	defer fo.track.wake()
+	fo.track.setDrawing(time.Now(), true)
+	defer func() { fo.track.setDrawing(time.Now(), false) }()
 	call, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	watchdog := time.AfterFunc(backlogSilence, hangUp)
