@@ -34,3 +34,7 @@ Meanwhile a refusal costs a second search. `Tick`, `Submit` and the totals have 
   for 1% of orders. It would be less often if only the sightings that the silent stations could serve held such an order up, which has not been built.
 - `overload` with seed 2802 was played on three processors, where it wants eight. Calls took 20 s, leaders kept changing, and it judges little. It had 37 untrue refusals while silence still counted
   against a station of a starved leader, and 4 of 3,220 after that. A station that is silent for longer than its doubt lasts is still taken for lost.
+
+## Review
+On real processes, a partner's station was paused for 2.5 and 3.5 s. Orders that only its pass could carry got 503 from about 1 s on, and 201 once it was back. None was refused.
+The tests fail without the list, and without the rule for places. Places were not tried on real processes.

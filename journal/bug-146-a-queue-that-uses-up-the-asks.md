@@ -32,3 +32,7 @@ A long queue is gone through more slowly, by the time that its rounds take. That
 `chaos-of-three` held with seed 2801. With seed 2802 it still broke `no_stall`, in all three runs in which that was judged: 1% of orders waited 2.3 to 4.1 s, where the wait had been 7 to 11 s.
 Some of those waited for [a station in doubt](bug-145-a-station-that-is-silent-for-a-moment.md). Others, at the third nation, waited up to 6.2 s, and were all answered within 9 s of the cut's end.
 That is probably the six seconds in which a lender says that its witnesses are coming back (`vigil.mending`), which here they were not. It has not been traced.
+
+## Review
+Each part's test fails without it. `chaos-of-three` with seed 2801 held, but the machine was too busy for `no_stall` to be judged, so the first case has not really been run again.
+Queued rivals among seven nations all got their loans with one round at a time.

@@ -15,3 +15,6 @@ The order goes by the passes that are lost (`node/reach.go`). A replica that rea
 
 ## Cost
 While the only sibling with the key reaches few stations, orders on those satellites are refused or expire as `no_key`. One replica signs and sends, so one of the two losses must be borne.
+
+## Review
+The order was read for circles, and none was found: it compares one list of numbers. The test fails if any missing key counts as a great lack. It was not tried on real processes.

@@ -15,3 +15,6 @@ It makes no such note of what that sibling has (`node/reach.go`), and tries the 
 
 ## Cost
 For as long as hand-overs fail to a sibling that answers and has the key, orders that need it get 503. The doubt about stations still ends after 16 s.
+
+## Review
+The test fails without either half, the key's or the stations'. A hand-over that fails was not brought about on real processes.

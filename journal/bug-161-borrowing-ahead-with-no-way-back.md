@@ -15,3 +15,6 @@ A nation asks nothing ahead on a satellite where its deeds are stalled or would 
 
 ## Cost
 Meanwhile each of its orders beyond its quota there waits for a loan, which takes two round trips. What it had borrowed before stays with it, and so does whatever a lender adds to a loan for an order that waits.
+
+## Review
+The rule was read, and the test fails without it. It was not tried on real processes.

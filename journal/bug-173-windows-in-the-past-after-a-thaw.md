@@ -19,3 +19,7 @@ The tester's own case still gave 2 of 592, probably because its processes read t
 
 ## Cost
 Up to 3 s of 503s after such a leap, at a nation that hears neither most siblings nor most partners refute it. Otherwise about a quarter of a second.
+
+## Review
+The tester's case gave no window in the past among 524 orders, nor among 517 with partners that answer late. The test fails without the rule.
+By reading, a machine that wakes with its old clock, and is set right a moment later, refutes its siblings' leap meanwhile. That is part of what is left.
