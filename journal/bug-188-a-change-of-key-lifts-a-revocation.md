@@ -16,3 +16,8 @@ A motion now shows where it lifts a revocation, in the API, `boreal motion list`
 ## Cost
 To reinstate on some satellites and change the key on all takes two motions at the command line.
 A grant to a nation that is revoked everywhere lifts every revocation, an older one on some satellites too, as its voters see.
+
+## Review
+With real processes, the revocation outlasted two changes of key and the loss of the satellite's disk. Orders and gifts were refused there, and went through elsewhere, and the new voice voted.
+After a reinstatement nothing was `uncleared`, and orders ran. Rival keys were only read through. The test fails without the fix.
+A change of key that was proposed beside a reinstatement undid it, which is [bug 201](bug-201-a-change-of-key-undoes-a-reinstatement.md).

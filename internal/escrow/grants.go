@@ -154,6 +154,24 @@ func (m *Mandates) Outlives(grant, revocation *msg.Motion) bool {
 	return false
 }
 
+// Crosses reports whether a grant and the present mandate would leave the nation revoked on some satellite, though
+// the earlier of the two stands there. The later is then a change of key that was worded before a reinstatement carried.
+func (m *Mandates) Crosses(grant *msg.Motion) bool {
+	for satellite := range m.charter.Satellites {
+		if grant.Kind != msg.Motion_GRANT || !(&Ruling{Motion: grant}).Covers(satellite) {
+			continue
+		}
+		current, live := m.Current(int(grant.Nation), satellite)
+		revoked := slices.ContainsFunc(m.rulings[grant.Nation], func(r *Ruling) bool {
+			return r.Motion.Kind == msg.Motion_REVOKE && r.EndsMandate(satellite, grant.Mandate, continues(grant, satellite))
+		})
+		if grant.Mandate > current && live && revoked || grant.Mandate < current && !live && !revoked {
+			return true
+		}
+	}
+	return false
+}
+
 // Keys returns the keys of a mandate, revoked or not, in the order in which they came. There are
 // several only if majorities have granted it twice. All are then good, since any may be in use.
 func (m *Mandates) Keys(nation, satellite int, mandate uint32) (keys []ed25519.PublicKey) {

@@ -286,3 +286,33 @@ func TestNoNationVotesForARevocationThatAReinstatementOutlives(t *testing.T) {
 		t.Errorf("the revocation has carried, and nation 0 commands under mandate %d", mandate)
 	}
 }
+
+// Both motions are put while nation 0 is revoked on satellite 0, so the change of key keeps that revocation.
+func TestAChangeOfKeyUndoesNoReinstatementThatWasOpenBesideIt(t *testing.T) {
+	for name, first := range map[string]int{"the reinstatement carries first": 0, "the change of key does": 1} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorldOfTwoSatellites(t)
+			revocation := w.motion(msg.Motion_REVOKE, 0)
+			revocation.Satellites = []int32{0}
+			w.carry(revocation)
+			propose := func(mandate uint32, satellites []int32) *msg.Motion {
+				grant := w.motion(msg.Motion_GRANT, 0)
+				grant.Mandate, grant.Satellites, grant.Continues = mandate, satellites, nil
+				return w.nations[1].Propose(grant, false, false)
+			}
+			motions := []*msg.Motion{propose(2, []int32{0}), propose(3, nil)}
+			w.must(w.nations[1].CheckVote(motions[first]))
+			w.carry(motions[first])
+			second := motions[1-first]
+			if w.nations[1].CheckVote(second) == nil {
+				t.Error("nation 1 would vote for a motion that leaves nation 0 revoked in spite of its reinstatement")
+			}
+			again := propose(4, second.Satellites)
+			w.must(w.nations[1].CheckVote(again))
+			w.carry(again)
+			if mandate, live := w.nations[1].Mandates().Current(0, 0); !live {
+				t.Errorf("mandate %d is revoked", mandate)
+			}
+		})
+	}
+}
