@@ -7,7 +7,7 @@ In the scenario `second-restart`, two replicas of three ran on sound disks and g
 An old disk looks like a good one, so a starting replica waits for the word of both others.
 
 ## Fix
-**A clean restart is fixed** (`replica/leave.go`). Once a replica has stopped writing, it asks its siblings for a token and saves the first. The holder keeps it only
+**A clean restart is fixed** (`replica/leave.go`). Once a replica has stopped writing, it asks its siblings for a token and saves it [if just one offers one](bug-193-a-word-for-a-copy.md). The holder keeps it only
 in memory, and spends it at the next start that it hears of. If that start shows the token, the holder's answer is enough. Every other start needs the holder's answer too, so
 a copy of the stopped disk is good only until the replica has next started. A mark on the disk alone would not do, since a copy has it too.
 

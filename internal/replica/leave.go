@@ -3,13 +3,13 @@ package replica
 // With one of three dead, a replica that starts can't get the answers that a roll call needs. If it stopped cleanly, one
 // answer will do, provided that it shows the disk to be the very one that the replica stopped with:
 //
-//   - Once it has stopped writing, it asks its siblings for a token, and saves the first that comes.
+//   - Once it has stopped writing, it asks its siblings for a token, and saves it if just one of them offers one.
 //   - The sibling keeps that token only in memory, and spends it at the next start that it hears of, matching or not.
 //
 // In a group of three, the holder hears of every start: one without a token needs its answer, and no operator's word is
 // taken for a disk whose token's holder is silent. So a copy of the disk is good only until the replica has next started.
-// The exception is a word for another copy, which names no holder (bug 193). Two holders would do as much for a group of
-// five, and open the same hole there, so those have no tokens (bug 174).
+// The exception is a word for another copy, which names no holder (bug 193). So a replica whose siblings are both at work
+// does without. Two holders would serve a group of five, and open the same hole there, so those have no tokens (bug 174).
 
 import (
 	"context"
@@ -44,13 +44,17 @@ func (l *loop) takeToken() {
 			offers <- offer{answer.GetToken(), p.member}
 		}()
 	}
+	var made []offer
 	for range l.peers {
 		if o := <-offers; o.token != "" {
-			if err := l.disk.log.setToken(o.token, o.holder); err != nil {
-				l.disk.fuse.Blow(err)
-			}
-			return
+			made = append(made, o)
 		}
+	}
+	if len(made) != 1 {
+		return
+	}
+	if err := l.disk.log.setToken(made[0].token, made[0].holder); err != nil {
+		l.disk.fuse.Blow(err)
 	}
 }
 

@@ -227,6 +227,34 @@ func stoppedDiskReturnsAfterAWord(g *group) {
 	}
 }
 
+// B stops while all is well. C is the slower to answer, so a token would be A's.
+func TestADiskThatStoppedBesideBothSiblingsIsOldAfterAWordForACopy(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		a, others := g.cast()
+		b, c := others[0], others[1]
+		running := g.copyDisk(b)
+		time.AfterFunc(20*wireDelay, g.pause(c))
+		g.stop(b)
+		stopped := g.copyDisk(b)
+
+		g.network.cut(a, b, c)
+		g.disks[b] = running
+		g.start(b)
+		g.vouch(b)
+		g.awaitReady(b, c)
+		g.add(b, "orders", 1)
+		g.crash(b)
+
+		g.network.cut(b, c)
+		g.network.join(a, b)
+		g.disks[b] = stopped
+		g.start(b)
+		g.expectSilence(a, b)
+		g.network.heal()
+		g.expect("orders", 1, a, b, c)
+	})
+}
+
 func TestAStoppedDiskIsOldAfterAWordForACopyAmongFive(t *testing.T) {
 	withGroup(t, 5, stoppedDiskReturnsAfterAWord)
 }
