@@ -18,3 +18,8 @@ Until then it counts all, as before.
 Two bytes in a segment for a lapsed vote, and the nation's segments are signed again when one lapses.
 [Bug 13](bug-13-a-revocation-lost-with-the-disk.md) is a little wider. A liar that made a certificate, and showed it to a satellite but to no nation, could hide it from a new boot by hiding a vote of its own, or once the voters had forgotten theirs.
 Now it also can if one of those votes has lapsed, or is one of several.
+
+## Review
+The tester's case now runs all its orders. With real processes, we also left a certificate with just one nation and a satellite, whose other voter had voted for several motions, and wiped the satellite.
+It ran none of the target's orders while that nation was down, nor once it was back and all were heard. An instalment of certificates doesn't count as being heard, so we found no honest race. Liars were only argued through, and the cost above is all that we found.
+The tests fail without the fix, and one fails if the rule applies before all are heard. None of the safe-mode tests fails if the segments are not signed again when a vote lapses.

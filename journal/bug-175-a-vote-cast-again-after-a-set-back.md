@@ -14,3 +14,6 @@ Setting the time back lapses the votes that no longer stand, at once. So every o
 
 ## Cost
 None.
+
+## Review
+With real processes, the second vote reached both partners, stood an hour later, and carried. The test fails without the fix. Votes of partners that lapse here would have lapsed within the hour anyway.

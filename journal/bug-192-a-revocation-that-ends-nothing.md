@@ -14,3 +14,8 @@ A nation refuses a new vote for a revocation that a grant would outlive, if it h
 
 ## Cost
 Such a revocation takes a second motion, even if it would have done for some of its satellites. One may name a mandate that was never granted, and the next grant then skips that number.
+
+## Review
+With real processes, a revocation from a nation that had missed a reinstatement was refused, and carried at once when proposed again. A reinstatement and a revocation after that both worked. The test fails without the fix.
+A liar can't cause a refusal, since only a certificate or the nation's own vote counts, and no vote lifts more than its voter knows to be revoked.
+One cost is not named above. Two nations that propose the same words across a cut make different motions if only one has voted for a reinstatement, so somebody must vote again.

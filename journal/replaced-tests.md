@@ -262,3 +262,13 @@ A reviewer who wrote none of them accepted each, after planting the fault that i
 - **`TestAFloodOfTombstonesFillsOnlyItsOwnLane`** has later windows, and the same flood and checks. It fails without the bound on a lane.
 - **`TestAWindowIsNotMissedBehindSegmentsThatShareACommit`** begins a minute later. Its window is still a second away, and it fails if the clock is read once for all the segments.
 - **`passInDoubt`** now passes on whether the nation is alone, which no older test that uses it sets. The fixes of bugs 13 and 151 changed no test.
+
+## A review of the tests that bugs 145, 146 and 159 changed
+
+It covers `da94264`, `7ae1a4c`, `ae7dd6d`, `d5e735e` and `1a2973b`. We wrote none of them. No limit, timing or seed is looser, and all are as strict.
+- **Three tests of stations that only the leader has lost** now look at `Doubted`, which replaced `Provisional`. Two want every unreachable station in doubt, or none. Each still fails without its own rule:
+  the doubt until the siblings answer, its time limit, and the ledger's holding back of a refusal.
+- **The open tests of bugs 145 and 146** lost their marks, and both fail without the fixes. The second's lender now says that it lacks its witnesses, as a real one does.
+  The old lender's plain no is kept in `TestAQueuedOrderHoldsUpNoOtherWhileLendersSayNo`, with the same limits, and that fails without the fix too.
+- **`TestTheLeadNeverGoesRoundInACircle`** has six satellites in place of one, and every number of missing keys. It fails for an order that is not transitive.
+- **`surveyWhile`** only had its interval made a parameter, and `ae7dd6d` only adds a test.
