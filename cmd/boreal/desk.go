@@ -94,11 +94,13 @@ func (f deskFlags) checkNation(ctx context.Context, d *desk) error {
 	return err
 }
 
-// findReplica makes a read, so that the first write goes to a replica that answers. An attempt that was
-// left at a hung one would put any no in doubt, however often the command was run.
-func (d *desk) findReplica(ctx context.Context) error {
-	_, err := d.accord(ctx)
-	return err
+// findReplica makes a read, so that the first write goes to a replica that is in touch with its majority.
+// An attempt that was left at any other would put a no in doubt, however often the command was run.
+// The write goes ahead if the read fails, since it may have room where reads have none.
+func (d *desk) findReplica(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, d.timeout/10)
+	defer cancel()
+	_, _ = d.Whoami(ctx)
 }
 
 // givenEndpoints leaves the environment's out if a flag names a profile or a charter.

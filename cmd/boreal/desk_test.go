@@ -184,6 +184,35 @@ func TestAHungFirstReplicaPutsNoAnswerInDoubt(t *testing.T) {
 	}
 }
 
+// Such a replica still tells its status.
+func TestAFirstReplicaWithoutAMajorityPutsNoAnswerInDoubt(t *testing.T) {
+	t.Parallel()
+	replica := func(status int, problem string, reads ...string) string {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if slices.Contains(reads, r.URL.Path) {
+				fmt.Fprint(w, `{"name":"a","mission_time":"2027-01-01T00:00:00Z","partners":[{"nation":1,"name":"b"}]}`)
+				return
+			}
+			w.Header().Set("Content-Type", "application/problem+json")
+			w.WriteHeader(status)
+			fmt.Fprintf(w, `{"status":%d,%s}`, status, problem)
+		}))
+		t.Cleanup(server.Close)
+		return server.URL
+	}
+	alone := replica(http.StatusServiceUnavailable, `"code":"unavailable","detail":"no leader"`, "/v1/status")
+	live := replica(http.StatusNotFound, `"code":"not_found","detail":"no such thing"`, "/v1/status", "/v1/whoami")
+	for _, command := range []string{
+		"order cancel none", "order submit --satellite 0", "token revoke none", "token create none", "vote none",
+		"motion revoke 1", "lend --to 1 --satellite 0 --hour 3h --seconds 1",
+	} {
+		out := fmt.Sprint(runBoreal(t, []string{"BOREAL_ENDPOINT=" + alone + "," + live, "BOREAL_TOKEN=t"}, strings.Fields(command+" --timeout 10m")...))
+		if !strings.Contains(out, "no such") || strings.Contains(out, "may have taken effect") {
+			t.Errorf("%s said %s", command, out)
+		}
+	}
+}
+
 func smallCharter(t *testing.T) *charter.Charter {
 	c, keys, err := charter.Reference(charter.Size{Nations: 2, Replicas: 1, Stations: 2, Satellites: 2, Shares: []int64{2, 1}})
 	if err == nil {

@@ -45,6 +45,7 @@ func lendCommand() *cobra.Command {
 			return err
 		}
 		gift.ID = cmp.Or(gift.ID, freshID())
+		d.findReplica(ctx)
 		deed, err := d.Give(ctx, gift)
 		if err != nil && client.CodeOf(err) == "" {
 			return fmt.Errorf("%w; it may have been given, so retry with --id %s --hour %s", err, gift.ID, gift.Hour.Format(time.RFC3339))

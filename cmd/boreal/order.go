@@ -29,9 +29,7 @@ func orderGetCommand() *cobra.Command {
 func orderCancelCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "cancel ID", Short: "Cancel an order; one that is already sealed may still run", Args: cobra.ExactArgs(1)}
 	return atDesk(cmd, func(ctx context.Context, d *desk, args []string) error {
-		if err := d.findReplica(ctx); err != nil {
-			return err
-		}
+		d.findReplica(ctx)
 		order, err := d.Cancel(ctx, args[0])
 		if err != nil {
 			return err

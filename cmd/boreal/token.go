@@ -20,6 +20,7 @@ func init() {
 	})
 	revoke := atDesk(&cobra.Command{Use: "revoke NAME", Short: "End a token for good", Args: cobra.ExactArgs(1)},
 		func(ctx context.Context, d *desk, args []string) error {
+			d.findReplica(ctx)
 			token, err := d.RevokeToken(ctx, args[0])
 			if err != nil {
 				return err
@@ -34,6 +35,7 @@ func tokenCreateCommand() *cobra.Command {
 	role := cmd.Flags().String("role", "read", "read, task or administer")
 	offerWords(cmd, "role", "read", "task", "administer")
 	return atDesk(cmd, func(ctx context.Context, d *desk, args []string) error {
+		d.findReplica(ctx)
 		token, err := d.CreateToken(ctx, args[0], client.Role(*role))
 		if err != nil {
 			return err
