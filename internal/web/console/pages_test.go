@@ -12,6 +12,41 @@ import (
 	"accord.example/boreal/internal/lab/launch/launchtest"
 )
 
+func signedIn(t *testing.T) tab {
+	if os.Getenv("BOREAL_LONG") != "1" {
+		t.Skip("it needs a browser beside an Accord; set BOREAL_LONG=1")
+	}
+	b := openTab(t)
+	accord := up(t)
+	b.do(t, chromedp.Navigate(accord.APIs(0)[0]+"/console/#token="+accord.Token(0)))
+	b.see(t, "h1", "Aldmark")
+	return b
+}
+
+func TestATimelineSaysWhoseOrdersItMayLack(t *testing.T) {
+	b := signedIn(t)
+	b.eval(t, "location.hash = 'satellite?satellite=0'")
+	b.see(t, ".timeline:not(:has(.holder .wrong)) .holder", "Corvany")
+	b.click(t, "#lab-cut")
+	b.see(t, ".timeline .holder", "Corvanyunheard")
+	b.click(t, "#lab-heal")
+	b.see(t, ".timeline:not(:has(.holder .wrong)) .holder", "Corvany")
+	b.expect(t, "trouble", "")
+}
+
+// A grant that names no key keeps the present one, which need not be the charter's.
+func TestAVoterIsToldWhichKeyAGrantNames(t *testing.T) {
+	b := signedIn(t)
+	b.eval(t, "location.hash = 'accord'")
+	b.see(t, ".votes form", "Propose")
+	b.eval(t, `(form => {
+		window.confirm = question => { window.asked = question; return false; };
+		[form.elements.kind.value, form.elements.nation.value] = ['grant', 2];
+		form.requestSubmit();
+	})(document.querySelector('.votes form'))`)
+	b.expect(t, "asked.split('?')[0]", "Vote to grant Corvany its next mandate, with its present key")
+}
+
 // A node may end any page early. Here each ends after two items.
 func TestATimelineHasTheOrdersOfEveryPage(t *testing.T) {
 	if os.Getenv("BOREAL_LONG") != "1" {

@@ -32,7 +32,7 @@ export function open(root, _, signal) {
   }
   const proposal = mayAdminister() && form('tools', ({ kind, nation, reason }) =>
     cast('motions', { kind, nation: +nation, reason }, kind === 'revoke' ? `Vote to revoke ${nationName(+nation)}’s mandate on every satellite?`
-      : `Vote to grant ${nationName(+nation)} its next mandate, with the key in the charter? If that key was stolen, use “boreal motion grant” with a new one.`),
+      : `Vote to grant ${nationName(+nation)} its next mandate, with its present key? If that key was stolen, use “boreal motion grant” with a new one.`),
   field('Motion', select({ name: 'kind' }, [['revoke', 'revoke'], ['grant', 'grant next']])),
   field('for', select({ name: 'nation', required: true }, [['', 'nation…'], ...nations().map(n => [n, nationName(n)])])),
   h('input', { name: 'reason', placeholder: 'Reason', 'aria-label': 'Reason', maxlength: 128, autocomplete: 'off' }), h('button', 'Propose'));

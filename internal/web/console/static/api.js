@@ -41,12 +41,13 @@ export const get = (path, parameters = {}) => call(`${path}?${query(parameters)}
 export const post = (path, body = {}) => call(path, { method: 'POST', body: JSON.stringify(body) });
 
 // A page may end early, even empty, so only its next says whether there is more.
-// list returns every item, and its limit is only the size of a page.
-export async function list(path, parameters, most = Infinity) {
+// list returns every item, and its limit is only the size of a page. onPage sees all else that a page says.
+export async function list(path, parameters, { most = Infinity, onPage } = {}) {
   const items = [];
   let cursor;
   do {
     const page = await get(path, { ...parameters, cursor });
+    onPage?.(page);
     items.push(...page.items);
     cursor = page.next;
   } while (cursor && items.length < most);
@@ -54,7 +55,7 @@ export async function list(path, parameters, most = Infinity) {
 }
 
 // first returns as many items as its limit says, if there are so many.
-export const first = (path, parameters) => list(path, parameters, parameters.limit);
+export const first = (path, parameters) => list(path, parameters, { most: parameters.limit });
 
 export const pause = ms => new Promise(resolve => setTimeout(resolve, ms));
 

@@ -43,12 +43,18 @@ export function open(root, parameters, signal) {
       else throw problem;
       return nothing;
     };
+    // An empty row must not pass for a partner that has no orders.
+    const lacking = new Map();
+    const onPage = ({ unheard = [], partial = [] }) => {
+      for (const { nation } of partial) lacking.set(nation, 'partial');
+      for (const nation of unheard) lacking.set(nation, 'unheard');
+    };
+    const theirs = state => list('claims', { ...within, state }, { onPage }).catch(meanwhile([]));
     const [quota, passes, orders, claims, expired] = await Promise.all([
       get(`satellites/${number}/quota`, { from: stamp(fromS), hours }).catch(meanwhile({ hours: [] })), list('passes', within),
-      ownOrders(within).catch(meanwhile([])), list('claims', { ...within, state: `${waiting},executed` }).catch(meanwhile([])),
-      list('claims', { ...within, state: 'expired' }).catch(meanwhile([])),
+      ownOrders(within).catch(meanwhile([])), theirs(`${waiting},executed`), theirs('expired'),
     ]);
-    view = { fromS, toS, hours: quota.hours, passes, claims: [...claims, ...expired.filter(mayHaveRun), ...orders.map(order => ({ ...order, start: order.window.start }))] };
+    view = { fromS, toS, hours: quota.hours, passes, lacking, claims: [...claims, ...expired.filter(mayHaveRun), ...orders.map(order => ({ ...order, start: order.window.start }))] };
     const { kind, energy_j, storage_mb, altitude_km } = live.satellites[number];
     show(about, `${kind}, ${Math.round(altitude_km)} km up; ${energy(energy_j)} and ${storage(storage_mb)} an hour for all nations`);
     const missing = halted ? 'A halted nation can’t say who holds what.' : refilling && 'Holdings and partners’ orders show again once this replica has caught up.';
@@ -127,7 +133,7 @@ function passBar(pass, x, top) {
     svg('text', { x: start + 4, y: top + 11 }, stationName(pass.station)));
 }
 
-function nationRow(nation, { fromS, toS, hours, claims }, x, top) {
+function nationRow(nation, { fromS, toS, hours, claims, lacking }, x, top) {
   const holdings = hours.flatMap(hour => hour.nations.filter(holding => holding.nation === nation));
   const box = (start, lengthS, inset, leastPx) => {
     const startS = seconds(start);
@@ -136,10 +142,11 @@ function nationRow(nation, { fromS, toS, hours, claims }, x, top) {
   };
   const runs = moved => holdings.flatMap(holding => holding.runs).filter(run => run.epoch > 0 === moved).map(run => box(run.start, run.length_s, 3, 0.5)).join('');
   const isFrozen = holdings.some(holding => holding.frozen);
+  const warning = [isFrozen && 'frozen', lacking.get(nation)].filter(Boolean).join(', ');
   return svg('g.holder', { style: tint(nation), class: isFrozen && 'frozen' },
     svg('rect.band', { x: x(fromS), y: top + 3, width: x(toS) - x(fromS), height: rowPx - 6 }),
-    svg('text', { x: 12, y: top + rowPx / 2 + (isFrozen ? -2 : 4), class: nation === live.status.nation && 'us' }, nationName(nation)),
-    isFrozen && svg('text.wrong', { x: 12, y: top + rowPx / 2 + 11 }, 'frozen'),
+    svg('text', { x: 12, y: top + rowPx / 2 + (warning ? -2 : 4), class: nation === live.status.nation && 'us' }, nationName(nation)),
+    warning && svg('text.wrong', { x: 12, y: top + rowPx / 2 + 11 }, warning),
     svg('path.dealt', { d: runs(false) }), svg('path.moved', { d: runs(true) }),
     claims.filter(claim => claim.nation === nation).map(claim => {
       const mark = svg('path', { class: claim.state === 'executed' ? 'ran' : mayHaveRun(claim) ? 'doubt' : 'claim', d: box(claim.start, claim.duration_s, 11, 2) },
