@@ -239,3 +239,5 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 191](bug-191-a-watch-loses-a-queued-order.md): a watch of one satellite showed an order as queued, and never its grant or its ending.
 - [Bug 194](bug-194-seconds-that-had-just-moved.md): an order was refused for quota that its lender had just passed on.
 - [Bug 197](bug-197-waiting-for-witnesses-that-stay-away.md): for six seconds after a cut, orders that must borrow wait for witnesses that are not coming back.
+- [Bug 203](bug-203-a-timeline-that-lacks-orders.md): the console's timeline did not say whose orders it might lack.
+- [Bug 204](bug-204-which-key-a-grant-names.md): the console told a voter that a grant named the charter's key.

@@ -19,3 +19,10 @@ On busy cores the first found a fault in the first try, which overlooked a stall
 ## Cost
 A host that starves a satellite for that long cuts its order short, and gives no grace to a window that opened meanwhile.
 The looks are four times a second, so a stall can count from a quarter of a second less. For the CPU, see [bug 164](bug-164-a-sleep-through-a-suspension.md).
+
+## Review
+Its tests fail without it. We played the smoke drill on two cores, and held its processes still with no signal.
+- **Held:** busy cores cut nothing short. Beside 16 and 64 busy loops the drill passed, and the longest gap was 313 ms. Two trials with floods had none over 300 ms. We did not measure the drills at the reference size.
+- **A cost:** a drill bears a shorter stall of its machine than it did. One of 2.2 s failed 3 runs of 4, on `grants_run` or on a `cut_short` that no fault explained. One of 1.5 s passed.
+  Without the fix, 2.2 s passed 4 of 4, 3 s passed, and 4 s failed. The satellites' answers were true, so the auditor has no new excuse.
+- **Still open:** a shorter freeze ends `executed` (`TestABriefFreezeThatSendsNoSignalCutsAnOrderShort`).

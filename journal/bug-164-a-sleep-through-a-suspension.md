@@ -15,3 +15,6 @@ A sleeper looks at the clock four times a second (`clock/steered.go`). All in on
 
 ## Cost
 An idle satellite's process used no CPU, and now uses about a thousandth of a core, with the fix of [bug 163](bug-163-a-freeze-without-a-signal.md).
+
+## Review
+Its test fails without it. By reading, every sleep of a satellite or a station for a mission time goes through this one. The smoke drill and the trials with floods passed. We suspended no machine either.

@@ -14,3 +14,6 @@ The console's `list` ignored `next`. A page ends at its limit, at 512 KiB, or af
 
 ## Cost
 A busy satellite's timeline takes more requests.
+
+## Review
+Its test fails without it. By reading, each list that follows its pages to the end has a span of time, or is small. The timeline also ignored `unheard` ([bug 203](bug-203-a-timeline-that-lacks-orders.md)).

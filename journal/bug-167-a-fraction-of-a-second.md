@@ -15,3 +15,6 @@ New cases in `TestTheCommandLineSendsOnlyWhatItWasPlainlyTold` and `TestAFieldTa
 
 ## Cost
 A client that sent 0 for "unchanged" must leave the field out.
+
+## Review
+Its tests fail without it. At a real replica, a retention of 0, -1, 0.5, 1 or 2^62 seconds is refused, and so is a search for 0 or 0.5 s. A change of the reserve keeps the retention.

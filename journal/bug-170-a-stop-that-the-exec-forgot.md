@@ -14,3 +14,6 @@ The exec comes first (`cmd/boreal/main.go`).
 
 ## Cost
 None.
+
+## Review
+Its test fails without it, and passes on busy cores. By reading, a signal that comes before the handler now just ends the process, which has opened nothing yet.

@@ -14,3 +14,6 @@ They shrink with the limit, and leave half of it, or 4,096, for all else (`socke
 
 ## Cost
 Fewer connections where the limit is under 24,576.
+
+## Review
+Its test fails without it. We ran the tester's case again on busy cores: no replica died, and all 62,000 orders were answered and kept. We did not flood a replica's other port at the same time.

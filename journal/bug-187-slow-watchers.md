@@ -14,3 +14,6 @@ It may also fall only 65,536 orders behind, and its backlog goes when it is drop
 
 ## Cost
 A slow reader's watch ends sooner, and it must open another.
+
+## Review
+Its test fails without the bound on orders. By reading, a dropped watcher gets no change after one that it missed. No watch that kept up ended early in the review of bug 166, or in the case of bug 191.

@@ -14,3 +14,9 @@ Since [bug 9](bug-09-a-no-after-an-unknown-outcome.md) a no counts only once no 
 
 ## Cost
 One more request for each of those commands.
+
+## Review
+Its test fails without it, and the tester's case now passes.
+- **Broke:** a first replica that ran without its majority still told its status, so the batch went there, got 503, and ended in the same doubt every time. And while the first hung, `token revoke` of an unknown name never got its 404.
+- **Fixed:** the read is now `whoami`, which needs a majority, and it also comes before a token, a motion, a vote or a gift (`TestAFirstReplicaWithoutAMajorityPutsNoAnswerInDoubt`). Both cases now pass on real processes.
+  It gets a tenth of the command's time, and the write goes ahead if it fails, so that a flood of reads can't hold up a revocation.

@@ -14,3 +14,7 @@ A backup checks before each write. A kept connection is closed after its first a
 
 ## Cost
 One more look at a token for each request.
+
+## Review
+Its test fails without it. In the tester's case the backup now breaks off, each connection closes after one answer, and the desk is answered.
+By reading, `OPTIONS *` can't keep a connection either, and no revoked token is forgotten. Idle connections can still fill a replica for their last minute.

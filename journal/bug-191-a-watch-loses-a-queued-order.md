@@ -14,3 +14,6 @@ Such an order remembers where it was queued, and that satellite's watch follows 
 
 ## Cost
 An order has one more field, so the ledger's version rose.
+
+## Review
+Its test fails without it. In the tester's case, none of 23 orders for places is now left as queued. By reading, only a grant changes an order's satellite, so one remembered satellite is enough.

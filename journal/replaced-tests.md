@@ -272,3 +272,9 @@ It covers `da94264`, `7ae1a4c`, `ae7dd6d`, `d5e735e` and `1a2973b`. We wrote non
   The old lender's plain no is kept in `TestAQueuedOrderHoldsUpNoOtherWhileLendersSayNo`, with the same limits, and that fails without the fix too.
 - **`TestTheLeadNeverGoesRoundInACircle`** has six satellites in place of one, and every number of missing keys. It fails for an order that is not transitive.
 - **`surveyWhile`** only had its interval made a parameter, and `ae7dd6d` only adds a test.
+
+## A review of `e8741677`
+
+`TestAPauseCutsAnOrderShortOnADeployedSatellite` now waits for the satellite's boot, and orders a window beyond the launch's leeway. We did not write that change.
+The test was wrong: a launch rightly ignores a segment from before it, and skips its first windows (bug 152). Its pause, its limits and its check are the same, so it is as strict.
+It still fails if the satellite ignores SIGCONT, and it passes on busy cores.
