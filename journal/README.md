@@ -241,3 +241,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 197](bug-197-waiting-for-witnesses-that-stay-away.md): for six seconds after a cut, orders that must borrow wait for witnesses that are not coming back.
 - [Bug 203](bug-203-a-timeline-that-lacks-orders.md): the console's timeline did not say whose orders it might lack.
 - [Bug 204](bug-204-which-key-a-grant-names.md): the console told a voter that a grant named the charter's key.
+- [Bug 195](bug-195-refused-and-then-granted.md): an order was refused for quota that a lender near its floor would have lent it alone.

@@ -25,6 +25,14 @@ Both tests fail without the fix. But it was not whole, and the guarantee had bee
 A want now names the least that any waiting order needs, and a remainder that covers that is given (`TestATinyOrderIsNotRefusedWithALargeOneThatMeetsTheFloor`, which fails without it).
 That adds two fields to an ask, and a round with a tiny order in it may collect remainders for its large ones too. None of this was tried with real processes.
 
-Still open: a large order alone is not pieced together from remainders, for the reason above (`TestLendersCoverAnOrderWithTheRemaindersOfTheirFloors`).
-
 A second review saw that test fail without its fix, and read the change. A false least amount gets a borrower only what it could have asked for alone, and the floor is counted as before.
+
+## Third review
+Both fixes hold with real processes: a tester's case of a loan that didn't come back, and random lone orders. What they left is [bug 195](bug-195-refused-and-then-granted.md).
+
+Among up to 13 nations, every remainder is now given, so a large order is pieced together from them (`worthGiving` in `lending/round.go`; `TestLendersCoverAnOrderWithTheRemaindersOfTheirFloors`).
+That costs a deed from each lender, which may cover no order. After three short answers a survey shows the remainders, and they are asked for only if they add up.
+The test was wrong, and no fix could have passed it: of 1,900 J the floor keeps 1,800, for three orders of 3 s, so four lenders had 400 J for an order of 1,000. Each now has 2,300 J, and must keep 2,000.
+
+Still open among more nations (`TestAmongManyNationsLendersCoverAnOrderWithRemainders`). Remainders are given only when asked for, so an order takes an ask and a deed for each.
+We tried it there too. `TestManyLendersAtTheirFloorsTakeFewRoundTrips` then took 45 asks where 37 are allowed, and granted the order that it expects to be refused.

@@ -186,32 +186,64 @@ func (l *Ledger) floorPart(slot escrow.Slot) int64 {
 // aboveFloor returns as much of a gift as the floor allows, and the count after it. The gift may be for several
 // orders, or other lenders may have the rest. It is low if that is only crumbs.
 func (l *Ledger) aboveFloor(slot escrow.Slot, receiver int, gift escrow.Bundle, smallestOrder charter.Budget) (part escrow.Bundle, count *FloorCount, low bool) {
-	const mostRuns = 31 // the search is work that a partner can order
-	runs := slices.SortedStableFunc(slices.Values(gift.Time), func(a, b escrow.Run) int { return cmp.Compare(a.Len(), b.Len()) })
-	shortest := func(n int) (some escrow.Bundle) {
-		for _, run := range runs[:n] {
-			some.Time.Add(run)
-		}
-		return some
+	// What stays must have the seconds and the budget for the orders of each length that the rest of the fleet has no room for.
+	kind, before := l.charter.Satellites[slot.Satellite].Kind, l.floorCount(slot)
+	kept, needed, keepS := l.kept(slot, l.shareIfCutOff(slot), receiver, escrow.Bundle{}), make([]int64, len(before.Kept)), int64(0)
+	addFitting(needed, 1, kind, kept)
+	for i := range needed {
+		needed[i] -= max(0, before.Kept[i]-before.Dealt[i]/l.floorPart(slot))
+		keepS = max(keepS, needed[i]*(typical[kind].shortestS+int64(i)))
 	}
-	part = shortest(sort.Search(min(len(runs), mostRuns), func(i int) bool {
-		_, low := l.countAfter(slot, receiver, shortest(i+1))
-		return low
-	}))
-
-	// What stays must pay for the orders of each length that the rest of the fleet has no room for.
-	kind := l.charter.Satellites[slot.Satellite].Kind
-	count, _ = l.countAfter(slot, receiver, part)
-	kept, here, keepS := l.kept(slot, l.shareIfCutOff(slot), receiver, part), make([]int64, len(count.Kept)), int64(0)
-	addFitting(here, 1, kind, kept)
-	for i := range here {
-		spare := max(0, count.Kept[i]-count.Dealt[i]/l.floorPart(slot))
-		keepS = max(keepS, (here[i]-spare)*(typical[kind].shortestS+int64(i)))
-	}
+	part.Time = leavingWindows(gift.Time, kept.Time, typical[kind].shortestS, needed)
 	owed := escrow.Excess(charter.Budget{}, l.lent(slot)[receiver]) // which is no part of the share
 	part.Budget = escrow.Least(gift.Budget, escrow.Plus(owed, escrow.Excess(kept.Budget, escrow.Scale(typical[kind].perS, keepS, 1))))
 	count, low = l.countAfter(slot, receiver, part)
-	return part, count, low || len(part.Time) == 0 && slices.Equal(count.Kept, l.floorCount(slot).Kept) && crumbs(kind, part.Budget, escrow.Smallest(gift.Budget, smallestOrder))
+	return part, count, low || len(part.Time) == 0 && slices.Equal(count.Kept, before.Kept) && crumbs(kind, part.Budget, escrow.Smallest(gift.Budget, smallestOrder))
+}
+
+// leavingWindows returns as many of the seconds asked for as leave the kept ones so many windows of each length, from
+// shortestS up. Whole runs go first, the shortest first. Then go the ends of the rest, since a run may be for several orders.
+func leavingWindows(asked, kept escrow.Runs, shortestS int64, windows []int64) (given escrow.Runs) {
+	spare := make([]int64, len(windows))
+	for i := range spare {
+		for _, run := range kept {
+			spare[i] += run.Len() / (shortestS + int64(i))
+		}
+		spare[i] -= windows[i]
+	}
+	given, kept = asked.Minus(kept), slices.Clone(kept)
+	take := func(run escrow.Run) bool {
+		from := kept[sort.Search(len(kept), func(i int) bool { return kept[i].End > run.Start })]
+		lost := func(i int) int64 {
+			lengthS := shortestS + int64(i)
+			return from.Len()/lengthS - (run.Start-from.Start)/lengthS - (from.End-run.End)/lengthS
+		}
+		for i := range spare {
+			if lost(i) > spare[i] {
+				return false
+			}
+		}
+		for i := range spare {
+			spare[i] -= lost(i)
+		}
+		kept.Remove(run)
+		given.Add(run)
+		return true
+	}
+	for _, run := range slices.SortedStableFunc(slices.Values(asked.Minus(given)), func(a, b escrow.Run) int { return cmp.Compare(a.Len(), b.Len()) }) {
+		take(run)
+	}
+	for _, run := range asked.Minus(given) {
+		for run.Len() > 0 && !take(run) {
+			run.End--
+		}
+	}
+	for _, run := range asked.Minus(given) {
+		for run.Len() > 0 && !take(run) {
+			run.Start++
+		}
+	}
+	return given
 }
 
 // crumbs reports whether a part of what was asked is no more than a count in whole orders leaves over: of neither energy

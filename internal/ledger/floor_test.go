@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"accord.example/boreal/internal/charter"
@@ -156,4 +157,24 @@ func TestAPartnersGiftDoesNotStandInForTheFloor(t *testing.T) {
 	w.must(w.give(0, &ledger.Give{Receiver: 2, Hour: hour, EnergyJ: share.EnergyJ / 2, KeepFloor: true}).Err)
 	w.must(w.give(0, &ledger.Give{Receiver: 1, Hour: hour, EnergyJ: share.EnergyJ, Back: true, KeepFloor: true}).Err)
 	w.compareTwins()
+}
+
+// Each ask is for too much of everything, and takes what the floor allows of it.
+func TestNoRunOfPartLoansLeavesANationLessThanItsFloor(t *testing.T) {
+	for seed := range uint64(6) {
+		for kind, perS := range map[charter.Kind]charter.Budget{charter.Imaging: {EnergyJ: 200, StorageMB: 100}, charter.Relay: {EnergyJ: 50, StorageMB: 5}} {
+			random, f := rand.New(rand.NewPCG(seed, 0)), newLender(t, 8)
+			for range 150 {
+				g := &ledger.Give{InPart: true, SmallestJ: 1, SmallestMb: 1, EnergyJ: random.Int64N(20000), StorageMb: random.Int64N(5000)}
+				for start := f.hour.Start + random.Int64N(hourS); start < f.hour.End; start += 1 + random.Int64N(200) {
+					g.Time = append(g.Time, &msg.Span{Start: start, End: min(f.hour.End, start+1+random.Int64N(30))})
+				}
+				_ = f.lend(random.IntN(len(f.Charter().Satellites)), g)
+			}
+			durationS := map[charter.Kind]int64{charter.Imaging: 2, charter.Relay: 10}[kind] + int64(seed)
+			if left, all := f.room(kind, durationS, perS), newLender(t, 8).room(kind, durationS, perS); all == 0 || left < all/2 {
+				t.Errorf("seed %d: room is left for %d of %d orders of %d s", seed, left, all, durationS)
+			}
+		}
+	}
 }

@@ -1928,7 +1928,7 @@ type Give struct {
 	KeepFloor     bool                   `protobuf:"varint,10,opt,name=keep_floor,json=keepFloor,proto3" json:"keep_floor,omitempty"` // no person decided on it, so it must leave the nation its floor
 	Least         *Give                  `protobuf:"bytes,11,opt,name=least,proto3" json:"least,omitempty"`                           // what to give instead, if this would not
 	InPart        bool                   `protobuf:"varint,32,opt,name=in_part,json=inPart,proto3" json:"in_part,omitempty"`          // orders wait for it, so failing that, give what the floor allows
-	Trial         bool                   `protobuf:"varint,33,opt,name=trial,proto3" json:"trial,omitempty"`                          // give nothing, and answer with a deed that has only the budget that would have been given
+	Trial         bool                   `protobuf:"varint,33,opt,name=trial,proto3" json:"trial,omitempty"`                          // give nothing, and answer with a deed that has only the seconds and budget that would have been given
 	SmallestJ     int64                  `protobuf:"varint,34,opt,name=smallest_j,json=smallestJ,proto3" json:"smallest_j,omitempty"` // as in a Want
 	SmallestMb    int64                  `protobuf:"varint,35,opt,name=smallest_mb,json=smallestMb,proto3" json:"smallest_mb,omitempty"`
 	unknownFields protoimpl.UnknownFields

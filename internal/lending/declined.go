@@ -1,8 +1,6 @@
 package lending
 
 import (
-	"slices"
-
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/msg"
@@ -22,9 +20,25 @@ type Declined struct {
 }
 
 type withheld struct {
-	all, budget bool
-	time        escrow.Runs
-	most        *charter.Budget // that its floor allows, as a survey has shown
+	all             bool
+	energy, storage bool // a floor bounds each of the three by itself
+	time            escrow.Runs
+	floor           escrow.Runs     // the seconds that its floor keeps, as a survey has shown
+	most            *charter.Budget // that its floor allows, as a survey has shown
+}
+
+// allows returns how much of a budget the lender may still give.
+func (w withheld) allows(b charter.Budget) charter.Budget {
+	if w.most != nil {
+		b = escrow.Least(b, *w.most)
+	}
+	if w.energy {
+		b.EnergyJ = 0
+	}
+	if w.storage {
+		b.StorageMB = 0
+	}
+	return b
 }
 
 // NewDeclined returns an empty Declined.
@@ -80,7 +94,7 @@ func (v View) Awaited(lender int, ask *msg.Ask) (deeds []*escrow.Deed) {
 
 // Weigh compares an ask with what the lender's deeds have brought since it was planned, adds the rest to the view's
 // Declined, and reports whether there was any. It goes by the ledger, not by what the lender says that it gave.
-func (v View) Weigh(lender int, ask *msg.Ask, before Before, atFloor []int32) (short bool) {
+func (v View) Weigh(lender int, ask *msg.Ask, before Before) (short bool) {
 	self, book := v.Ledger.Nation(), v.Ledger.Book()
 	for i, want := range ask.Wants {
 		slot, came := slotOf(want), charter.Budget{}
@@ -99,17 +113,17 @@ func (v View) Weigh(lender int, ask *msg.Ask, before Before, atFloor []int32) (s
 			}
 		}
 		lacking = lacking.Minus(book.Held(slot.Satellite, slot.Hour, self))
-		lacksBudget := !escrow.Covers(came, charter.Budget{EnergyJ: want.EnergyJ, StorageMB: want.StorageMb})
-		if len(lacking) == 0 && !lacksBudget {
+		lacksEnergy, lacksStorage := came.EnergyJ < want.EnergyJ, came.StorageMB < want.StorageMb
+		if len(lacking) == 0 && !lacksEnergy && !lacksStorage {
 			continue
 		}
 		arrived, inTransit := v.deedsTo(lender, slot)
 		awaits := arrived+len(inTransit) > before.arrived[i] // quota that we count as the lender's, and it may not have had yet
-		w, floor := v.Declined.withheld[source{lender, slot}], slices.Contains(atFloor, int32(i))
-		if short = true; (awaits || passedOn) && !floor {
+		if short = true; awaits || passedOn {
 			continue // it is asked again
 		}
-		w.all, w.budget = w.all || floor, w.budget || lacksBudget
+		w := v.Declined.withheld[source{lender, slot}]
+		w.energy, w.storage = w.energy || lacksEnergy, w.storage || lacksStorage
 		for _, run := range lacking {
 			w.time.Add(run)
 		}

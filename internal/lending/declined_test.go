@@ -43,7 +43,7 @@ func TestARoundTurnsToOthersWhenALenderGivesTooLittle(t *testing.T) {
 			} else {
 				a.give(lender, []*ledger.Give{{Hour: a.slot.Hour, EnergyJ: 1}})
 			}
-			if short := view.Weigh(lender, ask, seen, nil); short == (lender == generous) {
+			if short := view.Weigh(lender, ask, seen); short == (lender == generous) {
 				t.Errorf("nation %d is said to have given too little: %t", lender, short)
 			}
 		}
@@ -95,7 +95,7 @@ func TestALenderIsAskedAgainIfOurLoanCrossedItsAnswer(t *testing.T) {
 	before := view.Before(1, ask)
 	gifts, _ := a.nations[1].Answer(0, ask)
 	a.do(0, &ledger.Command{Does: &ledger.Command_Publish{Publish: new(ledger.Publish)}})
-	if a.give(1, gifts); !view.Weigh(1, ask, before, nil) {
+	if a.give(1, gifts); !view.Weigh(1, ask, before) {
 		t.Fatal("it gave what it did not have")
 	}
 	round := lending.NewRound(view)
@@ -108,7 +108,7 @@ func TestALenderIsAskedAgainIfOurLoanCrossedItsAnswer(t *testing.T) {
 func TestALendersLastAnswerWaitsForOurLoanToReachIt(t *testing.T) {
 	_, view, r, ask := crossing(t)
 	for len(view.Awaited(1, ask)) == 0 {
-		view.Weigh(1, ask, view.Before(1, ask), nil)
+		view.Weigh(1, ask, view.Before(1, ask))
 		if !view.WorthWaiting(view.Ledger.Shortfalls(r, nil)) {
 			t.Fatal("the lender is given up while our deed is on its way")
 		}
@@ -123,7 +123,7 @@ func TestWhatALenderHadPassedOnIsAskedForAgainOnceItIsBack(t *testing.T) {
 	view.Declined = lending.NewDeclined()
 	ask := a.asksFor(0, r)[1]
 	before := view.Before(1, ask)
-	if a.give(1, []*ledger.Give{{Receiver: 2, Hour: a.slot.Hour, EnergyJ: allJ}}); !view.Weigh(1, ask, before, nil) {
+	if a.give(1, []*ledger.Give{{Receiver: 2, Hour: a.slot.Hour, EnergyJ: allJ}}); !view.Weigh(1, ask, before) {
 		t.Fatal("it gave what it did not have")
 	}
 	a.give(2, []*ledger.Give{{Receiver: 1, Hour: a.slot.Hour, EnergyJ: allJ}})

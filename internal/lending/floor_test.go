@@ -1,7 +1,7 @@
 package lending_test
 
 import (
-	"errors"
+	"strings"
 	"testing"
 
 	"accord.example/boreal/internal/charter"
@@ -16,6 +16,10 @@ import (
 func (a *accord) borrow(requests ...*ledger.Request) (trips, asks int) {
 	view := a.nations[0].View
 	view.Declined = lending.NewDeclined()
+	return a.playRound(view, requests)
+}
+
+func (a *accord) playRound(view lending.View, requests []*ledger.Request) (trips, asks int) {
 	for short, tries := true, 0; short; tries++ {
 		if tries >= lending.SurveyAfter {
 			sent := a.survey(view, requests)
@@ -30,13 +34,8 @@ func (a *accord) borrow(requests ...*ledger.Request) (trips, asks int) {
 		for lender, ask := range round.Asks() {
 			seen := view.Before(lender, ask)
 			gifts, _ := a.nations[lender].Answer(0, ask)
-			var kept []*ledger.Give
-			for _, gift := range gifts {
-				if errors.Is(a.do(lender, &ledger.Command{Does: &ledger.Command_Give{Give: gift}}).Err, ledger.ErrFloor) {
-					kept = append(kept, gift)
-				}
-			}
-			short = view.Weigh(lender, ask, seen, lending.WantsOf(ask, kept)) || short
+			a.give(lender, gifts)
+			short = view.Weigh(lender, ask, seen) || short
 		}
 	}
 	return trips, asks
@@ -255,8 +254,14 @@ func TestALoanComesBackFromALenderAtItsFloorThoughMoreWasAsked(t *testing.T) {
 
 // The lender's floor leaves it 300 J to spare, which is less than a typical order.
 func TestATinyOrderIsNotRefusedWithALargeOneThatMeetsTheFloor(t *testing.T) {
-	for _, company := range []string{"alone", "with a large one"} {
+	for _, company := range []string{"alone", "with a large one", "with a large one, among many"} {
 		a := newAccordOf(t, 2)
+		if strings.HasSuffix(company, "many") {
+			a = newAccordOf(t, 14)
+			for _, n := range a.nations[2:] {
+				n.away = true
+			}
+		}
 		share := a.charter.Share(0, 1)
 		a.drain(1, a.slot.Hour)
 		a.give(1, []*ledger.Give{{Hour: a.slot.Hour, EnergyJ: share.EnergyJ - 1600 - 300}})
@@ -271,19 +276,32 @@ func TestATinyOrderIsNotRefusedWithALargeOneThatMeetsTheFloor(t *testing.T) {
 	}
 }
 
-// Each of four lenders can spare 300 J.
-func TestLendersCoverAnOrderWithTheRemaindersOfTheirFloors(t *testing.T) {
-	if knownbug.Open(t, 153, `the order was refused`) {
-		return
-	}
-	a := newAccordOf(t, 5)
-	for lender := 1; lender < 5; lender++ {
-		a.drain(lender, a.slot.Hour)
-		a.give(lender, []*ledger.Give{{Hour: a.slot.Hour, EnergyJ: a.charter.Share(0, lender).EnergyJ - 1600 - 300}})
+// coverWithRemainders has four lenders' floors leave each 300 J to spare. The other nations are away.
+func coverWithRemainders(t *testing.T, nations int) {
+	a := newAccordOf(t, nations)
+	for lender := 1; lender < nations; lender++ {
+		if a.nations[lender].away = lender > 4; lender <= 4 {
+			a.drain(lender, a.slot.Hour)
+			// That pays for 11 s, of which orders of one typical length can use 10.
+			a.give(lender, []*ledger.Give{{Hour: a.slot.Hour, EnergyJ: a.charter.Share(0, lender).EnergyJ - 2000 - 300}})
+		}
 	}
 	a.submit(0, a.request(1, a.freeJ(0)))
 	r := a.request(5, 1000)
 	if a.borrow(r); !a.submit(0, r) {
 		t.Error("the order was refused")
+	}
+	for lender := 1; lender <= 4; lender++ {
+		if a.freeJ(lender) < 2000 {
+			t.Fatalf("nation %d has only %d J left", lender, a.freeJ(lender))
+		}
+	}
+}
+
+func TestLendersCoverAnOrderWithTheRemaindersOfTheirFloors(t *testing.T) { coverWithRemainders(t, 7) }
+
+func TestAmongManyNationsLendersCoverAnOrderWithRemainders(t *testing.T) {
+	if !knownbug.Open(t, 153, `the order was refused`) {
+		coverWithRemainders(t, 14)
 	}
 }

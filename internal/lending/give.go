@@ -120,10 +120,7 @@ func (v View) ownNeed(slot escrow.Slot, withinS int64) (need charter.Budget) {
 
 // timeFor returns the spare seconds among those asked for.
 func (v View) timeFor(slot escrow.Slot, asked []*msg.Span) escrow.Runs {
-	var wanted escrow.Runs
-	for _, span := range asked[:min(len(asked), escrow.HourS)] {
-		wanted.Add(escrow.Run{Start: span.GetStart(), End: span.GetEnd()}.Clip(escrow.Hour(slot.Hour)))
-	}
+	wanted := runsOf(asked, slot.Hour)
 	if len(wanted) == 0 {
 		return nil
 	}

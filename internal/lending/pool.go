@@ -27,7 +27,7 @@ func (r *Round) pool(slot escrow.Slot) *pool {
 	p := &pool{budgets: make([]charter.Budget, nations), cushions: make([]charter.Budget, nations)}
 	p.budgets[r.self] = v.freeBudget(r.self, slot)
 	for partner := range nations {
-		if !r.willing(partner, slot) || v.Declined.of(partner, slot).budget {
+		if !r.willing(partner, slot) {
 			continue
 		}
 		// A partner that says it needs its quota is not asked ahead, and is the last that a waiting order
@@ -44,10 +44,9 @@ func (r *Round) pool(slot escrow.Slot) *pool {
 		if !r.ahead || said != noCushion && !v.hasBorrowed(partner, slot) {
 			p.cushions[partner] = escrow.Excess(v.lendableBudget(partner, slot), p.budgets[partner])
 		}
-		if most := v.Declined.of(partner, slot).most; most != nil {
-			p.budgets[partner] = escrow.Least(p.budgets[partner], *most)
-			p.cushions[partner] = escrow.Least(p.cushions[partner], escrow.Minus(*most, p.budgets[partner]))
-		}
+		most := v.Declined.of(partner, slot).allows(escrow.Plus(p.budgets[partner], p.cushions[partner]))
+		p.budgets[partner] = escrow.Least(p.budgets[partner], most)
+		p.cushions[partner] = escrow.Minus(most, p.budgets[partner])
 	}
 	if r.pools == nil {
 		r.pools = map[escrow.Slot]*pool{}
@@ -81,7 +80,8 @@ func (r *Round) anyones(slot escrow.Slot) escrow.Runs {
 		p.pooled, p.all = true, slices.Clone(own)
 		for nation := range p.times {
 			if r.willing(nation, slot) {
-				p.times[nation] = r.view.spareTime(nation, slot).Minus(r.view.Declined.of(nation, slot).time)
+				withheld := r.view.Declined.of(nation, slot)
+				p.times[nation] = r.view.spareTime(nation, slot).Minus(withheld.time).Minus(withheld.floor)
 				for _, run := range p.times[nation] {
 					p.all.Add(run)
 				}

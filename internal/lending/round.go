@@ -251,7 +251,7 @@ func (r *Round) Asks() map[int]*msg.Ask {
 	for lender, wants := range r.wants {
 		ask := &msg.Ask{Ahead: r.ahead}
 		for _, slot := range slices.SortedFunc(maps.Keys(wants), escrow.Slot.Compare) {
-			want, smallest := wants[slot], r.pools[slot].smallest
+			want, smallest := wants[slot], r.view.worthGiving(r.pools[slot].smallest)
 			ask.Wants = append(ask.Wants, &msg.Want{
 				Satellite: int32(slot.Satellite), Hour: slot.Hour, Time: spans(want.Time), Margin: spans(want.margin.Minus(want.Time)),
 				EnergyJ: want.Budget.EnergyJ, StorageMb: want.Budget.StorageMB, LastCall: want.lastCall,
@@ -261,6 +261,15 @@ func (r *Round) Asks() map[int]*msg.Ask {
 		asks[lender] = ask
 	}
 	return asks
+}
+
+// worthGiving is the least part of an ask that a lender at its floor should give. Among many nations that is
+// the smallest order, since the remainders of their floors are so small that one order would take dozens of deeds.
+func (v View) worthGiving(smallestOrder charter.Budget) charter.Budget {
+	if v.amongMany() {
+		return smallestOrder
+	}
+	return charter.Budget{EnergyJ: 1, StorageMB: 1}
 }
 
 func spans(runs escrow.Runs) (spans []*msg.Span) {

@@ -43,16 +43,25 @@ func (v View) Survey(orders [][]ledger.Demand) map[int]*msg.Ask {
 			}
 			n := needs[slot]
 			if budget := escrow.Least(n.budget, v.lendableBudget(lender, slot)); budget != (charter.Budget{}) {
-				add(&msg.Want{EnergyJ: budget.EnergyJ, StorageMb: budget.StorageMB, SmallestJ: n.smallest.EnergyJ, SmallestMb: n.smallest.StorageMB})
+				smallest := v.worthGiving(n.smallest)
+				add(&msg.Want{EnergyJ: budget.EnergyJ, StorageMb: budget.StorageMB, SmallestJ: smallest.EnergyJ, SmallestMb: smallest.StorageMB})
 			}
 			if n.durationS > 0 {
-				if time := v.spareTime(lender, slot).Within(n.within).First(n.durationS); len(time) > 0 {
+				if time := v.spareTime(lender, slot).Intersect(r.usable(slot, n)).First(n.durationS); len(time) > 0 {
 					add(&msg.Want{Time: spans(time)})
 				}
 			}
 		}
 	}
 	return asks
+}
+
+// usable returns the runs of a slot that could hold a window, or its part in that hour. A floor may spare scraps, and no window.
+func (r *Round) usable(slot escrow.Slot, n need) escrow.Runs {
+	hour := escrow.Hour(slot.Hour)
+	return slices.DeleteFunc(r.anyones(slot).Within(n.within), func(run escrow.Run) bool {
+		return run.Len() < n.durationS && run.Start > hour.Start && run.End < hour.End
+	})
 }
 
 // Hopeless reports whether an order may be refused once its round is over: nobody is left who could lend to it, and
@@ -112,27 +121,58 @@ func (v View) Trials(borrower int, survey *msg.Ask) (trials []*ledger.Give) {
 			gift = gift.Least
 		}
 		gift.Trial = true
-		trials = append(trials, gift)
+		if trials = append(trials, gift); len(gift.Time) > 0 {
+			// If those seconds can't be spared, some later ones may be.
+			slot := escrow.Slot{Satellite: int(gift.Satellite), Hour: gift.Hour}
+			later := escrow.Runs{{Start: gift.Time[0].Start, End: escrow.Hour(slot.Hour).End}}
+			rest := give(borrower, slot, escrow.Bundle{Time: later})
+			rest.InPart, rest.Trial = true, true
+			trials = append(trials, rest)
+		}
 	}
 	return trials
 }
 
-// Limits returns the answer to a survey: the seconds that the floor withholds, and the budgets that it cuts, as cut.
+// Limits returns the answer to a survey: the budgets that the floor cuts, as cut, and the seconds that it cuts, with
+// those that it allows of the rest of their hour as their margin.
 func Limits(trials []*ledger.Give, results []ledger.Result) (limits []*msg.Want) {
-	for i, result := range results {
-		trial := trials[i]
+	for i := 0; i < len(results); i++ {
+		trial, result := trials[i], results[i]
 		limit := &msg.Want{Satellite: trial.Satellite, Hour: trial.Hour}
-		switch d := result.Deed; {
-		case errors.Is(result.Err, ledger.ErrFloor):
-			limit.Time = trial.Time
-		case d != nil && d.Budget != charter.Budget{EnergyJ: trial.EnergyJ, StorageMB: trial.StorageMb}:
+		cut := errors.Is(result.Err, ledger.ErrFloor)
+		if len(trial.Time) > 0 {
+			allowed := addSeconds(nil, result.Deed)
+			cut = cut || result.Deed != nil && runsOf(trial.Time, trial.Hour).Len() > allowed.Len()
+			if i++; i < len(results) { // the trial of the rest of the hour
+				allowed = addSeconds(allowed, results[i].Deed)
+			}
+			limit.Time, limit.Margin = trial.Time, spans(allowed)
+		} else if d := result.Deed; d != nil {
 			limit.EnergyJ, limit.StorageMb = d.Budget.EnergyJ, d.Budget.StorageMB
-		default:
-			continue
+			cut = d.Budget != charter.Budget{EnergyJ: trial.EnergyJ, StorageMB: trial.StorageMb}
 		}
-		limits = append(limits, limit)
+		if cut {
+			limits = append(limits, limit)
+		}
 	}
 	return limits
+}
+
+func addSeconds(runs escrow.Runs, d *escrow.Deed) escrow.Runs {
+	if d != nil {
+		for _, tenure := range d.Time {
+			runs.Add(tenure.Run)
+		}
+	}
+	return runs
+}
+
+// runsOf reads spans that may be hostile.
+func runsOf(spans []*msg.Span, hour int64) (runs escrow.Runs) {
+	for _, span := range spans[:min(len(spans), escrow.HourS)] {
+		runs.Add(escrow.Run{Start: span.GetStart(), End: span.GetEnd()}.Clip(escrow.Hour(hour)))
+	}
+	return runs
 }
 
 // Limit notes a lender's answer to a survey. By lying, it can only have itself passed over.
@@ -141,9 +181,9 @@ func (d *Declined) Limit(lender int, limits []*msg.Want) {
 		from := source{lender, slotOf(limit)}
 		w := d.withheld[from]
 		if len(limit.GetTime()) > 0 {
-			// Earlier seconds were not tried, and those that it could not use if it were cut off are no part of its floor.
-			hour := escrow.Hour(limit.GetHour())
-			w.time.Add(escrow.Run{Start: limit.Time[0].GetStart(), End: hour.End}.Clip(hour))
+			// Earlier seconds were not tried.
+			rest := []*msg.Span{{Start: limit.Time[0].GetStart(), End: escrow.Hour(limit.Hour).End}}
+			w.floor = runsOf(rest, limit.Hour).Minus(runsOf(limit.Margin, limit.Hour))
 		} else {
 			w.most = new(escrow.NotNegative(charter.Budget{EnergyJ: limit.GetEnergyJ(), StorageMB: limit.GetStorageMb()}))
 		}

@@ -52,15 +52,15 @@ func (b *borrower) round(ctx context.Context, waiters []*waiter) {
 			clock.Pause(ctx, time.Until(asked.Add(time.Second/roundsPerSecond)))
 			asked = time.Now()
 		}
-		answers := b.askAll(ctx, asks)
+		failed := b.askAll(ctx, asks)
 		short = false
 		var awaited []*escrow.Deed
 		n.look(func(l *ledger.Ledger) {
 			for lender, ask := range asks {
-				if answer := answers[lender]; answer.failed {
+				if failed[lender] {
 					declined.PassOver(lender)
 					short = true
-				} else if view(l).Weigh(lender, ask, before[lender], answer.atFloor) {
+				} else if view(l).Weigh(lender, ask, before[lender]) {
 					short, awaited = true, append(awaited, view(l).Awaited(lender, ask)...)
 				}
 			}
@@ -122,34 +122,23 @@ func (b *borrower) awaitArrival(ctx context.Context, deeds []*escrow.Deed) {
 	}
 }
 
-// An answer is how a lender took an ask.
-type answer struct {
-	failed  bool
-	atFloor []int32 // indexes of wants
-}
-
-// askAll sends asks, and returns their answers by lender, once all that was given is in our ledger.
-func (b *borrower) askAll(ctx context.Context, asks map[int]*msg.Ask) []answer {
+// askAll sends asks, and returns which lenders failed, once all that was given is in our ledger.
+func (b *borrower) askAll(ctx context.Context, asks map[int]*msg.Ask) (failed []bool) {
 	var asking sync.WaitGroup
-	answers := make([]answer, len(b.partners))
+	failed = make([]bool, len(b.partners))
 	asking.Go(func() { b.record(ctx, asks) })
 	for lender, ask := range asks {
 		asking.Go(func() {
-			a := &answers[lender]
-			for first := 0; first < len(ask.Wants); first += lending.MaxWants {
-				part := &msg.Ask{Ahead: ask.Ahead, Wants: ask.Wants[first:min(first+lending.MaxWants, len(ask.Wants))]}
-				taken := b.ask(ctx, lender, part)
-				if a.failed = taken == nil || taken.Unwitnessed; a.failed {
+			for wants := range slices.Chunk(ask.Wants, lending.MaxWants) {
+				taken := b.ask(ctx, lender, &msg.Ask{Ahead: ask.Ahead, Wants: wants})
+				if failed[lender] = taken == nil || taken.Unwitnessed; failed[lender] {
 					return
-				}
-				for _, i := range taken.AtFloor[:min(len(taken.AtFloor), len(part.Wants))] {
-					a.atFloor = append(a.atFloor, int32(first)+i)
 				}
 			}
 		})
 	}
 	asking.Wait()
-	return answers
+	return failed
 }
 
 // record tells the ledger whom we ask. If that fails, it takes the loans for unasked gifts, which is safe.

@@ -367,6 +367,7 @@ type Taken struct {
 	Leader   int32   `protobuf:"zigzag32,4,opt,name=leader,proto3" json:"leader,omitempty"`                       // the replica to ask next time, or -1
 	AtFloor  []int32 `protobuf:"varint,5,rep,packed,name=at_floor,json=atFloor,proto3" json:"at_floor,omitempty"` // the wants, by index, that would take it below its floor
 	// For a survey: the seconds that its floor withholds, or else the most budget that it allows, where that is less than was asked.
+	// The margin of such seconds is what it allows of them, and of the rest of their hour.
 	Limits        []*msg.Want `protobuf:"bytes,6,rep,name=limits,proto3" json:"limits,omitempty"`
 	Unwitnessed   bool        `protobuf:"varint,7,opt,name=unwitnessed,proto3" json:"unwitnessed,omitempty"` // it hears too few witnesses to lend anything
 	unknownFields protoimpl.UnknownFields

@@ -1,0 +1,32 @@
+# Bug 195: an order was refused for quota, and the same order was then granted
+
+## How it showed
+A tester, with no fault, on a fleet of four satellites, where floors bind. Each refused order was sent again at once, and 8 of 70 were granted.
+The fixes of [bug 153](bug-153-a-floor-that-withheld-too-much.md) had cured the lone orders that we ran again. In batches, 2 of 504 refusals were still false.
+Random batches against the rules alone, with all lenders near their floors, had 38 false refusals in 3,013.
+
+## Cause
+A round merges its orders into one ask, and the borrower took a short answer to mean more than it did.
+- A lender that withheld energy was not asked for storage. One that gave nothing was not asked for anything in that hour, not even for a loan that was still on its way to it.
+- A lender gave only whole runs of seconds, only of the 31 shortest, and none after the first that its floor needed. But a run may be the windows of several orders.
+- A survey tried an order's first seconds, even scraps that could hold no window. If the floor kept those, the rest of the hour was written off, with the borrower's own loans in it.
+
+## Fix
+Energy, storage and seconds are withheld each by itself, and only if the ledger shows that they didn't come. The lender's word that it is at its floor no longer counts in that.
+A lender weighs each run by itself, and then gives the ends of those that it can't give whole (`leavingWindows` in `ledger/floor.go`). The count of the floor still has the last word.
+A survey tries only seconds that could hold a window, and if they are cut, its answer names those that the floor allows in the rest of the hour.
+
+## Tests
+Those in `lending/withheld_test.go` fail without the fix. `TestNoRunOfPartLoansLeavesANationLessThanItsFloor` holds the floor against random asks for too much.
+The random batches then had no false refusal in more than 4,000. With real processes, there was none in 727 refusals from batches, or in 52 of lone orders.
+
+## Cost
+The random batches took 8% more round trips, and 18% more asks. A survey of seconds makes two trials where it made one.
+An order that is refused in the end may take a lender right down to its floor, by the ends of runs. The ledger's version rose.
+
+## Still open
+A survey tries one window of the shortest order in each hour. If the floor allows that, a longer order learns nothing, and may use up a lender's six answers
+before it reaches a window that could be spared (`TestAnOrderFindsItsWindowThoughASurveyTriedAShorterOnes`). No random run met that.
+
+We also built a rule that gave a short order another round if a longer one had been asked for with it. It took a fifth more round trips, and once the ends of runs
+were given it saved no order, so it is gone. It would not help the longer order. A trial for each length would, at the cost of surveys that grow with the batch. That was not built.
