@@ -28,8 +28,6 @@ const (
 	unreachableAfter = 1200 * time.Millisecond
 	hangUpAfter      = 2500 * time.Millisecond
 	redialAfter      = 100 * time.Millisecond
-	// timetableHours is how far ahead the nation's own stations are told their contacts.
-	timetableHours = 6
 	// messagesPerSecond is far above what a station has to say to one owner.
 	messagesPerSecond = 500
 	// waitingBytes bounds the reports of one station that have yet to be taken in.
@@ -231,7 +229,7 @@ func (ln *line) bookings() (outgoing []*wire.ToStation) {
 type timetablesSent map[int64]bool
 
 // beat returns a heartbeat. For one of the nation's own stations it adds that station's part of the
-// timetables, those that have yet to be sent.
+// timetables, those that have yet to be sent. It is told as much as partners are, since they count on it while we are down.
 func (ln *line) beat(sent timetablesSent) (outgoing []*wire.ToStation) {
 	n := ln.courier.node
 	now, _ := n.GuessNow()
@@ -240,7 +238,7 @@ func (ln *line) beat(sent timetablesSent) (outgoing []*wire.ToStation) {
 	ln.mu.Unlock()
 
 	outgoing = append(outgoing, &wire.ToStation{About: &wire.ToStation_Heartbeat{Heartbeat: now}})
-	first, last := now/escrow.HourS-1, now/escrow.HourS+timetableHours
+	first, last := now/escrow.HourS-1, now/escrow.HourS+ledger.ScheduleHours
 	maps.DeleteFunc(sent, func(hour int64, _ bool) bool { return hour < first || hour > last })
 	if n.charter.Stations[ln.station].Nation != n.Nation() || int64(len(sent)) > last-first {
 		return outgoing

@@ -18,6 +18,7 @@ import (
 	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/station"
 	"accord.example/boreal/internal/store"
 	"accord.example/boreal/internal/wire"
 )
@@ -173,5 +174,40 @@ func TestAStationIsToldItsContactsAgainOnceTheTimeIsSetBack(t *testing.T) {
 	ln.beat(sent)
 	if !toldAt(right) {
 		t.Error("the station is never told an hour that was planned after a later one")
+	}
+}
+
+// Partners grant on those contacts though the station's own nation is down.
+func TestAStationTakesEveryTimetableThatIsPublished(t *testing.T) {
+	partners, _ := lineToAStation(t)
+	n := partners.courier.node
+	n.charter.HorizonS = escrow.HourS // the least, which must not bound them
+	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	n.machine, n.config.Clock = newMachine(n.charter, 0, nil), clock.Fixed(clock.Setting{Mission: n.charter.Start})
+	if err := n.machine.Load(db); err != nil {
+		t.Fatal(err)
+	}
+	n.time = newTimekeeper(n)
+	plans := &ledger.Batch{Now: n.charter.Start.Unix()}
+	for ahead := range int64(ledger.ScheduleHours + 1) {
+		plans.Commands = append(plans.Commands, &ledger.Command{Does: &ledger.Command_Timetable{Timetable: &msg.Timetable{Hour: plans.Now/escrow.HourS + ahead}}})
+	}
+	batch := db.NewIndexedBatch()
+	defer batch.Close()
+	if _, err := n.machine.apply(batch, []*ledger.Batch{plans}); err != nil {
+		t.Fatal(err)
+	}
+	planner, taken := station.NewPlanner(n.charter, 0, plans.Now, nil), 0
+	for _, m := range newLine(partners.courier, 0).beat(timetablesSent{}) {
+		if m.GetTimetable() != nil && planner.Timetable(plans.Now, m.GetTimetable()) == nil {
+			taken++
+		}
+	}
+	if taken != len(plans.Commands) {
+		t.Errorf("the station has %d of %d hours", taken, len(plans.Commands))
 	}
 }
