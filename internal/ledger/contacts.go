@@ -37,6 +37,9 @@ func (l *Ledger) schedule(t *msg.Timetable) error {
 		l.totals.ScheduledTo = next
 		return nil
 	}
+	if shelved, ok := l.store.Get(key(shelvedPrefix, uint64(t.Hour))); ok {
+		t = decode(shelved, new(msg.Timetable))
+	}
 	notice := &msg.Notice{About: &msg.Notice_Timetable{Timetable: t}}
 	if notice.SizeVT() > chain.MaxEntryBytes {
 		return errors.New("the nation has more contacts in an hour than it can publish")
@@ -47,6 +50,20 @@ func (l *Ledger) schedule(t *msg.Timetable) error {
 	l.totals.ScheduledTo = l.firstUnscheduled(t.Hour + 1)
 	l.publish(notice)
 	return nil
+}
+
+// shelveTimetables copies those of the nation's own that a setting back has left too far ahead, until their hours are
+// planned again. A partner that reads the log late takes them, so no others may be published for those hours.
+func (l *Ledger) shelveTimetables() {
+	var hours []uint64
+	for k := range scan(l.store, timetablePrefix, uint64(l.hour()+2*ScheduleHours+1)) {
+		if int(keyNumber(k, 1)) == l.self {
+			hours = append(hours, keyNumber(k, 0))
+		}
+	}
+	for _, hour := range hours {
+		l.store.Set(key(shelvedPrefix, hour), msg.Encode(l.archive().Timetable(l.self, int64(hour))))
+	}
 }
 
 // republishTimetables follows a setting back. Partners turned down those that were too far ahead when they came.

@@ -19,6 +19,7 @@ const (
 	pastPrefix           = 'P' // hour, satellite, giver, mandate: how many of its deeds came after that hour
 	usagePrefix          = 'U' // term, day, account: the bytes that were stored on that day
 	witnessedCountPrefix = 'N' // hour, satellite, giver, mandate: how many of its deeds are in the witness's record
+	shelvedPrefix        = 'H' // hour: the nation's own Timetable, published before the time was set back
 	stalledPrefix        = 'S' // number: nothing; that pending deed is stalled
 	testimonyPrefix      = 'V' // satellite, witness: its Testimony, less the deeds that the nation has published
 	witnessedPrefix      = 'W' // hour, satellite, giver, number: the number that the deed comes after, and its digest

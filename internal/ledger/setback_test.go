@@ -247,3 +247,24 @@ func TestPartnersGetTheTimetablesThatTheyTurnedDownInALeap(t *testing.T) {
 	}
 	w.compareTwins()
 }
+
+// A partner that reads the log late takes a timetable that was too far ahead at the setting.
+func TestATimetableFromALeapIsNotReplacedByAnother(t *testing.T) {
+	w := newWorld(t)
+	w.leap(0, 100*hourS)
+	w.must(w.setTime(0))
+	w.onOutcome = func(n int, outcome *ledger.Outcome) {
+		for _, incident := range outcome.Incidents {
+			t.Errorf("nation %d blames nation %d: %v", n, incident.Nation, incident.Err)
+		}
+	}
+	w.wait(w.start + 60*hourS)
+	w.must(w.hear(1, 0, false))
+	hour := w.start/hourS + 100
+	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Timetable{Timetable: &msg.Timetable{Hour: hour}}}).Err) // another plan, since it follows other hours
+	w.must(w.hear(1, 0, false))
+	if own, theirs := w.archive(0).Timetable(0, hour).GetContacts(), w.archive(1).Timetable(0, hour).GetContacts(); len(own) != len(theirs) {
+		t.Errorf("the nation keeps %d contacts, and its partner counts on %d", len(own), len(theirs))
+	}
+	w.compareTwins()
+}

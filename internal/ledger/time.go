@@ -83,7 +83,7 @@ func (l *Ledger) setBack(to int64, by string) {
 	t.Now, t.LeaptS, t.LeaptAt = to, max(to-l.Settled(), 0), to
 	t.SweepAfter, t.OverruledUntil = 0, min(t.OverruledUntil, to+dayS)
 	t.VouchedAt = min(t.VouchedAt, to)
-	// Partners have turned down the timetables that were so far ahead.
+	l.shelveTimetables()
 	l.store.DeleteRange(key(timetablePrefix, uint64(l.hour()+2*ScheduleHours+1)), key(timetablePrefix+1))
 	l.store.DeleteRange(key(doubtedPrefix, uint64(l.hour()+2*ScheduleHours+1)), key(doubtedPrefix+1))
 	t.ScheduledTo = l.firstUnscheduled(l.hour())
