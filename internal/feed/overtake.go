@@ -26,7 +26,7 @@ const (
 // with the logs, not even a connection, and goes on whether or not one seems to be behind.
 func (f *Feed) overtake(ctx context.Context, nation int) {
 	replicas := len(f.config.Charter.Nations[nation].Replicas)
-	request := new(wire.CertificatesRequest)
+	request, era := new(wire.CertificatesRequest), uint64(0)
 	for at := f.self.Nation; ctx.Err() == nil; at++ {
 		line, err := f.config.Endpoint.Dial(wire.Identity{Role: wire.Replica, Nation: nation, Index: at % replicas})
 		if err != nil {
@@ -34,6 +34,9 @@ func (f *Feed) overtake(ctx context.Context, nation int) {
 			return
 		}
 		for err == nil && clock.Pause(ctx, overtakeEvery) {
+			if now := f.config.Era(); now != era { // votes may have lapsed by the wrong time
+				request.Known, era = nil, now
+			}
 			call, hangUp := context.WithTimeout(ctx, overtakeTimeout)
 			var carried *wire.Carried
 			carried, err = wire.NewPartnerClient(line).Certificates(call, request, grpc.MaxCallRecvMsgSize(CertificatesBytes))
