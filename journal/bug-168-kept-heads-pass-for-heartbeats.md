@@ -9,15 +9,19 @@ A relay keeps each chunk with its head, and so with the time that its owner wrot
 
 ## Fix
 A relay sends a heartbeat without entries only once we lack nothing, and only while it hears the owner. Until one has come on a stream, a head that seems recent says nothing of freshness.
-A relay that lies can still replay each head once or twice, if its owner's clock is ahead, so the bug is open. Telling that apart would need the owner to sign a challenge of each reader's.
+A relay that lies could still keep a heartbeat until it seemed new. So a reader that hears claims through a relay also challenges their owner, twice a second, and the relays pass that on (`feed/pulse.go`).
+The owner signs the nonce and the end of its log. Once the reader has that much, its view is as young as the challenge, by its own clock, and never younger. A relay that brings no answer for 5 s is left for the next.
 
 ## Tests
-`TestWhatARelayHasKeptIsNotFreshThoughItsOwnersClockIsAhead` and `TestARelayThatIsCatchingUpPassesOnNoHeartbeatFromBeforeTheCut`. `TestALyingRelayPassesOffNoOldHeartbeatAsFresh` is expected to fail.
+`TestWhatARelayHasKeptIsNotFreshThoughItsOwnersClockIsAhead` and `TestARelayThatIsCatchingUpPassesOnNoHeartbeatFromBeforeTheCut`. For the challenge: `TestALyingRelayPassesOffNoOldHeartbeatAsFresh`, `TestNoAnswerToAChallengeHidesAnOrder`,
+`TestARelayThatBringsNoAnswersIsLeftForAnother` and `TestAPartnerIsHeardThroughAChainOfRelays`.
 
 ## Cost
 A partner is `unheard` through a relay whose link is too thin ever to get level, even while that is under 5 s behind.
+Partners serve one more call, and an owner signs twice a second for each replica that hears it through a relay. A relayed view counts as older, by up to half a second and its round trips.
+On real processes that was 0.5 s through one relay, 0.9 s through two, and 2.5 s through two on links of 400 ms. The partner was `unheard` in 1 list of 353, while relays were being cut.
 
 ## Review
 An honest relay that was itself catching up passed on its last heartbeat from before the cut. It now forgets that when a backlog begins.
-No fix for the lying relay was built. Refusing every head that is dated ahead would not do, since the liar can keep each until its date. It would also shut out every owner whose clock is fast.
+Refusing every head that is dated ahead would not do, since the liar can keep each until its date. It would also shut out every owner whose clock is fast.
 On real processes a partner granted about 800 orders a second, and was heard only through a relay after a cut of 8 s. It was `unheard` for the first 2.2 s. No list called it heard while an order of 5.5 s before was missing.

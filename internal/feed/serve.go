@@ -30,13 +30,14 @@ var (
 type allowance struct {
 	streams chan struct{}
 	bytes   *rate.Limiter
+	pulses  *rate.Limiter
 }
 
 // chunkCostBytes is charged on top of a chunk's size, for its signature.
 const chunkCostBytes = 8 << 10
 
 func newAllowance(streams int) *allowance {
-	return &allowance{make(chan struct{}, streams), rate.NewLimiter(64<<20, 16<<20)}
+	return &allowance{make(chan struct{}, streams), rate.NewLimiter(64<<20, 16<<20), rate.NewLimiter(1000, 100)}
 }
 
 // An outlet is one stream to a partner.

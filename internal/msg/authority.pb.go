@@ -1946,6 +1946,84 @@ func (x *Head) GetEndorsements() []*Endorsement {
 	return nil
 }
 
+// A Pulse is a nation's answer to a challenge: where its claims log ended after that was made.
+// It is no Head, so one from an old copy of the ledger proves no loss.
+type Pulse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nation        int32                  `protobuf:"varint,1,opt,name=nation,proto3" json:"nation,omitempty"`
+	Nonce         []byte                 `protobuf:"bytes,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Position      uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	LagMs         uint32                 `protobuf:"varint,4,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"` // as in Head
+	Endorsements  []*Endorsement         `protobuf:"bytes,15,rep,name=endorsements,proto3" json:"endorsements,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pulse) Reset() {
+	*x = Pulse{}
+	mi := &file_internal_msg_authority_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pulse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pulse) ProtoMessage() {}
+
+func (x *Pulse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_msg_authority_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pulse.ProtoReflect.Descriptor instead.
+func (*Pulse) Descriptor() ([]byte, []int) {
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Pulse) GetNation() int32 {
+	if x != nil {
+		return x.Nation
+	}
+	return 0
+}
+
+func (x *Pulse) GetNonce() []byte {
+	if x != nil {
+		return x.Nonce
+	}
+	return nil
+}
+
+func (x *Pulse) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Pulse) GetLagMs() uint32 {
+	if x != nil {
+		return x.LagMs
+	}
+	return 0
+}
+
+func (x *Pulse) GetEndorsements() []*Endorsement {
+	if x != nil {
+		return x.Endorsements
+	}
+	return nil
+}
+
 // A Chunk is a stretch of a log, from whoever has it.
 type Chunk struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1965,7 +2043,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_msg_authority_proto_msgTypes[24]
+	mi := &file_internal_msg_authority_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1977,7 +2055,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[24]
+	mi := &file_internal_msg_authority_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1990,7 +2068,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{24}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Chunk) GetAfter() uint64 {
@@ -2047,7 +2125,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_internal_msg_authority_proto_msgTypes[25]
+	mi := &file_internal_msg_authority_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2059,7 +2137,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[25]
+	mi := &file_internal_msg_authority_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2072,7 +2150,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{25}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Ask) GetWants() []*Want {
@@ -2115,7 +2193,7 @@ type Want struct {
 
 func (x *Want) Reset() {
 	*x = Want{}
-	mi := &file_internal_msg_authority_proto_msgTypes[26]
+	mi := &file_internal_msg_authority_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2127,7 +2205,7 @@ func (x *Want) String() string {
 func (*Want) ProtoMessage() {}
 
 func (x *Want) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[26]
+	mi := &file_internal_msg_authority_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2140,7 +2218,7 @@ func (x *Want) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Want.ProtoReflect.Descriptor instead.
 func (*Want) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{26}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Want) GetSatellite() int32 {
@@ -2217,7 +2295,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_internal_msg_authority_proto_msgTypes[27]
+	mi := &file_internal_msg_authority_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2229,7 +2307,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_msg_authority_proto_msgTypes[27]
+	mi := &file_internal_msg_authority_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2242,7 +2320,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_internal_msg_authority_proto_rawDescGZIP(), []int{27}
+	return file_internal_msg_authority_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Span) GetStart() int64 {
@@ -2391,6 +2469,12 @@ const file_internal_msg_authority_proto_rawDesc = "" +
 	"\n" +
 	"trimmed_at\x18\x06 \x01(\x03R\ttrimmedAt\x12\x15\n" +
 	"\x06lag_ms\x18\a \x01(\rR\x05lagMs\x127\n" +
+	"\fendorsements\x18\x0f \x03(\v2\x13.boreal.EndorsementR\fendorsements\"\xa1\x01\n" +
+	"\x05Pulse\x12\x16\n" +
+	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x15\n" +
+	"\x06lag_ms\x18\x04 \x01(\rR\x05lagMs\x127\n" +
 	"\fendorsements\x18\x0f \x03(\v2\x13.boreal.EndorsementR\fendorsements\"\xd5\x01\n" +
 	"\x05Chunk\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x18\n" +
@@ -2457,7 +2541,7 @@ func file_internal_msg_authority_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_msg_authority_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_msg_authority_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_internal_msg_authority_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_msg_authority_proto_goTypes = []any{
 	(State)(0),            // 0: boreal.State
 	(Doubt)(0),            // 1: boreal.Doubt
@@ -2487,10 +2571,11 @@ var file_internal_msg_authority_proto_goTypes = []any{
 	(*Claim)(nil),         // 25: boreal.Claim
 	(*Claims)(nil),        // 26: boreal.Claims
 	(*Head)(nil),          // 27: boreal.Head
-	(*Chunk)(nil),         // 28: boreal.Chunk
-	(*Ask)(nil),           // 29: boreal.Ask
-	(*Want)(nil),          // 30: boreal.Want
-	(*Span)(nil),          // 31: boreal.Span
+	(*Pulse)(nil),         // 28: boreal.Pulse
+	(*Chunk)(nil),         // 29: boreal.Chunk
+	(*Ask)(nil),           // 30: boreal.Ask
+	(*Want)(nil),          // 31: boreal.Want
+	(*Span)(nil),          // 32: boreal.Span
 }
 var file_internal_msg_authority_proto_depIdxs = []int32{
 	9,  // 0: boreal.Deed.id:type_name -> boreal.DeedID
@@ -2519,16 +2604,17 @@ var file_internal_msg_authority_proto_depIdxs = []int32{
 	25, // 23: boreal.Claims.claims:type_name -> boreal.Claim
 	2,  // 24: boreal.Head.log:type_name -> boreal.Log
 	14, // 25: boreal.Head.endorsements:type_name -> boreal.Endorsement
-	4,  // 26: boreal.Chunk.head:type_name -> boreal.Signed
-	4,  // 27: boreal.Chunk.checkpoint:type_name -> boreal.Signed
-	30, // 28: boreal.Ask.wants:type_name -> boreal.Want
-	31, // 29: boreal.Want.time:type_name -> boreal.Span
-	31, // 30: boreal.Want.margin:type_name -> boreal.Span
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	14, // 26: boreal.Pulse.endorsements:type_name -> boreal.Endorsement
+	4,  // 27: boreal.Chunk.head:type_name -> boreal.Signed
+	4,  // 28: boreal.Chunk.checkpoint:type_name -> boreal.Signed
+	31, // 29: boreal.Ask.wants:type_name -> boreal.Want
+	32, // 30: boreal.Want.time:type_name -> boreal.Span
+	32, // 31: boreal.Want.margin:type_name -> boreal.Span
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_msg_authority_proto_init() }
@@ -2546,14 +2632,14 @@ func file_internal_msg_authority_proto_init() {
 		(*Notice_Testimonies)(nil),
 		(*Notice_LastDeed)(nil),
 	}
-	file_internal_msg_authority_proto_msgTypes[24].OneofWrappers = []any{}
+	file_internal_msg_authority_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_msg_authority_proto_rawDesc), len(file_internal_msg_authority_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

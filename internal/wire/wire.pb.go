@@ -25,6 +25,66 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Challenge struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nation        int32                  `protobuf:"varint,1,opt,name=nation,proto3" json:"nation,omitempty"`
+	Nonce         []byte                 `protobuf:"bytes,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Hops          uint32                 `protobuf:"varint,3,opt,name=hops,proto3" json:"hops,omitempty"` // how often it has been passed on
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Challenge) Reset() {
+	*x = Challenge{}
+	mi := &file_internal_wire_wire_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Challenge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Challenge) ProtoMessage() {}
+
+func (x *Challenge) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_wire_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Challenge.ProtoReflect.Descriptor instead.
+func (*Challenge) Descriptor() ([]byte, []int) {
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Challenge) GetNation() int32 {
+	if x != nil {
+		return x.Nation
+	}
+	return 0
+}
+
+func (x *Challenge) GetNonce() []byte {
+	if x != nil {
+		return x.Nonce
+	}
+	return nil
+}
+
+func (x *Challenge) GetHops() uint32 {
+	if x != nil {
+		return x.Hops
+	}
+	return 0
+}
+
 type Countersignatures struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Signatures    [][]byte               `protobuf:"bytes,1,rep,name=signatures,proto3" json:"signatures,omitempty"` // one for each deed of the plea; empty if it is refused for now
@@ -35,7 +95,7 @@ type Countersignatures struct {
 
 func (x *Countersignatures) Reset() {
 	*x = Countersignatures{}
-	mi := &file_internal_wire_wire_proto_msgTypes[0]
+	mi := &file_internal_wire_wire_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -47,7 +107,7 @@ func (x *Countersignatures) String() string {
 func (*Countersignatures) ProtoMessage() {}
 
 func (x *Countersignatures) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[0]
+	mi := &file_internal_wire_wire_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -60,7 +120,7 @@ func (x *Countersignatures) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Countersignatures.ProtoReflect.Descriptor instead.
 func (*Countersignatures) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{0}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Countersignatures) GetSignatures() [][]byte {
@@ -87,7 +147,7 @@ type DeedsRequest struct {
 
 func (x *DeedsRequest) Reset() {
 	*x = DeedsRequest{}
-	mi := &file_internal_wire_wire_proto_msgTypes[1]
+	mi := &file_internal_wire_wire_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -99,7 +159,7 @@ func (x *DeedsRequest) String() string {
 func (*DeedsRequest) ProtoMessage() {}
 
 func (x *DeedsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[1]
+	mi := &file_internal_wire_wire_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -112,7 +172,7 @@ func (x *DeedsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeedsRequest.ProtoReflect.Descriptor instead.
 func (*DeedsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *DeedsRequest) GetSatellite() int32 {
@@ -138,7 +198,7 @@ type Fetched struct {
 
 func (x *Fetched) Reset() {
 	*x = Fetched{}
-	mi := &file_internal_wire_wire_proto_msgTypes[2]
+	mi := &file_internal_wire_wire_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -150,7 +210,7 @@ func (x *Fetched) String() string {
 func (*Fetched) ProtoMessage() {}
 
 func (x *Fetched) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[2]
+	mi := &file_internal_wire_wire_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -163,7 +223,7 @@ func (x *Fetched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetched.ProtoReflect.Descriptor instead.
 func (*Fetched) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Fetched) GetDeeds() []*msg.Signed {
@@ -182,7 +242,7 @@ type CertificatesRequest struct {
 
 func (x *CertificatesRequest) Reset() {
 	*x = CertificatesRequest{}
-	mi := &file_internal_wire_wire_proto_msgTypes[3]
+	mi := &file_internal_wire_wire_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -194,7 +254,7 @@ func (x *CertificatesRequest) String() string {
 func (*CertificatesRequest) ProtoMessage() {}
 
 func (x *CertificatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[3]
+	mi := &file_internal_wire_wire_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -207,7 +267,7 @@ func (x *CertificatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificatesRequest.ProtoReflect.Descriptor instead.
 func (*CertificatesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CertificatesRequest) GetKnown() []byte {
@@ -228,7 +288,7 @@ type Carried struct {
 
 func (x *Carried) Reset() {
 	*x = Carried{}
-	mi := &file_internal_wire_wire_proto_msgTypes[4]
+	mi := &file_internal_wire_wire_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -240,7 +300,7 @@ func (x *Carried) String() string {
 func (*Carried) ProtoMessage() {}
 
 func (x *Carried) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[4]
+	mi := &file_internal_wire_wire_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -253,7 +313,7 @@ func (x *Carried) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Carried.ProtoReflect.Descriptor instead.
 func (*Carried) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Carried) GetCertificates() []*msg.Certificate {
@@ -294,7 +354,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_internal_wire_wire_proto_msgTypes[5]
+	mi := &file_internal_wire_wire_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -306,7 +366,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[5]
+	mi := &file_internal_wire_wire_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -319,7 +379,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Cursor) GetNation() int32 {
@@ -376,7 +436,7 @@ type Taken struct {
 
 func (x *Taken) Reset() {
 	*x = Taken{}
-	mi := &file_internal_wire_wire_proto_msgTypes[6]
+	mi := &file_internal_wire_wire_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -388,7 +448,7 @@ func (x *Taken) String() string {
 func (*Taken) ProtoMessage() {}
 
 func (x *Taken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[6]
+	mi := &file_internal_wire_wire_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -401,7 +461,7 @@ func (x *Taken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Taken.ProtoReflect.Descriptor instead.
 func (*Taken) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Taken) GetLastDeed() uint64 {
@@ -468,7 +528,7 @@ type ToStation struct {
 
 func (x *ToStation) Reset() {
 	*x = ToStation{}
-	mi := &file_internal_wire_wire_proto_msgTypes[7]
+	mi := &file_internal_wire_wire_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -480,7 +540,7 @@ func (x *ToStation) String() string {
 func (*ToStation) ProtoMessage() {}
 
 func (x *ToStation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[7]
+	mi := &file_internal_wire_wire_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +553,7 @@ func (x *ToStation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ToStation.ProtoReflect.Descriptor instead.
 func (*ToStation) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ToStation) GetAbout() isToStation_About {
@@ -584,7 +644,7 @@ type Booking struct {
 
 func (x *Booking) Reset() {
 	*x = Booking{}
-	mi := &file_internal_wire_wire_proto_msgTypes[8]
+	mi := &file_internal_wire_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +656,7 @@ func (x *Booking) String() string {
 func (*Booking) ProtoMessage() {}
 
 func (x *Booking) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[8]
+	mi := &file_internal_wire_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +669,7 @@ func (x *Booking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Booking.ProtoReflect.Descriptor instead.
 func (*Booking) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Booking) GetSatellite() int32 {
@@ -661,7 +721,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_wire_wire_proto_msgTypes[9]
+	mi := &file_internal_wire_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -673,7 +733,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[9]
+	mi := &file_internal_wire_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -686,7 +746,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Reply) GetSatellite() int32 {
@@ -724,7 +784,7 @@ type FromStation struct {
 
 func (x *FromStation) Reset() {
 	*x = FromStation{}
-	mi := &file_internal_wire_wire_proto_msgTypes[10]
+	mi := &file_internal_wire_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +796,7 @@ func (x *FromStation) String() string {
 func (*FromStation) ProtoMessage() {}
 
 func (x *FromStation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[10]
+	mi := &file_internal_wire_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +809,7 @@ func (x *FromStation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FromStation.ProtoReflect.Descriptor instead.
 func (*FromStation) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FromStation) GetAbout() isFromStation_About {
@@ -819,7 +879,7 @@ type Downlinked struct {
 
 func (x *Downlinked) Reset() {
 	*x = Downlinked{}
-	mi := &file_internal_wire_wire_proto_msgTypes[11]
+	mi := &file_internal_wire_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -831,7 +891,7 @@ func (x *Downlinked) String() string {
 func (*Downlinked) ProtoMessage() {}
 
 func (x *Downlinked) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[11]
+	mi := &file_internal_wire_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -844,7 +904,7 @@ func (x *Downlinked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Downlinked.ProtoReflect.Descriptor instead.
 func (*Downlinked) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Downlinked) GetContactStart() int64 {
@@ -873,7 +933,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_internal_wire_wire_proto_msgTypes[12]
+	mi := &file_internal_wire_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +945,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[12]
+	mi := &file_internal_wire_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +958,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Plan) GetSatellite() int32 {
@@ -936,7 +996,7 @@ type Uplink struct {
 
 func (x *Uplink) Reset() {
 	*x = Uplink{}
-	mi := &file_internal_wire_wire_proto_msgTypes[13]
+	mi := &file_internal_wire_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1008,7 @@ func (x *Uplink) String() string {
 func (*Uplink) ProtoMessage() {}
 
 func (x *Uplink) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[13]
+	mi := &file_internal_wire_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1021,7 @@ func (x *Uplink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Uplink.ProtoReflect.Descriptor instead.
 func (*Uplink) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Uplink) GetAbout() isUplink_About {
@@ -1023,7 +1083,7 @@ type Downlink struct {
 
 func (x *Downlink) Reset() {
 	*x = Downlink{}
-	mi := &file_internal_wire_wire_proto_msgTypes[14]
+	mi := &file_internal_wire_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1095,7 @@ func (x *Downlink) String() string {
 func (*Downlink) ProtoMessage() {}
 
 func (x *Downlink) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[14]
+	mi := &file_internal_wire_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1108,7 @@ func (x *Downlink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Downlink.ProtoReflect.Descriptor instead.
 func (*Downlink) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Downlink) GetNation() int32 {
@@ -1074,7 +1134,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_internal_wire_wire_proto_msgTypes[15]
+	mi := &file_internal_wire_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1146,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[15]
+	mi := &file_internal_wire_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1159,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ProbeRequest) GetKeyless() int32 {
@@ -1121,7 +1181,7 @@ type Reached struct {
 
 func (x *Reached) Reset() {
 	*x = Reached{}
-	mi := &file_internal_wire_wire_proto_msgTypes[16]
+	mi := &file_internal_wire_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1193,7 @@ func (x *Reached) String() string {
 func (*Reached) ProtoMessage() {}
 
 func (x *Reached) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[16]
+	mi := &file_internal_wire_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1206,7 @@ func (x *Reached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reached.ProtoReflect.Descriptor instead.
 func (*Reached) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Reached) GetStations() int32 {
@@ -1178,7 +1238,7 @@ type ServingRequest struct {
 
 func (x *ServingRequest) Reset() {
 	*x = ServingRequest{}
-	mi := &file_internal_wire_wire_proto_msgTypes[17]
+	mi := &file_internal_wire_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1190,7 +1250,7 @@ func (x *ServingRequest) String() string {
 func (*ServingRequest) ProtoMessage() {}
 
 func (x *ServingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[17]
+	mi := &file_internal_wire_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1203,7 +1263,7 @@ func (x *ServingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServingRequest.ProtoReflect.Descriptor instead.
 func (*ServingRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{18}
 }
 
 type Health struct {
@@ -1216,7 +1276,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_wire_wire_proto_msgTypes[18]
+	mi := &file_internal_wire_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1228,7 +1288,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[18]
+	mi := &file_internal_wire_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1241,7 +1301,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Health) GetCurrent() bool {
@@ -1268,7 +1328,7 @@ type Shelf struct {
 
 func (x *Shelf) Reset() {
 	*x = Shelf{}
-	mi := &file_internal_wire_wire_proto_msgTypes[19]
+	mi := &file_internal_wire_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1340,7 @@ func (x *Shelf) String() string {
 func (*Shelf) ProtoMessage() {}
 
 func (x *Shelf) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[19]
+	mi := &file_internal_wire_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1353,7 @@ func (x *Shelf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shelf.ProtoReflect.Descriptor instead.
 func (*Shelf) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Shelf) GetNation() int32 {
@@ -1320,7 +1380,7 @@ type Reach struct {
 
 func (x *Reach) Reset() {
 	*x = Reach{}
-	mi := &file_internal_wire_wire_proto_msgTypes[20]
+	mi := &file_internal_wire_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1392,7 @@ func (x *Reach) String() string {
 func (*Reach) ProtoMessage() {}
 
 func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[20]
+	mi := &file_internal_wire_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1405,7 @@ func (x *Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reach.ProtoReflect.Descriptor instead.
 func (*Reach) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Reach) GetPosition() uint64 {
@@ -1372,7 +1432,7 @@ type Records struct {
 
 func (x *Records) Reset() {
 	*x = Records{}
-	mi := &file_internal_wire_wire_proto_msgTypes[21]
+	mi := &file_internal_wire_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1444,7 @@ func (x *Records) String() string {
 func (*Records) ProtoMessage() {}
 
 func (x *Records) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[21]
+	mi := &file_internal_wire_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1457,7 @@ func (x *Records) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Records.ProtoReflect.Descriptor instead.
 func (*Records) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Records) GetKeys() [][]byte {
@@ -1422,7 +1482,7 @@ type TimeRequest struct {
 
 func (x *TimeRequest) Reset() {
 	*x = TimeRequest{}
-	mi := &file_internal_wire_wire_proto_msgTypes[22]
+	mi := &file_internal_wire_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1494,7 @@ func (x *TimeRequest) String() string {
 func (*TimeRequest) ProtoMessage() {}
 
 func (x *TimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[22]
+	mi := &file_internal_wire_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1507,7 @@ func (x *TimeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeRequest.ProtoReflect.Descriptor instead.
 func (*TimeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{23}
 }
 
 // A Reading is what one replica's clocks showed; see package timekeeping.
@@ -1464,7 +1524,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_internal_wire_wire_proto_msgTypes[23]
+	mi := &file_internal_wire_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1476,7 +1536,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[23]
+	mi := &file_internal_wire_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1489,7 +1549,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Reading) GetClockMs() int64 {
@@ -1531,7 +1591,11 @@ var File_internal_wire_wire_proto protoreflect.FileDescriptor
 
 const file_internal_wire_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/wire.proto\x12\vboreal.wire\x1a\x1cinternal/msg/authority.proto\x1a\x19internal/msg/uplink.proto\"K\n" +
+	"\x18internal/wire/wire.proto\x12\vboreal.wire\x1a\x1cinternal/msg/authority.proto\x1a\x19internal/msg/uplink.proto\"M\n" +
+	"\tChallenge\x12\x16\n" +
+	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x12\n" +
+	"\x04hops\x18\x03 \x01(\rR\x04hops\"K\n" +
 	"\x11Countersignatures\x12\x1e\n" +
 	"\n" +
 	"signatures\x18\x01 \x03(\fR\n" +
@@ -1628,9 +1692,10 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x05speed\x18\x02 \x01(\x01R\x05speed\x12\x17\n" +
 	"\akept_ms\x18\x03 \x01(\x03R\x06keptMs\x12\x10\n" +
 	"\x03era\x18\x04 \x01(\x04R\x03era\x12&\n" +
-	"\x0fcounted_from_ms\x18\x05 \x01(\x03R\rcountedFromMs2\xdd\x02\n" +
+	"\x0fcounted_from_ms\x18\x05 \x01(\x03R\rcountedFromMs2\x8e\x03\n" +
 	"\aPartner\x12.\n" +
-	"\x06Follow\x12\x13.boreal.wire.Cursor\x1a\r.boreal.Chunk0\x01\x12)\n" +
+	"\x06Follow\x12\x13.boreal.wire.Cursor\x1a\r.boreal.Chunk0\x01\x12/\n" +
+	"\x05Pulse\x12\x16.boreal.wire.Challenge\x1a\x0e.boreal.Signed\x12)\n" +
 	"\x06Borrow\x12\v.boreal.Ask\x1a\x12.boreal.wire.Taken\x12=\n" +
 	"\vCountersign\x12\x0e.boreal.Signed\x1a\x1e.boreal.wire.Countersignatures\x128\n" +
 	"\x05Deeds\x12\x19.boreal.wire.DeedsRequest\x1a\x14.boreal.wire.Fetched\x12F\n" +
@@ -1660,92 +1725,95 @@ func file_internal_wire_wire_proto_rawDescGZIP() []byte {
 	return file_internal_wire_wire_proto_rawDescData
 }
 
-var file_internal_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_wire_wire_proto_goTypes = []any{
-	(*Countersignatures)(nil),   // 0: boreal.wire.Countersignatures
-	(*DeedsRequest)(nil),        // 1: boreal.wire.DeedsRequest
-	(*Fetched)(nil),             // 2: boreal.wire.Fetched
-	(*CertificatesRequest)(nil), // 3: boreal.wire.CertificatesRequest
-	(*Carried)(nil),             // 4: boreal.wire.Carried
-	(*Cursor)(nil),              // 5: boreal.wire.Cursor
-	(*Taken)(nil),               // 6: boreal.wire.Taken
-	(*ToStation)(nil),           // 7: boreal.wire.ToStation
-	(*Booking)(nil),             // 8: boreal.wire.Booking
-	(*Reply)(nil),               // 9: boreal.wire.Reply
-	(*FromStation)(nil),         // 10: boreal.wire.FromStation
-	(*Downlinked)(nil),          // 11: boreal.wire.Downlinked
-	(*Plan)(nil),                // 12: boreal.wire.Plan
-	(*Uplink)(nil),              // 13: boreal.wire.Uplink
-	(*Downlink)(nil),            // 14: boreal.wire.Downlink
-	(*ProbeRequest)(nil),        // 15: boreal.wire.ProbeRequest
-	(*Reached)(nil),             // 16: boreal.wire.Reached
-	(*ServingRequest)(nil),      // 17: boreal.wire.ServingRequest
-	(*Health)(nil),              // 18: boreal.wire.Health
-	(*Shelf)(nil),               // 19: boreal.wire.Shelf
-	(*Reach)(nil),               // 20: boreal.wire.Reach
-	(*Records)(nil),             // 21: boreal.wire.Records
-	(*TimeRequest)(nil),         // 22: boreal.wire.TimeRequest
-	(*Reading)(nil),             // 23: boreal.wire.Reading
-	(*msg.DeedsHeld)(nil),       // 24: boreal.DeedsHeld
-	(*msg.Signed)(nil),          // 25: boreal.Signed
-	(*msg.Certificate)(nil),     // 26: boreal.Certificate
-	(msg.Log)(0),                // 27: boreal.Log
-	(*msg.Want)(nil),            // 28: boreal.Want
-	(*msg.Timetable)(nil),       // 29: boreal.Timetable
-	(*msg.Contact)(nil),         // 30: boreal.Contact
-	(*msg.Ask)(nil),             // 31: boreal.Ask
-	(*msg.Chunk)(nil),           // 32: boreal.Chunk
+	(*Challenge)(nil),           // 0: boreal.wire.Challenge
+	(*Countersignatures)(nil),   // 1: boreal.wire.Countersignatures
+	(*DeedsRequest)(nil),        // 2: boreal.wire.DeedsRequest
+	(*Fetched)(nil),             // 3: boreal.wire.Fetched
+	(*CertificatesRequest)(nil), // 4: boreal.wire.CertificatesRequest
+	(*Carried)(nil),             // 5: boreal.wire.Carried
+	(*Cursor)(nil),              // 6: boreal.wire.Cursor
+	(*Taken)(nil),               // 7: boreal.wire.Taken
+	(*ToStation)(nil),           // 8: boreal.wire.ToStation
+	(*Booking)(nil),             // 9: boreal.wire.Booking
+	(*Reply)(nil),               // 10: boreal.wire.Reply
+	(*FromStation)(nil),         // 11: boreal.wire.FromStation
+	(*Downlinked)(nil),          // 12: boreal.wire.Downlinked
+	(*Plan)(nil),                // 13: boreal.wire.Plan
+	(*Uplink)(nil),              // 14: boreal.wire.Uplink
+	(*Downlink)(nil),            // 15: boreal.wire.Downlink
+	(*ProbeRequest)(nil),        // 16: boreal.wire.ProbeRequest
+	(*Reached)(nil),             // 17: boreal.wire.Reached
+	(*ServingRequest)(nil),      // 18: boreal.wire.ServingRequest
+	(*Health)(nil),              // 19: boreal.wire.Health
+	(*Shelf)(nil),               // 20: boreal.wire.Shelf
+	(*Reach)(nil),               // 21: boreal.wire.Reach
+	(*Records)(nil),             // 22: boreal.wire.Records
+	(*TimeRequest)(nil),         // 23: boreal.wire.TimeRequest
+	(*Reading)(nil),             // 24: boreal.wire.Reading
+	(*msg.DeedsHeld)(nil),       // 25: boreal.DeedsHeld
+	(*msg.Signed)(nil),          // 26: boreal.Signed
+	(*msg.Certificate)(nil),     // 27: boreal.Certificate
+	(msg.Log)(0),                // 28: boreal.Log
+	(*msg.Want)(nil),            // 29: boreal.Want
+	(*msg.Timetable)(nil),       // 30: boreal.Timetable
+	(*msg.Contact)(nil),         // 31: boreal.Contact
+	(*msg.Ask)(nil),             // 32: boreal.Ask
+	(*msg.Chunk)(nil),           // 33: boreal.Chunk
 }
 var file_internal_wire_wire_proto_depIdxs = []int32{
-	24, // 0: boreal.wire.DeedsRequest.held:type_name -> boreal.DeedsHeld
-	25, // 1: boreal.wire.Fetched.deeds:type_name -> boreal.Signed
-	26, // 2: boreal.wire.Carried.certificates:type_name -> boreal.Certificate
-	25, // 3: boreal.wire.Carried.votes:type_name -> boreal.Signed
-	27, // 4: boreal.wire.Cursor.log:type_name -> boreal.Log
-	25, // 5: boreal.wire.Cursor.head:type_name -> boreal.Signed
-	25, // 6: boreal.wire.Cursor.other_head:type_name -> boreal.Signed
-	28, // 7: boreal.wire.Taken.limits:type_name -> boreal.Want
-	29, // 8: boreal.wire.ToStation.timetable:type_name -> boreal.Timetable
-	8,  // 9: boreal.wire.ToStation.booking:type_name -> boreal.wire.Booking
-	9,  // 10: boreal.wire.ToStation.reply:type_name -> boreal.wire.Reply
-	25, // 11: boreal.wire.Booking.segment:type_name -> boreal.Signed
-	25, // 12: boreal.wire.Booking.larger:type_name -> boreal.Signed
-	25, // 13: boreal.wire.Reply.segment:type_name -> boreal.Signed
-	25, // 14: boreal.wire.Reply.shorter:type_name -> boreal.Signed
-	11, // 15: boreal.wire.FromStation.downlinked:type_name -> boreal.wire.Downlinked
-	12, // 16: boreal.wire.FromStation.plan:type_name -> boreal.wire.Plan
-	25, // 17: boreal.wire.Downlinked.report:type_name -> boreal.Signed
-	30, // 18: boreal.wire.Uplink.contact:type_name -> boreal.Contact
-	25, // 19: boreal.wire.Uplink.segment:type_name -> boreal.Signed
-	25, // 20: boreal.wire.Downlink.report:type_name -> boreal.Signed
-	5,  // 21: boreal.wire.Partner.Follow:input_type -> boreal.wire.Cursor
-	31, // 22: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
-	25, // 23: boreal.wire.Partner.Countersign:input_type -> boreal.Signed
-	1,  // 24: boreal.wire.Partner.Deeds:input_type -> boreal.wire.DeedsRequest
-	3,  // 25: boreal.wire.Partner.Certificates:input_type -> boreal.wire.CertificatesRequest
-	22, // 26: boreal.wire.Partner.Time:input_type -> boreal.wire.TimeRequest
-	7,  // 27: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
-	13, // 28: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
-	22, // 29: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
-	17, // 30: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
-	15, // 31: boreal.wire.Sibling.Probe:input_type -> boreal.wire.ProbeRequest
-	19, // 32: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
-	19, // 33: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
-	32, // 34: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
-	6,  // 35: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
-	0,  // 36: boreal.wire.Partner.Countersign:output_type -> boreal.wire.Countersignatures
-	2,  // 37: boreal.wire.Partner.Deeds:output_type -> boreal.wire.Fetched
-	4,  // 38: boreal.wire.Partner.Certificates:output_type -> boreal.wire.Carried
-	23, // 39: boreal.wire.Partner.Time:output_type -> boreal.wire.Reading
-	10, // 40: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
-	14, // 41: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
-	23, // 42: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
-	18, // 43: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
-	16, // 44: boreal.wire.Sibling.Probe:output_type -> boreal.wire.Reached
-	20, // 45: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
-	21, // 46: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
-	34, // [34:47] is the sub-list for method output_type
-	21, // [21:34] is the sub-list for method input_type
+	25, // 0: boreal.wire.DeedsRequest.held:type_name -> boreal.DeedsHeld
+	26, // 1: boreal.wire.Fetched.deeds:type_name -> boreal.Signed
+	27, // 2: boreal.wire.Carried.certificates:type_name -> boreal.Certificate
+	26, // 3: boreal.wire.Carried.votes:type_name -> boreal.Signed
+	28, // 4: boreal.wire.Cursor.log:type_name -> boreal.Log
+	26, // 5: boreal.wire.Cursor.head:type_name -> boreal.Signed
+	26, // 6: boreal.wire.Cursor.other_head:type_name -> boreal.Signed
+	29, // 7: boreal.wire.Taken.limits:type_name -> boreal.Want
+	30, // 8: boreal.wire.ToStation.timetable:type_name -> boreal.Timetable
+	9,  // 9: boreal.wire.ToStation.booking:type_name -> boreal.wire.Booking
+	10, // 10: boreal.wire.ToStation.reply:type_name -> boreal.wire.Reply
+	26, // 11: boreal.wire.Booking.segment:type_name -> boreal.Signed
+	26, // 12: boreal.wire.Booking.larger:type_name -> boreal.Signed
+	26, // 13: boreal.wire.Reply.segment:type_name -> boreal.Signed
+	26, // 14: boreal.wire.Reply.shorter:type_name -> boreal.Signed
+	12, // 15: boreal.wire.FromStation.downlinked:type_name -> boreal.wire.Downlinked
+	13, // 16: boreal.wire.FromStation.plan:type_name -> boreal.wire.Plan
+	26, // 17: boreal.wire.Downlinked.report:type_name -> boreal.Signed
+	31, // 18: boreal.wire.Uplink.contact:type_name -> boreal.Contact
+	26, // 19: boreal.wire.Uplink.segment:type_name -> boreal.Signed
+	26, // 20: boreal.wire.Downlink.report:type_name -> boreal.Signed
+	6,  // 21: boreal.wire.Partner.Follow:input_type -> boreal.wire.Cursor
+	0,  // 22: boreal.wire.Partner.Pulse:input_type -> boreal.wire.Challenge
+	32, // 23: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
+	26, // 24: boreal.wire.Partner.Countersign:input_type -> boreal.Signed
+	2,  // 25: boreal.wire.Partner.Deeds:input_type -> boreal.wire.DeedsRequest
+	4,  // 26: boreal.wire.Partner.Certificates:input_type -> boreal.wire.CertificatesRequest
+	23, // 27: boreal.wire.Partner.Time:input_type -> boreal.wire.TimeRequest
+	8,  // 28: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
+	14, // 29: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
+	23, // 30: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
+	18, // 31: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
+	16, // 32: boreal.wire.Sibling.Probe:input_type -> boreal.wire.ProbeRequest
+	20, // 33: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
+	20, // 34: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
+	33, // 35: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
+	26, // 36: boreal.wire.Partner.Pulse:output_type -> boreal.Signed
+	7,  // 37: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
+	1,  // 38: boreal.wire.Partner.Countersign:output_type -> boreal.wire.Countersignatures
+	3,  // 39: boreal.wire.Partner.Deeds:output_type -> boreal.wire.Fetched
+	5,  // 40: boreal.wire.Partner.Certificates:output_type -> boreal.wire.Carried
+	24, // 41: boreal.wire.Partner.Time:output_type -> boreal.wire.Reading
+	11, // 42: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
+	15, // 43: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
+	24, // 44: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
+	19, // 45: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
+	17, // 46: boreal.wire.Sibling.Probe:output_type -> boreal.wire.Reached
+	21, // 47: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
+	22, // 48: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
+	35, // [35:49] is the sub-list for method output_type
+	21, // [21:35] is the sub-list for method input_type
 	21, // [21:21] is the sub-list for extension type_name
 	21, // [21:21] is the sub-list for extension extendee
 	0,  // [0:21] is the sub-list for field type_name
@@ -1756,18 +1824,18 @@ func file_internal_wire_wire_proto_init() {
 	if File_internal_wire_wire_proto != nil {
 		return
 	}
-	file_internal_wire_wire_proto_msgTypes[7].OneofWrappers = []any{
+	file_internal_wire_wire_proto_msgTypes[8].OneofWrappers = []any{
 		(*ToStation_Timetable)(nil),
 		(*ToStation_Booking)(nil),
 		(*ToStation_Reply)(nil),
 		(*ToStation_Heartbeat)(nil),
 	}
-	file_internal_wire_wire_proto_msgTypes[10].OneofWrappers = []any{
+	file_internal_wire_wire_proto_msgTypes[11].OneofWrappers = []any{
 		(*FromStation_Downlinked)(nil),
 		(*FromStation_Plan)(nil),
 		(*FromStation_Heartbeat)(nil),
 	}
-	file_internal_wire_wire_proto_msgTypes[13].OneofWrappers = []any{
+	file_internal_wire_wire_proto_msgTypes[14].OneofWrappers = []any{
 		(*Uplink_Contact)(nil),
 		(*Uplink_Segment)(nil),
 	}
@@ -1777,7 +1845,7 @@ func file_internal_wire_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_wire_proto_rawDesc), len(file_internal_wire_wire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   5,
 		},

@@ -24,6 +24,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Partner_Follow_FullMethodName       = "/boreal.wire.Partner/Follow"
+	Partner_Pulse_FullMethodName        = "/boreal.wire.Partner/Pulse"
 	Partner_Borrow_FullMethodName       = "/boreal.wire.Partner/Borrow"
 	Partner_Countersign_FullMethodName  = "/boreal.wire.Partner/Countersign"
 	Partner_Deeds_FullMethodName        = "/boreal.wire.Partner/Deeds"
@@ -40,6 +41,8 @@ type PartnerClient interface {
 	// Follow streams a log from a position on: the server's own, or one that it
 	// relays. A log with nothing new gets a chunk without entries now and then.
 	Follow(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (grpc.ServerStreamingClient[msg.Chunk], error)
+	// Pulse gives a nation's signed Pulse: the server's own, or one that it fetches for the caller.
+	Pulse(ctx context.Context, in *Challenge, opts ...grpc.CallOption) (*msg.Signed, error)
 	// Borrow tells the nation what the caller wants. Quota comes by the
 	// authority log, if at all.
 	Borrow(ctx context.Context, in *msg.Ask, opts ...grpc.CallOption) (*Taken, error)
@@ -81,6 +84,16 @@ func (c *partnerClient) Follow(ctx context.Context, in *Cursor, opts ...grpc.Cal
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Partner_FollowClient = grpc.ServerStreamingClient[msg.Chunk]
+
+func (c *partnerClient) Pulse(ctx context.Context, in *Challenge, opts ...grpc.CallOption) (*msg.Signed, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(msg.Signed)
+	err := c.cc.Invoke(ctx, Partner_Pulse_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
 
 func (c *partnerClient) Borrow(ctx context.Context, in *msg.Ask, opts ...grpc.CallOption) (*Taken, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -141,6 +154,8 @@ type PartnerServer interface {
 	// Follow streams a log from a position on: the server's own, or one that it
 	// relays. A log with nothing new gets a chunk without entries now and then.
 	Follow(*Cursor, grpc.ServerStreamingServer[msg.Chunk]) error
+	// Pulse gives a nation's signed Pulse: the server's own, or one that it fetches for the caller.
+	Pulse(context.Context, *Challenge) (*msg.Signed, error)
 	// Borrow tells the nation what the caller wants. Quota comes by the
 	// authority log, if at all.
 	Borrow(context.Context, *msg.Ask) (*Taken, error)
@@ -166,6 +181,9 @@ type UnimplementedPartnerServer struct{}
 
 func (UnimplementedPartnerServer) Follow(*Cursor, grpc.ServerStreamingServer[msg.Chunk]) error {
 	return status.Error(codes.Unimplemented, "method Follow not implemented")
+}
+func (UnimplementedPartnerServer) Pulse(context.Context, *Challenge) (*msg.Signed, error) {
+	return nil, status.Error(codes.Unimplemented, "method Pulse not implemented")
 }
 func (UnimplementedPartnerServer) Borrow(context.Context, *msg.Ask) (*Taken, error) {
 	return nil, status.Error(codes.Unimplemented, "method Borrow not implemented")
@@ -213,6 +231,24 @@ func _Partner_Follow_Handler(srv interface{}, stream grpc.ServerStream) error {
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Partner_FollowServer = grpc.ServerStreamingServer[msg.Chunk]
+
+func _Partner_Pulse_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Challenge)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PartnerServer).Pulse(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Partner_Pulse_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PartnerServer).Pulse(ctx, req.(*Challenge))
+	}
+	return interceptor(ctx, in, info, handler)
+}
 
 func _Partner_Borrow_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(msg.Ask)
@@ -311,6 +347,10 @@ var Partner_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "boreal.wire.Partner",
 	HandlerType: (*PartnerServer)(nil),
 	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "Pulse",
+			Handler:    _Partner_Pulse_Handler,
+		},
 		{
 			MethodName: "Borrow",
 			Handler:    _Partner_Borrow_Handler,

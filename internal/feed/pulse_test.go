@@ -1,0 +1,72 @@
+package feed
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/lab/links"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/store"
+	"accord.example/boreal/internal/wire"
+)
+
+// Nation 2 hides nation 1's order behind heartbeats that it has kept from a fast clock.
+func TestNoAnswerToAChallengeHidesAnOrder(t *testing.T) {
+	t.Parallel()
+	for name, answer := range map[string]func(*rig, *wire.Challenge) (signer int, pulse *msg.Pulse){
+		"an old one": func(*rig, *wire.Challenge) (int, *msg.Pulse) {
+			return 1, &msg.Pulse{Nation: 1, Nonce: make([]byte, nonceBytes)}
+		},
+		"a forged one": func(_ *rig, c *wire.Challenge) (int, *msg.Pulse) { return 2, &msg.Pulse{Nation: 1, Nonce: c.Nonce} },
+		"the true one": func(r *rig, c *wire.Challenge) (int, *msg.Pulse) {
+			return 1, &msg.Pulse{Nation: 1, Nonce: c.Nonce, Position: r.leader(1).OwnClaims()}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r, relay := relayOf1(t)
+			r.announce(1, "hidden")
+			var answers atomic.Int32
+			r.leader(2).falsePulse.Store(new(func(_ context.Context, c *wire.Challenge) (*msg.Signed, error) {
+				answers.Add(1)
+				signer, pulse := answer(r, c)
+				return msg.Accord(r.charter.Fingerprint()).Sign(r.keys.Nations[signer], pulse), nil
+			}))
+			r.until("three challenges are answered", func() bool {
+				relay(time.Now())
+				if r.leader(0).Hears(1) {
+					t.Fatal("the nation is heard, though its order is hidden")
+				}
+				return answers.Load() >= 3
+			})
+		})
+	}
+}
+
+func TestAPartnerIsHeardThroughAChainOfRelays(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, charter.Size{Nations: 4, Replicas: 1}, usual)
+	for _, pair := range [][2]int{{0, 2}, {0, 3}, {1, 3}} {
+		r.cut(pair[0], pair[1], links.Reset)
+	}
+	r.startAll().until("the far end is heard", func() bool { return r.leader(0).Hears(3) })
+}
+
+func TestARelayThatBringsNoAnswersIsLeftForAnother(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, charter.Size{Nations: 4, Replicas: 1}, usual)
+	r.cut(0, 1, links.Reset)
+	r.leader(2).lie.Store(new(func(cursor *wire.Cursor, stream chunkStream) error {
+		for cursor.Nation == 1 && cursor.Log == msg.Log_CLAIMS && await(stream.Context(), nil, heartbeatEvery) == nil {
+			_ = stream.Send(claims(1).Publish(store.NewMemory(), r.charter, r.keys.Nations[1], 0, time.Now().UnixMilli()))
+		}
+		return errNoSource
+	}))
+	r.leader(2).falsePulse.Store(new(func(context.Context, *wire.Challenge) (*msg.Signed, error) { return nil, errNoSource }))
+	r.announce(1, "hidden")
+	r.startAll().until("the liar has its turn", func() bool { return r.leader(0).Partner(1).Claims.Via == 2 })
+	r.until("the order comes another way", func() bool { return r.leader(0).Hears(1) && r.leader(0).Partner(1).Orders == 1 })
+}
