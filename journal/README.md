@@ -242,3 +242,6 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 203](bug-203-a-timeline-that-lacks-orders.md): the console's timeline did not say whose orders it might lack.
 - [Bug 204](bug-204-which-key-a-grant-names.md): the console told a voter that a grant named the charter's key.
 - [Bug 195](bug-195-refused-and-then-granted.md): an order was refused for quota that a lender near its floor would have lent it alone.
+- [Bug 198](bug-198-stations-told-only-six-hours.md): a nation's stations flew nothing once its control had been down for seven hours.
+- [Bug 199](bug-199-votes-after-a-setting-back.md): a vote that came while a nation's time was ahead was missing there after the setting back.
+- [Bug 200](bug-200-a-second-timetable-after-a-leap.md): a partner kept timetables from a leap that their nation had replaced.

@@ -21,3 +21,5 @@ While a near hour has no timetable, as for up to an hour after an outage, each h
 ## Review
 The tester's four cases hold on real processes. But the first fix only started again from the lowest hour, and that was not enough. A nation came back from 60 hours away with its clocks 3 hours ahead.
 After `set-time`, a heartbeat sent the later hours before the three in between were planned, and two of five stations never got those. Hence the set of hours. That case now holds, and is in the test.
+
+A tester read the second fix, and found no hour that it skips. But stations were told too few hours (bug 198).

@@ -19,3 +19,5 @@ One more call from such an owner.
 ## Review
 On real processes four stations started with empty disks, two a year behind and two a year ahead, and heard only a partner. It granted eight orders, its own stations were killed, and the other nations came back.
 All eight ran, and the four stations flew all 55 of their contacts. The test fails without the fix.
+
+A tester found this bug too, independently: with clocks 30 days behind and a short stall at the start, 9 of 84 stations flew nothing. With the fix none of 28 did, and all 994 orders ran.

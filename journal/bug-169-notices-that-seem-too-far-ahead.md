@@ -23,3 +23,6 @@ The first fix asked a majority of the nations, and two cases on real processes b
 
 The wait also held room that all partners' chunks share, so four such partners held up the rest. It now comes before that.
 Votes that come while a nation is ahead still lapse there, as the guarantees say.
+
+A tester then tried the second fix on real processes. Two nations of three were 60 hours, 100 hours and a year ahead, and were set back one after the other. One was 72 hours ahead while a partner was down.
+Three days on, the partners' lists of passes matched their owners'. At 100 hours a partner that was down did not, which is bug 200. Votes that lapsed now come again (bug 199).

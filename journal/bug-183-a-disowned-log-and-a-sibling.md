@@ -14,3 +14,6 @@ It does so for that too.
 
 ## Cost
 None.
+
+## Review
+A tester read the fix, and saw its test fail without it. It was not tried on real processes.

@@ -14,3 +14,6 @@ The nations take turns, each with its newest ruling first. Those about the calle
 
 ## Cost
 Of more than 32 rulings about the caller, the older may now come only with the logs.
+
+## Review
+A tester read the fix, and saw its test fail without it. It was not tried on real processes.

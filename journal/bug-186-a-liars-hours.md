@@ -14,3 +14,6 @@ After 10,000 heads it gives up narrowing, and goes through the claims, which `ma
 
 ## Cost
 A list that spans over 416 days of a partner's claims may have more pages that are short.
+
+## Review
+A tester read the fix, and saw its test fail without it. Giving up only widens the search, so it can hide no claim. It was not tried on real processes.
