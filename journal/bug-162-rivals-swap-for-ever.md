@@ -18,5 +18,5 @@ The senior nation's next round then finds nobody in its way. Nothing is withheld
 An order that must borrow a second time can wait up to 2 s more, where a senior nation is borrowing the same hour.
 
 ## Review
-On real processes, two to seven rivals asked for seconds, for energy, for a place, in batches and through the queue, at round trips of 200 and 600 ms. None swapped for ever: the longest try took 8 s, and the most deeds were 70.
+On real processes, two to seven rivals asked for seconds, for energy, for a place, in batches and through the queue, at round trips of 200 and 600 ms. None swapped for ever: the longest try took 17 s, with seven rivals for energy.
 But all could still be refused, which is [bug 194](bug-194-seconds-that-had-just-moved.md). The test fails without the pause, and passed 20 times on busy cores.

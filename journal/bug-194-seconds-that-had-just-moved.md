@@ -13,7 +13,8 @@ A no names the lender's last deed in those hours to anybody (`LastGiven`), and t
 
 ## Tests
 `TestAnOrderFollowsSecondsThatTheirHolderHasJustGivenToAnother` and `TestWhatALenderHadPassedOnIsAskedForAgainOnceItIsBack` each fail without their part.
-With only the first part, one try of 54 still left nobody the window. With both, none did. So few tries don't rule it out, and an order is still refused once a lender has fallen short six times.
+With only the first part, one try of 54 still left nobody the window. With both, none of 166 did. That doesn't rule it out, since an order is still refused once a lender has fallen short six times.
 
 ## Cost
 A no can take a round trip longer while the lender is lending the same hour to others. Rivals stay in the race for longer: the median try took 2.5 s, up from about 1.8 s.
+Seven rivals for energy that suffices for two took 7 s on average and at most 17 s, with 503s meanwhile and up to 200 deeds. Before, it was 5 s, 11 s and 106 deeds.
