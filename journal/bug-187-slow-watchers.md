@@ -17,3 +17,4 @@ A slow reader's watch ends sooner, and it must open another.
 
 ## Review
 Its test fails without the bound on orders. By reading, a dropped watcher gets no change after one that it missed. No watch that kept up ended early in the review of bug 166, or in the case of bug 191.
+In the tester's case the slow watches now end, but only once they have read what their sockets held, which took about a minute.
