@@ -218,7 +218,7 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 179](bug-179-timetables-turned-down-in-a-leap.md): timetables that partners had turned down in a leap were never published again.
 - [Bug 180](bug-180-a-segment-that-was-counted-short.md): a nation could write a segment with more records than a satellite decodes.
 - [Bug 181](bug-181-a-log-disowned-again-and-again.md): a partner with a new key could disown its log every five seconds.
-- [Bug 182](bug-182-a-thiefs-timetables-and-a-checkpoint.md): a thief's timetables outlived a checkpoint (partly open).
+- [Bug 182](bug-182-a-thiefs-timetables-and-a-checkpoint.md): a thief's timetables outlived a checkpoint.
 - [Bug 183](bug-183-a-disowned-log-and-a-sibling.md): a replica that held a disowned log was never filled by its siblings.
 - [Bug 184](bug-184-a-heartbeat-from-the-future.md): after one heartbeat from a clock that was ahead, a partner was not heard through relays.
 - [Bug 185](bug-185-the-newest-certificate.md): beyond 64 rulings, a new certificate might not overtake its log.

@@ -7,14 +7,17 @@ The review of [bug 154](bug-154-a-thiefs-word-outlives-its-fork.md), with a test
 A checkpoint skips the fork unseen. It dropped the rest of the thief's word, but put no timetable in doubt.
 
 ## Fix
-It does so if the new key has signed the checkpoint, and not the copy that it skips. A partner that takes the checkpoint before it has heard of the new key still keeps them, for up to four days: it can't tell that from a liar that changes its timetables.
+A ledger keeps the second timetable that it refuses for an hour, for as long as it keeps the copy of the log that had it. When a partner's new key has signed that copy, the copy is the true one.
+The refused timetables then count, and the rest are put in doubt (`followNewVoice` in `ledger/disowned.go`). So it doesn't matter whether the checkpoint or the key comes first.
+
+The first fix doubted only at a checkpoint that a known new key had signed, and its review showed the other order. Doubting at every checkpoint would let any partner change its timetables at will.
+Reading the log again from the last checkpoint would take a week of entries, for the sake of a few.
 
 ## Tests
-`TestAThiefsTimetableDoesNotOutliveACheckpoint` fails without it.
+`TestAThiefsTimetableDoesNotOutliveACheckpoint`, `TestAThiefsTimetableDoesNotOutliveACheckpointThatComesBeforeTheNewKey` and `TestATrueTimetableThatWasRefusedCountsOnceTheNewKeySignsItsLog` fail without it.
+`TestAThiefsTimetableThatWasRefusedGainsNothingByTheNewKey` attacks it.
 
 ## Cost
-None. The ledger's version rose.
-
-## Review
-The test fails without the fix. The case that is left now has a test that is expected to fail, `TestAThiefsTimetableDoesNotOutliveACheckpointThatComesBeforeTheNewKey`, and a row in the README.
-Doubting at every checkpoint would end it, but any partner can sign checkpoints, and could then change its timetables at will. Left to try: remember the last checkpoint, and read the log again from there when a new key comes.
+One more read for each chunk, and at most one more timetable for each partner and hour, which is charged to that partner. The ledger's version rose.
+A partner can change each timetable once for each new key that a majority grants it, as it could already by disowning its log.
+Until the new key is known, a second timetable is still an incident: the nation's key did sign both.

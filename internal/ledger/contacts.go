@@ -95,6 +95,7 @@ func (l *Ledger) addTimetable(nation int, t *msg.Timetable) error {
 		if bytes.Equal(first, msg.Encode(t)) {
 			return nil
 		}
+		l.keepRival(nation, t)
 		return errors.New("a second timetable for one hour")
 	}
 	l.store.Set(k, msg.Encode(t))

@@ -9,12 +9,15 @@ import (
 	"slices"
 
 	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/msg"
 )
 
-// forgetWord drops a partner's terms, testimonies and count of deeds, and its arrivals in the hours that the book has.
+// forgetWord drops a partner's terms, testimonies, count of deeds and refused timetables, and its arrivals in the hours that the book has.
 func (l *Ledger) forgetWord(nation int) {
 	l.terms[nation], l.totals.SaidDeed[nation] = DefaultPolicy().terms(), 0
 	l.store.Delete(key(termsPrefix, uint64(nation)))
+
+	l.takeRivals(nation)
 
 	maps.DeleteFunc(l.heard, func(way route, _ uint64) bool { return int(way.receiver) == nation })
 	l.store.DeleteRange(key(heardPrefix, uint64(nation), uint64(max(l.hour()-1, 0))), key(heardPrefix, uint64(nation)+1))
@@ -53,4 +56,40 @@ func (l *Ledger) dropDoubted(nation int, hour int64) bool {
 		ln.contacts = slices.DeleteFunc(ln.contacts, func(other Contact) bool { return other == gone })
 	}
 	return true
+}
+
+// keepRival saves a partner's second timetable for an hour, since the first may turn out to be a thief's.
+func (l *Ledger) keepRival(nation int, t *msg.Timetable) {
+	if nation != l.self {
+		l.store.Set(key(rivalPrefix, uint64(t.Hour), uint64(nation)), msg.Encode(t))
+		l.chargeRecord(nation, t.SizeVT())
+	}
+}
+
+// takeRivals removes and returns a partner's refused timetables. They all come from our present copy of its log.
+func (l *Ledger) takeRivals(nation int) (rivals []*msg.Timetable) {
+	for k, value := range scan(l.store, rivalPrefix) {
+		if int(keyNumber(k, 1)) == nation {
+			rivals = append(rivals, decode(value, new(msg.Timetable)))
+		}
+	}
+	for _, t := range rivals {
+		l.store.Delete(key(rivalPrefix, uint64(t.Hour), uint64(nation)))
+	}
+	return rivals
+}
+
+// followNewVoice acts once a partner's new key has signed our copy of its log. That copy is then the true one, and a
+// checkpoint may have skipped a thief's fork on the way to it. So the timetables that were refused now count, and the rest
+// are in doubt. This happens once for each new key, or a partner could change its timetables at will.
+func (l *Ledger) followNewVoice(nation int) {
+	k := key(newVoicePrefix, uint64(nation))
+	if _, awaited := l.store.Get(k); !awaited || logOf(nation, msg.Log_AUTHORITY).Unendorsed(l.store, l.mandates.Voices().Of(nation)) {
+		return
+	}
+	l.store.Delete(k)
+	l.doubtTimetables(nation)
+	for _, t := range l.takeRivals(nation) {
+		_ = l.addTimetable(nation, t) // it is too far ahead only if the time has been set back
+	}
 }

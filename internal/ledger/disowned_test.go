@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"accord.example/boreal/internal/chain"
-	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/store"
@@ -151,9 +150,6 @@ func TestAThiefsTimetableDoesNotOutliveACheckpoint(t *testing.T) {
 
 // Nations 0 and 2 grant the new key, and nation 1 learns of it from the log that it takes up at the checkpoint.
 func TestAThiefsTimetableDoesNotOutliveACheckpointThatComesBeforeTheNewKey(t *testing.T) {
-	if knownbug.Open(t, 182, `the thief's timetable still stands`) {
-		return
-	}
 	w := newWorld(t)
 	hour := w.hearOnlyTheThief()
 	grant := w.motion(msg.Motion_GRANT, 0)
@@ -168,4 +164,45 @@ func TestAThiefsTimetableDoesNotOutliveACheckpointThatComesBeforeTheNewKey(t *te
 	if len(w.archive(1).Timetable(0, hour).GetContacts()) == 0 {
 		t.Error("the thief's timetable still stands")
 	}
+}
+
+// The true timetable comes first, and is refused. The new key comes later, and so does its first signature on the log.
+func TestATrueTimetableThatWasRefusedCountsOnceTheNewKeySignsItsLog(t *testing.T) {
+	w := newWorld(t)
+	hour := w.hearOnlyTheThief()
+	w.onOutcome = func(int, *ledger.Outcome) {} // the old key has signed two timetables
+	contacts := func() int { return len(w.archive(1).Timetable(0, hour).GetContacts()) }
+	if w.must(w.hear(1, 0, false)); contacts() != 0 {
+		t.Fatal("a checkpoint alone changed a timetable")
+	}
+	w.replaceKey()
+	w.wait(w.now + hourS)
+	if w.must(w.hear(1, 0, false)); contacts() == 0 {
+		t.Fatal("the thief's timetable still stands")
+	}
+	w.compareTwins()
+
+	w.forge(0, msg.Encode(&msg.Notice{About: &msg.Notice_Timetable{Timetable: &msg.Timetable{Hour: hour}}}))
+	w.must(w.hear(1, 0, false))
+	w.wait(w.now + hourS)
+	if w.must(w.hear(1, 0, false)); contacts() == 0 {
+		t.Error("the nation changed its timetable again under one key")
+	}
+}
+
+func TestAThiefsTimetableThatWasRefusedGainsNothingByTheNewKey(t *testing.T) {
+	w := newWorld(t)
+	w.onOutcome = func(int, *ledger.Outcome) {} // the old key has signed two timetables
+	hour := w.now/hourS + 5
+	check := func(when string) {
+		if len(w.archive(1).Timetable(0, hour).GetContacts()) == 0 {
+			t.Fatalf("the thief's timetable stands %s", when)
+		}
+	}
+	w.must(w.hearThief(1, &msg.Notice{About: &msg.Notice_Timetable{Timetable: &msg.Timetable{Hour: hour}}}))
+	w.replaceKey()
+	check("after the grant")
+	w.disown()
+	check("after the fork is dropped")
+	w.compareTwins()
 }

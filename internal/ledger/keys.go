@@ -15,6 +15,8 @@ const (
 	askedPrefix          = 'Q' // hour, satellite, lender: nothing; the nation has asked it for some of that hour
 	keptPrefix           = 'D' // hour, satellite, giver, number: nothing; a partner's deed is saved
 	doubtedPrefix        = 'G' // hour, nation: nothing; its timetable may be a thief's
+	rivalPrefix          = 'R' // hour, nation: its second Timetable for that hour, which was refused
+	newVoicePrefix       = 'K' // nation: nothing; its new key has not yet signed our copy of its log
 	floorPrefix          = 'F' // hour, kind of satellite: FloorCount
 	pastPrefix           = 'P' // hour, satellite, giver, mandate: how many of its deeds came after that hour
 	usagePrefix          = 'U' // term, day, account: the bytes that were stored on that day

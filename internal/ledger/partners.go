@@ -40,7 +40,6 @@ func (l *Ledger) hear(h *Hear) error {
 	}
 	end, _ := logOf(nation, msg.Log_AUTHORITY).End(l.store)
 	skips := h.Chunk.After > end // only a checkpoint may
-	mayBeForked := skips && logOf(nation, msg.Log_AUTHORITY).Unendorsed(l.store, voice)
 	entries, err := accept(logOf(nation, msg.Log_AUTHORITY), l.store, l.charter, h.Chunk, voice...)
 	if errors.Is(err, chain.ErrDisowned) {
 		logOf(nation, msg.Log_AUTHORITY).Erase(l.store)
@@ -54,9 +53,7 @@ func (l *Ledger) hear(h *Hear) error {
 	if skips {
 		l.forgetWord(nation)
 	}
-	if mayBeForked { // once for each new key, or a partner could change its timetables at will
-		l.doubtTimetables(nation)
-	}
+	l.followNewVoice(nation)
 	if len(entries) > 0 {
 		l.chargeLog(nation, h.Chunk)
 	}

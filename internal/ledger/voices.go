@@ -45,7 +45,14 @@ func (l *Ledger) changeVoices(before *escrow.Voices) {
 	if now != before {
 		l.lapseVotes()
 	}
-	if !slices.EqualFunc(now.Of(l.self), before.Of(l.self), func(a, b ed25519.PublicKey) bool { return a.Equal(b) }) {
-		l.totals.SaysHad, l.totals.SaysOverruled = nil, false
+	for nation := range l.charter.Nations {
+		switch {
+		case slices.EqualFunc(now.Of(nation), before.Of(nation), func(a, b ed25519.PublicKey) bool { return a.Equal(b) }):
+		case nation == l.self:
+			l.totals.SaysHad, l.totals.SaysOverruled = nil, false
+		default:
+			l.store.Set(key(newVoicePrefix, uint64(nation)), []byte{})
+			l.followNewVoice(nation)
+		}
 	}
 }
