@@ -213,6 +213,7 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 176](bug-176-a-flood-takes-the-disks-files.md): callers with no token crashed replicas that had a low limit on open files.
 - [Bug 187](bug-187-slow-watchers.md): slow readers of a watch filled a replica's memory, and were not disconnected.
 - [Bug 196](bug-196-a-setting-that-did-nothing.md): the way out of a halt for a lost setting of the time did nothing.
+- [Bug 202](bug-202-an-overruling-hid-a-lost-setting.md): an overruled nation accepted orders that it knew a satellite would drop.
 - [Bug 177](bug-177-testimony-in-a-leap.md): a testimony that was heard in a leap barred the nation's own hours.
 - [Bug 178](bug-178-a-set-back-in-a-halt.md): setting the time back in a halt left lanes closed.
 - [Bug 179](bug-179-timetables-turned-down-in-a-leap.md): timetables that partners had turned down in a leap were never published again.

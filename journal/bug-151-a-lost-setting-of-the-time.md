@@ -20,4 +20,4 @@ So is the proof, if the restored ledger's time is set as often as the lost one's
 
 ## Review
 The test fails without the halt, and without the report. With real processes a nation that was rolled back over two settings halted, and one that had lost none did not. But the runbook's way out [did nothing](bug-196-a-setting-that-did-nothing.md).
-While halts are overruled this one is too, so for that day a satellite can still drop commands unseen.
+While halts are overruled this one is too, so for that day a satellite could still drop commands unseen. That was [bug 202](bug-202-an-overruling-hid-a-lost-setting.md).

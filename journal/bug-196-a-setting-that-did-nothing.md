@@ -15,3 +15,7 @@ A nation that has halted on evidence sets its time even then (`SetTime` in `node
 
 ## Cost
 In a halt, a repeated request begins one more era. If that is done to an old copy and a satellite hears it, the newer disks halt too, and need the same way out.
+
+## Review
+With real processes the way out worked with three replicas, asked in turn, and with two settings too many. But once the halt was overruled, `set-time` again answered with success and did nothing.
+The mend of [bug 202](bug-202-an-overruling-hid-a-lost-setting.md) replaces this fix's condition: a right time is set only while a satellite knows of a later era, halted or not. That also ends the cost above.

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
@@ -103,5 +104,43 @@ func TestAnOldSegmentOrAnEndedMandatesEraHaltsNobody(t *testing.T) {
 	w.carry(w.motion(msg.Motion_GRANT, 0))
 	if w.downlink(0, keptBack); keptBack.GetEra() != 99 || w.nations[0].Halted() != "" {
 		t.Errorf("after a thief's era %d: %s", keptBack.GetEra(), w.nations[0].Halted())
+	}
+}
+
+// Two settings are lost, and the halt is overruled when only one has been made up for.
+func TestAnOverruledNationGrantsNothingThatASatelliteWouldDrop(t *testing.T) {
+	for name, mend := range map[string]func(*world){
+		"the time is set": func(w *world) { w.must(w.setTime(0)) },
+		"a new mandate": func(w *world) {
+			w.carry(w.motion(msg.Motion_GRANT, 0))
+			w.nations[0].keys = [][]byte{w.motion(msg.Motion_GRANT, 0).Key}
+			w.tick(0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			backup := w.nations[0].store.Clone()
+			w.must(w.setTime(0))
+			w.must(w.setTime(0))
+			w.pass(0)
+			w.restore(0, backup)
+			w.pass(0)
+			w.must(w.setTime(0))
+			w.must(w.overrule(0))
+			submit := &ledger.Submit{Request: &ledger.Request{Id: "dropped", NotBefore: w.now + hourS, DurationS: 1}}
+			if result := w.do(0, &ledger.Command{Does: &ledger.Command_Submit{Submit: submit}}); !errors.Is(result.Err, ledger.ErrHalted) {
+				t.Fatalf("the satellite takes no command, and the answer is %v, %v", result.Order, result.Err)
+			}
+			if !w.load(0, w.nations[0].store).LacksASetting() {
+				t.Error("a restart forgets the satellite's era")
+			}
+			if mend(w); w.nations[0].LacksASetting() {
+				t.Error("a setting is still missing")
+			}
+			if o := w.order(0, &ledger.Request{NotBefore: w.now + hourS, DurationS: 1}); o.Start == 0 {
+				t.Errorf("the next order is %v", o)
+			}
+			w.compareTwins()
+		})
 	}
 }

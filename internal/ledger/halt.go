@@ -9,6 +9,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/msg"
@@ -68,6 +69,24 @@ func (l *Ledger) halt(why string) {
 		l.touchAll() // so that the segments which are already signed go out no more
 		l.note("", "halt", "%s", why)
 	}
+}
+
+// checkEra fails if a satellite is known to drop the nation's commands, as those of an earlier era. No overruling changes that.
+func (l *Ledger) checkEra(satellite int) error {
+	ln := &l.lanes[satellite]
+	if ln.Era <= l.Era() {
+		return nil
+	}
+	if mandate, live := l.mandates.Current(l.self, satellite); !live || mandate != ln.EraMandate {
+		return nil
+	}
+	return fmt.Errorf("%w on satellite %d, which has seen it set the time %d times, and this ledger only %d: set the time, or replace the key if that is stolen",
+		ErrHalted, satellite, ln.Era, l.Era())
+}
+
+// LacksASetting reports whether some satellite takes no command until the time is set again.
+func (l *Ledger) LacksASetting() bool {
+	return slices.ContainsFunc(l.lanes, func(ln lane) bool { return l.checkEra(ln.satellite) != nil })
 }
 
 // checkOwnHead halts the nation if a partner holds its signature on entries that it no longer has.

@@ -3033,6 +3033,20 @@ func (m *LaneState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EraMandate != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EraMandate))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.Era != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Era))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.SuspectToHour != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SuspectToHour))
 		i--
@@ -4519,6 +4533,12 @@ func (m *LaneState) SizeVT() (n int) {
 	}
 	if m.SuspectToHour != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SuspectToHour))
+	}
+	if m.Era != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Era))
+	}
+	if m.EraMandate != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EraMandate))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12155,6 +12175,44 @@ func (m *LaneState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SuspectToHour |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Era", wireType)
+			}
+			m.Era = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Era |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EraMandate", wireType)
+			}
+			m.EraMandate = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EraMandate |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

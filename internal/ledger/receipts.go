@@ -46,6 +46,10 @@ func (l *Ledger) downlink(d *Downlink) Result {
 		l.saveLane(ln)
 		l.touch(ln)
 	}
+	if report.EraMandate == mandate && (ln.EraMandate != mandate || report.Era > ln.Era) {
+		ln.Era, ln.EraMandate = report.Era, mandate
+		l.saveLane(ln)
+	}
 	current := report.Boot == ln.Boot
 	for _, receipt := range report.Receipts {
 		if current || started(receipt) {
@@ -74,7 +78,7 @@ func (l *Ledger) restart(ln *lane, boot uint64) {
 	ln.FormerBoot, ln.Boot = ln.Boot, boot
 	ln.BootedBy, ln.ReceiptsThrough = l.latest(), 0
 	ln.ReportedWatchS, ln.ReportedBy, ln.ReportedDoubtS = 0, 0, 0
-	ln.Gap, ln.LeadS = 0, 0
+	ln.Gap, ln.LeadS, ln.Era = 0, 0, 0
 	if l.Era() > 0 {
 		ln.EarlyTo = max(ln.EarlyTo, ln.lastSetBack())
 	}
