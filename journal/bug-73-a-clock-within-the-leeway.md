@@ -49,3 +49,7 @@ The mends cost nothing that we know of. None of the three was shown with real pr
 
 CI then found a fourth fault: `TestSafeModeEndsWithinTheContactInWhichTheSatelliteRestarts` failed now and then on busy cores. An owner's ceiling can be just the time at which a segment was written, and a slow uplink
 made a right clock seem ahead of that. Such a ceiling no longer steers (`TestSlowSegmentsHoldBackNoClockThatIsRight`). The first test, unchanged, failed in 9 of 24 busy processes before, and in none after.
+
+A second review attacked those mends. In 400 random tests, one owner lied about its time every few seconds around five close orders, and none was missed. With real processes, leaps of 4 s changed nothing.
+But five steps of 0.9 s added up to a setting, and 144 of 240 orders then started 8 or 9 s early. Each step is now judged alone (`TestSmallStepsAddUpToNoSettingOfTheClock`).
+In the same run none then started early, but some up to 5 s late, as on a clock that started right. Steps that add up to over 2 s with no contact or order between them still end the holding back, and can cost the next window.

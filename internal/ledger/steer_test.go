@@ -166,3 +166,17 @@ func TestALeapSecondLetsNoClockGoOnPastAWindow(t *testing.T) {
 		t.Errorf("the satellite logged %v", logged)
 	}
 }
+
+// The machine's clock is stepped a second at a time, with contacts in between.
+func TestSmallStepsAddUpToNoSettingOfTheClock(t *testing.T) {
+	w := newWorld(t)
+	w.skewS = 13
+	w.reboot(w.disk)
+	order := w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 4})
+	w.passes(0, 1, 2)
+	for range 3 {
+		w.skewS--
+		w.passes(0, 1, 2)
+	}
+	w.expectPunctual(order)
+}

@@ -12,9 +12,11 @@ import "accord.example/boreal/internal/msg"
 // roundingS is how far whole seconds can put a true clock above the ceilings.
 const roundingS = 2
 
-// steered is a moment by the clock as the owners have corrected it. A leap second is no setting of the clock.
+// steered is a moment by the clock as the owners have corrected it. Leap seconds, however many, are no setting of the clock.
 func (c *Computer) steered(m Moment) Moment {
-	if c.clockWasSet = c.clockWasSet || max(m.SetS, -m.SetS) > roundingS; c.clockWasSet {
+	stepS := m.SetS - c.ownSetS
+	c.ownSetS = m.SetS
+	if c.clockWasSet = c.clockWasSet || max(stepS, -stepS) > roundingS; c.clockWasSet {
 		c.heldBackS = 0
 	}
 	m.Now, m.SetS = m.Now-c.heldBackS, m.SetS-c.heldBackS
