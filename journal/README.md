@@ -246,3 +246,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 198](bug-198-stations-told-only-six-hours.md): a nation's stations flew nothing once its control had been down for seven hours.
 - [Bug 199](bug-199-votes-after-a-setting-back.md): a vote that came while a nation's time was ahead was missing there after the setting back.
 - [Bug 200](bug-200-a-second-timetable-after-a-leap.md): a partner kept timetables from a leap that their nation had replaced.
+- [Bug 205](bug-205-handshakes-on-a-thin-link.md): after a cut, the handshakes on a thin link timed out together, again and again.

@@ -60,7 +60,7 @@ func (e *Endpoint) NewServer(options ...grpc.ServerOption) *Server {
 		s.doors[r] = &door{access: access, conns: make(chan net.Conn), stopped: s.stopped, server: grpc.NewServer(append([]grpc.ServerOption{
 			grpc.Creds(alreadyAdmitted{s.admission.tls}),
 			grpc.ForceServerCodecV2(codec{trusted: access.trusted}),
-			grpc.ConnectionTimeout(handshakeTimeout),
+			grpc.ConnectionTimeout(slowHandshakeTimeout),
 			grpc.KeepaliveParams(keepalive.ServerParameters{Time: pingAfter, Timeout: 2 * pingAfter}),
 			grpc.MaxRecvMsgSize(access.requestBytes),
 			grpc.MaxHeaderListSize(16 << 10),
