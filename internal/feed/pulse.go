@@ -48,7 +48,7 @@ func (fo *follower) takePulse(ctx context.Context, from *supplier) {
 	f, asked := fo.feed, time.Now()
 	challenge := &wire.Challenge{Nation: int32(fo.log.Nation), Nonce: make([]byte, nonceBytes)}
 	rand.Read(challenge.Nonce)
-	signed, err := from.pulse(ctx, challenge)
+	signed, err := from.pulse(ctx, f.self.Nation, challenge)
 	if from.asked.Store(false); err != nil {
 		return
 	}
@@ -89,7 +89,7 @@ func (f *Feed) Answer(ctx context.Context, challenge *wire.Challenge) (*msg.Sign
 		if from == nil {
 			return nil, errNoSource
 		}
-		signed, err := from.pulse(ctx, &wire.Challenge{Nation: challenge.Nation, Nonce: challenge.Nonce, Hops: challenge.Hops + 1})
+		signed, err := from.pulse(ctx, caller.Nation, &wire.Challenge{Nation: challenge.Nation, Nonce: challenge.Nonce, Hops: challenge.Hops + 1})
 		if err != nil {
 			return nil, errNoSource // its own words might have the caller blamed for a message that is too large
 		}
@@ -109,11 +109,26 @@ func (f *Feed) Answer(ctx context.Context, challenge *wire.Challenge) (*msg.Sign
 	return accord.Sign(f.config.Key, pulse), nil
 }
 
+// challenges has a slot for each that is open on a line. One first takes a slot of the nation
+// that it came from, so that no nation can put more than one round trip's worth ahead of another's.
+type challenges struct {
+	open     chan struct{}
+	byNation []chan struct{}
+}
+
+func newChallenges(nations int) *challenges {
+	c := &challenges{open: make(chan struct{}, challengesAtOnce)}
+	for range nations {
+		c.byNation = append(c.byNation, make(chan struct{}, challengesAtOnce))
+	}
+	return c
+}
+
 // A supplier is a source that has brought news of a log.
 type supplier struct {
 	partner    wire.PartnerClient
-	challenges chan struct{} // the line's, with a slot for each that is open
-	asked      atomic.Bool   // one of our own is
+	challenges *challenges // the line's
+	asked      atomic.Bool // one of our own is open
 }
 
 // supplier returns the source that brings the log, or nil if none does.
@@ -124,13 +139,15 @@ func (t *track) supplier(now time.Time) *supplier {
 	return t.source.Load()
 }
 
-func (s *supplier) pulse(ctx context.Context, challenge *wire.Challenge) (*msg.Signed, error) {
+func (s *supplier) pulse(ctx context.Context, caller int, challenge *wire.Challenge) (*msg.Signed, error) {
 	const mostBytes = 256 + 128*msg.MaxEndorsements
-	select {
-	case s.challenges <- struct{}{}:
-		defer func() { <-s.challenges }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	for _, slots := range []chan struct{}{s.challenges.byNation[caller], s.challenges.open} {
+		select {
+		case slots <- struct{}{}:
+			defer func() { <-slots }()
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
 	}
 	return s.partner.Pulse(ctx, challenge, grpc.MaxCallRecvMsgSize(mostBytes))
 }

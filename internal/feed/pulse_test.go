@@ -4,7 +4,10 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"google.golang.org/grpc"
 
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/links"
@@ -69,4 +72,42 @@ func TestARelayThatBringsNoAnswersIsLeftForAnother(t *testing.T) {
 	r.announce(1, "hidden")
 	r.startAll().until("the liar has its turn", func() bool { return r.leader(0).Partner(1).Claims.Via == 2 })
 	r.until("the order comes another way", func() bool { return r.leader(0).Hears(1) && r.leader(0).Partner(1).Orders == 1 })
+}
+
+// A slowOwner keeps challenges open, as a slow link does.
+type slowOwner struct {
+	wire.PartnerClient
+	asked  chan *wire.Challenge
+	answer chan struct{}
+}
+
+func (o slowOwner) Pulse(ctx context.Context, c *wire.Challenge, _ ...grpc.CallOption) (*msg.Signed, error) {
+	o.asked <- c
+	return nil, await(ctx, o.answer, time.Hour)
+}
+
+func TestOneNationsChallengesDoNotCrowdOutAnothers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const flood = 6 * challengesAtOnce
+		owner := slowOwner{asked: make(chan *wire.Challenge, flood+1), answer: make(chan struct{})}
+		from := &supplier{partner: owner, challenges: newChallenges(4)}
+		for range flood {
+			go func() { _, _ = from.pulse(t.Context(), 3, new(wire.Challenge)) }()
+		}
+		synctest.Wait()
+		honest := new(wire.Challenge)
+		go func() { _, _ = from.pulse(t.Context(), 0, honest) }()
+		synctest.Wait()
+		for range challengesAtOnce { // one round trip
+			<-owner.asked
+			owner.answer <- struct{}{}
+			synctest.Wait()
+		}
+		for len(owner.asked) > 0 {
+			if <-owner.asked == honest {
+				return
+			}
+		}
+		t.Error("a challenge still waits behind another nation's flood")
+	})
 }

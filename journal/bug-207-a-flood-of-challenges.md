@@ -1,0 +1,17 @@
+# Bug 207: one nation's challenges crowded out another's at a relay
+
+## How it showed
+The review of bug 168 found it. On links of 700 ms, a nation heard a partner only through a relay. A hostile third nation kept 90 challenges open at each of the relay's replicas, which is within its limits.
+The partner was `unheard` in 62 lists of 88, and in none of 86 without the flood. Its orders took up to 2.7 s in place of 0.9 s, since the reader kept leaving the honest relay. No list was wrong.
+
+## Cause
+A relay has 16 challenges open on a line, and the rest waited in one queue, whoever had sent them.
+
+## Fix
+A challenge first takes one of 16 slots of the nation that it came from (`challenges` in `feed/pulse.go`). So a nation puts at most one round trip's worth ahead of another's.
+
+## Tests
+`TestOneNationsChallengesDoNotCrowdOutAnothers`. In the same case the partner is now `unheard` in 0 lists of 88, and its orders take 0.9 s.
+
+## Cost
+By the code, none for honest nations. A second relay can't tell whose challenges the first passes on, but those are at most 16 on a line.
