@@ -25,3 +25,8 @@ On real processes that was 0.5 s through one relay, 0.9 s through two, and 2.5 s
 An honest relay that was itself catching up passed on its last heartbeat from before the cut. It now forgets that when a backlog begins.
 Refusing every head that is dated ahead would not do, since the liar can keep each until its date. It would also shut out every owner whose clock is fast.
 On real processes a partner granted about 800 orders a second, and was heard only through a relay after a cut of 8 s. It was `unheard` for the first 2.2 s. No list called it heard while an order of 5.5 s before was missing.
+
+A second review tried the challenge on real processes. Through two relays, the partner was `unheard` in 0 of 91 lists on links of 500 ms, 5 of 90 at 800 ms and all at 1 s. Without the fix that was 0, 20 and all.
+At about 70 orders a second it stayed heard while its own leader and each relay's were killed, and while a relay's replica was paused. It was `unheard` in a split, and heard again through a relay. No list was wrong.
+The owner signs only a `Pulse`, under that kind's name, and at most 1,000 a second for a nation. Floods of challenges, also cancelled ones, got no honest relay blamed, but could crowd out others (bug 207).
+The four new tests fail without their parts of the fix. Not tried: by the code, a liar with several replicas can keep its turn by hanging up within 5 s. The partner is then `unheard`, though another relay could bring it.

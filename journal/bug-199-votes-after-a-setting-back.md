@@ -14,3 +14,6 @@ The digest is forgotten when the ledger's era changes.
 
 ## Cost
 One full answer from each partner at each setting of the time.
+
+## Review
+The tester's case held again, and the test fails without the fix. By the code, a setting that comes during a fetch is seen by the next, and a new leader starts with no digest.

@@ -278,3 +278,10 @@ It covers `da94264`, `7ae1a4c`, `ae7dd6d`, `d5e735e` and `1a2973b`. We wrote non
 `TestAPauseCutsAnOrderShortOnADeployedSatellite` now waits for the satellite's boot, and orders a window beyond the launch's leeway. We did not write that change.
 The test was wrong: a launch rightly ignores a segment from before it, and skips its first windows (bug 152). Its pause, its limits and its check are the same, so it is as strict.
 It still fails if the satellite ignores SIGCONT, and it passes on busy cores.
+
+## A review of the tests that bugs 168 and 198 to 200 changed
+
+We wrote none of those fixes. No limit, timing or seed changed.
+- **`TestALyingRelayPassesOffNoOldHeartbeatAsFresh`** lost its mark, runs in parallel, and now also cuts the owner from the relay, as its comment always said. Without that cut the owner answers the challenge, and the view really is fresh.
+  Its check is the same, and it fails without the fix. `TestNoAnswerToAChallengeHidesAnOrder` covers a liar that still reaches the owner. So it is as strict.
+- **The feed's rig** only gained hooks, which older tests don't set. The fixes of bugs 198 and 200 changed no older test.
