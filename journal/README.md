@@ -248,3 +248,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 200](bug-200-a-second-timetable-after-a-leap.md): a partner kept timetables from a leap that their nation had replaced.
 - [Bug 205](bug-205-handshakes-on-a-thin-link.md): after a cut, the handshakes on a thin link timed out together, again and again.
 - [Bug 207](bug-207-a-flood-of-challenges.md): one nation's challenges crowded out another's at a relay.
+- [Bug 206](bug-206-a-survey-that-began-too-late.md): an order in a batch used up a lender's answers on one hour, and was refused though the next was free.

@@ -36,3 +36,7 @@ The test was wrong, and no fix could have passed it: of 1,900 J the floor keeps 
 
 Still open among more nations (`TestAmongManyNationsLendersCoverAnOrderWithRemainders`). Remainders are given only when asked for, so an order takes an ask and a deed for each.
 We tried it there too. `TestManyLendersAtTheirFloorsTakeFewRoundTrips` then took 45 asks where 37 are allowed, and granted the order that it expects to be refused.
+
+## Review
+Of the remainders among few nations: the test fails without the fix, and fails if a lender goes below its floor. A least amount of 1 J gets a borrower only what it could have asked for alone.
+[The changed test](replaced-tests.md#the-tests-that-the-fix-of-bugs-153-and-195-changed) is accepted. With real processes we ran only random orders, and built no order from remainders on purpose.

@@ -18,3 +18,10 @@ With only the first part, one try of 54 still left nobody the window. With both,
 ## Cost
 A no can take a round trip longer while the lender is lending the same hour to others. Rivals stay in the race for longer: the median try took 2.5 s, up from about 1.8 s.
 Seven rivals for energy that suffices for two took 7 s on average and at most 17 s, with 503s meanwhile and up to 200 deeds. Before, it was 5 s, 11 s and 106 deeds.
+
+## Review
+With real processes, a lender at its floor gave a third nation a deed in the same hours ten times a second, while orders for seconds or energy had to reach a later hour. All were granted.
+Such a lender is asked again until the survey, so an order took up to 2.3 s where a quiet lender took 0.6 to 1.5 s. Five rivals for seconds, for energy and in batches had a winner in all 18 tries, within about 5 s.
+A liar gains nothing new: each short answer counts among its six, and it could always name a deed that never comes. Both tests fail without their parts.
+
+Not tried: a deed that its giver lacks the key to sign is never marked as stalled, so a no may now make every borrower of that hour wait for it, and not only its receiver.

@@ -25,8 +25,15 @@ The random batches took 8% more round trips, and 18% more asks. A survey of seco
 An order that is refused in the end may take a lender right down to its floor, by the ends of runs. The ledger's version rose.
 
 ## Still open
-A survey tries one window of the shortest order in each hour. If the floor allows that, a longer order learns nothing, and may use up a lender's six answers
-before it reaches a window that could be spared (`TestAnOrderFindsItsWindowThoughASurveyTriedAShorterOnes`). No random run met that.
+A survey's answer names one set of seconds that the floor allows, the shortest runs first. A longer run that could be spared in their place is not in it, so an order that only that run would hold
+is refused (`TestAnOrderFindsItsWindowThoughAFloorCouldSpareAShorterOneInstead`). That was shown against the rules alone, with runs cut by hand. No random run met it.
 
 We also built a rule that gave a short order another round if a longer one had been asked for with it. It took a fifth more round trips, and once the ends of runs
 were given it saved no order, so it is gone. It would not help the longer order. A trial for each length would, at the cost of surveys that grow with the batch. That was not built.
+
+## Review
+- **Broke, and mended:** the fix caused [bug 206](bug-206-a-survey-that-began-too-late.md). Its fix also cured the case that was left open here, of a survey that tried a shorter order's seconds. The one above is new.
+- **Held, with real processes and that fix:** the tester's case, and 270 refusals from random batches and 6 of lone orders, none of which was granted when sent again.
+- **Read, and nothing found:** `leavingWindows` takes only runs that lie inside a kept one, and the count has the last word. Each trial of seconds is followed by exactly one for the rest of the hour, as `Limits` expects.
+- `leavingWindows` kept its windows for 3,000 random sets of runs. The slowest took 3 ms, and a trial of a whole hour at a drained relay took 56 µs.
+- Tests fail without each of: energy and storage apart, either end of a run, the survey's margin, and the floor on a part loan. None now fails without the skipping of scraps, since a second survey makes up for that.

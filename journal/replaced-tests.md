@@ -285,3 +285,12 @@ We wrote none of those fixes. No limit, timing or seed changed.
 - **`TestALyingRelayPassesOffNoOldHeartbeatAsFresh`** lost its mark, runs in parallel, and now also cuts the owner from the relay, as its comment always said. Without that cut the owner answers the challenge, and the view really is fresh.
   Its check is the same, and it fails without the fix. `TestNoAnswerToAChallengeHidesAnOrder` covers a liar that still reaches the owner. So it is as strict.
 - **The feed's rig** only gained hooks, which older tests don't set. The fixes of bugs 198 and 200 changed no older test.
+
+## The tests that the fix of bugs 153 and 195 changed
+
+A reviewer who wrote none of `d774ef1e` accepted each.
+- **`TestLendersCoverAnOrderWithTheRemaindersOfTheirFloors`** was wrong. Of 1,900 J the floor keeps 1,800, so four lenders had 400 J for an order of 1,000, and those amounts still fail with the fix.
+  With 2,300 J each can spare the 300 that the test always meant, which is still less than a typical order. The order is the same, and the two added nations are away.
+  It is stricter, since each lender must keep 2,000 J. It fails without the fix, and fails without the floor.
+- **`TestATinyOrderIsNotRefusedWithALargeOneThatMeetsTheFloor`** keeps its cases and adds one among 14 nations, which fails if an ask doesn't name its smallest order.
+- **`borrow` and the tests of `declined_test.go`** only lost an argument that `Weigh` no longer has, as the node did. No limit changed.

@@ -16,7 +16,8 @@ const mostDeclines = 6
 type Declined struct {
 	times    map[int]int // by lender
 	withheld map[source]withheld
-	surveyed map[source]bool // false if a survey had no room for it
+	surveyed map[source]bool        // false if a survey had no room for it
+	missed   map[source]escrow.Runs // withheld though a survey had passed them, so the next one tries them
 }
 
 type withheld struct {
@@ -43,7 +44,7 @@ func (w withheld) allows(b charter.Budget) charter.Budget {
 
 // NewDeclined returns an empty Declined.
 func NewDeclined() *Declined {
-	return &Declined{times: map[int]int{}, withheld: map[source]withheld{}, surveyed: map[source]bool{}}
+	return &Declined{times: map[int]int{}, withheld: map[source]withheld{}, surveyed: map[source]bool{}, missed: map[source]escrow.Runs{}}
 }
 
 // PassOver notes that a lender has failed altogether.
@@ -117,17 +118,22 @@ func (v View) Weigh(lender int, ask *msg.Ask, before Before) (short bool) {
 		if len(lacking) == 0 && !lacksEnergy && !lacksStorage {
 			continue
 		}
+		from := source{lender, slot}
+		if len(lacking) > 0 && v.Declined.surveyed[from] {
+			delete(v.Declined.surveyed, from)
+			v.Declined.missed[from] = lacking
+		}
 		arrived, inTransit := v.deedsTo(lender, slot)
 		awaits := arrived+len(inTransit) > before.arrived[i] // quota that we count as the lender's, and it may not have had yet
 		if short = true; awaits || passedOn {
 			continue // it is asked again
 		}
-		w := v.Declined.withheld[source{lender, slot}]
+		w := v.Declined.withheld[from]
 		w.energy, w.storage = w.energy || lacksEnergy, w.storage || lacksStorage
 		for _, run := range lacking {
 			w.time.Add(run)
 		}
-		v.Declined.withheld[source{lender, slot}] = w
+		v.Declined.withheld[from] = w
 	}
 	if short {
 		v.Declined.times[lender]++

@@ -252,7 +252,7 @@ func TestALoanComesBackFromALenderAtItsFloorThoughMoreWasAsked(t *testing.T) {
 	}
 }
 
-// The lender's floor leaves it 300 J to spare, which is less than a typical order.
+// The lender's floor leaves it 100 J to spare, which is less than a typical order.
 func TestATinyOrderIsNotRefusedWithALargeOneThatMeetsTheFloor(t *testing.T) {
 	for _, company := range []string{"alone", "with a large one", "with a large one, among many"} {
 		a := newAccordOf(t, 2)

@@ -46,7 +46,9 @@ func (v View) Survey(orders [][]ledger.Demand) map[int]*msg.Ask {
 				smallest := v.worthGiving(n.smallest)
 				add(&msg.Want{EnergyJ: budget.EnergyJ, StorageMb: budget.StorageMB, SmallestJ: smallest.EnergyJ, SmallestMb: smallest.StorageMB})
 			}
-			if n.durationS > 0 {
+			if missed := v.Declined.missed[from]; len(missed) > 0 {
+				add(&msg.Want{Time: spans(missed)})
+			} else if n.durationS > 0 {
 				if time := v.spareTime(lender, slot).Intersect(r.usable(slot, n)).First(n.durationS); len(time) > 0 {
 					add(&msg.Want{Time: spans(time)})
 				}
@@ -85,7 +87,7 @@ type need struct {
 	budget    charter.Budget
 	smallest  charter.Budget // of the orders themselves
 	durationS int64
-	within    escrow.Run
+	within    escrow.Run // spans all their ranges, since an answer says nothing of the seconds before those that were tried
 }
 
 // needs also returns the slots, with the first order's first.
@@ -104,8 +106,12 @@ func (r *Round) needs(orders [][]ledger.Demand) (slots []escrow.Slot, needs map[
 				slots = append(slots, slot)
 			}
 			n.smallest = escrow.Smallest(n.smallest, d.Budget)
-			if n.budget = escrow.Most(n.budget, lacking); !hasTime && (n.durationS == 0 || d.DurationS < n.durationS) {
-				n.durationS, n.within = d.DurationS, d.Range
+			if n.budget = escrow.Most(n.budget, lacking); !hasTime {
+				if n.durationS == 0 {
+					n.durationS, n.within = d.DurationS, d.Range
+				}
+				n.durationS = min(n.durationS, d.DurationS)
+				n.within = escrow.Run{Start: min(n.within.Start, d.Range.Start), End: max(n.within.End, d.Range.End)}
 			}
 			needs[slot] = n
 		}
@@ -181,9 +187,12 @@ func (d *Declined) Limit(lender int, limits []*msg.Want) {
 		from := source{lender, slotOf(limit)}
 		w := d.withheld[from]
 		if len(limit.GetTime()) > 0 {
-			// Earlier seconds were not tried.
-			rest := []*msg.Span{{Start: limit.Time[0].GetStart(), End: escrow.Hour(limit.Hour).End}}
-			w.floor = runsOf(rest, limit.Hour).Minus(runsOf(limit.Margin, limit.Hour))
+			// Earlier seconds were not tried this time.
+			rest := runsOf([]*msg.Span{{Start: limit.Time[0].GetStart(), End: escrow.Hour(limit.Hour).End}}, limit.Hour)
+			w.floor = w.floor.Minus(rest)
+			for _, run := range rest.Minus(runsOf(limit.Margin, limit.Hour)) {
+				w.floor.Add(run)
+			}
 		} else {
 			w.most = new(escrow.NotNegative(charter.Budget{EnergyJ: limit.GetEnergyJ(), StorageMB: limit.GetStorageMb()}))
 		}

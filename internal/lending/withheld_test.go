@@ -164,9 +164,6 @@ func TestALenderAtItsFloorGivesBackTheBorrowersOwnSeconds(t *testing.T) {
 
 // The survey tries the short order's second, which the floor can spare. That order needs energy that the other has booked.
 func TestAnOrderFindsItsWindowThoughASurveyTriedAShorterOnes(t *testing.T) {
-	if knownbug.Open(t, 195, `the order was refused`) {
-		return
-	}
 	a, r := ownSecondsLast(t, 1)
 	short := a.requestFor(a.freeTime(1)[0].Start, 1)
 	r.EnergyJ, short.EnergyJ = 1, a.freeJ(0)+a.freeJ(1)
@@ -192,5 +189,62 @@ func TestALenderAtItsFloorIsAskedAgainIfOurLoanCrossedItsAnswer(t *testing.T) {
 	}
 	if a.playRound(view, []*ledger.Request{r}); !a.submit(0, r) {
 		t.Error("the order was refused")
+	}
+}
+
+// The lender's floor keeps all its seconds of some hours, and none of the next. Other orders can use only the ends of those hours.
+func TestAnOrderReachesALateHourThoughLaterOrdersAreSurveyedWithIt(t *testing.T) {
+	const hours = 4
+	a := newAccordOf(t, 2)
+	r := a.request(5, 0)
+	r.NotAfter += (hours - 1) * escrow.HourS
+	var orders []*ledger.Request
+	for i := range hours {
+		free := slices.Clone(a.freeTime(1))
+		for _, run := range slices.Clone(a.freeTime(0)) {
+			a.submit(0, a.requestFor(run.Start, run.Len()))
+		}
+		if i < hours-1 {
+			a.drain(1, a.slot.Hour)
+			for j := range free {
+				free[j].End -= min(free[j].Len(), 8)
+			}
+			a.lendSeconds(slices.DeleteFunc(free, func(run escrow.Run) bool { return run.Len() == 0 })...)
+			for _, run := range slices.Clone(a.freeTime(0)) {
+				a.submit(0, a.requestFor(run.Start, run.Len()))
+			}
+			orders = append(orders, a.requestFor(a.freeTime(1)[20].Start, 4))
+		}
+		a.slot.Hour++
+	}
+	if !a.settle(append(orders, r)...)[r] {
+		t.Error("the order was refused")
+	}
+}
+
+// The floor needs every run of 6 s, and can spare one run of 4 s or one of 5 s. A survey's answer names the shorter.
+func TestAnOrderFindsItsWindowThoughAFloorCouldSpareAShorterOneInstead(t *testing.T) {
+	if knownbug.Open(t, 195, `the order was refused`) {
+		return
+	}
+	a, r := afterRuns(t, 5, slices.Concat(slices.Repeat([]int64{6}, 26), slices.Repeat([]int64{4}, 8), slices.Repeat([]int64{5}, 6))...)
+	a.give(0, []*ledger.Give{{Receiver: 1, Satellite: 1, Hour: a.slot.Hour, EnergyJ: a.charter.Share(1, 1).EnergyJ}})
+	if a.settle(r)[r] {
+		return
+	}
+	if last := a.requestFor(r.NotAfter-5, 5); a.settle(last)[last] {
+		t.Error("the order was refused, and one for just its last window was granted")
+	}
+}
+
+func TestASecondSurveyKeepsWhatTheFirstSaidOfEarlierSeconds(t *testing.T) {
+	a, runs := belowItsFloor(t, 8, 8)
+	view := a.nations[0].View
+	view.Declined = lending.NewDeclined()
+	for _, run := range runs {
+		view.Declined.Limit(1, []*msg.Want{{Hour: a.slot.Hour, Time: []*msg.Span{{Start: run.Start, End: run.End}}}})
+	}
+	if view.WorthWaiting(view.Ledger.Shortfalls(a.requestFor(runs[0].Start, 5), nil)) {
+		t.Error("the lender would be asked for seconds that its floor keeps")
 	}
 }
