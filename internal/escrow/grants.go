@@ -172,6 +172,25 @@ func (m *Mandates) Crosses(grant *msg.Motion) bool {
 	return false
 }
 
+// LeavesOldKey reports whether a grant and the rulings would leave some satellite to a key that a grant on all replaces.
+// Either this is that grant, and a later mandate has carried there, or it is for some satellites and names such a key.
+func (m *Mandates) LeavesOldKey(grant *msg.Motion) bool {
+	nation := int(grant.Nation)
+	if !m.givesVoice(grant) {
+		first, present := m.charter.Nations[nation].Key, m.voices.Of(nation)
+		if len(present) == 0 {
+			present = []ed25519.PublicKey{first}
+		}
+		return grant.Kind == msg.Motion_GRANT && !hasKey(present, grant.Key) && (bytes.Equal(first, grant.Key) || hasKey(m.voices.Ever(nation), grant.Key))
+	}
+	for satellite := range m.charter.Satellites {
+		if current, _ := m.Current(nation, satellite); grant.Mandate < current && !hasKey(m.Keys(nation, satellite, current), grant.Key) {
+			return true
+		}
+	}
+	return false
+}
+
 // Keys returns the keys of a mandate, revoked or not, in the order in which they came. There are
 // several only if majorities have granted it twice. All are then good, since any may be in use.
 func (m *Mandates) Keys(nation, satellite int, mandate uint32) (keys []ed25519.PublicKey) {

@@ -291,23 +291,15 @@ func TestNoNationVotesForARevocationThatAReinstatementOutlives(t *testing.T) {
 func TestAChangeOfKeyUndoesNoReinstatementThatWasOpenBesideIt(t *testing.T) {
 	for name, first := range map[string]int{"the reinstatement carries first": 0, "the change of key does": 1} {
 		t.Run(name, func(t *testing.T) {
-			w := newWorldOfTwoSatellites(t)
-			revocation := w.motion(msg.Motion_REVOKE, 0)
-			revocation.Satellites = []int32{0}
-			w.carry(revocation)
-			propose := func(mandate uint32, satellites []int32) *msg.Motion {
-				grant := w.motion(msg.Motion_GRANT, 0)
-				grant.Mandate, grant.Satellites, grant.Continues = mandate, satellites, nil
-				return w.nations[1].Propose(grant, false, false)
-			}
-			motions := []*msg.Motion{propose(2, []int32{0}), propose(3, nil)}
+			w := worldWithOneRevocation(t)
+			motions := []*msg.Motion{w.proposeGrant(2, 0), w.proposeGrant(3)}
 			w.must(w.nations[1].CheckVote(motions[first]))
 			w.carry(motions[first])
 			second := motions[1-first]
 			if w.nations[1].CheckVote(second) == nil {
 				t.Error("nation 1 would vote for a motion that leaves nation 0 revoked in spite of its reinstatement")
 			}
-			again := propose(4, second.Satellites)
+			again := w.proposeGrant(4, second.Satellites...)
 			w.must(w.nations[1].CheckVote(again))
 			w.carry(again)
 			if mandate, live := w.nations[1].Mandates().Current(0, 0); !live {
@@ -315,4 +307,58 @@ func TestAChangeOfKeyUndoesNoReinstatementThatWasOpenBesideIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Each motion has its majority before any voter sees the other carry.
+func TestAChangeOfKeyUndoesNoReinstatementAcrossACut(t *testing.T) {
+	if knownbug.Open(t, 201, `both carried, and mandate 3 is revoked`) {
+		return
+	}
+	w := worldWithOneRevocation(t)
+	reinstatement, change := w.proposeGrant(2, 0), w.proposeGrant(3)
+	for n, motions := range [][]*msg.Motion{{reinstatement, change}, {reinstatement}, {change}} {
+		for _, motion := range motions {
+			if w.nations[n].CheckVote(motion) == nil {
+				w.voteFor(n, motion)
+			}
+		}
+	}
+	w.spreadNews()
+	if mandate, live := w.nations[1].Mandates().Current(0, 0); !live {
+		t.Errorf("both carried, and mandate %d is revoked", mandate)
+	}
+}
+
+// The reinstatement names the key that is present as it is put.
+func TestAReinstatementUndoesNoChangeOfKeyThatWasOpenBesideIt(t *testing.T) {
+	for name, first := range map[string]int{"the change of key carries first": 0, "the reinstatement does": 1} {
+		t.Run(name, func(t *testing.T) {
+			w := worldWithOneRevocation(t)
+			motions := []*msg.Motion{w.proposeGrant(2), w.proposeGrant(3, 0)}
+			motions[1].Key = w.charter.Nations[0].Key
+			w.must(w.nations[1].CheckVote(motions[first]))
+			w.carry(motions[first])
+			second := motions[1-first]
+			if w.nations[1].CheckVote(second) == nil {
+				t.Error("nation 1 would vote for a motion that leaves satellite 0 to the replaced key")
+			}
+			w.must(w.nations[1].CheckVote(w.proposeGrant(4, second.Satellites...)))
+		})
+	}
+}
+
+// worldWithOneRevocation has nation 0 revoked on the first of two satellites.
+func worldWithOneRevocation(t *testing.T) *world {
+	w := newWorldOfTwoSatellites(t)
+	revocation := w.motion(msg.Motion_REVOKE, 0)
+	revocation.Satellites = []int32{0}
+	w.carry(revocation)
+	return w
+}
+
+// proposeGrant is a grant to nation 0, as nation 1 words it.
+func (w *world) proposeGrant(mandate uint32, satellites ...int32) *msg.Motion {
+	grant := w.motion(msg.Motion_GRANT, 0)
+	grant.Mandate, grant.Satellites, grant.Continues = mandate, satellites, nil
+	return w.nations[1].Propose(grant, false, false)
 }
