@@ -28,3 +28,8 @@ The argument holds, but only if C did not see the stop. The bug was wider: B too
 
 It has two costs. If a sibling dies while B is down after such a stop, B waits for it or for a word, as after a crash. Before, B went on if the other was the holder, and otherwise could not even be vouched for.
 And a stop waits up to 0.9 s for a silent sibling. `stale-stop` stops its replica while all is well, so it no longer tries a spent token. `TestACopyOfACleanlyStoppedDiskIsAnOldDisk` still does.
+
+## Review of the narrowing
+Its test fails without it. The README and the guarantees still said that a clean restart beside a dead replica stops nothing, and now add that it must have been dead at the stop.
+No scenario tried a spent token. By its script `stale-stop` never had, since it restarts the sibling that could hold one. The new `spent-token` only pauses that sibling.
+It holds, and with a build whose tokens are never spent it loses saved orders.

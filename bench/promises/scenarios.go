@@ -91,6 +91,8 @@ var scenarios = []Scenario{
 		Accord: three, Cores: 2, Drain: 32, Relays: true, Script: chaosAmongThree},
 	{Name: "stale-stop", About: "a replica gets back the disk of an earlier clean stop, beside a sibling that has missed orders",
 		Accord: three, Cores: 2, Drain: 28, Script: staleStop},
+	{Name: "spent-token", About: "the same, but that sibling alone saw the stop, and has not restarted since",
+		Accord: three, Cores: 2, Drain: 28, Script: spentToken},
 	{Name: "strangers", About: "callers with no token or key hold 18,400 idle connections, while a replica restarts",
 		Accord: three, Cores: 8, Drain: 14, Script: strangers},
 	{Name: "flood", About: "a nation is flooded until it says 429, while its leader is paused and killed",

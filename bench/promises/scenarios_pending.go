@@ -68,6 +68,32 @@ func staleStop(r *Play) {
 	}
 }
 
+// spentToken is staleStop with a disk that has a token. A replica saves one only if just one sibling offers it,
+// and that holder forgets it if it restarts. So the other is dead at the stop, and the holder is only paused.
+func spentToken(r *Play) {
+	r.load(0, 36, spread(60))
+	for n := range r.Nations {
+		r.at(3, func() {
+			stale := sibling(r.leader(n), n)
+			holder, current := sibling(stale, 1), sibling(stale, 2)
+			revive := r.strike(hit("kill", current))
+			restart := r.strike(hit("stop", stale))
+			r.copyDisk(stale)
+			restart()
+			r.until(8)
+			revive()
+			r.until(13)
+			resume := r.strike(hit("pause", holder))
+			r.until(20)
+			wake := r.strike(hit("kill", current))
+			r.strike(hit("rollback", stale))()
+			resume()
+			r.until(28)
+			wake()
+		})
+	}
+}
+
 func chaosAmongThree(r *Play) {
 	r.listDeeds(2)
 	chaos(r)
