@@ -21,3 +21,6 @@ Reading the log again from the last checkpoint would take a week of entries, for
 One more read for each chunk, and at most one more timetable for each partner and hour, which is charged to that partner. The ledger's version rose.
 A partner can change each timetable once for each new key that a majority grants it, as it could already by disowning its log.
 Until the new key is known, a second timetable is still an incident: the nation's key did sign both.
+
+## Review
+The two tests of the second fix fail without it. It was read, and not tried with real processes.

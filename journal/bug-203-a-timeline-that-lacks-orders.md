@@ -14,3 +14,6 @@ A partner's row now says `unheard` or `partial` if any page of the list did (`co
 
 ## Cost
 None.
+
+## Review
+The test, which cuts real processes apart, fails without the fix. `partial` was only read against the API's type.

@@ -14,3 +14,6 @@ It now says "its present key" (`console/static/accord.js`).
 
 ## Cost
 None.
+
+## Review
+The test fails without the fix, and the new words match what `web/mandates.go` does. The key is the present one as the motion is put, which led to the rest of [bug 201](bug-201-a-change-of-key-undoes-a-reinstatement.md).
