@@ -16,8 +16,5 @@ Setting the time back publishes the kept timetables again (`republishTimetables`
 Up to 97 notices at each setting back. The ledger's version rose.
 
 ## Review
-<<<<<<< HEAD
-The test fails without the fix. Reading found no fault. A repeat that differs from the first timetable is still a fault. The review ran no real processes.
-=======
+The test fails without the fix. Reading found no fault. A repeat that differs from the first timetable is still a fault.
 It was tried on real processes together with bug 169's second fix, whose journal has the cases. No repeat was taken for a second timetable. What the setting back dropped could still differ from what a late reader kept: see bug 200.
->>>>>>> 346c2008 (Record bugs 198 to 200, and the reviews of bugs 156, 157, 169, 179 and 183 to 186)
