@@ -144,3 +144,32 @@ func TestAnOverruledNationGrantsNothingThatASatelliteWouldDrop(t *testing.T) {
 		})
 	}
 }
+
+// A thief names an era that no setting of the time will reach, and the halt is overruled.
+func TestAQueuedOrderWaitsForABootThatWouldNotDropIt(t *testing.T) {
+	w := newWorld(t)
+	submit := func(id string) {
+		from := w.start + 5*hourS
+		w.submit(0, &ledger.Request{
+			Id: id, NotBefore: from, NotAfter: from + hourS, DurationS: 1, EnergyJ: w.charter.Share(0, 0).EnergyJ, Queue: true, Acknowledge: ledger.Request_IN_TURN,
+		})
+	}
+	submit("first")
+	submit("queued")
+	stolen := w.nations[0].Draft(0, w.contact())
+	stolen.Segment.Era = 99
+	w.uplink(0, w.sign(0, stolen))
+	w.pass(0)
+	w.must(w.overrule(0))
+	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Cancel{Cancel: "first"}}).Err)
+	if w.wait(w.now + 60); w.findOrder(0, "queued").State != msg.State_QUEUED {
+		t.Fatalf("the satellite takes no command, and the order is %v", w.findOrder(0, "queued"))
+	}
+
+	w.reboot(w.disk)
+	w.passes(0, 1, 2)
+	if w.wait(w.now + 60); w.findOrder(0, "queued").Start == 0 {
+		t.Errorf("the new boot knows of no such era, and the order is %v", w.findOrder(0, "queued"))
+	}
+	w.compareTwins()
+}
