@@ -24,3 +24,8 @@ Until the new key is known, a second timetable is still an incident: the nation'
 
 ## Review
 The two tests of the second fix fail without it. It was read, and not tried with real processes.
+
+In a second review all three tests failed without the fix, and the fourth fails if a dropped fork's refused timetables are kept. A merge had lost the rise of the version, and that is mended. We found no other fault, with tests of the ledger and no real processes.
+- A liar sent three timetables for each of 400 hours, every day for 60 days. The refused ones stopped growing at 817, after a month.
+- In 24 cases the nation or its partner leapt by 3 to 120 hours and was [set back](bug-200-a-second-timetable-after-a-leap.md), with the true log read before, in or after the leap. The new key always ended the thief's timetable, and both then had the same contacts for six days.
+- By the code, a certificate in the middle of a chunk is safe: the chunk's head is saved first, so earlier timetables are among the refused, and later ones find theirs in doubt. The earlier ones are still an incident.

@@ -21,3 +21,12 @@ A halt that can't be overruled would let a thief stop the nation's vote for a ne
 ## Cost
 Two numbers in each lane, and the ledger's version rose. The later orders of a batch get the same answer, and an order for a place gets it if that satellite is its best.
 Orders that are granted before a satellite's first report are dropped as before, until the time is set.
+
+## Review
+Both tests fail without the fix. Nothing tested the queue or a new boot, so `TestAQueuedOrderWaitsForABootThatWouldNotDropIt` now does, and fails without either rule. A merge had lost the rise of the version, and that is mended.
+
+With real processes, a nation that had lost two settings and overruled its halt answered `halted`, after a kill too. One satellite then restarted, and its order ran while the other's era was still ahead.
+Six true settings under load, each followed by a kill of a replica, gave no `halted` in 501 orders. No honest race can, since a segment's era is committed before it is signed.
+
+In a test, a replayed report from a former boot stopped orders again, though the new boot would have taken them. That needs a theft or a lost setting first, and ends in the same ways: a new mandate, or the missing settings.
+We left it. A station can as well replay the segment, which makes the report true. And an old copy may not yet have taken up the boot whose report it needs.

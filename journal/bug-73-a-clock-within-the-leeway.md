@@ -57,3 +57,8 @@ In the same run none then started early, but some up to 5 s late, as on a clock 
 ## Review of the fourth mend
 Its test fails without it. By the code, rounding to whole seconds can mark a true ceiling as low, and a later report need not clear the mark. That owner then steers nothing.
 It did not show on real processes. At 30 times real speed, twelve satellites restarted 13 s ahead, or 13.5 s, and all 794 starts were within a second of their windows' opening.
+
+Another review found no fault in it either. In two more runs with the five steps, all 240 orders ran, none early and none twice.
+In some runs a few orders were still `sealed` after their windows. That is not the steering. The satellites had restarted seconds after the founding, and one nation's time had not yet been borne out by a majority.
+So the new boot ran none of the orders that were sealed by then, as [the guarantees](../docs/guarantees.md) say. In the one run that we kept, that ledger was founded alone, and its bound for earlier boots was the last such order's start.
+The satellite refused those orders as `no_record` at its first contact after their windows, by when the script had stopped looking.

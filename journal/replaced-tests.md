@@ -294,3 +294,9 @@ A reviewer who wrote none of `d774ef1e` accepted each.
   It is stricter, since each lender must keep 2,000 J. It fails without the fix, and fails without the floor.
 - **`TestATinyOrderIsNotRefusedWithALargeOneThatMeetsTheFloor`** keeps its cases and adds one among 14 nations, which fails if an ask doesn't name its smallest order.
 - **`borrow` and the tests of `declined_test.go`** only lost an argument that `Weigh` no longer has, as the node did. No limit changed.
+
+## A review of the test that bug 202 changed
+
+`TestAHaltedNationCanSetATimeThatIsRight` now has its satellite two settings ahead in place of one, and goes on past the overruling. We did not write that change, and accept it.
+Its first check, its waits and its limits are the same, and it is stricter: it ends at exactly the satellite's era, so the last missing setting is still covered.
+It fails at the old check without the fix of bug 196. It fails at the new one with that fix alone, and also if every request begins an era.
