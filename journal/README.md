@@ -249,3 +249,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 205](bug-205-handshakes-on-a-thin-link.md): after a cut, the handshakes on a thin link timed out together, again and again.
 - [Bug 207](bug-207-a-flood-of-challenges.md): one nation's challenges crowded out another's at a relay.
 - [Bug 206](bug-206-a-survey-that-began-too-late.md): an order in a batch used up a lender's answers on one hour, and was refused though the next was free.
+- [Bug 208](bug-208-waiting-for-a-deed-without-a-key.md): every borrower of an hour waited for a deed that its giver lacked the key to sign.

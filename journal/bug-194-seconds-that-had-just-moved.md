@@ -24,4 +24,4 @@ With real processes, a lender at its floor gave a third nation a deed in the sam
 Such a lender is asked again until the survey, so an order took up to 2.3 s where a quiet lender took 0.6 to 1.5 s. Five rivals for seconds, for energy and in batches had a winner in all 18 tries, within about 5 s.
 A liar gains nothing new: each short answer counts among its six, and it could always name a deed that never comes. Both tests fail without their parts.
 
-Not tried: a deed that its giver lacks the key to sign is never marked as stalled, so a no may now make every borrower of that hour wait for it, and not only its receiver.
+A deed that its giver lacks the key to sign is never marked as stalled, so the fix made every borrower of that hour wait for it. That is [bug 208](bug-208-waiting-for-a-deed-without-a-key.md).

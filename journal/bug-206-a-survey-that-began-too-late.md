@@ -14,7 +14,10 @@ A survey begins at the earliest range of all the orders. If seconds are withheld
 ## Tests
 `TestAnOrderReachesALateHourThoughLaterOrdersAreSurveyedWithIt`, `TestAnOrderFindsItsWindowThoughASurveyTriedAShorterOnes` and `TestASecondSurveyKeepsWhatTheFirstSaidOfEarlierSeconds` each fail without their part.
 With real processes the order was granted in 11 tries of 11. Random batches against the rules alone, with ranges of two hours, had 7 false refusals in 445, and now have none in 2,448.
-The fix has had no review of its own.
 
 ## Cost
 A round may survey a lender up to twice more. The random batches took no more round trips on the whole.
+
+## Review
+Nothing broke. With real processes the order was granted in all 9 tries, within 2.1 s. They varied seconds or energy, one or four hours at the floor, a shorter companion, and a lender that kept giving to a third nation.
+The three tests fail with the whole fix undone. By the code, each further survey follows a short answer, which counts among a lender's six, so a liar can't keep a round going.

@@ -15,3 +15,8 @@ A challenge first takes one of 16 slots of the nation that it came from (`challe
 
 ## Cost
 By the code, none for honest nations. A second relay can't tell whose challenges the first passes on, but those are at most 16 on a line.
+
+## Review
+The test fails with one queue. With real processes the partner was `unheard` in 0 lists of 84 under the same flood, and in 0 of 86 when the flood gave up each call after 45 ms.
+Through two relays in a row, on links of 400 ms, it was 0 of 90. On links of 700 ms it was 56 of 89, but also 45 of 89 between floods, so that run shows little about the flood.
+It may be that three such links leave a challenge too little of its 5 s. That was seen once, and not traced. No list was wrong in any run.

@@ -95,6 +95,15 @@ func (l *Ledger) awaitsKey(slot escrow.Slot) bool {
 	})
 }
 
+// Unsignable reports whether one of the nation's deeds waits for a key that is missing. Such a deed never stalls.
+func (l *Ledger) Unsignable(d *escrow.Deed) bool {
+	if !d.Pending() {
+		return false
+	}
+	_, held := l.signingKey(d.Satellite, d.ID.Mandate)
+	return !held || l.LacksKey(d.Satellite)
+}
+
 // InTurn returns those of the countersigned deeds that may be published now. A borrower takes a higher number to mean
 // that its loan has come, so each mandate's deeds go in order. Only one that is stalled, or can't be pleaded for,
 // is passed over, and never by a deed of its own slot.

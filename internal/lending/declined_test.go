@@ -131,3 +131,33 @@ func TestWhatALenderHadPassedOnIsAskedForAgainOnceItIsBack(t *testing.T) {
 		t.Errorf("the order is refused, and the lender has %d J free", a.freeJ(1))
 	}
 }
+
+// Such a deed is never pleaded for, so it is never marked as stalled.
+func TestNoBorrowerWaitsForADeedThatItsGiverCannotSign(t *testing.T) {
+	a := newAccordOf(t, 3)
+	lender, ask := a.nations[1], &msg.Ask{Wants: []*msg.Want{{Hour: a.slot.Hour}}}
+	grant := func(mandate uint32, key []byte) {
+		motion, certificate := &msg.Motion{Kind: msg.Motion_GRANT, Nation: 1, Mandate: mandate, Key: key}, new(msg.Certificate)
+		for voter, key := range a.keys.Nations {
+			certificate.Votes = append(certificate.Votes, msg.Accord(a.charter.Fingerprint()).Sign(key, &msg.Vote{Motion: motion, Voter: int32(voter)}))
+		}
+		a.apply(1, &ledger.Command{Does: &ledger.Command_Certificate{Certificate: certificate}})
+	}
+	hold := func(keys ...[]byte) {
+		a.apply(1, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{Keys: keys}}})
+	}
+	want := func(last uint64, when string) {
+		if got := lender.LastGiven(ask); got != last {
+			t.Errorf("%s, a borrower waits for deed %d, not %d", when, got, last)
+		}
+	}
+	gift := &ledger.Give{Receiver: 2, Hour: a.slot.Hour, EnergyJ: 1}
+	a.give(1, []*ledger.Give{gift})
+	a.apply(1, &ledger.Command{Does: &ledger.Command_Give{Give: gift}})
+	want(2, "while it can be signed")
+	key := a.charter.Nations[2].Key // any that is not the lender's own
+	grant(2, key)
+	want(1, "without the key to plead with")
+	hold(key)
+	want(2, "with that key")
+}

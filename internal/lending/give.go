@@ -77,7 +77,7 @@ func (v View) LastGiven(ask *msg.Ask) (last uint64) {
 			continue // nobody should wait for that
 		}
 		for _, d := range v.Ledger.Book().Deeds(int(want.GetSatellite()), want.GetHour()) {
-			if d.ID.Giver == v.Ledger.Nation() && d.Standing == escrow.Honoured {
+			if d.ID.Giver == v.Ledger.Nation() && d.Standing == escrow.Honoured && !v.Ledger.Unsignable(d) {
 				last = max(last, d.ID.Number)
 			}
 		}
