@@ -173,15 +173,18 @@ func (m *Mandates) Crosses(grant *msg.Motion) bool {
 }
 
 // LeavesOldKey reports whether a grant and the rulings would leave some satellite to a key that a grant on all replaces.
-// Either this is that grant, and a later mandate has carried there, or it is for some satellites and names such a key.
+// Either this grant names such a key, or it is that grant on all, and a later mandate has carried there.
 func (m *Mandates) LeavesOldKey(grant *msg.Motion) bool {
 	nation := int(grant.Nation)
+	first, present := m.charter.Nations[nation].Key, m.voices.Of(nation)
+	if len(present) == 0 {
+		present = []ed25519.PublicKey{first}
+	}
+	if !hasKey(present, grant.Key) && (bytes.Equal(first, grant.Key) || hasKey(m.voices.Ever(nation), grant.Key)) {
+		return true
+	}
 	if !m.givesVoice(grant) {
-		first, present := m.charter.Nations[nation].Key, m.voices.Of(nation)
-		if len(present) == 0 {
-			present = []ed25519.PublicKey{first}
-		}
-		return grant.Kind == msg.Motion_GRANT && !hasKey(present, grant.Key) && (bytes.Equal(first, grant.Key) || hasKey(m.voices.Ever(nation), grant.Key))
+		return false
 	}
 	for satellite := range m.charter.Satellites {
 		if current, _ := m.Current(nation, satellite); grant.Mandate < current && !hasKey(m.Keys(nation, satellite, current), grant.Key) {
