@@ -103,6 +103,18 @@ func TestTwoOwnersOrdersNeverRunAtOnce(t *testing.T) {
 	}
 }
 
+func TestAClockThatGainsASecondCostsNoOrder(t *testing.T) {
+	if knownbug.Open(t, 210, `the next order never started`) {
+		return
+	}
+	c, start := clockBehind(t, newGround(t), 0)
+	c.Advance(Moment{Now: start})
+	log := slices.Concat(c.Advance(Moment{Now: start + 20, SetS: 1}).Log, c.Advance(Moment{Now: start + 21, SetS: 1}).Log)
+	if !slices.ContainsFunc(log, func(e Entry) bool { return e.Event == Executed }) {
+		t.Error("the next order never started")
+	}
+}
+
 // A fast trial's host wakes the satellite within its grace, but long after the window opened.
 func TestNoGraceReachesBeyondTheLeeway(t *testing.T) {
 	for lateS, want := range map[int64]bool{msg.LeastLeewayS: true, msg.LeastLeewayS + 1: false} {
