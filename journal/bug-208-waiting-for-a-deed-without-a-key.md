@@ -8,11 +8,16 @@ A third nation's order in that hour took 3.2 s to borrow elsewhere. One that nob
 A lender's no names its last deed in those hours, and since that fix any borrower waits for it, unless a deed has stalled. One whose key is missing is never pleaded for, so it never stalls.
 
 ## Fix
-A no leaves out a pending deed that waits for a key (`Unsignable` in `ledger/pending.go`).
+A no leaves out a pending deed that waits for a key (`FirstUnsignable` in `ledger/pending.go`).
 
 ## Tests
 `TestNoBorrowerWaitsForADeedThatItsGiverCannotSign`. With real processes the orders take 0.3 and 0.2 s again.
-No test has a deed whose own key is lost while a later mandate's is held. The fix has had no review of its own.
 
 ## Cost
 The deed's receiver no longer waits either, so its order may be refused just before the key comes back. The same goes for a stalled deed, and for any new loan from a nation without its key.
+
+## Review
+The test fails without the fix. With real processes nobody waited, whether the missing key was the present mandate's or an earlier one's, and the deed went out once it was back.
+- **Broke:** a second deed in the same hour, under a later mandate whose key was there. It waits behind the first, and never stalls either. The orders took 3 and 28 s again.
+- **Fixed:** a no leaves out those deeds too (`TestNoBorrowerWaitsForADeedBehindOneThatCannotBeSigned`). Both orders now take under 0.1 s.
+- **Broke, though not by this fix:** a lender said no while it was still looking for its key. That is [bug 212](bug-212-a-no-while-a-key-is-sought.md).

@@ -15,3 +15,8 @@ A nation refuses to vote for a mandate more than 65,536 above the highest that h
 
 ## Cost
 A number that is given by hand can't skip more than that. It now takes over 32,000 motions that carry to use the numbers up.
+
+## Review
+Nothing broke. The test fails without the fix, for a grant and for a revocation. On real processes both were refused at the highest number, and a revocation at one above the limit.
+A revocation and a grant on one satellite carried at the limit itself. Reinstatements and changes of key followed them, and orders ran under mandates 65,538 and 131,079.
+While a revocation at the limit is open, its voters can't yet put the reinstatement, whose number is one higher. They can once it has carried.

@@ -16,3 +16,11 @@ A gap between all windows would hide small steps, at the cost of that capacity. 
 
 ## Cost
 None.
+
+## Review
+It shows on real processes. Two steps of 0.6 s in a satellite's own clock cost the next order. It ran with no step, with a gap of a second, with the steps taken back, and after one leap of 3 s, which is ignored.
+The test fails for that reason, and passes without the step. It would also accept a start that is a second late.
+
+The argument holds if the step is right. If it is wrong, as here, the windows hold all the time that the orders need, but the satellite can't tell which it is.
+So it shows that no fix is free of late starts, and not that there is none. The leeway already allows those (bug 73), and the first order was just as late if the step is right.
+To put off a small step until the satellite is idle might save most such orders. That has not been tried. It can't save all while the clock keeps gaining and the windows leave no gap.

@@ -5,6 +5,7 @@ package ledger
 import (
 	"errors"
 	"iter"
+	"math"
 	"slices"
 
 	"accord.example/boreal/internal/escrow"
@@ -95,13 +96,19 @@ func (l *Ledger) awaitsKey(slot escrow.Slot) bool {
 	})
 }
 
-// Unsignable reports whether one of the nation's deeds waits for a key that is missing. Such a deed never stalls.
-func (l *Ledger) Unsignable(d *escrow.Deed) bool {
-	if !d.Pending() {
-		return false
+// FirstUnsignable returns the number of the nation's first deed in a slot that waits for a missing key, or else the
+// highest number. The slot's later deeds wait behind it, and none of them ever stalls.
+func (l *Ledger) FirstUnsignable(slot escrow.Slot) uint64 {
+	first := uint64(math.MaxUint64)
+	for _, d := range l.book.Deeds(slot.Satellite, slot.Hour) {
+		if d.ID.Giver != l.self || !d.Pending() {
+			continue
+		}
+		if _, held := l.signingKey(d.Satellite, d.ID.Mandate); !held || l.LacksKey(d.Satellite) {
+			first = min(first, d.ID.Number)
+		}
 	}
-	_, held := l.signingKey(d.Satellite, d.ID.Mandate)
-	return !held || l.LacksKey(d.Satellite)
+	return first
 }
 
 // InTurn returns those of the countersigned deeds that may be published now. A borrower takes a higher number to mean

@@ -45,17 +45,17 @@ func (l *Ledger) lacking(satellite int, held [][]byte) []ed25519.PublicKey {
 	return keys
 }
 
-// seeksKey reports whether a live mandate lacks its key, and no tick has yet said that it is missing.
-func (l *Ledger) seeksKey(satellite int) bool {
+// SeeksKey reports whether a live mandate lacks its key, and no tick has yet said that it is missing.
+func (l *Ledger) SeeksKey(satellite int) bool {
 	_, live := l.mandates.Current(l.self, satellite)
 	return live && slices.ContainsFunc(l.lacking(satellite, l.totals.Keys), func(key ed25519.PublicKey) bool { return !hasKey(l.totals.MissingKeys, key) })
 }
 
 func (l *Ledger) seeksKeyFor(r *Request, sightings []*Sighting) bool {
 	if r.Target == nil {
-		return l.seeksKey(int(r.Satellite))
+		return l.SeeksKey(int(r.Satellite))
 	}
-	return slices.ContainsFunc(sightings, func(s *Sighting) bool { return l.seeksKey(int(s.Satellite)) })
+	return slices.ContainsFunc(sightings, func(s *Sighting) bool { return l.SeeksKey(int(s.Satellite)) })
 }
 
 // signingKey returns the key with which the nation signs under a mandate, and whether its leader has it.

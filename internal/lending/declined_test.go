@@ -161,3 +161,29 @@ func TestNoBorrowerWaitsForADeedThatItsGiverCannotSign(t *testing.T) {
 	hold(key)
 	want(2, "with that key")
 }
+
+// The second deed is under a later mandate, whose key is there. But it comes after the first, and so is never pleaded for.
+func TestNoBorrowerWaitsForADeedBehindOneThatCannotBeSigned(t *testing.T) {
+	a := newAccordOf(t, 3)
+	lost, kept := a.charter.Nations[0].Key, a.charter.Nations[2].Key // any that are not the lender's own
+	hold := func(keys ...[]byte) {
+		a.apply(1, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{Keys: keys}}})
+	}
+	for i, key := range [][]byte{lost, kept} {
+		motion, certificate := &msg.Motion{Kind: msg.Motion_GRANT, Nation: 1, Mandate: uint32(2 + i), Key: key, Continues: []uint32{1}}, new(msg.Certificate)
+		for voter, key := range a.keys.Nations {
+			certificate.Votes = append(certificate.Votes, msg.Accord(a.charter.Fingerprint()).Sign(key, &msg.Vote{Motion: motion, Voter: int32(voter)}))
+		}
+		a.apply(1, &ledger.Command{Does: &ledger.Command_Certificate{Certificate: certificate}})
+		hold(lost, kept)
+		a.apply(1, &ledger.Command{Does: &ledger.Command_Give{Give: &ledger.Give{Receiver: 2, Hour: a.slot.Hour, EnergyJ: 1}}})
+	}
+	ask := &msg.Ask{Wants: []*msg.Want{{Hour: a.slot.Hour}}}
+	if got := a.nations[1].LastGiven(ask); got != 2 {
+		t.Errorf("with both keys, a borrower waits for deed %d, not 2", got)
+	}
+	hold(kept)
+	if got := a.nations[1].LastGiven(ask); got != 0 {
+		t.Errorf("without the first deed's key, a borrower waits for deed %d", got)
+	}
+}

@@ -76,8 +76,9 @@ func (v View) LastGiven(ask *msg.Ask) (last uint64) {
 		if v.Ledger.Stalled(int(want.GetSatellite())) {
 			continue // nobody should wait for that
 		}
+		unsignable := v.Ledger.FirstUnsignable(slotOf(want))
 		for _, d := range v.Ledger.Book().Deeds(int(want.GetSatellite()), want.GetHour()) {
-			if d.ID.Giver == v.Ledger.Nation() && d.Standing == escrow.Honoured && !v.Ledger.Unsignable(d) {
+			if d.ID.Giver == v.Ledger.Nation() && d.Standing == escrow.Honoured && d.ID.Number < unsignable {
 				last = max(last, d.ID.Number)
 			}
 		}

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
@@ -66,4 +67,59 @@ func TestALenderCatchesUpBeforeItSaysNo(t *testing.T) {
 	lends()
 	release()
 	until(t, "it lends", lends)
+}
+
+// Every replica has the new key, but no tick can say so while the keyrings are locked.
+func TestALenderDoesNotSayNoWhileItLooksForItsKey(t *testing.T) {
+	t.Parallel()
+	group, keys := startGroup(t)
+	lender := leaderOf(t, group)
+	lender.vigil.mu.Lock()
+	lender.vigil.abreast = func(int) bool { return true } // its only witness has no node here
+	lender.vigil.mu.Unlock()
+	endpoint, err := wire.NewEndpoint(lender.charter, wire.Identity{Role: wire.Replica, Nation: 1}, keys.Replicas[1][0], "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	conn, err := endpoint.Dial(lender.endpoint.Self())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	hour := lender.charter.Start.Unix()/escrow.HourS + 10
+	lends := func(want *msg.Want) bool {
+		taken, err := wire.NewPartnerClient(conn).Borrow(t.Context(), &msg.Ask{Wants: []*msg.Want{{Satellite: -1}, want}}, grpc.WaitForReady(true))
+		if err == nil && taken.LastDeed == 0 {
+			t.Fatal("it said no, though it has both the energy and the key")
+		}
+		return err == nil
+	}
+	until(t, "it is ready", func() bool { return lender.Status().Ready })
+
+	public, private := charter.NewKey()
+	grant, certificate := &msg.Motion{Kind: msg.Motion_GRANT, Mandate: 2, Key: public, Continues: []uint32{1}}, new(msg.Certificate)
+	for voter, key := range keys.Nations {
+		certificate.Votes = append(certificate.Votes, lender.accord.Sign(key, &msg.Vote{Motion: grant, Voter: int32(voter)}))
+	}
+	for _, n := range group {
+		n.keys.mu.Lock()
+		n.keys.add(private)
+	}
+	release := sync.OnceFunc(func() {
+		for _, n := range group {
+			n.keys.mu.Unlock()
+		}
+	})
+	defer release()
+	until(t, "the key is granted", func() bool {
+		_, err := lender.Do(t.Context(), &ledger.Command{Does: &ledger.Command_Certificate{Certificate: certificate}})
+		return err == nil
+	})
+	if _, _, err := lender.lend(t.Context(), []*ledger.Give{{Receiver: 1, Hour: hour, EnergyJ: 1}}); err == nil {
+		t.Error("a loan that was planned before the grant comes to a plain no")
+	}
+	want := &msg.Want{Hour: hour, EnergyJ: 1}
+	lends(want)
+	release()
+	until(t, "it lends", func() bool { return lends(want) })
 }
