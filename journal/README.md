@@ -253,3 +253,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 208](bug-208-waiting-for-a-deed-without-a-key.md): every borrower of an hour waited for a deed that its giver lacked the key to sign.
 - [Bug 210](bug-210-a-clock-that-gains-during-an-order.md): a clock that gains a second during an order costs the order that begins as it ends.
 - [Bug 212](bug-212-a-no-while-a-key-is-sought.md): just after a change of key, a lender said no, and its partners' orders were refused.
+- [Bug 221](bug-221-a-slow-lender-taken-for-deaf.md): on a slow link, an order was refused while its loan was on the way.

@@ -5,12 +5,14 @@ import (
 	"sync"
 
 	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/wire"
 )
 
 // checkHearing tells a lender that is slow from one that can't hear us, each time that an ask has had no answer in time.
 // When a link is cut one way, the lender's heartbeats go on arriving for some seconds, and would keep it in doubt.
 // So they don't count until one of its replicas has completed a new handshake, which needs no disk and no majority.
+// That takes three round trips, too long on a slow link, so the answer to an empty survey will do as well.
 func (b *borrower) checkHearing(ctx context.Context, lender int) {
 	n := b.node
 	for {
@@ -22,7 +24,12 @@ func (b *borrower) checkHearing(ctx context.Context, lender int) {
 		n.vigil.noteDeaf(lender, true)
 		calls, stop := whileHeard(ctx, lender, n.feed.Abreast)
 		var calling sync.WaitGroup
-		for index := range b.partners[lender].replicas {
+		for index, conn := range b.partners[lender].replicas {
+			calling.Go(func() {
+				if _, err := wire.NewPartnerClient(conn).Borrow(calls, &msg.Ask{Survey: true}); err == nil {
+					stop()
+				}
+			})
 			calling.Go(func() {
 				defer stop()
 				for calls.Err() == nil && !n.answers(calls, wire.Identity{Role: wire.Replica, Nation: lender, Index: index}) {
