@@ -14,7 +14,7 @@ Stations are told all 48, and take them whatever the charter's horizon is.
 
 ## Cost
 A station keeps seven times as many contacts, and each new line from its own nation is sent as many. That was not measured.
-By the code, a station that loses its disk while its nation is down still answers partners and flies nothing. That counts as a station that drops what it carries.
+By the code, a station that loses its disk while its nation is down still answers partners and flies nothing. That became [bug 213](bug-213-a-station-with-nothing-to-fly.md).
 
 ## Review
 With 60 stations and 240 satellites, a station's memory was 33 MB against 32 MB before, and its disk 0.4 MB against 0.2 MB. The stations used a tenth more CPU in their first 45 s, and the Accord was ready after 8 s either way. That is one run of each.

@@ -167,7 +167,7 @@ func (c *courier) doubt(unreachable []int32) (doubted []int32) {
 	passed, stations, starved := time.Since(c.doubtedAt), c.node.charter.Stations, c.node.vigil.starved()
 	c.doubtedAt = time.Now()
 	for station, line := range c.lines {
-		silence := line.silence()
+		silence := line.absence()
 		if !line.lostBefore {
 			silence = min(silence, time.Since(c.began))
 		}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -49,6 +50,7 @@ type line struct {
 
 	mu        sync.Mutex
 	lastHeard time.Time
+	blankFrom *time.Time            // when it was last heard before it said that it flies nothing; nil if it does fly
 	booked    map[bookingKey]booked // on the present stream; nil while there is none
 	unsent    map[bookingKey]*wire.Booking
 }
@@ -78,12 +80,30 @@ func (ln *line) silence() time.Duration {
 	return time.Since(ln.lastHeard)
 }
 
+// absence is how long the station has been of no use: silent, or without a contact to fly, as after the loss of its disk.
+func (ln *line) absence() time.Duration {
+	ln.mu.Lock()
+	defer ln.mu.Unlock()
+	return time.Since(*cmp.Or(ln.blankFrom, &ln.lastHeard))
+}
+
+func (ln *line) hear(message *wire.FromStation) {
+	ln.mu.Lock()
+	defer ln.mu.Unlock()
+	if !message.Blank {
+		ln.blankFrom = nil
+	} else if ln.blankFrom == nil {
+		ln.blankFrom = new(ln.lastHeard)
+	}
+	ln.lastHeard = time.Now()
+}
+
 // reachable reports whether orders may count on the station, and must be called once a tick. If the
 // leader itself has stalled, the silence may be its own fault. A station that was reachable before
 // the stall then gets some ticks in which to be heard again.
 func (ln *line) reachable(stalled bool) bool {
 	switch {
-	case ln.silence() < unreachableAfter:
+	case ln.absence() < unreachableAfter:
 		ln.ticksLeft = int(hearAgainWithin / tickInterval)
 	case stalled:
 		ln.ticksLeft = max(ln.ticksLeft-1, 0)
@@ -265,9 +285,7 @@ func (ln *line) receive(ctx context.Context, stream wire.Station_AttachClient) e
 		if err != nil {
 			return err
 		}
-		ln.mu.Lock()
-		ln.lastHeard = time.Now()
-		ln.mu.Unlock()
+		ln.hear(message)
 		switch about := message.About.(type) {
 		case *wire.FromStation_Plan:
 			ln.takePlan(about.Plan)

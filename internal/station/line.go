@@ -54,7 +54,11 @@ func (s *Station) Attach(stream wire.Station_AttachServer) error {
 		old.hangUp(errReplaced)
 	}
 	s.lines[l.nation] = l
-	s.tell(l.nation, s.heartbeat())
+	for nation := range s.lines {
+		if nation == l.nation || l.nation == s.endpoint.Self().Nation { // the station may have been blank until now
+			s.tell(nation, s.heartbeat())
+		}
+	}
 	s.mu.Unlock()
 
 	// Both may block in the stream, which only returning from here ends.
@@ -199,8 +203,11 @@ func (s *Station) beat(ctx context.Context) {
 	}
 }
 
+// heartbeat needs mu.
 func (s *Station) heartbeat() *wire.FromStation {
-	return &wire.FromStation{About: &wire.FromStation_Heartbeat{Heartbeat: s.clock.Now()}}
+	now := s.clock.Now()
+	blank := s.lines[s.endpoint.Self().Nation] == nil && !s.planner.Flies(now)
+	return &wire.FromStation{About: &wire.FromStation_Heartbeat{Heartbeat: now}, Blank: blank}
 }
 
 // tell queues a message for an owner. It drops the message if the owner has no line or isn't

@@ -785,6 +785,16 @@ func (m *FromStation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.Blank {
+		i--
+		if m.Blank {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -1819,6 +1829,9 @@ func (m *FromStation) SizeVT() (n int) {
 	_ = l
 	if vtmsg, ok := m.About.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.Blank {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3912,6 +3925,26 @@ func (m *FromStation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.About = &FromStation_Heartbeat{Heartbeat: v}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Blank", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Blank = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

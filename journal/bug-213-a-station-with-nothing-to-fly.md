@@ -1,0 +1,21 @@
+# Bug 213: partners counted on a station that had lost its contacts with its disk
+
+## How it showed
+A reviewer read it in [bug 198](bug-198-stations-told-only-six-hours.md). With real processes, two nations of three were killed and their stations wiped. The third sent 18 orders that were due within 70 minutes, and 5 were accepted and then `missed`.
+With the fix none was: 9 ran, and 9 were refused `no_pass` at once. With no deadline all 18 ran either way, since its own station saw each satellite in time.
+
+## Cause
+Only its own nation tells a station its contacts. Without them it flew nothing, but it answered partners, and they grant on any station that answers.
+
+## Fix
+A heartbeat says that the station is *blank* if it has no contact to fly and its own nation is not attached. A partner's leader counts that time as silence, for grants and for the doubt of
+[bug 145](bug-145-a-station-that-is-silent-for-a-moment.md). The line stays up, so the station counts again as soon as its nation is back.
+
+Taking contacts from partners' bookings would keep those passes, but would let any partner point the antennas.
+
+## Tests
+`TestNoGrantCountsOnAStationThatHasNoContactsAndNobodyToTellIt` has a real station, and fails without it.
+
+## Cost
+One flag in a heartbeat. Such a station is listed as unreachable. Orders that were granted before the loss go up by other contacts, if there are any, as when a station dies.
+One with an old disk flies what that has, and counts until those contacts run out. A grant that rests on a later one meanwhile is as in [bug 53](bug-53-a-partner-spoils-anothers-orders.md).
