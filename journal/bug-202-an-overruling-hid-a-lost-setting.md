@@ -29,4 +29,4 @@ With real processes, a nation that had lost two settings and overruled its halt 
 Six true settings under load, each followed by a kill of a replica, gave no `halted` in 501 orders. No honest race can, since a segment's era is committed before it is signed.
 
 In a test, a replayed report from a former boot stopped orders again, though the new boot would have taken them. That needs a theft or a lost setting first, and ends in the same ways: a new mandate, or the missing settings.
-We left it. A station can as well replay the segment, which makes the report true. And an old copy may not yet have taken up the boot whose report it needs.
+That became [bug 214](bug-214-a-late-report-of-an-era.md).

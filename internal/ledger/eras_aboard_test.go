@@ -173,3 +173,24 @@ func TestAQueuedOrderWaitsForABootThatWouldNotDropIt(t *testing.T) {
 	}
 	w.compareTwins()
 }
+
+// The report is from the boot that a thief had named an era to, and comes again once that boot is over.
+func TestALateReportOfAFormerBootsEraStopsNoOrder(t *testing.T) {
+	w := newWorld(t)
+	stolen := w.nations[0].Draft(0, w.contact())
+	stolen.Segment.Era = 99
+	w.uplink(0, w.sign(0, stolen))
+	late := w.uplink(0, w.sign(0, w.nations[0].Draft(0, w.contact())))
+	w.downlink(0, late)
+	w.must(w.overrule(0))
+	w.reboot(w.disk)
+	w.passes(0, 1, 2)
+
+	w.downlink(0, late)
+	w.order(0, &ledger.Request{NotBefore: w.now + hourS, DurationS: 1})
+	w.pass(0)
+	if o := w.orders(0)[0]; o.State != msg.State_ON_BOARD {
+		t.Errorf("the order is %v", o)
+	}
+	w.compareTwins()
+}

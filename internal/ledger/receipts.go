@@ -38,6 +38,11 @@ func (l *Ledger) downlink(d *Downlink) Result {
 		l.allowForGaps(ln, report.UptimeS)
 		l.restart(ln, report.Boot)
 	}
+	// Another boot's era counts only if that boot may be the later one.
+	if report.EraMandate == mandate && (ln.EraMandate != mandate || report.Era > ln.Era) && (report.Boot == ln.Boot || report.Generation >= ln.Generation) {
+		ln.Era, ln.EraMandate = report.Era, mandate
+		l.saveLane(ln)
+	}
 	// A ledger that was restored from an old copy can have a lower generation than its own
 	// earlier segments. Unless it skips past them, it never hears its generation echoed, and
 	// never helps the satellite out of safe mode.
@@ -45,10 +50,6 @@ func (l *Ledger) downlink(d *Downlink) Result {
 		ln.Generation = report.Generation + 1
 		l.saveLane(ln)
 		l.touch(ln)
-	}
-	if report.EraMandate == mandate && (ln.EraMandate != mandate || report.Era > ln.Era) {
-		ln.Era, ln.EraMandate = report.Era, mandate
-		l.saveLane(ln)
 	}
 	current := report.Boot == ln.Boot
 	for _, receipt := range report.Receipts {
