@@ -16,4 +16,4 @@ It shelves them, and publishes the same ones when those hours are planned (`shel
 Those timetables are kept until their hours are forgotten. The first was planned without the hour before it, so the two may want one antenna for some minutes. The ledger's version rose.
 
 ## Review
-On real processes the tester's case held with leaps of 100 and of 80 hours, and so did two nations that leapt and were set back in turn. The test fails without the fix. A restore from before the leap was not tried.
+On real processes the tester's case held with leaps of 100 and of 80 hours, and so did two nations that leapt and were set back in turn. The test fails without the fix. A restore is in [bug 215](bug-215-a-restore-after-a-leap.md).
