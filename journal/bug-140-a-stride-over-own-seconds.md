@@ -24,7 +24,7 @@ The fix is not whole. The second search looks only at the nation's own quota, so
 ## The rest of the fix
 A stride now stops at the next seconds that are the nation's own, or that came from a giver on whose seconds no window has failed in that hour and after that contact (`ledger/stride.go`).
 That test passes, as does `TestAGiftThatCannotBeProvedHidesNoOtherPartnersSeconds`; both fail without it. It costs up to one try more for each giver, within the same 2 MiB of proofs.
-A stride can still pass a provable gift that comes just after an unprovable one from the same giver, who could as well have withheld it.
+A stride could still pass a provable gift that came just after an unprovable one from the same giver ([bug 216](bug-216-a-stride-over-the-same-givers-gift.md)).
 
 ## Second review
 Both new tests fail without the stride. By reading, it always moves on, and the bound on proofs still ends it. Nothing new was found. No uplink was filled with real processes.

@@ -171,8 +171,20 @@ func (l *Ledger) earliestOn(ln *lane, r *Request, allowed escrow.Run, q quota, s
 		p.Reason = msg.Reason_BEHIND_LANE
 		return p
 	}
-	skip, inVain := stride{}, effort(0)
+	inVain := effort(0)
 	defer func() { *spent += inVain }()
+	// Strides come first, so that one giver's deeds can't use up the effort before another's are tried.
+	found := l.firstProvable(ln, r, p, &stride{}, q, spent, &inVain)
+	if found.Reason != msg.Reason_NO_REASON && 0 < inVain && inVain < proofsEffort {
+		if again := l.firstProvable(ln, r, p, &stride{short: true}, q, spent, &inVain); again.Reason == msg.Reason_NO_REASON {
+			return again
+		}
+	}
+	return found
+}
+
+// firstProvable searches a placement's range.
+func (l *Ledger) firstProvable(ln *lane, r *Request, p Placement, skip *stride, q quota, spent, inVain *effort) Placement {
 	for rest := p.Range; rest.Len() >= r.DurationS; *spent += tryEffort {
 		if p.Start, p.Reason = l.firstFit(ln, r, rest, q, spent); p.Reason != msg.Reason_NO_REASON {
 			return p
@@ -183,8 +195,8 @@ func (l *Ledger) earliestOn(ln *lane, r *Request, allowed escrow.Run, q quota, s
 			return p
 		case l.crowded(ln, last, until):
 			rest.Start = until
-		case !l.provable(ln, last, until, window, r.Budget(), &inVain):
-			rest.Start = l.strideFrom(&skip, ln, window, until, q, inVain)
+		case !l.provable(ln, last, until, window, r.Budget(), inVain):
+			rest.Start = l.strideFrom(skip, ln, window, until, q, *inVain)
 		default:
 			return p
 		}

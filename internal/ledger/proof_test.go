@@ -161,6 +161,23 @@ func TestAGiftThatCannotBeProvedHidesNoOtherPartnersSeconds(t *testing.T) {
 	}
 }
 
+func TestAGiftThatCannotBeProvedHidesNoEarlierGiftOfTheSameGiver(t *testing.T) {
+	w := newWorld(t)
+	hour := w.start/hourS + 1
+	var block charter.Block
+	for block = range w.charter.Dealt(0, 1, hour*hourS, (hour+1)*hourS) {
+		break
+	}
+	heavy, light := block.Start, block.Start+2
+	w.must(w.give(1, &ledger.Give{Hour: hour, Time: []*msg.Span{{Start: light, End: light + 1}}}).Err)
+	w.chain(1, 0, hour, 80, 1)
+	w.must(w.give(1, &ledger.Give{Hour: hour, Time: []*msg.Span{{Start: heavy, End: heavy + 1}}}).Err)
+	w.must(w.hear(0, 1, false))
+	if o := w.order(0, &ledger.Request{NotBefore: heavy, NotAfter: light + 1, DurationS: 1}); o.Start != light {
+		t.Fatalf("the order is %s %s; want it granted at %s", o.State.Word(), o.Reason.Word(), w.clock(light))
+	}
+}
+
 // The order needs a gift of energy. In the first hour that can't be proved, and in the next it can.
 func TestAnHourThatCannotBeProvedHidesNoneOfTheNext(t *testing.T) {
 	w := newWorld(t)

@@ -10,6 +10,8 @@ import (
 // deeds, so it doubles. But it passes only windows that are like those that failed: in the same hour, after the
 // same contact, and on seconds from the same givers.
 type stride struct {
+	// A short one passes only windows that begin on the same deed's seconds, whose proofs are no smaller.
+	short   bool
 	lengthS int64
 	end     int64 // of the stretch that has one hour and one last contact
 	untried []int // the givers on whose seconds no window has failed in that stretch
@@ -32,6 +34,11 @@ func (l *Ledger) strideFrom(s *stride, ln *lane, window escrow.Run, until int64,
 	givers := l.book.Givers(ln.satellite, window)
 	if givers == nil || inVain >= proofsEffort { // it is not the seconds that are too hard to prove
 		return next
+	}
+	if s.short {
+		for t := range l.book.Tenures(ln.satellite, escrow.Run{Start: window.Start, End: s.end}) {
+			return t.End
+		}
 	}
 	s.untried = slices.DeleteFunc(s.untried, func(nation int) bool { return slices.Contains(givers, nation) })
 	for _, run := range l.timeOf(q, ln, slot.Hour).Minus(l.book.Moved(slot, s.untried)) {
