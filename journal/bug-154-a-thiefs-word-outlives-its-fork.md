@@ -23,4 +23,4 @@ The thief's timetables and arrivals for hours that are over stay in the archive.
 
 ## Review
 All four tests fail without the fix. Tests of the ledger then showed that a liar could disown its log [again and again](bug-181-a-log-disowned-again-and-again.md), and that a thief's timetables [outlived a checkpoint](bug-182-a-thiefs-timetables-and-a-checkpoint.md).
-By reading, a liar's checkpoints take back only its own word, and leave nothing on disk. They are paced by their bytes, to some hundreds a second, and each now walks all arrivals in memory. That was not measured. No liar was run as a process.
+By reading, a liar's checkpoints take back only its own word, and leave nothing on disk. They are paced by their bytes, to some hundreds a second, and each now walks all arrivals in memory. Measuring that showed [bug 219](bug-219-a-flood-of-checkpoints.md).

@@ -29,4 +29,5 @@ On real processes a partner granted about 800 orders a second, and was heard onl
 A second review tried the challenge on real processes. Through two relays, the partner was `unheard` in 0 of 91 lists on links of 500 ms, 5 of 90 at 800 ms and all at 1 s. Without the fix that was 0, 20 and all.
 At about 70 orders a second it stayed heard while its own leader and each relay's were killed, and while a relay's replica was paused. It was `unheard` in a split, and heard again through a relay. No list was wrong.
 The owner signs only a `Pulse`, under that kind's name, and at most 1,000 a second for a nation. Floods of challenges, also cancelled ones, got no honest relay blamed, but could crowd out others (bug 207).
-The four new tests fail without their parts of the fix. Not tried: by the code, a liar with several replicas can keep its turn by hanging up within 5 s. The partner is then `unheard`, though another relay could bring it.
+The four new tests fail without their parts of the fix. A liar could keep its turn by hanging up within 5 s ([bug 217](bug-217-a-relay-that-keeps-its-turn.md)).
+In a test of the feed through two relays, each of 12 orders showed within 1.3 s on round trips of 700 ms, 2.1 s at 1 s and 4.8 s at 1.4 s. So the 10 s hold, though from 1 s on the partner is always listed as `unheard`.

@@ -74,6 +74,54 @@ func TestARelayThatBringsNoAnswersIsLeftForAnother(t *testing.T) {
 	r.until("the order comes another way", func() bool { return r.leader(0).Hears(1) && r.leader(0).Partner(1).Orders == 1 })
 }
 
+// Each of the liar's replicas hangs up before it is found out, and the next takes its place.
+func TestARelayThatBringsNoAnswersCannotKeepItsTurnByHangingUp(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, charter.Size{Nations: 4, Replicas: 3}, usual)
+	r.cut(0, 1, links.Reset)
+	r.withoutSiblings(0)
+	heal := r.cut(0, 3, links.Reset)
+	for _, liar := range r.nations[2].replicas {
+		liar.lie.Store(new(func(cursor *wire.Cursor, stream chunkStream) error {
+			for beats := 0; beats < 5 && cursor.Nation == 1 && cursor.Log == msg.Log_CLAIMS && await(stream.Context(), nil, heartbeatEvery) == nil; beats++ {
+				_ = stream.Send(claims(1).Publish(store.NewMemory(), r.charter, r.keys.Nations[1], 0, time.Now().UnixMilli()))
+			}
+			return errNoSource
+		}))
+		liar.falsePulse.Store(new(func(context.Context, *wire.Challenge) (*msg.Signed, error) { return nil, errNoSource }))
+	}
+	r.announce(1, "hidden")
+	r.startAll().until("the liar has its turn", func() bool { return r.leader(0).Partner(1).Claims.Via == 2 })
+	heal()
+	r.until("the order comes another way", func() bool { return r.leader(0).Partner(1).Orders == 1 })
+}
+
+// The liar has kept heads from a fast clock, and doles out the orders one by one, so it is never level.
+func TestARelayThatBringsNoAnswersCannotKeepItsTurnByTrickling(t *testing.T) {
+	t.Parallel()
+	const orders = 100
+	r := newRig(t, charter.Size{Nations: 4, Replicas: 1}, usual)
+	r.cut(0, 1, links.Reset)
+	heal := r.cut(0, 3, links.Reset)
+	r.leader(2).lie.Store(new(func(cursor *wire.Cursor, stream chunkStream) error {
+		kept := store.NewMemory()
+		for at := uint64(0); at < orders && cursor.Nation == 1 && cursor.Log == msg.Log_CLAIMS; at++ {
+			claims(1).AppendClaims(kept, []*msg.Claim{{Order: at + 1, Start: 100, DurationS: 1, State: msg.State_ACCEPTED}})
+			if at >= cursor.After && await(stream.Context(), nil, heartbeatEvery) == nil {
+				_ = stream.Send(claims(1).Publish(kept, r.charter, r.keys.Nations[1], at, time.Now().UnixMilli()))
+			}
+		}
+		return errNoSource
+	}))
+	r.leader(2).falsePulse.Store(new(func(context.Context, *wire.Challenge) (*msg.Signed, error) { return nil, errNoSource }))
+	for range orders {
+		r.announce(1, "held back")
+	}
+	r.startAll().until("the liar has its turn", func() bool { return r.leader(0).Partner(1).Orders > 0 })
+	heal()
+	r.until("the orders come another way", func() bool { return r.leader(0).Partner(1).Orders == orders })
+}
+
 // A slowOwner keeps challenges open, as a slow link does.
 type slowOwner struct {
 	wire.PartnerClient

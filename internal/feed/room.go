@@ -24,11 +24,15 @@ const (
 	// an allowance: some 600 deeds a second, and a store of 300,000 for catching up.
 	authorityBytesS     = 128 << 10
 	authorityStoreBytes = 64 << 20
+
+	// Skipping to a checkpoint empties our copy of a log, which costs far more than its bytes. It takes a week away to need one.
+	skipEvery, skipsAtOnce = 10 * time.Second, 8
 )
 
 var (
-	errNoRoom  = errors.New("its claims have filled their room in the mirror, and no more are taken")
-	errTooFast = errors.New("its authority log grows faster than it is allowed to, and is read slowly")
+	errNoRoom        = errors.New("its claims have filled their room in the mirror, and no more are taken")
+	errTooFast       = errors.New("its authority log grows faster than it is allowed to, and is read slowly")
+	errSkipsTooOften = errors.New("it sends one checkpoint after another, and is read slowly")
 )
 
 // defaultRoomBytes shares a fifth of the disk among the partners. With seven nations on the least

@@ -32,6 +32,9 @@ type route struct {
 	// untilLevel is set for a relay that is followed on the side, only for as long as it has entries.
 	untilLevel bool
 
+	// bringsSince is when this nation began to bring news in its turn, through whichever replicas.
+	bringsSince time.Time
+
 	at, tried int  // the nation, and how many of its replicas have failed
 	passed    int  // nations that have failed in this round
 	timedOut  bool // whether any source was silent in this round
@@ -64,7 +67,7 @@ func (r *route) failed(how ending) (wait time.Duration) {
 	if r.tried < here.replicas && (how == refused || len(r.nations) == 1) {
 		return wait
 	}
-	r.at, r.tried = (r.at+1)%len(r.nations), 0
+	r.at, r.tried, r.bringsSince = (r.at+1)%len(r.nations), 0, time.Time{}
 	if r.passed++; r.passed < len(r.nations) {
 		return wait
 	}

@@ -1,0 +1,17 @@
+# Bug 217: a lying relay kept its turn, and hid a partner's orders that another could have brought
+
+## How it showed
+The review of [bug 168](bug-168-kept-heads-pass-for-heartbeats.md) read it, and tests of the feed showed two ways. In each, orders were still missing 10 s after an honest relay could be reached. The partner was rightly `unheard`.
+The liar needs heads that seem fresh, which it can keep from an owner whose clock is fast.
+
+## Cause
+The 5 s in which a relay must bring an answer to a challenge were counted for each stream, and only once it was level. So a liar hung up and went on at its next replica, or doled out the orders and was never level.
+
+## Fix
+They are counted for the nation's whole turn, from its first chunk that seems fresh (`bringsSince` in `feed/route.go`).
+
+## Tests
+`TestARelayThatBringsNoAnswersCannotKeepItsTurnByHangingUp` and `TestARelayThatBringsNoAnswersCannotKeepItsTurnByTrickling` fail without it.
+
+## Cost
+Each liar on the route can still cost some 5 s. An honest relay whose link is too thin to get level now gives way to the next after 5 s too.
