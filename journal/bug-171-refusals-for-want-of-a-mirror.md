@@ -21,7 +21,7 @@ The test fails without the fix, and passed 20 times on busy cores.
 
 A slow refill was not covered. A replica started with its mirror deleted, and was elected while starved siblings copied 64 MB to it. From 6 s after its start until the copy ended, it refused 11 orders for good.
 It had yet to call its partners, so they didn't count as direct. It is now blind to a partner while it draws on a sibling, and for 3 s more, and the same case gives 503s (`TestAMirrorIsBlindToAPartnerWhileItsSiblingsFillIt`).
-Such a leader does not make way, so its queue borrows nothing until the copy ends.
+Such a leader did not make way ([bug 218](bug-218-a-leader-that-is-refilling.md)).
 
 A second review tried whether that blindness ends. On real processes, a cut-off replica lost its mirror, once with a sibling then paused, and once with a sibling's mirror lost too.
 Each time it gave a 503 at first, soon refused as in any cut, and borrowed within a second of the healing. The slow refill, played again, refused nothing. The test fails without the mend.

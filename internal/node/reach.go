@@ -215,7 +215,7 @@ func (n *Node) probe(ctx context.Context) *wire.Reached {
 	for nation, partner := range n.charter.Nations {
 		count := sync.OnceFunc(func() { partners.Add(1) })
 		for index := range partner.Replicas {
-			if nation != n.Nation() && !n.feed.Damaged() { // without a mirror it borrows from nobody
+			if nation != n.Nation() && !n.feed.Blind(nation) { // without a mirror it borrows from nobody
 				call(wire.Identity{Role: wire.Replica, Nation: nation, Index: index}, count)
 			}
 		}
