@@ -254,3 +254,11 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 210](bug-210-a-clock-that-gains-during-an-order.md): a clock that gains a second during an order costs the order that begins as it ends.
 - [Bug 212](bug-212-a-no-while-a-key-is-sought.md): just after a change of key, a lender said no, and its partners' orders were refused.
 - [Bug 221](bug-221-a-slow-lender-taken-for-deaf.md): on a slow link, an order was refused while its loan was on the way.
+- [Bug 213](bug-213-a-station-with-nothing-to-fly.md): partners counted on a station that had lost its contacts with its disk.
+- [Bug 214](bug-214-a-late-report-of-an-era.md): a late report from a satellite's former boot stopped orders that its new boot would take.
+- [Bug 215](bug-215-a-restore-after-a-leap.md): a nation that was restored after a leap of its time planned other contacts than it had published.
+- [Bug 216](bug-216-a-stride-over-the-same-givers-gift.md): a gift whose proof was too large hid the same giver's next seconds.
+- [Bug 217](bug-217-a-relay-that-keeps-its-turn.md): a lying relay kept its turn, and hid a partner's orders that another could have brought.
+- [Bug 218](bug-218-a-leader-that-is-refilling.md): a leader that was filling its mirror did not make way.
+- [Bug 219](bug-219-a-flood-of-checkpoints.md): a liar's flood of checkpoints slowed a partner's orders.
+- [Bug 220](bug-220-a-clock-let-go-by-rounding.md): rounding, or small steps of a satellite's clock, ended its holding back.

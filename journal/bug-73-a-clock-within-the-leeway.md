@@ -52,10 +52,10 @@ made a right clock seem ahead of that. Such a ceiling no longer steers (`TestSlo
 
 A second review attacked those mends. In 400 random tests, one owner lied about its time every few seconds around five close orders, and none was missed. With real processes, leaps of 4 s changed nothing.
 But five steps of 0.9 s added up to a setting, and 144 of 240 orders then started 8 or 9 s early. Each step is now judged alone (`TestSmallStepsAddUpToNoSettingOfTheClock`).
-In the same run none then started early, but some up to 5 s late, as on a clock that started right. Steps that add up to over 2 s with no contact or order between them still end the holding back, and can cost the next window.
+In the same run none then started early, but some up to 5 s late, as on a clock that started right. Steps that add up to over 2 s with no contact or order between them still ended the holding back ([bug 220](bug-220-a-clock-let-go-by-rounding.md)).
 
 ## Review of the fourth mend
-Its test fails without it. By the code, rounding to whole seconds can mark a true ceiling as low, and a later report need not clear the mark. That owner then steers nothing.
+Its test fails without it. By the code, rounding to whole seconds can mark a true ceiling as low, and a later report need not clear the mark. That owner then steers nothing, which is mended in bug 220.
 It did not show on real processes. At 30 times real speed, twelve satellites restarted 13 s ahead, or 13.5 s, and all 794 starts were within a second of their windows' opening.
 
 Another review found no fault in it either. In two more runs with the five steps, all 240 orders ran, none early and none twice.

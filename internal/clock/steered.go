@@ -25,6 +25,7 @@ type Steered struct {
 	carryMs   int64         // added to own
 	jumped    time.Duration // how far own has been set forward, in all
 	slept     time.Duration // what suspended said at the last jump
+	settings  int
 	witnesses map[int]*witness
 	moved     chan struct{} // closed, and replaced, when witnesses move it
 }
@@ -66,7 +67,9 @@ type Reading struct {
 	// SetMs is how far the clock has been set forward since Steer, by anyone. The
 	// rest of MissionMs rises only as time really passes.
 	SetMs int64
-	Slept time.Duration // changes with each suspension of the machine
+	// Settings counts the changes to SetMs that were not small steps of the machine's clock.
+	Settings int
+	Slept    time.Duration // changes with each suspension of the machine
 }
 
 // Read is NowMilli, for those who need more.
@@ -74,7 +77,7 @@ func (s *Steered) Read() Reading {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	ownMs := s.read()
-	return Reading{s.readAt, ownMs + s.carryMs, s.jumped.Milliseconds() + s.carryMs, s.slept}
+	return Reading{s.readAt, ownMs + s.carryMs, s.jumped.Milliseconds() + s.carryMs, s.settings, s.slept}
 }
 
 // Seconds returns how much mission time passes in a span of wall time.
@@ -97,6 +100,8 @@ func (s *Steered) read() (ownMs int64) {
 	}
 	if s.jumped += jump; setting.Speed > 0 && jump.Abs() > time.Second {
 		s.carryMs -= jump.Milliseconds()
+	} else if jump.Abs() > time.Second {
+		s.settings++
 	}
 	s.setting, s.readAt = setting, now
 	return own.UnixMilli()
@@ -130,7 +135,7 @@ func (s *Steered) Hear(from int, missionMs int64, quorum int) (moved bool) {
 	if shiftMs == 0 {
 		return false
 	}
-	s.carryMs += shiftMs
+	s.carryMs, s.settings = s.carryMs+shiftMs, s.settings+1
 	clear(s.witnesses) // they were measured against the old time
 	close(s.moved)
 	s.moved = make(chan struct{})

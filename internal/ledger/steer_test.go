@@ -180,3 +180,35 @@ func TestSmallStepsAddUpToNoSettingOfTheClock(t *testing.T) {
 	}
 	w.expectPunctual(order)
 }
+
+// The owners' seconds turn between a report and their replies, and the satellite's don't.
+func TestRoundingToWholeSecondsLetsNoClockGoOn(t *testing.T) {
+	w := newWorld(t)
+	w.skewS = 13
+	w.reboot(w.disk)
+	order := w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 4})
+	w.passes(0, 1, 2)
+	for n := range nations {
+		reply := w.nations[n].Draft(0, w.contact())
+		reply.Segment.Written++
+		w.uplink(n, w.sign(n, reply))
+	}
+	w.expectPunctual(order)
+}
+
+// The satellite sleeps through the steps, and learns of their sum as it wakes for the window.
+func TestSmallStepsWithNoContactBetweenThemCostNoWindow(t *testing.T) {
+	w := newWorld(t)
+	logged := w.logged(0)
+	w.skewS = 13
+	w.reboot(w.disk)
+	w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 4})
+	w.passes(0, 1, 2)
+	w.skewS -= 3
+	wakeAt, _ := w.satellite.Next()
+	moment := w.moment(wakeAt)
+	moment.Slipped = true
+	if w.record(w.satellite.Advance(moment)); logged[onboard.Executed] != 1 {
+		t.Errorf("the satellite logged %v", logged)
+	}
+}

@@ -16,7 +16,7 @@ const roundingS = 2
 func (c *Computer) steered(m Moment) Moment {
 	stepS := m.SetS - c.ownSetS
 	c.ownSetS = m.SetS
-	if c.clockWasSet = c.clockWasSet || max(stepS, -stepS) > roundingS; c.clockWasSet {
+	if c.clockWasSet = c.clockWasSet || !m.Slipped && max(stepS, -stepS) > roundingS; c.clockWasSet {
 		c.heldBackS = 0
 	}
 	m.Now, m.SetS = m.Now-c.heldBackS, m.SetS-c.heldBackS

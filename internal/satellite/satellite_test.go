@@ -129,3 +129,20 @@ func TestAClockThatWasCorrectedDoesNotSeemToBeSetAtEveryReading(t *testing.T) {
 		t.Errorf("it has been set by %v s, want -400", slices.Sorted(maps.Keys(seen)))
 	}
 }
+
+func TestSmallStepsOfTheClockAreToldFromASettingByStations(t *testing.T) {
+	s, _ := standingStill(t)
+	setting := clock.Setting{Mission: s.config.Charter.Start, Wall: time.Now(), Speed: 1}
+	for range 6 {
+		s.config.Clock.Set(setting)
+		s.clock.Now() // as a sleeper glances at it
+		setting.Mission = setting.Mission.Add(-900 * time.Millisecond)
+	}
+	if m, _ := s.moment(); !m.Slipped || m.SetS > -3 {
+		t.Errorf("after five steps the rules are told %+v", m)
+	}
+	s.clock.Hear(0, s.clock.NowMilli()+60_000, 1)
+	if m, _ := s.moment(); m.Slipped {
+		t.Errorf("after a setting the rules are told %+v", m)
+	}
+}

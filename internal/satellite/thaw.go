@@ -20,12 +20,13 @@ func (s *Satellite) moment() (m onboard.Moment, wall time.Time) {
 	thawed := s.thawed() // asked again, so that it knows of every pause before the reading
 	graceS := min(s.clock.Seconds(grace)-int64(grace.Seconds()), s.clock.Seconds(min(now.Wall.Sub(thawed), grace)))
 	paused := now.Slept != s.last.Slept || thawed.After(s.last.Wall)
+	slipped := now.Settings == s.last.Settings
 	s.last = now
 	// Readings jitter, so the whole seconds must not follow each one: a step forward costs an order that begins as another ends.
 	if setS := float64(now.SetMs-s.bootSetMs) / 1000; math.Abs(setS-float64(s.setS)) >= 1 {
 		s.setS = int64(math.Round(setS))
 	}
-	return onboard.Moment{Now: now.MissionMs / 1000, SetS: s.setS, GraceS: max(graceS, 0), Paused: paused}, now.Wall
+	return onboard.Moment{Now: now.MissionMs / 1000, SetS: s.setS, Slipped: slipped, GraceS: max(graceS, 0), Paused: paused}, now.Wall
 }
 
 // thawed returns when the last pause or stall ended.
