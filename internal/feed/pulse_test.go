@@ -74,13 +74,17 @@ func TestARelayThatBringsNoAnswersIsLeftForAnother(t *testing.T) {
 	r.until("the order comes another way", func() bool { return r.leader(0).Hears(1) && r.leader(0).Partner(1).Orders == 1 })
 }
 
+func (r *replica) stopRelaying() (resume func()) {
+	r.lie.Store(new(func(*wire.Cursor, chunkStream) error { return errNoSource }))
+	return func() { r.lie.Store(nil) }
+}
+
 // Each of the liar's replicas hangs up before it is found out, and the next takes its place.
 func TestARelayThatBringsNoAnswersCannotKeepItsTurnByHangingUp(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, charter.Size{Nations: 4, Replicas: 3}, usual)
 	r.cut(0, 1, links.Reset)
-	r.withoutSiblings(0)
-	heal := r.cut(0, 3, links.Reset)
+	relayAgain := r.leader(3).stopRelaying()
 	for _, liar := range r.nations[2].replicas {
 		liar.lie.Store(new(func(cursor *wire.Cursor, stream chunkStream) error {
 			for beats := 0; beats < 5 && cursor.Nation == 1 && cursor.Log == msg.Log_CLAIMS && await(stream.Context(), nil, heartbeatEvery) == nil; beats++ {
@@ -91,8 +95,11 @@ func TestARelayThatBringsNoAnswersCannotKeepItsTurnByHangingUp(t *testing.T) {
 		liar.falsePulse.Store(new(func(context.Context, *wire.Challenge) (*msg.Signed, error) { return nil, errNoSource }))
 	}
 	r.announce(1, "hidden")
-	r.startAll().until("the liar has its turn", func() bool { return r.leader(0).Partner(1).Claims.Via == 2 })
-	heal()
+	for _, id := range [][2]int{{1, 2}, {3, 2}, {2, 0}, {2, 1}, {2, 2}, {0, 2}} { // only the liar needs more than its leader
+		r.start(id[0], id[1])
+	}
+	r.until("the liar has its turn", func() bool { return r.leader(0).Partner(1).Claims.Via == 2 })
+	relayAgain()
 	r.until("the order comes another way", func() bool { return r.leader(0).Partner(1).Orders == 1 })
 }
 
@@ -102,7 +109,7 @@ func TestARelayThatBringsNoAnswersCannotKeepItsTurnByTrickling(t *testing.T) {
 	const orders = 100
 	r := newRig(t, charter.Size{Nations: 4, Replicas: 1}, usual)
 	r.cut(0, 1, links.Reset)
-	heal := r.cut(0, 3, links.Reset)
+	relayAgain := r.leader(3).stopRelaying()
 	r.leader(2).lie.Store(new(func(cursor *wire.Cursor, stream chunkStream) error {
 		kept := store.NewMemory()
 		for at := uint64(0); at < orders && cursor.Nation == 1 && cursor.Log == msg.Log_CLAIMS; at++ {
@@ -118,7 +125,7 @@ func TestARelayThatBringsNoAnswersCannotKeepItsTurnByTrickling(t *testing.T) {
 		r.announce(1, "held back")
 	}
 	r.startAll().until("the liar has its turn", func() bool { return r.leader(0).Partner(1).Orders > 0 })
-	heal()
+	relayAgain()
 	r.until("the orders come another way", func() bool { return r.leader(0).Partner(1).Orders == orders })
 }
 
