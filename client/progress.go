@@ -1,0 +1,68 @@
+package client
+
+import (
+	"context"
+	"io"
+	"net/http/httptrace"
+	"net/textproto"
+	"sync/atomic"
+	"time"
+)
+
+// ProgressHeader asks a replica to send "102 Processing" several times a second until it has the
+// whole body. A sender can't see that by itself, since the buffers on the way take a body at once.
+const ProgressHeader = "Boreal-Progress"
+
+const (
+	// longBodyBytes is the size from which a request asks for progress.
+	longBodyBytes = 4 << 10
+	// crawlAfter is when an attempt that still moves gets a rival all the same, since the thin link
+	// may be that replica's alone. A replica waits no longer for a body.
+	crawlAfter = 10 * time.Second
+)
+
+// A progress says when an attempt's replica last showed that it was taking the request or sending the answer.
+type progress struct {
+	began time.Time
+	moved atomic.Int64 // since began, plus 1; 0 if it never has
+}
+
+func (p *progress) note() { p.moved.Store(int64(time.Since(p.began)) + 1) }
+
+// traced makes ctx note a replica's interim answers.
+func (p *progress) traced(ctx context.Context) context.Context {
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
+		p.note()
+		return nil
+	}})
+}
+
+// A notedBody notes each part of an answer that comes.
+type notedBody struct {
+	io.ReadCloser
+	*progress
+}
+
+func (b notedBody) Read(into []byte) (int, error) {
+	n, err := b.ReadCloser.Read(into)
+	if n > 0 {
+		b.note()
+	}
+	return n, err
+}
+
+// stillMoving returns how much longer a call should make no new attempt because one is moving, or 0.
+// On a thin link a copy would take half of it, and then neither might arrive in time. Once
+// the call has seen an attempt break off, it leaves even one that crawls alone.
+func stillMoving(tries []try, patience time.Duration, brokeOff bool) (wait time.Duration) {
+	for _, t := range tries {
+		if t.progress == nil {
+			continue
+		}
+		age, moved := time.Since(t.began), time.Duration(t.moved.Load())
+		if moved > 0 && (age < crawlAfter || brokeOff) {
+			wait = max(wait, moved+patience-age)
+		}
+	}
+	return wait
+}

@@ -1,0 +1,103 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"net/http"
+	"net/http/httptrace"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// A thinLink is shared by all attempts. Like a replica, it waits 10 s for a body and 30 s for an answer.
+type thinLink struct {
+	up, down   time.Duration // what a request and its answer take alone
+	pausedAt   time.Duration // replica 0 stops so far into a body, if this is set
+	onlyFirst  bool          // the other replicas are on a fast link
+	users, all atomic.Int64
+}
+
+// carry spends a step on the link, and returns this user's part of it.
+func (l *thinLink) carry(ctx context.Context) (time.Duration, error) {
+	const step = 100 * time.Millisecond
+	l.users.Add(1)
+	defer l.users.Add(-1)
+	<-time.After(step / 2)
+	part := step / time.Duration(l.users.Load())
+	<-time.After(step / 2)
+	return part, ctx.Err()
+}
+
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
+
+func (l *thinLink) RoundTrip(r *http.Request) (*http.Response, error) {
+	l.all.Add(1)
+	ctx, first, up, down := r.Context(), r.URL.Port() == "0", l.up, l.down
+	if l.onlyFirst && !first {
+		up, down = 0, 0
+	}
+	for reading := time.Now(); up > 0; {
+		if first && l.pausedAt > 0 && time.Since(reading) >= l.pausedAt {
+			<-ctx.Done()
+		}
+		part, err := l.carry(ctx)
+		if up -= part; err != nil || time.Since(reading) > 10*time.Second {
+			return nil, cmp.Or(err, io.ErrUnexpectedEOF)
+		}
+		if r.Header.Get(ProgressHeader) != "" {
+			httptrace.ContextClientTrace(ctx).Got1xxResponse(http.StatusProcessing, nil)
+		}
+	}
+	writing := time.Now()
+	spaces := readerFunc(func(into []byte) (int, error) {
+		if down <= 0 {
+			return 0, io.EOF
+		}
+		part, err := l.carry(ctx)
+		if down -= part; err != nil || time.Since(writing) > 30*time.Second {
+			return 0, cmp.Or(err, io.ErrUnexpectedEOF)
+		}
+		return copy(into, " "), nil
+	})
+	return &http.Response{StatusCode: http.StatusOK, ContentLength: -1, Body: io.NopCloser(io.MultiReader(spaces, strings.NewReader("{}")))}, nil
+}
+
+func TestWhatFitsAThinLinkAloneGetsThrough(t *testing.T) {
+	const s = time.Second
+	for name, test := range map[string]struct {
+		link     *thinLink
+		within   time.Duration
+		attempts int64 // 0 for any number
+	}{
+		"a batch":                    {&thinLink{up: 9 * s}, 10 * s, 1},
+		"a page":                     {&thinLink{down: 9 * s}, 10 * s, 1},
+		"a page that only just fits": {&thinLink{down: 28 * s}, 90 * s, 0},
+		"a pause amid the body":      {&thinLink{up: 5 * s, pausedAt: 2 * s}, 8 * s, 2},
+		"only one replica's is thin": {&thinLink{down: 100 * s, onlyFirst: true}, 11 * s, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := connect(t, Config{}, "localhost:0", "localhost:1", "localhost:2")
+				c.transport.RegisterProtocol("http", test.link)
+				t.Cleanup(func() { <-time.After(2 * lingerFor) })
+				ctx, cancel := context.WithTimeout(t.Context(), test.within)
+				defer cancel()
+				var err error
+				if test.link.up > 0 {
+					_, err = c.SubmitBatch(ctx, make([]Request, MaxBatch))
+				} else {
+					_, err = c.Orders(ctx, OrderFilter{})
+				}
+				if made := test.link.all.Load(); err != nil || test.attempts != 0 && made != test.attempts {
+					t.Errorf("%v after %d attempts", err, made)
+				}
+			})
+		})
+	}
+}
