@@ -13,7 +13,7 @@ A deed must be [countersigned](countersigning.md). A witness signs a new one onl
 What the thief got countersigned before the votes counts for good. The nation didn't know of it, and granted the same seconds once it was reinstated.
 
 Now each witness publishes a *testimony* at each ruling (`ledger/testimony.go`). For each satellite that has the mandate below which it signs nothing more, and the digest of the newest deed in each hour of its record.
-A reinstated nation grants, gives and borrows in an hour only once a quorum has named nothing there but deeds that it has published itself. Until then the hour is *uncleared*.
+A reinstated nation grants, gives and borrows in an hour only once a quorum has named nothing there but [its own deeds](bug-227-uncleared-by-its-own-deed.md). Until then the hour is *uncleared*.
 A deed that counts is in a quorum's records, and two quorums share an honest witness, so it bears as many liars as countersigning does. No thief reached beyond two days past the horizon at the reinstatement, so later hours need no testimony.
 
 It is in the logs, and not a call, so that it comes through relays, and is usually there before the grant. It has digests, and not deeds, since a witness keeps no more.

@@ -300,3 +300,8 @@ A reviewer who wrote none of `d774ef1e` accepted each.
 `TestAHaltedNationCanSetATimeThatIsRight` now has its satellite two settings ahead in place of one, and goes on past the overruling. We did not write that change, and accept it.
 Its first check, its waits and its limits are the same, and it is stricter: it ends at exactly the satellite's era, so the last missing setting is still covered.
 It fails at the old check without the fix of bug 196. It fails at the new one with that fix alone, and also if every request begins an era.
+
+## The test that bug 227 replaced
+
+`TestAPendingDeedOfTheNationsOwnBarsItsHourOnlyUntilItIsPublished` wanted the refusal that is the bug. Its case is now the first of `TestPendingDeedsOfTheNationsOwnBarNoHour`, which wants a grant.
+`TestAGapBelowAPendingDeedBarsItsHourOnlyUntilThatIsPublished` keeps both its checks, for a witness whose record does leave room for a thief.

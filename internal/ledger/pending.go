@@ -151,7 +151,7 @@ func (l *Ledger) publishDeeds(p *Publish) {
 		deedKey, _ := l.store.Get(key(unsignedPrefix, d.ID.Number))
 		l.store.Set(deedKey, msg.Encode(d.Signed))
 		l.publish(&msg.Notice{About: &msg.Notice_Deed{Deed: d.Signed}})
-		l.acquit(d)
+		l.acquit(d.Slot())
 	}
 	l.dropPending(func(d *escrow.Deed) bool { return !d.Pending() })
 }

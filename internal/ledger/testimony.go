@@ -6,12 +6,15 @@ package ledger
 // quorums share an honest witness.
 //
 // The newest deed of a slot stands for all. Once the nation has published that, any other with a lower number
-// is in its own chain, or is a rival and has no quorum.
+// is in its own chain, or is a rival and has no quorum. A deed that is still pending shows nothing about lower numbers, since
+// a witness records it even after a thief's. So a witness also hashes the unbroken run of deeds that ends in its newest.
+// If those are all the nation's own, and reach back to what it has published, there is no room for a thief's.
 
 import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"maps"
 	"slices"
@@ -34,16 +37,26 @@ func (l *Ledger) testify(giver int) {
 		return
 	}
 	newest := make([][]*msg.Recorded, len(l.lanes))
+	var last *msg.Recorded
+	var lastNumber uint64
+	var run [][]byte
 	for k, value := range scan(l.store, witnessedPrefix, uint64(max(l.Settled()/escrow.HourS-witnessSlackHours, 0))) {
 		if int(keyNumber(k, 2)) != giver {
 			continue
 		}
 		hour, hours := int64(keyNumber(k, 0)), &newest[keyNumber(k, 1)]
-		if n := len(*hours); n > 0 && (*hours)[n-1].Hour == hour {
-			*hours = (*hours)[:n-1]
+		if n := len(*hours); n == 0 || (*hours)[n-1].Hour != hour {
+			*hours = append(*hours, &msg.Recorded{Hour: hour})
 		}
-		*hours = append(*hours, &msg.Recorded{Hour: hour, Digest: bytes.Clone(value[len(value)-sha256.Size:])})
+		r := (*hours)[len(*hours)-1]
+		if r != last || binary.BigEndian.Uint64(value) != lastNumber {
+			sealRun(last, run)
+			run = nil
+		}
+		r.Digest = bytes.Clone(value[len(value)-sha256.Size:])
+		last, lastNumber, run = r, keyNumber(k, 3), append(run, r.Digest)
 	}
+	sealRun(last, run)
 	said, saidBytes := new(msg.Testimonies), 0
 	for satellite, hours := range newest {
 		t := &msg.Testimony{Giver: int32(giver), Satellite: int32(satellite), Floor: l.mandates.Floor(giver, satellite), Newest: hours}
@@ -55,6 +68,29 @@ func (l *Ledger) testify(giver int) {
 			said, saidBytes = new(msg.Testimonies), 0
 		}
 	}
+}
+
+// sealRun hashes the digests of a run from its end, so that the giver can follow without knowing where it begins.
+func sealRun(r *msg.Recorded, digests [][]byte) {
+	if len(digests) == 0 {
+		return
+	}
+	var run []byte
+	for _, digest := range slices.Backward(digests) {
+		run = extendRun(run, digest)
+	}
+	if r.Run = run; len(digests) == 1 {
+		r.Run = nil
+	}
+}
+
+// extendRun adds an earlier deed to the hash of a run. That of a single deed is its digest.
+func extendRun(run, digest []byte) []byte {
+	if run == nil {
+		return digest
+	}
+	sum := sha256.Sum256(slices.Concat(run, digest))
+	return sum[:]
 }
 
 // testifyAgain is for a giver that has been away for longer than the log is kept, and for the rulings that came during a halt.
@@ -71,7 +107,7 @@ func (l *Ledger) takeTestimonies(witness int, said *msg.Testimonies) error {
 			continue
 		}
 		if !slices.Contains(l.charter.Witnesses(l.self), witness) || t.Satellite < 0 || int(t.Satellite) >= len(l.lanes) || len(t.Newest) > mostTestifiedHours ||
-			slices.ContainsFunc(t.Newest, func(r *msg.Recorded) bool { return len(r.Digest) != sha256.Size }) ||
+			slices.ContainsFunc(t.Newest, func(r *msg.Recorded) bool { return len(r.Digest) != sha256.Size || len(r.Run) > sha256.Size }) ||
 			!slices.IsSortedFunc(t.Newest, func(a, b *msg.Recorded) int { return cmp.Compare(a.Hour, b.Hour) }) {
 			return errors.New("a testimony that is malformed, or not a witness's")
 		}
@@ -81,8 +117,8 @@ func (l *Ledger) takeTestimonies(witness int, said *msg.Testimonies) error {
 		}
 		kept := &msg.Testimony{Floor: t.Floor}
 		for i, r := range t.Newest {
-			if (i == 0 || r.Hour > t.Newest[i-1].Hour) && !l.hasPublished(ln.satellite, r) {
-				kept.Newest = append(kept.Newest, &msg.Recorded{Hour: r.Hour, Digest: r.Digest})
+			if (i == 0 || r.Hour > t.Newest[i-1].Hour) && !l.isOwn(ln.satellite, r) {
+				kept.Newest = append(kept.Newest, &msg.Recorded{Hour: r.Hour, Digest: r.Digest, Run: r.Run})
 			}
 		}
 		l.keepTestimony(ln, witness, kept)
@@ -90,20 +126,37 @@ func (l *Ledger) takeTestimonies(witness int, said *msg.Testimonies) error {
 	return nil
 }
 
-func (l *Ledger) hasPublished(satellite int, r *msg.Recorded) bool {
-	return slices.ContainsFunc(l.book.Deeds(satellite, r.Hour), func(d *escrow.Deed) bool { return d.ID.Giver == l.self && !d.Pending() && isRecorded(d, r) })
+// isOwn reports whether a witness's word on an hour leaves no room for a deed that counts and that the nation lacks.
+func (l *Ledger) isOwn(satellite int, r *msg.Recorded) bool {
+	own := slices.DeleteFunc(l.book.Deeds(satellite, r.Hour), func(d *escrow.Deed) bool { return d.ID.Giver != l.self })
+	newest := slices.IndexFunc(own, func(d *escrow.Deed) bool { return bytes.Equal(digestOf(d), r.Digest) })
+	if newest < 0 || !own[newest].Pending() {
+		return newest >= 0
+	}
+	said := r.Run
+	if len(said) == 0 {
+		said = r.Digest
+	}
+	var run []byte
+	for i := newest; i >= 0; i-- {
+		if run = extendRun(run, digestOf(own[i])); bytes.Equal(run, said) {
+			return i == 0 || !own[i-1].Pending()
+		}
+	}
+	return false
 }
 
-func isRecorded(d *escrow.Deed, r *msg.Recorded) bool {
-	return sha256.Sum256(d.Signed.Body) == [sha256.Size]byte(r.Digest)
+func digestOf(d *escrow.Deed) []byte {
+	sum := sha256.Sum256(d.Signed.Body)
+	return sum[:]
 }
 
-// acquit strikes a deed that the nation has just published from the testimonies.
-func (l *Ledger) acquit(d *escrow.Deed) {
-	ln := &l.lanes[d.Satellite]
+// acquit strikes a slot from the testimonies that name only the nation's own deeds there, now that it has published more.
+func (l *Ledger) acquit(slot escrow.Slot) {
+	ln := &l.lanes[slot.Satellite]
 	for _, witness := range slices.Sorted(maps.Keys(ln.testimonies)) {
 		t := ln.testimonies[witness]
-		if i, named := names(t, d.Hour); named && isRecorded(d, t.Newest[i]) {
+		if i, named := names(t, slot.Hour); named && l.isOwn(slot.Satellite, t.Newest[i]) {
 			t.Newest = slices.Delete(t.Newest, i, i+1)
 			l.keepTestimony(ln, witness, t)
 		}
@@ -113,11 +166,7 @@ func (l *Ledger) acquit(d *escrow.Deed) {
 // acquitAgain follows a setting back. Testimonies may have come while the book lacked the hours that they name.
 func (l *Ledger) acquitAgain() {
 	for _, slot := range l.book.Slots() {
-		for _, d := range l.book.Deeds(slot.Satellite, slot.Hour) {
-			if d.ID.Giver == l.self && !d.Pending() {
-				l.acquit(d)
-			}
-		}
+		l.acquit(slot)
 	}
 }
 

@@ -106,12 +106,69 @@ func TestTestimonyFromBeforeASecondTheftClearsNothing(t *testing.T) {
 	w.expectOrder("both heard", w.start/hourS+2, msg.Reason_NO_REASON)
 }
 
-// One witness has recorded the deed, and the other has voted by then.
-func TestAPendingDeedOfTheNationsOwnBarsItsHourOnlyUntilItIsPublished(t *testing.T) {
+// givePending has nation 0 give 1 J, and plead with just some of its witnesses.
+func (w *world) givePending(hour int64, witnesses ...int) {
+	result := w.do(0, &ledger.Command{By: "desk", Does: &ledger.Command_Give{Give: &ledger.Give{Receiver: 1, Hour: hour, EnergyJ: 1}}})
+	w.must(result.Err)
+	pending := w.nations[0].Pending()
+	plea := w.accord.Sign(w.keys.Nations[0], &msg.Plea{Mandate: escrow.FirstMandate, Deeds: [][]byte{pending[len(pending)-1].Signed.Body}})
+	for _, n := range witnesses {
+		if w.countersign(n, plea) == nil {
+			w.t.Fatalf("nation %d did not record the deed", n)
+		}
+	}
+}
+
+// One witness has recorded the deeds, and the other has voted by then.
+func TestPendingDeedsOfTheNationsOwnBarNoHour(t *testing.T) {
+	for published := range 3 {
+		for pending := 1; pending <= 3; pending++ {
+			w := newWorld(t)
+			hour := w.start/hourS + 2
+			for range published {
+				w.must(w.give(0, &ledger.Give{Receiver: 1, Hour: hour, EnergyJ: 1}).Err)
+			}
+			w.voteFor(1, w.motion(msg.Motion_REVOKE, 0))
+			for range pending {
+				w.givePending(hour, 2)
+			}
+			w.reinstate()
+			w.must(w.hear(0, 2, false))
+			if got := len(w.nations[0].Pending()); got != pending {
+				t.Fatalf("%d deeds are pending, want %d", got, pending)
+			}
+			w.expectOrder("pending", hour, msg.Reason_NO_REASON)
+			if w.plead(0); len(w.nations[0].Pending()) > 0 || w.nations[0].Uncleared(0, hour) {
+				t.Error("the deeds were not published, or that barred their hour")
+			}
+			w.compareTwins()
+		}
+	}
+}
+
+// The thief's deed is a rival of the nation's first, so the witnesses' newest is the nation's second.
+func TestAThiefsDeedCannotHideBehindAPendingOne(t *testing.T) {
+	for _, thiefs := range []uint64{1, 2} { // with and without a gap in the witnesses' records
+		w := newWorld(t)
+		hour := w.start/hourS + 2
+		w.steal(hour, nil, thiefs)
+		w.must(w.give(0, &ledger.Give{Receiver: 1, Hour: hour + 1, EnergyJ: 1}).Err)
+		w.givePending(hour)
+		w.givePending(hour, 1, 2)
+		w.reinstate()
+		w.spreadNews()
+		w.expectOrder("stolen", hour, msg.Reason_UNCLEARED)
+		w.expectOrder("own", hour+1, msg.Reason_NO_REASON)
+		w.compareTwins()
+	}
+}
+
+// A witness has recorded only the second deed, and so can't say that no thief has had the first one's number.
+func TestAGapBelowAPendingDeedBarsItsHourOnlyUntilThatIsPublished(t *testing.T) {
 	w := newWorld(t)
 	hour := w.start/hourS + 2
-	w.voteFor(1, w.motion(msg.Motion_REVOKE, 0))
-	w.must(w.give(0, &ledger.Give{Id: "gift", Receiver: 1, Hour: hour, EnergyJ: 1}).Err)
+	w.givePending(hour)
+	w.givePending(hour, 2)
 	w.reinstate()
 	w.must(w.hear(0, 2, false))
 	w.expectOrder("pending", hour, msg.Reason_UNCLEARED)

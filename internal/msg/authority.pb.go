@@ -1351,9 +1351,11 @@ func (x *Testimony) GetNewest() []*Recorded {
 
 // Recorded is the deed with the highest number in a witness's record of one hour.
 type Recorded struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hour          int64                  `protobuf:"varint,1,opt,name=hour,proto3" json:"hour,omitempty"`
-	Digest        []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"` // SHA-256 of its body
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Hour   int64                  `protobuf:"varint,1,opt,name=hour,proto3" json:"hour,omitempty"`
+	Digest []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"` // SHA-256 of its body
+	// If the record has the deed that this one comes after: a hash of their digests, and so on back to the first gap.
+	Run           []byte `protobuf:"bytes,3,opt,name=run,proto3" json:"run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1398,6 +1400,13 @@ func (x *Recorded) GetHour() int64 {
 func (x *Recorded) GetDigest() []byte {
 	if x != nil {
 		return x.Digest
+	}
+	return nil
+}
+
+func (x *Recorded) GetRun() []byte {
+	if x != nil {
+		return x.Run
 	}
 	return nil
 }
@@ -2426,10 +2435,11 @@ const file_internal_msg_authority_proto_rawDesc = "" +
 	"\x05giver\x18\x01 \x01(\x05R\x05giver\x12\x1c\n" +
 	"\tsatellite\x18\x02 \x01(\x05R\tsatellite\x12\x14\n" +
 	"\x05floor\x18\x03 \x01(\rR\x05floor\x12(\n" +
-	"\x06newest\x18\x04 \x03(\v2\x10.boreal.RecordedR\x06newest\"6\n" +
+	"\x06newest\x18\x04 \x03(\v2\x10.boreal.RecordedR\x06newest\"H\n" +
 	"\bRecorded\x12\x12\n" +
 	"\x04hour\x18\x01 \x01(\x03R\x04hour\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\fR\x06digest\"B\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x10\n" +
+	"\x03run\x18\x03 \x01(\fR\x03run\"B\n" +
 	"\vTestimonies\x123\n" +
 	"\vtestimonies\x18\x01 \x03(\v2\x11.boreal.TestimonyR\vtestimonies\"\x8a\x01\n" +
 	"\x05Terms\x12'\n" +
