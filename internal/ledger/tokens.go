@@ -12,7 +12,11 @@ import (
 	"accord.example/boreal/internal/store"
 )
 
-const maxTokens = 10_000
+const (
+	maxLiveTokens = 10_000
+	// A revoked token is kept for good, so that neither its name nor its secret comes back. This bounds how fast those pile up.
+	maxTokensADay = 2 * maxLiveTokens
+)
 
 // Tokens finds a token, revoked or not, by the SHA-256 of its secret.
 type Tokens map[[sha256.Size]byte]*Token
@@ -93,17 +97,33 @@ func (l *Ledger) addToken(t *Token, by string) error {
 		}
 		return fmt.Errorf("token %q: %w", t.Name, ErrConflict)
 	}
-	switch {
+	switch live, today := l.countTokens(); {
 	case t.Role < Token_READ || t.Role > Token_ADMINISTER:
 		return invalid("role", "give read, task or administer")
 	case len(t.Hash) != sha256.Size || l.tokens[[sha256.Size]byte(t.Hash)] != nil:
 		return invalid("secret", "each token needs one of its own")
-	case len(l.tokens) >= maxTokens:
-		return invalid("name", "the nation already has %d tokens", maxTokens)
+	case live >= maxLiveTokens:
+		return invalid("name", "the nation already has %d live tokens; revoke one", maxLiveTokens)
+	case today >= maxTokensADay:
+		return invalid("name", "the nation has made %d tokens in the last day; try later", maxTokensADay)
 	}
 	l.saveToken(&Token{Name: t.Name, Role: t.Role, Hash: t.Hash, Created: l.Now()})
 	l.note(by, "token", "made %q, with the role %s", t.Name, bytes.ToLower([]byte(t.Role.String())))
 	return nil
+}
+
+// countTokens doesn't count as today's those that were made in a leap which has been undone.
+func (l *Ledger) countTokens() (live, today int) {
+	now := l.Now()
+	for _, t := range l.tokens {
+		if !t.Revoked {
+			live++
+		}
+		if now-dayS < t.Created && t.Created <= now {
+			today++
+		}
+	}
+	return live, today
 }
 
 func (l *Ledger) revokeToken(name, by string) error {
@@ -119,7 +139,7 @@ func (l *Ledger) revokeToken(name, by string) error {
 	return nil
 }
 
-// revokeBootstrap ignores maxTokens, or a thief could keep the token by making others.
+// revokeBootstrap ignores the limits, or a thief could keep the token by making others.
 func (l *Ledger) revokeBootstrap(t *Token, by string) error {
 	if Shown(t.Name) != Bootstrap || len(t.Hash) != sha256.Size {
 		return invalid("name", "only a bootstrap token is revoked by its hash")
