@@ -266,3 +266,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 223](bug-223-a-retry-of-an-order-saved-late.md): `order submit` took its own retry for another order, if a paused replica had saved the first late.
 - [Bug 227](bug-227-uncleared-by-its-own-deed.md): a reinstated nation refused its own quota because of its own pending deed.
 - [Bug 228](bug-228-no-token-after-ten-thousand.md): a nation that had made 10,000 tokens could never make another.
+- [Bug 229](bug-229-a-flipped-bit-in-the-format.md): one flipped bit passed for another version, and stopped a replica.
