@@ -267,3 +267,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 227](bug-227-uncleared-by-its-own-deed.md): a reinstated nation refused its own quota because of its own pending deed.
 - [Bug 228](bug-228-no-token-after-ten-thousand.md): a nation that had made 10,000 tokens could never make another.
 - [Bug 229](bug-229-a-flipped-bit-in-the-format.md): one flipped bit passed for another version, and stopped a replica.
+- [Bug 231](bug-231-a-late-deed-lowers-the-count.md): a late deed lowered partners' count of its giver's deeds, and borrowers waited for one that they had.

@@ -186,6 +186,25 @@ func (m *Mandates) Current(nation, satellite int) (mandate uint32, live bool) {
 	return mandate, !slices.ContainsFunc(m.rulings[nation], func(r *Ruling) bool { return r.EndsMandate(satellite, mandate, earliest) })
 }
 
+// Beside returns a nation's mandates that have been live on any satellite since one of them was granted on a given satellite.
+// It goes by the order in which the rulings came.
+func (m *Mandates) Beside(nation, satellite int, mandate uint32) map[uint32]bool {
+	all, beside := m.rulings[nation], map[uint32]bool{}
+	granted := slices.IndexFunc(all, func(r *Ruling) bool {
+		return r.Motion.Kind == msg.Motion_GRANT && r.Motion.Mandate == mandate && r.Covers(satellite)
+	})
+	then := m.Clone()
+	for known := granted + 1; known <= len(all); known++ {
+		then.rulings[nation] = all[:known]
+		for satellite := range m.charter.Satellites {
+			if current, live := then.Current(nation, satellite); live {
+				beside[current] = true
+			}
+		}
+	}
+	return beside
+}
+
 // Floor returns the mandate below which rulings have ended all of a nation's on a satellite. It never falls.
 func (m *Mandates) Floor(nation, satellite int) uint32 {
 	floor := uint32(FirstMandate)

@@ -223,7 +223,7 @@ func (l *Ledger) follow(d *escrow.Deed) {
 	l.store.Set(k, binary.BigEndian.AppendUint64(nil, d.ID.Number))
 	switch newest, _ := l.mandates.Current(d.ID.Giver, d.Satellite); {
 	case !begun && !superseded():
-		*last = max(d.ID.Number, l.lastOfLiveMandates(d.ID.Giver))
+		*last = max(d.ID.Number, l.lastBeside(d))
 	case d.ID.Number == *last+1:
 		*last = d.ID.Number
 	case d.ID.Mandate == newest || !superseded():
@@ -231,17 +231,12 @@ func (l *Ledger) follow(d *escrow.Deed) {
 	}
 }
 
-// lastOfLiveMandates returns the highest number that a giver has used under any mandate that still
-// stands on some satellite. A new mandate's first deed may have waited for its key while those went on.
-func (l *Ledger) lastOfLiveMandates(giver int) (last uint64) {
-	live := map[uint64]bool{}
-	for satellite := range l.lanes {
-		if mandate, stands := l.mandates.Current(giver, satellite); stands {
-			live[uint64(mandate)] = true
-		}
-	}
+// lastBeside returns the highest number that a deed's giver has used under any mandate that has stood beside the deed's own.
+// A new mandate's first deed may have waited for its key while those went on, and they may have ended since.
+func (l *Ledger) lastBeside(d *escrow.Deed) (last uint64) {
+	giver, beside := d.ID.Giver, l.mandates.Beside(d.ID.Giver, d.Satellite, d.ID.Mandate)
 	for k, value := range l.store.Scan(key(sequencePrefix, uint64(giver)), key(sequencePrefix, uint64(giver)+1)) {
-		if live[keyNumber(k, 1)] {
+		if beside[uint32(keyNumber(k, 1))] {
 			last = max(last, binary.BigEndian.Uint64(value))
 		}
 	}

@@ -198,3 +198,50 @@ func TestAGiftThatNoWitnessSignsInTimeIsOfUseToOneOfItsParties(t *testing.T) {
 		t.Errorf("in its hour, the nations hold all but %d J", lackingJ)
 	}
 }
+
+// A borrower that is turned down waits until it has seen the lender's newest deed in the hour.
+func TestALateDeedOfAPartialMandateDoesNotLowerTheCount(t *testing.T) {
+	for _, revoked := range []bool{false, true} {
+		w := newWorldOfTwoSatellites(t)
+		hour, second, third := w.start/hourS+2, w.motion(msg.Motion_GRANT, 0), w.motion(msg.Motion_GRANT, 0)
+		second.Satellites, third.Satellites, third.Mandate = []int32{0}, []int32{1}, 3
+		hold := func(keys ...[]byte) { w.nations[0].keys = keys; w.tick(0) }
+		w.carry(second)
+		hold(second.Key)
+		w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Give{Give: &ledger.Give{Receiver: 1, Hour: hour, EnergyJ: 5}}}).Err)
+		hold()
+		w.must(w.give(0, &ledger.Give{Receiver: 1, Satellite: 1, Hour: hour, EnergyJ: 7}).Err)
+		w.spreadNews()
+		if revoked {
+			revoke := w.motion(msg.Motion_REVOKE, 0)
+			revoke.Satellites, third.Continues = []int32{1}, []uint32{3}
+			w.carry(revoke)
+		}
+		w.carry(third)
+		hold(second.Key)
+		w.spreadNews()
+		if pending, seen := len(w.nations[0].Pending()), w.nations[1].LastDeed(0); pending > 0 || seen != 2 {
+			t.Errorf("revoked: %t; %d deeds are pending, and the receiver has seen %d of 2", revoked, pending, seen)
+		}
+		w.compareTwins()
+	}
+}
+
+func TestAThiefsNumbersDoNotCountAfterAReinstatementOnSomeSatellites(t *testing.T) {
+	w := newWorldOfTwoSatellites(t)
+	hour, grant := w.start/hourS+2, w.motion(msg.Motion_GRANT, 0)
+	stolen := w.bestOf(&msg.Deed{Id: &msg.DeedID{Mandate: escrow.FirstMandate, Number: 1000}, Receiver: 2, Satellite: 1, Hour: hour, EnergyJ: 1})
+	w.forge(0, msg.Encode(&msg.Notice{About: &msg.Notice_Deed{Deed: stolen}}))
+	w.spreadNews()
+	before := w.nations[1].LastDeed(0)
+	grant.Satellites = []int32{0}
+	w.carry(w.motion(msg.Motion_REVOKE, 0))
+	w.carry(grant)
+	w.fetchKey()
+	w.spreadNews()
+	w.must(w.give(0, &ledger.Give{Receiver: 1, Hour: hour, EnergyJ: 1}).Err)
+	w.spreadNews()
+	if after := w.nations[1].LastDeed(0); before != 1000 || after != 1 {
+		t.Errorf("the count went from %d to %d, want from 1000 to 1", before, after)
+	}
+}
