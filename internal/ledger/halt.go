@@ -47,6 +47,9 @@ func MarkRestored(s store.Store) error {
 	if l.totals.Version != version {
 		return fmt.Errorf("the backup's ledger is of version %d, and this program knows only %d", l.totals.Version, version)
 	}
+	if !l.totals.Restored {
+		l.totals.HaltedInBackup = l.totals.Halted != ""
+	}
 	l.totals.Restored, l.totals.OverruledUntil = true, 0
 	l.revokeTokens()
 	l.note("", "restore", "from a backup of this time; every token is revoked")
@@ -106,18 +109,22 @@ func (l *Ledger) checkOwnHead(head *msg.Signed) {
 //
 // After a restore it is the administrator's word that the backup lacks nothing. Evidence to the
 // contrary outranks that word, whether it comes before or after. Nor can it be put down to a thief
-// until every hour has passed for which lost entries can have granted or given quota.
+// until every hour has passed for which lost entries can have granted or given quota. A halt that was
+// already in the backup is no such evidence, but may hide some. So the word is taken, and that halt stays for as long.
 func (l *Ledger) overrule(why, by string) error {
 	if err := checkName("reason", why); err != nil {
 		return err
 	}
 	vouchedLately := l.totals.VouchedAt != 0 && l.Now() < l.totals.VouchedAt+l.charter.HorizonS+escrow.HourS
 	switch {
-	case l.totals.Halted != "" && (l.totals.Restored || vouchedLately):
-		return ErrOldCopy
-	case l.totals.Restored:
+	case l.totals.Restored && (l.totals.Halted == "" || l.totals.HaltedInBackup):
 		l.totals.Restored, l.totals.VouchedAt = false, l.Now()
 		l.note(by, "overrule", "the backup lacks nothing: %s", why)
+		if l.halted() {
+			return nil
+		}
+	case l.totals.Halted != "" && (l.totals.Restored || vouchedLately):
+		return ErrOldCopy
 	case l.totals.Halted == "" && l.OverruledUntil() == 0:
 		return ErrNotHalted
 	default:

@@ -169,6 +169,29 @@ func TestProofOfALossOutranksAnAdministratorsWord(t *testing.T) {
 	w.compareTwins()
 }
 
+// The halt is older than the backup, so it doesn't show that the backup lacks anything. But it may hide later proof that does.
+func TestABackupFromDuringAThiefsHaltCanBeVouchedFor(t *testing.T) {
+	w := newWorld(t)
+	w.must(w.hear(1, 0, false))
+	w.must(w.hearThief(1, new(msg.Notice)))
+	if w.showHead(0, 1); w.nations[0].Halted() == "" {
+		t.Fatal("the thief halted nothing")
+	}
+	w.restoreMarked(0, w.nations[0].store)
+	w.restoreMarked(0, w.nations[0].store)
+	w.showHead(0, 1)
+	w.must(w.overrule(0))
+	w.wait(w.now + w.charter.HorizonS)
+	if err := w.overrule(0); !errors.Is(err, ledger.ErrOldCopy) || w.nations[0].Halted() == "" {
+		t.Errorf("while lost entries could hold quota, the overruling got %v", err)
+	}
+	w.wait(w.now + hourS)
+	if w.must(w.overrule(0)); w.nations[0].Halted() != "" {
+		t.Error("it is still halted")
+	}
+	w.compareTwins()
+}
+
 // The order is held in the backup, and runs. The restored nation gives it up before any receipt comes.
 func TestAReceiptForAnOrderThatTheBackupNeverSealedIsProofOfALoss(t *testing.T) {
 	w := newWorld(t)

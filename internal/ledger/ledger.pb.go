@@ -2712,9 +2712,10 @@ type Totals struct {
 	ScheduledTo    int64                  `protobuf:"varint,12,opt,name=scheduled_to,json=scheduledTo,proto3" json:"scheduled_to,omitempty"`    // the first hour without a timetable of the nation's own
 	SweptThrough   uint64                 `protobuf:"varint,13,opt,name=swept_through,json=sweptThrough,proto3" json:"swept_through,omitempty"` // orders up to this serial are past retention
 	SweepAfter     int64                  `protobuf:"varint,14,opt,name=sweep_after,json=sweepAfter,proto3" json:"sweep_after,omitempty"`
-	Halted         string                 `protobuf:"bytes,15,opt,name=halted,proto3" json:"halted,omitempty"`                         // why it has stopped granting, if it has
-	Restored       bool                   `protobuf:"varint,40,opt,name=restored,proto3" json:"restored,omitempty"`                    // it was made from a backup, and no administrator has said that nothing was lost
-	VouchedAt      int64                  `protobuf:"varint,41,opt,name=vouched_at,json=vouchedAt,proto3" json:"vouched_at,omitempty"` // when one last said so
+	Halted         string                 `protobuf:"bytes,15,opt,name=halted,proto3" json:"halted,omitempty"`                                          // why it has stopped granting, if it has
+	Restored       bool                   `protobuf:"varint,40,opt,name=restored,proto3" json:"restored,omitempty"`                                     // it was made from a backup, and no administrator has said that nothing was lost
+	VouchedAt      int64                  `protobuf:"varint,41,opt,name=vouched_at,json=vouchedAt,proto3" json:"vouched_at,omitempty"`                  // when one last said so
+	HaltedInBackup bool                   `protobuf:"varint,42,opt,name=halted_in_backup,json=haltedInBackup,proto3" json:"halted_in_backup,omitempty"` // while it is restored: the halt is older than the restore
 	Policy         *Policy                `protobuf:"bytes,16,opt,name=policy,proto3" json:"policy,omitempty"`
 	LastDeed       []uint64               `protobuf:"varint,17,rep,packed,name=last_deed,json=lastDeed,proto3" json:"last_deed,omitempty"` // by giver: see Ledger.LastDeed
 	SaidDeed       []uint64               `protobuf:"varint,79,rep,packed,name=said_deed,json=saidDeed,proto3" json:"said_deed,omitempty"` // by giver: the last deed that it says it has published
@@ -2895,6 +2896,13 @@ func (x *Totals) GetVouchedAt() int64 {
 		return x.VouchedAt
 	}
 	return 0
+}
+
+func (x *Totals) GetHaltedInBackup() bool {
+	if x != nil {
+		return x.HaltedInBackup
+	}
+	return false
 }
 
 func (x *Totals) GetPolicy() *Policy {
@@ -3531,7 +3539,7 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\x04kind\x18\x04 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04what\x18\x05 \x01(\tR\x04what\x12\x1f\n" +
 	"\vafter_order\x18\x06 \x01(\x04R\n" +
-	"afterOrder\"\xb7\t\n" +
+	"afterOrder\"\xe1\t\n" +
 	"\x06Totals\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acharter\x18\x02 \x01(\fR\acharter\x12\x16\n" +
@@ -3553,7 +3561,8 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\x06halted\x18\x0f \x01(\tR\x06halted\x12\x1a\n" +
 	"\brestored\x18( \x01(\bR\brestored\x12\x1d\n" +
 	"\n" +
-	"vouched_at\x18) \x01(\x03R\tvouchedAt\x12-\n" +
+	"vouched_at\x18) \x01(\x03R\tvouchedAt\x12(\n" +
+	"\x10halted_in_backup\x18* \x01(\bR\x0ehaltedInBackup\x12-\n" +
 	"\x06policy\x18\x10 \x01(\v2\x15.boreal.ledger.PolicyR\x06policy\x12\x1b\n" +
 	"\tlast_deed\x18\x11 \x03(\x04R\blastDeed\x12\x1b\n" +
 	"\tsaid_deed\x18O \x03(\x04R\bsaidDeed\x12\x1b\n" +

@@ -2813,6 +2813,18 @@ func (m *Totals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.HaltedInBackup {
+		i--
+		if m.HaltedInBackup {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.VouchedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VouchedAt))
 		i--
@@ -4403,6 +4415,9 @@ func (m *Totals) SizeVT() (n int) {
 	}
 	if m.VouchedAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.VouchedAt))
+	}
+	if m.HaltedInBackup {
+		n += 3
 	}
 	if m.Era != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Era))
@@ -11278,6 +11293,26 @@ func (m *Totals) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HaltedInBackup", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HaltedInBackup = bool(v != 0)
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Era", wireType)

@@ -1,0 +1,16 @@
+# Bug 232: a backup that was taken during a thief's halt could never be put to work
+
+## How it showed
+A tester read it in the code, and a test of the ledger showed it. After the restore every overruling was refused, since the ledger "has been shown that it lacks later entries". Nothing had shown that.
+
+## Cause
+Any halt in a restored ledger was taken for proof against the backup, even one that the backup had brought along.
+
+## Fix
+A restore notes whether the backup was halted. If so, the administrator's word is taken. The halt stays, since it would hide true proof, and ends like one that follows the word: by a second overruling, after the charter's horizon and an hour.
+
+## Tests
+`TestABackupFromDuringAThiefsHaltCanBeVouchedFor` fails without the fix.
+
+## Cost
+One field in the ledger's totals. Such a nation still grants nothing for some three days. A halt that first comes between a restore and the word is final, as before, whoever caused it.
