@@ -269,3 +269,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 229](bug-229-a-flipped-bit-in-the-format.md): one flipped bit passed for another version, and stopped a replica.
 - [Bug 231](bug-231-a-late-deed-lowers-the-count.md): a late deed lowered partners' count of its giver's deeds, and borrowers waited for one that they had.
 - [Bug 232](bug-232-a-backup-from-during-a-halt.md): a backup that was taken during a thief's halt could never be put to work.
+- [Bug 233](bug-233-a-rehearsal-that-shows-no-halt.md): the runbook's rehearsal of a halt locked its operator out.

@@ -231,3 +231,35 @@ func TestLabBreaksAndMendsTheAccord(t *testing.T) {
 		return !broken && len(s.Faults)+len(s.Crashes) == 0 && s.Running == s.Processes && s.Crisis.Granted > 0
 	})
 }
+
+func TestTheRunbooksRehearsalShowsAHaltAndEndsIt(t *testing.T) {
+	u := newTerminal(t)
+	runbook, err := os.ReadFile("../../docs/runbook.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	rehearsal := regexp.MustCompile(`(?s)\n## A halt\n.*?\*Rehearse:\*(.*?)\n## `).FindSubmatch(runbook)
+	blocks := regexp.MustCompile(`(?m)(^    .+\n)+`).FindAllString(string(rehearsal[1]), -1)
+	if len(blocks) != 2 {
+		t.Fatalf("the rehearsal has %d parts, want one that halts and one that ends the halt", len(blocks))
+	}
+	shell := func(ctx context.Context, script string) (string, error) {
+		cmd := exec.CommandContext(ctx, "sh", "-ec", `boreal() { "$0" "$@"; }; `+script, u.binary)
+		cmd.Dir = u.dir
+		out, err := cmd.CombinedOutput()
+		return string(out), err
+	}
+	u.up(u.command("up --nations 2 --stations 4 --satellites 6 --port 0"))
+	for i, block := range blocks {
+		last := strings.LastIndex(strings.TrimSpace(block), "\n") + len("    ")
+		if out, err := shell(t.Context(), block[:last]); err != nil {
+			t.Fatalf("%v:\n%s", err, out)
+		}
+		launchtest.Await(t, 2*time.Minute, func(ctx context.Context) error {
+			if out, err := shell(ctx, block[last:]); err != nil || strings.Contains(out, "HALTED") != (i == 0) {
+				return fmt.Errorf("after part %d the status is %v:\n%s", i+1, err, out)
+			}
+			return nil
+		})
+	}
+}
