@@ -234,6 +234,7 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 192](bug-192-a-revocation-that-ends-nothing.md): a revocation could carry and end nothing.
 - [Bug 201](bug-201-a-change-of-key-undoes-a-reinstatement.md): a change of key undid a reinstatement that was open beside it.
 - [Bug 209](bug-209-the-last-mandate.md): one motion could use up a nation's mandates.
+- [Bug 211](bug-211-a-key-replaced-on-some-satellites.md): a key that was replaced on only some satellites could get them back.
 - [Bug 174](bug-174-a-clean-restart-among-five.md): with two replicas of five dead, a clean restart of a third stops the nation.
 - [Bug 193](bug-193-a-word-for-a-copy.md): after a word for a copy of a disk, the cleanly stopped original passes for current.
 - [Bug 189](bug-189-a-hung-first-replica.md): while the first replica hung, a file with one invalid order never got through.

@@ -22,7 +22,7 @@ The test fails without the fix. On real processes a liar's open motions, at the 
 Only a motion that has carried makes a nation refuse, and one that is proposed again passes.
 - **Broke:** the reverse. If the change of key was put first, the reinstatement got the higher mandate and named the old key. Both carried, in either order, and that satellite was left to the replaced key.
 - **Fixed:** a nation refuses a vote that would leave a satellite to a replaced key (`Mandates.LeavesOldKey`, `TestAReinstatementUndoesNoChangeOfKeyThatWasOpenBesideIt`). Both orders now end with the new key on real processes.
-- **Open:** both motions carrying unseen. It showed across a cut on real processes, and another reinstatement ended it. `TestAChangeOfKeyUndoesNoReinstatementAcrossACut` is expected to fail.
+- **Left open then:** both motions carrying unseen. It showed across a cut on real processes, and another reinstatement ended it.
   A fix would have the newest grant leave alone what it doesn't mean to change, in satellites too.
 
 ## Review of the second fix
@@ -32,11 +32,35 @@ On real processes the runbook's steps passed in a row: a stolen key, changes of 
 - **Fixed:** no nation votes for a key that has been replaced on all satellites (`TestAReinstatementOnAllSatellitesBringsNoReplacedKeyBack`). So a nation can't go back to an old key, and must make a new one.
 - **Broke:** one grant at the highest number barred every later change of key. That is [bug 209](bug-209-the-last-mandate.md).
 
-## Tried for what is open
+## Tried for what was open
 Both tries changed `Mandates.Continues`, and depend only on the set of rulings, not on their order. Both passed the test across a cut, and neither was kept.
 1. What an earlier mandate has lifted stays lifted under later ones. But a grant from *before* the revocation, with a high number and a late last vote, then stands, and the stolen key commands again.
    No test of the ledger, escrow or satellite noticed. `TestAReinstatementRevivesNoGrantFromBeforeTheRevocation` now does.
 2. The same, unless the later grant names a revoked key. A grant of the thief's own key still came back.
 
 A grant that keeps a revocation on purpose is worded just like one whose voters never heard of it. So a fix seems to need a new field for the revocations that its voters knew of,
-and for the reverse case a reinstatement that names no key. Neither has been built.
+and for the reverse case a reinstatement that names no key.
+
+## Fix of the rest
+A grant now says what it means, in two new fields (`escrow/succession.go`). Ledgers and satellites work the result out from the set of rulings alone.
+- **`replaces`** names the keys whose place it takes. None of them commands its satellites, or is the voice, under that mandate or a later one. A voter refuses a list that is not the present keys.
+- **`awaits`** says, where it keeps a revocation, which revocations its voters knew of. It stands there once an earlier grant has lifted them all, for its own key or one that it replaces.
+  So a grant from before the revocation stays dead, and a reinstatement with a new key lifts nothing for a thief's grant.
+- A change of key that keeps a revocation skips a number. A reinstatement that is put beside it then comes before it, whichever was put first, and both take effect.
+- A satellite in safe mode counts an open vote for a change of key against every mandate of that nation's.
+
+Two other ways were thought through, and not built. Voters could refuse one of two open motions, but two majorities may share only a liar.
+A reinstatement could name no key, but then a mandate's key would change while it is in use, and nothing would fence the old key's commands.
+
+**Tests.** `TestAChangeOfKeyUndoesNoReinstatementAcrossACut` now passes. `ledger/succession_test.go` has the reverse case, the thieves' cases and the lost disk, and `TestAReinstatementAfterAChangeOfKeyFreesTheGeneration` the satellite's.
+`TestNoSetOfRulingsBringsARevokedOrReplacedKeyBack` words six motions, each by voters who have seen only some of the others, and judges all 64 sets of them by what the voters knew. It tries 4,000 such agendas, and 60,000 passed once.
+The Spin models have no keys to change, and the simulator words its own motions, so neither tries the new fields.
+On real processes the two motions carried on either side of a cut, in the order that had left the old key in command. The nation ended with the new key everywhere, and its order ran.
+
+**Cost.**
+- The wire is version 10, the ledger 29 and a satellite's disk 7. Each vote for a change of key has 34 more bytes for each old key, and one for each satellite if it keeps a revocation.
+- If the old key still gets the later mandate, nobody commands there until one more motion carries. That is so when a nation that is revoked everywhere gets two reinstatements, the new key's first.
+  It is also so if a mistaken key is passed over by granting the present one again, and the mistake then carries late. The mistaken key is then the voice. To pass over a mistake, grant a new key.
+- A reinstatement with one new key and a change to another still leave the nation revoked there, since the second may be a thief's.
+- A change of key must be proposed again if another has carried since it was put. It names at most eight old keys.
+- A satellite that restarts while a voter has not seen a change of key carry may wait for one more nation, under the new mandate too.

@@ -2,6 +2,7 @@ package escrow
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"slices"
 
@@ -14,16 +15,21 @@ import (
 
 // continues returns the earliest mandate that a grant continues on a satellite that it covers.
 func continues(grant *msg.Motion, satellite int) uint32 {
+	return cmp.Or(entry(grant, grant.Continues, satellite), grant.Mandate)
+}
+
+// entry reads a list of a grant's that has one number for all its satellites, or one for each. An empty one gives 0.
+func entry(grant *msg.Motion, list []uint32, satellite int) uint32 {
 	switch {
-	case len(grant.Continues) == 0:
-		return grant.Mandate
-	case len(grant.Continues) == 1:
-		return grant.Continues[0]
+	case len(list) == 0:
+		return 0
+	case len(list) == 1:
+		return list[0]
 	case len(grant.Satellites) == 0:
-		return grant.Continues[satellite]
+		return list[satellite]
 	}
 	i, _ := slices.BinarySearch(grant.Satellites, int32(satellite))
-	return grant.Continues[i]
+	return list[i]
 }
 
 func (r *Ruling) grants(mandate uint32, satellite int) bool {
@@ -41,7 +47,7 @@ func (m *Mandates) Continues(nation, satellite int, mandate uint32) (earliest ui
 		var ofKey uint32
 		for _, other := range m.rulings[nation] {
 			if other.grants(mandate, satellite) && bytes.Equal(other.Motion.Key, r.Motion.Key) {
-				ofKey = max(ofKey, continues(other.Motion, satellite))
+				ofKey = max(ofKey, m.continuesNow(other.Motion, satellite))
 			}
 		}
 		earliest = min(earliest, ofKey)
@@ -69,7 +75,7 @@ func (m *Mandates) Bind(motion *msg.Motion, votedFor ...*msg.Motion) *msg.Motion
 			known = append(known, &Ruling{Motion: open})
 		}
 	}
-	var earliest []uint32
+	var earliest, awaited []uint32
 	changed := false
 	for satellite := range m.charter.Satellites {
 		if !(&Ruling{Motion: motion}).Covers(satellite) {
@@ -81,44 +87,49 @@ func (m *Mandates) Bind(motion *msg.Motion, votedFor ...*msg.Motion) *msg.Motion
 				unrevoked = max(unrevoked, r.floor())
 			}
 		}
-		earliest, changed = append(earliest, min(unrevoked, stated)), changed || unrevoked < stated
+		hoped := awaits(motion, satellite)
+		earliest, awaited = append(earliest, min(unrevoked, stated)), append(awaited, min(unrevoked, hoped))
+		changed = changed || unrevoked < max(stated, hoped)
 	}
 	if !changed {
 		return motion
 	}
-	return continuing(motion, earliest)
+	return continuing(motion, earliest, awaited)
 }
 
-// continuing returns a copy of a grant that continues those mandates, one for each of its satellites.
-func continuing(grant *msg.Motion, earliest []uint32) *msg.Motion {
+// continuing returns a copy of a grant that continues and awaits those mandates, one for each of its satellites.
+func continuing(grant *msg.Motion, earliest, awaited []uint32) *msg.Motion {
 	if slices.Min(earliest) == slices.Max(earliest) {
 		earliest = earliest[:1]
 	}
+	if slices.Max(awaited) == 0 {
+		awaited = nil
+	}
 	bound := new(msg.Motion)
 	_ = bound.UnmarshalVT(msg.Encode(grant))
-	bound.Continues = earliest
+	bound.Continues, bound.Awaits = earliest, awaited
 	return bound
 }
 
 // KeepRevocations words a well-formed grant as a mere change of key, which lifts no revocation. It leaves alone
-// one whose nation is revoked on all its satellites, since that can only be meant to reinstate.
+// one whose nation is revoked on all its satellites, since that can only be meant to reinstate. Bind must follow it.
 func (m *Mandates) KeepRevocations(motion *msg.Motion) *msg.Motion {
-	var earliest []uint32
+	var earliest, awaited []uint32
 	revoked, nation := 0, int(motion.Nation)
 	for satellite := range m.charter.Satellites {
 		if motion.Kind != msg.Motion_GRANT || !(&Ruling{Motion: motion}).Covers(satellite) {
 			continue
 		}
-		stated := continues(motion, satellite)
+		stated, hoped := continues(motion, satellite), uint32(0)
 		if current, live := m.Current(nation, satellite); !live {
-			revoked, stated = revoked+1, min(stated, m.Continues(nation, satellite, current))
+			revoked, stated, hoped = revoked+1, min(stated, m.Continues(nation, satellite, current)), stated
 		}
-		earliest = append(earliest, stated)
+		earliest, awaited = append(earliest, stated), append(awaited, hoped)
 	}
 	if revoked == 0 || revoked == len(earliest) {
 		return motion
 	}
-	return continuing(motion, earliest)
+	return continuing(motion, earliest, awaited)
 }
 
 // Lifts returns the satellites on which a grant lifts a revocation, heard of here or not: those where
@@ -141,20 +152,21 @@ func (m *Mandates) Lifts(motion *msg.Motion) (satellites []int) {
 	return satellites
 }
 
-// Outlives reports whether the motions are a grant and a revocation, and the grant's mandate would stand on a satellite of both.
+// Outlives reports whether the motions are a grant and a revocation, and the grant's mandate could stand on a satellite of both.
 func (m *Mandates) Outlives(grant, revocation *msg.Motion) bool {
 	if grant.Kind != msg.Motion_GRANT || revocation.Kind != msg.Motion_REVOKE || grant.Nation != revocation.Nation {
 		return false
 	}
 	for satellite := range m.charter.Satellites {
-		if (&Ruling{Motion: grant}).Covers(satellite) && (&Ruling{Motion: revocation}).Covers(satellite) && continues(grant, satellite) > revocation.Mandate {
+		if (&Ruling{Motion: grant}).Covers(satellite) && (&Ruling{Motion: revocation}).Covers(satellite) &&
+			max(continues(grant, satellite), awaits(grant, satellite)) > revocation.Mandate {
 			return true
 		}
 	}
 	return false
 }
 
-// Crosses reports whether a grant and the present mandate would leave the nation revoked on some satellite, though
+// Crosses reports whether a grant and the present mandate might leave the nation revoked on some satellite, though
 // the earlier of the two stands there. The later is then a change of key that was worded before a reinstatement carried.
 func (m *Mandates) Crosses(grant *msg.Motion) bool {
 	for satellite := range m.charter.Satellites {
@@ -172,8 +184,8 @@ func (m *Mandates) Crosses(grant *msg.Motion) bool {
 	return false
 }
 
-// LeavesOldKey reports whether a grant and the rulings would leave some satellite to a key that a grant on all replaces.
-// Either this grant names such a key, or it is that grant on all, and a later mandate has carried there.
+// LeavesOldKey reports whether a grant and the rulings would leave some satellite to a key that a grant replaces.
+// Either this grant names such a key, or it is a grant on all, and a later mandate has carried there.
 func (m *Mandates) LeavesOldKey(grant *msg.Motion) bool {
 	nation := int(grant.Nation)
 	first, present := m.charter.Nations[nation].Key, m.voices.Of(nation)
@@ -183,11 +195,11 @@ func (m *Mandates) LeavesOldKey(grant *msg.Motion) bool {
 	if !hasKey(present, grant.Key) && (bytes.Equal(first, grant.Key) || hasKey(m.voices.Ever(nation), grant.Key)) {
 		return true
 	}
-	if !m.givesVoice(grant) {
-		return false
-	}
 	for satellite := range m.charter.Satellites {
-		if current, _ := m.Current(nation, satellite); grant.Mandate < current && !hasKey(m.Keys(nation, satellite, current), grant.Key) {
+		if (&Ruling{Motion: grant}).Covers(satellite) && m.replaced(grant, on(satellite)) {
+			return true
+		}
+		if current, _ := m.Current(nation, satellite); m.givesVoice(grant) && grant.Mandate < current && !hasKey(m.Keys(nation, satellite, current), grant.Key) {
 			return true
 		}
 	}

@@ -32,7 +32,7 @@ var (
 )
 
 // Mandates knows under which mandate each nation may command each satellite.
-// Rulings only ever raise a floor, so they can be added in any
+// That depends only on the set of rulings, so they can be added in any
 // order, any number of times, with the same result.
 type Mandates struct {
 	charter *charter.Charter
@@ -156,11 +156,15 @@ func (m *Mandates) CheckMotion(motion *msg.Motion) error {
 	case len(motion.Reason) > MaxReasonBytes:
 		return malformed(fmt.Sprintf("its reason is longer than %d bytes", MaxReasonBytes))
 	}
-	if n := len(motion.Continues); n > 0 {
-		covered := cmp.Or(len(motion.Satellites), len(m.charter.Satellites))
-		if motion.Kind != msg.Motion_GRANT || n != 1 && n != covered || slices.Min(motion.Continues) < FirstMandate || slices.Max(motion.Continues) > motion.Mandate {
+	covered := cmp.Or(len(motion.Satellites), len(m.charter.Satellites))
+	for _, list := range [][]uint32{motion.Continues, motion.Awaits} {
+		if n := len(list); n > 0 && (motion.Kind != msg.Motion_GRANT || n != 1 && n != covered || slices.Max(list) > motion.Mandate || slices.Contains(motion.Continues, 0)) {
 			return malformed("only a grant continues a mandate: an earlier one, on all its satellites or on each")
 		}
+	}
+	if n := len(motion.Replaces); n > 0 && (motion.Kind != msg.Motion_GRANT || n > mostReplaced ||
+		slices.ContainsFunc(motion.Replaces, func(key []byte) bool { return len(key) != ed25519.PublicKeySize })) {
+		return malformed(fmt.Sprintf("only a grant replaces keys, and at most %d", mostReplaced))
 	}
 	for i, satellite := range motion.Satellites {
 		if !within(satellite, len(m.charter.Satellites)) || i > 0 && satellite <= motion.Satellites[i-1] {
@@ -183,7 +187,10 @@ func (m *Mandates) Current(nation, satellite int) (mandate uint32, live bool) {
 		}
 	}
 	earliest := m.Continues(nation, satellite, mandate)
-	return mandate, !slices.ContainsFunc(m.rulings[nation], func(r *Ruling) bool { return r.EndsMandate(satellite, mandate, earliest) })
+	return mandate, !slices.ContainsFunc(m.rulings[nation], func(r *Ruling) bool {
+		return r.EndsMandate(satellite, mandate, earliest) ||
+			r.grants(mandate, satellite) && (earliest < awaits(r.Motion, satellite) || m.replaced(r.Motion, on(satellite)))
+	})
 }
 
 // Beside returns a nation's mandates that have been live on any satellite since one of them was granted on a given satellite.

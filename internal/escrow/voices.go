@@ -10,6 +10,7 @@ package escrow
 import (
 	"cmp"
 	"crypto/ed25519"
+	"math"
 	"slices"
 
 	"accord.example/boreal/internal/msg"
@@ -54,17 +55,14 @@ func (m *Mandates) findVoices() *Voices {
 			}
 		}
 		slices.SortStableFunc(grants, func(a, b *msg.Motion) int { return cmp.Compare(b.Mandate, a.Mandate) })
-		var present []ed25519.PublicKey
+		present, mandate := m.presentKeys(nation, math.MaxUint32, m.onAll)
 		for _, grant := range grants {
-			if grant.Mandate == grants[0].Mandate && !hasKey(present, grant.Key) {
-				present = append(present, grant.Key)
-			}
 			if !m.charter.Nations[nation].Key.Equal(ed25519.PublicKey(grant.Key)) && !hasKey(v.ever[nation], grant.Key) {
 				v.ever[nation] = append(v.ever[nation], grant.Key)
 			}
 		}
-		if !hasKey(present, m.charter.Nations[nation].Key) && len(grants) > 0 {
-			v.present[nation], v.mandates[nation] = present, grants[0].Mandate
+		if !hasKey(present, m.charter.Nations[nation].Key) {
+			v.present[nation], v.mandates[nation] = present, mandate
 		}
 	}
 	return v

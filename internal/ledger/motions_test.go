@@ -311,9 +311,6 @@ func TestAChangeOfKeyUndoesNoReinstatementThatWasOpenBesideIt(t *testing.T) {
 
 // Each motion has its majority before any voter sees the other carry.
 func TestAChangeOfKeyUndoesNoReinstatementAcrossACut(t *testing.T) {
-	if knownbug.Open(t, 201, `both carried, and mandate 3 is revoked`) {
-		return
-	}
 	w := worldWithOneRevocation(t)
 	reinstatement, change := w.proposeGrant(2, 0), w.proposeGrant(3)
 	for n, motions := range [][]*msg.Motion{{reinstatement, change}, {reinstatement}, {change}} {

@@ -723,7 +723,12 @@ type Motion struct {
 	Reason     string                 `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
 	// GRANT: the earliest mandate that the new one carries on, so that to revoke it, or any since, ends
 	// the new one too. There is one for all the satellites or one for each. None means its own number.
-	Continues     []uint32 `protobuf:"varint,8,rep,packed,name=continues,proto3" json:"continues,omitempty"`
+	Continues []uint32 `protobuf:"varint,8,rep,packed,name=continues,proto3" json:"continues,omitempty"`
+	// GRANT that keeps a revocation: what it continues instead, once an earlier grant has lifted that. It is the first
+	// mandate that its voters did not know to be revoked. There is one for all the satellites or one for each. 0 is none.
+	Awaits []uint32 `protobuf:"varint,9,rep,packed,name=awaits,proto3" json:"awaits,omitempty"`
+	// GRANT: the keys that it takes the place of. None of them commands its satellites under this mandate or a later one.
+	Replaces      [][]byte `protobuf:"bytes,10,rep,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -803,6 +808,20 @@ func (x *Motion) GetReason() string {
 func (x *Motion) GetContinues() []uint32 {
 	if x != nil {
 		return x.Continues
+	}
+	return nil
+}
+
+func (x *Motion) GetAwaits() []uint32 {
+	if x != nil {
+		return x.Awaits
+	}
+	return nil
+}
+
+func (x *Motion) GetReplaces() [][]byte {
+	if x != nil {
+		return x.Replaces
 	}
 	return nil
 }
@@ -2386,7 +2405,7 @@ const file_internal_msg_authority_proto_rawDesc = "" +
 	"\aSeconds\x12\x19\n" +
 	"\boffset_s\x18\x01 \x01(\rR\aoffsetS\x12\x19\n" +
 	"\blength_s\x18\x02 \x01(\rR\alengthS\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\rR\x05epoch\"\xea\x01\n" +
+	"\x05epoch\x18\x03 \x01(\rR\x05epoch\"\x9e\x02\n" +
 	"\x06Motion\x12'\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x13.boreal.Motion.KindR\x04kind\x12\x16\n" +
 	"\x06nation\x18\x02 \x01(\x05R\x06nation\x12\x18\n" +
@@ -2396,7 +2415,10 @@ const file_internal_msg_authority_proto_rawDesc = "" +
 	"satellites\x12\x10\n" +
 	"\x03key\x18\x05 \x01(\fR\x03key\x12\x16\n" +
 	"\x06reason\x18\a \x01(\tR\x06reason\x12\x1c\n" +
-	"\tcontinues\x18\b \x03(\rR\tcontinues\"\x1d\n" +
+	"\tcontinues\x18\b \x03(\rR\tcontinues\x12\x16\n" +
+	"\x06awaits\x18\t \x03(\rR\x06awaits\x12\x1a\n" +
+	"\breplaces\x18\n" +
+	" \x03(\fR\breplaces\"\x1d\n" +
 	"\x04Kind\x12\n" +
 	"\n" +
 	"\x06REVOKE\x10\x00\x12\t\n" +

@@ -11,7 +11,10 @@ import (
 // takeCertificates saves the rulings that are new, and expires the waiting commands that they
 // leave without authority.
 func (c *Computer) takeCertificates(certificates []*msg.Certificate) {
-	news := false
+	if len(certificates) == 0 {
+		return
+	}
+	news, before := false, c.mandates.Clone()
 	for _, certificate := range certificates {
 		c.meanwhile()
 		ruling, err := c.mandates.Add(certificate)
@@ -25,7 +28,8 @@ func (c *Computer) takeCertificates(certificates []*msg.Certificate) {
 		c.owners[nation].knowsRulings = false
 		if ruling.Motion.Kind == msg.Motion_GRANT {
 			event = MandateGranted
-			if c.live(nation, ruling.Motion.Mandate) {
+			_, was := before.Current(nation, c.config.Satellite)
+			if _, is := c.mandates.Current(nation, c.config.Satellite); is && !was || c.live(nation, ruling.Motion.Mandate) {
 				c.owners[nation].generation = 0 // a stolen key may have raised it out of reach
 			}
 		}

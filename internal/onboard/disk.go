@@ -15,7 +15,7 @@ import (
 )
 
 // DiskFormat names the layout of a Disk's keys and values.
-const DiskFormat = "satellite 6"
+const DiskFormat = "satellite 7"
 
 // A Disk is what a satellite keeps across boots. Values are never changed in
 // place, so a shallow copy is a snapshot.

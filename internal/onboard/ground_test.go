@@ -63,6 +63,10 @@ func (g *ground) certify(kind msg.Motion_Kind, nation int, mandate uint32, voter
 	if kind == msg.Motion_GRANT {
 		motion.Key = g.key(nation, mandate).Public().(ed25519.PublicKey)
 	}
+	return g.carry(motion, voters...)
+}
+
+func (g *ground) carry(motion *msg.Motion, voters ...int) *msg.Certificate {
 	certificate := new(msg.Certificate)
 	for _, voter := range voters {
 		vote := &msg.Vote{Motion: motion, Voter: int32(voter), LastHour: g.start/escrow.HourS + 72}

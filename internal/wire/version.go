@@ -14,7 +14,7 @@ import (
 // records and the commands in a nation's Raft log. It rises only for a change
 // that an older program would misread. Each side states it in its certificate,
 // so two that differ part at the handshake, before either can act on a word.
-const Version = "9"
+const Version = "10"
 
 // ErrVersion means that a peer's program speaks another Version.
 var ErrVersion = errors.New("unknown wire version")
