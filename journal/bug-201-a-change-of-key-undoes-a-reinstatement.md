@@ -64,3 +64,20 @@ On real processes the two motions carried on either side of a cut, in the order 
 - A reinstatement with one new key and a change to another still leave the nation revoked there, since the second may be a thief's.
 - A change of key must be proposed again if another has carried since it was put. It names at most eight old keys.
 - A satellite that restarts while a voter has not seen a change of key carry may wait for one more nation, under the new mandate too.
+
+## Review of the third fix
+No way was found for an old vote to lift a revocation, or for a key that a ruling names as replaced to command. The new fields count only in a certificate, so a minority can spoil no key with them.
+A book judges a deed by the keys of its mandate and by its countersignatures, and neither depends on them. So a deed under a key that is later found replaced counts everywhere or nowhere.
+The tests fail without the rule of `Outlives`, without that for a replaced key, and without either rule for open votes in a segment.
+On real processes the runbook's steps passed in a row, with orders run between them and after a satellite's restart: 13 revocations and grants, on all satellites and on one.
+- **Broke:** a mistaken key for one satellite was passed over by granting the present one again. A nation that had seen that carry still voted for the mistake, and nobody commanded there. It showed on real processes, and was harmless before.
+- **Fixed:** no nation votes for an earlier mandate that would replace the present one's key (`TestNoNationVotesForAChangeOfKeyThatHasBeenPassedOver`).
+- **Broke:** a vote for a grant counted against that very mandate in safe mode. One voter that had not seen it carry and one silent nation of three kept a reinstated nation from running anything.
+- **Fixed:** a satellite doesn't count a vote whose certificate it has (`TestAVoteForARulingOnBoardKeepsNobodyInSafeMode`). It still waits if that voter has several open votes about the nation, since it then names none.
+
+**Still open.**
+- The three crossings under "Cost" leave nobody in command until one more motion carries. `TestTwoReinstatementsThatCrossLeaveTheNewKeyInCommand` shows the first, and is expected to fail.
+- So do two grants of one mandate, of which one replaces the other's key. Both keys can then countersign as that nation's.
+- Two changes of key that cross don't name each other's keys, and a full list of eight leaves some out. A grant of such a key takes effect if its voters have not seen the later change. Those who have, [refuse it](bug-211-a-key-replaced-on-some-satellites.md#review).
+- A nation checks a vote before it commits it. So of two grants of one mandate to different keys that it is sent at once, it may vote for both: 3 tries of 20 did on real processes.
+  That is older than this fix. Each still needs its majority, and a mandate that is granted twice has both keys, as it does through a liar.

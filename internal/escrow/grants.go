@@ -185,7 +185,7 @@ func (m *Mandates) Crosses(grant *msg.Motion) bool {
 }
 
 // LeavesOldKey reports whether a grant and the rulings would leave some satellite to a key that a grant replaces.
-// Either this grant names such a key, or it is a grant on all, and a later mandate has carried there.
+// Either this grant names such a key, or a later mandate has carried there with a key that it would replace.
 func (m *Mandates) LeavesOldKey(grant *msg.Motion) bool {
 	nation := int(grant.Nation)
 	first, present := m.charter.Nations[nation].Key, m.voices.Of(nation)
@@ -196,10 +196,11 @@ func (m *Mandates) LeavesOldKey(grant *msg.Motion) bool {
 		return true
 	}
 	for satellite := range m.charter.Satellites {
-		if (&Ruling{Motion: grant}).Covers(satellite) && m.replaced(grant, on(satellite)) {
+		if (&Ruling{Motion: grant}).Covers(satellite) && (m.replaced(grant, on(satellite)) || m.superseded(grant, on(satellite))) {
 			return true
 		}
-		if current, _ := m.Current(nation, satellite); m.givesVoice(grant) && grant.Mandate < current && !hasKey(m.Keys(nation, satellite, current), grant.Key) {
+		current, _ := m.Current(nation, satellite)
+		if grant.Mandate < current && (m.TakesKey(grant, satellite, current) || m.givesVoice(grant) && !hasKey(m.Keys(nation, satellite, current), grant.Key)) {
 			return true
 		}
 	}

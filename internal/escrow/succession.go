@@ -74,6 +74,15 @@ func (m *Mandates) replacedBy(mandate uint32, grant *msg.Motion, in scope) bool 
 	})
 }
 
+// superseded reports whether a grant's key had an earlier mandate, and is not a present one. The grant that followed
+// need not name it: its voters may not have heard of that key, or its list was full.
+func (m *Mandates) superseded(grant *msg.Motion, in scope) bool {
+	keys, _ := m.presentKeys(int(grant.Nation), grant.Mandate, in)
+	return !hasKey(keys, grant.Key) && slices.ContainsFunc(m.rulings[grant.Nation], func(r *Ruling) bool {
+		return r.Motion.Kind == msg.Motion_GRANT && r.Motion.Mandate < grant.Mandate && bytes.Equal(r.Motion.Key, grant.Key) && in(r)
+	})
+}
+
 // presentKeys returns the newest mandate below some number whose keys had not been replaced, and those keys.
 func (m *Mandates) presentKeys(nation int, below uint32, in scope) (keys []ed25519.PublicKey, mandate uint32) {
 	var newest []*msg.Motion

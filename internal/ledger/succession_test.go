@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/onboard"
 )
@@ -160,6 +161,17 @@ func TestAKeyOfOneSatelliteDoesNotComeBackOnceItIsReplaced(t *testing.T) {
 	}
 }
 
+// Two changes of key cross, so each replaces the charter key, and neither names the other's.
+func TestAKeyThatNoGrantNamesAsReplacedDoesNotGetASatelliteBack(t *testing.T) {
+	w := newWorldOfTwoSatellites(t)
+	w.completeLate(w.put(someKey(1), 0), w.put(someKey(2), 0))
+	w.expectCommanding(0, someKey(2))
+	grant := &msg.Motion{Kind: msg.Motion_GRANT, Mandate: 4, Key: someKey(1), Satellites: []int32{0}}
+	if l := w.nations[1]; l.CheckVote(l.Propose(grant, false, false)) == nil {
+		t.Error("nation 1 would vote to grant it again")
+	}
+}
+
 // Nation 1 voted for the change of key, and only nation 2 has seen it carry. The old key has a later mandate.
 func TestAReplacedKeyStaysOutThoughTheSatelliteHasLostItsDisk(t *testing.T) {
 	for name, heard := range map[string]bool{"nation 1 has heard of that": true, "it has not": false} {
@@ -185,4 +197,29 @@ func TestAReplacedKeyStaysOutThoughTheSatelliteHasLostItsDisk(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The nation has passed over a mistaken key for satellite 0, by granting the present one again.
+func TestNoNationVotesForAChangeOfKeyThatHasBeenPassedOver(t *testing.T) {
+	w := newWorldOfTwoSatellites(t)
+	present := w.charter.Nations[0].Key
+	mistake := w.put(someKey(6), 0)
+	w.completeLate(w.put(present, 0))
+	w.must(w.hear(2, 1, false))
+	if w.nations[2].CheckVote(mistake) == nil {
+		t.Error("nation 2 would vote for it, and leave nobody in command")
+	}
+	w.completeLate(w.put(someKey(1), 0))
+	w.expectCommanding(0, someKey(1))
+}
+
+// The nation is revoked everywhere. Two reinstatements carry unseen, and the one with the old key has the later mandate.
+func TestTwoReinstatementsThatCrossLeaveTheNewKeyInCommand(t *testing.T) {
+	if knownbug.Open(t, 201, `the keys \[\] command satellite 0, want \[0101\]`) {
+		return
+	}
+	w := newWorldOfTwoSatellites(t)
+	w.carry(w.motion(msg.Motion_REVOKE, 0))
+	w.completeLate(w.put(someKey(1)), w.put(w.charter.Nations[0].Key))
+	w.expectCommanding(0, someKey(1))
 }

@@ -2,7 +2,9 @@ package onboard
 
 import (
 	"bytes"
+	"slices"
 
+	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/msg"
 )
 
@@ -56,7 +58,7 @@ func (c *Computer) resume() {
 			if unheard == 0 && (vote.Lapsed || len(vote.Motion) == 0) {
 				continue
 			}
-			if last < vote.Nation && int(vote.Nation) < len(votes) {
+			if last < vote.Nation && int(vote.Nation) < len(votes) && !c.holdsRulingOf(vote) {
 				votes[vote.Nation], last = append(votes[vote.Nation], vote), vote.Nation
 			}
 		}
@@ -74,6 +76,11 @@ func (c *Computer) resume() {
 			c.log(Entry{Event: OwnerResumed, Nation: nation, Mandate: mandate})
 		}
 	}
+}
+
+// holdsRulingOf reports whether a vote's motion has its certificate on board, so that the vote hints at nothing lost.
+func (c *Computer) holdsRulingOf(vote *msg.OpenVote) bool {
+	return slices.ContainsFunc(c.mandates.Concerning(int(vote.Nation)), func(r *escrow.Ruling) bool { return bytes.Equal(r.ID[:], vote.Motion) })
 }
 
 // mostVotesToEnd returns the most of these votes that can be for one motion to end a mandate.
