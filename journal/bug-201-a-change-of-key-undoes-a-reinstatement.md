@@ -58,7 +58,7 @@ The Spin models have no keys to change, and the simulator words its own motions,
 On real processes the two motions carried on either side of a cut, in the order that had left the old key in command. The nation ended with the new key everywhere, and its order ran.
 
 **Cost.**
-- The wire is version 10, the ledger 29 and a satellite's disk 7. Each vote for a change of key has 34 more bytes for each old key, and one for each satellite if it keeps a revocation.
+- The wire is version 10, the ledger 30 and a satellite's disk 7. Each vote for a change of key has 34 more bytes for each old key, and one for each satellite if it keeps a revocation.
 - If the old key still gets the later mandate, nobody commands there until one more motion carries. That is so when a nation that is revoked everywhere gets two reinstatements, the new key's first.
   It is also so if a mistaken key is passed over by granting the present one again, and the mistake then carries late. The mistaken key is then the voice. To pass over a mistake, grant a new key.
 - A reinstatement with one new key and a change to another still leave the nation revoked there, since the second may be a thief's.
@@ -69,7 +69,7 @@ On real processes the two motions carried on either side of a cut, in the order 
 No way was found for an old vote to lift a revocation, or for a key that a ruling names as replaced to command. The new fields count only in a certificate, so a minority can spoil no key with them.
 A book judges a deed by the keys of its mandate and by its countersignatures, and neither depends on them. So a deed under a key that is later found replaced counts everywhere or nowhere.
 The tests fail without the rule of `Outlives`, without that for a replaced key, and without either rule for open votes in a segment.
-On real processes the runbook's steps passed in a row, with orders run between them and after a satellite's restart: 13 revocations and grants, on all satellites and on one.
+On real processes the runbook's steps passed in a row, with orders run between them and after a satellite's restart: 16 revocations and grants, on all satellites and on one.
 - **Broke:** a mistaken key for one satellite was passed over by granting the present one again. A nation that had seen that carry still voted for the mistake, and nobody commanded there. It showed on real processes, and was harmless before.
 - **Fixed:** no nation votes for an earlier mandate that would replace the present one's key (`TestNoNationVotesForAChangeOfKeyThatHasBeenPassedOver`).
 - **Broke:** a vote for a grant counted against that very mandate in safe mode. One voter that had not seen it carry and one silent nation of three kept a reinstated nation from running anything.
