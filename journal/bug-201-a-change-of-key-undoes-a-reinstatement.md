@@ -58,7 +58,7 @@ The Spin models have no keys to change, and the simulator words its own motions,
 On real processes the two motions carried on either side of a cut, in the order that had left the old key in command. The nation ended with the new key everywhere, and its order ran.
 
 **Cost.**
-- The wire is version 10, the ledger 30 and a satellite's disk 7. Each vote for a change of key has 34 more bytes for each old key, and one for each satellite if it keeps a revocation.
+- The wire is version 10, the ledger 31 and a satellite's disk 7. Each vote for a change of key has 34 more bytes for each old key, and one for each satellite if it keeps a revocation.
 - If the old key still gets the later mandate, nobody commands there until one more motion carries. That is so when a nation that is revoked everywhere gets two reinstatements, the new key's first.
   It is also so if a mistaken key is passed over by granting the present one again, and the mistake then carries late. The mistaken key is then the voice. To pass over a mistake, grant a new key.
 - A reinstatement with one new key and a change to another still leave the nation revoked there, since the second may be a thief's.
