@@ -12,7 +12,7 @@ import (
 
 // Layout is the version of the keys and values below. A mirror with another is
 // thrown away and fetched again.
-const Layout = 5
+const Layout = 6
 
 // A nation makes the keys of one nation's claims. Each is 'm', the nation's number, one of the
 // parts below, and the numbers that the part's comment names before its colon.

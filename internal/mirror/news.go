@@ -25,7 +25,7 @@ const (
 )
 
 // news is what some log entries change in the mirror. Each claim in a log names its former state as
-// well as its new one, so the changes to the sums can be worked out without reading the store.
+// well as its new one, so the changes to the sums can be worked out without reading the sums.
 type news struct {
 	lacked  []glance // the claims that the mirror has not had before
 	hours   map[int64]*change
@@ -71,8 +71,8 @@ func (m *Mirror) digest(sh *shelf, entries [][]byte) *news {
 			if why := fault(m.charter, c); why != "" && n.refused == nil {
 				n.refused = fmt.Errorf("%w: order %d %s", ErrBadClaim, c.Order, why)
 			} else if why == "" && sh.summary.keeps(c.Order, c.Start, m.charter.HorizonS) {
-				n.add(c)
-				if sh.pages.set(m.saved, sh.nation, c.Order, standingOf(c)) == lacked {
+				was := sh.pages.set(m.saved, sh.nation, c.Order, standingOf(c))
+				if n.add(c, doubtOf(was)); was == lacked {
 					n.lacked = append(n.lacked, glance{c.Order, c.Start, c.DurationS, int64(c.Satellite), c.EnergyJ, c.StorageMb})
 				}
 			}
@@ -126,7 +126,12 @@ func fault(c *charter.Charter, claim *msg.Claim) string {
 	return ""
 }
 
-func (n *news) add(claim *msg.Claim) {
+// takesQuota reports whether a claim counts against its hour. One that may have run does, as in its owner's ledger.
+func takesQuota(state msg.State, doubt msg.Doubt) bool {
+	return state.Claims() || state == msg.State_EXPIRED && doubt != msg.Doubt_NO_DOUBT
+}
+
+func (n *news) add(claim *msg.Claim, formerDoubt msg.Doubt) {
 	n.counts[claim.State]++
 	first := claim.Was == msg.State_STATE_UNKNOWN
 	if !first {
@@ -140,10 +145,10 @@ func (n *news) add(claim *msg.Claim) {
 	}
 
 	var sign int64 // 1 if the claim begins to take quota, and -1 if it ceases to
-	if claim.State.Claims() {
+	if takesQuota(claim.State, claim.Doubt) {
 		sign++
 	}
-	if claim.Was.Claims() {
+	if takesQuota(claim.Was, formerDoubt) {
 		sign--
 	}
 	if sign == 0 && !first {
