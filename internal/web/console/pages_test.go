@@ -68,3 +68,16 @@ func TestATimelineHasTheOrdersOfEveryPage(t *testing.T) {
 	b.expect(t, "import('./api.js').then(api => api.first('orders', { limit: 3 })).then(orders => orders.map(o => o.id))", "0,1,2")
 	b.expect(t, "trouble", "")
 }
+
+// The page never sees this order wait, as when its replica is down or its tab hidden.
+func TestATimelineGetsAnOrderThatRanWhileItWasNotLooking(t *testing.T) {
+	b := signedIn(t)
+	b.eval(t, `(real => window.fetch = async (path, options) => window.ran && /^\/v1\/orders\?.*state=executed/.test(path)
+		? Response.json({ items: [ran] }) : real(path, options))(fetch)`)
+	b.eval(t, "location.hash = 'satellite?satellite=0'")
+	b.see(t, ".timeline .holder", "Corvany")
+	b.eval(t, `import('./live.js').then(({ now, stamp }) =>
+		window.ran = { id: 'unseen', nation: 0, satellite: 0, state: 'executed', duration_s: 4, window: { start: stamp(now()) } })`)
+	b.see(t, ".timeline .holder:has(a .ran)", "unseen: executed")
+	b.expect(t, "trouble", "")
+}

@@ -12,6 +12,7 @@ export const title = 'Satellite';
 const spans = [[600, '10 minutes'], [1800, '30 minutes'], [3600, '1 hour'], [7200, '2 hours'], [14400, '4 hours']];
 const waiting = 'held,accepted,sealed,on_board';
 const budgetHours = 4;
+const endedFreshMs = 10_000;
 const labelsPx = 104, axisPx = 26, passPx = 17, rowPx = 36;
 
 export function open(root, parameters, signal) {
@@ -76,16 +77,18 @@ export function open(root, parameters, signal) {
 }
 
 // Finding executed orders costs the node a search of whole days, so ask for them
-// only when the chart has moved, or one that was waiting has ended.
+// at once only when the chart has moved, or one that was waiting has ended. An order
+// can also come and go between two looks, or be corrected after its end.
 function orderReader() {
   let last = { waits: [] };
   return async within => {
     const range = JSON.stringify(within);
     const waits = await list('orders', { ...within, state: waiting, newest: true });
     const ids = new Set(waits.map(order => order.id));
-    const isSame = range === last.range && last.waits.every(order => ids.has(order.id));
+    const atMs = performance.now();
+    const isSame = range === last.range && atMs < last.atMs + endedFreshMs && last.waits.every(order => ids.has(order.id));
     const ended = state => list('orders', { ...within, state, newest: true });
-    last = { range, waits, ran: isSame ? last.ran : [...await ended('executed'), ...(await ended('expired')).filter(order => order.window && mayHaveRun(order))] };
+    last = { range, waits, atMs: isSame ? last.atMs : atMs, ran: isSame ? last.ran : [...await ended('executed'), ...(await ended('expired')).filter(order => order.window && mayHaveRun(order))] };
     return [...last.ran, ...waits];
   };
 }
