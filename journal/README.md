@@ -273,3 +273,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 233](bug-233-a-rehearsal-that-shows-no-halt.md): the runbook's rehearsal of a halt locked its operator out.
 - [Bug 224](bug-224-quota-of-an-order-that-may-have-run.md): partners showed as free the quota that a `cut_short` or `no_record` order still held.
 - [Bug 225](bug-225-an-order-that-ran-unseen.md): the console's timeline left out an own order that ran while the page was not looking.
+- [Bug 226](bug-226-an-empty-argument.md): `order watch ""` followed every order, and exited with 0 when any one ended.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -74,6 +75,15 @@ func (v strictValue) Set(text string) error {
 		}
 	}
 	return v.Value.Set(text)
+}
+
+// refuseEmptyArguments does for every command's arguments what a strictValue does for a flag.
+func refuseEmptyArguments(cmd *cobra.Command, args []string) error {
+	// The shell asks for completions with the empty word that is being typed.
+	if i := slices.Index(args, ""); i >= 0 && cmd.Name() != cobra.ShellCompRequestCmd {
+		return fmt.Errorf("argument %d is empty (see %q)", i+1, cmd.CommandPath()+" --help")
+	}
+	return nil
 }
 
 // offerWords gives a flag its shell completions.

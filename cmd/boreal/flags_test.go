@@ -64,6 +64,22 @@ func TestTheCommandLineSendsOnlyWhatItWasPlainlyTold(t *testing.T) {
 	}
 }
 
+func TestNoCommandTakesAnEmptyArgument(t *testing.T) {
+	for _, args := range [][]string{
+		{"order", "watch", ""}, {"order", "get", ""}, {"order", "cancel", ""}, {"token", "revoke", ""},
+		{"motion", "revoke", ""}, {"set-time", "now", ""}, {"lab", "cut", "0", ""}, {"charter", "check", ""},
+	} {
+		if output, ok := runBoreal(t, []string{}, args...); ok || !strings.Contains(output, "is empty") {
+			t.Errorf("%q said %s", args, output)
+		}
+	}
+	for _, ask := range []string{"__complete", "__completeNoDesc"} {
+		if output, ok := runBoreal(t, []string{}, ask, "order", ""); !ok || !strings.Contains(output, "submit") {
+			t.Errorf("%s said %s", ask, output)
+		}
+	}
+}
+
 // A stub answers every read with a status, and passes on the bodies of writes.
 func stub(t *testing.T, status func(*http.Request) string) (url string, writes chan string) {
 	writes = make(chan string, 100)
