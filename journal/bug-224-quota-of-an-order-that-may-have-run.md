@@ -10,8 +10,11 @@ The ledger keeps the quota of an expired order that may have run. The mirror fre
 ## Fix
 The mirror counts a claim with a doubt (`takesQuota` in `mirror/news.go`). A late receipt can end the doubt, so the former one is read from the mirror's own states.
 
+The ledger does free an ended order that a setting back of the time has left beyond the horizon. The mirror went on counting such an order if it had run,
+and would now have done so if it may have. So a claim says when it is `stranded`, and the mirror frees it then.
+
 ## Tests
-`TestAnOrderThatMayHaveRunKeepsItsQuota`.
+`TestAnOrderThatMayHaveRunKeepsItsQuota` and `TestPartnersFreeWhatASettingBackHasStranded`.
 
 ## Cost
-The mirror has layout 6, so an older one is fetched again.
+The mirror has layout 6, so an older one is fetched again. Claims have a new field.

@@ -166,6 +166,7 @@ func (l *Ledger) markOrders() {
 			l.store.Set(key(livePrefix, o.Serial), msg.Encode(o))
 		} else {
 			l.store.Delete(key(livePrefix, o.Serial))
+			l.claim(o, o.State)
 		}
 	}
 }

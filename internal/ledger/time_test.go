@@ -6,9 +6,12 @@ import (
 
 	"pgregory.net/rapid"
 
+	"accord.example/boreal/internal/chain"
 	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/mirror"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/store"
 	"accord.example/boreal/internal/timekeeping"
 )
 
@@ -136,6 +139,39 @@ func TestWhatRanBeforeALeapStillCountsAgainstItsHour(t *testing.T) {
 	w.must(w.setTime(0))
 	if claimed := w.nations[0].Claimed(0, ran.Start/hourS); claimed.Budget.EnergyJ != 40_000 {
 		t.Errorf("the hour's orders claim %v", claimed)
+	}
+}
+
+// Its owner may grant such an order's seconds again, so partners must not count it.
+func TestPartnersFreeWhatASettingBackHasStranded(t *testing.T) {
+	for _, endsFirst := range []bool{false, true} {
+		w := newWorld(t)
+		w.pass(0)
+		w.leap(0, 10*24*hourS)
+		o := w.order(0, &ledger.Request{DurationS: 1, EnergyJ: 40_000})
+		w.pass(0)
+		end := func() {
+			w.downlink(0, &msg.Report{Receipts: []*msg.Receipt{{
+				Order: o.Serial, Mandate: o.Mandate, Start: o.Start, AheadS: o.Start - o.History[0].At, State: msg.State_EXPIRED, Reason: msg.Reason_CUT_SHORT,
+			}}})
+		}
+		if endsFirst {
+			end()
+		}
+		w.must(w.setTime(0))
+		end()
+
+		saved, log := store.NewMemory(), chain.Log{Kind: msg.Log_CLAIMS}
+		m := mirror.New(w.charter, saved, func(write func(store.Store)) { write(saved) })
+		_, refused, err := m.Accept(0, log.Publish(w.nations[0].store, w.charter, w.keys.Nations[0], 0, 1<<20))
+		w.must(errors.Join(refused, err))
+		claims, _ := m.Page(mirror.Query{Limit: 10})
+		if len(claims) != 1 || claims[0].Doubt != msg.Doubt_DOUBT_CUT_SHORT {
+			t.Fatalf("partners see %v of %v", claims, w.orders(0))
+		}
+		if own, seen := w.nations[0].Claimed(0, o.Start/hourS).Budget.EnergyJ, m.Used(0, 0, o.Start/hourS).EnergyJ; own != 0 || seen != 0 {
+			t.Errorf("ended first is %v: its owner counts %d J, and partners %d J", endsFirst, own, seen)
+		}
 	}
 }
 

@@ -72,7 +72,7 @@ func (m *Mirror) digest(sh *shelf, entries [][]byte) *news {
 				n.refused = fmt.Errorf("%w: order %d %s", ErrBadClaim, c.Order, why)
 			} else if why == "" && sh.summary.keeps(c.Order, c.Start, m.charter.HorizonS) {
 				was := sh.pages.set(m.saved, sh.nation, c.Order, standingOf(c))
-				if n.add(c, doubtOf(was)); was == lacked {
+				if n.add(c, was); was == lacked {
 					n.lacked = append(n.lacked, glance{c.Order, c.Start, c.DurationS, int64(c.Satellite), c.EnergyJ, c.StorageMb})
 				}
 			}
@@ -127,11 +127,11 @@ func fault(c *charter.Charter, claim *msg.Claim) string {
 }
 
 // takesQuota reports whether a claim counts against its hour. One that may have run does, as in its owner's ledger.
-func takesQuota(state msg.State, doubt msg.Doubt) bool {
-	return state.Claims() || state == msg.State_EXPIRED && doubt != msg.Doubt_NO_DOUBT
+func takesQuota(state msg.State, s standing) bool {
+	return s&stranded == 0 && (state.Claims() || state == msg.State_EXPIRED && doubtOf(s) != msg.Doubt_NO_DOUBT)
 }
 
-func (n *news) add(claim *msg.Claim, formerDoubt msg.Doubt) {
+func (n *news) add(claim *msg.Claim, was standing) {
 	n.counts[claim.State]++
 	first := claim.Was == msg.State_STATE_UNKNOWN
 	if !first {
@@ -145,10 +145,10 @@ func (n *news) add(claim *msg.Claim, formerDoubt msg.Doubt) {
 	}
 
 	var sign int64 // 1 if the claim begins to take quota, and -1 if it ceases to
-	if takesQuota(claim.State, claim.Doubt) {
+	if takesQuota(claim.State, standingOf(claim)) {
 		sign++
 	}
-	if takesQuota(claim.Was, formerDoubt) {
+	if takesQuota(claim.Was, was) {
 		sign--
 	}
 	if sign == 0 && !first {

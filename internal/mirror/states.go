@@ -8,15 +8,24 @@ import (
 	"accord.example/boreal/internal/store"
 )
 
-// A standing is a claim's state in the low four bits, and its doubt above them.
+// A standing is a claim's state in the low four bits, its doubt above them, and at the top whether it is stranded.
 type standing = byte
 
 // lacked marks a claim that the mirror doesn't have.
 const lacked standing = 0
 
-func standingOf(c *msg.Claim) standing { return standing(c.State) | standing(c.Doubt)<<4 }
-func stateOf(s standing) msg.State     { return msg.State(s & 15) }
-func doubtOf(s standing) msg.Doubt     { return msg.Doubt(s >> 4) }
+const stranded standing = 1 << 7
+
+func standingOf(c *msg.Claim) standing {
+	s := standing(c.State) | standing(c.Doubt)<<4
+	if c.Stranded {
+		s |= stranded
+	}
+	return s
+}
+
+func stateOf(s standing) msg.State { return msg.State(s & 15) }
+func doubtOf(s standing) msg.Doubt { return msg.Doubt(s &^ stranded >> 4) }
 
 // states are the standings of one page of serials.
 type states [pageSerials]standing

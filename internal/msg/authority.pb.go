@@ -1727,6 +1727,7 @@ type Claim struct {
 	State         State                  `protobuf:"varint,7,opt,name=state,proto3,enum=boreal.State" json:"state,omitempty"`
 	Was           State                  `protobuf:"varint,8,opt,name=was,proto3,enum=boreal.State" json:"was,omitempty"`     // its state as last published; STATE_UNKNOWN the first time
 	Doubt         Doubt                  `protobuf:"varint,9,opt,name=doubt,proto3,enum=boreal.Doubt" json:"doubt,omitempty"` // only if it has expired
+	Stranded      bool                   `protobuf:"varint,10,opt,name=stranded,proto3" json:"stranded,omitempty"`            // it has ended, and keeps no quota since the time was set back far before it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1822,6 +1823,13 @@ func (x *Claim) GetDoubt() Doubt {
 		return x.Doubt
 	}
 	return Doubt_NO_DOUBT
+}
+
+func (x *Claim) GetStranded() bool {
+	if x != nil {
+		return x.Stranded
+	}
+	return false
 }
 
 // Claims is one entry of a nation's claims log.
@@ -2477,7 +2485,7 @@ const file_internal_msg_authority_proto_rawDesc = "" +
 	"\x05terms\x18\x06 \x01(\v2\r.boreal.TermsH\x00R\x05terms\x127\n" +
 	"\vtestimonies\x18\a \x01(\v2\x13.boreal.TestimoniesH\x00R\vtestimonies\x12\x1d\n" +
 	"\tlast_deed\x18\b \x01(\x04H\x00R\blastDeedB\a\n" +
-	"\x05about\"\x95\x02\n" +
+	"\x05about\"\xb1\x02\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x1c\n" +
 	"\tsatellite\x18\x02 \x01(\x05R\tsatellite\x12\x14\n" +
@@ -2489,7 +2497,9 @@ const file_internal_msg_authority_proto_rawDesc = "" +
 	"storage_mb\x18\x06 \x01(\x03R\tstorageMb\x12#\n" +
 	"\x05state\x18\a \x01(\x0e2\r.boreal.StateR\x05state\x12\x1f\n" +
 	"\x03was\x18\b \x01(\x0e2\r.boreal.StateR\x03was\x12#\n" +
-	"\x05doubt\x18\t \x01(\x0e2\r.boreal.DoubtR\x05doubt\"/\n" +
+	"\x05doubt\x18\t \x01(\x0e2\r.boreal.DoubtR\x05doubt\x12\x1a\n" +
+	"\bstranded\x18\n" +
+	" \x01(\bR\bstranded\"/\n" +
 	"\x06Claims\x12%\n" +
 	"\x06claims\x18\x01 \x03(\v2\r.boreal.ClaimR\x06claims\"\xf5\x01\n" +
 	"\x04Head\x12\x16\n" +

@@ -1460,6 +1460,16 @@ func (m *Claim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Stranded {
+		i--
+		if m.Stranded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.Doubt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Doubt))
 		i--
@@ -2610,6 +2620,9 @@ func (m *Claim) SizeVT() (n int) {
 	}
 	if m.Doubt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Doubt))
+	}
+	if m.Stranded {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6359,6 +6372,26 @@ func (m *Claim) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stranded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stranded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
