@@ -274,3 +274,5 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 224](bug-224-quota-of-an-order-that-may-have-run.md): partners showed as free the quota that a `cut_short` or `no_record` order still held.
 - [Bug 225](bug-225-an-order-that-ran-unseen.md): the console's timeline left out an own order that ran while the page was not looking.
 - [Bug 226](bug-226-an-empty-argument.md): `order watch ""` followed every order, and exited with 0 when any one ended.
+- [Bug 236](bug-236-a-mirror-closed-under-its-readers.md): a clean stop could panic, and the next start set a sound ledger aside.
+- [Bug 237](bug-237-renewals-spent-at-once.md): a moment's failure of the mirror's disk hid partners' orders for 30 s.

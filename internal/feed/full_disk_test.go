@@ -6,9 +6,11 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -76,6 +78,16 @@ func TestAMirrorComesBackWholeAfterAStartOnAFullDisk(t *testing.T) {
 	if tries.Load() <= failures {
 		t.Errorf("the disk was tried only %d times", tries.Load())
 	}
+}
+
+func TestAMirrorComesBackSoonAfterItsDiskFailedForAMoment(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, links.Conditions{}).startAll()
+	r.announce(1, "before")
+	r.sees(0, 1, 1)
+	mended := sync.OnceValue(func() time.Time { return time.Now().Add(time.Second) })
+	r.restart(0, 0, func(rep *replica) { rep.files = failing("", func() bool { return time.Now().Before(mended()) }) })
+	r.fills(r.leader(0), 1, 1)
 }
 
 func TestAReplicaWhoseMirrorCannotBeWrittenNeitherWaitsNorSpins(t *testing.T) {

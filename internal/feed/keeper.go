@@ -22,6 +22,7 @@ import (
 const (
 	renewEvery     = 30 * time.Second
 	renewalsAtOnce = 3
+	reopenEvery    = 5 * time.Second // while no mirror can be made, so that nothing is fetched
 )
 
 // ErrMirrorDamaged lasts from when damage is found until the mirror has been emptied.
@@ -69,12 +70,14 @@ func (k *keeper) open(distrust bool) error {
 	return nil
 }
 
+// close waits for those who have the mirror. Later callers are told that it is damaged.
 func (k *keeper) close() (err error) {
-	if k.damaged.Load() {
-		k.discard()
-	} else {
-		err = k.db.Close()
+	k.mu.Lock()
+	if !k.damaged.Swap(true) {
+		err, k.db = k.db.Close(), nil
 	}
+	k.mu.Unlock()
+	k.discard()
 	if k.lock != nil {
 		err = errors.Join(err, k.lock.Close())
 	}
@@ -130,7 +133,7 @@ func (k *keeper) discard() {
 }
 
 // renew puts an empty mirror in the place of a discarded one. If it can't, the alarm rings again.
-func (k *keeper) renew() {
+func (k *keeper) renew() (made bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.renewed.Store(true)
@@ -138,6 +141,7 @@ func (k *keeper) renew() {
 	if err := k.open(true); err != nil {
 		k.condemn(err)
 	}
+	return k.db != nil
 }
 
 // weigh returns how much of the disk a nation's claims fill.

@@ -9,11 +9,14 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/links"
 	"accord.example/boreal/internal/mirror"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/store"
+	"accord.example/boreal/internal/store/disk"
 )
 
 func TestADamagedMirrorIsFetchedAgainWithoutARestart(t *testing.T) {
@@ -62,6 +65,25 @@ func TestADamagedMirrorIsFetchedAgainWithoutARestart(t *testing.T) {
 				t.Errorf("a partner was blamed: %+v", incidents)
 			}
 		})
+	}
+}
+
+// Desks may still be reading as a replica stops.
+func TestAMirrorIsClosedOnlyOnceNobodyReadsIt(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, links.Conditions{})
+	k := r.open(0, 0).keeper
+	closed := make(chan error, 1)
+	check(t, k.lend(func(db *pebble.DB, _ *mirror.Mirror) {
+		snapshot := db.NewSnapshot()
+		defer snapshot.Close()
+		go func() { closed <- k.close() }()
+		r.until("the stop has begun", func() bool { return len(closed) > 0 || k.lend(func(*pebble.DB, *mirror.Mirror) {}) != nil })
+		readAll(disk.Reader(snapshot))
+	}))
+	check(t, <-closed)
+	if k.lend(func(*pebble.DB, *mirror.Mirror) {}) == nil {
+		t.Error("a closed mirror was lent")
 	}
 }
 
