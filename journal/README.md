@@ -252,7 +252,7 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 207](bug-207-a-flood-of-challenges.md): one nation's challenges crowded out another's at a relay.
 - [Bug 206](bug-206-a-survey-that-began-too-late.md): an order in a batch used up a lender's answers on one hour, and was refused though the next was free.
 - [Bug 208](bug-208-waiting-for-a-deed-without-a-key.md): every borrower of an hour waited for a deed that its giver lacked the key to sign.
-- [Bug 210](bug-210-a-clock-that-gains-during-an-order.md): a clock that gains a second during an order costs the order that begins as it ends.
+- [Bug 210](bug-210-a-clock-that-gains-during-an-order.md): a clock that gained a second during an order cost the order that begins as it ends. That now waits up to 2 s; a larger gain is still open.
 - [Bug 212](bug-212-a-no-while-a-key-is-sought.md): just after a change of key, a lender said no, and its partners' orders were refused.
 - [Bug 221](bug-221-a-slow-lender-taken-for-deaf.md): on a slow link, an order was refused while its loan was on the way.
 - [Bug 213](bug-213-a-station-with-nothing-to-fly.md): partners counted on a station that had lost its contacts with its disk.

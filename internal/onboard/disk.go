@@ -183,6 +183,9 @@ func (c *Computer) past() int64 { return min(c.now, c.lastWritten) }
 // compact drops, once an hour, what can no longer decide anything.
 func (c *Computer) compact() {
 	hour := c.past() / escrow.HourS
+	if _, o, ok := c.waiting.Min(); ok {
+		hour = min(hour, o.hour()) // it may wait for the order before it until the next hour
+	}
 	if hour <= c.compactedHour {
 		return
 	}

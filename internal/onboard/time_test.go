@@ -104,9 +104,6 @@ func TestTwoOwnersOrdersNeverRunAtOnce(t *testing.T) {
 }
 
 func TestAClockThatGainsASecondCostsNoOrder(t *testing.T) {
-	if knownbug.Open(t, 210, `the next order never started`) {
-		return
-	}
 	c, start := clockBehind(t, newGround(t), 0)
 	c.Advance(Moment{Now: start})
 	log := slices.Concat(c.Advance(Moment{Now: start + 20, SetS: 1}).Log, c.Advance(Moment{Now: start + 21, SetS: 1}).Log)

@@ -43,3 +43,28 @@ func TestASatelliteRunsOnTimeThroughAJumpInItsClock(t *testing.T) {
 		}
 	})
 }
+
+// The clock takes two steps of 0.6 s during the first order. Those are too small to be ignored.
+func TestAnOrderRunsThoughTheClockGainsDuringTheOneBefore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, keys := launch(t)
+		defer s.disk.Close()
+		start := s.clock.Now() + 600
+		lastReport(t, s, uplink(s, keys, &msg.Segment{Commands: []*msg.Command{
+			{Order: 1, Mandate: 1, Start: start, DurationS: 10}, {Order: 2, Mandate: 1, Start: start + 10, DurationS: 10},
+		}}))
+		running := clock.Setting{Mission: s.config.Charter.Start, Wall: time.Now(), Speed: 1}
+		s.config.Clock.Set(running)
+		for at, skewS := range map[time.Duration]float64{603 * time.Second: 0.6, 606 * time.Second: 1.2} {
+			skewed := running
+			skewed.SkewS = skewS
+			time.AfterFunc(at, func() { s.config.Clock.Set(skewed) })
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 11*time.Minute)
+		defer cancel()
+		s.fly(ctx)
+		if receipt := lastReceipt(lastReport(t, s, (*onboard.Computer).Hail)); receipt.Order != 2 || receipt.State != msg.State_EXECUTED {
+			t.Errorf("the satellite says %v", receipt)
+		}
+	})
+}

@@ -22,7 +22,7 @@ func (s *Satellite) moment() (m onboard.Moment, wall time.Time) {
 	paused := now.Slept != s.last.Slept || thawed.After(s.last.Wall)
 	slipped := now.Settings == s.last.Settings
 	s.last = now
-	// Readings jitter, so the whole seconds must not follow each one: a step forward costs an order that begins as another ends.
+	// Readings jitter, so the whole seconds must not follow each one: a step forward delays an order that begins as another ends.
 	if setS := float64(now.SetMs-s.bootSetMs) / 1000; math.Abs(setS-float64(s.setS)) >= 1 {
 		s.setS = int64(math.Round(setS))
 	}
