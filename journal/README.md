@@ -276,3 +276,5 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 226](bug-226-an-empty-argument.md): `order watch ""` followed every order, and exited with 0 when any one ended.
 - [Bug 236](bug-236-a-mirror-closed-under-its-readers.md): a clean stop could panic, and the next start set a sound ledger aside.
 - [Bug 237](bug-237-renewals-spent-at-once.md): a moment's failure of the mirror's disk hid partners' orders for 30 s.
+- [Bug 234](bug-234-patience-used-up-by-a-slow-link.md): a slow link used up the patience with a lender that gave all it was asked for, and orders were refused.
+- [Bug 235](bug-235-a-slow-no-uses-up-patience.md): on a very slow link, a lender's no uses up the patience with it (open).

@@ -52,11 +52,14 @@ func (b *borrower) round(ctx context.Context, waiters []*waiter) {
 			clock.Pause(ctx, time.Until(asked.Add(time.Second/roundsPerSecond)))
 			asked = time.Now()
 		}
-		failed := b.askAll(ctx, asks)
+		failed, faltered := b.askAll(ctx, asks)
 		short = false
 		var awaited []*escrow.Deed
 		n.look(func(l *ledger.Ledger) {
 			for lender, ask := range asks {
+				if faltered[lender] {
+					go b.awaitLateLoan(ctx, lender, ask, before[lender])
+				}
 				if failed[lender] {
 					declined.PassOver(lender)
 					short = true
@@ -74,6 +77,24 @@ func (b *borrower) round(ctx context.Context, waiters []*waiter) {
 		}
 		w.bid, w.took = bid, time.Since(began)
 		close(w.done)
+	}
+}
+
+// awaitLateLoan forgives a lender that has faltered, if all that it was asked for comes after all.
+// Otherwise a slow link would use up our patience, with every loan honoured.
+func (b *borrower) awaitLateLoan(ctx context.Context, lender int, ask *msg.Ask, before lending.Before) {
+	ctx, cancel := context.WithTimeout(ctx, longestCall)
+	defer cancel()
+	n, weighed := b.node, uint64(0)
+	if n.machine.await(ctx, func(l *ledger.Ledger) bool {
+		if l.LastDeed(lender) == weighed {
+			return false
+		}
+		view := n.Lending(l)
+		view.Declined, weighed = lending.NewDeclined(), l.LastDeed(lender)
+		return !view.Weigh(lender, ask, before)
+	}) == nil {
+		n.vigil.forgive(lender)
 	}
 }
 
@@ -122,15 +143,16 @@ func (b *borrower) awaitArrival(ctx context.Context, deeds []*escrow.Deed) {
 	}
 }
 
-// askAll sends asks, and returns which lenders failed, once all that was given is in our ledger.
-func (b *borrower) askAll(ctx context.Context, asks map[int]*msg.Ask) (failed []bool) {
+// askAll sends asks, and returns which lenders failed, and which of those faltered, once all that was given is in our ledger.
+func (b *borrower) askAll(ctx context.Context, asks map[int]*msg.Ask) (failed, faltered []bool) {
 	var asking sync.WaitGroup
-	failed = make([]bool, len(b.partners))
+	failed, faltered = make([]bool, len(b.partners)), make([]bool, len(b.partners))
 	asking.Go(func() { b.record(ctx, asks) })
 	for lender, ask := range asks {
 		asking.Go(func() {
 			for wants := range slices.Chunk(ask.Wants, lending.MaxWants) {
 				taken := b.ask(ctx, lender, &msg.Ask{Ahead: ask.Ahead, Wants: wants})
+				faltered[lender] = taken == nil
 				if failed[lender] = taken == nil || taken.Unwitnessed; failed[lender] {
 					return
 				}
@@ -138,7 +160,7 @@ func (b *borrower) askAll(ctx context.Context, asks map[int]*msg.Ask) (failed []
 		})
 	}
 	asking.Wait()
-	return failed
+	return failed, faltered
 }
 
 // record tells the ledger whom we ask. If that fails, it takes the loans for unasked gifts, which is safe.
@@ -164,25 +186,27 @@ func (b *borrower) ask(ctx context.Context, lender int, ask *msg.Ask) (taken *wi
 	n, p := b.node, b.partners[lender]
 	heard, giveUp := whileHeard(ctx, lender, n.vigil.hears)
 	defer giveUp()
-	for try := 0; try < askTries && heard.Err() == nil; try++ {
+	tries, timeout := p.tries()
+	for try := 0; try < tries && heard.Err() == nil; try++ {
 		if taken == nil && b.pace.Wait(heard) != nil {
 			break
 		}
 		began := time.Now()
-		ctx, cancel := context.WithTimeout(heard, askTimeout)
+		ctx, cancel := context.WithTimeout(heard, timeout)
 		var err error
 		if taken == nil {
 			if b.asksSent.Add(1); ask.Ahead {
 				b.allowance.Sent(b.nowMs(), lender)
 			}
+			overdue := time.AfterFunc(askTimeout, p.unanswered.Ring)
 			replica := p.await(ctx)
-			if taken, err = wire.NewPartnerClient(p.replicas[replica]).Borrow(ctx, ask); err != nil {
+			if taken, err = p.borrow(ctx, replica, ask); err != nil {
 				p.next.Store(uint32(replica + 1)) // however many asks it has failed
-				if time.Since(began) >= askTimeout {
-					p.unanswered.Ring()
-				}
 			} else {
 				b.note(lender, ask, taken)
+			}
+			if time.Since(began) < askTimeout {
+				overdue.Stop()
 			}
 		}
 		if err == nil {
@@ -214,7 +238,26 @@ func (b *borrower) note(lender int, ask *msg.Ask, taken *wire.Taken) {
 type partner struct {
 	replicas   []*grpc.ClientConn
 	next       atomic.Uint32 // the first to try
-	unanswered clock.Bell    // an ask has timed out
+	unanswered clock.Bell    // an ask has had no answer within askTimeout
+	took       atomic.Int64  // the time of its last answer, as a Duration
+}
+
+func (p *partner) borrow(ctx context.Context, replica int, ask *msg.Ask) (*wire.Taken, error) {
+	began := time.Now()
+	taken, err := wire.NewPartnerClient(p.replicas[replica]).Borrow(ctx, ask)
+	if err == nil {
+		p.took.Store(int64(time.Since(began)))
+	}
+	return taken, err
+}
+
+func (p *partner) roundTrip() time.Duration { return time.Duration(p.took.Load()) }
+
+// tries divides an ask's time into tries that are long enough for the link. A liar gains no time by answering slowly.
+func (p *partner) tries() (tries int, timeout time.Duration) {
+	const whole = askTries * askTimeout
+	tries = max(int(whole/max(2*p.roundTrip(), askTimeout)), 1)
+	return tries, whole / time.Duration(tries)
 }
 
 // await is pick, once a connection is up or ctx has ended. These connections may come back later than

@@ -23,13 +23,15 @@ import (
 	"accord.example/boreal/internal/wire"
 )
 
-// An emptyLender answers at once, and gives nothing.
+// An emptyLender gives nothing.
 type emptyLender struct {
 	wire.UnimplementedPartnerServer
 	unwitnessed bool
+	takes       time.Duration
 }
 
 func (e emptyLender) Borrow(context.Context, *msg.Ask) (*wire.Taken, error) {
+	time.Sleep(e.takes)
 	return &wire.Taken{Unwitnessed: e.unwitnessed}, nil
 }
 
@@ -166,4 +168,28 @@ func waitBehindTheQueue(t *testing.T, lender emptyLender) (asks uint64) {
 		}
 	})
 	return asks
+}
+
+// An ask that is given up before its answer can come is sent again, and the lender gives again.
+func TestOneAskIsEnoughOnASlowLink(t *testing.T) {
+	n, _ := firstOfThreeNations(t)
+	synctest.Test(t, func(t *testing.T) {
+		n.config.Clock = clock.Fixed(clock.Setting{Mission: n.charter.Start, Speed: 1})
+		n.time, n.vigil = newTimekeeper(n), newVigil(3, 0, func(int) bool { return true })
+		b, err := newBorrower(n)
+		if err != nil {
+			t.Fatal(err)
+		}
+		b.close()
+		b.partners = []*partner{nil, dialLender(t, emptyLender{takes: 2 * askTimeout})}
+		defer b.close()
+		ctx, stop := context.WithCancel(t.Context())
+		defer time.Sleep(longestCall) // for the lender's last answer
+		defer stop()
+		go b.partners[1].timeLink(ctx)
+		time.Sleep(4 * timeLinkEvery)
+		if taken := b.ask(t.Context(), 1, new(msg.Ask)); taken == nil || b.asksSent.Load() != 1 {
+			t.Errorf("after %d asks, the answer is %v", b.asksSent.Load(), taken)
+		}
+	})
 }

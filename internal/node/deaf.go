@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"sync"
+	"time"
 
 	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/msg"
@@ -21,12 +22,11 @@ func (b *borrower) checkHearing(ctx context.Context, lender int) {
 		case <-ctx.Done():
 			return
 		}
-		n.vigil.noteDeaf(lender, true)
 		calls, stop := whileHeard(ctx, lender, n.feed.Abreast)
 		var calling sync.WaitGroup
-		for index, conn := range b.partners[lender].replicas {
+		for index := range b.partners[lender].replicas {
 			calling.Go(func() {
-				if _, err := wire.NewPartnerClient(conn).Borrow(calls, &msg.Ask{Survey: true}); err == nil {
+				if _, err := b.partners[lender].borrow(calls, index, &msg.Ask{Survey: true}); err == nil {
 					stop()
 				}
 			})
@@ -37,9 +37,32 @@ func (b *borrower) checkHearing(ctx context.Context, lender int) {
 				}
 			})
 		}
+		// However slow the link, that answer gets a round trip and askTimeout before the lender is given up.
+		if clock.Pause(calls, max(b.partners[lender].roundTrip()+askTimeout-hearAgainWithin, 0)) {
+			n.vigil.noteDeaf(lender, true)
+		}
 		calling.Wait()
 		n.vigil.noteDeaf(lender, false)
 		clock.Pause(ctx, askTimeout) // or a lender that is only slow would count as deaf all the time
+	}
+}
+
+// timeLinkEvery is how soon a link is known to have become slow.
+const timeLinkEvery = 5 * time.Second
+
+// timeLink keeps a partner's round trip known. Once an ask is overdue, it is too late to tell a slow link from a cut one.
+func (p *partner) timeLink(ctx context.Context) {
+	survey := func() {
+		if replica, up := p.pick(); up {
+			ctx, cancel := context.WithTimeout(ctx, longestCall)
+			defer cancel()
+			_, _ = p.borrow(ctx, replica, &msg.Ask{Survey: true})
+		}
+	}
+	for clock.Pause(ctx, timeLinkEvery) {
+		if survey(); p.roundTrip() > askTimeout/2 { // that may have been a passing stall
+			survey()
+		}
 	}
 }
 

@@ -1,0 +1,25 @@
+# Bug 234: a slow link used up the patience with a lender that gave all it was asked for
+
+## How it showed
+The review of [bug 221](bug-221-a-slow-lender-taken-for-deaf.md) ran the tester's orders again on real processes, with no fault. At a round trip of 1.5 s, the first six were granted and the next six refused for good.
+At 1.2 s and six at a time, 8 of 36 were. At 3.5 s all were, some at once. The status showed the lender as `direct` throughout.
+
+## Cause
+- Each try of an ask had a second, so no answer ever came in time. The ask was sent three times, and the lender gave each time.
+- Every ask then counted as unsettled, though its deed came. That used up the 20 s of patience that are meant for a liar.
+- A lender had 3 s to answer the empty survey, however long a round trip took.
+
+## Fix
+- A replica times each partner's answers, and sends an empty survey every 5 s to keep that up to date (`timeLink` in `node/deaf.go`). On a slow link an ask's 3 s go to two tries, or one.
+- A lender gets its patience back if all that it was asked for comes within 8 s more (`awaitLateLoan` in `node/ask.go`).
+- It is not given up as deaf before a round trip and a second have passed.
+
+## Tests
+`TestOneAskIsEnoughOnASlowLink`, `TestASlowLenderThatHonoursEveryAskUsesUpNoPatience` and `TestALenderIsNotTakenForDeafWithinOneRoundTrip`, one for each.
+On real processes none of 174 orders was refused, at six round trips from 1.2 to 4.5 s and up to eight at a time. A one-way cut still brought the refusal in 4 s, at 80 ms and at 1.2 s.
+The fix has had no review of its own. [Bug 235](bug-235-a-slow-no-uses-up-patience.md) is what it leaves.
+
+## Cost
+One small call from each replica to each partner every 5 s, or two on a slow link. Beyond a round trip of 2 s, a one-way cut takes that much longer to bring a refusal.
+Where answers take over half a second, an ask turns later from a replica that hangs. A liar can keep one order waiting for as long as it lends late, and in full, for others.
+By the code, an order that needs several asks in turn on a slow link may be told to try again for as long as those take over 5 s.
