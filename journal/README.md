@@ -278,3 +278,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 237](bug-237-renewals-spent-at-once.md): a moment's failure of the mirror's disk hid partners' orders for 30 s.
 - [Bug 234](bug-234-patience-used-up-by-a-slow-link.md): a slow link used up the patience with a lender that gave all it was asked for, and orders were refused.
 - [Bug 235](bug-235-a-slow-no-uses-up-patience.md): on a very slow link, a lender's no uses up the patience with it (open).
+- [Bug 230](bug-230-liars-take-turns.md): lying relays, one after another, can hide a partner's orders for more than 10 s.

@@ -15,3 +15,9 @@ They are counted for the nation's whole turn, from its first chunk that seems fr
 
 ## Cost
 Each liar on the route can still cost some 5 s. An honest relay whose link is too thin to get level now gives way to the next after 5 s too.
+
+## Review
+Both tests fail without the fix. On real processes a backlog of 5,000 orders crossed honest relays in 1.6 s, and in 12 s on links of 0.25 Mbit/s. A relay that gives way loses nothing that it has brought.
+One liar could still break the 10 s, with no kept heads: each of its replicas answered, said nothing for almost 3 s, and hung up. After 1.5 s of no use, a refusal now ends the nation's turn (`idleSince`).
+`TestARelayThatSaysNothingCannotKeepItsTurnByHangingUp` fails without that. On a slow link, some of an honest relay's replicas now wait for the next round.
+Liars' turns still add up ([bug 230](bug-230-liars-take-turns.md)). Not tried: the authority log has no challenge, so by the code a liar with kept heads can keep its turn there.

@@ -14,3 +14,7 @@ A replica counts no partner as reached while it is blind to that partner (`probe
 
 ## Cost
 A replica that is elected just after its start may hand the lead on once more.
+
+## Review
+The test fails without the fix. On real processes, a replica was elected while it drew its mirror from its siblings over throttled lines. It made way after 1.2 s, once, in both runs. Without the fix it kept the lead.
+A start of four nations, with two cuts and two backlogs, had no hand-over. By the code, a leader that is being filled by the partners themselves still keeps the lead, since it hears them directly.

@@ -16,3 +16,8 @@ The count is by the nation that brings them, so a relay that has hoarded an owne
 
 ## Cost
 None for an honest partner, whose reader needs one checkpoint after a week away.
+
+## Review
+The test fails without the fix. But a liar could have an honest relay blamed: that passed on the checkpoints that it took, and its reader reported it for them.
+Only the owner's own stream now makes an incident, and a relay's is just ended (`TestARelayIsNotBlamedForItsOwnersCheckpoints`).
+By reading, only a checkpoint past the end of our copy counts. Those that come with heartbeats, the entries of a snapshot and a sibling's copy are not held up.

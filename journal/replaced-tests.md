@@ -305,3 +305,18 @@ It fails at the old check without the fix of bug 196. It fails at the new one wi
 
 `TestAPendingDeedOfTheNationsOwnBarsItsHourOnlyUntilItIsPublished` wanted the refusal that is the bug. Its case is now the first of `TestPendingDeedsOfTheNationsOwnBarNoHour`, which wants a grant.
 `TestAGapBelowAPendingDeedBarsItsHourOnlyUntilThatIsPublished` keeps both its checks, for a witness whose record does leave room for a thief.
+
+## The set-up of the tests of a lying relay (bug 217)
+
+A reviewer who did not write `9733b8d7` accepts it. The liars, the checks and the 10 s are the same, and both tests still fail without the fix, three times of three.
+The honest relay now refuses where it was cut off, so it needs no new handshake. The replicas that were left out had no part in the lie.
+
+The tests did still fail on starved cores. With the race detector and two cores, that began at two copies of six such tests at once, and at four copies a third of the runs failed.
+That is partly the system: an honest relay that is 0.6 s late loses its turn, and the liar has another 5 s. It is recorded as [bug 230](bug-230-liars-take-turns.md).
+
+The reviewer then changed the set-ups in three ways, and no check or limit:
+- **The 10 s begin** once the honest relay is in touch with both ends. The logs of failed runs showed them beginning while it could not yet be reached, or did not yet hear the owner.
+- **The replicas that are left out** now refuse calls. They took them in silence, which could cost the honest nation its turn.
+- **`TestARelayThatBringsNoAnswersIsLeftForAnother`** now has the honest relay refuse until the liar has its turn, as the other two do. If the liar's handshake was slow, it never got one, and the test failed before its check.
+
+Each still fails without its fix. With the race detector on two cores, each then passed 20 times of 20. At twice that load, `TestARelayThatBringsNoAnswersIsLeftForAnother` failed once in ten, and the others never.

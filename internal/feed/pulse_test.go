@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -62,6 +63,7 @@ func TestARelayThatBringsNoAnswersIsLeftForAnother(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, charter.Size{Nations: 4, Replicas: 1}, usual)
 	r.cut(0, 1, links.Reset)
+	relayAgain := r.stopRelaying(3)
 	r.leader(2).lie.Store(new(func(cursor *wire.Cursor, stream chunkStream) error {
 		for cursor.Nation == 1 && cursor.Log == msg.Log_CLAIMS && await(stream.Context(), nil, heartbeatEvery) == nil {
 			_ = stream.Send(claims(1).Publish(store.NewMemory(), r.charter, r.keys.Nations[1], 0, time.Now().UnixMilli()))
@@ -71,12 +73,36 @@ func TestARelayThatBringsNoAnswersIsLeftForAnother(t *testing.T) {
 	r.leader(2).falsePulse.Store(new(func(context.Context, *wire.Challenge) (*msg.Signed, error) { return nil, errNoSource }))
 	r.announce(1, "hidden")
 	r.startAll().until("the liar has its turn", func() bool { return r.leader(0).Partner(1).Claims.Via == 2 })
+	relayAgain()
 	r.until("the order comes another way", func() bool { return r.leader(0).Hears(1) && r.leader(0).Partner(1).Orders == 1 })
 }
 
-func (r *replica) stopRelaying() (resume func()) {
-	r.lie.Store(new(func(*wire.Cursor, chunkStream) error { return errNoSource }))
-	return func() { r.lie.Store(nil) }
+// stopRelaying has a nation withhold nation 1's logs. It resumes once it connects that nation with nation 0, which is when the 10 s begin.
+func (r *rig) stopRelaying(n int) (resume func()) {
+	relay := r.leader(n)
+	relay.lie.Store(new(func(cursor *wire.Cursor, stream chunkStream) error {
+		if cursor.Nation == 1 {
+			return errNoSource
+		}
+		return relay.Feed.Follow(cursor, stream)
+	}))
+	return func() {
+		r.until("the honest relay is in touch with both ends", func() bool { return relay.Direct(1) && r.leader(0).Direct(n) })
+		relay.lie.Store(nil)
+	}
+}
+
+// The replicas that are left out refuse calls. One that took them in silence would cost its nation a turn as a relay.
+func (r *rig) startLeadersAndAllOf(whole int) {
+	for n, nation := range slices.Backward(r.nations) {
+		for i, rep := range nation.replicas {
+			if n == whole || rep == r.leader(n) {
+				r.start(n, i)
+			} else {
+				rep.listener.Close()
+			}
+		}
+	}
 }
 
 // Each of the liar's replicas hangs up before it is found out, and the next takes its place.
@@ -84,7 +110,7 @@ func TestARelayThatBringsNoAnswersCannotKeepItsTurnByHangingUp(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, charter.Size{Nations: 4, Replicas: 3}, usual)
 	r.cut(0, 1, links.Reset)
-	relayAgain := r.leader(3).stopRelaying()
+	relayAgain := r.stopRelaying(3)
 	for _, liar := range r.nations[2].replicas {
 		liar.lie.Store(new(func(cursor *wire.Cursor, stream chunkStream) error {
 			for beats := 0; beats < 5 && cursor.Nation == 1 && cursor.Log == msg.Log_CLAIMS && await(stream.Context(), nil, heartbeatEvery) == nil; beats++ {
@@ -95,9 +121,7 @@ func TestARelayThatBringsNoAnswersCannotKeepItsTurnByHangingUp(t *testing.T) {
 		liar.falsePulse.Store(new(func(context.Context, *wire.Challenge) (*msg.Signed, error) { return nil, errNoSource }))
 	}
 	r.announce(1, "hidden")
-	for _, id := range [][2]int{{1, 2}, {3, 2}, {2, 0}, {2, 1}, {2, 2}, {0, 2}} { // only the liar needs more than its leader
-		r.start(id[0], id[1])
-	}
+	r.startLeadersAndAllOf(2)
 	r.until("the liar has its turn", func() bool { return r.leader(0).Partner(1).Claims.Via == 2 })
 	relayAgain()
 	r.until("the order comes another way", func() bool { return r.leader(0).Partner(1).Orders == 1 })
@@ -109,7 +133,7 @@ func TestARelayThatBringsNoAnswersCannotKeepItsTurnByTrickling(t *testing.T) {
 	const orders = 100
 	r := newRig(t, charter.Size{Nations: 4, Replicas: 1}, usual)
 	r.cut(0, 1, links.Reset)
-	relayAgain := r.leader(3).stopRelaying()
+	relayAgain := r.stopRelaying(3)
 	r.leader(2).lie.Store(new(func(cursor *wire.Cursor, stream chunkStream) error {
 		kept := store.NewMemory()
 		for at := uint64(0); at < orders && cursor.Nation == 1 && cursor.Log == msg.Log_CLAIMS; at++ {

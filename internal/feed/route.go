@@ -34,6 +34,8 @@ type route struct {
 
 	// bringsSince is when this nation began to bring news in its turn, through whichever replicas.
 	bringsSince time.Time
+	// idleSince is when its turn began, or it was last of use.
+	idleSince time.Time
 
 	at, tried int  // the nation, and how many of its replicas have failed
 	passed    int  // nations that have failed in this round
