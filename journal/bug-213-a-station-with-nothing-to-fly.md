@@ -18,4 +18,13 @@ Taking contacts from partners' bookings would keep those passes, but would let a
 
 ## Cost
 One flag in a heartbeat. Such a station is listed as unreachable. Orders that were granted before the loss go up by other contacts, if there are any, as when a station dies.
-One with an old disk flies what that has, and counts until those contacts run out. A grant that rests on a later one meanwhile is as in [bug 53](bug-53-a-partner-spoils-anothers-orders.md).
+
+## Review
+The test fails without the fix. With real processes and wiped stations, 3 of 18 urgent orders were refused, and the other 15 ran. With the disks left alone all 18 ran.
+
+**Broke, and mended:** a station with an old disk counted for every published contact, while it had any left. With disks of 48 hours, all 18 were accepted and one did not run, in both of two runs.
+While its nation is away, a station now says when its last contact starts, and no grant counts on a later one (`countsOn`). That order is then refused `no_pass`, and the other 17 run.
+`TestNoGrantCountsOnAContactThatAStationsOldDiskLacks` fails without that.
+
+It says so only 3 s after its start, since its nation may be about to call, and a refusal is final. Grants in those seconds are as those before a cut is noticed.
+The heartbeat, the tick and the totals each have a new field, and the ledger's version rose.

@@ -15,3 +15,7 @@ A station that replays the thief's segment still stops orders, but that answer i
 
 ## Cost
 The ledger's version rose.
+
+## Review
+The test fails without the fix. By reading, a satellite echoes the generation even of a segment whose era it drops, so its present boot is always taken up, and its era with it.
+Nothing tested the rule for an old copy. `TestAnOldCopyTakesTheEraOfALaterBoot` does, and fails without it. This was not tried with real processes either.

@@ -15,3 +15,7 @@ The strides still come first, or one giver's deeds could use up the 2 MiB of pro
 
 ## Cost
 An order that finds no window, and meets a full contact, is searched for twice. The bound on proofs is the same, but is reached more often. The ledger's version rose.
+
+## Review
+The test fails without the fix. By reading, the second search always moves on, and counts the same on every replica. Each of its short steps is paid for from the 2 MiB.
+With a partner's one-second gifts all over four hours, a search that found nothing took 4.8 ms, against 1.2 ms before. No uplink was filled with real processes.

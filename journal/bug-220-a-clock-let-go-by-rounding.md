@@ -16,3 +16,8 @@ A ceiling that is raised by no more than rounding stays a true one (`takeCeiling
 
 ## Cost
 Until its next contact, such a clock is off by the sum of the steps, as one that started right would be.
+
+## Review
+All three tests fail without their parts. By reading, raising a true ceiling leaves it true, and every setting by stations is counted.
+With real processes, eight satellites restarted 13 s ahead, and their clocks then took five steps of 0.9 s, back in one run and forward in another. All 288 orders of each run ran, once.
+They started up to 5 s late in the first and up to 6 s early in the second, which is about the sum of the steps. Neither run was made without the fix.

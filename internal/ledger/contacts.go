@@ -75,6 +75,16 @@ func (l *Ledger) republishTimetables() {
 	}
 }
 
+// firstScheduled returns the first hour that has a timetable of the nation's own, or the present one if that is earlier.
+func (l *Ledger) firstScheduled() int64 {
+	for k := range scan(l.store, timetablePrefix) {
+		if int(keyNumber(k, 1)) == l.self {
+			return min(int64(keyNumber(k, 0)), l.hour())
+		}
+	}
+	return l.hour()
+}
+
 // firstUnscheduled returns the first hour, from a given one on, without a timetable of the nation's own.
 func (l *Ledger) firstUnscheduled(hour int64) int64 {
 	for l.archive().Timetable(l.self, hour) != nil {
@@ -234,9 +244,12 @@ func (l *Ledger) usable(ln *lane) iter.Seq[Contact] {
 	}
 }
 
-// countsOn reports whether a contact's station is reachable, and of a nation that has not been
+// countsOn reports whether a contact's station is reachable, knows of it, and is of a nation that has not been
 // revoked on that satellite. One that has been has no reason left to keep its timetable.
 func (l *Ledger) countsOn(ln *lane, c Contact) bool {
+	if last := l.totals.LastStarts; c.Station < len(last) && last[c.Station] != 0 && c.Start > last[c.Station] {
+		return false
+	}
 	nation := l.charter.Stations[c.Station].Nation
 	_, live := l.mandates.Current(nation, ln.satellite)
 	return !l.unreachable[c.Station] && (live || nation == l.self)

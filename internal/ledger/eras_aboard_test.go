@@ -194,3 +194,20 @@ func TestALateReportOfAFormerBootsEraStopsNoOrder(t *testing.T) {
 	}
 	w.compareTwins()
 }
+
+// The backup is from before the satellite's restart, so the first report that it gets is from a boot that it has yet to take up.
+func TestAnOldCopyTakesTheEraOfALaterBoot(t *testing.T) {
+	w := newWorld(t)
+	backup := w.nations[0].store.Clone()
+	w.reboot(w.disk)
+	w.passes(0, 1, 2)
+	w.must(w.setTime(0))
+	w.uplink(0, w.sign(0, w.nations[0].Draft(0, w.contact())))
+	w.restore(0, backup)
+	w.downlink(0, w.uplink(0, w.sign(0, w.nations[0].Draft(0, w.contact()))))
+	w.must(w.overrule(0))
+	request := &ledger.Request{Id: "a", NotBefore: w.now + hourS, DurationS: 1}
+	if err := w.do(0, &ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: request}}}).Err; !errors.Is(err, ledger.ErrHalted) {
+		t.Errorf("an order that the satellite would drop got %v", err)
+	}
+}

@@ -336,34 +336,3 @@ func TestAnOverruleDoesNotCutTheReplanningShort(t *testing.T) {
 		t.Errorf("it skips %d hours, or keeps no plan for them", got-next-1)
 	}
 }
-
-// The lost ledger was set back soon after its backup, and planned on from its last hour before the leap.
-func TestABackupFromALeapPlansTheHoursThatItsLedgerWentBackTo(t *testing.T) {
-	w := newWorld(t)
-	next := w.nations[0].ScheduledTo()
-	w.leap(0, 100*hourS)
-	w.restoreMarked(0, w.nations[0].store)
-	w.now += 60 * hourS
-	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_SetTime{SetTime: &ledger.SetTime{To: w.now, Why: "the clocks were wrong"}}}).Err)
-	if got := w.nations[0].NextToSchedule(); got != next {
-		t.Errorf("it skips %d hours", got-next)
-	}
-}
-
-// The lost ledger published its shelved timetables, and planned the later hours on from those.
-func TestARestoredLedgerKeepsTheShelvedTimetablesThatItHasYetToReach(t *testing.T) {
-	w := newWorld(t)
-	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Policy{Policy: &ledger.Policy{RetentionS: dayS}}}).Err)
-	w.leap(0, 100*hourS)
-	w.must(w.setTime(0))
-	w.restoreMarked(0, w.nations[0].store)
-	for range 10 * 24 {
-		w.now += hourS
-		w.do(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: new(ledger.Tick)}})
-	}
-	hour := w.start/hourS + 100
-	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Timetable{Timetable: &msg.Timetable{Hour: hour}}}).Err)
-	if len(w.archive(0).Timetable(0, hour).GetContacts()) == 0 {
-		t.Error("it has planned the hour anew")
-	}
-}

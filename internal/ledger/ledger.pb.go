@@ -268,8 +268,7 @@ func (x *Batch) GetAlone() bool {
 	return false
 }
 
-// A Command is one event for the ledger. Each is safe to repeat, except a Give
-// without an id.
+// A Command is one event for the ledger. Each is safe to repeat, except a Give without an id.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	By    string                 `protobuf:"bytes,1,opt,name=by,proto3" json:"by,omitempty"` // the name of the token behind it, if any
@@ -1611,8 +1610,7 @@ func (x *Pass) GetStart() int64 {
 	return 0
 }
 
-// A Tick lets the ledger seal, acknowledge and expire, and says what the leader
-// sees of the stations.
+// A Tick lets the ledger seal, acknowledge and expire, and says what the leader sees of the stations.
 type Tick struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	NoticeS     int64                  `protobuf:"varint,1,opt,name=notice_s,json=noticeS,proto3" json:"notice_s,omitempty"` // how long a segment may need to reach a station
@@ -1623,7 +1621,9 @@ type Tick struct {
 	// Those of the unreachable that may be back in a moment, or that a sibling may reach.
 	Doubted []int32 `protobuf:"varint,18,rep,packed,name=doubted,proto3" json:"doubted,omitempty"`
 	// Keys of present mandates that the leader lacks, and for which it has found no sibling to take over.
-	MissingKeys   [][]byte `protobuf:"bytes,17,rep,name=missing_keys,json=missingKeys,proto3" json:"missing_keys,omitempty"`
+	MissingKeys [][]byte `protobuf:"bytes,17,rep,name=missing_keys,json=missingKeys,proto3" json:"missing_keys,omitempty"`
+	// By station, as far as any has one: the start of the last contact that it will fly, or 0 if its nation is there to name more.
+	LastStarts    []int64 `protobuf:"varint,19,rep,packed,name=last_starts,json=lastStarts,proto3" json:"last_starts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1703,6 +1703,13 @@ func (x *Tick) GetDoubted() []int32 {
 func (x *Tick) GetMissingKeys() [][]byte {
 	if x != nil {
 		return x.MissingKeys
+	}
+	return nil
+}
+
+func (x *Tick) GetLastStarts() []int64 {
+	if x != nil {
+		return x.LastStarts
 	}
 	return nil
 }
@@ -2070,8 +2077,7 @@ func (x *Give) GetSmallestMb() int64 {
 	return 0
 }
 
-// A FloorCount says how many orders of each typical length the nation has room for in one
-// hour, on all satellites of one kind.
+// A FloorCount says how many orders of each typical length the nation has room for in one hour, on all satellites of one kind.
 type FloorCount struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CountedAt     int64                  `protobuf:"varint,1,opt,name=counted_at,json=countedAt,proto3" json:"counted_at,omitempty"`
@@ -2708,9 +2714,10 @@ type Totals struct {
 	Records        uint64                 `protobuf:"varint,9,opt,name=records,proto3" json:"records,omitempty"` // deeds and certificates, which are saved in the order that they came
 	NoticeS        int64                  `protobuf:"varint,10,opt,name=notice_s,json=noticeS,proto3" json:"notice_s,omitempty"`
 	Unreachable    []int32                `protobuf:"varint,11,rep,packed,name=unreachable,proto3" json:"unreachable,omitempty"`
-	Doubted        []int32                `protobuf:"varint,145,rep,packed,name=doubted,proto3" json:"doubted,omitempty"`                       // as in the last Tick that was surveyed
-	ScheduledTo    int64                  `protobuf:"varint,12,opt,name=scheduled_to,json=scheduledTo,proto3" json:"scheduled_to,omitempty"`    // the first hour without a timetable of the nation's own
-	SweptThrough   uint64                 `protobuf:"varint,13,opt,name=swept_through,json=sweptThrough,proto3" json:"swept_through,omitempty"` // orders up to this serial are past retention
+	Doubted        []int32                `protobuf:"varint,145,rep,packed,name=doubted,proto3" json:"doubted,omitempty"`                         // as in the last Tick that was surveyed
+	LastStarts     []int64                `protobuf:"varint,213,rep,packed,name=last_starts,json=lastStarts,proto3" json:"last_starts,omitempty"` // as in the last Tick
+	ScheduledTo    int64                  `protobuf:"varint,12,opt,name=scheduled_to,json=scheduledTo,proto3" json:"scheduled_to,omitempty"`      // the first hour without a timetable of the nation's own
+	SweptThrough   uint64                 `protobuf:"varint,13,opt,name=swept_through,json=sweptThrough,proto3" json:"swept_through,omitempty"`   // orders up to this serial are past retention
 	SweepAfter     int64                  `protobuf:"varint,14,opt,name=sweep_after,json=sweepAfter,proto3" json:"sweep_after,omitempty"`
 	Halted         string                 `protobuf:"bytes,15,opt,name=halted,proto3" json:"halted,omitempty"`                                          // why it has stopped granting, if it has
 	Restored       bool                   `protobuf:"varint,40,opt,name=restored,proto3" json:"restored,omitempty"`                                     // it was made from a backup, and no administrator has said that nothing was lost
@@ -2852,6 +2859,13 @@ func (x *Totals) GetUnreachable() []int32 {
 func (x *Totals) GetDoubted() []int32 {
 	if x != nil {
 		return x.Doubted
+	}
+	return nil
+}
+
+func (x *Totals) GetLastStarts() []int64 {
+	if x != nil {
+		return x.LastStarts
 	}
 	return nil
 }
@@ -3438,7 +3452,7 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\tRESTARTED\x10\x03\"6\n" +
 	"\x04Pass\x12\x18\n" +
 	"\astation\x18\x01 \x01(\x05R\astation\x12\x14\n" +
-	"\x05start\x18\x02 \x01(\x03R\x05start\"\xe4\x01\n" +
+	"\x05start\x18\x02 \x01(\x03R\x05start\"\x85\x02\n" +
 	"\x04Tick\x12\x19\n" +
 	"\bnotice_s\x18\x01 \x01(\x03R\anoticeS\x12\x1a\n" +
 	"\bsurveyed\x18\x02 \x01(\bR\bsurveyed\x12 \n" +
@@ -3446,7 +3460,9 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\bsealings\x18\x04 \x03(\v2\x16.boreal.ledger.SealingR\bsealings\x12\x12\n" +
 	"\x04keys\x18\x05 \x03(\fR\x04keys\x12\x18\n" +
 	"\adoubted\x18\x12 \x03(\x05R\adoubted\x12!\n" +
-	"\fmissing_keys\x18\x11 \x03(\fR\vmissingKeys\"q\n" +
+	"\fmissing_keys\x18\x11 \x03(\fR\vmissingKeys\x12\x1f\n" +
+	"\vlast_starts\x18\x13 \x03(\x03R\n" +
+	"lastStarts\"q\n" +
 	"\aSealing\x12\x18\n" +
 	"\astation\x18\x01 \x01(\x05R\astation\x12\x1c\n" +
 	"\tsatellite\x18\x02 \x01(\x05R\tsatellite\x12\x14\n" +
@@ -3539,7 +3555,8 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\x04kind\x18\x04 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04what\x18\x05 \x01(\tR\x04what\x12\x1f\n" +
 	"\vafter_order\x18\x06 \x01(\x04R\n" +
-	"afterOrder\"\xe1\t\n" +
+	"afterOrder\"\x83\n" +
+	"\n" +
 	"\x06Totals\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acharter\x18\x02 \x01(\fR\acharter\x12\x16\n" +
@@ -3553,7 +3570,9 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\bnotice_s\x18\n" +
 	" \x01(\x03R\anoticeS\x12 \n" +
 	"\vunreachable\x18\v \x03(\x05R\vunreachable\x12\x19\n" +
-	"\adoubted\x18\x91\x01 \x03(\x05R\adoubted\x12!\n" +
+	"\adoubted\x18\x91\x01 \x03(\x05R\adoubted\x12 \n" +
+	"\vlast_starts\x18\xd5\x01 \x03(\x03R\n" +
+	"lastStarts\x12!\n" +
 	"\fscheduled_to\x18\f \x01(\x03R\vscheduledTo\x12#\n" +
 	"\rswept_through\x18\r \x01(\x04R\fsweptThrough\x12\x1f\n" +
 	"\vsweep_after\x18\x0e \x01(\x03R\n" +

@@ -2,16 +2,24 @@ package node
 
 import (
 	"context"
+	"log/slog"
+	"slices"
 	"sync"
 	"testing"
 
 	"google.golang.org/grpc"
 
+	"accord.example/boreal/internal/antenna"
+	"accord.example/boreal/internal/chain"
+	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/lab/ports/portstest"
+	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/replica"
 	"accord.example/boreal/internal/station"
+	"accord.example/boreal/internal/store"
 	"accord.example/boreal/internal/wire"
 )
 
@@ -69,4 +77,71 @@ func TestNoGrantCountsOnAStationThatHasNoContactsAndNobodyToTellIt(t *testing.T)
 		_, err = own.Recv()
 	}
 	until(t, "it counts, though its nation is down again", countsOnIt)
+}
+
+// Its nation is down, and its disk is so old that only one contact is left on it. The nation has since published a later one.
+func TestNoGrantCountsOnAContactThatAStationsOldDiskLacks(t *testing.T) {
+	t.Parallel()
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	c, keys, err := charter.Reference(charter.Size{Nations: 2, Replicas: 1, Stations: 2, Satellites: 1})
+	must(err)
+	c.Nations[0].Replicas[0].Address, c.Nations[1].Replicas[0].Address = "127.0.0.1:1", "127.0.0.1:1"
+	c.Stations[0].Address, c.Stations[1].Address = "127.0.0.1:1", portstest.Addresses(t, 1)[0]
+	must(keys.SignAll(c))
+	still, now, dir := clock.Fixed(clock.Setting{Mission: c.Start}), c.Start.Unix(), t.TempDir()
+	s, err := station.Open(station.Config{Charter: c, Station: 1, Key: keys.Stations[1], Clock: still, DataDir: t.TempDir()})
+	must(err)
+	listener, err := s.Listen("")
+	must(err)
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { _ = s.Run(t.Context(), listener) })
+
+	endpoint, err := wire.NewEndpoint(c, wire.Identity{Role: wire.Replica, Nation: 1}, keys.Replicas[1][0], "")
+	must(err)
+	conn, err := endpoint.Dial(wire.Identity{Role: wire.Station, Index: 1})
+	must(err)
+	defer conn.Close()
+	tell := func(timetable *msg.Timetable) {
+		own, err := wire.NewStationClient(conn).Attach(t.Context(), grpc.WaitForReady(true))
+		must(err)
+		must(own.Send(&wire.ToStation{About: &wire.ToStation_Timetable{Timetable: timetable}}))
+		for _ = own.CloseSend(); err == nil; {
+			_, err = own.Recv()
+		}
+	}
+	old := &msg.Timetable{Hour: now / escrow.HourS, Contacts: []*msg.Contact{{Station: 1, Start: now, End: now + 300}}}
+	tell(old)
+
+	must(replica.Found(dir))
+	n, err := Open(Config{Charter: c, Key: keys.Replicas[0][0], NationKey: keys.Nations[0], Dir: dir, Listen: "127.0.0.1:0", Clock: still, Log: slog.New(slog.DiscardHandler)})
+	must(err)
+	running.Go(func() { _ = n.Run(t.Context()) })
+	hour, planner := old.Hour+2, antenna.NewPlanner(c, 1)
+	for len(planner.Hour(hour, nil)) == 0 {
+		hour++
+	}
+	later := antenna.Timetable(hour, planner.Hour(hour, nil))
+	log, saved := chain.Log{Nation: 1, Kind: msg.Log_AUTHORITY}, store.NewMemory()
+	log.Append(saved, msg.Encode(&msg.Notice{About: &msg.Notice_Timetable{Timetable: later}}))
+	chunk := log.Publish(saved, c, keys.Nations[1], 0, 0)
+	until(t, "the later contact is heard of", func() bool { return n.hear(t.Context(), 1, chunk) == nil })
+	countsOnIt := func(want bool) func() bool {
+		return func() (holds bool) {
+			n.look(func(l *ledger.Ledger) {
+				known := slices.ContainsFunc(l.Contacts(0), func(c ledger.Contact) bool { return c.End == later.Contacts[0].End })
+				holds = known && !l.Reachable(0) && l.Reachable(1) && (l.Earliest(0) == later.Contacts[0].End) == want
+			})
+			return holds
+		}
+	}
+	until(t, "no grant counts on a contact that the station lacks", countsOnIt(false))
+	later.Contacts = later.Contacts[:1]
+	tell(later)
+	until(t, "it counts once the station has it, though its nation is down again", countsOnIt(true))
 }

@@ -134,6 +134,10 @@ func (c *courier) survey() *ledger.Tick {
 		if !line.reachable(stalled) {
 			tick.Unreachable = append(tick.Unreachable, int32(station))
 		}
+		if last := line.fliesTo(); last != 0 {
+			tick.LastStarts = append(tick.LastStarts, make([]int64, station+1-len(tick.LastStarts))...)
+			tick.LastStarts[station] = last
+		}
 	}
 	tick.Doubted = c.doubt(tick.Unreachable)
 	// A new leader has yet to call them all, and keeps its predecessor's view till then.

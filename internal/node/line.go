@@ -51,6 +51,7 @@ type line struct {
 	mu        sync.Mutex
 	lastHeard time.Time
 	blankFrom *time.Time            // when it was last heard before it said that it flies nothing; nil if it does fly
+	lastStart int64                 // as in its last heartbeat
 	booked    map[bookingKey]booked // on the present stream; nil while there is none
 	unsent    map[bookingKey]*wire.Booking
 }
@@ -95,7 +96,17 @@ func (ln *line) hear(message *wire.FromStation) {
 	} else if ln.blankFrom == nil {
 		ln.blankFrom = new(ln.lastHeard)
 	}
+	if _, beat := message.About.(*wire.FromStation_Heartbeat); beat {
+		ln.lastStart = message.LastStart
+	}
 	ln.lastHeard = time.Now()
+}
+
+// fliesTo is the start of the last contact that the station will fly, or 0 if it has named none.
+func (ln *line) fliesTo() int64 {
+	ln.mu.Lock()
+	defer ln.mu.Unlock()
+	return ln.lastStart
 }
 
 // reachable reports whether orders may count on the station, and must be called once a tick. If the

@@ -14,6 +14,7 @@ import (
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/replica"
@@ -51,9 +52,8 @@ func TestAnInventedContactIsLeftOut(t *testing.T) {
 	}
 }
 
-// Partners grant on the contacts that the lost ledger published, and a station drops every one that its nation no longer names.
-func TestARestoredNationPlansTheContactsThatItHadPublished(t *testing.T) {
-	t.Parallel()
+// backedUp founds a nation in one folder, and restores a backup of its first hour to another. run keeps either at an hour until it has planned that.
+func backedUp(t *testing.T) (c *charter.Charter, lost, restored string, run func(dir string, hour int64, use func(*Node))) {
 	c, keys, err := charter.Reference(charter.Size{Nations: 1, Replicas: 1, Stations: 1, Satellites: 24})
 	if err != nil {
 		t.Fatal(err)
@@ -62,8 +62,7 @@ func TestARestoredNationPlansTheContactsThatItHadPublished(t *testing.T) {
 	if err := keys.SignAll(c); err != nil {
 		t.Fatal(err)
 	}
-	// run keeps a nation at an hour until it has planned that.
-	run := func(dir string, hour int64, use func(*Node)) {
+	run = func(dir string, hour int64, use func(*Node)) {
 		n, err := Open(Config{
 			Charter: c, Key: keys.Replicas[0][0], NationKey: keys.Nations[0], Dir: dir, Listen: "127.0.0.1:0",
 			Clock: clock.Fixed(clock.Setting{Mission: time.Unix(hour*escrow.HourS, 0)}), Log: slog.New(slog.DiscardHandler),
@@ -82,18 +81,26 @@ func TestARestoredNationPlansTheContactsThatItHadPublished(t *testing.T) {
 		})
 		use(n)
 	}
-	first, lost, restored := c.Start.Unix()/escrow.HourS, t.TempDir(), t.TempDir()
+	lost, restored = t.TempDir(), t.TempDir()
 	if err := replica.Found(lost); err != nil {
 		t.Fatal(err)
 	}
 	var backup bytes.Buffer
-	run(lost, first, func(n *Node) { err = n.Replica().Backup(t.Context(), &backup) })
+	run(lost, c.Start.Unix()/escrow.HourS, func(n *Node) { err = n.Replica().Backup(t.Context(), &backup) })
 	if err == nil {
 		_, err = Restore(restored, &backup, "")
 	}
 	if err != nil {
 		t.Fatal(err)
 	}
+	return c, lost, restored, run
+}
+
+// Partners grant on the contacts that the lost ledger published, and a station drops every one that its nation no longer names.
+func TestARestoredNationPlansTheContactsThatItHadPublished(t *testing.T) {
+	t.Parallel()
+	c, _, restored, run := backedUp(t)
+	first := c.Start.Unix() / escrow.HourS
 	const laterHours = 70
 	var published []antenna.Contact
 	var want *msg.Timetable
@@ -108,4 +115,23 @@ func TestARestoredNationPlansTheContactsThatItHadPublished(t *testing.T) {
 			}
 		})
 	})
+}
+
+// After the backup the lost ledger skipped some hours, as it does in a leap or a long outage.
+func TestARestoredNationPlansTheContactsThatItHadPublishedAfterALeap(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, 215, `it plans other contacts`) {
+		return
+	}
+	c, lost, restored, run := backedUp(t)
+	hour := c.Start.Unix()/escrow.HourS + 100
+	var plans [][]byte
+	for _, dir := range []string{lost, restored} {
+		run(dir, hour, func(n *Node) {
+			n.machine.view(func(r store.Reader) { plans = append(plans, msg.Encode(ledger.Archive{Reader: r}.Timetable(0, hour))) })
+		})
+	}
+	if !bytes.Equal(plans[0], plans[1]) {
+		t.Error("it plans other contacts than it had published")
+	}
 }

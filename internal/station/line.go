@@ -206,8 +206,15 @@ func (s *Station) beat(ctx context.Context) {
 // heartbeat needs mu.
 func (s *Station) heartbeat() *wire.FromStation {
 	now := s.clock.Now()
-	blank := s.lines[s.endpoint.Self().Nation] == nil && !s.planner.Flies(now)
-	return &wire.FromStation{About: &wire.FromStation_Heartbeat{Heartbeat: now}, Blank: blank}
+	beat := &wire.FromStation{About: &wire.FromStation_Heartbeat{Heartbeat: now}}
+	if s.lines[s.endpoint.Self().Nation] == nil {
+		last := s.planner.LastStart(now)
+		beat.Blank = last == 0
+		if time.Since(s.opened) > comeBackWithin { // a refusal is final, and its nation may be about to call
+			beat.LastStart = last
+		}
+	}
+	return beat
 }
 
 // tell queues a message for an owner. It drops the message if the owner has no line or isn't

@@ -64,6 +64,7 @@ type Station struct {
 	config   Config
 	endpoint *wire.Endpoint
 	clock    *clock.Steered
+	opened   time.Time
 	limits   []*rate.Limiter // by owner
 	wake     clock.Bell      // the next cutoff may have changed
 	unlogged chan func() Entry
@@ -94,6 +95,7 @@ func Open(config Config) (*Station, error) {
 		return nil, err
 	}
 	s.planner = NewPlanner(config.Charter, config.Station, s.clock.Now(), saved)
+	s.opened = time.Now()
 	s.excuse()
 	return s, nil
 }

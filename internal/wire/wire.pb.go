@@ -779,7 +779,9 @@ type FromStation struct {
 	//	*FromStation_Heartbeat
 	About isFromStation_About `protobuf_oneof:"about"`
 	// With a heartbeat: it has no contact to fly, and its own nation is not there to name any.
-	Blank         bool `protobuf:"varint,4,opt,name=blank,proto3" json:"blank,omitempty"`
+	Blank bool `protobuf:"varint,4,opt,name=blank,proto3" json:"blank,omitempty"`
+	// With a heartbeat, while its own nation is away: the start of the last contact that it knows of. Its disk may be an old one.
+	LastStart     int64 `protobuf:"varint,5,opt,name=last_start,json=lastStart,proto3" json:"last_start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -853,6 +855,13 @@ func (x *FromStation) GetBlank() bool {
 		return x.Blank
 	}
 	return false
+}
+
+func (x *FromStation) GetLastStart() int64 {
+	if x != nil {
+		return x.LastStart
+	}
+	return 0
 }
 
 type isFromStation_About interface {
@@ -1651,14 +1660,16 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x05Reply\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12(\n" +
 	"\asegment\x18\x02 \x01(\v2\x0e.boreal.SignedR\asegment\x12(\n" +
-	"\ashorter\x18\x03 \x03(\v2\x0e.boreal.SignedR\ashorter\"\xb0\x01\n" +
+	"\ashorter\x18\x03 \x03(\v2\x0e.boreal.SignedR\ashorter\"\xcf\x01\n" +
 	"\vFromStation\x129\n" +
 	"\n" +
 	"downlinked\x18\x01 \x01(\v2\x17.boreal.wire.DownlinkedH\x00R\n" +
 	"downlinked\x12'\n" +
 	"\x04plan\x18\x02 \x01(\v2\x11.boreal.wire.PlanH\x00R\x04plan\x12\x1e\n" +
 	"\theartbeat\x18\x03 \x01(\x03H\x00R\theartbeat\x12\x14\n" +
-	"\x05blank\x18\x04 \x01(\bR\x05blankB\a\n" +
+	"\x05blank\x18\x04 \x01(\bR\x05blank\x12\x1d\n" +
+	"\n" +
+	"last_start\x18\x05 \x01(\x03R\tlastStartB\a\n" +
 	"\x05about\"Y\n" +
 	"\n" +
 	"Downlinked\x12#\n" +

@@ -785,6 +785,11 @@ func (m *FromStation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.LastStart != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastStart))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Blank {
 		i--
 		if m.Blank {
@@ -1832,6 +1837,9 @@ func (m *FromStation) SizeVT() (n int) {
 	}
 	if m.Blank {
 		n += 2
+	}
+	if m.LastStart != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastStart))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3945,6 +3953,25 @@ func (m *FromStation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Blank = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastStart", wireType)
+			}
+			m.LastStart = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastStart |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
