@@ -19,3 +19,8 @@ A witness that has a gap below a pending deed, or a thief's deed in its run, sti
 
 ## Cost
 A testimony grows by 34 bytes for each hour that has several deeds, and its witness hashes once for each deed. The ledger's version rises to 30.
+
+## Review
+A reviewer found no way to hide a deed. Both of the tester's cases now pass on real processes. There, too, a thief's countersigned deed below two pending ones of the nation's kept its hour `uncleared`.
+`TestNoMixOfOwnAndStolenDeedsHidesOneThatCounts` mixes such deeds at random among three nations, beside a witness that lies. It fails if a pending deed is simply struck.
+The cases that remain break no promise. In each, what that witness says leaves room for a thief, and that is what `uncleared` means.

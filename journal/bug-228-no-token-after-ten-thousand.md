@@ -15,3 +15,7 @@ It counts live ones. Revoked ones are still kept, so that no name or secret come
 ## Cost
 Revoked tokens have no limit in all. By calculation each takes some 300 bytes of memory, so 6 MB a day at the most, and a line in the list. Making or revoking a token takes time in proportion to their number.
 The thief of an `administer` token can stop the making of tokens for a day. The others, and a new bootstrap secret, work meanwhile.
+
+## Review
+A reviewer let a thief of the bootstrap secret use up both limits, on real processes. With a new secret at each replica, an administrator listed the tokens and revoked the thief's 10,000 in 16 s. That locked the thief out.
+Only the runbook's step of making a token failed, so it now says what to do then. The test fails without the fix.

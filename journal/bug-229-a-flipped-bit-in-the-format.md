@@ -14,3 +14,6 @@ The file has its line twice. If the first names another version and the second n
 
 ## Cost
 22 bytes. Older programs read only the first line, so the disk's version stays. A disk that they made has no second line, but its ledger's version is refused anyway.
+
+## Review
+A reviewer flipped the first line's digit on a real replica, which healed. A flip in the second line does no harm. The test fails without the fix, and passed 60 times with it.

@@ -16,3 +16,6 @@ Every mandate that has been live since that one's grant is spared (`Mandates.Bes
 ## Cost
 One pass over a nation's rulings for each of them and each satellite, once for each mandate. A thief's numbers now count until the reinstatement's first deed even if an older partial mandate
 makes its first deed in between, as they already did if that had made one before.
+
+## Review
+A reviewer read the fix, and found no harm beyond its cost. The test fails without it. Nobody has shown the bug or the fix on real processes.

@@ -14,3 +14,10 @@ A restore notes whether the backup was halted. If so, the administrator's word i
 
 ## Cost
 One field in the ledger's totals. Such a nation still grants nothing for some three days. A halt that first comes between a restore and the word is final, as before, whoever caused it.
+
+## Review
+A reviewer restored a halted backup that lacked an order, on real processes. The nation granted nothing after the word, further overrulings, a restart, or another backup and restore. The test fails without the fix.
+After a wrong word such a nation shows the backup's orders and answers satellites, as after any wrong word (bug 71).
+
+The case that remains is not quite final. It also meets a backup from the day after an overruling, since a restore ends that. But the same backup can be restored again while no partner can reach the nation.
+The word then comes first, and the halt ends after the same wait (`TestProofOfALossOutranksAnAdministratorsWord`). The runbook now says so.

@@ -14,3 +14,6 @@ The rehearsal is now a list of commands, and asks for the status with the bootst
 
 ## Cost
 None. The program is unchanged.
+
+## Review
+A reviewer ran the test 30 times, partly on busy cores, and it always passed. It fails without the `--token`.

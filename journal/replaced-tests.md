@@ -306,6 +306,9 @@ It fails at the old check without the fix of bug 196. It fails at the new one wi
 `TestAPendingDeedOfTheNationsOwnBarsItsHourOnlyUntilItIsPublished` wanted the refusal that is the bug. Its case is now the first of `TestPendingDeedsOfTheNationsOwnBarNoHour`, which wants a grant.
 `TestAGapBelowAPendingDeedBarsItsHourOnlyUntilThatIsPublished` keeps both its checks, for a witness whose record does leave room for a thief.
 
+A reviewer who wrote none of that accepts it. The old test was wrong: its witness had named only the nation's own first deed, so no thief can have given that hour away, and the refusal was untrue.
+The replacements are as strict, and no limit changed. The test of the gap fails if a pending deed is simply struck, if the gap is ignored, and if publishing strikes nothing. The other fails without the fix.
+
 ## The set-up of the tests of a lying relay (bug 217)
 
 A reviewer who did not write `9733b8d7` accepts it. The liars, the checks and the 10 s are the same, and both tests still fail without the fix, three times of three.

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 
+	"pgregory.net/rapid"
+
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/ledger"
@@ -257,4 +259,42 @@ func TestTestimonyThatIsHeardInALeapBarsNoHourForTheNationsOwnDeed(t *testing.T)
 	w.expectOrder("own", hour, msg.Reason_NO_REASON)
 	w.expectOrder("stolen", hour+1, msg.Reason_UNCLEARED)
 	w.compareTwins()
+}
+
+// Witness 2 signs anything and says that it has recorded nothing, so a deed counts as soon as witness 1 has it.
+func TestNoMixOfOwnAndStolenDeedsHidesOneThatCounts(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		w, stolen := newWorld(t), false
+		hour := w.start/hourS + 2
+		for range rapid.IntRange(1, 8).Draw(t, "steps") {
+			switch rapid.IntRange(0, 5).Draw(t, "step") {
+			case 0:
+				after := rapid.Uint64Range(0, 6).Draw(t, "after")
+				d := &msg.Deed{Id: &msg.DeedID{Mandate: escrow.FirstMandate, Number: after + rapid.Uint64Range(1, 2).Draw(t, "span")}, Receiver: 2, Hour: hour, EnergyJ: 1}
+				if after > 0 {
+					d.After = &msg.DeedID{Mandate: escrow.FirstMandate, Number: after}
+				}
+				stolen = w.countersign(1, w.pleaFor(d)) != nil || stolen
+			case 1:
+				w.givePending(hour + 1)
+			case 2:
+				w.plead(0)
+			default:
+				w.givePending(hour)
+				if pending := w.nations[0].Pending(); rapid.Bool().Draw(t, "pleaded") {
+					w.countersign(1, w.accord.Sign(w.keys.Nations[0], &msg.Plea{Mandate: escrow.FirstMandate, Deeds: [][]byte{pending[len(pending)-1].Signed.Body}}))
+				}
+			}
+		}
+		lie := &msg.Testimonies{Testimonies: []*msg.Testimony{{Floor: 1000}}}
+		w.forge(2, msg.Encode(&msg.Notice{About: &msg.Notice_Testimonies{Testimonies: lie}}))
+		w.reinstate()
+		if w.must(w.hear(0, 2, false)); stolen && !w.nations[0].Uncleared(0, hour) {
+			t.Fatal("the stolen hour is clear")
+		}
+		if w.plead(0); w.nations[0].Uncleared(0, hour) != stolen {
+			t.Fatalf("stolen: %t, but once all is pleaded for the hour is taken for the opposite", stolen)
+		}
+		w.compareTwins()
+	})
 }
