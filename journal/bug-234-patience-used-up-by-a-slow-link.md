@@ -23,3 +23,7 @@ The fix has had no review of its own. [Bug 235](bug-235-a-slow-no-uses-up-patien
 One small call from each replica to each partner every 5 s, or two on a slow link. Beyond a round trip of 2 s, a one-way cut takes that much longer to bring a refusal.
 Where answers take over half a second, an ask turns later from a replica that hangs. A liar can keep one order waiting for as long as it lends late, and in full, for others.
 By the code, an order that needs several asks in turn on a slow link may be told to try again for as long as those take over 5 s.
+
+## Also shown by pauses
+A tester found the same fault with no slow link. A lender was paused for 2 s, again and again, and lent after each pause. In the fourteenth, an order was refused for good, in 3 tries of 3.
+`TestALenderThatOftenStandsStillForAMomentStillLends` fails without this fix.

@@ -60,6 +60,23 @@ func TestALenderThatStandsStillForAMomentStillLends(t *testing.T) {
 	}
 }
 
+// The stalls add up to more than a lender's patience, but it lends after each of them.
+func TestALenderThatOftenStandsStillForAMomentStillLends(t *testing.T) {
+	long(t)
+	tr := start(t, launch.Config{Speed: 1, Size: charter.Size{Nations: 2, Replicas: 1}, Links: links.Conditions{RTT: 20 * time.Millisecond}})
+	tr.awaitPartners()
+	first := tr.hour(10)
+	tr.granted(0, during("before", first, tr.shareJ()*11/10))
+	const stalls, standsFor, worksFor = 18, 2 * time.Second, 600 * time.Millisecond
+	for stall := 1; stall <= stalls; stall++ {
+		<-time.After(worksFor)
+		pause, err := tr.accord.Pause(tr.ctx(), launch.AllReplicas(1))
+		tr.must(err)
+		defer time.AfterFunc(standsFor, func() { _ = pause.Undo() }).Stop()
+		tr.granted(0, during(fmt.Sprint("in-stall-", stall), first.Add(time.Duration(2*stall)*time.Hour), tr.shareJ()*11/10))
+	}
+}
+
 // The lender is heard all the while, but its deed takes longer than all the tries of one ask. So it is on a starved machine.
 func TestAnOrderIsNotRefusedWhileItsLoanIsOnItsWay(t *testing.T) {
 	tr := start(t, launch.Config{Size: charter.Size{Nations: 2, Replicas: 1}})
