@@ -17,6 +17,7 @@ import (
 type thinLink struct {
 	up, down   time.Duration // what a request and its answer take alone
 	pausedAt   time.Duration // replica 0 stops so far into a body, if this is set
+	lag        time.Duration // before a replica's first sign comes
 	onlyFirst  bool          // the other replicas are on a fast link
 	users, all atomic.Int64
 }
@@ -50,7 +51,7 @@ func (l *thinLink) RoundTrip(r *http.Request) (*http.Response, error) {
 		if up -= part; err != nil || time.Since(reading) > 10*time.Second {
 			return nil, cmp.Or(err, io.ErrUnexpectedEOF)
 		}
-		if r.Header.Get(ProgressHeader) != "" {
+		if r.Header.Get(ProgressHeader) != "" && time.Since(reading) >= l.lag {
 			httptrace.ContextClientTrace(ctx).Got1xxResponse(http.StatusProcessing, nil)
 		}
 	}
@@ -76,6 +77,7 @@ func TestWhatFitsAThinLinkAloneGetsThrough(t *testing.T) {
 		attempts int64 // 0 for any number
 	}{
 		"a batch":                    {&thinLink{up: 9 * s}, 10 * s, 1},
+		"a batch from afar":          {&thinLink{up: 8 * s, lag: 2 * s}, 60 * s, 0},
 		"a page":                     {&thinLink{down: 9 * s}, 10 * s, 1},
 		"a page that only just fits": {&thinLink{down: 28 * s}, 90 * s, 0},
 		"a pause amid the body":      {&thinLink{up: 5 * s, pausedAt: 2 * s}, 8 * s, 2},
@@ -100,4 +102,21 @@ func TestWhatFitsAThinLinkAloneGetsThrough(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestACallerInAHurryLeavesAReplicaThatCrawls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := connect(t, Config{}, "localhost:0", "localhost:1", "localhost:2")
+		c.transport.RegisterProtocol("http", &thinLink{down: 100 * time.Second, onlyFirst: true})
+		t.Cleanup(func() { <-time.After(2 * lingerFor) })
+		var err error
+		for range 2 {
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			_, err = c.Orders(ctx, OrderFilter{})
+			cancel()
+		}
+		if err != nil {
+			t.Error(err)
+		}
+	})
 }

@@ -18,3 +18,7 @@ The fix of [bug 35](bug-35-the-command-line-misreads.md) read `2h` as of when th
 ## Cost
 Ids that the command makes up are seven characters longer. With an id of the desk's own, nothing tells `2h` saved late from another time. Such a retry
 exits with 1 and points to the saved order, unless it uses the times that were printed.
+
+## Review
+The tester's case passes on real processes, and the test fails without the fix. The advice now says to replace the id and times, since a flag that is given twice is refused.
+The limit above breaks no promise: the request does differ, the answer is true, and nothing is ordered twice.

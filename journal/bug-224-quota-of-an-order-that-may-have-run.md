@@ -18,3 +18,8 @@ and would now have done so if it may have. So a claim says when it is `stranded`
 
 ## Cost
 The mirror has layout 6, so an older one is fetched again. Claims have a new field.
+
+## Review
+The tester's case passes, 6 of 6, and both tests fail without their fixes. With satellites restarted again and again amid 600 orders, of which 275 ended in doubt, all three nations
+gave the same sums in 162 comparisons of 162. The mirror now counts what the lender's own ledger does, so it hides no quota that could be lent.
+The check of promises held in `cut-short`, `satellite-kills` and `time-server`.

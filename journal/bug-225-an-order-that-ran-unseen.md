@@ -15,3 +15,6 @@ It also reads them again once they are 10 s old (`orderReader` in `console/stati
 
 ## Cost
 An open Satellite page makes two more searches every 10 s.
+
+## Review
+The tester's case passes in Chromium on real processes, and the test fails without the fix.

@@ -14,3 +14,6 @@ No command takes an empty argument (`refuseEmptyArguments` in `cmd/boreal/flags.
 
 ## Cost
 None.
+
+## Review
+The tester's case passes on real processes, and the test fails without the fix.

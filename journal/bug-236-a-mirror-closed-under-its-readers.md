@@ -14,3 +14,6 @@ Closing waits for those who have the mirror, and turns later ones away (`keeper.
 
 ## Cost
 A stop waits for the reads that are under way.
+
+## Review
+A reviewer reran the tester's case with both its seeds. All 86 stops exited with 0, and no disk was set aside. At the old rate, about one such run in 15 would pass by luck, so the test is the stronger evidence.

@@ -14,3 +14,6 @@ Such a renewal fetches nothing, so it is tried again after 5 s, and is not count
 
 ## Cost
 A disk that stays unwritable is tried, and logged, every 5 s. One that spoils each mirror after making it is still renewed only every 30 s.
+
+## Review
+A reviewer reran the tester's case and its control. Every promise held in both, and no partner's order was seen missing after more than 1.8 s of connection, where it had been 27 s.

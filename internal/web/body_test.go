@@ -3,10 +3,14 @@ package web
 import (
 	"bufio"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"accord.example/boreal/client"
@@ -50,5 +54,51 @@ func TestAReplicaThatWaitsForABodySaysSoToWhoeverAsks(t *testing.T) {
 	}
 	if other := plainStatus(); got != http.StatusOK || other != http.StatusOK {
 		t.Errorf("the one that asked got %d, and the other %d", got, other)
+	}
+}
+
+type beatCounter struct {
+	http.ResponseWriter
+	beats atomic.Int64
+}
+
+func (c *beatCounter) WriteHeader(int) { c.beats.Add(1) }
+
+// A link that is cut one way would otherwise hold the client until the body's time is up.
+func TestAReplicaShowsNoProgressWhileABodyIsStuck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		body, sender := io.Pipe()
+		defer sender.Close()
+		w, r := new(beatCounter), httptest.NewRequest(http.MethodPost, "/v1/batches", body)
+		r.Header.Set(client.ProgressHeader, "1")
+		go readJSON(w, r, maxBodyBytes, new(struct{}))
+		for range 2 {
+			fmt.Fprint(sender, " ")
+			<-time.After(2*time.Second + progressEvery/2)
+			early := w.beats.Swap(0)
+			<-time.After(2 * time.Second)
+			if late := w.beats.Swap(0); early == 0 || late > 0 {
+				t.Errorf("%d beats came within 2 s of a byte, and %d later", early, late)
+			}
+		}
+	})
+}
+
+// A lateBody begins only when its channel yields.
+type lateBody <-chan time.Time
+
+func (b lateBody) Read([]byte) (int, error) {
+	<-b
+	return 0, io.EOF
+}
+
+func TestABatchsTimeBeginsOnceItsBodyIsIn(t *testing.T) {
+	_, handler := startHandler(t)
+	const batch = `{"orders":[{"id":"late","satellite":0,"duration_s":1,"energy_j":1,"storage_mb":1}]}`
+	body := io.MultiReader(lateBody(time.After(answerWithin+time.Second)), strings.NewReader(batch))
+	w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "http://localhost/v1/batches", body)
+	r.Header.Set("Authorization", "Bearer "+testToken)
+	if handler.ServeHTTP(w, r); w.Code != http.StatusOK || !strings.Contains(w.Body.String(), `"serial"`) {
+		t.Errorf("it got %d: %s", w.Code, w.Body)
 	}
 }
