@@ -41,3 +41,12 @@ The host was starved in both, and 12 and 29 more came on board too late. 1,000 s
 
 ## Cost
 An order that would have been missed starts up to 2 s late by the satellite's clock, and ends that long after its window. So may the adjacent ones after it, which used to be on time. No format changed.
+
+## Review of the fix
+It held on real processes at real speed, with four adjacent orders of two nations. After gains of 1.2 and 2.4 s all ran, whole, in turn and never two at once. Without the fix the second was missed.
+A gain of 3.6 s, a pause past the wait, and steps back during it each cost that one order, which was reported `missed`. After a kill during the wait it is `no_record`, where it used to be `missed`. Nothing ran twice.
+An order that is cancelled or revoked while it waits does not run (`TestAnOrderThatIsCancelledOrRevokedWhileItWaitsNeverRuns`). The auditor allows the 2 s. The tests fail without the fix, and one panics without the rule for the hour's edge.
+
+The run of `away` without the fix broke two other checks. A deed that stayed in transit was [bug 239](bug-239-a-deed-that-waits-past-its-hour.md).
+And a nation refused two orders as `no_pass`, 7 s after a cut of a minute had ended. The check allows 5 s. Its starved leader had heard its partners again only about a second before, and had just stalled for 3 s.
+It had their timetables, and was granting windows in those ranges 5 to 7 s later. So it had probably yet to hear their stations, which are not [in doubt](bug-145-a-station-that-is-silent-for-a-moment.md) once they are lost. The record can't prove that, and it was not repeated.

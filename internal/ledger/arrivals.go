@@ -1,7 +1,7 @@
 package ledger
 
 // A deed is in transit until its receiver says that it has arrived. A receiver says so only once the deed
-// has credited it, or if it came when its hour was over.
+// has credited it, or once it has the deed and its hour is long over.
 
 import (
 	"encoding/binary"
@@ -89,11 +89,11 @@ func (l *Ledger) arrive(d *escrow.Deed) {
 	}
 }
 
-// arriveAgain notes the deeds that credit the nation only now that the time is set back, and the book has their hours again.
-func (l *Ledger) arriveAgain() {
-	for _, slot := range l.book.Slots() {
+// arriveLate notes the deeds that still wait for others as the book forgets their hours. They count as if they came only now.
+func (l *Ledger) arriveLate(beforeHour int64) {
+	for _, slot := range l.book.Incomplete() {
 		for _, d := range l.book.Deeds(slot.Satellite, slot.Hour) {
-			if d.Receiver == l.self && d.Standing == escrow.Honoured {
+			if slot.Hour < beforeHour && d.Receiver == l.self {
 				l.arrive(d)
 			}
 		}

@@ -104,7 +104,6 @@ func (l *Ledger) setBack(to int64, by string) {
 	fresh.store, fresh.outcome, fresh.claims = l.store, l.outcome, l.claims
 	*l = *fresh
 	l.lapseVotes() // those that are now dated ahead, so that they can be cast again
-	l.arriveAgain()
 	l.acquitAgain()
 	l.republishTimetables()
 	for i := range l.lanes {

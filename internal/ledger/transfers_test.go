@@ -207,3 +207,26 @@ func TestADeedThatItsGiverWithholdsIsFetchedFromWhoeverPassedItOn(t *testing.T) 
 	}
 	w.compareTwins()
 }
+
+// Nation 1's deed waits at nation 2 for nation 0's, which comes only when their hour is long over.
+func TestADeedThatWaitsPastItsHourDoesNotStayInTransit(t *testing.T) {
+	w := newWorld(t)
+	hour, shareJ := w.start/hourS+2, w.charter.Share(0, 1).EnergyJ
+	w.must(w.give(0, &ledger.Give{Receiver: 1, Hour: hour, EnergyJ: 1000}).Err)
+	w.must(w.hear(1, 0, false))
+	passed := w.give(1, &ledger.Give{Id: "b", Receiver: 2, Hour: hour, EnergyJ: shareJ + 500})
+	w.must(passed.Err)
+	w.must(w.hear(2, 1, false))
+	inTransit := func() bool {
+		w.must(w.hear(1, 2, false))
+		return w.archive(1).InTransit(passed.Deed)
+	}
+	if w.wait((hour+1)*hourS - 1); !inTransit() {
+		t.Error("it is shown as arrived while it waits, and its hour is not over")
+	}
+	w.wait((hour + 2) * hourS)
+	if w.must(w.hear(2, 0, false)); inTransit() {
+		t.Error("nation 2 has both deeds, and one is still in transit")
+	}
+	w.compareTwins()
+}

@@ -142,3 +142,26 @@ func TestAnOrderMayWaitIntoTheNextHour(t *testing.T) {
 		t.Errorf("the satellite logged %+v", log)
 	}
 }
+
+func TestAnOrderThatIsCancelledOrRevokedWhileItWaitsNeverRuns(t *testing.T) {
+	g := newGround(t)
+	start := g.start + 600
+	second := func(cancel bool) []*msg.Command {
+		return []*msg.Command{{Order: 1, Mandate: 1, Start: start + 20, DurationS: 5, Cancel: cancel}}
+	}
+	for want, news := range map[msg.State]*msg.Segment{
+		msg.State_EXECUTED:  {Nation: 1, Commands: second(false)},
+		msg.State_CANCELLED: {Nation: 1, Commands: second(true)},
+		msg.State_EXPIRED:   {Certificates: []*msg.Certificate{g.certify(msg.Motion_REVOKE, 1, 1, 0, 2)}},
+	} {
+		c, _ := g.boot(t, Launch, g.start, nil)
+		c.Receive(Moment{Now: g.start}, g.sign(&msg.Segment{Commands: []*msg.Command{{Order: 1, Mandate: 1, Start: start, DurationS: 20}}}))
+		c.Receive(Moment{Now: g.start}, g.sign(&msg.Segment{Nation: 1, Commands: second(false)}))
+		c.Advance(Moment{Now: start})
+		c.Receive(Moment{Now: start + 21, SetS: 2}, g.sign(news))
+		c.Advance(Moment{Now: start + 22, SetS: 2})
+		if o := c.owners[1].lane(1).orders[1]; o.State != want || o.Reason == msg.Reason_MISSED {
+			t.Errorf("the order is %v (%v), not %v", o.State, o.Reason, want)
+		}
+	}
+}

@@ -1,0 +1,20 @@
+# Bug 239: a deed that waited past its hour stayed in transit for good
+
+## How it showed
+A reviewer found it in a starved run of `away`, where it broke `whole_transfers`. Every nation showed a deed as in transit, though its receiver listed it and all that it rests on. No quota was at stake, since the hour was over.
+
+It repeats on real processes. Nation 0 gives to 1, which passes that on to 2. Nation 2 is cut off when it has only the second deed, and comes back over an hour after theirs has ended. If it comes back sooner, both arrive.
+
+## Cause
+A deed waits in the book for those that it rests on. The book forgets an hour once the next is over. What came after that was only saved for the record, and nothing looked at the waiting deed again.
+
+## Fix
+A deed that still waits as its hour is forgotten counts as arrived, like one that comes only then (`arriveLate` in `ledger/arrivals.go`).
+That replaces the rule that looked for arrivals when the time was set back, which now has none left to find.
+
+## Tests
+`TestADeedThatWaitsPastItsHourDoesNotStayInTransit` fails without the fix. `TestADeedThatCreditsOnceALeapIsUndoneIsShownAsArrived` holds what the old rule did.
+The case on real processes passed twice with the fix, and failed twice without.
+
+## Cost
+The ledger's version is 33. If a receiver's time leaps past a waiting deed's hour, that deed is shown as arrived before it has credited anyone. One that comes during such a leap always was.
