@@ -38,3 +38,4 @@ Meanwhile a refusal costs a second search. `Tick`, `Submit` and the totals have 
 ## Review
 On real processes, a partner's station was paused for 2.5 and 3.5 s. Orders that only its pass could carry got 503 from about 1 s on, and 201 once it was back. None was refused.
 The tests fail without the list, and without the rule for places. Places were not tried on real processes.
+Orders for places now wait for fewer stations: see [bug 241](bug-241-places-wait-for-every-silent-station.md).

@@ -28,3 +28,12 @@ While its nation is away, a station now says when its last contact starts, and n
 
 It says so only 3 s after its start, since its nation may be about to call, and a refusal is final. Grants in those seconds are as those before a cut is noticed.
 The heartbeat, the tick and the totals each have a new field, and the ledger's version rose.
+
+## Second review
+The test fails without the mend. Nothing tested the 3 s, and `TestAStationNamesItsLastContactOnlyOnceItsNationHasHadTimeToCall` now does.
+With real processes and sound disks, two nations of three were killed and restarted three times. All 810 orders of the third were accepted, with windows from now to 49 hours away, and its replicas listed the same orders.
+By reading, a station that lies takes away only its own contacts, as it could by silence, though with no doubt first. It adds no tick, and at most ten bytes to each.
+
+**Broke, and mended:** a new leader's first tick forgot the last contacts. In each of four elections, 5 to 8 orders were accepted on contacts that the station lacked. Now none is.
+A leader keeps them until it hears the station, unless over 5 s have passed since the ledger's last batch, since old ones would refuse sound orders. After such a gap one tick's grants can still count on those contacts.
+`TestANewLeaderKeepsAStationsLastContactUnlessThatIsOldNews` fails without that.

@@ -27,3 +27,7 @@ Each test fails without its mend, and the ledger's version rose.
 **Still open** (`TestARestoredNationPlansTheContactsThatItHadPublishedAfterALeap`): a backup can't know which hours its lost ledger skipped, in a leap or in an outage of over two days.
 With a backup from before the leap and one antenna a station, 31 of 32 contacts were dropped. With the reference charter's antennas none of 580 was.
 Only the partners have those timetables, and no message asks for them. That was not built. Orders that lose their contacts are reported as expired.
+
+## Second review
+Each of the two new tests fails without its mend. An outage counts as a leap too, so a restored nation that is set back within a month of one still plans the hours that it had skipped.
+With real processes, after an outage of 100 days, that was about 2,400 timetables, and the nation granted again within 5 s. It was left so.

@@ -188,8 +188,21 @@ func (l *Ledger) Lost(station int) bool {
 	return l.unreachable[station] && !slices.Contains(l.totals.Doubted, int32(station))
 }
 
+// LastStart is the start of the last contact that a station will fly, or 0 if it has named none.
+func (l *Ledger) LastStart(station int) int64 {
+	if station < len(l.totals.LastStarts) {
+		return l.totals.LastStarts[station]
+	}
+	return 0
+}
+
 // DoubtsStations reports whether any unreachable station may not be lost after all.
 func (l *Ledger) DoubtsStations() bool { return len(l.totals.Doubted) > 0 }
+
+// MayReach reports whether a new command could make a contact that ends by a time, over a station that is not lost.
+func (l *Ledger) MayReach(satellite int, by int64) bool {
+	return slices.ContainsFunc(l.Contacts(satellite), func(c Contact) bool { return c.Start >= l.soonest() && c.End <= by && !l.Lost(c.Station) })
+}
 
 // hangsOnDoubted reports whether an order that has no window would get another answer if the stations in doubt were back.
 func (l *Ledger) hangsOnDoubted(s *Submit, p Placement) bool {
@@ -247,7 +260,7 @@ func (l *Ledger) usable(ln *lane) iter.Seq[Contact] {
 // countsOn reports whether a contact's station is reachable, knows of it, and is of a nation that has not been
 // revoked on that satellite. One that has been has no reason left to keep its timetable.
 func (l *Ledger) countsOn(ln *lane, c Contact) bool {
-	if last := l.totals.LastStarts; c.Station < len(last) && last[c.Station] != 0 && c.Start > last[c.Station] {
+	if last := l.LastStart(c.Station); last != 0 && c.Start > last {
 		return false
 	}
 	nation := l.charter.Stations[c.Station].Nation

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -144,4 +145,24 @@ func TestNoGrantCountsOnAContactThatAStationsOldDiskLacks(t *testing.T) {
 	later.Contacts = later.Contacts[:1]
 	tell(later)
 	until(t, "it counts once the station has it, though its nation is down again", countsOnIt(true))
+}
+
+// Its first tick comes before it has heard any station, and the orders that waited for the election come next.
+func TestANewLeaderKeepsAStationsLastContactUnlessThatIsOldNews(t *testing.T) {
+	for gap, kept := range map[time.Duration]bool{2 * time.Second: true, time.Hour: false} {
+		n, apply := firstOfThreeNations(t)
+		n.config.Clock = clock.Fixed(clock.Setting{Mission: n.charter.Start.Add(gap)})
+		n.vigil = newVigil(3, 0, func(int) bool { return true })
+		named := []int64{0, n.charter.Start.Unix() + 2*escrow.HourS}
+		apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: leastNoticeS, Surveyed: true, LastStarts: named}}})
+		c := newCourier(n)
+		n.look(c.inherit)
+		if got := c.survey().LastStarts; slices.Equal(got, named) != kept {
+			t.Errorf("%v after its predecessor, its first tick names %v", gap, got)
+		}
+		c.lines[1].hear(&wire.FromStation{About: &wire.FromStation_Heartbeat{}})
+		if got := c.survey().LastStarts; got != nil {
+			t.Errorf("once the station has its nation back, a tick names %v", got)
+		}
+	}
 }

@@ -75,10 +75,21 @@ func newCourier(n *Node) *courier {
 }
 
 // inherit notes the stations that earlier leaders had given up on. An election is no reason to doubt those again.
+// It also keeps the last contacts that stations had named, until it hears them. After an outage those may be days old.
 func (c *courier) inherit(l *ledger.Ledger) {
 	for station, line := range c.lines {
 		line.lostBefore = l.Lost(station)
+		if last := l.LastStart(station); last != 0 && c.followsAtOnce(l) {
+			line.lastStart = last
+		}
 	}
+}
+
+// followsAtOnce reports whether only an election has passed since the ledger's last batch.
+func (c *courier) followsAtOnce(l *ledger.Ledger) bool {
+	const notices = 5
+	gapS := c.node.config.Clock.Now() - l.Now()
+	return max(gapS, -gapS) <= notices*c.node.noticeS()
 }
 
 func (c *courier) run(ctx context.Context) {

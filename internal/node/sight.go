@@ -56,6 +56,8 @@ type sighter struct {
 	// The mirror shows no floors. So those that seemed lendable are asked for in turn, and then count as short.
 	asked    []orbit.Opportunity
 	declined map[orbit.Opportunity]bool
+	// unsure says that a station in doubt may have spoilt a sighting in the last search.
+	unsure bool
 }
 
 func (n *Node) newSighter(ctx context.Context, r *ledger.Request) (*sighter, error) {
@@ -96,6 +98,7 @@ func (s *sighter) findMore() {
 func (s *sighter) best(ctx context.Context) (sightings []*ledger.Sighting, best prospect, err error) {
 	var picked, again []orbit.Opportunity
 	few := fewSightings
+	s.unsure = false
 	if len(s.declined) > 0 {
 		few = freeSightings
 	}
@@ -108,7 +111,9 @@ func (s *sighter) best(ctx context.Context) (sightings []*ledger.Sighting, best 
 		err := s.node.Peek(func(l *ledger.Ledger) error {
 			for _, o := range some {
 				loansMatter := !s.declined[o] && (best < lendable || best == lendable && len(picked) < few)
-				switch p := s.judge(l, sightingOf(o), loansMatter); {
+				p := s.judge(l, sightingOf(o), loansMatter)
+				s.unsure = s.unsure || l.DoubtsStations() && stationsMatter(l, o, p)
+				switch {
 				case s.offered[o] >= given && p >= s.offered[o]:
 					again = append(again, o)
 				case p > best:
@@ -184,6 +189,17 @@ func (s *sighter) judge(l *ledger.Ledger, sighting *ledger.Sighting, withLoans b
 		return lendableLately
 	}
 	return lendable
+}
+
+// stationsMatter reports whether a sighting might offer more if the stations in doubt were back.
+func stationsMatter(l *ledger.Ledger, o orbit.Opportunity, p prospect) bool {
+	switch p {
+	case tooBrief, revoked, behindLane:
+		return false
+	case noPass:
+		return l.MayReach(o.Satellite, o.End)
+	}
+	return true
 }
 
 func sightingOf(o orbit.Opportunity) *ledger.Sighting {

@@ -10,6 +10,7 @@ import (
 	"accord.example/boreal/internal/chain"
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/lending"
 	"accord.example/boreal/internal/msg"
@@ -167,5 +168,67 @@ func TestAnOrderForAPlaceIsNotRefusedByASearchThatLackedAStationInDoubt(t *testi
 	}
 	if got := try(); got.Order.GetState() != msg.State_REFUSED {
 		t.Errorf("after a search with none, it is %v (%v)", got.Order, got.Err)
+	}
+}
+
+// A station is in doubt while the sightings are picked. The nation's own contact ends at 1,200 s.
+func TestAStationInDoubtHoldsUpOnlyTheOrdersForPlacesThatItCouldHelp(t *testing.T) {
+	for name, c := range map[string]struct {
+		doubted    int32
+		lost       []int32
+		behindLane bool
+		want       msg.Reason // or to be told to try again
+	}{
+		"the lane is closed":          {doubted: 1, behindLane: true, want: msg.Reason_BEHIND_LANE},
+		"it has no contact in time":   {doubted: 1, lost: []int32{0}, want: msg.Reason_NO_PASS},
+		"it has the only one in time": {doubted: 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, apply := firstOfThreeNations(t)
+			n.charter.Satellites[0].Kind = charter.Imaging
+			n.sky, n.ration, n.vigil = n.charter.NewSky(), newRation(), newVigil(3, 0, func(int) bool { return false })
+			now := n.charter.Start.Unix()
+			request := &ledger.Request{Id: "a", Target: &msg.Point{LonDeg: 15, LatDeg: 80}, DurationS: 1, NotBefore: now + 1200, NotAfter: now + 24*escrow.HourS}
+			if c.behindLane {
+				far := &ledger.Request{Id: "far", DurationS: 1, NotBefore: request.NotAfter, Acknowledge: ledger.Request_NOW}
+				if got := apply(&ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: far}}}); got.Order.GetStart() == 0 {
+					t.Fatalf("the far order gets %+v", got)
+				}
+			}
+			survey := func(doubted ...int32) {
+				tick := &ledger.Tick{NoticeS: leastNoticeS, Surveyed: true, Unreachable: append([]int32{c.doubted}, c.lost...), Doubted: doubted}
+				apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: tick}})
+			}
+			survey(c.doubted)
+			s := &submission{node: n, request: request, last: true, sighter: &sighter{node: n, request: request, allowed: request.Range(now, n.charter.HorizonS)}}
+			if err := s.plan(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+			survey() // so that only the search can hold the order up
+			got := apply(s.command())
+			if got.Order.GetReason() != c.want || errors.Is(got.Err, ledger.ErrNotReady) != (c.want == msg.Reason_NO_REASON) {
+				t.Errorf("the order is %v (%v)", got.Order, got.Err)
+			}
+		})
+	}
+}
+
+// The order needs more than the nation's share, nobody lends, and the station has no contact at all.
+func TestAnOrderForAPlaceThatLacksQuotaWaitsForNoStationThatCannotHelp(t *testing.T) {
+	if knownbug.Open(t, 241, `finding out which stations it reaches`) {
+		return
+	}
+	n, apply := firstOfThreeNations(t)
+	n.charter.Satellites[0].Kind = charter.Imaging
+	n.sky, n.ration, n.vigil = n.charter.NewSky(), newRation(), newVigil(3, 0, func(int) bool { return false })
+	n.borrower = &borrower{memory: lending.NewMemory(n.charter)}
+	request := &ledger.Request{Id: "a", Target: &msg.Point{LonDeg: 15, LatDeg: 80}, DurationS: 1, EnergyJ: n.charter.Share(0, 0).EnergyJ + 1}
+	apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: leastNoticeS, Surveyed: true, Unreachable: []int32{1}, Doubted: []int32{1}}}})
+	s := &submission{node: n, request: request, last: true, sighter: &sighter{node: n, request: request, allowed: request.Range(n.charter.Start.Unix(), n.charter.HorizonS)}}
+	if err := s.plan(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	if got := apply(s.command()); got.Order.GetState() != msg.State_REFUSED {
+		t.Errorf("the order is %v (%v)", got.Order, got.Err)
 	}
 }
