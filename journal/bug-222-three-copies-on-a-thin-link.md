@@ -30,3 +30,7 @@ after 0.75 s. Callers with no token or a wrong one get no 102, since they are re
 - A caller with under 10 s went back to the one replica that crawled, each time. Now a call that gives up on it shuns it for a second (`TestACallerInAHurryLeavesAReplicaThatCrawls`).
   That helps a client that tries again at once, and not a new process. The command line waits 15 s unless it is told otherwise.
 - A body really had 5 s, not 10: [bug 240](bug-240-a-batchs-time-ran-while-it-arrived.md).
+
+A second reviewer checked those mends. Each one's test fails without it. `TestWhatFitsAThinLinkAloneGetsThrough` fails without the first fix too, in four of its cases.
+The two client tests passed 4,000 times, and 150 more with `-race`. The test of a stuck body passed 2,000 times with `-race`.
+On real processes, 1,000 orders over 160 kbit/s went once and took 7.7 s with three endpoints, and the 102 stopped 2 s into a stuck body. A thin link with TLS was not tried.

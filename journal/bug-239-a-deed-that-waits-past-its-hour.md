@@ -18,3 +18,10 @@ The case on real processes passed twice with the fix, and failed twice without.
 
 ## Cost
 The ledger's version is 33. If a receiver's time leaps past a waiting deed's hour, that deed is shown as arrived before it has credited anyone. One that comes during such a leap always was.
+
+## Review
+It held on real processes with the receiver cut off, paused or killed until the hour was forgotten. The deed stayed in transit until the receiver was back. Both tests fail without the fix.
+
+The cost is real, and new for a deed that came before the leap. A receiver that was cut off was set 6 hours ahead and back. It showed the waiting deed as arrived, and rightly showed none of its seconds as held.
+Once the cut ended it was credited. This is not mended. A ledger can't tell a leap from an outage, so waiting until a leap can't be undone would keep such a deed in transit for 30 days after an outage.
+Waiting for the missing deed would let its giver hold this one up for good.

@@ -15,3 +15,8 @@ For a batch they begin once the body is in, as they do for one order (`submitBat
 
 ## Cost
 A batch can keep its place at the gate for 15 s, where it was 10. An administrator's request, which has at most 128 kB, still has 5 s in all.
+
+## Review
+On real processes a batch whose body took 9.3 s was saved, and saved only once when it was sent again. So was one whose leader was killed amid the body. One that took 12 s got 503, and none of it was saved.
+A token that was revoked amid the body saved nothing, at any of the three replicas. A leader that lost its majority amid the body answered 503.
+The test fails without the fix, and passed 25 times of 25 with `-race` on a busy machine.
