@@ -25,3 +25,4 @@ It held on real processes with the receiver cut off, paused or killed until the 
 The cost is real, and new for a deed that came before the leap. A receiver that was cut off was set 6 hours ahead and back. It showed the waiting deed as arrived, and rightly showed none of its seconds as held.
 Once the cut ended it was credited. This is not mended. A ledger can't tell a leap from an outage, so waiting until a leap can't be undone would keep such a deed in transit for 30 days after an outage.
 Waiting for the missing deed would let its giver hold this one up for good.
+`TestALeapShowsNoWaitingDeedAsArrived` is expected to fail. The fix stays, since the old bug took only a cut. A cure would have a receiver take its word back, which notices can't yet say.

@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"testing"
 
+	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
 )
@@ -71,4 +72,25 @@ func TestADeedThatCreditsOnceALeapIsUndoneIsShownAsArrived(t *testing.T) {
 		t.Errorf("nation 2 has gained %d J, and to its giver the deed is in transit: %t", gainedJ, inTransit)
 	}
 	w.compareTwins()
+}
+
+// Nation 1's deed waits at nation 2 for nation 0's, which has still not come when nation 2's leap is undone.
+func TestALeapShowsNoWaitingDeedAsArrived(t *testing.T) {
+	if knownbug.Open(t, 239, `has gained 0 J, and to its giver the deed is in transit: false`) {
+		return
+	}
+	w := newWorld(t)
+	hour, shareJ := w.start/hourS+2, w.charter.Share(0, 1).EnergyJ
+	w.must(w.give(0, &ledger.Give{Receiver: 1, Hour: hour, EnergyJ: 1000}).Err)
+	w.must(w.hear(1, 0, false))
+	passed := w.give(1, &ledger.Give{Id: "b", Receiver: 2, Hour: hour, EnergyJ: shareJ + 500})
+	w.must(passed.Err)
+	w.must(w.hear(2, 1, false))
+	w.leap(2, 6*hourS)
+	w.must(w.setTime(2))
+	w.must(w.hear(1, 2, false))
+	gainedJ := w.nations[2].Book().Balance(0, hour, 2).EnergyJ - w.charter.Share(0, 2).EnergyJ
+	if inTransit := w.nations[1].InTransit(passed.Deed); gainedJ != 0 || !inTransit {
+		t.Errorf("nation 2 has gained %d J, and to its giver the deed is in transit: %t", gainedJ, inTransit)
+	}
 }
