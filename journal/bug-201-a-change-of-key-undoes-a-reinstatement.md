@@ -81,3 +81,9 @@ On real processes the runbook's steps passed in a row, with orders run between t
 - Two changes of key that cross don't name each other's keys, and a full list of eight leaves some out. A grant of such a key takes effect if its voters have not seen the later change. Those who have, [refuse it](bug-211-a-key-replaced-on-some-satellites.md#review).
 - A nation checks a vote before it commits it. So of two grants of one mandate to different keys that it is sent at once, it may vote for both: 3 tries of 20 did on real processes.
   That is older than this fix. Each still needs its majority, and a mandate that is granted twice has both keys, as it does through a liar.
+
+## Review of those mends
+Nothing broke, by the code and in the ledger's tests. They were not tried again on real processes.
+A satellite passes over only a vote that names a ruling which it holds. A voter with several open votes about a nation names none, so no other vote can hide behind that one. A liar that names such a ruling only hides its vote, as in bug 13.
+After each of 400 random histories of crossing grants and revocations, a new key could be voted for on all satellites and on each, and then commanded.
+`TestThreeGrantsThatCrossBringNoOldKeyBack` now shows the old key that commands again, and is expected to fail.

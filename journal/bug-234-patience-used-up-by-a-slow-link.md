@@ -17,7 +17,7 @@ At 1.2 s and six at a time, 8 of 36 were. At 3.5 s all were, some at once. The s
 ## Tests
 `TestOneAskIsEnoughOnASlowLink`, `TestASlowLenderThatHonoursEveryAskUsesUpNoPatience` and `TestALenderIsNotTakenForDeafWithinOneRoundTrip`, one for each.
 On real processes none of 174 orders was refused, at six round trips from 1.2 to 4.5 s and up to eight at a time. A one-way cut still brought the refusal in 4 s, at 80 ms and at 1.2 s.
-The fix has had no review of its own. [Bug 235](bug-235-a-slow-no-uses-up-patience.md) is what it leaves.
+[Bug 235](bug-235-a-slow-no-uses-up-patience.md) is what it left.
 
 ## Cost
 One small call from each replica to each partner every 5 s, or two on a slow link. Beyond a round trip of 2 s, a one-way cut takes that much longer to bring a refusal.
@@ -27,3 +27,14 @@ By the code, an order that needs several asks in turn on a slow link may be told
 ## Also shown by pauses
 A tester found the same fault with no slow link. A lender was paused for 2 s, again and again, and lent after each pause. In the fourteenth, an order was refused for good, in 3 tries of 3.
 `TestALenderThatOftenStandsStillForAMomentStillLends` fails without this fix.
+
+## Review
+Both tests on real processes fail without the fix. On real processes a cut, one way or both, brought the refusal within 4.1 s at round trips of up to 1.5 s, and in 5.5 s at 3.5 s.
+It took 4 s just after an answer that a pause had held up for 3.5 s. By the code, the empty surveys are not counted as asks, and add a fifth of a call a second for each replica and partner.
+- **Broke:** it takes no liar to keep an order waiting. At 3.5 s, one that its lender's floor withheld had no answer in a minute, since each loan for another order restored the patience.
+- **Fixed:** no order is in doubt for over two minutes (`TestEachOrderWaitsForASlowLenderButNotForEver`). That one was then refused after 124 s.
+- **Broke:** among three nations at 3.5 s, an order that both floors withheld had no answer in 150 s. Two asks in turn outlast every sending. Before, it was refused in 4 s, as all were.
+- **Fixed:** after those two minutes an order has its last try with no round (`TestAnOrderGetsItsLastTryThoughEveryRoundOutlastsASending`). That one was then refused after 126 s.
+- **Mended, from the code alone:** nothing waited for `awaitLateLoan` at a stop, so it might have read a closed ledger. Its round now does. No test shows that.
+- **Not of this fix:** at 3.5 s, a link that was cut had not come back 45 s after the cut ended, probably since a handshake has 5 s. At 3 s it had.
+  At 3.5 s a pause of 2 s at both ends also looks like a cut, and one of 1 s doesn't.

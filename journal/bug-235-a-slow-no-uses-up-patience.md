@@ -1,4 +1,4 @@
-# Bug 235: on a very slow link, a lender's no uses up the patience with it (open)
+# Bug 235: on a very slow link, a lender's no used up the patience with it
 
 ## How it showed
 A reviewer found it on real processes, after the fix of [bug 234](bug-234-patience-used-up-by-a-slow-link.md). At a round trip of 3.5 s, one order was refused at its lender's floor.
@@ -6,14 +6,18 @@ The next was refused too, though that lender would have covered it.
 
 ## Cause
 An ask has 3 s in all. A no can't come in that time beyond a round trip of 3 s, nor a loan beyond 1.5 s. Only a loan in full makes up for that, so a no or a part uses up patience.
-With none left, an order is refused when its ask runs out.
+With none left, an order was refused when its ask ran out.
 
-## What was tried
-The fix of bug 234 restores patience after a late loan in full, and shares the 3 s out by the measured round trip. Two ways to go further were weighed, and not built:
-- To restore it after any late deed would let a liar put a refusal off for ever, at a joule a time.
-- So would asks that grow with the round trip, which the lender can fake. Once they outlast a desk's 5 s, no order gets its last try.
+## Fix
+While a lender's answers take over a second, each order has 20 s of patience with it, whatever others have used up. A replica adds up an order's wait over its sendings (`node/slow_link.go`).
 
-A whole fix might keep what a round has learnt from one sending of an order to the next.
+Two other ways were weighed, and not built. To restore patience after any late deed would let a liar put a refusal off for ever, at a joule a time.
+So would asks that grow with the round trip, which the lender can fake: once they outlast a desk's 5 s, no order gets its last try.
 
 ## Tests
-`TestASlowLendersNoCostsNoLaterOrderItsLoan` is expected to fail.
+`TestASlowLendersNoCostsNoLaterOrderItsLoan` now passes. `TestEachOrderWaitsForASlowLenderButNotForEver` holds the bounds.
+On real processes at 3.5 s, the second order was granted in 8 s, with one replica or three. A one-way cut still brought the refusal in 4 s with no patience left. The fix has had no review of its own.
+
+## Cost
+On such a link every order that is refused at a floor may wait some 28 s, and not only the first. A liar that answers slowly can do the same to each order that only it could help.
+A replica forgets an order's wait after a minute or two in which it is not in doubt, and doesn't know of its wait at another replica. An order whose own loans take over 20 s can still be refused, as the guarantees say.

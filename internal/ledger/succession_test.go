@@ -223,3 +223,19 @@ func TestTwoReinstatementsThatCrossLeaveTheNewKeyInCommand(t *testing.T) {
 	w.completeLate(w.put(someKey(1)), w.put(w.charter.Nations[0].Key))
 	w.expectCommanding(0, someKey(1))
 }
+
+// All three are worded before any carries, so each replaces only the charter key.
+func TestThreeGrantsThatCrossBringNoOldKeyBack(t *testing.T) {
+	if knownbug.Open(t, 201, `the key of mandate 2 commands again`) {
+		return
+	}
+	w := newWorldOfTwoSatellites(t)
+	first, second := w.put(someKey(1), 0), w.put(someKey(2), 0)
+	again := w.nations[1].Propose(&msg.Motion{Kind: msg.Motion_GRANT, Mandate: 4, Key: someKey(1), Satellites: []int32{0}}, false, false)
+	w.must(w.nations[1].CheckVote(again))
+	w.voteFor(1, again)
+	w.completeLate(first, second, again)
+	if slices.ContainsFunc(w.commanding(0), func(key []byte) bool { return bytes.Equal(key, first.Key) }) {
+		t.Errorf("the key of mandate %d commands again", first.Mandate)
+	}
+}

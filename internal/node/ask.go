@@ -27,6 +27,8 @@ func (b *borrower) round(ctx context.Context, waiters []*waiter) {
 		v.Declined = declined
 		return v
 	}
+	var late sync.WaitGroup
+	defer late.Wait() // they read the ledger, so they must not outlive the node
 	var asked time.Time
 	began, bid := time.Now(), new(lending.Bid)
 	for short, tries := true, 0; short && ctx.Err() == nil; replanned, tries = replanned || short, tries+1 {
@@ -58,7 +60,7 @@ func (b *borrower) round(ctx context.Context, waiters []*waiter) {
 		n.look(func(l *ledger.Ledger) {
 			for lender, ask := range asks {
 				if faltered[lender] {
-					go b.awaitLateLoan(ctx, lender, ask, before[lender])
+					late.Go(func() { b.awaitLateLoan(ctx, lender, ask, before[lender]) })
 				}
 				if failed[lender] {
 					declined.PassOver(lender)

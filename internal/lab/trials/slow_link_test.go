@@ -8,7 +8,6 @@ import (
 
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/links"
 )
@@ -49,9 +48,6 @@ func TestALenderIsNotTakenForDeafWithinOneRoundTrip(t *testing.T) {
 
 func TestASlowLendersNoCostsNoLaterOrderItsLoan(t *testing.T) {
 	long(t)
-	if knownbug.Open(t, 235, `order lendable of nation 0 is refused`) {
-		return
-	}
 	tr := start(t, launch.Config{Speed: 1, Size: charter.Size{Nations: 2, Replicas: 1}})
 	tr.slowDown()
 	order, err := tr.desks[0].Submit(tr.within(3*patience), during("below-its-floor", tr.hour(12), tr.shareJ()*199/100))
