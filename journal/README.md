@@ -278,7 +278,10 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 237](bug-237-renewals-spent-at-once.md): a moment's failure of the mirror's disk hid partners' orders for 30 s.
 - [Bug 234](bug-234-patience-used-up-by-a-slow-link.md): a slow link used up the patience with a lender that gave all it was asked for, and orders were refused.
 - [Bug 235](bug-235-a-slow-no-uses-up-patience.md): on a very slow link, a lender's no used up the patience with it, and the next order was refused.
-- [Bug 230](bug-230-liars-take-turns.md): lying relays, one after another, can hide a partner's orders for more than 10 s.
 - [Bug 240](bug-240-a-batchs-time-ran-while-it-arrived.md): a batch whose body took over 5 s to arrive always got 503.
 - [Bug 239](bug-239-a-deed-that-waits-past-its-hour.md): a deed that waited for another until its hour was forgotten stayed in transit for good.
 - [Bug 241](bug-241-places-wait-for-every-silent-station.md): a refusal of an order for a place waited for stations that could not have helped it (partly open).
+- [Bug 235](bug-235-a-slow-no-uses-up-patience.md): on a very slow link, a lender's no uses up the patience with it (open).
+- [Bug 240](bug-240-a-batchs-time-ran-while-it-arrived.md): a batch whose body took over 5 s to arrive always got 503.
+- [Bug 239](bug-239-a-deed-that-waits-past-its-hour.md): a deed that waited for another until its hour was forgotten stayed in transit for good.
+- [Bug 230](bug-230-liars-take-turns.md): lying relays, one after another, could hide a partner's orders for more than 10 s, and one could hide its deeds.

@@ -21,3 +21,4 @@ None for an honest partner, whose reader needs one checkpoint after a week away.
 The test fails without the fix. But a liar could have an honest relay blamed: that passed on the checkpoints that it took, and its reader reported it for them.
 Only the owner's own stream now makes an incident, and a relay's is just ended (`TestARelayIsNotBlamedForItsOwnersCheckpoints`).
 By reading, only a checkpoint past the end of our copy counts. Those that come with heartbeats, the entries of a snapshot and a sibling's copy are not held up.
+A second reviewer read that change and found no way round it. The limit is the same, so a relay that floods with hoarded checkpoints is still held to it, but is no longer named.

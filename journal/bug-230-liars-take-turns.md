@@ -1,15 +1,27 @@
-# Bug 230: lying relays, one after another, can hide a partner's orders for more than 10 s
+# Bug 230: lying relays, one after another, could hide a partner's orders for more than 10 s
 
 ## How it showed
 A reviewer of [bug 217](bug-217-a-relay-that-keeps-its-turn.md) put two liars before the honest relay, in a test of the feed. The order was still missing after 10 s. No liar was run as a process.
+A second reviewer found that one liar was enough to hide a deed, for as long as it had heartbeats that it had kept from a fast clock. Votes and certificates also come by another way (`overtake.go`).
 
 ## Cause
-Relays are tried one at a time. By the code, a liar can refuse slowly for 1.5 s, take up to 3 s to answer and 3 s more to send a chunk. With heartbeats that it has kept from a fast clock it gets 5 to 6.5 s more.
-If the honest relay then misses its turn, as on a starved machine, each liar has another. The partner is `unheard` from 5 s on.
+Relays were tried only one at a time. By the code, a liar can refuse slowly for 1.5 s, take up to 3 s to answer and 3 s more to send a chunk. With kept heartbeats it gets 5 to 6.5 s more.
+If the honest relay then missed its turn, each liar had another. The authority log has no challenge, so there the liar's turn did not end at all.
 
-## Why it is open
-No fix has been tried. Shorter turns would shut out honest relays on slow links, and enough liars would still add up.
-Following all relays at once would end it, but would send a backlog several times over links that may be too thin for one copy.
+## Fix
+A relay that has waited 2 to 3 s for its turn is asked on the side for what we lack (`feed/canvass.go`). That call ends at the first chunk with nothing new, which is not taken in.
+For claims it is made only while the owner is `unheard`, and a challenge then goes the same way. For authority nothing shows that a relay hides something, so it is made whenever the owner is not heard directly.
+Only siblings and relays that we hear directly are asked, so a nation that is cut off from all calls no partner more often than before.
 
 ## Tests
-`TestTwoLyingRelaysHideNoOrderForTenSeconds` is expected to fail.
+`TestTwoLyingRelaysHideNoOrderForTenSeconds` and `TestALyingRelayHidesNoDeed` fail without it, and take some 3 s with it.
+The tests of bug 217 now get their orders on the side, whoever has the turn. So `TestALiarsTurnEnds` holds those mends, and fails without each.
+
+## Cost
+While a partner's authority is relayed, the leader calls each other relay every 3 s.
+Parts of a long backlog cross twice. With five relays, a reader took in 1.6 times the bytes for 5,000 orders on links of 0.25 Mbit/s, and 1.7 times for 100,000 on 100 Mbit/s.
+The time was the same within 4%, in one run each. Each of those links had its own bandwidth. Where they share a thin line, catching up through relays will be slower.
+
+## Where it ends
+A call on the side waits 3 s for a chunk. On a link too thin for that, the honest relay still needs its turn, and a liar with kept heads need not give that up for authority.
+A liar that brings answers can still keep the view up to 5 s old, and it is a second more before the others are asked.

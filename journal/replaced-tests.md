@@ -323,3 +323,13 @@ The reviewer then changed the set-ups in three ways, and no check or limit:
 - **`TestARelayThatBringsNoAnswersIsLeftForAnother`** now has the honest relay refuse until the liar has its turn, as the other two do. If the liar's handshake was slow, it never got one, and the test failed before its check.
 
 Each still fails without its fix. With the race detector on two cores, each then passed 20 times of 20. At twice that load, `TestARelayThatBringsNoAnswersIsLeftForAnother` failed once in ten, and the others never.
+
+A second reviewer, who did not write `dae0839b`, accepts all three changes. The liars, the checks and the limit are the same. Without the fix of bug 230, each test still fails without its own.
+- **The 10 s** are promised from when a way exists, so the old start was wrong. The liar's 5 s run on during the added wait, which could let it use them up first, but a liar that keeps its turn still fails the test.
+- **A replica that takes calls in silence** was an accident of the rig, and no part of the lie. It is a real fault, and was tried apart ([bug 217](bug-217-a-relay-that-keeps-its-turn.md)).
+- **Holding the honest relay back** makes sure that the lie is told. Without that the test could fail with no fault in the system.
+
+The fix of [bug 230](bug-230-liars-take-turns.md) changed none of these, and only took the mark off its own test. But they no longer need the liar's turn to end, so `TestALiarsTurnEnds` now holds that.
+With the race detector and two copies at once on two cores, the three failed 14 times of 23 before that fix, and 4 of 27 after it.
+Those four were `TestARelayThatBringsNoAnswersIsLeftForAnother`. It and `TestAPartnerIsHeardThroughAChainOfRelays`, which has no liar, still fail on cores that starved.
+In the two such failures whose logs were read, a round trip of 80 ms took a second or more (bug 74). With one copy on two cores the first passed 16 times of 16, and the second 14. That one fails there without the fix too.

@@ -7,8 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/lab/links"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/store"
@@ -41,9 +42,6 @@ func TestARelayThatSaysNothingCannotKeepItsTurnByHangingUp(t *testing.T) {
 // Both liars have kept heartbeats from a fast clock, and come before the honest relay on the route.
 func TestTwoLyingRelaysHideNoOrderForTenSeconds(t *testing.T) {
 	t.Parallel()
-	if knownbug.Racy(t, 230, `gave up waiting until the order comes another way`) { // on a busy machine a liar may miss its turn
-		return
-	}
 	r := newRig(t, charter.Size{Nations: 5, Replicas: 1}, usual)
 	r.cut(0, 1, links.Reset)
 	relayAgain, stalling := r.stopRelaying(4), new(atomic.Bool)
@@ -90,4 +88,97 @@ func TestARelayIsNotBlamedForItsOwnersCheckpoints(t *testing.T) {
 	if incidents := r.leader(0).Incidents(); len(incidents) > 0 {
 		t.Errorf("the relay is blamed: %+v", incidents)
 	}
+}
+
+// No challenge dates the authority log, so nothing tells these kept heartbeats from fresh ones.
+func TestALyingRelayHidesNoDeed(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, charter.Size{Nations: 4, Replicas: 1}, usual)
+	r.cut(0, 1, links.Reset)
+	relayAgain, liar := r.stopRelaying(3), r.leader(2)
+	liar.lie.Store(new(func(cursor *wire.Cursor, stream chunkStream) error {
+		if cursor.Nation != 1 || cursor.Log != msg.Log_AUTHORITY {
+			return liar.Feed.Follow(cursor, stream)
+		}
+		for await(stream.Context(), nil, heartbeatEvery) == nil {
+			_ = stream.Send(authority(1).Publish(store.NewMemory(), r.charter, r.keys.Nations[1], 0, time.Now().UnixMilli()))
+		}
+		return errNoSource
+	}))
+	r.announce(1, "hidden")
+	r.startAll().until("the liar has its turn", func() bool { return r.leader(0).Partner(1).Authority.Via == 2 })
+	relayAgain()
+	r.until("the deed comes another way", func() bool { return len(r.notices(0, 1)) == 1 })
+}
+
+// The next relay withholds its own claims too, so it is not asked on the side, and any call to it is its turn.
+func TestALiarsTurnEnds(t *testing.T) {
+	t.Parallel()
+	keptHeartbeats := func(beats int) func(*rig, *wire.Cursor, chunkStream) {
+		return func(r *rig, _ *wire.Cursor, stream chunkStream) {
+			for sent := 0; sent < beats && await(stream.Context(), nil, heartbeatEvery) == nil; sent++ {
+				_ = stream.Send(claims(1).Publish(store.NewMemory(), r.charter, r.keys.Nations[1], 0, time.Now().UnixMilli()))
+			}
+		}
+	}
+	for name, c := range map[string]struct {
+		replicas int
+		lie      func(*rig, *wire.Cursor, chunkStream)
+	}{
+		"if it brings no answers": {1, keptHeartbeats(1000)},
+		"if it also hangs up":     {3, keptHeartbeats(5)},
+		"if it trickles": {1, func(r *rig, cursor *wire.Cursor, stream chunkStream) {
+			kept := store.NewMemory()
+			for at := uint64(0); stream.Context().Err() == nil; at++ {
+				claims(1).AppendClaims(kept, []*msg.Claim{{Order: at + 1, Start: 100, DurationS: 1, State: msg.State_ACCEPTED}})
+				if at >= cursor.After && await(stream.Context(), nil, heartbeatEvery) == nil {
+					_ = stream.Send(claims(1).Publish(kept, r.charter, r.keys.Nations[1], at, time.Now().UnixMilli()))
+				}
+			}
+		}},
+		"if it says nothing": {5, func(_ *rig, _ *wire.Cursor, stream chunkStream) {
+			_ = await(stream.Context(), nil, backlogSilence-heartbeatEvery)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, charter.Size{Nations: 4, Replicas: c.replicas}, usual)
+			var lies, passedOn atomic.Bool
+			for n, nation := range r.nations {
+				for i, rep := range nation.replicas {
+					if n == 2 || n == 3 && rep == r.leader(3) {
+						r.serveOnly(n, i, func(cursor *wire.Cursor, stream chunkStream) {
+							if n == 2 {
+								lies.Store(true)
+								_ = stream.SendHeader(nil)
+								c.lie(r, cursor, stream)
+							} else if lies.Load() {
+								passedOn.Store(true)
+							}
+						})
+					} else if rep != r.leader(0) {
+						rep.listener.Close()
+					}
+				}
+			}
+			r.start(0, c.replicas-1)
+			r.until("the liar has its turn", lies.Load)
+			r.until("the next relay has its turn", passedOn.Load)
+		})
+	}
+}
+
+// serveOnly runs a replica that has no feed, and refuses every call but those for nation 1's claims.
+func (r *rig) serveOnly(n, i int, serve func(*wire.Cursor, chunkStream)) {
+	rep, server := r.nations[n].replicas[i], r.endpoint(n, i).NewServer(grpc.WaitForHandlers(true))
+	rep.lie.Store(new(func(cursor *wire.Cursor, stream chunkStream) error {
+		if cursor.Nation == 1 && cursor.Log == msg.Log_CLAIMS {
+			serve(cursor, stream)
+		}
+		return errNoSource
+	}))
+	rep.falsePulse.Store(new(func(context.Context, *wire.Challenge) (*msg.Signed, error) { return nil, errNoSource }))
+	wire.RegisterPartnerServer(server, rep)
+	go func() { _ = server.Serve(rep.listener) }()
+	r.t.Cleanup(server.Stop)
 }

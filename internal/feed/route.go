@@ -20,6 +20,7 @@ const (
 	silent
 	slow // silent, on a line that is busy
 	lied
+	done // a relay on the side has no more for us
 )
 
 // A route decides which source to try next, and when. It cycles through the replicas of some
@@ -31,6 +32,8 @@ type route struct {
 	grace    time.Duration // for a chunk that is overdue while its line is busy
 	// untilLevel is set for a relay that is followed on the side, only for as long as it has entries.
 	untilLevel bool
+	// onlyNews also leaves it, unread, at a chunk that we already have.
+	onlyNews bool
 
 	// bringsSince is when this nation began to bring news in its turn, through whichever replicas.
 	bringsSince time.Time
