@@ -37,3 +37,7 @@ By reading, a station that lies takes away only its own contacts, as it could by
 **Broke, and mended:** a new leader's first tick forgot the last contacts. In each of four elections, 5 to 8 orders were accepted on contacts that the station lacked. Now none is.
 A leader keeps them until it hears the station, unless over 5 s have passed since the ledger's last batch, since old ones would refuse sound orders. After such a gap one tick's grants can still count on those contacts.
 `TestANewLeaderKeepsAStationsLastContactUnlessThatIsOldNews` fails without that.
+
+## Review of that mend
+By the code alone; its test fails without it. The gap is five notices, which at real speed is 25 s and not 5.
+If a desk's batch is applied between an election and the leader's first look, a long outage looks like a short one. Old last contacts then stand until the station is heard, and might refuse a sound order. That was not shown.

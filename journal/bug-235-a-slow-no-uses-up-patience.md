@@ -16,8 +16,15 @@ So would asks that grow with the round trip, which the lender can fake: once the
 
 ## Tests
 `TestASlowLendersNoCostsNoLaterOrderItsLoan` now passes. `TestEachOrderWaitsForASlowLenderButNotForEver` holds the bounds.
-On real processes at 3.5 s, the second order was granted in 8 s, with one replica or three. A one-way cut still brought the refusal in 4 s with no patience left. The fix has had no review of its own.
+On real processes at 3.5 s, the second order was granted in 8 s, with one replica or three. A one-way cut still brought the refusal in 4 s with no patience left.
 
 ## Cost
 On such a link every order that is refused at a floor may wait some 28 s, and not only the first. A liar that answers slowly can do the same to each order that only it could help.
 A replica forgets an order's wait after a minute or two in which it is not in doubt, and doesn't know of its wait at another replica. An order whose own loans take over 20 s can still be refused, as the guarantees say.
+
+## Review
+Its tests fail without it, as does that of an order's last try. On real processes, at four round trips from 1.3 to 4.5 s, a cut brought the refusal within 4 s, also of an order that was already waiting.
+A one-way cut at 2.5 s took 5.5 s. Once the link was back, every order that a lender could cover was granted. By the code, a replica remembers only the orders that were in doubt in two turns of a minute.
+
+**Mended:** a wait was forgotten only when other orders were in doubt. So an order that was sent again hours later could have no patience of its own left.
+`TestAnOrdersWaitIsForgottenThoughNoOtherOrderIsInDoubt` fails without the mend.

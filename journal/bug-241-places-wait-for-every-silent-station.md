@@ -23,3 +23,7 @@ A fix would ask whether the station's contacts widen the range in which to borro
 
 ## Cost
 While a station is in doubt, each sighting without a pass costs a look through its satellite's contacts.
+
+## Review
+Nothing broke, by the code. It was not tried again on real processes. The test fails without the fix, and passed 300 times in a row.
+A sighting is behind the lane only if the lane's end alone leaves it no room, which no station changes. `MayReach` counts every contact that a station's return could add.

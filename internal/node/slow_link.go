@@ -52,6 +52,9 @@ func (w *orderWaits) note(order string) time.Duration {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now := time.Now()
+	if now.Sub(w.turnedAt) > 2*forgetWaitsAfter { // no order has been in doubt for a whole turn
+		w.recent = nil
+	}
 	if now.Sub(w.turnedAt) > forgetWaitsAfter {
 		w.recent, w.older, w.turnedAt = map[string]orderWait{}, w.recent, now
 	}

@@ -78,3 +78,20 @@ func TestAnOrderGetsItsLastTryThoughEveryRoundOutlastsASending(t *testing.T) {
 		t.Error("the desk is still told to try again")
 	})
 }
+
+func TestAnOrdersWaitIsForgottenThoughNoOtherOrderIsInDoubt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var w orderWaits
+		w.note("lone")
+		time.Sleep(time.Second)
+		w.note("lone")
+		time.Sleep(forgetWaitsAfter)
+		if got := w.note("lone"); got != time.Second+submitWithin {
+			t.Errorf("after %v it has waited %v", forgetWaitsAfter, got)
+		}
+		time.Sleep(time.Hour)
+		if got := w.note("lone"); got != 0 {
+			t.Errorf("an hour later it has already waited %v", got)
+		}
+	})
+}

@@ -143,3 +143,23 @@ func TestAFloodOfHandshakesWithATicketTakesOneProcessor(t *testing.T) {
 		t.Errorf("of %d handshakes, %d ran beside another", answered.Load(), overlaps.Load())
 	}
 }
+
+// A deadlineLog is a connection that counts the deadlines which it is given.
+type deadlineLog struct {
+	net.Conn
+	set int
+}
+
+func (c *deadlineLog) SetDeadline(time.Time) error { c.set++; return nil }
+
+func TestOnlyATicketStartsAHandshakesTimeAnew(t *testing.T) {
+	a := newTestAccord(t)
+	e := a.endpoint(server, "")
+	good := a.endpoint(partner, "").ticket(partner, e.self.key)
+	for ticket, want := range map[string]int{good: 1, "": 0, "t1-1-2-": 0} {
+		conn := new(deadlineLog)
+		if _, err := newAdmission(e).turnstile.pass(&tls.ClientHelloInfo{ServerName: ticket, Conn: conn}); err != nil || conn.set != want {
+			t.Errorf("the ticket %q got %d new deadlines, want %d (%v)", ticket, conn.set, want, err)
+		}
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"math/big"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/time/rate"
 )
@@ -35,7 +36,11 @@ type turnstile struct {
 }
 
 func (t *turnstile) pass(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	if t.hasTicket(hello.ServerName) || t.strangers.Allow() {
+	if t.hasTicket(hello.ServerName) {
+		// On a slow link the hello has used up much of the time, and a whole round trip is still to come.
+		return nil, hello.Conn.SetDeadline(time.Now().Add(handshakeTimeout))
+	}
+	if t.strangers.Allow() {
 		return nil, nil
 	}
 	return nil, errTooManyStrangers

@@ -54,3 +54,15 @@ func TestASlowLendersNoCostsNoLaterOrderItsLoan(t *testing.T) {
 	tr.must(unless(order.State == client.Refused, err, "the order is %s", order.State))
 	tr.granted(0, during("lendable", tr.hour(16), tr.shareJ()*11/10))
 }
+
+// From a connection's opening, its handshake takes one and a half round trips.
+func TestASlowLinkComesBackAfterACut(t *testing.T) {
+	long(t)
+	tr := start(t, launch.Config{Speed: 1, Size: charter.Size{Nations: 2, Replicas: 1}})
+	tr.awaitPartners()
+	heal := tr.fault(tr.accord.Cut([]int{0}, links.Reset))
+	tr.awaitStatus(0, "its partner as gone", func(s client.Status) bool { return s.Partners[0].Link == "none" })
+	tr.fault(tr.accord.Slow(nil, links.Conditions{RTT: 3500 * time.Millisecond}))
+	heal()
+	tr.awaitStatus(0, "its partner as back", func(s client.Status) bool { return s.Partners[0].Link == "direct" })
+}

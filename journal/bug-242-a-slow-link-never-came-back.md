@@ -1,0 +1,22 @@
+# Bug 242: a very slow link never came back after a cut
+
+## How it showed
+The review of [bug 234](bug-234-patience-used-up-by-a-slow-link.md) saw it, and another reviewer confirmed it on real processes. At a round trip of 3.5 s, a link that was cut had not come back 45 s after the cut ended.
+
+## Cause
+A server gave a caller 5 s from the opening of its connection to show its key. Through a proxy that opens the connection early, as the lab's does, that takes one and a half round trips.
+So beyond 3.3 s every handshake ran out, though a connection that was already open went on working.
+
+## Fix
+A hello that bears a member's ticket starts the 5 s anew (`wire/ticket.go`). Strangers get no more time than before.
+
+**Still open:** coming back takes four to six round trips, most of them for TCP, TLS and HTTP/2. On real processes that was 5 s at a round trip of 1.3 s, 10 s at 2.5 s, 20 s at 3.5 s and 25 s at 4.5 s.
+So from about 2 s on, partners' orders can show later than the promised 10 s. A fix would need a transport with fewer steps, and was not tried.
+By the code, no connection can be made at a round trip of 5 s or more, since that much silence counts as a cut.
+
+## Tests
+`TestASlowLinkComesBackAfterACut` and `TestOnlyATicketStartsAHandshakesTimeAnew` fail without the fix. `TestANewConnectionOnAVerySlowLinkAnswersWithinTenSeconds` is expected to fail.
+
+## Cost
+Whoever has overheard a ticket can keep a connection for 10 s, where it had 5. That is still a stranger's, so the lobby's bounds on [memory](bug-50-strangers-stop-a-replica.md) and [processor time](bug-107-strangers-handshakes.md) apply as before.
+The fix has had no review of its own.
