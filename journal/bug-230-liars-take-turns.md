@@ -20,8 +20,13 @@ The tests of bug 217 now get their orders on the side, whoever has the turn. So 
 ## Cost
 While a partner's authority is relayed, the leader calls each other relay every 3 s.
 Parts of a long backlog cross twice. With five relays, a reader took in 1.6 times the bytes for 5,000 orders on links of 0.25 Mbit/s, and 1.7 times for 100,000 on 100 Mbit/s.
-The time was the same within 4%, in one run each. Each of those links had its own bandwidth. Where they share a thin line, catching up through relays will be slower.
+The time was the same within 4%, in one run each. Each of those links had its own bandwidth. For a line that they share, see [bug 243](bug-243-side-calls-hung-up-too-soon.md).
 
 ## Where it ends
-A call on the side waits 3 s for a chunk. On a link too thin for that, the honest relay still needs its turn, and a liar with kept heads need not give that up for authority.
 A liar that brings answers can still keep the view up to 5 s old, and it is a second more before the others are asked.
+
+## Review
+A reviewer who did not write the fix found that both tests fail without it. No liar was run as a process.
+- **A call on the side waited only 3 s for a chunk.** So on a thin link a liar still hid deeds, and honest relays that shared one line took twice as long. That is [bug 243](bug-243-side-calls-hung-up-too-soon.md), and is fixed.
+- **Streams that race.** In tests of the feed with five honest relays, nobody was blamed. With seven nations as processes, no list lacked orders without naming their owner as `unheard`.
+- **One nation of seven cut off from all.** The links carried 55 kB a second, with the fix and without. There were 120 more goroutines in all, and none of them was left once the cut had ended.

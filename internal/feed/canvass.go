@@ -31,7 +31,8 @@ func (fo *follower) canvass(ctx context.Context, relay stop) {
 	var pulses sync.WaitGroup
 	defer pulses.Wait()
 	f, calls := fo.feed, &fo.calls[relay.nation]
-	side := &route{nations: []stop{relay}, patience: silence, untilLevel: true, onlyNews: true}
+	// It holds up no other relay, so it has grace. Hanging up on a thin line would only have the chunk sent again.
+	side := &route{nations: []stop{relay}, patience: silence, grace: firstGrace, untilLevel: true, onlyNews: true}
 	for waited := time.Duration(0); clock.Pause(ctx, canvassEvery); {
 		// When a cut ends, owners get the first chance to send their backlogs.
 		cutOff := relay.nation != f.self.Nation && !f.Direct(relay.nation)

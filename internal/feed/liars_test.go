@@ -3,6 +3,7 @@ package feed
 import (
 	"context"
 	"crypto/sha256"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -93,7 +94,26 @@ func TestARelayIsNotBlamedForItsOwnersCheckpoints(t *testing.T) {
 // No challenge dates the authority log, so nothing tells these kept heartbeats from fresh ones.
 func TestALyingRelayHidesNoDeed(t *testing.T) {
 	t.Parallel()
+	r := hideDeed(t, usual, "hidden")
+	r.until("the deed comes another way", func() bool { return len(r.notices(0, 1)) == 1 })
+}
+
+// The deed needs over 3 s of the honest relay's link, which is longer than a relay's turn.
+func TestALyingRelayHidesNoDeedThatIsSlowToCross(t *testing.T) {
+	t.Parallel()
+	r := hideDeed(t, links.Conditions{MbitS: 0.5}, strings.Repeat("x", 250_000))
+	for began := time.Now(); len(r.notices(0, 1)) == 0; time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > time.Minute { // a thin link is promised no time, but the liar could go on for ever
+			t.Fatal("the deed is still hidden")
+		}
+	}
+}
+
+// hideDeed returns once a liar has the turn, and an honest relay has the deed to give.
+func hideDeed(t *testing.T, honestLink links.Conditions, deed string) *rig {
 	r := newRig(t, charter.Size{Nations: 4, Replicas: 1}, usual)
+	_, err := r.network.Slow([]links.Way{{From: 3, To: 0}}, honestLink)
+	check(t, err)
 	r.cut(0, 1, links.Reset)
 	relayAgain, liar := r.stopRelaying(3), r.leader(2)
 	liar.lie.Store(new(func(cursor *wire.Cursor, stream chunkStream) error {
@@ -105,10 +125,10 @@ func TestALyingRelayHidesNoDeed(t *testing.T) {
 		}
 		return errNoSource
 	}))
-	r.announce(1, "hidden")
+	r.announce(1, deed)
 	r.startAll().until("the liar has its turn", func() bool { return r.leader(0).Partner(1).Authority.Via == 2 })
 	relayAgain()
-	r.until("the deed comes another way", func() bool { return len(r.notices(0, 1)) == 1 })
+	return r
 }
 
 // The next relay withholds its own claims too, so it is not asked on the side, and any call to it is its turn.
