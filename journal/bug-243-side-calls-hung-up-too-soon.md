@@ -20,6 +20,7 @@ In a trial that was not kept, five honest relays shared one line to the reader. 
 | 1 Mbit/s | 5,000, 256 | 3 | 39, 5 | 93, 30 | 33, 4 |
 | 8 Mbit/s | 60,000, 2,000 | 1 | 26, 5 | 29, 3 | 22, 1 |
 
+On 2 Mbit/s, with three replicas and 30,000 orders, none of the three had finished after 130 s. The leader had 70%, 35% and 53% of the claims, so some of the cost of bug 230 may remain.
 With seven nations as processes, 8,000 orders crossed a shared line of 0.25 Mbit/s in 62 to 64 s, in all three versions.
 A rest of 30 s after each call that ran out was also tried. It was slower, and would have left the deed hidden.
 
