@@ -19,4 +19,8 @@ By the code, no connection can be made at a round trip of 5 s or more, since tha
 
 ## Cost
 Whoever has overheard a ticket can keep a connection for 10 s, where it had 5. That is still a stranger's, so the lobby's bounds on [memory](bug-50-strangers-stop-a-replica.md) and [processor time](bug-107-strangers-handshakes.md) apply as before.
-The fix has had no review of its own.
+
+## Review
+Nothing broke. Both tests fail without the fix, and `internal/wire` passed four times under the race detector.
+A real replica hung up after 5 s on callers with no ticket or a forged one. With an overheard ticket that was sent after 4.5 s, it hung up by 9.5 s, also on one that went on sending records or a second hello.
+By the code, TLS shows the turnstile only a connection's first hello, so the time starts anew only once.

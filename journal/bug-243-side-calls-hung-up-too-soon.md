@@ -26,3 +26,8 @@ A rest of 30 s after each call that ran out was also tried. It was slower, and w
 
 ## Cost
 None was measured. A liar that trickles keeps one call on the side open for longer. Relays that share a thin line still send the same chunks, as they did before both fixes.
+
+## Review
+Its test fails without the fix, and passed three times with it. The rest is by the code alone, and no liar was run as a process.
+No way was found to hide anything with the grace. Each relay has its own call on the side, its own grace and its own count of bytes, and a call that waits holds no lock.
+So a liar that trickles holds up only the call to itself. An honest replica that has no source, or whose disk hangs, ends the call itself.
