@@ -80,10 +80,19 @@ On real processes the runbook's steps passed in a row, with orders run between t
 - So do two grants of one mandate, of which one replaces the other's key. Both keys can then countersign as that nation's.
 - Two changes of key that cross don't name each other's keys, and a full list of eight leaves some out. A grant of such a key takes effect if its voters have not seen the later change. Those who have, [refuse it](bug-211-a-key-replaced-on-some-satellites.md#review).
 - A nation checks a vote before it commits it. So of two grants of one mandate to different keys that it is sent at once, it may vote for both: 3 tries of 20 did on real processes.
-  That is older than this fix. Each still needs its majority, and a mandate that is granted twice has both keys, as it does through a liar.
+  That is older than this fix. Each still needs its majority, and a mandate that is granted twice has both keys, as it does through a liar. It is [fixed below](#check-and-vote-in-one-step).
 
 ## Review of those mends
 Nothing broke, by the code and in the ledger's tests. They were not tried again on real processes.
 A satellite passes over only a vote that names a ruling which it holds. A voter with several open votes about a nation names none, so no other vote can hide behind that one. A liar that names such a ruling only hides its vote, as in bug 13.
 After each of 400 random histories of crossing grants and revocations, a new key could be voted for on all satellites and on each, and then commanded.
 `TestThreeGrantsThatCrossBringNoOldKeyBack` now shows the old key that commands again, and is expected to fail.
+
+## Check and vote in one step
+A replica checked a vote against its ledger, and then committed it. Another vote could be committed in between, through any replica.
+The ledger now checks it again as it applies it (`checkAndVote`), so the later of two rivals is refused as if it had been sent later. That holds for every rule of `CheckVote`.
+The unchecked command stays for the simulator and for tests, whose voters are careless on purpose. No node sends it.
+
+**Tests.** `TestOfRivalVotesThatAreSentAtOnceOnlyOneIsCast` sends three rivals to three replicas, ten times over. `TestAVoteIsCheckedAgainAsItIsApplied` has two in one batch. Both fail without the check.
+
+**Cost.** The ledger's version is 34, and each replica checks an own vote's signatures twice. The other crossings are still open: they are between nations.

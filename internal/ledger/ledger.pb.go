@@ -283,6 +283,7 @@ type Command struct {
 	//	*Command_Give
 	//	*Command_Publish
 	//	*Command_Vote
+	//	*Command_CheckedVote
 	//	*Command_OwnHead
 	//	*Command_Policy
 	//	*Command_AddToken
@@ -421,6 +422,15 @@ func (x *Command) GetVote() *msg.Signed {
 	if x != nil {
 		if x, ok := x.Does.(*Command_Vote); ok {
 			return x.Vote
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetCheckedVote() *msg.Signed {
+	if x != nil {
+		if x, ok := x.Does.(*Command_CheckedVote); ok {
+			return x.CheckedVote
 		}
 	}
 	return nil
@@ -580,12 +590,15 @@ type Command_Publish struct {
 }
 
 type Command_Vote struct {
-	Vote *msg.Signed `protobuf:"bytes,10,opt,name=vote,proto3,oneof"`
+	Vote *msg.Signed `protobuf:"bytes,10,opt,name=vote,proto3,oneof"` // cast whatever CheckVote says, as tests have a careless nation do
+}
+
+type Command_CheckedVote struct {
+	CheckedVote *msg.Signed `protobuf:"bytes,22,opt,name=checked_vote,json=checkedVote,proto3,oneof"` // cast only if CheckVote passes it as it is applied
 }
 
 type Command_OwnHead struct {
-	// A head of one of the nation's own logs, as a partner holds it. The ledger
-	// halts if its log has lost that entry.
+	// A head of one of the nation's own logs, as a partner holds it. The ledger halts if its log has lost that entry.
 	OwnHead *msg.Signed `protobuf:"bytes,11,opt,name=own_head,json=ownHead,proto3,oneof"`
 }
 
@@ -655,6 +668,8 @@ func (*Command_Give) isCommand_Does() {}
 func (*Command_Publish) isCommand_Does() {}
 
 func (*Command_Vote) isCommand_Does() {}
+
+func (*Command_CheckedVote) isCommand_Does() {}
 
 func (*Command_OwnHead) isCommand_Does() {}
 
@@ -3330,7 +3345,7 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\adelay_s\x18\x04 \x01(\x03R\x06delayS\x12\x10\n" +
 	"\x03era\x18( \x01(\x04R\x03era\x12!\n" +
 	"\fcounted_from\x18) \x01(\x03R\vcountedFrom\x12\x14\n" +
-	"\x05alone\x18* \x01(\bR\x05alone\"\x9c\b\n" +
+	"\x05alone\x18* \x01(\bR\x05alone\"\xd1\b\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12/\n" +
 	"\x06submit\x18\x02 \x01(\v2\x15.boreal.ledger.SubmitH\x00R\x06submit\x12\x18\n" +
@@ -3342,7 +3357,8 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\x04give\x18\b \x01(\v2\x13.boreal.ledger.GiveH\x00R\x04give\x122\n" +
 	"\apublish\x18\t \x01(\v2\x16.boreal.ledger.PublishH\x00R\apublish\x12$\n" +
 	"\x04vote\x18\n" +
-	" \x01(\v2\x0e.boreal.SignedH\x00R\x04vote\x12+\n" +
+	" \x01(\v2\x0e.boreal.SignedH\x00R\x04vote\x123\n" +
+	"\fchecked_vote\x18\x16 \x01(\v2\x0e.boreal.SignedH\x00R\vcheckedVote\x12+\n" +
 	"\bown_head\x18\v \x01(\v2\x0e.boreal.SignedH\x00R\aownHead\x12/\n" +
 	"\x06policy\x18\f \x01(\v2\x15.boreal.ledger.PolicyH\x00R\x06policy\x123\n" +
 	"\tadd_token\x18\r \x01(\v2\x14.boreal.ledger.TokenH\x00R\baddToken\x12#\n" +
@@ -3706,52 +3722,53 @@ var file_internal_ledger_ledger_proto_depIdxs = []int32{
 	20, // 6: boreal.ledger.Command.give:type_name -> boreal.ledger.Give
 	22, // 7: boreal.ledger.Command.publish:type_name -> boreal.ledger.Publish
 	34, // 8: boreal.ledger.Command.vote:type_name -> boreal.Signed
-	34, // 9: boreal.ledger.Command.own_head:type_name -> boreal.Signed
-	27, // 10: boreal.ledger.Command.policy:type_name -> boreal.ledger.Policy
-	28, // 11: boreal.ledger.Command.add_token:type_name -> boreal.ledger.Token
-	35, // 12: boreal.ledger.Command.certificate:type_name -> boreal.Certificate
-	34, // 13: boreal.ledger.Command.partner_vote:type_name -> boreal.Signed
-	7,  // 14: boreal.ledger.Command.set_time:type_name -> boreal.ledger.SetTime
-	6,  // 15: boreal.ledger.Command.say:type_name -> boreal.ledger.Say
-	10, // 16: boreal.ledger.Command.resight:type_name -> boreal.ledger.Resight
-	24, // 17: boreal.ledger.Command.witness:type_name -> boreal.ledger.Witness
-	26, // 18: boreal.ledger.Command.fetched:type_name -> boreal.ledger.Fetched
-	5,  // 19: boreal.ledger.Command.asked:type_name -> boreal.ledger.Asked
-	36, // 20: boreal.ledger.Asked.wants:type_name -> boreal.Want
-	34, // 21: boreal.ledger.Say.heads:type_name -> boreal.Signed
-	37, // 22: boreal.ledger.Request.target:type_name -> boreal.Point
-	0,  // 23: boreal.ledger.Request.acknowledge:type_name -> boreal.ledger.Request.Acknowledge
-	8,  // 24: boreal.ledger.Submit.request:type_name -> boreal.ledger.Request
-	11, // 25: boreal.ledger.Submit.sightings:type_name -> boreal.ledger.Sighting
-	11, // 26: boreal.ledger.Resight.sightings:type_name -> boreal.ledger.Sighting
-	8,  // 27: boreal.ledger.Order.request:type_name -> boreal.ledger.Request
-	38, // 28: boreal.ledger.Order.state:type_name -> boreal.State
-	39, // 29: boreal.ledger.Order.reason:type_name -> boreal.Reason
-	40, // 30: boreal.ledger.Order.epochs:type_name -> boreal.Stretch
-	14, // 31: boreal.ledger.Order.history:type_name -> boreal.ledger.Event
-	13, // 32: boreal.ledger.Order.advice:type_name -> boreal.ledger.Advice
-	11, // 33: boreal.ledger.Order.sightings:type_name -> boreal.ledger.Sighting
-	1,  // 34: boreal.ledger.Event.kind:type_name -> boreal.ledger.Event.Kind
-	38, // 35: boreal.ledger.Event.state:type_name -> boreal.State
-	15, // 36: boreal.ledger.Event.pass:type_name -> boreal.ledger.Pass
-	17, // 37: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
-	41, // 38: boreal.ledger.Downlink.report:type_name -> boreal.Report
-	15, // 39: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
-	42, // 40: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
-	43, // 41: boreal.ledger.Give.time:type_name -> boreal.Span
-	20, // 42: boreal.ledger.Give.least:type_name -> boreal.ledger.Give
-	23, // 43: boreal.ledger.Publish.signatures:type_name -> boreal.ledger.Signature
-	25, // 44: boreal.ledger.Witness.deeds:type_name -> boreal.ledger.Pleaded
-	34, // 45: boreal.ledger.Fetched.deeds:type_name -> boreal.Signed
-	2,  // 46: boreal.ledger.Token.role:type_name -> boreal.ledger.Token.Role
-	27, // 47: boreal.ledger.Totals.policy:type_name -> boreal.ledger.Policy
-	20, // 48: boreal.ledger.Gift.give:type_name -> boreal.ledger.Give
-	34, // 49: boreal.ledger.Gift.deed:type_name -> boreal.Signed
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	34, // 9: boreal.ledger.Command.checked_vote:type_name -> boreal.Signed
+	34, // 10: boreal.ledger.Command.own_head:type_name -> boreal.Signed
+	27, // 11: boreal.ledger.Command.policy:type_name -> boreal.ledger.Policy
+	28, // 12: boreal.ledger.Command.add_token:type_name -> boreal.ledger.Token
+	35, // 13: boreal.ledger.Command.certificate:type_name -> boreal.Certificate
+	34, // 14: boreal.ledger.Command.partner_vote:type_name -> boreal.Signed
+	7,  // 15: boreal.ledger.Command.set_time:type_name -> boreal.ledger.SetTime
+	6,  // 16: boreal.ledger.Command.say:type_name -> boreal.ledger.Say
+	10, // 17: boreal.ledger.Command.resight:type_name -> boreal.ledger.Resight
+	24, // 18: boreal.ledger.Command.witness:type_name -> boreal.ledger.Witness
+	26, // 19: boreal.ledger.Command.fetched:type_name -> boreal.ledger.Fetched
+	5,  // 20: boreal.ledger.Command.asked:type_name -> boreal.ledger.Asked
+	36, // 21: boreal.ledger.Asked.wants:type_name -> boreal.Want
+	34, // 22: boreal.ledger.Say.heads:type_name -> boreal.Signed
+	37, // 23: boreal.ledger.Request.target:type_name -> boreal.Point
+	0,  // 24: boreal.ledger.Request.acknowledge:type_name -> boreal.ledger.Request.Acknowledge
+	8,  // 25: boreal.ledger.Submit.request:type_name -> boreal.ledger.Request
+	11, // 26: boreal.ledger.Submit.sightings:type_name -> boreal.ledger.Sighting
+	11, // 27: boreal.ledger.Resight.sightings:type_name -> boreal.ledger.Sighting
+	8,  // 28: boreal.ledger.Order.request:type_name -> boreal.ledger.Request
+	38, // 29: boreal.ledger.Order.state:type_name -> boreal.State
+	39, // 30: boreal.ledger.Order.reason:type_name -> boreal.Reason
+	40, // 31: boreal.ledger.Order.epochs:type_name -> boreal.Stretch
+	14, // 32: boreal.ledger.Order.history:type_name -> boreal.ledger.Event
+	13, // 33: boreal.ledger.Order.advice:type_name -> boreal.ledger.Advice
+	11, // 34: boreal.ledger.Order.sightings:type_name -> boreal.ledger.Sighting
+	1,  // 35: boreal.ledger.Event.kind:type_name -> boreal.ledger.Event.Kind
+	38, // 36: boreal.ledger.Event.state:type_name -> boreal.State
+	15, // 37: boreal.ledger.Event.pass:type_name -> boreal.ledger.Pass
+	17, // 38: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
+	41, // 39: boreal.ledger.Downlink.report:type_name -> boreal.Report
+	15, // 40: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
+	42, // 41: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
+	43, // 42: boreal.ledger.Give.time:type_name -> boreal.Span
+	20, // 43: boreal.ledger.Give.least:type_name -> boreal.ledger.Give
+	23, // 44: boreal.ledger.Publish.signatures:type_name -> boreal.ledger.Signature
+	25, // 45: boreal.ledger.Witness.deeds:type_name -> boreal.ledger.Pleaded
+	34, // 46: boreal.ledger.Fetched.deeds:type_name -> boreal.Signed
+	2,  // 47: boreal.ledger.Token.role:type_name -> boreal.ledger.Token.Role
+	27, // 48: boreal.ledger.Totals.policy:type_name -> boreal.ledger.Policy
+	20, // 49: boreal.ledger.Gift.give:type_name -> boreal.ledger.Give
+	34, // 50: boreal.ledger.Gift.deed:type_name -> boreal.Signed
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_ledger_proto_init() }
@@ -3769,6 +3786,7 @@ func file_internal_ledger_ledger_proto_init() {
 		(*Command_Give)(nil),
 		(*Command_Publish)(nil),
 		(*Command_Vote)(nil),
+		(*Command_CheckedVote)(nil),
 		(*Command_OwnHead)(nil),
 		(*Command_Policy)(nil),
 		(*Command_AddToken)(nil),

@@ -201,6 +201,25 @@ func TestANationVotesAMandateToOneKeyAndLiftsNoUnknownRevocation(t *testing.T) {
 	}
 }
 
+// Both votes have passed their proposers' checks, since neither was committed then.
+func TestAVoteIsCheckedAgainAsItIsApplied(t *testing.T) {
+	w := newWorld(t)
+	l, otherKey := w.nations[1], w.motion(msg.Motion_GRANT, 0)
+	otherKey.Key = w.charter.Nations[0].Key
+	var votes []*ledger.Command
+	for _, motion := range []*msg.Motion{l.Propose(w.motion(msg.Motion_GRANT, 0), true, false), l.Propose(otherKey, true, false)} {
+		w.must(l.CheckVote(motion))
+		ballot, err := l.Ballot(motion)
+		w.must(err)
+		votes = append(votes, &ledger.Command{Does: &ledger.Command_CheckedVote{CheckedVote: escrow.SignVote(w.accord, ballot, w.keys.Nations[1], w.voices(1)...)}})
+	}
+	results := w.apply(1, votes[0], votes[1], votes[0])
+	if results[0].Err != nil || results[1].Err == nil || results[2].Err != nil || len(l.Motions()) != 1 {
+		t.Errorf("a vote got %v, its rival %v and its repeat %v, and there are %d motions", results[0].Err, results[1].Err, results[2].Err, len(l.Motions()))
+	}
+	w.compareTwins()
+}
+
 // Nation 2 dates its own vote back to the day of the lapsed one.
 func TestALapsedVoteRevokesNobodyWithABackdatedOne(t *testing.T) {
 	if knownbug.Open(t, 43, `revoked with a lapsed vote`) {
