@@ -57,7 +57,7 @@ type Policy struct {
 	ReservePercent   int   `json:"reserve_percent" doc:"The part of its charter share that it never lends"`
 	BarredPartners   []int `json:"barred_partners" required:"false"`
 	BarredSatellites []int `json:"barred_satellites" required:"false"`
-	RetentionS       int64 `json:"retention_s,omitzero" minimum:"1" doc:"How long ended orders and deeds are kept, and so how long an id stays a retry. Left out: unchanged"`
+	RetentionS       int64 `json:"retention_s,omitzero" minimum:"1" doc:"How long ended orders and deeds are kept, and so how long an id stays a retry: 1 to 3,650 days. Left out: unchanged"`
 
 	Revision uint64 `json:"revision,omitzero" doc:"Rises with each change. If it is given, only that revision is replaced, and any other is a conflict"`
 }

@@ -16,7 +16,7 @@ type Request struct {
 	Satellite   *int        `json:"satellite,omitempty" doc:"The satellite to use. Give this or target"`
 	Target      *Point      `json:"target,omitempty" doc:"[longitude, latitude] in degrees; the node chooses an imager that sees it"`
 	NotBefore   time.Time   `json:"not_before,omitzero" doc:"The earliest start, in whole seconds of mission time. Left out: as soon as possible"`
-	NotAfter    time.Time   `json:"not_after,omitzero" doc:"The latest end, at most 72 hours ahead. Left out: that far"`
+	NotAfter    time.Time   `json:"not_after,omitzero" doc:"The latest end. No window is granted beyond the charter's horizon, 72 hours by default. Left out: that far"`
 	DurationS   int64       `json:"duration_s"`
 	EnergyJ     int64       `json:"energy_j" required:"false"`
 	StorageMB   int64       `json:"storage_mb" required:"false"`
