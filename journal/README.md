@@ -148,12 +148,12 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 103](bug-103-a-slow-mirror-calls-itself-filled.md): a mirror that was slow to save called itself filled.
 - [Bug 104](bug-104-days-of-doubt.md): days of large doubt made all of a nation's orders miss.
 - [Bug 105](bug-105-a-gift-after-a-fallen-loan.md): a satellite refused an honest gift, once its giver had spent a loan that fell.
-- [Bug 106](bug-106-a-replica-that-hears-no-partner.md): a replica that can call no partner didn't get their orders from its siblings.
-- [Bug 107](bug-107-strangers-handshakes.md): nothing bounds the processor time of strangers' handshakes.
+- [Bug 106](bug-106-a-replica-that-hears-no-partner.md): a replica that could call no partner didn't get their orders from its siblings.
+- [Bug 107](bug-107-strangers-handshakes.md): nothing bounded the processor time of strangers' handshakes (partly open).
 - [Bug 108](bug-108-a-reply-that-fills-its-share.md): a reply that filled its owner's share never went up.
 - [Bug 109](bug-109-a-quiet-log-after-a-new-key.md): after a new key, a quiet log could not be relayed.
 - [Bug 110](bug-110-a-reserve-is-given-back.md): giving a loan back took a nation below its reserve.
-- [Bug 111](bug-111-a-gift-after-a-false-loan.md): a lender that spends what it has lent can spoil its borrower's gift to a third nation.
+- [Bug 111](bug-111-a-gift-after-a-false-loan.md): a lender that spent what it had lent could spoil its borrower's gift to a third nation.
 - [Bug 112](bug-112-loans-that-nobody-will-sign.md): a nation went on lending though open votes left it no quorum of witnesses.
 - [Bug 113](bug-113-a-booking-waits-for-its-refresh.md): an order waits to be sent to the only station that can take it up.
 - [Bug 114](bug-114-an-order-on-a-false-loan.md): an order on a false loan took the quota of one within the share.
@@ -186,8 +186,8 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 142](bug-142-a-floor-of-what-was-left.md): the floor was a quarter of what was still in reach, and not of the share.
 - [Bug 143](bug-143-revoked-on-one-satellite-only.md): a queued order for a place expired as revoked, though one of its satellites only awaited a key.
 - [Bug 144](bug-144-revoked-in-its-sightings-only.md): a queued order for a place expired as revoked, though other imagers could have taken it.
-- [Bug 145](bug-145-a-station-that-is-silent-for-a-moment.md): an order is refused for good though its station was silent only for a moment.
-- [Bug 146](bug-146-a-queue-that-uses-up-the-asks.md): while no lender has its witnesses, queued orders hold up new ones at the leader.
+- [Bug 145](bug-145-a-station-that-is-silent-for-a-moment.md): an order was refused for good though its station was silent only for a moment.
+- [Bug 146](bug-146-a-queue-that-uses-up-the-asks.md): while no lender had its witnesses, queued orders held up new ones at the leader.
 - [Bug 147](bug-147-a-stride-over-the-hours-edge.md): a search strode over the next hour, and refused an order that fitted its nation's own quota.
 - [Bug 148](bug-148-a-returned-loan-in-the-proof.md): a loan that had been given back made the nation's own share need a proof.
 - [Bug 149](bug-149-a-rotation-loses-the-state.md): a satellite that restarted just after its log was rotated threw away a sound disk.
@@ -198,7 +198,7 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 156](bug-156-timetables-after-a-set-back.md): After the time was set back, a nation's own stations kept no contact.
 - [Bug 157](bug-157-a-station-that-was-far-behind.md): A station that started far behind lost the bookings that came before its clock was set.
 - [Bug 158](bug-158-a-pause-without-a-clock-file.md): a deployed satellite that was paused in an order's window reported it executed.
-- [Bug 168](bug-168-kept-heads-pass-for-heartbeats.md): With a wrong clock, what a relay had kept passed for fresh news (open, for a relay that lies).
+- [Bug 168](bug-168-kept-heads-pass-for-heartbeats.md): With a wrong clock, what a relay had kept passed for fresh news.
 - [Bug 167](bug-167-a-fraction-of-a-second.md): `boreal policy --retention 500ms` succeeded and changed nothing.
 - [Bug 166](bug-166-a-watch-that-goes-back.md): a watch of one order could show an older state after a newer one.
 - [Bug 169](bug-169-notices-that-seem-too-far-ahead.md): a nation whose time was behind dropped partners' deeds, timetables and votes for good.

@@ -1,7 +1,7 @@
 # Bug 163: an order was `executed` though its satellite was frozen for its whole window
 
 ## How it showed
-The review of the round's changes, by reading: a frozen cgroup, as in `docker pause`, sends no signal. A process that was stopped while it watched for none then showed it.
+A review of the fixes, by reading: a frozen cgroup, as in `docker pause`, sends no signal. A process that was stopped while it watched for none then showed it.
 
 ## Cause
 [Bug 26](bug-26-an-order-that-is-cut-short.md) knew a pause only by SIGCONT, or by the kernel's count of suspensions.

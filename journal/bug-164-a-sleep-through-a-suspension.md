@@ -1,7 +1,7 @@
 # Bug 164: after a suspension, satellites and stations woke late by its length
 
 ## How it showed
-The review of the round's changes, by reading. In a test, a sleep then ended five minutes late after a suspension of five. A satellite would miss
+A review of the fixes, by reading. In a test, a sleep then ended five minutes late after a suspension of five. A satellite would miss
 each window until then, unless a contact woke it, and a station would miss its cutoffs.
 
 ## Cause

@@ -1,7 +1,7 @@
 # Bug 165: the console drew only the first page of a satellite's orders
 
 ## How it showed
-The review of the round's changes, by reading. With pages of two, a timeline then showed two of five orders, and no sign of the rest.
+A review of the fixes, by reading. With pages of two, a timeline then showed two of five orders, and no sign of the rest.
 
 ## Cause
 The console's `list` ignored `next`. A page ends at its limit, at 512 KiB, or after so many records were searched.

@@ -1,7 +1,7 @@
 # Bug 166: a watch of one order could show an older state after a newer one
 
 ## How it showed
-The review of the round's changes, by reading. A test then saw a queued order lack energy, then storage, then energy, though only the last was true once the stream had opened.
+A review of the fixes, by reading. A test then saw a queued order lack energy, then storage, then energy, though only the last was true once the stream had opened.
 
 ## Cause
 The watch subscribed, then read the order, and told the changes in between by their shorter history. But a history stops growing at 32 events,

@@ -1,7 +1,7 @@
 # Bug 167: `boreal policy --retention 500ms` succeeded and changed nothing
 
 ## How it showed
-The review of the round's changes. `--retention 0` did the same, and so did `"retention_s": 0` in the API.
+A review of the fixes. `--retention 0` did the same, and so did `"retention_s": 0` in the API.
 `boreal opportunities --duration 500ms` searched for the default of 4 s, and `1500ms` for 1 s.
 
 ## Cause
