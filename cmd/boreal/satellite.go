@@ -39,7 +39,8 @@ func satelliteCommand() *cobra.Command {
 		Long: `A satellite checks every command on board, runs it once, and reports to its owner.
 
 It starts in safe mode, and runs nothing until a majority of nations have spoken
-to it, or five of seven. Only its first start after 'boreal satellite found' is spared that.`,
+to it, or five of seven. Only its first start after 'boreal satellite found' is
+spared that.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if keyPath != "" && len(names) > 1 {
