@@ -53,3 +53,6 @@ We kept it, since that only loses windows, and says so. The simulator was made t
 
 A review of this saw the test fail without it. With real processes and seven nations, a satellite with no disk resumed nobody while three were down, and all five that it heard once one was back.
 Among an even number, a majority already allows for one hidden vote, so it takes no more. The documents now say so.
+
+## Since then
+[Countersigning](countersigning.md) did away with cuts and fallen deeds, so the tests above that were about those are gone.

@@ -34,3 +34,6 @@ Elsewhere it still has only bounds, since the list of deeds doesn't say which fu
 
 The auditor now charges a cut-off nation for its deeds that rest on a lost one. That is no excuse: its ledger did debit them, and in an hour that no lost ledger touched such a deed is a violation by itself.
 `TestTheInnocentGoFree` has gained the case, which fails without that change.
+
+## Since then
+[Countersigning](countersigning.md) did away with cuts and fallen deeds, so the tests above that were about those are gone.

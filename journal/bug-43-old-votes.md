@@ -54,3 +54,6 @@ On review the old check was wrong: without the change that seed fails. But the n
 on all, it took the new mandate for revoked everywhere. It now goes satellite by satellite, as the rule does
 (`TestARevocationFellsALaterMandatesDeedOnlyOnASatelliteWhereItIsContinued`). A record has no keys, so if one key is granted twice, the auditor still goes by
 the grant that continues more.
+
+## Since then
+[Countersigning](countersigning.md) did away with cuts and fallen deeds, so the tests above that were about those are gone.

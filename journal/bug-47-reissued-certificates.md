@@ -23,3 +23,6 @@ some nation counted a majority without them. The signatures of a reissued certif
 ## Review
 Merging was tried with votes that are months apart, in any order, and against a replica that has only the saved certificates (`TestRulingsAgreeHoweverFarApartTheirVotesAre`).
 It let lapsed votes lower the limits, which is mended under [bug 43](bug-43-old-votes.md). A liar whose vote is needed still sets the cut, which gains it nothing over not voting.
+
+## Since then
+[Countersigning](countersigning.md) did away with cuts and fallen deeds, so the tests above that were about those are gone.
