@@ -176,6 +176,32 @@ func TestAStreamOpensAtAnyReplicaThatHasRoomOrSaysThatItDidNot(t *testing.T) {
 	})
 }
 
+func TestAWatchOpensOnASlowLink(t *testing.T) {
+	// The probe and the stream each need a connection, which with TLS makes three round trips.
+	for _, roundTrip := range []time.Duration{600 * time.Millisecond, 4 * time.Second} {
+		far := func(w http.ResponseWriter, r *http.Request) {
+			select {
+			case <-time.After(3 * roundTrip):
+				fmt.Fprint(w, "event: order\ndata: {\"id\":\"a\"}\n\n")
+			case <-r.Context().Done():
+			}
+		}
+		for _, id := range []string{"a", ""} {
+			synctest.Test(t, func(t *testing.T) {
+				c, _ := form(t, Config{}, far, far, far)
+				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+				defer cancel()
+				for order, err := range c.Watch(ctx, WatchFilter{ID: id}) {
+					if order.ID != "a" {
+						t.Errorf("a watch of %q at a round trip of %v: %v", id, roundTrip, err)
+					}
+					break
+				}
+			})
+		}
+	}
+}
+
 func TestAProfileIsPrivateAndReadsBack(t *testing.T) {
 	key, _, _ := ed25519.GenerateKey(nil)
 	want := Profile{Nations: []Access{{Nation: 2, Endpoints: []string{"127.0.0.1:1"}, Token: "secret", Keys: []ed25519.PublicKey{key}}}}
