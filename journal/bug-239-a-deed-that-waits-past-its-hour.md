@@ -26,3 +26,16 @@ The cost is real, and new for a deed that came before the leap. A receiver that 
 Once the cut ended it was credited. This is not mended. A ledger can't tell a leap from an outage, so waiting until a leap can't be undone would keep such a deed in transit for 30 days after an outage.
 Waiting for the missing deed would let its giver hold this one up for good.
 `TestALeapShowsNoWaitingDeedAsArrived` is expected to fail. The fix stays, since the old bug took only a cut. A cure would have a receiver take its word back, which notices can't yet say.
+
+## Fix of the rest
+The expected failure was sound: the deed had credited nobody, its hour was still to come, and its giver showed it as arrived. No notice needs taking back if none is given too soon (`ledger/late.go`).
+Until a forgotten hour is surely over, a deed arrives only if it would credit the nation in a book that had that hour. Such a book is made from the saved deeds whenever another comes for that slot.
+That also covers a deed that comes during the leap. An hour is surely over once the time less its leaps has passed it.
+It is also over a horizon and 25 hours after its deed was there, by the measured time, since witnesses countersign nothing that is further ahead.
+
+**Tests.** `TestALeapShowsNoWaitingDeedAsArrived` now passes, unchanged. It fails without the fix, as do `TestADeedThatComesDuringALeapArrivesOnlyOnceItCredits`
+and `TestAfterAnOutageADeedArrivesWithWhatItRestsOnOrWhenItsHourIsSurelyOver`. This was not tried on real processes.
+
+**Cost.** The ledger's version is 35. If a deed's hour went by in its receiver's outage, and the deed that it rests on never comes, it stays in transit for longer:
+by as long as the last outages lasted, and about four days at most. No quota is at stake then. While a slot has such a deed, each stretch of a log that adds to it has all its deeds read again.
+A time that was wrong without any leap, or that most witnesses shared for days, is still believed.

@@ -1,7 +1,7 @@
 package ledger
 
 // A deed is in transit until its receiver says that it has arrived. A receiver says so only once the deed
-// has credited it, or once it has the deed and its hour is long over.
+// has credited it, or once it has the deed and its hour is surely over; see late.go.
 
 import (
 	"encoding/binary"
@@ -87,18 +87,6 @@ func (l *Ledger) arrive(d *escrow.Deed) {
 	if way := routeOf(d); l.noteArrival(way, d.ID.Number) {
 		l.arrivals = append(l.arrivals, way.arrival(d.ID.Number))
 	}
-}
-
-// arriveLate notes the deeds that still wait for others as the book forgets their hours. They count as if they came only now.
-func (l *Ledger) arriveLate(beforeHour int64) {
-	for _, slot := range l.book.Incomplete() {
-		for _, d := range l.book.Deeds(slot.Satellite, slot.Hour) {
-			if slot.Hour < beforeHour && d.Receiver == l.self {
-				l.arrive(d)
-			}
-		}
-	}
-	l.tellArrivals()
 }
 
 func (l *Ledger) tellArrivals() {

@@ -179,9 +179,7 @@ func (l *Ledger) keepPast(d *escrow.Deed) error {
 		return escrow.ErrTooManyDeeds
 	}
 	l.saveDeed(d)
-	if d.Receiver == l.self {
-		l.arrive(d)
-	}
+	l.comeLate(d)
 	return nil
 }
 

@@ -19,6 +19,7 @@ const (
 	newVoicePrefix       = 'K' // nation: nothing; its new key has not yet signed our copy of its log
 	floorPrefix          = 'F' // hour, kind of satellite: FloorCount
 	pastPrefix           = 'P' // hour, satellite, giver, mandate: how many of its deeds came after that hour
+	latePrefix           = 'L' // hour, satellite: the Settled time by which it is surely over; a deed to this nation may not have arrived
 	usagePrefix          = 'U' // term, day, account: the bytes that were stored on that day
 	witnessedCountPrefix = 'N' // hour, satellite, giver, mandate: how many of its deeds are in the witness's record
 	shelvedPrefix        = 'H' // hour: the nation's own Timetable, published before the time was set back

@@ -3,7 +3,6 @@ package ledger_test
 import (
 	"testing"
 
-	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
 )
@@ -76,9 +75,6 @@ func TestADeedThatCreditsOnceALeapIsUndoneIsShownAsArrived(t *testing.T) {
 
 // Nation 1's deed waits at nation 2 for nation 0's, which has still not come when nation 2's leap is undone.
 func TestALeapShowsNoWaitingDeedAsArrived(t *testing.T) {
-	if knownbug.Open(t, 239, `has gained 0 J, and to its giver the deed is in transit: false`) {
-		return
-	}
 	w := newWorld(t)
 	hour, shareJ := w.start/hourS+2, w.charter.Share(0, 1).EnergyJ
 	w.must(w.give(0, &ledger.Give{Receiver: 1, Hour: hour, EnergyJ: 1000}).Err)
@@ -92,5 +88,64 @@ func TestALeapShowsNoWaitingDeedAsArrived(t *testing.T) {
 	gainedJ := w.nations[2].Book().Balance(0, hour, 2).EnergyJ - w.charter.Share(0, 2).EnergyJ
 	if inTransit := w.nations[1].InTransit(passed.Deed); gainedJ != 0 || !inTransit {
 		t.Errorf("nation 2 has gained %d J, and to its giver the deed is in transit: %t", gainedJ, inTransit)
+	}
+}
+
+// passOn has nation 1 give nation 2 a deed that rests on one of nation 0's. Nation 2 has heard of neither.
+func (w *world) passOn(hour int64) (inTransit func() bool) {
+	w.must(w.give(0, &ledger.Give{Receiver: 1, Hour: hour, EnergyJ: 1000}).Err)
+	w.must(w.hear(1, 0, false))
+	passed := w.give(1, &ledger.Give{Id: "b", Receiver: 2, Hour: hour, EnergyJ: w.charter.Share(0, 1).EnergyJ + 500})
+	w.must(passed.Err)
+	return func() bool {
+		w.must(w.hear(1, 2, false))
+		return w.archive(1).InTransit(passed.Deed)
+	}
+}
+
+func TestADeedThatComesDuringALeapArrivesOnlyOnceItCredits(t *testing.T) {
+	w := newWorld(t)
+	inTransit := w.passOn(w.start/hourS + 2)
+	w.leap(2, 6*hourS)
+	w.must(w.hear(2, 1, false))
+	if w.must(w.setTime(2)); !inTransit() {
+		t.Error("it is shown as arrived, and has credited nobody")
+	}
+	if w.must(w.hear(2, 0, false)); inTransit() {
+		t.Error("it has credited nation 2, and is still in transit")
+	}
+	w.compareTwins()
+}
+
+// A ledger can't tell an outage from a leap.
+func TestAfterAnOutageADeedArrivesWithWhatItRestsOnOrWhenItsHourIsSurelyOver(t *testing.T) {
+	for name, c := range map[string]struct {
+		earlierS, waitS int64 // an earlier outage, and how long nation 0's deed stays away
+	}{
+		"the other deed comes":                   {},
+		"it never does":                          {waitS: 4 * hourS},
+		"it never does, after an earlier outage": {earlierS: 20 * dayS, waitS: 4*dayS + 2*hourS},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			outage := func(lengthS int64) {
+				w.now += lengthS
+				w.leap(2, 0)
+				w.wait(w.now)
+			}
+			outage(c.earlierS)
+			inTransit := w.passOn(w.now/hourS + 2)
+			w.must(w.hear(2, 1, false))
+			if outage(6 * hourS); !inTransit() {
+				t.Error("it is shown as arrived, though the time may yet be set back")
+			}
+			if w.wait(w.now + c.waitS); c.waitS == 0 {
+				w.must(w.hear(2, 0, false))
+			}
+			if inTransit() {
+				t.Error("it is still in transit")
+			}
+			w.compareTwins()
+		})
 	}
 }

@@ -68,6 +68,7 @@ func (l *Ledger) hear(h *Hear) error {
 			faults = append(faults, err)
 		}
 	}
+	l.creditLate()
 	l.tellArrivals()
 	l.countAgain()
 	if len(faults) > 0 {
