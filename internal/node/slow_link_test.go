@@ -95,3 +95,44 @@ func TestAnOrdersWaitIsForgottenThoughNoOtherOrderIsInDoubt(t *testing.T) {
 		}
 	})
 }
+
+// That wait reads the ledger, which is closed once the borrower has returned. The borrower waits only for its rounds.
+func TestAWaitForALateLoanDoesNotOutliveItsRound(t *testing.T) {
+	n, _ := firstOfThreeNations(t)
+	synctest.Test(t, func(t *testing.T) {
+		n.config.Clock = clock.Fixed(clock.Setting{Mission: n.charter.Start, Speed: 1})
+		n.time, n.ration, n.vigil = newTimekeeper(n), newRation(), newVigil(3, 0, func(int) bool { return true })
+		b, err := newBorrower(n)
+		if err != nil {
+			t.Fatal(err)
+		}
+		b.close()
+		n.machine.changed = make(chan struct{}) // time stands still while one from outside is awaited
+		slow := emptyLender{takes: 4 * askTimeout}
+		n.borrower, b.partners = b, []*partner{nil, dialLender(t, slow), dialLender(t, slow)}
+		defer b.close()
+		ctx, stop := context.WithCancel(t.Context())
+		defer time.Sleep(longestCall) // for the lenders' last answers
+		defer stop()
+
+		w, ended := &waiter{done: make(chan struct{})}, make(chan struct{})
+		request := &ledger.Request{Id: "late", DurationS: 1, EnergyJ: n.charter.Share(0, 0).EnergyJ + 1}
+		n.look(func(l *ledger.Ledger) { w.shortfalls = l.Shortfalls(request, nil) })
+		go func() {
+			b.round(ctx, []*waiter{w})
+			close(ended)
+		}()
+		<-w.done
+		synctest.Wait()
+		select {
+		case <-ended:
+			t.Fatal("both lenders have just faltered, and the round has ended without waiting for their loans")
+		default:
+		}
+		stopped := time.Now()
+		stop()
+		if <-ended; time.Since(stopped) > 0 {
+			t.Errorf("the stop took %v", time.Since(stopped))
+		}
+	})
+}
