@@ -285,3 +285,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 242](bug-242-a-slow-link-never-came-back.md): at a round trip of over 3.3 s, a link never came back after a cut (partly open).
 - [Bug 243](bug-243-side-calls-hung-up-too-soon.md): on a thin link, a lying relay could still hide a partner's deeds, and honest relays that shared one were slowed.
 - [Bug 245](bug-245-a-watch-that-never-opens.md): at a round trip of over 333 ms, a watch that needed a new connection never opened.
+- [Bug 249](bug-249-a-timer-for-each-owner-and-relay.md): the fix of bug 230 kept starved replicas of a large Accord from hearing each other.

@@ -32,4 +32,4 @@ A reviewer who did not write the fix found that both tests fail without it. No l
 - **One nation of seven cut off from all.** The links carried 55 kB a second, with the fix and without. There were 120 more goroutines in all, and none of them was left once the cut had ended.
 - **One of 32 cut off, with all their feeds in one process.** On four cores the bytes and the processor time were about the same, with 3,700 more goroutines.
   On three, which were nearly full before the cut, the fix tipped the rest over in both runs, and its absence in neither. Some 600 of the 930 other pairs were no longer heard directly.
-  Probably each lost owner brings calls to every relay, and those cost further owners their heartbeats. It ended with the cut, in the one run that went so far. This cost is not mended: a starved machine (bug 74) now starves sooner.
+  It ended with the cut, in the one run that went so far. That is [bug 249](bug-249-a-timer-for-each-owner-and-relay.md), and is fixed.

@@ -26,28 +26,49 @@ type calls struct {
 	ended atomic.Bool // since canvass last looked
 }
 
-// canvass asks a relay for news whenever it has waited too long for its turn, until ctx ends.
-func (fo *follower) canvass(ctx context.Context, relay stop) {
-	var pulses sync.WaitGroup
-	defer pulses.Wait()
-	f, calls := fo.feed, &fo.calls[relay.nation]
-	// It holds up no other relay, so it has grace. Hanging up on a thin line would only have the chunk sent again.
-	side := &route{nations: []stop{relay}, patience: silence, grace: firstGrace, untilLevel: true, onlyNews: true}
-	for waited := time.Duration(0); clock.Pause(ctx, canvassEvery); {
-		// When a cut ends, owners get the first chance to send their backlogs.
-		cutOff := relay.nation != f.self.Nation && !f.Direct(relay.nation)
-		if waited += canvassEvery; calls.ended.Swap(false) || calls.open.Load() > 0 || cutOff {
-			waited = 0
-		}
+// A waitingRelay is one that may be asked on the side.
+type waitingRelay struct {
+	route  route // only the call on the side uses it
+	nation int
+	waited time.Duration
+	asked  atomic.Bool // that call is open
+}
+
+// canvass asks each relay for news whenever it has waited too long for its turn, until ctx ends.
+// One timer serves all relays. A starved replica loses many owners at once, and a timer for each owner and relay would keep it starved.
+func (fo *follower) canvass(ctx context.Context, stops []stop) {
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	f, relays := fo.feed, make([]waitingRelay, len(stops))
+	for i := range relays {
+		// It holds up no other relay, so it has grace. Hanging up on a thin line would only have the chunk sent again.
+		relays[i].route = route{nations: stops[i : i+1], patience: silence, grace: firstGrace, untilLevel: true, onlyNews: true}
+		relays[i].nation = stops[i].nation
+	}
+	for clock.Pause(ctx, canvassEvery) {
 		// Only claims have a challenge, which shows that nothing is hidden.
-		if waited < canvassAfter || fo.log.Kind == msg.Log_CLAIMS && f.Hears(fo.log.Nation) {
-			continue
+		assured := fo.log.Kind == msg.Log_CLAIMS && f.Hears(fo.log.Nation)
+		for i := range relays {
+			relay, calls := &relays[i], &fo.calls[relays[i].nation]
+			// When a cut ends, owners get the first chance to send their backlogs.
+			cutOff := relay.nation != f.self.Nation && !f.Direct(relay.nation)
+			if relay.waited += canvassEvery; calls.ended.Swap(false) || calls.open.Load() > 0 || cutOff {
+				relay.waited = 0
+			}
+			if relay.waited >= canvassAfter && !assured && !relay.asked.Swap(true) {
+				asking.Go(func() { fo.askAside(ctx, relay) })
+			}
 		}
-		if fo.fetchNews(ctx, side) && fo.log.Kind == msg.Log_CLAIMS {
-			line := f.line(fo.log.Kind, side.source())
-			from := &supplier{partner: wire.NewPartnerClient(line), challenges: f.challenges[line]}
-			pulses.Go(func() { fo.takePulse(ctx, from) }) // its answer may name what only the next call brings
-		}
+	}
+}
+
+// askAside makes one call on the side, and for claims a challenge after it.
+func (fo *follower) askAside(ctx context.Context, relay *waitingRelay) {
+	level := fo.fetchNews(ctx, &relay.route)
+	line := fo.feed.line(fo.log.Kind, relay.route.source())
+	relay.asked.Store(false) // the challenge's answer may name what only the next call brings
+	if level && fo.log.Kind == msg.Log_CLAIMS {
+		fo.takePulse(ctx, &supplier{partner: wire.NewPartnerClient(line), challenges: fo.feed.challenges[line]})
 	}
 }
 

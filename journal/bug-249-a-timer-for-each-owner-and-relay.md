@@ -1,0 +1,26 @@
+# Bug 249: the fix of bug 230 kept starved replicas of a large Accord from hearing each other
+
+## How it showed
+A reviewer of [bug 230](bug-230-liars-take-turns.md) ran the feeds of 32 nations in one process, on three cores that were nearly full, and cut one nation off.
+Some 600 of the 930 other pairs were then no longer heard directly, in both runs. Without that fix none was lost. It was not shown with processes.
+
+## Cause
+Each log whose owner was not heard had a goroutine and a timer for every relay. So a replica that was too busy to hear some owners got 60 more of each for every one of them.
+With half the pairs lost there were some 30,000. In a profile their waiting took 7% of the processors, and the calls on the side, which had been suspected, took 1%.
+
+## Fix
+One goroutine for each such log looks at all its relays, and starts another only for a call (`feed/canvass.go`). The same relays are asked, as soon as before, and none holds up another.
+
+## Tests
+`TestALostOwnerCostsNoGoroutineForEachRelay` fails without it. The tests of bugs 217, 230 and 243 are unchanged.
+
+The cut alone did not tip the reviewer's trial over again, with this fix or without: the machine's other load varies. So the trial also took the processors away for 4 s, which lost 740 to 900 pairs.
+
+| | runs | pairs still lost 4 s later | 8 s later | most goroutines |
+|---|---|---|---|---|
+| before | 4 | 422 to 477 | 6 to 458 | 92,000 |
+| now | 4 | 0, 0, 10 and 191 | 0 | 51,000 |
+
+## Cost
+A relay is asked again 2 to 3 s after a call on the side has ended, where it was 3 s.
+The calls still grow with the lost owners times the relays. A budget for them would let liars hide orders for longer, so there is none. A machine that is starved enough still loses links (bug 74).
