@@ -286,3 +286,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 243](bug-243-side-calls-hung-up-too-soon.md): on a thin link, a lying relay could still hide a partner's deeds, and honest relays that shared one were slowed.
 - [Bug 245](bug-245-a-watch-that-never-opens.md): at a round trip of over 333 ms, a watch that needed a new connection never opened.
 - [Bug 249](bug-249-a-timer-for-each-owner-and-relay.md): the fix of bug 230 kept starved replicas of a large Accord from hearing each other.
+- [Bug 250](bug-250-replicas-under-two-charters.md): at a founding, replicas with different charters formed one group, and gave different answers.

@@ -8,9 +8,11 @@ package replica
 //   - A disk that has taken part in one history never joins another, and is never overwritten by it. Only an operator
 //     knows which is to end. Until then a majority that is serving goes on, and nobody else starts.
 //   - Any other disk joins the history that its roll call shows: it is empty, or just as a founding or a restore left it.
+//   - The id's last bits are a checksum of the rules under which the history began, and replicas with other rules stay out.
 
 import (
 	"cmp"
+	"hash/crc32"
 	"math/rand/v2"
 	"slices"
 
@@ -19,7 +21,24 @@ import (
 	"accord.example/boreal/internal/replica/replicapb"
 )
 
-func newHistory() uint64 { return max(rand.Uint64(), 1) }
+const rulesBits = 1<<24 - 1
+
+func newHistory() uint64 { return max(rand.Uint64(), rulesBits+1) }
+
+// under returns a history's id as it is under some rules.
+func under(rules string, history uint64) uint64 {
+	return history&^rulesBits | uint64(crc32.Checksum([]byte(rules), castagnoli))&rulesBits
+}
+
+// beginUnder completes the id of a history that has yet to begin, since a founding knows no rules.
+func (l *raftLog) beginUnder(rules string) error {
+	last := l.last()
+	return l.changeHead(func(head *replicapb.Head) {
+		if head.Seed && !holdsHistory(head, last) {
+			head.History = under(rules, head.History)
+		}
+	})
+}
 
 // holdsHistory reports whether a log has anything that a founding or the same backup would not give again.
 func holdsHistory(head *replicapb.Head, last position) bool {

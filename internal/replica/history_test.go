@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"strings"
 	"testing"
 	"time"
 
@@ -330,4 +331,36 @@ func TestAWrongWordLosesNoOrder(t *testing.T) {
 			g.Errorf("it reads %d of the 4 saved orders", got)
 		}
 	})
+}
+
+// Replicas that apply one log under two charters give different answers.
+func TestAReplicaUnderOtherRulesStaysOutOfAFounding(t *testing.T) {
+	other := func(c *Config) { c.Rules = "another charter" }
+	for name, founders := range map[string][]int{"it is founded": {0}, "another is": {1}, "all are": {0, 1, 2}} {
+		t.Run(name, func(t *testing.T) {
+			withGroup(t, 3, func(g *group) {
+				for _, member := range g.all() {
+					g.crash(member)
+					g.wipe(member)
+				}
+				for _, member := range founders {
+					_ = foundDisk(g.disks[member], "/data")
+				}
+				g.start(0, other)
+				g.start(1)
+				g.start(2)
+				if g.serves(0, 10*time.Second) {
+					g.Fatal("it serves under its own rules")
+				}
+				if why := g.at(0).Status().Waiting + g.at(1).Status().Waiting; !strings.Contains(why, "not founded so") {
+					g.Errorf("nobody says why: %q", why)
+				}
+				g.crash(0)
+				g.start(0)
+				g.awaitReady(g.all()...)
+				g.add(0, "orders", 1)
+				g.expect("orders", 1, g.all()...)
+			})
+		})
+	}
 }
