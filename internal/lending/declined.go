@@ -93,6 +93,19 @@ func (v View) Awaited(lender int, ask *msg.Ask) (deeds []*escrow.Deed) {
 	return deeds
 }
 
+// Unsettled reports whether a lender's deed to us, in a slot of an ask, waits for one that it rests on. That
+// loan is on its way, so the lender's answer can't be weighed yet.
+func (v View) Unsettled(lender int, ask *msg.Ask) bool {
+	for _, want := range ask.Wants {
+		for _, d := range v.Ledger.Book().Deeds(int(want.Satellite), want.Hour) {
+			if d.Standing == escrow.Waiting && d.ID.Giver == lender && d.Receiver == v.Ledger.Nation() {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // Weigh compares an ask with what the lender's deeds have brought since it was planned, adds the rest to the view's
 // Declined, and reports whether there was any. It goes by the ledger, not by what the lender says that it gave.
 func (v View) Weigh(lender int, ask *msg.Ask, before Before) (short bool) {

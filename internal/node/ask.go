@@ -89,7 +89,7 @@ func (b *borrower) awaitLateLoan(ctx context.Context, lender int, ask *msg.Ask, 
 	defer cancel()
 	n, weighed := b.node, uint64(0)
 	if n.machine.await(ctx, func(l *ledger.Ledger) bool {
-		if l.LastDeed(lender) == weighed {
+		if l.LastDeed(lender) == weighed || (lending.View{Ledger: l}).Unsettled(lender, ask) {
 			return false
 		}
 		view := n.Lending(l)
@@ -212,7 +212,9 @@ func (b *borrower) ask(ctx context.Context, lender int, ask *msg.Ask) (taken *wi
 			}
 		}
 		if err == nil {
-			err = n.machine.await(ctx, func(l *ledger.Ledger) bool { return l.LastDeed(lender) >= taken.LastDeed })
+			err = n.machine.await(ctx, func(l *ledger.Ledger) bool {
+				return l.LastDeed(lender) >= taken.LastDeed && (ask.Ahead || !lending.View{Ledger: l}.Unsettled(lender, ask))
+			})
 		}
 		if cancel(); err == nil {
 			b.memory.NoteSpent(n.Now(), lender, ask, slices.Concat(taken.Spent, taken.AtFloor))

@@ -193,3 +193,35 @@ func TestOneAskIsEnoughOnASlowLink(t *testing.T) {
 		}
 	})
 }
+
+// The lender's deed has come, but not the third nation's that it rests on. To weigh its answer now would be to take it for a no.
+func TestAnAskIsNotSettledWhileItsLoanWaitsForAnotherDeed(t *testing.T) {
+	n, apply := firstOfThreeNations(t)
+	_, key := charter.NewKey()
+	hour := n.charter.Start.Unix()/escrow.HourS + 2
+	take := func(d *msg.Deed) {
+		fetched := &ledger.Fetched{Checked: true, Deeds: []*msg.Signed{msg.Accord(n.charter.Fingerprint()).Sign(key, d)}}
+		apply(&ledger.Command{Does: &ledger.Command_Fetched{Fetched: fetched}})
+	}
+	gift := &msg.Deed{Id: &msg.DeedID{Giver: 2, Mandate: escrow.FirstMandate, Number: 1}, Receiver: 1, Hour: hour, EnergyJ: 1000}
+	take(&msg.Deed{Id: &msg.DeedID{Giver: 1, Mandate: escrow.FirstMandate, Number: 1}, Hour: hour, EnergyJ: 1000, PassedOnJ: 1000, FundedBy: []*msg.DeedID{gift.Id}})
+	synctest.Test(t, func(t *testing.T) {
+		n.config.Clock = clock.Fixed(clock.Setting{Mission: n.charter.Start, Speed: 1})
+		n.time, n.vigil = newTimekeeper(n), newVigil(3, 0, func(int) bool { return true })
+		n.machine.changed = make(chan struct{}) // one from outside would stop virtual time
+		b, err := newBorrower(n)
+		if err != nil {
+			t.Fatal(err)
+		}
+		b.close()
+		b.partners = []*partner{nil, dialLender(t, emptyLender{})}
+		defer b.close()
+		began, ask := time.Now(), &msg.Ask{Wants: []*msg.Want{{Hour: hour, EnergyJ: 1000}}}
+		if b.ask(t.Context(), 1, ask) != nil || n.vigil.doubted(began) == nil {
+			t.Error("the lender's answer is final, though its loan is on its way")
+		}
+		if take(gift); b.ask(t.Context(), 1, ask) == nil {
+			t.Error("the loan has come, and the ask is not settled")
+		}
+	})
+}
