@@ -288,3 +288,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 249](bug-249-a-timer-for-each-owner-and-relay.md): the fix of bug 230 kept starved replicas of a large Accord from hearing each other.
 - [Bug 250](bug-250-replicas-under-two-charters.md): at a founding, replicas with different charters formed one group, and gave different answers.
 - [Bug 251](bug-251-a-loan-that-waits-taken-for-a-no.md): an order was refused though its loan had come, if that waited for a third nation's deed.
+- [Bug 244](bug-244-old-news-of-stations.md): after a pause or an outage, orders were refused for stations that had come back meanwhile.

@@ -50,3 +50,4 @@ An order that is cancelled or revoked while it waits does not run (`TestAnOrderT
 The run of `away` without the fix broke two other checks. A deed that stayed in transit was [bug 239](bug-239-a-deed-that-waits-past-its-hour.md).
 And a nation refused two orders as `no_pass`, 7 s after a cut of a minute had ended. The check allows 5 s. Its starved leader had heard its partners again only about a second before, and had just stalled for 3 s.
 It had their timetables, and was granting windows in those ranges 5 to 7 s later. So it had probably yet to hear their stations, which are not [in doubt](bug-145-a-station-that-is-silent-for-a-moment.md) once they are lost. The record can't prove that, and it was not repeated.
+A leader that stands still while a station comes back did give such refusals, with real processes. That is fixed as [bug 244](bug-244-old-news-of-stations.md).

@@ -41,3 +41,4 @@ A leader keeps them until it hears the station, unless over 5 s have passed sinc
 ## Review of that mend
 By the code alone; its test fails without it. The gap is five notices, which at real speed is 25 s and not 5.
 If a desk's batch is applied between an election and the leader's first look, a long outage looks like a short one. Old last contacts then stand until the station is heard, and might refuse a sound order. That was not shown.
+A test has since shown it, and it is fixed as [bug 244](bug-244-old-news-of-stations.md). The gap is now 2.5 s.

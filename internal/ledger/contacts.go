@@ -180,6 +180,19 @@ func (l *Ledger) survey(unreachable []int32) {
 	}
 }
 
+// doubtOldNews follows a time without a leader. A station that was lost, or lacked contacts, may be well by now.
+// So neither a grant nor a refusal counts on it until the next survey.
+func (l *Ledger) doubtOldNews() {
+	var doubted []int32
+	for station, unreachable := range l.unreachable {
+		if unreachable || l.LastStart(station) != 0 {
+			doubted = append(doubted, int32(station))
+		}
+	}
+	l.survey(doubted)
+	l.totals.Doubted, l.totals.LastStarts = doubted, nil
+}
+
 // Reachable reports whether the nation's leader could reach a station at its last survey.
 func (l *Ledger) Reachable(station int) bool { return !l.unreachable[station] }
 

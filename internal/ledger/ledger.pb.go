@@ -185,6 +185,7 @@ type Batch struct {
 	Era           uint64                 `protobuf:"varint,40,opt,name=era,proto3" json:"era,omitempty"`                                    // that of now; see SetTime
 	CountedFrom   int64                  `protobuf:"varint,41,opt,name=counted_from,json=countedFrom,proto3" json:"counted_from,omitempty"` // a monotonic clock has measured the way from here to now
 	Alone         bool                   `protobuf:"varint,42,opt,name=alone,proto3" json:"alone,omitempty"`                                // no majority of the nations, with this one, is heard to go by now
+	FreshS        int64                  `protobuf:"varint,244,opt,name=fresh_s,json=freshS,proto3" json:"fresh_s,omitempty"`               // news of the stations is old if the last batch came longer ago than this; 0 for never
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -266,6 +267,13 @@ func (x *Batch) GetAlone() bool {
 		return x.Alone
 	}
 	return false
+}
+
+func (x *Batch) GetFreshS() int64 {
+	if x != nil {
+		return x.FreshS
+	}
+	return 0
 }
 
 // A Command is one event for the ledger. Each is safe to repeat, except a Give without an id.
@@ -1000,8 +1008,7 @@ func (x *Request) GetNote() string {
 type Submit struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Request *Request               `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
-	// When imagers see the target. The proposer works these out, since floating
-	// point may differ between replicas.
+	// When imagers see the target. The proposer works these out, since floating point may differ between replicas.
 	Sightings []*Sighting `protobuf:"bytes,2,rep,name=sightings,proto3" json:"sightings,omitempty"`
 	// If quota is short, save nothing: the proposer will try again.
 	Patient bool `protobuf:"varint,3,opt,name=patient,proto3" json:"patient,omitempty"`
@@ -2729,7 +2736,7 @@ type Totals struct {
 	Records        uint64                 `protobuf:"varint,9,opt,name=records,proto3" json:"records,omitempty"` // deeds and certificates, which are saved in the order that they came
 	NoticeS        int64                  `protobuf:"varint,10,opt,name=notice_s,json=noticeS,proto3" json:"notice_s,omitempty"`
 	Unreachable    []int32                `protobuf:"varint,11,rep,packed,name=unreachable,proto3" json:"unreachable,omitempty"`
-	Doubted        []int32                `protobuf:"varint,145,rep,packed,name=doubted,proto3" json:"doubted,omitempty"`                         // as in the last Tick that was surveyed
+	Doubted        []int32                `protobuf:"varint,145,rep,packed,name=doubted,proto3" json:"doubted,omitempty"`                         // as in the last Tick that was surveyed, but see doubtOldNews
 	LastStarts     []int64                `protobuf:"varint,213,rep,packed,name=last_starts,json=lastStarts,proto3" json:"last_starts,omitempty"` // as in the last Tick
 	ScheduledTo    int64                  `protobuf:"varint,12,opt,name=scheduled_to,json=scheduledTo,proto3" json:"scheduled_to,omitempty"`      // the first hour without a timetable of the nation's own
 	SweptThrough   uint64                 `protobuf:"varint,13,opt,name=swept_through,json=sweptThrough,proto3" json:"swept_through,omitempty"`   // orders up to this serial are past retention
@@ -3337,7 +3344,7 @@ var File_internal_ledger_ledger_proto protoreflect.FileDescriptor
 
 const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/ledger/ledger.proto\x12\rboreal.ledger\x1a\x1cinternal/msg/authority.proto\x1a\x19internal/msg/uplink.proto\"\xca\x01\n" +
+	"\x1cinternal/ledger/ledger.proto\x12\rboreal.ledger\x1a\x1cinternal/msg/authority.proto\x1a\x19internal/msg/uplink.proto\"\xe4\x01\n" +
 	"\x05Batch\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x122\n" +
 	"\bcommands\x18\x02 \x03(\v2\x16.boreal.ledger.CommandR\bcommands\x12\x17\n" +
@@ -3345,7 +3352,8 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\adelay_s\x18\x04 \x01(\x03R\x06delayS\x12\x10\n" +
 	"\x03era\x18( \x01(\x04R\x03era\x12!\n" +
 	"\fcounted_from\x18) \x01(\x03R\vcountedFrom\x12\x14\n" +
-	"\x05alone\x18* \x01(\bR\x05alone\"\xd1\b\n" +
+	"\x05alone\x18* \x01(\bR\x05alone\x12\x18\n" +
+	"\afresh_s\x18\xf4\x01 \x01(\x03R\x06freshS\"\xd1\b\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12/\n" +
 	"\x06submit\x18\x02 \x01(\v2\x15.boreal.ledger.SubmitH\x00R\x06submit\x12\x18\n" +

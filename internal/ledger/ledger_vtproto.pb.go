@@ -50,6 +50,13 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FreshS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FreshS))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Alone {
 		i--
 		if m.Alone {
@@ -3329,6 +3336,9 @@ func (m *Batch) SizeVT() (n int) {
 	if m.Alone {
 		n += 3
 	}
+	if m.FreshS != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FreshS))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4856,6 +4866,25 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Alone = bool(v != 0)
+		case 244:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FreshS", wireType)
+			}
+			m.FreshS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FreshS |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

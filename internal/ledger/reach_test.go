@@ -171,3 +171,40 @@ func TestAStationInDoubtHoldsUpOnlyTheRefusalsThatItCouldChange(t *testing.T) {
 		}
 	}
 }
+
+// Only the first station can take the order up. A desk's batch comes before any tick of the next leader's.
+func TestNoOrderIsRefusedOnOldNewsOfAStation(t *testing.T) {
+	const freshS = 3
+	for name, news := range map[string]*ledger.Tick{
+		"it was lost":           {NoticeS: 5, Surveyed: true, Unreachable: []int32{0}},
+		"it lacked the contact": {NoticeS: 5, Surveyed: true, LastStarts: []int64{1}},
+	} {
+		w := newWorld(t)
+		w.spreadNews()
+		after := func(gapS int64, command *ledger.Command) ledger.Result {
+			w.now += gapS
+			return w.commit(0, &ledger.Batch{Now: w.now, FreshS: freshS, Commands: []*ledger.Command{command}})[0]
+		}
+		tick := func(tick *ledger.Tick) { after(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: tick}}) }
+		deadline := w.now + 29*60
+		order := func(gapS int64, id string) ledger.Result {
+			request := &ledger.Request{Id: id, NotAfter: deadline, DurationS: 1}
+			return after(gapS, &ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: request}}})
+		}
+		tick(news)
+		if got := order(freshS, "a"); got.Order.GetReason() != msg.Reason_NO_PASS {
+			t.Errorf("%s: after an election, the order is %v (%v)", name, got.Order, got.Err)
+		}
+		if got := order(freshS+1, "b"); !errors.Is(got.Err, ledger.ErrNotReady) {
+			t.Errorf("%s: after an outage, it is %v (%v)", name, got.Order, got.Err)
+		}
+		tick(&ledger.Tick{NoticeS: 5})
+		if got := order(0, "b"); !errors.Is(got.Err, ledger.ErrNotReady) || w.nations[0].LastStart(0) != 0 {
+			t.Errorf("%s: until the stations have been called, it is %v (%v)", name, got.Order, got.Err)
+		}
+		tick(&ledger.Tick{NoticeS: 5, Surveyed: true})
+		if got := order(0, "b"); got.Order.GetStart() == 0 {
+			t.Errorf("%s: once the station is heard, it is %v (%v)", name, got.Order, got.Err)
+		}
+	}
+}

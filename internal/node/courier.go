@@ -36,6 +36,8 @@ type courier struct {
 	// By nation, how much longer its stations may be in doubt, and when that was last worked out. Only doubt uses them.
 	patience  []time.Duration
 	doubtedAt time.Time
+	// resumedAt is when the ticks last went on after a long stop. Any station may have come back in that, or been told its contacts.
+	resumedAt time.Time
 	// unbeaten is the portion of the stations that the leader reached when it last found that no sibling
 	// would take over. It is nil until then, and again once the leader reaches enough.
 	unbeaten atomic.Pointer[portion]
@@ -87,9 +89,8 @@ func (c *courier) inherit(l *ledger.Ledger) {
 
 // followsAtOnce reports whether only an election has passed since the ledger's last batch.
 func (c *courier) followsAtOnce(l *ledger.Ledger) bool {
-	const notices = 5
 	gapS := c.node.config.Clock.Now() - l.Now()
-	return max(gapS, -gapS) <= notices*c.node.noticeS()
+	return max(gapS, -gapS) <= c.node.freshS()
 }
 
 func (c *courier) run(ctx context.Context) {
@@ -141,11 +142,16 @@ func (c *courier) round() (satellites []int) {
 // sealed since the last one.
 func (c *courier) survey() *ledger.Tick {
 	tick, stalled := new(ledger.Tick), c.node.vigil.stalled()
+	if stalled && time.Since(c.doubtedAt) > freshFor { // a slow log alone stops no line
+		c.resumedAt = time.Now()
+	}
 	for station, line := range c.lines {
-		if !line.reachable(stalled) {
+		last := line.fliesTo()
+		old := last != 0 && c.resuming() // even if it was read just now, since heartbeats wait in the socket
+		if !line.reachable(stalled) || old {
 			tick.Unreachable = append(tick.Unreachable, int32(station))
 		}
-		if last := line.fliesTo(); last != 0 {
+		if last != 0 && !old {
 			tick.LastStarts = append(tick.LastStarts, make([]int64, station+1-len(tick.LastStarts))...)
 			tick.LastStarts[station] = last
 		}
@@ -176,13 +182,16 @@ func (c *courier) survey() *ledger.Tick {
 	return tick
 }
 
+// resuming reports whether the leader has yet to have time to call the stations anew, after it stood still.
+func (c *courier) resuming() bool { return time.Since(c.resumedAt) < hearAgainWithin }
+
 // doubt returns those of the unreachable stations that fell silent only just now. A refusal is final, so they get as long as a
 // lender does, and the same patience. That is by nation, or one partner's stations could take turns to use it.
 func (c *courier) doubt(unreachable []int32) (doubted []int32) {
 	passed, stations, starved := time.Since(c.doubtedAt), c.node.charter.Stations, c.node.vigil.starved()
 	c.doubtedAt = time.Now()
 	for station, line := range c.lines {
-		silence := line.absence()
+		silence := min(line.absence(), time.Since(c.resumedAt))
 		if !line.lostBefore {
 			silence = min(silence, time.Since(c.began))
 		}
@@ -191,7 +200,8 @@ func (c *courier) doubt(unreachable []int32) (doubted []int32) {
 		} else if starved { // this replica may be too slow to hear it
 			line.excused += passed
 		}
-		if silence-line.excused < unreachableAfter+hearAgainWithin && c.patience[stations[station].Nation] > 0 && slices.Contains(unreachable, int32(station)) {
+		patient := c.patience[stations[station].Nation] > 0 || c.resuming() // the leader's own stops are no partner's doing
+		if silence-line.excused < unreachableAfter+hearAgainWithin && patient && slices.Contains(unreachable, int32(station)) {
 			doubted = append(doubted, int32(station))
 		}
 	}

@@ -1,0 +1,53 @@
+package trials
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"accord.example/boreal/client"
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/lab/launch"
+	"accord.example/boreal/internal/lab/links"
+)
+
+// Only a partner's station can take the orders up. It is lost, and comes back while the nation is away.
+func TestAStationThatCameBackWhileTheNationWasAwayCausesNoRefusal(t *testing.T) {
+	long(t)
+	t.Parallel()
+	for name, leave := range map[string]func(trial, launch.Target) func(){"paused": trial.pause, "killed": trial.kill} {
+		t.Run(name, func(t *testing.T) {
+			tr := start(t, launch.Config{Speed: 1, Size: charter.Size{Nations: 2, Replicas: 1, Stations: 2}, Links: links.Conditions{RTT: 200 * time.Millisecond}})
+			request := func(id string, i int) client.Request {
+				return client.Request{ID: fmt.Sprint(id, i), Satellite: new(0), NotAfter: tr.hour(30), DurationS: 1, Acknowledge: client.InTurn}
+			}
+			tr.await(func(ctx context.Context) error {
+				passes, err := tr.desks[0].Passes(ctx, client.PassFilter{From: tr.hour(2), To: tr.hour(28)})
+				return unless(slices.ContainsFunc(passes.Items, func(p client.Pass) bool { return p.Nation == 1 && p.Reachable }), err, "the partner has no pass")
+			})
+			tr.kill(launch.Station(0))
+			restart, tries := tr.kill(launch.Station(1)), 0
+			tr.await(func(context.Context) error {
+				tries++
+				order := tr.submit(0, request("lost-", tries))
+				return unless(order.Reason == "no_pass", nil, "with no station, an order is %s", order.State)
+			})
+			comeBack := leave(tr, launch.AllReplicas(0))
+			restart()
+			<-time.After(6 * time.Second) // the length of the fault
+			var desks sync.WaitGroup
+			defer desks.Wait()
+			for i := range 8 {
+				desks.Go(func() {
+					if order, err := tr.desks[0].Submit(tr.ctx(), request("back-", i)); err != nil || order.Window == nil {
+						t.Errorf("6 s after the station came back, an order is %s %s (%v)", order.State, order.Reason, err)
+					}
+				})
+			}
+			comeBack()
+		})
+	}
+}
