@@ -280,7 +280,7 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 235](bug-235-a-slow-no-uses-up-patience.md): on a very slow link, a lender's no used up the patience with it, and the next order was refused.
 - [Bug 240](bug-240-a-batchs-time-ran-while-it-arrived.md): a batch whose body took over 5 s to arrive always got 503.
 - [Bug 239](bug-239-a-deed-that-waits-past-its-hour.md): a deed that waited for another until its hour was forgotten stayed in transit for good.
-- [Bug 241](bug-241-places-wait-for-every-silent-station.md): a refusal of an order for a place waited for stations that could not have helped it (partly open).
+- [Bug 241](bug-241-places-wait-for-every-silent-station.md): a refusal of an order for a place waited for stations that could not have helped it.
 - [Bug 230](bug-230-liars-take-turns.md): lying relays, one after another, could hide a partner's orders for more than 10 s, and one could hide its deeds.
 - [Bug 242](bug-242-a-slow-link-never-came-back.md): at a round trip of over 3.3 s, a link never came back after a cut (partly open).
 - [Bug 243](bug-243-side-calls-hung-up-too-soon.md): on a thin link, a lying relay could still hide a partner's deeds, and honest relays that shared one were slowed.

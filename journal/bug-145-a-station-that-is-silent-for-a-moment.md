@@ -21,7 +21,7 @@ The doubt has a lender's patience: 20 s, which grows back at a fifth of the rate
 A first fix (51c36c9) had no such bound, and was not kept.
 
 ## Tests
-`TestAnOrderIsNotRefusedForAStationThatIsSilentForAMoment`, `TestANewLeaderWaitsAsLongForAStationThatItHasYetToHear`, `TestSilenceDoesNotCountAgainstAStationWhileTheLeaderIsStarved` and `TestAnOrderForAPlaceIsNotRefusedByASearchThatLackedAStationInDoubt`.
+`TestAnOrderIsNotRefusedForAStationThatIsSilentForAMoment`, `TestANewLeaderWaitsAsLongForAStationThatItHasYetToHear`, `TestSilenceDoesNotCountAgainstAStationWhileTheLeaderIsStarved` and `TestAnOrderForAPlaceThatLacksQuotaIsNotRefusedByASearchThatLackedAStationThatCouldHelp`.
 The bounds: `TestAStationThatStaysSilentIsSoonNoLongerInDoubt`, `TestAnElectionPutsNoLostStationInDoubtAgain`, `TestStationsThatKeepFalteringHoldUpRefusalsOnlyPartOfTheTime` and `TestAStationInDoubtHoldsUpOnlyTheRefusalsThatItCouldChange`.
 The three tests of `provisional` now say the same of the list.
 

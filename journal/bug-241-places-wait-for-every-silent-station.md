@@ -15,15 +15,17 @@ The search asks of each sighting whether stations matter to it (`stationsMatter`
 The order above is now refused at once. Seed 4101 held in both of two runs, with about 60 answers of 503 where it had 362.
 With real processes, 162 places were ordered during each of six pauses of stations. Those that were refused were refused alike once the stations were back.
 
-**Still open:** a sighting that lacks only quota waits for every station in doubt, as the `no_time` order probably did. So that seed may break again.
-A fix would ask whether the station's contacts widen the range in which to borrow. It was not built. The test of bug 145 for places demands this very wait, and would have to be replaced.
+At first a sighting that lacked only quota still waited for every station in doubt, as the `no_time` order probably did. Now the ledger says whether it is short anyway (`ShortAnyway`).
+It is, unless such a station has a contact that would widen the range in which to borrow, or the range has free quota that the search passed over because its last contact had no room.
+The test of bug 145 for places demanded the old wait, and was [replaced](replaced-tests.md#the-test-that-bug-241-replaced).
 
 ## Tests
-`TestAStationInDoubtHoldsUpOnlyTheOrdersForPlacesThatItCouldHelp` fails without the fix. `TestAnOrderForAPlaceThatLacksQuotaWaitsForNoStationThatCannotHelp` is expected to fail.
+`TestAStationInDoubtHoldsUpOnlyTheOrdersForPlacesThatItCouldHelp` fails without the first part, and `TestAnOrderForAPlaceThatLacksQuotaWaitsForNoStationThatCannotHelp`, which only lost its mark, without the second.
+`TestASightingThatIsShortAnywayGetsTheSameAnswerOnceTheStationsAreBack` compares the ledger's word with what the stations' return does give. It fails without either exception.
 
 ## Cost
-While a station is in doubt, each sighting without a pass costs a look through its satellite's contacts.
+While a station is in doubt, each sighting without a pass costs a look through its satellite's contacts, and each that lacks quota a second search. An order that a station could help still waits for it.
 
-## Review
+## Review of the first part
 Nothing broke, by the code. It was not tried again on real processes. The test fails without the fix, and passed 300 times in a row.
 A sighting is behind the lane only if the lane's end alone leaves it no room, which no station changes. `MayReach` counts every contact that a station's return could add.

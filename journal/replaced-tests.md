@@ -333,3 +333,9 @@ The fix of [bug 230](bug-230-liars-take-turns.md) changed none of these, and onl
 With the race detector and two copies at once on two cores, the three failed 14 times of 23 before that fix, and 4 of 27 after it.
 Those four were `TestARelayThatBringsNoAnswersIsLeftForAnother`. It and `TestAPartnerIsHeardThroughAChainOfRelays`, which has no liar, still fail on cores that starved.
 In the two such failures whose logs were read, a round trip of 80 ms took a second or more (bug 74). With one copy on two cores the first passed 16 times of 16, and the second 14. That one fails there without the fix too.
+
+## The test that bug 241 replaced
+
+`TestAnOrderForAPlaceIsNotRefusedByASearchThatLackedAStationInDoubt` wanted an order that lacks quota to wait for a station with no contact at all. That wait is the bug.
+`TestAnOrderForAPlaceThatLacksQuotaIsNotRefusedByASearchThatLackedAStationThatCouldHelp` keeps its steps, its order's size and both its checks, for a station whose contact would widen a sighting by one second.
+Without that second it wants a refusal at once. It fails if the widening is ignored.

@@ -131,6 +131,24 @@ func (l *Ledger) Shortfalls(r *Request, sightings []*Sighting) (shortfalls []Dem
 	return shortfalls
 }
 
+// ShortAnyway reports whether a sighting would lack the same quota, in the same range, if the stations in doubt were back.
+func (l *Ledger) ShortAnyway(r *Request, s *Sighting) bool {
+	p := l.Place(r, []*Sighting{s})
+	if !p.Short() {
+		return false
+	}
+	ln := &l.lanes[p.Satellite]
+	awaitsContact := p.Range.Start > max(r.Range(l.Now(), l.charter.HorizonS).Start, s.Start, ln.end)
+	if awaitsContact && slices.ContainsFunc(ln.contacts, func(c Contact) bool {
+		return c.Start >= l.soonest() && c.End < p.Range.Start && slices.Contains(l.totals.Doubted, int32(c.Station))
+	}) {
+		return false
+	}
+	// A search is short too if it passed over free quota whose last contact had no room.
+	_, lack := l.firstFit(ln, r, p.Range, anyQuota, new(effort))
+	return lack != msg.Reason_NO_REASON
+}
+
 // placeOn finds a window on one satellite. A partner may not keep the contacts that it publishes, so
 // that is the earliest that no one partner can spoil. Only if the range has none is it the earliest of all.
 func (l *Ledger) placeOn(ln *lane, r *Request, allowed escrow.Run, q quota, spent *effort) Placement {

@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -206,5 +207,47 @@ func TestNoOrderIsRefusedOnOldNewsOfAStation(t *testing.T) {
 		if got := order(0, "b"); got.Order.GetStart() == 0 {
 			t.Errorf("%s: once the station is heard, it is %v (%v)", name, got.Order, got.Err)
 		}
+	}
+}
+
+// The stations' contacts end at :10, :30 and :50. The first has no room for more commands, and the next hour has no energy left.
+func TestASightingThatIsShortAnywayGetsTheSameAnswerOnceTheStationsAreBack(t *testing.T) {
+	w := newWorld(t)
+	w.spreadNews()
+	l, shareJ := w.nations[0], w.charter.Share(0, 0).EnergyJ
+	survey := func(unreachable, doubted []int32) {
+		w.do(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: 5, Surveyed: true, Unreachable: unreachable, Doubted: doubted}}})
+	}
+	granted := func(r *ledger.Request) bool {
+		r.DurationS, r.Acknowledge = 1, ledger.Request_IN_TURN
+		return w.do(0, &ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: r}}}).Order.GetStart() != 0
+	}
+	survey([]int32{1, 2}, nil)
+	for i := 0; granted(&ledger.Request{Id: fmt.Sprint("o", i), NotAfter: w.now + hourS}); i++ {
+	}
+	if !granted(&ledger.Request{Id: "all", NotBefore: w.now + hourS, NotAfter: w.now + 2*hourS, EnergyJ: shareJ}) {
+		t.Fatal("the next hour's energy was not granted")
+	}
+	answers := map[bool]int{}
+	for _, c := range []struct{ unreachable, doubted, lost []int32 }{
+		{[]int32{0}, []int32{0}, nil}, {[]int32{1}, []int32{1}, nil}, {[]int32{1, 2}, []int32{1}, []int32{2}}, {[]int32{0, 1}, []int32{1}, []int32{0}},
+	} {
+		for _, energyJ := range []int64{1, shareJ + 1} {
+			for fromS := int64(0); fromS < hourS; fromS += 600 {
+				r := &ledger.Request{Target: &msg.Point{}, DurationS: 1, EnergyJ: energyJ}
+				sightings := []*ledger.Sighting{{Start: w.now + fromS, End: w.now + hourS + 1200}}
+				survey(c.unreachable, c.doubted)
+				p, anyway := l.Place(r, sightings), l.ShortAnyway(r, sightings[0])
+				survey(c.lost, nil)
+				if back := l.Place(r, sightings); p.Short() && anyway != (back == p) || anyway && !p.Short() {
+					t.Errorf("%+v, %d J from %d s: short anyway is %v, but %+v becomes %+v", c, energyJ, fromS, anyway, p, back)
+				} else if p.Short() {
+					answers[anyway]++
+				}
+			}
+		}
+	}
+	if len(answers) != 2 {
+		t.Errorf("the short sightings were all alike: %v", answers)
 	}
 }

@@ -112,7 +112,7 @@ func (s *sighter) best(ctx context.Context) (sightings []*ledger.Sighting, best 
 			for _, o := range some {
 				loansMatter := !s.declined[o] && (best < lendable || best == lendable && len(picked) < few)
 				p := s.judge(l, sightingOf(o), loansMatter)
-				s.unsure = s.unsure || l.DoubtsStations() && stationsMatter(l, o, p)
+				s.unsure = s.unsure || l.DoubtsStations() && s.stationsMatter(l, o, p)
 				switch {
 				case s.offered[o] >= given && p >= s.offered[o]:
 					again = append(again, o)
@@ -192,12 +192,14 @@ func (s *sighter) judge(l *ledger.Ledger, sighting *ledger.Sighting, withLoans b
 }
 
 // stationsMatter reports whether a sighting might offer more if the stations in doubt were back.
-func stationsMatter(l *ledger.Ledger, o orbit.Opportunity, p prospect) bool {
+func (s *sighter) stationsMatter(l *ledger.Ledger, o orbit.Opportunity, p prospect) bool {
 	switch p {
 	case tooBrief, revoked, behindLane:
 		return false
 	case noPass:
 		return l.MayReach(o.Satellite, o.End)
+	case short, lendableLately, lendable:
+		return !l.ShortAnyway(s.request, sightingOf(o))
 	}
 	return true
 }

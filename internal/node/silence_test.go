@@ -10,7 +10,6 @@ import (
 	"accord.example/boreal/internal/chain"
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/escrow"
-	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/lending"
 	"accord.example/boreal/internal/msg"
@@ -147,27 +146,43 @@ func TestStationsThatKeepFalteringHoldUpRefusalsOnlyPartOfTheTime(t *testing.T) 
 }
 
 // An order for a place brings only some of its sightings to the ledger. Others may have room, now that the station is back.
-func TestAnOrderForAPlaceIsNotRefusedByASearchThatLackedAStationInDoubt(t *testing.T) {
-	n, apply := firstOfThreeNations(t)
-	n.charter.Satellites[0].Kind = charter.Imaging
-	n.sky, n.ration, n.vigil = n.charter.NewSky(), newRation(), newVigil(3, 0, func(int) bool { return false })
-	n.borrower = &borrower{memory: lending.NewMemory(n.charter)}
-	now := n.charter.Start.Unix()
-	request := &ledger.Request{Id: "a", Target: &msg.Point{LonDeg: 15, LatDeg: 80}, DurationS: 1, EnergyJ: n.charter.Share(0, 0).EnergyJ + 1}
-	try := func(doubted ...int32) ledger.Result {
-		apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: leastNoticeS, Surveyed: true, Unreachable: []int32{1}, Doubted: doubted}}})
-		s := &submission{node: n, request: request, last: true, sighter: &sighter{node: n, request: request, allowed: request.Range(now, n.charter.HorizonS)}}
-		if err := s.plan(t.Context()); err != nil {
-			t.Fatal(err)
-		}
-		apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: leastNoticeS, Surveyed: true}}})
-		return apply(s.command())
-	}
-	if got := try(1); !errors.Is(got.Err, ledger.ErrNotReady) {
-		t.Fatalf("after a search with a station in doubt, the order is %v (%v)", got.Order, got.Err)
-	}
-	if got := try(); got.Order.GetState() != msg.State_REFUSED {
-		t.Errorf("after a search with none, it is %v (%v)", got.Order, got.Err)
+// Both stations are the nation's own. The first, whose contact ends at 1,200 s, is unreachable while the sightings are picked.
+func TestAnOrderForAPlaceThatLacksQuotaIsNotRefusedByASearchThatLackedAStationThatCouldHelp(t *testing.T) {
+	for name, c := range map[string]struct {
+		endsS int64 // the second station's contact, from the sighting's start
+		waits bool
+	}{
+		"the station widens the range in which to borrow": {endsS: 1, waits: true},
+		"the other opens the whole sighting":              {endsS: 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, apply := firstOfThreeNations(t)
+			n.charter.Satellites[0].Kind, n.charter.Stations[1].Nation = charter.Imaging, 0
+			n.sky, n.ration, n.vigil = n.charter.NewSky(), newRation(), newVigil(3, 0, func(int) bool { return false })
+			n.borrower = &borrower{memory: lending.NewMemory(n.charter)}
+			now := n.charter.Start.Unix()
+			seen := n.sky.Opportunities(15, 80, now+4*escrow.HourS, now+n.charter.HorizonS, 2)[1]
+			contact := &msg.Contact{Station: 1, Start: seen.Start - 600, End: seen.Start + c.endsS}
+			if err := apply(&ledger.Command{Does: &ledger.Command_Timetable{Timetable: &msg.Timetable{Hour: contact.Start / escrow.HourS, Contacts: []*msg.Contact{contact}}}}).Err; err != nil {
+				t.Fatal(err)
+			}
+			try := func(id string, doubted ...int32) ledger.Result {
+				request := &ledger.Request{Id: id, Target: &msg.Point{LonDeg: 15, LatDeg: 80}, NotBefore: contact.Start, DurationS: 1, EnergyJ: n.charter.Share(0, 0).EnergyJ + 1}
+				apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: leastNoticeS, Surveyed: true, Unreachable: []int32{0}, Doubted: doubted}}})
+				s := &submission{node: n, request: request, last: true, sighter: &sighter{node: n, request: request, allowed: request.Range(now, n.charter.HorizonS)}}
+				if err := s.plan(t.Context()); err != nil {
+					t.Fatal(err)
+				}
+				apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: leastNoticeS, Surveyed: true}}})
+				return apply(s.command())
+			}
+			if got := try("a", 0); errors.Is(got.Err, ledger.ErrNotReady) != c.waits || !c.waits && got.Order.GetReason() != msg.Reason_NO_ENERGY {
+				t.Fatalf("after a search with a station in doubt, the order is %v (%v)", got.Order, got.Err)
+			}
+			if got := try("b"); got.Order.GetState() != msg.State_REFUSED || got.Order.GetReason() != msg.Reason_NO_ENERGY {
+				t.Errorf("after a search with none, it is %v (%v)", got.Order, got.Err)
+			}
+		})
 	}
 }
 
@@ -215,9 +230,6 @@ func TestAStationInDoubtHoldsUpOnlyTheOrdersForPlacesThatItCouldHelp(t *testing.
 
 // The order needs more than the nation's share, nobody lends, and the station has no contact at all.
 func TestAnOrderForAPlaceThatLacksQuotaWaitsForNoStationThatCannotHelp(t *testing.T) {
-	if knownbug.Open(t, 241, `finding out which stations it reaches`) {
-		return
-	}
 	n, apply := firstOfThreeNations(t)
 	n.charter.Satellites[0].Kind = charter.Imaging
 	n.sky, n.ration, n.vigil = n.charter.NewSky(), newRation(), newVigil(3, 0, func(int) bool { return false })
