@@ -289,3 +289,5 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 250](bug-250-replicas-under-two-charters.md): at a founding, replicas with different charters formed one group, and gave different answers.
 - [Bug 251](bug-251-a-loan-that-waits-taken-for-a-no.md): an order was refused though its loan had come, if that waited for a third nation's deed.
 - [Bug 244](bug-244-old-news-of-stations.md): after a pause or an outage, orders were refused for stations that had come back meanwhile.
+- [Bug 252](bug-252-one-timeout-for-a-whole-file.md): `order submit --file` and long lists gave up after 15 s, however well they were going.
+- [Bug 253](bug-253-an-old-gift-in-transit-again.md): after the retention, the retry of a gift that had arrived said that it was in transit.

@@ -27,7 +27,7 @@ type desk struct {
 	out    io.Writer
 	asJSON bool
 	// patience bounds a command that ends by itself. Those that follow stop it once they
-	// are connected, and a download gives it another timeout whenever more comes.
+	// are connected, and a download, a list or a file of orders gives it another timeout whenever more comes.
 	patience *time.Timer
 	timeout  time.Duration
 	status   *client.Status // fetched on first use

@@ -89,6 +89,7 @@ func showList[T any](d *desk, columns string, cells func(T) []any, limit rowLimi
 			break
 		}
 		items = append(items, item)
+		d.patience.Reset(d.timeout)
 	}
 	err := showRows(d, columns, cells, items...)
 	if more {

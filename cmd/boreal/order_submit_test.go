@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"regexp"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -80,5 +82,54 @@ func TestAnOrderThatWasSavedLateCanBeRetriedAndIsNeverToldToChooseANewID(t *test
 		if output, ok := submit("--not-before 3h --not-after 8h --id " + id); ok {
 			t.Errorf("another time passed for a retry: %s", output)
 		}
+	}
+}
+
+// The node stops the desk's timer at each request, so it shows whether the desk has begun a new timeout since the last.
+func TestATimeoutBoundsEachStepOfALongCommandAndNotTheWhole(t *testing.T) {
+	var out strings.Builder
+	d := &desk{out: &out, timeout: time.Hour, patience: time.NewTimer(time.Hour)}
+	var batches atomic.Int32
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if (r.URL.Path == "/v1/batches" || r.URL.Path == "/v1/orders") && !d.patience.Stop() {
+			t.Errorf("%s was sent within the timeout of the step before", r.URL)
+		}
+		switch {
+		case r.URL.Path == "/v1/orders" && r.FormValue("cursor") == "":
+			fmt.Fprint(w, `{"items":[{}],"next":"1"}`)
+		case r.URL.Path != "/v1/batches":
+			fmt.Fprint(w, "{}")
+		case batches.Add(1) == 1:
+			fmt.Fprint(w, `{"results":[{"status":409,"order":{"state":"refused"}}]}`)
+		default:
+			w.WriteHeader(http.StatusUnauthorized)
+		}
+	}))
+	defer node.Close()
+	var err error
+	if d.Client, err = client.New(client.Config{Endpoints: []string{node.URL}}); err != nil {
+		t.Fatal(err)
+	}
+	defer d.Close()
+	if err := showList(d, "ID", func(o client.Order) []any { return []any{o.ID} }, 0, d.AllOrders(t.Context(), client.OrderFilter{})); err != nil {
+		t.Fatal(err)
+	}
+
+	read, write, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer read.Close()
+	d.patience.Reset(d.timeout)
+	go func() {
+		defer write.Close()
+		// This is more than a pipe holds, so the desk has begun to read when it returns.
+		if fmt.Fprint(write, strings.Repeat(`{"id":"a"}`, client.MaxBatch+1), strings.Repeat("\n", 2<<20)); d.patience.Stop() {
+			t.Error("the timeout runs while the file is written")
+		}
+	}()
+	err = d.submitFile(t.Context(), fmt.Sprint("/dev/fd/", read.Fd()))
+	if err == nil || !strings.Contains(err.Error(), "after 1 orders") || !strings.Contains(out.String(), "refused") {
+		t.Errorf("it ended with %v, and printed:\n%s", err, out.String())
 	}
 }

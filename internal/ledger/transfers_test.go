@@ -230,3 +230,22 @@ func TestADeedThatWaitsPastItsHourDoesNotStayInTransit(t *testing.T) {
 	}
 	w.compareTwins()
 }
+
+// Arrivals are forgotten by the hour, and gifts' records by the day.
+func TestTheRetryOfAnOldGiftIsNeverInTransitAgain(t *testing.T) {
+	w := newWorld(t)
+	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Policy{Policy: &ledger.Policy{RetentionS: dayS}}}).Err)
+	gift := &ledger.Give{Id: "a", Receiver: 1, Hour: w.start/hourS + 2, EnergyJ: 1000}
+	w.must(w.give(0, gift).Err)
+	w.must(w.hear(1, 0, false))
+	w.must(w.hear(0, 1, false))
+	for again := w.give(0, gift); again.Err == nil; again = w.give(0, gift) {
+		if w.archive(0).InTransit(again.Deed) {
+			t.Fatalf("it is in transit %d hours after its own", w.now/hourS-gift.Hour)
+		}
+		w.wait(w.now + hourS)
+	}
+	if w.now/hourS < gift.Hour+24 {
+		t.Errorf("a retry fails within the retention")
+	}
+}
