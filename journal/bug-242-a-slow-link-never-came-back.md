@@ -11,8 +11,22 @@ So beyond 3.3 s every handshake ran out, though a connection that was already op
 A hello that bears a member's ticket starts the 5 s anew (`wire/ticket.go`). Strangers get no more time than before.
 
 **Still open:** coming back takes four to six round trips, most of them for TCP, TLS and HTTP/2. On real processes that was 5 s at a round trip of 1.3 s, 10 s at 2.5 s, 20 s at 3.5 s and 25 s at 4.5 s.
-So from about 2 s on, partners' orders can show later than the promised 10 s. A fix would need a transport with fewer steps, and was not tried.
+So from about 2 s on, partners' orders can show later than the promised 10 s. A fix would need a transport with fewer steps. One step was cut out in a trial, which was not enough (below).
 By the code, no connection can be made at a round trip of 5 s or more, since that much silence counts as a cut.
+
+## An attempt that failed
+A new connection's first answer takes exactly four round trips: TCP, TLS, the server's HTTP/2 settings, and the call. No ping comes first, and the wait between attempts is at most 0.3 s.
+Only the third can go with no change of protocol. gRPC makes no call until those settings have come, so the trial put an empty frame of settings before what the caller reads from TLS.
+
+| round trip | 1.3 s | 2 s | 2.5 s | 3.2 s | 3.5 s |
+|---|---|---|---|---|---|
+| first answer | 5.2 s | 8.0 s | 10.0 s | 12.8 s | 14.0 s |
+| in the trial | 3.9 s | 6.0 s | 7.5 s | 9.6 s | 10.5 s |
+
+The tests of `wire` passed, but the expected failure still failed. Nor was it plainly safe, so it was not kept: in TLS 1.3, those settings are a caller's first sign that it was admitted.
+A connection that the server always refused then counted as ready for a third of the time, where it never had, and its attempts took 1.8 times the bytes. A borrower picks a lender's replica by that state.
+
+By the code, the feed can lose further round trips. It gives up a call after at most 3 s on a quiet line, and the wait for the connection counts towards that. The same limit ends a lying relay's turn, and was left alone.
 
 ## Tests
 `TestASlowLinkComesBackAfterACut` and `TestOnlyATicketStartsAHandshakesTimeAnew` fail without the fix. `TestANewConnectionOnAVerySlowLinkAnswersWithinTenSeconds` is expected to fail.

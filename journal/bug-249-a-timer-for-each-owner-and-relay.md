@@ -21,6 +21,14 @@ The cut alone did not tip the reviewer's trial over again, with this fix or with
 | before | 4 | 422 to 477 | 6 to 458 | 92,000 |
 | now | 4 | 0, 0, 10 and 191 | 0 | 51,000 |
 
+With 28 nations on two cores the cut was enough. These are the pairs, of 702, that were lost 15 s into it, in four runs each. The cores were so full that some runs lost pairs even before the cut.
+
+| before the fix of bug 230 | with it | now |
+|---|---|---|
+| 0, 0, 9 and 304 | 21, 161, 189 and 423 | 0 in all four |
+
+Two of the last four had lost 249 and 494 pairs at 7 s, and had all but a few of them back 4 s later.
+
 ## Cost
 A relay is asked again 2 to 3 s after a call on the side has ended, where it was 3 s.
 The calls still grow with the lost owners times the relays. A budget for them would let liars hide orders for longer, so there is none. A machine that is starved enough still loses links (bug 74).
