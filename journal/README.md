@@ -291,3 +291,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 244](bug-244-old-news-of-stations.md): after a pause or an outage, orders were refused for stations that had come back meanwhile.
 - [Bug 252](bug-252-one-timeout-for-a-whole-file.md): `order submit --file` and long lists gave up after 15 s, however well they were going.
 - [Bug 253](bug-253-an-old-gift-in-transit-again.md): after the retention, the retry of a gift that had arrived said that it was in transit.
+- [Bug 246](bug-246-a-mirror-whose-writes-hang.md): a replica whose mirror's writes hung refused orders that a partner would have lent for.

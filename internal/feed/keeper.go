@@ -38,6 +38,7 @@ type keeper struct {
 	damaged atomic.Bool
 	renewed atomic.Bool // at least once
 	alarm   clock.Bell  // rung once for each mirror that proves damaged
+	stall   stallDetector
 
 	mu     sync.RWMutex // shared while the mirror is lent
 	lock   io.Closer    // nil if the disk has yet to allow one
@@ -66,7 +67,7 @@ func (k *keeper) open(distrust bool) error {
 		return nil
 	}
 	defer k.catch()
-	k.mirror = mirror.New(k.charter, disk.Reader(k.db), saver(k.db))
+	k.mirror = mirror.New(k.charter, disk.Reader(k.db), k.stall.watch(saver(k.db)))
 	return nil
 }
 

@@ -101,7 +101,7 @@ func (n *Node) heard(courier *courier) *wire.Reached {
 	keyless, _ := n.keyless()
 	heard := &wire.Reached{Stations: int32(courier.heardWithin(unreachableAfter)), Keyless: int32(keyless)}
 	for nation := range n.charter.Nations {
-		if nation != n.Nation() && n.feed.Direct(nation) {
+		if nation != n.Nation() && n.feed.Direct(nation) && !n.feed.Hangs() {
 			heard.Partners++
 		}
 	}

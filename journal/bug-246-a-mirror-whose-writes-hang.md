@@ -1,0 +1,23 @@
+# Bug 246: a replica whose mirror's writes hung refused orders that a partner would have lent for
+
+## How it showed
+A reviewer read it in the code. In a test, one write to a leader's mirror was held, and a partner then cancelled a large order. The leader refused an order `no_energy`, for good.
+
+## Cause
+Nothing timed the mirror's writes, and no lease runs out while a chunk is being taken in. So the partner seemed abreast, and was judged by a mirror that stood still.
+
+## Fix
+`feed/stall.go` counts for how long writes have been under way with none ending. It counts its own beats, so a pause of the process adds nothing.
+- After 2 s, and until a second after a write ends, an order that would be refused for want of quota waits for the mirror (`plan` in `node/submit.go`). It gets 503 if its time runs out.
+- After 10 s the replica logs an error, is blind as in [bug 171](bug-171-a-leader-without-a-mirror.md), and counts no partner as reached, so a sibling takes the lead.
+
+Blindness alone would not do: it gives 503 only if the mirror says that somebody could lend. The mirror is not thrown away, since it is sound, and in a cut can't be fetched again.
+Partners stay abreast, so the replica goes on lending. If every mirror hangs, the leader stays, and the nation's own quota is granted as ever.
+
+## Tests
+`TestALeaderWhoseMirrorHangsRefusesNothingAndMakesWay` and `TestANationWhoseMirrorsAllHangGrantsItsOwnQuotaAndLends` fail without it. Their replicas and stations share one process.
+`TestASlowMirrorIsNotTakenForOneThatHangs` holds the limits.
+
+## Cost
+While its writes hang, a replica gives 503 even where a refusal would have been right. Its lists lack partners' new orders, and name those partners as `unheard`.
+For the first 2 s it judges by the mirror as it is. A read of the mirror that hangs is not timed.
