@@ -292,3 +292,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 252](bug-252-one-timeout-for-a-whole-file.md): `order submit --file` and long lists gave up after 15 s, however well they were going.
 - [Bug 253](bug-253-an-old-gift-in-transit-again.md): after the retention, the retry of a gift that had arrived said that it was in transit.
 - [Bug 246](bug-246-a-mirror-whose-writes-hang.md): a replica whose mirror's writes hung refused orders that a partner would have lent for.
+- [Bug 247](bug-247-an-alarm-that-promised-lending.md): the console said that lending still worked when too few witnesses were left.

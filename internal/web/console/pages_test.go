@@ -10,6 +10,7 @@ import (
 
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/lab/launch/launchtest"
+	"accord.example/boreal/internal/lab/links"
 )
 
 func signedIn(t *testing.T) tab {
@@ -79,5 +80,21 @@ func TestATimelineGetsAnOrderThatRanWhileItWasNotLooking(t *testing.T) {
 	b.eval(t, `import('./live.js').then(({ now, stamp }) =>
 		window.ran = { id: 'unseen', nation: 0, satellite: 0, state: 'executed', duration_s: 4, window: { start: stamp(now()) } })`)
 	b.see(t, ".timeline .holder:has(a .ran)", "unseen: executed")
+	b.expect(t, "trouble", "")
+}
+
+// Among three nations, a deed needs both of its giver's partners.
+func TestAnAlarmPromisesNoLendingWithoutWitnesses(t *testing.T) {
+	if os.Getenv("BOREAL_LONG") != "1" {
+		t.Skip("it needs a browser beside an Accord; set BOREAL_LONG=1")
+	}
+	b := openTab(t)
+	accord := up(t)
+	b.do(t, chromedp.Navigate(accord.APIs(0)[0]+"/console/#token="+accord.Token(0)))
+	b.see(t, "h1", "Aldmark")
+	_, err := accord.Cut([]int{2}, links.Reset)
+	check(t, err)
+	b.see(t, "body", "Corvany can’t be reached")
+	b.see(t, "body", "Too few of our witnesses are heard, so we lend nothing")
 	b.expect(t, "trouble", "")
 }

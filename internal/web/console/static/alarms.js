@@ -52,7 +52,9 @@ export function alarms() {
   } else if (lost.length) {
     raised.push({
       level: 'warning', title: 'Out of reach', what: `${together(lost)} can’t be reached, so nothing can be borrowed or sent up there.`,
-      works: 'our own quota, and lending with everyone else.',
+      works: status.ready && !status.halted && (status.too_few_witnesses
+        ? 'our own quota. Too few of our witnesses are heard, so we lend nothing, and our gifts wait.'
+        : 'our own quota, and lending with those partners that still hear enough of their witnesses.'),
     });
   }
   return raised;
