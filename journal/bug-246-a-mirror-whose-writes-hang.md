@@ -9,10 +9,10 @@ Nothing timed the mirror's writes, and no lease runs out while a chunk is being 
 ## Fix
 `feed/stall.go` counts for how long writes have been under way with none ending. It counts its own beats, so a pause of the process adds nothing.
 - After 2 s, and until a second after a write ends, an order that would be refused for want of quota waits for the mirror (`plan` in `node/submit.go`). It gets 503 if its time runs out.
-- After 10 s the replica logs an error, is blind as in [bug 171](bug-171-a-leader-without-a-mirror.md), and counts no partner as reached, so a sibling takes the lead.
+- After 10 s the replica logs an error, is blind as in [bug 171](bug-171-refusals-for-want-of-a-mirror.md), and counts no partner as reached, so a sibling takes the lead.
 
 Blindness alone would not do: it gives 503 only if the mirror says that somebody could lend. The mirror is not thrown away, since it is sound, and in a cut can't be fetched again.
-Partners stay abreast, so the replica goes on lending. If every mirror hangs, the leader stays, and the nation's own quota is granted as ever.
+The replica goes on lending, since its witnesses' silence may be its own: under load the test showed a partner's order refused for that. If every mirror hangs, the leader stays, and the nation's own quota is granted as ever.
 
 ## Tests
 `TestALeaderWhoseMirrorHangsRefusesNothingAndMakesWay` and `TestANationWhoseMirrorsAllHangGrantsItsOwnQuotaAndLends` fail without it. Their replicas and stations share one process.
@@ -20,4 +20,5 @@ Partners stay abreast, so the replica goes on lending. If every mirror hangs, th
 
 ## Cost
 While its writes hang, a replica gives 503 even where a refusal would have been right. Its lists lack partners' new orders, and name those partners as `unheard`.
+If it is also cut off from its witnesses, it makes loans that stay pending.
 For the first 2 s it judges by the mirror as it is. A read of the mirror that hangs is not timed.

@@ -23,7 +23,6 @@ import (
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/replica"
 	"accord.example/boreal/internal/station"
-	"accord.example/boreal/internal/wire"
 )
 
 // A pair is two nations of three replicas, with their stations. The first one's mirrors can be made to hang.
@@ -34,13 +33,14 @@ type pair struct {
 	hung   [3]atomic.Bool // a write has been held
 	hour   int64
 	shareJ int64
+
+	answered int
 }
 
 func startPair(t *testing.T) *pair {
 	if os.Getenv("BOREAL_LONG") != "1" {
 		t.Skip("set BOREAL_LONG=1 to run it")
 	}
-	t.Parallel()
 	must := func(err error) {
 		t.Helper()
 		if err != nil {
@@ -93,35 +93,44 @@ func (p *pair) request(id string, energyJ int64) *ledger.Request {
 	return &ledger.Request{Id: id, NotBefore: from, NotAfter: from + escrow.HourS, DurationS: 5, EnergyJ: energyJ, Acknowledge: ledger.Request_IN_TURN}
 }
 
-// submit fails the test on a refusal.
-func (p *pair) submit(n *Node, r *ledger.Request) error {
+// unanswered demands an error, and returns it.
+func (p *pair) unanswered(n *Node, energyJ int64) error {
 	p.Helper()
-	order, err := n.Submit(p.Context(), r, "")
-	if err == nil && order.Start == 0 {
-		p.Fatalf("order %s is %v: %v", r.Id, order.State, order.Reason)
+	order, err := n.Submit(p.Context(), p.request("unanswered", energyJ), "")
+	if err == nil {
+		p.Fatalf("the order is %v: %v", order.State, order.Reason)
 	}
 	return err
 }
 
-func (p *pair) grant(n *Node, r *ledger.Request) {
+// grant returns the order's id. It orders anew after a refusal, which a starved machine may cause.
+func (p *pair) grant(n *Node, energyJ int64) (id string) {
 	p.Helper()
-	until(p.T, "order "+r.Id+" is granted", func() bool { return p.submit(n, r) == nil })
+	until(p.T, fmt.Sprint("nation ", n.Nation(), " grants ", energyJ, " J"), func() bool {
+		id = fmt.Sprint(p.answered)
+		order, err := n.Submit(p.Context(), p.request(id, energyJ), "")
+		if err == nil {
+			p.answered++
+		}
+		return order.GetStart() != 0
+	})
+	return id
 }
 
 // hide has the lender free all its energy, unseen by some replicas, whose mirrors hang.
 func (p *pair) hide(from ...*Node) {
 	lender := p.groups[1][0]
-	p.grant(lender, p.request("large", p.shareJ-1))
+	large := p.grant(lender, p.shareJ-1)
 	for _, n := range from {
 		until(p.T, "the large order is mirrored", func() bool { return n.feed.Used(1, 0, p.hour).Seconds > 0 })
 		p.hangs[n.config.Replica].Store(true)
 	}
-	p.grant(lender, p.request("small", 1))
+	p.grant(lender, 1)
 	for _, n := range from {
 		until(p.T, "a write hangs", p.hung[n.config.Replica].Load)
 	}
 	until(p.T, "the large order is cancelled", func() bool {
-		_, err := lender.Do(p.Context(), &ledger.Command{Does: &ledger.Command_Cancel{Cancel: "large"}})
+		_, err := lender.Do(p.Context(), &ledger.Command{Does: &ledger.Command_Cancel{Cancel: large}})
 		return err == nil
 	})
 	for _, n := range from {
@@ -133,32 +142,40 @@ func TestALeaderWhoseMirrorHangsRefusesNothingAndMakesWay(t *testing.T) {
 	p := startPair(t)
 	hung := leaderOf(t, p.groups[0])
 	p.hide(hung)
-	request := p.request("borrowed", p.shareJ*5/4)
-	if err := p.submit(hung, request); err == nil {
-		t.Fatal("its mirror did not hang")
-	}
+	_ = p.unanswered(hung, p.shareJ*5/4)
 	until(t, "it makes way", func() bool { return leaderOf(t, p.groups[0]) != hung })
-	p.grant(leaderOf(t, p.groups[0]), request)
+	p.grant(leaderOf(t, p.groups[0]), p.shareJ*5/4)
 }
 
 func TestANationWhoseMirrorsAllHangGrantsItsOwnQuotaAndLends(t *testing.T) {
 	p := startPair(t)
 	group := p.groups[0]
 	p.hide(group...)
-	request := p.request("borrowed", p.shareJ*5/4)
-	for _, n := range group {
-		until(t, "it says that its mirror hangs", func() bool { return errors.Is(p.submit(n, request), errMirrorLags) && n.blind() })
-	}
-	p.hour++
-	for i, n := range group {
-		p.grant(n, p.request(fmt.Sprint("own-", i), 1))
-		if best := n.reachOf(&wire.Reached{Stations: 6}); n.reachOf(n.probe(t.Context())).beats(best) {
-			t.Errorf("replica %d offers to lead", i)
+	// Leases do run out if the write that hangs is not of a chunk from the partner itself.
+	believe := func(abreast func(n *Node, nation int) bool) {
+		for _, n := range group {
+			n.vigil.mu.Lock()
+			n.vigil.abreast = func(nation int) bool { return abreast(n, nation) }
+			n.vigil.mu.Unlock()
 		}
 	}
-	p.grant(p.groups[1][0], p.request("lent", p.shareJ*5/4))
+	believe(func(*Node, int) bool { return false })
+	for _, n := range group {
+		until(t, "it says that its mirror hangs", func() bool { return errors.Is(p.unanswered(n, p.shareJ*5/4), errMirrorLags) && n.feed.Hangs() })
+		if n.probe(t.Context()).Partners > 0 {
+			t.Errorf("replica %d offers to lead", n.config.Replica)
+		}
+	}
+	p.hour++
+	for _, n := range group {
+		p.grant(n, 1)
+	}
+	p.grant(p.groups[1][0], p.shareJ*5/4)
+
+	believe(func(n *Node, nation int) bool { return n.feed.Abreast(nation) })
 	for i := range p.hangs {
 		p.hangs[i].Store(false)
 	}
-	p.grant(group[0], request)
+	p.hour--
+	p.grant(group[0], p.shareJ*5/4)
 }

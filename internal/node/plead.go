@@ -51,6 +51,9 @@ type pendingDeed struct {
 
 // WitnessesHeard reports whether the nation can expect to get a deed countersigned. It makes no loan otherwise.
 func (n *Node) WitnessesHeard() bool {
+	if n.feed.Lags() { // their silence may be this replica's own, and borrowers refuse orders on a no
+		return true
+	}
 	heard := slices.DeleteFunc(n.charter.Witnesses(n.Nation()), func(witness int) bool { return !n.vigil.expected(witness) })
 	return len(heard) >= n.charter.Quorum()
 }
