@@ -293,3 +293,5 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 253](bug-253-an-old-gift-in-transit-again.md): after the retention, the retry of a gift that had arrived said that it was in transit.
 - [Bug 246](bug-246-a-mirror-whose-writes-hang.md): a replica whose mirror's writes hung refused orders that a partner would have lent for.
 - [Bug 247](bug-247-an-alarm-that-promised-lending.md): the console said that lending still worked when too few witnesses were left.
+- [Bug 254](bug-254-a-folders-name-as-a-pattern.md): a mandate's key was never found in a folder with brackets in its name.
+- [Bug 255](bug-255-a-negative-election-timeout.md): a negative election timeout made a replica panic.

@@ -3,6 +3,8 @@ package node
 import (
 	"crypto/ed25519"
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"sync"
 	"time"
@@ -35,9 +37,9 @@ func (k *keyring) find(public ed25519.PublicKey) (ed25519.PrivateKey, error) {
 	defer k.mu.Unlock()
 	if k.keys[string(public)] == nil && k.dir != "" && time.Since(k.lastRead) > time.Second {
 		k.lastRead = time.Now()
-		paths, _ := filepath.Glob(filepath.Join(k.dir, "*.key"))
-		for _, path := range paths {
-			if key, err := charter.LoadKey(path); err == nil {
+		names, _ := fs.Glob(os.DirFS(k.dir), "*.key") // the folder's own name is no pattern
+		for _, name := range names {
+			if key, err := charter.LoadKey(filepath.Join(k.dir, name)); err == nil {
 				k.add(key)
 			}
 		}

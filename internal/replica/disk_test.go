@@ -264,6 +264,7 @@ func TestOpenRefusesWhatItCannotMend(t *testing.T) {
 		refused("another process")
 		g.stop(0)
 		refused("1, 3 or 5", func(c *Config) { c.Members = 2 })
+		refused("too short", func(c *Config) { c.ElectionTimeout = -time.Second })
 		refused("group of 1 replicas, not 3", three)
 		g.damage(0, "MANIFEST")
 		refused(ErrCorrupt.Error(), found)
