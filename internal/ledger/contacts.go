@@ -17,6 +17,8 @@ import (
 const (
 	// ScheduleHours is how far ahead a nation publishes its contacts.
 	ScheduleHours = 48
+	// catchUpHours bounds the past hours that a nation plans before it is ready.
+	catchUpHours = 30 * 24
 	// commandBytes is what a command is allowed on the uplink, with its target and
 	// its epochs.
 	commandBytes = 80
@@ -47,8 +49,10 @@ func (l *Ledger) schedule(t *msg.Timetable) error {
 	if err := l.addTimetable(l.self, t); err != nil {
 		return err
 	}
+	if t.Hour >= l.hour()-1 || l.replans() { // the others are published if the time is set back to them
+		l.publish(notice)
+	}
 	l.totals.ScheduledTo = l.firstUnscheduled(t.Hour + 1)
-	l.publish(notice)
 	return nil
 }
 
@@ -85,6 +89,17 @@ func (l *Ledger) firstScheduled() int64 {
 	return l.hour()
 }
 
+// lastScheduled returns the last hour, up to a given one, that has a timetable of the nation's own. If none is
+// near enough to catch up from, it returns the given one.
+func (l *Ledger) lastScheduled(by int64) int64 {
+	for hour := by; hour >= by-catchUpHours; hour-- {
+		if l.archive().Timetable(l.self, hour) != nil {
+			return hour
+		}
+	}
+	return by
+}
+
 // firstUnscheduled returns the first hour, from a given one on, without a timetable of the nation's own.
 func (l *Ledger) firstUnscheduled(hour int64) int64 {
 	for l.archive().Timetable(l.self, hour) != nil {
@@ -94,7 +109,7 @@ func (l *Ledger) firstUnscheduled(hour int64) int64 {
 }
 
 func (l *Ledger) addTimetable(nation int, t *msg.Timetable) error {
-	if t.Hour < l.Settled()/escrow.HourS-1 && !(nation == l.self && l.replans()) {
+	if t.Hour < l.Settled()/escrow.HourS-1 && nation != l.self {
 		return nil
 	}
 	if err := l.checkTimetable(nation, t); err != nil {
@@ -234,14 +249,14 @@ func (l *Ledger) hangsOnDoubted(s *Submit, p Placement) bool {
 // ScheduledTo is the first hour for which the nation has no timetable of its own.
 func (l *Ledger) ScheduledTo() int64 { return l.totals.ScheduledTo }
 
-// NextToSchedule is the hour to plan next. Hours that went by in an outage are skipped. But a restored ledger's were
-// planned by the lost one, and each plan follows from those before it. So only by planning them all again does it come to
-// the contacts that were published, on which partners have granted.
+// NextToSchedule is the hour to plan next. Each plan follows from those before it, so the hours that went by in an outage or
+// a leap are planned too, unless they are too many. A restored ledger plans them all. Only so does it come to the
+// contacts that the lost one published, on which partners have granted.
 func (l *Ledger) NextToSchedule() int64 {
-	if l.replans() {
-		return l.totals.ScheduledTo
+	if next := l.totals.ScheduledTo; l.replans() || next != 0 && l.hour()-next <= catchUpHours {
+		return next
 	}
-	return max(l.totals.ScheduledTo, l.hour())
+	return l.hour()
 }
 
 // replans reports whether a lost ledger may have planned the next hour. An overrule doesn't end that, since it may be wrong.

@@ -87,9 +87,9 @@ func (l *Ledger) setBack(to int64, by string) {
 	l.store.DeleteRange(key(timetablePrefix, uint64(l.hour()+2*ScheduleHours+1)), key(timetablePrefix+1))
 	l.store.DeleteRange(key(doubtedPrefix, uint64(l.hour()+2*ScheduleHours+1)), key(doubtedPrefix+1))
 	// A lost ledger may have been set back sooner, and planned on from before the leap. But the wait for the founding is a leap too.
-	t.ScheduledTo = l.firstUnscheduled(max(l.Settled()/escrow.HourS, l.firstScheduled()))
+	t.ScheduledTo = l.firstUnscheduled(l.lastScheduled(max(l.Settled()/escrow.HourS, l.firstScheduled())))
 	if !l.replans() {
-		t.ScheduledTo = l.firstUnscheduled(l.hour())
+		t.ScheduledTo = l.firstUnscheduled(l.lastScheduled(l.hour()))
 	}
 	l.store.DeleteRange(key(enquiryPrefix), key(enquiryPrefix+1))
 	l.restoreSpent()

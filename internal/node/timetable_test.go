@@ -14,7 +14,6 @@ import (
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/escrow"
-	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/replica"
@@ -117,12 +116,9 @@ func TestARestoredNationPlansTheContactsThatItHadPublished(t *testing.T) {
 	})
 }
 
-// After the backup the lost ledger skipped some hours, as it does in a leap or a long outage.
+// After the backup the lost ledger's time stepped past its plans, as it does in a leap or a long outage.
 func TestARestoredNationPlansTheContactsThatItHadPublishedAfterALeap(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 215, `it plans other contacts`) {
-		return
-	}
 	c, lost, restored, run := backedUp(t)
 	hour := c.Start.Unix()/escrow.HourS + 100
 	var plans [][]byte
