@@ -16,6 +16,7 @@ A new leader ends the doubt once it has called the stations. One that has stood 
 ## Tests
 `TestAStationThatCameBackWhileTheNationWasAwayCausesNoRefusal` has the real processes. `TestNoOrderIsRefusedOnOldNewsOfAStation` holds the ledger's part, and `TestALeaderThatHasStoodStillTrustsNoOldNewsOfStations` the leader's.
 Each fails without the fix. Old last contacts were shown only in those two, and not with real processes.
+With the fix, `chaos`, `leaders` and `kill-all` held with seed 4101.
 
 ## Cost
 After such a gap, the refusals that those stations could change wait for up to 4.2 s. For up to 3 s, no grant counts on a station whose nation is down.
@@ -23,3 +24,4 @@ A batch has one more field, and the ledger's version rose.
 
 ## Limit
 A leader that keeps ticking, but is too starved to finish a call, still takes a lost station for lost until it hears it. It can't tell that from a cut that goes on.
+No refusal of that kind has been shown. Whether bug 210's two were of it or of this bug, their record can't say.
