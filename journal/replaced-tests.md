@@ -339,3 +339,20 @@ In the two such failures whose logs were read, a round trip of 80 ms took a seco
 `TestAnOrderForAPlaceIsNotRefusedByASearchThatLackedAStationInDoubt` wanted an order that lacks quota to wait for a station with no contact at all. That wait is the bug.
 `TestAnOrderForAPlaceThatLacksQuotaIsNotRefusedByASearchThatLackedAStationThatCouldHelp` keeps its steps, its order's size and both its checks, for a station whose contact would widen a sighting by one second.
 Without that second it wants a refusal at once. It fails if the widening is ignored.
+
+## Tests of the feed that starved each other
+
+No test was replaced, and no limit, wait, workload or seed changed. Only the moment at which a test begins did (`feed/main_test.go`).
+The package ran any six rigs at once, in one process, and some have twelve replicas. On two cores their handshakes made each other's heartbeats over a second late, and a feed rightly takes that for silence.
+Now a rig waits until the processors have room for its lines. With two, the largest run alone. With 32, hardly any waits.
+
+| on two cores: failures | before | after |
+|---|---|---|
+| six processes at once: `TestALenderStaysAbreastWhileItsDeedIsSlowToCommit` and `TestANewLeaderMayBorrowWhileItTakesInALendersFirstChunk` | 11 of 48 | 0 of 48 |
+| beside them, the two tests of a detour among twelve replicas | 39 of 48 | 0 of 48 |
+| two processes, with the race detector: `TestAPartnerIsHeardThroughAChainOfRelays` and six tests of lying relays | 23 of 70 | 0 of 140 |
+| three such processes | 66 of 105 | 2 of 105 |
+
+Other processes can still starve a rig, as in that last row. With the fix of bug 249 too, it had no failure in 105.
+On two cores the package takes 104 s, where it took 51. `go test ./...` took about seven minutes there, before and after, and passed.
+`TestALongQueueOfUnsignedDeedsIsPublished` needed nothing [more](#four-that-failed-in-ci-now-and-then). Most of its time goes to signatures, and it passed 8 times of 8 on half a core.
