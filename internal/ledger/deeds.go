@@ -18,7 +18,10 @@ func (l *Ledger) loadDeeds(r store.Reader) {
 	l.book = escrow.NewBook(l.charter, l.mandates)
 	l.book.KeepFor(l.self)
 	own := map[uint64]*escrow.Deed{}
-	for _, value := range scan(r, deedPrefix, uint64(max(l.hour()-1, 0))) {
+	for k, value := range scan(r, deedPrefix, uint64(max(l.hour()-1, 0))) {
+		if isAside(k) {
+			continue
+		}
 		d := l.parseDeed(value)
 		if d.ID.Giver == l.self {
 			own[d.ID.Number] = d
@@ -78,13 +81,16 @@ func keptKey(d *escrow.Deed) []byte {
 	return key(keptPrefix, uint64(d.Hour), uint64(d.Satellite), uint64(d.ID.Giver), d.ID.Number)
 }
 
-func (l *Ledger) saveDeed(d *escrow.Deed) (deedKey []byte) {
+func (l *Ledger) saveDeed(d *escrow.Deed, mark ...byte) (deedKey []byte) {
 	l.totals.Records++
-	deedKey = key(deedPrefix, uint64(d.Hour), uint64(d.Satellite), l.totals.Records)
+	deedKey = append(key(deedPrefix, uint64(d.Hour), uint64(d.Satellite), l.totals.Records), mark...)
 	l.store.Set(deedKey, msg.Encode(d.Signed))
 	if d.ID.Giver == l.self {
 		l.charge(givenTo.of(d.Receiver), len(d.Signed.Body)+ed25519.SignatureSize+keyBytes, forToday)
 	} else {
+		if aside, _ := l.store.Get(keptKey(d)); len(aside) > 0 { // or it would be listed twice
+			l.store.Delete(bytes.Clone(aside))
+		}
 		l.store.Set(keptKey(d), nil)
 		l.chargeRecord(d.ID.Giver, d.Signed.SizeVT()+keyBytes)
 	}
@@ -105,9 +111,12 @@ func (l *Ledger) takeDeed(giver int, signed *msg.Signed, checked bool) error {
 		return fmt.Errorf("deed %s is in the log of another nation", d.ID)
 	}
 	l.follow(d)
-	if d.Hour < l.hour()-1 {
+	switch {
+	case l.restsOnUnpublished(d):
+		l.setAside(d)
+	case d.Hour < l.hour()-1:
 		err = l.keepPast(d)
-	} else {
+	default:
 		_, err = l.keepDeed(d)
 	}
 	if err != nil {
@@ -130,7 +139,7 @@ func (l *Ledger) openDeed(signed *msg.Signed, checked bool) (*escrow.Deed, error
 
 // keepDeed puts a partner's deed into the book and the store, unless it is a repeat, and returns the deeds that this applied.
 func (l *Ledger) keepDeed(d *escrow.Deed) ([]*escrow.Deed, error) {
-	if known := l.book.Find(d.Slot(), d.ID); known != nil && bytes.Equal(known.Signed.Body, d.Signed.Body) || l.restsOnUnpublished(d) {
+	if known := l.book.Find(d.Slot(), d.ID); known != nil && bytes.Equal(known.Signed.Body, d.Signed.Body) {
 		return nil, nil
 	}
 	applied, err := l.addDeed(d)
@@ -154,7 +163,7 @@ func (l *Ledger) keepDeed(d *escrow.Deed) ([]*escrow.Deed, error) {
 }
 
 // restsOnUnpublished reports whether a partner's deed is funded by one in this nation's name that it has not published.
-// Such a deed is refused, or a liar could give a pending deed's quota back, and the nation would grant on what it
+// Such a deed is kept out of the book, or a liar could give a pending deed's quota back, and the nation would grant on what it
 // can't prove on board. It is no incident, since the deed that it names may be a thief's.
 func (l *Ledger) restsOnUnpublished(d *escrow.Deed) bool {
 	return slices.ContainsFunc(d.FundedBy, func(id escrow.DeedID) bool {
@@ -172,7 +181,7 @@ func (l *Ledger) restsOnUnpublished(d *escrow.Deed) bool {
 
 // keepPast saves a deed for an hour that the book has forgotten, only for the record.
 func (l *Ledger) keepPast(d *escrow.Deed) error {
-	if _, repeat := l.store.Get(keptKey(d)); repeat || l.restsOnUnpublished(d) {
+	if aside, repeat := l.store.Get(keptKey(d)); repeat && len(aside) == 0 {
 		return nil
 	}
 	if !l.countPast(d) {
@@ -183,7 +192,7 @@ func (l *Ledger) keepPast(d *escrow.Deed) error {
 	return nil
 }
 
-// countPast reports whether a deed for an hour that the book has forgotten is within the book's limit.
+// countPast reports whether a deed that is saved only for the record is within the book's limit.
 func (l *Ledger) countPast(d *escrow.Deed) bool {
 	k := key(pastPrefix, uint64(d.Hour), uint64(d.Satellite), uint64(d.ID.Giver), uint64(d.ID.Mandate))
 	value, _ := l.store.Get(k)

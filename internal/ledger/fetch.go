@@ -82,8 +82,10 @@ func (l *Ledger) takeFetched(f *Fetched) (applied int, err error) {
 		if err != nil || d.ID.Giver == l.self || d.Hour < l.hour()-1 || l.weight(d.ID.Giver) >= int64(len(l.charter.Nations))*l.rooms(d.ID.Giver)*deedsRoomBytes {
 			continue
 		}
-		woken, _ := l.keepDeed(d)
-		applied += len(woken)
+		if !l.restsOnUnpublished(d) {
+			woken, _ := l.keepDeed(d)
+			applied += len(woken)
+		}
 	}
 	l.tellArrivals()
 	return applied, nil

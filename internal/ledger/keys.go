@@ -13,12 +13,12 @@ import (
 // prefix and a name. Package chain has the prefix 'f'.
 const (
 	askedPrefix          = 'Q' // hour, satellite, lender: nothing; the nation has asked it for some of that hour
-	keptPrefix           = 'D' // hour, satellite, giver, number: nothing; a partner's deed is saved
+	keptPrefix           = 'D' // hour, satellite, giver, number: a partner's deed is saved; its key, if it is set aside
 	doubtedPrefix        = 'G' // hour, nation: nothing; its timetable may be a thief's
 	rivalPrefix          = 'R' // hour, nation: its second Timetable for that hour, which was refused
 	newVoicePrefix       = 'K' // nation: nothing; its new key has not yet signed our copy of its log
 	floorPrefix          = 'F' // hour, kind of satellite: FloorCount
-	pastPrefix           = 'P' // hour, satellite, giver, mandate: how many of its deeds came after that hour
+	pastPrefix           = 'P' // hour, satellite, giver, mandate: how many of its deeds came after that hour, or were set aside
 	latePrefix           = 'L' // hour, satellite: the Settled time by which it is surely over; a deed to this nation may not have arrived
 	usagePrefix          = 'U' // term, day, account: the bytes that were stored on that day
 	witnessedCountPrefix = 'N' // hour, satellite, giver, mandate: how many of its deeds are in the witness's record
@@ -29,7 +29,7 @@ const (
 	actPrefix            = 'a' // number: Act
 	aboardPrefix         = 'b' // hour, satellite: DeedsHeld by the lane's boot
 	rulingPrefix         = 'c' // record: Certificate
-	deedPrefix           = 'd' // hour, satellite, record: Signed deed
+	deedPrefix           = 'd' // hour, satellite, record, and asideMark if it is set aside: Signed deed
 	endedPrefix          = 'e' // serial: Order
 	giftPrefix           = 'g' // id: Gift
 	heardPrefix          = 'h' // receiver, hour, satellite, giver: the number of the newest deed that has arrived

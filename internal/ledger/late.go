@@ -16,7 +16,7 @@ func lateKey(slot escrow.Slot) []byte {
 	return key(latePrefix, uint64(slot.Hour), uint64(slot.Satellite))
 }
 
-// keepLate notes that a deed to this nation has yet to arrive in a forgotten slot, and the Settled time by which its hour is surely
+// keepLate notes that a deed to this nation has yet to arrive and is in no book, and the Settled time by which its hour is surely
 // over. Old leaps may hold that time back by months, but witnesses countersign only for hours that are near.
 func (l *Ledger) keepLate(slot escrow.Slot) {
 	if _, kept := l.store.Get(lateKey(slot)); !kept {
@@ -25,7 +25,7 @@ func (l *Ledger) keepLate(slot escrow.Slot) {
 	}
 }
 
-// comeLate follows the saving of a deed for a forgotten hour. The command must end with creditLate.
+// comeLate follows the saving of a deed that the book doesn't get. The command must end with creditLate.
 func (l *Ledger) comeLate(d *escrow.Deed) {
 	switch {
 	case d.Receiver != l.self:
@@ -46,7 +46,8 @@ func (l *Ledger) comeLate(d *escrow.Deed) {
 func (l *Ledger) creditLate() {
 	for _, slot := range slices.SortedFunc(maps.Keys(l.late), escrow.Slot.Compare) {
 		book := escrow.NewBook(l.charter, l.mandates)
-		for _, d := range l.savedDeeds(slot) {
+		kept, _ := l.savedDeeds(slot)
+		for _, d := range kept {
 			book.Restore(d)
 		}
 		for _, d := range book.Deeds(slot.Satellite, slot.Hour) {
@@ -73,7 +74,7 @@ func (l *Ledger) arriveLate(beforeHour int64) {
 		}
 	}
 	for _, slot := range over {
-		for _, d := range l.savedDeeds(slot) {
+		for _, d := range slices.Concat(l.savedDeeds(slot)) {
 			if d.Receiver == l.self {
 				l.arrive(d)
 			}
@@ -83,11 +84,15 @@ func (l *Ledger) arriveLate(beforeHour int64) {
 	l.tellArrivals()
 }
 
-// savedDeeds returns a slot's deeds in the order in which they came.
-func (l *Ledger) savedDeeds(slot escrow.Slot) (deeds []*escrow.Deed) {
+// savedDeeds returns a slot's deeds in the order in which they came, and apart from them those that are set aside.
+func (l *Ledger) savedDeeds(slot escrow.Slot) (kept, aside []*escrow.Deed) {
 	hour, satellite := uint64(slot.Hour), uint64(slot.Satellite)
-	for _, value := range l.store.Scan(key(deedPrefix, hour, satellite), key(deedPrefix, hour, satellite+1)) {
-		deeds = append(deeds, l.parseDeed(value))
+	for k, value := range l.store.Scan(key(deedPrefix, hour, satellite), key(deedPrefix, hour, satellite+1)) {
+		if isAside(k) {
+			aside = append(aside, l.parseDeed(value))
+		} else {
+			kept = append(kept, l.parseDeed(value))
+		}
 	}
-	return deeds
+	return kept, aside
 }
