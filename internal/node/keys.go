@@ -15,17 +15,18 @@ import (
 )
 
 // A keyring holds the keys of the nation's mandates. It reads its folder again
-// when it lacks one, so a new key needs no restart.
+// when it lacks one, so a new key needs no restart: at once if that key is newly needed, and then once a second.
 type keyring struct {
 	dir string
 
 	mu       sync.Mutex
 	keys     map[string]ed25519.PrivateKey // by public key
+	sought   map[string]bool               // the folder has been read for these
 	lastRead time.Time
 }
 
 func newKeyring(nationKey ed25519.PrivateKey, dir string) *keyring {
-	k := &keyring{dir: dir, keys: map[string]ed25519.PrivateKey{}}
+	k := &keyring{dir: dir, keys: map[string]ed25519.PrivateKey{}, sought: map[string]bool{}}
 	k.add(nationKey)
 	return k
 }
@@ -35,8 +36,8 @@ func (k *keyring) add(key ed25519.PrivateKey) { k.keys[string(key.Public().(ed25
 func (k *keyring) find(public ed25519.PublicKey) (ed25519.PrivateKey, error) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.keys[string(public)] == nil && k.dir != "" && time.Since(k.lastRead) > time.Second {
-		k.lastRead = time.Now()
+	if k.keys[string(public)] == nil && k.dir != "" && (!k.sought[string(public)] || time.Since(k.lastRead) > time.Second) {
+		k.sought[string(public)], k.lastRead = true, time.Now()
 		names, _ := fs.Glob(os.DirFS(k.dir), "*.key") // the folder's own name is no pattern
 		for _, name := range names {
 			if key, err := charter.LoadKey(filepath.Join(k.dir, name)); err == nil {

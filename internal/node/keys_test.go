@@ -22,3 +22,21 @@ func TestAKeyIsFoundWhateverItsFolderIsCalled(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// An older grant's key is missing, so the folder has only just been read.
+func TestAKeyThatIsInPlaceBeforeItIsNeededIsFoundAtOnce(t *testing.T) {
+	dir := t.TempDir()
+	_, nationKey := charter.NewKey()
+	lost, _ := charter.NewKey()
+	keys := newKeyring(nationKey, dir)
+	if _, err := keys.find(lost); err == nil {
+		t.Fatal("it has a key that nobody made")
+	}
+	public, private := charter.NewKey()
+	if err := charter.SaveKey(filepath.Join(dir, "new.key"), private); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := keys.find(public); err != nil {
+		t.Error(err)
+	}
+}
