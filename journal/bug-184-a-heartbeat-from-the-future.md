@@ -14,6 +14,7 @@ Heartbeats that are dated over 5 s ahead of our clock are compared only with eac
 
 ## Cost
 A lying relay can use such a heartbeat twice and not once: at any time, and again when its date comes (bug 168). A clock that goes from far ahead to less far ahead is still unheard through relays.
+By the code that is no wrong answer, so it has no row. Its entries are still taken in, and loans need a direct link, on which any heartbeat counts. Only the status and `unheard` err, by calling a fresh view stale.
 
 ## Review
 A tester read the fix, and saw its test fail without it. The replay that it allowed no longer makes a view fresh, since bug 168's challenge. A wrong wall clock was not tried on real processes.

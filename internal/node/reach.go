@@ -263,7 +263,9 @@ func (n *Node) blind() bool {
 }
 
 // expects reports whether an order should count on a partner as a lender, though it may not be heard just now.
-func (n *Node) expects(nation int) bool { return n.vigil.expected(nation) || n.feed.Blind(nation) }
+func (n *Node) expects(nation int) bool {
+	return n.vigil.expected(nation) || n.feed.Blind(nation) || n.onlySiblingHears(nation)
+}
 
 func (n *Node) missesLenders() bool { return len(n.lendersHeard()) < len(n.charter.Nations)-1 }
 

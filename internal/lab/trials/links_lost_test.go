@@ -1,0 +1,77 @@
+package trials
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"accord.example/boreal/client"
+	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/knownbug"
+	"accord.example/boreal/internal/lab/launch"
+)
+
+// The leader reaches two partners of three, which is enough to keep the lead. Only the third would lend.
+func TestALeaderRefusesNoOrderThatASiblingCouldBorrowFor(t *testing.T) {
+	long(t)
+	const lender = 1
+	tr, leadAstray := startAstray(t, launch.Config{Size: charter.Size{Nations: 4}})
+	tr.setPolicy(2, client.Policy{BarredPartners: []int{0}})
+	tr.setPolicy(3, client.Policy{BarredPartners: []int{0}})
+	leadAstray(func(c *charter.Charter) {
+		for replica := range c.Nations[lender].Replicas {
+			c.Nations[lender].Replicas[replica].Address = fmt.Sprint("127.0.0.1:", 1+replica)
+		}
+	})
+	for replica, link := range []string{"relayed", "direct", "direct"} {
+		tr.await(func(ctx context.Context) error {
+			status, err := tr.replica(0, replica).Status(ctx)
+			return unless(err == nil && status.Partners[0].Link == link && status.Partners[0].AgeMs >= 0, err, "replica %d does not hear the lender", replica)
+		})
+	}
+	request := during("borrowed", tr.hour(10), tr.shareJ()*5/4)
+	tr.await(func(ctx context.Context) error { // for its first seconds, the lender is in doubt
+		order, err := tr.replica(0, 0).Submit(ctx, request)
+		if err == nil {
+			tr.Fatalf("the replica that is astray says that the order is %s %s", order.State, order.Reason)
+		}
+		return unless(strings.Contains(err.Error(), "does reach"), nil, "%v", err)
+	})
+	tr.granted(0, request)
+	tr.denied(0, during("too-much", tr.hour(12), tr.shareJ()*3), client.Refused, "no_energy")
+}
+
+// The leader reaches half of the stations, and its siblings all. An election would hide the bug.
+func TestALeaderRefusesNoOrderThatASiblingCouldSendUp(t *testing.T) {
+	long(t)
+	if knownbug.Racy(t, 248, `refused no_pass, though`) {
+		return
+	}
+	tr, leadAstray := startAstray(t, launch.Config{Speed: 1, Size: charter.Size{Nations: 1, Stations: 2, Satellites: 12}})
+	const rangeOf = time.Minute
+	var only client.Pass // no other contact comes before the order's range ends
+	tr.await(func(ctx context.Context) error {
+		page, err := tr.desks[0].Passes(ctx, client.PassFilter{From: tr.now().Add(-time.Hour), To: tr.now().Add(6 * time.Hour)})
+		for _, only = range page.Items {
+			rival := func(p client.Pass) bool {
+				return p.Satellite == only.Satellite && p.Station != only.Station && p.Start.Before(only.End.Add(rangeOf))
+			}
+			if only.Cutoff.After(tr.now().Add(10*time.Minute)) && !slices.ContainsFunc(page.Items, rival) {
+				return nil
+			}
+		}
+		return unless(false, err, "no satellite has a contact with just one station")
+	})
+	leadAstray(func(c *charter.Charter) { c.Stations[only.Station].Address = "127.0.0.1:1" })
+	tr.await(func(ctx context.Context) error {
+		stations, err := tr.replica(0, 0).Stations(ctx)
+		return unless(err == nil && !stations[only.Station].Reachable || tr.leader(0) != 0, err, "the station is not missed")
+	})
+	order := tr.submit(0, client.Request{ID: "order", Satellite: &only.Satellite, NotBefore: only.End, NotAfter: only.End.Add(rangeOf), DurationS: 5})
+	if order.Window == nil {
+		t.Errorf("the order is %s %s, though the leader's siblings reach the station", order.State, order.Reason)
+	}
+}

@@ -1,0 +1,27 @@
+# Bug 248: a leader that has lost only a few links refuses orders that a sibling would grant (partly open)
+
+## How it showed
+A reviewer read it in the code, and real processes showed both halves. Among four nations, a leader that could not call the only willing lender refused an order `no_energy`.
+One that could not call one station of two refused an order `no_pass`. Its siblings reached everything.
+
+These are wrong answers. Any link may be cut (P37), and the nation could reach that lender (P94) and had that contact (P29). [Bug 16](bug-16-a-leader-that-reaches-nobody.md) had put it down as a cost.
+
+## Cause
+A leader that reaches half of the stations and most partners keeps the lead, so that no liar can move it. A follower asked its leader which lenders it hears, but a leader asked nobody.
+
+## Fix, for lenders
+The lead stays where it is. A replica that misses a partner asks each sibling which it hears, by the call that followers already made (`node/sibling_lenders.go`).
+If one hears all that it does, and a lender more, an order that might be helped gets 503. The client turns to another replica, which asks for the loan, and the deed reaches the leader through a third nation.
+Since the sibling must hear strictly more, no two replicas send a desk to each other.
+
+## Still open
+- **Stations.** Only the leader talks to them, so no sibling can answer in its place. We built a last step in the order of `reach.go`: the replica that misses fewer stations is better placed.
+  The order was then granted. But `TestWhenALeaderMakesWay` failed, since a partner whose stations answer only followers then moves the lead. The hold-off bounds that, but is used up by it:
+  with both siblings holding off for up to an hour, a leader that really lost every station would stay. That is worse, so it was left out. Sending segments through a sibling would need a new call.
+- **Lenders,** by the code, if each replica has lost a different one. A queued order also waits for a lender that its leader can't call.
+
+## Tests
+`TestALeaderRefusesNoOrderThatASiblingCouldBorrowFor` fails without the fix, and `TestNoTwoReplicasSendADeskToEachOther` holds its rule. `TestALeaderRefusesNoOrderThatASiblingCouldSendUp` is expected to fail.
+
+## Cost
+While a replica misses a partner, it calls each sibling twice a second. A desk that knows only that replica's address gets 503 for such orders until the link is back.
