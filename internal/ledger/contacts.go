@@ -243,7 +243,8 @@ func (l *Ledger) hangsOnDoubted(s *Submit, p Placement) bool {
 		l.unreachable[station] = false
 	}
 	hoped := l.Place(s.Request, s.Sightings)
-	return hoped.Reason != p.Reason || p.Short() && !s.Request.Queue && hoped.Range != p.Range // a partner may lend in the wider range
+	wider := hoped.Range != p.Range || !slices.Equal(hoped.parts, p.parts) // a partner may lend there
+	return hoped.Reason != p.Reason || p.Short() && !s.Request.Queue && wider
 }
 
 // ScheduledTo is the first hour for which the nation has no timetable of its own.

@@ -18,6 +18,8 @@ type Placement struct {
 	OnDeeds bool
 	// OnTrust says that only one partner's stations can carry the order up before the window.
 	OnTrust bool
+	// parts has what is left of Range to borrow for, if the search passed over free quota whose last contact had no room.
+	parts []escrow.Run
 }
 
 // Short reports whether more quota is all that it lacks.
@@ -124,9 +126,22 @@ func (l *Ledger) Shortfalls(r *Request, sightings []*Sighting) (shortfalls []Dem
 		sightings = []*Sighting{nil}
 	}
 	for i := range sightings {
-		if p := l.Place(r, sightings[i:i+1]); p.Short() {
-			shortfalls = append(shortfalls, Demand{p, r.DurationS, r.Budget()})
-		}
+		shortfalls = append(shortfalls, l.Place(r, sightings[i:i+1]).Shortfalls(r)...)
+	}
+	return shortfalls
+}
+
+// Shortfalls returns the parts of its range in which more quota would help its request. There are some if it is Short.
+func (p Placement) Shortfalls(r *Request) (shortfalls []Demand) {
+	if !p.Short() {
+		return nil
+	}
+	parts := p.parts
+	if p.parts = nil; parts == nil {
+		parts = []escrow.Run{p.Range}
+	}
+	for _, p.Range = range parts {
+		shortfalls = append(shortfalls, Demand{p, r.DurationS, r.Budget()})
 	}
 	return shortfalls
 }
@@ -203,12 +218,16 @@ func (l *Ledger) earliestOn(ln *lane, r *Request, allowed escrow.Run, q quota, s
 
 // firstProvable searches a placement's range.
 func (l *Ledger) firstProvable(ln *lane, r *Request, p Placement, skip *stride, q quota, spent, inVain *effort) Placement {
-	for rest := p.Range; rest.Len() >= r.DurationS; *spent += tryEffort {
+	var bare []escrow.Run // the parts that it passed for want of quota
+	rest, lack := p.Range, msg.Reason_NO_PASS
+	for ; rest.Len() >= r.DurationS; *spent += tryEffort {
 		if p.Start, p.Reason = l.firstFit(ln, r, rest, q, spent); p.Reason != msg.Reason_NO_REASON {
-			return p
+			lack = p.Reason
+			break
 		}
-		window := escrow.Run{Start: p.Start, End: p.Start + r.DurationS}
-		switch last, until, known := l.lastContact(ln, p.Start); {
+		from, window := rest.Start, escrow.Run{Start: p.Start, End: p.Start + r.DurationS}
+		last, until, known := l.lastContact(ln, p.Start)
+		switch {
 		case !known:
 			return p
 		case l.crowded(ln, last, until):
@@ -218,8 +237,23 @@ func (l *Ledger) firstProvable(ln *lane, r *Request, p Placement, skip *stride, 
 		default:
 			return p
 		}
+		if from < last.End {
+			bare = append(bare, escrow.Run{Start: from, End: last.End + r.DurationS - 1})
+		}
 	}
-	p.Start, p.Reason = 0, msg.Reason_NO_PASS
+	// A loan that is of no use is passed over by the next search too, so the borrowing ends.
+	p.Start, p.Reason = 0, lack
+	restIsShort := p.Short()
+	for _, part := range bare {
+		if _, lack := l.firstFit(ln, r, part, q, spent); (Placement{Reason: lack}).Short() {
+			if p.parts = append(p.parts, part); !p.Short() {
+				p.Reason = lack
+			}
+		}
+	}
+	if restIsShort && rest != p.Range {
+		p.parts = append(p.parts, rest)
+	}
 	return p
 }
 

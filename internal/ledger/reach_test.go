@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -239,7 +240,7 @@ func TestASightingThatIsShortAnywayGetsTheSameAnswerOnceTheStationsAreBack(t *te
 				survey(c.unreachable, c.doubted)
 				p, anyway := l.Place(r, sightings), l.ShortAnyway(r, sightings[0])
 				survey(c.lost, nil)
-				if back := l.Place(r, sightings); p.Short() && anyway != (back == p) || anyway && !p.Short() {
+				if back := l.Place(r, sightings); p.Short() && anyway != (reflect.DeepEqual(back, p)) || anyway && !p.Short() {
 					t.Errorf("%+v, %d J from %d s: short anyway is %v, but %+v becomes %+v", c, energyJ, fromS, anyway, p, back)
 				} else if p.Short() {
 					answers[anyway]++

@@ -180,7 +180,7 @@ func (s *sighter) judge(l *ledger.Ledger, sighting *ledger.Sighting, withLoans b
 	lends := func(reachable func(nation int) bool) bool {
 		view := n.Lending(l)
 		view.Reachable = reachable
-		return lending.NewRound(view).Add([]ledger.Demand{{Placement: p, DurationS: r.DurationS, Budget: r.Budget()}})
+		return lending.NewRound(view).Add(p.Shortfalls(r))
 	}
 	switch {
 	case !lends(n.expects):
