@@ -1023,7 +1023,7 @@ type Submit struct {
 	OwnQuota bool `protobuf:"varint,19,opt,name=own_quota,json=ownQuota,proto3" json:"own_quota,omitempty"`
 	// Other sightings may come after more contacts, so it is short if one partner's stations could spoil these.
 	Assured bool `protobuf:"varint,53,opt,name=assured,proto3" json:"assured,omitempty"`
-	// The sightings were picked while stations were in doubt, so others may have room. Unless it is granted, save nothing.
+	// The proposer looked while stations were in doubt or timetables being planned, so there may be room. Unless it is granted, save nothing.
 	Unsure        bool `protobuf:"varint,54,opt,name=unsure,proto3" json:"unsure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

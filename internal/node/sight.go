@@ -47,6 +47,7 @@ const (
 type sighter struct {
 	node    *Node
 	request *ledger.Request
+	now     int64 // when the search began
 	allowed escrow.Run
 	found   []orbit.Opportunity // earliest first
 	whole   bool                // there are no more
@@ -56,7 +57,7 @@ type sighter struct {
 	// The mirror shows no floors. So those that seemed lendable are asked for in turn, and then count as short.
 	asked    []orbit.Opportunity
 	declined map[orbit.Opportunity]bool
-	// unsure says that a station in doubt may have spoilt a sighting in the last search.
+	// unsure says that a station in doubt, or a timetable that is being planned, may have spoilt a sighting in the last search.
 	unsure bool
 }
 
@@ -66,7 +67,7 @@ func (n *Node) newSighter(ctx context.Context, r *ledger.Request) (*sighter, err
 		return nil, err
 	}
 	allowed := r.Range(now+n.charter.CutoffS, n.charter.HorizonS)
-	return &sighter{node: n, request: r, allowed: allowed, offered: map[orbit.Opportunity]prospect{}, declined: map[orbit.Opportunity]bool{}}, nil
+	return &sighter{node: n, request: r, now: now, allowed: allowed, offered: map[orbit.Opportunity]prospect{}, declined: map[orbit.Opportunity]bool{}}, nil
 }
 
 // first returns the earliest few sightings, whatever they offer.
@@ -112,7 +113,7 @@ func (s *sighter) best(ctx context.Context) (sightings []*ledger.Sighting, best 
 			for _, o := range some {
 				loansMatter := !s.declined[o] && (best < lendable || best == lendable && len(picked) < few)
 				p := s.judge(l, sightingOf(o), loansMatter)
-				s.unsure = s.unsure || l.DoubtsStations() && s.stationsMatter(l, o, p)
+				s.unsure = s.unsure || s.inDoubt(l, o, p)
 				switch {
 				case s.offered[o] >= given && p >= s.offered[o]:
 					again = append(again, o)
@@ -189,6 +190,11 @@ func (s *sighter) judge(l *ledger.Ledger, sighting *ledger.Sighting, withLoans b
 		return lendableLately
 	}
 	return lendable
+}
+
+// inDoubt reports whether a sighting might offer more in a moment, when the nation knows its contacts.
+func (s *sighter) inDoubt(l *ledger.Ledger, o orbit.Opportunity, p prospect) bool {
+	return p == noPass && beingPlanned(l.ScheduledTo(), s.now, o.End-s.request.DurationS) || l.DoubtsStations() && s.stationsMatter(l, o, p)
 }
 
 // stationsMatter reports whether a sighting might offer more if the stations in doubt were back.

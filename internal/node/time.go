@@ -43,10 +43,11 @@ type timekeeper struct {
 	keeper *timekeeping.Keeper
 }
 
-// A ledgerTime is a ledger's time and era, to be read without its lock.
+// A ledgerTime is a ledger's time and era, and how far it has planned, to be read without its lock.
 type ledgerTime struct {
-	now int64
-	era uint64
+	now         int64
+	era         uint64
+	scheduledTo int64
 }
 
 func newTimekeeper(n *Node) *timekeeper {

@@ -1,0 +1,18 @@
+# Bug 257: orders were refused `no_pass` while their passes were still being planned
+
+## How it showed
+A tester founded an Accord with one antenna a nation. For five seconds after it was ready, up to 223 of 240 orders with no deadline were refused `no_pass`.
+
+## Cause
+A nation is ready with two hours of timetables, and plans most of the 48 at four a second. The ledger took a contact that it didn't know of for none.
+
+## Fix
+While the nation is catching up on its timetables, an order that lacks a pass, and whose range goes on beyond them, gets 503 in place of a refusal.
+So does an order for a place with such a sighting. A nation that has caught up is 49 hours ahead, so the turn of an hour holds up nothing.
+
+## Tests
+`TestNoOrderIsRefusedForWantOfAPassThatIsStillBeingPlanned` fails without the fix. The tester's case now passes.
+
+## Cost
+For up to ten seconds after a founding or a long outage, such an order is told to try again, even if it is refused in the end.
+Nobody waits for a partner's timetables.
