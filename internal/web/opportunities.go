@@ -8,8 +8,8 @@ import (
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/lending"
 	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/node"
 	"accord.example/boreal/internal/orbit"
 )
 
@@ -61,33 +61,32 @@ func (s *server) findOpportunities(ctx context.Context, q *opportunityQuery) (pa
 		return cmp.Or(cmp.Compare(a.Start, b.Start), a.Satellite-b.Satellite)
 	}
 	slices.SortFunc(seen, order)
+	var listed []orbit.Opportunity
 	for _, o := range seen {
 		if o.End-max(o.Start, from) < q.DurationS || order(o, orbit.Opportunity{Start: int64(start), Satellite: int(satellite)}) < 0 {
 			continue
 		}
 		cursor := cursorAt(origin, uint64(o.Start), uint64(o.Satellite))
-		if len(page.Items) == min(q.Limit, 1000) {
+		if len(listed) == min(q.Limit, 1000) {
 			page.Next = cursor
 			break
 		}
-		o.Start, cursors = max(o.Start, from), append(cursors, cursor)
-		if err := s.peek(func(l *ledger.Ledger) { page.Items = append(page.Items, s.weigh(l, request, o)) }); err != nil {
-			return page, nil, err
-		}
+		o.Start = max(o.Start, from)
+		listed, cursors = append(listed, o), append(cursors, cursor)
 	}
-	return page, cursors, nil
+	offers, err := s.node.Weigh(ctx, request, listed)
+	for i, offer := range offers {
+		page.Items = append(page.Items, viewOpportunity(listed[i], offer))
+	}
+	return page, cursors, err
 }
 
-// weigh says what an order would get if this were its only opportunity. That
-// it could borrow is a forecast: the lenders have the last word.
-func (s *server) weigh(l *ledger.Ledger, request *ledger.Request, o orbit.Opportunity) client.Opportunity {
-	sightings := []*ledger.Sighting{{Satellite: int32(o.Satellite), Start: o.Start, End: o.End}}
-	p := l.Place(request, sightings)
-	view := client.Opportunity{Satellite: o.Satellite, Start: moment(o.Start), End: moment(o.End), Availability: "none", Reason: p.Reason.Word()}
+func viewOpportunity(o orbit.Opportunity, offer node.Offer) client.Opportunity {
+	view := client.Opportunity{Satellite: o.Satellite, Start: moment(o.Start), End: moment(o.End), Availability: "none", Reason: offer.Reason.Word()}
 	switch {
-	case p.Reason == msg.Reason_NO_REASON:
+	case offer.Reason == msg.Reason_NO_REASON:
 		view.Availability = "own"
-	case p.Short() && lending.NewRound(s.node.Lending(l)).Add(l.Shortfalls(request, sightings)):
+	case offer.Lendable:
 		view.Availability = "borrow"
 	}
 	return view

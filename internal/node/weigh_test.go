@@ -1,0 +1,53 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/orbit"
+)
+
+// The replica hears no partner. The nation's only contact is at station 0, and ends at 1,200 s.
+func TestASearchSaysThatASightingCannotBeHadOnlyIfAnOrderWouldBeRefused(t *testing.T) {
+	for name, c := range map[string]struct {
+		borrows, cutOff, planning bool
+		unreachable, doubted      []int32
+		want                      Offer
+		waits                     bool
+	}{
+		"the replica has just started":         {borrows: true, want: Offer{msg.Reason_NO_ENERGY, true}},
+		"the nation is cut off":                {borrows: true, cutOff: true, want: Offer{Reason: msg.Reason_NO_ENERGY}},
+		"it is being cut off":                  {borrows: true, cutOff: true, unreachable: []int32{1}, doubted: []int32{1}, want: Offer{Reason: msg.Reason_NO_ENERGY}},
+		"it has a window, whatever is doubted": {planning: true, unreachable: []int32{1}, doubted: []int32{1}},
+		"the station is in doubt":              {unreachable: []int32{0}, doubted: []int32{0}, waits: true},
+		"the station is lost":                  {unreachable: []int32{0}, want: Offer{Reason: msg.Reason_NO_PASS}},
+		"other contacts are being planned":     {unreachable: []int32{0}, planning: true, waits: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, apply := withAnImager(t)
+			apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: leastNoticeS, Surveyed: true, Unreachable: c.unreachable, Doubted: c.doubted}}})
+			if !c.planning {
+				planUpTo(t, n, apply, ledger.ScheduleHours+1)
+			}
+			request := &ledger.Request{Id: "a", Target: &msg.Point{}, DurationS: 1}
+			if c.borrows {
+				request.EnergyJ = n.charter.Share(0, 0).EnergyJ + 1
+			}
+			if c.cutOff {
+				clear(n.vigil.lenders)
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond) // only a doubt heeds it
+			defer cancel()
+			start := n.charter.Start.Unix() + 5*escrow.HourS
+			offers, err := n.weigh(ctx, request, []orbit.Opportunity{{Start: start, End: start + 600}})
+			if errors.Is(err, ErrUnavailable) != c.waits || !c.waits && (err != nil || offers[0] != c.want) {
+				t.Errorf("it says %+v (%v)", offers, err)
+			}
+		})
+	}
+}
