@@ -9,6 +9,7 @@ A nation is ready with two hours of timetables, and plans most of the 48 at four
 ## Fix
 While the nation is catching up on its timetables, an order that lacks a pass, and whose range goes on beyond them, gets 503 in place of a refusal.
 So does an order for a place with such a sighting. A nation that has caught up is 49 hours ahead, so the turn of an hour holds up nothing.
+Nor do the plans of a nation whose stations are all lost.
 
 ## Tests
 `TestNoOrderIsRefusedForWantOfAPassThatIsStillBeingPlanned` fails without the fix. The tester's case now passes.

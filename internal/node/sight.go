@@ -194,7 +194,8 @@ func (s *sighter) judge(l *ledger.Ledger, sighting *ledger.Sighting, withLoans b
 
 // inDoubt reports whether a sighting might offer more in a moment, when the nation knows its contacts.
 func (s *sighter) inDoubt(l *ledger.Ledger, o orbit.Opportunity, p prospect) bool {
-	return p == noPass && beingPlanned(l.ScheduledTo(), s.now, o.End-s.request.DurationS) || l.DoubtsStations() && s.stationsMatter(l, o, p)
+	awaitsPlans := p == noPass && beingPlanned(l.ScheduledTo(), s.now, o.End-s.request.DurationS) && hasAStation(l)
+	return awaitsPlans || l.DoubtsStations() && s.stationsMatter(l, o, p)
 }
 
 // stationsMatter reports whether a sighting might offer more if the stations in doubt were back.
