@@ -15,3 +15,7 @@ Opening has a limit of its own, 30 s (`watchOpening` in `client/watch.go`). The 
 
 ## Cost
 A watch of many that finds no replica ready ends after 30 s, where it took 2. A replica that freezes just after it has answered the probe holds a watch up for as long.
+
+## Review
+A reviewer ran the tester's case at 600 ms, which passed. With the watched replica frozen, `order watch ID` showed a cancellation within 1.5 s. It showed it at once after two or all three had been frozen for 5 s.
+The test fails without the fix, and passed 20 times under the race detector.

@@ -15,3 +15,7 @@ An ask for an order is not settled while a deed from that lender to us waits in 
 
 ## Cost
 Such an order waits until the missing deed has been fetched, and so does the rest of its round. A liar can hold up refusals in this way only as long as by sending no deed at all.
+
+## Review
+A reviewer ran the tester's case again. In three tries no order was refused after a loan, and two waited 1.6 and 1.8 s for the missing deed. The test fails without the fix, and passed 20 times under the race detector.
+By reading: an older deed of that lender that waits in the slot holds an ask up too, but an honest lender supplies what it rests on, and patience bounds a liar. No liar was run.

@@ -15,3 +15,6 @@ The timeout doesn't run while the file is read, and begins anew with each batch 
 
 ## Cost
 Such a command can take longer than `--timeout` in all.
+
+## Review
+A reviewer ran both of the tester's cases, which passed: the 25,000 orders took 18 to 23 s under a timeout of 15 s. The test passed 20 times, and fails if the timeout runs while the file is read.

@@ -14,3 +14,7 @@ A gift for an hour that is no longer kept has no record, so it gets its 422 from
 
 ## Cost
 The ledger's version rose.
+
+## Review
+A reviewer ran the tester's case, which went from arrived to 422. By reading: a retry that skips its record can't give again, since its hour is past and the time can't be set back into a forgotten hour.
+The test fails without the fix, and passed 20 times.

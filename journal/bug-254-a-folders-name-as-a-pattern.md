@@ -14,3 +14,6 @@ Only the files' names are matched.
 
 ## Cost
 None.
+
+## Review
+A reviewer ran the tester's case, which passed. The test fails without the fix, and passed 20 times under the race detector.

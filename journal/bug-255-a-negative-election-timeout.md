@@ -14,3 +14,6 @@ A case of `TestOpenRefusesWhatItCannotMend`.
 
 ## Cost
 None.
+
+## Review
+A reviewer started real replicas with -1s, 1ns and 999us, which were refused, and with 1ms and up to 2562047h, which didn't panic. The test fails without the fix.
