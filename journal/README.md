@@ -301,3 +301,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 256](bug-256-one-full-contact.md): one full contact made a nation refuse orders that partners would have lent for elsewhere in their range.
 - [Bug 257](bug-257-passes-still-being-planned.md): just after a founding, orders were refused `no_pass` while their passes were still being planned.
 - [Bug 258](bug-258-a-search-just-after-a-restart.md): a replica that had just restarted or woken said that opportunities couldn't be had.
+- [Bug 262](bug-262-a-double-click-orders-twice.md): a double click in the console placed two orders.

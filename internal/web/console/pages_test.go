@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/cdproto/input"
 	"github.com/chromedp/chromedp"
 
 	"accord.example/boreal/client"
@@ -97,4 +98,37 @@ func TestAnAlarmPromisesNoLendingWithoutWitnesses(t *testing.T) {
 	b.see(t, "body", "Corvany can’t be reached")
 	b.see(t, "body", "Too few of our witnesses are heard, so we lend nothing")
 	b.expect(t, "trouble", "")
+}
+
+// Each write is answered at once, as it is on a near link, so none is under way at the second press.
+func TestADoubleClickOrAHeldKeyActsOnce(t *testing.T) {
+	b := signedIn(t)
+	b.eval(t, `(real => window.fetch = async (path, options) => options.method !== 'POST' ? real(path, options)
+		: (writes.push(path), { status: 422, json: async () => ({ detail: 'no' }) }))(fetch, window.writes = [])`)
+	b.eval(t, "location.hash = 'map?lon=0&lat=80'")
+	for selector, want := range map[string]string{"#opportunities button": "/v1/orders", "#lab-crisis": "/v1/lab/crisis"} {
+		b.see(t, selector, "")
+		for _, detail := range []int{1, 2} {
+			b.eval(t, fmt.Sprintf("document.querySelector(%q).dispatchEvent(new MouseEvent('click', { detail: %d, bubbles: true, cancelable: true }))", selector, detail))
+		}
+		b.expect(t, "writes.splice(0)", want)
+
+		b.eval(t, fmt.Sprintf("document.querySelector(%q).focus()", selector))
+		for _, held := range []bool{false, true} {
+			_, err := chromedp.Call(b.ctx, input.DispatchKeyEvent, input.DispatchKeyEventParams{Type: "keyDown", Key: "Enter", Text: "\r", AutoRepeat: &held})
+			check(t, err)
+		}
+		b.expect(t, "writes.splice(0)", want)
+	}
+	b.expect(t, "trouble", "")
+}
+
+func TestAnUnansweredProposalMayHaveTakenEffect(t *testing.T) {
+	b := signedIn(t)
+	b.eval(t, "location.hash = 'accord'")
+	b.see(t, ".votes form", "Propose")
+	b.eval(t, `(real => window.fetch = (path, options) => options.method === 'POST' ? Promise.reject(new Error('the answer is lost')) : real(path, options))(fetch)`)
+	b.eval(t, "(form => { form.elements.nation.value = 2; form.requestSubmit(); })(document.querySelector('.votes form'))")
+	b.see(t, ".votes .wrong", "does not answer")
+	b.expect(t, "document.querySelector('.votes .wrong').textContent.includes('may have taken effect')", "true")
 }

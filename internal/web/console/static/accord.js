@@ -3,7 +3,7 @@
 import { first, get, list, poll, post } from './api.js';
 import { field, form, h, panel, select, show, svg, table } from './dom.js';
 import { linkTo, live, mayAdminister, nations, partner, tick } from './live.js';
-import { badge, count, energy, length, nationName, nationTag, plural, satelliteName, sentence, storage, time, tint, together } from './words.js';
+import { badge, count, energy, failure, length, nationName, nationTag, plural, satelliteName, sentence, storage, time, tint, together } from './words.js';
 
 export const title = 'Accord';
 
@@ -27,7 +27,7 @@ export function open(root, _, signal) {
 
   async function cast(path, body, question) {
     if (!confirm(`${question} A vote can’t be taken back.`)) return;
-    show(complaint, await post(path, body).then(() => '', problem => sentence(problem.message)));
+    show(complaint, await post(path, body).then(() => '', failure));
     hurry();
   }
   const proposal = mayAdminister() && form('tools', ({ kind, nation, reason }) =>

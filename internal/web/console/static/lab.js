@@ -3,7 +3,7 @@
 import { get, poll, post } from './api.js';
 import { h, select, show } from './dom.js';
 import { live, mayAdminister, nations } from './live.js';
-import { count, nationName, satelliteLink, sentence } from './words.js';
+import { count, failure, nationName, satelliteLink, sentence } from './words.js';
 
 export function openLab(root, signal) {
   live.lab = null;
@@ -29,7 +29,7 @@ export function openLab(root, signal) {
   const control = (name, label, body) => h('button', {
     id: `lab-${name}`,
     async onclick() {
-      await post(`lab/${name}`, body()).catch(problem => { complaint = sentence(problem.message); });
+      await post(`lab/${name}`, body()).catch(problem => { complaint = failure(problem); });
       hurry();
     },
   }, label);

@@ -117,6 +117,16 @@ function onKey(event) {
   }
 }
 
+// A double click, or an Enter that is held down, acts once. The first click may have moved the page,
+// so that the second would press what nobody chose. Buttons that only turn a page are marked data-repeats.
+function dropRepeat(event) {
+  const isRepeat = event.type === 'click' ? event.detail > 1 : event.repeat && event.key === 'Enter';
+  if (!isRepeat || !event.target.closest('a, button:not([data-repeats])')) return;
+  event.preventDefault();
+  event.stopPropagation();
+}
+
+for (const type of ['click', 'keydown']) addEventListener(type, dropRepeat, { capture: true });
 addEventListener('keydown', onKey);
 addEventListener('hashchange', route);
 addEventListener('unauthorized', () => token.get() && signOut('That token is not one of this nation’s, or it has been revoked.'));

@@ -3,7 +3,7 @@
 import { get, poll, post } from './api.js';
 import { h, show } from './dom.js';
 import { address, mayTask } from './live.js';
-import { badge, energy, place, satelliteLink, sentence, spaced, stationName, storage, time, until } from './words.js';
+import { badge, energy, failure, place, satelliteLink, sentence, spaced, stationName, storage, time, until } from './words.js';
 
 export const endings = ['executed', 'expired', 'cancelled', 'refused'];
 const stages = [['accepted', 'Granted'], ['sealed', 'Sealed'], ['on_board', 'On board'], ['executed', 'Executed']];
@@ -48,7 +48,7 @@ export function followOrder(root, signal, onChange) {
 
   async function cancel() {
     if (!confirm(`Cancel order ${id}?`)) return;
-    complaint = await post(`orders/${encodeURIComponent(id)}/cancel`).then(() => null, problem => sentence(problem.message));
+    complaint = await post(`orders/${encodeURIComponent(id)}/cancel`).then(() => null, failure);
     hurry();
   }
 

@@ -46,7 +46,7 @@ export function open(root, parameters, signal) {
 
   function draw() {
     show(paging, cursor ? h('button', { 'data-key': 'newest', onclick: () => turnTo(null) }, 'Back to live') : badge('executed', 'live'),
-      h('button', { disabled: !page.next, onclick: () => turnTo(page.next) }, 'Older'));
+      h('button', { disabled: !page.next, 'data-repeats': true, onclick: () => turnTo(page.next) }, 'Older'));
     show(rows, table(['#Serial', 'Order', 'State', 'Satellite', 'Window', '#Length', '#Energy', '#Storage', '#Lane', 'Why, or what for'],
       page.items.map(row), page.next ? 'None among the latest. There may be older ones.' : 'No order matches.'));
   }

@@ -22,7 +22,7 @@ export function open(root, parameters, signal) {
   };
   const tools = form('tools', () => {}, field('Satellite', satelliteChoice(parameters.satellite ?? live.lab?.crisis?.satellites[0])),
     field('Span', select({ name: 'span' }, spans, parameters.span ?? 14400)),
-    [['Earlier', -0.5], ['Now', 0], ['Later', 0.5]].map(([label, part]) => h('button', { type: 'button', onclick: move(part) }, label)));
+    [['Earlier', -0.5], ['Now', 0], ['Later', 0.5]].map(([label, part]) => h('button', { type: 'button', 'data-repeats': true, onclick: move(part) }, label)));
   const chart = h('div.scroll'), budgets = h('div.scroll'), about = h('span.readout');
   root.append(panel('timeline', 'Timeline', chart, tools, legend()), panel('budgets', 'Energy and storage, claimed of held', budgets, about));
 

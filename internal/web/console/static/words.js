@@ -47,3 +47,7 @@ export const place = ([lon, lat]) => `${Math.abs(lat).toFixed(2)}° ${lat < 0 ? 
 export function meter(part, whole, attributes = {}) {
   return h('span.meter', attributes, h('span', { style: { width: `${Math.max(0, Math.min(100, 100 * part / whole || 0)).toFixed(1)}%` } }));
 }
+
+// failure is for a write that failed. Only a 4xx shows that it changed nothing.
+export const failure = ({ message, status }) =>
+  sentence(message) + (status >= 400 && status < 500 ? '' : ' It may have taken effect all the same, so look before trying again.');
