@@ -23,8 +23,9 @@ const (
 
 // A progress says when an attempt's replica last showed that it was taking the request or sending the answer.
 type progress struct {
-	began time.Time
-	moved atomic.Int64 // since began, plus 1; 0 if it never has
+	began    time.Time
+	moved    atomic.Int64 // since began, plus 1; 0 if it never has
+	received atomic.Int64 // bytes of the answer
 }
 
 func (p *progress) note() { p.moved.Store(int64(time.Since(p.began)) + 1) }
@@ -44,8 +45,10 @@ type notedBody struct {
 }
 
 func (b notedBody) Read(into []byte) (int, error) {
-	n, err := b.ReadCloser.Read(into)
+	// A read within a chunk returns only once it is full, so a long one would look like silence.
+	n, err := b.ReadCloser.Read(into[:min(len(into), 1<<10)])
 	if n > 0 {
+		b.received.Add(int64(n))
 		b.note()
 	}
 	return n, err
@@ -65,4 +68,21 @@ func stillMoving(tries []try, patience time.Duration, brokeOff bool) (wait time.
 		}
 	}
 	return wait
+}
+
+// dropCopies ends a read's attempts whose answers are arriving behind one that moves, since they
+// may share a thin link with it. One that is silent takes nothing from it, and is left alone.
+func dropCopies(tries []try, patience time.Duration) {
+	best, most := 0, int64(0)
+	for i, t := range tries {
+		if t.progress != nil && !t.dropped && t.received.Load() > most && stillMoving(tries[i:i+1], patience, false) > 0 {
+			best, most = i, t.received.Load()
+		}
+	}
+	for i, t := range tries {
+		if t.progress != nil && i != best && t.received.Load() > 0 && t.received.Load() <= most {
+			t.drop()
+			tries[i].dropped = true
+		}
+	}
 }

@@ -18,6 +18,7 @@ type thinLink struct {
 	up, down   time.Duration // what a request and its answer take alone
 	pausedAt   time.Duration // replica 0 stops so far into a body, if this is set
 	lag        time.Duration // before a replica's first sign comes
+	far        time.Duration // before an answer begins
 	onlyFirst  bool          // the other replicas are on a fast link
 	users, all atomic.Int64
 }
@@ -55,6 +56,7 @@ func (l *thinLink) RoundTrip(r *http.Request) (*http.Response, error) {
 			httptrace.ContextClientTrace(ctx).Got1xxResponse(http.StatusProcessing, nil)
 		}
 	}
+	<-time.After(l.far)
 	writing := time.Now()
 	spaces := readerFunc(func(into []byte) (int, error) {
 		if down <= 0 {
@@ -79,6 +81,7 @@ func TestWhatFitsAThinLinkAloneGetsThrough(t *testing.T) {
 		"a batch":                    {&thinLink{up: 9 * s}, 10 * s, 1},
 		"a batch from afar":          {&thinLink{up: 8 * s, lag: 2 * s}, 60 * s, 0},
 		"a page":                     {&thinLink{down: 9 * s}, 10 * s, 1},
+		"a page from afar":           {&thinLink{down: 7 * s, far: 2 * s}, 11 * s, 3},
 		"a page that only just fits": {&thinLink{down: 28 * s}, 90 * s, 0},
 		"a pause amid the body":      {&thinLink{up: 5 * s, pausedAt: 2 * s}, 8 * s, 2},
 		"only one replica's is thin": {&thinLink{down: 100 * s, onlyFirst: true}, 11 * s, 2},
