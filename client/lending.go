@@ -59,7 +59,7 @@ type Policy struct {
 	BarredSatellites []int `json:"barred_satellites" required:"false"`
 	RetentionS       int64 `json:"retention_s,omitzero" minimum:"1" doc:"How long ended orders and deeds are kept, and so how long an id stays a retry: 1 to 3,650 days. Left out: unchanged"`
 
-	Revision uint64 `json:"revision,omitzero" doc:"Rises with each change. If it is given, only that revision is replaced, and any other is a conflict"`
+	Revision uint64 `json:"revision,omitzero" minimum:"1" doc:"Rises with each change, from 1. If it is given, only that revision is replaced, and any other is a conflict"`
 }
 
 // Deeds returns one page of the deeds that the nation knows of, between any partners.

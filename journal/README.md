@@ -303,3 +303,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 258](bug-258-a-search-just-after-a-restart.md): a replica that had just restarted or woken said that opportunities couldn't be had.
 - [Bug 262](bug-262-a-double-click-orders-twice.md): a double click in the console placed two orders.
 - [Bug 263](bug-263-copies-of-a-read-share-a-thin-link.md): on a far and thin link, the client's copies of a read kept each other from arriving.
+- [Bug 264](bug-264-revision-zero.md): a policy with `revision: 0` replaced any revision.

@@ -37,3 +37,11 @@ func TestAPolicyReplacesOnlyTheRevisionThatItNames(t *testing.T) {
 		}
 	}
 }
+
+// No policy has revision 0, and the ledger would take it for one that was left out.
+func TestRevisionZeroReplacesNoPolicy(t *testing.T) {
+	d := startLoneNation(t, charter.Size{Nations: 2, Stations: 2, Satellites: 2}, 0)
+	if _, status, text := answerTo[client.Policy](t, d, "PUT", "/v1/policy", `{"reserve_percent":40,"revision":0}`); status != http.StatusUnprocessableEntity {
+		t.Errorf("%d %s", status, text)
+	}
+}
