@@ -89,6 +89,11 @@ func (s *server) getLoans(ctx context.Context, _ *struct{}) (view client.Loans, 
 // the browser never learns it.
 func (s *server) askLab(control string) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
+		// Nothing here goes through the ledger, which is what stops a revoked token's other writes.
+		if err := s.catchUp(r.Context()); err != nil {
+			writeProblem(w, explain(err))
+			return
+		}
 		request, err := http.NewRequestWithContext(r.Context(), r.Method, s.labURL+"/"+control, http.MaxBytesReader(w, r.Body, maxOrderBytes))
 		var response *http.Response
 		if err == nil {

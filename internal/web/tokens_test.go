@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"regexp"
 	"slices"
@@ -178,4 +180,28 @@ func TestAReplicaWithoutAMajoritySoonShowsOnlyItsStatus(t *testing.T) {
 		t.Fatal(err)
 	}
 	await(200, "/v1/claims", "/v1/satellites")
+}
+
+// It can't know whether its siblings have revoked the token.
+func TestAReplicaWithoutAMajorityPassesNothingOnToTheLab(t *testing.T) {
+	if os.Getenv("BOREAL_LONG") == "" {
+		t.Skip("set BOREAL_LONG=1 to run it")
+	}
+	t.Parallel()
+	lab := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "{}") }))
+	defer lab.Close()
+	a := launchtest.Start(t, launch.Config{Speed: 1, LabURL: lab.URL, Size: charter.Size{Nations: 1}})
+	cut := func() int { return send(t, a.APIs(0)[0], a.Token(0), "POST /v1/lab/cut", "{}").status }
+	launchtest.Await(t, time.Minute, func(context.Context) error {
+		if status := cut(); status != http.StatusOK {
+			return fmt.Errorf("with a majority it got %d", status)
+		}
+		return nil
+	})
+	for _, replica := range []int{1, 2} {
+		must(a.Kill(within(t, time.Minute), launch.Replica(0, replica)))(t)
+	}
+	if status := cut(); status != http.StatusServiceUnavailable {
+		t.Errorf("without a majority it got %d", status)
+	}
 }
