@@ -305,3 +305,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 263](bug-263-copies-of-a-read-share-a-thin-link.md): on a far and thin link, the client's copies of a read kept each other from arriving.
 - [Bug 264](bug-264-revision-zero.md): a policy with `revision: 0` replaced any revision.
 - [Bug 265](bug-265-a-revoked-token-at-the-lab.md): a revoked token could work the lab's controls at a replica that was cut off.
+- [Bug 266](bug-266-advice-for-an-order-that-never-fits.md): an order larger than a satellite's whole budget was advised to queue.

@@ -200,7 +200,7 @@ func (s *server) submitSTAPI(c stapiCall) (stapi.Document, error) {
 	if err != nil {
 		return nil, explainID(err, in.ID)
 	}
-	view := s.doubted(viewOrderWithHistory(order, s.nation, s.node.Now()))
+	view := s.shown(viewOrderWithHistory(order, s.nation, s.node.Now()))
 	if err := checkKnown(view); err != nil {
 		return nil, err
 	}
@@ -245,7 +245,7 @@ func (s *server) listSTAPI(c stapiCall) (stapi.Document, error) {
 				break
 			}
 			if o.Request.Target != nil {
-				page.Items = append(page.Items, s.doubted(viewOrderWithHistory(o, s.nation, s.node.Now())))
+				page.Items = append(page.Items, s.shown(viewOrderWithHistory(o, s.nation, s.node.Now())))
 			}
 		}
 		return checkKnown(page.Items...)

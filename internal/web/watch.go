@@ -77,7 +77,7 @@ func (s *server) watch(w http.ResponseWriter, r *http.Request) {
 			if !filter.matches(o) {
 				continue
 			}
-			data, _ := json.Marshal(s.doubted(viewOrderWithHistory(o, s.nation, s.node.Now())), leniently)
+			data, _ := json.Marshal(s.shown(viewOrderWithHistory(o, s.nation, s.node.Now())), leniently)
 			fmt.Fprintf(out, "event: order\ndata: %s\n\n", data)
 		}
 		if http.NewResponseController(w).Flush() != nil {
