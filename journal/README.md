@@ -306,3 +306,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 264](bug-264-revision-zero.md): a policy with `revision: 0` replaced any revision.
 - [Bug 265](bug-265-a-revoked-token-at-the-lab.md): a revoked token could work the lab's controls at a replica that was cut off.
 - [Bug 266](bug-266-advice-for-an-order-that-never-fits.md): an order larger than a satellite's whole budget was advised to queue.
+- [Bug 267](bug-267-a-silent-watch-on-a-halted-nation.md): `order watch` waited in silence for an order that a halted nation lacked.

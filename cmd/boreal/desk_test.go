@@ -152,6 +152,24 @@ func TestABackupGivesUpOnASilentReplica(t *testing.T) {
 	}
 }
 
+func TestAWatchSaysThatAHaltedNationLacksItsOrder(t *testing.T) {
+	t.Parallel()
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/status" || r.URL.Path == "/readyz" {
+			fmt.Fprint(w, "{}")
+			return
+		}
+		w.Header().Set("Content-Type", "application/problem+json")
+		w.WriteHeader(http.StatusServiceUnavailable)
+		fmt.Fprint(w, `{"status":503,"code":"halted","detail":"it is not in this ledger"}`)
+	}))
+	defer node.Close()
+	output, ok := runBoreal(t, []string{"BOREAL_ENDPOINT=" + node.URL, "BOREAL_TOKEN=t"}, "order", "watch", "none", "--timeout", "10s")
+	if ok || !strings.Contains(output, "not in this ledger") {
+		t.Errorf("it printed %q", output)
+	}
+}
+
 func TestAHungFirstReplicaPutsNoAnswerInDoubt(t *testing.T) {
 	t.Parallel()
 	hung := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {

@@ -104,6 +104,10 @@ func orderWatchCommand() *cobra.Command {
 			return err
 		}
 		if len(args) == 1 {
+			// So must an id that a halted nation can say nothing of.
+			if _, err := d.Order(ctx, args[0]); err != nil {
+				return err
+			}
 			_, err := d.followOrder(ctx, client.Order{ID: args[0]})
 			return err
 		}
