@@ -51,7 +51,7 @@ func (l *Ledger) allowForGaps(ln *lane, uptimeS int64) {
 	if t := l.totals; ln.Gap != t.Gap || t.Gap == 0 && t.FoundedAlone {
 		ln.GapTo = max(ln.GapTo, l.sentTo(ln))
 	} else if ln.LeadS > 0 {
-		ln.GapTo = max(ln.GapTo, min(l.sentTo(ln), l.latest()-uptimeS+ln.LeadS+l.earlyByS()))
+		ln.GapTo = max(ln.GapTo, min(l.sentTo(ln), l.latest()-uptimeS+ln.LeadS+l.earlyByS(ln)))
 	}
 }
 

@@ -3106,16 +3106,16 @@ type LaneState struct {
 	BootedBy         int64                  `protobuf:"varint,6,opt,name=booted_by,json=bootedBy,proto3" json:"booted_by,omitempty"`        // boot began no later than this, by the ledger's clock
 	FormerBoot       uint64                 `protobuf:"fixed64,7,opt,name=former_boot,json=formerBoot,proto3" json:"former_boot,omitempty"` // the one that was sent commands before it
 	// The highest watch_s in that boot's reports, and the latest that it can have been when that came.
-	ReportedWatchS int64 `protobuf:"varint,20,opt,name=reported_watch_s,json=reportedWatchS,proto3" json:"reported_watch_s,omitempty"`
-	ReportedBy     int64 `protobuf:"varint,21,opt,name=reported_by,json=reportedBy,proto3" json:"reported_by,omitempty"`
-	ReportedDoubtS int64 `protobuf:"varint,44,opt,name=reported_doubt_s,json=reportedDoubtS,proto3" json:"reported_doubt_s,omitempty"` // how much of that was doubt
-	EarlyTo        int64 `protobuf:"varint,40,opt,name=early_to,json=earlyTo,proto3" json:"early_to,omitempty"`                        // see lane.untraceable
-	// Since this gap in the ledger's time, boot is known to be at most lead_s ahead of that.
-	Gap        uint64 `protobuf:"varint,41,opt,name=gap,proto3" json:"gap,omitempty"`
-	LeadS      int64  `protobuf:"varint,42,opt,name=lead_s,json=leadS,proto3" json:"lead_s,omitempty"`
-	GapTo      int64  `protobuf:"varint,43,opt,name=gap_to,json=gapTo,proto3" json:"gap_to,omitempty"`                // an earlier boot may have got so far in a gap, whenever boot began
-	Era        uint64 `protobuf:"varint,51,opt,name=era,proto3" json:"era,omitempty"`                                 // the latest that the satellite has reported since boot was taken up,
-	EraMandate uint32 `protobuf:"varint,52,opt,name=era_mandate,json=eraMandate,proto3" json:"era_mandate,omitempty"` // and under which mandate
+	ReportedWatchS int64  `protobuf:"varint,20,opt,name=reported_watch_s,json=reportedWatchS,proto3" json:"reported_watch_s,omitempty"`
+	ReportedBy     int64  `protobuf:"varint,21,opt,name=reported_by,json=reportedBy,proto3" json:"reported_by,omitempty"`
+	ReportedDoubtS int64  `protobuf:"varint,44,opt,name=reported_doubt_s,json=reportedDoubtS,proto3" json:"reported_doubt_s,omitempty"` // how much of that was doubt
+	EarlyTo        int64  `protobuf:"varint,40,opt,name=early_to,json=earlyTo,proto3" json:"early_to,omitempty"`                        // see lane.untraceable
+	Gap            uint64 `protobuf:"varint,41,opt,name=gap,proto3" json:"gap,omitempty"`                                               // since this gap in the ledger's time, boot is known to be at most lead_s ahead of that
+	LeadS          int64  `protobuf:"varint,42,opt,name=lead_s,json=leadS,proto3" json:"lead_s,omitempty"`
+	GapTo          int64  `protobuf:"varint,43,opt,name=gap_to,json=gapTo,proto3" json:"gap_to,omitempty"`                // an earlier boot may have got so far in a gap or with a wider leeway, whenever boot began
+	LeewayS        int64  `protobuf:"varint,61,opt,name=leeway_s,json=leewayS,proto3" json:"leeway_s,omitempty"`          // the most that any segment has allowed boot; 0 if it is as in Totals
+	Era            uint64 `protobuf:"varint,51,opt,name=era,proto3" json:"era,omitempty"`                                 // the latest that the satellite has reported since boot was taken up,
+	EraMandate     uint32 `protobuf:"varint,52,opt,name=era_mandate,json=eraMandate,proto3" json:"era_mandate,omitempty"` // and under which mandate
 	// The last reinstatement there: the earliest mandate that it continues, the one that it granted, and the last hour that a thief can have reached before it. See Ledger.Uncleared.
 	ReinstatedFrom uint32 `protobuf:"varint,48,opt,name=reinstated_from,json=reinstatedFrom,proto3" json:"reinstated_from,omitempty"`
 	ReinstatedAs   uint32 `protobuf:"varint,49,opt,name=reinstated_as,json=reinstatedAs,proto3" json:"reinstated_as,omitempty"`
@@ -3248,6 +3248,13 @@ func (x *LaneState) GetLeadS() int64 {
 func (x *LaneState) GetGapTo() int64 {
 	if x != nil {
 		return x.GapTo
+	}
+	return 0
+}
+
+func (x *LaneState) GetLeewayS() int64 {
+	if x != nil {
+		return x.LeewayS
 	}
 	return 0
 }
@@ -3629,7 +3636,7 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\vvoice_shown\x18m \x01(\fR\n" +
 	"voiceShown\x12%\n" +
 	"\x0ebootstrap_mark\x18K \x01(\tR\rbootstrapMark\x12%\n" +
-	"\x0ebootstrap_kept\x18L \x01(\tR\rbootstrapKept\"\xef\x04\n" +
+	"\x0ebootstrap_kept\x18L \x01(\tR\rbootstrapKept\"\x8a\x05\n" +
 	"\tLaneState\x12\x1f\n" +
 	"\vlast_number\x18\x01 \x01(\x04R\n" +
 	"lastNumber\x12\x12\n" +
@@ -3649,7 +3656,8 @@ const file_internal_ledger_ledger_proto_rawDesc = "" +
 	"\bearly_to\x18( \x01(\x03R\aearlyTo\x12\x10\n" +
 	"\x03gap\x18) \x01(\x04R\x03gap\x12\x15\n" +
 	"\x06lead_s\x18* \x01(\x03R\x05leadS\x12\x15\n" +
-	"\x06gap_to\x18+ \x01(\x03R\x05gapTo\x12\x10\n" +
+	"\x06gap_to\x18+ \x01(\x03R\x05gapTo\x12\x19\n" +
+	"\bleeway_s\x18= \x01(\x03R\aleewayS\x12\x10\n" +
 	"\x03era\x183 \x01(\x04R\x03era\x12\x1f\n" +
 	"\vera_mandate\x184 \x01(\rR\n" +
 	"eraMandate\x12'\n" +

@@ -3125,6 +3125,13 @@ func (m *LaneState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LeewayS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeewayS))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.EraMandate != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EraMandate))
 		i--
@@ -4665,6 +4672,9 @@ func (m *LaneState) SizeVT() (n int) {
 	}
 	if m.EraMandate != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EraMandate))
+	}
+	if m.LeewayS != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeewayS))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12571,6 +12581,25 @@ func (m *LaneState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EraMandate |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeewayS", wireType)
+			}
+			m.LeewayS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeewayS |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

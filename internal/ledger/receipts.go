@@ -36,6 +36,7 @@ func (l *Ledger) downlink(d *Downlink) Result {
 	// boot is the later one.
 	if report.Boot != ln.Boot && report.Generation == ln.Generation && l.timed {
 		l.allowForGaps(ln, report.UptimeS)
+		l.narrowLeeway(ln, report)
 		l.restart(ln, report.Boot)
 	}
 	// Another boot's era counts only if that boot may be the later one.
@@ -97,21 +98,18 @@ func (l *Ledger) latest() int64 { return l.Now() + l.doubtS }
 
 // earlierBootsTo returns the latest window start that an earlier boot of the satellite can have
 // run, whatever its clock showed. Every such boot had ended by BootedBy, and its clock was
-// never more than the leeway ahead of this ledger's, unless that has had a gap.
+// never more than the leeway ahead of this ledger's, unless that has had a gap or a wider leeway.
 func (l *Ledger) earlierBootsTo(ln *lane) int64 {
 	if ln.BootedBy == 0 {
 		return 0
 	}
-	return max(ln.BootedBy+l.earlyByS(), ln.GapTo)
+	return max(ln.BootedBy+l.earlyByS(ln), ln.GapTo)
 }
 
 // undoubtedBootsTo is what earlierBootsTo would be by the last report, if the ledger had lost no time and the satellite did not drift.
 func (l *Ledger) undoubtedBootsTo(ln *lane) int64 {
-	return max(ln.ReportedBy-ln.ReportedDoubtS-ln.ReportedWatchS+l.earlyByS(), ln.GapTo)
+	return max(ln.ReportedBy-ln.ReportedDoubtS-ln.ReportedWatchS+l.earlyByS(ln), ln.GapTo)
 }
-
-// earlyByS is the leeway, and a quarter more for rounding and for the lag with which replicas read each other's clocks.
-func (l *Ledger) earlyByS() int64 { return (msg.LeastLeewayS + l.totals.LeewayS) * 5 / 4 }
 
 // started reports whether a receipt says that its order began to run. That stays true whatever any
 // other boot says or does.
