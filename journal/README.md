@@ -308,3 +308,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 266](bug-266-advice-for-an-order-that-never-fits.md): an order larger than a satellite's whole budget was advised to queue.
 - [Bug 267](bug-267-a-silent-watch-on-a-halted-nation.md): `order watch` waited in silence for an order that a halted nation lacked.
 - [Bug 261](bug-261-a-leeway-that-never-fell.md): after one fast trial, slower ones lost their first hour of orders (open for the first seconds of the next run).
+- [Bug 268](bug-268-a-large-booking-looked-like-silence.md): on a thin link, a large booking or report looked like silence, and was sent again for ever.

@@ -43,6 +43,7 @@ type line struct {
 	replies chan *wire.Reply
 	reports chan *wire.Downlinked
 	room    *semaphore.Weighted // in bytes, for reports
+	inflow  wire.Inflow
 
 	ticksLeft  int           // only reachable uses it
 	excused    time.Duration // how much of its silence does not count; only doubt uses it
@@ -50,6 +51,7 @@ type line struct {
 
 	mu        sync.Mutex
 	lastHeard time.Time
+	answered  bool                  // on the present stream; until then, bytes may be only a handshake
 	blankFrom *time.Time            // when it was last heard before it said that it flies nothing; nil if it does fly
 	lastStart int64                 // as in its last heartbeat
 	booked    map[bookingKey]booked // on the present stream; nil while there is none
@@ -78,14 +80,22 @@ func newLine(c *courier, station int) *line {
 func (ln *line) silence() time.Duration {
 	ln.mu.Lock()
 	defer ln.mu.Unlock()
-	return time.Since(ln.lastHeard)
+	return time.Since(ln.heardAt())
+}
+
+// heardAt counts a report that is still on its way. It needs mu.
+func (ln *line) heardAt() time.Time {
+	if !ln.answered {
+		return ln.lastHeard
+	}
+	return ln.inflow.HeardAt(ln.lastHeard)
 }
 
 // absence is how long the station has been of no use: silent, or without a contact to fly, as after the loss of its disk.
 func (ln *line) absence() time.Duration {
 	ln.mu.Lock()
 	defer ln.mu.Unlock()
-	return time.Since(*cmp.Or(ln.blankFrom, &ln.lastHeard))
+	return time.Since(*cmp.Or(ln.blankFrom, new(ln.heardAt())))
 }
 
 func (ln *line) hear(message *wire.FromStation) {
@@ -99,7 +109,7 @@ func (ln *line) hear(message *wire.FromStation) {
 	if _, beat := message.About.(*wire.FromStation_Heartbeat); beat {
 		ln.lastStart = message.LastStart
 	}
-	ln.lastHeard = time.Now()
+	ln.lastHeard, ln.answered = time.Now(), true
 }
 
 // fliesTo is the start of the last contact that the station will fly, or 0 if it has named none.
@@ -164,7 +174,7 @@ func (ln *line) book(b *wire.Booking, c ledger.Contact, revision uint64) {
 
 func (ln *line) run(ctx context.Context) {
 	n := ln.courier.node
-	conn, err := n.endpoint.Dial(wire.Identity{Role: wire.Station, Index: ln.station})
+	conn, err := n.endpoint.DialGauging(wire.Identity{Role: wire.Station, Index: ln.station}, &ln.inflow)
 	if err != nil {
 		n.log.Error("a station cannot be called", "station", ln.station, "error", err)
 		return
@@ -208,6 +218,7 @@ func (ln *line) attach(ctx context.Context, station wire.StationClient) error {
 func (ln *line) reset(to map[bookingKey]booked) {
 	ln.mu.Lock()
 	defer ln.mu.Unlock()
+	ln.lastHeard, ln.answered = ln.heardAt(), false
 	ln.booked, ln.unsent = to, map[bookingKey]*wire.Booking{}
 	if to != nil {
 		ln.courier.redialled.Store(true)

@@ -33,10 +33,11 @@ type line struct {
 	nation int
 	outbox chan *wire.FromStation
 	hangUp context.CancelCauseFunc
+	inflow *wire.Inflow
 
 	// These are guarded by the station's mu.
-	heardAt    time.Time
-	turnedDown bool // a message, which may have been too far ahead only by the station's own clock
+	heardAt    time.Time // its last whole message
+	turnedDown bool      // a message, which may have been too far ahead only by the station's own clock
 }
 
 // Attach serves one owner until its line fails or is replaced.
@@ -47,7 +48,7 @@ func (s *Station) Attach(stream wire.Station_AttachServer) error {
 	}
 	ctx, hangUp := context.WithCancelCause(stream.Context())
 	defer hangUp(nil)
-	l := &line{nation: caller.Nation, outbox: make(chan *wire.FromStation, maxOutbox), hangUp: hangUp, heardAt: time.Now()}
+	l := &line{nation: caller.Nation, outbox: make(chan *wire.FromStation, maxOutbox), hangUp: hangUp, inflow: wire.CallerInflow(ctx), heardAt: time.Now()}
 
 	s.mu.Lock()
 	if old := s.lines[l.nation]; old != nil {
@@ -194,8 +195,10 @@ func (s *Station) beat(ctx context.Context) {
 			s.excuse()
 		}
 		for nation, l := range s.lines {
-			if time.Since(l.heardAt) > silenceEnds {
+			if time.Since(l.inflow.HeardAt(l.heardAt)) > silenceEnds {
 				l.hangUp(errSilent)
+			} else if time.Since(l.heardAt) > silenceEnds { // its heartbeats wait behind a booking, and will be old
+				s.clock.Dismiss(nation)
 			}
 			s.tell(nation, s.heartbeat())
 		}

@@ -78,6 +78,7 @@ type admission struct {
 type callerInfo struct {
 	credentials.TLSInfo
 	caller Identity
+	inflow *Inflow
 }
 
 var errStranger = errors.New("the caller's key is not in the charter")
@@ -96,8 +97,9 @@ func newAdmission(e *Endpoint) *admission {
 func (a *admission) admit(raw net.Conn) (*admitted, error) {
 	var conn net.Conn
 	var auth credentials.AuthInfo
+	inflow := new(Inflow)
 	err := socket.Handshake(raw, func() (err error) {
-		conn, auth, err = a.tls.ServerHandshake(raw)
+		conn, auth, err = a.tls.ServerHandshake(gauged{raw, inflow})
 		return err
 	})
 	if err != nil {
@@ -116,7 +118,7 @@ func (a *admission) admit(raw net.Conn) (*admitted, error) {
 		return nil, errors.Join(fmt.Errorf("%v has too many connections open", caller), conn.Close())
 	}
 	socket.Admit(raw)
-	return &admitted{conn, callerInfo{info, caller}, sync.OnceFunc(func() { a.open.release(caller) })}, nil
+	return &admitted{conn, callerInfo{info, caller, inflow}, sync.OnceFunc(func() { a.open.release(caller) })}, nil
 }
 
 type admitted struct {

@@ -1,0 +1,23 @@
+# Bug 268: on a thin link, a large booking looked like silence
+
+## How it showed
+A tester found it. On links of 250 kbit/s, a nation had some 4,100 sealed orders on one satellite. It sent each partner 25 kB/s without end.
+The partners' stations counted as lost, so orders that needed them were refused as `no_pass`, and the pass was missed.
+
+## Cause
+Heartbeats share a stream with bookings, and gRPC shows a message only once it is whole. So a station hung up on a booking that took over 2 s, and the leader sent everything again.
+The leader did the same to a report that took over 2.5 s, and stopped counting on the station after 1.2 s.
+
+## Fix
+Both ends now count a line as heard while its connection brings bulk: reads of 256 bytes or more, below TLS (`wire/inflow.go`). Pings and probes are smaller.
+Silence is timed from the last such read, so a cut is noticed as soon as before. One message may take five minutes, and a caller that trickles gains only what heartbeats would give it.
+The leader counts bulk only once the present stream has brought a message, since a handshake says nothing of what a station flies.
+A station still dismisses an owner as a witness to the time after 2 s without a whole message, because the heartbeats behind it will be old.
+
+## Tests
+`TestABookingThatIsSlowToCrossIsNoSilence` and `TestAReportThatIsSlowToCrossIsNoSilence` fail without it.
+`TestACutInTheMiddleOfABookingEndsTheLine` and `TestOnlyBulkPutsOffASilenceAndNotForEver` hold the limits.
+
+## Cost
+A reading of the clock for each large read. A link must still carry a booking before its cutoff.
+By the code, a connection that gets under some 3 kB/s is still closed by gRPC's ping, which wants a whole frame of 16 kB within 6 s.
