@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -141,6 +142,20 @@ func (s *sighter) best(ctx context.Context) (sightings []*ledger.Sighting, best 
 		s.asked = picked
 	}
 	return sightings, best, nil
+}
+
+// tooSoon returns the last few sightings that come before any command could go up. An order that has
+// no others lacks a pass, and must not be told that its place is never seen.
+func (s *sighter) tooSoon() (sightings []*ledger.Sighting) {
+	r := s.request
+	soon := r.Range(s.now, s.node.charter.HorizonS)
+	soon.End = min(soon.End, s.allowed.Start+r.DurationS-1)
+	for _, o := range s.node.sky.Opportunities(r.Target.LonDeg, r.Target.LatDeg, soon.Start, soon.End, math.MaxInt) {
+		if o.End-o.Start >= r.DurationS {
+			sightings = append(sightings, sightingOf(o))
+		}
+	}
+	return sightings[max(len(sightings)-fewSightings, 0):]
 }
 
 // decline notes that nobody would lend for the sightings that best returned. It reports whether others may be worth asking for.
