@@ -170,6 +170,7 @@ func (s *Station) steer(nation int, mission int64) {
 	s.excuse()
 	setBack := s.clock.Now() < before // it may have sealed or dropped contacts that are still to come
 	if setBack {
+		s.planner.SetBack(s.clock.Now())
 		s.wake.Ring()
 	}
 	for _, l := range s.lines {

@@ -257,3 +257,15 @@ func TestAnOwnerThatBooksAgainDuringAContactGoesLast(t *testing.T) {
 		t.Errorf("it sent %d bytes, and then %d", first.WireBytes(), second.WireBytes())
 	}
 }
+
+func TestSettingTheClockBackRevivesNoContactThatWasWithdrawn(t *testing.T) {
+	for want, withdrawn := range map[string]bool{"[[1/1]]": false, "[]": true} {
+		p := NewPlanner(draftCharter(t), 0, end, scheduled(t).Unsaved())
+		if withdrawn {
+			expect(t, p.Timetable(end, new(msg.Timetable)), nil)
+		}
+		p.SetBack(0)
+		expect(t, p.Book(0, 1, booking(1, 100)), nil)
+		expectSealed(t, p, cutoff, want)
+	}
+}
