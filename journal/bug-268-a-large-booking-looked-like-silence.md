@@ -18,6 +18,19 @@ A station still dismisses an owner as a witness to the time after 2 s without a 
 `TestABookingThatIsSlowToCrossIsNoSilence` and `TestAReportThatIsSlowToCrossIsNoSilence` fail without it.
 `TestACutInTheMiddleOfABookingEndsTheLine` and `TestOnlyBulkPutsOffASilenceAndNotForEver` hold the limits.
 
+The tester's case was run again, with processes, on two kinds of link. Each row is one run, but the last is three.
+
+| link of 250 kbit/s | code | five orders that need the partner's contact | on board after it, of 4,105 | sent to its station |
+|---|---|---|---|---|
+| connections take turns, a packet each | before | held, and none ran | 512 | 1,000 kB, and rising |
+| the same | now | held, and all ran | all | 384 kB |
+| the tester's: one queue with no limit | now | `no_pass` | none | 243 kB |
+
+## What is left
+The tester's link has a second fault, which this does not fix. It takes the whole burst of claims and bookings at once, so its queue grows to some 20 s, and a connection gets no byte for longer than a cut is allowed.
+The booking is no longer sent again, but every line is redialled, and the handshakes nearly fill the link. After 45 s the queue was still 15 s long.
+That is a round trip of [bug 242](bug-242-a-slow-link-never-came-back.md), which is open, brought on by our own burst. Pacing the bursts or the redials was not tried.
+
 ## Cost
 A reading of the clock for each large read. A link must still carry a booking before its cutoff.
 By the code, a connection that gets under some 3 kB/s is still closed by gRPC's ping, which wants a whole frame of 16 kB within 6 s.
