@@ -295,7 +295,7 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 247](bug-247-an-alarm-that-promised-lending.md): the console said that lending still worked when too few witnesses were left.
 - [Bug 254](bug-254-a-folders-name-as-a-pattern.md): a mandate's key was never found in a folder with brackets in its name.
 - [Bug 255](bug-255-a-negative-election-timeout.md): a negative election timeout made a replica panic.
-- [Bug 259](bug-259-a-deed-that-rests-on-a-thiefs.md): a partner's deed that rested on a thief's stayed in transit for good, and its receiver never listed it.
+- [Bug 259](bug-259-a-deed-that-rests-on-a-thiefs.md): a partner's deed that rested on a thief's stayed in transit for good, and its receiver never listed it (partly open).
 - [Bug 260](bug-260-a-key-in-place-taken-for-missing.md): a key that had just been put in place could be taken for missing.
 - [Bug 248](bug-248-a-leader-that-lost-a-few-links.md): a leader that has lost only a few links refuses orders that a sibling would grant (partly open).
 - [Bug 256](bug-256-one-full-contact.md): one full contact made a nation refuse orders that partners would have lent for elsewhere in their range.

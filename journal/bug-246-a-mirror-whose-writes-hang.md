@@ -22,3 +22,11 @@ The replica goes on lending, since its witnesses' silence may be its own: under 
 While its writes hang, a replica gives 503 even where a refusal would have been right. Its lists lack partners' new orders, and name those partners as `unheard`.
 If it is also cut off from its witnesses, it makes loans that stay pending.
 For the first 2 s it judges by the mirror as it is. A read of the mirror that hangs is not timed.
+
+## Review
+A tester saw both tests fail without the wait for the mirror, and the second without the rule on lending. They passed 40 times each, and 20 with the race detector. No hang was tried on real processes.
+To see why a healthy replica refuses in them, 16 to 24 copies ran on one core. Nearly all refusals came while the lender had been silent for seconds, mostly for want of a leader, which counts as a cut.
+With 24 copies the leader often did not make way within the test's 30 s.
+
+One refusal was wrong. By its state and the code, a lender's silence during the hang was counted against it, and it took over the one second allowed to be heard again.
+Now every partner is given 3 s when the writes go on, as after a stall (`TestALenderIsExpectedAgainWhenAMirrorThatHungGoesOn`). In a real cut, that holds up refusals for as long.

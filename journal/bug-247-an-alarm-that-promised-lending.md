@@ -15,3 +15,6 @@ Beside a halt, or a replica that is not ready, it promises nothing.
 
 ## Cost
 None. The status gives a lost witness some 3 s to come back, so the words change that much later than the alarm is raised.
+
+## Review
+A tester read the fix, and saw its test pass five times in a browser, and fail without it.

@@ -25,3 +25,9 @@ Since the sibling must hear strictly more, no two replicas send a desk to each o
 
 ## Cost
 While a replica misses a partner, it calls each sibling twice a second. A desk that knows only that replica's address gets 503 for such orders until the link is back.
+
+## Review
+A tester sent some 1,800 orders to all three replicas of one of four nations, on real processes. A partner, the nation itself and one link were cut and healed, with a sibling paused, killed or restarted.
+One order got 503, just as a cut ended. Orders on the nation's own quota were all granted by the replicas that ran. Those that needed a loan were refused only during a cut of the whole nation, or just as it began or ended.
+The case in which each replica has lost another lender is real, if the order is sent to the leader: `TestAnOrderIsNotRefusedThoughEachReplicaHasLostAnotherLender` is expected to fail.
+No mend was built. If replicas also left the answer to one that hears only different lenders, an order that all lenders decline would go round for good.

@@ -1,4 +1,4 @@
-# Bug 259: a partner's deed that rested on a thief's stayed in transit for good
+# Bug 259: a partner's deed that rested on a thief's stayed in transit for good (partly open)
 
 ## How it showed
 A tester found it with real processes. A copy of nation 0's machine gave to nation 1, which gave some back. The real nation returned, and went through the runbook's steps for a stolen key.
@@ -19,5 +19,10 @@ The tester's case on real processes fails without the fix, and passes with it.
 ## Cost
 The ledger's version is 38. Such deeds take room, which is charged to their giver. They share the limit of 256 for a slot and a mandate with deeds that come after their hour.
 
-## Still so
+## Still open
 Once partners drop the thief's fork, they show the deed as in transit again until its hour is over. Its receiver still doesn't list the thief's own deeds.
+
+## Review
+A tester saw the first test fail without the fix. The case on real processes passes, also with a restart of the receiver while the deed is set aside.
+It does show the step back to in transit, against P107, so that has a row now, and `TestADeedThatAThiefReceivedNeverGoesBackToInTransit` is expected to fail.
+No mend was built. `TestAThiefsTermsAndCountsGoWithItsFork` demands that a thief's arrivals be dropped, or it could make any deed look arrived.

@@ -16,3 +16,6 @@ One that comes later still takes a second or two. The runbook now says so, and t
 
 ## Cost
 One more reading of the folder for each key that is granted.
+
+## Review
+A tester read the fix, and saw its test fail without it, and pass 20 times with the race detector. It was not tried on real processes.

@@ -356,3 +356,8 @@ Now a rig waits until the processors have room for its lines. With two, the larg
 Other processes can still starve a rig, as in that last row. With the fix of bug 249 too, it had no failure in 105.
 On two cores the package takes 104 s, where it took 51. `go test ./...` took about seven minutes there, before and after, and passed.
 `TestALongQueueOfUnsignedDeedsIsPublished` needed nothing [more](#four-that-failed-in-ci-now-and-then). Most of its time goes to signatures, and it passed 8 times of 8 on half a core.
+
+## The tests of a hung mirror (bug 246)
+
+They were changed just after they were written, to order again if a healthy replica refuses. A tester checked that. They demand as much of the replica that hangs, and fail without either part of the fix.
+They are looser about the others. That is right where a starved lender is silent for over 3 s, but it also hid [one wrong refusal](bug-246-a-mirror-whose-writes-hang.md), which is mended and has its own test.

@@ -68,6 +68,12 @@ func (d *stallDetector) lags() bool {
 	return d.lagLeft > 0
 }
 
+func (d *stallDetector) catchesUp() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.lagLeft > 0 && d.stood < lagsAfter
+}
+
 func (d *stallDetector) hangs() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -83,5 +89,8 @@ func (f *Feed) Hangs() bool { return f.keeper.stall.hangs() }
 func (f *Feed) checkWrites() {
 	if f.keeper.stall.beat() {
 		f.config.Log.Error("the mirror's writes hang, so this replica sees no new orders of partners; check its disk")
+	}
+	if f.keeper.stall.catchesUp() && f.config.Resumed != nil {
+		f.config.Resumed()
 	}
 }

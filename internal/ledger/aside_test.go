@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"testing"
 
+	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
 )
@@ -75,4 +76,22 @@ func TestADeedThatIsSetAsideCreditsNothingAtARestartAndIsListedOnce(t *testing.T
 		t.Errorf("nation 0 lists it %d times", times)
 	}
 	w.compareTwins()
+}
+
+// Only the thief has said that it arrived, and that word goes with its fork.
+func TestADeedThatAThiefReceivedNeverGoesBackToInTransit(t *testing.T) {
+	if knownbug.Open(t, 259, `had arrived, and is in transit again`) {
+		return
+	}
+	w := newWorld(t)
+	hour := w.start/hourS + 2
+	_, inTransit := w.giveBackAThiefsLoan(hour)
+	deeds := w.nations[1].Book().Deeds(0, hour)
+	back := deeds[len(deeds)-1]
+	arrival := &msg.Arrival{Hour: hour, Giver: 1, Deed: back.ID.Number}
+	w.must(w.hearThief(1, &msg.Notice{About: &msg.Notice_Heard{Heard: &msg.Heard{Arrivals: []*msg.Arrival{arrival}}}}))
+	arrived := !w.archive(1).InTransit(back)
+	if w.disown(); arrived && inTransit() {
+		t.Error("the deed had arrived, and is in transit again")
+	}
 }

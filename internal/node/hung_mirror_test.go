@@ -179,3 +179,21 @@ func TestANationWhoseMirrorsAllHangGrantsItsOwnQuotaAndLends(t *testing.T) {
 	p.hour--
 	p.grant(group[0], p.shareJ*5/4)
 }
+
+// The lender's lease ran out while the mirror hung, and it is slow to be heard again.
+func TestALenderIsExpectedAgainWhenAMirrorThatHungGoesOn(t *testing.T) {
+	p := startPair(t)
+	n := p.groups[0][0]
+	p.hide(n)
+	n.vigil.mu.Lock()
+	n.vigil.abreast = func(int) bool { return false }
+	n.vigil.mu.Unlock()
+	excused := func() bool {
+		n.vigil.mu.Lock()
+		defer n.vigil.mu.Unlock()
+		return n.vigil.lenders[1].beatsLeft > 0
+	}
+	until(t, "the lender is given up on", func() bool { return !excused() })
+	p.hangs[0].Store(false)
+	until(t, "the lender is expected again", excused)
+}

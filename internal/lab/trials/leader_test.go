@@ -66,10 +66,11 @@ func startAstray(t *testing.T, config launch.Config) (tr trial, leadAstray func(
 }
 
 // startWithOddReplica starts an Accord in which replica 0 of nation 0 takes another path for a flag, once that path exists.
+// So do its siblings, whose paths end in their own numbers.
 func startWithOddReplica(t *testing.T, config launch.Config, flag string) (tr trial, path string) {
 	dir := t.TempDir()
 	wrapper, path := filepath.Join(dir, "boreal"), filepath.Join(dir, "odd")
-	script := fmt.Sprintf("#!/bin/sh\nif [ \"$1-$3-$5\" = node-0-0 ] && [ -e %[1]q ]; then exec %[2]q \"$@\" %[3]s %[1]q; fi\nexec %[2]q \"$@\"\n",
+	script := fmt.Sprintf("#!/bin/sh\nif [ \"$1-$3\" = node-0 ] && [ -e %[1]q$5 ]; then exec %[2]q \"$@\" %[3]s %[1]q$5; fi\nexec %[2]q \"$@\"\n",
 		path, launchtest.Binary(t), flag)
 	// A child that another test forks meanwhile would hold the file open for writing, and so keep it from running.
 	write := exec.Command("sh", "-c", `cat >"$0" && chmod 700 "$0"`, wrapper)
@@ -78,7 +79,7 @@ func startWithOddReplica(t *testing.T, config launch.Config, flag string) (tr tr
 		t.Fatal(err)
 	}
 	config.Binary = wrapper
-	return start(t, config), path
+	return start(t, config), path + "0"
 }
 
 func (tr trial) restartOddReplicaAsLeader() {

@@ -44,6 +44,41 @@ func TestALeaderRefusesNoOrderThatASiblingCouldBorrowFor(t *testing.T) {
 	tr.denied(0, during("too-much", tr.hour(12), tr.shareJ()*3), client.Refused, "no_energy")
 }
 
+// Each replica can't call one partner, and the leader's is the only one that would lend. An election would hide the bug.
+func TestAnOrderIsNotRefusedThoughEachReplicaHasLostAnotherLender(t *testing.T) {
+	long(t)
+	if knownbug.Racy(t, 248, `refused no_energy, though`) {
+		return
+	}
+	tr, astray := startWithOddReplica(t, launch.Config{Size: charter.Size{Nations: 4}}, "--charter")
+	for replica := range 3 {
+		c, err := charter.Load(tr.accord.CharterPath())
+		tr.must(err)
+		lost := c.Nations[1+replica].Replicas
+		for i := range lost {
+			lost[i].Address = fmt.Sprint("127.0.0.1:", 1+i)
+		}
+		tr.must(c.Save(fmt.Sprint(strings.TrimSuffix(astray, "0"), replica)))
+		tr.kill(launch.Replica(0, replica))()
+		tr.awaitStatus(0, "that it is ready", func(s client.Status) bool { return s.Ready })
+	}
+	leader := tr.leader(0)
+	for nation := 1; nation <= 3; nation++ {
+		if nation != 1+leader {
+			_, err := tr.desks[nation].SetPolicy(tr.ctx(), client.Policy{BarredPartners: []int{0}})
+			tr.must(err)
+		}
+	}
+	request := during("borrowed", tr.hour(10), tr.shareJ()*5/4)
+	tr.await(func(ctx context.Context) error { // for its first seconds, the lender is in doubt
+		order, err := tr.replica(0, leader).Submit(ctx, request)
+		if err == nil && order.Window == nil {
+			tr.Fatalf("the order is %s %s, though two replicas reach its lender", order.State, order.Reason)
+		}
+		return unless(err == nil || strings.Contains(err.Error(), "does reach"), nil, "%v", err)
+	})
+}
+
 // The leader reaches half of the stations, and its siblings all. An election would hide the bug.
 func TestALeaderRefusesNoOrderThatASiblingCouldSendUp(t *testing.T) {
 	long(t)
