@@ -96,3 +96,9 @@ The unchecked command stays for the simulator and for tests, whose voters are ca
 **Tests.** `TestOfRivalVotesThatAreSentAtOnceOnlyOneIsCast` sends three rivals to three replicas, ten times over. `TestAVoteIsCheckedAgainAsItIsApplied` has two in one batch. Both fail without the check.
 
 **Cost.** The ledger's version is 34, and each replica checks an own vote's signatures twice. The other crossings are still open: they are between nations.
+
+## Review of that step
+Both tests fail without the check, and passed 20 times. Nothing broke on real processes, with five nations of three replicas.
+Of three rivals that were sent to three replicas at once, one was cast in each of 36 tries. Without the check, two or three were in 2 tries of 12.
+A vote for a grant, a revocation or a reinstatement was sent to twelve replicas at once, so that repeats crossed it and its ruling. Each got 200.
+Two grants that name no mandate and are put at once may get the same number. The later is now refused, and must be put again.

@@ -54,3 +54,14 @@ Among 5,000 satellites a plan takes 0.15 s, which would make nearly two minutes.
 
 **Still open** (`TestAnOutageOfOverAMonthChangesNoPlanOfARestoredLedger`): a longer step is still skipped, or a clock that is years ahead would keep a nation planning for hours.
 A backup from before such a step plans other contacts once that date has come, by when it is over a month old. So does one from before a leap that long which outlasted the retention, since the lost ledger had forgotten the plans to go on from.
+
+## Review of that fix
+Its three tests fail without it, and passed 20 times. On real processes, with 240 satellites and one antenna a station, an Accord was down for 29 days, and a nation was then restored from before that.
+Without the fix it dropped 868 of the 886 contacts that a partner counted on, and with it none of 903. None was dropped either if the leader was killed in the catch-up,
+if the nation was cut off meanwhile, or if the backup was from before a leap that was set back. A founding five days after the charter's start changed nothing.
+After a leap of ten days was set back, a partner had just the nation's contacts. Orders that were granted before or just after a long outage ended as they do without the fix.
+
+- **The wait is longer than was reckoned.** After 29 days, orders got 503 for 4 to 12 s among 240 satellites, against under a second before. Among 5,000, on four shared cores, the nation was not ready for 260 s.
+  That is 10 s for each day beyond the second, and it costs only time, so the fix stays.
+- **The search of opportunities said `no_pass` throughout the catch-up.** The fix of bug 258 has since made it wait, or say 503.
+- The nation's own list of passes now has those of the whole outage, with no segments. Partners' lists don't.

@@ -39,3 +39,10 @@ and `TestAfterAnOutageADeedArrivesWithWhatItRestsOnOrWhenItsHourIsSurelyOver`. T
 **Cost.** The ledger's version is 35. If a deed's hour went by in its receiver's outage, and the deed that it rests on never comes, it stays in transit for longer:
 by as long as the last outages lasted, and about four days at most. No quota is at stake then. While a slot has such a deed, each stretch of a log that adds to it has all its deeds read again.
 A time that was wrong without any leap, or that most witnesses shared for days, is still believed.
+
+## Review of that fix
+Its three tests fail without it, and passed 20 times. Nothing broke on real processes, among five nations, with a deed that waited at its receiver during a cut:
+- The receiver's time leapt by six hours and was set back. The deed stayed in transit, and was credited and shown as arrived once the cut ended. Without the fix it was shown as arrived at the leap.
+- The whole Accord was down past the deed's hour. The deed arrived once the cut ended or, if that went on, about four hours after the restart.
+
+A deed that comes during a leap was tried only in the ledger's test.
