@@ -35,7 +35,7 @@ It took 4 s just after an answer that a pause had held up for 3.5 s. By the code
 - **Fixed:** no order is in doubt for over two minutes (`TestEachOrderWaitsForASlowLenderButNotForEver`). That one was then refused after 124 s.
 - **Broke:** among three nations at 3.5 s, an order that both floors withheld had no answer in 150 s. Two asks in turn outlast every sending. Before, it was refused in 4 s, as all were.
 - **Fixed:** after those two minutes an order has its last try with no round (`TestAnOrderGetsItsLastTryThoughEveryRoundOutlastsASending`). That one was then refused after 126 s.
-- **Mended, from the code alone:** nothing waited for `awaitLateLoan` at a stop, so it might have read a closed ledger. Its round now does (`TestAWaitForALateLoanDoesNotOutliveItsRound`, which fails without that).
+- **Mended, from the code alone:** nothing waited for `awaitLateLoan` at a stop, so it might have read a closed ledger. Its round now does (`TestAWaitForALateLoanDoesNotOutliveItsRound`, which fails without that). Another reviewer confirmed that, and it passed 400 times with the race detector.
 - **Not of this fix:** at 3.5 s, a link that was cut had not come back 45 s after the cut ended, since a handshake had 5 s ([bug 242](bug-242-a-slow-link-never-came-back.md)). At 3 s it had.
   At 3.5 s a pause of 2 s at both ends also looks like a cut, and one of 1 s doesn't.
 

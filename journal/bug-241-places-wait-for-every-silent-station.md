@@ -29,3 +29,7 @@ While a station is in doubt, each sighting without a pass costs a look through i
 ## Review of the first part
 Nothing broke, by the code. It was not tried again on real processes. The test fails without the fix, and passed 300 times in a row.
 A sighting is behind the lane only if the lane's end alone leaves it no room, which no station changes. `MayReach` counts every contact that a station's return could add.
+
+## Review of the second part
+Nothing broke. Both tests of the node fail without it. With real processes, 40 places were ordered beyond the nation's share during each of six pauses of stations.
+Of those, 124 were granted, 112 were refused at once, and 4 waited for the station and were refused then. Each that was refused was refused alike once the station was back.

@@ -22,6 +22,15 @@ With the fix, `chaos`, `leaders` and `kill-all` held with seed 4101.
 After such a gap, the refusals that those stations could change wait for up to 4.2 s. For up to 3 s, no grant counts on a station whose nation is down.
 A batch has one more field, and the ledger's version rose.
 
-## Limit
-A leader that keeps ticking, but is too starved to finish a call, still takes a lost station for lost until it hears it. It can't tell that from a cut that goes on.
-No refusal of that kind has been shown. Whether bug 210's two were of it or of this bug, their record can't say.
+## Review
+A reviewer who did not write the fix found that both unit tests fail without their parts of it, and tried it with real processes.
+- **Held:** a cut-off nation of three replicas, at speeds of 1 and 3,000. After its leader was killed, or all were paused or killed for 3.5 s, it granted an order and refused one beyond its quota within half a second.
+- **Broke: a leader that keeps ticking, but is too starved to finish a call.** This had been left as a limit. The leader was stopped for 0.7, 1.4 or 2.2 s at a time, with 60 ms between, at a round trip of 200 ms.
+  It refused orders as `no_pass` until 3, 7 and 10 s after a lost station was back. Left alone, it granted within a second. Bug 210's two refusals may have been of this kind.
+- **Fixed:** once it has been starved for 3 s, the stations that were silent before that are in doubt, until 3 s after it ends (`uncalled`). That takes no patience, which is kept for stations that fall silent.
+  All those orders then waited and were granted (`TestAStarvedLeaderTakesNoStationForLostThatItCouldNotCall`).
+- **Broke: a slow link.** After an outage, a new leader that heard its own station gave a lost one only 2.4 s. At round trips of 700 and 900 ms, it refused the orders that were waiting. At 200 ms it did not.
+- **Fixed:** after an outage a lost station gets 4.2 s, like any other (`TestAfterAnOutageALostStationGetsAsLongAsAnyOther`). Those orders were then granted. Both tests fail without their fixes.
+
+Those fixes cost time. While a leader stays starved, an order that only a lost station could help is not refused, even in a real cut: its desk is told to try again.
+A station that falls silent only after the starving began is in doubt for as long as its nation's patience lasts, [as before](bug-145-a-station-that-is-silent-for-a-moment.md).

@@ -32,3 +32,7 @@ Two of the last four had lost 249 and 494 pairs at 7 s, and had all but a few of
 ## Cost
 A relay is asked again 2 to 3 s after a call on the side has ended, where it was 3 s.
 The calls still grow with the lost owners times the relays. A budget for them would let liars hide orders for longer, so there is none. A machine that is starved enough still loses links (bug 74).
+
+## Review
+Nothing broke. The test fails without the fix, with 2,108 goroutines, and passed 20 times with the race detector. By the code, each relay's route is used by one call at a time.
+With real processes, one nation of seven reached five partners only through the seventh. After a pause of 4 s, of it or of that relay, their new orders showed within 2.2 s. An Accord of 32 was not tried with processes.

@@ -340,6 +340,9 @@ In the two such failures whose logs were read, a round trip of 80 ms took a seco
 `TestAnOrderForAPlaceThatLacksQuotaIsNotRefusedByASearchThatLackedAStationThatCouldHelp` keeps its steps, its order's size and both its checks, for a station whose contact would widen a sighting by one second.
 Without that second it wants a refusal at once. It fails if the widening is ignored.
 
+A reviewer who did not write the change accepts it. The old test's station could not change the answer, so the wait was wrong. The new one is as strict, and also checks the reason.
+It fails without the fix of bug 145 for places, without that of bug 241, and if every sighting that lacks quota is taken to be short anyway.
+
 ## Tests of the feed that starved each other
 
 No test was replaced, and no limit, wait, workload or seed changed. Only the moment at which a test begins did (`feed/main_test.go`).
@@ -356,6 +359,13 @@ Now a rig waits until the processors have room for its lines. With two, the larg
 Other processes can still starve a rig, as in that last row. With the fix of bug 249 too, it had no failure in 105.
 On two cores the package takes 104 s, where it took 51. `go test ./...` took about seven minutes there, before and after, and passed.
 `TestALongQueueOfUnsignedDeedsIsPublished` needed nothing [more](#four-that-failed-in-ci-now-and-then). Most of its time goes to signatures, and it passed 8 times of 8 on half a core.
+
+A reviewer who did not write the change accepts it. A rig waits before it or any of its test's limits begin, and a rig alone still has its whole load. What is lost is only the load of other tests, which no test asked for.
+A deadlock would take a test that holds two rigs, or that calls `t.Parallel` while it holds one. A run that checked for the first found none, and none does the second.
+
+## A clock for a test of elections
+
+`TestAnElectionPutsNoLostStationInDoubtAgain` had no clock. A new leader now reads it to tell an election from an outage ([bug 244](bug-244-old-news-of-stations.md#review)), so the test has one, 2 s after the last batch. Its steps and its check are the same.
 
 ## The tests of a hung mirror (bug 246)
 

@@ -38,6 +38,8 @@ type courier struct {
 	doubtedAt time.Time
 	// resumedAt is when the ticks last went on after a long stop. Any station may have come back in that, or been told its contacts.
 	resumedAt time.Time
+	// When the leader last ticked without being starved, and the last long spell in which it was. Only uncalled uses them.
+	wellAt, starvedFrom, starvedTo time.Time
 	// unbeaten is the portion of the stations that the leader reached when it last found that no sibling
 	// would take over. It is nil until then, and again once the leader reaches enough.
 	unbeaten atomic.Pointer[portion]
@@ -69,18 +71,18 @@ type letter struct {
 func newCourier(n *Node) *courier {
 	c := &courier{node: n, began: time.Now(), awake: clock.NewBell(), letters: make([]letter, len(n.charter.Satellites))}
 	c.supplied, c.opensAt = make([]uint64, len(c.letters)), make([]int64, len(c.letters))
-	c.patience, c.doubtedAt = slices.Repeat([]time.Duration{mostPatience}, len(n.charter.Nations)), c.began
+	c.patience, c.doubtedAt, c.wellAt = slices.Repeat([]time.Duration{mostPatience}, len(n.charter.Nations)), c.began, c.began
 	for station := range n.charter.Stations {
 		c.lines = append(c.lines, newLine(c, station))
 	}
 	return c
 }
 
-// inherit notes the stations that earlier leaders had given up on. An election is no reason to doubt those again.
+// inherit notes the stations that earlier leaders had given up on. An election is no reason to doubt those again, but an outage is.
 // It also keeps the last contacts that stations had named, until it hears them. After an outage those may be days old.
 func (c *courier) inherit(l *ledger.Ledger) {
 	for station, line := range c.lines {
-		line.lostBefore = l.Lost(station)
+		line.lostBefore = l.Lost(station) && c.followsAtOnce(l)
 		if last := l.LastStart(station); last != 0 && c.followsAtOnce(l) {
 			line.lastStart = last
 		}
@@ -156,7 +158,7 @@ func (c *courier) survey() *ledger.Tick {
 			tick.LastStarts[station] = last
 		}
 	}
-	tick.Doubted = c.doubt(tick.Unreachable)
+	tick.Doubted = slices.Compact(slices.Sorted(slices.Values(append(c.doubt(tick.Unreachable), c.uncalled(tick.Unreachable)...))))
 	// A new leader has yet to call them all, and keeps its predecessor's view till then.
 	tick.Surveyed = len(tick.Unreachable) == 0 || time.Since(c.began) > 2*unreachableAfter
 	// A cut leaves a nation its own stations. When all fall silent at once, the fault is probably this
@@ -213,6 +215,22 @@ func (c *courier) doubt(unreachable []int32) (doubted []int32) {
 		c.patience[nation] = min(c.patience[nation]+passed/patiencePart, mostPatience)
 	}
 	return doubted
+}
+
+// uncalled returns those of the unreachable stations that were silent before the leader was starved for long. They may be back,
+// since a call takes several round trips and it may not have finished one. That is no partner's doing, so it takes no patience.
+func (c *courier) uncalled(unreachable []int32) (stations []int32) {
+	if !c.node.vigil.starved() {
+		c.wellAt = time.Now()
+	} else if time.Since(c.wellAt) > hearAgainWithin {
+		c.starvedFrom, c.starvedTo = c.wellAt, time.Now()
+	}
+	for _, station := range unreachable {
+		if time.Since(c.starvedTo) < hearAgainWithin && c.lines[station].absence() > time.Since(c.starvedFrom) {
+			stations = append(stations, station)
+		}
+	}
+	return stations
 }
 
 func (c *courier) heardWithin(d time.Duration) (stations int) {

@@ -9,6 +9,7 @@ import (
 
 	"accord.example/boreal/internal/chain"
 	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/lending"
@@ -111,6 +112,7 @@ func TestANewLeaderWaitsAsLongForAStationThatItHasYetToHear(t *testing.T) {
 
 func TestAnElectionPutsNoLostStationInDoubtAgain(t *testing.T) {
 	n, apply := firstOfThreeNations(t)
+	n.config.Clock = clock.Fixed(clock.Setting{Mission: n.charter.Start.Add(2 * time.Second)})
 	apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: leastNoticeS, Surveyed: true, Unreachable: []int32{1, 2}, Doubted: []int32{2}}}})
 	synctest.Test(t, func(t *testing.T) {
 		n.vigil = newVigil(3, 0, func(int) bool { return true })
