@@ -32,5 +32,6 @@ A reviewer who did not write the fix found that both unit tests fail without the
 - **Broke: a slow link.** After an outage, a new leader that heard its own station gave a lost one only 2.4 s. At round trips of 700 and 900 ms, it refused the orders that were waiting. At 200 ms it did not.
 - **Fixed:** after an outage a lost station gets 4.2 s, like any other (`TestAfterAnOutageALostStationGetsAsLongAsAnyOther`). Those orders were then granted. Both tests fail without their fixes.
 
-Those fixes cost time. While a leader stays starved, an order that only a lost station could help is not refused, even in a real cut: its desk is told to try again.
+Those fixes cost time. While a leader stays starved, an order that only a lost station could help is not refused, even in a real cut: its desk is told to try again. By the code, the rest of its batch waits behind it.
+A second reader found nothing wrong in these two mends, by the code.
 A station that falls silent only after the starving began is in doubt for as long as its nation's patience lasts, [as before](bug-145-a-station-that-is-silent-for-a-moment.md).

@@ -30,3 +30,4 @@ With 24 copies the leader often did not make way within the test's 30 s.
 
 One refusal was wrong. By its state and the code, a lender's silence during the hang was counted against it, and it took over the one second allowed to be heard again.
 Now every partner is given 3 s when the writes go on, as after a stall (`TestALenderIsExpectedAgainWhenAMirrorThatHungGoesOn`). In a real cut, that holds up refusals for as long.
+A second reader found nothing wrong in the review's mend, by the code.

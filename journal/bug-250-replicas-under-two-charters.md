@@ -28,3 +28,4 @@ charters whose addresses differ at each machine; and `boreal up` resumed on othe
 One thing broke. Programs with ledgers of versions 36 and 37 still founded one group, for the same cause, and all three became ready. The ledger's version is now among the rules (`ledger.Rules`), and the disk is of format 5.
 No test showed that a node passes its rules on, or kept their wording, on which every disk now depends. `TestAReplicaWithAnotherCharterOrLedgerStaysOutOfAFounding` does both.
 A program from before this bug's fix compares nothing, so it can still join a founding if its wire version is the same.
+A second reader found nothing wrong in the review's mend, by the code.

@@ -366,6 +366,7 @@ A deadlock would take a test that holds two rigs, or that calls `t.Parallel` whi
 ## A clock for a test of elections
 
 `TestAnElectionPutsNoLostStationInDoubtAgain` had no clock. A new leader now reads it to tell an election from an outage ([bug 244](bug-244-old-news-of-stations.md#review)), so the test has one, 2 s after the last batch. Its steps and its check are the same.
+Someone who did not write the change has read it, and accepts it: 2 s is an election, which is what the test is about.
 
 ## The tests of a hung mirror (bug 246)
 
