@@ -19,6 +19,9 @@ const (
 	// crawlAfter is when an attempt that still moves gets a rival all the same, since the thin link
 	// may be that replica's alone. A replica waits no longer for a body.
 	crawlAfter = 10 * time.Second
+	// recordTakes is the least patience of a read that has dropped a copy. TLS hands over an
+	// answer only in whole records of up to 16 kB, and on a thin link each looks like silence.
+	recordTakes = 3 * time.Second
 )
 
 // A progress says when an attempt's replica last showed that it was taking the request or sending the answer.
@@ -26,9 +29,15 @@ type progress struct {
 	began    time.Time
 	moved    atomic.Int64 // since began, plus 1; 0 if it never has
 	received atomic.Int64 // bytes of the answer
+	first    atomic.Int64 // since began, when the first of those came
 }
 
 func (p *progress) note() { p.moved.Store(int64(time.Since(p.began)) + 1) }
+
+// pace returns how many bytes of the answer have come in a second.
+func (p *progress) pace() float64 {
+	return float64(p.received.Load()) / (time.Since(p.began) - time.Duration(p.first.Load())).Seconds()
+}
 
 // traced makes ctx note a replica's interim answers.
 func (p *progress) traced(ctx context.Context) context.Context {
@@ -48,6 +57,7 @@ func (b notedBody) Read(into []byte) (int, error) {
 	// A read within a chunk returns only once it is full, so a long one would look like silence.
 	n, err := b.ReadCloser.Read(into[:min(len(into), 1<<10)])
 	if n > 0 {
+		b.first.CompareAndSwap(0, int64(time.Since(b.began)))
 		b.received.Add(int64(n))
 		b.note()
 	}
@@ -71,7 +81,8 @@ func stillMoving(tries []try, patience time.Duration, brokeOff bool) (wait time.
 }
 
 // dropCopies ends a read's attempts whose answers are arriving behind one that moves, since they
-// may share a thin link with it. One that is silent takes nothing from it, and is left alone.
+// may share a thin link with it. One that is silent takes nothing from it, and one that comes
+// over twice as fast has a link of its own. Those are left alone.
 func dropCopies(tries []try, patience time.Duration) {
 	best, most := 0, int64(0)
 	for i, t := range tries {
@@ -80,7 +91,7 @@ func dropCopies(tries []try, patience time.Duration) {
 		}
 	}
 	for i, t := range tries {
-		if t.progress != nil && i != best && t.received.Load() > 0 && t.received.Load() <= most {
+		if t.progress != nil && i != best && t.received.Load() > 0 && t.received.Load() <= most && t.pace() <= 2*tries[best].pace() {
 			t.drop()
 			tries[i].dropped = true
 		}

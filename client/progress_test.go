@@ -107,6 +107,68 @@ func TestWhatFitsAThinLinkAloneGetsThrough(t *testing.T) {
 	}
 }
 
+// ownLinks gives each replica a link of its own. Replica 0's is nearer than the others, and five times as thin.
+type ownLinks struct{}
+
+func (ownLinks) RoundTrip(r *http.Request) (*http.Response, error) {
+	far, step, left := 900*time.Millisecond, 20*time.Millisecond, 100
+	if r.URL.Port() == "0" {
+		far, step = 400*time.Millisecond, 5*step
+	}
+	<-time.After(far)
+	spaces := readerFunc(func(into []byte) (int, error) {
+		if left--; left < 0 {
+			return 0, io.EOF
+		}
+		<-time.After(step)
+		return copy(into, " "), r.Context().Err()
+	})
+	return &http.Response{StatusCode: http.StatusOK, ContentLength: -1, Body: io.NopCloser(io.MultiReader(spaces, strings.NewReader("{}")))}, nil
+}
+
+func TestACopyOnAFasterLinkMayOvertake(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := connect(t, Config{}, "localhost:0", "localhost:1", "localhost:2")
+		c.transport.RegisterProtocol("http", ownLinks{})
+		t.Cleanup(func() { <-time.After(2 * lingerFor) })
+		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+		defer cancel()
+		if _, err := c.Orders(ctx, OrderFilter{}); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// inRecords hands over a thinLink's answers in ever larger parts, as TLS does.
+type inRecords struct{ *thinLink }
+
+func (l inRecords) RoundTrip(r *http.Request) (*http.Response, error) {
+	response, err := l.thinLink.RoundTrip(r)
+	if err == nil {
+		body, size := response.Body, 0
+		response.Body = io.NopCloser(readerFunc(func(into []byte) (int, error) {
+			size += 2
+			record, err := io.ReadAll(io.LimitReader(body, int64(min(size, len(into)))))
+			if len(record) == 0 && err == nil {
+				err = io.EOF
+			}
+			return copy(into, record), err
+		}))
+	}
+	return response, err
+}
+
+func TestTheWaitForARecordIsNotTakenForSilence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, link := connect(t, Config{}, "localhost:0", "localhost:1", "localhost:2"), &thinLink{down: 6 * time.Second, far: 2 * time.Second}
+		c.transport.RegisterProtocol("http", inRecords{link})
+		t.Cleanup(func() { <-time.After(2 * lingerFor) })
+		if _, err := c.Orders(t.Context(), OrderFilter{}); err != nil || link.all.Load() != 3 {
+			t.Errorf("%v after %d attempts", err, link.all.Load())
+		}
+	})
+}
+
 func TestACallerInAHurryLeavesAReplicaThatCrawls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := connect(t, Config{}, "localhost:0", "localhost:1", "localhost:2")

@@ -17,3 +17,10 @@ A proposal, vote, cancellation or lab control that fails without a 4xx now says 
 
 ## Cost
 None. The browser says what a double click is: two clicks that are further apart are still two orders.
+
+## Review
+A reviewer sent real mouse events in Chromium to a real Accord. Six double clicks made six orders, each for the row chosen. One on the close button ordered nothing,
+one on "Propose" asked once, and one on a link still followed it. The tests passed 20 times with the race detector.
+
+The tester had also seen a row of "our quota" refused `no_pass`. That repeats, and is right: the last pass before that window had its cutoff 14 s after the founding,
+and came too near for the notice between the search and the click. All three nations then list the row as `no_pass`, from the same second.

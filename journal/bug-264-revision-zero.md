@@ -14,3 +14,6 @@ Revisions start at 1, so the API refuses 0 with 422, as it does a `retention_s` 
 
 ## Cost
 A client that sent 0 to mean "any" must leave the field out. The Go client does.
+
+## Review
+On real processes, a new policy had revision 1. Revisions 0, -1 and null got 422, the current one 200, an old one 409, and none at all 200. The test passed 20 times with the race detector.

@@ -14,3 +14,6 @@ The replica first catches up with a majority, and checks the token again.
 
 ## Cost
 The console's lab doesn't work at a replica without a majority. `boreal lab` does.
+
+## Review
+On real processes, each replica passed on the status, a cut of its own nation, and the healing of that cut. The test passed 20 times with the race detector.

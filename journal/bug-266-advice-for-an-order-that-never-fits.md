@@ -15,3 +15,6 @@ An order for a place is held against the largest of the imagers' budgets. One th
 
 ## Cost
 None. An order within the whole budget, but beyond what partners' floors let them lend, is still advised to queue, since a gift could serve it.
+
+## Review
+On real processes, orders too large for an imager, a relay or any imager were told the limits, refused or queued. One for a satellite that does not exist got 422. The test passed 20 times with the race detector.
