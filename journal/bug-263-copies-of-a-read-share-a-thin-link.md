@@ -27,3 +27,4 @@ That writes drop nothing, and that a 5xx is tried again, was only read. Two thin
 
 Such a read takes up to 3 s to leave a replica that then stalls. On these links three endpoints still cost up to about 3 s more than one,
 so with TLS at 40 kbit/s the command needs a longer `--timeout`, where one endpoint takes 12.7 s of the 15.
+A second reader found nothing wrong in the review's mends, by the code.
