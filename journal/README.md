@@ -311,3 +311,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 268](bug-268-a-large-booking-looked-like-silence.md): on a thin link, a large booking or report looked like silence, and was sent again for ever.
 - [Bug 269](bug-269-seen-only-within-the-cutoff.md): a place that was seen only within the cutoff was refused as not visible.
 - [Bug 270](bug-270-a-station-that-started-ahead.md): a station that started with its clock ahead, while its nation was down, forgot its next contacts.
+- [Bug 271](bug-271-a-burst-on-a-deep-queue.md): on a thin link with one deep queue, a burst of orders looks like a cut (open).

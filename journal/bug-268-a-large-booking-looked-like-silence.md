@@ -29,8 +29,25 @@ The tester's case was run again, with processes, on two kinds of link. Each row 
 ## What is left
 The tester's link has a second fault, which this does not fix. It takes the whole burst of claims and bookings at once, so its queue grows to some 20 s, and a connection gets no byte for longer than a cut is allowed.
 The booking is no longer sent again, but every line is redialled, and the handshakes nearly fill the link. After 45 s the queue was still 15 s long.
-That is a round trip of [bug 242](bug-242-a-slow-link-never-came-back.md), which is open, brought on by our own burst. Pacing the bursts or the redials was not tried.
+That is [bug 271](bug-271-a-burst-on-a-deep-queue.md), which is open.
 
 ## Cost
 A reading of the clock for each large read. A link must still carry a booking before its cutoff.
 By the code, a connection that gets under some 3 kB/s is still closed by gRPC's ping, which wants a whole frame of 16 kB within 6 s.
+
+## Review
+Nothing broke. Both tests fail without the fix, and all four passed 20 times under the race detector. Counting the link's bytes bore out the account of what is left.
+
+With processes, a desk sent an order every 0.15 s that only partners' stations could take up. This is how long after a fault the last was granted, in one run each. The promise check held in both.
+
+| fault | before | now |
+|---|---|---|
+| a cut | 0.8 s | 1.0 s |
+| a cut of the way in | 1.1 s | 0.9 s |
+| a cut of the way out | 2.6 s | 3.1 s |
+| frozen stations | 0.9 s | 0.8 s |
+
+Heartbeats, and a station's look for silence, come every 0.5 s, which covers the differences. Grants began again within 1.1 s of each fault's end.
+
+The rest is by the code alone. A hostile station that trickles stays reachable, as it could with heartbeats, and each line has its own connection and limits.
+If only the way out is cut while a large report comes in, the station's hanging up waits behind that report. So such a cut is noticed later than before, by as long as the reports that were already sent take to cross.

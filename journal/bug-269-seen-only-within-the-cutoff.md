@@ -14,3 +14,8 @@ An order that has no other sighting that is long enough brings those within the 
 
 ## Cost
 One more search, about as long as the cutoff, before a refusal as `not_visible`.
+
+## Review
+Nothing broke. The test fails without the fix, and passed 20 times under the race detector.
+With processes and a cutoff of an hour, the same 612 orders for places went to the code before and after, half of them willing to queue.
+100 went from `not_visible` to `no_pass`, and no other state or reason changed. The check `true_refusals` broke before, and holds now.

@@ -15,3 +15,10 @@ It remembers the contacts that were on its disk, and takes them up again when it
 
 ## Cost
 A list of the disk's contacts in memory. Until the clock is set right they are only there, so a second restart in that time still loses them, as an old disk would.
+
+## Review
+Nothing broke. The first test fails without the fix, and both passed 20 times under the race detector.
+With processes, under load, a nation was killed and its four stations restarted four hours ahead. One restarted again after its clock was set. Before the fix they flew no contact while the nation was down, and now they flew 31.
+None of those was flown twice, and the promise check held. By the code, a contact that is taken up again can at worst repeat segments, which a satellite ignores.
+
+Also by the code, bookings are not taken up again. A station that starts over two hours ahead drops those that seem long past, so an owner that is down misses those passes, as with an empty disk.
