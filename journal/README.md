@@ -298,8 +298,8 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 259](bug-259-a-deed-that-rests-on-a-thiefs.md): a partner's deed that rested on a thief's stayed in transit for good, and its receiver never listed it (partly open).
 - [Bug 260](bug-260-a-key-in-place-taken-for-missing.md): a key that had just been put in place could be taken for missing.
 - [Bug 248](bug-248-a-leader-that-lost-a-few-links.md): a leader that has lost only a few links refuses orders that a sibling would grant (partly open).
-- [Bug 256](bug-256-one-full-contact.md): one full contact made a nation refuse orders that partners would have lent for elsewhere in their range.
-- [Bug 257](bug-257-passes-still-being-planned.md): just after a founding, orders were refused `no_pass` while their passes were still being planned.
+- [Bug 256](bug-256-one-full-contact.md): one full contact made a nation refuse orders that partners would have lent for elsewhere in their range (partly open).
+- [Bug 257](bug-257-passes-still-being-planned.md): just after a founding, orders were refused `no_pass` while their passes were still being planned (open for a partner's passes).
 - [Bug 258](bug-258-a-search-just-after-a-restart.md): a replica that had just restarted or woken said that opportunities couldn't be had.
 - [Bug 262](bug-262-a-double-click-orders-twice.md): a double click in the console placed two orders.
 - [Bug 263](bug-263-copies-of-a-read-share-a-thin-link.md): on a far and thin link, the client's copies of a read kept each other from arriving.

@@ -17,3 +17,14 @@ Nor do the plans of a nation whose stations are all lost.
 ## Cost
 For up to ten seconds after a founding or a long outage, such an order is told to try again, even if it is refused in the end.
 Nobody waits for a partner's timetables.
+
+## Review
+The tester's case fails with the old program and passes with the new, as real processes.
+
+**Mended:** an order whose first known pass was a partner's, beyond the nation's own plans, was refused for want of quota after that pass, though an earlier one might be about to be planned.
+It now gets 503 too, unless it can be queued (`TestNoOrderIsRefusedForWantOfQuotaWhileAnEarlierPassIsBeingPlanned`, which fails without that). This was shown only in a test.
+
+**Open:** nobody waits for a partner's timetables (`TestNoOrderIsRefusedForWantOfAPassThatAPartnerIsStillPlanning`). When three nations were founded together, none of 1,273 refusals
+in the first seconds was untrue. Nor did two runs with a paused partner show it, so only the test does.
+No mend was built: a partner that is about to publish can't be told from one that never will,
+so a wait needs a limit, and the wrong answer comes back beyond it.

@@ -17,3 +17,7 @@ After 5 s the search gets 503. A cut-off nation has its answers as soon as its o
 
 ## Cost
 A search may wait for a few seconds. In the first seconds of a cut, or after a restart during one, it says `borrow` for what nobody can lend.
+
+## Review
+The tester's script was run once with each program, as real processes. With the old one, the restarted follower listed no opportunity, while the leader listed 16 and the order was granted.
+With the new one it passes. Reading found no wait without an end: all of them share the search's 5 s.

@@ -372,3 +372,8 @@ Someone who did not write the change has read it, and accepts it: 2 s is an elec
 
 They were changed just after they were written, to order again if a healthy replica refuses. A tester checked that. They demand as much of the replica that hangs, and fail without either part of the fix.
 They are looser about the others. That is right where a starved lender is silent for over 3 s, but it also hid [one wrong refusal](bug-246-a-mirror-whose-writes-hang.md), which is mended and has its own test.
+
+## A placement can no longer be compared with `==` (bug 256)
+
+`TestASightingThatIsShortAnywayGetsTheSameAnswerOnceTheStationsAreBack` now uses `reflect.DeepEqual`, since a placement holds a slice. A reviewer checked it:
+the old line no longer compiles, and the new one compares every field that it did, and the parts too. Nothing else changed.

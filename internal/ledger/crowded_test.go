@@ -3,7 +3,9 @@ package ledger_test
 import (
 	"testing"
 
+	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/msg"
 )
@@ -58,5 +60,59 @@ func TestAFullContactKeepsNoOrderFromBorrowingElsewhereInItsRange(t *testing.T) 
 			}
 			w.compareTwins()
 		})
+	}
+}
+
+// The uplink is so slow that no share of a contact holds a deed. The nation has the energy in one hour, which has no timetable yet.
+func TestNoOrderIsGrantedOnDeedsThatNoContactCouldCarry(t *testing.T) {
+	if knownbug.Open(t, 256, `granted on a deed that fits no contact`) {
+		return
+	}
+	c, keys, err := charter.Reference(charter.Size{Nations: nations, Stations: nations, Satellites: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.UplinkBitS = 24
+	if err := keys.SignAll(c); err != nil {
+		t.Fatal(err)
+	}
+	w := newWorldOf(t, c, keys)
+	ends := func(hour int64) *ledger.Order {
+		w.chain(1, 0, hour, 0, 10)
+		return w.order(0, &ledger.Request{NotAfter: (hour + 1) * hourS, DurationS: 1, EnergyJ: w.charter.Share(0, 0).EnergyJ + 10})
+	}
+	if o := ends(w.start/hourS + 1); o.Start != 0 {
+		t.Fatalf("within the timetables, the order is %v", o.State)
+	}
+	if o := ends(w.start/hourS + 60); o.Start != 0 {
+		t.Errorf("it is granted on a deed that fits no contact, for %s", w.clock(o.Start))
+	}
+}
+
+// A partner gives one second that can't be proved. The other partner's second just before it could be.
+func TestAGiftThatCannotBeProvedKeepsNoOrderFromBorrowingBeforeIt(t *testing.T) {
+	if knownbug.Open(t, 256, `would not borrow the second before the gift`) {
+		return
+	}
+	w := newWorld(t)
+	hour := w.start/hourS + 1
+	var light, heavy charter.Block
+	for block := range w.charter.Deal(0, hour*hourS, (hour+1)*hourS) {
+		if light, heavy = heavy, block; heavy.Nation != 0 && light.Nation != 0 && heavy.Nation != light.Nation {
+			break
+		}
+	}
+	w.chain(heavy.Nation, 0, hour, 80, 1)
+	w.must(w.give(heavy.Nation, &ledger.Give{Hour: hour, Time: []*msg.Span{{Start: heavy.Start, End: heavy.Start + 1}}}).Err)
+	w.must(w.hear(0, heavy.Nation, false))
+	r := &ledger.Request{NotBefore: light.End - 1, NotAfter: heavy.Start + 1, DurationS: 1}
+	shortfalls := w.nations[0].Shortfalls(r, nil)
+	w.must(w.give(light.Nation, &ledger.Give{Hour: hour, Time: []*msg.Span{{Start: light.End - 1, End: light.End}}}).Err)
+	w.must(w.hear(0, light.Nation, false))
+	if o := w.order(0, r); o.Start != r.NotBefore {
+		t.Fatalf("with the loan, the order is %v %v", o.State, o.Reason)
+	}
+	if len(shortfalls) == 0 {
+		t.Error("it would not borrow the second before the gift")
 	}
 }

@@ -6,12 +6,15 @@ import (
 	"testing"
 	"time"
 
+	"accord.example/boreal/internal/chain"
 	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/lending"
 	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/store"
 )
 
 // withAnImager is firstOfThreeNations, ready for orders and searches. It hears no partner, and knows the time.
@@ -67,5 +70,80 @@ func TestNoOrderIsRefusedForWantOfAPassThatIsStillBeingPlanned(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// lastTry returns what an order for a satellite is told if nobody lends.
+func lastTry(t *testing.T, n *Node, apply func(*ledger.Command) ledger.Result, r *ledger.Request) ledger.Result {
+	s, err := n.prepare(t.Context(), r, "", nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := apply(s.command()); !got.Short {
+		return got
+	}
+	s.last = true
+	if err := s.plan(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	return apply(s.command())
+}
+
+// hearOfAContact has nation 1 publish one that begins an hour, counted from the start.
+func hearOfAContact(t *testing.T, n *Node, apply func(*ledger.Command) ledger.Result, hours int64) {
+	other, keys, err := charter.Reference(charter.Size{Nations: 3, Replicas: 3, Stations: 3, Satellites: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	copy(n.charter.Nations[1].Key, other.Nations[1].Key) // so that this test can sign for it
+	start := n.charter.Start.Unix() + hours*escrow.HourS
+	log, theirs := chain.Log{Nation: 1, Kind: msg.Log_AUTHORITY}, store.NewMemory()
+	timetable := &msg.Timetable{Hour: start / escrow.HourS, Contacts: []*msg.Contact{{Station: 1, Start: start, End: start + 600}}}
+	log.Append(theirs, msg.Encode(&msg.Notice{About: &msg.Notice_Timetable{Timetable: timetable}}))
+	hear := &ledger.Hear{Nation: 1, Chunk: log.Publish(theirs, n.charter, keys.Nations[1], 0, 0)}
+	if err := apply(&ledger.Command{Does: &ledger.Command_Hear{Hear: hear}}).Err; err != nil {
+		t.Fatal(err)
+	}
+}
+
+// The first contact that is known is a partner's, at hour 30. Nobody lends for the hours after it.
+func TestNoOrderIsRefusedForWantOfQuotaWhileAnEarlierPassIsBeingPlanned(t *testing.T) {
+	for name, c := range map[string]struct {
+		plannedHours, fromHour int64
+		waits                  bool
+	}{
+		"it is catching up":                  {plannedHours: 24, waits: true},
+		"it has planned up to that contact":  {plannedHours: 31},
+		"the range begins after the contact": {plannedHours: 24, fromHour: 31},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, apply := withAnImager(t)
+			apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: leastNoticeS, Surveyed: true, Unreachable: []int32{0}}}})
+			planUpTo(t, n, apply, c.plannedHours)
+			hearOfAContact(t, n, apply, 30)
+			start := n.charter.Start.Unix()
+			request := &ledger.Request{Id: "a", DurationS: 1, EnergyJ: n.charter.Share(0, 0).EnergyJ + 1, NotBefore: start + c.fromHour*escrow.HourS}
+			if got := lastTry(t, n, apply, request); errors.Is(got.Err, ledger.ErrNotReady) != c.waits || !c.waits && got.Order.GetReason() != msg.Reason_NO_ENERGY {
+				t.Errorf("the order is %v (%v)", got.Order, got.Err)
+			}
+		})
+	}
+}
+
+// The nation has all its plans, and no contact in them. A partner whose station is in reach has started later.
+func TestNoOrderIsRefusedForWantOfAPassThatAPartnerIsStillPlanning(t *testing.T) {
+	if knownbug.Open(t, 257, `refused for want of a pass that came a moment later`) {
+		return
+	}
+	n, apply := withAnImager(t)
+	apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: leastNoticeS, Surveyed: true, Unreachable: []int32{0}}}})
+	planUpTo(t, n, apply, ledger.ScheduleHours+1)
+	first := lastTry(t, n, apply, &ledger.Request{Id: "a", DurationS: 1})
+	hearOfAContact(t, n, apply, 3)
+	if second := lastTry(t, n, apply, &ledger.Request{Id: "b", DurationS: 1}); second.Order.GetStart() == 0 {
+		t.Fatalf("with the contact, the order is %v (%v)", second.Order, second.Err)
+	}
+	if first.Order.GetReason() == msg.Reason_NO_PASS {
+		t.Error("it was refused for want of a pass that came a moment later")
 	}
 }

@@ -209,7 +209,8 @@ func (s *sighter) judge(l *ledger.Ledger, sighting *ledger.Sighting, withLoans b
 
 // inDoubt reports whether a sighting might offer more in a moment, when the nation knows its contacts.
 func (s *sighter) inDoubt(l *ledger.Ledger, o orbit.Opportunity, p prospect) bool {
-	awaitsPlans := p == noPass && beingPlanned(l.ScheduledTo(), s.now, o.End-s.request.DurationS) && hasAStation(l)
+	awaitsPlans := (p == noPass || p == short) && beingPlanned(l.ScheduledTo(), s.now, o.End-s.request.DurationS) &&
+		hasAStation(l) && wantsAPass(l, s.request, sightingOf(o))
 	return awaitsPlans || l.DoubtsStations() && s.stationsMatter(l, o, p)
 }
 
