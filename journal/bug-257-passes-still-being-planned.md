@@ -28,3 +28,4 @@ It now gets 503 too, unless it can be queued (`TestNoOrderIsRefusedForWantOfQuot
 in the first seconds was untrue. Nor did two runs with a paused partner show it, so only the test does.
 No mend was built: a partner that is about to publish can't be told from one that never will,
 so a wait needs a limit, and the wrong answer comes back beyond it.
+A second reader found nothing wrong in the review's mend, by the code.

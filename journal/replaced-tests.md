@@ -377,3 +377,7 @@ They are looser about the others. That is right where a starved lender is silent
 
 `TestASightingThatIsShortAnywayGetsTheSameAnswerOnceTheStationsAreBack` now uses `reflect.DeepEqual`, since a placement holds a slice. A reviewer checked it:
 the old line no longer compiles, and the new one compares every field that it did, and the parts too. Nothing else changed.
+
+## A planted bug whose line moved (bug 259)
+
+"a bystander's book drops a deed" is planted by replacing a line of `ledger/deeds.go`. The fix of [bug 259](bug-259-a-deed-that-rests-on-a-thiefs.md) made that `if` a `case`, so the plant is now written as one. Its condition and the check that must find it are the same.

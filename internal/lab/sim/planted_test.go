@@ -70,7 +70,7 @@ var bugs = []bug{{
 	foundBy: []string{"quota_is_conserved", "within_quota", "transfers_are_whole"},
 }, {
 	name: "a bystander's book drops a deed", file: "ledger/deeds.go",
-	old: "if d.Hour < l.hour()-1 {\n", new: "if d.Hour < l.hour()-1 || d.Receiver != l.self && d.ID.Number%5 == 0 {\n",
+	old: "case d.Hour < l.hour()-1:\n", new: "case d.Hour < l.hour()-1 || d.Receiver != l.self && d.ID.Number%5 == 0:\n",
 	foundBy: []string{"books_agree"},
 }, {
 	name: "a witness signs rivals", file: "ledger/witness.go",
