@@ -14,20 +14,24 @@ The lead stays where it is. A replica that misses a partner asks each sibling wh
 If one hears all that it does, and a lender more, an order that might be helped gets 503. The client turns to another replica, which asks for the loan, and the deed reaches the leader through a third nation.
 Since the sibling must hear strictly more, no two replicas send a desk to each other.
 
+If each replica has lost another lender, none hears more. An order that a sibling's lender might help then gets 503 too, but only for 20 s at each replica, over all its sendings.
+That gives the client time to try the others, and an order that all lenders decline does not go round for good.
+
 ## Still open
 - **Stations.** Only the leader talks to them, so no sibling can answer in its place. We built a last step in the order of `reach.go`: the replica that misses fewer stations is better placed.
   The order was then granted. But `TestWhenALeaderMakesWay` failed, since a partner whose stations answer only followers then moves the lead. The hold-off bounds that, but is used up by it:
   with both siblings holding off for up to an hour, a leader that really lost every station would stay. That is worse, so it was left out. Sending segments through a sibling would need a new call.
-- **Lenders,** by the code, if each replica has lost a different one. A queued order also waits for a lender that its leader can't call.
+- **Lenders.** A queued order waits for a lender that its leader can't call. If each replica has lost another lender, a desk that tries only the leader is refused after the 20 s.
 
 ## Tests
 `TestALeaderRefusesNoOrderThatASiblingCouldBorrowFor` fails without the fix, and `TestNoTwoReplicasSendADeskToEachOther` holds its rule. `TestALeaderRefusesNoOrderThatASiblingCouldSendUp` is expected to fail.
+`TestAnOrderIsNotRefusedThoughEachReplicaHasLostAnotherLender` fails without the 20 s. `TestAnOrderThatNobodyLendsForIsRefusedThoughEachReplicaHasLostAnotherLender` and `TestAnOrderIsLeftToASiblingWithOtherLendersButNotForEver` hold their end.
 
 ## Cost
 While a replica misses a partner, it calls each sibling twice a second. A desk that knows only that replica's address gets 503 for such orders until the link is back.
+While each has lost another lender, a refusal that the mirror can't foresee takes 20 s.
 
 ## Review
 A tester sent some 1,800 orders to all three replicas of one of four nations, on real processes. A partner, the nation itself and one link were cut and healed, with a sibling paused, killed or restarted.
 One order got 503, just as a cut ended. Orders on the nation's own quota were all granted by the replicas that ran. Those that needed a loan were refused only during a cut of the whole nation, or just as it began or ended.
-The case in which each replica has lost another lender is real, if the order is sent to the leader: `TestAnOrderIsNotRefusedThoughEachReplicaHasLostAnotherLender` is expected to fail.
-No mend was built. If replicas also left the answer to one that hears only different lenders, an order that all lenders decline would go round for good.
+The case in which each replica has lost another lender was real, if the order was sent to the leader. The 20 s were added for it, after this review.

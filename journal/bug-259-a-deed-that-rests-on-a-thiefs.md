@@ -25,4 +25,15 @@ Once partners drop the thief's fork, they show the deed as in transit again unti
 ## Review
 A tester saw the first test fail without the fix. The case on real processes passes, also with a restart of the receiver while the deed is set aside.
 It does show the step back to in transit, against P107, so that has a row now, and `TestADeedThatAThiefReceivedNeverGoesBackToInTransit` is expected to fail.
-No mend was built. `TestAThiefsTermsAndCountsGoWithItsFork` demands that a thief's arrivals be dropped, or it could make any deed look arrived.
+
+## What was tried for the step back
+We built two changes to `forgetWord` in `ledger/disowned.go`. With either, the test of the step back passes. Both were left out.
+
+- **Keep the fork's arrivals.** `TestAThiefsTermsAndCountsGoWithItsFork` fails: a thief names the highest number, and deeds given after it has gone look arrived at once.
+- **Keep them, each cut down to the newest deed of its route that the book has.** All the ledger's tests pass, but a new case does not. Nation 2 gives 500 J to nation 0, and only the thief says that it has them.
+  Once the fork is dropped, nation 1 still shows the deed as arrived, though it has credited 0 J. Without the change that case passes.
+
+So both trade a step back for a lasting wrong answer, against the other half of P107. By the code, a borrower would also no longer wait for such a deed to reach its lender (`lending/declined.go`).
+
+No rule at the moment of the drop can keep both halves. The deed was shown as arrived, and its true receiver lacks it: it either goes back or stays wrong.
+Nor can the first answer be withheld, since until then the thief's word has the nation's own key. A state of its own for such deeds would say more, but is a step back too.

@@ -85,3 +85,21 @@ func (n *Node) siblingHearsMore() bool {
 	}
 	return false
 }
+
+// anySiblingHears is onlySiblingHears for a sibling that may have lost other lenders.
+func (n *Node) anySiblingHears(nation int) bool {
+	return nation != n.Nation() && !n.feed.Direct(nation) && n.siblingLenders.add(nation, func() []int32 { return nil })
+}
+
+// leavesToSibling reports whether an order should be tried at a sibling that hears other lenders, though not more.
+// That one may send the desk back, so this lasts only mostPatience, over all the order's sendings.
+func (b *borrower) leavesToSibling(ctx context.Context, s *submission) bool {
+	n := b.node
+	for nation := range n.charter.Nations {
+		if n.anySiblingHears(nation) {
+			lends := func(nation int) bool { return n.expects(nation) || n.anySiblingHears(nation) }
+			return b.couldBeHelpedBy(ctx, s, lends) && b.left.note(s.request.Id) < mostPatience
+		}
+	}
+	return false
+}

@@ -44,13 +44,9 @@ func TestALeaderRefusesNoOrderThatASiblingCouldBorrowFor(t *testing.T) {
 	tr.denied(0, during("too-much", tr.hour(12), tr.shareJ()*3), client.Refused, "no_energy")
 }
 
-// Each replica can't call one partner, and the leader's is the only one that would lend. An election would hide the bug.
-func TestAnOrderIsNotRefusedThoughEachReplicaHasLostAnotherLender(t *testing.T) {
-	long(t)
-	if knownbug.Racy(t, 248, `refused no_energy, though`) {
-		return
-	}
-	tr, astray := startWithOddReplica(t, launch.Config{Size: charter.Size{Nations: 4}}, "--charter")
+// startEachWithALenderLost has each replica unable to call one partner. The leader's, 1+leader, is the only one that would lend.
+func startEachWithALenderLost(t *testing.T, satellites int) (tr trial, leader int) {
+	tr, astray := startWithOddReplica(t, launch.Config{Size: charter.Size{Nations: 4, Satellites: satellites}}, "--charter")
 	for replica := range 3 {
 		c, err := charter.Load(tr.accord.CharterPath())
 		tr.must(err)
@@ -62,13 +58,19 @@ func TestAnOrderIsNotRefusedThoughEachReplicaHasLostAnotherLender(t *testing.T) 
 		tr.kill(launch.Replica(0, replica))()
 		tr.awaitStatus(0, "that it is ready", func(s client.Status) bool { return s.Ready })
 	}
-	leader := tr.leader(0)
+	leader = tr.leader(0)
 	for nation := 1; nation <= 3; nation++ {
 		if nation != 1+leader {
 			_, err := tr.desks[nation].SetPolicy(tr.ctx(), client.Policy{BarredPartners: []int{0}})
 			tr.must(err)
 		}
 	}
+	return tr, leader
+}
+
+func TestAnOrderIsNotRefusedThoughEachReplicaHasLostAnotherLender(t *testing.T) {
+	long(t)
+	tr, leader := startEachWithALenderLost(t, 1)
 	request := during("borrowed", tr.hour(10), tr.shareJ()*5/4)
 	tr.await(func(ctx context.Context) error { // for its first seconds, the lender is in doubt
 		order, err := tr.replica(0, leader).Submit(ctx, request)
@@ -77,6 +79,25 @@ func TestAnOrderIsNotRefusedThoughEachReplicaHasLostAnotherLender(t *testing.T) 
 		}
 		return unless(err == nil || strings.Contains(err.Error(), "does reach"), nil, "%v", err)
 	})
+	tr.granted(0, request)
+}
+
+// The lender is at its floor, which no mirror shows. So each replica takes it that another could borrow.
+func TestAnOrderThatNobodyLendsForIsRefusedThoughEachReplicaHasLostAnotherLender(t *testing.T) {
+	long(t)
+	const satellites = 4
+	tr, leader := startEachWithALenderLost(t, satellites)
+	lender, hour := 1+leader, tr.hour(10)
+	for satellite := 1; satellite < satellites; satellite++ {
+		gift := client.Gift{ID: fmt.Sprint(satellite), Receiver: 1 + lender%3, Satellite: satellite, Hour: hour}
+		gift.EnergyJ = tr.accord.Charter.Share(satellite, lender).EnergyJ
+		tr.give(lender, gift)
+	}
+	// The wait may follow that for a lender in doubt, and begins again after an election.
+	order, err := tr.desks[0].Submit(tr.within(3*patience), during("declined", hour, tr.shareJ()*3/2))
+	if tr.must(err); order.State != client.Refused || order.Reason != "no_energy" {
+		t.Errorf("the order is %s %s", order.State, order.Reason)
+	}
 }
 
 // The leader reaches half of the stations, and its siblings all. An election would hide the bug.
