@@ -24,7 +24,7 @@ That gives the client time to try the others, and an order that all lenders decl
 - **Lenders.** A queued order waits for a lender that its leader can't call. If each replica has lost another lender, a desk that tries only the leader is refused after the 20 s.
 
 ## Tests
-`TestALeaderRefusesNoOrderThatASiblingCouldBorrowFor` fails without the fix, and `TestNoTwoReplicasSendADeskToEachOther` holds its rule. `TestALeaderRefusesNoOrderThatASiblingCouldSendUp` is expected to fail.
+`TestALeaderRefusesNoOrderThatASiblingCouldBorrowFor` fails without the fix, and `TestNoTwoReplicasSendADeskToEachOther` holds its rule. `TestALeaderRefusesNoOrderThatASiblingCouldSendUp` and `TestAQueuedOrderGetsALoanThatASiblingCouldAskFor` are expected to fail.
 `TestAnOrderIsNotRefusedThoughEachReplicaHasLostAnotherLender` fails without the 20 s. `TestAnOrderThatNobodyLendsForIsRefusedThoughEachReplicaHasLostAnotherLender` and `TestAnOrderIsLeftToASiblingWithOtherLendersButNotForEver` hold their end.
 
 ## Cost
@@ -35,3 +35,6 @@ While each has lost another lender, a refusal that the mirror can't foresee take
 A tester sent some 1,800 orders to all three replicas of one of four nations, on real processes. A partner, the nation itself and one link were cut and healed, with a sibling paused, killed or restarted.
 One order got 503, just as a cut ended. Orders on the nation's own quota were all granted by the replicas that ran. Those that needed a loan were refused only during a cut of the whole nation, or just as it began or ended.
 The case in which each replica has lost another lender was real, if the order was sent to the leader. The 20 s were added for it, after this review.
+
+A second reviewer read the 20 s, which can only put off a refusal, and saw their test fail without them. Both tests on real processes passed 20 times of 20, on a crowded machine.
+The queued order's wait is real, and breaks the API's word that the queue borrows for it: in three runs of four it was still queued after 45 s. No mend was built.

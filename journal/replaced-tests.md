@@ -381,3 +381,13 @@ the old line no longer compiles, and the new one compares every field that it di
 ## A planted bug whose line moved (bug 259)
 
 "a bystander's book drops a deed" is planted by replacing a line of `ledger/deeds.go`. The fix of [bug 259](bug-259-a-deed-that-rests-on-a-thiefs.md) made that `if` a `case`, so the plant is now written as one. Its condition and the check that must find it are the same.
+A reviewer checked it. The plant drops the same deeds as before, and `books_agree` finds it, with seed 3.
+
+## Two setups that became helpers (bug 248)
+
+`TestAnOrderIsNotRefusedThoughEachReplicaHasLostAnotherLender` now starts through `startEachWithALenderLost`. A reviewer checked it: the steps are the same, and one satellite was the default.
+It is stricter, since it lost its mark and now demands the grant. The same reviewer moved the setup of `TestALeaderRefusesNoOrderThatASiblingCouldBorrowFor` into a helper, line for line.
+
+The wait in `TestAnOrderThatNobodyLendsForIsRefusedThoughEachReplicaHasLostAnotherLender` went from 45 s to 135 s while it was being written. The reviewer found that sound.
+The order may wait 20 s for a lender in doubt and 20 s for a sibling, and again after an election, so 45 s was no promise. That test shows only that the wait ends.
+`TestAnOrderIsLeftToASiblingWithOtherLendersButNotForEver` holds the 20 s to the second, and fails without that limit.

@@ -15,8 +15,7 @@ import (
 )
 
 // The leader reaches two partners of three, which is enough to keep the lead. Only the third would lend.
-func TestALeaderRefusesNoOrderThatASiblingCouldBorrowFor(t *testing.T) {
-	long(t)
+func startLeaderWithItsLenderLost(t *testing.T) trial {
 	const lender = 1
 	tr, leadAstray := startAstray(t, launch.Config{Size: charter.Size{Nations: 4}})
 	tr.setPolicy(2, client.Policy{BarredPartners: []int{0}})
@@ -32,6 +31,12 @@ func TestALeaderRefusesNoOrderThatASiblingCouldBorrowFor(t *testing.T) {
 			return unless(err == nil && status.Partners[0].Link == link && status.Partners[0].AgeMs >= 0, err, "replica %d does not hear the lender", replica)
 		})
 	}
+	return tr
+}
+
+func TestALeaderRefusesNoOrderThatASiblingCouldBorrowFor(t *testing.T) {
+	long(t)
+	tr := startLeaderWithItsLenderLost(t)
 	request := during("borrowed", tr.hour(10), tr.shareJ()*5/4)
 	tr.await(func(ctx context.Context) error { // for its first seconds, the lender is in doubt
 		order, err := tr.replica(0, 0).Submit(ctx, request)
@@ -42,6 +47,28 @@ func TestALeaderRefusesNoOrderThatASiblingCouldBorrowFor(t *testing.T) {
 	})
 	tr.granted(0, request)
 	tr.denied(0, during("too-much", tr.hour(12), tr.shareJ()*3), client.Refused, "no_energy")
+}
+
+// Only the leader borrows for the queue. An election would hide the bug.
+func TestAQueuedOrderGetsALoanThatASiblingCouldAskFor(t *testing.T) {
+	long(t)
+	if knownbug.Racy(t, 248, `still queued, though`) {
+		return
+	}
+	tr := startLeaderWithItsLenderLost(t)
+	request := during("queued", tr.hour(10), tr.shareJ()*5/4)
+	request.IfShort = client.Queue
+	var order client.Order
+	tr.await(func(ctx context.Context) (err error) {
+		order, err = tr.replica(0, 0).Submit(ctx, request)
+		return err
+	})
+	tr.await(func(ctx context.Context) error {
+		if now, err := tr.desks[0].Order(ctx, request.ID); err == nil {
+			order = now
+		}
+		return unless(order.Window != nil, nil, "the order is still %s, though two replicas reach its lender", order.State)
+	})
 }
 
 // startEachWithALenderLost has each replica unable to call one partner. The leader's, 1+leader, is the only one that would lend.
