@@ -37,4 +37,4 @@ One order got 503, just as a cut ended. Orders on the nation's own quota were al
 The case in which each replica has lost another lender was real, if the order was sent to the leader. The 20 s were added for it, after this review.
 
 A second reviewer read the 20 s, which can only put off a refusal, and saw their test fail without them. Both tests on real processes passed 20 times of 20, on a crowded machine.
-The queued order's wait is real, and breaks the API's word that the queue borrows for it: in three runs of four it was still queued after 45 s. No mend was built.
+The queued order's wait is real, and breaks the API's word that the queue borrows for it: in four runs of five it was still queued after 45 s. No mend was built.
