@@ -233,7 +233,7 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 172](bug-172-a-lapsed-vote-holds-safe-mode.md): a lapsed vote kept a nation in safe mode for 33 days.
 - [Bug 188](bug-188-a-change-of-key-lifts-a-revocation.md): a routine change of key lifted a revocation on some satellites.
 - [Bug 192](bug-192-a-revocation-that-ends-nothing.md): a revocation could carry and end nothing.
-- [Bug 201](bug-201-a-change-of-key-undoes-a-reinstatement.md): a change of key undid a reinstatement that was open beside it.
+- [Bug 201](bug-201-a-change-of-key-undoes-a-reinstatement.md): a change of key undid a reinstatement that was open beside it (partly open).
 - [Bug 209](bug-209-the-last-mandate.md): one motion could use up a nation's mandates.
 - [Bug 211](bug-211-a-key-replaced-on-some-satellites.md): a key that was replaced on only some satellites could get them back.
 - [Bug 174](bug-174-a-clean-restart-among-five.md): with two replicas of five dead, a clean restart of a third stops the nation.
@@ -258,7 +258,7 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 221](bug-221-a-slow-lender-taken-for-deaf.md): on a slow link, an order was refused while its loan was on the way.
 - [Bug 213](bug-213-a-station-with-nothing-to-fly.md): partners counted on a station that had lost its contacts with its disk.
 - [Bug 214](bug-214-a-late-report-of-an-era.md): a late report from a satellite's former boot stopped orders that its new boot would take.
-- [Bug 215](bug-215-a-restore-after-a-leap.md): a nation that was restored after a leap of its time planned other contacts than it had published.
+- [Bug 215](bug-215-a-restore-after-a-leap.md): a nation that was restored after a leap of its time planned other contacts than it had published (partly open).
 - [Bug 216](bug-216-a-stride-over-the-same-givers-gift.md): a gift whose proof was too large hid the same giver's next seconds.
 - [Bug 217](bug-217-a-relay-that-keeps-its-turn.md): a lying relay kept its turn, and hid a partner's orders that another could have brought.
 - [Bug 218](bug-218-a-leader-that-is-refilling.md): a leader that was filling its mirror did not make way.
