@@ -386,7 +386,7 @@ A reviewer checked it. The plant drops the same deeds as before, and `books_agre
 ## Two setups that became helpers (bug 248)
 
 `TestAnOrderIsNotRefusedThoughEachReplicaHasLostAnotherLender` now starts through `startEachWithALenderLost`. A reviewer checked it: the steps are the same, and one satellite was the default.
-It is stricter, since it lost its mark and now demands the grant. The same reviewer moved the setup of `TestALeaderRefusesNoOrderThatASiblingCouldBorrowFor` into a helper, line for line.
+It is stricter, since it lost its mark and now demands the grant. The same reviewer moved the setup of `TestALeaderRefusesNoOrderThatASiblingCouldBorrowFor` into a helper, line for line. A second reader agrees.
 
 The wait in `TestAnOrderThatNobodyLendsForIsRefusedThoughEachReplicaHasLostAnotherLender` went from 45 s to 135 s while it was being written. The reviewer found that sound.
 The order may wait 20 s for a lender in doubt and 20 s for a sibling, and again after an election, so 45 s was no promise. That test shows only that the wait ends.
