@@ -19,11 +19,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"accord.example/boreal/bench/postgres"
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/lab/links"
 	"accord.example/boreal/internal/lab/workload"
-	"accord.example/boreal/internal/orbit"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/orbit"
 )
 
 const (

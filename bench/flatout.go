@@ -17,8 +17,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/launch"
+	"accord.example/boreal/internal/world/charter"
 )
 
 const (

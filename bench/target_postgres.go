@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"accord.example/boreal/bench/postgres"
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/workload"
-	"accord.example/boreal/internal/orbit"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/orbit"
 )
 
 func startPostgres(ctx context.Context) (*target, error) {

@@ -21,7 +21,7 @@ const (
 // was not measured. It is off so that no vote lifts a revocation unless its voter meant that.
 // Turn it on to reinstate a nation whose revocation this one has voted for, but
 // not yet seen carry, as across a cut, or one that still commands some of the grant's satellites.
-// See journal/bug-43-old-votes.md.
+// See journal/bugs/bug-43-old-votes.md.
 type Proposal struct {
 	Kind       string  `json:"kind" enum:"revoke,grant"`
 	Nation     int     `json:"nation" doc:"Whose mandate"`

@@ -42,7 +42,7 @@ func (p *Point) UnmarshalJSON(data []byte) error {
 //
 // InTurn keeps the lane open for orders with earlier windows; how many more that grants was not
 // measured. It is off because a later order may then run first, which a desk must ask for.
-// Turn it on for an order that is hours or days ahead. See journal/bug-23-a-batch-in-turn.md.
+// Turn it on for an order that is hours or days ahead. See journal/bugs/bug-23-a-batch-in-turn.md.
 type Acknowledge string
 
 const (
@@ -54,7 +54,7 @@ const (
 //
 // Queue gains the order a window if quota comes later; how often it does was not measured. It is off
 // because the desk then has no final answer, perhaps until the order's range has passed. Turn it on for
-// an order that can wait, as during a cut. See journal/bug-29-the-back-of-the-queue.md.
+// an order that can wait, as during a cut. See journal/bugs/bug-29-the-back-of-the-queue.md.
 type IfShort string
 
 const (

@@ -8,7 +8,7 @@ nothing. That must cost well under a second, so a timeout of the usual length wo
   burst may take 250 ms. Each of those would be sent twice, just when there is too much to do.
 - **Hedge when the replica has answered nobody for 150 ms.** Chosen. One shared time stamp a replica tells a busy one
   from a paused one. A request also moves on after 1.2 s whatever the others hear, in case only its connection is bad.
-  A long request or answer that is still moving [is no silence](bug-222-three-copies-on-a-thin-link.md).
+  A long request or answer that is still moving [is no silence](bugs/bug-222-three-copies-on-a-thin-link.md).
 
 A copy is harmless, because the id makes it a retry. A new token, a policy and a proposal have no such id. For those
 the client finds a ready replica first, and then sends once.

@@ -1,6 +1,6 @@
 # A deed counts once its witnesses have countersigned it
 
-The fix for bugs [44](bug-44-a-transfer-that-meets-a-revocation.md), [45](bug-45-a-third-nations-fork.md), [48](bug-48-backdated-deeds.md), [49](bug-49-a-lender-that-lends-twice.md) and [105](bug-105-a-gift-after-a-fallen-loan.md).
+The fix for bugs [44](bugs/bug-44-a-transfer-that-meets-a-revocation.md), [45](bugs/bug-45-a-third-nations-fork.md), [48](bugs/bug-48-backdated-deeds.md), [49](bugs/bug-49-a-lender-that-lends-twice.md) and [105](bugs/bug-105-a-gift-after-a-fallen-loan.md).
 It was modelled (`spec/countersign.pml`, `spec/witnesses.pml`) and reviewed before it was built.
 
 ## The problem
@@ -59,7 +59,7 @@ It leaves out energy and storage, limits and forgetting by the hour, more than f
 
 ## What it costs
 One `crisis` (seed 1), with all 321 processes on four cores, kept every promise and missed none of its 6,180 cutoffs. It filled 81.2% overall, 61.0% on the hot satellites and 63.5% for the worst nation,
-as [before](bug-21-refusals-that-saved-messages.md). Of its borrowed grants 92% were answered within a round trip, and the slowest 1% waited 290 ms. But on so few cores those on a nation's own quota
+as [before](bugs/bug-21-refusals-that-saved-messages.md). Of its borrowed grants 92% were answered within a round trip, and the slowest 1% waited 290 ms. But on so few cores those on a nation's own quota
 waited 198 ms too, and no run without countersigning was made there. The rest is argued, and not measured.
 - **Loans in a split.** A giver must reach a quorum directly. Among seven, a side of five lends, and in a split of four and three neither side does. An order that needs a loan is then refused or queued, as if no lender could be reached.
 - **Among three nations, one that is away, halted or unwilling stops all transfers.** No design that treats B and C alike avoids that and ends bug 49. B can't tell "A gives me this second, and C is silent" from "A gives it to both of us, and C is cut off from me".
@@ -76,16 +76,16 @@ waited 198 ms too, and no run without countersigning was made there. The rest is
 - **A giver that splits its witnesses between rivals strands its own quota** for that satellite and hour. Nothing is lent twice. An old copy that was wrongly vouched for can do the same, and a thief can do it to the nation.
   It can even just after the revocation, if the target's own vote made the majority and the other witnesses have not heard (`SELF_VOTE`). The next key's deeds for those hours, four days at most, then stay pending,
   and the nation lends nothing on that satellite. So the runbook must say: **revoke with a majority of the other nations.**
-- **A witness that was wrongly vouched for counts as a liar** (`FORGETS`), and so does the thief of its key, until the other witnesses know that it is [replaced](bug-59-a-stolen-charter-key.md). It does harm only together with a lying giver, and among seven only with a second such witness.
+- **A witness that was wrongly vouched for counts as a liar** (`FORGETS`), and so does the thief of its key, until the other witnesses know that it is [replaced](bugs/bug-59-a-stolen-charter-key.md). It does harm only together with a lying giver, and among seven only with a second such witness.
 - **A voter signs again after a day** (`OLD_VOTES`), or a few mistaken votes would stop a nation's giving for a month. If votes are further apart than that, the revocation stops deeds only once three of the six witnesses have its certificate, or four if one lies (`HEARD`).
   So it is too among more than seven nations, where the voters may not be the witnesses; when the majority needs both the target's own vote and a liar's (`SELF_VOTE`); and after a change of key without a revocation. A deed that slips through counts for everyone.
 - **What a thief got countersigned before the revocation counts** (`EARLY`), and the nation's own ledger doesn't have it. The thief needs a replica's key as well.
-  A reinstated nation keeps off those hours, by [its witnesses' testimony](bug-48-backdated-deeds.md#deeds-from-before-the-votes).
+  A reinstated nation keeps off those hours, by [its witnesses' testimony](bugs/bug-48-backdated-deeds.md#deeds-from-before-the-votes).
 - **A liar's deed on which nothing honest rests** is known only to those whom it was shown, and one that rule 8 refused may count in the other books alone. Either way only the liar's quota is in doubt.
 - **A reinstatement can't disown a pending deed.** It arrives, if its hour has not passed.
 - **A ledger that is halted for good never witnesses again.** Among three nations that ends all transfers, and among seven it uses up one of the two that may be away.
-- **A lender can still run an order of its own on energy that it has lent,** and that part of the deed then doesn't move on board. It could harm a nation that had none of it, until [bug 111](bug-111-a-gift-after-a-false-loan.md) was fixed.
-- **A deed that is still pending after its hour is of use to nobody** ([bug 129](bug-129-deeds-that-nobody-signs.md)).
+- **A lender can still run an order of its own on energy that it has lent,** and that part of the deed then doesn't move on board. It could harm a nation that had none of it, until [bug 111](bugs/bug-111-a-gift-after-a-false-loan.md) was fixed.
+- **A deed that is still pending after its hour is of use to nobody** ([bug 129](bugs/bug-129-deeds-that-nobody-signs.md)).
 - **Only the oldest 1,024 stalled deeds are pleaded for.** If witnesses refuse so many for good, later stalled ones wait behind them. This is read from the code, and has no test.
 
 ## Not chosen
@@ -196,10 +196,10 @@ All four excuses follow from the rules, and stand. Each was wider than its cause
 | A deed that got its quorum under 10 s before the reading may be absent | That is the promise's own 10 s, and `books_agree` still looks again. But it also excused a giver that was merely slow to plead. It now needs a vote to reinstate that giver. |
 | `whole_transfers` lets deeds stay pending where votes leave no quorum | It took any call to vote, even a refused one, and for ever. The vote must now have been taken, in the last day. |
 
-**The target of such votes went on making loans that it couldn't deliver.** That was [bug 112](bug-112-loans-that-nobody-will-sign.md), and rule 10 now goes by the votes too.
+**The target of such votes went on making loans that it couldn't deliver.** That was [bug 112](bugs/bug-112-loans-that-nobody-will-sign.md), and rule 10 now goes by the votes too.
 
 Two seeds failed because a check was wrong:
-- **5307** (at 3ee309f), `enough_happened`. An owner's clock was 1,468 s ahead at the last contact, so the satellite missed an order that it had on board, as [bug 12](bug-12-late-runs.md) wants. It was the run's only grant that counted.
+- **5307** (at 3ee309f), `enough_happened`. An owner's clock was 1,468 s ahead at the last contact, so the satellite missed an order that it had on board, as [bug 12](bugs/bug-12-late-runs.md) wants. It was the run's only grant that counted.
   A grant that is `missed` now doesn't count if most of its owner's clocks had been wrong, and no quiet contact came between that fault's end and its window (`TestAnOwnersWrongClockExcusesAMissOnlyUntilALaterContact`).
 - **9100210**, `transfers_are_whole`. A restored nation had lost a deed, which its receiver got from a third nation 75 s after the holdings were read. The lists are read last, so the auditor wanted it in those holdings.
   Such a deed is now marked as late, if it was published after the backup and the receiver's book did lack it at the reading.

@@ -16,7 +16,7 @@ damaged store either fail or fall back to an earlier state.
 3. **Two keys.** Each batch sets one to its number and adds one to the other, with a merge. If a batch is missing from the
    middle, the sum falls short of the number.
 
-We built the third (`internal/store/disk/tally.go`), for the ledger and the mirror. A start reads sixteen keys. A ledger
+We built the third (`internal/platform/store/disk/tally.go`), for the ledger and the mirror. A start reads sixteen keys. A ledger
 with a hole is set aside like any corrupt disk, and a mirror is fetched again. Raft's log already checked its own indexes.
 
 The published speeds were measured just before this change. It adds one read and two writes to each batch of orders.
@@ -33,7 +33,7 @@ among them. Two with the same number make a compaction panic. The ledger escaped
 refused.
 
 ## Saying how long the manifest was
-Each sync of a manifest now records its length, in the name of an empty file (`internal/store/disk/manifest.go`). A start
+Each sync of a manifest now records its length, in the name of an empty file (`internal/platform/store/disk/manifest.go`). A start
 refuses a manifest whose sound records end sooner, or that has only one. Every cut and a flipped bit in every byte of a
 manifest are refused, and a torn tail past the synced length is not. We chose this over a tally for Raft's log because it
 costs the orders nothing: one more sync of a folder for each flush or compaction. The tally stays, for holes in a write-ahead log.

@@ -16,7 +16,7 @@ far less than 1 GiB, and serve within 5 s of a restart. Applying must never hold
 
 **Measured** with three replicas in one process, on loopback without TLS, with real fsync. The 32-core machine was
 shared and busy, so repeats differ by a third. An order is one lookup that misses and three small keys.
-`go test -bench Propose ./internal/replica` repeats the first three rows; the rest were one-off runs.
+`go test -bench Propose ./internal/platform/replica` repeats the first three rows; the rest were one-off runs.
 
 | case | result |
 |---|---|

@@ -315,7 +315,7 @@ A reviewer who did not write `9733b8d7` accepts it. The liars, the checks and th
 The honest relay now refuses where it was cut off, so it needs no new handshake. The replicas that were left out had no part in the lie.
 
 The tests did still fail on starved cores. With the race detector and two cores, that began at two copies of six such tests at once, and at four copies a third of the runs failed.
-That is partly the system: an honest relay that is 0.6 s late loses its turn, and the liar has another 5 s. It is recorded as [bug 230](bug-230-liars-take-turns.md).
+That is partly the system: an honest relay that is 0.6 s late loses its turn, and the liar has another 5 s. It is recorded as [bug 230](bugs/bug-230-liars-take-turns.md).
 
 The reviewer then changed the set-ups in three ways, and no check or limit:
 - **The 10 s begin** once the honest relay is in touch with both ends. The logs of failed runs showed them beginning while it could not yet be reached, or did not yet hear the owner.
@@ -326,10 +326,10 @@ Each still fails without its fix. With the race detector on two cores, each then
 
 A second reviewer, who did not write `dae0839b`, accepts all three changes. The liars, the checks and the limit are the same. Without the fix of bug 230, each test still fails without its own.
 - **The 10 s** are promised from when a way exists, so the old start was wrong. The liar's 5 s run on during the added wait, which could let it use them up first, but a liar that keeps its turn still fails the test.
-- **A replica that takes calls in silence** was an accident of the rig, and no part of the lie. It is a real fault, and was tried apart ([bug 217](bug-217-a-relay-that-keeps-its-turn.md)).
+- **A replica that takes calls in silence** was an accident of the rig, and no part of the lie. It is a real fault, and was tried apart ([bug 217](bugs/bug-217-a-relay-that-keeps-its-turn.md)).
 - **Holding the honest relay back** makes sure that the lie is told. Without that the test could fail with no fault in the system.
 
-The fix of [bug 230](bug-230-liars-take-turns.md) changed none of these, and only took the mark off its own test. But they no longer need the liar's turn to end, so `TestALiarsTurnEnds` now holds that.
+The fix of [bug 230](bugs/bug-230-liars-take-turns.md) changed none of these, and only took the mark off its own test. But they no longer need the liar's turn to end, so `TestALiarsTurnEnds` now holds that.
 With the race detector and two copies at once on two cores, the three failed 14 times of 23 before that fix, and 4 of 27 after it.
 Those four were `TestARelayThatBringsNoAnswersIsLeftForAnother`. It and `TestAPartnerIsHeardThroughAChainOfRelays`, which has no liar, still fail on cores that starved.
 In the two such failures whose logs were read, a round trip of 80 ms took a second or more (bug 74). With one copy on two cores the first passed 16 times of 16, and the second 14. That one fails there without the fix too.
@@ -365,13 +365,13 @@ A deadlock would take a test that holds two rigs, or that calls `t.Parallel` whi
 
 ## A clock for a test of elections
 
-`TestAnElectionPutsNoLostStationInDoubtAgain` had no clock. A new leader now reads it to tell an election from an outage ([bug 244](bug-244-old-news-of-stations.md#review)), so the test has one, 2 s after the last batch. Its steps and its check are the same.
+`TestAnElectionPutsNoLostStationInDoubtAgain` had no clock. A new leader now reads it to tell an election from an outage ([bug 244](bugs/bug-244-old-news-of-stations.md#review)), so the test has one, 2 s after the last batch. Its steps and its check are the same.
 Someone who did not write the change has read it, and accepts it: 2 s is an election, which is what the test is about.
 
 ## The tests of a hung mirror (bug 246)
 
 They were changed just after they were written, to order again if a healthy replica refuses. A tester checked that. They demand as much of the replica that hangs, and fail without either part of the fix.
-They are looser about the others. That is right where a starved lender is silent for over 3 s, but it also hid [one wrong refusal](bug-246-a-mirror-whose-writes-hang.md), which is mended and has its own test.
+They are looser about the others. That is right where a starved lender is silent for over 3 s, but it also hid [one wrong refusal](bugs/bug-246-a-mirror-whose-writes-hang.md), which is mended and has its own test.
 
 ## A placement can no longer be compared with `==` (bug 256)
 
@@ -380,7 +380,7 @@ the old line no longer compiles, and the new one compares every field that it di
 
 ## A planted bug whose line moved (bug 259)
 
-"a bystander's book drops a deed" is planted by replacing a line of `ledger/deeds.go`. The fix of [bug 259](bug-259-a-deed-that-rests-on-a-thiefs.md) made that `if` a `case`, so the plant is now written as one. Its condition and the check that must find it are the same.
+"a bystander's book drops a deed" is planted by replacing a line of `ledger/deeds.go`. The fix of [bug 259](bugs/bug-259-a-deed-that-rests-on-a-thiefs.md) made that `if` a `case`, so the plant is now written as one. Its condition and the check that must find it are the same.
 A reviewer checked it. The plant drops the same deeds as before, and `books_agree` finds it, with seed 3.
 
 ## Two setups that became helpers (bug 248)

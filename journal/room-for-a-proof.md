@@ -2,7 +2,7 @@
 
 ## The problem
 [The large Accord](large-accord.md) missed one cutoff: an order's deeds were larger than its owner's share of its only contact.
-Reading the ledger gave four ways to that end. Each is now a test in `internal/ledger/proof_test.go` that failed before.
+Reading the ledger gave four ways to that end. Each is now a test in `internal/rules/ledger/proof_test.go` that failed before.
 - A grant looked at its own deeds alone, and measured them against a fifth of the contact. With 32 nations a share is a 32nd.
 - A proof was worked out afresh for each segment, for all that the nation had claimed and lent of that hour by then. So it grew
   after the grant.

@@ -5,8 +5,8 @@ it is in the tree. We went back to `43124bd` and turned to its bugs. Each has a 
 open are under [Known issues](../README.md#known-issues).
 
 From `ff3034a` we took only ideas, fixes and tests for those bugs. Its journal also showed three that were on no list:
-[102](bug-102-replicas-differ-over-the-queue.md), [103](bug-103-a-slow-mirror-calls-itself-filled.md) and [105](bug-105-a-gift-after-a-fallen-loan.md).
-A lead from its page on the clocks became [108](bug-108-a-reply-that-fills-its-share.md). Two about void deeds and cuts lost their subject with [countersigning](countersigning.md).
+[102](bugs/bug-102-replicas-differ-over-the-queue.md), [103](bugs/bug-103-a-slow-mirror-calls-itself-filled.md) and [105](bugs/bug-105-a-gift-after-a-fallen-loan.md).
+A lead from its page on the clocks became [108](bugs/bug-108-a-reply-that-fills-its-share.md). Two about void deeds and cuts lost their subject with [countersigning](countersigning.md).
 
 ## Its last leads
 Its `docs/limits.md`, and its journal's pages on sweeps and attacks, report these. Each cost an order there.
@@ -16,4 +16,4 @@ Its `docs/limits.md`, and its journal's pages on sweeps and attacks, report thes
 | `sweeping-seeds.md` | On a thin uplink, a satellite that lost its disk gets orders back out of turn, and refuses one as over budget. | Not reproduced: `TestOrdersOnLoansRunInWhateverTurnTheyGetBackOnBoard`. There it lacked a lender's mandate, and here the certificates come first. |
 | the same | It gets them back with an old time. | It asks again, and the answer has no commands, so it goes first (`TestAnOrderRunsThoughItGetsBackOnBoardWithAnOldTime`). If the contact ends before that, the order is still `missed`, as the guarantees say. |
 | the same | A proof grows after a deed has fallen. | Deeds no longer fall. |
-| `attacking-the-carriage.md` | An order's only booking waits for a paced refresh, and a cut comes first. | [Bug 113](bug-113-a-booking-waits-for-its-refresh.md). |
+| `attacking-the-carriage.md` | An order's only booking waits for a paced refresh, and a cut comes first. | [Bug 113](bugs/bug-113-a-booking-waits-for-its-refresh.md). |

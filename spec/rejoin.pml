@@ -1,5 +1,5 @@
 /*
- * A Raft group whose disks forget: the roll call and the fence of internal/replica.
+ * A Raft group whose disks forget: the roll call and the fence of internal/platform/replica.
  *
  * A log is cut down to its last entry's term and the value of its first entry, which is enough to ask whether a term
  * can have two leaders, and whether a committed value can be replaced. A response is added to its receiver's tally at

@@ -5,14 +5,14 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/reference"
 	"accord.example/boreal/internal/lab/workload"
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/mirror"
-	"accord.example/boreal/internal/msg"
-	"accord.example/boreal/internal/orbit"
-	"accord.example/boreal/internal/store"
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/mirror"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
+	"accord.example/boreal/internal/world/orbit"
 )
 
 // An accord is every nation's ledger, on a wall clock of its own. Of all faults it

@@ -3,13 +3,13 @@ package main
 import (
 	"math"
 
-	"accord.example/boreal/internal/antenna"
-	"accord.example/boreal/internal/chain"
-	"accord.example/boreal/internal/escrow"
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/lending"
-	"accord.example/boreal/internal/msg"
-	"accord.example/boreal/internal/store"
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/chain"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/lending"
+	"accord.example/boreal/internal/world/antenna"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // A nation does what a control node's leader does about lending, at the same intervals.

@@ -11,13 +11,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/lab/workload"
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/msg"
-	"accord.example/boreal/internal/replica"
-	"accord.example/boreal/internal/store/disk"
+	"accord.example/boreal/internal/platform/replica"
+	"accord.example/boreal/internal/platform/store/disk"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // stepS is how much mission time one batch covers.

@@ -15,9 +15,9 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/clock"
-	"accord.example/boreal/internal/replica"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/platform/replica"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // A nation is a copy of a site that is running: three replicas and every station,

@@ -5,16 +5,16 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"accord.example/boreal/internal/antenna"
-	"accord.example/boreal/internal/chain"
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/escrow"
-	"accord.example/boreal/internal/feed"
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/mirror"
-	"accord.example/boreal/internal/msg"
-	"accord.example/boreal/internal/store"
+	"accord.example/boreal/internal/node/feed"
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/chain"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/mirror"
 	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/antenna"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // partners stands in for the other nations but the absentee. Each publishes its real timetables,

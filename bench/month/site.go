@@ -11,8 +11,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/world/charter"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/replica"
+	"accord.example/boreal/internal/platform/replica"
 )
 
 // suffer lets the absentee return and empties one replica, both while orders go on, and then crashes all three.

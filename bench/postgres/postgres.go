@@ -20,8 +20,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"accord.example/boreal/internal/antenna"
-	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/world/antenna"
+	"accord.example/boreal/internal/world/charter"
 )
 
 var (

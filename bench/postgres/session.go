@@ -8,7 +8,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"accord.example/boreal/internal/lab/workload"
-	"accord.example/boreal/internal/orbit"
+	"accord.example/boreal/internal/world/orbit"
 )
 
 // A Session is one connection. Its statements are prepared, so that each call

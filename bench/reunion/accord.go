@@ -19,13 +19,13 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/chain"
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/lab/links"
-	"accord.example/boreal/internal/msg"
-	"accord.example/boreal/internal/replica"
-	"accord.example/boreal/internal/store/disk"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/platform/replica"
+	"accord.example/boreal/internal/platform/store/disk"
+	"accord.example/boreal/internal/rules/chain"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
 )
 
 const (

@@ -3,11 +3,11 @@ package reunion
 import (
 	"math/rand/v2"
 
-	"accord.example/boreal/internal/chain"
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/escrow"
-	"accord.example/boreal/internal/msg"
-	"accord.example/boreal/internal/store"
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/chain"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // These are about what the large drill makes during its cut.

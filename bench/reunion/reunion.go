@@ -17,8 +17,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/lab/links"
+	"accord.example/boreal/internal/platform/clock"
 )
 
 // Config says what to measure.

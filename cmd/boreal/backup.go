@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"accord.example/boreal/internal/durable"
 	"accord.example/boreal/internal/node"
+	"accord.example/boreal/internal/platform/durable"
 )
 
 func init() { root.AddCommand(backupCommand(), restoreCommand()) }
@@ -96,7 +96,7 @@ secret in --admin-token-file: put the one that is printed in its place.
 	cmd.Flags().StringVar(&dir, "data", "", "the replica's `folder`")
 	// Keeping the secret saves handing a new one to every replica; the time that saves was not measured.
 	// It is off because a backup can't show that the secret was revoked later. Turn it on only if
-	// you know that it never was. See journal/bug-58-tokens-leak-or-never-end.md.
+	// you know that it never was. See journal/bugs/bug-58-tokens-leak-or-never-end.md.
 	cmd.Flags().StringVar(&keptFile, "keep-token-file", "", "let the bootstrap secret in this `file` go on working, on your word that it was never revoked")
 	needFlags(cmd, "data")
 	return cmd

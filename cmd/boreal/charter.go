@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/orbit"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/orbit"
 )
 
 func init() {

@@ -18,8 +18,8 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/launch/launchtest"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // An operator follows docs/deploy.md. Each machine is an address on loopback,

@@ -17,7 +17,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // A desk is what a client command works with: one nation's API, and a place to

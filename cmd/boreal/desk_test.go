@@ -19,9 +19,9 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/launch/launchtest"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // runBoreal runs the program, and returns all that it printed, and whether it exited with 0.

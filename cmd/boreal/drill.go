@@ -14,10 +14,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/lab/drill"
 	"accord.example/boreal/internal/lab/workload"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/world/charter"
 )
 
 func init() { root.AddCommand(drillCommand()) }

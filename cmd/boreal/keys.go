@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/world/charter"
 )
 
 func init() {

@@ -11,9 +11,9 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/satellite"
+	"accord.example/boreal/internal/world/charter"
 )
 
 func init() {

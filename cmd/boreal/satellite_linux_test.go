@@ -18,14 +18,14 @@ import (
 	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/lab/launch/launchtest"
-	"accord.example/boreal/internal/msg"
-	"accord.example/boreal/internal/onboard"
-	"accord.example/boreal/internal/orbit"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/satellite"
 	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
+	"accord.example/boreal/internal/world/orbit"
 )
 
 // The trials give every satellite a clock file. This one goes by UTC, as in deploy/.

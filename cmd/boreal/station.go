@@ -5,9 +5,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/station"
+	"accord.example/boreal/internal/world/charter"
 )
 
 func init() { root.AddCommand(stationCommand()) }

@@ -11,9 +11,9 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/launch/launchtest"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // TestTour plays the scripts in testdata/tour with the real program, against one

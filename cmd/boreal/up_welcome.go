@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/launch"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // welcome readies a started Accord for its user, sets its clock going, and says

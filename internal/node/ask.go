@@ -10,12 +10,12 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
 
-	"accord.example/boreal/internal/clock"
-	"accord.example/boreal/internal/escrow"
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/lending"
-	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/lending"
 	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // round borrows for some orders. A lender that gives too little would still look the richest, and be the only one

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/rules/ledger"
 )
 
 // planFor is how long a batch searches for its orders before it tries those that are ready. A batch

@@ -13,14 +13,14 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/test/bufconn"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/clock"
-	"accord.example/boreal/internal/escrow"
-	"accord.example/boreal/internal/feed"
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/msg"
-	"accord.example/boreal/internal/store"
+	"accord.example/boreal/internal/node/feed"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // An emptyLender gives nothing.

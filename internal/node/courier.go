@@ -7,10 +7,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"accord.example/boreal/internal/clock"
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/msg"
 )
 
 const (

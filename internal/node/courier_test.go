@@ -6,14 +6,14 @@ import (
 	"testing"
 	"time"
 
-	"accord.example/boreal/internal/chain"
-	"accord.example/boreal/internal/clock"
-	"accord.example/boreal/internal/escrow"
-	"accord.example/boreal/internal/knownbug"
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/msg"
-	"accord.example/boreal/internal/store"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/platform/knownbug"
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/chain"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/msg"
 )
 
 func noContacts(int64) []*msg.Contact { return nil }

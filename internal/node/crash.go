@@ -4,7 +4,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"accord.example/boreal/internal/store/disk"
+	"accord.example/boreal/internal/platform/store/disk"
 )
 
 const crashFile = "crash"

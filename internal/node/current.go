@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/platform/clock"
 )
 
 const (

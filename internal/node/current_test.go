@@ -11,12 +11,12 @@ import (
 	"testing"
 	"time"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/lab/ports/portstest"
-	"accord.example/boreal/internal/msg"
-	"accord.example/boreal/internal/replica"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/platform/replica"
 	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // startGroup runs the first nation's three replicas, on real sockets and disks.

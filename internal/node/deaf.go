@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"accord.example/boreal/internal/clock"
-	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // checkHearing tells a lender that is slow from one that can't hear us, each time that an ask has had no answer in time.

@@ -7,10 +7,10 @@ import (
 	"sync"
 	"testing"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/lab/ports/portstest"
-	"accord.example/boreal/internal/replica"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/platform/replica"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // What it gives as its rules is what a founding compares, so a program with another ledger stays out in the same way.

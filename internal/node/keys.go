@@ -9,9 +9,9 @@ import (
 	"sync"
 	"time"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // A keyring holds the keys of the nation's mandates. It reads its folder again

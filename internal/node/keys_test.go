@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/world/charter"
 )
 
 func TestAKeyIsFoundWhateverItsFolderIsCalled(t *testing.T) {

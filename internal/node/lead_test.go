@@ -3,9 +3,9 @@ package node
 import (
 	"testing"
 
-	"accord.example/boreal/internal/clock"
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/store"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/ledger"
 )
 
 func TestTheNoticeFallsWithTheSpeedButNotWhileTheClockStandsStill(t *testing.T) {

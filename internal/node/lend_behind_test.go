@@ -8,11 +8,11 @@ import (
 
 	"google.golang.org/grpc"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/escrow"
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // The borrower refuses an order for good on a no, so a follower must not say one that its nation has taken back.

@@ -10,12 +10,12 @@ import (
 	"testing"
 	"time"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/clock"
-	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/lab/ports/portstest"
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/replica"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/platform/replica"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // Deeds pile up unsigned for as long as the leader can't sign the oldest. Once it can, they must all go out.

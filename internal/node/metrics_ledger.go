@@ -3,8 +3,8 @@ package node
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
-	"accord.example/boreal/internal/escrow"
-	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger"
 )
 
 // shortPercent is how little of its share a nation has free where it counts as short.

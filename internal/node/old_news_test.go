@@ -6,8 +6,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"accord.example/boreal/internal/clock"
-	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/wire"
 )
 

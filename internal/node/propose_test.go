@@ -9,10 +9,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/replica"
-	"accord.example/boreal/internal/store"
+	"accord.example/boreal/internal/platform/replica"
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // stuck is a log that never commits anything.

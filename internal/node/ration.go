@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/rules/ledger"
 )
 
 // A grant may have only a second's notice, in which a tick must seal it. So what desks put in

@@ -9,7 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/rules/ledger"
 )
 
 func TestCostlyOrdersGoInSmallerBatches(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/status"
 
-	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/wire"
 )
 

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/charter"
 )
 
 func referenceNode(t *testing.T) *Node { return referenceNodeOf(t, 1) }

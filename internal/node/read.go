@@ -6,9 +6,9 @@ import (
 	"errors"
 	"fmt"
 
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/replica"
-	"accord.example/boreal/internal/store"
+	"accord.example/boreal/internal/platform/replica"
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/ledger"
 )
 
 // Barrier returns once this replica has all that was committed before the call.

@@ -9,11 +9,11 @@ import (
 
 	"google.golang.org/grpc"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/lab/ports/portstest"
-	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // A starvedPeer has some of every log, and never gets round to sending it.

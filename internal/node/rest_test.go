@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/rules/ledger"
 )
 
 func TestCommandsThatComeDuringARestShareABatch(t *testing.T) {

@@ -7,9 +7,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/replica"
-	"accord.example/boreal/internal/store/disk"
+	"accord.example/boreal/internal/platform/replica"
+	"accord.example/boreal/internal/platform/store/disk"
+	"accord.example/boreal/internal/rules/ledger"
 )
 
 // Restore makes a replica's disk in dir from a backup. Its ledger is halted from the start, and has no live token.

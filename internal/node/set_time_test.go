@@ -3,9 +3,9 @@ package node
 import (
 	"testing"
 
-	"accord.example/boreal/internal/escrow"
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // All clocks are right. But a satellite knows of a setting that the ledger has lost, and takes no command until that is made up for.

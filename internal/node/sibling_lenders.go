@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sync"
 
-	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/wire"
 )
 

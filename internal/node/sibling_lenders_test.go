@@ -5,7 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/rules/ledger"
 )
 
 // Whichever of three lenders each hears.

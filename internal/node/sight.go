@@ -7,12 +7,12 @@ import (
 	"slices"
 	"time"
 
-	"accord.example/boreal/internal/clock"
-	"accord.example/boreal/internal/escrow"
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/lending"
-	"accord.example/boreal/internal/msg"
-	"accord.example/boreal/internal/orbit"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/lending"
+	"accord.example/boreal/internal/world/msg"
+	"accord.example/boreal/internal/world/orbit"
 )
 
 const (

@@ -7,14 +7,14 @@ import (
 	"testing/synctest"
 	"time"
 
-	"accord.example/boreal/internal/chain"
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/clock"
-	"accord.example/boreal/internal/escrow"
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/lending"
-	"accord.example/boreal/internal/msg"
-	"accord.example/boreal/internal/store"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/chain"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/lending"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // A refusal is final, so a station should get as long as a lender does. The only contact in the order's range is a partner's.

@@ -8,8 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"accord.example/boreal/internal/clock"
-	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/rules/ledger"
 )
 
 // All three lenders keep faltering. Lender 1 is near, 2 is far or pretends to be, and 3 keeps lending late for other orders.

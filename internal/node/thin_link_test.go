@@ -5,11 +5,11 @@ import (
 	"sync"
 	"testing"
 
-	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/lab/links"
 	"accord.example/boreal/internal/lab/ports/portstest"
-	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // A wordyStation has a heartbeat on each side of a large report, and names a last contact only in the second.

@@ -11,8 +11,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"accord.example/boreal/internal/clock"
-	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/rules/ledger"
 )
 
 const (

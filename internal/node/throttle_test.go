@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/rules/ledger"
 )
 
 // A pace is how many changes a partner takes in each second.

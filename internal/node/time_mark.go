@@ -7,9 +7,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"accord.example/boreal/internal/clock"
-	"accord.example/boreal/internal/durable"
-	"accord.example/boreal/internal/timekeeping"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/platform/durable"
+	"accord.example/boreal/internal/rules/timekeeping"
 )
 
 // A timeMark lets the kept clock outlive its process, for as long as the machine stays up. So

@@ -12,13 +12,13 @@ import (
 	"testing"
 	"time"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/lab/ports/portstest"
-	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/node"
-	"accord.example/boreal/internal/replica"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/platform/replica"
+	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/station"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // slowRelay passes connections on to an address, each byte late by the delay.

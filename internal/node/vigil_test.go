@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"accord.example/boreal/internal/knownbug"
+	"accord.example/boreal/internal/platform/knownbug"
 )
 
 func TestALenderThatIsBackAlreadyIsStillInDoubtForThePlanThatMissedIt(t *testing.T) {

@@ -6,9 +6,9 @@ import (
 	"sync"
 	"testing"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // Each replica is sent a grant of one mandate to a key of its own. The partner is down, so none carries.

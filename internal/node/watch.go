@@ -6,8 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/store/disk"
+	"accord.example/boreal/internal/platform/store/disk"
+	"accord.example/boreal/internal/rules/ledger"
 )
 
 // Watch returns the order with an id, if this replica's copy has one, and all orders as they change

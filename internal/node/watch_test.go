@@ -4,7 +4,7 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/rules/ledger"
 )
 
 func TestAWatcherThatFallsBehindIsEndedAndKeepsNoBacklog(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"accord.example/boreal/internal/clock"
-	"accord.example/boreal/internal/replica"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/platform/replica"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"accord.example/boreal/internal/escrow"
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/replica"
+	"accord.example/boreal/internal/platform/replica"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger"
 )
 
 // leaderOf waits for a replica to lead, and to have told its ledger the time.

@@ -4,10 +4,10 @@ import (
 	"context"
 	"fmt"
 
-	"accord.example/boreal/internal/clock"
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/msg"
-	"accord.example/boreal/internal/orbit"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/world/msg"
+	"accord.example/boreal/internal/world/orbit"
 )
 
 // An Offer is what an order would get if a sighting were its only one.

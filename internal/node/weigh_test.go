@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"accord.example/boreal/internal/escrow"
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/msg"
-	"accord.example/boreal/internal/orbit"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/world/msg"
+	"accord.example/boreal/internal/world/orbit"
 )
 
 // The replica hears no partner. The nation's only contact is at station 0, and ends at 1,200 s.

@@ -9,8 +9,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"accord.example/boreal/internal/durable"
-	"accord.example/boreal/internal/logbook"
+	"accord.example/boreal/internal/platform/durable"
+	"accord.example/boreal/internal/platform/logbook"
 )
 
 // LaunchWithin is how soon after Found a satellite must start, or it starts in safe mode. A folder that

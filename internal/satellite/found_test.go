@@ -8,10 +8,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"accord.example/boreal/internal/clock"
-	"accord.example/boreal/internal/logbook"
-	"accord.example/boreal/internal/msg"
-	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/platform/logbook"
+	"accord.example/boreal/internal/rules/onboard"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // founded returns a folder from which satellite 0 will launch.

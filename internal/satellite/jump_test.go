@@ -9,9 +9,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"accord.example/boreal/internal/clock"
-	"accord.example/boreal/internal/msg"
-	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/rules/onboard"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // The jump comes while the satellite sleeps until the window. The wall clock is fake, so a busy host can't wake it late.

@@ -11,11 +11,11 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/msg"
-	"accord.example/boreal/internal/onboard"
-	"accord.example/boreal/internal/orbit"
+	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
+	"accord.example/boreal/internal/world/orbit"
 )
 
 const (

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"accord.example/boreal/internal/clock"
-	"accord.example/boreal/internal/msg"
-	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/rules/onboard"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // The window opens just after the satellite has read its clock for a segment. The segment comes again

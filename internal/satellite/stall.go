@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/platform/clock"
 )
 
 // A stallDetector finds the pauses that send no signal, such as a frozen cgroup's, as gaps between

@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"accord.example/boreal/internal/clock"
-	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // The satellite watches for no signal, so to it this stop is like a frozen cgroup.

@@ -5,8 +5,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"accord.example/boreal/internal/clock"
-	"accord.example/boreal/internal/knownbug"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/platform/knownbug"
 )
 
 func TestOnlyAStallThatCouldMissAWindowIsAPause(t *testing.T) {

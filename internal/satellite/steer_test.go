@@ -8,11 +8,11 @@ import (
 
 	"google.golang.org/grpc/metadata"
 
-	"accord.example/boreal/internal/clock"
-	"accord.example/boreal/internal/msg"
-	"accord.example/boreal/internal/onboard"
-	"accord.example/boreal/internal/orbit"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/msg"
+	"accord.example/boreal/internal/world/orbit"
 )
 
 func (antenna) SendHeader(metadata.MD) error { return nil }

@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/rules/onboard"
 )
 
 // grace is how late a busy host may wake a satellite for a window. On a fast

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/platform/clock"
 )
 
 const pauses = 500

@@ -5,8 +5,8 @@ import (
 
 	"google.golang.org/grpc"
 
-	"accord.example/boreal/internal/clock"
-	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/wire"
 )
 

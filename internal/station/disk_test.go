@@ -3,8 +3,8 @@ package station
 import (
 	"testing"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // An old booking with a higher version would displace the new Accord's.

@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"accord.example/boreal/internal/msg"
-	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/station"
 	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // flood sends bookings as fast as the station takes them, until the test ends.

@@ -5,9 +5,9 @@ import (
 	"maps"
 	"slices"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // A Plan is what goes up in one contact. It doesn't change once it is made.

@@ -9,9 +9,9 @@ import (
 
 	"pgregory.net/rapid"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // The contact carries 400,000 bytes: 200,000 for nation 0, and 100,000 each for the others.

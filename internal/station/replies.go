@@ -4,7 +4,7 @@ import (
 	"errors"
 	"slices"
 
-	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // A satellite runs an owner's orders only near a time that the owner has signed, and only a reply

@@ -3,7 +3,7 @@ package station
 import (
 	"testing"
 
-	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/world/msg"
 )
 
 func timeOnly(written int64) *msg.Signed {

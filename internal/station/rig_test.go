@@ -15,15 +15,15 @@ import (
 
 	"google.golang.org/grpc"
 
-	"accord.example/boreal/internal/antenna"
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/lab/ports/portstest"
-	"accord.example/boreal/internal/msg"
-	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/satellite"
 	"accord.example/boreal/internal/station"
 	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/antenna"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
 )
 
 const patience = 20 * time.Second

@@ -25,11 +25,11 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/clock"
-	"accord.example/boreal/internal/logbook"
-	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/platform/logbook"
 	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
 )
 
 const (

@@ -11,11 +11,11 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"accord.example/boreal/internal/clock"
-	"accord.example/boreal/internal/msg"
-	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/station"
 	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/msg"
 )
 
 func (r *rig) expectToRun(command *msg.Command) onboard.Entry {

@@ -8,8 +8,8 @@ import (
 	"google.golang.org/grpc"
 
 	"accord.example/boreal/internal/lab/links"
-	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // thinLink returns a partner's way to the station, and a booking that takes 4 s of it.

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/rules/ledger"
 )
 
 // A gate bounds how many requests of one sort are in flight. It turns the rest

@@ -12,7 +12,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/web/console"
 )
 

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/launch/launchtest"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // The client has also sent the gift to a replica that is paused. That one gives it when it wakes,

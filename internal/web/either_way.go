@@ -6,7 +6,7 @@ import (
 	"net"
 	"net/http"
 
-	"accord.example/boreal/internal/socket"
+	"accord.example/boreal/internal/platform/socket"
 )
 
 // tlsHandshake is the first byte of a TLS connection, and of no HTTP request.

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/lab/launch/launchtest"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // An opportunity that is under way is clipped to the present. Once the clock has moved, it must not

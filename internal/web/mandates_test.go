@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // In an Accord of one, each motion carries at once.

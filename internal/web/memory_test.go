@@ -17,9 +17,9 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/launch/launchtest"
-	"accord.example/boreal/internal/socket"
+	"accord.example/boreal/internal/platform/socket"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // budgetMiB is what one caller may add to a replica's heap. docs/deploy.md gives a replica

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/world/charter"
 )
 
 const stapiOrders = "/stapi/products/imaging/orders"

@@ -6,9 +6,9 @@ import (
 	"errors"
 	"slices"
 
-	"accord.example/boreal/internal/escrow"
-	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/node"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger"
 )
 
 // do commits a command in the caller's name.

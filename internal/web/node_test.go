@@ -5,7 +5,7 @@ import (
 	"net/http"
 	"testing"
 
-	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/rules/ledger"
 )
 
 // Nothing is saved of such an order, so its id may yet be granted.

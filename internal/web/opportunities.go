@@ -6,11 +6,11 @@ import (
 	"slices"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/escrow"
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/node"
-	"accord.example/boreal/internal/orbit"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/world/msg"
+	"accord.example/boreal/internal/world/orbit"
 )
 
 // maxOpportunities is more than a point has in 72 hours under 5,000 satellites.

@@ -6,9 +6,9 @@ import (
 	"testing"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // The ledger knows only what its own nation holds. The rest may be idle, at a partner that is cut off.

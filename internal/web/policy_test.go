@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/world/charter"
 )
 
 func TestAPolicyThatLeavesTheRetentionOutUndoesNoChangeToIt(t *testing.T) {

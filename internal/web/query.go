@@ -13,7 +13,7 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 
-	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // maxLooks bounds the records that one page goes through, however few match.

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // endOfTime is the first second of the year 9000, which leaves room to add to

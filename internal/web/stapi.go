@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/web/console"
 	"accord.example/boreal/internal/web/stapi"
 )

@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/escrow"
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/mirror"
-	"accord.example/boreal/internal/msg"
-	"accord.example/boreal/internal/replica"
+	"accord.example/boreal/internal/platform/replica"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/mirror"
+	"accord.example/boreal/internal/world/msg"
 )
 
 func (s *server) mountHealth(r *router) {

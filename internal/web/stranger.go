@@ -11,7 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"accord.example/boreal/internal/socket"
+	"accord.example/boreal/internal/platform/socket"
 )
 
 // maxHeaderLines is several times what a browser sends. net/http bounds only a header's bytes, and

@@ -16,9 +16,9 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/knownbug"
-	"accord.example/boreal/internal/socket"
+	"accord.example/boreal/internal/platform/knownbug"
+	"accord.example/boreal/internal/platform/socket"
+	"accord.example/boreal/internal/world/charter"
 )
 
 func dialAPI(t *testing.T, address string) net.Conn {

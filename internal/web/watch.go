@@ -13,7 +13,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/ledger"
+	"accord.example/boreal/internal/rules/ledger"
 )
 
 // heartbeat lets a client tell a quiet nation from a dead replica.

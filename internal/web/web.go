@@ -23,11 +23,11 @@ import (
 	"net/http"
 	"time"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/ledger"
 	"accord.example/boreal/internal/node"
-	"accord.example/boreal/internal/socket"
+	"accord.example/boreal/internal/platform/socket"
+	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/web/console"
+	"accord.example/boreal/internal/world/charter"
 )
 
 const (

@@ -16,14 +16,14 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/lab/launch/launchtest"
 	"accord.example/boreal/internal/lab/ports/portstest"
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/node"
-	"accord.example/boreal/internal/replica"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/platform/replica"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
 )
 
 const testToken = "secret"

@@ -1,6 +1,6 @@
 package wire
 
-import "accord.example/boreal/internal/msg"
+import "accord.example/boreal/internal/world/msg"
 
 // A relation is what a caller is to the process that it calls.
 type relation int

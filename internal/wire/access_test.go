@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // A lender answers any ask, and holds each stream open.

@@ -5,7 +5,7 @@ import (
 	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
 
-	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // codec uses a message's generated marshalling where it has some, and

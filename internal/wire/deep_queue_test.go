@@ -12,9 +12,9 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
 
-	"accord.example/boreal/internal/clock"
-	"accord.example/boreal/internal/knownbug"
-	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/platform/knownbug"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // A deepQueue is a link of 250 kbit/s that takes all that it is given at once, and has one queue for

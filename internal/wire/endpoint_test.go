@@ -17,8 +17,8 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/links"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // A testAccord has two nations of three replicas, two stations and two satellites.

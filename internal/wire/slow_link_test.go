@@ -7,8 +7,8 @@ import (
 
 	"google.golang.org/grpc"
 
-	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/lab/links"
+	"accord.example/boreal/internal/platform/knownbug"
 )
 
 // After a cut, no partner's order can show before the first answer on a new connection.

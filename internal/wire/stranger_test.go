@@ -15,7 +15,7 @@ import (
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials"
 
-	"accord.example/boreal/internal/socket"
+	"accord.example/boreal/internal/platform/socket"
 )
 
 // Connections count against the server's limit before their handshake, so they need no key. A

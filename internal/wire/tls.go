@@ -16,7 +16,7 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/credentials"
 
-	"accord.example/boreal/internal/socket"
+	"accord.example/boreal/internal/platform/socket"
 )
 
 // selfSigned wraps a key in the certificate that TLS needs. Peers look only at

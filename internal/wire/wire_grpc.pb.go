@@ -10,7 +10,7 @@
 package wire
 
 import (
-	msg "accord.example/boreal/internal/msg"
+	msg "accord.example/boreal/internal/world/msg"
 	context "context"
 	grpc "google.golang.org/grpc"
 	codes "google.golang.org/grpc/codes"

@@ -5,7 +5,7 @@
 package wire
 
 import (
-	msg "accord.example/boreal/internal/msg"
+	msg "accord.example/boreal/internal/world/msg"
 	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"

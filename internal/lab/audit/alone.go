@@ -6,8 +6,8 @@ import (
 	"sort"
 	"time"
 
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/record"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // cutOffKeepsGranting looks at the orders that a healthy nation was sent while it was cut off.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/lab/record"
-	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/rules/onboard"
 )
 
 func (sc *scene) blames(t *testing.T, check, words string) bool {

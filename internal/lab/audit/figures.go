@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/record"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // Forever stands for the wait of an order that was never answered, since JSON

@@ -3,8 +3,8 @@ package audit
 import (
 	"slices"
 
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/record"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // grantsMatchRequests wants each order to come from a request that may have

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/lab/record"
-	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/platform/knownbug"
+	"accord.example/boreal/internal/rules/onboard"
 )
 
 // A violation is planted in a blameless run, and its check must say some words.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // noOverlap looks at all that was ever granted, by any nation. Two grants may

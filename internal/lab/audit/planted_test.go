@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/lab/record"
-	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/rules/onboard"
 )
 
 func energy(j int64) func(*actor) { return func(a *actor) { a.EnergyJ = j } }

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // withinQuota wants each grant's seconds, energy and storage to have been its

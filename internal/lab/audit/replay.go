@@ -8,8 +8,8 @@ import (
 	"sort"
 	"time"
 
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/record"
+	"accord.example/boreal/internal/world/charter"
 )
 
 type deedID struct {

@@ -2,7 +2,7 @@ package audit
 
 import (
 	"accord.example/boreal/internal/lab/record"
-	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/rules/onboard"
 )
 
 // revocationsHold wants a majority behind every change of mandate, and no grant

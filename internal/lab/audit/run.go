@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/lab/record"
-	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/rules/onboard"
 )
 
 // grantsRun counts the grants that did not run though no fault stood in their way, since an Accord could

@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/record"
-	"accord.example/boreal/internal/onboard"
-	"accord.example/boreal/internal/orbit"
+	"accord.example/boreal/internal/rules/onboard"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/orbit"
 )
 
 const sec = time.Second

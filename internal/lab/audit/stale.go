@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/rules/onboard"
 )
 
 type mandate struct {

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"accord.example/boreal/internal/lab/record"
-	"accord.example/boreal/internal/orbit"
+	"accord.example/boreal/internal/world/orbit"
 )
 
 const (

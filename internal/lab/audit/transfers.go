@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/record"
-	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/rules/onboard"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // transfersAreWhole wants giver, receiver and satellite to tell the same of

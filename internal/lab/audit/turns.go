@@ -5,8 +5,8 @@ import (
 	"math"
 	"slices"
 
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/record"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // Clocks can't say which of two close events came first. But one ledger makes all of a nation's grants,

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"accord.example/boreal/internal/lab/record"
-	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/rules/onboard"
 )
 
 // turned gives an order the turns of its grant and of its ending.

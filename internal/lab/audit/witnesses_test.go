@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/lab/record"
-	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/rules/onboard"
 )
 
 func TestTheAuditorBlamesADeedThatAForkKeepsFromArriving(t *testing.T) {

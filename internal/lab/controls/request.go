@@ -10,8 +10,8 @@ import (
 	"strconv"
 	"time"
 
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/launch"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // A Request is the body of every POST. Each control reads the fields that

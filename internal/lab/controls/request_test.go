@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/launch"
+	"accord.example/boreal/internal/world/charter"
 )
 
 func smallCharter(t testing.TB) *charter.Charter {

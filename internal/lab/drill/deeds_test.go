@@ -12,10 +12,10 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/audit"
 	"accord.example/boreal/internal/lab/record"
 	"accord.example/boreal/internal/lab/workload"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // readRing reads three stand-in nations that never stop passing nation 0's

@@ -9,11 +9,11 @@ import (
 	"testing"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/launch/launchtest"
 	"accord.example/boreal/internal/lab/record"
 	"accord.example/boreal/internal/lab/workload"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // requireHeld judges a result, and keeps the record of one that fails.

@@ -14,10 +14,10 @@ import (
 	"sync"
 	"time"
 
-	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/record"
 	"accord.example/boreal/internal/lab/workload"
+	"accord.example/boreal/internal/platform/clock"
 )
 
 // clockSlack is how far apart the machines' wall clocks may be. The record makes

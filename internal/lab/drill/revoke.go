@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/lab/record"
 	"accord.example/boreal/internal/lab/workload"
+	"accord.example/boreal/internal/rules/escrow"
 )
 
 // A revocation is how the drill's votes on one nation stand. Revocations that

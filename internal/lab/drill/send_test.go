@@ -14,9 +14,9 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/audit"
 	"accord.example/boreal/internal/lab/workload"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // playAgainstStandIn sends orders at a steady rate to a server that refuses

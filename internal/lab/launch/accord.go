@@ -21,12 +21,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/clock"
 	"accord.example/boreal/internal/lab/links"
 	"accord.example/boreal/internal/lab/ports"
+	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/satellite"
 	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // Config says what to run and where. Only Dir is required.

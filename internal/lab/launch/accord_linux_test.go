@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/world/charter"
 )
 
 func gone(pid int) bool { return errors.Is(syscall.Kill(pid, 0), syscall.ESRCH) }

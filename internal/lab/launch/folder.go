@@ -11,9 +11,9 @@ import (
 	"syscall"
 	"time"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/clock"
-	"accord.example/boreal/internal/durable"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/platform/durable"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // What an Accord's folder holds. Faults touch only dataDir.

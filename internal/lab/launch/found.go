@@ -11,9 +11,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/clock"
-	"accord.example/boreal/internal/durable"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/platform/durable"
+	"accord.example/boreal/internal/world/charter"
 )
 
 func (f *folder) found(config Config) error {

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"syscall"
 
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/ports"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // assignPorts gives everything in the charter an address on loopback. The

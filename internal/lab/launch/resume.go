@@ -9,8 +9,8 @@ import (
 	"strings"
 	"time"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/clock"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/world/charter"
 )
 
 func (f *folder) resume(config Config) (err error) {

@@ -9,7 +9,7 @@ import (
 	"strconv"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // A Spread lays an Accord out over several machines. Each works out the same

@@ -18,7 +18,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // over returns the two ends of one direction of a connection over l. The tests

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"accord.example/boreal/internal/logbook"
+	"accord.example/boreal/internal/platform/logbook"
 )
 
 func TestReadLogs(t *testing.T) {

@@ -10,9 +10,9 @@ package record
 import (
 	"time"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/station"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // A Record is one run. Its lists may be in any order, except that each

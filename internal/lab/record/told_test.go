@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/world/charter"
 )
 
 const during = `"from": "2027-01-04T15:00:10Z", "to": "2027-01-04T15:00:12.5Z"`

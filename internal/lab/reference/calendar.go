@@ -4,8 +4,8 @@ import (
 	"slices"
 	"sort"
 
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/workload"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // A calendar is everything that is booked on one satellite.

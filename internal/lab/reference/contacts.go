@@ -6,8 +6,8 @@ import (
 	"sort"
 	"sync"
 
-	"accord.example/boreal/internal/antenna"
-	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/world/antenna"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // contacts repeats every nation's antenna plans, only as far ahead as it is asked about.

@@ -13,9 +13,9 @@ import (
 	"math"
 	"slices"
 
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/workload"
-	"accord.example/boreal/internal/orbit"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/orbit"
 )
 
 // Mode says whose quota an order may use.

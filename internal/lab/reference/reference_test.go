@@ -6,8 +6,8 @@ import (
 	"slices"
 	"testing"
 
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/workload"
+	"accord.example/boreal/internal/world/charter"
 )
 
 var long = os.Getenv("BOREAL_LONG") != ""

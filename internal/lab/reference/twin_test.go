@@ -7,10 +7,10 @@ import (
 	"slices"
 	"testing"
 
-	"accord.example/boreal/internal/antenna"
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/workload"
-	"accord.example/boreal/internal/orbit"
+	"accord.example/boreal/internal/world/antenna"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/orbit"
 )
 
 // twin is the reference done the slow, obvious way: it tries every second, marks

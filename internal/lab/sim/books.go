@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/escrow"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // A holding is some of one hour of one satellite.

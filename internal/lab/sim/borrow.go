@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/lending"
-	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/lending"
+	"accord.example/boreal/internal/world/msg"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/lab/record"
-	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/rules/onboard"
 )
 
 // skew sets one clock wrong for a while. A real satellite's process ignores a jump of its clock

@@ -7,11 +7,11 @@ import (
 	"strings"
 	"time"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/lab/record"
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // A habit is how the desks of one run behave. Drawing it for each run, instead of

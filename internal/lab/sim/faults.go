@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/lab/record"
-	"accord.example/boreal/internal/onboard"
-	"accord.example/boreal/internal/store"
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/onboard"
 )
 
 // planFaults gives each run its own mix of faults. If every run had every kind, some kinds

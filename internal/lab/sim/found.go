@@ -3,10 +3,10 @@ package sim
 import (
 	"crypto/ed25519"
 
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/lab/record"
-	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/onboard"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // ampleBitS is an uplink that has room for all that a run can send.

@@ -6,9 +6,9 @@ import (
 
 	"accord.example/boreal/internal/lab/audit"
 	"accord.example/boreal/internal/lab/record"
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/msg"
-	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/onboard"
+	"accord.example/boreal/internal/world/msg"
 )
 
 func (w *world) atRest() bool {

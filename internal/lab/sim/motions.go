@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/lab/record"
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // someSatellites returns those that a motion names. None means all.

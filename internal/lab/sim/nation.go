@@ -8,12 +8,12 @@ import (
 	"slices"
 	"time"
 
-	"accord.example/boreal/internal/antenna"
-	"accord.example/boreal/internal/escrow"
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/mirror"
-	"accord.example/boreal/internal/msg"
-	"accord.example/boreal/internal/store"
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/mirror"
+	"accord.example/boreal/internal/world/antenna"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // noticeS is a wall second, as in a real node.

@@ -5,13 +5,13 @@ import (
 	"slices"
 	"time"
 
-	"accord.example/boreal/internal/chain"
-	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/lab/record"
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/msg"
-	"accord.example/boreal/internal/onboard"
-	"accord.example/boreal/internal/store"
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/chain"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/onboard"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // restoreNation brings a whole nation back from a backup. It has then lost orders that it

@@ -7,9 +7,9 @@ import (
 	"math"
 	"slices"
 
-	"accord.example/boreal/internal/escrow"
-	"accord.example/boreal/internal/msg"
-	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/onboard"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // graceS is two wall seconds, as in a real satellite's process.

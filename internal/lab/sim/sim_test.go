@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"accord.example/boreal/internal/chain"
-	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/rules/chain"
+	"accord.example/boreal/internal/world/msg"
 )
 
 const newSeeds = 300

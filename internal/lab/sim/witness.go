@@ -1,11 +1,11 @@
 package sim
 
 import (
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/lab/record"
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // witness looks at each batch as it is applied, which no drill can.

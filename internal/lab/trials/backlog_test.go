@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/launch/launchtest"
 	"accord.example/boreal/internal/lab/links"
+	"accord.example/boreal/internal/platform/knownbug"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // overThinLink runs two nations whose link carries some 1,000 orders a second.

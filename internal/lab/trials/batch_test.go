@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/launch"
+	"accord.example/boreal/internal/world/charter"
 )
 
 func TestABatchIsDecidedInTurn(t *testing.T) {

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/links"
 	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // Asks have connections of their own, which may come back later than the feeds' do.

@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/launch/launchtest"
-	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/rules/onboard"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // flood fills the gates of each of the first nation's replicas, and heeds no

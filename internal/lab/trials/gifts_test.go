@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"testing"
 
-	"accord.example/boreal/internal/chain"
-	"accord.example/boreal/internal/escrow"
-	"accord.example/boreal/internal/ledger"
-	"accord.example/boreal/internal/msg"
-	"accord.example/boreal/internal/store"
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/chain"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // The nation has no energy of its own for a place's first hundred sightings, far more than a replica

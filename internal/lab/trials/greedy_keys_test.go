@@ -15,10 +15,10 @@ import (
 	"google.golang.org/grpc"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/launch"
-	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // peakResidentMiB is the most memory that a nation's first replica has ever had.

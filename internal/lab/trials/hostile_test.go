@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/chain"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/links"
-	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/rules/chain"
+	"accord.example/boreal/internal/world/msg"
 )
 
 func deed(from int, number uint64, to int, hour time.Time, energyJ int64) *msg.Deed {

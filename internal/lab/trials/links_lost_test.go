@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/lab/launch"
+	"accord.example/boreal/internal/platform/knownbug"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // The leader reaches two partners of three, which is enough to keep the lead. Only the third would lend.

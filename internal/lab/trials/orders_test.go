@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/launch/launchtest"
 	"accord.example/boreal/internal/lab/links"
-	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/rules/onboard"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // load has every nation send orders, each to run as soon as it can, until stop.

@@ -6,9 +6,9 @@ import (
 	"testing"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/links"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // When a cut ends, its links come back one by one. Here the lender's link to its other witness comes only after the first ask.

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/launch/launchtest"
 	"accord.example/boreal/internal/lab/links"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // An order that is queued during a cut is borrowed for afterwards, whatever is queued before it.

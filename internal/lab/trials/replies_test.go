@@ -12,9 +12,9 @@ import (
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/launch/launchtest"
-	"accord.example/boreal/internal/msg"
-	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // nextSurePass is satellite 0's first contact that a new order is sure to make.

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/launch/launchtest"
-	"accord.example/boreal/internal/onboard"
+	"accord.example/boreal/internal/rules/onboard"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // Nothing is wrong but the satellite's clock, which is five minutes behind when it restarts. The

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/links"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // Each loan takes longer than an ask is given, and all together far longer than the patience with a lender.

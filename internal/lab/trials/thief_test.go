@@ -8,12 +8,12 @@ import (
 	"google.golang.org/grpc"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/chain"
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/knownbug"
 	"accord.example/boreal/internal/lab/launch"
-	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/platform/knownbug"
+	"accord.example/boreal/internal/rules/chain"
 	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // replaceKey has nations 0 and 1 give nation 2 a new key.

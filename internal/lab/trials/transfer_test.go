@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/links"
+	"accord.example/boreal/internal/world/charter"
 )
 
 const giver, receiver, bystander = 0, 1, 2

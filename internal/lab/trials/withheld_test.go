@@ -7,11 +7,11 @@ import (
 	"google.golang.org/grpc"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/links"
-	"accord.example/boreal/internal/msg"
 	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // A withholder shows one nation its log as it was, under fresh heartbeats, and the others

@@ -11,12 +11,12 @@ import (
 	"google.golang.org/grpc/status"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
-	"accord.example/boreal/internal/escrow"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/links"
-	"accord.example/boreal/internal/msg"
+	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // countersign brings a plea for one deed to a witness's replica, as a replica of some nation that has the giver's charter key.

@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // Workload is a whole file.

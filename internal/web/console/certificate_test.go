@@ -12,9 +12,9 @@ import (
 	"github.com/chromedp/cdproto/security"
 	"github.com/chromedp/chromedp"
 
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/web/console"
 	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/charter"
 )
 
 func TestBrowsersCanConnectAndClientsStillSeeTheReplicasKey(t *testing.T) {

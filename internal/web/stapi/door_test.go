@@ -17,9 +17,9 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/charter"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/launch/launchtest"
+	"accord.example/boreal/internal/world/charter"
 )
 
 type object = map[string]any

@@ -1,0 +1,171 @@
+package feed
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/rules/chain"
+	"accord.example/boreal/internal/rules/mirror"
+	"accord.example/boreal/internal/wire"
+)
+
+// A mirror that has just been opened may be empty or old, and can't tell. It is
+// filled, for one partner, as soon as any of these is true:
+//
+//   - the partner has said, since then, that we lack nothing (track.heard);
+//   - it has as much as every sibling that answers, and one of those is filled;
+//   - it has as much as all its siblings, and nothing more comes from abroad.
+//
+// The last two are for a nation that is cut off, or a partner that is down.
+const (
+	refillEvery = 200 * time.Millisecond
+	// quietAfter gives the partner and then the relays time to send what they have.
+	quietAfter = backlogSilence
+	// After longestRefill, a replica that is in touch with its group no longer waits for a
+	// sibling that is gone, nor for the end of a log that a partner keeps from ending.
+	longestRefill = time.Minute
+)
+
+var errCopyRests = errors.New("the last copy broke off a moment ago")
+
+// refillAndFollow asks the siblings first. They are near, and keep history that
+// the partner's log no longer reaches.
+func (fo *follower) refillAndFollow(ctx context.Context) {
+	begun := time.Now()
+	fo.track.begin(begun)
+	if level, _, vouched := fo.refill(ctx); level && vouched {
+		fo.track.fill()
+	}
+	var following sync.WaitGroup
+	defer following.Wait()
+	following.Go(func() { fo.follow(ctx) })
+
+	position, grew := fo.feed.end(fo.log), time.Now()
+	for clock.Pause(ctx, refillEvery) && !fo.track.isFilled() {
+		level, all, vouched := fo.refill(ctx)
+		// On a busy machine one chunk can take longer to save than a quiet spell lasts.
+		if taking, now := fo.track.taking(), fo.feed.end(fo.log); taking || now != position {
+			position, grew = now, time.Now()
+		}
+		quiet := time.Since(grew) > quietAfter
+		overdue := time.Since(begun) > longestRefill && fo.feed.config.Current()
+		if level && (vouched || all && quiet || overdue) {
+			fo.track.fill()
+		}
+	}
+}
+
+// refill fetches what the siblings have and we lack. It says whether we are level with
+// those that answered, whether all did, and whether one of them is filled.
+func (fo *follower) refill(ctx context.Context) (level, all, vouched bool) {
+	level, all = true, true
+	for i, reach := range fo.askSiblings(ctx) {
+		if reach == nil {
+			all = false
+			continue
+		}
+		vouched = vouched || reach.Filled
+		if err := fo.drawLevel(ctx, fo.feed.siblings[i], reach.Position); err != nil && !errors.Is(err, errNoRoom) {
+			fo.feed.config.Log.Debug("a sibling's mirror could not be read", "nation", fo.log.Nation, "error", err)
+			level = false
+		}
+	}
+	return level, all, vouched
+}
+
+func (fo *follower) shelf() *wire.Shelf {
+	return &wire.Shelf{Nation: int32(fo.log.Nation), Layout: mirror.Layout}
+}
+
+// askSiblings asks each sibling how much of the log it has. The answer is nil for one that doesn't
+// give it in time.
+func (fo *follower) askSiblings(ctx context.Context) []*wire.Reach {
+	ctx, cancel := context.WithTimeout(ctx, silence)
+	defer cancel()
+	reaches := make([]*wire.Reach, len(fo.feed.siblings))
+	var asking sync.WaitGroup
+	for i, line := range fo.feed.siblings {
+		asking.Go(func() { reaches[i], _ = wire.NewMirrorClient(line).Extent(ctx, fo.shelf()) })
+	}
+	asking.Wait()
+	return reaches
+}
+
+// drawLevel brings our copy up to a position that a sibling has.
+func (fo *follower) drawLevel(ctx context.Context, sibling *grpc.ClientConn, position uint64) error {
+	if fo.feed.end(fo.log) >= position {
+		return nil
+	}
+	fo.taking.Lock()
+	defer fo.taking.Unlock()
+	if fo.track.isFilled() {
+		return nil // by the partner, just now, so readers may be looking
+	}
+	defer fo.track.wake()
+	fo.track.setDrawing(time.Now(), true)
+	defer func() { fo.track.setDrawing(time.Now(), false) }()
+	call, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	watchdog := time.AfterFunc(backlogSilence, hangUp)
+	defer watchdog.Stop()
+
+	chunks, err := wire.NewPartnerClient(sibling).Follow(call, fo.cursor(), grpc.MaxCallRecvMsgSize(maxChunkMessageBytes))
+	for err == nil && fo.feed.end(fo.log) < position {
+		chunk, broke := receive(chunks, watchdog)
+		if err = broke; err == nil {
+			_, err = fo.take(ctx, fo.log, chunk)
+		}
+	}
+	if status.Code(err) != codes.OutOfRange && !errors.Is(err, chain.ErrForked) && !errors.Is(err, chain.ErrReplacedKey) && !errors.Is(err, chain.ErrDisowned) {
+		return err
+	}
+	// The sibling keeps only the last day of the log, or was told another history, or one of us was told it under a key that has since been replaced.
+	return fo.copyFrom(call, sibling, watchdog)
+}
+
+// copyFrom puts a sibling's whole copy in the place of ours. A copy that breaks off leaves us with
+// nothing, not even what the partner had sent. So the wait before the next try doubles each time,
+// to let the partner fill the mirror instead.
+func (fo *follower) copyFrom(ctx context.Context, sibling *grpc.ClientConn, watchdog *time.Timer) error {
+	if time.Now().Before(fo.nextCopy) {
+		return errCopyRests
+	}
+	records, err := wire.NewMirrorClient(sibling).Copy(ctx, fo.shelf(), grpc.MaxCallRecvMsgSize(maxRecordsMessageBytes))
+	if err != nil {
+		return err
+	}
+	first, err := receive(records, watchdog)
+	if err != nil {
+		return err // such as a refusal, which must cost us nothing
+	}
+	copied := func(yield func(mirror.Records, error) bool) {
+		for some, err := first, error(nil); !errors.Is(err, io.EOF); some, err = receive(records, watchdog) {
+			if !yield(mirror.Records{Keys: some.GetKeys(), Values: some.GetValues()}, err) {
+				return
+			}
+		}
+	}
+	fo.track.forget()
+	damaged := fo.feed.WithMirror(func(m *mirror.Mirror) { err = m.Replace(fo.log.Nation, copied) })
+	if err != nil {
+		fo.copyRest = max(2*fo.copyRest, quietAfter)
+		fo.nextCopy = time.Now().Add(fo.copyRest)
+	}
+	return errors.Join(damaged, err)
+}
+
+// receive waits for a stream's next message. The watchdog runs only during the wait, since the time
+// that we spend on a message is not the source's silence.
+func receive[M any](stream grpc.ServerStreamingClient[M], watchdog *time.Timer) (*M, error) {
+	watchdog.Reset(backlogSilence)
+	defer watchdog.Stop()
+	return stream.Recv()
+}

@@ -1,0 +1,160 @@
+package ledger_test
+
+import (
+	"maps"
+	"testing"
+
+	"accord.example/boreal/internal/platform/knownbug"
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/onboard"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// Partners, STAPI and every desk that goes by the state are told that the order expired.
+func TestAnOrderThatRanIsNotReportedExpired(t *testing.T) {
+	if knownbug.Open(t, 70, `the order ran, and is expired \(no_record\)`) {
+		return
+	}
+	w := newWorld(t)
+	ran := false
+	w.onEntry = func(e onboard.Entry) { ran = ran || e.Event == onboard.Executed }
+	order := w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 15, EnergyJ: 100})
+	w.pass(0)
+	if w.wait(order.Start + 60); !ran {
+		t.Fatal("the order did not run")
+	}
+	w.reboot(onboard.Disk{})
+	w.pass(0)
+	if o := w.orders(0)[0]; o.State == msg.State_EXPIRED {
+		t.Errorf("the order ran, and is %s (%s)", o.State.Word(), o.Reason.Word())
+	}
+}
+
+// The satellite dies in the first of the order's 15 seconds, and comes back with its disk.
+func TestAnOrderThatWasCutShortIsNotReportedExecuted(t *testing.T) {
+	w := newWorld(t)
+	order := w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 15, EnergyJ: 100})
+	w.pass(0)
+	w.wait(order.Start)
+	w.now += 600
+	w.reboot(w.disk)
+	w.pass(0)
+	if o := w.orders(0)[0]; o.State != msg.State_EXPIRED || o.Reason != msg.Reason_CUT_SHORT {
+		t.Errorf("the satellite was dead for all of the window, and the order is %s (%s)", o.State.Word(), o.Reason.Word())
+	}
+	if claimed := w.nations[0].Claimed(0, order.Start/hourS); claimed.Budget.EnergyJ != 100 {
+		t.Errorf("it has spent its energy, yet the hour's orders claim %+v", claimed)
+	}
+}
+
+func TestAnOrderIsExecutedOnlyOnceItsWindowIsOver(t *testing.T) {
+	w := newWorld(t)
+	order := w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 15})
+	w.pass(0)
+	w.wait(order.Start + 14)
+	w.pass(0)
+	if o := w.orders(0)[0]; o.State != msg.State_ON_BOARD {
+		t.Errorf("with a second to go, it is %s", o.State.Word())
+	}
+	w.wait(order.Start + 15)
+	w.reboot(w.disk)
+	w.pass(0)
+	if o := w.orders(0)[0]; o.State != msg.State_EXECUTED || o.Reason != msg.Reason_NO_REASON {
+		t.Errorf("at its end, it is %s (%s)", o.State.Word(), o.Reason.Word())
+	}
+}
+
+// The satellite finishes the order, and comes back with no disk, then with a copy from while it ran, and then with the newest.
+func TestEachBetterRecordOfARunCorrectsItsEnding(t *testing.T) {
+	w := newWorld(t)
+	order := w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 15})
+	w.pass(0)
+	w.wait(order.Start + 5)
+	running := maps.Clone(w.disk)
+	w.wait(order.Start + 600)
+	for _, step := range []struct {
+		disk onboard.Disk
+		want msg.Reason
+	}{{onboard.Disk{}, msg.Reason_NO_RECORD}, {running, msg.Reason_CUT_SHORT}, {w.disk, msg.Reason_NO_REASON}, {running, msg.Reason_NO_REASON}} {
+		w.reboot(step.disk)
+		w.pass(0)
+		if o := w.orders(0)[0]; !o.State.Ended() || o.Reason != step.want || (o.State == msg.State_EXECUTED) != (step.want == msg.Reason_NO_REASON) {
+			t.Fatalf("it is %s (%s), want the reason %q", o.State.Word(), o.Reason.Word(), step.want.Word())
+		}
+	}
+}
+
+// The satellite restarts with an empty disk an hour before the window, and is next heard after it.
+func TestAWindowThatOpenedAfterTheRestartIsKnownNotToHaveRun(t *testing.T) {
+	w := newWorld(t)
+	order := w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 15})
+	w.pass(0)
+	w.wait(w.now + 60)
+	w.reboot(onboard.Disk{})
+	w.wait(order.Start + hourS)
+	w.pass(0)
+	if o := w.orders(0)[0]; o.State != msg.State_EXPIRED || o.Reason == msg.Reason_NO_RECORD {
+		t.Errorf("no boot can have run it, yet it is %s (%s)", o.State.Word(), o.Reason.Word())
+	}
+}
+
+// The satellite restarts with an empty disk just before the window. Its last boot's clock may have been ahead.
+func TestAWindowWithinTheLeewayOfARestartStaysInDoubt(t *testing.T) {
+	w := newWorld(t)
+	order := w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 15})
+	w.pass(0)
+	w.wait(order.Start - msg.LeastLeewayS)
+	w.reboot(onboard.Disk{})
+	w.wait(order.Start + hourS)
+	w.pass(0)
+	if o := w.orders(0)[0]; o.Reason != msg.Reason_NO_RECORD {
+		t.Errorf("it is %s (%s)", o.State.Word(), o.Reason.Word())
+	}
+}
+
+// Nation 1's order is given up after a week. Its satellite then says what became of it.
+func TestPartnersSeeWhetherAnExpiredOrderMayHaveRun(t *testing.T) {
+	for want, awakeForS := range map[string]int64{"expired ": -600, "expired cut_short": 1, "executed ": 600} {
+		w := newWorld(t)
+		partner := w.newReader(w.nations[0].store, store.NewMemory())
+		expect := func(want string) {
+			t.Helper()
+			w.catchUp(partner, 1)
+			if c, _ := partner.mirror.Claim(1, 1); c.GetState().Word()+" "+c.GetDoubt().Word() != want {
+				t.Errorf("a partner sees %v, want %q", c, want)
+			}
+		}
+		order := w.order(1, &ledger.Request{NotBefore: w.start + hourS, DurationS: 15})
+		w.pass(1)
+		expect("on_board ")
+		if w.wait(order.Start + awakeForS); awakeForS < 0 { // it only oversleeps
+			w.record(w.satellite.Advance(w.moment(order.Start + 600)))
+			w.now = order.Start + 600
+		}
+		w.reboot(w.disk)
+		w.wait(w.start + 4*dayS)
+		expect("on_board ")
+		w.wait(w.start + 8*dayS)
+		expect("expired no_record")
+		w.pass(1)
+		expect(want)
+	}
+}
+
+// The two other nations revoke nation 0 after its command has gone up, and reach the satellite only after the window.
+func TestARevokedNationsCommandNeverRuns(t *testing.T) {
+	if knownbug.Open(t, 72, `a command ran an hour after`) {
+		return
+	}
+	w := newWorld(t)
+	order := w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 15})
+	w.pass(0)
+	w.carry(w.motion(msg.Motion_REVOKE, 0))
+	w.onEntry = func(e onboard.Entry) {
+		if e.Event == onboard.Executed {
+			t.Error("a command ran an hour after its mandate was revoked")
+		}
+	}
+	w.wait(order.Start + 60)
+}

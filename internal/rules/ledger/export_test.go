@@ -1,0 +1,17 @@
+package ledger
+
+import (
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// PutToken writes a token straight to a store, since making thousands by command takes long.
+func PutToken(s store.Store, t *Token) { s.Set(nameKey(tokenPrefix, t.Name), msg.Encode(t)) }
+
+// TakeTokensRoom leaves the tokens only some bytes of their room, until the ledger is loaded again.
+func TakeTokensRoom(l *Ledger, leftBytes int64) {
+	l.usage.add(refusedTo+"others", tokensRoomBytes-leftBytes)
+}
+
+// TakeWitnessRoom leaves room for one more of a giver's deeds in today's record, until the ledger is loaded again.
+func TakeWitnessRoom(l *Ledger, giver int) { l.usage.add(witnessedFor.of(giver), loanBytesADay-1) }

@@ -1,0 +1,180 @@
+package ledger_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// A lenderLedger is one nation's ledger with several satellites of each kind, all of which pass over its station every hour.
+type lenderLedger struct {
+	t *testing.T
+	*ledger.Ledger
+	store    *store.Memory
+	now      int64
+	hour     escrow.Run // that is borrowed
+	requests int
+}
+
+func newLender(t *testing.T, hoursAhead int64) *lenderLedger {
+	c, _, err := charter.Reference(charter.Size{Nations: 7, Stations: 7, Satellites: 12})
+	if err != nil {
+		t.Fatal(err)
+	}
+	f := &lenderLedger{t: t, store: store.NewMemory(), now: c.Start.Unix(), hour: escrow.Hour(c.Start.Unix()/hourS + hoursAhead)}
+	if f.Ledger, err = ledger.Load(c, 0, f.store); err != nil {
+		t.Fatal(err)
+	}
+	for hour := f.now / hourS; hour*hourS < f.hour.End; hour++ {
+		timetable := &msg.Timetable{Hour: hour}
+		for satellite := range int32(len(c.Satellites)) {
+			timetable.Contacts = append(timetable.Contacts, &msg.Contact{Satellite: satellite, Start: hour*hourS + 600, End: hour*hourS + 1200})
+		}
+		f.do(&ledger.Command{Does: &ledger.Command_Timetable{Timetable: timetable}})
+	}
+	return f
+}
+
+func (f *lenderLedger) do(command *ledger.Command) ledger.Result {
+	result := f.Apply(f.store, &ledger.Batch{Now: f.now, Commands: []*ledger.Command{command}}).Results[0]
+	if err := result.Err; err != nil && !errors.Is(err, ledger.ErrFloor) && !errors.Is(err, ledger.ErrNotFree) {
+		f.t.Fatal(err)
+	}
+	return result
+}
+
+func (f *lenderLedger) lend(satellite int, g *ledger.Give) error {
+	g.Receiver, g.Satellite, g.Hour, g.KeepFloor = 1, int32(satellite), f.hour.Start/hourS, g.Id == ""
+	return f.do(&ledger.Command{Does: &ledger.Command_Give{Give: g}}).Err
+}
+
+// room places orders on the satellites of a kind until no more fit, and counts them.
+func (f *lenderLedger) room(kind charter.Kind, durationS int64, perS charter.Budget) (placed int) {
+	for satellite, model := range f.Charter().Satellites {
+		for ; model.Kind == kind; placed++ {
+			f.requests++
+			request := &ledger.Request{
+				Id: fmt.Sprint(f.requests), Satellite: int32(satellite), NotBefore: f.hour.Start, NotAfter: f.hour.End, DurationS: durationS,
+				EnergyJ: durationS * perS.EnergyJ, StorageMb: durationS * perS.StorageMB, Acknowledge: ledger.Request_IN_TURN,
+			}
+			if f.do(&ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: request}}}).Order.Start == 0 {
+				break
+			}
+		}
+	}
+	return placed
+}
+
+func TestNoRaidLeavesANationLessThanItsFloor(t *testing.T) {
+	every := func(f *lenderLedger, strideS, lengthS int64) (spans []*msg.Span) {
+		for start := f.hour.Start; start+lengthS <= f.hour.End; start += strideS {
+			spans = append(spans, &msg.Span{Start: start, End: start + lengthS})
+		}
+		return spans
+	}
+	// Each raid is made on every satellite, in ever smaller bites.
+	for name, raid := range map[string]func(f *lenderLedger, satellite int, bite int64) *ledger.Give{
+		"seconds": func(f *lenderLedger, _ int, bite int64) *ledger.Give { return &ledger.Give{Seconds: hourS / bite} },
+		"energy": func(f *lenderLedger, satellite int, bite int64) *ledger.Give {
+			return &ledger.Give{EnergyJ: f.Charter().Share(satellite, 0).EnergyJ / bite}
+		},
+		"energy here and storage there": func(f *lenderLedger, satellite int, bite int64) *ledger.Give {
+			share, odd := f.Charter().Share(satellite, 0), int64(satellite%2)
+			return &ledger.Give{EnergyJ: odd * share.EnergyJ / bite, StorageMb: (1 - odd) * share.StorageMB / bite}
+		},
+		"single seconds that break up the runs": func(f *lenderLedger, _ int, bite int64) *ledger.Give {
+			return &ledger.Give{Time: every(f, 4+bite, 1)}
+		},
+	} {
+		for hoursAhead, part := range map[int64]int{3: 4, 8: 2} {
+			for kind, durationS := range map[charter.Kind]int64{charter.Imaging: 6, charter.Relay: 15} {
+				perS := map[charter.Kind]charter.Budget{charter.Imaging: {EnergyJ: 200, StorageMB: 100}, charter.Relay: {EnergyJ: 50, StorageMB: 5}}[kind]
+				raided := newLender(t, hoursAhead)
+				for bite := int64(1); bite <= 64; bite *= 2 {
+					for satellite := range raided.Charter().Satellites {
+						_ = raided.lend(satellite, raid(raided, satellite, bite))
+					}
+					raided.now += 70 // so that some loans go by a saved count, and some by a new one
+				}
+				if left, all := raided.room(kind, durationS, perS), newLender(t, hoursAhead).room(kind, durationS, perS); all == 0 || left < all/part {
+					t.Errorf("%s, %d hours ahead: room is left for %d of %d orders of kind %v", name, hoursAhead, left, all, kind)
+				}
+			}
+		}
+	}
+}
+
+// Half of the imagers' lanes are past the hour. That leaves less to keep, and no less to be kept.
+func TestTheFloorIsAPartOfTheWholeShareThoughSomeIsOutOfReach(t *testing.T) {
+	f, perS := newLender(t, 3), charter.Budget{EnergyJ: 200, StorageMB: 100}
+	for satellite := range int32(5) {
+		request := &ledger.Request{Id: fmt.Sprint("later", satellite), Satellite: satellite, NotBefore: f.hour.End, DurationS: 1}
+		f.do(&ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: request}}})
+	}
+	for bite := int64(1); bite <= 64; bite *= 2 {
+		for satellite := range f.Charter().Satellites {
+			_ = f.lend(satellite, &ledger.Give{EnergyJ: f.Charter().Share(satellite, 0).EnergyJ / bite})
+		}
+	}
+	if left, all := f.room(charter.Imaging, 6, perS), newLender(t, 3).room(charter.Imaging, 6, perS); left < all/4 {
+		t.Errorf("room is left for %d of %d orders", left, all)
+	}
+}
+
+func TestACrisisCanHaveAllOfOneSatelliteAndAPersonCanGiveTheFloor(t *testing.T) {
+	f := newLender(t, 8)
+	all := func(satellite int, id string) error {
+		free := f.Free(satellite, f.hour.Start/hourS)
+		return f.lend(satellite, &ledger.Give{Id: id, Seconds: free.Time.Len(), EnergyJ: free.Budget.EnergyJ, StorageMb: free.Budget.StorageMB})
+	}
+	satellite := 0
+	for ; all(satellite, "") == nil; satellite++ {
+	}
+	if err := all(satellite, ""); satellite != 5 || !errors.Is(err, ledger.ErrFloor) {
+		t.Fatalf("it lent %d of 10 imagers whole, and then said: %v", satellite, err)
+	}
+	if err := all(satellite, "by-hand"); err != nil {
+		t.Error(err)
+	}
+}
+
+// The gift would go back, or fall with its giver, and leave the nation nothing.
+func TestAPartnersGiftDoesNotStandInForTheFloor(t *testing.T) {
+	w := newWorld(t)
+	hour, share := w.now/hourS+3, w.charter.Share(0, 0)
+	w.must(w.give(1, &ledger.Give{Hour: hour, Seconds: hourS, EnergyJ: share.EnergyJ, StorageMb: share.StorageMB}).Err)
+	w.must(w.hear(0, 1, false))
+	if err := w.give(0, &ledger.Give{Receiver: 2, Hour: hour, EnergyJ: share.EnergyJ, KeepFloor: true}).Err; !errors.Is(err, ledger.ErrFloor) {
+		t.Errorf("a loan of all its own energy: %v", err)
+	}
+	w.must(w.give(0, &ledger.Give{Receiver: 2, Hour: hour, EnergyJ: share.EnergyJ / 2, KeepFloor: true}).Err)
+	w.must(w.give(0, &ledger.Give{Receiver: 1, Hour: hour, EnergyJ: share.EnergyJ, Back: true, KeepFloor: true}).Err)
+	w.compareTwins()
+}
+
+// Each ask is for too much of everything, and takes what the floor allows of it.
+func TestNoRunOfPartLoansLeavesANationLessThanItsFloor(t *testing.T) {
+	for seed := range uint64(6) {
+		for kind, perS := range map[charter.Kind]charter.Budget{charter.Imaging: {EnergyJ: 200, StorageMB: 100}, charter.Relay: {EnergyJ: 50, StorageMB: 5}} {
+			random, f := rand.New(rand.NewPCG(seed, 0)), newLender(t, 8)
+			for range 150 {
+				g := &ledger.Give{InPart: true, SmallestJ: 1, SmallestMb: 1, EnergyJ: random.Int64N(20000), StorageMb: random.Int64N(5000)}
+				for start := f.hour.Start + random.Int64N(hourS); start < f.hour.End; start += 1 + random.Int64N(200) {
+					g.Time = append(g.Time, &msg.Span{Start: start, End: min(f.hour.End, start+1+random.Int64N(30))})
+				}
+				_ = f.lend(random.IntN(len(f.Charter().Satellites)), g)
+			}
+			durationS := map[charter.Kind]int64{charter.Imaging: 2, charter.Relay: 10}[kind] + int64(seed)
+			if left, all := f.room(kind, durationS, perS), newLender(t, 8).room(kind, durationS, perS); all == 0 || left < all/2 {
+				t.Errorf("seed %d: room is left for %d of %d orders of %d s", seed, left, all, durationS)
+			}
+		}
+	}
+}

@@ -1,0 +1,131 @@
+// Package lending decides whom to ask for quota, and what to give when asked.
+//
+// Quota should be there before the order is, so a nation asks ahead for what its
+// forecast lacks (forecast.go, ahead.go). An order that is short all the same waits
+// for a round of asks, unless nobody could lend (round.go), and turns to other lenders
+// if one declines (declined.go, survey.go). It may have all that a lender has free, down to the
+// ledger's floor. Against a guess, lenders keep what they expect to need, and a cushion
+// until the borrower's last call (give.go). Borrowers fill the cushions again, and return
+// what goes unused (back.go). However many are hungry, a lender hears only so many
+// guesses (allowance.go).
+//
+// Nothing here can break a promise: the ledger gives only what is free, whatever
+// this package says. A wrong guess costs a refusal or a wait. The package has no
+// clock, socket or goroutine.
+package lending
+
+import (
+	"slices"
+
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/mirror"
+	"accord.example/boreal/internal/world/charter"
+)
+
+// cushionPerMille is the size of a cushion, in thousandths of a satellite's whole hourly budget.
+const cushionPerMille = 25
+
+// With more than manyNations, a third of an equal share is less than such a cushion. A share is
+// then worth only a few orders, and a hungry nation needs deeds from dozens of lenders, so some
+// rules change.
+const manyNations = 1000 / cushionPerMille / 3
+
+// A Mirror says what partners have claimed, as last heard.
+type Mirror interface {
+	Used(nation, satellite int, hour int64) mirror.Use
+	Claimed(nation, satellite int, hour int64) escrow.Runs
+}
+
+// A View is what one replica knows of the Accord. The ledger must not change
+// during a call.
+type View struct {
+	Ledger *ledger.Ledger
+	Mirror Mirror
+	Memory *Memory
+	// Reachable reports whether an ask would get to a partner.
+	Reachable func(nation int) bool
+	// Declined, if set, is left out of what partners seem to have.
+	Declined *Declined
+}
+
+// lends reports whether one nation would lend to another on a satellite.
+func (v View) lends(lender, borrower, satellite int) bool {
+	_, mayGive := v.Ledger.Mandates().Current(lender, satellite)
+	_, mayUse := v.Ledger.Mandates().Current(borrower, satellite)
+	terms := v.Ledger.Terms(lender)
+	return lender != borrower && mayGive && mayUse &&
+		!slices.Contains(terms.RefusedPartners, int32(borrower)) && !slices.Contains(terms.RefusedSatellites, int32(satellite))
+}
+
+// hasLent reports whether a nation holds less of a slot's budget than its share.
+func (v View) hasLent(nation int, slot escrow.Slot) bool {
+	return !escrow.Covers(v.Ledger.Book().Balance(slot.Satellite, slot.Hour, nation), v.Ledger.Charter().Share(slot.Satellite, nation))
+}
+
+// hasBorrowed reports whether a nation holds more of a slot's budget than its share.
+func (v View) hasBorrowed(nation int, slot escrow.Slot) bool {
+	return !escrow.Covers(v.Ledger.Charter().Share(slot.Satellite, nation), v.Ledger.Book().Balance(slot.Satellite, slot.Hour, nation))
+}
+
+// freeBudget is the energy and storage that a nation holds and has not claimed:
+// exactly for our own, and as last heard for a partner.
+func (v View) freeBudget(nation int, slot escrow.Slot) charter.Budget {
+	if nation == v.Ledger.Nation() {
+		return v.Ledger.FreeBudget(slot.Satellite, slot.Hour)
+	}
+	used := v.Mirror.Used(nation, slot.Satellite, slot.Hour)
+	balance := v.Ledger.Book().Balance(slot.Satellite, slot.Hour, nation)
+	return escrow.Excess(balance, charter.Budget{EnergyJ: used.EnergyJ, StorageMB: used.StorageMB})
+}
+
+// freeTime is the seconds that a nation holds and has not claimed, known as well as freeBudget is.
+func (v View) freeTime(nation int, slot escrow.Slot) escrow.Runs {
+	if nation == v.Ledger.Nation() {
+		return v.Ledger.Free(slot.Satellite, slot.Hour).Time
+	}
+	held := v.Ledger.Book().Held(slot.Satellite, slot.Hour, nation)
+	ahead := escrow.Run{Start: v.Ledger.Now(), End: escrow.Hour(slot.Hour).End}
+	return held.Minus(v.Mirror.Claimed(nation, slot.Satellite, slot.Hour)).Within(ahead)
+}
+
+func (v View) capacity(satellite int) charter.Budget {
+	return v.Ledger.Charter().Satellites[satellite].Budget
+}
+
+func (v View) amongMany() bool { return len(v.Ledger.Charter().Nations) > manyNations }
+
+// cushion is what a nation keeps of each hour for its own next few orders, which would
+// otherwise wait to have their quota back. Unlike its reserve, it is given up once
+// a borrower has used everything else. Every nation works it out alike.
+func (v View) cushion(nation, satellite int) charter.Budget {
+	few := escrow.Scale(v.capacity(satellite), cushionPerMille, 1000)
+	third := escrow.Scale(v.Ledger.Charter().Share(satellite, nation), 1, 3)
+	return escrow.Most(v.Ledger.Reserve(satellite, nation), escrow.Least(few, third))
+}
+
+// spareBudget is what a nation has free above its cushion.
+func (v View) spareBudget(nation int, slot escrow.Slot) charter.Budget {
+	return escrow.Excess(v.freeBudget(nation, slot), v.cushion(nation, slot.Satellite))
+}
+
+// lendableBudget is what a nation has free above its reserve, and so includes its cushion.
+func (v View) lendableBudget(nation int, slot escrow.Slot) charter.Budget {
+	return escrow.Excess(v.freeBudget(nation, slot), v.Ledger.Reserve(slot.Satellite, nation))
+}
+
+// spareTime is a nation's free seconds, less its reserve. The reserve is the latest seconds of the
+// hour, because its lane is least likely to have passed those. Lender and borrower both work it out
+// this way.
+func (v View) spareTime(nation int, slot escrow.Slot) escrow.Runs {
+	free, percent := v.freeTime(nation, slot), v.Ledger.Terms(nation).ReservePercent
+	if percent == 0 {
+		return free
+	}
+	var dealtS int64
+	hour := escrow.Hour(slot.Hour)
+	for block := range v.Ledger.Charter().Dealt(slot.Satellite, nation, hour.Start, hour.End) {
+		dealtS += block.End - block.Start
+	}
+	return free.First(free.Len() - dealtS*percent/100)
+}

@@ -1,0 +1,105 @@
+package onboard
+
+import (
+	"slices"
+
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// maxReportReceipts keeps a report to a few hundred kilobytes.
+const maxReportReceipts = 16384
+
+// An owner is what the satellite knows of one nation.
+type owner struct {
+	lanes        map[uint32]*lane // by mandate
+	highest      highestOrder
+	generation   uint64
+	knowsRulings bool // its last segment was under its live mandate, and came after the last ruling on it
+	// putOff says that commands came while the time might go back, or from before the launch, and may have had no answer.
+	putOff bool
+
+	// Unconfirmed receipts, oldest first; the first has number confirmed+1. An
+	// order has at most two here: that it is on board, and how it ended.
+	receipts  []*msg.Receipt
+	confirmed uint64
+}
+
+// highestOrder is the highest serial that an owner has sent. It goes into every report, so that
+// a ledger that was restored from an old copy finds out.
+type highestOrder struct {
+	Nation  int
+	Mandate uint32
+	Serial  uint64
+}
+
+func (o *owner) lane(mandate uint32) *lane {
+	if o.lanes == nil {
+		o.lanes = map[uint32]*lane{}
+	}
+	if o.lanes[mandate] == nil {
+		o.lanes[mandate] = &lane{orders: map[uint64]*order{}}
+	}
+	return o.lanes[mandate]
+}
+
+func (c *Computer) issueReceipt(o *order) {
+	o.Confirmed = false
+	receipt := &msg.Receipt{Order: o.Serial, Mandate: o.Mandate, State: o.State, Reason: o.Reason, At: o.At, Start: o.Start, AheadS: o.AheadS}
+	if o.Reason == msg.Reason_CUT_SHORT {
+		receipt.State = msg.State_EXPIRED
+	}
+	if o.Boot != c.boot {
+		receipt.EndedBy = new(o.Boot)
+	}
+	owner := &c.owners[o.Nation]
+	owner.receipts = append(owner.receipts, receipt)
+}
+
+// confirm drops the receipts that their owner has saved.
+func (c *Computer) confirm(owner *owner, mandate uint32, through uint64) {
+	if through <= owner.confirmed || through-owner.confirmed > uint64(len(owner.receipts)) {
+		return // old news, or receipts that were never issued
+	}
+	dropped := 0
+	for _, receipt := range owner.receipts[:through-owner.confirmed] {
+		if receipt.Mandate > mandate {
+			break
+		}
+		dropped++
+		if o := owner.lane(receipt.Mandate).orders[receipt.Order]; o.State.Ended() == receipt.State.Ended() {
+			if o.Confirmed = true; o.State.Ended() {
+				c.saveJSON(o.key(), o)
+			}
+		}
+	}
+	owner.receipts = slices.Delete(owner.receipts, 0, dropped)
+	owner.confirmed += uint64(dropped)
+}
+
+func (c *Computer) report(nation int) {
+	owner := &c.owners[nation]
+	receipts := owner.receipts[:min(len(owner.receipts), maxReportReceipts)]
+	wantsCommands := c.wantsCommands(nation)
+	owner.putOff = owner.putOff && !wantsCommands
+	lead := c.lead(nation)
+	mandate, _ := c.mandates.Current(nation, c.config.Satellite)
+	report := &msg.Report{
+		Satellite: int32(c.config.Satellite), Nation: int32(nation),
+		Boot: c.boot, Generation: owner.generation, Heard: c.heard(nation) && !wantsCommands,
+		UptimeS: atLeast(c.watch.uptimeS), WatchS: c.watch.uptimeS, WantsTime: c.wantsTime(nation), Gap: lead.gap, LeadS: lead.seconds,
+		Receipts: receipts, ReceiptsThrough: owner.confirmed + uint64(len(receipts)),
+		HighestOrder: owner.highest.Serial, HighestOrderMandate: owner.highest.Mandate,
+		DeedsHeld: c.book.DeedsHeld(c.config.Satellite, c.now/escrow.HourS),
+	}
+	if era := owner.lane(mandate).era; era > 0 {
+		report.Era, report.EraMandate = era, mandate
+	}
+	for _, ruling := range c.mandates.Rulings(c.config.Satellite) {
+		report.CertificatesHeld = append(report.CertificatesHeld, ruling.ID[:])
+		if int(ruling.Motion.Nation) == nation && !owner.knowsRulings {
+			report.Certificates = append(report.Certificates, ruling.Certificate)
+		}
+	}
+	c.out.Reports = append(c.out.Reports, Report{nation, c.accord.Sign(c.config.Key, report)})
+}

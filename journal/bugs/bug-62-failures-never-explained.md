@@ -1,0 +1,42 @@
+# Bug 62: four failures of `within_quota` were met by changing the checker, and never explained
+
+## How it showed
+| failure | what its record showed | what can be said |
+|---|---|---|
+| 85 J, [first large run](../large-accord.md) | A deed made during the final reading left its giver 85 J short. | Probably a credit that came after its giver's list was read. That record lacks the credits that deeds name. Records now have them, and the reading fetches them. |
+| 7 ms, third large run | Energy was granted 7 ms before a satellite, on another machine, logged the cancellation that freed it. | Only a receipt frees a sealed order, so probably the clocks differed. Their offset was not measured. |
+| [The check from outside](../testing-the-tests.md), one seed | An order was listed as open, and its seconds as lent. | Explained: that record shows the cancellation first, between the two lists. |
+| The same, an earlier run | The same. | That record can't tell which came first. |
+
+## Cause
+A record ordered a nation's grants, endings and deeds only by clocks, and a deed has no time at all. So the auditor either blamed
+an honest run or, once it had been given slack, could not have seen a ledger that used quota a moment too early.
+
+## Fix
+One ledger makes all three, so it can count. An order's grant and its ending each say how many grants and deeds the nation had made by then:
+`turn`, in the order's history. The drill and the simulator record that. The auditor (`audit/turns.go`) goes through each nation's grants, endings
+and debits in that order, with no slack, beside its checks by the clock. It now also sees a clash with an order that expired before it was sealed.
+
+Three of the four old records can't be judged again, so their causes stay probable and not proved. A new failure of the second or fourth kind
+shows in a drill's record which came first. A credit's arrival is still dated by clocks, and the check from outside doesn't read turns.
+
+## Tests
+`TestARecordShowsWhichOfTwoCloseEventsCameFirst` has the 7 ms case both ways round, for seconds and energy, granted and lent.
+`TestAnOrderThatWasListedAsOpenMayEndDuringTheReading` has the third and fourth. `TestSmoke` wants a turn for every real grant and ending.
+
+## Cost
+The ledger's format has two more fields, about 20 bytes for each granted order. Histories in the API have one more field, and a drill's final reading asks for histories.
+
+## The other failures that were never explained
+We can't judge these again either. Bugs that have been fixed since would cause some of them, which is not proof that they did.
+
+| failure | a bug with that effect |
+|---|---|
+| A replica saw nothing to borrow, and refused for good. | [19](bug-19-a-lender-that-blinks.md) |
+| A swamped `return` left orders unended, and 1,025 deeds had not arrived with no cut. | [1](bug-01-a-leader-that-is-elected-again.md) |
+| `go test ./...` failed once in 22 idle runs. | [20](bug-20-tests-that-fail-now-and-then.md) |
+| Catch-ups of 11 to 21 s, two replicas apart for 80 s after a cut, eight missed cutoffs, and leaders that changed by themselves. | None is known. |
+
+## Review
+The checks by turns come on top of those by the clock, so a ledger that miscounts gets past nothing that was caught before. The old `TestARecordShowsWhichOfTwoCloseEventsCameFirst` wanted blame from
+a record that could not show it. The new one has the same case with turns, both ways round, and three more. The old failures are still not explained for certain, and the README now says so.
