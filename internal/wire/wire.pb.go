@@ -781,7 +781,11 @@ type FromStation struct {
 	// With a heartbeat: it has no contact to fly, and its own nation is not there to name any.
 	Blank bool `protobuf:"varint,4,opt,name=blank,proto3" json:"blank,omitempty"`
 	// With a heartbeat, while its own nation is away: the start of the last contact that it knows of. Its disk may be an old one.
-	LastStart     int64 `protobuf:"varint,5,opt,name=last_start,json=lastStart,proto3" json:"last_start,omitempty"`
+	LastStart int64 `protobuf:"varint,5,opt,name=last_start,json=lastStart,proto3" json:"last_start,omitempty"`
+	// With a heartbeat: which run of the station this is, and how long that has lasted by its monotonic clock.
+	Boot          uint64 `protobuf:"fixed64,6,opt,name=boot,proto3" json:"boot,omitempty"`
+	UptimeMs      int64  `protobuf:"varint,7,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
+	UnheardMs     int64  `protobuf:"varint,8,opt,name=unheard_ms,json=unheardMs,proto3" json:"unheard_ms,omitempty"` // with a heartbeat: how long ago the station last heard the owner on this line
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -860,6 +864,27 @@ func (x *FromStation) GetBlank() bool {
 func (x *FromStation) GetLastStart() int64 {
 	if x != nil {
 		return x.LastStart
+	}
+	return 0
+}
+
+func (x *FromStation) GetBoot() uint64 {
+	if x != nil {
+		return x.Boot
+	}
+	return 0
+}
+
+func (x *FromStation) GetUptimeMs() int64 {
+	if x != nil {
+		return x.UptimeMs
+	}
+	return 0
+}
+
+func (x *FromStation) GetUnheardMs() int64 {
+	if x != nil {
+		return x.UnheardMs
 	}
 	return 0
 }
@@ -1660,7 +1685,7 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x05Reply\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12(\n" +
 	"\asegment\x18\x02 \x01(\v2\x0e.boreal.SignedR\asegment\x12(\n" +
-	"\ashorter\x18\x03 \x03(\v2\x0e.boreal.SignedR\ashorter\"\xcf\x01\n" +
+	"\ashorter\x18\x03 \x03(\v2\x0e.boreal.SignedR\ashorter\"\x9f\x02\n" +
 	"\vFromStation\x129\n" +
 	"\n" +
 	"downlinked\x18\x01 \x01(\v2\x17.boreal.wire.DownlinkedH\x00R\n" +
@@ -1669,7 +1694,11 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\theartbeat\x18\x03 \x01(\x03H\x00R\theartbeat\x12\x14\n" +
 	"\x05blank\x18\x04 \x01(\bR\x05blank\x12\x1d\n" +
 	"\n" +
-	"last_start\x18\x05 \x01(\x03R\tlastStartB\a\n" +
+	"last_start\x18\x05 \x01(\x03R\tlastStart\x12\x12\n" +
+	"\x04boot\x18\x06 \x01(\x06R\x04boot\x12\x1b\n" +
+	"\tuptime_ms\x18\a \x01(\x03R\buptimeMs\x12\x1d\n" +
+	"\n" +
+	"unheard_ms\x18\b \x01(\x03R\tunheardMsB\a\n" +
 	"\x05about\"Y\n" +
 	"\n" +
 	"Downlinked\x12#\n" +

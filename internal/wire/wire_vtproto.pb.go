@@ -785,6 +785,22 @@ func (m *FromStation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.UnheardMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnheardMs))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.UptimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UptimeMs))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.Boot != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Boot))
+		i--
+		dAtA[i] = 0x31
+	}
 	if m.LastStart != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastStart))
 		i--
@@ -1840,6 +1856,15 @@ func (m *FromStation) SizeVT() (n int) {
 	}
 	if m.LastStart != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastStart))
+	}
+	if m.Boot != 0 {
+		n += 9
+	}
+	if m.UptimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UptimeMs))
+	}
+	if m.UnheardMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnheardMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3968,6 +3993,54 @@ func (m *FromStation) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastStart |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Boot", wireType)
+			}
+			m.Boot = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Boot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UptimeMs", wireType)
+			}
+			m.UptimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UptimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnheardMs", wireType)
+			}
+			m.UnheardMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnheardMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

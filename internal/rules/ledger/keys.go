@@ -41,6 +41,11 @@ const (
 	sequencePrefix       = 'n' // giver, mandate: the number of its last deed
 	livePrefix           = 'o' // serial: Order, while it is queued or uses quota
 	termsPrefix          = 'p' // nation: Terms
+	waitingPrefix        = 'q' // an order that waits for the leader's decision
+	sequencedPrefix      = 'r' // place: a ruling in the Accord's one sequence
+	ballotPrefix         = 'B' // place: what the nation has signed for it
+	rosterPrefix         = 'Y' // nation: its newest roster
+	copyPrefix           = 'C' // position: a record on its way to the nation's copy elsewhere
 	sealingPrefix        = 's' // start, satellite, station: Sealing
 	timetablePrefix      = 't' // hour, nation: Timetable
 	unsignedPrefix       = 'u' // number: the key of an own deed that is not published yet

@@ -25,156 +25,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type Request_Acknowledge int32
-
-const (
-	Request_UNSTATED Request_Acknowledge = 0
-	Request_NOW      Request_Acknowledge = 1
-	Request_IN_TURN  Request_Acknowledge = 2
-)
-
-// Enum value maps for Request_Acknowledge.
-var (
-	Request_Acknowledge_name = map[int32]string{
-		0: "UNSTATED",
-		1: "NOW",
-		2: "IN_TURN",
-	}
-	Request_Acknowledge_value = map[string]int32{
-		"UNSTATED": 0,
-		"NOW":      1,
-		"IN_TURN":  2,
-	}
-)
-
-func (x Request_Acknowledge) Enum() *Request_Acknowledge {
-	p := new(Request_Acknowledge)
-	*p = x
-	return p
-}
-
-func (x Request_Acknowledge) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (Request_Acknowledge) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_rules_ledger_ledger_proto_enumTypes[0].Descriptor()
-}
-
-func (Request_Acknowledge) Type() protoreflect.EnumType {
-	return &file_internal_rules_ledger_ledger_proto_enumTypes[0]
-}
-
-func (x Request_Acknowledge) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use Request_Acknowledge.Descriptor instead.
-func (Request_Acknowledge) EnumDescriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_ledger_proto_rawDescGZIP(), []int{5, 0}
-}
-
-type Event_Kind int32
-
-const (
-	Event_CHANGED      Event_Kind = 0 // it entered state
-	Event_ACKNOWLEDGED Event_Kind = 1 // it got its lane number after it was sealed
-	Event_CANCEL_ASKED Event_Kind = 2
-	Event_RESTARTED    Event_Kind = 3 // its satellite restarted, so it must be sent again
-)
-
-// Enum value maps for Event_Kind.
-var (
-	Event_Kind_name = map[int32]string{
-		0: "CHANGED",
-		1: "ACKNOWLEDGED",
-		2: "CANCEL_ASKED",
-		3: "RESTARTED",
-	}
-	Event_Kind_value = map[string]int32{
-		"CHANGED":      0,
-		"ACKNOWLEDGED": 1,
-		"CANCEL_ASKED": 2,
-		"RESTARTED":    3,
-	}
-)
-
-func (x Event_Kind) Enum() *Event_Kind {
-	p := new(Event_Kind)
-	*p = x
-	return p
-}
-
-func (x Event_Kind) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (Event_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_rules_ledger_ledger_proto_enumTypes[1].Descriptor()
-}
-
-func (Event_Kind) Type() protoreflect.EnumType {
-	return &file_internal_rules_ledger_ledger_proto_enumTypes[1]
-}
-
-func (x Event_Kind) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use Event_Kind.Descriptor instead.
-func (Event_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_ledger_proto_rawDescGZIP(), []int{11, 0}
-}
-
-type Token_Role int32
-
-const (
-	Token_READ       Token_Role = 0
-	Token_TASK       Token_Role = 1
-	Token_ADMINISTER Token_Role = 2
-)
-
-// Enum value maps for Token_Role.
-var (
-	Token_Role_name = map[int32]string{
-		0: "READ",
-		1: "TASK",
-		2: "ADMINISTER",
-	}
-	Token_Role_value = map[string]int32{
-		"READ":       0,
-		"TASK":       1,
-		"ADMINISTER": 2,
-	}
-)
-
-func (x Token_Role) Enum() *Token_Role {
-	p := new(Token_Role)
-	*p = x
-	return p
-}
-
-func (x Token_Role) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (Token_Role) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_rules_ledger_ledger_proto_enumTypes[2].Descriptor()
-}
-
-func (Token_Role) Type() protoreflect.EnumType {
-	return &file_internal_rules_ledger_ledger_proto_enumTypes[2]
-}
-
-func (x Token_Role) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use Token_Role.Descriptor instead.
-func (Token_Role) EnumDescriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_ledger_proto_rawDescGZIP(), []int{25, 0}
-}
-
 // A Batch is one entry of the Raft log.
 type Batch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -182,6 +32,7 @@ type Batch struct {
 	Commands      []*Command             `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
 	DoubtS        int64                  `protobuf:"varint,3,opt,name=doubt_s,json=doubtS,proto3" json:"doubt_s,omitempty"`                 // how much later it may really be, if a minority of the clocks is wrong
 	DelayS        int64                  `protobuf:"varint,4,opt,name=delay_s,json=delayS,proto3" json:"delay_s,omitempty"`                 // how much more notice its grants need, because the log has been slow
+	Version       uint32                 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`                             // of the rules that it was proposed under; 0 means 40
 	Era           uint64                 `protobuf:"varint,40,opt,name=era,proto3" json:"era,omitempty"`                                    // that of now; see SetTime
 	CountedFrom   int64                  `protobuf:"varint,41,opt,name=counted_from,json=countedFrom,proto3" json:"counted_from,omitempty"` // a monotonic clock has measured the way from here to now
 	Alone         bool                   `protobuf:"varint,42,opt,name=alone,proto3" json:"alone,omitempty"`                                // no majority of the nations, with this one, is heard to go by now
@@ -244,6 +95,13 @@ func (x *Batch) GetDoubtS() int64 {
 func (x *Batch) GetDelayS() int64 {
 	if x != nil {
 		return x.DelayS
+	}
+	return 0
+}
+
+func (x *Batch) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
 	}
 	return 0
 }
@@ -705,59 +563,6 @@ func (*Command_Fetched) isCommand_Does() {}
 
 func (*Command_Asked) isCommand_Does() {}
 
-// Asked says that the nation has asked a lender for quota in some hours of some satellites.
-type Asked struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Lender        int32                  `protobuf:"varint,1,opt,name=lender,proto3" json:"lender,omitempty"`
-	Wants         []*msg.Want            `protobuf:"bytes,2,rep,name=wants,proto3" json:"wants,omitempty"` // only their satellites and hours
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Asked) Reset() {
-	*x = Asked{}
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Asked) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Asked) ProtoMessage() {}
-
-func (x *Asked) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Asked.ProtoReflect.Descriptor instead.
-func (*Asked) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_ledger_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *Asked) GetLender() int32 {
-	if x != nil {
-		return x.Lender
-	}
-	return 0
-}
-
-func (x *Asked) GetWants() []*msg.Want {
-	if x != nil {
-		return x.Wants
-	}
-	return nil
-}
-
 // A Say is the heads of the nation's logs that a partner's replica held when it first called after a change of voice.
 type Say struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -770,7 +575,7 @@ type Say struct {
 
 func (x *Say) Reset() {
 	*x = Say{}
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[3]
+	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +587,7 @@ func (x *Say) String() string {
 func (*Say) ProtoMessage() {}
 
 func (x *Say) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[3]
+	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +600,7 @@ func (x *Say) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Say.ProtoReflect.Descriptor instead.
 func (*Say) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_ledger_proto_rawDescGZIP(), []int{3}
+	return file_internal_rules_ledger_ledger_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Say) GetNation() int32 {
@@ -831,7 +636,7 @@ type SetTime struct {
 
 func (x *SetTime) Reset() {
 	*x = SetTime{}
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[4]
+	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +648,7 @@ func (x *SetTime) String() string {
 func (*SetTime) ProtoMessage() {}
 
 func (x *SetTime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[4]
+	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +661,7 @@ func (x *SetTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTime.ProtoReflect.Descriptor instead.
 func (*SetTime) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_ledger_proto_rawDescGZIP(), []int{4}
+	return file_internal_rules_ledger_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SetTime) GetTo() int64 {
@@ -880,758 +685,6 @@ func (x *SetTime) GetWhy() string {
 	return ""
 }
 
-// A Request is an order as its desk wrote it.
-type Request struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Satellite     int32                  `protobuf:"varint,2,opt,name=satellite,proto3" json:"satellite,omitempty"` // ignored if there is a target
-	Target        *msg.Point             `protobuf:"bytes,3,opt,name=target,proto3" json:"target,omitempty"`
-	NotBefore     int64                  `protobuf:"varint,4,opt,name=not_before,json=notBefore,proto3" json:"not_before,omitempty"` // 0: as soon as can be
-	NotAfter      int64                  `protobuf:"varint,5,opt,name=not_after,json=notAfter,proto3" json:"not_after,omitempty"`    // 0: as far as orders reach
-	DurationS     int64                  `protobuf:"varint,6,opt,name=duration_s,json=durationS,proto3" json:"duration_s,omitempty"`
-	EnergyJ       int64                  `protobuf:"varint,7,opt,name=energy_j,json=energyJ,proto3" json:"energy_j,omitempty"`
-	StorageMb     int64                  `protobuf:"varint,8,opt,name=storage_mb,json=storageMb,proto3" json:"storage_mb,omitempty"`
-	Acknowledge   Request_Acknowledge    `protobuf:"varint,9,opt,name=acknowledge,proto3,enum=boreal.ledger.Request_Acknowledge" json:"acknowledge,omitempty"`
-	Queue         bool                   `protobuf:"varint,10,opt,name=queue,proto3" json:"queue,omitempty"` // if short of quota
-	Note          string                 `protobuf:"bytes,11,opt,name=note,proto3" json:"note,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Request) Reset() {
-	*x = Request{}
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Request) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Request) ProtoMessage() {}
-
-func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Request.ProtoReflect.Descriptor instead.
-func (*Request) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_ledger_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *Request) GetId() string {
-	if x != nil {
-		return x.Id
-	}
-	return ""
-}
-
-func (x *Request) GetSatellite() int32 {
-	if x != nil {
-		return x.Satellite
-	}
-	return 0
-}
-
-func (x *Request) GetTarget() *msg.Point {
-	if x != nil {
-		return x.Target
-	}
-	return nil
-}
-
-func (x *Request) GetNotBefore() int64 {
-	if x != nil {
-		return x.NotBefore
-	}
-	return 0
-}
-
-func (x *Request) GetNotAfter() int64 {
-	if x != nil {
-		return x.NotAfter
-	}
-	return 0
-}
-
-func (x *Request) GetDurationS() int64 {
-	if x != nil {
-		return x.DurationS
-	}
-	return 0
-}
-
-func (x *Request) GetEnergyJ() int64 {
-	if x != nil {
-		return x.EnergyJ
-	}
-	return 0
-}
-
-func (x *Request) GetStorageMb() int64 {
-	if x != nil {
-		return x.StorageMb
-	}
-	return 0
-}
-
-func (x *Request) GetAcknowledge() Request_Acknowledge {
-	if x != nil {
-		return x.Acknowledge
-	}
-	return Request_UNSTATED
-}
-
-func (x *Request) GetQueue() bool {
-	if x != nil {
-		return x.Queue
-	}
-	return false
-}
-
-func (x *Request) GetNote() string {
-	if x != nil {
-		return x.Note
-	}
-	return ""
-}
-
-type Submit struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Request *Request               `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
-	// When imagers see the target. The proposer works these out, since floating point may differ between replicas.
-	Sightings []*Sighting `protobuf:"bytes,2,rep,name=sightings,proto3" json:"sightings,omitempty"`
-	// If quota is short, save nothing: the proposer will try again.
-	Patient bool `protobuf:"varint,3,opt,name=patient,proto3" json:"patient,omitempty"`
-	Again   bool `protobuf:"varint,4,opt,name=again,proto3" json:"again,omitempty"` // this is such a second try, and no new demand
-	// The target may have better sightings than these. Unless it is granted, save
-	// nothing and count no demand: the proposer will look further.
-	Partial bool `protobuf:"varint,5,opt,name=partial,proto3" json:"partial,omitempty"`
-	// It comes after the batch's earlier orders. If one of those was short, and so
-	// is still to be decided, save nothing.
-	InTurn bool `protobuf:"varint,6,opt,name=in_turn,json=inTurn,proto3" json:"in_turn,omitempty"`
-	// Other sightings may have room on the nation's own quota, so it is short if these need a partner's.
-	OwnQuota bool `protobuf:"varint,19,opt,name=own_quota,json=ownQuota,proto3" json:"own_quota,omitempty"`
-	// Other sightings may come after more contacts, so it is short if one partner's stations could spoil these.
-	Assured bool `protobuf:"varint,53,opt,name=assured,proto3" json:"assured,omitempty"`
-	// The proposer looked while stations were in doubt or timetables being planned, so there may be room. Unless it is granted, save nothing.
-	Unsure        bool `protobuf:"varint,54,opt,name=unsure,proto3" json:"unsure,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Submit) Reset() {
-	*x = Submit{}
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Submit) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Submit) ProtoMessage() {}
-
-func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Submit.ProtoReflect.Descriptor instead.
-func (*Submit) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_ledger_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *Submit) GetRequest() *Request {
-	if x != nil {
-		return x.Request
-	}
-	return nil
-}
-
-func (x *Submit) GetSightings() []*Sighting {
-	if x != nil {
-		return x.Sightings
-	}
-	return nil
-}
-
-func (x *Submit) GetPatient() bool {
-	if x != nil {
-		return x.Patient
-	}
-	return false
-}
-
-func (x *Submit) GetAgain() bool {
-	if x != nil {
-		return x.Again
-	}
-	return false
-}
-
-func (x *Submit) GetPartial() bool {
-	if x != nil {
-		return x.Partial
-	}
-	return false
-}
-
-func (x *Submit) GetInTurn() bool {
-	if x != nil {
-		return x.InTurn
-	}
-	return false
-}
-
-func (x *Submit) GetOwnQuota() bool {
-	if x != nil {
-		return x.OwnQuota
-	}
-	return false
-}
-
-func (x *Submit) GetAssured() bool {
-	if x != nil {
-		return x.Assured
-	}
-	return false
-}
-
-func (x *Submit) GetUnsure() bool {
-	if x != nil {
-		return x.Unsure
-	}
-	return false
-}
-
-// Resight replaces the sightings of an order for a place, if it is still queued.
-type Resight struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Serial        uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
-	Sightings     []*Sighting            `protobuf:"bytes,2,rep,name=sightings,proto3" json:"sightings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Resight) Reset() {
-	*x = Resight{}
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Resight) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Resight) ProtoMessage() {}
-
-func (x *Resight) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Resight.ProtoReflect.Descriptor instead.
-func (*Resight) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_ledger_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *Resight) GetSerial() uint64 {
-	if x != nil {
-		return x.Serial
-	}
-	return 0
-}
-
-func (x *Resight) GetSightings() []*Sighting {
-	if x != nil {
-		return x.Sightings
-	}
-	return nil
-}
-
-type Sighting struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Satellite     int32                  `protobuf:"varint,1,opt,name=satellite,proto3" json:"satellite,omitempty"`
-	Start         int64                  `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
-	End           int64                  `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Sighting) Reset() {
-	*x = Sighting{}
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Sighting) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Sighting) ProtoMessage() {}
-
-func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
-func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_ledger_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *Sighting) GetSatellite() int32 {
-	if x != nil {
-		return x.Satellite
-	}
-	return 0
-}
-
-func (x *Sighting) GetStart() int64 {
-	if x != nil {
-		return x.Start
-	}
-	return 0
-}
-
-func (x *Sighting) GetEnd() int64 {
-	if x != nil {
-		return x.End
-	}
-	return 0
-}
-
-// An Order is a request and all that has become of it.
-type Order struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Serial     uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
-	Request    *Request               `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
-	State      msg.State              `protobuf:"varint,3,opt,name=state,proto3,enum=boreal.State" json:"state,omitempty"`
-	Reason     msg.Reason             `protobuf:"varint,4,opt,name=reason,proto3,enum=boreal.Reason" json:"reason,omitempty"`
-	Satellite  int32                  `protobuf:"varint,5,opt,name=satellite,proto3" json:"satellite,omitempty"`                     // -1 while none is chosen for a target
-	Start      int64                  `protobuf:"varint,6,opt,name=start,proto3" json:"start,omitempty"`                             // of its window; 0 if it never had one
-	LaneNumber uint64                 `protobuf:"varint,7,opt,name=lane_number,json=laneNumber,proto3" json:"lane_number,omitempty"` // 0 until it is acknowledged
-	Mandate    uint32                 `protobuf:"varint,8,opt,name=mandate,proto3" json:"mandate,omitempty"`
-	Epochs     []*msg.Stretch         `protobuf:"bytes,9,rep,name=epochs,proto3" json:"epochs,omitempty"`
-	Borrowed   bool                   `protobuf:"varint,10,opt,name=borrowed,proto3" json:"borrowed,omitempty"`     // the charter share alone would not have covered it
-	Cancelling bool                   `protobuf:"varint,11,opt,name=cancelling,proto3" json:"cancelling,omitempty"` // it is sealed, so a cancellation needs the satellite's word
-	History    []*Event               `protobuf:"bytes,12,rep,name=history,proto3" json:"history,omitempty"`
-	Advice     *Advice                `protobuf:"bytes,13,opt,name=advice,proto3" json:"advice,omitempty"`       // for one that is refused or queued
-	Sightings  []*Sighting            `protobuf:"bytes,14,rep,name=sightings,proto3" json:"sightings,omitempty"` // while it is queued
-	// Its escrow.Backing when it was granted.
-	BackingJ      int64  `protobuf:"varint,15,opt,name=backing_j,json=backingJ,proto3" json:"backing_j,omitempty"`
-	BackingMb     int64  `protobuf:"varint,16,opt,name=backing_mb,json=backingMb,proto3" json:"backing_mb,omitempty"`
-	BackingDeeds  int32  `protobuf:"varint,17,opt,name=backing_deeds,json=backingDeeds,proto3" json:"backing_deeds,omitempty"`
-	GivenUp       bool   `protobuf:"varint,24,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`          // it ended as NO_RECORD without its satellite's word, which may still come
-	QueuedOn      *int32 `protobuf:"varint,41,opt,name=queued_on,json=queuedOn,proto3,oneof" json:"queued_on,omitempty"` // the satellite that it showed while queued, if it was granted on another
-	SetBackTo     int64  `protobuf:"varint,40,opt,name=set_back_to,json=setBackTo,proto3" json:"set_back_to,omitempty"`  // if the ledger's time was set back after it was sealed
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Order) Reset() {
-	*x = Order{}
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Order) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Order) ProtoMessage() {}
-
-func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Order.ProtoReflect.Descriptor instead.
-func (*Order) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_ledger_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *Order) GetSerial() uint64 {
-	if x != nil {
-		return x.Serial
-	}
-	return 0
-}
-
-func (x *Order) GetRequest() *Request {
-	if x != nil {
-		return x.Request
-	}
-	return nil
-}
-
-func (x *Order) GetState() msg.State {
-	if x != nil {
-		return x.State
-	}
-	return msg.State(0)
-}
-
-func (x *Order) GetReason() msg.Reason {
-	if x != nil {
-		return x.Reason
-	}
-	return msg.Reason(0)
-}
-
-func (x *Order) GetSatellite() int32 {
-	if x != nil {
-		return x.Satellite
-	}
-	return 0
-}
-
-func (x *Order) GetStart() int64 {
-	if x != nil {
-		return x.Start
-	}
-	return 0
-}
-
-func (x *Order) GetLaneNumber() uint64 {
-	if x != nil {
-		return x.LaneNumber
-	}
-	return 0
-}
-
-func (x *Order) GetMandate() uint32 {
-	if x != nil {
-		return x.Mandate
-	}
-	return 0
-}
-
-func (x *Order) GetEpochs() []*msg.Stretch {
-	if x != nil {
-		return x.Epochs
-	}
-	return nil
-}
-
-func (x *Order) GetBorrowed() bool {
-	if x != nil {
-		return x.Borrowed
-	}
-	return false
-}
-
-func (x *Order) GetCancelling() bool {
-	if x != nil {
-		return x.Cancelling
-	}
-	return false
-}
-
-func (x *Order) GetHistory() []*Event {
-	if x != nil {
-		return x.History
-	}
-	return nil
-}
-
-func (x *Order) GetAdvice() *Advice {
-	if x != nil {
-		return x.Advice
-	}
-	return nil
-}
-
-func (x *Order) GetSightings() []*Sighting {
-	if x != nil {
-		return x.Sightings
-	}
-	return nil
-}
-
-func (x *Order) GetBackingJ() int64 {
-	if x != nil {
-		return x.BackingJ
-	}
-	return 0
-}
-
-func (x *Order) GetBackingMb() int64 {
-	if x != nil {
-		return x.BackingMb
-	}
-	return 0
-}
-
-func (x *Order) GetBackingDeeds() int32 {
-	if x != nil {
-		return x.BackingDeeds
-	}
-	return 0
-}
-
-func (x *Order) GetGivenUp() bool {
-	if x != nil {
-		return x.GivenUp
-	}
-	return false
-}
-
-func (x *Order) GetQueuedOn() int32 {
-	if x != nil && x.QueuedOn != nil {
-		return *x.QueuedOn
-	}
-	return 0
-}
-
-func (x *Order) GetSetBackTo() int64 {
-	if x != nil {
-		return x.SetBackTo
-	}
-	return 0
-}
-
-type Advice struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	CouldStart    int64                  `protobuf:"varint,1,opt,name=could_start,json=couldStart,proto3" json:"could_start,omitempty"`   // the first window that it could have had without not_after; 0 if none
-	BehindOrder   string                 `protobuf:"bytes,2,opt,name=behind_order,json=behindOrder,proto3" json:"behind_order,omitempty"` // for BEHIND_LANE: the id of the lane's last acknowledged order
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Advice) Reset() {
-	*x = Advice{}
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Advice) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Advice) ProtoMessage() {}
-
-func (x *Advice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Advice.ProtoReflect.Descriptor instead.
-func (*Advice) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_ledger_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *Advice) GetCouldStart() int64 {
-	if x != nil {
-		return x.CouldStart
-	}
-	return 0
-}
-
-func (x *Advice) GetBehindOrder() string {
-	if x != nil {
-		return x.BehindOrder
-	}
-	return ""
-}
-
-// An Event is one step in an order's history.
-type Event struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Kind  Event_Kind             `protobuf:"varint,1,opt,name=kind,proto3,enum=boreal.ledger.Event_Kind" json:"kind,omitempty"`
-	State msg.State              `protobuf:"varint,2,opt,name=state,proto3,enum=boreal.State" json:"state,omitempty"`
-	At    int64                  `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"`
-	By    string                 `protobuf:"bytes,4,opt,name=by,proto3" json:"by,omitempty"`
-	Pass  *Pass                  `protobuf:"bytes,5,opt,name=pass,proto3" json:"pass,omitempty"` // the one that it was sealed for, or that brought the receipt
-	// How many grants and deeds the nation had made, at an order's grant and at that grant's end.
-	// They show, without a clock, that quota was free when it was granted or given.
-	Grants        uint64 `protobuf:"varint,20,opt,name=grants,proto3" json:"grants,omitempty"`
-	Deeds         uint64 `protobuf:"varint,21,opt,name=deeds,proto3" json:"deeds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Event) Reset() {
-	*x = Event{}
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Event) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Event) ProtoMessage() {}
-
-func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Event.ProtoReflect.Descriptor instead.
-func (*Event) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_ledger_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *Event) GetKind() Event_Kind {
-	if x != nil {
-		return x.Kind
-	}
-	return Event_CHANGED
-}
-
-func (x *Event) GetState() msg.State {
-	if x != nil {
-		return x.State
-	}
-	return msg.State(0)
-}
-
-func (x *Event) GetAt() int64 {
-	if x != nil {
-		return x.At
-	}
-	return 0
-}
-
-func (x *Event) GetBy() string {
-	if x != nil {
-		return x.By
-	}
-	return ""
-}
-
-func (x *Event) GetPass() *Pass {
-	if x != nil {
-		return x.Pass
-	}
-	return nil
-}
-
-func (x *Event) GetGrants() uint64 {
-	if x != nil {
-		return x.Grants
-	}
-	return 0
-}
-
-func (x *Event) GetDeeds() uint64 {
-	if x != nil {
-		return x.Deeds
-	}
-	return 0
-}
-
-type Pass struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Station       int32                  `protobuf:"varint,1,opt,name=station,proto3" json:"station,omitempty"`
-	Start         int64                  `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Pass) Reset() {
-	*x = Pass{}
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Pass) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Pass) ProtoMessage() {}
-
-func (x *Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Pass.ProtoReflect.Descriptor instead.
-func (*Pass) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_ledger_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *Pass) GetStation() int32 {
-	if x != nil {
-		return x.Station
-	}
-	return 0
-}
-
-func (x *Pass) GetStart() int64 {
-	if x != nil {
-		return x.Start
-	}
-	return 0
-}
-
 // A Tick lets the ledger seal, acknowledge and expire, and says what the leader sees of the stations.
 type Tick struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1652,7 +705,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[13]
+	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +717,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[13]
+	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +730,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_ledger_proto_rawDescGZIP(), []int{13}
+	return file_internal_rules_ledger_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Tick) GetNoticeS() int64 {
@@ -1749,7 +802,7 @@ type Sealing struct {
 
 func (x *Sealing) Reset() {
 	*x = Sealing{}
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[14]
+	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1761,7 +814,7 @@ func (x *Sealing) String() string {
 func (*Sealing) ProtoMessage() {}
 
 func (x *Sealing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[14]
+	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1774,7 +827,7 @@ func (x *Sealing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sealing.ProtoReflect.Descriptor instead.
 func (*Sealing) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_ledger_proto_rawDescGZIP(), []int{14}
+	return file_internal_rules_ledger_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Sealing) GetStation() int32 {
@@ -1816,7 +869,7 @@ type Downlink struct {
 
 func (x *Downlink) Reset() {
 	*x = Downlink{}
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[15]
+	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1828,7 +881,7 @@ func (x *Downlink) String() string {
 func (*Downlink) ProtoMessage() {}
 
 func (x *Downlink) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[15]
+	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1841,7 +894,7 @@ func (x *Downlink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Downlink.ProtoReflect.Descriptor instead.
 func (*Downlink) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_ledger_proto_rawDescGZIP(), []int{15}
+	return file_internal_rules_ledger_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Downlink) GetReport() *msg.Report {
@@ -1877,7 +930,7 @@ type Hear struct {
 
 func (x *Hear) Reset() {
 	*x = Hear{}
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[16]
+	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1889,7 +942,7 @@ func (x *Hear) String() string {
 func (*Hear) ProtoMessage() {}
 
 func (x *Hear) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[16]
+	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1902,7 +955,7 @@ func (x *Hear) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hear.ProtoReflect.Descriptor instead.
 func (*Hear) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_ledger_proto_rawDescGZIP(), []int{16}
+	return file_internal_rules_ledger_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Hear) GetNation() int32 {
@@ -1940,1423 +993,17 @@ func (x *Hear) GetVouchedFor() bool {
 	return false
 }
 
-// Give debits unclaimed quota. With an id it is a person's gift, made whole or
-// not at all, and once. Without, it gives as much of this as is still free,
-// as a loan.
-type Give struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Receiver      int32                  `protobuf:"varint,2,opt,name=receiver,proto3" json:"receiver,omitempty"`
-	Satellite     int32                  `protobuf:"varint,3,opt,name=satellite,proto3" json:"satellite,omitempty"`
-	Hour          int64                  `protobuf:"varint,4,opt,name=hour,proto3" json:"hour,omitempty"`
-	Time          []*msg.Span            `protobuf:"bytes,5,rep,name=time,proto3" json:"time,omitempty"`
-	Seconds       int64                  `protobuf:"varint,6,opt,name=seconds,proto3" json:"seconds,omitempty"` // this many more, wherever the ledger can best spare them
-	EnergyJ       int64                  `protobuf:"varint,7,opt,name=energy_j,json=energyJ,proto3" json:"energy_j,omitempty"`
-	StorageMb     int64                  `protobuf:"varint,8,opt,name=storage_mb,json=storageMb,proto3" json:"storage_mb,omitempty"`
-	Back          bool                   `protobuf:"varint,9,opt,name=back,proto3" json:"back,omitempty"`                             // it returns a loan, which may take the nation below its reserve
-	KeepFloor     bool                   `protobuf:"varint,10,opt,name=keep_floor,json=keepFloor,proto3" json:"keep_floor,omitempty"` // no person decided on it, so it must leave the nation its floor
-	Least         *Give                  `protobuf:"bytes,11,opt,name=least,proto3" json:"least,omitempty"`                           // what to give instead, if this would not
-	InPart        bool                   `protobuf:"varint,32,opt,name=in_part,json=inPart,proto3" json:"in_part,omitempty"`          // orders wait for it, so failing that, give what the floor allows
-	Trial         bool                   `protobuf:"varint,33,opt,name=trial,proto3" json:"trial,omitempty"`                          // give nothing, and answer with a deed that has only the seconds and budget that would have been given
-	SmallestJ     int64                  `protobuf:"varint,34,opt,name=smallest_j,json=smallestJ,proto3" json:"smallest_j,omitempty"` // as in a Want
-	SmallestMb    int64                  `protobuf:"varint,35,opt,name=smallest_mb,json=smallestMb,proto3" json:"smallest_mb,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Give) Reset() {
-	*x = Give{}
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[17]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Give) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Give) ProtoMessage() {}
-
-func (x *Give) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[17]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Give.ProtoReflect.Descriptor instead.
-func (*Give) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_ledger_proto_rawDescGZIP(), []int{17}
-}
-
-func (x *Give) GetId() string {
-	if x != nil {
-		return x.Id
-	}
-	return ""
-}
-
-func (x *Give) GetReceiver() int32 {
-	if x != nil {
-		return x.Receiver
-	}
-	return 0
-}
-
-func (x *Give) GetSatellite() int32 {
-	if x != nil {
-		return x.Satellite
-	}
-	return 0
-}
-
-func (x *Give) GetHour() int64 {
-	if x != nil {
-		return x.Hour
-	}
-	return 0
-}
-
-func (x *Give) GetTime() []*msg.Span {
-	if x != nil {
-		return x.Time
-	}
-	return nil
-}
-
-func (x *Give) GetSeconds() int64 {
-	if x != nil {
-		return x.Seconds
-	}
-	return 0
-}
-
-func (x *Give) GetEnergyJ() int64 {
-	if x != nil {
-		return x.EnergyJ
-	}
-	return 0
-}
-
-func (x *Give) GetStorageMb() int64 {
-	if x != nil {
-		return x.StorageMb
-	}
-	return 0
-}
-
-func (x *Give) GetBack() bool {
-	if x != nil {
-		return x.Back
-	}
-	return false
-}
-
-func (x *Give) GetKeepFloor() bool {
-	if x != nil {
-		return x.KeepFloor
-	}
-	return false
-}
-
-func (x *Give) GetLeast() *Give {
-	if x != nil {
-		return x.Least
-	}
-	return nil
-}
-
-func (x *Give) GetInPart() bool {
-	if x != nil {
-		return x.InPart
-	}
-	return false
-}
-
-func (x *Give) GetTrial() bool {
-	if x != nil {
-		return x.Trial
-	}
-	return false
-}
-
-func (x *Give) GetSmallestJ() int64 {
-	if x != nil {
-		return x.SmallestJ
-	}
-	return 0
-}
-
-func (x *Give) GetSmallestMb() int64 {
-	if x != nil {
-		return x.SmallestMb
-	}
-	return 0
-}
-
-// A FloorCount says how many orders of each typical length the nation has room for in one hour, on all satellites of one kind.
-type FloorCount struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	CountedAt     int64                  `protobuf:"varint,1,opt,name=counted_at,json=countedAt,proto3" json:"counted_at,omitempty"`
-	Kept          []int64                `protobuf:"varint,2,rep,packed,name=kept,proto3" json:"kept,omitempty"`   // on what it has kept of its share
-	Dealt         []int64                `protobuf:"varint,3,rep,packed,name=dealt,proto3" json:"dealt,omitempty"` // on all of its share
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FloorCount) Reset() {
-	*x = FloorCount{}
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[18]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FloorCount) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FloorCount) ProtoMessage() {}
-
-func (x *FloorCount) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[18]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FloorCount.ProtoReflect.Descriptor instead.
-func (*FloorCount) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_ledger_proto_rawDescGZIP(), []int{18}
-}
-
-func (x *FloorCount) GetCountedAt() int64 {
-	if x != nil {
-		return x.CountedAt
-	}
-	return 0
-}
-
-func (x *FloorCount) GetKept() []int64 {
-	if x != nil {
-		return x.Kept
-	}
-	return nil
-}
-
-func (x *FloorCount) GetDealt() []int64 {
-	if x != nil {
-		return x.Dealt
-	}
-	return nil
-}
-
-// Publish brings the signatures of deeds whose debits are committed.
-type Publish struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Signatures    []*Signature           `protobuf:"bytes,1,rep,name=signatures,proto3" json:"signatures,omitempty"`
-	Stalled       []uint64               `protobuf:"varint,2,rep,packed,name=stalled,proto3" json:"stalled,omitempty"` // deeds that have waited too long for their witnesses
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Publish) Reset() {
-	*x = Publish{}
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[19]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Publish) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Publish) ProtoMessage() {}
-
-func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[19]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Publish.ProtoReflect.Descriptor instead.
-func (*Publish) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_ledger_proto_rawDescGZIP(), []int{19}
-}
-
-func (x *Publish) GetSignatures() []*Signature {
-	if x != nil {
-		return x.Signatures
-	}
-	return nil
-}
-
-func (x *Publish) GetStalled() []uint64 {
-	if x != nil {
-		return x.Stalled
-	}
-	return nil
-}
-
-type Signature struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	Deed              uint64                 `protobuf:"varint,1,opt,name=deed,proto3" json:"deed,omitempty"`
-	Signature         []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
-	Countersignatures []byte                 `protobuf:"bytes,3,opt,name=countersignatures,proto3" json:"countersignatures,omitempty"` // as in Signed; the proposer has checked them
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
-}
-
-func (x *Signature) Reset() {
-	*x = Signature{}
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[20]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Signature) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Signature) ProtoMessage() {}
-
-func (x *Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[20]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Signature.ProtoReflect.Descriptor instead.
-func (*Signature) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_ledger_proto_rawDescGZIP(), []int{20}
-}
-
-func (x *Signature) GetDeed() uint64 {
-	if x != nil {
-		return x.Deed
-	}
-	return 0
-}
-
-func (x *Signature) GetSignature() []byte {
-	if x != nil {
-		return x.Signature
-	}
-	return nil
-}
-
-func (x *Signature) GetCountersignatures() []byte {
-	if x != nil {
-		return x.Countersignatures
-	}
-	return nil
-}
-
-// Witness records the deeds of a partner's plea, whose signature the proposer has checked.
-type Witness struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Giver         int32                  `protobuf:"varint,1,opt,name=giver,proto3" json:"giver,omitempty"`
-	Mandate       uint32                 `protobuf:"varint,2,opt,name=mandate,proto3" json:"mandate,omitempty"`
-	Key           []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"` // that signed the plea
-	Deeds         []*Pleaded             `protobuf:"bytes,4,rep,name=deeds,proto3" json:"deeds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Witness) Reset() {
-	*x = Witness{}
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[21]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Witness) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Witness) ProtoMessage() {}
-
-func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[21]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Witness.ProtoReflect.Descriptor instead.
-func (*Witness) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_ledger_proto_rawDescGZIP(), []int{21}
-}
-
-func (x *Witness) GetGiver() int32 {
-	if x != nil {
-		return x.Giver
-	}
-	return 0
-}
-
-func (x *Witness) GetMandate() uint32 {
-	if x != nil {
-		return x.Mandate
-	}
-	return 0
-}
-
-func (x *Witness) GetKey() []byte {
-	if x != nil {
-		return x.Key
-	}
-	return nil
-}
-
-func (x *Witness) GetDeeds() []*Pleaded {
-	if x != nil {
-		return x.Deeds
-	}
-	return nil
-}
-
-// Pleaded is all that a witness needs of a deed.
-type Pleaded struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Satellite     int32                  `protobuf:"varint,1,opt,name=satellite,proto3" json:"satellite,omitempty"`
-	Hour          int64                  `protobuf:"varint,2,opt,name=hour,proto3" json:"hour,omitempty"`
-	Mandate       uint32                 `protobuf:"varint,3,opt,name=mandate,proto3" json:"mandate,omitempty"`
-	After         uint64                 `protobuf:"varint,4,opt,name=after,proto3" json:"after,omitempty"` // 0 for its giver's first in that slot
-	Number        uint64                 `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
-	Digest        []byte                 `protobuf:"bytes,6,opt,name=digest,proto3" json:"digest,omitempty"` // SHA-256 of its body
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Pleaded) Reset() {
-	*x = Pleaded{}
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[22]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Pleaded) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Pleaded) ProtoMessage() {}
-
-func (x *Pleaded) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[22]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Pleaded.ProtoReflect.Descriptor instead.
-func (*Pleaded) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_ledger_proto_rawDescGZIP(), []int{22}
-}
-
-func (x *Pleaded) GetSatellite() int32 {
-	if x != nil {
-		return x.Satellite
-	}
-	return 0
-}
-
-func (x *Pleaded) GetHour() int64 {
-	if x != nil {
-		return x.Hour
-	}
-	return 0
-}
-
-func (x *Pleaded) GetMandate() uint32 {
-	if x != nil {
-		return x.Mandate
-	}
-	return 0
-}
-
-func (x *Pleaded) GetAfter() uint64 {
-	if x != nil {
-		return x.After
-	}
-	return 0
-}
-
-func (x *Pleaded) GetNumber() uint64 {
-	if x != nil {
-		return x.Number
-	}
-	return 0
-}
-
-func (x *Pleaded) GetDigest() []byte {
-	if x != nil {
-		return x.Digest
-	}
-	return nil
-}
-
-// Fetched brings deeds that others wait for, from a partner that need not be their giver.
-type Fetched struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Deeds         []*msg.Signed          `protobuf:"bytes,1,rep,name=deeds,proto3" json:"deeds,omitempty"`
-	Checked       bool                   `protobuf:"varint,2,opt,name=checked,proto3" json:"checked,omitempty"` // as in Hear
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Fetched) Reset() {
-	*x = Fetched{}
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[23]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Fetched) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Fetched) ProtoMessage() {}
-
-func (x *Fetched) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[23]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Fetched.ProtoReflect.Descriptor instead.
-func (*Fetched) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_ledger_proto_rawDescGZIP(), []int{23}
-}
-
-func (x *Fetched) GetDeeds() []*msg.Signed {
-	if x != nil {
-		return x.Deeds
-	}
-	return nil
-}
-
-func (x *Fetched) GetChecked() bool {
-	if x != nil {
-		return x.Checked
-	}
-	return false
-}
-
-// Policy is what a nation's administrators have set.
-type Policy struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The part of its charter share that it never lends unasked by a person.
-	ReservePercent    int64   `protobuf:"varint,1,opt,name=reserve_percent,json=reservePercent,proto3" json:"reserve_percent,omitempty"`
-	RefusedPartners   []int32 `protobuf:"varint,2,rep,packed,name=refused_partners,json=refusedPartners,proto3" json:"refused_partners,omitempty"`
-	RefusedSatellites []int32 `protobuf:"varint,3,rep,packed,name=refused_satellites,json=refusedSatellites,proto3" json:"refused_satellites,omitempty"`
-	// How long ended orders and deeds are kept, and so how long an id stays a retry.
-	// In a command, 0 leaves it as it is.
-	RetentionS int64 `protobuf:"varint,4,opt,name=retention_s,json=retentionS,proto3" json:"retention_s,omitempty"`
-	// Rises with each change. A command that gives one replaces only that revision.
-	Revision      uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Policy) Reset() {
-	*x = Policy{}
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[24]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Policy) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Policy) ProtoMessage() {}
-
-func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[24]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Policy.ProtoReflect.Descriptor instead.
-func (*Policy) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_ledger_proto_rawDescGZIP(), []int{24}
-}
-
-func (x *Policy) GetReservePercent() int64 {
-	if x != nil {
-		return x.ReservePercent
-	}
-	return 0
-}
-
-func (x *Policy) GetRefusedPartners() []int32 {
-	if x != nil {
-		return x.RefusedPartners
-	}
-	return nil
-}
-
-func (x *Policy) GetRefusedSatellites() []int32 {
-	if x != nil {
-		return x.RefusedSatellites
-	}
-	return nil
-}
-
-func (x *Policy) GetRetentionS() int64 {
-	if x != nil {
-		return x.RetentionS
-	}
-	return 0
-}
-
-func (x *Policy) GetRevision() uint64 {
-	if x != nil {
-		return x.Revision
-	}
-	return 0
-}
-
-type Token struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Role          Token_Role             `protobuf:"varint,2,opt,name=role,proto3,enum=boreal.ledger.Token_Role" json:"role,omitempty"`
-	Hash          []byte                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"` // SHA-256 of the secret
-	Created       int64                  `protobuf:"varint,4,opt,name=created,proto3" json:"created,omitempty"`
-	Revoked       bool                   `protobuf:"varint,5,opt,name=revoked,proto3" json:"revoked,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Token) Reset() {
-	*x = Token{}
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[25]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Token) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Token) ProtoMessage() {}
-
-func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[25]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Token.ProtoReflect.Descriptor instead.
-func (*Token) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_ledger_proto_rawDescGZIP(), []int{25}
-}
-
-func (x *Token) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *Token) GetRole() Token_Role {
-	if x != nil {
-		return x.Role
-	}
-	return Token_READ
-}
-
-func (x *Token) GetHash() []byte {
-	if x != nil {
-		return x.Hash
-	}
-	return nil
-}
-
-func (x *Token) GetCreated() int64 {
-	if x != nil {
-		return x.Created
-	}
-	return 0
-}
-
-func (x *Token) GetRevoked() bool {
-	if x != nil {
-		return x.Revoked
-	}
-	return false
-}
-
-// An Act is an entry of the audit trail.
-type Act struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	At            int64                  `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
-	By            string                 `protobuf:"bytes,3,opt,name=by,proto3" json:"by,omitempty"`
-	Kind          string                 `protobuf:"bytes,4,opt,name=kind,proto3" json:"kind,omitempty"` // cancel, give, vote, ruling, policy, token, time, incident, halt, restore or overrule
-	What          string                 `protobuf:"bytes,5,opt,name=what,proto3" json:"what,omitempty"`
-	AfterOrder    uint64                 `protobuf:"varint,6,opt,name=after_order,json=afterOrder,proto3" json:"after_order,omitempty"` // the newest serial at the time, which places it among the orders
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Act) Reset() {
-	*x = Act{}
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[26]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Act) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Act) ProtoMessage() {}
-
-func (x *Act) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[26]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Act.ProtoReflect.Descriptor instead.
-func (*Act) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_ledger_proto_rawDescGZIP(), []int{26}
-}
-
-func (x *Act) GetNumber() uint64 {
-	if x != nil {
-		return x.Number
-	}
-	return 0
-}
-
-func (x *Act) GetAt() int64 {
-	if x != nil {
-		return x.At
-	}
-	return 0
-}
-
-func (x *Act) GetBy() string {
-	if x != nil {
-		return x.By
-	}
-	return ""
-}
-
-func (x *Act) GetKind() string {
-	if x != nil {
-		return x.Kind
-	}
-	return ""
-}
-
-func (x *Act) GetWhat() string {
-	if x != nil {
-		return x.What
-	}
-	return ""
-}
-
-func (x *Act) GetAfterOrder() uint64 {
-	if x != nil {
-		return x.AfterOrder
-	}
-	return 0
-}
-
-// Totals is the ledger's state apart from its lanes, orders and deeds.
-type Totals struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Version        uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Charter        []byte                 `protobuf:"bytes,2,opt,name=charter,proto3" json:"charter,omitempty"` // its fingerprint
-	Nation         int32                  `protobuf:"varint,3,opt,name=nation,proto3" json:"nation,omitempty"`
-	Now            int64                  `protobuf:"varint,4,opt,name=now,proto3" json:"now,omitempty"`
-	Revision       uint64                 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"` // see Ledger.Version
-	Orders         uint64                 `protobuf:"varint,6,opt,name=orders,proto3" json:"orders,omitempty"`
-	Granted        uint64                 `protobuf:"varint,7,opt,name=granted,proto3" json:"granted,omitempty"`
-	Acts           uint64                 `protobuf:"varint,8,opt,name=acts,proto3" json:"acts,omitempty"`
-	Records        uint64                 `protobuf:"varint,9,opt,name=records,proto3" json:"records,omitempty"` // deeds and certificates, which are saved in the order that they came
-	NoticeS        int64                  `protobuf:"varint,10,opt,name=notice_s,json=noticeS,proto3" json:"notice_s,omitempty"`
-	Unreachable    []int32                `protobuf:"varint,11,rep,packed,name=unreachable,proto3" json:"unreachable,omitempty"`
-	Doubted        []int32                `protobuf:"varint,145,rep,packed,name=doubted,proto3" json:"doubted,omitempty"`                         // as in the last Tick that was surveyed, but see doubtOldNews
-	LastStarts     []int64                `protobuf:"varint,213,rep,packed,name=last_starts,json=lastStarts,proto3" json:"last_starts,omitempty"` // as in the last Tick
-	ScheduledTo    int64                  `protobuf:"varint,12,opt,name=scheduled_to,json=scheduledTo,proto3" json:"scheduled_to,omitempty"`      // the first hour without a timetable of the nation's own
-	SweptThrough   uint64                 `protobuf:"varint,13,opt,name=swept_through,json=sweptThrough,proto3" json:"swept_through,omitempty"`   // orders up to this serial are past retention
-	SweepAfter     int64                  `protobuf:"varint,14,opt,name=sweep_after,json=sweepAfter,proto3" json:"sweep_after,omitempty"`
-	Halted         string                 `protobuf:"bytes,15,opt,name=halted,proto3" json:"halted,omitempty"`                                          // why it has stopped granting, if it has
-	Restored       bool                   `protobuf:"varint,40,opt,name=restored,proto3" json:"restored,omitempty"`                                     // it was made from a backup, and no administrator has said that nothing was lost
-	VouchedAt      int64                  `protobuf:"varint,41,opt,name=vouched_at,json=vouchedAt,proto3" json:"vouched_at,omitempty"`                  // when one last said so
-	HaltedInBackup bool                   `protobuf:"varint,42,opt,name=halted_in_backup,json=haltedInBackup,proto3" json:"halted_in_backup,omitempty"` // while it is restored: the halt is older than the restore
-	Policy         *Policy                `protobuf:"bytes,16,opt,name=policy,proto3" json:"policy,omitempty"`
-	LastDeed       []uint64               `protobuf:"varint,17,rep,packed,name=last_deed,json=lastDeed,proto3" json:"last_deed,omitempty"` // by giver: see Ledger.LastDeed
-	SaidDeed       []uint64               `protobuf:"varint,79,rep,packed,name=said_deed,json=saidDeed,proto3" json:"said_deed,omitempty"` // by giver: the last deed that it says it has published
-	NextLane       int32                  `protobuf:"varint,18,opt,name=next_lane,json=nextLane,proto3" json:"next_lane,omitempty"`        // where a tick that ran out of time goes on
-	NextQueued     uint64                 `protobuf:"varint,19,opt,name=next_queued,json=nextQueued,proto3" json:"next_queued,omitempty"`
-	OverruledUntil int64                  `protobuf:"varint,30,opt,name=overruled_until,json=overruledUntil,proto3" json:"overruled_until,omitempty"` // nothing halts the nation before then
-	Keys           [][]byte               `protobuf:"bytes,31,rep,name=keys,proto3" json:"keys,omitempty"`                                            // as in the last Tick
-	MissingKeys    [][]byte               `protobuf:"bytes,122,rep,name=missing_keys,json=missingKeys,proto3" json:"missing_keys,omitempty"`          // likewise
-	LeewayS        int64                  `protobuf:"varint,32,opt,name=leeway_s,json=leewayS,proto3" json:"leeway_s,omitempty"`                      // the most that any segment has allowed
-	Era            uint64                 `protobuf:"varint,50,opt,name=era,proto3" json:"era,omitempty"`                                             // how often an administrator has set the time
-	LeaptS         int64                  `protobuf:"varint,51,opt,name=leapt_s,json=leaptS,proto3" json:"leapt_s,omitempty"`                         // how much of now is leaps that may yet be undone
-	LeaptAt        int64                  `protobuf:"varint,52,opt,name=leapt_at,json=leaptAt,proto3" json:"leapt_at,omitempty"`                      // the last of them
-	KeptFromHour   int64                  `protobuf:"varint,53,opt,name=kept_from_hour,json=keptFromHour,proto3" json:"kept_from_hour,omitempty"`     // deeds for earlier hours are forgotten
-	CountedFrom    int64                  `protobuf:"varint,54,opt,name=counted_from,json=countedFrom,proto3" json:"counted_from,omitempty"`          // the latest that any batch of this era has said
-	Gap            uint64                 `protobuf:"varint,55,opt,name=gap,proto3" json:"gap,omitempty"`                                             // names the last gap in the time, if any; see gaps.go
-	FoundedAlone   bool                   `protobuf:"varint,56,opt,name=founded_alone,json=foundedAlone,proto3" json:"founded_alone,omitempty"`       // no majority of the nations has yet borne out the time of its founding
-	AloneSinceGap  bool                   `protobuf:"varint,104,opt,name=alone_since_gap,json=aloneSinceGap,proto3" json:"alone_since_gap,omitempty"` // nor its time since the last gap, or since its founding
-	SaysHad        []uint32               `protobuf:"varint,77,rep,packed,name=says_had,json=saysHad,proto3" json:"says_had,omitempty"`               // see Says
-	SaysOverruled  bool                   `protobuf:"varint,78,opt,name=says_overruled,json=saysOverruled,proto3" json:"says_overruled,omitempty"`
-	VoiceShown     []byte                 `protobuf:"bytes,109,opt,name=voice_shown,json=voiceShown,proto3" json:"voice_shown,omitempty"`         // the last voice for which both logs were given an entry
-	BootstrapMark  string                 `protobuf:"bytes,75,opt,name=bootstrap_mark,json=bootstrapMark,proto3" json:"bootstrap_mark,omitempty"` // see Bootstraps
-	BootstrapKept  string                 `protobuf:"bytes,76,opt,name=bootstrap_kept,json=bootstrapKept,proto3" json:"bootstrap_kept,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-}
-
-func (x *Totals) Reset() {
-	*x = Totals{}
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[27]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Totals) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Totals) ProtoMessage() {}
-
-func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[27]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Totals.ProtoReflect.Descriptor instead.
-func (*Totals) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_ledger_proto_rawDescGZIP(), []int{27}
-}
-
-func (x *Totals) GetVersion() uint32 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
-func (x *Totals) GetCharter() []byte {
-	if x != nil {
-		return x.Charter
-	}
-	return nil
-}
-
-func (x *Totals) GetNation() int32 {
-	if x != nil {
-		return x.Nation
-	}
-	return 0
-}
-
-func (x *Totals) GetNow() int64 {
-	if x != nil {
-		return x.Now
-	}
-	return 0
-}
-
-func (x *Totals) GetRevision() uint64 {
-	if x != nil {
-		return x.Revision
-	}
-	return 0
-}
-
-func (x *Totals) GetOrders() uint64 {
-	if x != nil {
-		return x.Orders
-	}
-	return 0
-}
-
-func (x *Totals) GetGranted() uint64 {
-	if x != nil {
-		return x.Granted
-	}
-	return 0
-}
-
-func (x *Totals) GetActs() uint64 {
-	if x != nil {
-		return x.Acts
-	}
-	return 0
-}
-
-func (x *Totals) GetRecords() uint64 {
-	if x != nil {
-		return x.Records
-	}
-	return 0
-}
-
-func (x *Totals) GetNoticeS() int64 {
-	if x != nil {
-		return x.NoticeS
-	}
-	return 0
-}
-
-func (x *Totals) GetUnreachable() []int32 {
-	if x != nil {
-		return x.Unreachable
-	}
-	return nil
-}
-
-func (x *Totals) GetDoubted() []int32 {
-	if x != nil {
-		return x.Doubted
-	}
-	return nil
-}
-
-func (x *Totals) GetLastStarts() []int64 {
-	if x != nil {
-		return x.LastStarts
-	}
-	return nil
-}
-
-func (x *Totals) GetScheduledTo() int64 {
-	if x != nil {
-		return x.ScheduledTo
-	}
-	return 0
-}
-
-func (x *Totals) GetSweptThrough() uint64 {
-	if x != nil {
-		return x.SweptThrough
-	}
-	return 0
-}
-
-func (x *Totals) GetSweepAfter() int64 {
-	if x != nil {
-		return x.SweepAfter
-	}
-	return 0
-}
-
-func (x *Totals) GetHalted() string {
-	if x != nil {
-		return x.Halted
-	}
-	return ""
-}
-
-func (x *Totals) GetRestored() bool {
-	if x != nil {
-		return x.Restored
-	}
-	return false
-}
-
-func (x *Totals) GetVouchedAt() int64 {
-	if x != nil {
-		return x.VouchedAt
-	}
-	return 0
-}
-
-func (x *Totals) GetHaltedInBackup() bool {
-	if x != nil {
-		return x.HaltedInBackup
-	}
-	return false
-}
-
-func (x *Totals) GetPolicy() *Policy {
-	if x != nil {
-		return x.Policy
-	}
-	return nil
-}
-
-func (x *Totals) GetLastDeed() []uint64 {
-	if x != nil {
-		return x.LastDeed
-	}
-	return nil
-}
-
-func (x *Totals) GetSaidDeed() []uint64 {
-	if x != nil {
-		return x.SaidDeed
-	}
-	return nil
-}
-
-func (x *Totals) GetNextLane() int32 {
-	if x != nil {
-		return x.NextLane
-	}
-	return 0
-}
-
-func (x *Totals) GetNextQueued() uint64 {
-	if x != nil {
-		return x.NextQueued
-	}
-	return 0
-}
-
-func (x *Totals) GetOverruledUntil() int64 {
-	if x != nil {
-		return x.OverruledUntil
-	}
-	return 0
-}
-
-func (x *Totals) GetKeys() [][]byte {
-	if x != nil {
-		return x.Keys
-	}
-	return nil
-}
-
-func (x *Totals) GetMissingKeys() [][]byte {
-	if x != nil {
-		return x.MissingKeys
-	}
-	return nil
-}
-
-func (x *Totals) GetLeewayS() int64 {
-	if x != nil {
-		return x.LeewayS
-	}
-	return 0
-}
-
-func (x *Totals) GetEra() uint64 {
-	if x != nil {
-		return x.Era
-	}
-	return 0
-}
-
-func (x *Totals) GetLeaptS() int64 {
-	if x != nil {
-		return x.LeaptS
-	}
-	return 0
-}
-
-func (x *Totals) GetLeaptAt() int64 {
-	if x != nil {
-		return x.LeaptAt
-	}
-	return 0
-}
-
-func (x *Totals) GetKeptFromHour() int64 {
-	if x != nil {
-		return x.KeptFromHour
-	}
-	return 0
-}
-
-func (x *Totals) GetCountedFrom() int64 {
-	if x != nil {
-		return x.CountedFrom
-	}
-	return 0
-}
-
-func (x *Totals) GetGap() uint64 {
-	if x != nil {
-		return x.Gap
-	}
-	return 0
-}
-
-func (x *Totals) GetFoundedAlone() bool {
-	if x != nil {
-		return x.FoundedAlone
-	}
-	return false
-}
-
-func (x *Totals) GetAloneSinceGap() bool {
-	if x != nil {
-		return x.AloneSinceGap
-	}
-	return false
-}
-
-func (x *Totals) GetSaysHad() []uint32 {
-	if x != nil {
-		return x.SaysHad
-	}
-	return nil
-}
-
-func (x *Totals) GetSaysOverruled() bool {
-	if x != nil {
-		return x.SaysOverruled
-	}
-	return false
-}
-
-func (x *Totals) GetVoiceShown() []byte {
-	if x != nil {
-		return x.VoiceShown
-	}
-	return nil
-}
-
-func (x *Totals) GetBootstrapMark() string {
-	if x != nil {
-		return x.BootstrapMark
-	}
-	return ""
-}
-
-func (x *Totals) GetBootstrapKept() string {
-	if x != nil {
-		return x.BootstrapKept
-	}
-	return ""
-}
-
-// LaneState is what the ledger knows of one satellite, apart from its orders.
-type LaneState struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	LastNumber       uint64                 `protobuf:"varint,1,opt,name=last_number,json=lastNumber,proto3" json:"last_number,omitempty"`
-	Boot             uint64                 `protobuf:"fixed64,2,opt,name=boot,proto3" json:"boot,omitempty"`
-	Generation       uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
-	ReceiptsThrough  uint64                 `protobuf:"varint,4,opt,name=receipts_through,json=receiptsThrough,proto3" json:"receipts_through,omitempty"`
-	CertificatesHeld [][]byte               `protobuf:"bytes,5,rep,name=certificates_held,json=certificatesHeld,proto3" json:"certificates_held,omitempty"`
-	BootedBy         int64                  `protobuf:"varint,6,opt,name=booted_by,json=bootedBy,proto3" json:"booted_by,omitempty"`        // boot began no later than this, by the ledger's clock
-	FormerBoot       uint64                 `protobuf:"fixed64,7,opt,name=former_boot,json=formerBoot,proto3" json:"former_boot,omitempty"` // the one that was sent commands before it
-	// The highest watch_s in that boot's reports, and the latest that it can have been when that came.
-	ReportedWatchS int64  `protobuf:"varint,20,opt,name=reported_watch_s,json=reportedWatchS,proto3" json:"reported_watch_s,omitempty"`
-	ReportedBy     int64  `protobuf:"varint,21,opt,name=reported_by,json=reportedBy,proto3" json:"reported_by,omitempty"`
-	ReportedDoubtS int64  `protobuf:"varint,44,opt,name=reported_doubt_s,json=reportedDoubtS,proto3" json:"reported_doubt_s,omitempty"` // how much of that was doubt
-	EarlyTo        int64  `protobuf:"varint,40,opt,name=early_to,json=earlyTo,proto3" json:"early_to,omitempty"`                        // see lane.untraceable
-	Gap            uint64 `protobuf:"varint,41,opt,name=gap,proto3" json:"gap,omitempty"`                                               // since this gap in the ledger's time, boot is known to be at most lead_s ahead of that
-	LeadS          int64  `protobuf:"varint,42,opt,name=lead_s,json=leadS,proto3" json:"lead_s,omitempty"`
-	GapTo          int64  `protobuf:"varint,43,opt,name=gap_to,json=gapTo,proto3" json:"gap_to,omitempty"`                // an earlier boot may have got so far in a gap or with a wider leeway, whenever boot began
-	LeewayS        int64  `protobuf:"varint,61,opt,name=leeway_s,json=leewayS,proto3" json:"leeway_s,omitempty"`          // the most that any segment has allowed boot; 0 if it is as in Totals
-	Era            uint64 `protobuf:"varint,51,opt,name=era,proto3" json:"era,omitempty"`                                 // the latest that the satellite has reported since boot was taken up,
-	EraMandate     uint32 `protobuf:"varint,52,opt,name=era_mandate,json=eraMandate,proto3" json:"era_mandate,omitempty"` // and under which mandate
-	// The last reinstatement there: the earliest mandate that it continues, the one that it granted, and the last hour that a thief can have reached before it. See Ledger.Uncleared.
-	ReinstatedFrom uint32 `protobuf:"varint,48,opt,name=reinstated_from,json=reinstatedFrom,proto3" json:"reinstated_from,omitempty"`
-	ReinstatedAs   uint32 `protobuf:"varint,49,opt,name=reinstated_as,json=reinstatedAs,proto3" json:"reinstated_as,omitempty"`
-	SuspectToHour  int64  `protobuf:"varint,50,opt,name=suspect_to_hour,json=suspectToHour,proto3" json:"suspect_to_hour,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-}
-
-func (x *LaneState) Reset() {
-	*x = LaneState{}
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[28]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LaneState) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LaneState) ProtoMessage() {}
-
-func (x *LaneState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[28]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LaneState.ProtoReflect.Descriptor instead.
-func (*LaneState) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_ledger_proto_rawDescGZIP(), []int{28}
-}
-
-func (x *LaneState) GetLastNumber() uint64 {
-	if x != nil {
-		return x.LastNumber
-	}
-	return 0
-}
-
-func (x *LaneState) GetBoot() uint64 {
-	if x != nil {
-		return x.Boot
-	}
-	return 0
-}
-
-func (x *LaneState) GetGeneration() uint64 {
-	if x != nil {
-		return x.Generation
-	}
-	return 0
-}
-
-func (x *LaneState) GetReceiptsThrough() uint64 {
-	if x != nil {
-		return x.ReceiptsThrough
-	}
-	return 0
-}
-
-func (x *LaneState) GetCertificatesHeld() [][]byte {
-	if x != nil {
-		return x.CertificatesHeld
-	}
-	return nil
-}
-
-func (x *LaneState) GetBootedBy() int64 {
-	if x != nil {
-		return x.BootedBy
-	}
-	return 0
-}
-
-func (x *LaneState) GetFormerBoot() uint64 {
-	if x != nil {
-		return x.FormerBoot
-	}
-	return 0
-}
-
-func (x *LaneState) GetReportedWatchS() int64 {
-	if x != nil {
-		return x.ReportedWatchS
-	}
-	return 0
-}
-
-func (x *LaneState) GetReportedBy() int64 {
-	if x != nil {
-		return x.ReportedBy
-	}
-	return 0
-}
-
-func (x *LaneState) GetReportedDoubtS() int64 {
-	if x != nil {
-		return x.ReportedDoubtS
-	}
-	return 0
-}
-
-func (x *LaneState) GetEarlyTo() int64 {
-	if x != nil {
-		return x.EarlyTo
-	}
-	return 0
-}
-
-func (x *LaneState) GetGap() uint64 {
-	if x != nil {
-		return x.Gap
-	}
-	return 0
-}
-
-func (x *LaneState) GetLeadS() int64 {
-	if x != nil {
-		return x.LeadS
-	}
-	return 0
-}
-
-func (x *LaneState) GetGapTo() int64 {
-	if x != nil {
-		return x.GapTo
-	}
-	return 0
-}
-
-func (x *LaneState) GetLeewayS() int64 {
-	if x != nil {
-		return x.LeewayS
-	}
-	return 0
-}
-
-func (x *LaneState) GetEra() uint64 {
-	if x != nil {
-		return x.Era
-	}
-	return 0
-}
-
-func (x *LaneState) GetEraMandate() uint32 {
-	if x != nil {
-		return x.EraMandate
-	}
-	return 0
-}
-
-func (x *LaneState) GetReinstatedFrom() uint32 {
-	if x != nil {
-		return x.ReinstatedFrom
-	}
-	return 0
-}
-
-func (x *LaneState) GetReinstatedAs() uint32 {
-	if x != nil {
-		return x.ReinstatedAs
-	}
-	return 0
-}
-
-func (x *LaneState) GetSuspectToHour() int64 {
-	if x != nil {
-		return x.SuspectToHour
-	}
-	return 0
-}
-
-// A Gift is what a Give with an id came to.
-type Gift struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Give          *Give                  `protobuf:"bytes,1,opt,name=give,proto3" json:"give,omitempty"`
-	Deed          *msg.Signed            `protobuf:"bytes,2,opt,name=deed,proto3" json:"deed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Gift) Reset() {
-	*x = Gift{}
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[29]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Gift) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Gift) ProtoMessage() {}
-
-func (x *Gift) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_ledger_proto_msgTypes[29]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Gift.ProtoReflect.Descriptor instead.
-func (*Gift) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_ledger_proto_rawDescGZIP(), []int{29}
-}
-
-func (x *Gift) GetGive() *Give {
-	if x != nil {
-		return x.Give
-	}
-	return nil
-}
-
-func (x *Gift) GetDeed() *msg.Signed {
-	if x != nil {
-		return x.Deed
-	}
-	return nil
-}
-
 var File_internal_rules_ledger_ledger_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/uplink.proto\"\xe4\x01\n" +
+	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a!internal/rules/ledger/order.proto\x1a$internal/rules/ledger/transfer.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/uplink.proto\"\xfe\x01\n" +
 	"\x05Batch\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x122\n" +
 	"\bcommands\x18\x02 \x03(\v2\x16.boreal.ledger.CommandR\bcommands\x12\x17\n" +
 	"\adoubt_s\x18\x03 \x01(\x03R\x06doubtS\x12\x17\n" +
-	"\adelay_s\x18\x04 \x01(\x03R\x06delayS\x12\x10\n" +
+	"\adelay_s\x18\x04 \x01(\x03R\x06delayS\x12\x18\n" +
+	"\aversion\x18\x05 \x01(\rR\aversion\x12\x10\n" +
 	"\x03era\x18( \x01(\x04R\x03era\x12!\n" +
 	"\fcounted_from\x18) \x01(\x03R\vcountedFrom\x12\x14\n" +
 	"\x05alone\x18* \x01(\bR\x05alone\x12\x18\n" +
@@ -3387,10 +1034,7 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\awitness\x18, \x01(\v2\x16.boreal.ledger.WitnessH\x00R\awitness\x122\n" +
 	"\afetched\x18- \x01(\v2\x16.boreal.ledger.FetchedH\x00R\afetched\x12,\n" +
 	"\x05asked\x18\x15 \x01(\v2\x14.boreal.ledger.AskedH\x00R\x05askedB\x06\n" +
-	"\x04does\"C\n" +
-	"\x05Asked\x12\x16\n" +
-	"\x06lender\x18\x01 \x01(\x05R\x06lender\x12\"\n" +
-	"\x05wants\x18\x02 \x03(\v2\f.boreal.WantR\x05wants\"]\n" +
+	"\x04does\"]\n" +
 	"\x03Say\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x05R\areplica\x12$\n" +
@@ -3398,92 +1042,7 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\aSetTime\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x10\n" +
-	"\x03why\x18\x03 \x01(\tR\x03why\"\x96\x03\n" +
-	"\aRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
-	"\tsatellite\x18\x02 \x01(\x05R\tsatellite\x12%\n" +
-	"\x06target\x18\x03 \x01(\v2\r.boreal.PointR\x06target\x12\x1d\n" +
-	"\n" +
-	"not_before\x18\x04 \x01(\x03R\tnotBefore\x12\x1b\n" +
-	"\tnot_after\x18\x05 \x01(\x03R\bnotAfter\x12\x1d\n" +
-	"\n" +
-	"duration_s\x18\x06 \x01(\x03R\tdurationS\x12\x19\n" +
-	"\benergy_j\x18\a \x01(\x03R\aenergyJ\x12\x1d\n" +
-	"\n" +
-	"storage_mb\x18\b \x01(\x03R\tstorageMb\x12D\n" +
-	"\vacknowledge\x18\t \x01(\x0e2\".boreal.ledger.Request.AcknowledgeR\vacknowledge\x12\x14\n" +
-	"\x05queue\x18\n" +
-	" \x01(\bR\x05queue\x12\x12\n" +
-	"\x04note\x18\v \x01(\tR\x04note\"1\n" +
-	"\vAcknowledge\x12\f\n" +
-	"\bUNSTATED\x10\x00\x12\a\n" +
-	"\x03NOW\x10\x01\x12\v\n" +
-	"\aIN_TURN\x10\x02\"\xa3\x02\n" +
-	"\x06Submit\x120\n" +
-	"\arequest\x18\x01 \x01(\v2\x16.boreal.ledger.RequestR\arequest\x125\n" +
-	"\tsightings\x18\x02 \x03(\v2\x17.boreal.ledger.SightingR\tsightings\x12\x18\n" +
-	"\apatient\x18\x03 \x01(\bR\apatient\x12\x14\n" +
-	"\x05again\x18\x04 \x01(\bR\x05again\x12\x18\n" +
-	"\apartial\x18\x05 \x01(\bR\apartial\x12\x17\n" +
-	"\ain_turn\x18\x06 \x01(\bR\x06inTurn\x12\x1b\n" +
-	"\town_quota\x18\x13 \x01(\bR\bownQuota\x12\x18\n" +
-	"\aassured\x185 \x01(\bR\aassured\x12\x16\n" +
-	"\x06unsure\x186 \x01(\bR\x06unsure\"X\n" +
-	"\aResight\x12\x16\n" +
-	"\x06serial\x18\x01 \x01(\x04R\x06serial\x125\n" +
-	"\tsightings\x18\x02 \x03(\v2\x17.boreal.ledger.SightingR\tsightings\"P\n" +
-	"\bSighting\x12\x1c\n" +
-	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x14\n" +
-	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\x03R\x03end\"\xd4\x05\n" +
-	"\x05Order\x12\x16\n" +
-	"\x06serial\x18\x01 \x01(\x04R\x06serial\x120\n" +
-	"\arequest\x18\x02 \x01(\v2\x16.boreal.ledger.RequestR\arequest\x12#\n" +
-	"\x05state\x18\x03 \x01(\x0e2\r.boreal.StateR\x05state\x12&\n" +
-	"\x06reason\x18\x04 \x01(\x0e2\x0e.boreal.ReasonR\x06reason\x12\x1c\n" +
-	"\tsatellite\x18\x05 \x01(\x05R\tsatellite\x12\x14\n" +
-	"\x05start\x18\x06 \x01(\x03R\x05start\x12\x1f\n" +
-	"\vlane_number\x18\a \x01(\x04R\n" +
-	"laneNumber\x12\x18\n" +
-	"\amandate\x18\b \x01(\rR\amandate\x12'\n" +
-	"\x06epochs\x18\t \x03(\v2\x0f.boreal.StretchR\x06epochs\x12\x1a\n" +
-	"\bborrowed\x18\n" +
-	" \x01(\bR\bborrowed\x12\x1e\n" +
-	"\n" +
-	"cancelling\x18\v \x01(\bR\n" +
-	"cancelling\x12.\n" +
-	"\ahistory\x18\f \x03(\v2\x14.boreal.ledger.EventR\ahistory\x12-\n" +
-	"\x06advice\x18\r \x01(\v2\x15.boreal.ledger.AdviceR\x06advice\x125\n" +
-	"\tsightings\x18\x0e \x03(\v2\x17.boreal.ledger.SightingR\tsightings\x12\x1b\n" +
-	"\tbacking_j\x18\x0f \x01(\x03R\bbackingJ\x12\x1d\n" +
-	"\n" +
-	"backing_mb\x18\x10 \x01(\x03R\tbackingMb\x12#\n" +
-	"\rbacking_deeds\x18\x11 \x01(\x05R\fbackingDeeds\x12\x19\n" +
-	"\bgiven_up\x18\x18 \x01(\bR\agivenUp\x12 \n" +
-	"\tqueued_on\x18) \x01(\x05H\x00R\bqueuedOn\x88\x01\x01\x12\x1e\n" +
-	"\vset_back_to\x18( \x01(\x03R\tsetBackToB\f\n" +
-	"\n" +
-	"_queued_on\"L\n" +
-	"\x06Advice\x12\x1f\n" +
-	"\vcould_start\x18\x01 \x01(\x03R\n" +
-	"couldStart\x12!\n" +
-	"\fbehind_order\x18\x02 \x01(\tR\vbehindOrder\"\x9a\x02\n" +
-	"\x05Event\x12-\n" +
-	"\x04kind\x18\x01 \x01(\x0e2\x19.boreal.ledger.Event.KindR\x04kind\x12#\n" +
-	"\x05state\x18\x02 \x01(\x0e2\r.boreal.StateR\x05state\x12\x0e\n" +
-	"\x02at\x18\x03 \x01(\x03R\x02at\x12\x0e\n" +
-	"\x02by\x18\x04 \x01(\tR\x02by\x12'\n" +
-	"\x04pass\x18\x05 \x01(\v2\x13.boreal.ledger.PassR\x04pass\x12\x16\n" +
-	"\x06grants\x18\x14 \x01(\x04R\x06grants\x12\x14\n" +
-	"\x05deeds\x18\x15 \x01(\x04R\x05deeds\"F\n" +
-	"\x04Kind\x12\v\n" +
-	"\aCHANGED\x10\x00\x12\x10\n" +
-	"\fACKNOWLEDGED\x10\x01\x12\x10\n" +
-	"\fCANCEL_ASKED\x10\x02\x12\r\n" +
-	"\tRESTARTED\x10\x03\"6\n" +
-	"\x04Pass\x12\x18\n" +
-	"\astation\x18\x01 \x01(\x05R\astation\x12\x14\n" +
-	"\x05start\x18\x02 \x01(\x03R\x05start\"\x85\x02\n" +
+	"\x03why\x18\x03 \x01(\tR\x03why\"\x85\x02\n" +
 	"\x04Tick\x12\x19\n" +
 	"\bnotice_s\x18\x01 \x01(\x03R\anoticeS\x12\x1a\n" +
 	"\bsurveyed\x18\x02 \x01(\bR\bsurveyed\x12 \n" +
@@ -3509,164 +1068,7 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\fout_of_sight\x18\t \x03(\x05R\n" +
 	"outOfSight\x12\x1f\n" +
 	"\vvouched_for\x18; \x01(\bR\n" +
-	"vouchedFor\"\xa7\x03\n" +
-	"\x04Give\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
-	"\breceiver\x18\x02 \x01(\x05R\breceiver\x12\x1c\n" +
-	"\tsatellite\x18\x03 \x01(\x05R\tsatellite\x12\x12\n" +
-	"\x04hour\x18\x04 \x01(\x03R\x04hour\x12 \n" +
-	"\x04time\x18\x05 \x03(\v2\f.boreal.SpanR\x04time\x12\x18\n" +
-	"\aseconds\x18\x06 \x01(\x03R\aseconds\x12\x19\n" +
-	"\benergy_j\x18\a \x01(\x03R\aenergyJ\x12\x1d\n" +
-	"\n" +
-	"storage_mb\x18\b \x01(\x03R\tstorageMb\x12\x12\n" +
-	"\x04back\x18\t \x01(\bR\x04back\x12\x1d\n" +
-	"\n" +
-	"keep_floor\x18\n" +
-	" \x01(\bR\tkeepFloor\x12)\n" +
-	"\x05least\x18\v \x01(\v2\x13.boreal.ledger.GiveR\x05least\x12\x17\n" +
-	"\ain_part\x18  \x01(\bR\x06inPart\x12\x14\n" +
-	"\x05trial\x18! \x01(\bR\x05trial\x12\x1d\n" +
-	"\n" +
-	"smallest_j\x18\" \x01(\x03R\tsmallestJ\x12\x1f\n" +
-	"\vsmallest_mb\x18# \x01(\x03R\n" +
-	"smallestMb\"U\n" +
-	"\n" +
-	"FloorCount\x12\x1d\n" +
-	"\n" +
-	"counted_at\x18\x01 \x01(\x03R\tcountedAt\x12\x12\n" +
-	"\x04kept\x18\x02 \x03(\x03R\x04kept\x12\x14\n" +
-	"\x05dealt\x18\x03 \x03(\x03R\x05dealt\"]\n" +
-	"\aPublish\x128\n" +
-	"\n" +
-	"signatures\x18\x01 \x03(\v2\x18.boreal.ledger.SignatureR\n" +
-	"signatures\x12\x18\n" +
-	"\astalled\x18\x02 \x03(\x04R\astalled\"k\n" +
-	"\tSignature\x12\x12\n" +
-	"\x04deed\x18\x01 \x01(\x04R\x04deed\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\x12,\n" +
-	"\x11countersignatures\x18\x03 \x01(\fR\x11countersignatures\"y\n" +
-	"\aWitness\x12\x14\n" +
-	"\x05giver\x18\x01 \x01(\x05R\x05giver\x12\x18\n" +
-	"\amandate\x18\x02 \x01(\rR\amandate\x12\x10\n" +
-	"\x03key\x18\x03 \x01(\fR\x03key\x12,\n" +
-	"\x05deeds\x18\x04 \x03(\v2\x16.boreal.ledger.PleadedR\x05deeds\"\x9b\x01\n" +
-	"\aPleaded\x12\x1c\n" +
-	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x12\n" +
-	"\x04hour\x18\x02 \x01(\x03R\x04hour\x12\x18\n" +
-	"\amandate\x18\x03 \x01(\rR\amandate\x12\x14\n" +
-	"\x05after\x18\x04 \x01(\x04R\x05after\x12\x16\n" +
-	"\x06number\x18\x05 \x01(\x04R\x06number\x12\x16\n" +
-	"\x06digest\x18\x06 \x01(\fR\x06digest\"I\n" +
-	"\aFetched\x12$\n" +
-	"\x05deeds\x18\x01 \x03(\v2\x0e.boreal.SignedR\x05deeds\x12\x18\n" +
-	"\achecked\x18\x02 \x01(\bR\achecked\"\xc8\x01\n" +
-	"\x06Policy\x12'\n" +
-	"\x0freserve_percent\x18\x01 \x01(\x03R\x0ereservePercent\x12)\n" +
-	"\x10refused_partners\x18\x02 \x03(\x05R\x0frefusedPartners\x12-\n" +
-	"\x12refused_satellites\x18\x03 \x03(\x05R\x11refusedSatellites\x12\x1f\n" +
-	"\vretention_s\x18\x04 \x01(\x03R\n" +
-	"retentionS\x12\x1a\n" +
-	"\brevision\x18\x05 \x01(\x04R\brevision\"\xbe\x01\n" +
-	"\x05Token\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
-	"\x04role\x18\x02 \x01(\x0e2\x19.boreal.ledger.Token.RoleR\x04role\x12\x12\n" +
-	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x18\n" +
-	"\acreated\x18\x04 \x01(\x03R\acreated\x12\x18\n" +
-	"\arevoked\x18\x05 \x01(\bR\arevoked\"*\n" +
-	"\x04Role\x12\b\n" +
-	"\x04READ\x10\x00\x12\b\n" +
-	"\x04TASK\x10\x01\x12\x0e\n" +
-	"\n" +
-	"ADMINISTER\x10\x02\"\x86\x01\n" +
-	"\x03Act\x12\x16\n" +
-	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
-	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x0e\n" +
-	"\x02by\x18\x03 \x01(\tR\x02by\x12\x12\n" +
-	"\x04kind\x18\x04 \x01(\tR\x04kind\x12\x12\n" +
-	"\x04what\x18\x05 \x01(\tR\x04what\x12\x1f\n" +
-	"\vafter_order\x18\x06 \x01(\x04R\n" +
-	"afterOrder\"\x83\n" +
-	"\n" +
-	"\x06Totals\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
-	"\acharter\x18\x02 \x01(\fR\acharter\x12\x16\n" +
-	"\x06nation\x18\x03 \x01(\x05R\x06nation\x12\x10\n" +
-	"\x03now\x18\x04 \x01(\x03R\x03now\x12\x1a\n" +
-	"\brevision\x18\x05 \x01(\x04R\brevision\x12\x16\n" +
-	"\x06orders\x18\x06 \x01(\x04R\x06orders\x12\x18\n" +
-	"\agranted\x18\a \x01(\x04R\agranted\x12\x12\n" +
-	"\x04acts\x18\b \x01(\x04R\x04acts\x12\x18\n" +
-	"\arecords\x18\t \x01(\x04R\arecords\x12\x19\n" +
-	"\bnotice_s\x18\n" +
-	" \x01(\x03R\anoticeS\x12 \n" +
-	"\vunreachable\x18\v \x03(\x05R\vunreachable\x12\x19\n" +
-	"\adoubted\x18\x91\x01 \x03(\x05R\adoubted\x12 \n" +
-	"\vlast_starts\x18\xd5\x01 \x03(\x03R\n" +
-	"lastStarts\x12!\n" +
-	"\fscheduled_to\x18\f \x01(\x03R\vscheduledTo\x12#\n" +
-	"\rswept_through\x18\r \x01(\x04R\fsweptThrough\x12\x1f\n" +
-	"\vsweep_after\x18\x0e \x01(\x03R\n" +
-	"sweepAfter\x12\x16\n" +
-	"\x06halted\x18\x0f \x01(\tR\x06halted\x12\x1a\n" +
-	"\brestored\x18( \x01(\bR\brestored\x12\x1d\n" +
-	"\n" +
-	"vouched_at\x18) \x01(\x03R\tvouchedAt\x12(\n" +
-	"\x10halted_in_backup\x18* \x01(\bR\x0ehaltedInBackup\x12-\n" +
-	"\x06policy\x18\x10 \x01(\v2\x15.boreal.ledger.PolicyR\x06policy\x12\x1b\n" +
-	"\tlast_deed\x18\x11 \x03(\x04R\blastDeed\x12\x1b\n" +
-	"\tsaid_deed\x18O \x03(\x04R\bsaidDeed\x12\x1b\n" +
-	"\tnext_lane\x18\x12 \x01(\x05R\bnextLane\x12\x1f\n" +
-	"\vnext_queued\x18\x13 \x01(\x04R\n" +
-	"nextQueued\x12'\n" +
-	"\x0foverruled_until\x18\x1e \x01(\x03R\x0eoverruledUntil\x12\x12\n" +
-	"\x04keys\x18\x1f \x03(\fR\x04keys\x12!\n" +
-	"\fmissing_keys\x18z \x03(\fR\vmissingKeys\x12\x19\n" +
-	"\bleeway_s\x18  \x01(\x03R\aleewayS\x12\x10\n" +
-	"\x03era\x182 \x01(\x04R\x03era\x12\x17\n" +
-	"\aleapt_s\x183 \x01(\x03R\x06leaptS\x12\x19\n" +
-	"\bleapt_at\x184 \x01(\x03R\aleaptAt\x12$\n" +
-	"\x0ekept_from_hour\x185 \x01(\x03R\fkeptFromHour\x12!\n" +
-	"\fcounted_from\x186 \x01(\x03R\vcountedFrom\x12\x10\n" +
-	"\x03gap\x187 \x01(\x04R\x03gap\x12#\n" +
-	"\rfounded_alone\x188 \x01(\bR\ffoundedAlone\x12&\n" +
-	"\x0falone_since_gap\x18h \x01(\bR\raloneSinceGap\x12\x19\n" +
-	"\bsays_had\x18M \x03(\rR\asaysHad\x12%\n" +
-	"\x0esays_overruled\x18N \x01(\bR\rsaysOverruled\x12\x1f\n" +
-	"\vvoice_shown\x18m \x01(\fR\n" +
-	"voiceShown\x12%\n" +
-	"\x0ebootstrap_mark\x18K \x01(\tR\rbootstrapMark\x12%\n" +
-	"\x0ebootstrap_kept\x18L \x01(\tR\rbootstrapKept\"\x8a\x05\n" +
-	"\tLaneState\x12\x1f\n" +
-	"\vlast_number\x18\x01 \x01(\x04R\n" +
-	"lastNumber\x12\x12\n" +
-	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12\x1e\n" +
-	"\n" +
-	"generation\x18\x03 \x01(\x04R\n" +
-	"generation\x12)\n" +
-	"\x10receipts_through\x18\x04 \x01(\x04R\x0freceiptsThrough\x12+\n" +
-	"\x11certificates_held\x18\x05 \x03(\fR\x10certificatesHeld\x12\x1b\n" +
-	"\tbooted_by\x18\x06 \x01(\x03R\bbootedBy\x12\x1f\n" +
-	"\vformer_boot\x18\a \x01(\x06R\n" +
-	"formerBoot\x12(\n" +
-	"\x10reported_watch_s\x18\x14 \x01(\x03R\x0ereportedWatchS\x12\x1f\n" +
-	"\vreported_by\x18\x15 \x01(\x03R\n" +
-	"reportedBy\x12(\n" +
-	"\x10reported_doubt_s\x18, \x01(\x03R\x0ereportedDoubtS\x12\x19\n" +
-	"\bearly_to\x18( \x01(\x03R\aearlyTo\x12\x10\n" +
-	"\x03gap\x18) \x01(\x04R\x03gap\x12\x15\n" +
-	"\x06lead_s\x18* \x01(\x03R\x05leadS\x12\x15\n" +
-	"\x06gap_to\x18+ \x01(\x03R\x05gapTo\x12\x19\n" +
-	"\bleeway_s\x18= \x01(\x03R\aleewayS\x12\x10\n" +
-	"\x03era\x183 \x01(\x04R\x03era\x12\x1f\n" +
-	"\vera_mandate\x184 \x01(\rR\n" +
-	"eraMandate\x12'\n" +
-	"\x0freinstated_from\x180 \x01(\rR\x0ereinstatedFrom\x12#\n" +
-	"\rreinstated_as\x181 \x01(\rR\freinstatedAs\x12&\n" +
-	"\x0fsuspect_to_hour\x182 \x01(\x03R\rsuspectToHour\"S\n" +
-	"\x04Gift\x12'\n" +
-	"\x04give\x18\x01 \x01(\v2\x13.boreal.ledger.GiveR\x04give\x12\"\n" +
-	"\x04deed\x18\x02 \x01(\v2\x0e.boreal.SignedR\x04deedB-Z+accord.example/boreal/internal/rules/ledgerb\x06proto3"
+	"vouchedForB-Z+accord.example/boreal/internal/rules/ledgerb\x06proto3"
 
 var (
 	file_internal_rules_ledger_ledger_proto_rawDescOnce sync.Once
@@ -3680,111 +1082,64 @@ func file_internal_rules_ledger_ledger_proto_rawDescGZIP() []byte {
 	return file_internal_rules_ledger_ledger_proto_rawDescData
 }
 
-var file_internal_rules_ledger_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_rules_ledger_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_internal_rules_ledger_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_rules_ledger_ledger_proto_goTypes = []any{
-	(Request_Acknowledge)(0), // 0: boreal.ledger.Request.Acknowledge
-	(Event_Kind)(0),          // 1: boreal.ledger.Event.Kind
-	(Token_Role)(0),          // 2: boreal.ledger.Token.Role
-	(*Batch)(nil),            // 3: boreal.ledger.Batch
-	(*Command)(nil),          // 4: boreal.ledger.Command
-	(*Asked)(nil),            // 5: boreal.ledger.Asked
-	(*Say)(nil),              // 6: boreal.ledger.Say
-	(*SetTime)(nil),          // 7: boreal.ledger.SetTime
-	(*Request)(nil),          // 8: boreal.ledger.Request
-	(*Submit)(nil),           // 9: boreal.ledger.Submit
-	(*Resight)(nil),          // 10: boreal.ledger.Resight
-	(*Sighting)(nil),         // 11: boreal.ledger.Sighting
-	(*Order)(nil),            // 12: boreal.ledger.Order
-	(*Advice)(nil),           // 13: boreal.ledger.Advice
-	(*Event)(nil),            // 14: boreal.ledger.Event
-	(*Pass)(nil),             // 15: boreal.ledger.Pass
-	(*Tick)(nil),             // 16: boreal.ledger.Tick
-	(*Sealing)(nil),          // 17: boreal.ledger.Sealing
-	(*Downlink)(nil),         // 18: boreal.ledger.Downlink
-	(*Hear)(nil),             // 19: boreal.ledger.Hear
-	(*Give)(nil),             // 20: boreal.ledger.Give
-	(*FloorCount)(nil),       // 21: boreal.ledger.FloorCount
-	(*Publish)(nil),          // 22: boreal.ledger.Publish
-	(*Signature)(nil),        // 23: boreal.ledger.Signature
-	(*Witness)(nil),          // 24: boreal.ledger.Witness
-	(*Pleaded)(nil),          // 25: boreal.ledger.Pleaded
-	(*Fetched)(nil),          // 26: boreal.ledger.Fetched
-	(*Policy)(nil),           // 27: boreal.ledger.Policy
-	(*Token)(nil),            // 28: boreal.ledger.Token
-	(*Act)(nil),              // 29: boreal.ledger.Act
-	(*Totals)(nil),           // 30: boreal.ledger.Totals
-	(*LaneState)(nil),        // 31: boreal.ledger.LaneState
-	(*Gift)(nil),             // 32: boreal.ledger.Gift
-	(*msg.Timetable)(nil),    // 33: boreal.Timetable
-	(*msg.Signed)(nil),       // 34: boreal.Signed
-	(*msg.Certificate)(nil),  // 35: boreal.Certificate
-	(*msg.Want)(nil),         // 36: boreal.Want
-	(*msg.Point)(nil),        // 37: boreal.Point
-	(msg.State)(0),           // 38: boreal.State
-	(msg.Reason)(0),          // 39: boreal.Reason
-	(*msg.Stretch)(nil),      // 40: boreal.Stretch
-	(*msg.Report)(nil),       // 41: boreal.Report
-	(*msg.Chunk)(nil),        // 42: boreal.Chunk
-	(*msg.Span)(nil),         // 43: boreal.Span
+	(*Batch)(nil),           // 0: boreal.ledger.Batch
+	(*Command)(nil),         // 1: boreal.ledger.Command
+	(*Say)(nil),             // 2: boreal.ledger.Say
+	(*SetTime)(nil),         // 3: boreal.ledger.SetTime
+	(*Tick)(nil),            // 4: boreal.ledger.Tick
+	(*Sealing)(nil),         // 5: boreal.ledger.Sealing
+	(*Downlink)(nil),        // 6: boreal.ledger.Downlink
+	(*Hear)(nil),            // 7: boreal.ledger.Hear
+	(*Submit)(nil),          // 8: boreal.ledger.Submit
+	(*msg.Timetable)(nil),   // 9: boreal.Timetable
+	(*Give)(nil),            // 10: boreal.ledger.Give
+	(*Publish)(nil),         // 11: boreal.ledger.Publish
+	(*msg.Signed)(nil),      // 12: boreal.Signed
+	(*Policy)(nil),          // 13: boreal.ledger.Policy
+	(*Token)(nil),           // 14: boreal.ledger.Token
+	(*msg.Certificate)(nil), // 15: boreal.Certificate
+	(*Resight)(nil),         // 16: boreal.ledger.Resight
+	(*Witness)(nil),         // 17: boreal.ledger.Witness
+	(*Fetched)(nil),         // 18: boreal.ledger.Fetched
+	(*Asked)(nil),           // 19: boreal.ledger.Asked
+	(*msg.Report)(nil),      // 20: boreal.Report
+	(*Pass)(nil),            // 21: boreal.ledger.Pass
+	(*msg.Chunk)(nil),       // 22: boreal.Chunk
 }
 var file_internal_rules_ledger_ledger_proto_depIdxs = []int32{
-	4,  // 0: boreal.ledger.Batch.commands:type_name -> boreal.ledger.Command
-	9,  // 1: boreal.ledger.Command.submit:type_name -> boreal.ledger.Submit
-	16, // 2: boreal.ledger.Command.tick:type_name -> boreal.ledger.Tick
-	18, // 3: boreal.ledger.Command.downlink:type_name -> boreal.ledger.Downlink
-	33, // 4: boreal.ledger.Command.timetable:type_name -> boreal.Timetable
-	19, // 5: boreal.ledger.Command.hear:type_name -> boreal.ledger.Hear
-	20, // 6: boreal.ledger.Command.give:type_name -> boreal.ledger.Give
-	22, // 7: boreal.ledger.Command.publish:type_name -> boreal.ledger.Publish
-	34, // 8: boreal.ledger.Command.vote:type_name -> boreal.Signed
-	34, // 9: boreal.ledger.Command.checked_vote:type_name -> boreal.Signed
-	34, // 10: boreal.ledger.Command.own_head:type_name -> boreal.Signed
-	27, // 11: boreal.ledger.Command.policy:type_name -> boreal.ledger.Policy
-	28, // 12: boreal.ledger.Command.add_token:type_name -> boreal.ledger.Token
-	35, // 13: boreal.ledger.Command.certificate:type_name -> boreal.Certificate
-	34, // 14: boreal.ledger.Command.partner_vote:type_name -> boreal.Signed
-	7,  // 15: boreal.ledger.Command.set_time:type_name -> boreal.ledger.SetTime
-	6,  // 16: boreal.ledger.Command.say:type_name -> boreal.ledger.Say
-	10, // 17: boreal.ledger.Command.resight:type_name -> boreal.ledger.Resight
-	24, // 18: boreal.ledger.Command.witness:type_name -> boreal.ledger.Witness
-	26, // 19: boreal.ledger.Command.fetched:type_name -> boreal.ledger.Fetched
-	5,  // 20: boreal.ledger.Command.asked:type_name -> boreal.ledger.Asked
-	36, // 21: boreal.ledger.Asked.wants:type_name -> boreal.Want
-	34, // 22: boreal.ledger.Say.heads:type_name -> boreal.Signed
-	37, // 23: boreal.ledger.Request.target:type_name -> boreal.Point
-	0,  // 24: boreal.ledger.Request.acknowledge:type_name -> boreal.ledger.Request.Acknowledge
-	8,  // 25: boreal.ledger.Submit.request:type_name -> boreal.ledger.Request
-	11, // 26: boreal.ledger.Submit.sightings:type_name -> boreal.ledger.Sighting
-	11, // 27: boreal.ledger.Resight.sightings:type_name -> boreal.ledger.Sighting
-	8,  // 28: boreal.ledger.Order.request:type_name -> boreal.ledger.Request
-	38, // 29: boreal.ledger.Order.state:type_name -> boreal.State
-	39, // 30: boreal.ledger.Order.reason:type_name -> boreal.Reason
-	40, // 31: boreal.ledger.Order.epochs:type_name -> boreal.Stretch
-	14, // 32: boreal.ledger.Order.history:type_name -> boreal.ledger.Event
-	13, // 33: boreal.ledger.Order.advice:type_name -> boreal.ledger.Advice
-	11, // 34: boreal.ledger.Order.sightings:type_name -> boreal.ledger.Sighting
-	1,  // 35: boreal.ledger.Event.kind:type_name -> boreal.ledger.Event.Kind
-	38, // 36: boreal.ledger.Event.state:type_name -> boreal.State
-	15, // 37: boreal.ledger.Event.pass:type_name -> boreal.ledger.Pass
-	17, // 38: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
-	41, // 39: boreal.ledger.Downlink.report:type_name -> boreal.Report
-	15, // 40: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
-	42, // 41: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
-	43, // 42: boreal.ledger.Give.time:type_name -> boreal.Span
-	20, // 43: boreal.ledger.Give.least:type_name -> boreal.ledger.Give
-	23, // 44: boreal.ledger.Publish.signatures:type_name -> boreal.ledger.Signature
-	25, // 45: boreal.ledger.Witness.deeds:type_name -> boreal.ledger.Pleaded
-	34, // 46: boreal.ledger.Fetched.deeds:type_name -> boreal.Signed
-	2,  // 47: boreal.ledger.Token.role:type_name -> boreal.ledger.Token.Role
-	27, // 48: boreal.ledger.Totals.policy:type_name -> boreal.ledger.Policy
-	20, // 49: boreal.ledger.Gift.give:type_name -> boreal.ledger.Give
-	34, // 50: boreal.ledger.Gift.deed:type_name -> boreal.Signed
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	1,  // 0: boreal.ledger.Batch.commands:type_name -> boreal.ledger.Command
+	8,  // 1: boreal.ledger.Command.submit:type_name -> boreal.ledger.Submit
+	4,  // 2: boreal.ledger.Command.tick:type_name -> boreal.ledger.Tick
+	6,  // 3: boreal.ledger.Command.downlink:type_name -> boreal.ledger.Downlink
+	9,  // 4: boreal.ledger.Command.timetable:type_name -> boreal.Timetable
+	7,  // 5: boreal.ledger.Command.hear:type_name -> boreal.ledger.Hear
+	10, // 6: boreal.ledger.Command.give:type_name -> boreal.ledger.Give
+	11, // 7: boreal.ledger.Command.publish:type_name -> boreal.ledger.Publish
+	12, // 8: boreal.ledger.Command.vote:type_name -> boreal.Signed
+	12, // 9: boreal.ledger.Command.checked_vote:type_name -> boreal.Signed
+	12, // 10: boreal.ledger.Command.own_head:type_name -> boreal.Signed
+	13, // 11: boreal.ledger.Command.policy:type_name -> boreal.ledger.Policy
+	14, // 12: boreal.ledger.Command.add_token:type_name -> boreal.ledger.Token
+	15, // 13: boreal.ledger.Command.certificate:type_name -> boreal.Certificate
+	12, // 14: boreal.ledger.Command.partner_vote:type_name -> boreal.Signed
+	3,  // 15: boreal.ledger.Command.set_time:type_name -> boreal.ledger.SetTime
+	2,  // 16: boreal.ledger.Command.say:type_name -> boreal.ledger.Say
+	16, // 17: boreal.ledger.Command.resight:type_name -> boreal.ledger.Resight
+	17, // 18: boreal.ledger.Command.witness:type_name -> boreal.ledger.Witness
+	18, // 19: boreal.ledger.Command.fetched:type_name -> boreal.ledger.Fetched
+	19, // 20: boreal.ledger.Command.asked:type_name -> boreal.ledger.Asked
+	12, // 21: boreal.ledger.Say.heads:type_name -> boreal.Signed
+	5,  // 22: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
+	20, // 23: boreal.ledger.Downlink.report:type_name -> boreal.Report
+	21, // 24: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
+	22, // 25: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_ledger_proto_init() }
@@ -3792,6 +1147,9 @@ func file_internal_rules_ledger_ledger_proto_init() {
 	if File_internal_rules_ledger_ledger_proto != nil {
 		return
 	}
+	file_internal_rules_ledger_admin_proto_init()
+	file_internal_rules_ledger_order_proto_init()
+	file_internal_rules_ledger_transfer_proto_init()
 	file_internal_rules_ledger_ledger_proto_msgTypes[1].OneofWrappers = []any{
 		(*Command_Submit)(nil),
 		(*Command_Cancel)(nil),
@@ -3817,20 +1175,18 @@ func file_internal_rules_ledger_ledger_proto_init() {
 		(*Command_Fetched)(nil),
 		(*Command_Asked)(nil),
 	}
-	file_internal_rules_ledger_ledger_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rules_ledger_ledger_proto_rawDesc), len(file_internal_rules_ledger_ledger_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   30,
+			NumEnums:      0,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_rules_ledger_ledger_proto_goTypes,
 		DependencyIndexes: file_internal_rules_ledger_ledger_proto_depIdxs,
-		EnumInfos:         file_internal_rules_ledger_ledger_proto_enumTypes,
 		MessageInfos:      file_internal_rules_ledger_ledger_proto_msgTypes,
 	}.Build()
 	File_internal_rules_ledger_ledger_proto = out.File

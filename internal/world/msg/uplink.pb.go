@@ -38,6 +38,12 @@ const (
 	Reason_NO_KEY      Reason = 19 // the nation lacks the private key of its mandate
 	Reason_LANE_FULL   Reason = 21 // the nation has as many orders open on the satellite as that keeps
 	Reason_UNCLEARED   Reason = 22 // the nation was reinstated, and its witnesses have not cleared those hours
+	// From the ledger, for want of an answer. The order may be granted if it is tried again.
+	Reason_STATION_UNREACHABLE   Reason = 24
+	Reason_PARTNER_UNREACHABLE   Reason = 25
+	Reason_WITNESSES_UNREACHABLE Reason = 26
+	Reason_TIMETABLE_PENDING     Reason = 27
+	Reason_SEARCH_INCOMPLETE     Reason = 28
 	// From either.
 	Reason_REVOKED    Reason = 8
 	Reason_SUPERSEDED Reason = 23 // a later mandate was granted, and the order's own is not known to be revoked
@@ -68,6 +74,11 @@ var (
 		19: "NO_KEY",
 		21: "LANE_FULL",
 		22: "UNCLEARED",
+		24: "STATION_UNREACHABLE",
+		25: "PARTNER_UNREACHABLE",
+		26: "WITNESSES_UNREACHABLE",
+		27: "TIMETABLE_PENDING",
+		28: "SEARCH_INCOMPLETE",
 		8:  "REVOKED",
 		23: "SUPERSEDED",
 		16: "MISSED",
@@ -83,29 +94,34 @@ var (
 		20: "CUT_SHORT",
 	}
 	Reason_value = map[string]int32{
-		"NO_REASON":     0,
-		"NO_TIME":       1,
-		"NO_ENERGY":     2,
-		"NO_STORAGE":    3,
-		"NO_PASS":       4,
-		"BEHIND_LANE":   5,
-		"NOT_VISIBLE":   6,
-		"NO_KEY":        19,
-		"LANE_FULL":     21,
-		"UNCLEARED":     22,
-		"REVOKED":       8,
-		"SUPERSEDED":    23,
-		"MISSED":        16,
-		"STALE_EPOCH":   9,
-		"NOT_HOLDER":    10,
-		"OVER_BUDGET":   11,
-		"OUT_OF_ORDER":  12,
-		"OVERLAP":       13,
-		"BATTERY_LOW":   14,
-		"RECORDER_FULL": 15,
-		"NO_RECORD":     17,
-		"MALFORMED":     18,
-		"CUT_SHORT":     20,
+		"NO_REASON":             0,
+		"NO_TIME":               1,
+		"NO_ENERGY":             2,
+		"NO_STORAGE":            3,
+		"NO_PASS":               4,
+		"BEHIND_LANE":           5,
+		"NOT_VISIBLE":           6,
+		"NO_KEY":                19,
+		"LANE_FULL":             21,
+		"UNCLEARED":             22,
+		"STATION_UNREACHABLE":   24,
+		"PARTNER_UNREACHABLE":   25,
+		"WITNESSES_UNREACHABLE": 26,
+		"TIMETABLE_PENDING":     27,
+		"SEARCH_INCOMPLETE":     28,
+		"REVOKED":               8,
+		"SUPERSEDED":            23,
+		"MISSED":                16,
+		"STALE_EPOCH":           9,
+		"NOT_HOLDER":            10,
+		"OVER_BUDGET":           11,
+		"OUT_OF_ORDER":          12,
+		"OVERLAP":               13,
+		"BATTERY_LOW":           14,
+		"RECORDER_FULL":         15,
+		"NO_RECORD":             17,
+		"MALFORMED":             18,
+		"CUT_SHORT":             20,
 	}
 )
 
@@ -1293,7 +1309,7 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\bended_by\x18\x06 \x01(\x06H\x00R\aendedBy\x88\x01\x01\x12\x14\n" +
 	"\x05start\x18\a \x01(\x03R\x05start\x12\x17\n" +
 	"\aahead_s\x18\b \x01(\x03R\x06aheadSB\v\n" +
-	"\t_ended_by*\xe7\x02\n" +
+	"\t_ended_by*\xe2\x03\n" +
 	"\x06Reason\x12\r\n" +
 	"\tNO_REASON\x10\x00\x12\v\n" +
 	"\aNO_TIME\x10\x01\x12\r\n" +
@@ -1306,7 +1322,12 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\n" +
 	"\x06NO_KEY\x10\x13\x12\r\n" +
 	"\tLANE_FULL\x10\x15\x12\r\n" +
-	"\tUNCLEARED\x10\x16\x12\v\n" +
+	"\tUNCLEARED\x10\x16\x12\x17\n" +
+	"\x13STATION_UNREACHABLE\x10\x18\x12\x17\n" +
+	"\x13PARTNER_UNREACHABLE\x10\x19\x12\x19\n" +
+	"\x15WITNESSES_UNREACHABLE\x10\x1a\x12\x15\n" +
+	"\x11TIMETABLE_PENDING\x10\x1b\x12\x15\n" +
+	"\x11SEARCH_INCOMPLETE\x10\x1c\x12\v\n" +
 	"\aREVOKED\x10\b\x12\x0e\n" +
 	"\n" +
 	"SUPERSEDED\x10\x17\x12\n" +
