@@ -35,13 +35,13 @@ var layers = [][]string{
 	{"platform/socket"},
 	{"rules/lending"},
 	{"rules/ledger", "rules/mirror", "rules/onboard"},
-	{"rules/escrow", "rules/chain", "world/antenna", "rules/timekeeping"},
+	{"rules/escrow", "rules/chain", "world/antenna", "rules/timekeeping", "rules/health"},
 	{"world/charter"},
 	{"world/orbit", "world/msg", "platform/store", "platform/durable", "platform/strict", "platform/knownbug"},
 	{"client"},
 }
 
-var pure = []string{"rules/escrow", "rules/ledger", "rules/lending", "rules/onboard", "rules/chain", "rules/mirror", "world/antenna", "rules/timekeeping"}
+var pure = []string{"rules/escrow", "rules/ledger", "rules/lending", "rules/onboard", "rules/chain", "rules/mirror", "world/antenna", "rules/timekeeping", "rules/health"}
 
 // harmless are the packages from elsewhere that a pure one may import. Where
 // names are listed, it may use only those.
@@ -52,7 +52,7 @@ var harmless = map[string][]string{
 	"slices": nil, "sort": nil, "strconv": nil, "strings": nil, "unicode": nil, "unicode/utf8": nil,
 	"fmt":                      {"Errorf", "Sprint", "Sprintf"},
 	"sync":                     {"Mutex", "RWMutex"},
-	"time":                     {"Unix", "RFC3339"},
+	"time":                     {"Unix", "RFC3339", "Duration", "Millisecond", "Second", "Minute"},
 	"github.com/tidwall/btree": nil,
 
 	"google.golang.org/protobuf/encoding/protowire": nil,

@@ -1,0 +1,142 @@
+// Package health is the failure detector. It says of each partner and station whether it is Up, Down,
+// or not yet known to be either, and holds the timeouts of the links to them.
+//
+// It is pure. Every call is given the time, as a reading of a monotonic clock with any origin.
+// Nothing here is safe for concurrent use.
+package health
+
+import "time"
+
+// A State is what is known of a peer.
+type State uint8
+
+const (
+	// Unknown means that the peer is silent, but will soon be Up or Down. Don't count on it, and don't give it up.
+	Unknown State = iota
+	// Up means that the peer hears us, and we hear it.
+	Up
+	// Down means that waiting for the peer is of no use. It is Up again as soon as it is heard.
+	Down
+)
+
+func (s State) String() string { return [...]string{Unknown: "unknown", Up: "up", Down: "down"}[s] }
+
+// A Partner is how one replica stands with another nation at one moment.
+type Partner struct {
+	// State says whether a call reaches the partner's leader, by any route.
+	State State
+	// RoundTrip is that route's, or 0 until one has been measured.
+	RoundTrip time.Duration
+	// Mirror is Up while this replica's copy of the partner's logs is current. It is Unknown while the copy
+	// is catching up, or this replica's own disk holds it back, and Down while no news is coming in.
+	Mirror State
+}
+
+// A Detector judges some peers, which are numbered from 0, by how long they have been silent.
+// Time for which this process was itself paused is nobody's silence.
+type Detector struct {
+	beat  time.Duration
+	clock Stopwatch
+	peers []peer
+	// The present spell of pauses, with too little time between them to call anybody.
+	starvedFrom, starvedTo time.Duration
+}
+
+// A peer's times are readings of the detector's Stopwatch.
+type peer struct {
+	heard         bool
+	heardAt       time.Duration // or the start
+	expectedUntil time.Duration // it is not Down before then
+	roundTrip     time.Duration
+}
+
+// NewDetector returns a detector of peers that each send a heartbeat every beat. All are Unknown at first.
+func NewDetector(now time.Duration, peers int, beat time.Duration) *Detector {
+	d := &Detector{beat: beat, clock: NewStopwatch(now), peers: make([]peer, peers), starvedFrom: now, starvedTo: now}
+	for i := range d.peers {
+		d.peers[i].expectedUntil = UnknownAtMost
+	}
+	return d
+}
+
+// Tick tells the detector that this process is running. Every other method does so too, so a pause is allowed
+// for from the instant of waking. A driver that has not called any for PauseAfter counts as paused.
+func (d *Detector) Tick(now time.Duration) { d.read(now) }
+
+// read returns the running time. After a pause it gives peers time to be heard again, since their
+// connections may have ended. After a long one, even a peer that was Down may have come back unnoticed.
+func (d *Detector) read(now time.Duration) (running time.Duration) {
+	before := d.clock.running
+	running, pause := d.clock.Read(now)
+	if pause == 0 {
+		return running
+	}
+	if now-pause-d.starvedTo > DownAfter {
+		d.starvedFrom = now - pause
+	}
+	d.starvedTo = now
+	starved := now - d.starvedFrom
+	for i := range d.peers {
+		if p := &d.peers[i]; starved > RedialWithin || d.judge(p, before) != Down {
+			p.expect(running + min(max(starved, DownAfter), RedialWithin))
+		}
+	}
+	return running
+}
+
+func (p *peer) expect(until time.Duration) { p.expectedUntil = max(p.expectedUntil, until) }
+
+func (d *Detector) judge(p *peer, running time.Duration) State {
+	switch silence := running - p.heardAt; {
+	case p.heard && silence < suspectAfter(d.beat, p.roundTrip):
+		return Up
+	case p.heard && silence < downAfter(p.roundTrip), running < p.expectedUntil:
+		return Unknown
+	}
+	return Down
+}
+
+// State judges a peer.
+func (d *Detector) State(now time.Duration, peer int) State {
+	return d.judge(&d.peers[peer], d.read(now))
+}
+
+// Heard notes bytes from a peer which show that the link worked both ways, age ago.
+func (d *Detector) Heard(now time.Duration, peer int, age time.Duration) {
+	at, p := d.read(now)-max(age, 0), &d.peers[peer]
+	if !p.heard || at > p.heardAt {
+		p.heard, p.heardAt = true, at
+	}
+}
+
+// Measured notes a round trip to a peer. A slower link is believed at once and a faster one by
+// degrees, since a timeout that is too short costs more than one that is too long.
+func (d *Detector) Measured(peer int, roundTrip time.Duration) {
+	p := &d.peers[peer]
+	roundTrip = min(max(roundTrip, 0), LongestRoundTrip)
+	p.roundTrip = max(roundTrip, (p.roundTrip+roundTrip)/2)
+}
+
+// RoundTrip is the estimate for a peer, or 0 if none has been measured.
+func (d *Detector) RoundTrip(peer int) time.Duration { return d.peers[peer].roundTrip }
+
+// Expect notes a sign that a silent peer is about to be heard: it is electing a leader, or somebody else reaches it.
+// That puts off Down while the signs keep coming. They may be lies, so they count only for UnknownAtMost of a silence.
+func (d *Detector) Expect(now time.Duration, peer int) {
+	running, p := d.read(now), &d.peers[peer]
+	p.expect(min(running+d.beat+jitter, p.heardAt+UnknownAtMost))
+}
+
+// Reconnecting notes that a cut of this process's own has just ended. Links come back one by one, so
+// for a moment the silence of the others proves nothing.
+func (d *Detector) Reconnecting(now time.Duration) {
+	running := d.read(now)
+	for i := range d.peers {
+		d.peers[i].expect(running + DownAfter)
+	}
+}
+
+// GiveUp makes a peer Down until it is heard, for one that is already known to be of no use.
+func (d *Detector) GiveUp(peer int) {
+	d.peers[peer].heard, d.peers[peer].expectedUntil = false, 0
+}

@@ -1,0 +1,42 @@
+package health
+
+import "time"
+
+// The timeouts of links between processes. None decides whether an answer is right, only how soon it is given.
+const (
+	// TickEvery is how often a Detector must be ticked. A gap above PauseAfter is a pause of this process.
+	TickEvery  = 100 * time.Millisecond
+	PauseAfter = 400 * time.Millisecond
+
+	// PartnerBeat and StationBeat are the times between heartbeats.
+	PartnerBeat = 250 * time.Millisecond
+	StationBeat = 500 * time.Millisecond
+	// jitter is how late a heartbeat may be on an ordinary link.
+	jitter = 200 * time.Millisecond
+
+	// DownAfter is the silence after which a peer on an ordinary link is Down. It leaves
+	// time for a tick and a commit, so that a desk is answered within 2 s of a cut.
+	DownAfter = 1600 * time.Millisecond
+	// RedialWithin is the time to call every peer anew after a long pause, on a machine that is still slow.
+	RedialWithin = 3 * time.Second
+	// UnknownAtMost bounds the wait for a peer that is expected: after a start, during its election, or while a detour is made.
+	UnknownAtMost = 5 * time.Second
+
+	// LongestRoundTrip is the slowest link that is allowed for. A peer gains no more time by answering later.
+	LongestRoundTrip = 6 * time.Second
+	// HangUpAfter is the silence that ends a connection. It is long, because a queue on a thin link
+	// looks like a cut, and new handshakes would only lengthen the queue.
+	HangUpAfter = 30 * time.Second
+)
+
+// CallTimeout is how long to wait for an answer that takes one round trip and a commit.
+func CallTimeout(roundTrip time.Duration) time.Duration {
+	return time.Second + 2*min(roundTrip, LongestRoundTrip)
+}
+
+// suspectAfter is the silence after which a peer is no longer Up: two heartbeats are missing.
+func suspectAfter(beat, roundTrip time.Duration) time.Duration {
+	return max(2*beat+jitter, roundTrip)
+}
+
+func downAfter(roundTrip time.Duration) time.Duration { return max(DownAfter, 2*roundTrip) }
