@@ -22,6 +22,8 @@ const (
 	// commandBytes is what a command is allowed on the uplink, with its target and
 	// its epochs.
 	commandBytes = 80
+	// noStations stands for how far a nation has published, if it has no contacts to publish.
+	noStations = -1
 )
 
 // A Contact is a satellite's pass over a station that has an antenna for it.
@@ -128,7 +130,7 @@ func (l *Ledger) addTimetable(nation int, t *msg.Timetable) error {
 		l.chargeRecord(nation, t.SizeVT())
 	}
 	if t.Hour >= l.hour()-1 {
-		l.indexTimetable(t)
+		l.indexTimetable(nation, t)
 	}
 	return nil
 }
@@ -169,7 +171,10 @@ func (l *Ledger) checkTimetable(nation int, t *msg.Timetable) error {
 	return nil
 }
 
-func (l *Ledger) indexTimetable(t *msg.Timetable) {
+func (l *Ledger) indexTimetable(nation int, t *msg.Timetable) {
+	if l.publishedTo[nation] != noStations {
+		l.publishedTo[nation] = max(l.publishedTo[nation], t.Hour+1)
+	}
 	l.contactsRevision = l.totals.Revision
 	for _, c := range t.Contacts {
 		ln, contact := &l.lanes[c.Satellite], Contact{int(c.Station), c.Start, c.End}
@@ -181,8 +186,12 @@ func (l *Ledger) indexTimetable(t *msg.Timetable) {
 }
 
 func (l *Ledger) loadContacts(r store.Reader) {
-	for _, value := range scan(r, timetablePrefix, uint64(max(l.hour()-1, 0))) {
-		l.indexTimetable(decode(value, new(msg.Timetable)))
+	l.publishedTo = slices.Repeat([]int64{noStations}, len(l.charter.Nations))
+	for _, station := range l.charter.Stations {
+		l.publishedTo[station.Nation] = 0
+	}
+	for k, value := range scan(r, timetablePrefix, uint64(max(l.hour()-1, 0))) {
+		l.indexTimetable(int(keyNumber(k, 1)), decode(value, new(msg.Timetable)))
 	}
 }
 
@@ -232,21 +241,6 @@ func (l *Ledger) MayReach(satellite int, by int64) bool {
 	return slices.ContainsFunc(l.Contacts(satellite), func(c Contact) bool { return c.Start >= l.soonest() && c.End <= by && !l.Lost(c.Station) })
 }
 
-// hangsOnDoubted reports whether an order that has no window would get another answer if the stations in doubt were back.
-func (l *Ledger) hangsOnDoubted(s *Submit, p Placement) bool {
-	if !l.DoubtsStations() {
-		return false
-	}
-	unreachable := slices.Clone(l.unreachable)
-	defer func() { l.unreachable = unreachable }()
-	for _, station := range l.totals.Doubted {
-		l.unreachable[station] = false
-	}
-	hoped := l.Place(s.Request, s.Sightings)
-	wider := hoped.Range != p.Range || !slices.Equal(hoped.parts, p.parts) // a partner may lend there
-	return hoped.Reason != p.Reason || p.Short() && !s.Request.Queue && wider
-}
-
 // ScheduledTo is the first hour for which the nation has no timetable of its own.
 func (l *Ledger) ScheduledTo() int64 { return l.totals.ScheduledTo }
 
@@ -286,15 +280,26 @@ func (l *Ledger) usable(ln *lane) iter.Seq[Contact] {
 	}
 }
 
-// countsOn reports whether a contact's station is reachable, knows of it, and is of a nation that has not been
-// revoked on that satellite. One that has been has no reason left to keep its timetable.
+// countsOn reports whether a grant may rest on a contact.
 func (l *Ledger) countsOn(ln *lane, c Contact) bool {
-	if last := l.LastStart(c.Station); last != 0 && c.Start > last {
-		return false
-	}
-	nation := l.charter.Stations[c.Station].Nation
+	return l.reaches(c) && l.stationKnows(c) && l.carries(l.charter.Stations[c.Station].Nation, ln)
+}
+
+// reaches reports whether the nation can expect to get a segment to a contact's station in time.
+func (l *Ledger) reaches(c Contact) bool {
+	return !l.unreachable[c.Station] || l.hopes.has(hopeStations) || l.hopes.has(hopeDoubted) && !l.Lost(c.Station)
+}
+
+// stationKnows reports whether a contact's station has been told of it by its own nation.
+func (l *Ledger) stationKnows(c Contact) bool {
+	last := l.LastStart(c.Station)
+	return last == 0 || c.Start <= last || l.hopes.has(hopeTimetables)
+}
+
+// carries reports whether a nation's stations count for a satellite. A partner that has been revoked there has no reason left to keep its timetable.
+func (l *Ledger) carries(nation int, ln *lane) bool {
 	_, live := l.mandates.Current(nation, ln.satellite)
-	return !l.unreachable[c.Station] && (live || nation == l.self)
+	return live || nation == l.self
 }
 
 // Earliest is the first second at which a new order could run on a satellite:
@@ -304,7 +309,7 @@ func (l *Ledger) Earliest(satellite int) int64 { return l.firstEnd(&l.lanes[sate
 
 // firstEnd is the soonest end of a usable contact that starts at a time or later.
 func (l *Ledger) firstEnd(ln *lane, from int64) int64 {
-	end := int64(maxTime)
+	end := l.hopedEnd(ln)
 	for c := range l.usable(ln) {
 		if c.Start >= end {
 			break

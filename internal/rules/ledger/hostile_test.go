@@ -50,6 +50,7 @@ func TestNoGrantCountsOnARevokedNationsContacts(t *testing.T) {
 	w.voteFor(1, revoke)
 	w.must(w.hear(0, 1, false))
 	hour := w.publishUnkeptContacts(2)
+	w.must(w.hear(0, 1, false))
 	if o := w.order(0, &ledger.Request{NotAfter: (hour + 1) * hourS, DurationS: 10}); o.Reason != msg.Reason_NO_PASS {
 		t.Errorf("an order that only those contacts could carry is %s %s", o.State.Word(), o.Reason.Word())
 	}

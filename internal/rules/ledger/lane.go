@@ -274,7 +274,7 @@ func (l *Ledger) FreeBudget(satellite int, hour int64) charter.Budget {
 }
 
 func (l *Ledger) freeBudget(ln *lane, hour int64) charter.Budget {
-	if l.Uncleared(ln.satellite, hour) {
+	if l.barred(ln, hour) {
 		return charter.Budget{}
 	}
 	return escrow.Minus(l.book.Balance(ln.satellite, hour, l.self), ln.used(hour))
@@ -284,7 +284,7 @@ func (l *Ledger) freeBudget(ln *lane, hour int64) charter.Budget {
 // good only until the lane next changes. It is cached only during Apply, because at other times
 // several readers may share the ledger.
 func (l *Ledger) freeTime(ln *lane, hour int64) escrow.Runs {
-	if l.Uncleared(ln.satellite, hour) {
+	if l.barred(ln, hour) {
 		return nil
 	}
 	if u := ln.uses[hour]; u != nil && u.freeKnown {

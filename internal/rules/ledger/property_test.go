@@ -186,7 +186,7 @@ func (w *walk) checkOutcome(n int, o *ledger.Order) {
 		w.t.Fatalf("the satellite ran this %d times: %v", runs, o)
 	}
 	// Without a revocation, ground and satellite never disagree on who may do what.
-	if !w.disputed && o.Reason >= msg.Reason_REVOKED && o.Reason != msg.Reason_MISSED && !o.Reason.MayHaveRun() {
+	if !w.disputed && o.Missing == nil && o.Reason >= msg.Reason_REVOKED && o.Reason != msg.Reason_MISSED && !o.Reason.MayHaveRun() {
 		w.t.Fatalf("nation %d granted what the satellite refused: %v", n, o)
 	}
 }

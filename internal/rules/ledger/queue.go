@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"iter"
 	"slices"
 
@@ -124,15 +125,13 @@ func (l *Ledger) retry(serial uint64, spent *effort) {
 		l.expire(l.order(serial), p.Reason)
 	case r.NotAfter-r.DurationS <= l.Now()+l.charter.CutoffS:
 		o := l.order(serial)
-		l.explain(o, p, spent)
+		if no, changed := l.obstacle(queued, p, queued.Missing, spent); changed {
+			o.Reason, o.Missing, o.Advice = no.Reason, no.Missing, l.advise(r, no.Placement)
+		}
 		l.expire(o, o.Reason)
 		l.chargeOrder(refusedTo, o.History[0].By, o)
-	case l.obstacle(queued, p, spent) != queued.Reason: // which is no step in its history
-		o := l.order(serial)
-		l.explain(o, p, spent)
-		l.store.Set(key(livePrefix, serial), msg.Encode(o))
-		l.enqueue(o)
-		l.outcome.Changed = append(l.outcome.Changed, o)
+	default:
+		l.restate(queued, p, queued.Missing, spent)
 	}
 }
 
@@ -146,35 +145,52 @@ func (l *Ledger) hasAnImager() bool {
 	return false
 }
 
-// explain brings a queued order's reason up to date with its latest try.
-func (l *Ledger) explain(o *Order, p Placement, spent *effort) {
-	if reason := l.obstacle(o, p, spent); reason != o.Reason {
-		o.Reason, o.Advice = reason, l.advise(l.Awaiting(o), p)
+// restate brings a queued order's reason up to date with its latest try. That is no step in its history.
+func (l *Ledger) restate(queued *Order, p Placement, silent *Missing, spent *effort) {
+	if no, changed := l.obstacle(queued, p, silent, spent); changed {
+		o := l.order(queued.Serial)
+		o.Reason, o.Missing, o.Advice = no.Reason, no.Missing, l.advise(l.Awaiting(o), no.Placement)
+		l.store.Set(key(livePrefix, o.Serial), msg.Encode(o))
+		l.enqueue(o)
+		l.outcome.Changed = append(l.outcome.Changed, o)
 	}
 }
 
-// obstacle returns what keeps a queued order waiting. Every range runs out of passes and sightings
-// in the end, so those are to blame only if the order no longer lacks what it did.
-func (l *Ledger) obstacle(queued *Order, p Placement, spent *effort) msg.Reason {
-	if l.seeksKeyFor(queued.Request, queued.Sightings) {
-		return queued.Reason
+// obstacle returns what keeps a queued order waiting, if that has changed. Every range runs out of passes and
+// sightings in the end, so those are to blame only if the order no longer lacks what it did.
+func (l *Ledger) obstacle(queued *Order, p Placement, silent *Missing, spent *effort) (no Refusal, changed bool) {
+	r := l.Awaiting(queued)
+	if l.seeksKeyFor(r, queued.Sightings) {
+		return no, false
 	}
-	switch p.Reason {
+	if p.Reason == msg.Reason_NO_PASS && queued.lacksQuota() && !l.hasQuota(r, queued.Sightings, spent) {
+		return no, false
+	}
+	lenders := &Missing{Partners: silent.GetPartners(), Unwitnessed: silent.GetUnwitnessed(), Search: silent.GetSearch()}
+	if !p.Short() {
+		lenders = nil
+	}
+	switch no = l.explain(r, queued.Sightings, p, lenders, spent); no.Reason {
 	case msg.Reason_NO_REASON, msg.Reason_NOT_VISIBLE:
-		return queued.Reason
+		return no, false
 	case msg.Reason_REVOKED: // that holds only of the sightings that have not passed
 		if slices.ContainsFunc(queued.Sightings, func(s *Sighting) bool {
 			_, live := l.mandates.Current(l.self, int(s.Satellite))
 			return live
 		}) {
-			return queued.Reason
+			return no, false
 		}
 	case msg.Reason_NO_PASS:
-		if lackedQuota := (Placement{Reason: queued.Reason}).Short(); !lackedQuota || !l.hasQuota(l.Awaiting(queued), queued.Sightings, spent) {
-			return queued.Reason
+		if !queued.lacksQuota() {
+			return no, false
 		}
 	}
-	return l.reasonToTell(queued.Request, p)
+	return no, no.Reason != queued.Reason || !bytes.Equal(msg.Encode(no.Missing), msg.Encode(queued.Missing))
+}
+
+// lacksQuota reports whether a queued order was last said to wait for quota, or for those who could lend it.
+func (o *Order) lacksQuota() bool {
+	return Placement{Reason: o.Reason}.Short() || o.Reason == msg.Reason_PARTNER_UNREACHABLE || o.Reason == msg.Reason_WITNESSES_UNREACHABLE
 }
 
 // Queued yields the serials and Shortfalls of the queued orders from a serial on, oldest first.

@@ -140,7 +140,7 @@ func TestNoOrderIsRefusedForStationsThatOnlyTheLeaderMayHaveLost(t *testing.T) {
 	if got := try("second", all[1:], all[1:]); got.Order.GetState() != msg.State_ACCEPTED {
 		t.Errorf("one that the nation's own station can take up is %v (%v)", got.Order, got.Err)
 	}
-	if got := try("third", all, nil); got.Order.GetReason() != msg.Reason_NO_PASS {
+	if got := try("third", all, nil); got.Order.GetReason() != msg.Reason_STATION_UNREACHABLE {
 		t.Errorf("in a real cut, an order is %v (%v)", got.Order, got.Err)
 	}
 }
@@ -194,7 +194,11 @@ func TestNoOrderIsRefusedOnOldNewsOfAStation(t *testing.T) {
 			return after(gapS, &ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: request}}})
 		}
 		tick(news)
-		if got := order(freshS, "a"); got.Order.GetReason() != msg.Reason_NO_PASS {
+		want := msg.Reason_STATION_UNREACHABLE
+		if news.LastStarts != nil {
+			want = msg.Reason_TIMETABLE_PENDING
+		}
+		if got := order(freshS, "a"); got.Order.GetReason() != want {
 			t.Errorf("%s: after an election, the order is %v (%v)", name, got.Order, got.Err)
 		}
 		if got := order(freshS+1, "b"); !errors.Is(got.Err, ledger.ErrNotReady) {

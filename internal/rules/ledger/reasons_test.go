@@ -48,12 +48,13 @@ func TestAnOrdersReasonIsTrue(t *testing.T) {
 		}
 		w.compareTwins()
 	})
-	for name, want := range map[string]msg.Reason{"the energy has come, and no station answers": msg.Reason_NO_PASS, "the energy never comes": msg.Reason_NO_ENERGY} {
+	for name, want := range map[string]msg.Reason{"the energy has come, and no station answers": msg.Reason_STATION_UNREACHABLE, "the energy never comes": msg.Reason_NO_ENERGY} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
 			hour, share := w.now/hourS+2, w.charter.Share(0, 0).EnergyJ
 			w.submit(0, &ledger.Request{Id: "a", NotBefore: hour * hourS, NotAfter: (hour + 1) * hourS, DurationS: 5, EnergyJ: share + 1, Queue: true})
-			if want == msg.Reason_NO_PASS {
+			if want == msg.Reason_STATION_UNREACHABLE {
+				w.spreadNews()
 				w.nations[0].unreachable = []int32{0, 1, 2}
 				w.tick(0)
 				w.must(w.give(1, &ledger.Give{Id: "gift", Hour: hour, EnergyJ: share}).Err)

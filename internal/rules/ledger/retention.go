@@ -49,6 +49,11 @@ func (l *Ledger) forgetIfDue(o *Order) bool {
 	if l.live(o) {
 		return false // its satellite's word could bring it back, after another order had taken its id
 	}
+	l.forget(o)
+	return true
+}
+
+func (l *Ledger) forget(o *Order) {
 	l.store.Set(key(submittedPrefix, o.Serial), msg.Encode(o.submission()))
 	l.store.Delete(key(endedPrefix, o.Serial))
 	l.endEnquiry(o)
@@ -56,7 +61,6 @@ func (l *Ledger) forgetIfDue(o *Order) bool {
 	for k := range glanceAt(o, l.charter.HorizonS).days() {
 		l.store.Delete(k)
 	}
-	return true
 }
 
 // forgetDays deletes what is past retention of the gifts and the audit trail.

@@ -1,0 +1,126 @@
+package ledger
+
+import (
+	"slices"
+
+	"accord.example/boreal/internal/rules/escrow"
+)
+
+// hopes is a set of things that a search may assume to go well. Only refuse.go searches with any: no grant rests on a hope.
+type hopes uint8
+
+// They are in the order in which a refusal would rather not name them.
+const (
+	hopeTimetables hopes = 1 << iota // an hour that a nation has yet to publish has a contact with room
+	hopeCommits                      // the log is as fast as usual
+	hopeDoubted                      // the stations that are not known to be lost answer
+	hopeStations                     // every station answers
+	hopeWitnesses                    // witnesses that have yet to clear an hour do so
+	hopeKey                          // the leader gets the key of its mandate
+)
+
+func (h hopes) has(hope hopes) bool { return h&hope != 0 }
+
+// hoping returns a view of the ledger that is good only for searches. It is a copy, since readers share the ledger.
+func (l *Ledger) hoping(h hopes) *Ledger {
+	view := *l
+	if view.hopes = h; h.has(hopeCommits) {
+		view.delayS = 0
+	}
+	return &view
+}
+
+// hopesFor returns the hopes that could change a search for a window that starts within a run.
+func (l *Ledger) hopesFor(ln *lane, starts escrow.Run) (h hopes) {
+	m := l.missingFor(ln, starts, ^hopes(0))
+	for i, missing := range [...]bool{m.Timetables != nil, m.SlowCommits, false, m.Stations != nil, m.Witnesses != nil, m.Key} {
+		if missing {
+			h |= 1 << i
+		}
+	}
+	return h
+}
+
+// missingFor names those on whom some hopes rest, for a window that starts within a run.
+func (l *Ledger) missingFor(ln *lane, starts escrow.Run, h hopes) *Missing {
+	m := &Missing{Key: h.has(hopeKey) && l.LacksKey(ln.satellite), SlowCommits: h.has(hopeCommits) && l.delayS > 0}
+	for _, c := range ln.contacts {
+		if c.Start >= starts.End {
+			break
+		}
+		nation := l.charter.Stations[c.Station].Nation
+		if c.Start < l.soonest() || c.End >= starts.End || !l.carries(nation, ln) {
+			continue
+		}
+		if h.has(hopeStations) && !l.reaches(c) {
+			m.Stations = including(m.Stations, c.Station)
+		}
+		if h.has(hopeTimetables) && !l.stationKnows(c) {
+			m.Timetables = including(m.Timetables, nation)
+		}
+	}
+	for nation := range l.charter.Nations {
+		if h.has(hopeTimetables) && l.unpublishedEnd(ln, nation) < starts.End {
+			m.Timetables = including(m.Timetables, nation)
+		}
+	}
+	for hour := starts.Start / escrow.HourS; h.has(hopeWitnesses) && hour*escrow.HourS < starts.End; hour++ {
+		for _, witness := range l.awaitedWitnesses(ln, hour) {
+			m.Witnesses = including(m.Witnesses, witness)
+		}
+	}
+	return m
+}
+
+func including(sorted []int32, n int) []int32 {
+	if at, has := slices.BinarySearch(sorted, int32(n)); !has {
+		return slices.Insert(sorted, at, int32(n))
+	}
+	return sorted
+}
+
+// unpublishedEnd is the soonest that a new command could be on board, through a contact that a nation has yet to publish.
+func (l *Ledger) unpublishedEnd(ln *lane, nation int) int64 {
+	if l.publishedTo[nation] == noStations || !l.carries(nation, ln) {
+		return maxTime
+	}
+	return max(l.publishedTo[nation]*escrow.HourS, l.soonest()+l.delayS) + 1
+}
+
+// hopedEnd is the soonest end of a contact that is only hoped for, or maxTime.
+func (l *Ledger) hopedEnd(ln *lane) int64 {
+	end := int64(maxTime)
+	for nation := 0; l.hopes.has(hopeTimetables) && nation < len(l.charter.Nations); nation++ {
+		end = min(end, l.unpublishedEnd(ln, nation))
+	}
+	return end
+}
+
+// barred reports whether a search must pass over an hour, because the nation's witnesses have not cleared it.
+func (l *Ledger) barred(ln *lane, hour int64) bool {
+	return l.Uncleared(ln.satellite, hour) && !(l.hopes.has(hopeWitnesses) && l.awaitedWitnesses(ln, hour) != nil)
+}
+
+// awaitedWitnesses returns those that may yet clear an uncleared hour. They have not testified, or may have named a deed
+// of the nation's own that is still pending. It returns nil if they are too few, so that the hour is lost for good.
+func (l *Ledger) awaitedWitnesses(ln *lane, hour int64) (awaited []int) {
+	if !l.Uncleared(ln.satellite, hour) {
+		return nil
+	}
+	pending := slices.ContainsFunc(l.book.Deeds(ln.satellite, hour), func(d *escrow.Deed) bool { return d.ID.Giver == l.self && d.Pending() })
+	clearing := 0
+	for _, witness := range l.charter.Witnesses(l.self) {
+		t := ln.testimonies[witness]
+		if t.GetFloor() < ln.ReinstatedAs {
+			awaited = append(awaited, witness)
+		} else if _, named := names(t, hour); !named {
+			clearing++
+		} else if pending {
+			awaited = append(awaited, witness)
+		}
+	}
+	if clearing+len(awaited) < l.charter.Quorum() {
+		return nil
+	}
+	return awaited
+}
