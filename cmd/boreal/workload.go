@@ -20,6 +20,7 @@ func workloadCommand() *cobra.Command {
 		fmt.Fprintf(&long, "  %-15s %s\n", builtin.Name, builtin.About)
 	}
 	var seed uint64
+	var describe bool
 	scale := workload.Large
 	cmd := &cobra.Command{
 		Use:       "workload NAME",
@@ -29,6 +30,13 @@ func workloadCommand() *cobra.Command {
 		Args:      cobra.ExactArgs(1),
 		ValidArgs: workload.Names(),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if describe {
+				line, err := workload.Describe(args[0], seed)
+				if err == nil {
+					_, err = fmt.Fprintln(cmd.OutOrStdout(), line)
+				}
+				return err
+			}
 			var w *workload.Workload
 			var err error
 			switch {
@@ -47,6 +55,7 @@ func workloadCommand() *cobra.Command {
 	}
 	flags := cmd.Flags()
 	flags.Uint64Var(&seed, "seed", 1, "chooses the orders, and whom the faults strike")
+	flags.BoolVar(&describe, "describe", false, "say in one line what the workload is like, instead of writing it")
 	flags.IntVar(&scale.Nations, "nations", scale.Nations, "for large: how many nations")
 	flags.IntVar(&scale.Satellites, "satellites", scale.Satellites, "for large: how many satellites")
 	flags.IntVar(&scale.Stations, "stations", scale.Stations, "for large: how many stations")

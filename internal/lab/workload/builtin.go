@@ -22,10 +22,15 @@ func Builtins() []Builtin {
 		{"calm", "7 nations, 240 satellites and 40,000 orders an hour", calm},
 		{"crisis", "80% of orders on 12 satellites, a hunger that moves, one nation cut off", crisis{}.script},
 		{"crisis-tight", "a crisis whose demand about equals the hot satellites' capacity", crisis{perHour: tightPerHour}.script},
+		{"exact", "6,000 orders for nearly exact seconds on a nearly empty fleet", exact},
+		{"plans", "whole plans that each fill a satellite's hour with exact windows", plans},
+		{"region", "a crisis whose orders name places in one region", region},
+		{"random", "traffic whose whole character the seed draws (see --describe)", func(seed uint64) *script { return drawMix(seed).script() }},
 		{"cutoff", "every station sealing while partners are slow, paused or gone", cutoff},
 		{"return", "a nation is away six hours, is revoked, and returns into a crisis", comeBack},
 		{"chaos", "every kind of fault, overlapping, in a crisis", chaos},
 		{"burst", "20,000 orders a wall second for 10 s at one nation, all within its share", burst},
+		{"overload", "six of nine nations send more than a small machine can answer, as another returns", overload},
 		{"large", "32 nations, 5,000 satellites and a million orders an hour, in a crisis", Large.script},
 		{"crisis-10x", "a crisis with ten times the orders", crisis{perHour: 10 * accordPerHour}.script},
 		{"crisis-kill", "a crisis with the hungry nation's leader killed at the peak", crisis{killLeader: true}.script},
@@ -48,14 +53,31 @@ func Names() []string {
 	return names
 }
 
-// Generate makes a built-in workload. The same name and seed give the same one.
-func Generate(name string, seed uint64) (*Workload, error) {
+func find(name string) (Builtin, error) {
 	for _, builtin := range Builtins() {
 		if builtin.Name == name {
-			return builtin.make(seed).finish(), nil
+			return builtin, nil
 		}
 	}
-	return nil, fmt.Errorf("%w: %q (there are %s)", ErrUnknown, name, strings.Join(Names(), ", "))
+	return Builtin{}, fmt.Errorf("%w: %q (there are %s)", ErrUnknown, name, strings.Join(Names(), ", "))
+}
+
+// Generate makes a built-in workload. The same name and seed give the same one.
+func Generate(name string, seed uint64) (*Workload, error) {
+	builtin, err := find(name)
+	if err != nil {
+		return nil, err
+	}
+	return builtin.make(seed).finish(), nil
+}
+
+// Describe says in one line what Generate would make.
+func Describe(name string, seed uint64) (string, error) {
+	if name == "random" {
+		return drawMix(seed).String(), nil
+	}
+	builtin, err := find(name)
+	return builtin.About, err
 }
 
 const accordPerHour = 40_000
@@ -63,6 +85,14 @@ const accordPerHour = 40_000
 // accord is the Boreal Accord at its real size.
 func accord(ends float64) Header {
 	return Header{Nations: 7, Satellites: 240, Stations: 60, Speed: 60, RTTMs: 80, MbitS: 100, Ends: ends}
+}
+
+// scoredUntil is the Accord for a workload whose orders stop early, so that most of
+// their windows pass before it ends.
+func scoredUntil(lastOrder, ends float64) Header {
+	header := accord(ends)
+	header.Score = []float64{0, lastOrder}
+	return header
 }
 
 // smoke runs its clock fast, because a satellite is heard only twice an orbit

@@ -79,6 +79,24 @@ func (c crisis) withCast(seed uint64) (s *script, nations, hot []int) {
 	return s, nations, slices.Concat(regions[0], regions[1])
 }
 
+// region is the crisis ordered by place. The hunger passes to another nation and a
+// third is cut off, as in the plain one, but the region stays.
+func region(seed uint64) *script {
+	const lastOrder, sideKm = 150 * minute, 2000
+	s := newScript(scoredUntil(lastOrder, 4*hour), seed)
+	nations, where := s.random.Perm(s.Header.Nations), s.someArea(sideKm)
+	routine := s.routine(accordPerHour * (1 - hotPart))
+	routine.to = lastOrder
+	s.send(routine)
+	for turn, when := range []span{{crisisBegins, lastOrder / 2}, {lastOrder / 2, lastOrder}} {
+		hunger := s.hunger(when.least, when.most, accordPerHour*hotPart, nations[turn:turn+1], sequence(0, s.Header.Imagers()))
+		hunger.area = &where
+		s.send(hunger)
+	}
+	s.fault(lastOrder/4, Fault{Do: Cut, Nations: nations[2:3], For: lastOrder / 2})
+	return s
+}
+
 // regions chooses two separate sets of imagers, each 5% of the fleet.
 func (s *script) regions() [2][]int {
 	imagers, n := s.random.Perm(s.Header.Imagers()), s.Header.Satellites/20

@@ -52,6 +52,8 @@ var (
 	typicalRelay = size{10, 60, 50, 5}
 )
 
+func (s *script) duration(of size) int64 { return of.leastS + s.random.Int64N(of.mostS-of.leastS+1) }
+
 // A stream is the orders of one kind that desks send over a stretch of time.
 type stream struct {
 	from, to   float64
@@ -61,6 +63,7 @@ type stream struct {
 	habits     []habit
 	image      size    // typicalImage if zero
 	targetPart float64 // of wide imaging orders, the part that names a point instead of a satellite
+	area       *area   // if set, every order names a point in it
 	queuePart  float64 // the part that would rather be queued than refused
 	// window, if set, replaces the range that the habit gave.
 	window func(satellite int, at float64) (notBefore, notAfter float64)
@@ -164,42 +167,66 @@ func (s *script) order(st stream, at float64, nation int, h habit) {
 	if imaging {
 		size = cmp.Or(st.image, typicalImage)
 	}
-	durationS := size.leastS + s.random.Int64N(size.mostS-size.leastS+1)
+	durationS := s.duration(size)
 	notBefore := at + s.draw(h.lead)
 	notAfter := notBefore + s.draw(h.width) + float64(durationS)
 	if st.window != nil {
 		notBefore, notAfter = st.window(satellite, at)
 	}
-	s.sent[nation]++
-	order := &Order{
-		ID: "o" + strconv.Itoa(s.sent[nation]), Nation: nation, Satellite: &satellite,
-		NotBefore: int64(math.Ceil(notBefore)), NotAfter: int64(math.Ceil(notAfter)),
-		DurationS: durationS, EnergyJ: durationS * size.energyW, StorageMB: durationS * size.storageMBS,
-		Acknowledge: h.acknowledge, IfShort: Refuse,
-	}
-	if imaging && notAfter-notBefore >= hour && s.chance(st.targetPart) {
-		order.Satellite, order.Target = nil, s.point()
+	order := s.newOrder(nation, satellite, size, durationS)
+	order.NotBefore, order.NotAfter = int64(math.Ceil(notBefore)), int64(math.Ceil(notAfter))
+	order.Acknowledge = h.acknowledge
+	switch {
+	case st.area != nil:
+		order.Satellite, order.Target = nil, s.point(*st.area)
+	case imaging && notAfter-notBefore >= hour && s.chance(st.targetPart):
+		order.Satellite, order.Target = nil, s.point(north)
 	}
 	if s.chance(st.queuePart) {
 		order.IfShort = Queue
 	}
 	s.add(Event{At: at, Order: order})
-	s.secondThoughts(at, order)
+	s.secondThoughts(at, order, 0.02)
 }
 
-// point is a place in the northern half of the world, where the Accord's interests lie.
-func (s *script) point() *[2]float64 {
+// newOrder is the nation's next order, in turn and as yet with no range.
+func (s *script) newOrder(nation, satellite int, of size, durationS int64) *Order {
+	s.sent[nation]++
+	return &Order{
+		ID: "o" + strconv.Itoa(s.sent[nation]), Nation: nation, Satellite: &satellite,
+		DurationS: durationS, EnergyJ: durationS * of.energyW, StorageMB: durationS * of.storageMBS,
+		Acknowledge: InTurn, IfShort: Refuse,
+	}
+}
+
+// An area is a part of the world, in degrees.
+type area struct{ longitude, latitude span }
+
+// north is where the Accord's interests lie.
+var north = area{span{-180, 180}, span{20, 78}}
+
+// someArea is a square of the given side, somewhere between 45 and 70 degrees north.
+func (s *script) someArea(sideKm float64) area {
+	const kmADegree = 111
+	latitude := s.draw(span{45, 70})
+	halfHeight := sideKm / kmADegree / 2
+	halfWidth := halfHeight / math.Cos(latitude*math.Pi/180)
+	longitude := s.draw(span{-180 + halfWidth, 180 - halfWidth})
+	return area{span{longitude - halfWidth, longitude + halfWidth}, span{latitude - halfHeight, latitude + halfHeight}}
+}
+
+func (s *script) point(in area) *[2]float64 {
 	hundredths := func(degrees span) float64 { return math.Round(s.draw(degrees)*100) / 100 }
-	return &[2]float64{hundredths(span{-180, 180}), hundredths(span{20, 78})}
+	return &[2]float64{hundredths(in.longitude), hundredths(in.latitude)}
 }
 
-// secondThoughts sends one order in a hundred again and cancels one in fifty.
+// secondThoughts sends one order in a hundred again, and cancels the given part.
 // Some cancellations come too late, and some are followed by a stray retry.
-func (s *script) secondThoughts(at float64, order *Order) {
+func (s *script) secondThoughts(at float64, order *Order, cancelledPart float64) {
 	if s.chance(0.01) {
 		s.add(Event{At: at + s.random.ExpFloat64()*minute, Order: order})
 	}
-	if s.chance(0.02) {
+	if s.chance(cancelledPart) {
 		at += s.Header.Speed + s.random.ExpFloat64()*20*minute
 		s.add(Event{At: at, Cancel: &Cancel{ID: order.ID, Nation: order.Nation}})
 		if s.chance(0.1) {

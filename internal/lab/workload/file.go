@@ -9,6 +9,10 @@ import (
 	"fmt"
 	"io"
 	"os"
+
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 const (
@@ -45,7 +49,7 @@ func Read(r io.Reader) (*Workload, error) {
 	if err != nil {
 		return nil, &LineError{1, err}
 	}
-	lines := bufio.NewScanner(text)
+	lines := bufio.NewScanner(transform.NewReader(text, unicode.BOMOverride(encoding.UTF8Validator)))
 	lines.Buffer(nil, maxLineBytes)
 	var w *Workload
 	number := 1

@@ -23,17 +23,28 @@ const (
 
 var errNoHeader = errors.New(`the first line must be the header, {"accord": {...}}`)
 
-// parseHeader ignores fields that it doesn't know, so that a file's author can
-// note there how it was made.
+// decodeLine refuses fields that it doesn't know: a misspelt one would quietly change what is played.
+func decodeLine(line []byte, into any) error {
+	decoder := json.NewDecoder(bytes.NewReader(line))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(into); err != nil {
+		return err
+	}
+	if decoder.InputOffset() != int64(len(line)) {
+		return errors.New("there is more on the line after its object")
+	}
+	return nil
+}
+
 func parseHeader(line []byte) (Header, error) {
 	var first struct {
 		Accord *Header `json:"accord"`
 	}
-	if err := json.Unmarshal(line, &first); err != nil {
-		return Header{}, err
-	}
-	if first.Accord == nil {
+	switch err := decodeLine(line, &first); {
+	case first.Accord == nil && json.Valid(line):
 		return Header{}, errNoHeader
+	case err != nil:
+		return Header{}, err
 	}
 	h := *first.Accord
 	if err := h.check(); err != nil {
@@ -63,8 +74,7 @@ func (h Header) check() error {
 		within("stations", h.Stations, 1, maxStations),
 		within("replicas", h.Replicas, 0, maxReplicas),
 		within("antennas", h.Antennas, 0, maxSatellites),
-		within("rtt_ms", h.RTTMs, 0, maxSeconds),
-		within("mbit_s", h.MbitS, 0, maxAmount),
+		h.checkLinks(),
 		within("ends", h.Ends, 0, maxSeconds),
 	)
 }
@@ -101,17 +111,10 @@ type faultLine struct {
 	For *float64 `json:"for"`
 }
 
-// parseEvent refuses fields that it doesn't know: a misspelt one would quietly
-// change what is played.
 func parseEvent(line []byte, h Header) (Event, error) {
 	var written eventLine
-	decoder := json.NewDecoder(bytes.NewReader(line))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&written); err != nil {
+	if err := decodeLine(line, &written); err != nil {
 		return Event{}, err
-	}
-	if decoder.InputOffset() != int64(len(line)) {
-		return Event{}, errors.New("there is more on the line after its event")
 	}
 	if err := required("at", written.At, 0, maxSeconds); err != nil {
 		return Event{}, err
@@ -192,7 +195,12 @@ func (f *faultLine) fault(h Header) (*Fault, error) {
 	}
 	fault := f.Fault
 	fault.For = *f.For
+	if f.Do != Slow && (f.RTTMs != 0 || f.MbitS != 0) {
+		return nil, errors.New("rtt_ms and mbit_s are only for slow")
+	}
 	switch f.Do {
+	case Slow:
+		return &fault, Link{f.RTTMs, f.MbitS}.checkSlow()
 	case Rollback:
 		if err := required("age", f.Age, 0, maxSeconds); err != nil {
 			return nil, err
@@ -214,9 +222,9 @@ func (f *faultLine) checkSubject(h Header) error {
 		}
 	}
 	switch f.Do {
-	case Cut:
+	case Cut, Slow:
 		if len(f.Nations) == 0 {
-			return errors.New("cut needs nations")
+			return fmt.Errorf("%s needs nations", f.Do)
 		}
 		return nil
 	case CutLink:
@@ -229,7 +237,7 @@ func (f *faultLine) checkSubject(h Header) error {
 	case Kill, Pause, Wipe, Rollback, Skew:
 		return f.checkProcess(h)
 	}
-	return oneOf("do", f.Do, Cut, CutLink, Kill, Pause, Wipe, Rollback, Skew, Revoke)
+	return oneOf("do", f.Do, Cut, CutLink, Slow, Kill, Pause, Wipe, Rollback, Skew, Revoke)
 }
 
 func (f *faultLine) checkProcess(h Header) error {

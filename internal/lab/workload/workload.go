@@ -37,6 +37,10 @@ type Header struct {
 	Shares     []int   `json:"shares,omitempty"`
 	Replicas   int     `json:"replicas,omitempty"`
 	Antennas   int     `json:"antennas,omitempty"` // a station
+	// Regions, if given, has each nation's region, and RegionRTTMs takes the place of RTTMs. See Link.
+	Regions     []int        `json:"regions,omitempty"`
+	RegionRTTMs [][]float64  `json:"region_rtt_ms,omitempty"`
+	SlowNations []SlowNation `json:"slow_nations,omitempty"`
 	// Score is nil, or the first and last moment at which scored orders are sent.
 	Score []float64 `json:"score,omitempty"`
 	// Ends is when to stop. Zero means once every fault is undone and every
@@ -141,14 +145,16 @@ func (c *Cancel) Key() Key { return Key{c.Nation, c.ID} }
 // names it by Nation and Replica, by Station, or by Satellite.
 type Fault struct {
 	Do        string   `json:"do"`
-	Nations   []int    `json:"nations,omitempty"` // Cut; CutLink has two
+	Nations   []int    `json:"nations,omitempty"` // Cut and Slow; CutLink has two
 	OneWay    bool     `json:"one_way,omitempty"` // CutLink loses only what Nations[0] sends
 	Nation    *int     `json:"nation,omitempty"`  // Revoke, or with Replica
 	Replica   *Replica `json:"replica,omitempty"`
 	Station   *int     `json:"station,omitempty"`
 	Satellite *int     `json:"satellite,omitempty"`
-	Age       float64  `json:"age,omitempty"` // Rollback: how old the disk is
-	By        float64  `json:"by,omitempty"`  // Skew: how far the clock is off
+	Age       float64  `json:"age,omitempty"`    // Rollback: how old the disk is
+	By        float64  `json:"by,omitempty"`     // Skew: how far the clock is off
+	RTTMs     float64  `json:"rtt_ms,omitempty"` // Slow
+	MbitS     float64  `json:"mbit_s,omitempty"` // Slow; 0 leaves it as it is
 	For       float64  `json:"for"`
 }
 
@@ -173,6 +179,7 @@ func (f Fault) MarshalJSON() ([]byte, error) {
 const (
 	Cut      = "cut"
 	CutLink  = "cut_link"
+	Slow     = "slow"
 	Kill     = "kill"
 	Pause    = "pause"
 	Wipe     = "wipe"
