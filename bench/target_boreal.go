@@ -16,11 +16,11 @@ import (
 // runtime counts its cores.
 const pinScript = `#!/bin/sh
 program=$(dirname "$0")/boreal
-[ "$1" = node ] || exec "$program" "$@"
 for argument; do
 	[ "$previous" = --replica ] && first=$((argument * %[1]d))
 	previous=$argument
 done
+[ "$1" = node ] && [ -n "$first" ] || exec "$program" "$@"
 unset GOMAXPROCS
 exec taskset -c "$first-$((first + %[1]d - 1))" "$program" "$@"
 `
