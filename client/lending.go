@@ -21,6 +21,7 @@ type Deed struct {
 	StorageMB int64     `json:"storage_mb"`
 	After     *DeedID   `json:"after,omitempty" doc:"The giver's last deed for this hour"`
 	FundedBy  []DeedID  `json:"funded_by,omitempty" doc:"The credits that the giver needed"`
+	Taken     time.Time `json:"taken,omitzero" doc:"In lists: when this nation took it in. At its giver that is the debit. Left out for deeds from before ledger 41"`
 	InTransit bool      `json:"in_transit,omitzero" doc:"Debited, and the receiver is not known to have it yet"`
 	Pending   bool      `json:"pending,omitzero" doc:"Only in its giver's list: it is debited, and waits for its witnesses to countersign it"`
 }

@@ -134,6 +134,8 @@ type Event struct {
 	Why   string    `json:"why,omitempty"`
 	Pass  *PassRef  `json:"pass,omitempty"`
 	Turn  Turn      `json:"turn,omitzero" doc:"Of the grant, and of its ending"`
+
+	Acknowledged bool `json:"acknowledged,omitzero" doc:"The order got its lane number in this step"`
 }
 
 // A Turn puts an event in order with all of its nation's grants and deeds, without a clock.

@@ -38,8 +38,10 @@ type Fate struct {
 	Grant     record.Grant
 	Served    bool // it ran, or is granted and was still ahead at the end
 	Withdrawn bool // it was cancelled or revoked
+	Needless  bool // it was turned down though quota was free; see the type of that name
 
-	story *story
+	story  *story
+	answer *record.Exchange // the first; nil if there was none
 }
 
 // Waits sums up some waits, in milliseconds of wall time.
@@ -86,6 +88,11 @@ type Figures struct {
 	// BorrowedInRoundTrip is the part of borrowed grants that took less than one.
 	BorrowedInRoundTrip float64 `json:"borrowed_in_round_trip"`
 
+	// Waited is the part of orders that took a round trip or more.
+	Waited float64 `json:"waited"`
+	Local
+	Needless
+
 	Ran      float64        `json:"ran"`
 	Refusals map[string]int `json:"refusals"` // by reason
 	Expiries map[string]int `json:"expiries"` // by reason
@@ -106,6 +113,7 @@ type Figures struct {
 
 	CatchUp
 	PeakReplicaMiB float64 `json:"peak_replica_mib"`
+	Cores          float64 `json:"cores"`
 }
 
 func (e *evidence) fates() []Fate {
@@ -122,7 +130,7 @@ func (e *evidence) fates() []Fate {
 		answer := s.last
 		for _, x := range s.exchanges {
 			if x.Verb == record.Submit && (x.Order != nil || x.Rejected() && x.Due == s.due) {
-				answer, fate.Wait = x.Order, x.Answered-s.due
+				answer, fate.answer, fate.Wait = x.Order, x, x.Answered-s.due
 				break
 			}
 		}
@@ -160,8 +168,7 @@ func (e *evidence) borrowed() map[*story]bool {
 			for nation, own := range e.byNation(charged) {
 				share := e.Charter.Share(key.satellite, nation)
 				for s, used := range claiming(own) {
-					// An order that uses none of a resource takes nobody past their share of it.
-					if exceeds(charter.Budget{EnergyJ: used.EnergyJ * min(1, s.last.EnergyJ), StorageMB: used.StorageMB * min(1, s.last.StorageMB)}, share) {
+					if exceeds(usedBy(s, used), share) {
 						borrowed[s] = true
 					}
 				}
@@ -171,14 +178,19 @@ func (e *evidence) borrowed() map[*story]bool {
 	return borrowed
 }
 
+// usedBy leaves out a resource of which an order uses none, since it takes nobody past a limit on that.
+func usedBy(s *story, used charter.Budget) charter.Budget {
+	return charter.Budget{EnergyJ: used.EnergyJ * min(1, s.last.EnergyJ), StorageMB: used.StorageMB * min(1, s.last.StorageMB)}
+}
+
 func (e *evidence) measure(fates []Fate) Figures {
 	f := Figures{
 		AllOrders: len(fates), Refusals: map[string]int{}, Expiries: map[string]int{},
-		Deeds: len(e.deeds), CatchUp: e.catchUp(fates), PeakReplicaMiB: e.Run.PeakReplicaMiB,
+		Deeds: len(e.deeds), CatchUp: e.catchUp(fates), PeakReplicaMiB: e.Run.PeakReplicaMiB, Cores: e.Run.Cores,
 	}
 	var waits [Queued + 1][]time.Duration
 	var late, heldBack []time.Duration
-	var quick, due, ran int
+	var quick, waited, due, ran int
 	for _, fate := range fates {
 		f.AllUnanswered += count(fate.Wait == Forever)
 		if fate.story.heldBack > 0 {
@@ -194,6 +206,7 @@ func (e *evidence) measure(fates []Fate) Figures {
 		f.Unanswered += count(fate.Wait == Forever)
 		waits[fate.Class] = append(waits[fate.Class], fate.Wait)
 		quick += count(fate.Class == Borrowed && fate.Wait < e.Run.RoundTrip)
+		waited += count(fate.Wait >= e.Run.RoundTrip)
 		if e.wasDue(s) {
 			due++
 			ran += count(fate.Served)
@@ -211,6 +224,8 @@ func (e *evidence) measure(fates []Fate) Figures {
 	w := ClassWaits{Own: SumUp(waits[Own]), Borrowed: SumUp(waits[Borrowed]), Refused: SumUp(waits[Refused]), Queued: SumUp(waits[Queued])}
 	w.WorstP99, w.Max = max(w.Own.P99, w.Borrowed.P99, w.Refused.P99), max(w.Own.Max, w.Borrowed.Max, w.Refused.Max)
 	f.WaitMs, f.BorrowedInRoundTrip, f.Ran = w, part(quick, w.Borrowed.N), part(ran, due)
+	h := e.newHoldings()
+	f.Waited, f.Local, f.Needless = float64(waited)/float64(max(1, f.Orders)), h.local(fates), h.needless(fates)
 	for at, asks := range Asks(e.Pulses) {
 		if e.Run.ScoreFrom <= at && at <= e.Run.ScoreTo+time.Second/2 { // a pulse tells of the time before it
 			f.Asks += asks

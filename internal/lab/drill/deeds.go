@@ -90,6 +90,7 @@ func (r *deedReading) list(ctx context.Context, desks []*desk, filter func(natio
 				return err
 			}
 			if deed := recordedDeed(k.nation, listed); wanted(deed) {
+				deed.Date(&r.run, listed.Taken.Unix())
 				mu.Lock()
 				other, twice := found[keyOf(deed)]
 				found[keyOf(deed)] = deed

@@ -92,6 +92,7 @@ func recordedOrder(o *client.Order) record.Order {
 	}
 	for _, event := range o.History {
 		order.Note(record.State(event.State), record.Turn(event.Turn))
+		order.Dates.Note(event.At.Unix(), record.State(event.State), event.Acknowledged)
 	}
 	return order
 }

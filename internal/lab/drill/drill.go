@@ -10,6 +10,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,6 +34,8 @@ type drill struct {
 	desks    []*desk // by nation
 	breaker  breaker
 	progress io.Writer
+	// processorS is how much the Accord has used so far. It is nil if the Accord runs elsewhere.
+	processorS func() float64
 
 	revoking []revocation // by nation
 	tally    tally
@@ -90,6 +93,9 @@ func (d *drill) play(ctx context.Context) (*record.Record, error) {
 	defer watchers.Wait()
 	defer stopWatching()
 	d.watch(watching, &watchers)
+	scoring, stopScoring := context.WithCancel(ctx)
+	defer stopScoring()
+	watchers.Go(func() { d.measureCores(scoring) })
 
 	breaking, heal := context.WithCancel(ctx)
 	defer heal()
@@ -112,6 +118,7 @@ func (d *drill) play(ctx context.Context) (*record.Record, error) {
 		d.awaitEndings(ctx)
 		ended = d.now()
 	}
+	stopScoring()
 	d.settle(ctx)
 	hangUp()
 	calls.Wait()
@@ -132,6 +139,21 @@ func (d *drill) play(ctx context.Context) (*record.Record, error) {
 		r.Run.ScoreFrom, r.Run.ScoreTo = d.wall(score[0]), min(ended, d.wall(score[1]))
 	}
 	return r, ctx.Err()
+}
+
+// measureCores records the Accord's mean use of processors over the scored span, which ctx may cut short.
+func (d *drill) measureCores(ctx context.Context) {
+	from, to := 0.0, math.Inf(1)
+	if score := d.workload.Header.Score; score != nil {
+		from, to = score[0], score[1]
+	}
+	if d.processorS == nil || !d.sleepUntil(ctx, d.wall(from)) {
+		return
+	}
+	began, usedS := d.now(), d.processorS()
+	d.sleepUntil(ctx, d.wall(to))
+	cores := (d.processorS() - usedS) / (d.now() - began).Seconds()
+	d.note(func(r *record.Record) { r.Run.Cores = math.Round(100*cores) / 100 })
 }
 
 func (d *drill) played(event workload.Event) bool {

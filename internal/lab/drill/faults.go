@@ -117,6 +117,8 @@ func (b labBreaker) inject(ctx context.Context, f *workload.Fault, target launch
 		return b.accord.Cut(f.Nations, links.Silent)
 	case workload.CutLink:
 		return b.accord.CutLink(f.Nations[0], f.Nations[1], f.OneWay, links.Silent)
+	case workload.Slow:
+		return b.accord.Slow(f.Nations, conditions(workload.Link{RTTMs: f.RTTMs, MbitS: f.MbitS}))
 	case workload.Kill:
 		return b.accord.Kill(ctx, target)
 	case workload.Pause:

@@ -81,7 +81,7 @@ func Fresh(ctx context.Context, w *workload.Workload, options Options) (_ *Resul
 	if err != nil {
 		return nil, err
 	}
-	d.breaker = labBreaker{accord}
+	d.breaker, d.processorS = labBreaker{accord}, accord.ProcessorSeconds
 	d.begin(setting.Wall, setting.Mission.Unix())
 	r, err := d.play(ctx)
 	if err != nil {
@@ -117,7 +117,7 @@ func launchConfig(w *workload.Workload, dir, binary string) launch.Config {
 	config := launch.Config{
 		Dir: filepath.Join(dir, "accord"), Binary: binary, Speed: h.Speed,
 		Size:                 h.Size(),
-		Links:                links.Conditions{RTT: roundTrip(h), MbitS: h.MbitS},
+		UnevenLinks:          func(way links.Way) links.Conditions { return conditions(h.Link(way.From, way.To)) },
 		SatellitesPerProcess: (h.Satellites + mostProcesses - 1) / mostProcesses,
 	}
 	for _, event := range w.Events {
@@ -138,9 +138,11 @@ func busiestNation(w *workload.Workload) int {
 	return slices.Index(orders, slices.Max(orders))
 }
 
-func roundTrip(h workload.Header) time.Duration {
-	return time.Duration(h.RTTMs * float64(time.Millisecond))
+func conditions(l workload.Link) links.Conditions {
+	return links.Conditions{RTT: time.Duration(l.RTTMs * float64(time.Millisecond)), MbitS: l.MbitS}
 }
+
+func roundTrip(h workload.Header) time.Duration { return conditions(workload.Link{RTTMs: h.RTTMs}).RTT }
 
 // Running plays a workload against an Accord that is already running, from the
 // present on and at that Accord's own speed. The profile must hold an

@@ -47,6 +47,8 @@ func (r *Report) lines() []line {
 		{"fill", fmt.Sprintf("%.1f%% overall, %.1f%% on the hot satellites, %.1f%% for the worst nation", 100*r.Fill.Overall, 100*r.Fill.Hot, 100*r.Fill.WorstNation)},
 		{"ran", fmt.Sprintf("%.2f%% of the grants that were due; the median starts %.0f s after the reference's", 100*r.Ran, r.LaterS)},
 		{"refusals", byReason(r.Refusals)},
+		{"needless", fmt.Sprintf("%.2f%% of orders were turned down though quota was free: %s", 100*r.NeedlessPart, byReason(r.NeedlessReasons))},
+		{"waited", fmt.Sprintf("%.2f%% took a round trip or more; the p99 on quota already held was %s", 100*r.Waited, milliseconds(r.LocalP99Ms))},
 		{"expiries", byReason(r.Expiries)},
 		{"lending", fmt.Sprintf("%d asks for %d hot orders; %d deeds", r.Asks, r.HotOrders, r.Deeds)},
 		{"cutoffs", fmt.Sprintf("%d, of which %d missed", r.Cutoffs, r.MissedCutoffs)},
@@ -63,6 +65,9 @@ func (r *Report) lines() []line {
 	}
 	if r.PeakReplicaMiB > 0 {
 		lines = append(lines, line{"memory", fmt.Sprintf("%.0f MiB in the largest replica", r.PeakReplicaMiB)})
+	}
+	if r.Cores > 0 {
+		lines = append(lines, line{"processors", fmt.Sprintf("%.2f cores in all the Accord's processes", r.Cores)})
 	}
 	if c, orders := r.Cost, float64(r.AllOrders); c != nil && orders > 0 {
 		lines = append(lines, line{"an order cost", fmt.Sprintf("%.2f ms in replicas, %.2f in stations and %.2f in satellites; %.0f bytes between nodes and %.0f with partners' stations",

@@ -43,9 +43,11 @@ type Config struct {
 	SatellitesPerProcess int   // default 1
 	Alone                []int // satellites that get a process of their own anyway, as faults need
 
-	Speed    float64          // of the mission clock; default 60
-	Links    links.Conditions // between any two nations
-	BasePort int              // the first of a run of ports; 0 finds free ones
+	Speed float64          // of the mission clock; default 60
+	Links links.Conditions // between any two nations
+	// UnevenLinks, if set, gives each way between two nations conditions of its own, where those are worse than Links.
+	UnevenLinks func(links.Way) links.Conditions
+	BasePort    int // the first of a run of ports; 0 finds free ones
 
 	Spread *Spread // nil runs the whole Accord here
 
@@ -96,6 +98,7 @@ type Accord struct {
 	stop      func() error
 
 	peakReplicaKiB atomic.Int64
+	endedUsedMs    atomic.Int64 // the processor time of processes that were killed or stopped
 
 	mu         sync.Mutex              // guards all below, and the folder's memo
 	crashes    []Crash                 // the last maxCrashes
@@ -160,7 +163,7 @@ func (a *Accord) bringUp(ctx context.Context) (err error) {
 	if err := a.Charter.Save(a.CharterPath()); err != nil {
 		return err
 	}
-	if a.network, err = links.Start(a.Charter, a.config.Links); err != nil {
+	if err = a.startLinks(); err != nil {
 		return err
 	}
 	a.layOut()

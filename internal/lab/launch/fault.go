@@ -22,6 +22,20 @@ type Fault struct {
 // again, but isn't waited for. A second call does nothing more.
 func (f *Fault) Undo() error { return f.undo() }
 
+func (a *Accord) startLinks() (err error) {
+	if a.network, err = links.Start(a.Charter, a.config.Links); err != nil || a.config.UnevenLinks == nil {
+		return err
+	}
+	for from := range a.Charter.Nations {
+		for to := range a.Charter.Nations {
+			if way := (links.Way{From: from, To: to}); from != to && err == nil {
+				_, err = a.network.Slow([]links.Way{way}, a.config.UnevenLinks(way))
+			}
+		}
+	}
+	return err
+}
+
 // Cut leaves a group of nations, with their stations, reaching only each other.
 func (a *Accord) Cut(nations []int, how links.Break) (*Fault, error) {
 	ways, err := a.around(nations)

@@ -36,6 +36,15 @@ func (a *Accord) Meter() func() record.Cost {
 	}
 }
 
+// ProcessorSeconds is what the Accord's processes have used, counting those since killed or stopped.
+func (a *Accord) ProcessorSeconds() float64 {
+	seconds := float64(a.endedUsedMs.Load()) / 1000
+	for _, p := range a.Processes() {
+		seconds += processorSeconds(p.PID)
+	}
+	return seconds
+}
+
 // PeakReplicaMiB returns the most memory that any replica has had resident,
 // counting those since killed or stopped.
 func (a *Accord) PeakReplicaMiB() float64 {

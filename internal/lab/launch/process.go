@@ -254,6 +254,7 @@ func (p *process) end(grace time.Duration) {
 	}
 	p.child = nil
 	p.accord.notePeak(p.id(), c.Pid)
+	p.accord.endedUsedMs.Add(int64(1000 * processorSeconds(c.Pid)))
 	if grace > 0 && !c.paused {
 		_ = c.Signal(syscall.SIGTERM)
 		select {

@@ -6,6 +6,8 @@ import "time"
 // its giver's list and from its receiver's, and with it all that it rests on.
 type Deed struct {
 	ListedBy int `json:"listed_by"`
+	// Taken is when that nation took it in: the debit in its giver's list, and the credit in its receiver's. Zero if the list doesn't say.
+	Taken time.Duration `json:"taken_ns,omitempty"`
 	// Late means that it may have been made, or in its receiver's list may have
 	// arrived, after the holdings were read.
 	Late bool `json:"late,omitempty"`
@@ -26,6 +28,18 @@ type Deed struct {
 	Time      []Seconds `json:"time,omitempty"`
 	EnergyJ   int64     `json:"energy_j"`
 	StorageMB int64     `json:"storage_mb"`
+}
+
+// Date sets Taken from the mission second that the list gives, if any. A debit counts from that
+// second's start and a credit from its end, so that the quota is never in two places.
+func (d *Deed) Date(run *Run, second int64) {
+	switch {
+	case second <= 0:
+	case d.ListedBy == d.Giver:
+		d.Taken = run.Wall(second)
+	default:
+		d.Taken = run.Wall(second + 1)
+	}
 }
 
 // Seconds is a run of seconds with one epoch.

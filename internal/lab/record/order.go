@@ -73,6 +73,28 @@ type Order struct {
 	// Zero if the answer had no history, or the grant or its ending has yet to come.
 	GrantTurn Turn `json:"grant_turn,omitzero"`
 	EndTurn   Turn `json:"end_turn,omitzero"`
+
+	Dates Dates `json:"dates,omitzero"` // likewise
+}
+
+// Dates are from an order's history, by its ledger's clock. A step that it never took is zero.
+type Dates struct {
+	Granted      int64 `json:"granted,omitempty"`
+	Acknowledged int64 `json:"acknowledged,omitempty"`
+	Ended        int64 `json:"ended,omitempty"`
+}
+
+// Note takes in the next step of the history.
+func (d *Dates) Note(at int64, state State, acknowledged bool) {
+	if d.Granted == 0 && (state == Held || state == Accepted) {
+		d.Granted = at
+	}
+	if acknowledged {
+		d.Acknowledged = at
+	}
+	if d.Ended == 0 && state.Ended() {
+		d.Ended = at
+	}
 }
 
 // A Turn is how many grants and deeds a nation had made at some event in its ledger, that event included.

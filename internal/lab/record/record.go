@@ -83,6 +83,7 @@ type Run struct {
 	// orders that the drill never sent.
 	Shared         bool    `json:"shared,omitempty"`
 	PeakReplicaMiB float64 `json:"peak_replica_mib,omitempty"`
+	Cores          float64 `json:"cores,omitempty"`          // in use by the Accord's processes, on average, while scored orders were due
 	UnreadNations  []int   `json:"unread_nations,omitempty"` // these gave no final reading
 	Cost           *Cost   `json:"cost,omitempty"`           // only of an Accord that was spread over machines
 }
@@ -139,7 +140,7 @@ type Fault struct {
 	From time.Duration `json:"from_ns"`
 	To   time.Duration `json:"to_ns"`
 
-	Nations    []int `json:"nations,omitempty"` // cut off, at a link's ends, revoked, or owning the Replicas
+	Nations    []int `json:"nations,omitempty"` // cut off, slowed, at a link's ends, revoked, or owning the Replicas
 	Replicas   []int `json:"replicas,omitempty"`
 	Stations   []int `json:"stations,omitempty"`
 	Satellites []int `json:"satellites,omitempty"`
@@ -153,6 +154,7 @@ type Fault struct {
 const (
 	Cut      = "cut"
 	CutLink  = "cut_link"
+	Slow     = "slow"
 	Kill     = "kill"
 	Pause    = "pause"
 	Wipe     = "wipe"

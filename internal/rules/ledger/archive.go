@@ -91,6 +91,7 @@ type DeedPlace struct {
 	Hour      int64
 	Satellite int
 	Record    uint64
+	Taken     int64 // when the ledger took the deed in, or 0 if that is unknown. A search ignores it
 }
 
 // Deeds yields every nation's deeds from a place on: by hour, satellite and
@@ -98,7 +99,11 @@ type DeedPlace struct {
 func (a Archive) Deeds(from DeedPlace) iter.Seq2[DeedPlace, *msg.Signed] {
 	return func(yield func(DeedPlace, *msg.Signed) bool) {
 		for k, value := range scan(a.Reader, deedPrefix, uint64(from.Hour), uint64(from.Satellite), from.Record) {
-			if !yield(DeedPlace{int64(keyNumber(k, 0)), int(keyNumber(k, 1)), keyNumber(k, 2)}, decode(value, new(msg.Signed))) {
+			place := DeedPlace{Hour: int64(keyNumber(k, 0)), Satellite: int(keyNumber(k, 1)), Record: keyNumber(k, 2)}
+			if len(k) >= len(key(deedPrefix, 0, 0, 0, 0)) {
+				place.Taken = int64(keyNumber(k, 3))
+			}
+			if !yield(place, decode(value, new(msg.Signed))) {
 				return
 			}
 		}
@@ -145,4 +150,9 @@ func records[T any, R interface {
 			}
 		}
 	}
+}
+
+// Acknowledges reports whether the order got its lane number in this step of its history.
+func (e *Event) Acknowledges() bool {
+	return e.Kind == Event_ACKNOWLEDGED || e.Kind == Event_CHANGED && e.State == msg.State_ACCEPTED
 }

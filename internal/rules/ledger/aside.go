@@ -8,7 +8,7 @@ import "accord.example/boreal/internal/rules/escrow"
 // asideMark ends the key of a saved deed that no book may be given.
 const asideMark = '!'
 
-func isAside(deedKey []byte) bool { return len(deedKey) > len(key(deedPrefix, 0, 0, 0)) }
+func isAside(deedKey []byte) bool { return len(deedKey)%8 != len(key(deedPrefix)) }
 
 // setAside saves such a deed, unless it is a repeat or its giver has too many. The command must end with creditLate.
 func (l *Ledger) setAside(d *escrow.Deed) {

@@ -29,7 +29,7 @@ const (
 	actPrefix            = 'a' // number: Act
 	aboardPrefix         = 'b' // hour, satellite: DeedsHeld by the lane's boot
 	rulingPrefix         = 'c' // record: Certificate
-	deedPrefix           = 'd' // hour, satellite, record, and asideMark if it is set aside: Signed deed
+	deedPrefix           = 'd' // hour, satellite, record, the time if that is known, and asideMark if it is set aside: Signed deed
 	endedPrefix          = 'e' // serial: Order
 	giftPrefix           = 'g' // id: Gift
 	heardPrefix          = 'h' // receiver, hour, satellite, giver: the number of the newest deed that has arrived
