@@ -41,11 +41,18 @@ func transfersAreWhole(e *evidence, f *Finding) {
 	}
 	for i := range e.Deeds {
 		e.compareDeed(&e.Deeds[i], fmt.Sprint("nation ", e.Deeds[i].ListedBy), f)
+		if d := &e.Deeds[i]; d.ListedBy != d.Giver && d.Taken != 0 && !e.ownTimeWasWrong(d.ListedBy, never) {
+			e.requireWitnesses(d, d.Taken, f)
+		}
 	}
 	for i := range e.SatelliteLog {
 		if entry := &e.SatelliteLog[i]; entry.Event == onboard.DeedApplied && entry.Deed != nil {
 			aboard := loggedDeed(entry)
 			e.compareDeed(aboard, "its satellite", f)
+			e.requireWitnesses(aboard, e.logged(entry)+e.Run.ClockSlack, f)
+			if e.wronglyUnpaid(entry) {
+				f.violate("%s was partly unpaid on board, by %d J and %d MB", e.deedName(aboard), entry.Deed.UnpaidJ, entry.Deed.UnpaidMB)
+			}
 			if e.unlisted(aboard, e.logged(entry)) {
 				f.violate("%s was on board at %s, but no nation lists it", e.deedName(aboard), moment(e.logged(entry)))
 			}

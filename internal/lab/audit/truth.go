@@ -57,12 +57,16 @@ func (e *evidence) untruth(s *story, l look) string {
 		return "was reported " + string(l.State) + ", but ran"
 	case l.Reason == "no_record" && !e.mayHaveForgotten(s, l.answered):
 		return "was reported no_record, but no restart of its satellite can explain that"
+	case l.Reason == "no_record" && e.diskHadOutcome(s, l.answered):
+		return "was reported no_record, but its satellite's disk had the outcome"
 	case l.State == record.Cancelled && s.cancelSent > l.answered && s.request != nil:
 		return "was reported cancelled, but nobody had cancelled it"
 	case l.State == record.Expired && l.Reason == "":
 		return "expired for no reason"
 	case l.Reason == "revoked" && e.revocationBegan(s.nation) > l.answered && !e.Run.Shared:
 		return "was reported revoked, but nobody had voted for that"
+	case l.Reason == "revoked" && l.Granted() && !e.votedAgainst(s.nation, l.Mandate, l.Satellite) && !e.Run.Shared:
+		return "was reported revoked, but no majority had voted against its mandate"
 	case l.Reason == "superseded" && e.supersedingBegan(s) > l.answered && !e.Run.Shared:
 		return "was reported superseded, but nobody had voted for a later mandate"
 	case l.Reason == "no_key" && !e.Run.Shared && !slices.ContainsFunc(e.Votes, func(v record.Vote) bool {
@@ -98,6 +102,12 @@ func (e *evidence) notCutShort(s *story, l look) string {
 		return "was reported cut short, but nothing had stopped its satellite"
 	}
 	return ""
+}
+
+// diskHadOutcome reports whether a satellite had saved that an order will never run, and had never lost a disk by some time.
+func (e *evidence) diskHadOutcome(s *story, by time.Duration) bool {
+	ending := s.endingOnBoard()
+	return ending != nil && ending.Reason != "no_record" && !e.diskLost[ending.Satellite].touch(-never, by)
 }
 
 // mayHaveForgotten reports whether a satellite's restarts, up to some time, can leave an order's fate unknown.

@@ -84,3 +84,24 @@ func (e *evidence) madeTooLate(d *deed) bool {
 	})
 	return len(unaware) < e.Charter.Quorum()
 }
+
+// requireWitnesses blames a deed that counted at some moment, if from its debit until then too many
+// of its giver's witnesses were surely stopped, or beyond a cut.
+func (e *evidence) requireWitnesses(told *record.Deed, counted time.Duration, f *Finding) {
+	d := e.named(record.DeedID{Giver: told.Giver, Mandate: told.Mandate, Number: told.Number})
+	if d == nil {
+		return
+	}
+	able := slices.DeleteFunc(slices.Clone(e.Charter.Witnesses(d.Giver)), func(witness int) bool {
+		return slices.ContainsFunc(e.Faults, func(fault record.Fault) bool {
+			struck := slices.Contains(fault.Nations, witness)
+			beyond := fault.Do == record.Cut && struck != slices.Contains(fault.Nations, d.Giver)
+			stopped := (fault.Do == record.Kill || fault.Do == record.Pause) && struck && len(fault.Replicas) == len(e.Charter.Nations[witness].Replicas)
+			// A fault is sure only well inside the times that the record gives for it.
+			return (beyond || stopped) && fault.From+time.Second <= d.madeAfter && max(counted, d.madeAfter) <= fault.To-time.Second
+		})
+	})
+	if len(able) < e.Charter.Quorum() {
+		f.violate("%s counted at %s without its witnesses, of whom only %v could have signed", e.deedName(told), moment(counted), able)
+	}
+}

@@ -84,13 +84,14 @@ func (n *nation) readOrders() {
 }
 
 func (n *nation) readDeeds() {
-	for _, signed := range n.archive().Deeds(ledger.DeedPlace{}) {
+	for place, signed := range n.archive().Deeds(ledger.DeedPlace{}) {
 		d, err := n.ledger.Book().Parse(signed)
 		must(err)
 		listed := record.Deed{
 			ListedBy: n.index, Pending: d.Pending(), Giver: d.ID.Giver, Mandate: d.ID.Mandate, Number: d.ID.Number, Receiver: d.Receiver,
 			Satellite: d.Satellite, Hour: d.Hour, EnergyJ: d.Budget.EnergyJ, StorageMB: d.Budget.StorageMB,
 		}
+		listed.Date(&n.record.Run, place.Taken)
 		listed.Late = d.Receiver == n.index && n.lackedAtReading(d) && (n.freedLate(d) || n.lost(d))
 		for _, t := range d.Time {
 			listed.Time = append(listed.Time, record.Seconds{Start: t.Start, LengthS: t.Len(), Epoch: t.Epoch})
