@@ -15,6 +15,10 @@ type Satellite struct {
 	StorageMB  int64   `json:"storage_mb" doc:"An hour's budget for all nations together"`
 	Position   Point   `json:"position" doc:"[longitude, latitude] of the point beneath it"`
 	AltitudeKm float64 `json:"altitude_km"`
+
+	LastHeard    time.Time `json:"last_heard,omitzero" doc:"When a station within reach last said that it had answered. Left out: never"`
+	MissedPasses int       `json:"missed_passes,omitzero" doc:"In how many contacts it has not answered since"`
+	Silent       bool      `json:"silent,omitzero" doc:"It has stopped answering, so it is the last choice for a target"`
 }
 
 // A Station is a ground station.
@@ -90,14 +94,16 @@ type Opportunity struct {
 	End          time.Time `json:"end"`
 	Availability string    `json:"availability" enum:"own,borrow,none" doc:"On this nation's quota, would need borrowing, or can't be had"`
 	Reason       string    `json:"reason,omitempty" doc:"What this nation's own quota lacks"`
+	Silent       bool      `json:"silent,omitzero" doc:"The satellite has stopped answering, so an order would run only if it comes back"`
 }
 
 // A Search describes an order that one might send.
 type Search struct {
-	Target             Point
-	From, To           time.Time // default: from now, for six hours
-	DurationS          int64     // default 4
-	EnergyJ, StorageMB int64
+	Target                  Point
+	From, To                time.Time // default: from now, for six hours
+	DurationS               int64     // default 4
+	EnergyJ, StorageMB      int64     // default: as for an order
+	ZeroEnergy, ZeroStorage bool      // as in a Request
 	Paging
 }
 
@@ -128,6 +134,11 @@ func (c *Client) Passes(ctx context.Context, filter PassFilter) (Page[Pass], err
 func (c *Client) Opportunities(ctx context.Context, search Search) (Page[Opportunity], error) {
 	q := query{}.text("lon", strconv.FormatFloat(search.Target[0], 'f', -1, 64)).
 		text("lat", strconv.FormatFloat(search.Target[1], 'f', -1, 64)).span(search.From, search.To).
-		amount("duration_s", search.DurationS).amount("energy_j", search.EnergyJ).amount("storage_mb", search.StorageMB)
+		amount("duration_s", search.DurationS)
+	for name, amount := range map[string]*int64{"energy_j": stated(search.EnergyJ, search.ZeroEnergy), "storage_mb": stated(search.StorageMB, search.ZeroStorage)} {
+		if amount != nil {
+			q = q.text(name, strconv.FormatInt(*amount, 10))
+		}
+	}
 	return page[Opportunity](ctx, c, "/v1/opportunities", q, search.Paging)
 }

@@ -13,16 +13,19 @@ import (
 // A Request asks for some seconds in a row on one satellite.
 type Request struct {
 	ID          string      `json:"id" doc:"The idempotency key, unique within the nation: 1 to 128 letters, digits and - _ . : starting with a letter or digit"`
-	Satellite   *int        `json:"satellite,omitempty" doc:"The satellite to use. Give this or target"`
-	Target      *Point      `json:"target,omitempty" doc:"[longitude, latitude] in degrees; the node chooses an imager that sees it"`
+	Satellite   *int        `json:"satellite,omitempty" doc:"The satellite to use. Give this, target or both"`
+	Target      *Point      `json:"target,omitempty" doc:"[longitude, latitude] in degrees; the window is one in which the satellite sees it. Without a satellite, the node chooses an imager"`
 	NotBefore   time.Time   `json:"not_before,omitzero" doc:"The earliest start, in whole seconds of mission time. Left out: as soon as possible"`
 	NotAfter    time.Time   `json:"not_after,omitzero" doc:"The latest end. No window is granted beyond the charter's horizon, 72 hours by default. Left out: that far"`
-	DurationS   int64       `json:"duration_s"`
-	EnergyJ     int64       `json:"energy_j" required:"false"`
-	StorageMB   int64       `json:"storage_mb" required:"false"`
+	DurationS   int64       `json:"duration_s" required:"false" doc:"Left out: 4"`
+	EnergyJ     int64       `json:"energy_j" required:"false" doc:"Left out: 200 for each second on an imager, and 50 on a relay"`
+	StorageMB   int64       `json:"storage_mb" required:"false" doc:"Left out: 100 for each second on an imager, and 5 on a relay"`
 	Acknowledge Acknowledge `json:"acknowledge,omitempty" enum:"now,in_turn" doc:"Left out: now"`
 	IfShort     IfShort     `json:"if_short,omitempty" enum:"refuse,queue" doc:"What to do if quota can't be had. Left out: refuse"`
 	Note        string      `json:"note,omitempty" doc:"Free text of at most 512 bytes, which never leaves the nation"`
+
+	// An EnergyJ or StorageMB of 0 is left out, and so takes its default, unless these say that it is meant.
+	ZeroEnergy, ZeroStorage bool `json:"-"`
 }
 
 // A Point is a longitude and a latitude, in degrees.

@@ -65,7 +65,7 @@ func TestANodeServesEveryMetricThatIsNamed(t *testing.T) {
 		})
 	}
 	for _, request := range requests {
-		if _, err := desk.Submit(t.Context(), request); err != nil {
+		if _, err := desk.Submit(t.Context(), request.Exact()); err != nil {
 			t.Fatal(err)
 		}
 	}

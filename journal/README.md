@@ -48,6 +48,8 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [vouching-for-the-time](vouching-for-the-time.md): a satellite runs an order only near a time that its owner has signed.
 
 ## The API and its clients
+- [silent-satellites](silent-satellites.md): stations say whether a satellite answered, and one that doesn't is the last choice.
+- [replaced-tests-doors](replaced-tests-doors.md): the tests that changed with the doors' defaults and words.
 - [the-order-endpoint](the-order-endpoint.md): orders bypass huma, and tokens cost no round trip.
 - [client-failover](client-failover.md): the client hedges on silence, not on slowness.
 - [a-backlog-waits-in-the-client](a-backlog-waits-in-the-client.md): calls beyond a window wait their turn, and open no connections.

@@ -114,7 +114,7 @@ func (o *operator) keepOrdering(desk *client.Client) func() []client.Order {
 		for tick := time.Tick(10 * time.Millisecond); until.Err() == nil; <-tick {
 			order, err := desk.Submit(o.Context(), client.Request{
 				ID: fmt.Sprint("order-", len(answers)), Satellite: new(0), NotBefore: from, NotAfter: from.Add(24 * time.Hour), DurationS: 2,
-			})
+			}.Exact())
 			if err != nil {
 				o.Error(err)
 				return

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -88,9 +89,9 @@ func opportunitiesCommand() *cobra.Command {
 	)
 	cmd := &cobra.Command{Use: "opportunities --target LON,LAT", Short: "List when a point can be imaged, and on whose quota"}
 	target := cmd.Flags().String("target", "", "the point, as `lon,lat`")
-	duration := cmd.Flags().Duration("duration", 4*time.Second, "how long the order would run")
-	cmd.Flags().Int64Var(&search.EnergyJ, "energy", 0, "the `joules` that it would need")
-	cmd.Flags().Int64Var(&search.StorageMB, "storage", 0, "the `megabytes` that it would need")
+	duration := cmd.Flags().Duration("duration", client.DefaultDurationS*time.Second, "how long the order would run")
+	cmd.Flags().Int64Var(&search.EnergyJ, "energy", 0, "the `joules` that it would need (default 200 a second)")
+	cmd.Flags().Int64Var(&search.StorageMB, "storage", 0, "the `megabytes` that it would need (default 100 a second)")
 	span.addTo(cmd)
 	limit.addTo(cmd)
 	needFlags(cmd, "target")
@@ -103,8 +104,9 @@ func opportunitiesCommand() *cobra.Command {
 			return err
 		}
 		search.DurationS = int64(*duration / time.Second)
+		search.ZeroEnergy, search.ZeroStorage = cmd.Flags().Changed("energy"), cmd.Flags().Changed("storage")
 		return showList(d, "START|LENGTH|SATELLITE|AVAILABILITY|LACKING", func(o client.Opportunity) []any {
-			return []any{showTime(o.Start), o.End.Sub(o.Start), o.Satellite, verdicts[o.Availability], o.Reason}
+			return []any{showTime(o.Start), o.End.Sub(o.Start), o.Satellite, cmp.Or(wordIf(o.Silent, "its satellite is silent"), verdicts[o.Availability]), o.Reason}
 		}, limit, client.All(limit.paging(), func(paging client.Paging) (client.Page[client.Opportunity], error) {
 			search.Paging = paging
 			return d.Opportunities(ctx, search)
@@ -118,8 +120,8 @@ func satellitesCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return showRows(d, "SATELLITE|NAME|KIND|OVER|KM|JOULES AN HOUR|MB AN HOUR", func(s client.Satellite) []any {
-			return []any{s.Satellite, s.Name, s.Kind, showLonLat(s.Position), int(s.AltitudeKm), s.EnergyJ, s.StorageMB}
+		return showRows(d, "SATELLITE|NAME|KIND|OVER|KM|JOULES AN HOUR|MB AN HOUR|LAST HEARD", func(s client.Satellite) []any {
+			return []any{s.Satellite, s.Name, s.Kind, showLonLat(s.Position), int(s.AltitudeKm), s.EnergyJ, s.StorageMB, showHeard(s)}
 		}, fleet...)
 	})
 }
@@ -138,6 +140,10 @@ func stationsCommand() *cobra.Command {
 			return []any{s.Station, s.Name, names[s.Nation], showLonLat(s.Position), s.Antennas, wordIf(s.Reachable, "yes")}
 		}, stations...)
 	})
+}
+
+func showHeard(s client.Satellite) string {
+	return cmp.Or(wordIf(s.LastHeard.IsZero(), "never"), showTime(s.LastHeard)) + wordIf(s.Silent, fmt.Sprintf(" (SILENT for %d passes)", s.MissedPasses))
 }
 
 func showLonLat(p client.Point) string { return fmt.Sprintf("%.1f,%.1f", p[0], p[1]) }

@@ -30,6 +30,8 @@ type courier struct {
 	began time.Time
 	awake clock.Bell
 
+	passes passOutcomes
+
 	redialled atomic.Bool // a station may have lost what it was sent
 	// Ticks in a row with no station heard, and with the siblings' answer awaited. Only survey uses them.
 	deafTicks, unsureTicks int
@@ -181,6 +183,7 @@ func (c *courier) survey() *ledger.Tick {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	tick.Sealings, c.sealings = c.sealings, nil
+	tick.Passes = c.passes.take()
 	return tick
 }
 

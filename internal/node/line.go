@@ -311,6 +311,8 @@ func (ln *line) receive(ctx context.Context, stream wire.Station_AttachClient) e
 		switch about := message.About.(type) {
 		case *wire.FromStation_Plan:
 			ln.takePlan(about.Plan)
+		case *wire.FromStation_Passed:
+			ln.courier.passes.add(ln.station, about.Passed)
 		case *wire.FromStation_Downlinked:
 			ln.queue(about.Downlinked)
 		}

@@ -36,6 +36,7 @@ const (
 	noPass
 	behindLane
 	short          // it lacks only quota
+	silent         // it has room, but its satellite has stopped answering
 	lendableLately // by a partner that has only just gone silent
 	lendable
 	given   // it has room, but only on quota that a partner gave
@@ -59,7 +60,8 @@ type sighter struct {
 	asked    []orbit.Opportunity
 	declined map[orbit.Opportunity]bool
 	// unsure says that a station in doubt, or a timetable that is being planned, may have spoilt a sighting in the last search.
-	unsure bool
+	unsure    bool
+	sawSilent bool // a sighting is left to fall back on if nobody lends
 }
 
 func (n *Node) newSighter(ctx context.Context, r *ledger.Request) (*sighter, error) {
@@ -82,13 +84,13 @@ func (s *sighter) first() (sightings []*ledger.Sighting) {
 
 // findMore finds about as many sightings again as it has.
 func (s *sighter) findMore() {
-	from, limit, target := s.allowed.Start, max(len(s.found), fewSightings), s.request.Target
+	from, limit := s.allowed.Start, max(len(s.found), fewSightings)
 	var begun []orbit.Opportunity // the sky gives these again, clipped
 	if len(s.found) > 0 {
 		from = s.found[len(s.found)-1].Start
 		begun = slices.DeleteFunc(slices.Clone(s.found), func(o orbit.Opportunity) bool { return o.End <= from })
 	}
-	more := s.node.sky.Opportunities(target.LonDeg, target.LatDeg, from, s.allowed.End, limit+len(begun))
+	more := s.node.Opportunities(s.request, from, s.allowed.End, limit+len(begun))
 	s.whole = len(more) < limit+len(begun)
 	s.found = append(s.found, slices.DeleteFunc(more, func(o orbit.Opportunity) bool {
 		return slices.ContainsFunc(begun, func(b orbit.Opportunity) bool { return b.Satellite == o.Satellite && o.Start < b.End })
@@ -150,7 +152,7 @@ func (s *sighter) tooSoon() (sightings []*ledger.Sighting) {
 	r := s.request
 	soon := r.Range(s.now, s.node.charter.HorizonS)
 	soon.End = min(soon.End, s.allowed.Start+r.DurationS-1)
-	for _, o := range s.node.sky.Opportunities(r.Target.LonDeg, r.Target.LatDeg, soon.Start, soon.End, math.MaxInt) {
+	for _, o := range s.node.Opportunities(r, soon.Start, soon.End, math.MaxInt) {
 		if o.End-o.Start >= r.DurationS {
 			sightings = append(sightings, sightingOf(o))
 		}
@@ -163,7 +165,7 @@ func (s *sighter) decline() bool {
 	for _, o := range s.asked {
 		s.declined[o] = true
 	}
-	return len(s.asked) >= fewSightings
+	return len(s.asked) >= fewSightings || len(s.asked) > 0 && s.sawSilent
 }
 
 // judge returns a sighting's prospect. It takes a while to tell whether anyone could lend, so that is optional.
@@ -176,6 +178,9 @@ func (s *sighter) judge(l *ledger.Ledger, sighting *ledger.Sighting, withLoans b
 	switch {
 	case p.Satellite < 0:
 		return tooBrief
+	case p.Silent:
+		s.sawSilent = true
+		return silent
 	case p.OnDeeds:
 		return given
 	case p.OnTrust:

@@ -14,6 +14,7 @@ import (
 type Offer struct {
 	Reason   msg.Reason // why it has no window on what the nation holds, if so
 	Lendable bool       // a forecast, since the lenders have the last word
+	Silent   bool       // the satellite has stopped answering
 }
 
 var errOfferInDoubt = fmt.Errorf("%w: it can't tell yet whether an opportunity can be had", ErrUnavailable)
@@ -44,7 +45,7 @@ func (n *Node) weigh(ctx context.Context, r *ledger.Request, seen []orbit.Opport
 
 func (s *sighter) offer(l *ledger.Ledger, o orbit.Opportunity) (offer Offer, sure bool) {
 	p := s.judge(l, sightingOf(o), true)
-	offer = Offer{Reason: l.Place(s.request, []*ledger.Sighting{sightingOf(o)}).Reason, Lendable: p == lendable || p == lendableLately}
+	offer = Offer{Reason: l.Place(s.request, []*ledger.Sighting{sightingOf(o)}).Reason, Lendable: p == lendable || p == lendableLately, Silent: l.Silent(o.Satellite)}
 	switch {
 	case p > short:
 		return offer, true

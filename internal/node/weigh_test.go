@@ -20,7 +20,7 @@ func TestASearchSaysThatASightingCannotBeHadOnlyIfAnOrderWouldBeRefused(t *testi
 		want                      Offer
 		waits                     bool
 	}{
-		"the replica has just started":         {borrows: true, want: Offer{msg.Reason_NO_ENERGY, true}},
+		"the replica has just started":         {borrows: true, want: Offer{Reason: msg.Reason_NO_ENERGY, Lendable: true}},
 		"the nation is cut off":                {borrows: true, cutOff: true, want: Offer{Reason: msg.Reason_NO_ENERGY}},
 		"it is being cut off":                  {borrows: true, cutOff: true, unreachable: []int32{1}, doubted: []int32{1}, want: Offer{Reason: msg.Reason_NO_ENERGY}},
 		"it has a window, whatever is doubted": {planning: true, unreachable: []int32{1}, doubted: []int32{1}},

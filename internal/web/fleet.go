@@ -16,7 +16,7 @@ import (
 
 func (s *server) mountFleet(r *router) {
 	serve(r, route{pattern: "GET /v1/satellites", id: "list-satellites", role: client.Read, tag: "fleet",
-		summary: "List the satellites, and where they are"}, s.listSatellites)
+		summary: "List the satellites, where they are, and when each was last heard"}, s.listSatellites)
 	serve(r, route{pattern: "GET /v1/stations", id: "list-stations", role: client.Read, tag: "fleet",
 		summary: "List the ground stations"}, s.listStations)
 	serve(r, route{pattern: "GET /v1/satellites/{satellite}/quota", id: "get-quota", role: client.Read, gate: s.listGate, tag: "fleet",
@@ -40,7 +40,12 @@ func (s *server) listSatellites(ctx context.Context, _ *struct{}) (page client.P
 			Position: client.Point{at.LonDeg, at.LatDeg}, AltitudeKm: at.AltitudeKm,
 		})
 	}
-	return page, nil
+	return page, s.peek(func(l *ledger.Ledger) {
+		for i := range page.Items {
+			at, missed := l.LastHeard(i)
+			page.Items[i].LastHeard, page.Items[i].MissedPasses, page.Items[i].Silent = moment(at), missed, l.Silent(i)
+		}
+	})
 }
 
 func (s *server) listStations(context.Context, *struct{}) (page client.Page[client.Station], err error) {

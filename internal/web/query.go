@@ -127,8 +127,8 @@ func (q StateQuery) states() (states []msg.State) {
 	return states
 }
 
-// A pick is a parameter that names one satellite, station or nation, or by its
-// absence all of them.
+// A pick is a number for which 0 and left out differ. Most name one satellite, station or nation, or by
+// their absence all of them.
 type pick struct {
 	index int
 	given bool

@@ -19,7 +19,7 @@ var acknowledgments = map[client.Acknowledge]ledger.Request_Acknowledge{
 	"": ledger.Request_NOW, client.Now: ledger.Request_NOW, client.InTurn: ledger.Request_IN_TURN,
 }
 
-// checkRequest refuses what is wrong with an order whenever it is sent.
+// checkRequest fills in an order's defaults, for every door, and refuses what is wrong with it whenever it is sent.
 // Whether its window is past or too far off is for the ledger to say, since a
 // late retry must still find its order.
 func checkRequest(c *charter.Charter, r *client.Request) (*ledger.Request, *problem) {
@@ -29,28 +29,39 @@ func checkRequest(c *charter.Charter, r *client.Request) (*ledger.Request, *prob
 	acknowledge, known := acknowledgments[r.Acknowledge]
 	request := &ledger.Request{
 		Id: r.ID, NotBefore: seconds(r.NotBefore), NotAfter: seconds(r.NotAfter),
-		DurationS: r.DurationS, EnergyJ: r.EnergyJ, StorageMb: r.StorageMB,
-		Acknowledge: acknowledge, Queue: r.IfShort == client.Queue, Note: r.Note,
+		DurationS: r.DurationS, Acknowledge: acknowledge, Queue: r.IfShort == client.Queue, Note: r.Note,
 	}
 	switch {
 	case !known:
 		return nil, invalid.about("acknowledge", "give now or in_turn, not %.40q", r.Acknowledge)
 	case r.IfShort != "" && r.IfShort != client.Refuse && r.IfShort != client.Queue:
 		return nil, invalid.about("if_short", "give refuse or queue, not %.40q", r.IfShort)
-	case (r.Satellite == nil) == (r.Target == nil):
-		return nil, invalid.about("satellite", "give a satellite or a target, and not both")
-	case r.Target != nil:
-		request.Target = &msg.Point{LonDeg: r.Target[0], LatDeg: r.Target[1]}
-	default:
+	case r.Satellite == nil && r.Target == nil:
+		return nil, invalid.about("satellite", "give a satellite, a target or both")
+	}
+	kind := charter.Imaging
+	if r.Satellite != nil {
 		if wrong := checkIndex("satellite", *r.Satellite, len(c.Satellites)); wrong != nil {
 			return nil, wrong
 		}
-		request.Satellite = int32(*r.Satellite)
+		request.Satellite, kind = int32(*r.Satellite), c.Satellites[*r.Satellite].Kind
 	}
+	if r.Target != nil {
+		request.Target, request.OnSatellite = &msg.Point{LonDeg: r.Target[0], LatDeg: r.Target[1]}, r.Satellite != nil
+	}
+	usual := kind.Draw(r.DurationS)
+	request.EnergyJ, request.StorageMb = orUsual(r.EnergyJ, r.ZeroEnergy, usual.EnergyJ), orUsual(r.StorageMB, r.ZeroStorage, usual.StorageMB)
 	if err := request.Check(c); err != nil {
 		return nil, explain(err)
 	}
 	return request, nil
+}
+
+func orUsual(given int64, evenZero bool, usual int64) int64 {
+	if evenZero {
+		return given
+	}
+	return cmp.Or(given, usual)
 }
 
 // checkName keeps ids and names fit for URLs, logs and terminals.

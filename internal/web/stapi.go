@@ -153,15 +153,11 @@ func (s *server) searchSTAPI(c stapiCall) (stapi.Document, error) {
 		return nil, err
 	}
 	r := search.Request
-	query := opportunityQuery{
-		Lon: r.Target[0], Lat: r.Target[1], DurationS: r.DurationS, EnergyJ: r.EnergyJ, StorageMB: r.StorageMB,
-		SpanQuery: SpanQuery{From: cmp.Or(r.NotBefore, s.charter.Start), To: cmp.Or(r.NotAfter, moment(endOfTime-1))},
-	}
-	query.Limit = searchRound
+	during := SpanQuery{From: cmp.Or(r.NotBefore, s.charter.Start), To: cmp.Or(r.NotAfter, moment(endOfTime-1))}
+	r.NotBefore, r.NotAfter = time.Time{}, time.Time{}
 	found := client.Page[client.Opportunity]{Next: search.Next}
 	for range maxSearchRounds {
-		query.Cursor = found.Next
-		round, cursors, err := s.findOpportunities(c.Context(), &query)
+		round, cursors, err := s.findOpportunities(c.Context(), r, during, PageQuery{Limit: searchRound, Cursor: found.Next})
 		if err != nil {
 			return nil, err
 		}

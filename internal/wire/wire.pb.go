@@ -776,6 +776,7 @@ type FromStation struct {
 	//
 	//	*FromStation_Downlinked
 	//	*FromStation_Plan
+	//	*FromStation_Passed
 	//	*FromStation_Heartbeat
 	About isFromStation_About `protobuf_oneof:"about"`
 	// With a heartbeat: it has no contact to fly, and its own nation is not there to name any.
@@ -845,6 +846,15 @@ func (x *FromStation) GetPlan() *Plan {
 	return nil
 }
 
+func (x *FromStation) GetPassed() *Passed {
+	if x != nil {
+		if x, ok := x.About.(*FromStation_Passed); ok {
+			return x.Passed
+		}
+	}
+	return nil
+}
+
 func (x *FromStation) GetHeartbeat() int64 {
 	if x != nil {
 		if x, ok := x.About.(*FromStation_Heartbeat); ok {
@@ -901,6 +911,10 @@ type FromStation_Plan struct {
 	Plan *Plan `protobuf:"bytes,2,opt,name=plan,proto3,oneof"`
 }
 
+type FromStation_Passed struct {
+	Passed *Passed `protobuf:"bytes,400,opt,name=passed,proto3,oneof"`
+}
+
 type FromStation_Heartbeat struct {
 	Heartbeat int64 `protobuf:"varint,3,opt,name=heartbeat,proto3,oneof"` // the station's mission time
 }
@@ -908,6 +922,8 @@ type FromStation_Heartbeat struct {
 func (*FromStation_Downlinked) isFromStation_About() {}
 
 func (*FromStation_Plan) isFromStation_About() {}
+
+func (*FromStation_Passed) isFromStation_About() {}
 
 func (*FromStation_Heartbeat) isFromStation_About() {}
 
@@ -964,6 +980,67 @@ func (x *Downlinked) GetReport() *msg.Signed {
 	return nil
 }
 
+// Passed goes to every owner: when a satellite first answers in a contact, or when the contact ends without that.
+type Passed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Satellite     int32                  `protobuf:"varint,1,opt,name=satellite,proto3" json:"satellite,omitempty"`
+	ContactStart  int64                  `protobuf:"varint,2,opt,name=contact_start,json=contactStart,proto3" json:"contact_start,omitempty"`
+	Answered      bool                   `protobuf:"varint,3,opt,name=answered,proto3" json:"answered,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Passed) Reset() {
+	*x = Passed{}
+	mi := &file_internal_wire_wire_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Passed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Passed) ProtoMessage() {}
+
+func (x *Passed) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_wire_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Passed.ProtoReflect.Descriptor instead.
+func (*Passed) Descriptor() ([]byte, []int) {
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Passed) GetSatellite() int32 {
+	if x != nil {
+		return x.Satellite
+	}
+	return 0
+}
+
+func (x *Passed) GetContactStart() int64 {
+	if x != nil {
+		return x.ContactStart
+	}
+	return 0
+}
+
+func (x *Passed) GetAnswered() bool {
+	if x != nil {
+		return x.Answered
+	}
+	return false
+}
+
 // A Plan says what a station sealed at a contact's cutoff.
 type Plan struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -976,7 +1053,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_internal_wire_wire_proto_msgTypes[13]
+	mi := &file_internal_wire_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1065,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[13]
+	mi := &file_internal_wire_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1078,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Plan) GetSatellite() int32 {
@@ -1039,7 +1116,7 @@ type Uplink struct {
 
 func (x *Uplink) Reset() {
 	*x = Uplink{}
-	mi := &file_internal_wire_wire_proto_msgTypes[14]
+	mi := &file_internal_wire_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1128,7 @@ func (x *Uplink) String() string {
 func (*Uplink) ProtoMessage() {}
 
 func (x *Uplink) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[14]
+	mi := &file_internal_wire_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1141,7 @@ func (x *Uplink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Uplink.ProtoReflect.Descriptor instead.
 func (*Uplink) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Uplink) GetAbout() isUplink_About {
@@ -1126,7 +1203,7 @@ type Downlink struct {
 
 func (x *Downlink) Reset() {
 	*x = Downlink{}
-	mi := &file_internal_wire_wire_proto_msgTypes[15]
+	mi := &file_internal_wire_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1215,7 @@ func (x *Downlink) String() string {
 func (*Downlink) ProtoMessage() {}
 
 func (x *Downlink) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[15]
+	mi := &file_internal_wire_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1228,7 @@ func (x *Downlink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Downlink.ProtoReflect.Descriptor instead.
 func (*Downlink) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Downlink) GetNation() int32 {
@@ -1177,7 +1254,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_internal_wire_wire_proto_msgTypes[16]
+	mi := &file_internal_wire_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1266,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[16]
+	mi := &file_internal_wire_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1279,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ProbeRequest) GetKeyless() int32 {
@@ -1224,7 +1301,7 @@ type Reached struct {
 
 func (x *Reached) Reset() {
 	*x = Reached{}
-	mi := &file_internal_wire_wire_proto_msgTypes[17]
+	mi := &file_internal_wire_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1313,7 @@ func (x *Reached) String() string {
 func (*Reached) ProtoMessage() {}
 
 func (x *Reached) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[17]
+	mi := &file_internal_wire_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1326,7 @@ func (x *Reached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reached.ProtoReflect.Descriptor instead.
 func (*Reached) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Reached) GetStations() int32 {
@@ -1281,7 +1358,7 @@ type ServingRequest struct {
 
 func (x *ServingRequest) Reset() {
 	*x = ServingRequest{}
-	mi := &file_internal_wire_wire_proto_msgTypes[18]
+	mi := &file_internal_wire_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1370,7 @@ func (x *ServingRequest) String() string {
 func (*ServingRequest) ProtoMessage() {}
 
 func (x *ServingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[18]
+	mi := &file_internal_wire_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1383,7 @@ func (x *ServingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServingRequest.ProtoReflect.Descriptor instead.
 func (*ServingRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{19}
 }
 
 type Health struct {
@@ -1319,7 +1396,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_wire_wire_proto_msgTypes[19]
+	mi := &file_internal_wire_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1408,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[19]
+	mi := &file_internal_wire_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1421,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Health) GetCurrent() bool {
@@ -1371,7 +1448,7 @@ type Shelf struct {
 
 func (x *Shelf) Reset() {
 	*x = Shelf{}
-	mi := &file_internal_wire_wire_proto_msgTypes[20]
+	mi := &file_internal_wire_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1383,7 +1460,7 @@ func (x *Shelf) String() string {
 func (*Shelf) ProtoMessage() {}
 
 func (x *Shelf) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[20]
+	mi := &file_internal_wire_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1396,7 +1473,7 @@ func (x *Shelf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shelf.ProtoReflect.Descriptor instead.
 func (*Shelf) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Shelf) GetNation() int32 {
@@ -1423,7 +1500,7 @@ type Reach struct {
 
 func (x *Reach) Reset() {
 	*x = Reach{}
-	mi := &file_internal_wire_wire_proto_msgTypes[21]
+	mi := &file_internal_wire_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1435,7 +1512,7 @@ func (x *Reach) String() string {
 func (*Reach) ProtoMessage() {}
 
 func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[21]
+	mi := &file_internal_wire_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1448,7 +1525,7 @@ func (x *Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reach.ProtoReflect.Descriptor instead.
 func (*Reach) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Reach) GetPosition() uint64 {
@@ -1475,7 +1552,7 @@ type Records struct {
 
 func (x *Records) Reset() {
 	*x = Records{}
-	mi := &file_internal_wire_wire_proto_msgTypes[22]
+	mi := &file_internal_wire_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1564,7 @@ func (x *Records) String() string {
 func (*Records) ProtoMessage() {}
 
 func (x *Records) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[22]
+	mi := &file_internal_wire_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1577,7 @@ func (x *Records) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Records.ProtoReflect.Descriptor instead.
 func (*Records) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Records) GetKeys() [][]byte {
@@ -1525,7 +1602,7 @@ type TimeRequest struct {
 
 func (x *TimeRequest) Reset() {
 	*x = TimeRequest{}
-	mi := &file_internal_wire_wire_proto_msgTypes[23]
+	mi := &file_internal_wire_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1537,7 +1614,7 @@ func (x *TimeRequest) String() string {
 func (*TimeRequest) ProtoMessage() {}
 
 func (x *TimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[23]
+	mi := &file_internal_wire_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1550,7 +1627,7 @@ func (x *TimeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeRequest.ProtoReflect.Descriptor instead.
 func (*TimeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{24}
 }
 
 // A Reading is what one replica's clocks showed; see package timekeeping.
@@ -1567,7 +1644,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_internal_wire_wire_proto_msgTypes[24]
+	mi := &file_internal_wire_wire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1656,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[24]
+	mi := &file_internal_wire_wire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1669,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Reading) GetClockMs() int64 {
@@ -1685,12 +1762,13 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x05Reply\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12(\n" +
 	"\asegment\x18\x02 \x01(\v2\x0e.boreal.SignedR\asegment\x12(\n" +
-	"\ashorter\x18\x03 \x03(\v2\x0e.boreal.SignedR\ashorter\"\x9f\x02\n" +
+	"\ashorter\x18\x03 \x03(\v2\x0e.boreal.SignedR\ashorter\"\xcf\x02\n" +
 	"\vFromStation\x129\n" +
 	"\n" +
 	"downlinked\x18\x01 \x01(\v2\x17.boreal.wire.DownlinkedH\x00R\n" +
 	"downlinked\x12'\n" +
-	"\x04plan\x18\x02 \x01(\v2\x11.boreal.wire.PlanH\x00R\x04plan\x12\x1e\n" +
+	"\x04plan\x18\x02 \x01(\v2\x11.boreal.wire.PlanH\x00R\x04plan\x12.\n" +
+	"\x06passed\x18\x90\x03 \x01(\v2\x13.boreal.wire.PassedH\x00R\x06passed\x12\x1e\n" +
 	"\theartbeat\x18\x03 \x01(\x03H\x00R\theartbeat\x12\x14\n" +
 	"\x05blank\x18\x04 \x01(\bR\x05blank\x12\x1d\n" +
 	"\n" +
@@ -1703,7 +1781,11 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\n" +
 	"Downlinked\x12#\n" +
 	"\rcontact_start\x18\x01 \x01(\x03R\fcontactStart\x12&\n" +
-	"\x06report\x18\x02 \x01(\v2\x0e.boreal.SignedR\x06report\"c\n" +
+	"\x06report\x18\x02 \x01(\v2\x0e.boreal.SignedR\x06report\"g\n" +
+	"\x06Passed\x12\x1c\n" +
+	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12#\n" +
+	"\rcontact_start\x18\x02 \x01(\x03R\fcontactStart\x12\x1a\n" +
+	"\banswered\x18\x03 \x01(\bR\banswered\"c\n" +
 	"\x04Plan\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12#\n" +
 	"\rcontact_start\x18\x02 \x01(\x03R\fcontactStart\x12\x18\n" +
@@ -1775,7 +1857,7 @@ func file_internal_wire_wire_proto_rawDescGZIP() []byte {
 	return file_internal_wire_wire_proto_rawDescData
 }
 
-var file_internal_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_wire_wire_proto_goTypes = []any{
 	(*Challenge)(nil),           // 0: boreal.wire.Challenge
 	(*Countersignatures)(nil),   // 1: boreal.wire.Countersignatures
@@ -1790,83 +1872,85 @@ var file_internal_wire_wire_proto_goTypes = []any{
 	(*Reply)(nil),               // 10: boreal.wire.Reply
 	(*FromStation)(nil),         // 11: boreal.wire.FromStation
 	(*Downlinked)(nil),          // 12: boreal.wire.Downlinked
-	(*Plan)(nil),                // 13: boreal.wire.Plan
-	(*Uplink)(nil),              // 14: boreal.wire.Uplink
-	(*Downlink)(nil),            // 15: boreal.wire.Downlink
-	(*ProbeRequest)(nil),        // 16: boreal.wire.ProbeRequest
-	(*Reached)(nil),             // 17: boreal.wire.Reached
-	(*ServingRequest)(nil),      // 18: boreal.wire.ServingRequest
-	(*Health)(nil),              // 19: boreal.wire.Health
-	(*Shelf)(nil),               // 20: boreal.wire.Shelf
-	(*Reach)(nil),               // 21: boreal.wire.Reach
-	(*Records)(nil),             // 22: boreal.wire.Records
-	(*TimeRequest)(nil),         // 23: boreal.wire.TimeRequest
-	(*Reading)(nil),             // 24: boreal.wire.Reading
-	(*msg.DeedsHeld)(nil),       // 25: boreal.DeedsHeld
-	(*msg.Signed)(nil),          // 26: boreal.Signed
-	(*msg.Certificate)(nil),     // 27: boreal.Certificate
-	(msg.Log)(0),                // 28: boreal.Log
-	(*msg.Want)(nil),            // 29: boreal.Want
-	(*msg.Timetable)(nil),       // 30: boreal.Timetable
-	(*msg.Contact)(nil),         // 31: boreal.Contact
-	(*msg.Ask)(nil),             // 32: boreal.Ask
-	(*msg.Chunk)(nil),           // 33: boreal.Chunk
+	(*Passed)(nil),              // 13: boreal.wire.Passed
+	(*Plan)(nil),                // 14: boreal.wire.Plan
+	(*Uplink)(nil),              // 15: boreal.wire.Uplink
+	(*Downlink)(nil),            // 16: boreal.wire.Downlink
+	(*ProbeRequest)(nil),        // 17: boreal.wire.ProbeRequest
+	(*Reached)(nil),             // 18: boreal.wire.Reached
+	(*ServingRequest)(nil),      // 19: boreal.wire.ServingRequest
+	(*Health)(nil),              // 20: boreal.wire.Health
+	(*Shelf)(nil),               // 21: boreal.wire.Shelf
+	(*Reach)(nil),               // 22: boreal.wire.Reach
+	(*Records)(nil),             // 23: boreal.wire.Records
+	(*TimeRequest)(nil),         // 24: boreal.wire.TimeRequest
+	(*Reading)(nil),             // 25: boreal.wire.Reading
+	(*msg.DeedsHeld)(nil),       // 26: boreal.DeedsHeld
+	(*msg.Signed)(nil),          // 27: boreal.Signed
+	(*msg.Certificate)(nil),     // 28: boreal.Certificate
+	(msg.Log)(0),                // 29: boreal.Log
+	(*msg.Want)(nil),            // 30: boreal.Want
+	(*msg.Timetable)(nil),       // 31: boreal.Timetable
+	(*msg.Contact)(nil),         // 32: boreal.Contact
+	(*msg.Ask)(nil),             // 33: boreal.Ask
+	(*msg.Chunk)(nil),           // 34: boreal.Chunk
 }
 var file_internal_wire_wire_proto_depIdxs = []int32{
-	25, // 0: boreal.wire.DeedsRequest.held:type_name -> boreal.DeedsHeld
-	26, // 1: boreal.wire.Fetched.deeds:type_name -> boreal.Signed
-	27, // 2: boreal.wire.Carried.certificates:type_name -> boreal.Certificate
-	26, // 3: boreal.wire.Carried.votes:type_name -> boreal.Signed
-	28, // 4: boreal.wire.Cursor.log:type_name -> boreal.Log
-	26, // 5: boreal.wire.Cursor.head:type_name -> boreal.Signed
-	26, // 6: boreal.wire.Cursor.other_head:type_name -> boreal.Signed
-	29, // 7: boreal.wire.Taken.limits:type_name -> boreal.Want
-	30, // 8: boreal.wire.ToStation.timetable:type_name -> boreal.Timetable
+	26, // 0: boreal.wire.DeedsRequest.held:type_name -> boreal.DeedsHeld
+	27, // 1: boreal.wire.Fetched.deeds:type_name -> boreal.Signed
+	28, // 2: boreal.wire.Carried.certificates:type_name -> boreal.Certificate
+	27, // 3: boreal.wire.Carried.votes:type_name -> boreal.Signed
+	29, // 4: boreal.wire.Cursor.log:type_name -> boreal.Log
+	27, // 5: boreal.wire.Cursor.head:type_name -> boreal.Signed
+	27, // 6: boreal.wire.Cursor.other_head:type_name -> boreal.Signed
+	30, // 7: boreal.wire.Taken.limits:type_name -> boreal.Want
+	31, // 8: boreal.wire.ToStation.timetable:type_name -> boreal.Timetable
 	9,  // 9: boreal.wire.ToStation.booking:type_name -> boreal.wire.Booking
 	10, // 10: boreal.wire.ToStation.reply:type_name -> boreal.wire.Reply
-	26, // 11: boreal.wire.Booking.segment:type_name -> boreal.Signed
-	26, // 12: boreal.wire.Booking.larger:type_name -> boreal.Signed
-	26, // 13: boreal.wire.Reply.segment:type_name -> boreal.Signed
-	26, // 14: boreal.wire.Reply.shorter:type_name -> boreal.Signed
+	27, // 11: boreal.wire.Booking.segment:type_name -> boreal.Signed
+	27, // 12: boreal.wire.Booking.larger:type_name -> boreal.Signed
+	27, // 13: boreal.wire.Reply.segment:type_name -> boreal.Signed
+	27, // 14: boreal.wire.Reply.shorter:type_name -> boreal.Signed
 	12, // 15: boreal.wire.FromStation.downlinked:type_name -> boreal.wire.Downlinked
-	13, // 16: boreal.wire.FromStation.plan:type_name -> boreal.wire.Plan
-	26, // 17: boreal.wire.Downlinked.report:type_name -> boreal.Signed
-	31, // 18: boreal.wire.Uplink.contact:type_name -> boreal.Contact
-	26, // 19: boreal.wire.Uplink.segment:type_name -> boreal.Signed
-	26, // 20: boreal.wire.Downlink.report:type_name -> boreal.Signed
-	6,  // 21: boreal.wire.Partner.Follow:input_type -> boreal.wire.Cursor
-	0,  // 22: boreal.wire.Partner.Pulse:input_type -> boreal.wire.Challenge
-	32, // 23: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
-	26, // 24: boreal.wire.Partner.Countersign:input_type -> boreal.Signed
-	2,  // 25: boreal.wire.Partner.Deeds:input_type -> boreal.wire.DeedsRequest
-	4,  // 26: boreal.wire.Partner.Certificates:input_type -> boreal.wire.CertificatesRequest
-	23, // 27: boreal.wire.Partner.Time:input_type -> boreal.wire.TimeRequest
-	8,  // 28: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
-	14, // 29: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
-	23, // 30: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
-	18, // 31: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
-	16, // 32: boreal.wire.Sibling.Probe:input_type -> boreal.wire.ProbeRequest
-	20, // 33: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
-	20, // 34: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
-	33, // 35: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
-	26, // 36: boreal.wire.Partner.Pulse:output_type -> boreal.Signed
-	7,  // 37: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
-	1,  // 38: boreal.wire.Partner.Countersign:output_type -> boreal.wire.Countersignatures
-	3,  // 39: boreal.wire.Partner.Deeds:output_type -> boreal.wire.Fetched
-	5,  // 40: boreal.wire.Partner.Certificates:output_type -> boreal.wire.Carried
-	24, // 41: boreal.wire.Partner.Time:output_type -> boreal.wire.Reading
-	11, // 42: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
-	15, // 43: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
-	24, // 44: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
-	19, // 45: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
-	17, // 46: boreal.wire.Sibling.Probe:output_type -> boreal.wire.Reached
-	21, // 47: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
-	22, // 48: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
-	35, // [35:49] is the sub-list for method output_type
-	21, // [21:35] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	14, // 16: boreal.wire.FromStation.plan:type_name -> boreal.wire.Plan
+	13, // 17: boreal.wire.FromStation.passed:type_name -> boreal.wire.Passed
+	27, // 18: boreal.wire.Downlinked.report:type_name -> boreal.Signed
+	32, // 19: boreal.wire.Uplink.contact:type_name -> boreal.Contact
+	27, // 20: boreal.wire.Uplink.segment:type_name -> boreal.Signed
+	27, // 21: boreal.wire.Downlink.report:type_name -> boreal.Signed
+	6,  // 22: boreal.wire.Partner.Follow:input_type -> boreal.wire.Cursor
+	0,  // 23: boreal.wire.Partner.Pulse:input_type -> boreal.wire.Challenge
+	33, // 24: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
+	27, // 25: boreal.wire.Partner.Countersign:input_type -> boreal.Signed
+	2,  // 26: boreal.wire.Partner.Deeds:input_type -> boreal.wire.DeedsRequest
+	4,  // 27: boreal.wire.Partner.Certificates:input_type -> boreal.wire.CertificatesRequest
+	24, // 28: boreal.wire.Partner.Time:input_type -> boreal.wire.TimeRequest
+	8,  // 29: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
+	15, // 30: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
+	24, // 31: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
+	19, // 32: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
+	17, // 33: boreal.wire.Sibling.Probe:input_type -> boreal.wire.ProbeRequest
+	21, // 34: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
+	21, // 35: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
+	34, // 36: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
+	27, // 37: boreal.wire.Partner.Pulse:output_type -> boreal.Signed
+	7,  // 38: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
+	1,  // 39: boreal.wire.Partner.Countersign:output_type -> boreal.wire.Countersignatures
+	3,  // 40: boreal.wire.Partner.Deeds:output_type -> boreal.wire.Fetched
+	5,  // 41: boreal.wire.Partner.Certificates:output_type -> boreal.wire.Carried
+	25, // 42: boreal.wire.Partner.Time:output_type -> boreal.wire.Reading
+	11, // 43: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
+	16, // 44: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
+	25, // 45: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
+	20, // 46: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
+	18, // 47: boreal.wire.Sibling.Probe:output_type -> boreal.wire.Reached
+	22, // 48: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
+	23, // 49: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
+	36, // [36:50] is the sub-list for method output_type
+	22, // [22:36] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_wire_proto_init() }
@@ -1883,9 +1967,10 @@ func file_internal_wire_wire_proto_init() {
 	file_internal_wire_wire_proto_msgTypes[11].OneofWrappers = []any{
 		(*FromStation_Downlinked)(nil),
 		(*FromStation_Plan)(nil),
+		(*FromStation_Passed)(nil),
 		(*FromStation_Heartbeat)(nil),
 	}
-	file_internal_wire_wire_proto_msgTypes[14].OneofWrappers = []any{
+	file_internal_wire_wire_proto_msgTypes[15].OneofWrappers = []any{
 		(*Uplink_Contact)(nil),
 		(*Uplink_Segment)(nil),
 	}
@@ -1895,7 +1980,7 @@ func file_internal_wire_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_wire_proto_rawDesc), len(file_internal_wire_wire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   5,
 		},

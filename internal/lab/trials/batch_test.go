@@ -16,6 +16,9 @@ func TestABatchIsDecidedInTurn(t *testing.T) {
 	tr.awaitPartners()
 	began, c := tr.accord.Charter.Start, tr.desks[0]
 	submit := func(tr trial, batch []client.Request) {
+		for i := range batch {
+			batch[i] = batch[i].Exact()
+		}
 		results, err := c.SubmitBatch(tr.ctx(), batch)
 		tr.must(err)
 		for i, result := range results {

@@ -113,7 +113,7 @@ func TestAFloodOfGrantsLosesNoneOfThem(t *testing.T) {
 				for batch := make([]client.Request, 1000); tr.now().Before(until); {
 					for i := range batch {
 						id := ids.Add(1)
-						batch[i] = client.Request{ID: fmt.Sprint("flood-", id), Satellite: new(int(id % satellites)), DurationS: 1}
+						batch[i] = client.Request{ID: fmt.Sprint("flood-", id), Satellite: new(int(id % satellites)), DurationS: 1}.Exact()
 					}
 					_, _ = desk.SubmitBatch(tr.Context(), batch) // the ledger's list is judged, below
 				}

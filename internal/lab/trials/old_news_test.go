@@ -42,7 +42,7 @@ func TestAStationThatCameBackWhileTheNationWasAwayCausesNoRefusal(t *testing.T) 
 			defer desks.Wait()
 			for i := range 8 {
 				desks.Go(func() {
-					if order, err := tr.desks[0].Submit(tr.ctx(), request("back-", i)); err != nil || order.Window == nil {
+					if order, err := tr.desks[0].Submit(tr.ctx(), request("back-", i).Exact()); err != nil || order.Window == nil {
 						t.Errorf("6 s after the station came back, an order is %s %s (%v)", order.State, order.Reason, err)
 					}
 				})

@@ -33,7 +33,7 @@ func TestOneOfTwoNationsGetsTheWindowThatBothWant(t *testing.T) {
 		var desks sync.WaitGroup
 		for _, nation := range rivals {
 			desks.Go(func() {
-				if _, err := tr.desks[nation].Submit(tr.ctx(), request); err != nil {
+				if _, err := tr.desks[nation].Submit(tr.ctx(), request.Exact()); err != nil {
 					t.Errorf("order %s of nation %d: %v", id, nation, err)
 				}
 			})

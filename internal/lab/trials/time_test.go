@@ -34,7 +34,7 @@ func TestTheFirstOrdersAfterAnOutageGetWindowsThatAreStillToCome(t *testing.T) {
 				// Each try has its own id, so an answer is never that of an earlier try.
 				for try := 0; ctx.Err() == nil; try++ {
 					sent := tr.now()
-					o, err := desk.Submit(ctx, client.Request{ID: fmt.Sprintf("a%d-%d-%d", round, replica, try), Satellite: new(round), DurationS: 1})
+					o, err := desk.Submit(ctx, client.Request{ID: fmt.Sprintf("a%d-%d-%d", round, replica, try), Satellite: new(round), DurationS: 1}.Exact())
 					if err != nil {
 						time.Sleep(2 * time.Millisecond)
 						continue

@@ -125,7 +125,7 @@ func (o *Order) Request(id string, began int64) client.Request {
 		NotBefore: time.Unix(began+o.NotBefore, 0).UTC(), NotAfter: time.Unix(began+o.NotAfter, 0).UTC(),
 		DurationS: o.DurationS, EnergyJ: o.EnergyJ, StorageMB: o.StorageMB,
 		Acknowledge: client.Acknowledge(o.Acknowledge), IfShort: client.IfShort(o.IfShort),
-	}
+	}.Exact()
 }
 
 // Cancel withdraws an order.

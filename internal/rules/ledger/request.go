@@ -37,8 +37,10 @@ func (r *Request) Check(c *charter.Charter) error {
 	switch {
 	case len(r.Note) > MaxNoteBytes || !utf8.ValidString(r.Note):
 		return invalid("note", "give at most %d bytes of text", MaxNoteBytes)
-	case r.Target == nil && (r.Satellite < 0 || int(r.Satellite) >= len(c.Satellites)):
+	case (r.Target == nil || r.OnSatellite) && (r.Satellite < 0 || int(r.Satellite) >= len(c.Satellites)):
 		return invalid("satellite", "there is no satellite %d; give 0 to %d, or a target", r.Satellite, len(c.Satellites)-1)
+	case r.OnSatellite && c.Satellites[r.Satellite].Kind != charter.Imaging:
+		return invalid("satellite", "satellite %d is a relay, and can't image a target; give an imager, or leave one of the two out", r.Satellite)
 	case r.Target != nil && !(math.Abs(r.Target.LonDeg) <= 180 && math.Abs(r.Target.LatDeg) <= 90):
 		return invalid("target", "give a longitude from -180 to 180, then a latitude from -90 to 90")
 	case r.DurationS < 1 || r.DurationS > MaxDurationS:
@@ -84,6 +86,14 @@ func (r *Request) Range(now, horizonS int64) escrow.Run {
 		allowed.End = min(allowed.End, r.NotAfter)
 	}
 	return allowed
+}
+
+// Imager is the one satellite that may image a request's target, or -1 if any may.
+func (r *Request) Imager() int {
+	if r.OnSatellite {
+		return int(r.Satellite)
+	}
+	return -1
 }
 
 // Budget is the energy and storage that a request needs.

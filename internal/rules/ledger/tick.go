@@ -46,6 +46,7 @@ func (l *Ledger) tick(t *Tick) (more bool) {
 	for _, s := range t.Sealings {
 		l.store.Set(key(sealingPrefix, uint64(s.Start), uint64(s.Satellite), uint64(s.Station)), msg.Encode(s))
 	}
+	l.notePasses(t.Passes)
 	l.tendQueue()
 	work, pressing, first := tickOrders, pressingOrders, int(l.totals.NextLane)
 	for i := 0; i < len(l.lanes) && pressing > 0; i++ {

@@ -33,9 +33,9 @@ func ParseSearch(body []byte) (search Search, err error) {
 	return search, err
 }
 
-// Wants leaves out what can't be had, since to STAPI an opportunity is an offer.
+// Wants leaves out what can't be had or would not run, since to STAPI an opportunity is an offer.
 func (s Search) Wants(o client.Opportunity) bool {
-	return o.Availability != "none" && (s.filter == nil || s.filter(o))
+	return o.Availability != "none" && !o.Silent && (s.filter == nil || s.filter(o))
 }
 
 var errFilter = &InvalidError{"filter", `must be CQL2 JSON that joins "=", "<>" and "in" on the product's queryables with "and", "or" and "not"`}

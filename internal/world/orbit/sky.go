@@ -69,6 +69,11 @@ func (s *Sky) Position(satellite int, t int64) (Point, error) {
 // clipped to that range: at most limit of them, earliest first. Its cost grows
 // with the time that it searches, so the caller bounds the range.
 func (s *Sky) Opportunities(lonDeg, latDeg float64, from, to int64, limit int) []Opportunity {
+	return s.OpportunitiesOf(-1, lonDeg, latDeg, from, to, limit)
+}
+
+// OpportunitiesOf is Opportunities for one imager alone, or for all if that is -1.
+func (s *Sky) OpportunitiesOf(imager int, lonDeg, latDeg float64, from, to int64, limit int) []Opportunity {
 	if !(math.Abs(lonDeg) <= 360 && math.Abs(latDeg) <= 90) || limit <= 0 {
 		return nil
 	}
@@ -79,7 +84,7 @@ func (s *Sky) Opportunities(lonDeg, latDeg float64, from, to int64, limit int) [
 		step := stepOf(after)
 		by := min((step+1)*stepS, to)
 		for i, d := range s.snapshot(step).directions {
-			if d[0]*x+d[1]*y+d[2]*z < s.near[i] {
+			if d[0]*x+d[1]*y+d[2]*z < s.near[i] || imager >= 0 && s.imagers[i] != imager {
 				continue
 			}
 			tr := track{propagator: s.satellites[s.imagers[i]]}

@@ -1,0 +1,42 @@
+package ledger_test
+
+import (
+	"slices"
+	"testing"
+
+	"accord.example/boreal/internal/rules/ledger"
+)
+
+func TestASatelliteIsSilentOnlyByTheWordOfOwnStationsOrOfTwoPartners(t *testing.T) {
+	w := newWorld(t)
+	w.must(w.hear(0, 1, false))
+	w.must(w.hear(0, 2, false))
+	tell := func(pass *ledger.PassOutcome) {
+		w.do(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{Passes: []*ledger.PassOutcome{pass}}}})
+	}
+	tell(&ledger.PassOutcome{Satellite: 7})
+	tell(&ledger.PassOutcome{Start: w.now + 1})
+	if at, missed := w.nations[0].LastHeard(0); at != 0 || missed != 0 {
+		t.Errorf("contacts that were made up count: heard at %d, and %d missed", at, missed)
+	}
+	var heardAt int64
+	for i, step := range []struct {
+		station          int // each nation has the one of its own number
+		answered, silent bool
+	}{
+		{1, false, false}, {1, false, false}, {1, false, false}, {2, false, true},
+		{1, true, false}, {0, false, false}, {0, false, true}, {2, true, false},
+	} {
+		contacts := w.nations[0].Contacts(0)
+		c := contacts[slices.IndexFunc(contacts, func(c ledger.Contact) bool { return c.Station == step.station && c.Start > w.now })]
+		if w.now = c.End; step.answered {
+			heardAt = w.now
+		}
+		tell(&ledger.PassOutcome{Station: int32(c.Station), Start: c.Start, Answered: step.answered})
+		for _, l := range []*ledger.Ledger{w.nations[0].Ledger, w.load(0, w.nations[0].store)} {
+			if at, _ := l.LastHeard(0); at != heardAt || l.Silent(0) != step.silent {
+				t.Errorf("after step %d it was heard at %d and silent is %v, want %d and %v", i, at, l.Silent(0), heardAt, step.silent)
+			}
+		}
+	}
+}
