@@ -13,16 +13,20 @@ import (
 // A Request asks for some seconds in a row on one satellite.
 type Request struct {
 	ID          string      `json:"id" doc:"The idempotency key, unique within the nation: 1 to 128 letters, digits and - _ . : starting with a letter or digit"`
-	Satellite   *int        `json:"satellite,omitempty" doc:"The satellite to use. Give this or target"`
-	Target      *Point      `json:"target,omitempty" doc:"[longitude, latitude] in degrees; the node chooses an imager that sees it"`
+	Satellite   *int        `json:"satellite,omitempty" doc:"The satellite to use. Give this, target or both"`
+	Target      *Point      `json:"target,omitempty" doc:"[longitude, latitude] in degrees; the window is one in which the satellite sees it. Without a satellite, the node chooses an imager"`
 	NotBefore   time.Time   `json:"not_before,omitzero" doc:"The earliest start, in whole seconds of mission time. Left out: as soon as possible"`
 	NotAfter    time.Time   `json:"not_after,omitzero" doc:"The latest end. No window is granted beyond the charter's horizon, 72 hours by default. Left out: that far"`
-	DurationS   int64       `json:"duration_s"`
-	EnergyJ     int64       `json:"energy_j" required:"false"`
-	StorageMB   int64       `json:"storage_mb" required:"false"`
+	DurationS   int64       `json:"duration_s" required:"false" doc:"Left out: 4"`
+	EnergyJ     int64       `json:"energy_j" required:"false" doc:"Left out: 200 for each second on an imager, and 50 on a relay"`
+	StorageMB   int64       `json:"storage_mb" required:"false" doc:"Left out: 100 for each second on an imager, and 5 on a relay"`
 	Acknowledge Acknowledge `json:"acknowledge,omitempty" enum:"now,in_turn" doc:"Left out: now"`
-	IfShort     IfShort     `json:"if_short,omitempty" enum:"refuse,queue" doc:"What to do if quota can't be had. Left out: refuse"`
+	IfShort     IfShort     `json:"if_short,omitempty" enum:"refuse,queue" doc:"What to do if quota can't be had, or a refusal would be retryable. Left out: refuse"`
 	Note        string      `json:"note,omitempty" doc:"Free text of at most 512 bytes, which never leaves the nation"`
+	Attempt     uint32      `json:"attempt,omitzero" doc:"To try a retryable refusal again, send the same order with a higher attempt. Any other order with the id is returned as it stands. Left out: 0"`
+
+	// An EnergyJ or StorageMB of 0 is left out, and so takes its default, unless these say that it is meant.
+	ZeroEnergy, ZeroStorage bool `json:"-"`
 }
 
 // A Point is a longitude and a latitude, in degrees.
@@ -50,7 +54,7 @@ const (
 	InTurn Acknowledge = "in_turn" // when its window's turn comes; it is held until then
 )
 
-// IfShort says what becomes of an order for which there is no quota.
+// IfShort says what becomes of an order for which there is no quota, or whose refusal would be retryable.
 //
 // Queue gains the order a window if quota comes later; how often it does was not measured. It is off
 // because the desk then has no final answer, perhaps until the order's range has passed. Turn it on for
@@ -93,6 +97,11 @@ type Order struct {
 	Reason string `json:"reason,omitempty" doc:"Why it was refused, is queued or expired, such as no_time or revoked. An expired order did not run, unless this is no_record or cut_short"`
 	Advice string `json:"advice,omitempty" doc:"The reason as a sentence, with what would work"`
 
+	Retryable   bool     `json:"retryable,omitzero" doc:"It was refused for want of an answer, and a higher attempt may be granted"`
+	Missing     *Missing `json:"missing,omitempty" doc:"Whose answer it lacks or lacked"`
+	Attempt     uint32   `json:"attempt,omitzero" doc:"The attempt that this answers"`
+	OnSatellite bool     `json:"on_satellite,omitzero" doc:"The request named both the satellite and the target"`
+
 	Satellite   *int        `json:"satellite,omitempty" doc:"The one named, or the one chosen for the target"`
 	Target      *Point      `json:"target,omitempty"`
 	NotBefore   time.Time   `json:"not_before,omitzero"`
@@ -134,6 +143,8 @@ type Event struct {
 	Why   string    `json:"why,omitempty"`
 	Pass  *PassRef  `json:"pass,omitempty"`
 	Turn  Turn      `json:"turn,omitzero" doc:"Of the grant, and of its ending"`
+
+	Acknowledged bool `json:"acknowledged,omitzero" doc:"The order got its lane number in this step"`
 }
 
 // A Turn puts an event in order with all of its nation's grants and deeds, without a clock.

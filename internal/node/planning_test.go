@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/platform/clock"
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/chain"
 	"accord.example/boreal/internal/rules/escrow"
@@ -65,7 +64,7 @@ func TestNoOrderIsRefusedForWantOfAPassThatIsStillBeingPlanned(t *testing.T) {
 				if err != nil {
 					t.Fatal(err)
 				}
-				if got := apply(s.command()); errors.Is(got.Err, ledger.ErrNotReady) != c.waits || !c.waits && got.Order.GetReason() != msg.Reason_NO_PASS {
+				if got := apply(s.command()); errors.Is(got.Err, ledger.ErrNotReady) != c.waits || !c.waits && got.Order.GetReason() != msg.Reason_STATION_UNREACHABLE {
 					t.Errorf("the order is %v (%v)", got.Order, got.Err)
 				}
 			})
@@ -111,10 +110,11 @@ func TestNoOrderIsRefusedForWantOfQuotaWhileAnEarlierPassIsBeingPlanned(t *testi
 	for name, c := range map[string]struct {
 		plannedHours, fromHour int64
 		waits                  bool
+		want                   msg.Reason
 	}{
 		"it is catching up":                  {plannedHours: 24, waits: true},
-		"it has planned up to that contact":  {plannedHours: 31},
-		"the range begins after the contact": {plannedHours: 24, fromHour: 31},
+		"it has planned up to that contact":  {plannedHours: 31, want: msg.Reason_STATION_UNREACHABLE},
+		"the range begins after the contact": {plannedHours: 24, fromHour: 31, want: msg.Reason_NO_ENERGY},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n, apply := withAnImager(t)
@@ -123,7 +123,7 @@ func TestNoOrderIsRefusedForWantOfQuotaWhileAnEarlierPassIsBeingPlanned(t *testi
 			hearOfAContact(t, n, apply, 30)
 			start := n.charter.Start.Unix()
 			request := &ledger.Request{Id: "a", DurationS: 1, EnergyJ: n.charter.Share(0, 0).EnergyJ + 1, NotBefore: start + c.fromHour*escrow.HourS}
-			if got := lastTry(t, n, apply, request); errors.Is(got.Err, ledger.ErrNotReady) != c.waits || !c.waits && got.Order.GetReason() != msg.Reason_NO_ENERGY {
+			if got := lastTry(t, n, apply, request); errors.Is(got.Err, ledger.ErrNotReady) != c.waits || !c.waits && got.Order.GetReason() != c.want {
 				t.Errorf("the order is %v (%v)", got.Order, got.Err)
 			}
 		})
@@ -132,9 +132,6 @@ func TestNoOrderIsRefusedForWantOfQuotaWhileAnEarlierPassIsBeingPlanned(t *testi
 
 // The nation has all its plans, and no contact in them. A partner whose station is in reach has started later.
 func TestNoOrderIsRefusedForWantOfAPassThatAPartnerIsStillPlanning(t *testing.T) {
-	if knownbug.Open(t, 257, `refused for want of a pass that came a moment later`) {
-		return
-	}
 	n, apply := withAnImager(t)
 	apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: leastNoticeS, Surveyed: true, Unreachable: []int32{0}}}})
 	planUpTo(t, n, apply, ledger.ScheduleHours+1)
@@ -143,7 +140,7 @@ func TestNoOrderIsRefusedForWantOfAPassThatAPartnerIsStillPlanning(t *testing.T)
 	if second := lastTry(t, n, apply, &ledger.Request{Id: "b", DurationS: 1}); second.Order.GetStart() == 0 {
 		t.Fatalf("with the contact, the order is %v (%v)", second.Order, second.Err)
 	}
-	if first.Order.GetReason() == msg.Reason_NO_PASS {
-		t.Error("it was refused for want of a pass that came a moment later")
+	if !first.Order.Retryable() {
+		t.Error("it was refused for good, for want of a pass that came a moment later")
 	}
 }
