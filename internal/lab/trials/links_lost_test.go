@@ -130,7 +130,7 @@ func TestAnOrderThatNobodyLendsForIsRefusedThoughEachReplicaHasLostAnotherLender
 // The leader reaches half of the stations, and its siblings all. An election would hide the bug.
 func TestALeaderRefusesNoOrderThatASiblingCouldSendUp(t *testing.T) {
 	long(t)
-	if knownbug.Racy(t, 248, `refused no_pass, though`) {
+	if knownbug.Racy(t, 248, `refused station_unreachable, though`) {
 		return
 	}
 	tr, leadAstray := startAstray(t, launch.Config{Speed: 1, Size: charter.Size{Nations: 1, Stations: 2, Satellites: 12}})
