@@ -1,0 +1,197 @@
+// Frozen at version 40, as commit d0f5ced has it. Do not edit: see package compat.
+
+package escrow
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/ed25519"
+	"slices"
+
+	"accord.example/boreal/internal/world/msg"
+)
+
+// Votes can take days to meet, so a grant may carry after a revocation that its voters never knew
+// of. It must not lift that one. So a grant says which earlier mandates it continues: those that its
+// voters did not know to be revoked. A revocation of any of them ends it too, whichever comes first.
+
+// continues returns the earliest mandate that a grant continues on a satellite that it covers.
+func continues(grant *msg.Motion, satellite int) uint32 {
+	return cmp.Or(entry(grant, grant.Continues, satellite), grant.Mandate)
+}
+
+// entry reads a list of a grant's that has one number for all its satellites, or one for each. An empty one gives 0.
+func entry(grant *msg.Motion, list []uint32, satellite int) uint32 {
+	switch {
+	case len(list) == 0:
+		return 0
+	case len(list) == 1:
+		return list[0]
+	case len(grant.Satellites) == 0:
+		return list[satellite]
+	}
+	i, _ := slices.BinarySearch(grant.Satellites, int32(satellite))
+	return list[i]
+}
+
+func (r *Ruling) grants(mandate uint32, satellite int) bool {
+	return r.Motion.Kind == msg.Motion_GRANT && r.Motion.Mandate == mandate && r.Covers(satellite)
+}
+
+// Continues returns the earliest mandate whose revocation would end the given one. A mandate with
+// several keys outlives a revocation only if each was granted by voters who knew of it.
+func (m *Mandates) Continues(nation, satellite int, mandate uint32) (earliest uint32) {
+	earliest = mandate
+	for _, r := range m.rulings[nation] {
+		if !r.grants(mandate, satellite) {
+			continue
+		}
+		var ofKey uint32
+		for _, other := range m.rulings[nation] {
+			if other.grants(mandate, satellite) && bytes.Equal(other.Motion.Key, r.Motion.Key) {
+				ofKey = max(ofKey, m.continuesNow(other.Motion, satellite))
+			}
+		}
+		earliest = min(earliest, ofKey)
+	}
+	return earliest
+}
+
+// EndsMandate reports whether the ruling ends a mandate, which continues an earlier one or itself.
+func (r *Ruling) EndsMandate(satellite int, mandate, continues uint32) bool {
+	if r.Motion.Kind == msg.Motion_REVOKE {
+		mandate = continues
+	}
+	return mandate < r.floor() && r.Covers(satellite)
+}
+
+// Bind returns a well-formed motion as one may vote for it who knows of just these rulings, and has
+// voted for some open motions. That is the motion itself, unless it would lift some other revocation.
+func (m *Mandates) Bind(motion *msg.Motion, votedFor ...*msg.Motion) *msg.Motion {
+	if motion.Kind != msg.Motion_GRANT {
+		return motion
+	}
+	known := slices.Clone(m.rulings[motion.Nation])
+	for _, open := range votedFor {
+		if open.Nation == motion.Nation {
+			known = append(known, &Ruling{Motion: open})
+		}
+	}
+	var earliest, awaited []uint32
+	changed := false
+	for satellite := range m.charter.Satellites {
+		if !(&Ruling{Motion: motion}).Covers(satellite) {
+			continue
+		}
+		unrevoked, stated := uint32(FirstMandate), continues(motion, satellite)
+		for _, r := range known {
+			if r.Motion.Kind == msg.Motion_REVOKE && r.Covers(satellite) {
+				unrevoked = max(unrevoked, r.floor())
+			}
+		}
+		hoped := awaits(motion, satellite)
+		earliest, awaited = append(earliest, min(unrevoked, stated)), append(awaited, min(unrevoked, hoped))
+		changed = changed || unrevoked < max(stated, hoped)
+	}
+	if !changed {
+		return motion
+	}
+	return continuing(motion, earliest, awaited)
+}
+
+// continuing returns a copy of a grant that continues and awaits those mandates, one for each of its satellites.
+func continuing(grant *msg.Motion, earliest, awaited []uint32) *msg.Motion {
+	if slices.Min(earliest) == slices.Max(earliest) {
+		earliest = earliest[:1]
+	}
+	if slices.Max(awaited) == 0 {
+		awaited = nil
+	}
+	bound := new(msg.Motion)
+	_ = bound.UnmarshalVT(msg.Encode(grant))
+	bound.Continues, bound.Awaits = earliest, awaited
+	return bound
+}
+
+// Outlives reports whether the motions are a grant and a revocation, and the grant's mandate could stand on a satellite of both.
+func (m *Mandates) Outlives(grant, revocation *msg.Motion) bool {
+	if grant.Kind != msg.Motion_GRANT || revocation.Kind != msg.Motion_REVOKE || grant.Nation != revocation.Nation {
+		return false
+	}
+	for satellite := range m.charter.Satellites {
+		if (&Ruling{Motion: grant}).Covers(satellite) && (&Ruling{Motion: revocation}).Covers(satellite) &&
+			max(continues(grant, satellite), awaits(grant, satellite)) > revocation.Mandate {
+			return true
+		}
+	}
+	return false
+}
+
+// Crosses reports whether a grant and the present mandate might leave the nation revoked on some satellite, though
+// the earlier of the two stands there. The later is then a change of key that was worded before a reinstatement carried.
+func (m *Mandates) Crosses(grant *msg.Motion) bool {
+	for satellite := range m.charter.Satellites {
+		if grant.Kind != msg.Motion_GRANT || !(&Ruling{Motion: grant}).Covers(satellite) {
+			continue
+		}
+		current, live := m.Current(int(grant.Nation), satellite)
+		revoked := slices.ContainsFunc(m.rulings[grant.Nation], func(r *Ruling) bool {
+			return r.Motion.Kind == msg.Motion_REVOKE && r.EndsMandate(satellite, grant.Mandate, continues(grant, satellite))
+		})
+		if grant.Mandate > current && live && revoked || grant.Mandate < current && !live && !revoked {
+			return true
+		}
+	}
+	return false
+}
+
+// LeavesOldKey reports whether a grant and the rulings would leave some satellite to a key that a grant replaces.
+// Either this grant names such a key, or a later mandate has carried there with a key that it would replace.
+func (m *Mandates) LeavesOldKey(grant *msg.Motion) bool {
+	nation := int(grant.Nation)
+	first, present := m.charter.Nations[nation].Key, m.voices.Of(nation)
+	if len(present) == 0 {
+		present = []ed25519.PublicKey{first}
+	}
+	if !hasKey(present, grant.Key) && (bytes.Equal(first, grant.Key) || hasKey(m.voices.Ever(nation), grant.Key)) {
+		return true
+	}
+	for satellite := range m.charter.Satellites {
+		if (&Ruling{Motion: grant}).Covers(satellite) && (m.replaced(grant, on(satellite)) || m.superseded(grant, on(satellite))) {
+			return true
+		}
+		current, _ := m.Current(nation, satellite)
+		if grant.Mandate < current && (m.TakesKey(grant, satellite, current) || m.givesVoice(grant) && !hasKey(m.Keys(nation, satellite, current), grant.Key)) {
+			return true
+		}
+	}
+	return false
+}
+
+// Keys returns the keys of a mandate, revoked or not, in the order in which they came. There are
+// several only if majorities have granted it twice. All are then good, since any may be in use.
+func (m *Mandates) Keys(nation, satellite int, mandate uint32) (keys []ed25519.PublicKey) {
+	if mandate == FirstMandate {
+		return []ed25519.PublicKey{m.charter.Nations[nation].Key}
+	}
+	for _, r := range m.rulings[nation] {
+		if r.grants(mandate, satellite) {
+			keys = append(keys, r.Motion.Key)
+		}
+	}
+	return keys
+}
+
+// Signer returns the one of a mandate's Keys with which to check a signed record of some kind.
+func (m *Mandates) Signer(nation, satellite int, mandate uint32, signed *msg.Signed, kind msg.Record) (ed25519.PublicKey, error) {
+	keys := m.Keys(nation, satellite, mandate)
+	if len(keys) == 0 {
+		return nil, ErrUnknownMandate
+	}
+	for _, key := range keys[1:] {
+		if m.accord.Verifies(key, kind, signed) {
+			return key, nil
+		}
+	}
+	return keys[0], nil
+}

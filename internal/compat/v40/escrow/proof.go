@@ -1,0 +1,100 @@
+// Frozen at version 40, as commit d0f5ced has it. Do not edit: see package compat.
+
+package escrow
+
+import (
+	"cmp"
+	"slices"
+
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// Aboard says which of a slot's deeds a satellite has, by naming the newest deed of each giver. It is
+// sorted by giver. A giver's countersigned deeds in a slot are one chain, so the satellite has the earlier ones too.
+type Aboard []DeedID
+
+// Record is the form in which an hour's Aboard is sent and saved.
+func (a Aboard) Record(hour int64) *msg.DeedsHeld {
+	held := &msg.DeedsHeld{Hour: hour}
+	for _, id := range a {
+		held.Newest = append(held.Newest, id.record())
+	}
+	return held
+}
+
+// Learn adds what a satellite has reported, and says whether any of it was new. All reports
+// must be from the same boot, but they may come in any order.
+func (a *Aboard) Learn(held *msg.DeedsHeld) (news bool) {
+	for _, record := range held.GetNewest() {
+		id := deedID(record)
+		switch i, known := a.find(id.Giver); {
+		case !known:
+			*a, news = slices.Insert(*a, i, id), true
+		case id.Number > (*a)[i].Number:
+			(*a)[i], news = id, true
+		}
+	}
+	return news
+}
+
+func (a Aboard) find(giver int) (i int, known bool) {
+	return slices.BinarySearchFunc(a, giver, func(id DeedID, giver int) int { return cmp.Compare(id.Giver, giver) })
+}
+
+func (a Aboard) has(id DeedID) bool {
+	i, known := a.find(id.Giver)
+	return known && id.Number <= a[i].Number
+}
+
+// Proof returns the deeds that a satellite must still be sent before it can see that a nation
+// holds some seconds and a backing. Each comes after those that it rests on. Quota from the
+// charter needs no proof.
+func (b *Book) Proof(nation int, slot Slot, time Runs, backing Backing, aboard Aboard) []*Deed {
+	p := b.pages[slot]
+	if p == nil {
+		return nil
+	}
+	needed := map[DeedID]bool{}
+	funds := funding{page: p, nation: nation, worth: func(d *Deed) charter.Budget { return d.Budget }}
+	funds.pickSeconds(time)
+	funds.pickBudget(p.applied[:min(backing.Deeds, len(p.applied))], backing.Credit)
+	for _, credit := range funds.credits {
+		needed[credit.ID] = true
+	}
+	return p.closure(needed, aboard)
+}
+
+func (p *page) closure(needed map[DeedID]bool, aboard Aboard) (proof []*Deed) {
+	if len(needed) == 0 {
+		return nil
+	}
+	for _, d := range slices.Backward(p.applied) {
+		if needed[d.ID] && !aboard.has(d.ID) {
+			proof, needed[d.After] = append(proof, d), true
+			for _, id := range d.FundedBy {
+				needed[id] = true
+			}
+		}
+	}
+	slices.Reverse(proof)
+	return proof
+}
+
+// MostProofBytes is a quick upper bound on the UplinkBytes of any proof in a slot, and what is Given with it.
+func (b *Book) MostProofBytes(slot Slot) int {
+	if p := b.pages[slot]; p != nil {
+		return p.bytes + len(p.applied)*MaxRollBytes + min(len(p.draws), len(p.accounts))*givenBytes
+	}
+	return 0
+}
+
+// UplinkBytes is the most that some deeds take of a segment.
+func UplinkBytes(deeds []*Deed) (bytes int) {
+	for _, d := range deeds {
+		if bytes += d.uplinkBytes; d.hasRoll() {
+			bytes += MaxRollBytes
+		}
+	}
+	return bytes
+}

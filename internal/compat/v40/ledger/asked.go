@@ -1,0 +1,54 @@
+// Frozen at version 40, as commit d0f5ced has it. Do not edit: see package compat.
+
+package ledger
+
+import (
+	"maps"
+	"slices"
+
+	"accord.example/boreal/internal/compat/v40/escrow"
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// A lane never moves back. So if a hungry nation's orders took its own quota in later hours first, they would leave
+// behind all that it has borrowed, and all that it still could. The ledger therefore notes whom the nation has asked
+// for which hour. No partner's word goes into that, and a deed's word that it is a loan counts for nothing.
+
+// orOnLoans returns own, the first window on the nation's own quota, unless an order that moves the lane could run
+// earlier on what the nation has asked for, in an hour of which its orders have used half of its share.
+func (l *Ledger) orOnLoans(r *Request, first, own Placement, spent *effort) Placement {
+	if r.Target != nil || r.Acknowledge == Request_IN_TURN || !first.OnDeeds {
+		return own
+	}
+	ln := &l.lanes[own.Satellite]
+	p := l.placeOn(ln, r, escrow.Run{Start: first.Start, End: own.Start + r.DurationS - 1}, askedQuota, spent)
+	if p.Reason != msg.Reason_NO_REASON || escrow.Covers(escrow.Scale(l.charter.Share(p.Satellite, l.self), 1, 2), ln.used(p.Start/escrow.HourS)) {
+		return own
+	}
+	p.Range, p.OnDeeds = own.Range, l.restsOnDeeds(r, p)
+	return p
+}
+
+func (l *Ledger) noteAsked(a *Asked) {
+	for _, want := range a.Wants {
+		slot, lender := escrow.Slot{Satellite: int(want.Satellite), Hour: want.Hour}, int(a.Lender)
+		if slot.Hour >= l.hour() && !slices.Contains(l.asked[slot], lender) {
+			l.asked[slot] = append(l.asked[slot], lender)
+			l.store.Set(key(askedPrefix, uint64(slot.Hour), uint64(slot.Satellite), uint64(lender)), []byte{})
+		}
+	}
+}
+
+func (l *Ledger) loadAsked(r store.Reader) {
+	l.asked = map[escrow.Slot][]int{}
+	for k := range scan(r, askedPrefix) {
+		slot := escrow.Slot{Satellite: int(keyNumber(k, 1)), Hour: int64(keyNumber(k, 0))}
+		l.asked[slot] = append(l.asked[slot], int(keyNumber(k, 2)))
+	}
+}
+
+func (l *Ledger) forgetAsked() {
+	maps.DeleteFunc(l.asked, func(slot escrow.Slot, _ []int) bool { return slot.Hour < l.hour() })
+	l.store.DeleteRange(key(askedPrefix), key(askedPrefix, uint64(l.hour())))
+}

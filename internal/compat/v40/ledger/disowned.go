@@ -1,0 +1,97 @@
+// Frozen at version 40, as commit d0f5ced has it. Do not edit: see package compat.
+
+package ledger
+
+// A copy of a partner's log may be a thief's fork, from a place that nobody knows. When the partner disowns it, or a
+// checkpoint skips past its end, what only that log said must go too. The log that is read next says all of it that is true.
+// Deeds and certificates stay, since others have signed them, and a thief's votes lapse with its key.
+
+import (
+	"maps"
+	"slices"
+
+	"accord.example/boreal/internal/compat/v40/escrow"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// forgetWord drops a partner's terms, testimonies, count of deeds and refused timetables, and its arrivals in the hours that the book has.
+func (l *Ledger) forgetWord(nation int) {
+	l.terms[nation], l.totals.SaidDeed[nation] = DefaultPolicy().terms(), 0
+	l.store.Delete(key(termsPrefix, uint64(nation)))
+
+	l.takeRivals(nation)
+
+	maps.DeleteFunc(l.heard, func(way route, _ uint64) bool { return int(way.receiver) == nation })
+	l.store.DeleteRange(key(heardPrefix, uint64(nation), uint64(max(l.hour()-1, 0))), key(heardPrefix, uint64(nation)+1))
+
+	for i := range l.lanes {
+		if ln := &l.lanes[i]; ln.testimonies[nation] != nil {
+			delete(ln.testimonies, nation)
+			l.store.Delete(key(testimonyPrefix, uint64(i), uint64(nation)))
+		}
+	}
+}
+
+// doubtTimetables lets each of a partner's timetables be replaced once. They count until then: most are
+// true, and orders would be refused for want of their contacts.
+func (l *Ledger) doubtTimetables(nation int) {
+	var hours []uint64
+	for k := range scan(l.store, timetablePrefix, uint64(max(l.Settled()/escrow.HourS-1, 0))) {
+		if int(keyNumber(k, 1)) == nation {
+			hours = append(hours, keyNumber(k, 0))
+		}
+	}
+	for _, hour := range hours {
+		l.store.Set(key(doubtedPrefix, hour, uint64(nation)), []byte{})
+	}
+}
+
+// dropDoubted takes a timetable's contacts out of the lanes if it is in doubt, and reports whether it was.
+func (l *Ledger) dropDoubted(nation int, hour int64) bool {
+	k := key(doubtedPrefix, uint64(hour), uint64(nation))
+	if _, doubted := l.store.Get(k); !doubted {
+		return false
+	}
+	l.store.Delete(k)
+	for _, c := range l.archive().Timetable(nation, hour).GetContacts() {
+		ln, gone := &l.lanes[c.Satellite], Contact{int(c.Station), c.Start, c.End}
+		ln.contacts = slices.DeleteFunc(ln.contacts, func(other Contact) bool { return other == gone })
+	}
+	return true
+}
+
+// keepRival saves a partner's second timetable for an hour, since the first may turn out to be a thief's.
+func (l *Ledger) keepRival(nation int, t *msg.Timetable) {
+	if nation != l.self {
+		l.store.Set(key(rivalPrefix, uint64(t.Hour), uint64(nation)), msg.Encode(t))
+		l.chargeRecord(nation, t.SizeVT())
+	}
+}
+
+// takeRivals removes and returns a partner's refused timetables. They all come from our present copy of its log.
+func (l *Ledger) takeRivals(nation int) (rivals []*msg.Timetable) {
+	for k, value := range scan(l.store, rivalPrefix) {
+		if int(keyNumber(k, 1)) == nation {
+			rivals = append(rivals, decode(value, new(msg.Timetable)))
+		}
+	}
+	for _, t := range rivals {
+		l.store.Delete(key(rivalPrefix, uint64(t.Hour), uint64(nation)))
+	}
+	return rivals
+}
+
+// followNewVoice acts once a partner's new key has signed our copy of its log. That copy is then the true one, and a
+// checkpoint may have skipped a thief's fork on the way to it. So the timetables that were refused now count, and the rest
+// are in doubt. This happens once for each new key, or a partner could change its timetables at will.
+func (l *Ledger) followNewVoice(nation int) {
+	k := key(newVoicePrefix, uint64(nation))
+	if _, awaited := l.store.Get(k); !awaited || logOf(nation, msg.Log_AUTHORITY).Unendorsed(l.store, l.mandates.Voices().Of(nation)) {
+		return
+	}
+	l.store.Delete(k)
+	l.doubtTimetables(nation)
+	for _, t := range l.takeRivals(nation) {
+		_ = l.addTimetable(nation, t) // it is too far ahead only if the time has been set back
+	}
+}

@@ -1,0 +1,87 @@
+// Frozen at version 40, as commit d0f5ced has it. Do not edit: see package compat.
+
+package ledger
+
+import (
+	"encoding/binary"
+	"fmt"
+	"iter"
+
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// The layout of the store. A key is a prefix and big-endian numbers, or a
+// prefix and a name. Package chain has the prefix 'f'.
+const (
+	askedPrefix          = 'Q' // hour, satellite, lender: nothing; the nation has asked it for some of that hour
+	keptPrefix           = 'D' // hour, satellite, giver, number: a partner's deed is saved; its key, if it is set aside
+	doubtedPrefix        = 'G' // hour, nation: nothing; its timetable may be a thief's
+	rivalPrefix          = 'R' // hour, nation: its second Timetable for that hour, which was refused
+	newVoicePrefix       = 'K' // nation: nothing; its new key has not yet signed our copy of its log
+	floorPrefix          = 'F' // hour, kind of satellite: FloorCount
+	pastPrefix           = 'P' // hour, satellite, giver, mandate: how many of its deeds came after that hour, or were set aside
+	latePrefix           = 'L' // hour, satellite: the Settled time by which it is surely over; a deed to this nation may not have arrived
+	usagePrefix          = 'U' // term, day, account: the bytes that were stored on that day
+	witnessedCountPrefix = 'N' // hour, satellite, giver, mandate: how many of its deeds are in the witness's record
+	shelvedPrefix        = 'H' // hour: the nation's own Timetable, published before the time was set back
+	stalledPrefix        = 'S' // number: nothing; that pending deed is stalled
+	testimonyPrefix      = 'V' // satellite, witness: its Testimony, less the deeds that the nation has published
+	witnessedPrefix      = 'W' // hour, satellite, giver, number: the number that the deed comes after, and its digest
+	actPrefix            = 'a' // number: Act
+	aboardPrefix         = 'b' // hour, satellite: DeedsHeld by the lane's boot
+	rulingPrefix         = 'c' // record: Certificate
+	deedPrefix           = 'd' // hour, satellite, record, and asideMark if it is set aside: Signed deed
+	endedPrefix          = 'e' // serial: Order
+	giftPrefix           = 'g' // id: Gift
+	heardPrefix          = 'h' // receiver, hour, satellite, giver: the number of the newest deed that has arrived
+	idPrefix             = 'i' // id: serial
+	submittedPrefix      = 'j' // serial: Act, the audit trail's line about an order that is forgotten
+	tokenPrefix          = 'k' // name: Token
+	lanePrefix           = 'l' // satellite: LaneState
+	stragglerPrefix      = 'm' // serial: nothing; the order ended after the sweep had passed it
+	sequencePrefix       = 'n' // giver, mandate: the number of its last deed
+	livePrefix           = 'o' // serial: Order, while it is queued or uses quota
+	termsPrefix          = 'p' // nation: Terms
+	sealingPrefix        = 's' // start, satellite, station: Sealing
+	timetablePrefix      = 't' // hour, nation: Timetable
+	unsignedPrefix       = 'u' // number: the key of an own deed that is not published yet
+	votePrefix           = 'v' // motion, voter: Signed vote
+	lapsedPrefix         = 'w' // motion: the nation's own lapsed Signed vote, until it is known not to have carried
+	enquiryPrefix        = 'x' // satellite, start, serial: the Command of a sealed order that was given up
+	dayPrefix            = 'y' // day, serial: a glance at an ended order that touches the day
+)
+
+var totalsKey = []byte{'T'}
+
+func key(prefix byte, numbers ...uint64) []byte {
+	k := append(make([]byte, 0, 1+8*len(numbers)), prefix)
+	for _, n := range numbers {
+		k = binary.BigEndian.AppendUint64(k, n)
+	}
+	return k
+}
+
+func nameKey(prefix byte, name string) []byte { return append([]byte{prefix}, name...) }
+
+func voteKey(motion msg.Digest, voter int) []byte {
+	return binary.BigEndian.AppendUint64(append(key(votePrefix), motion[:]...), uint64(voter))
+}
+
+// keyNumber returns one of the numbers that a key was made of.
+func keyNumber(k []byte, i int) uint64 { return binary.BigEndian.Uint64(k[1+8*i:]) }
+
+// scan yields the records of a prefix, from the given numbers on.
+func scan(r store.Reader, prefix byte, from ...uint64) iter.Seq2[[]byte, []byte] {
+	return r.Scan(key(prefix, from...), key(prefix+1))
+}
+
+// decode reads what the ledger itself has stored.
+func decode[R msg.Record](value []byte, into R) R {
+	if err := into.UnmarshalVT(value); err != nil {
+		damaged(err)
+	}
+	return into
+}
+
+func damaged(why error) { panic(fmt.Errorf("%w: in the ledger: %w", store.ErrDamaged, why)) }

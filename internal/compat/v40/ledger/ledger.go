@@ -1,0 +1,325 @@
+// Frozen at version 40, as commit d0f5ced has it. Do not edit: see package compat.
+
+// Package ledger is one nation's record of its orders and quota, and the rules
+// by which both change.
+//
+// It promises that no two of its orders claim the same second, that an hour's
+// orders fit the nation's energy and storage, that windows in a lane rise with
+// acknowledgments, that a debit is never refunded, and that only the satellite's
+// word says whether a sealed order ran.
+//
+// It is a deterministic machine: the same batches give the same store on every
+// replica, whether or not it was loaded again in between. It has no clock,
+// socket or goroutine. Apply needs the ledger to itself; all other methods only
+// read.
+//
+// An order's way through the files: request.go checks it, place.go finds its
+// window, orders.go records it, tick.go seals it, segment.go sends it with
+// the deeds that proof.go picks, and receipts.go ends it. Quota leaves in give.go,
+// down to floor.go, waits in pending.go for what partners do in witness.go, and comes in through
+// partners.go, fetch.go and deeds.go. The commands and records are
+// described in ledger.proto, and our words in docs/glossary.md.
+package ledger
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tidwall/btree"
+
+	"accord.example/boreal/internal/compat/v40/chain"
+	"accord.example/boreal/internal/compat/v40/escrow"
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// version is that of the records in the store, and of the rules that write them.
+const version = 40
+
+const dayS = 24 * escrow.HourS
+
+var (
+	// ErrHalted means that the ledger may have lost entries, and
+	// so can't know what is free.
+	ErrHalted = errors.New("this nation has stopped granting")
+	// ErrNotReady means that a new nation has not scheduled its first contacts.
+	ErrNotReady = errors.New("this nation has not scheduled its contacts yet")
+	// errStationDoubted stands in for a refusal that may be due to a station which is not lost after all.
+	errStationDoubted = fmt.Errorf("%w, or is finding out which stations it reaches", ErrNotReady)
+	// ErrKeySought stands in for a refusal that may be due to a key which the nation has after all.
+	ErrKeySought = fmt.Errorf("%w, or is looking for the key of its mandate", ErrNotReady)
+	// errUntimed means that a batch came without a time, so the ledger's own may be hours old.
+	errUntimed = fmt.Errorf("%w, or its replicas have not agreed on the time", ErrNotReady)
+	// ErrNotFound means that there is no order or token of that name.
+	ErrNotFound = errors.New("not found")
+	// ErrTokenRevoked means that a command was overtaken by its token's revocation.
+	ErrTokenRevoked = errors.New("the token has been revoked")
+	// ErrConflict means that an id or name was used before, for something else.
+	ErrConflict = errors.New("that id is taken by something else")
+)
+
+// A Ledger is the part of a nation's state that deciding needs. The rest, such
+// as the orders' histories, is only in the store; see Archive.
+type Ledger struct {
+	charter *charter.Charter
+	self    int
+	totals  *Totals
+
+	lanes       []lane // by satellite
+	queue       btree.Map[uint64, *Order]
+	unreachable []bool // by station
+	// contactsRevision is the ledger's version when any lane's contacts last changed.
+	contactsRevision uint64
+
+	mandates *escrow.Mandates
+	book     *escrow.Book
+	unsigned []*escrow.Deed        // debited, and not yet published
+	stalled  map[uint64]bool       // the numbers of those that are stalled
+	heard    map[route]uint64      // for the hours that the book has: the last deed that the receiver says it has
+	terms    []*msg.Terms          // by nation
+	asked    map[escrow.Slot][]int // the lenders that the nation has asked
+	motions  map[msg.Digest]*Motion
+	lapsed   map[msg.Digest]*Motion // with the nation's own vote only
+	opposing []*msg.Vote            // its own votes to revoke
+	opposed  map[string]*msg.Vote   // the saved votes to revoke it, by their keys in the store
+	tokens   Tokens
+	revoked  map[string]bool // by token name
+	usage    usage
+
+	// delayS is how much more notice than usual a grant needs, by the latest batch. It outlasts the
+	// batch, so that the search for loans sees an order lack what the ledger saw it lack.
+	delayS int64
+
+	// Only while a batch is applied:
+	store    store.Store
+	outcome  *Outcome
+	timed    bool  // whether the batch's proposer knew the time that the replicas agree on
+	doubtS   int64 // how much later than that the true time may be
+	claims   []*msg.Claim
+	arrivals []*msg.Arrival       // of the command, which its partners have yet to be told
+	late     map[escrow.Slot]bool // of the command: forgotten slots in which it may have let a deed arrive
+	stirred  []int                // satellites where quota came free, and orders are queued
+	enquired []int                // satellites whose enquiries have changed
+}
+
+// An Outcome is what a batch did.
+type Outcome struct {
+	Now     int64
+	Results []Result // one for each command
+	Changed []*Order
+	Demand  []Demand
+	// Credited lists the slots in which deeds brought this nation quota.
+	Credited []escrow.Slot
+	// Incidents lists what partners were found to have done wrong.
+	Incidents []Incident
+	// Published says that the nation's authority log has news that partners may be waiting for.
+	Published bool
+	// Ticked says that there was a tick, and Behind that it had more to seal or end than it may at once.
+	Ticked, Behind bool
+
+	undecided bool // an order of the batch was short
+}
+
+// A Result answers one command. If Err is set, the command changed nothing.
+type Result struct {
+	Err       error
+	Order     *Order       // for Submit and Cancel
+	Short     bool         // for a patient or partial Submit: it has no window yet, and nothing was saved
+	Early     bool         // for a Submit in turn: it can have its answer once those before it have theirs, and nothing was saved
+	Deed      *escrow.Deed // for Give
+	Policy    *Policy      // for Policy: the one that is then in force
+	Reply     bool         // for Downlink: the satellite is in safe mode, and waits for a segment
+	Aside     bool         // for Downlink: it is not from the lane's boot, so only its executions were believed
+	Witnessed []bool       // for Witness: which deeds may be countersigned
+	Applied   int          // for Fetched: how many deeds it let the book apply
+	More      bool         // for Tick: it left work undone
+}
+
+// Load reads a nation's ledger from its store, which may be empty.
+func Load(c *charter.Charter, nation int, r store.Reader) (*Ledger, error) {
+	fingerprint := c.Fingerprint()
+	totals := &Totals{
+		Version: version, Charter: fingerprint[:], Nation: int32(nation),
+		Policy: &Policy{RetentionS: DefaultPolicy().RetentionS, Revision: 1}, LastDeed: make([]uint64, len(c.Nations)),
+		SaidDeed: make([]uint64, len(c.Nations)),
+	}
+	if value, ok := r.Get(totalsKey); ok {
+		totals = decode(value, new(Totals))
+	}
+	switch {
+	case totals.Version != version:
+		return nil, fmt.Errorf("the ledger is of version %d, and this program knows only %d", totals.Version, version)
+	case !bytes.Equal(totals.Charter, fingerprint[:]) || int(totals.Nation) != nation:
+		return nil, errors.New("the ledger belongs to another nation or charter; check the data folder")
+	}
+
+	l := &Ledger{charter: c, self: nation, totals: totals, lanes: newLanes(len(c.Satellites))}
+	l.survey(totals.Unreachable)
+	l.loadMotions(r)
+	l.loadDeeds(r)
+	l.loadArrivals(r)
+	l.loadAboard(r)
+	l.loadAsked(r)
+	l.loadContacts(r)
+	l.loadTerms(r)
+	l.loadTestimonies(r)
+	l.loadTokens(r)
+	l.loadUsage(r)
+	for k, value := range scan(r, lanePrefix) {
+		l.lanes[keyNumber(k, 0)].LaneState = decode(value, new(LaneState))
+	}
+	for i := range l.lanes {
+		l.lanes[i].loadEnquiries(r)
+	}
+	for _, value := range scan(r, livePrefix) {
+		l.index(decode(value, new(Order)))
+	}
+	l.touchAll()
+	return l, nil
+}
+
+// Apply carries out a batch, and writes all that changed to s.
+func (l *Ledger) Apply(s store.Store, batch *Batch) *Outcome {
+	outcome := &Outcome{Results: make([]Result, len(batch.Commands))}
+	l.store, l.outcome = s, outcome
+	l.totals.Revision = max(l.totals.Revision+1, leastRevision(l.Era(), batch))
+	l.timed, l.doubtS, l.delayS = batch.Now != 0 && batch.Era == l.Era(), batch.DoubtS, batch.DelayS
+	if l.timed {
+		if batch.FreshS != 0 && batch.Now-l.Now() > batch.FreshS {
+			l.doubtOldNews()
+		}
+		l.advance(batch.Now, batch.CountedFrom)
+		l.totals.FoundedAlone = l.totals.FoundedAlone && batch.Alone
+		l.totals.AloneSinceGap = l.totals.AloneSinceGap && batch.Alone
+	}
+	outcome.Now = l.Now()
+	for i, command := range batch.Commands {
+		outcome.Results[i] = l.do(command)
+	}
+	l.serveQueues()
+	l.renewEnquiries()
+	l.saveUsage()
+	logOf(l.self, msg.Log_CLAIMS).AppendClaims(s, l.claims)
+	s.Set(totalsKey, msg.Encode(l.totals))
+	l.store, l.outcome, l.claims = nil, nil, nil
+	return outcome
+}
+
+func (l *Ledger) do(c *Command) Result {
+	if l.revoked[c.By] || l.Bootstraps().Bars(c.By) {
+		return Result{Err: ErrTokenRevoked}
+	}
+	by := Shown(c.By)
+	switch does := c.Does.(type) {
+	case *Command_Submit:
+		return l.submit(does.Submit, by)
+	case *Command_Cancel:
+		return l.cancel(does.Cancel, by)
+	case *Command_Resight:
+		l.resight(does.Resight)
+	case *Command_Tick:
+		return Result{More: l.tick(does.Tick)}
+	case *Command_Downlink:
+		return l.downlink(does.Downlink)
+	case *Command_Timetable:
+		return Result{Err: l.schedule(does.Timetable)}
+	case *Command_Hear:
+		return Result{Err: l.hear(does.Hear)}
+	case *Command_Give:
+		deed, err := l.give(does.Give, by)
+		return Result{Deed: deed, Err: err}
+	case *Command_Asked:
+		l.noteAsked(does.Asked)
+	case *Command_Publish:
+		l.publishDeeds(does.Publish)
+	case *Command_Witness:
+		return Result{Witnessed: l.witness(does.Witness)}
+	case *Command_Fetched:
+		applied, err := l.takeFetched(does.Fetched)
+		return Result{Applied: applied, Err: err}
+	case *Command_Vote:
+		return Result{Err: l.vote(does.Vote, by)}
+	case *Command_CheckedVote:
+		return Result{Err: l.checkAndVote(does.CheckedVote, by)}
+	case *Command_Certificate:
+		return Result{Err: l.rule(does.Certificate)}
+	case *Command_PartnerVote:
+		return Result{Err: l.takeVote(does.PartnerVote)}
+	case *Command_OwnHead:
+		l.checkOwnHead(does.OwnHead)
+	case *Command_Say:
+		l.hearSay(does.Say)
+	case *Command_Overrule:
+		return Result{Err: l.overrule(does.Overrule, by)}
+	case *Command_SetTime:
+		return Result{Err: l.setTime(does.SetTime, by)}
+	case *Command_Policy:
+		err := l.setPolicy(does.Policy, by)
+		return Result{Err: err, Policy: l.Policy()}
+	case *Command_AddToken:
+		return Result{Err: l.addToken(does.AddToken, by)}
+	case *Command_RevokeToken:
+		return Result{Err: l.revokeToken(does.RevokeToken, by)}
+	default:
+		panic("the log has a command that this program does not know; upgrade it")
+	}
+	return Result{}
+}
+
+// leastRevision puts the era first, since the time may go back when that changes.
+func leastRevision(era uint64, batch *Batch) uint64 {
+	const countBits, timeBits, mostEras = 16, 35, 1 << 12
+	if batch.Era != era {
+		return 0
+	}
+	return (min(era, mostEras)<<timeBits | uint64(min(max(batch.Now, 0), 1<<timeBits-1))) << countBits
+}
+
+// Ready returns nil if the ledger takes new orders, and otherwise why not.
+func (l *Ledger) Ready() error {
+	switch {
+	case l.halted():
+		return fmt.Errorf("%w: %s", ErrHalted, l.Halted())
+	case l.totals.ScheduledTo <= l.hour()+1:
+		return ErrNotReady
+	}
+	return nil
+}
+
+func (l *Ledger) hour() int64 { return l.totals.Now / escrow.HourS }
+
+// horizon is the first second that no order reaches yet.
+func (l *Ledger) horizon() int64 { return l.totals.Now + l.charter.HorizonS }
+
+func logOf(nation int, kind msg.Log) chain.Log { return chain.Log{Nation: nation, Kind: kind} }
+
+// publish adds a notice to the nation's authority log, and has it sent to partners at once.
+func (l *Ledger) publish(notice *msg.Notice) {
+	l.mention(notice)
+	l.outcome.Published = true
+}
+
+// mention adds a notice to the authority log, but leaves it to go out with the next heartbeat.
+// Sending it at once would cost every partner a commit of its own.
+func (l *Ledger) mention(notice *msg.Notice) {
+	logOf(l.self, msg.Log_AUTHORITY).Append(l.store, msg.Encode(notice))
+}
+
+// note adds to the audit trail. Orders need no entry: each has its own history.
+func (l *Ledger) note(by, kind, format string, args ...any) {
+	l.totals.Acts++
+	l.store.Set(key(actPrefix, l.totals.Acts), msg.Encode(&Act{
+		Number: l.totals.Acts, At: l.Now(), By: by, Kind: kind, What: fmt.Sprintf(format, args...), AfterOrder: l.totals.Orders,
+	}))
+}
+
+// stir notes that quota has come free on a satellite, so that its queued orders are tried again at
+// the end of the batch. It can't go by the lane's list, which until a restart also has orders that have left the queue.
+func (l *Ledger) stir(satellite int) {
+	if l.queue.Len() > 0 && !slices.Contains(l.stirred, satellite) {
+		l.stirred = append(l.stirred, satellite)
+	}
+}

@@ -1,0 +1,301 @@
+// Frozen at version 40, as commit d0f5ced has it. Do not edit: see package compat.
+
+package ledger
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+
+	"accord.example/boreal/internal/compat/v40/escrow"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// maxHistory bounds an order's record, however often its satellite restarts.
+const maxHistory = 32
+
+// Demand is an order as the lending forecast sees it, granted or not.
+type Demand struct {
+	Placement
+	DurationS int64
+	Budget    charter.Budget
+}
+
+// submit grants, queues or refuses a request. One whose id is known gets the order that it got
+// before, which makes a retry safe.
+func (l *Ledger) submit(s *Submit, by string) Result {
+	r := s.GetRequest()
+	if err := r.Check(l.charter); err != nil {
+		return Result{Err: err}
+	}
+	if earlier := l.archive().Find(r.Id); earlier != nil {
+		if !bytes.Equal(msg.Encode(earlier.Request), msg.Encode(r)) {
+			return Result{Err: fmt.Errorf("order %q: %w", r.Id, ErrConflict)}
+		}
+		return Result{Order: earlier}
+	}
+	if err := l.Ready(); err != nil {
+		return Result{Err: err}
+	}
+	if !l.timed {
+		return Result{Err: errUntimed}
+	}
+	if err := l.checkTimely(r); err != nil && !s.Again {
+		return Result{Err: err}
+	}
+
+	if err := l.roomFor(cancelledBy, by); err != nil {
+		return Result{Err: err}
+	}
+
+	p := l.Place(r, s.Sightings)
+	granted := p.Reason == msg.Reason_NO_REASON && !(s.Partial && (s.OwnQuota && p.OnDeeds || s.Assured && p.OnTrust))
+	short := s.Partial && !granted || s.Patient && p.Short()
+	if !short && s.InTurn && l.outcome.undecided {
+		return Result{Early: true}
+	}
+	if !granted && !short && (s.Unsure || l.hangsOnDoubted(s, p)) {
+		l.outcome.undecided = true
+		return Result{Err: errStationDoubted}
+	}
+	if !granted && !short && l.seeksKeyFor(r, s.Sightings) {
+		l.outcome.undecided = true
+		return Result{Err: ErrKeySought}
+	}
+	if granted {
+		if err := l.checkEra(p.Satellite); err != nil {
+			l.outcome.undecided = true
+			return Result{Err: err}
+		}
+	}
+	if (granted || p.Short() && !s.Partial) && !s.Again {
+		l.outcome.Demand = append(l.outcome.Demand, Demand{p, r.DurationS, r.Budget()})
+	}
+	if short {
+		l.outcome.undecided = true
+		return Result{Short: true}
+	}
+
+	if !granted {
+		if err := l.roomFor(refusedTo, by); err != nil {
+			return Result{Err: fmt.Errorf("the order has no window (%s), and is not saved: %w", l.reasonToTell(r, p).Word(), err)}
+		}
+	}
+
+	l.totals.Orders++
+	o := &Order{Serial: l.totals.Orders, Request: r, Satellite: int32(p.Satellite), Reason: l.reasonToTell(r, p)}
+	l.store.Set(nameKey(idPrefix, r.Id), binary.AppendUvarint(nil, o.Serial))
+	switch {
+	case granted:
+		l.grant(o, p, by)
+	case p.Short() && r.Queue && l.queue.Len() < maxQueued:
+		o.Advice, o.Sightings = l.advise(r, p), s.Sightings
+		l.move(o, msg.State_QUEUED, &Event{By: by})
+	default:
+		o.Advice = l.advise(r, p)
+		l.move(o, msg.State_REFUSED, &Event{By: by})
+		l.chargeOrder(refusedTo, by, o)
+	}
+	return Result{Order: o}
+}
+
+func (l *Ledger) grant(o *Order, p Placement, by string) {
+	if was := o.Satellite; o.State == msg.State_QUEUED && int(was) != p.Satellite {
+		o.QueuedOn = &was
+	}
+	o.Satellite, o.Start, o.Reason = int32(p.Satellite), p.Start, msg.Reason_NO_REASON
+	o.Advice, o.Sightings = nil, nil
+	o.Mandate, _ = l.mandates.Current(l.self, p.Satellite)
+	o.Epochs = l.book.Epochs(p.Satellite, o.Window())
+	o.Borrowed = l.borrows(o)
+	backing := l.backing(&l.lanes[p.Satellite], o.Start/escrow.HourS, o.Request.Budget())
+	o.BackingJ, o.BackingMb, o.BackingDeeds = backing.Credit.EnergyJ, backing.Credit.StorageMB, int32(backing.Deeds)
+	l.totals.Granted++
+
+	if o.Request.Acknowledge == Request_IN_TURN {
+		l.move(o, msg.State_HELD, &Event{By: by})
+	} else {
+		l.number(o)
+		l.move(o, msg.State_ACCEPTED, &Event{By: by})
+	}
+	// Waiting for a tick would take a second trip through the log. The answer stays as it was granted.
+	if ln := &l.lanes[p.Satellite]; o.Start < l.pressing(ln) && o.Start < l.reach(ln) {
+		l.move(l.order(o.Serial), msg.State_SEALED, &Event{Pass: l.nextPass(ln)})
+	}
+}
+
+// number gives an order its lane's next number. The held orders before it get
+// theirs first, so that numbers rise with windows.
+func (l *Ledger) number(o *Order) {
+	ln := &l.lanes[o.Satellite]
+	l.acknowledgeHeld(ln, o.Start, math.MaxInt)
+	ln.LastNumber++
+	o.LaneNumber = ln.LastNumber
+	l.saveLane(ln)
+}
+
+// acknowledgeHeld acknowledges the held orders that start before a time, and
+// returns how many there were.
+func (l *Ledger) acknowledgeHeld(ln *lane, before int64, limit int) int {
+	held := ln.serials(escrow.Run{Start: ln.end, End: before}, limit, anyBooking)
+	for _, serial := range held {
+		o := l.order(serial)
+		ln.LastNumber++
+		o.LaneNumber = ln.LastNumber
+		if o.State == msg.State_HELD {
+			l.move(o, msg.State_ACCEPTED, new(Event))
+		} else {
+			l.move(o, o.State, &Event{Kind: Event_ACKNOWLEDGED})
+		}
+	}
+	if len(held) > 0 {
+		l.saveLane(ln)
+	}
+	return len(held)
+}
+
+func (l *Ledger) cancel(id, by string) Result {
+	o := l.archive().Find(id)
+	switch {
+	case o != nil && (o.State.Ended() || o.Cancelling):
+		return Result{Order: o}
+	case l.halted():
+		return Result{Err: l.Ready()}
+	case o == nil:
+		return Result{Err: fmt.Errorf("order %q: %w", id, ErrNotFound)}
+	case o.sealed():
+		o.Cancelling = true
+		l.move(o, o.State, &Event{Kind: Event_CANCEL_ASKED, By: by})
+	default:
+		o.Reason = msg.Reason_NO_REASON
+		l.move(o, msg.State_CANCELLED, &Event{By: by})
+	}
+	l.note(by, "cancel", "order %s", id)
+	l.chargeOrder(cancelledBy, o.History[0].By, o)
+	return Result{Order: o}
+}
+
+// expire ends an order that was never sealed. No satellite can have it, so the ledger may decide
+// alone. A halted ledger can't know that it was never sealed.
+func (l *Ledger) expire(o *Order, why msg.Reason) {
+	if o.sealed() {
+		panic("only the satellite may end a sealed order")
+	}
+	if l.halted() {
+		l.giveUp(o)
+		return
+	}
+	o.Reason = why
+	l.move(o, msg.State_EXPIRED, new(Event))
+}
+
+// giveUp ends an order of which nobody here can know whether it ran. Its satellite's word can still correct that.
+func (l *Ledger) giveUp(o *Order) {
+	if o.Start != 0 && o.LaneNumber == 0 {
+		l.number(o) // its turn has come and gone
+	}
+	if o.sealed() {
+		l.enquire(o)
+	}
+	o.Reason, o.Cancelling, o.GivenUp = msg.Reason_NO_RECORD, false, true
+	l.move(o, msg.State_EXPIRED, new(Event))
+}
+
+// aheadS is how long before its window an order was saved. It only tells orders apart, and is cut
+// to what a booking holds, since a leap that was undone can make it any size.
+func (o *Order) aheadS() int64 { return int64(int32(o.Start - o.History[0].At)) }
+
+func (o *Order) sealed() bool { return o.State == msg.State_SEALED || o.State == msg.State_ON_BOARD }
+
+// move is the one way in which an order changes: it records the step, saves the
+// order, brings its lane up to date and tells the partners.
+func (l *Ledger) move(o *Order, to msg.State, event *Event) {
+	was := o.State
+	o.State, event.State, event.At = to, to, l.Now()
+	if o.Start != 0 && (was == msg.State_STATE_UNKNOWN || was == msg.State_QUEUED || to.Ended()) {
+		event.Grants, event.Deeds = l.totals.Granted, l.totals.LastDeed[l.self]
+	}
+	if len(o.History) == maxHistory { // how it began and how it ends matter more than the middle
+		o.History = slices.Delete(o.History, maxHistory/2, maxHistory/2+1)
+	}
+	o.History = append(o.History, event)
+
+	record := msg.Encode(o)
+	if to.Ended() {
+		l.store.Set(key(endedPrefix, o.Serial), record)
+		l.file(o)
+		if o.Serial <= l.totals.SweptThrough {
+			l.store.Set(key(stragglerPrefix, o.Serial), []byte{})
+		}
+	}
+	if was == msg.State_QUEUED {
+		l.queue.Delete(o.Serial)
+	}
+	switch {
+	case l.live(o):
+		l.store.Set(key(livePrefix, o.Serial), record)
+		l.index(o)
+	case was != msg.State_STATE_UNKNOWN:
+		l.store.Delete(key(livePrefix, o.Serial))
+		if o.Start != 0 {
+			l.lanes[o.Satellite].drop(o.Serial, o.Start)
+			l.stir(int(o.Satellite))
+		}
+	}
+
+	if was >= msg.State_SEALED || o.sealed() {
+		l.touch(&l.lanes[o.Satellite])
+	}
+	if to == msg.State_SEALED && was != to {
+		l.noteSealed(&l.lanes[o.Satellite], o.Start)
+	}
+	if o.Start != 0 && (to != was || to == msg.State_EXPIRED) { // a late receipt may change only the reason
+		l.claim(o, was)
+	}
+	l.outcome.Changed = append(l.outcome.Changed, o)
+}
+
+// live reports whether an order still bears on new grants, and so must stay in memory. One that
+// ran, or may have, keeps its quota until its hour is over.
+func (l *Ledger) live(o *Order) bool {
+	if o.State == msg.State_EXECUTED || o.Reason.MayHaveRun() {
+		return o.Window().End > l.hour()*escrow.HourS && !l.stranded(o)
+	}
+	return !o.State.Ended()
+}
+
+// index puts a live order into memory.
+func (l *Ledger) index(o *Order) {
+	if o.State == msg.State_QUEUED {
+		l.enqueue(o)
+	} else {
+		l.lanes[o.Satellite].put(o)
+	}
+}
+
+// claim tells the partners of a granted order's new state. Queued orders are not published, so one
+// that comes from the queue is new to them.
+func (l *Ledger) claim(o *Order, was msg.State) {
+	if was == msg.State_QUEUED {
+		was = msg.State_STATE_UNKNOWN
+	}
+	l.claims = append(l.claims, &msg.Claim{
+		Order: o.Serial, Satellite: o.Satellite, Start: o.Start, DurationS: o.Request.DurationS,
+		EnergyJ: o.Request.EnergyJ, StorageMb: o.Request.StorageMb, State: o.State, Was: was, Doubt: o.Reason.Doubt(),
+		Stranded: o.State.Ended() && l.stranded(o),
+	})
+}
+
+func (l *Ledger) archive() Archive { return Archive{l.store} }
+
+// order reads an order that must exist, for changing.
+func (l *Ledger) order(serial uint64) *Order {
+	o := l.archive().Order(serial)
+	if o == nil {
+		panic(fmt.Sprintf("order %d is in memory but not in the store", serial))
+	}
+	return o
+}

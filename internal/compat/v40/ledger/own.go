@@ -1,0 +1,53 @@
+// Frozen at version 40, as commit d0f5ced has it. Do not edit: see package compat.
+
+package ledger
+
+import (
+	"accord.example/boreal/internal/compat/v40/escrow"
+	"accord.example/boreal/internal/world/charter"
+)
+
+// Whoever gives quota can spoil the orders that rest on it, by spending it on board first or, if its witnesses
+// lie too, by showing the satellite another deed. And anyone can give without being asked. So an order rests on a
+// deed only if there is no room for it, anywhere in its range, on what the charter dealt its nation and
+// has never left it. The one exception is in asked.go.
+
+// A quota says what a search for a window may use.
+type quota int
+
+const (
+	anyQuota quota = iota
+	ownQuota
+	askedQuota // its own, and what came from lenders that it has asked for that hour
+)
+
+func (l *Ledger) budgetOf(q quota, ln *lane, hour int64) charter.Budget {
+	free := l.freeBudget(ln, hour)
+	if q == anyQuota {
+		return free
+	}
+	slot := escrow.Slot{Satellite: ln.satellite, Hour: hour}
+	barred := l.book.Unspent(slot, l.self)
+	if lenders := l.asked[slot]; q == askedQuota && lenders != nil {
+		barred = escrow.Least(barred, l.book.Credits(slot, l.self, lenders))
+	}
+	return escrow.Least(free, escrow.Excess(free, barred))
+}
+
+func (l *Ledger) timeOf(q quota, ln *lane, hour int64) escrow.Runs {
+	if q == anyQuota {
+		return l.freeTime(ln, hour)
+	}
+	slot := escrow.Slot{Satellite: ln.satellite, Hour: hour}
+	var lenders []int
+	if q == askedQuota {
+		lenders = l.asked[slot]
+	}
+	return l.freeTime(ln, hour).Minus(l.book.Moved(slot, lenders))
+}
+
+// restsOnDeeds reports whether a window that has been found needs more than the nation's own quota.
+func (l *Ledger) restsOnDeeds(r *Request, p Placement) bool {
+	return !escrow.Covers(l.budgetOf(ownQuota, &l.lanes[p.Satellite], p.Start/escrow.HourS), r.Budget()) ||
+		l.book.Epochs(p.Satellite, escrow.Run{Start: p.Start, End: p.Start + r.DurationS}) != nil
+}

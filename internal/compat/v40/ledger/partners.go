@@ -1,0 +1,110 @@
+// Frozen at version 40, as commit d0f5ced has it. Do not edit: see package compat.
+
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"accord.example/boreal/internal/compat/v40/chain"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// An Incident is something in a partner's own signed log that no honest nation
+// would have published. It is left out, and the rest of the log still counts.
+type Incident struct {
+	Nation int
+	Err    error
+}
+
+// hear takes in a stretch of a partner's authority log. The log's chain makes
+// each notice count once and in order, however often and by whom it is brought.
+func (l *Ledger) hear(h *Hear) error {
+	nation := int(h.Nation)
+	if nation == l.self {
+		return errors.New("a nation does not follow its own log")
+	}
+	if !l.timed {
+		// A deed that seemed too far ahead would be left out, and never come again.
+		return errors.New("the replicas have not agreed on the time yet")
+	}
+	accept := chain.Log.Accept
+	if h.Checked {
+		accept = chain.Log.AcceptChecked
+	}
+	voice := l.mandates.Voices().Of(nation)
+	if h.VouchedFor {
+		voice = nil
+	}
+	end, _ := logOf(nation, msg.Log_AUTHORITY).End(l.store)
+	skips := h.Chunk.After > end // only a checkpoint may
+	entries, err := accept(logOf(nation, msg.Log_AUTHORITY), l.store, l.charter, h.Chunk, voice...)
+	if errors.Is(err, chain.ErrDisowned) {
+		logOf(nation, msg.Log_AUTHORITY).Erase(l.store)
+		l.forgetWord(nation)
+		l.doubtTimetables(nation)
+		l.note("", "incident", "the log of %s was forked under a key that has been replaced, and is read again", l.charter.Nations[nation].Name)
+	}
+	if err != nil {
+		return err
+	}
+	if skips {
+		l.forgetWord(nation)
+	}
+	l.followNewVoice(nation)
+	if len(entries) > 0 {
+		l.chargeLog(nation, h.Chunk)
+	}
+	var faults []error
+	for i, entry := range entries {
+		// The entries that are new are the chunk's last.
+		if _, found := slices.BinarySearch(h.OutOfSight, int32(len(h.Chunk.Entries)-len(entries)+i)); found {
+			faults = append(faults, errors.New("a contact while its satellite is out of its station's sight"))
+			continue
+		}
+		if err := l.take(nation, entry, h.Checked); err != nil {
+			faults = append(faults, err)
+		}
+	}
+	l.creditLate()
+	l.tellArrivals()
+	l.countAgain()
+	if len(faults) > 0 {
+		l.outcome.Incidents = append(l.outcome.Incidents, Incident{nation, faults[0]})
+		l.note("", "incident", "%s published %d bad notices, the first of them: %v", l.charter.Nations[nation].Name, len(faults), faults[0])
+		l.charge(heardFrom.of(nation), len(faults[0].Error())+4*keyBytes, likeActs)
+	}
+	return nil
+}
+
+// take acts on one notice.
+func (l *Ledger) take(nation int, entry []byte, checked bool) error {
+	notice := new(msg.Notice)
+	if err := msg.Decode(entry, notice); err != nil {
+		return fmt.Errorf("a malformed notice: %w", err)
+	}
+	switch about := notice.About.(type) {
+	case *msg.Notice_Deed:
+		return l.takeDeed(nation, about.Deed, checked)
+	case *msg.Notice_Vote:
+		_, err := l.tally(nation, about.Vote)
+		return err
+	case *msg.Notice_Certificate:
+		return l.rule(about.Certificate)
+	case *msg.Notice_Timetable:
+		return l.addTimetable(nation, about.Timetable)
+	case *msg.Notice_Terms:
+		if err := l.checkTerms(about.Terms); err != nil {
+			return err
+		}
+		l.setTerms(nation, about.Terms)
+	case *msg.Notice_Testimonies:
+		return l.takeTestimonies(nation, about.Testimonies)
+	case *msg.Notice_LastDeed:
+		l.totals.SaidDeed[nation] = about.LastDeed
+	case *msg.Notice_Heard:
+		return l.takeHeard(nation, about.Heard)
+	}
+	return nil // a kind from a later version is no fault
+}

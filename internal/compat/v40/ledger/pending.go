@@ -1,0 +1,139 @@
+// Frozen at version 40, as commit d0f5ced has it. Do not edit: see package compat.
+
+package ledger
+
+// A deed is pending from its debit until it is published, with a quorum's countersignatures. It is never refunded.
+
+import (
+	"errors"
+	"iter"
+	"slices"
+
+	"accord.example/boreal/internal/compat/v40/escrow"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// ErrStalled means that the nation makes no loans on a satellite, since its witnesses have not countersigned an earlier deed there, or won't.
+var ErrStalled = errors.New("too few witnesses countersign the nation's deeds on that satellite")
+
+// An Unsigned is a pending deed, and the keys that it needs.
+type Unsigned struct {
+	Number uint64
+	Body   []byte
+	Key    []byte // of the deed's own mandate
+	// The plea for it is made under the live mandate on its satellite, with that mandate's key.
+	Mandate uint32
+	PleaKey []byte
+	Stalled bool // it holds up no deed of another slot
+}
+
+// pleas yields the pending deeds, oldest first. An Unsigned has no body if the deed can't be pleaded for now.
+// Within a slot each deed comes after the last, and so fares no better.
+func (l *Ledger) pleas() iter.Seq2[*escrow.Deed, Unsigned] {
+	return func(yield func(*escrow.Deed, Unsigned) bool) {
+		barred, stalled := map[escrow.Slot]bool{}, map[escrow.Slot]bool{}
+		for _, d := range l.unsigned {
+			mandate, live := l.mandates.Current(l.self, d.Satellite)
+			key, held := l.signingKey(d.Satellite, d.ID.Mandate)
+			pleaKey, pleaHeld := l.signingKey(d.Satellite, mandate)
+			if l.stalled[d.ID.Number] {
+				stalled[d.Slot()] = true
+			}
+			u := Unsigned{d.ID.Number, d.Signed.Body, key, mandate, pleaKey, stalled[d.Slot()]}
+			if barred[d.Slot()] || !live || !held || !pleaHeld || d.Hour > l.horizon()/escrow.HourS+witnessSlackHours {
+				barred[d.Slot()], u = true, Unsigned{}
+			}
+			if !yield(d, u) {
+				return
+			}
+		}
+	}
+}
+
+// Stalled reports whether a satellite has a stalled deed for an hour that may be lent, or any new one would stall. The nation
+// then makes no loans there. One that lies beyond the horizon, since the time was set back, could otherwise stop them for years.
+func (l *Ledger) Stalled(satellite int) bool {
+	return l.votedOut(satellite) || len(l.stalled) > 0 && slices.ContainsFunc(l.unsigned, func(d *escrow.Deed) bool {
+		return d.Satellite == satellite && d.Hour >= l.hour() && d.Hour <= l.horizon()/escrow.HourS && l.stalled[d.ID.Number]
+	})
+}
+
+// awaitsKey reports whether one of the nation's deeds in a slot can't be signed. Its later ones
+// there would come after that, and credit nobody.
+func (l *Ledger) awaitsKey(slot escrow.Slot) bool {
+	return slices.ContainsFunc(l.book.Deeds(slot.Satellite, slot.Hour), func(d *escrow.Deed) bool {
+		if d.ID.Giver != l.self || !d.Pending() {
+			return false
+		}
+		_, held := l.signingKey(d.Satellite, d.ID.Mandate)
+		return !held
+	})
+}
+
+// InTurn returns those of the countersigned deeds that may be published now. A borrower takes a higher number to mean
+// that its loan has come, so each mandate's deeds go in order. Only one that is stalled, or can't be pleaded for,
+// is passed over, and never by a deed of its own slot.
+func (l *Ledger) InTurn(countersigned func(number uint64) bool) (deeds []*escrow.Deed) {
+	heldSlots, heldMandates := map[escrow.Slot]bool{}, map[uint32]bool{}
+	for d, u := range l.pleas() {
+		if countersigned(d.ID.Number) && !heldSlots[d.Slot()] && !heldMandates[d.ID.Mandate] {
+			deeds = append(deeds, d)
+			continue
+		}
+		heldSlots[d.Slot()] = true
+		heldMandates[d.ID.Mandate] = heldMandates[d.ID.Mandate] || u.Body != nil && !u.Stalled
+	}
+	return deeds
+}
+
+// publishDeeds attaches signatures to pending deeds, and publishes them. One that comes out of turn is
+// ignored, so the command is safe to repeat.
+func (l *Ledger) publishDeeds(p *Publish) {
+	signatures, stalled := map[uint64]*Signature{}, map[uint64]bool{}
+	for _, s := range p.Signatures {
+		if len(s.Signature) > 0 && len(s.Countersignatures) > 0 {
+			signatures[s.Deed] = s
+		}
+	}
+	for _, number := range p.Stalled {
+		stalled[number] = true
+	}
+	for _, d := range l.unsigned {
+		if number := d.ID.Number; stalled[number] && !l.stalled[number] {
+			l.stalled[number] = true
+			l.store.Set(key(stalledPrefix, number), nil)
+		}
+	}
+	for _, d := range l.InTurn(func(number uint64) bool { return signatures[number] != nil }) {
+		s := signatures[d.ID.Number]
+		d.Signed = &msg.Signed{Body: d.Signed.Body, Signature: s.Signature, Countersignatures: s.Countersignatures}
+		deedKey, _ := l.store.Get(key(unsignedPrefix, d.ID.Number))
+		l.store.Set(deedKey, msg.Encode(d.Signed))
+		l.publish(&msg.Notice{About: &msg.Notice_Deed{Deed: d.Signed}})
+		l.acquit(d.Slot())
+	}
+	l.dropPending(func(d *escrow.Deed) bool { return !d.Pending() })
+}
+
+func (l *Ledger) dropPending(gone func(*escrow.Deed) bool) {
+	l.unsigned = slices.DeleteFunc(l.unsigned, func(d *escrow.Deed) bool {
+		if !gone(d) {
+			return false
+		}
+		l.store.Delete(key(unsignedPrefix, d.ID.Number))
+		if l.stalled[d.ID.Number] {
+			delete(l.stalled, d.ID.Number)
+			l.store.Delete(key(stalledPrefix, d.ID.Number))
+		}
+		return true
+	})
+}
+
+// forgetDeeds deletes all that is kept of the deeds of hours before the given one. One that is still pending is never
+// published: its hour is long past, and partners allow for a gap in the numbers.
+func (l *Ledger) forgetDeeds(beforeHour uint64) {
+	for _, prefix := range []byte{deedPrefix, keptPrefix, pastPrefix, witnessedPrefix, witnessedCountPrefix} {
+		l.store.DeleteRange(key(prefix), key(prefix, beforeHour))
+	}
+	l.dropPending(func(d *escrow.Deed) bool { return uint64(d.Hour) < beforeHour })
+}

@@ -1,0 +1,321 @@
+// Frozen at version 40, as commit d0f5ced has it. Do not edit: see package compat.
+
+package ledger
+
+import (
+	"slices"
+
+	"accord.example/boreal/internal/compat/v40/escrow"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// A Placement is the first window that a request could have, or why it has none.
+type Placement struct {
+	Satellite int // -1 if no imager sees the target
+	// Range is where on that satellite the order could run, if quota allowed.
+	Range  escrow.Run
+	Start  int64
+	Reason msg.Reason // NO_REASON if it has a window
+	// OnDeeds says that the window needs quota that a partner gave.
+	OnDeeds bool
+	// OnTrust says that only one partner's stations can carry the order up before the window.
+	OnTrust bool
+	// parts has what is left of Range to borrow for, if the search passed over free quota whose last contact had no room.
+	parts []escrow.Run
+}
+
+// Short reports whether more quota is all that it lacks.
+func (p Placement) Short() bool {
+	return p.Reason == msg.Reason_NO_TIME || p.Reason == msg.Reason_NO_ENERGY || p.Reason == msg.Reason_NO_STORAGE
+}
+
+// beats reports whether p is the better answer for an order that could go on several satellites. It
+// prefers an earlier window, and among refusals the one nearest to a grant.
+func (p Placement) beats(other Placement) bool {
+	if p.Reason == msg.Reason_NO_REASON && other.Reason == msg.Reason_NO_REASON {
+		return p.OnTrust == other.OnTrust && p.Start < other.Start || other.OnTrust && !p.OnTrust
+	}
+	return p.nearness() > other.nearness()
+}
+
+func (p Placement) nearness() int {
+	switch {
+	case p.Reason == msg.Reason_NO_REASON:
+		return 7
+	case p.Reason == msg.Reason_NO_ENERGY, p.Reason == msg.Reason_NO_STORAGE:
+		return 6
+	case p.Reason == msg.Reason_NO_TIME:
+		return 5
+	case p.Reason == msg.Reason_BEHIND_LANE, p.Reason == msg.Reason_LANE_FULL:
+		return 4
+	case p.Reason == msg.Reason_NO_PASS:
+		return 3
+	case p.Reason == msg.Reason_NO_KEY, p.Reason == msg.Reason_UNCLEARED:
+		return 2
+	case p.Reason == msg.Reason_REVOKED: // it ends a queued order, so it must hold of every sighting
+		return 1
+	}
+	return 0
+}
+
+// An effort counts the work of searches for a window, in steps of a few nanoseconds. A partner
+// decides how many scraps, deeds and contacts they meet. The count must be the same on every
+// replica, so it never depends on what is cached.
+type effort int
+
+const (
+	// tryEffort is what it costs to look at the contacts around a window.
+	tryEffort effort = 2000
+	// proofsEffort is how many bytes of proofs one search may work out in vain. It then goes on
+	// with only the contacts that have room for all of their hours' deeds.
+	proofsEffort effort = 2 << 20
+)
+
+// Place finds the earliest window for a request that has passed its Check: on
+// its satellite, or during one of the sightings of its target. It takes the nation's own quota if that has any.
+func (l *Ledger) Place(r *Request, sightings []*Sighting) Placement {
+	return l.placeCounting(r, sightings, new(effort))
+}
+
+func (l *Ledger) placeCounting(r *Request, sightings []*Sighting, spent *effort) Placement {
+	before := *spent
+	p := l.place(r, sightings, anyQuota, spent)
+	// A search that passed over a window may also have stridden over the nation's own quota, which needs no proof.
+	if p.OnDeeds = p.Reason == msg.Reason_NO_REASON && l.restsOnDeeds(r, p); p.OnDeeds || *spent-before >= tryEffort {
+		if own := l.place(r, sightings, ownQuota, spent); own.Reason == msg.Reason_NO_REASON {
+			return l.orOnLoans(r, p, own, spent)
+		}
+	}
+	return p
+}
+
+func (l *Ledger) place(r *Request, sightings []*Sighting, q quota, spent *effort) Placement {
+	allowed := r.Range(l.Now(), l.charter.HorizonS)
+	if r.Target == nil {
+		return l.placeOn(&l.lanes[r.Satellite], r, allowed, q, spent)
+	}
+	best := Placement{Satellite: -1, Reason: msg.Reason_NOT_VISIBLE}
+	for _, s := range sightings {
+		if best.Reason == msg.Reason_NO_REASON && !best.OnTrust && s.Start >= best.Start {
+			continue
+		}
+		if seen := allowed.Clip(escrow.Run{Start: s.Start, End: s.End}); seen.Len() >= r.DurationS {
+			if p := l.placeOn(&l.lanes[s.Satellite], r, seen, q, spent); p.beats(best) {
+				best = p
+			}
+		}
+	}
+	if best.Satellite < 0 && !l.anyPassBy(allowed.End-r.DurationS) {
+		best.Reason = msg.Reason_NO_PASS // no sighting could have helped
+	}
+	return best
+}
+
+// anyPassBy reports whether some satellite could be sent a new order that starts by a time.
+func (l *Ledger) anyPassBy(start int64) bool {
+	for satellite := range l.lanes {
+		if l.Earliest(satellite) <= start {
+			return true
+		}
+	}
+	return false
+}
+
+// placeOn finds a window on one satellite. A partner may not keep the contacts that it publishes, so
+// that is the earliest that no one partner can spoil. Only if the range has none is it the earliest of all.
+func (l *Ledger) placeOn(ln *lane, r *Request, allowed escrow.Run, q quota, spent *effort) Placement {
+	p := l.earliestOn(ln, r, allowed, q, spent)
+	if p.Reason != msg.Reason_NO_REASON {
+		return p
+	}
+	if allowed.Start = l.assuredFrom(ln); p.Start < allowed.Start {
+		if later := l.earliestOn(ln, r, allowed, q, spent); later.Reason == msg.Reason_NO_REASON {
+			return later
+		}
+		p.OnTrust = true
+	}
+	return p
+}
+
+// earliestOn finds the earliest window on one satellite. Free quota is not enough: the last contact
+// before the window must also have room to carry the order up, with its deeds.
+func (l *Ledger) earliestOn(ln *lane, r *Request, allowed escrow.Run, q quota, spent *effort) Placement {
+	p := Placement{Satellite: ln.satellite, Range: allowed}
+	if _, live := l.mandates.Current(l.self, ln.satellite); !live {
+		p.Reason = msg.Reason_REVOKED
+		return p
+	}
+	if l.LacksKey(ln.satellite) {
+		p.Reason = msg.Reason_NO_KEY
+		return p
+	}
+	if p.Range.Start = max(p.Range.Start, l.firstEnd(ln, l.soonest()+l.delayS)); p.Range.Len() < r.DurationS {
+		p.Reason = msg.Reason_NO_PASS
+		return p
+	}
+	if ln.bookings.Len() >= msg.MaxLaneOrders {
+		p.Reason = msg.Reason_LANE_FULL
+		return p
+	}
+	if p.Range.Start = max(p.Range.Start, ln.end); p.Range.Len() < r.DurationS {
+		p.Reason = msg.Reason_BEHIND_LANE
+		return p
+	}
+	inVain := effort(0)
+	defer func() { *spent += inVain }()
+	// Strides come first, so that one giver's deeds can't use up the effort before another's are tried.
+	found := l.firstProvable(ln, r, p, &stride{}, q, spent, &inVain)
+	if found.Reason != msg.Reason_NO_REASON && 0 < inVain && inVain < proofsEffort {
+		if again := l.firstProvable(ln, r, p, &stride{short: true}, q, spent, &inVain); again.Reason == msg.Reason_NO_REASON {
+			return again
+		}
+	}
+	return found
+}
+
+// firstProvable searches a placement's range.
+func (l *Ledger) firstProvable(ln *lane, r *Request, p Placement, skip *stride, q quota, spent, inVain *effort) Placement {
+	var bare []escrow.Run // the parts that it passed for want of quota
+	rest, lack := p.Range, msg.Reason_NO_PASS
+	for ; rest.Len() >= r.DurationS; *spent += tryEffort {
+		if p.Start, p.Reason = l.firstFit(ln, r, rest, q, spent); p.Reason != msg.Reason_NO_REASON {
+			lack = p.Reason
+			break
+		}
+		from, window := rest.Start, escrow.Run{Start: p.Start, End: p.Start + r.DurationS}
+		last, until, known := l.lastContact(ln, p.Start)
+		switch {
+		case !known:
+			return p
+		case l.crowded(ln, last, until):
+			rest.Start = until
+		case !l.provable(ln, last, until, window, r.Budget(), inVain):
+			rest.Start = l.strideFrom(skip, ln, window, until, q, *inVain)
+		default:
+			return p
+		}
+		if from < last.End {
+			bare = append(bare, escrow.Run{Start: from, End: last.End + r.DurationS - 1})
+		}
+	}
+	// A loan that is of no use is passed over by the next search too, so the borrowing ends.
+	p.Start, p.Reason = 0, lack
+	restIsShort := p.Short()
+	for _, part := range bare {
+		if _, lack := l.firstFit(ln, r, part, q, spent); (Placement{Reason: lack}).Short() {
+			if p.parts = append(p.parts, part); !p.Short() {
+				p.Reason = lack
+			}
+		}
+	}
+	if restIsShort && rest != p.Range {
+		p.parts = append(p.parts, rest)
+	}
+	return p
+}
+
+// firstFit finds the first free seconds that start in an hour with enough energy and storage left.
+// If there are none, it says what was lacking.
+func (l *Ledger) firstFit(ln *lane, r *Request, within escrow.Run, q quota, spent *effort) (start int64, lack msg.Reason) {
+	first, last := within.Start/escrow.HourS, (within.End-r.DurationS)/escrow.HourS
+	affordable := false
+	for hour := first; hour <= last; hour++ {
+		if l.budgetLack(ln, r, hour, q) == msg.Reason_NO_REASON {
+			if start, affordable = l.firstSeconds(ln, r, within, hour, q, spent), true; start != 0 {
+				return start, msg.Reason_NO_REASON
+			}
+		}
+	}
+	// Seconds are to blame only if no hour has them.
+	blamed := msg.Reason_UNCLEARED
+	for hour := first; hour <= last; hour++ {
+		if l.Uncleared(ln.satellite, hour) {
+			continue
+		}
+		blamed = msg.Reason_NO_TIME
+		if lack = l.budgetLack(ln, r, hour, q); lack != msg.Reason_NO_REASON && (!affordable || l.firstSeconds(ln, r, within, hour, q, spent) != 0) {
+			return 0, lack
+		}
+	}
+	return 0, blamed
+}
+
+// budgetLack says whether an hour lacks a request's energy or its storage.
+func (l *Ledger) budgetLack(ln *lane, r *Request, hour int64, q quota) msg.Reason {
+	switch free := l.budgetOf(q, ln, hour); {
+	case free.EnergyJ < r.EnergyJ:
+		return msg.Reason_NO_ENERGY
+	case free.StorageMB < r.StorageMb:
+		return msg.Reason_NO_STORAGE
+	}
+	return msg.Reason_NO_REASON
+}
+
+// firstSeconds returns the start of the first free window that opens in an hour, or 0. It may run on
+// into the next hour.
+func (l *Ledger) firstSeconds(ln *lane, r *Request, within escrow.Run, hour int64, q quota, spent *effort) int64 {
+	bounds := escrow.Hour(hour)
+	for _, run := range l.timeOf(q, ln, hour) {
+		*spent++
+		if run.End == bounds.End && run.Clip(within).Len() < r.DurationS {
+			if next := l.timeOf(q, ln, hour+1); len(next) > 0 && next[0].Start == bounds.End {
+				run.End = next[0].End
+			}
+		}
+		if run = run.Clip(within); run.Len() >= r.DurationS {
+			return run.Start
+		}
+	}
+	return 0
+}
+
+// hasQuota reports whether the nation's free quota would cover a request, if passes and lanes were no matter.
+func (l *Ledger) hasQuota(r *Request, sightings []*Sighting, spent *effort) bool {
+	allowed := r.Range(l.Now(), l.charter.HorizonS)
+	if r.Target == nil {
+		sightings = []*Sighting{{Satellite: r.Satellite, End: maxTime}}
+	}
+	return slices.ContainsFunc(sightings, func(s *Sighting) bool {
+		seen := allowed.Clip(escrow.Run{Start: s.Start, End: s.End})
+		if seen.Len() < r.DurationS {
+			return false
+		}
+		_, lack := l.firstFit(&l.lanes[s.Satellite], r, seen, anyQuota, spent)
+		return lack == msg.Reason_NO_REASON
+	})
+}
+
+// advise works out what would have helped an order that has no window.
+func (l *Ledger) advise(r *Request, p Placement) *Advice {
+	advice := new(Advice)
+	if p.Satellite < 0 {
+		return advice
+	}
+	ln := &l.lanes[p.Satellite]
+	if p.Reason == msg.Reason_BEHIND_LANE {
+		advice.BehindOrder = l.order(ln.last().serial).Request.Id
+	}
+	if r.Target == nil {
+		advice.CouldStart = l.placeOn(ln, r, escrow.Run{Start: p.Range.Start, End: l.horizon()}, anyQuota, new(effort)).Start
+	}
+	return advice
+}
+
+// borrows reports whether the nation's charter share alone would not cover an
+// order that is about to be booked.
+func (l *Ledger) borrows(o *Order) bool {
+	satellite, window := int(o.Satellite), o.Window()
+	needed := escrow.Plus(l.lanes[satellite].used(o.Start/escrow.HourS), o.Request.Budget())
+	if !escrow.Covers(l.charter.Share(satellite, l.self), needed) {
+		return true
+	}
+	if len(o.Epochs) == 0 {
+		return false
+	}
+	for block := range l.charter.Deal(satellite, window.Start, window.End) {
+		if block.Nation != l.self {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,110 @@
+// Frozen at version 40, as commit d0f5ced has it. Do not edit: see package compat.
+
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
+
+	"accord.example/boreal/internal/compat/v40/escrow"
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// DefaultPolicy is a new nation's. It lends to all, and keeps no reserve.
+//
+// A reserve keeps quota on the busiest satellites for a cut: in one crisis, a lender that was cut off granted
+// 138 of its 163 orders for them with 25%, and 66 with none. It is off because nobody else can use that
+// quota: their fill fell from 99.0% to 86.6%. Those runs were before lenders kept a floor. Set 25% if
+// the nation fears a cut more than it minds waste. See journal/the-reserve.md.
+func DefaultPolicy() *Policy { return &Policy{RetentionS: 30 * dayS} }
+
+// Policy returns what the administrators have set. It is replaced and never changed, so the caller
+// may keep it.
+func (l *Ledger) Policy() *Policy { return l.totals.Policy }
+
+// Reserve is the energy and storage of each hour that a nation never lends.
+func (l *Ledger) Reserve(satellite, nation int) charter.Budget {
+	return escrow.Scale(l.charter.Share(satellite, nation), l.terms[nation].ReservePercent, 100)
+}
+
+// LeavingReserve cuts a loan, or the return of one, to what leaves the nation holding its reserve.
+// A nation that has borrowed can lend nearly all its own share, and the loans are then its reserve.
+func (l *Ledger) LeavingReserve(slot escrow.Slot, gift escrow.Bundle) escrow.Bundle {
+	percent, hour := l.terms[l.self].ReservePercent, escrow.Hour(slot.Hour)
+	if percent == 0 {
+		return gift
+	}
+	var dealtS int64
+	for block := range l.charter.Dealt(slot.Satellite, l.self, hour.Start, hour.End) {
+		dealtS += block.End - block.Start
+	}
+	above := escrow.Excess(l.book.Balance(slot.Satellite, slot.Hour, l.self), l.Reserve(slot.Satellite, l.self))
+	aboveS := l.book.Held(slot.Satellite, slot.Hour, l.self).Len() - dealtS*percent/100
+	return escrow.Bundle{Time: gift.Time.First(aboveS), Budget: escrow.Least(gift.Budget, above)}
+}
+
+func (p *Policy) terms() *msg.Terms {
+	return &msg.Terms{ReservePercent: p.ReservePercent, RefusedPartners: p.RefusedPartners, RefusedSatellites: p.RefusedSatellites}
+}
+
+func (l *Ledger) loadTerms(r store.Reader) {
+	l.terms = slices.Repeat([]*msg.Terms{DefaultPolicy().terms()}, len(l.charter.Nations))
+	for k, value := range scan(r, termsPrefix) {
+		l.terms[keyNumber(k, 0)] = decode(value, new(msg.Terms))
+	}
+}
+
+func (l *Ledger) setTerms(nation int, t *msg.Terms) {
+	l.terms[nation] = t
+	l.store.Set(key(termsPrefix, uint64(nation)), msg.Encode(t))
+}
+
+func (l *Ledger) checkTerms(p *msg.Terms) error {
+	outside := func(count int) func(int32) bool {
+		return func(i int32) bool { return i < 0 || int(i) >= count }
+	}
+	switch {
+	case p.ReservePercent < 0 || p.ReservePercent > 100:
+		return invalid("reserve_percent", "give 0 to 100")
+	case len(p.RefusedPartners) > len(l.charter.Nations) || slices.ContainsFunc(p.RefusedPartners, outside(len(l.charter.Nations))):
+		return invalid("refused_partners", "name nations of the charter")
+	case len(p.RefusedSatellites) > len(l.lanes) || slices.ContainsFunc(p.RefusedSatellites, outside(len(l.lanes))):
+		return invalid("refused_satellites", "name satellites of the charter")
+	}
+	return nil
+}
+
+// ErrPolicyChanged means that a policy was meant to replace one that is no longer in force.
+var ErrPolicyChanged = errors.New("the policy has changed since that revision; read it again")
+
+// setPolicy fills in what a command leaves as it is. Only here can no other change come between the reading and the writing.
+func (l *Ledger) setPolicy(given *Policy, by string) error {
+	old := l.totals.Policy
+	if given.Revision != 0 && given.Revision != old.Revision {
+		return ErrPolicyChanged
+	}
+	p := &Policy{
+		ReservePercent: given.ReservePercent, RefusedPartners: given.RefusedPartners, RefusedSatellites: given.RefusedSatellites,
+		RetentionS: cmp.Or(given.RetentionS, old.RetentionS), Revision: old.Revision,
+	}
+	if err := l.checkTerms(p.terms()); err != nil {
+		return err
+	}
+	if p.RetentionS < dayS || p.RetentionS > 3650*dayS {
+		return invalid("retention", "give a day to ten years")
+	}
+	if !bytes.Equal(msg.Encode(p), msg.Encode(old)) {
+		p.Revision++
+		l.totals.Policy = p
+		terms := p.terms()
+		l.setTerms(l.self, terms)
+		l.publish(&msg.Notice{About: &msg.Notice_Terms{Terms: terms}})
+		l.note(by, "policy", "reserve %d%%, no lending to %d partners or on %d satellites, retention %d days",
+			p.ReservePercent, len(p.RefusedPartners), len(p.RefusedSatellites), p.RetentionS/dayS)
+	}
+	return nil
+}

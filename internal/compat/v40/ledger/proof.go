@@ -1,0 +1,121 @@
+// Frozen at version 40, as commit d0f5ced has it. Do not edit: see package compat.
+
+package ledger
+
+import (
+	"crypto/ed25519"
+	"maps"
+	"slices"
+
+	"accord.example/boreal/internal/compat/v40/escrow"
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// proof returns the deeds that a satellite must be sent before it will accept some bookings, and what
+// the nation had given away when it granted them.
+//
+// The proof does not grow while the bookings wait, whatever the nation borrows, lends or grants
+// meanwhile. Each booking keeps the backing that it was granted on, and a running satellite
+// forgets no deed. Only a restart can add to it.
+func (l *Ledger) proof(ln *lane, load []booking) (proof []*escrow.Deed, given []*msg.Given) {
+	type claim struct {
+		time    escrow.Runs
+		backing escrow.Backing
+	}
+	claims := map[int64]claim{} // by hour
+	for _, b := range load {
+		for hour := b.Start / escrow.HourS; l.mayRun(b) && hour*escrow.HourS < b.End; hour++ {
+			c := claims[hour]
+			c.time.Add(b.Clip(escrow.Hour(hour)))
+			if hour == b.Start/escrow.HourS {
+				c.backing = c.backing.Join(b.backing)
+			}
+			claims[hour] = c
+		}
+	}
+	for _, hour := range slices.Sorted(maps.Keys(claims)) {
+		c, slot := claims[hour], escrow.Slot{Satellite: ln.satellite, Hour: hour}
+		proof = append(proof, l.book.Proof(l.self, slot, c.time, c.backing, ln.aboard[hour])...)
+		given = append(given, l.book.Given(slot, c.backing)...)
+	}
+	return proof, given
+}
+
+// backing works out how much borrowed energy and storage an hour's bookings need now, with the
+// given budget on top of theirs.
+func (l *Ledger) backing(ln *lane, hour int64, more charter.Budget) escrow.Backing {
+	return l.book.Backing(l.self, escrow.Slot{Satellite: ln.satellite, Hour: hour}, escrow.Plus(ln.used(hour), more))
+}
+
+// provable reports whether the nation's own share of a contact has room for a new order, for
+// the other orders whose last chance that contact is, and for the deeds that they all rest on.
+// Those other orders are the ones that start between the contact's end and until. A proof that is too large is added to inVain.
+func (l *Ledger) provable(ln *lane, c Contact, until int64, window escrow.Run, budget charter.Budget, inVain *effort) bool {
+	end := window.End
+	for b := range ln.before(until) {
+		end = max(end, b.End)
+		break
+	}
+	mostBytes := 0
+	for hour := max(c.End/escrow.HourS, l.hour()); hour*escrow.HourS < end; hour++ {
+		mostBytes += l.book.MostProofBytes(escrow.Slot{Satellite: ln.satellite, Hour: hour})
+	}
+	if mostBytes == 0 { // with no deeds, the caller's check for crowding is enough
+		return true
+	}
+	room := l.roomBytes(c) - envelopeBytes - (&msg.Segment{Certificates: l.certificates(ln, ln.CertificatesHeld)}).SizeVT()
+	// Working out a proof is slow, and needless if all the deeds of those hours would fit.
+	leastDeedBytes := (1 + l.charter.Quorum()) * ed25519.SignatureSize
+	if mostBytes+(ln.unconfirmed+1)*commandBytes <= room && mostBytes/leastDeedBytes <= msg.MaxSegmentDeeds {
+		return true
+	}
+	if *inVain >= proofsEffort {
+		return false
+	}
+
+	load := []booking{{Run: window, backing: l.backing(ln, window.Start/escrow.HourS, budget)}}
+	for b := range ln.from(c.End) {
+		if b.Start >= until {
+			break
+		}
+		if b.unconfirmed() {
+			load = append(load, b)
+		}
+	}
+	proof, given := l.proof(ln, load)
+	bytes := escrow.UplinkBytes(proof) + (&msg.Segment{Given: given}).SizeVT() + len(load)*commandBytes
+	fits := bytes <= room && len(proof) <= msg.MaxSegmentDeeds
+	if !fits {
+		*inVain += effort(bytes)
+	}
+	return fits
+}
+
+// noteAboard saves which deeds the satellite says that it holds, so that they are not sent
+// again.
+func (l *Ledger) noteAboard(ln *lane, hours []*msg.DeedsHeld) {
+	for _, held := range hours {
+		hour := held.GetHour()
+		if aboard := ln.aboard[hour]; l.hour() <= hour && hour <= l.horizon()/escrow.HourS && aboard.Learn(held) {
+			ln.aboard[hour] = aboard
+			l.store.Set(key(aboardPrefix, uint64(hour), uint64(ln.satellite)), msg.Encode(aboard.Record(hour)))
+		}
+	}
+}
+
+func (l *Ledger) forgetAboard(ln *lane) {
+	for _, hour := range slices.Sorted(maps.Keys(ln.aboard)) {
+		l.store.Delete(key(aboardPrefix, uint64(hour), uint64(ln.satellite)))
+	}
+	clear(ln.aboard)
+}
+
+func (l *Ledger) loadAboard(r store.Reader) {
+	for k, value := range scan(r, aboardPrefix) {
+		var aboard escrow.Aboard
+		aboard.Learn(decode(value, new(msg.DeedsHeld)))
+		l.lanes[keyNumber(k, 1)].aboard[int64(keyNumber(k, 0))] = aboard
+	}
+}

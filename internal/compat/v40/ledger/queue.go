@@ -1,0 +1,179 @@
+// Frozen at version 40, as commit d0f5ced has it. Do not edit: see package compat.
+
+package ledger
+
+import (
+	"slices"
+
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
+)
+
+const (
+	// maxQueued bounds the queue. Beyond it, an order that is short is refused.
+	maxQueued = 50_000
+	// queueTries bounds how many queued orders are tried at a time.
+	queueTries = 256
+	// queueEffort bounds the work of those tries. A later tick comes to the orders that are left out.
+	queueEffort effort = 4 << 20
+)
+
+// enqueue puts an order in line on each satellite that it could go on. The lines are by serial.
+func (l *Ledger) enqueue(o *Order) {
+	l.queue.Set(o.Serial, o)
+	for _, ln := range l.awaited(o) {
+		if at, has := slices.BinarySearch(ln.queued, o.Serial); !has {
+			ln.queued = slices.Insert(ln.queued, at, o.Serial)
+		}
+	}
+}
+
+// awaited returns the lanes that a queued order waits on, some of them several times.
+func (l *Ledger) awaited(o *Order) []*lane {
+	lanes := []*lane{&l.lanes[o.Satellite]}
+	for _, s := range o.Sightings {
+		lanes = append(lanes, &l.lanes[s.Satellite])
+	}
+	return lanes
+}
+
+// resight gives a queued order other sightings, and tries it in them. That is no step in its history.
+func (l *Ledger) resight(r *Resight) {
+	if queued, ok := l.queue.Get(r.Serial); !ok || queued.Request.Target == nil {
+		return
+	}
+	o := l.order(r.Serial)
+	for _, ln := range l.awaited(o) {
+		if at, has := slices.BinarySearch(ln.queued, o.Serial); has {
+			ln.queued = slices.Delete(ln.queued, at, at+1)
+		}
+	}
+	o.Sightings = r.Sightings
+	l.store.Set(key(livePrefix, o.Serial), msg.Encode(o))
+	l.enqueue(o)
+	l.retry(o.Serial, new(effort))
+}
+
+// serveQueues offers quota that has just come free to the oldest queued orders.
+func (l *Ledger) serveQueues() {
+	stirred := l.stirred
+	l.stirred = nil
+	slices.Sort(stirred)
+	var spent effort
+	for _, satellite := range stirred {
+		ln := &l.lanes[satellite]
+		l.prune(ln)
+		for _, serial := range ln.queued[:min(len(ln.queued), queueTries)] {
+			if spent < queueEffort {
+				l.retry(serial, &spent)
+			}
+		}
+	}
+}
+
+// prune drops the orders that have left the queue from a lane's list.
+func (l *Ledger) prune(ln *lane) {
+	ln.queued = slices.DeleteFunc(ln.queued, func(serial uint64) bool {
+		_, queued := l.queue.Get(serial)
+		return !queued
+	})
+}
+
+// tendQueue tries the next few queued orders, so that each is granted or expires
+// in the end, wherever it stands in line.
+func (l *Ledger) tendQueue() {
+	var serials []uint64
+	l.queue.Ascend(l.totals.NextQueued, func(serial uint64, _ *Order) bool {
+		serials = append(serials, serial)
+		return len(serials) < queueTries
+	})
+	l.totals.NextQueued = 0
+	if len(serials) == queueTries {
+		l.totals.NextQueued = serials[queueTries-1] + 1
+	}
+	var spent effort
+	for _, serial := range serials {
+		if spent >= queueEffort {
+			l.totals.NextQueued = serial
+			return
+		}
+		l.retry(serial, &spent)
+	}
+}
+
+// Awaiting returns a queued order's request with its deadline filled in. If it gave none, that is one horizon after its saving.
+func (l *Ledger) Awaiting(queued *Order) *Request {
+	r := queued.Request
+	if r.NotAfter == 0 {
+		r = decode(msg.Encode(r), new(Request))
+		r.NotAfter = queued.History[0].At + l.charter.HorizonS
+	}
+	return r
+}
+
+// retry grants a queued order if it now can, and expires it if it never will.
+func (l *Ledger) retry(serial uint64, spent *effort) {
+	queued, ok := l.queue.Get(serial)
+	if !ok || !l.timed {
+		return
+	}
+	r := l.Awaiting(queued)
+	switch p := l.placeCounting(r, queued.Sightings, spent); {
+	case p.Reason == msg.Reason_NO_REASON && !l.halted() && l.checkEra(p.Satellite) == nil:
+		l.grant(l.order(serial), p, "")
+	case p.Reason == msg.Reason_REVOKED && !l.halted() && (r.Target == nil || !l.hasAnImager()):
+		l.expire(l.order(serial), p.Reason)
+	case r.NotAfter-r.DurationS <= l.Now()+l.charter.CutoffS:
+		o := l.order(serial)
+		l.explain(o, p, spent)
+		l.expire(o, o.Reason)
+		l.chargeOrder(refusedTo, o.History[0].By, o)
+	case l.obstacle(queued, p, spent) != queued.Reason: // which is no step in its history
+		o := l.order(serial)
+		l.explain(o, p, spent)
+		l.store.Set(key(livePrefix, serial), msg.Encode(o))
+		l.enqueue(o)
+		l.outcome.Changed = append(l.outcome.Changed, o)
+	}
+}
+
+// hasAnImager reports whether the nation has a live mandate on any imager. That may see a place, though none of an order's few sightings is its.
+func (l *Ledger) hasAnImager() bool {
+	for i, satellite := range l.charter.Satellites {
+		if _, live := l.mandates.Current(l.self, i); live && satellite.Kind == charter.Imaging {
+			return true
+		}
+	}
+	return false
+}
+
+// explain brings a queued order's reason up to date with its latest try.
+func (l *Ledger) explain(o *Order, p Placement, spent *effort) {
+	if reason := l.obstacle(o, p, spent); reason != o.Reason {
+		o.Reason, o.Advice = reason, l.advise(l.Awaiting(o), p)
+	}
+}
+
+// obstacle returns what keeps a queued order waiting. Every range runs out of passes and sightings
+// in the end, so those are to blame only if the order no longer lacks what it did.
+func (l *Ledger) obstacle(queued *Order, p Placement, spent *effort) msg.Reason {
+	if l.seeksKeyFor(queued.Request, queued.Sightings) {
+		return queued.Reason
+	}
+	switch p.Reason {
+	case msg.Reason_NO_REASON, msg.Reason_NOT_VISIBLE:
+		return queued.Reason
+	case msg.Reason_REVOKED: // that holds only of the sightings that have not passed
+		if slices.ContainsFunc(queued.Sightings, func(s *Sighting) bool {
+			_, live := l.mandates.Current(l.self, int(s.Satellite))
+			return live
+		}) {
+			return queued.Reason
+		}
+	case msg.Reason_NO_PASS:
+		if lackedQuota := (Placement{Reason: queued.Reason}).Short(); !lackedQuota || !l.hasQuota(l.Awaiting(queued), queued.Sightings, spent) {
+			return queued.Reason
+		}
+	}
+	return l.reasonToTell(queued.Request, p)
+}

@@ -1,0 +1,182 @@
+// Frozen at version 40, as commit d0f5ced has it. Do not edit: see package compat.
+
+package ledger
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"accord.example/boreal/internal/compat/v40/escrow"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// downlink takes in a satellite's report, and says whether it needs an answer before the
+// contact ends.
+//
+// A satellite may have lost any amount of its disk at a restart. So a receipt that says an
+// order will not run is believed only if it comes from the boot that the order is now being
+// sent to. An older boot's refusal says nothing about what the new one does.
+func (l *Ledger) downlink(d *Downlink) Result {
+	report := d.Report
+	ln := &l.lanes[report.Satellite]
+	for _, certificate := range report.Certificates {
+		_ = l.rule(certificate) // the satellite has checked it too
+	}
+	mandate, live := l.mandates.Current(l.self, ln.satellite)
+	if live && report.HighestOrderMandate == mandate && report.HighestOrder > l.totals.Orders {
+		l.halt(fmt.Sprintf("satellite %d has seen order %d, but this ledger ends at %d: it is an old copy, or its key is stolen",
+			ln.satellite, report.HighestOrder, l.totals.Orders))
+	}
+	if live && report.EraMandate == mandate && report.Era > l.Era() {
+		l.halt(fmt.Sprintf("satellite %d has seen this nation set the time %d times, but this ledger only %d: it is an old copy, or its key is stolen",
+			ln.satellite, report.Era, l.Era()))
+	}
+
+	// Boot ids are random, so they don't say which of two boots is the later. But a report that
+	// echoes the lane's generation was written after we took up the lane's boot, so its own
+	// boot is the later one.
+	if report.Boot != ln.Boot && report.Generation == ln.Generation && l.timed {
+		l.allowForGaps(ln, report.UptimeS)
+		l.narrowLeeway(ln, report)
+		l.restart(ln, report.Boot)
+	}
+	// Another boot's era counts only if that boot may be the later one.
+	if report.EraMandate == mandate && (ln.EraMandate != mandate || report.Era > ln.Era) && (report.Boot == ln.Boot || report.Generation >= ln.Generation) {
+		ln.Era, ln.EraMandate = report.Era, mandate
+		l.saveLane(ln)
+	}
+	// A ledger that was restored from an old copy can have a lower generation than its own
+	// earlier segments. Unless it skips past them, it never hears its generation echoed, and
+	// never helps the satellite out of safe mode.
+	if report.Boot != ln.Boot && ln.Generation < report.Generation && report.Generation < math.MaxInt64 {
+		ln.Generation = report.Generation + 1
+		l.saveLane(ln)
+		l.touch(ln)
+	}
+	current := report.Boot == ln.Boot
+	for _, receipt := range report.Receipts {
+		if current || started(receipt) {
+			l.receive(ln, receipt, d.Pass)
+		}
+	}
+	if current {
+		if l.timed {
+			ln.BootedBy = min(ln.BootedBy, l.latest()-report.UptimeS)
+			if ln.ReportedBy == 0 || report.WatchS > ln.ReportedWatchS {
+				ln.ReportedWatchS, ln.ReportedBy, ln.ReportedDoubtS = report.WatchS, l.latest(), l.doubtS
+			}
+		}
+		l.noteLead(ln, report)
+		ln.ReceiptsThrough = max(ln.ReceiptsThrough, report.ReceiptsThrough)
+		ln.CertificatesHeld = slices.Clone(report.CertificatesHeld)
+		l.noteAboard(ln, report.DeedsHeld)
+		l.saveLane(ln)
+		l.touch(ln)
+	}
+	return Result{Reply: !current || !report.Heard || report.WantsTime, Aside: !current}
+}
+
+// restart voids what a satellite confirmed under its last boot.
+func (l *Ledger) restart(ln *lane, boot uint64) {
+	ln.FormerBoot, ln.Boot = ln.Boot, boot
+	ln.BootedBy, ln.ReceiptsThrough = l.latest(), 0
+	ln.ReportedWatchS, ln.ReportedBy, ln.ReportedDoubtS = 0, 0, 0
+	ln.Gap, ln.LeadS, ln.Era = 0, 0, 0
+	if l.Era() > 0 {
+		ln.EarlyTo = max(ln.EarlyTo, ln.lastSetBack())
+	}
+	ln.Generation++
+	l.forgetAboard(ln)
+	onBoard := func(b booking) bool { return b.state == msg.State_ON_BOARD }
+	for _, serial := range ln.serials(escrow.Run{End: ln.sealedTo}, math.MaxInt, onBoard) {
+		l.move(l.order(serial), msg.State_SEALED, &Event{Kind: Event_RESTARTED})
+	}
+}
+
+// latest is the latest that the true time can be, given how far the replicas' clocks disagree.
+// Boots are dated by it, since dating one too early could run an order twice.
+func (l *Ledger) latest() int64 { return l.Now() + l.doubtS }
+
+// earlierBootsTo returns the latest window start that an earlier boot of the satellite can have
+// run, whatever its clock showed. Every such boot had ended by BootedBy, and its clock was
+// never more than the leeway ahead of this ledger's, unless that has had a gap or a wider leeway.
+func (l *Ledger) earlierBootsTo(ln *lane) int64 {
+	if ln.BootedBy == 0 {
+		return 0
+	}
+	return max(ln.BootedBy+l.earlyByS(ln), ln.GapTo)
+}
+
+// started reports whether a receipt says that its order began to run. That stays true whatever any
+// other boot says or does.
+func started(r *msg.Receipt) bool {
+	return r.State == msg.State_EXECUTED || r.State == msg.State_EXPIRED && r.Reason == msg.Reason_CUT_SHORT
+}
+
+// receive moves a sealed order to the state that its satellite reports.
+func (l *Ledger) receive(ln *lane, receipt *msg.Receipt, pass *Pass) {
+	o := l.archive().Order(receipt.Order)
+	if o == nil {
+		return
+	}
+	if int(o.Satellite) != ln.satellite || o.State < msg.State_SEALED || o.State == msg.State_REFUSED ||
+		o.Start != receipt.Start || o.aheadS() != receipt.AheadS {
+		l.receiveAnothers(ln, o, receipt, pass)
+		return
+	}
+	advances := o.sealed() && o.State != receipt.State
+	// An old disk may know of an order's start and not of its end, so even cut_short can be corrected.
+	corrects := o.Reason.MayHaveRun() && started(receipt) && receipt.Reason != o.Reason || o.GivenUp && receipt.State.Ended()
+	if o.Mandate != receipt.Mandate || !advances && !corrects {
+		return
+	}
+	if o.GivenUp && !slices.ContainsFunc(o.History, func(e *Event) bool { return e.State == msg.State_SEALED }) {
+		l.haltForUnsent(ln, receipt) // it was sealed in entries that are lost
+	}
+	switch receipt.State {
+	case msg.State_ON_BOARD:
+	case msg.State_EXECUTED, msg.State_CANCELLED:
+		o.Reason = msg.Reason_NO_REASON
+	case msg.State_EXPIRED:
+		o.Reason = receipt.Reason
+		// A receipt that was written two or more boots ago comes from an old disk, and a boot
+		// in between may have run the order. A cancellation needs no such care, because every
+		// later boot was sent it too. A halted ledger can't know which boots were sent the order.
+		if !started(receipt) && (receipt.EndedBy != nil && *receipt.EndedBy != ln.FormerBoot || l.halted()) {
+			o.Reason = msg.Reason_NO_RECORD
+		}
+	default:
+		return
+	}
+	state := receipt.State
+	if state.Ended() && !started(receipt) && ln.untraceable(o.Start, o.SetBackTo != 0) {
+		state, o.Reason = msg.State_EXPIRED, msg.Reason_NO_RECORD
+	}
+	// A held order can run while its nation is down. Its turn has then come and gone.
+	if mayHaveRun := started(receipt) || o.Reason.MayHaveRun(); mayHaveRun && o.LaneNumber == 0 && !l.stranded(o) {
+		l.number(o)
+	}
+	l.endEnquiry(o)
+	o.Cancelling, o.GivenUp = o.Cancelling && !receipt.State.Ended(), false
+	l.move(o, state, &Event{Pass: pass})
+}
+
+// receiveAnothers takes a receipt for a command that had o's serial, but was not o. That
+// happens when the ledger is an old copy, and has given the serials that it lost to new orders.
+func (l *Ledger) receiveAnothers(ln *lane, o *Order, receipt *msg.Receipt, pass *Pass) {
+	l.haltForUnsent(ln, receipt)
+	// The satellite will never answer for o, so nobody can say more of it than this.
+	if int(o.Satellite) == ln.satellite && o.Mandate == receipt.Mandate && (o.sealed() || l.enquiring(o)) && o.Window().End <= l.Now() {
+		l.receive(ln, &msg.Receipt{
+			Order: o.Serial, Mandate: o.Mandate, Start: o.Start, AheadS: o.aheadS(), State: msg.State_EXPIRED, Reason: msg.Reason_NO_RECORD,
+		}, pass)
+	}
+}
+
+func (l *Ledger) haltForUnsent(ln *lane, receipt *msg.Receipt) {
+	if mandate, live := l.mandates.Current(l.self, ln.satellite); live && receipt.Mandate == mandate {
+		l.halt(fmt.Sprintf("satellite %d has had order %d, which this ledger never sent it: it is an old copy, or its key is stolen",
+			ln.satellite, receipt.Order))
+	}
+}

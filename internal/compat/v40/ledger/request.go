@@ -1,0 +1,101 @@
+// Frozen at version 40, as commit d0f5ced has it. Do not edit: see package compat.
+
+package ledger
+
+import (
+	"fmt"
+	"math"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"accord.example/boreal/internal/compat/v40/escrow"
+	"accord.example/boreal/internal/world/charter"
+)
+
+// Limits on a request.
+const (
+	MaxIDBytes   = 128
+	MaxNoteBytes = 512
+	MaxDurationS = escrow.HourS
+	maxTime      = 1 << 40
+)
+
+// An InvalidError says which field of a command is wrong, and what to do.
+type InvalidError struct{ Field, Why string }
+
+func (e *InvalidError) Error() string { return e.Field + ": " + e.Why }
+
+func invalid(field, format string, args ...any) error {
+	return &InvalidError{field, fmt.Sprintf(format, args...)}
+}
+
+// Check says what is wrong with a request, whenever it is sent.
+func (r *Request) Check(c *charter.Charter) error {
+	if err := checkName("id", r.GetId()); err != nil {
+		return err
+	}
+	switch {
+	case len(r.Note) > MaxNoteBytes || !utf8.ValidString(r.Note):
+		return invalid("note", "give at most %d bytes of text", MaxNoteBytes)
+	case r.Target == nil && (r.Satellite < 0 || int(r.Satellite) >= len(c.Satellites)):
+		return invalid("satellite", "there is no satellite %d; give 0 to %d, or a target", r.Satellite, len(c.Satellites)-1)
+	case r.Target != nil && !(math.Abs(r.Target.LonDeg) <= 180 && math.Abs(r.Target.LatDeg) <= 90):
+		return invalid("target", "give a longitude from -180 to 180, then a latitude from -90 to 90")
+	case r.DurationS < 1 || r.DurationS > MaxDurationS:
+		return invalid("duration_s", "give 1 to %d seconds", MaxDurationS)
+	case r.EnergyJ < 0 || r.EnergyJ > math.MaxInt32:
+		return invalid("energy_j", "give 0 to %d joules", math.MaxInt32)
+	case r.StorageMb < 0 || r.StorageMb > math.MaxInt32:
+		return invalid("storage_mb", "give 0 to %d megabytes", math.MaxInt32)
+	case r.NotBefore < 0 || r.NotBefore > maxTime:
+		return invalid("not_before", "give a time during the mission")
+	case r.NotAfter < 0 || r.NotAfter > maxTime:
+		return invalid("not_after", "give a time during the mission")
+	case r.NotAfter != 0 && r.NotAfter-r.NotBefore < r.DurationS:
+		return invalid("not_after", "it must be at least duration_s after not_before")
+	case r.Acknowledge < Request_UNSTATED || r.Acknowledge > Request_IN_TURN:
+		return invalid("acknowledge", "give now or in_turn")
+	}
+	return nil
+}
+
+func checkName(field, name string) error {
+	if name == "" || len(name) > MaxIDBytes || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl) {
+		return invalid(field, "give 1 to %d bytes of printable text", MaxIDBytes)
+	}
+	return nil
+}
+
+// checkTimely says if a new request's range is over, or not yet in reach.
+func (l *Ledger) checkTimely(r *Request) error {
+	switch {
+	case r.NotAfter != 0 && r.NotAfter <= l.Now():
+		return invalid("not_after", "it has passed; the mission time is %s", stamp(l.Now()))
+	case r.NotBefore+r.DurationS > l.horizon():
+		return invalid("not_before", "orders reach only to %s for now; send it again nearer its time", stamp(l.horizon()))
+	}
+	return nil
+}
+
+// Range returns the seconds that a request allows, of those from now to the horizon.
+func (r *Request) Range(now, horizonS int64) escrow.Run {
+	allowed := escrow.Run{Start: max(r.NotBefore, now), End: now + horizonS}
+	if r.NotAfter != 0 {
+		allowed.End = min(allowed.End, r.NotAfter)
+	}
+	return allowed
+}
+
+// Budget is the energy and storage that a request needs.
+func (r *Request) Budget() charter.Budget {
+	return charter.Budget{EnergyJ: r.EnergyJ, StorageMB: r.StorageMb}
+}
+
+// Window is the seconds that an order was granted, if it was.
+func (o *Order) Window() escrow.Run {
+	return escrow.Run{Start: o.Start, End: o.Start + o.Request.DurationS}
+}
+
+func stamp(t int64) string { return time.Unix(t, 0).UTC().Format(time.RFC3339) }

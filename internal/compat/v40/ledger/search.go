@@ -1,0 +1,192 @@
+// Frozen at version 40, as commit d0f5ced has it. Do not edit: see package compat.
+
+package ledger
+
+import (
+	"encoding/binary"
+	"iter"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"accord.example/boreal/internal/compat/v40/escrow"
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// A Search picks orders.
+type Search struct {
+	From      uint64 // as in a Listing
+	Backward  bool
+	Satellite *int
+	States    []msg.State // nil for all
+	// During, if it is set, must overlap the order's window. For an order that has no window, it
+	// must overlap the range that was asked for.
+	During   *escrow.Run
+	HorizonS int64 // the charter's
+}
+
+// A glance is what a search needs to know of an order.
+type glance struct {
+	serial    uint64
+	satellite int
+	state     msg.State
+	span      escrow.Run
+	order     *Order // nil if it has not been read
+}
+
+func glanceAt(o *Order, horizonS int64) glance {
+	span := o.Window()
+	if o.Start == 0 {
+		span = o.asked(horizonS)
+	}
+	return glance{o.Serial, int(o.Satellite), o.State, span, o}
+}
+
+// maxFiledS bounds the days under which one order is filed, however far the time leaps while it waits.
+const maxFiledS = 366 * dayS
+
+// asked returns the range in which an order without a window could get one, or could have. That of
+// a queued order with a deadline moves on with the horizon for as long as it waits.
+func (o *Order) asked(horizonS int64) escrow.Run {
+	first, last := o.History[0], o.History[len(o.History)-1]
+	span := o.Request.Range(first.At, horizonS)
+	switch deadline := o.Request.NotAfter; {
+	case first.State != msg.State_QUEUED || deadline == 0:
+	case o.State == msg.State_QUEUED:
+		span.End = deadline
+	default:
+		span.End = max(span.End, min(deadline, last.At+horizonS, span.Start+maxFiledS))
+	}
+	return span
+}
+
+// days yields the keys of the index by day that an ended order has.
+func (g glance) days() iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for day := g.span.Start / dayS; day <= max(g.span.Start, g.span.End-1)/dayS; day++ {
+			if !yield(key(dayPrefix, uint64(day), g.serial)) {
+				return
+			}
+		}
+	}
+}
+
+// peek reads only the satellite and the state of a stored order. Most that a search
+// passes are ruled out by those, and decoding all of an order takes several times as long.
+func peek(serial uint64, stored []byte) glance {
+	const stateField, satelliteField = 3, 5
+	g := glance{serial: serial}
+	for len(stored) > 0 {
+		field, _, size := protowire.ConsumeField(stored)
+		if size < 0 {
+			damaged(protowire.ParseError(size))
+		}
+		if field > satelliteField {
+			break // fields are written in order
+		}
+		switch number, _ := protowire.ConsumeVarint(stored[protowire.SizeTag(field):]); field {
+		case stateField:
+			g.state = msg.State(number)
+		case satelliteField:
+			g.satellite = int(int32(number))
+		}
+		stored = stored[size:]
+	}
+	return g
+}
+
+// mayMatch is matches without the time.
+func (s Search) mayMatch(g glance) bool {
+	return (s.Satellite == nil || *s.Satellite == g.satellite) && (s.States == nil || slices.Contains(s.States, g.state))
+}
+
+func (s Search) matches(g glance) bool {
+	return s.mayMatch(g) && (s.During == nil || g.span.End > s.During.Start && g.span.Start < s.During.End)
+}
+
+// file indexes an ended order under each day that it touches. A search by time then reads those
+// days alone, however long the history is.
+func (l *Ledger) file(o *Order) {
+	g := glanceAt(o, l.charter.HorizonS)
+	entry := make([]byte, 0, 16)
+	for _, n := range [...]int64{int64(g.satellite), int64(g.state), g.span.Start, g.span.End - g.span.Start} {
+		entry = binary.AppendVarint(entry, n)
+	}
+	for k := range g.days() {
+		l.store.Set(k, entry)
+	}
+}
+
+// Search yields the serial of each order that it looks at, in order, so that the
+// caller can bound the work. The order comes too if it matches, and otherwise nil.
+func (a Archive) Search(s Search) iter.Seq2[uint64, *Order] {
+	return func(yield func(uint64, *Order) bool) {
+		for g := range store.Merge(a.sources(s), s.Backward, func(g glance) uint64 { return g.serial }) {
+			switch {
+			case !s.matches(g):
+				g.order = nil
+			case g.order == nil:
+				g.order = a.stored(endedPrefix, g.serial) // nil if it has been swept
+			}
+			if !yield(g.serial, g.order) {
+				return
+			}
+		}
+	}
+}
+
+// sources returns lists that between them hold every match.
+func (a Archive) sources(s Search) (sources []iter.Seq[glance]) {
+	whole := func(prefix byte) iter.Seq[glance] {
+		return func(yield func(glance) bool) {
+			for k, stored := range a.numbered(key(prefix), s.From, s.Backward) {
+				g := peek(keyNumber(k, 0), stored)
+				if s.mayMatch(g) {
+					g = glanceAt(decode(stored, new(Order)), s.HorizonS)
+				}
+				if !yield(g) {
+					return
+				}
+			}
+		}
+	}
+	if s.States == nil || !slices.Min(s.States).Ended() {
+		sources = append(sources, whole(livePrefix))
+	}
+	switch {
+	case s.States != nil && !slices.ContainsFunc(s.States, msg.State.Ended): // no ended order can match
+	case s.During == nil:
+		sources = append(sources, whole(endedPrefix))
+	default:
+		first, last := uint64(s.During.Start/dayS), uint64(s.During.End/dayS)
+		for day, ok := a.nextDay(first); ok && day <= last; day, ok = a.nextDay(day + 1) {
+			sources = append(sources, a.day(day, s))
+		}
+	}
+	return sources
+}
+
+// nextDay returns the first day from the given one that has any ended orders.
+func (a Archive) nextDay(from uint64) (day uint64, ok bool) {
+	for k := range scan(a.Reader, dayPrefix, from) {
+		return keyNumber(k, 0), true
+	}
+	return 0, false
+}
+
+func (a Archive) day(day uint64, s Search) iter.Seq[glance] {
+	return func(yield func(glance) bool) {
+		for k, entry := range a.numbered(key(dayPrefix, day), s.From, s.Backward) {
+			var n [4]int64
+			for i := range n {
+				var size int
+				n[i], size = binary.Varint(entry)
+				entry = entry[size:]
+			}
+			if !yield(glance{keyNumber(k, 1), int(n[0]), msg.State(n[1]), escrow.Run{Start: n[2], End: n[2] + n[3]}, nil}) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,195 @@
+// Frozen at version 40, as commit d0f5ced has it. Do not edit: see package compat.
+
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"accord.example/boreal/internal/compat/v40/escrow"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// The ledger's time is the latest that any batch has told it, and only an administrator can set it
+// back. Each setting begins a new era. Three rules make that safe:
+//   - A step of the time that no monotonic clock has measured may be an outage, or wrong clocks. For
+//     a month it counts towards no retention, so deeds and ids are still there if it is undone.
+//   - Batches and segments name their era, so a wrong time that is still on its way is ignored.
+//   - A satellite whose clock was ahead too may have run a sealed order early, on the ledger's word.
+//     No later boot is given such an order; see untraceable.
+
+// leapUndoneWithinS is how long an administrator has in which to undo a leap.
+const leapUndoneWithinS = 30 * dayS
+
+// ErrCannotSetTime means that the time can't be set as an administrator asks.
+var ErrCannotSetTime = errors.New("the time was not set")
+
+// Now is the mission time of the newest batch.
+func (l *Ledger) Now() int64 { return l.totals.Now }
+
+// Era counts how often an administrator has set the time.
+func (l *Ledger) Era() uint64 { return l.totals.Era }
+
+// Settled is the time by which records are forgotten: Now, less the leaps that may yet be undone.
+func (l *Ledger) Settled() int64 { return l.totals.Now - l.totals.LeaptS }
+
+// noLaterThan returns the time from which a record's retention counts. A date that is still to come
+// was given by a time that has since been set back, and would hold up the sweep of all later records.
+func (l *Ledger) noLaterThan(dated int64) int64 {
+	if dated > l.Now() {
+		return l.totals.LeaptAt
+	}
+	return dated
+}
+
+// advance moves the ledger's time forward, if now is later.
+func (l *Ledger) advance(now, countedFrom int64) {
+	t, was := l.totals, l.hour()
+	if leapS := countedFrom - max(t.Now, l.charter.Start.Unix()); leapS > 0 {
+		t.LeaptS, t.LeaptAt = t.LeaptS+leapS, now
+	} else if now > t.LeaptAt+leapUndoneWithinS {
+		t.LeaptS = 0
+	}
+	l.noteGap(countedFrom)
+	t.Now = max(t.Now, now)
+	if l.hour() > was {
+		l.turnHour(was)
+	}
+}
+
+func (l *Ledger) setTime(s *SetTime, by string) error {
+	was := l.Now()
+	switch err := checkName("reason", s.Why); {
+	case err != nil:
+		return err
+	case s.Era != l.Era():
+		return nil // a repeat, or another administrator has done it
+	case s.To/escrow.HourS <= l.totals.KeptFromHour:
+		return fmt.Errorf("%w: the ledger has forgotten its deeds and orders up to %s", ErrCannotSetTime, stamp(l.totals.KeptFromHour*escrow.HourS))
+	}
+	l.totals.Era, l.totals.CountedFrom = l.totals.Era+1, 0
+	if s.To < was {
+		l.setBack(s.To, by)
+	}
+	l.advance(s.To, s.To)
+	l.touchAll()
+	l.timed, l.outcome.Now = false, l.Now() // the rest of the batch was dated in the old era
+	l.note(by, "time", "set from %s to %s: %s", stamp(was), stamp(s.To), s.Why)
+	return nil
+}
+
+// setBack corrects the store for an earlier time, and then loads the ledger from it, as a start does.
+func (l *Ledger) setBack(to int64, by string) {
+	t := l.totals
+	t.Now, t.LeaptS, t.LeaptAt = to, max(to-l.Settled(), 0), to
+	t.SweepAfter, t.OverruledUntil = 0, min(t.OverruledUntil, to+dayS)
+	t.VouchedAt = min(t.VouchedAt, to)
+	l.shelveTimetables()
+	l.store.DeleteRange(key(timetablePrefix, uint64(l.hour()+2*ScheduleHours+1)), key(timetablePrefix+1))
+	l.store.DeleteRange(key(doubtedPrefix, uint64(l.hour()+2*ScheduleHours+1)), key(doubtedPrefix+1))
+	// A lost ledger may have been set back sooner, and planned on from before the leap. But the wait for the founding is a leap too.
+	t.ScheduledTo = l.firstUnscheduled(l.lastScheduled(max(l.Settled()/escrow.HourS, l.firstScheduled())))
+	if !l.replans() {
+		t.ScheduledTo = l.firstUnscheduled(l.lastScheduled(l.hour()))
+	}
+	l.store.DeleteRange(key(enquiryPrefix), key(enquiryPrefix+1))
+	l.restoreSpent()
+	l.markOrders()
+
+	l.saveUsage()
+	l.store.Set(totalsKey, msg.Encode(t))
+	fresh, err := Load(l.charter, l.self, l.store)
+	if err != nil {
+		damaged(err)
+	}
+	fresh.store, fresh.outcome, fresh.claims = l.store, l.outcome, l.claims
+	*l = *fresh
+	l.lapseVotes() // those that are now dated ahead, so that they can be cast again
+	l.acquitAgain()
+	l.republishTimetables()
+	for i := range l.lanes {
+		ln := &l.lanes[i]
+		// Its boot may have been dated by the wrong time, and will soon be dated again.
+		if l.earlierBootsTo(ln) > ln.EarlyTo {
+			ln.EarlyTo = max(ln.EarlyTo, min(l.earlierBootsTo(ln), ln.lastSetBack()))
+		}
+		ln.GapTo = 0 // EarlyTo now covers those orders, and no new ones
+		l.saveLane(ln)
+	}
+	l.clearTheWay(by)
+}
+
+// clearTheWay cancels the orders that were acknowledged at a time which is now in the future, and would close their
+// lanes until then, and those that such a time put beyond the horizon. A halt puts that off until it is overruled.
+func (l *Ledger) clearTheWay(by string) {
+	for _, o := range slices.Collect(records[Order](scan(l.store, livePrefix))) {
+		if o.State == msg.State_QUEUED || o.State.Ended() {
+			continue
+		}
+		granted := o.History[slices.IndexFunc(o.History, func(e *Event) bool { return e.State != msg.State_QUEUED })]
+		acknowledgedLater := slices.ContainsFunc(o.History, func(e *Event) bool {
+			return e.At > l.Now() && (e.State == msg.State_ACCEPTED || e.Kind == Event_ACKNOWLEDGED)
+		})
+		if granted.At > l.Now() && (acknowledgedLater || o.Start > l.horizon()) {
+			l.cancel(o.Request.Id, by)
+		}
+	}
+}
+
+// restoreSpent makes the orders that ran count against their hours again, if those are not over
+// after all.
+func (l *Ledger) restoreSpent() {
+	var spent []*Order
+	for _, o := range l.archive().Search(Search{
+		States: []msg.State{msg.State_EXECUTED, msg.State_EXPIRED}, During: &escrow.Run{Start: l.hour() * escrow.HourS, End: maxTime},
+	}) {
+		if o != nil && l.live(o) {
+			spent = append(spent, o)
+		}
+	}
+	for _, o := range spent {
+		l.store.Set(key(livePrefix, o.Serial), msg.Encode(o))
+	}
+}
+
+// markOrders records the new time on each live order that a satellite may have been sent.
+func (l *Ledger) markOrders() {
+	for _, o := range slices.Collect(records[Order](scan(l.store, livePrefix))) {
+		if o.State < msg.State_SEALED {
+			continue
+		}
+		o.SetBackTo = l.Now()
+		if o.State.Ended() {
+			l.store.Set(key(endedPrefix, o.Serial), msg.Encode(o))
+		}
+		if l.live(o) {
+			l.store.Set(key(livePrefix, o.Serial), msg.Encode(o))
+		} else {
+			l.store.Delete(key(livePrefix, o.Serial))
+			l.claim(o, o.State)
+		}
+	}
+}
+
+// stranded reports whether setting the time back left an order's window beyond the horizon. Once
+// such an order has ended it keeps no place in its lane, even if it ran.
+func (l *Ledger) stranded(o *Order) bool {
+	return o.SetBackTo != 0 && o.Start > o.SetBackTo+l.charter.HorizonS
+}
+
+// untraceable reports whether an earlier boot may have run an order early, by a time that has since
+// been set back. The lane's boot is told to cancel it, and unless it ran there, it ends as no_record.
+func (ln *lane) untraceable(start int64, setBack bool) bool { return setBack && start <= ln.EarlyTo }
+
+// lastSetBack returns the start of the last order that was sealed when the time was set back, or 0.
+// A boot that was running then may have reached any of those. How far the time was set back doesn't
+// bound that, because the boot's clock ran on through any outage in which the ledger's stood still.
+func (ln *lane) lastSetBack() int64 {
+	for b := range ln.before(ln.sealedTo) {
+		if b.setBack {
+			return b.Start
+		}
+	}
+	return 0
+}

@@ -1,0 +1,136 @@
+// Frozen at version 40, as commit d0f5ced has it. Do not edit: see package compat.
+
+package ledger
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"strings"
+
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/world/msg"
+)
+
+const (
+	maxLiveTokens = 10_000
+	// A revoked token is kept for good, so that neither its name nor its secret comes back. This bounds how fast those pile up.
+	maxTokensADay = 2 * maxLiveTokens
+)
+
+// Tokens finds a token, revoked or not, by the SHA-256 of its secret.
+type Tokens map[[sha256.Size]byte]*Token
+
+// Bootstrap is what people call the token that a replica is started with.
+const Bootstrap = "bootstrap"
+
+// Bootstraps says which bootstrap secrets work, if they aren't revoked. A backup can't know which were
+// revoked after it. So a restore draws a Mark, with which no earlier secret begins, and later ones must.
+type Bootstraps struct {
+	Mark string
+	kept string // the name of an earlier one, on the operator's word that it wasn't revoked
+}
+
+// Bootstraps returns the rule of the last restore, if there was one.
+func (l *Ledger) Bootstraps() Bootstraps {
+	return Bootstraps{l.totals.BootstrapMark, l.totals.BootstrapKept}
+}
+
+// Bars reports whether a token's name is that of a bootstrap secret from before the last restore.
+func (b Bootstraps) Bars(name string) bool {
+	return b.Mark != "" && Shown(name) == Bootstrap && name != b.kept && !strings.HasSuffix(name, fmt.Sprintf("#%x", b.Mark))
+}
+
+// Shown is a token's name as it is shown and recorded.
+func Shown(name string) string {
+	shown, _, _ := strings.Cut(name, "#")
+	return shown
+}
+
+func (l *Ledger) loadTokens(r store.Reader) {
+	l.tokens, l.revoked = Tokens{}, map[string]bool{}
+	for _, value := range scan(r, tokenPrefix) {
+		t := decode(value, new(Token))
+		l.tokens[[sha256.Size]byte(t.Hash)], l.revoked[t.Name] = t, t.Revoked
+	}
+}
+
+func (l *Ledger) addToken(t *Token, by string) error {
+	if t.Revoked {
+		return l.revokeBootstrap(t, by)
+	}
+	if err := checkName("name", t.Name); err != nil {
+		return err
+	}
+	if value, ok := l.store.Get(nameKey(tokenPrefix, t.Name)); ok {
+		if earlier := decode(value, new(Token)); earlier.Role == t.Role && bytes.Equal(earlier.Hash, t.Hash) {
+			return nil
+		}
+		return fmt.Errorf("token %q: %w", t.Name, ErrConflict)
+	}
+	switch live, today := l.countTokens(); {
+	case t.Role < Token_READ || t.Role > Token_ADMINISTER:
+		return invalid("role", "give read, task or administer")
+	case len(t.Hash) != sha256.Size || l.tokens[[sha256.Size]byte(t.Hash)] != nil:
+		return invalid("secret", "each token needs one of its own")
+	case live >= maxLiveTokens:
+		return invalid("name", "the nation already has %d live tokens; revoke one", maxLiveTokens)
+	case today >= maxTokensADay:
+		return invalid("name", "the nation has made %d tokens in the last day; try later", maxTokensADay)
+	}
+	l.saveToken(&Token{Name: t.Name, Role: t.Role, Hash: t.Hash, Created: l.Now()})
+	l.note(by, "token", "made %q, with the role %s", t.Name, bytes.ToLower([]byte(t.Role.String())))
+	return nil
+}
+
+// countTokens doesn't count as today's those that were made in a leap which has been undone.
+func (l *Ledger) countTokens() (live, today int) {
+	now := l.Now()
+	for _, t := range l.tokens {
+		if !t.Revoked {
+			live++
+		}
+		if now-dayS < t.Created && t.Created <= now {
+			today++
+		}
+	}
+	return live, today
+}
+
+func (l *Ledger) revokeToken(name, by string) error {
+	value, ok := l.store.Get(nameKey(tokenPrefix, name))
+	if !ok {
+		return fmt.Errorf("token %q: %w", name, ErrNotFound)
+	}
+	if t := decode(value, new(Token)); !t.Revoked {
+		t.Revoked = true
+		l.saveToken(t)
+		l.note(by, "token", "revoked %q", name)
+	}
+	return nil
+}
+
+// revokeBootstrap ignores the limits, or a thief could keep the token by making others.
+func (l *Ledger) revokeBootstrap(t *Token, by string) error {
+	if Shown(t.Name) != Bootstrap || len(t.Hash) != sha256.Size {
+		return invalid("name", "only a bootstrap token is revoked by its hash")
+	}
+	if l.revoked[t.Name] {
+		return nil
+	}
+	if same := l.tokens[[sha256.Size]byte(t.Hash)]; same != nil { // the file held another token's secret
+		if err := l.revokeToken(same.Name, by); err != nil {
+			return err
+		}
+	}
+	l.saveToken(&Token{Name: t.Name, Role: t.Role, Hash: t.Hash, Created: l.Now(), Revoked: true})
+	l.note(by, "token", "revoked %q", Bootstrap)
+	return nil
+}
+
+func (l *Ledger) saveToken(t *Token) {
+	l.store.Set(nameKey(tokenPrefix, t.Name), msg.Encode(t))
+	l.tokens = maps.Clone(l.tokens)
+	l.tokens[[sha256.Size]byte(t.Hash)], l.revoked[t.Name] = t, t.Revoked
+}

@@ -1,0 +1,33 @@
+// Frozen at version 40, as commit d0f5ced has it. Do not edit: see package compat.
+
+package ledger
+
+import "accord.example/boreal/internal/world/msg"
+
+// checkAndVote makes one step of the check and the vote. Its proposer has checked too, but another vote
+// may have been committed since, through any replica.
+func (l *Ledger) checkAndVote(signed *msg.Signed, by string) error {
+	vote, err := l.mandates.OpenVote(signed)
+	if err != nil {
+		return err
+	}
+	if err := l.CheckVote(vote.Motion); err != nil {
+		return err
+	}
+	return l.vote(signed, by)
+}
+
+// vote records and publishes the nation's own vote. A halted ledger casts none: a vote can't be
+// taken back, and the ledger that goes on may be another, which would never learn of it.
+func (l *Ledger) vote(signed *msg.Signed, by string) error {
+	if l.halted() {
+		return l.Ready()
+	}
+	m, err := l.tally(l.self, signed)
+	if m != nil {
+		l.publish(&msg.Notice{About: &msg.Notice_Vote{Vote: signed}})
+		l.note(by, "vote", "to %s", l.describe(m.Motion))
+		l.count(m)
+	}
+	return err
+}
