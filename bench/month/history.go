@@ -18,6 +18,7 @@ import (
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
+	"accord.example/boreal/internal/world/release"
 )
 
 // stepS is how much mission time one batch covers.
@@ -178,7 +179,7 @@ func (h *history) lend(ctx context.Context) error {
 func (h *history) step(ctx context.Context, commands []*ledger.Command) error {
 	for more := true; more; commands = nil {
 		commands = append(commands, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: stepS}}})
-		answer, err := h.replica.Propose(ctx, msg.Encode(&ledger.Batch{Now: h.now, Commands: commands}))
+		answer, err := h.replica.Propose(ctx, msg.Encode(&ledger.Batch{Version: release.Ledger, Now: h.now, Commands: commands}))
 		if err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package main
 import (
 	"log/slog"
 	"os"
+	"os/exec"
 	"runtime"
 	"unsafe"
 
@@ -18,10 +19,14 @@ var deathSignal = func() (signal int32) {
 
 // startOver runs the program again as the same process, so that a replica heals
 // whether or not anything would restart it. To its disk and its peers it is a crash.
-func startOver() {
+func startOver() { become(os.Executable()) }
+
+// startInstalled is startOver with whichever program now has the name that this one was started by.
+func startInstalled() { become(exec.LookPath(os.Args[0])) }
+
+func become(program string, err error) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	program, err := os.Executable()
 	if err == nil {
 		err = unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(deathSignal), 0, 0, 0)
 	}

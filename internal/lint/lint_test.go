@@ -33,11 +33,11 @@ var layers = [][]string{
 	{"node/feed", "platform/replica", "platform/threads", "platform/garbage"},
 	{"wire", "platform/clock", "platform/logbook", "platform/store/disk"},
 	{"platform/socket"},
-	{"rules/lending"},
+	{"rules/lending", "compat"},
 	{"rules/ledger", "rules/mirror", "rules/onboard"},
 	{"rules/escrow", "rules/chain", "world/antenna", "rules/timekeeping"},
 	{"world/charter"},
-	{"world/orbit", "world/msg", "platform/store", "platform/durable", "platform/strict", "platform/knownbug"},
+	{"world/orbit", "world/msg", "platform/store", "platform/durable", "platform/strict", "platform/knownbug", "world/release"},
 	{"client"},
 }
 
@@ -136,7 +136,7 @@ func TestImportsPointDownwards(t *testing.T) {
 }
 
 func TestPurePackagesArePure(t *testing.T) {
-	facts := []string{"world/charter", "world/orbit", "world/msg", "platform/store"}
+	facts := []string{"world/charter", "world/orbit", "world/msg", "world/release", "platform/store"}
 	eachSource(t, func(name, pkg string, file *ast.File) {
 		if !slices.Contains(pure, pkg) {
 			return

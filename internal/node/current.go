@@ -33,7 +33,7 @@ func (n *Node) confirmed() time.Time { return *n.confirmedAt.Load() }
 
 func (n *Node) keepCurrent(ctx context.Context) {
 	clock.Every(ctx, confirmEvery, func() {
-		if asked := time.Now(); n.replica.Barrier(ctx) == nil {
+		if asked := time.Now(); n.Barrier(ctx) == nil {
 			n.confirmedAt.Store(&asked)
 		}
 	})

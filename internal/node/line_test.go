@@ -145,7 +145,7 @@ func TestAStationIsToldItsContactsAgainOnceTheTimeIsSetBack(t *testing.T) {
 	apply := func(now time.Time, command *ledger.Command) {
 		batch := db.NewIndexedBatch()
 		defer batch.Close()
-		if _, err := n.machine.apply(batch, []*ledger.Batch{{Now: now.Unix(), Era: n.machine.dated.Load().era, Commands: []*ledger.Command{command}}}); err != nil {
+		if _, err := n.machine.apply(batch, entryOf(&ledger.Batch{Now: now.Unix(), Era: n.machine.dated.Load().era, Commands: []*ledger.Command{command}})); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -198,7 +198,7 @@ func TestAStationTakesEveryTimetableThatIsPublished(t *testing.T) {
 	}
 	batch := db.NewIndexedBatch()
 	defer batch.Close()
-	if _, err := n.machine.apply(batch, []*ledger.Batch{plans}); err != nil {
+	if _, err := n.machine.apply(batch, entryOf(plans)); err != nil {
 		t.Fatal(err)
 	}
 	planner, taken := station.NewPlanner(n.charter, 0, plans.Now, nil), 0

@@ -52,6 +52,7 @@ func newMetrics(n *Node) *metrics {
 		prometheus.NewCounterFunc(prometheus.CounterOpts{
 			Name: "boreal_asks_total", Help: "Messages in which this replica asked a partner for quota.",
 		}, func() float64 { return float64(n.borrower.asksSent.Load()) }))
+	m.registry.MustRegister(buildInfo())
 	return m
 }
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -12,7 +13,9 @@ import (
 )
 
 // Barrier returns once this replica has all that was committed before the call.
-func (n *Node) Barrier(ctx context.Context) error { return translate(n.replica.Barrier(ctx)) }
+func (n *Node) Barrier(ctx context.Context) error {
+	return cmp.Or(translate(n.replica.Barrier(ctx)), n.machine.checkOpen())
+}
 
 // Read calls read with the ledger, once that has all that was committed before the call. Orders
 // wait meanwhile, so read must be brief. It must keep no reference into the ledger.

@@ -125,6 +125,7 @@ func (s *server) newHandler() (http.Handler, error) {
 	s.mountLending(r)
 	s.mountMandates(r)
 	s.mountAdministration(r)
+	s.mountUpgrade(r)
 	s.mountHealth(r)
 	s.mountConsole(r)
 	s.mountSTAPI(r)

@@ -127,7 +127,7 @@ func TestNoCallerCanPoseAsAnother(t *testing.T) {
 	station := Identity{Station, 1, 1}
 	_, strangerKey := charter.NewKey()
 	named := func(key ed25519.PrivateKey) tls.Certificate {
-		certificate, err := selfSigned(key, sibling.Self().String(), Version, nil)
+		certificate, err := selfSigned(key, sibling.Self().String(), versions, nil)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -8,15 +8,22 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"accord.example/boreal/internal/world/release"
 )
 
-// Version names all that processes send each other: the services, the signed
-// records and the commands in a nation's Raft log. It rises only for a change
-// that an older program would misread. Each side states it in its certificate,
-// so two that differ part at the handshake, before either can act on a word.
-const Version = "10"
+// versions is the range of wire versions that this program works with. Each side states its range in its
+// certificate, so two that have no version in common part at the handshake, before either can act on a word.
+var versions = fmt.Sprintf("%d-%d", release.OldestWire, release.Wire)
 
-// ErrVersion means that a peer's program speaks another Version.
+// sharesVersion reads a peer's range. Programs before version 11 state only one number, and so have none.
+func sharesVersion(theirs string) bool {
+	var oldest, newest int
+	_, err := fmt.Sscanf(theirs, "%d-%d", &oldest, &newest)
+	return err == nil && max(oldest, release.OldestWire) <= min(newest, release.Wire)
+}
+
+// ErrVersion means that a peer's program has no wire version in common with this one.
 var ErrVersion = errors.New("unknown wire version")
 
 // A versionCheck turns away peers of other versions. It also logs that, since
@@ -29,10 +36,10 @@ type versionCheck struct {
 // admit is for a peer that has a certificate.
 func (v *versionCheck) admit(peer Identity, state tls.ConnectionState) error {
 	theirs := strings.Join(state.PeerCertificates[0].Subject.OrganizationalUnit, ",")
-	if theirs == Version {
+	if sharesVersion(theirs) {
 		return nil
 	}
-	err := fmt.Errorf("%w: %v speaks %.20q and this program speaks %q; upgrade the older one", ErrVersion, peer, theirs, Version)
+	err := fmt.Errorf("%w: %v speaks %.20q and this program speaks %q; upgrade the older one", ErrVersion, peer, theirs, versions)
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if time.Since(v.logged[peer]) > time.Minute {

@@ -14,6 +14,7 @@ import (
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/platform/durable"
 	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/release"
 )
 
 // What an Accord's folder holds. Faults touch only dataDir.
@@ -30,7 +31,7 @@ const (
 	trueClockFile = "true.json" // in clocksDir
 )
 
-const memoVersion = 1
+const memoVersion = release.LabFolder
 
 // A memo is what the launcher remembers from one run to the next.
 type memo struct {

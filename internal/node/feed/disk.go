@@ -62,7 +62,7 @@ func openMirror(files vfs.FS, dir string, c *charter.Charter, log *slog.Logger, 
 			CacheSize:             48 << 20, // which counts two memtables
 			MemTableSize:          16 << 20,
 			L0StopWritesThreshold: 64,
-			FormatMajorVersion:    pebble.FormatNewest,
+			FormatMajorVersion:    pebble.FormatValueSeparation,
 			Merger:                disk.Adder,
 			Logger:                disk.LibraryLog{To: log},
 			EventListener: &pebble.EventListener{

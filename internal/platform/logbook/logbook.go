@@ -42,6 +42,8 @@ type Config struct {
 	LogPath   string   // empty for no log
 	Format    string   // names the layout of the state
 	Accord    [32]byte // the charter's fingerprint
+	// Earlier has, for each older format that is opened, the function that brings its state up to Format.
+	Earlier map[string]func(state map[string][]byte) error
 }
 
 // A Logbook is not safe for concurrent use.

@@ -63,9 +63,10 @@ func read(config Config) (state, tail map[string][]byte, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	migrate := config.Earlier[string(label[formatKey])]
 	if format, ok := label[formatKey]; !ok {
 		return nil, nil, fmt.Errorf("%w: it names no format", errCorrupt)
-	} else if string(format) != config.Format {
+	} else if string(format) != config.Format && migrate == nil {
 		return nil, nil, fmt.Errorf("%w: it is %q and this program reads %q; run the version that wrote it", ErrFormat, format, config.Format)
 	}
 	if accord := label[accordKey]; len(accord) != len(config.Accord) {
@@ -77,6 +78,9 @@ func read(config Config) (state, tail map[string][]byte, err error) {
 	tail, tailWhole, tailErr := buckets.get(tailBucket)
 	if err = cmp.Or(stateErr, tailErr); err == nil && !(stateWhole && tailWhole) {
 		err = fmt.Errorf("%w: its records are not those that were saved", errCorrupt)
+	}
+	if err == nil && migrate != nil {
+		err = migrate(state) // the file changes only when rewrite replaces it, whole
 	}
 	return state, tail, err
 }

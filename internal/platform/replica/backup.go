@@ -20,11 +20,13 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"accord.example/boreal/internal/world/release"
 )
 
 const (
 	backupLine    = "boreal replica backup %04d\n"
-	backupFormat  = 2
+	backupFormat  = release.Backup
 	blockBytes    = 256 << 10
 	maxBlockBytes = 64 << 20
 )

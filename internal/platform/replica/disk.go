@@ -9,6 +9,7 @@ package replica
 //	raft/state-NAME/   the machine's state; a snapshot arrives as another, and one write to the log switches to it
 //	raft/CORRUPT       left by a replica that found damage while it ran
 //	raft.corrupt-TIME/ a damaged disk that was set aside, for an operator to look at and remove
+//	raft.old-TIME/     likewise, a disk that missed an upgrade
 
 import (
 	"errors"
@@ -21,7 +22,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -35,10 +35,7 @@ const (
 	asidePrefix = diskFolder + ".corrupt-"
 	logFolder   = "log"
 	statePrefix = "state-"
-	formatFile  = "FORMAT"
 	corruptFile = "CORRUPT"
-	formatLine  = "boreal replica disk %d\n"
-	diskFormat  = 5
 )
 
 // founding is where a new group's log begins. It is after an empty disk's, so the two can be told apart.
@@ -85,9 +82,10 @@ func openDisk(config Config) (*disk, error) {
 	d, err := loadDisk(config)
 	// The only replica's disk stays where it is, since nothing can replace it.
 	if errors.Is(err, ErrCorrupt) && config.Members > 1 {
-		aside := config.FS.PathJoin(config.Dir, asidePrefix+time.Now().UTC().Format("20060102T150405.000"))
-		config.Log.Error("setting the disk aside, to catch up from the other replicas", "error", err, "kept_in", aside)
-		if err = config.FS.Rename(config.FS.PathJoin(config.Dir, diskFolder), aside); err == nil {
+		damage, aside := err, ""
+		aside, err = setAside(config.FS, config.Dir, asidePrefix)
+		config.Log.Error("setting the disk aside, to catch up from the other replicas", "error", damage, "kept_in", aside)
+		if err == nil {
 			config.Suspect = false
 			d, err = loadDisk(config)
 		}
@@ -145,7 +143,7 @@ func createDisk(files vfs.FS, dir string, logger *slog.Logger, fill func(*pebble
 	if err := files.MkdirAll(s.dir, 0o700); err != nil {
 		return err
 	}
-	if err := writeFile(files, s.path(formatFile), strings.Repeat(fmt.Sprintf(formatLine, diskFormat), 2)); err != nil {
+	if err := s.writeFormat(); err != nil {
 		return err
 	}
 	name, at, err := s.createState(fill)
@@ -187,7 +185,7 @@ func writeFile(files vfs.FS, name, text string) error {
 }
 
 func (d *disk) openStores() error {
-	if err := d.checkFormat(); err != nil {
+	if _, err := d.readFormat(); err != nil {
 		return err
 	}
 	if _, err := d.fs.Stat(d.path(corruptFile)); err == nil {
@@ -234,29 +232,6 @@ func (d *disk) blame(err error) error {
 		return err
 	}
 	return fmt.Errorf("%w: %v", ErrCorrupt, err)
-}
-
-func (d *disk) checkFormat() error {
-	file, err := d.fs.Open(d.path(formatFile))
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(file, 64))
-	if err != nil {
-		return err
-	}
-	var format int
-	if _, err := fmt.Sscanf(string(text), formatLine, &format); err != nil {
-		return fmt.Errorf("read %s: %w", formatFile, err)
-	}
-	if format != diskFormat && strings.HasSuffix(string(text), fmt.Sprintf(formatLine, diskFormat)) {
-		return fmt.Errorf("the two lines of %s differ", formatFile)
-	}
-	if format != diskFormat {
-		return fmt.Errorf("%w: the disk has format %d and this program reads %d; run the version that wrote it", ErrFormat, format, diskFormat)
-	}
-	return nil
 }
 
 // checkMembers refuses a disk from a group of another size, whose majorities needn't meet this one's.

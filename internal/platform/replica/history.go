@@ -80,6 +80,9 @@ func chooseHistory(answers []*replicapb.Answer, self int) uint64 {
 // join makes this replica part of a history. Raft has not started, so nothing else uses the log or the machine.
 func (l *loop) join(history uint64) error {
 	l.history = history
+	if err := l.disk.raiseFormat(); err != nil {
+		return err
+	}
 	if l.disk.log.currentHead().History == history {
 		return nil
 	}

@@ -44,8 +44,8 @@ func MarkRestored(s store.Store) error {
 		return errors.New("the backup holds no ledger")
 	}
 	l := &Ledger{store: s, totals: decode(value, new(Totals))}
-	if l.totals.Version != version {
-		return fmt.Errorf("the backup's ledger is of version %d, and this program knows only %d", l.totals.Version, version)
+	if err := admitBackup(s); err != nil {
+		return err
 	}
 	if !l.totals.Restored {
 		l.totals.HaltedInBackup = l.totals.Halted != ""

@@ -33,6 +33,8 @@ type Batch struct {
 	DoubtS        int64                  `protobuf:"varint,3,opt,name=doubt_s,json=doubtS,proto3" json:"doubt_s,omitempty"`                 // how much later it may really be, if a minority of the clocks is wrong
 	DelayS        int64                  `protobuf:"varint,4,opt,name=delay_s,json=delayS,proto3" json:"delay_s,omitempty"`                 // how much more notice its grants need, because the log has been slow
 	Version       uint32                 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`                             // of the rules that it was proposed under; 0 means 40
+	Drain         *Drain                 `protobuf:"bytes,300,opt,name=drain,proto3" json:"drain,omitempty"`                                // in place of commands
+	Upgrade       *Upgrade               `protobuf:"bytes,301,opt,name=upgrade,proto3" json:"upgrade,omitempty"`                            // likewise
 	Era           uint64                 `protobuf:"varint,40,opt,name=era,proto3" json:"era,omitempty"`                                    // that of now; see SetTime
 	CountedFrom   int64                  `protobuf:"varint,41,opt,name=counted_from,json=countedFrom,proto3" json:"counted_from,omitempty"` // a monotonic clock has measured the way from here to now
 	Alone         bool                   `protobuf:"varint,42,opt,name=alone,proto3" json:"alone,omitempty"`                                // no majority of the nations, with this one, is heard to go by now
@@ -104,6 +106,20 @@ func (x *Batch) GetVersion() uint32 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *Batch) GetDrain() *Drain {
+	if x != nil {
+		return x.Drain
+	}
+	return nil
+}
+
+func (x *Batch) GetUpgrade() *Upgrade {
+	if x != nil {
+		return x.Upgrade
+	}
+	return nil
 }
 
 func (x *Batch) GetEra() uint64 {
@@ -997,13 +1013,15 @@ var File_internal_rules_ledger_ledger_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a!internal/rules/ledger/order.proto\x1a$internal/rules/ledger/transfer.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/uplink.proto\"\xfe\x01\n" +
+	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a!internal/rules/ledger/order.proto\x1a$internal/rules/ledger/transfer.proto\x1a#internal/rules/ledger/upgrade.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/uplink.proto\"\xde\x02\n" +
 	"\x05Batch\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x122\n" +
 	"\bcommands\x18\x02 \x03(\v2\x16.boreal.ledger.CommandR\bcommands\x12\x17\n" +
 	"\adoubt_s\x18\x03 \x01(\x03R\x06doubtS\x12\x17\n" +
 	"\adelay_s\x18\x04 \x01(\x03R\x06delayS\x12\x18\n" +
-	"\aversion\x18\x05 \x01(\rR\aversion\x12\x10\n" +
+	"\aversion\x18\x05 \x01(\rR\aversion\x12+\n" +
+	"\x05drain\x18\xac\x02 \x01(\v2\x14.boreal.ledger.DrainR\x05drain\x121\n" +
+	"\aupgrade\x18\xad\x02 \x01(\v2\x16.boreal.ledger.UpgradeR\aupgrade\x12\x10\n" +
 	"\x03era\x18( \x01(\x04R\x03era\x12!\n" +
 	"\fcounted_from\x18) \x01(\x03R\vcountedFrom\x12\x14\n" +
 	"\x05alone\x18* \x01(\bR\x05alone\x12\x18\n" +
@@ -1092,54 +1110,58 @@ var file_internal_rules_ledger_ledger_proto_goTypes = []any{
 	(*Sealing)(nil),         // 5: boreal.ledger.Sealing
 	(*Downlink)(nil),        // 6: boreal.ledger.Downlink
 	(*Hear)(nil),            // 7: boreal.ledger.Hear
-	(*Submit)(nil),          // 8: boreal.ledger.Submit
-	(*msg.Timetable)(nil),   // 9: boreal.Timetable
-	(*Give)(nil),            // 10: boreal.ledger.Give
-	(*Publish)(nil),         // 11: boreal.ledger.Publish
-	(*msg.Signed)(nil),      // 12: boreal.Signed
-	(*Policy)(nil),          // 13: boreal.ledger.Policy
-	(*Token)(nil),           // 14: boreal.ledger.Token
-	(*msg.Certificate)(nil), // 15: boreal.Certificate
-	(*Resight)(nil),         // 16: boreal.ledger.Resight
-	(*Witness)(nil),         // 17: boreal.ledger.Witness
-	(*Fetched)(nil),         // 18: boreal.ledger.Fetched
-	(*Asked)(nil),           // 19: boreal.ledger.Asked
-	(*msg.Report)(nil),      // 20: boreal.Report
-	(*Pass)(nil),            // 21: boreal.ledger.Pass
-	(*msg.Chunk)(nil),       // 22: boreal.Chunk
+	(*Drain)(nil),           // 8: boreal.ledger.Drain
+	(*Upgrade)(nil),         // 9: boreal.ledger.Upgrade
+	(*Submit)(nil),          // 10: boreal.ledger.Submit
+	(*msg.Timetable)(nil),   // 11: boreal.Timetable
+	(*Give)(nil),            // 12: boreal.ledger.Give
+	(*Publish)(nil),         // 13: boreal.ledger.Publish
+	(*msg.Signed)(nil),      // 14: boreal.Signed
+	(*Policy)(nil),          // 15: boreal.ledger.Policy
+	(*Token)(nil),           // 16: boreal.ledger.Token
+	(*msg.Certificate)(nil), // 17: boreal.Certificate
+	(*Resight)(nil),         // 18: boreal.ledger.Resight
+	(*Witness)(nil),         // 19: boreal.ledger.Witness
+	(*Fetched)(nil),         // 20: boreal.ledger.Fetched
+	(*Asked)(nil),           // 21: boreal.ledger.Asked
+	(*msg.Report)(nil),      // 22: boreal.Report
+	(*Pass)(nil),            // 23: boreal.ledger.Pass
+	(*msg.Chunk)(nil),       // 24: boreal.Chunk
 }
 var file_internal_rules_ledger_ledger_proto_depIdxs = []int32{
 	1,  // 0: boreal.ledger.Batch.commands:type_name -> boreal.ledger.Command
-	8,  // 1: boreal.ledger.Command.submit:type_name -> boreal.ledger.Submit
-	4,  // 2: boreal.ledger.Command.tick:type_name -> boreal.ledger.Tick
-	6,  // 3: boreal.ledger.Command.downlink:type_name -> boreal.ledger.Downlink
-	9,  // 4: boreal.ledger.Command.timetable:type_name -> boreal.Timetable
-	7,  // 5: boreal.ledger.Command.hear:type_name -> boreal.ledger.Hear
-	10, // 6: boreal.ledger.Command.give:type_name -> boreal.ledger.Give
-	11, // 7: boreal.ledger.Command.publish:type_name -> boreal.ledger.Publish
-	12, // 8: boreal.ledger.Command.vote:type_name -> boreal.Signed
-	12, // 9: boreal.ledger.Command.checked_vote:type_name -> boreal.Signed
-	12, // 10: boreal.ledger.Command.own_head:type_name -> boreal.Signed
-	13, // 11: boreal.ledger.Command.policy:type_name -> boreal.ledger.Policy
-	14, // 12: boreal.ledger.Command.add_token:type_name -> boreal.ledger.Token
-	15, // 13: boreal.ledger.Command.certificate:type_name -> boreal.Certificate
-	12, // 14: boreal.ledger.Command.partner_vote:type_name -> boreal.Signed
-	3,  // 15: boreal.ledger.Command.set_time:type_name -> boreal.ledger.SetTime
-	2,  // 16: boreal.ledger.Command.say:type_name -> boreal.ledger.Say
-	16, // 17: boreal.ledger.Command.resight:type_name -> boreal.ledger.Resight
-	17, // 18: boreal.ledger.Command.witness:type_name -> boreal.ledger.Witness
-	18, // 19: boreal.ledger.Command.fetched:type_name -> boreal.ledger.Fetched
-	19, // 20: boreal.ledger.Command.asked:type_name -> boreal.ledger.Asked
-	12, // 21: boreal.ledger.Say.heads:type_name -> boreal.Signed
-	5,  // 22: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
-	20, // 23: boreal.ledger.Downlink.report:type_name -> boreal.Report
-	21, // 24: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
-	22, // 25: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	8,  // 1: boreal.ledger.Batch.drain:type_name -> boreal.ledger.Drain
+	9,  // 2: boreal.ledger.Batch.upgrade:type_name -> boreal.ledger.Upgrade
+	10, // 3: boreal.ledger.Command.submit:type_name -> boreal.ledger.Submit
+	4,  // 4: boreal.ledger.Command.tick:type_name -> boreal.ledger.Tick
+	6,  // 5: boreal.ledger.Command.downlink:type_name -> boreal.ledger.Downlink
+	11, // 6: boreal.ledger.Command.timetable:type_name -> boreal.Timetable
+	7,  // 7: boreal.ledger.Command.hear:type_name -> boreal.ledger.Hear
+	12, // 8: boreal.ledger.Command.give:type_name -> boreal.ledger.Give
+	13, // 9: boreal.ledger.Command.publish:type_name -> boreal.ledger.Publish
+	14, // 10: boreal.ledger.Command.vote:type_name -> boreal.Signed
+	14, // 11: boreal.ledger.Command.checked_vote:type_name -> boreal.Signed
+	14, // 12: boreal.ledger.Command.own_head:type_name -> boreal.Signed
+	15, // 13: boreal.ledger.Command.policy:type_name -> boreal.ledger.Policy
+	16, // 14: boreal.ledger.Command.add_token:type_name -> boreal.ledger.Token
+	17, // 15: boreal.ledger.Command.certificate:type_name -> boreal.Certificate
+	14, // 16: boreal.ledger.Command.partner_vote:type_name -> boreal.Signed
+	3,  // 17: boreal.ledger.Command.set_time:type_name -> boreal.ledger.SetTime
+	2,  // 18: boreal.ledger.Command.say:type_name -> boreal.ledger.Say
+	18, // 19: boreal.ledger.Command.resight:type_name -> boreal.ledger.Resight
+	19, // 20: boreal.ledger.Command.witness:type_name -> boreal.ledger.Witness
+	20, // 21: boreal.ledger.Command.fetched:type_name -> boreal.ledger.Fetched
+	21, // 22: boreal.ledger.Command.asked:type_name -> boreal.ledger.Asked
+	14, // 23: boreal.ledger.Say.heads:type_name -> boreal.Signed
+	5,  // 24: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
+	22, // 25: boreal.ledger.Downlink.report:type_name -> boreal.Report
+	23, // 26: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
+	24, // 27: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_ledger_proto_init() }
@@ -1150,6 +1172,7 @@ func file_internal_rules_ledger_ledger_proto_init() {
 	file_internal_rules_ledger_admin_proto_init()
 	file_internal_rules_ledger_order_proto_init()
 	file_internal_rules_ledger_transfer_proto_init()
+	file_internal_rules_ledger_upgrade_proto_init()
 	file_internal_rules_ledger_ledger_proto_msgTypes[1].OneofWrappers = []any{
 		(*Command_Submit)(nil),
 		(*Command_Cancel)(nil),

@@ -230,6 +230,7 @@ func (l *Ledger) turnHour(was int64) {
 		l.republishTerms()
 		l.testifyAgain()
 		l.republishLastDeed()
+		sayWire(l.store, l.self)
 		l.forgetDays(int64(kept) * escrow.HourS)
 	}
 }

@@ -8,11 +8,12 @@ import (
 	"accord.example/boreal/internal/rules/chain"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/world/msg"
+	"accord.example/boreal/internal/world/release"
 )
 
 // Layout is the version of the keys and values below. A mirror with another is
 // thrown away and fetched again.
-const Layout = 6
+const Layout = release.Mirror
 
 // A nation makes the keys of one nation's claims. Each is 'm', the nation's number, one of the
 // parts below, and the numbers that the part's comment names before its colon.

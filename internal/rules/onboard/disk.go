@@ -12,10 +12,11 @@ import (
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
+	"accord.example/boreal/internal/world/release"
 )
 
 // DiskFormat names the layout of a Disk's keys and values.
-const DiskFormat = "satellite 7"
+const DiskFormat = release.SatelliteDisk
 
 // A Disk is what a satellite keeps across boots. Values are never changed in
 // place, so a shallow copy is a snapshot.

@@ -17,11 +17,12 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/world/orbit"
+	"accord.example/boreal/internal/world/release"
 )
 
 // Version is the format of charter that this program reads and writes.
 // It also names the deal that follows from a charter.
-const Version = 1
+const Version = release.Charter
 
 // A Charter is safe for concurrent use while nobody changes it. The deal and
 // the fingerprint are worked out once, at first use; whoever changes a charter

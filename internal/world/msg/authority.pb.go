@@ -1548,6 +1548,7 @@ type Notice struct {
 	//	*Notice_Terms
 	//	*Notice_Testimonies
 	//	*Notice_LastDeed
+	//	*Notice_Wire
 	About         isNotice_About `protobuf_oneof:"about"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1662,6 +1663,15 @@ func (x *Notice) GetLastDeed() uint64 {
 	return 0
 }
 
+func (x *Notice) GetWire() uint32 {
+	if x != nil {
+		if x, ok := x.About.(*Notice_Wire); ok {
+			return x.Wire
+		}
+	}
+	return 0
+}
+
 type isNotice_About interface {
 	isNotice_About()
 }
@@ -1698,6 +1708,10 @@ type Notice_LastDeed struct {
 	LastDeed uint64 `protobuf:"varint,8,opt,name=last_deed,json=lastDeed,proto3,oneof"` // the highest number that the log has had, for a reader that skipped it
 }
 
+type Notice_Wire struct {
+	Wire uint32 `protobuf:"varint,300,opt,name=wire,proto3,oneof"` // the newest version of records that the nation reads
+}
+
 func (*Notice_Deed) isNotice_About() {}
 
 func (*Notice_Vote) isNotice_About() {}
@@ -1713,6 +1727,8 @@ func (*Notice_Terms) isNotice_About() {}
 func (*Notice_Testimonies) isNotice_About() {}
 
 func (*Notice_LastDeed) isNotice_About() {}
+
+func (*Notice_Wire) isNotice_About() {}
 
 // A Claim is what partners may know of a granted order. It is published whole
 // when the order is granted and whenever its state or doubt changes.
@@ -2475,7 +2491,7 @@ const file_internal_world_msg_authority_proto_rawDesc = "" +
 	"\x05Terms\x12'\n" +
 	"\x0freserve_percent\x18\x01 \x01(\x03R\x0ereservePercent\x12)\n" +
 	"\x10refused_partners\x18\x02 \x03(\x05R\x0frefusedPartners\x12-\n" +
-	"\x12refused_satellites\x18\x03 \x03(\x05R\x11refusedSatellites\"\xef\x02\n" +
+	"\x12refused_satellites\x18\x03 \x03(\x05R\x11refusedSatellites\"\x86\x03\n" +
 	"\x06Notice\x12$\n" +
 	"\x04deed\x18\x01 \x01(\v2\x0e.boreal.SignedH\x00R\x04deed\x12$\n" +
 	"\x04vote\x18\x02 \x01(\v2\x0e.boreal.SignedH\x00R\x04vote\x127\n" +
@@ -2484,7 +2500,8 @@ const file_internal_world_msg_authority_proto_rawDesc = "" +
 	"\x05heard\x18\x05 \x01(\v2\r.boreal.HeardH\x00R\x05heard\x12%\n" +
 	"\x05terms\x18\x06 \x01(\v2\r.boreal.TermsH\x00R\x05terms\x127\n" +
 	"\vtestimonies\x18\a \x01(\v2\x13.boreal.TestimoniesH\x00R\vtestimonies\x12\x1d\n" +
-	"\tlast_deed\x18\b \x01(\x04H\x00R\blastDeedB\a\n" +
+	"\tlast_deed\x18\b \x01(\x04H\x00R\blastDeed\x12\x15\n" +
+	"\x04wire\x18\xac\x02 \x01(\rH\x00R\x04wireB\a\n" +
 	"\x05about\"\xb1\x02\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x1c\n" +
@@ -2673,6 +2690,7 @@ func file_internal_world_msg_authority_proto_init() {
 		(*Notice_Terms)(nil),
 		(*Notice_Testimonies)(nil),
 		(*Notice_LastDeed)(nil),
+		(*Notice_Wire)(nil),
 	}
 	file_internal_world_msg_authority_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}

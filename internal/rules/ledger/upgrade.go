@@ -1,0 +1,95 @@
+package ledger
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
+	"accord.example/boreal/internal/world/release"
+)
+
+// migrations bring a store of release.PreviousLedger up to this version. They run in this order, in one entry
+// of the log and before Load, so the ledger that they get has only its charter, self, totals and store.
+var migrations = []func(l *Ledger){}
+
+const upgradePrefix = 'z' // "stage": Stage; "checksum": the last Checksum; nation: the wire version that it reads
+
+// ReadTotals returns the totals of a store of this version or the one before. They are nil if it is empty.
+func ReadTotals(r store.Reader) *Totals {
+	if value, ok := r.Get(totalsKey); ok {
+		return decode(value, new(Totals))
+	}
+	return nil
+}
+
+// CheckOwner fails unless the totals are those of a nation under a charter.
+func (t *Totals) CheckOwner(c *charter.Charter, nation int) error {
+	if fingerprint := c.Fingerprint(); !bytes.Equal(t.Charter, fingerprint[:]) || int(t.Nation) != nation {
+		return errors.New("the ledger belongs to another nation or charter; check the data folder")
+	}
+	return nil
+}
+
+// CheckVersion fails unless this program can load or migrate a ledger of some version.
+func CheckVersion(version uint32) error {
+	switch {
+	case version > release.Ledger:
+		return fmt.Errorf("the ledger is of version %d, and this program knows only up to %d: install the later release", version, release.Ledger)
+	case version < release.PreviousLedger:
+		return fmt.Errorf("the ledger is of version %d, and this program migrates only %d: upgrade by one release at a time", version, release.PreviousLedger)
+	}
+	return nil
+}
+
+// ReadStage returns the stage of a store of any version.
+func ReadStage(r store.Reader) *Stage {
+	value, _ := r.Get(nameKey(upgradePrefix, "stage"))
+	stage := decode(value, new(Stage))
+	stage.Version = ReadTotals(r).GetVersion()
+	return stage
+}
+
+func saveStage(s store.Store, drained bool, drains uint64) {
+	s.Set(nameKey(upgradePrefix, "stage"), msg.Encode(&Stage{Drained: drained, Drains: drains}))
+}
+
+// Open reports whether this program's ledger takes batches at this stage.
+func (s *Stage) Open() bool {
+	return !s.GetDrained() && (s.GetVersion() == 0 || s.GetVersion() == release.Ledger)
+}
+
+// Drain marks the store as drained. The caller must apply no batch until it has called Migrate.
+func (l *Ledger) Drain(s store.Store, by string) {
+	l.store = s
+	l.note(Shown(by), "upgrade", "stopped at version %d, for the replicas to restart", l.totals.Version)
+	s.Set(totalsKey, msg.Encode(l.totals))
+	saveStage(s, true, ReadStage(s).Drains+1)
+	l.store = nil
+}
+
+// Migrate brings a store up to this version, unless it is there, and ends its drain.
+func Migrate(c *charter.Charter, nation int, s store.Store) {
+	l := &Ledger{charter: c, self: nation, totals: ReadTotals(s), store: s}
+	if l.totals.Version == release.PreviousLedger {
+		for _, migrate := range migrations {
+			migrate(l)
+		}
+		l.totals.Version = release.Ledger
+		sayWire(s, nation)
+	}
+	l.note("", "upgrade", "went on at version %d", l.totals.Version)
+	s.Set(totalsKey, msg.Encode(l.totals))
+	saveStage(s, false, ReadStage(s).Drains)
+}
+
+// admitBackup readies a backup of the release before for its Upgrade. No log comes with it, so it is as good as drained.
+func admitBackup(s store.Store) error {
+	stage := ReadStage(s)
+	if stage.Version == release.PreviousLedger {
+		saveStage(s, true, stage.Drains)
+	}
+	return CheckVersion(stage.Version)
+}

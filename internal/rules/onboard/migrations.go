@@ -1,0 +1,7 @@
+package onboard
+
+// DiskMigrations bring a disk of each earlier format up to DiskFormat.
+var DiskMigrations = map[string]func(disk map[string][]byte) error{
+	// Its records read as they are. The format rose so that the release before refuses this one's.
+	"satellite 7": func(map[string][]byte) error { return nil },
+}
