@@ -14,6 +14,7 @@ import (
 const (
 	askedPrefix          = 'Q' // hour, satellite, lender: nothing; the nation has asked it for some of that hour
 	keptPrefix           = 'D' // hour, satellite, giver, number: a partner's deed is saved; its key, if it is set aside
+	hearingPrefix        = 'I' // satellite: Hearing
 	doubtedPrefix        = 'G' // hour, nation: nothing; its timetable may be a thief's
 	rivalPrefix          = 'R' // hour, nation: its second Timetable for that hour, which was refused
 	newVoicePrefix       = 'K' // nation: nothing; its new key has not yet signed our copy of its log
@@ -29,7 +30,7 @@ const (
 	actPrefix            = 'a' // number: Act
 	aboardPrefix         = 'b' // hour, satellite: DeedsHeld by the lane's boot
 	rulingPrefix         = 'c' // record: Certificate
-	deedPrefix           = 'd' // hour, satellite, record, and asideMark if it is set aside: Signed deed
+	deedPrefix           = 'd' // hour, satellite, record, the time if that is known, and asideMark if it is set aside: Signed deed
 	endedPrefix          = 'e' // serial: Order
 	giftPrefix           = 'g' // id: Gift
 	heardPrefix          = 'h' // receiver, hour, satellite, giver: the number of the newest deed that has arrived
