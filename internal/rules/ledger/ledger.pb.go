@@ -708,6 +708,7 @@ type Tick struct {
 	Surveyed    bool                   `protobuf:"varint,2,opt,name=surveyed,proto3" json:"surveyed,omitempty"`              // whether unreachable is known
 	Unreachable []int32                `protobuf:"varint,3,rep,packed,name=unreachable,proto3" json:"unreachable,omitempty"`
 	Sealings    []*Sealing             `protobuf:"bytes,4,rep,name=sealings,proto3" json:"sealings,omitempty"` // since the last tick
+	Passes      []*PassOutcome         `protobuf:"bytes,400,rep,name=passes,proto3" json:"passes,omitempty"`   // likewise
 	Keys        [][]byte               `protobuf:"bytes,5,rep,name=keys,proto3" json:"keys,omitempty"`         // the later mandates' public keys whose private halves the leader has
 	// Those of the unreachable that may be back in a moment, or that a sibling may reach.
 	Doubted []int32 `protobuf:"varint,18,rep,packed,name=doubted,proto3" json:"doubted,omitempty"`
@@ -773,6 +774,13 @@ func (x *Tick) GetUnreachable() []int32 {
 func (x *Tick) GetSealings() []*Sealing {
 	if x != nil {
 		return x.Sealings
+	}
+	return nil
+}
+
+func (x *Tick) GetPasses() []*PassOutcome {
+	if x != nil {
+		return x.Passes
 	}
 	return nil
 }
@@ -1013,7 +1021,7 @@ var File_internal_rules_ledger_ledger_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a!internal/rules/ledger/order.proto\x1a$internal/rules/ledger/transfer.proto\x1a#internal/rules/ledger/upgrade.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/uplink.proto\"\xde\x02\n" +
+	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a#internal/rules/ledger/hearing.proto\x1a!internal/rules/ledger/order.proto\x1a$internal/rules/ledger/transfer.proto\x1a#internal/rules/ledger/upgrade.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/uplink.proto\"\xde\x02\n" +
 	"\x05Batch\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x122\n" +
 	"\bcommands\x18\x02 \x03(\v2\x16.boreal.ledger.CommandR\bcommands\x12\x17\n" +
@@ -1060,12 +1068,13 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\aSetTime\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x10\n" +
-	"\x03why\x18\x03 \x01(\tR\x03why\"\x85\x02\n" +
+	"\x03why\x18\x03 \x01(\tR\x03why\"\xba\x02\n" +
 	"\x04Tick\x12\x19\n" +
 	"\bnotice_s\x18\x01 \x01(\x03R\anoticeS\x12\x1a\n" +
 	"\bsurveyed\x18\x02 \x01(\bR\bsurveyed\x12 \n" +
 	"\vunreachable\x18\x03 \x03(\x05R\vunreachable\x122\n" +
-	"\bsealings\x18\x04 \x03(\v2\x16.boreal.ledger.SealingR\bsealings\x12\x12\n" +
+	"\bsealings\x18\x04 \x03(\v2\x16.boreal.ledger.SealingR\bsealings\x123\n" +
+	"\x06passes\x18\x90\x03 \x03(\v2\x1a.boreal.ledger.PassOutcomeR\x06passes\x12\x12\n" +
 	"\x04keys\x18\x05 \x03(\fR\x04keys\x12\x18\n" +
 	"\adoubted\x18\x12 \x03(\x05R\adoubted\x12!\n" +
 	"\fmissing_keys\x18\x11 \x03(\fR\vmissingKeys\x12\x1f\n" +
@@ -1124,9 +1133,10 @@ var file_internal_rules_ledger_ledger_proto_goTypes = []any{
 	(*Witness)(nil),         // 19: boreal.ledger.Witness
 	(*Fetched)(nil),         // 20: boreal.ledger.Fetched
 	(*Asked)(nil),           // 21: boreal.ledger.Asked
-	(*msg.Report)(nil),      // 22: boreal.Report
-	(*Pass)(nil),            // 23: boreal.ledger.Pass
-	(*msg.Chunk)(nil),       // 24: boreal.Chunk
+	(*PassOutcome)(nil),     // 22: boreal.ledger.PassOutcome
+	(*msg.Report)(nil),      // 23: boreal.Report
+	(*Pass)(nil),            // 24: boreal.ledger.Pass
+	(*msg.Chunk)(nil),       // 25: boreal.Chunk
 }
 var file_internal_rules_ledger_ledger_proto_depIdxs = []int32{
 	1,  // 0: boreal.ledger.Batch.commands:type_name -> boreal.ledger.Command
@@ -1154,14 +1164,15 @@ var file_internal_rules_ledger_ledger_proto_depIdxs = []int32{
 	21, // 22: boreal.ledger.Command.asked:type_name -> boreal.ledger.Asked
 	14, // 23: boreal.ledger.Say.heads:type_name -> boreal.Signed
 	5,  // 24: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
-	22, // 25: boreal.ledger.Downlink.report:type_name -> boreal.Report
-	23, // 26: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
-	24, // 27: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	22, // 25: boreal.ledger.Tick.passes:type_name -> boreal.ledger.PassOutcome
+	23, // 26: boreal.ledger.Downlink.report:type_name -> boreal.Report
+	24, // 27: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
+	25, // 28: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_ledger_proto_init() }
@@ -1170,6 +1181,7 @@ func file_internal_rules_ledger_ledger_proto_init() {
 		return
 	}
 	file_internal_rules_ledger_admin_proto_init()
+	file_internal_rules_ledger_hearing_proto_init()
 	file_internal_rules_ledger_order_proto_init()
 	file_internal_rules_ledger_transfer_proto_init()
 	file_internal_rules_ledger_upgrade_proto_init()
