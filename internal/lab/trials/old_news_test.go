@@ -20,14 +20,16 @@ func TestAStationThatCameBackWhileTheNationWasAwayCausesNoRefusal(t *testing.T) 
 	t.Parallel()
 	for name, leave := range map[string]func(trial, launch.Target) func(){"paused": trial.pause, "killed": trial.kill} {
 		t.Run(name, func(t *testing.T) {
-			tr := start(t, launch.Config{Speed: 1, Size: charter.Size{Nations: 2, Replicas: 1, Stations: 2}, Links: links.Conditions{RTT: 200 * time.Millisecond}})
-			request := func(id string, i int) client.Request {
-				return client.Request{ID: fmt.Sprint(id, i), Satellite: new(0), NotAfter: tr.hour(30), DurationS: 1, Acknowledge: client.InTurn}
-			}
+			tr := start(t, launch.Config{Speed: 1, Size: charter.Size{Nations: 2, Replicas: 1, Stations: 2, Satellites: 24}, Links: links.Conditions{RTT: 200 * time.Millisecond}})
+			// The range is short, since the nation's own station would still count for contacts that are hours off.
+			var pass client.Pass
 			tr.await(func(ctx context.Context) error {
-				passes, err := tr.desks[0].Passes(ctx, client.PassFilter{From: tr.hour(2), To: tr.hour(28)})
-				return unless(slices.ContainsFunc(passes.Items, func(p client.Pass) bool { return p.Nation == 1 && p.Reachable }), err, "the partner has no pass")
+				passes, err := tr.desks[0].Passes(ctx, client.PassFilter{From: tr.now().Add(30 * time.Minute), To: tr.now().Add(time.Hour)})
+				return unless(slices.ContainsFunc(passes.Items, func(p client.Pass) bool { pass = p; return p.Nation == 1 && p.Reachable }), err, "the partner has no pass")
 			})
+			request := func(id string, i int) client.Request {
+				return client.Request{ID: fmt.Sprint(id, i), Satellite: &pass.Satellite, NotAfter: pass.End.Add(30 * time.Minute), DurationS: 1, Acknowledge: client.InTurn}
+			}
 			tr.kill(launch.Station(0))
 			restart, tries := tr.kill(launch.Station(1)), 0
 			tr.await(func(context.Context) error {

@@ -3,7 +3,6 @@ package ledger_test
 import (
 	"testing"
 
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/charter"
@@ -65,18 +64,7 @@ func TestAFullContactKeepsNoOrderFromBorrowingElsewhereInItsRange(t *testing.T) 
 
 // The uplink is so slow that no share of a contact holds a deed. The nation has the energy in one hour, which has no timetable yet.
 func TestNoOrderIsGrantedOnDeedsThatNoContactCouldCarry(t *testing.T) {
-	if knownbug.Open(t, 256, `granted on a deed that fits no contact`) {
-		return
-	}
-	c, keys, err := charter.Reference(charter.Size{Nations: nations, Stations: nations, Satellites: 1})
-	if err != nil {
-		t.Fatal(err)
-	}
-	c.UplinkBitS = 24
-	if err := keys.SignAll(c); err != nil {
-		t.Fatal(err)
-	}
-	w := newWorldOf(t, c, keys)
+	w := newWorldWithUplink(t, 24)
 	ends := func(hour int64) *ledger.Order {
 		w.chain(1, 0, hour, 0, 10)
 		return w.order(0, &ledger.Request{NotAfter: (hour + 1) * hourS, DurationS: 1, EnergyJ: w.charter.Share(0, 0).EnergyJ + 10})
@@ -91,9 +79,6 @@ func TestNoOrderIsGrantedOnDeedsThatNoContactCouldCarry(t *testing.T) {
 
 // A partner gives one second that can't be proved. The other partner's second just before it could be.
 func TestAGiftThatCannotBeProvedKeepsNoOrderFromBorrowingBeforeIt(t *testing.T) {
-	if knownbug.Open(t, 256, `would not borrow the second before the gift`) {
-		return
-	}
 	w := newWorld(t)
 	hour := w.start/hourS + 1
 	var light, heavy charter.Block

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -15,3 +16,10 @@ func TakeTokensRoom(l *Ledger, leftBytes int64) {
 
 // TakeWitnessRoom leaves room for one more of a giver's deeds in today's record, until the ledger is loaded again.
 func TakeWitnessRoom(l *Ledger, giver int) { l.usage.add(witnessedFor.of(giver), loanBytesADay-1) }
+
+// HasRoomForALoan reports whether the last contact before a start could take a request up, with the smallest deed on top of its energy's.
+func HasRoomForALoan(l *Ledger, r *Request, start int64) bool {
+	ln := &l.lanes[r.Satellite]
+	last, until := l.lastContact(ln, start)
+	return !l.crowded(ln, last, until) && l.provable(ln, last, until, escrow.Run{Start: start, End: start}, r.Budget(), l.leastDeedBytes(), new(effort))
+}

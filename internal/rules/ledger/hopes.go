@@ -6,7 +6,7 @@ import (
 	"accord.example/boreal/internal/rules/escrow"
 )
 
-// hopes is a set of things that a search may assume to go well. Only refuse.go searches with any: no grant rests on a hope.
+// hopes is a set of things that a search may assume to go well. A grant rests on none but hopeRestart.
 type hopes uint8
 
 // They are in the order in which a refusal would rather not name them.
@@ -17,14 +17,39 @@ const (
 	hopeStations                     // every station answers
 	hopeWitnesses                    // witnesses that have yet to clear an hour do so
 	hopeKey                          // the leader gets the key of its mandate
+	hopeRestart                      // a station of the nation's own that is briefly silent is back for contacts that are hours off
 )
+
+const (
+	// briefSilenceS outlasts the restart of a station's machine.
+	briefSilenceS = 5 * 60
+	// restartLeadS leaves the nation's operators time to repair a station that doesn't come back by itself.
+	restartLeadS = 2 * escrow.HourS
+)
+
+// noteHeardStations follows a survey.
+func (l *Ledger) noteHeardStations() {
+	heard := &l.totals.StationsHeardAt
+	for i, station := range l.charter.Stations {
+		if station.Nation == l.self && !l.unreachable[i] {
+			*heard = append(*heard, make([]int64, max(i+1-len(*heard), 0))...)
+			(*heard)[i] = l.Now()
+		}
+	}
+}
+
+// brieflySilent reports whether an unreachable station is the nation's own, and answered a few minutes ago.
+func (l *Ledger) brieflySilent(station int32) bool {
+	heard := l.totals.StationsHeardAt
+	return int(station) < len(heard) && heard[station] <= l.Now() && l.Now() < heard[station]+briefSilenceS
+}
 
 func (h hopes) has(hope hopes) bool { return h&hope != 0 }
 
-// hoping returns a view of the ledger that is good only for searches. It is a copy, since readers share the ledger.
+// hoping returns a view of the ledger that is good only for searches, with hopeRestart and some other hopes. It is a copy, since readers share the ledger.
 func (l *Ledger) hoping(h hopes) *Ledger {
 	view := *l
-	if view.hopes = h; h.has(hopeCommits) {
+	if view.hopes = h | hopeRestart; h.has(hopeCommits) {
 		view.delayS = 0
 	}
 	return &view
@@ -32,13 +57,20 @@ func (l *Ledger) hoping(h hopes) *Ledger {
 
 // hopesFor returns the hopes that could change a search for a window that starts within a run.
 func (l *Ledger) hopesFor(ln *lane, starts escrow.Run) (h hopes) {
-	m := l.missingFor(ln, starts, ^hopes(0))
+	m := l.missingFor(ln, l.toNextContact(ln, starts), ^hopes(0))
 	for i, missing := range [...]bool{m.Timetables != nil, m.SlowCommits, false, m.Stations != nil, m.Witnesses != nil, m.Key} {
 		if missing {
 			h |= 1 << i
 		}
 	}
 	return h
+}
+
+// toNextContact extends some starts to the end of the next usable contact. Any contact in between would take orders off their last one.
+func (l *Ledger) toNextContact(ln *lane, starts escrow.Run) escrow.Run {
+	_, until := l.lastContact(ln, starts.End-1)
+	starts.End = max(starts.End, until)
+	return starts
 }
 
 // missingFor names those on whom some hopes rest, for a window that starts within a run.

@@ -28,9 +28,8 @@ func TestATargetIsNotVisibleOnlyIfAPassCouldHaveBroughtIt(t *testing.T) {
 }
 
 func TestALaneTakesNoMoreOrdersThanItsSatelliteKeeps(t *testing.T) {
-	w := newWorld(t)
+	w := newWorldWithUplink(t, 1_000_000) // so that no contact is full
 	var submits []*ledger.Command
-	// The timetables end before these hours, so no uplink is known to be full.
 	for hour := w.start/hourS + 14; len(submits) <= msg.MaxLaneOrders; hour++ {
 		gift := &ledger.Give{Hour: hour}
 		for _, run := range w.nations[1].Free(0, hour).Time {

@@ -128,7 +128,7 @@ func TestNoOrderIsRefusedForStationsThatOnlyTheLeaderMayHaveLost(t *testing.T) {
 	}
 	try := func(id string, unreachable, doubted []int32) ledger.Result {
 		w.do(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: 5, Surveyed: true, Unreachable: unreachable, Doubted: doubted}}})
-		request := &ledger.Request{Id: id, NotAfter: w.now + 5*hourS, DurationS: 1}
+		request := &ledger.Request{Id: id, NotAfter: w.now + 2*hourS, DurationS: 1}
 		return w.do(0, &ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: request}}})
 	}
 	if got := try("first", all, all); !errors.Is(got.Err, ledger.ErrNotReady) {
@@ -242,7 +242,7 @@ func TestASightingThatIsShortAnywayGetsTheSameAnswerOnceTheStationsAreBack(t *te
 				r := &ledger.Request{Target: &msg.Point{}, DurationS: 1, EnergyJ: energyJ}
 				sightings := []*ledger.Sighting{{Start: w.now + fromS, End: w.now + hourS + 1200}}
 				survey(c.unreachable, c.doubted)
-				p, anyway := l.Place(r, sightings), l.ShortAnyway(r, sightings[0])
+				p, anyway := l.Place(r, sightings), l.Place(r, sightings).Short() && !l.Settling(r, sightings)
 				survey(c.lost, nil)
 				if back := l.Place(r, sightings); p.Short() && anyway != (reflect.DeepEqual(back, p)) || anyway && !p.Short() {
 					t.Errorf("%+v, %d J from %d s: short anyway is %v, but %+v becomes %+v", c, energyJ, fromS, anyway, p, back)

@@ -55,8 +55,8 @@ func TestAnOrdersReasonIsTrue(t *testing.T) {
 			w.submit(0, &ledger.Request{Id: "a", NotBefore: hour * hourS, NotAfter: (hour + 1) * hourS, DurationS: 5, EnergyJ: share + 1, Queue: true})
 			if want == msg.Reason_STATION_UNREACHABLE {
 				w.spreadNews()
-				w.nations[0].unreachable = []int32{0, 1, 2}
-				w.tick(0)
+				w.silence(0, 0, 1, 2)
+				w.wait(w.now + 300)
 				w.must(w.give(1, &ledger.Give{Id: "gift", Hour: hour, EnergyJ: share}).Err)
 				w.must(w.hear(0, 1, false))
 			}

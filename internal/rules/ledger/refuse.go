@@ -98,7 +98,7 @@ func (l *Ledger) explain(r *Request, sightings []*Sighting, p Placement, silent 
 			break
 		}
 		t := trial{l, ln, r, allowed, spent}
-		h := l.hopesFor(ln, t.starts(allowed))
+		h := l.hopesFor(ln, r.starts(allowed))
 		if hoped, gain := t.try(h); gain > best {
 			best, no = gain, t.blame(h, gain)
 		} else if no.Missing == nil && gain == noGain && h != 0 && (hoped.incomplete || hoped.beats(no.Placement)) {
@@ -153,11 +153,6 @@ func (t trial) place(h hopes) Placement {
 	return t.ledger.hoping(h).earliestOn(t.lane, t.request, t.allowed, anyQuota, t.spent)
 }
 
-// starts returns the seconds at which a window within a run could open.
-func (t trial) starts(run escrow.Run) escrow.Run {
-	return escrow.Run{Start: run.Start, End: run.End - t.request.DurationS + 1}
-}
-
 func (t trial) try(h hopes) (hoped Placement, g gain) {
 	if h == 0 {
 		return hoped, noGain
@@ -169,8 +164,8 @@ func (t trial) try(h hopes) (hoped Placement, g gain) {
 	if !hoped.Short() || len(l.charter.Nations) == 1 || !escrow.Covers(l.charter.Satellites[t.lane.satellite].Budget, t.request.Budget()) {
 		return hoped, noGain
 	}
-	if p := t.place(0); !p.Short() || p.Range != hoped.Range || !slices.Equal(p.parts, hoped.parts) ||
-		h.has(hopeWitnesses) && l.missingFor(t.lane, t.starts(hoped.Range), hopeWitnesses).Witnesses != nil {
+	if p := t.place(0); !p.Short() || p.Range != hoped.Range || !slices.Equal(p.barren, hoped.barren) ||
+		h.has(hopeWitnesses) && l.missingFor(t.lane, t.request.starts(hoped.Range), hopeWitnesses).Witnesses != nil {
 		return hoped, gainsLoan
 	}
 	return hoped, noGain
@@ -186,9 +181,13 @@ func (t trial) blame(h hopes, g gain) Refusal {
 		}
 	}
 	p, hoped := t.place(0), t.place(h)
-	starts := t.starts(hoped.Range)
-	if p.Short() && p.parts == nil && !h.has(hopeWitnesses) && hoped.Range.Start < p.Range.Start {
+	starts := t.request.starts(hoped.Range)
+	if p.Short() && p.barren == nil && !h.has(hopeWitnesses) && hoped.Range.Start < p.Range.Start {
 		starts.End = p.Range.Start // later windows have a contact already
 	}
-	return Refusal{p, t.ledger.missingFor(t.lane, starts, h)}
+	missing := t.ledger.missingFor(t.lane, starts, h)
+	if missing.Reason() == msg.Reason_NO_REASON {
+		missing = t.ledger.missingFor(t.lane, t.ledger.toNextContact(t.lane, starts), h)
+	}
+	return Refusal{p, missing}
 }

@@ -39,6 +39,7 @@ func (l *Ledger) tick(t *Tick) (more bool) {
 		if l.totals.Doubted = t.Doubted; !slices.Equal(t.Unreachable, l.totals.Unreachable) {
 			l.survey(t.Unreachable)
 		}
+		l.noteHeardStations()
 	}
 	if !slices.Equal(t.LastStarts, l.totals.LastStarts) { // surveyed or not, since a new leader keeps only those that are fresh
 		l.totals.LastStarts, l.contactsRevision = t.LastStarts, l.totals.Revision
