@@ -68,11 +68,7 @@ func Fresh(ctx context.Context, w *workload.Workload, options Options) (_ *Resul
 		}
 	}()
 
-	var profile client.Profile
-	for nation := range h.Nations {
-		profile.Nations = append(profile.Nations, client.Access{Nation: nation, Endpoints: accord.APIs(nation), Token: accord.Token(nation)})
-	}
-	d, err := newDrill(w, accord.Charter, profile, options)
+	d, err := newLabDrill(w, accord, options)
 	if err != nil {
 		return nil, err
 	}
@@ -81,8 +77,28 @@ func Fresh(ctx context.Context, w *workload.Workload, options Options) (_ *Resul
 	if err != nil {
 		return nil, err
 	}
-	d.breaker, d.processorS = labBreaker{accord}, accord.ProcessorSeconds
 	d.begin(setting.Wall, setting.Mission.Unix())
+	r, err := d.playInLab(ctx, accord)
+	if err != nil {
+		return nil, err
+	}
+	return &Result{Workload: w, Record: r}, nil
+}
+
+func newLabDrill(w *workload.Workload, accord *launch.Accord, options Options) (*drill, error) {
+	var profile client.Profile
+	for nation := range accord.Charter.Nations {
+		profile.Nations = append(profile.Nations, client.Access{Nation: nation, Endpoints: accord.APIs(nation), Token: accord.Token(nation)})
+	}
+	d, err := newDrill(w, accord.Charter, profile, options)
+	if err == nil {
+		d.breaker, d.processorS = labBreaker{accord}, accord.ProcessorSeconds
+	}
+	return d, err
+}
+
+// playInLab is play for an Accord on this machine. It stops that, and adds its crashes and logs to the record.
+func (d *drill) playInLab(ctx context.Context, accord *launch.Accord) (*record.Record, error) {
 	r, err := d.play(ctx)
 	if err != nil {
 		return nil, err
@@ -91,10 +107,7 @@ func Fresh(ctx context.Context, w *workload.Workload, options Options) (_ *Resul
 	for _, crash := range accord.Crashes() {
 		r.Mishaps = append(r.Mishaps, record.Mishap{At: crash.Wall.Sub(d.began), What: crash.Error()})
 	}
-	if err := errors.Join(accord.Stop(), r.ReadLogs(accord.LogDir())); err != nil {
-		return nil, err
-	}
-	return &Result{Workload: w, Record: r}, nil
+	return r, errors.Join(accord.Stop(), r.ReadLogs(accord.LogDir()))
 }
 
 // copyLogs writes over the logs of an earlier drill, and touches nothing else.

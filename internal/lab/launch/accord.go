@@ -33,6 +33,8 @@ import (
 type Config struct {
 	Dir    string // an Accord that is already there is resumed
 	Binary string // the boreal program; by default, the one that is running
+	// Upgradable starts each process through a link of its own, which Install can change.
+	Upgradable bool
 
 	// These are fixed when the Accord is founded. To resume, leave them zero or
 	// give them again.
@@ -167,6 +169,9 @@ func (a *Accord) bringUp(ctx context.Context) (err error) {
 		return err
 	}
 	a.layOut()
+	if err := a.installAll(); err != nil {
+		return err
+	}
 	if err := a.pin(); err != nil {
 		return err
 	}

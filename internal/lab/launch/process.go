@@ -147,7 +147,7 @@ func (p *process) spawn() error {
 			return fmt.Errorf("founding it: %w: %s", err, out)
 		}
 	}
-	cmd := exec.Command(p.accord.config.Binary, p.args...)
+	cmd := exec.Command(p.program(), p.args...)
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(p.threads))
 	if p.id().Role == wire.Replica {

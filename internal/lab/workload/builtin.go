@@ -29,6 +29,7 @@ func Builtins() []Builtin {
 		{"cutoff", "every station sealing while partners are slow, paused or gone", cutoff},
 		{"return", "a nation is away six hours, is revoked, and returns into a crisis", comeBack},
 		{"chaos", "every kind of fault, overlapping, in a crisis", chaos},
+		{"turns", "four nations and six satellites, each nation hungry for an hour", turns},
 		{"burst", "20,000 orders a wall second for 10 s at one nation, all within its share", burst},
 		{"overload", "six of nine nations send more than a small machine can answer, as another returns", overload},
 		{"large", "32 nations, 5,000 satellites and a million orders an hour, in a crisis", Large.script},

@@ -1,0 +1,173 @@
+package drill
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"accord.example/boreal/client"
+	"accord.example/boreal/internal/compat/fixture"
+	"accord.example/boreal/internal/lab/launch"
+	"accord.example/boreal/internal/lab/launch/launchtest"
+	"accord.example/boreal/internal/lab/record"
+	"accord.example/boreal/internal/lab/workload"
+	"accord.example/boreal/internal/rules/onboard"
+	"accord.example/boreal/internal/world/release"
+)
+
+func long(t *testing.T) {
+	if os.Getenv("BOREAL_LONG") == "" {
+		t.Skip("set BOREAL_LONG=1 to run it")
+	}
+	t.Parallel()
+}
+
+func unpackFixture(t *testing.T) (dir string, saved *Result) {
+	dir = t.TempDir()
+	must(t, fixture.Unpack(release.PreviousLedger, dir))
+	saved, err := Load(filepath.Join(dir, fixture.RecordDir))
+	must(t, err)
+	return dir, saved
+}
+
+// The last release played a drill's first part (see makeFixture), and this one plays the rest. The audit judges both as one.
+func TestAnAccordOfTheLastReleaseGoesOn(t *testing.T) {
+	if long(t); *lastRelease != "" {
+		makeFixture(t)
+	}
+	dir, saved := unpackFixture(t)
+	w, run := saved.Workload, saved.Record.Run
+	told := slices.Clone(saved.Record.Exchanges)
+	accord, err := launch.Start(t.Context(), launchConfig(w, dir, launchtest.Binary(t)))
+	must(t, err)
+	defer accord.Stop()
+	d, err := newLabDrill(without(w, func(e workload.Event) bool { return e.At <= stoppedAt && (e.Fault == nil || e.At != revokedAt) }),
+		accord, Options{Name: run.Name, Progress: t.Output()})
+	must(t, err)
+	defer d.close()
+	setting, err := accord.Run()
+	must(t, err)
+
+	// The record's wall time goes on from where its mission time stood.
+	resumed := d.wall(setting.Mission.Sub(time.Unix(run.Began, 0)).Seconds())
+	d.record = saved.Record
+	d.begin(setting.Wall.Add(-resumed), run.Began)
+	for _, k := range d.desks {
+		k.working.Store(int64(resumed))
+	}
+	d.revoking[3].mandate, d.revoking[3].voted = 2, []int{0, 1, 2}
+	r, err := d.playInLab(t.Context(), accord)
+	must(t, err)
+	joinParts(r, run, resumed)
+	requireHeld(t, &Result{Workload: w, Record: r})
+
+	checkNoDiskIsSetAside(t, accord)
+	checkOldGrants(t, told, r, setting.Mission.Unix())
+}
+
+// checkOldGrants wants each grant of the last release's to have kept its window, and to have run unless it was withdrawn.
+// The satellites were restarted too, and run nothing until a contact, so the first orbit's windows may be lost.
+func checkOldGrants(t *testing.T, told []record.Exchange, r *record.Record, resumedAt int64) {
+	const orbitS = 100 * 60
+	type serial struct {
+		nation int
+		number uint64
+	}
+	ends, ran, due := map[serial]record.Order{}, map[serial]bool{}, map[serial]bool{}
+	for _, o := range r.Orders {
+		ends[serial{o.Nation, o.Serial}] = o
+	}
+	for _, e := range r.SatelliteLog {
+		if e.Event == onboard.Executed {
+			ran[serial{e.Nation, e.Command.Order}] = true
+		}
+	}
+	for _, x := range told {
+		if x.Order == nil || !x.Order.Granted() {
+			continue
+		}
+		key := serial{x.Nation, x.Order.Serial}
+		end := ends[key]
+		if end.ID != x.ID || end.Grant != x.Order.Grant {
+			t.Errorf("the last release answered %+v, and this one has %+v", x.Order, end)
+		}
+		if end.Start > resumedAt+orbitS && end.End() < r.Run.Mission(r.Run.Ended) && end.State != record.Cancelled && end.Nation != 3 {
+			if due[key] = true; !ran[key] {
+				t.Errorf("this was open at the upgrade, and did not run: %+v", end)
+			}
+		}
+	}
+	if t.Logf("%d open orders were due to run", len(due)); len(due) < 100 {
+		t.Error("that is too few")
+	}
+}
+
+// joinParts tells a record of the stop between its two parts, and dates the first part's logs as the second's are.
+func joinParts(r *record.Record, first record.Run, resumed time.Duration) {
+	for i, f := range r.Faults {
+		if f.Do == record.Revoke && f.From >= resumed {
+			r.Faults[i].From = first.Wall(first.Began + revokedAt)
+		}
+	}
+	stop := func(f record.Fault) {
+		f.Do, f.From, f.To = record.Kill, first.Wall(first.Began+stoppedAt), resumed
+		r.Faults = append(r.Faults, f)
+	}
+	for nation := range r.Charter.Nations {
+		stop(record.Fault{Nations: []int{nation}, Replicas: []int{0, 1, 2}})
+	}
+	for station := range r.Charter.Stations {
+		stop(record.Fault{Stations: []int{station}})
+	}
+	for satellite := range r.Charter.Satellites {
+		stop(record.Fault{Satellites: []int{satellite}})
+	}
+	redate := func(wallMs *int64) {
+		if sinceMs := *wallMs - first.BeganUnixMs; -time.Minute.Milliseconds() < sinceMs && sinceMs <= first.Ended.Milliseconds() {
+			*wallMs = r.Run.BeganUnixMs + sinceMs
+		} else {
+			*wallMs = max(*wallMs, r.Run.BeganUnixMs+resumed.Milliseconds()) // the clock stood while the processes started
+		}
+	}
+	for i := range r.SatelliteLog {
+		redate(&r.SatelliteLog[i].WallMs)
+	}
+	for i := range r.StationLog {
+		redate(&r.StationLog[i].WallMs)
+	}
+}
+
+func TestABackupOfTheLastReleaseIsRestored(t *testing.T) {
+	long(t)
+	dir, saved := unpackFixture(t)
+	data := filepath.Join(dir, fixture.AccordDir, "data")
+	disks, _ := filepath.Glob(filepath.Join(data, "nation-1-*"))
+	for _, disk := range disks {
+		must(t, os.RemoveAll(disk))
+	}
+	out, err := exec.Command(launchtest.Binary(t), "restore", filepath.Join(dir, fixture.BackupFile), "--data", disks[0],
+		"--keep-token-file", filepath.Join(dir, fixture.AccordDir, "keys", "nation-1.token")).CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	desk := launchtest.Client(t, launchtest.Start(t, launchConfig(saved.Workload, dir, "")), 1)
+	restored, checked := map[string]record.Order{}, 0
+	for order, err := range desk.AllOrders(t.Context(), client.OrderFilter{}) {
+		must(t, err)
+		restored[order.ID] = recordedOrder(&order)
+	}
+	run := saved.Record.Run
+	for _, x := range saved.Record.Exchanges {
+		if x.Nation == 1 && x.Order != nil && x.Answered < run.Wall(run.Began+backupAt) {
+			if checked++; restored[x.ID].Serial != x.Order.Serial || x.Order.Granted() && restored[x.ID].Grant != x.Order.Grant {
+				t.Errorf("the last release answered %+v, and its backup has %+v", x.Order, restored[x.ID])
+			}
+		}
+	}
+	if policy, err := desk.Policy(t.Context()); err != nil || policy.ReservePercent != 5 || checked < 100 {
+		t.Errorf("%d answers were checked, and the policy is %+v (%v); want 100 and a reserve of 5%%", checked, policy, err)
+	}
+}
