@@ -18,6 +18,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 
 ## A nation's ledger and its disks
 - [ledger-as-a-machine](ledger-as-a-machine.md): replicas share commands, and each works out their effects.
+- [upgrades](upgrades.md): a frozen copy applies the last release's log, and later releases drain theirs ([its tests](replaced-tests-upgrades.md)).
 - [raft-on-pebble](raft-on-pebble.md): the log and the state are two stores, and only the log waits for fsync.
 - [disks-that-forget](disks-that-forget.md): every start calls the roll, since an old disk looks like a good one.
 - [an-old-copy-keeps-quiet](an-old-copy-keeps-quiet.md): a restored nation publishes nothing that would halt its newer disks.
