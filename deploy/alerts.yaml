@@ -123,3 +123,10 @@ groups:
         annotations:
           summary: "Requests of the sort {{ $labels.sort }} are being turned away."
           runbook: docs/runbook.md#slow-answers
+
+      - alert: BorealLedgersDiffer
+        expr: sum by (job) (increase(boreal_checksum_mismatches_total[10m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The replicas' ledgers have differed. Keep any disk that was set aside, and report it."
+          runbook: docs/runbook.md#what-to-watch

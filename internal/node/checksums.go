@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -25,6 +26,8 @@ const (
 
 // checksums holds the ledger's latest checksums, by the revision at which each was taken.
 type checksums struct {
+	mismatches atomic.Uint64
+
 	mu         sync.Mutex
 	byRevision map[uint64][]byte
 }
@@ -49,18 +52,21 @@ func (c *checksums) latest() map[uint64][]byte {
 // compareChecksums regularly compares this replica's ledger with its siblings'. If a majority has
 // another, it marks its own disk as corrupt, and so starts over and copies theirs.
 func (n *Node) compareChecksums(ctx context.Context) {
-	mismatches := prometheus.NewCounter(prometheus.CounterOpts{
+	n.Metrics().MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
 		Name: "boreal_checksum_mismatches_total", Help: "Comparisons in which a sibling's ledger differed from this replica's.",
-	})
-	n.Metrics().MustRegister(mismatches)
+	}, func() float64 { return float64(n.machine.checksums.mismatches.Load()) }))
 	for clock.Pause(ctx, compareChecksumsEvery) {
-		switch revision, outvoted := findMismatch(n.Ledgers(ctx), n.config.Replica); {
-		case outvoted:
+		if revision, outvoted := findMismatch(n.Ledgers(ctx), n.config.Replica); outvoted {
 			n.replica.MarkCorrupt(fmt.Errorf("at revision %d its ledger differs from the majority's", revision))
-		case revision != 0:
-			mismatches.Inc()
-			n.log.Error("a sibling's ledger differs from this one's", "revision", revision)
 		}
+	}
+}
+
+// noteMismatch is for the replica that is called, since the caller may start over before anyone has read its metrics.
+func (n *Node) noteMismatch(ours, theirs *wire.LedgerStatus, sibling int) {
+	if revision, _ := findMismatch([]*wire.LedgerStatus{ours, theirs}, 0); revision != 0 {
+		n.machine.checksums.mismatches.Add(1)
+		n.log.Error("a sibling's ledger differs from this one's", "sibling", sibling, "revision", revision)
 	}
 }
 

@@ -13,8 +13,7 @@ import (
 	"accord.example/boreal/internal/world/charter"
 )
 
-// What it gives as its rules is what a founding compares, so a program with another ledger stays out in the same way.
-func TestAReplicaWithAnotherCharterOrLedgerStaysOutOfAFounding(t *testing.T) {
+func TestAReplicaWithAnotherCharterStaysOutOfAFounding(t *testing.T) {
 	t.Parallel()
 	c, keys, err := charter.Reference(charter.Size{Nations: 1, Replicas: 3, Stations: 1, Satellites: 1})
 	if err != nil {
@@ -53,7 +52,7 @@ func TestAReplicaWithAnotherCharterOrLedgerStaysOutOfAFounding(t *testing.T) {
 		why = group[2].replica.Status().Waiting
 		return strings.Contains(why, "not founded so")
 	})
-	if !regexp.MustCompile(`as nation 0, with a ledger of version \d+, under the charter with fingerprint \w{64}, and`).MatchString(why) {
+	if !regexp.MustCompile(`as nation 0, with a ledger of version 40, under the charter with fingerprint \w{64}, and`).MatchString(why) {
 		t.Errorf("its rules lack a part, or were reworded, which would keep every existing disk out of its group: %s", why)
 	}
 }

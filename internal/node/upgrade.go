@@ -64,7 +64,8 @@ func (u *upgrader) status() *wire.LedgerStatus {
 	stage := m.stage.Load()
 	return &wire.LedgerStatus{
 		Commit: release.Commit(), Program: release.Ledger, Version: stage.GetVersion(), Drained: stage.GetDrained(), Drains: stage.GetDrains(),
-		Restarting: m.drainedSinceStart(stage), Current: u.node.ConfirmedWithin(currentFor), Checksums: m.checksums.latest(),
+		Restarting: m.drainedSinceStart(stage), Checksums: m.checksums.latest(),
+		Ready: u.node.replica != nil && u.node.replica.Status().Ready, // nil if its disk was refused
 	}
 }
 
@@ -76,7 +77,9 @@ func (u *upgrader) Compare(ctx context.Context, theirs *wire.LedgerStatus) (*wir
 	if theirs.Program > release.Ledger {
 		u.strandedAt[member].Store(new(time.Now()))
 	}
-	return u.status(), nil
+	ours := u.status()
+	u.node.noteMismatch(ours, theirs, member)
+	return ours, nil
 }
 
 // Ledgers returns the status of each of the nation's replicas, or nil for one that doesn't answer.
@@ -119,7 +122,7 @@ func (n *Node) Upgrade(ctx context.Context, drains uint64, by string) error {
 	}
 	for member, s := range n.Ledgers(ctx) {
 		stranded := n.upgrader.strandedAt[member].Load()
-		if !s.GetCurrent() && (stranded == nil || time.Since(*stranded) > strandedFor) {
+		if !s.GetReady() && (stranded == nil || time.Since(*stranded) > strandedFor) {
 			if err := n.Barrier(ctx); err != nil { // a repeat of this call may have begun the restart
 				return err
 			}

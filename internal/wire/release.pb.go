@@ -33,7 +33,7 @@ type LedgerStatus struct {
 	Drained       bool              `protobuf:"varint,4,opt,name=drained,proto3" json:"drained,omitempty"`
 	Drains        uint64            `protobuf:"varint,5,opt,name=drains,proto3" json:"drains,omitempty"`
 	Restarting    bool              `protobuf:"varint,6,opt,name=restarting,proto3" json:"restarting,omitempty"`                                                                         // the ledger was drained after this process began, so the program may yet change
-	Current       bool              `protobuf:"varint,7,opt,name=current,proto3" json:"current,omitempty"`                                                                               // as in Health
+	Ready         bool              `protobuf:"varint,7,opt,name=ready,proto3" json:"ready,omitempty"`                                                                                   // it has a leader, and has caught up
 	Checksums     map[uint64][]byte `protobuf:"bytes,8,rep,name=checksums,proto3" json:"checksums,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // the latest, by the ledger's revision
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -111,9 +111,9 @@ func (x *LedgerStatus) GetRestarting() bool {
 	return false
 }
 
-func (x *LedgerStatus) GetCurrent() bool {
+func (x *LedgerStatus) GetReady() bool {
 	if x != nil {
-		return x.Current
+		return x.Ready
 	}
 	return false
 }
@@ -129,7 +129,7 @@ var File_internal_wire_release_proto protoreflect.FileDescriptor
 
 const file_internal_wire_release_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/release.proto\x12\vboreal.wire\"\xcc\x02\n" +
+	"\x1binternal/wire/release.proto\x12\vboreal.wire\"\xc8\x02\n" +
 	"\fLedgerStatus\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\tR\x06commit\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\rR\aprogram\x12\x18\n" +
@@ -138,8 +138,8 @@ const file_internal_wire_release_proto_rawDesc = "" +
 	"\x06drains\x18\x05 \x01(\x04R\x06drains\x12\x1e\n" +
 	"\n" +
 	"restarting\x18\x06 \x01(\bR\n" +
-	"restarting\x12\x18\n" +
-	"\acurrent\x18\a \x01(\bR\acurrent\x12F\n" +
+	"restarting\x12\x14\n" +
+	"\x05ready\x18\a \x01(\bR\x05ready\x12F\n" +
 	"\tchecksums\x18\b \x03(\v2(.boreal.wire.LedgerStatus.ChecksumsEntryR\tchecksums\x1a<\n" +
 	"\x0eChecksumsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +

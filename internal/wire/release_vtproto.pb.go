@@ -65,9 +65,9 @@ func (m *LedgerStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x42
 		}
 	}
-	if m.Current {
+	if m.Ready {
 		i--
-		if m.Current {
+		if m.Ready {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -145,7 +145,7 @@ func (m *LedgerStatus) SizeVT() (n int) {
 	if m.Restarting {
 		n += 2
 	}
-	if m.Current {
+	if m.Ready {
 		n += 2
 	}
 	if len(m.Checksums) > 0 {
@@ -321,7 +321,7 @@ func (m *LedgerStatus) UnmarshalVT(dAtA []byte) error {
 			m.Restarting = bool(v != 0)
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Current", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Ready", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -338,7 +338,7 @@ func (m *LedgerStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Current = bool(v != 0)
+			m.Ready = bool(v != 0)
 		case 8:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Checksums", wireType)

@@ -1,8 +1,11 @@
 package wire
 
 import (
+	"fmt"
 	"strings"
 	"testing"
+
+	"accord.example/boreal/internal/world/release"
 )
 
 // speaking makes an endpoint out to be of another version. It still accepts
@@ -31,5 +34,21 @@ func TestACallerOfAnotherVersionIsNotHeard(t *testing.T) {
 	callers := a.serve(a.endpoint(server, ""))
 	if err := a.call(a.dial(a.speaking(partner, "99"))); err == nil || len(callers) != 0 {
 		t.Errorf("got %v and %d calls, want an error and none", err, len(callers))
+	}
+}
+
+func TestPeersNeedOneVersionInCommon(t *testing.T) {
+	const now = release.Wire
+	for theirs, want := range map[string]bool{
+		fmt.Sprintf("%d-%d", now, now+1): true, fmt.Sprintf("%d-%d", now+1, now+2): false,
+		fmt.Sprintf("1-%d", release.OldestWire-1): false, "10": false, "": false,
+	} {
+		t.Run(theirs, func(t *testing.T) {
+			a := newTestAccord(t)
+			a.serve(a.endpoint(server, ""))
+			if err := a.call(a.dial(a.speaking(partner, theirs))); (err == nil) != want {
+				t.Errorf("a caller of versions %q got %v", theirs, err)
+			}
+		})
 	}
 }

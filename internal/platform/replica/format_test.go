@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"accord.example/boreal/internal/world/release"
 )
 
 func TestAFlippedBitInTheFormatIsNotTakenForAnotherVersion(t *testing.T) {
@@ -41,5 +43,30 @@ func TestADiskOfAnotherVersionIsLeftAsItIs(t *testing.T) {
 				g.Fatalf("with %q it got %v, and set the disk aside: %t", text, err, g.setAside(0))
 			}
 		}
+	})
+}
+
+func TestAnOldDisksFormatRisesOnlyOnceItsGroupAnswers(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		g.add(0, "orders", 3)
+		for member := range 3 {
+			g.crash(member)
+		}
+		if err := writeFile(g.disks[0], "/data/raft/FORMAT", strings.Repeat(fmt.Sprintf(formatLine, release.OldestReplicaDisk), 2)); err != nil {
+			g.Fatal(err)
+		}
+		wantFormat := func(want int) {
+			if format, err := (stores{fs: g.disks[0], dir: "/data/raft"}).readFormat(); format != want {
+				g.Errorf("the format is %d (%v), want %d", format, err, want)
+			}
+		}
+		g.start(0)
+		pass(5 * time.Second)
+		wantFormat(release.OldestReplicaDisk)
+		g.start(1)
+		g.start(2)
+		g.expect("orders", 3, 0, 1, 2)
+		g.crash(0)
+		wantFormat(release.ReplicaDisk)
 	})
 }
