@@ -27,6 +27,7 @@ import (
 
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/platform/logbook"
+	"accord.example/boreal/internal/platform/socket"
 	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
@@ -51,6 +52,8 @@ type Config struct {
 	Clock   *clock.Clock
 	DataDir string
 	LogDir  string // may be shared with other stations; empty for no log
+
+	Network socket.Network // nil for TCP
 }
 
 // LogPath returns where a station's own log is, in Entry lines.
@@ -82,6 +85,7 @@ func Open(config Config) (*Station, error) {
 	if err != nil {
 		return nil, err
 	}
+	endpoint.Use(config.Network)
 	s := &Station{
 		config: config, endpoint: endpoint, clock: clock.Steer(config.Clock),
 		wake: clock.NewBell(), unlogged: make(chan func() Entry, maxUnlogged),
