@@ -30,7 +30,7 @@ var layers = [][]string{
 	{"lab"},
 	{"web"},
 	{"node", "station", "satellite"},
-	{"node/feed", "platform/replica", "platform/threads", "platform/garbage"},
+	{"node/feed", "node/peers", "platform/replica", "platform/threads", "platform/garbage"},
 	{"wire", "platform/clock", "platform/logbook", "platform/store/disk"},
 	{"platform/socket"},
 	{"rules/lending"},

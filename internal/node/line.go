@@ -174,7 +174,8 @@ func (ln *line) book(b *wire.Booking, c ledger.Contact, revision uint64) {
 
 func (ln *line) run(ctx context.Context) {
 	n := ln.courier.node
-	conn, err := n.endpoint.DialGauging(wire.Identity{Role: wire.Station, Index: ln.station}, &ln.inflow)
+	station := wire.Identity{Role: wire.Station, Index: ln.station}
+	conn, err := n.endpoint.DialOver(n.endpoint.Path(station), station, &ln.inflow)
 	if err != nil {
 		n.log.Error("a station cannot be called", "station", ln.station, "error", err)
 		return

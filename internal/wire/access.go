@@ -31,8 +31,9 @@ func relationOf(caller, server Identity) relation {
 
 // An access is all that one relation allows. Each process of the charter has this much to itself.
 type access struct {
-	service     string // the one that may be called
-	trusted     bool   // any may, and messages are decoded however many parts they have
+	services    []string // those that may be called
+	trusted     bool     // any may, and messages are decoded however many parts they have
+	patient     bool     // the link may be thin, so a silent connection is kept for longer; see line.go
 	connections int
 	// calls is how many of each method may be open, and streamsPerNation how many more of one that streams.
 	calls, streamsPerNation int
@@ -56,10 +57,10 @@ var accesses = [relations]access{
 	unrelated:        {connections: 4, requestBytes: 1 << 10, answerBytes: 1 << 10},
 	siblingToReplica: {trusted: true, connections: 256, calls: maxStreamsPerConnection, requestBytes: MaxMessageBytes, answerBytes: MaxMessageBytes},
 	// A nation has two logs, and a stream that has been replaced may linger beside the new one.
-	partnerToReplica: {service: Partner_ServiceDesc.ServiceName, connections: maxConnectionsPerCaller, calls: 32, streamsPerNation: 4,
+	partnerToReplica: {services: []string{Partner_ServiceDesc.ServiceName, Route_ServiceDesc.ServiceName}, patient: true, connections: maxConnectionsPerCaller, calls: 32, streamsPerNation: 4,
 		requestBytes: 512 << 10, answerBytes: MaxAnswerBytes},
-	replicaToStation: {service: Station_ServiceDesc.ServiceName, connections: maxConnectionsPerCaller, calls: 8,
+	replicaToStation: {services: []string{Station_ServiceDesc.ServiceName}, patient: true, connections: maxConnectionsPerCaller, calls: 8,
 		requestBytes: segmentBytes, answerBytes: MaxAnswerBytes},
-	stationToSatellite: {service: Satellite_ServiceDesc.ServiceName, connections: maxConnectionsPerCaller, calls: 8,
+	stationToSatellite: {services: []string{Satellite_ServiceDesc.ServiceName}, connections: maxConnectionsPerCaller, calls: 8,
 		requestBytes: segmentBytes, answerBytes: MaxAnswerBytes},
 }

@@ -8,11 +8,13 @@ import (
 	"sync"
 	"time"
 
-	"accord.example/boreal/internal/world/msg"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
+
+	"accord.example/boreal/internal/rules/health"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // A Server holds each caller to the access that its relation allows. A call that is not allowed, or is
@@ -57,11 +59,15 @@ func (e *Endpoint) NewServer(options ...grpc.ServerOption) *Server {
 	s := &Server{self: e.Self(), nations: len(e.charter.Nations), admission: newAdmission(e), handshakeWithin: handshakeTimeout}
 	s.stopped, s.stop = context.WithCancel(context.Background())
 	for r, access := range e.accesses {
+		pongWithin := 2 * pingAfter
+		if access.patient {
+			pongWithin = health.HangUpAfter
+		}
 		s.doors[r] = &door{access: access, conns: make(chan net.Conn), stopped: s.stopped, server: grpc.NewServer(append([]grpc.ServerOption{
 			grpc.Creds(alreadyAdmitted{s.admission.tls}),
 			grpc.ForceServerCodecV2(codec{trusted: access.trusted}),
 			grpc.ConnectionTimeout(slowHandshakeTimeout),
-			grpc.KeepaliveParams(keepalive.ServerParameters{Time: pingAfter, Timeout: 2 * pingAfter}),
+			grpc.KeepaliveParams(keepalive.ServerParameters{Time: pingAfter, Timeout: pongWithin}),
 			grpc.MaxRecvMsgSize(access.requestBytes),
 			grpc.MaxHeaderListSize(16 << 10),
 			grpc.MaxConcurrentStreams(uint32(min(4*(1+access.calls)+access.streamsPerNation*s.nations, maxStreamsPerConnection))),
@@ -76,7 +82,7 @@ func (e *Endpoint) NewServer(options ...grpc.ServerOption) *Server {
 func (s *Server) RegisterService(service *grpc.ServiceDesc, handlers any) {
 	for _, d := range s.doors {
 		calls, streams := d.calls, d.calls+d.streamsPerNation*s.nations
-		if !d.trusted && d.service != service.ServiceName {
+		if !d.trusted && !slices.Contains(d.services, service.ServiceName) {
 			calls, streams = 0, 0
 		}
 		// An interceptor would be too late: a unary call's message is decoded before that runs.

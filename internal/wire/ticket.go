@@ -38,7 +38,7 @@ type turnstile struct {
 func (t *turnstile) pass(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	if t.hasTicket(hello.ServerName) {
 		// On a slow link the hello has used up much of the time, and a whole round trip is still to come.
-		return nil, hello.Conn.SetDeadline(time.Now().Add(handshakeTimeout))
+		return nil, hello.Conn.SetDeadline(time.Now().Add(roundTripWithin))
 	}
 	if t.strangers.Allow() {
 		return nil, nil

@@ -95,11 +95,14 @@ func newAdmission(e *Endpoint) *admission {
 }
 
 func (a *admission) admit(raw net.Conn) (*admitted, error) {
-	var conn net.Conn
+	conn, err := answerKnock(raw)
+	if err != nil {
+		return nil, err
+	}
 	var auth credentials.AuthInfo
 	inflow := new(Inflow)
-	err := socket.Handshake(raw, func() (err error) {
-		conn, auth, err = a.tls.ServerHandshake(gauged{raw, inflow})
+	err = socket.Handshake(raw, func() (err error) {
+		conn, auth, err = a.tls.ServerHandshake(gauged{conn, inflow})
 		return err
 	})
 	if err != nil {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/platform/clock"
-	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -65,10 +64,10 @@ func (fo *follower) canvass(ctx context.Context, stops []stop) {
 // askAside makes one call on the side, and for claims a challenge after it.
 func (fo *follower) askAside(ctx context.Context, relay *waitingRelay) {
 	level := fo.fetchNews(ctx, &relay.route)
-	line := fo.feed.line(fo.log.Kind, relay.route.source())
+	line := fo.feed.line(fo.log, relay.route.source())
 	relay.asked.Store(false) // the challenge's answer may name what only the next call brings
 	if level && fo.log.Kind == msg.Log_CLAIMS {
-		fo.takePulse(ctx, &supplier{partner: wire.NewPartnerClient(line), challenges: fo.feed.challenges[line]})
+		fo.takePulse(ctx, &supplier{line: line})
 	}
 }
 

@@ -31,7 +31,6 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -64,6 +63,8 @@ type Config struct {
 	Distrust bool
 	FS       vfs.FS // for the mirror's database. Default: the real one
 
+	// Leader, if set, reaches a partner's leader by any route. Its authority is followed that way too, while it is not heard directly.
+	Leader func(nation int) (grpc.ClientConnInterface, *wire.Inflow)
 	// View lends the Raft state, as committed and unchanging, for one short read.
 	// It need not call read while there is no state to lend.
 	View func(read func(store.Reader))
@@ -102,14 +103,14 @@ type Feed struct {
 	unweighedBytes []int
 	paces          []*rate.Limiter // by nation, for its authority log
 
-	tracks     [][2]track                         // by nation and kind of log
-	lines      [2][][]*grpc.ClientConn            // by kind of log, nation and replica
-	readBytes  map[*grpc.ClientConn]*atomic.Int64 // by each of those lines
-	challenges map[*grpc.ClientConn]*challenges   // likewise
-	siblings   []*grpc.ClientConn
-	callers    [][2]*allowance // by nation and kind of log
-	presses    [2]press        // by kind of log, for our own
-	incidents  incidents
+	tracks    [][2]track   // by nation and kind of log
+	lines     [2][][]*line // by kind of log, nation and replica
+	siblings  []*line
+	leaders   []*line            // by nation; see Config.Leader
+	dialled   []*grpc.ClientConn // under all of those
+	callers   [][2]*allowance    // by nation and kind of log
+	presses   [2]press           // by kind of log, for our own
+	incidents incidents
 
 	applied clock.Bell
 	bulk    chan struct{} // a slot for each chunk of claims being worked on
@@ -137,9 +138,8 @@ func Open(config Config) (*Feed, error) {
 	nations := config.Charter.Nations
 	f := &Feed{
 		config: config, self: config.Endpoint.Self(), keeper: keeper,
-		tracks:    make([][2]track, len(nations)),
-		readBytes: map[*grpc.ClientConn]*atomic.Int64{},
-		applied:   clock.NewBell(),
+		tracks:  make([][2]track, len(nations)),
+		applied: clock.NewBell(),
 		// Catching up leaves half of the processors to live orders.
 		bulk: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
 		way:  way,
@@ -150,38 +150,17 @@ func Open(config Config) (*Feed, error) {
 		f.callers = append(f.callers, [2]*allowance{newAllowance(streams), newAllowance(streams)})
 		f.paces = append(f.paces, rate.NewLimiter(authorityBytesS, authorityStoreBytes))
 	}
-	for kind := range f.lines {
-		f.lines[kind] = make([][]*grpc.ClientConn, len(nations))
-		for _, nation := range f.partners() {
-			for replica := range nations[nation].Replicas {
-				readBytes := new(atomic.Int64)
-				line, err := config.Endpoint.DialCounting(wire.Identity{Role: wire.Replica, Nation: nation, Index: replica}, readBytes)
-				if err != nil {
-					return nil, errors.Join(err, f.Close())
-				}
-				f.lines[kind][nation], f.readBytes[line] = append(f.lines[kind][nation], line), readBytes
-			}
-		}
+	if err := f.dialAll(); err != nil {
+		return nil, errors.Join(err, f.Close())
 	}
-	for replica := range nations[f.self.Nation].Replicas {
-		if replica == f.self.Index {
-			continue
-		}
-		readBytes := new(atomic.Int64)
-		line, err := config.Endpoint.DialCounting(wire.Identity{Role: wire.Replica, Nation: f.self.Nation, Index: replica}, readBytes)
-		if err != nil {
-			return nil, errors.Join(err, f.Close())
-		}
-		f.siblings, f.readBytes[line] = append(f.siblings, line), readBytes
-	}
-	f.challenges = map[*grpc.ClientConn]*challenges{}
-	f.eachLine(func(line *grpc.ClientConn) { f.challenges[line] = newChallenges(len(f.tracks)) })
 	return f, nil
 }
 
 // Close must come after Run, Lead and every Follow have returned.
 func (f *Feed) Close() error {
-	f.eachLine(func(line *grpc.ClientConn) { line.Close() })
+	for _, conn := range f.dialled {
+		conn.Close()
+	}
 	return f.keeper.close()
 }
 
@@ -262,7 +241,9 @@ func (f *Feed) Run(ctx context.Context) {
 			}
 		case <-warm:
 			// Turning to another replica then costs one round trip, not four.
-			f.eachLine((*grpc.ClientConn).Connect)
+			for _, conn := range f.dialled {
+				conn.Connect()
+			}
 		}
 	}
 }

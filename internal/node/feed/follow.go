@@ -72,9 +72,11 @@ func (fo *follower) follow(ctx context.Context) {
 	f, log := fo.feed, fo.log
 	direct := &route{rest: 100 * time.Millisecond, patience: silence, grace: firstGrace}
 	relays := &route{rest: 500 * time.Millisecond, patience: silence}
-	// This replica may be alone in not hearing the owner. Authority is another matter: only the leader follows that.
+	// This replica may be alone in not hearing the owner. Siblings don't follow authority, but they can carry a call.
 	if log.Kind == msg.Log_CLAIMS && len(f.siblings) > 0 {
 		relays.nations = append(relays.nations, stop{source{f.self.Nation, 0}, len(f.siblings)})
+	} else if log.Kind == msg.Log_AUTHORITY && f.leaders[log.Nation] != nil {
+		relays.nations = append(relays.nations, stop{source{f.self.Nation, 0}, 1})
 	}
 	for _, nation := range f.partners() {
 		replicas := len(f.config.Charter.Nations[nation].Replicas)
@@ -200,21 +202,20 @@ func (fo *follower) stream(ctx context.Context, r *route, held *hold) (*msg.Chun
 	from := r.source()
 	call, hangUp := context.WithCancelCause(ctx)
 	defer hangUp(nil)
-	line := fo.feed.line(fo.log.Kind, from)
-	watchdog := &watchdog{readBytes: fo.feed.readBytes[line], hangUp: hangUp}
+	line := fo.feed.line(fo.log, from)
+	watchdog := &watchdog{inflow: line.inflow, hangUp: hangUp}
 	watchdog.start(r.patience, r.grace)
 	defer watchdog.stop()
 
 	began := time.Now()
-	partner := wire.NewPartnerClient(line)
-	stream, err := partner.Follow(call, fo.cursor(), grpc.MaxCallRecvMsgSize(maxChunkMessageBytes))
+	stream, err := line.Follow(call, fo.cursor(), grpc.MaxCallRecvMsgSize(maxChunkMessageBytes))
 	if err != nil {
 		return nil, explain(call, err)
 	}
 	if header, _ := stream.Header(); header != nil {
 		r.answered(time.Since(began))
 	}
-	inbox, supplier := newInbox(call, fo.log, stream), &supplier{partner: partner, challenges: fo.feed.challenges[line]}
+	inbox, supplier := newInbox(call, fo.log, stream), &supplier{line: line}
 	for deadline, first := time.Now().Add(backlogSilence), true; ; first = false {
 		watchdog.start(time.Until(deadline), r.grace)
 		chunk, level, err := inbox.next()

@@ -3,26 +3,65 @@ package feed
 import (
 	"google.golang.org/grpc"
 
+	"accord.example/boreal/internal/rules/chain"
+	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/msg"
 )
 
-// line returns the connection to a source. Siblings are numbered without this replica.
-func (f *Feed) line(kind msg.Log, to source) *grpc.ClientConn {
-	if to.nation == f.self.Nation {
-		return f.siblings[to.replica]
-	}
-	return f.lines[kind][to.nation][to.replica]
+// A line is a connection to a source.
+type line struct {
+	wire.PartnerClient
+	mirror     wire.MirrorClient // only a sibling serves it
+	inflow     *wire.Inflow
+	challenges *challenges
 }
 
-func (f *Feed) eachLine(do func(*grpc.ClientConn)) {
-	for _, line := range f.siblings {
-		do(line)
+func (f *Feed) newLine(conn grpc.ClientConnInterface, inflow *wire.Inflow) *line {
+	return &line{wire.NewPartnerClient(conn), wire.NewMirrorClient(conn), inflow, newChallenges(len(f.tracks))}
+}
+
+// dial returns a line to each of a nation's replicas but this one.
+func (f *Feed) dial(nation int) (lines []*line, err error) {
+	for replica := range f.config.Charter.Nations[nation].Replicas {
+		to, inflow := wire.Identity{Role: wire.Replica, Nation: nation, Index: replica}, new(wire.Inflow)
+		if to == f.self {
+			continue
+		}
+		conn, err := f.config.Endpoint.DialOver(f.config.Endpoint.Path(to), to, inflow)
+		if err != nil {
+			return nil, err
+		}
+		f.dialled, lines = append(f.dialled, conn), append(lines, f.newLine(conn, inflow))
 	}
-	for _, nations := range f.lines {
-		for _, replicas := range nations {
-			for _, line := range replicas {
-				do(line)
+	return lines, nil
+}
+
+func (f *Feed) dialAll() (err error) {
+	f.leaders = make([]*line, len(f.tracks))
+	for kind := range f.lines {
+		f.lines[kind] = make([][]*line, len(f.tracks))
+	}
+	for _, nation := range f.partners() {
+		for kind := range f.lines {
+			if f.lines[kind][nation], err = f.dial(nation); err != nil {
+				return err
 			}
 		}
+		if f.config.Leader != nil {
+			f.leaders[nation] = f.newLine(f.config.Leader(nation))
+		}
 	}
+	f.siblings, err = f.dial(f.self.Nation)
+	return err
+}
+
+// line returns the connection to a source of a log. Siblings are numbered without this replica.
+func (f *Feed) line(log chain.Log, to source) *line {
+	switch {
+	case to.nation != f.self.Nation:
+		return f.lines[log.Kind][to.nation][to.replica]
+	case log.Kind == msg.Log_AUTHORITY:
+		return f.leaders[log.Nation]
+	}
+	return f.siblings[to.replica]
 }

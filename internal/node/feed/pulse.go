@@ -126,9 +126,8 @@ func newChallenges(nations int) *challenges {
 
 // A supplier is a source that has brought news of a log.
 type supplier struct {
-	partner    wire.PartnerClient
-	challenges *challenges // the line's
-	asked      atomic.Bool // one of our own is open
+	*line
+	asked atomic.Bool // one of our own is open
 }
 
 // supplier returns the source that brings the log, or nil if none does.
@@ -149,5 +148,5 @@ func (s *supplier) pulse(ctx context.Context, caller int, challenge *wire.Challe
 			return nil, ctx.Err()
 		}
 	}
-	return s.partner.Pulse(ctx, challenge, grpc.MaxCallRecvMsgSize(mostBytes))
+	return s.Pulse(ctx, challenge, grpc.MaxCallRecvMsgSize(mostBytes))
 }

@@ -93,14 +93,14 @@ func (fo *follower) askSiblings(ctx context.Context) []*wire.Reach {
 	reaches := make([]*wire.Reach, len(fo.feed.siblings))
 	var asking sync.WaitGroup
 	for i, line := range fo.feed.siblings {
-		asking.Go(func() { reaches[i], _ = wire.NewMirrorClient(line).Extent(ctx, fo.shelf()) })
+		asking.Go(func() { reaches[i], _ = line.mirror.Extent(ctx, fo.shelf()) })
 	}
 	asking.Wait()
 	return reaches
 }
 
 // drawLevel brings our copy up to a position that a sibling has.
-func (fo *follower) drawLevel(ctx context.Context, sibling *grpc.ClientConn, position uint64) error {
+func (fo *follower) drawLevel(ctx context.Context, sibling *line, position uint64) error {
 	if fo.feed.end(fo.log) >= position {
 		return nil
 	}
@@ -117,7 +117,7 @@ func (fo *follower) drawLevel(ctx context.Context, sibling *grpc.ClientConn, pos
 	watchdog := time.AfterFunc(backlogSilence, hangUp)
 	defer watchdog.Stop()
 
-	chunks, err := wire.NewPartnerClient(sibling).Follow(call, fo.cursor(), grpc.MaxCallRecvMsgSize(maxChunkMessageBytes))
+	chunks, err := sibling.Follow(call, fo.cursor(), grpc.MaxCallRecvMsgSize(maxChunkMessageBytes))
 	for err == nil && fo.feed.end(fo.log) < position {
 		chunk, broke := receive(chunks, watchdog)
 		if err = broke; err == nil {
@@ -134,11 +134,11 @@ func (fo *follower) drawLevel(ctx context.Context, sibling *grpc.ClientConn, pos
 // copyFrom puts a sibling's whole copy in the place of ours. A copy that breaks off leaves us with
 // nothing, not even what the partner had sent. So the wait before the next try doubles each time,
 // to let the partner fill the mirror instead.
-func (fo *follower) copyFrom(ctx context.Context, sibling *grpc.ClientConn, watchdog *time.Timer) error {
+func (fo *follower) copyFrom(ctx context.Context, sibling *line, watchdog *time.Timer) error {
 	if time.Now().Before(fo.nextCopy) {
 		return errCopyRests
 	}
-	records, err := wire.NewMirrorClient(sibling).Copy(ctx, fo.shelf(), grpc.MaxCallRecvMsgSize(maxRecordsMessageBytes))
+	records, err := sibling.mirror.Copy(ctx, fo.shelf(), grpc.MaxCallRecvMsgSize(maxRecordsMessageBytes))
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/rules/chain"
+	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/rules/mirror"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -66,6 +67,23 @@ func (f *Feed) Direct(nation int) bool { return f.tracks[nation][msg.Log_CLAIMS]
 func (f *Feed) Abreast(nation int) bool {
 	now, tracks := time.Now(), &f.tracks[nation]
 	return !f.keeper.damaged.Load() && tracks[msg.Log_CLAIMS].abreast(now) && !tracks[msg.Log_AUTHORITY].inBacklog(now)
+}
+
+// Freshness says whether the mirror shows what a nation has free. It is Up while news comes in, by any route, and we have caught
+// up with it. It is Unknown while a backlog is crossing, or this replica's own disk holds the mirror back. It reads no store.
+func (f *Feed) Freshness(nation int) health.State {
+	now, claims := time.Now(), &f.tracks[nation][msg.Log_CLAIMS]
+	switch news := claims.assured(now); {
+	case nation == f.self.Nation:
+		return health.Up
+	case f.Damaged() || f.keeper.stall.lags() || f.tracks[nation][msg.Log_AUTHORITY].inBacklog(now):
+		return health.Unknown
+	case claims.abreast(now) || !news.Direct && f.Hears(nation):
+		return health.Up
+	case news.Reachable || !f.Filled(nation) || claims.drewLately(now):
+		return health.Unknown
+	}
+	return health.Down
 }
 
 // Filled reports whether the mirror has caught up with a partner's claims since this

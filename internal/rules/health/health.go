@@ -104,9 +104,10 @@ func (d *Detector) State(now time.Duration, peer int) State {
 // Heard notes bytes from a peer which show that the link worked both ways, age ago.
 func (d *Detector) Heard(now time.Duration, peer int, age time.Duration) {
 	at, p := d.read(now)-max(age, 0), &d.peers[peer]
-	if !p.heard || at > p.heardAt {
-		p.heard, p.heardAt = true, at
+	if !p.heard {
+		p.heard, p.heardAt, p.expectedUntil = true, at, 0
 	}
+	p.heardAt = max(p.heardAt, at)
 }
 
 // Measured notes a round trip to a peer. A slower link is believed at once and a faster one by

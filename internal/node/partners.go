@@ -1,0 +1,20 @@
+package node
+
+import "accord.example/boreal/internal/rules/health"
+
+// Partners says how this replica stands with each nation.
+func (n *Node) Partners() []health.Partner {
+	partners := n.peers.Partners()
+	for nation := range partners {
+		partners[nation].Mirror = n.feed.Freshness(nation)
+	}
+	return partners
+}
+
+// leader is the replica that partners should call, or -1 if this one knows of none.
+func (n *Node) leader() int {
+	if !n.current() {
+		return -1
+	}
+	return n.replica.Status().Leader
+}

@@ -1,0 +1,172 @@
+package peers
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"accord.example/boreal/internal/rules/health"
+	"accord.example/boreal/internal/wire"
+)
+
+// A partner is the links to one nation. As a grpc.ClientConnInterface, it calls that nation's leader.
+type partner struct {
+	peers  *Peers
+	nation int
+	direct []*link
+	inflow wire.Inflow // of all its links
+
+	// These are guarded by the mu of Peers.
+	route   *link         // the one that calls take, or nil
+	routed  chan struct{} // closed when that changes
+	detour  detour
+	detours int // how many have been tried since the last direct route, so that go-betweens take turns
+}
+
+// A detour is a link through a go-between. The zero value is none.
+type detour struct {
+	*link
+	through *link
+	stop    context.CancelFunc
+	// It is given up if it has not been the route for its patience, which allows for a handshake.
+	usedAt, patience time.Duration
+}
+
+// broken reports whether a detour that is not the route has worked before, or has lost its go-between.
+func (d detour) broken() bool { return !d.echoedAt.IsZero() || d.through.hears(d.to.Nation) == nil }
+
+// choose picks the route: a direct link to the leader, or else the detour. It needs mu.
+func (r *partner) choose() {
+	var route *link
+	if i := slices.IndexFunc(r.direct, (*link).leads); i >= 0 {
+		route, r.detours = r.direct[i], 0
+	}
+	for _, l := range r.direct { // any replica may be the next leader, or know a way to it
+		l.wanted = route == nil || l == route || r.nation == r.peers.self.Nation
+	}
+	if route == nil && r.detour.leads() {
+		route = r.detour.link
+	}
+	if route == r.route {
+		return
+	}
+	close(r.routed)
+	r.route, r.routed = route, make(chan struct{})
+	for _, l := range r.direct {
+		if route != nil && !l.up() {
+			l.endCalls()
+			l.calls, l.endCalls = context.WithCancel(context.Background())
+		}
+	}
+}
+
+// tick looks for a detour while there is no route. It needs mu.
+func (r *partner) tick(ctx context.Context) {
+	p, now := r.peers, r.peers.now()
+	for _, l := range r.direct {
+		l.detector.Tick(now)
+	}
+	if l := r.route; l != nil {
+		if at := r.inflow.HeardAt(l.echoedAt); at.After(l.echoedAt) { // its echoes wait behind a large answer
+			l.detector.Heard(now, 0, time.Since(at))
+			p.detector.Heard(now, r.nation, time.Since(at))
+		}
+	}
+	if r.choose(); r.detour.link != nil {
+		if r.detour.detector.Tick(now); r.route == r.detour.link {
+			r.detour.usedAt = now
+		} else if now-r.detour.usedAt > r.detour.patience || r.route == nil && r.detour.broken() {
+			r.detour.stop()
+			r.detour = detour{}
+		}
+	}
+	if r.route != nil || r.nation == p.self.Nation {
+		return
+	}
+	between := r.goBetweens()
+	if len(between) > 0 || slices.ContainsFunc(r.direct, (*link).up) {
+		p.detector.Expect(now, r.nation)
+	}
+	if len(between) > 0 && r.detour.link == nil {
+		r.startDetour(ctx, between[r.detours%len(between)])
+		r.detours++
+	}
+}
+
+// goBetweens returns the links to replicas that hear the partner's leader, the shortest way first. It needs mu.
+func (r *partner) goBetweens() (between []*link) {
+	for _, nation := range r.peers.nations {
+		for _, l := range nation.direct {
+			if l.wanted && l.hears(r.nation) != nil {
+				between = append(between, l)
+			}
+		}
+	}
+	slices.SortStableFunc(between, func(a, b *link) int { return cmp.Compare(a.roundTripTo(r.nation), b.roundTripTo(r.nation)) })
+	return between
+}
+
+// roundTripTo is that of a detour through the link, by the go-between's word.
+func (l *link) roundTripTo(nation int) time.Duration {
+	return min(l.detector.RoundTrip(0)+time.Duration(l.hears(nation).GetRoundTripMs())*time.Millisecond, health.LongestRoundTrip)
+}
+
+func (r *partner) startDetour(ctx context.Context, through *link) {
+	const handshakeTrips = 4
+	leader := through.hears(r.nation)
+	l, err := r.newLink(through.tunnel(identityOf(leader)), identityOf(leader))
+	if err != nil {
+		return // the go-between has named a replica that the charter lacks
+	}
+	ctx, stop := context.WithCancel(ctx)
+	roundTrip := through.roundTripTo(r.nation)
+	r.detour = detour{link: l, through: through, stop: stop, usedAt: r.peers.now(), patience: handshakeTrips*roundTrip + health.CallTimeout(roundTrip)}
+	r.peers.running.Go(func() { l.run(ctx) })
+}
+
+var errNoRoute = status.Error(codes.Unavailable, "no route to the partner's leader is known")
+
+// Invoke makes a call; see Peers.Leader.
+func (r *partner) Invoke(ctx context.Context, method string, request, answer any, options ...grpc.CallOption) error {
+	for {
+		conn, calls, changed := r.current()
+		if conn != nil {
+			call, cancel := context.WithCancel(ctx)
+			defer cancel()
+			defer context.AfterFunc(calls, cancel)()
+			err := conn.Invoke(call, method, request, answer, options...)
+			if err != nil && calls.Err() != nil {
+				return errNoRoute
+			}
+			return err
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return status.FromContextError(ctx.Err()).Err()
+		}
+	}
+}
+
+// NewStream opens a stream; see Peers.Leader.
+func (r *partner) NewStream(ctx context.Context, kind *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
+	conn, _, _ := r.current()
+	if conn == nil {
+		return nil, errNoRoute
+	}
+	return conn.NewStream(ctx, kind, method, options...)
+}
+
+func (r *partner) current() (conn *grpc.ClientConn, calls context.Context, changed <-chan struct{}) {
+	r.peers.mu.Lock()
+	defer r.peers.mu.Unlock()
+	if r.route == nil {
+		return nil, nil, r.routed
+	}
+	return r.route.conn, r.route.calls, r.routed
+}

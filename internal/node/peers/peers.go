@@ -1,0 +1,113 @@
+// Package peers keeps one replica in touch with every partner's leader, by any route, and says which of them are up.
+//
+// A replica sends heartbeats to its siblings and to each partner's leader (link.go). Each echo names the leaders that its
+// sender hears. If a partner's leader is silent, but another replica hears it, that one is asked to carry a connection
+// to it (partner.go, tunnel.go). The go-between may be a sibling, a follower of that partner's, or a third nation's leader.
+//
+// TLS runs from end to end through the go-between. So both ends know who the other is, as on any connection, and
+// a go-between can delay or drop a call, but not read, forge or replay one.
+package peers
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/rules/health"
+	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/charter"
+)
+
+// Config is what Peers needs from its replica.
+type Config struct {
+	Charter  *charter.Charter
+	Endpoint *wire.Endpoint
+	Leader   func() int // the replica that leads this nation, or -1. It is called often
+}
+
+// Peers is one replica's routes to the others.
+type Peers struct {
+	config  Config
+	self    wire.Identity
+	began   time.Time
+	running sync.WaitGroup
+
+	mu       sync.Mutex // guards the detector, and all that changes in nations and their links
+	detector *health.Detector
+	nations  []*partner // our own has only links to siblings
+}
+
+// New connects to nobody until Run.
+func New(config Config) (*Peers, error) {
+	p := &Peers{config: config, self: config.Endpoint.Self(), began: time.Now()}
+	p.detector = health.NewDetector(0, len(config.Charter.Nations), health.PartnerBeat)
+	for nation, members := range config.Charter.Nations {
+		partner := &partner{peers: p, nation: nation, routed: make(chan struct{})}
+		p.nations = append(p.nations, partner)
+		for replica := range members.Replicas {
+			if to := (wire.Identity{Role: wire.Replica, Nation: nation, Index: replica}); to != p.self {
+				l, err := partner.newLink(config.Endpoint.Path(to), to)
+				if err != nil {
+					return nil, err
+				}
+				partner.direct = append(partner.direct, l)
+			}
+		}
+	}
+	return p, nil
+}
+
+func (p *Peers) now() time.Duration { return time.Since(p.began) }
+
+// Run sends heartbeats and keeps routes until ctx ends, and then closes every connection.
+func (p *Peers) Run(ctx context.Context) {
+	defer p.running.Wait()
+	for _, partner := range p.nations {
+		for _, l := range partner.direct {
+			p.running.Go(func() { l.run(ctx) })
+		}
+	}
+	for ok := true; ok; ok = clock.Pause(ctx, clock.UntilBeat(health.TickEvery, 0)) {
+		p.mu.Lock()
+		p.detector.Tick(p.now())
+		for _, partner := range p.nations {
+			partner.tick(ctx)
+		}
+		p.mu.Unlock()
+	}
+}
+
+// Partners judges every nation's leader. It leaves Mirror for the caller to fill in. Our own nation is Up.
+func (p *Peers) Partners() []health.Partner {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	all, now := make([]health.Partner, len(p.nations)), p.now()
+	for nation := range all {
+		all[nation] = health.Partner{State: p.detector.State(now, nation), RoundTrip: p.detector.RoundTrip(nation)}
+	}
+	all[p.self.Nation] = health.Partner{State: health.Up}
+	return all
+}
+
+// cutOff reports whether most partners are Down. It needs mu.
+func (p *Peers) cutOff() bool {
+	down := 0
+	for nation := range p.nations {
+		if nation != p.self.Nation && p.detector.State(p.now(), nation) == health.Down {
+			down++
+		}
+	}
+	return 2*down > len(p.nations)-1
+}
+
+// Leader returns a connection to whichever replica leads a partner. A call waits for a route until its context ends, and
+// is sent once. It fails if its route falls silent and another is found. A stream fails at once if there is no route.
+func (p *Peers) Leader(nation int) grpc.ClientConnInterface { return p.nations[nation] }
+
+// Gauged is Leader, with the gauge of what arrives from there.
+func (p *Peers) Gauged(nation int) (grpc.ClientConnInterface, *wire.Inflow) {
+	return p.nations[nation], &p.nations[nation].inflow
+}

@@ -1,0 +1,88 @@
+package peers
+
+import (
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"accord.example/boreal/internal/wire"
+)
+
+// carriedBytesS is how much a replica carries for one partner, both ways together.
+const carriedBytesS = 4 << 20
+
+type service struct {
+	wire.UnimplementedRouteServer
+	peers *Peers
+	paces []*rate.Limiter // by nation
+}
+
+// Register serves heartbeats and tunnels to other replicas.
+func (p *Peers) Register(server grpc.ServiceRegistrar) {
+	s := &service{peers: p}
+	for range p.nations {
+		s.paces = append(s.paces, rate.NewLimiter(carriedBytesS, carriedBytesS))
+	}
+	s.paces[p.self.Nation].SetLimit(rate.Inf)
+	wire.RegisterRouteServer(server, s)
+}
+
+func (s *service) Beat(stream wire.Route_BeatServer) error {
+	for limiter := beatLimiter(); ; {
+		ping, err := stream.Recv()
+		if err == nil {
+			err = limiter.Wait(stream.Context())
+		}
+		if err == nil {
+			err = stream.Send(&wire.Echo{SentUs: ping.SentUs, Leader: int32(s.peers.config.Leader()), Hears: s.peers.leadersHeard()})
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (p *Peers) leadersHeard() (leaders []*wire.Leader) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, r := range p.nations {
+		if l := r.route; l != nil && l != r.detour.link {
+			leaders = append(leaders, &wire.Leader{Nation: int32(r.nation), Replica: int32(l.to.Index), RoundTripMs: uint32(l.detector.RoundTrip(0).Milliseconds())})
+		}
+	}
+	return leaders
+}
+
+// Carry connects only to processes of the charter. A partner is carried only to a leader that this replica hears.
+func (s *service) Carry(stream wire.Route_CarryServer) error {
+	p := s.peers
+	caller, _ := wire.Caller(stream.Context())
+	first, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	var to wire.Identity
+	if about, ok := first.About.(*wire.Parcel_ToStation); ok && caller.Nation == p.self.Nation {
+		to = wire.Identity{Role: wire.Station, Index: int(about.ToStation)}
+	}
+	for _, leader := range p.leadersHeard() {
+		if wanted := first.GetToLeader(); wanted != nil && wanted.Nation == leader.Nation && wanted.Replica == leader.Replica {
+			to = identityOf(leader)
+		}
+	}
+	if to.Role == 0 {
+		return status.Error(codes.FailedPrecondition, "this replica carries no connection of yours to there")
+	}
+	conn, err := p.config.Endpoint.Path(to)(stream.Context())
+	if err != nil {
+		return status.Errorf(codes.Unavailable, "this replica can't reach %v either", to)
+	}
+	_ = stream.Send(new(wire.Parcel)) // if that fails, so does the splice
+	splice(stream, conn, s.paces[caller.Nation])
+	return nil
+}
+
+func identityOf(leader *wire.Leader) wire.Identity {
+	return wire.Identity{Role: wire.Replica, Nation: int(leader.Nation), Index: int(leader.Replica)}
+}

@@ -1,0 +1,107 @@
+package peers
+
+import (
+	"context"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/wire"
+)
+
+// parcelBytes holds a whole TLS record.
+const parcelBytes = 17 << 10
+
+// tunnel returns a path through the replica at the link's end.
+func (l *link) tunnel(to wire.Identity) wire.Path {
+	first := &wire.Parcel{About: &wire.Parcel_ToLeader{ToLeader: &wire.Leader{Nation: int32(to.Nation), Replica: int32(to.Index)}}}
+	if to.Role == wire.Station {
+		first.About = &wire.Parcel_ToStation{ToStation: int32(to.Index)}
+	}
+	return func(dialling context.Context) (net.Conn, error) {
+		ctx, hangUp := context.WithCancel(context.Background())
+		defer context.AfterFunc(dialling, hangUp)()
+		stream, err := wire.NewRouteClient(l.conn).Carry(ctx)
+		if err == nil {
+			_ = stream.Send(first) // Recv says why that failed
+			_, err = stream.Recv()
+		}
+		if err != nil {
+			hangUp()
+			return nil, err
+		}
+		near, far := net.Pipe()
+		go func() {
+			defer hangUp()
+			splice(stream, far, rate.NewLimiter(rate.Inf, 0))
+		}()
+		return near, nil
+	}
+}
+
+// A parcelStream is either end of Route.Carry.
+type parcelStream interface {
+	Context() context.Context
+	Send(*wire.Parcel) error
+	Recv() (*wire.Parcel, error)
+}
+
+// splice copies both ways until either ends, and closes conn. The caller must then end the stream.
+func splice(stream parcelStream, conn net.Conn, pace *rate.Limiter) {
+	const leastBytes = 1 << 10 // what a parcel costs, however small
+	defer conn.Close()
+	ctx, end := context.WithCancel(stream.Context())
+	paced := func(bytes int) bool { return pace.WaitN(ctx, max(bytes, leastBytes)) == nil }
+	go func() {
+		defer end()
+		for {
+			parcel, err := stream.Recv()
+			if err != nil || !paced(len(parcel.GetData())) {
+				return
+			}
+			if _, err := conn.Write(parcel.GetData()); err != nil {
+				return
+			}
+		}
+	}()
+	go func() {
+		defer end()
+		for buffer := make([]byte, parcelBytes); ; {
+			n, err := conn.Read(buffer)
+			if err != nil || !paced(n) || stream.Send(&wire.Parcel{About: &wire.Parcel_Data{Data: buffer[:n]}}) != nil {
+				return
+			}
+		}
+	}()
+	<-ctx.Done()
+}
+
+// FindStation returns the first path on which a station answers a knock: this replica's own, or one
+// through a sibling. It returns nil once ctx has ended.
+func (p *Peers) FindStation(ctx context.Context, station int) (found wire.Path) {
+	const knockEvery, headStart = time.Second, 50 * time.Millisecond
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	var first sync.Once
+	search := func(path wire.Path) {
+		clock.Every(ctx, knockEvery, func() {
+			if wire.Knock(ctx, path) == nil {
+				first.Do(func() { found = path; stop() })
+			}
+		})
+	}
+	var searches sync.WaitGroup
+	to := wire.Identity{Role: wire.Station, Index: station}
+	for _, sibling := range p.nations[p.self.Nation].direct {
+		searches.Go(func() {
+			clock.Pause(ctx, headStart)
+			search(sibling.tunnel(to))
+		})
+	}
+	search(p.config.Endpoint.Path(to))
+	searches.Wait()
+	return found
+}
