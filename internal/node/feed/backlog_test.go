@@ -32,71 +32,74 @@ func TestABacklogOfAnySizeIsDueWithinThreeSeconds(t *testing.T) {
 }
 
 func TestARelayGivesTheOwnerAHeadStartAndThenSendsTheBacklog(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, charter.Size{Nations: 3, Replicas: 1}, links.Conditions{})
-	var waited atomic.Int64 // from the call until its first claims
-	relay := r.leader(2)
-	relay.lie.Store(new(func(cursor *wire.Cursor, stream chunkStream) error {
-		called := time.Now()
-		return relay.Feed.Follow(cursor, tampering{stream, func(chunk *msg.Chunk) {
-			if cursor.Nation == 1 && cursor.Log == msg.Log_CLAIMS && len(chunk.Entries) > 0 {
-				waited.CompareAndSwap(0, int64(time.Since(called)))
+	inVirtualTime(t, func(t *testing.T) {
+		r := newRig(t, charter.Size{Nations: 3, Replicas: 1}, links.Conditions{})
+		var waited atomic.Int64 // from the call until its first claims
+		relay := r.leader(2)
+		relay.lie.Store(new(func(cursor *wire.Cursor, stream chunkStream) error {
+			called := time.Now()
+			return relay.Feed.Follow(cursor, tampering{stream, func(chunk *msg.Chunk) {
+				if cursor.Nation == 1 && cursor.Log == msg.Log_CLAIMS && len(chunk.Entries) > 0 {
+					waited.CompareAndSwap(0, int64(time.Since(called)))
+				}
+			}})
+		}))
+		r.cut(0, 1, links.Reset)
+		heal := r.cut(0, 2, links.Reset)
+		r.write(1, func(s store.Store) {
+			for serial := range uint64(leastHeldBack) {
+				claims(1).AppendClaims(s, []*msg.Claim{{Order: serial + 1, Start: 100, DurationS: 1, State: msg.State_ACCEPTED}})
 			}
-		}})
-	}))
-	r.cut(0, 1, links.Reset)
-	heal := r.cut(0, 2, links.Reset)
-	r.write(1, func(s store.Store) {
-		for serial := range uint64(leastHeldBack) {
-			claims(1).AppendClaims(s, []*msg.Claim{{Order: serial + 1, Start: 100, DurationS: 1, State: msg.State_ACCEPTED}})
+		})
+		r.startAll().until("the relay has the claims", func() bool { return relay.Partner(1).Orders == leastHeldBack })
+		heal()
+		r.until("they are passed on", func() bool { return r.leader(0).Partner(1).Orders == leastHeldBack })
+		if waited := time.Duration(waited.Load()); waited < ownersHeadStart {
+			t.Errorf("the relay began after only %v", waited)
 		}
 	})
-	r.startAll().until("the relay has the claims", func() bool { return relay.Partner(1).Orders == leastHeldBack })
-	heal()
-	r.until("they are passed on", func() bool { return r.leader(0).Partner(1).Orders == leastHeldBack })
-	if waited := time.Duration(waited.Load()); waited < ownersHeadStart {
-		t.Errorf("the relay began after only %v", waited)
-	}
 }
 
 func TestManyPartnersBacklogsGoThroughRaftAFewChunksAtATime(t *testing.T) {
-	t.Parallel()
-	const nations, notices = 7, 256
-	r := newRig(t, charter.Size{Nations: nations, Replicas: 1}, links.Conditions{})
-	r.commitTakes = 500 * time.Millisecond
-	for n := 1; n < nations; n++ {
-		for range notices {
-			r.announce(n, "a deed")
+	inVirtualTime(t, func(t *testing.T) {
+		const nations, notices = 7, 256
+		r := newRig(t, charter.Size{Nations: nations, Replicas: 1}, links.Conditions{})
+		r.commitTakes = 500 * time.Millisecond
+		for n := 1; n < nations; n++ {
+			for range notices {
+				r.announce(n, "a deed")
+			}
 		}
-	}
-	r.startAll()
-	for n := 1; n < nations; n++ {
-		r.sees(0, n, notices)
-	}
-	r.write(0, func(store.Store) {
-		if most := r.nations[0].mostCommitting; most > noticesAtOnce {
-			t.Errorf("orders had to wait behind %d notices", most)
+		r.startAll()
+		for n := 1; n < nations; n++ {
+			r.sees(0, n, notices)
 		}
+		r.write(0, func(store.Store) {
+			if most := r.nations[0].mostCommitting; most > noticesAtOnce {
+				t.Errorf("orders had to wait behind %d notices", most)
+			}
+		})
 	})
 }
 
 func TestPartnersWhoseNoticesAreNotDueHoldUpNoOther(t *testing.T) {
-	t.Parallel()
-	const nations, last = 6, 5
-	r := newRig(t, charter.Size{Nations: nations, Replicas: 1}, links.Conditions{})
-	var waiting atomic.Int32
-	r.due = func(nation int) bool { waiting.Add(1); return nation == last }
-	for n := 1; n < last; n++ {
-		for range noticesAtOnce / (last - 1) {
-			r.announce(n, "a timetable for next year")
+	inVirtualTime(t, func(t *testing.T) {
+		const nations, last = 6, 5
+		r := newRig(t, charter.Size{Nations: nations, Replicas: 1}, links.Conditions{})
+		var waiting atomic.Int32
+		r.due = func(nation int) bool { waiting.Add(1); return nation == last }
+		for n := 1; n < last; n++ {
+			for range noticesAtOnce / (last - 1) {
+				r.announce(n, "a timetable for next year")
+			}
 		}
-	}
-	r.startAll().until("every nation has those chunks", func() bool { return waiting.Load() >= (nations-1)*(last-1) })
-	r.announce(last, "a deed")
-	r.sees(0, last, 1)
-	if early := r.notices(0, 1); len(early) > 0 {
-		t.Errorf("%d notices were committed before they were due", len(early))
-	}
+		r.startAll().until("every nation has those chunks", func() bool { return waiting.Load() >= (nations-1)*(last-1) })
+		r.announce(last, "a deed")
+		r.sees(0, last, 1)
+		if early := r.notices(0, 1); len(early) > 0 {
+			t.Errorf("%d notices were committed before they were due", len(early))
+		}
+	})
 }
 
 func TestOnlyALongBacklogOfAuthorityYieldsToClaims(t *testing.T) {
@@ -139,59 +142,62 @@ func TestEndlessClaimsHaveTheWayForTenSecondsAndThenSeldom(t *testing.T) {
 }
 
 func TestAReplicaThatIsSlowToTakeTheOwnersEntriesCallsNoRelay(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, charter.Size{Nations: 3, Replicas: 1}, links.Conditions{})
-	r.commitTakes = 2 * (silence + detourAfter)
-	r.startAll().hears(0, 1, "directly", directly)
-	r.announce(1, "a deed")
-	r.until("the commit has begun", func() (begun bool) {
-		r.write(0, func(store.Store) { begun = r.nations[0].committing > 0 })
-		return begun
-	})
-	r.until("it has ended", func() bool {
-		direct := r.leader(0).track(authority(1)).direct(time.Now())
-		ended := len(r.notices(0, 1)) > 0
-		if !direct && !ended {
-			t.Fatal("our own slowness was taken for the owner's silence")
-		}
-		return ended
+	inVirtualTime(t, func(t *testing.T) {
+		r := newRig(t, charter.Size{Nations: 3, Replicas: 1}, links.Conditions{})
+		r.commitTakes = 2 * (silence + detourAfter)
+		r.startAll().hears(0, 1, "directly", directly)
+		r.announce(1, "a deed")
+		r.until("the commit has begun", func() (begun bool) {
+			r.write(0, func(store.Store) { begun = r.nations[0].committing > 0 })
+			return begun
+		})
+		r.until("it has ended", func() bool {
+			direct := r.leader(0).track(authority(1)).direct(time.Now())
+			ended := len(r.notices(0, 1)) > 0
+			if !direct && !ended {
+				t.Fatal("our own slowness was taken for the owner's silence")
+			}
+			return ended
+		})
 	})
 }
 
 // A borrower gives up on a lender that is not abreast, and refuses the orders that waited.
 func TestALenderStaysAbreastWhileItsDeedIsSlowToCommit(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, links.Conditions{})
-	r.commitTakes = 2 * (silence + detourAfter)
-	r.startAll().hears(0, 1, "directly", directly)
-	r.announce(1, "a deed")
-	r.until("the commit has begun", func() (begun bool) {
-		r.write(0, func(store.Store) { begun = r.nations[0].committing > 0 })
-		return begun
-	})
-	r.until("it has ended", func() bool {
-		if !r.leader(0).Abreast(1) {
-			t.Fatal("our own slowness was taken for the lender's silence")
-		}
-		return len(r.notices(0, 1)) > 0
+	inVirtualTime(t, func(t *testing.T) {
+		r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, links.Conditions{})
+		r.commitTakes = 2 * (silence + detourAfter)
+		r.startAll().hears(0, 1, "directly", directly)
+		r.announce(1, "a deed")
+		r.until("the commit has begun", func() (begun bool) {
+			r.write(0, func(store.Store) { begun = r.nations[0].committing > 0 })
+			return begun
+		})
+		r.until("it has ended", func() bool {
+			if !r.leader(0).Abreast(1) {
+				t.Fatal("our own slowness was taken for the lender's silence")
+			}
+			return len(r.notices(0, 1)) > 0
+		})
 	})
 }
 
 // Only leaders follow authority, so a new one begins each log with whatever came during the election.
 func TestANewLeaderMayBorrowWhileItTakesInALendersFirstChunk(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, links.Conditions{})
-	r.commitTakes = 2 * (silence + detourAfter)
-	r.announce(1, "during the election")
-	r.startAll().until("the commit has begun", func() (begun bool) {
-		r.write(0, func(store.Store) { begun = r.nations[0].committing > 0 })
-		return begun && r.leader(0).Hears(1)
-	})
-	r.until("it has ended", func() bool {
-		if !r.leader(0).Abreast(1) {
-			t.Fatal("one chunk was taken for a backlog")
-		}
-		return len(r.notices(0, 1)) > 0
+	inVirtualTime(t, func(t *testing.T) {
+		r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, links.Conditions{})
+		r.commitTakes = 2 * (silence + detourAfter)
+		r.announce(1, "during the election")
+		r.startAll().until("the commit has begun", func() (begun bool) {
+			r.write(0, func(store.Store) { begun = r.nations[0].committing > 0 })
+			return begun && r.leader(0).Hears(1)
+		})
+		r.until("it has ended", func() bool {
+			if !r.leader(0).Abreast(1) {
+				t.Fatal("one chunk was taken for a backlog")
+			}
+			return len(r.notices(0, 1)) > 0
+		})
 	})
 }
 

@@ -3,6 +3,7 @@ package feed
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"accord.example/boreal/internal/platform/store"
@@ -17,10 +18,22 @@ const editionLife = heartbeatEvery / 8
 // up to the same position. Most readers are at its end and are woken together, so one read and one
 // signature serve them all.
 type edition struct {
-	once    sync.Once
+	begun   atomic.Bool
+	written chan struct{}
 	chunk   *msg.Chunk // nil if the replica has no state to read
 	end     uint64     // of the log
 	current bool
+}
+
+func newEdition() *edition { return &edition{written: make(chan struct{})} }
+
+// once has the first reader write the edition, and the others wait for that.
+func (e *edition) once(write func()) {
+	if !e.begun.Swap(true) {
+		write()
+		close(e.written)
+	}
+	<-e.written
 }
 
 // A press holds the editions of a log for a moment.
@@ -47,7 +60,7 @@ func (p *press) share(now time.Time, grown <-chan struct{}, after uint64) *editi
 		p.editions, p.begun, p.grown = map[uint64]*edition{}, now, grown
 	}
 	if p.editions[after] == nil {
-		p.editions[after] = new(edition)
+		p.editions[after] = newEdition()
 	}
 	return p.editions[after]
 }

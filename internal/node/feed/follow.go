@@ -47,7 +47,7 @@ type follower struct {
 	track *track
 	calls []calls // by the nation that is called
 
-	taking sync.Mutex
+	taking chan struct{} // a lock. It is held through a commit, and a mutex would stop the clock of tests
 	take   taker
 	commit func(context.Context, int, *msg.Chunk) error // for an authority log
 	skips  []*rate.Limiter                              // by the nation that brings the checkpoints
@@ -61,7 +61,7 @@ type follower struct {
 }
 
 func (f *Feed) newFollower(log chain.Log, take taker) *follower {
-	fo := &follower{feed: f, log: log, track: f.track(log), take: take, calls: make([]calls, len(f.tracks))}
+	fo := &follower{feed: f, log: log, track: f.track(log), take: take, taking: make(chan struct{}, 1), calls: make([]calls, len(f.tracks))}
 	for range f.tracks {
 		fo.skips = append(fo.skips, rate.NewLimiter(rate.Every(skipEvery), skipsAtOnce))
 	}
@@ -275,8 +275,8 @@ func (fo *follower) hear(ctx context.Context, chunk *msg.Chunk, via int, level b
 		fo.track.hold(time.Now())
 		defer fo.track.release()
 	}
-	fo.taking.Lock()
-	defer fo.taking.Unlock()
+	fo.taking <- struct{}{}
+	defer func() { <-fo.taking }()
 	if fo.skips[via].Tokens() < 1 {
 		if via == fo.log.Nation { // a relay may only be passing them on
 			fo.feed.report(via, errSkipsTooOften, nil)

@@ -2,7 +2,6 @@ package feed
 
 import (
 	"errors"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -35,7 +34,7 @@ func (r *rig) restart(n, i int, meanwhile func(*replica)) {
 	rep.stop()
 	meanwhile(rep)
 	var err error
-	rep.listener, err = net.Listen("tcp", r.charter.Nations[n].Replicas[i].Address)
+	rep.listener, err = r.under.Listen(r.charter.Nations[n].Replicas[i].Address)
 	check(r.t, err)
 	r.start(n, i)
 }
@@ -44,68 +43,72 @@ func TestAFailedWriteCostsOnlyTheMirror(t *testing.T) {
 	t.Parallel()
 	for _, part := range []string{".log", ".sst", "MANIFEST", "marker"} {
 		t.Run(part, func(t *testing.T) {
-			t.Parallel()
-			r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, links.Conditions{})
-			var full atomic.Bool
-			r.leader(0).files = failing(part, func() bool { return full.Swap(false) })
-			r.startAll().announce(1, "before")
-			r.sees(0, 1, 1)
-			first := r.leader(0).keeper.db
-			full.Store(true)
-			r.announce(1, "after")
-			r.until("the mirror is replaced", func() (replaced bool) {
-				_ = r.leader(0).WithMirror(func(*mirror.Mirror) {
-					if replaced = r.leader(0).keeper.db != first; !replaced {
-						_, _ = first.AsyncFlush()
-					}
+			inVirtualTime(t, func(t *testing.T) {
+				r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, links.Conditions{})
+				var full atomic.Bool
+				r.leader(0).files = failing(part, func() bool { return full.Swap(false) })
+				r.startAll().announce(1, "before")
+				r.sees(0, 1, 1)
+				first := r.leader(0).keeper.db
+				full.Store(true)
+				r.announce(1, "after")
+				r.until("the mirror is replaced", func() (replaced bool) {
+					_ = r.leader(0).WithMirror(func(*mirror.Mirror) {
+						if replaced = r.leader(0).keeper.db != first; !replaced {
+							_, _ = first.AsyncFlush()
+						}
+					})
+					return replaced
 				})
-				return replaced
+				r.sees(0, 1, 2)
 			})
-			r.sees(0, 1, 2)
 		})
 	}
 }
 
 func TestAMirrorComesBackWholeAfterAStartOnAFullDisk(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, links.Conditions{}).startAll()
-	r.announce(1, "before")
-	r.sees(0, 1, 1)
-	const failures = 2
-	var tries atomic.Int32
-	r.restart(0, 0, func(rep *replica) { rep.files = failing("MANIFEST", func() bool { return tries.Add(1) <= failures }) })
-	r.fills(r.leader(0), 1, 1)
-	if tries.Load() <= failures {
-		t.Errorf("the disk was tried only %d times", tries.Load())
-	}
+	inVirtualTime(t, func(t *testing.T) {
+		r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, links.Conditions{}).startAll()
+		r.announce(1, "before")
+		r.sees(0, 1, 1)
+		const failures = 2
+		var tries atomic.Int32
+		r.restart(0, 0, func(rep *replica) { rep.files = failing("MANIFEST", func() bool { return tries.Add(1) <= failures }) })
+		r.fills(r.leader(0), 1, 1)
+		if tries.Load() <= failures {
+			t.Errorf("the disk was tried only %d times", tries.Load())
+		}
+	})
 }
 
 func TestAMirrorComesBackSoonAfterItsDiskFailedForAMoment(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, links.Conditions{}).startAll()
-	r.announce(1, "before")
-	r.sees(0, 1, 1)
-	mended := sync.OnceValue(func() time.Time { return time.Now().Add(time.Second) })
-	r.restart(0, 0, func(rep *replica) { rep.files = failing("", func() bool { return time.Now().Before(mended()) }) })
-	r.fills(r.leader(0), 1, 1)
+	inVirtualTime(t, func(t *testing.T) {
+		r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, links.Conditions{}).startAll()
+		r.announce(1, "before")
+		r.sees(0, 1, 1)
+		mended := sync.OnceValue(func() time.Time { return time.Now().Add(time.Second) })
+		r.restart(0, 0, func(rep *replica) { rep.files = failing("", func() bool { return time.Now().Before(mended()) }) })
+		r.fills(r.leader(0), 1, 1)
+	})
 }
 
 func TestAReplicaWhoseMirrorCannotBeWrittenNeitherWaitsNorSpins(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, links.Conditions{}).startAll()
-	r.announce(1, "before")
-	r.sees(0, 1, 1)
-	var tries atomic.Int32
-	r.restart(0, 0, func(rep *replica) { rep.files = failing("", func() bool { tries.Add(1); return true }) })
-	r.announce(1, "after")
-	r.until("authority is heard", func() bool { return len(r.notices(0, 1)) == 2 })
-	r.until("the mirror has given up its room", func() bool {
-		_, err := os.Stat(filepath.Join(r.leader(0).dir, claimsFolder))
-		return err != nil && errors.Is(r.leader(0).WithMirror(func(*mirror.Mirror) {}), ErrMirrorDamaged)
+	inVirtualTime(t, func(t *testing.T) {
+		r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, links.Conditions{}).startAll()
+		r.announce(1, "before")
+		r.sees(0, 1, 1)
+		var tries atomic.Int32
+		r.restart(0, 0, func(rep *replica) { rep.files = failing("", func() bool { tries.Add(1); return true }) })
+		r.announce(1, "after")
+		r.until("authority is heard", func() bool { return len(r.notices(0, 1)) == 2 })
+		r.until("the mirror has given up its room", func() bool {
+			_, err := os.Stat(filepath.Join(r.leader(0).dir, claimsFolder))
+			return err != nil && errors.Is(r.leader(0).WithMirror(func(*mirror.Mirror) {}), ErrMirrorDamaged)
+		})
+		r.announce(0, "its own")
+		r.sees(1, 0, 1)
+		if most := int32(2 + renewalsAtOnce); tries.Load() > most {
+			t.Errorf("the disk was tried %d times, want at most %d", tries.Load(), most)
+		}
 	})
-	r.announce(0, "its own")
-	r.sees(1, 0, 1)
-	if most := int32(2 + renewalsAtOnce); tries.Load() > most {
-		t.Errorf("the disk was tried %d times, want at most %d", tries.Load(), most)
-	}
 }

@@ -53,106 +53,111 @@ func TestALyingRelayIsBlamedAndPassedOver(t *testing.T) {
 		"garbage":     {func(_ *Feed, _ *wire.Cursor, stream chunkStream) error { return stream.SendMsg(garbage{}) }, "malformed"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			r := newRig(t, charter.Size{Nations: 4, Replicas: 1}, links.Conditions{})
-			liar := r.leader(2)
-			liar.lie.Store(new(func(cursor *wire.Cursor, stream chunkStream) error {
-				if cursor.Nation != 1 {
-					return liar.Feed.Follow(cursor, stream)
+			inVirtualTime(t, func(t *testing.T) {
+				r := newRig(t, charter.Size{Nations: 4, Replicas: 1}, links.Conditions{})
+				liar := r.leader(2)
+				liar.lie.Store(new(func(cursor *wire.Cursor, stream chunkStream) error {
+					if cursor.Nation != 1 {
+						return liar.Feed.Follow(cursor, stream)
+					}
+					return test.lie(liar.Feed, cursor, stream)
+				}))
+				r.cut(0, 1, links.Reset)
+				heal := r.cut(0, 3, links.Reset)
+				r.announce(1, "the truth")
+				r.startAll().blames(0, 2, test.kind)
+				heal()
+				r.sees(0, 1, 1)
+				if got := r.notices(0, 1); got[0] != "the truth" {
+					t.Errorf("it took in %q", got)
 				}
-				return test.lie(liar.Feed, cursor, stream)
-			}))
-			r.cut(0, 1, links.Reset)
-			heal := r.cut(0, 3, links.Reset)
-			r.announce(1, "the truth")
-			r.startAll().blames(0, 2, test.kind)
-			heal()
-			r.sees(0, 1, 1)
-			if got := r.notices(0, 1); got[0] != "the truth" {
-				t.Errorf("it took in %q", got)
-			}
+			})
 		})
 	}
 }
 
 func TestAForkIsBlamedOnItsOwnerEvenThroughARelay(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, charter.Size{Nations: 3, Replicas: 1}, links.Conditions{})
-	r.announce(1, "one history")
-	r.start(0, 0)
-	r.start(1, 0)
-	r.sees(0, 1, 1)
-	r.cut(0, 1, links.Reset)
-	r.hears(0, 1, "no more", notAtAll)
-	r.write(1, func(store.Store) { r.nations[1].state = store.NewMemory() })
-	r.announce(1, "another")
-	r.announce(1, "and more of it")
-	// The relay must get the other history from its owner, not the first from nation 0.
-	heal := r.cut(0, 2, links.Reset)
-	r.start(2, 0)
-	r.until("the relay has the other history", func() bool { return len(r.notices(2, 1)) == 2 })
-	heal()
-	r.blames(0, 1, "forked")
-	if got := r.notices(0, 1); !slices.Equal(got, []string{"one history"}) {
-		t.Errorf("it took in %q", got)
-	}
-	r.announce(2, "the relay's own news")
-	r.sees(0, 2, 1)
+	inVirtualTime(t, func(t *testing.T) {
+		r := newRig(t, charter.Size{Nations: 3, Replicas: 1}, links.Conditions{})
+		r.announce(1, "one history")
+		r.start(0, 0)
+		r.start(1, 0)
+		r.sees(0, 1, 1)
+		r.cut(0, 1, links.Reset)
+		r.hears(0, 1, "no more", notAtAll)
+		r.write(1, func(store.Store) { r.nations[1].state = store.NewMemory() })
+		r.announce(1, "another")
+		r.announce(1, "and more of it")
+		// The relay must get the other history from its owner, not the first from nation 0.
+		heal := r.cut(0, 2, links.Reset)
+		r.start(2, 0)
+		r.until("the relay has the other history", func() bool { return len(r.notices(2, 1)) == 2 })
+		heal()
+		r.blames(0, 1, "forked")
+		if got := r.notices(0, 1); !slices.Equal(got, []string{"one history"}) {
+			t.Errorf("it took in %q", got)
+		}
+		r.announce(2, "the relay's own news")
+		r.sees(0, 2, 1)
+	})
 }
 
 // Here the relay hears of the first history before its owner tells it the other.
 func TestAForkIsBlamedOnItsOwnerAfterARelayBroughtTheFirstHistory(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, charter.Size{Nations: 3, Replicas: 1}, links.Conditions{})
-	r.announce(1, "one history")
-	heal := r.cut(1, 2, links.Reset)
-	r.startAll()
-	r.sees(2, 1, 1)
-	r.cut(0, 1, links.Reset)
-	r.hears(0, 1, "no more", notAtAll)
-	r.nations[1].standing.Store(int32(Overruled)) // or it would not sign the other
-	r.write(1, func(store.Store) { r.nations[1].state = store.NewMemory() })
-	r.announce(1, "another")
-	r.announce(1, "and more of it")
-	heal()
-	r.blames(2, 1, "forked")
-	if got := r.notices(2, 1); !slices.Equal(got, []string{"one history"}) {
-		t.Errorf("it took in %q", got)
-	}
+	inVirtualTime(t, func(t *testing.T) {
+		r := newRig(t, charter.Size{Nations: 3, Replicas: 1}, links.Conditions{})
+		r.announce(1, "one history")
+		heal := r.cut(1, 2, links.Reset)
+		r.startAll()
+		r.sees(2, 1, 1)
+		r.cut(0, 1, links.Reset)
+		r.hears(0, 1, "no more", notAtAll)
+		r.nations[1].standing.Store(int32(Overruled)) // or it would not sign the other
+		r.write(1, func(store.Store) { r.nations[1].state = store.NewMemory() })
+		r.announce(1, "another")
+		r.announce(1, "and more of it")
+		heal()
+		r.blames(2, 1, "forked")
+		if got := r.notices(2, 1); !slices.Equal(got, []string{"one history"}) {
+			t.Errorf("it took in %q", got)
+		}
+	})
 }
 
 func TestASignedEntryOfRubbishIsReportedAndSkipped(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, links.Conditions{}).startAll()
-	r.write(1, func(s store.Store) { claims(1).Append(s, []byte{0x0a, 0xff}) })
-	r.announce(1, "what follows")
-	r.blames(0, 1, "malformed")
-	r.sees(0, 1, 1)
+	inVirtualTime(t, func(t *testing.T) {
+		r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, links.Conditions{}).startAll()
+		r.write(1, func(s store.Store) { claims(1).Append(s, []byte{0x0a, 0xff}) })
+		r.announce(1, "what follows")
+		r.blames(0, 1, "malformed")
+		r.sees(0, 1, 1)
+	})
 }
 
 func TestAReplayedFeedChangesNothingAndDoesNotHoldTheFollower(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, charter.Size{Nations: 4, Replicas: 1}, links.Conditions{})
-	r.announce(1, "old")
-	old := r.nations[1].state.Clone()
-	r.announce(1, "newer")
-	// The heartbeats are genuine and keep rising, but are an hour old.
-	r.leader(2).lie.Store(new(func(cursor *wire.Cursor, stream chunkStream) error {
-		log := chain.Log{Nation: 1, Kind: cursor.Log}
-		for cursor.Nation == 1 && await(stream.Context(), nil, 20*time.Millisecond) == nil {
-			_ = stream.Send(log.Publish(old, r.charter, r.keys.Nations[1], 0, time.Now().Add(-time.Hour).UnixMilli()))
+	inVirtualTime(t, func(t *testing.T) {
+		r := newRig(t, charter.Size{Nations: 4, Replicas: 1}, links.Conditions{})
+		r.announce(1, "old")
+		old := r.nations[1].state.Clone()
+		r.announce(1, "newer")
+		// The heartbeats are genuine and keep rising, but are an hour old.
+		r.leader(2).lie.Store(new(func(cursor *wire.Cursor, stream chunkStream) error {
+			log := chain.Log{Nation: 1, Kind: cursor.Log}
+			for cursor.Nation == 1 && await(stream.Context(), nil, 20*time.Millisecond) == nil {
+				_ = stream.Send(log.Publish(old, r.charter, r.keys.Nations[1], 0, time.Now().Add(-time.Hour).UnixMilli()))
+			}
+			return errNoSource
+		}))
+		r.startAll().sees(0, 1, 2)
+		r.cut(0, 1, links.Reset)
+		r.hears(0, 1, "not directly", func(p Progress) bool { return !p.Direct })
+		r.announce(1, "newest")
+		r.sees(0, 1, 3)
+		r.hears(0, 1, "through the honest relay", func(p Progress) bool { return p.Via == 3 && time.Since(p.AsOf) < time.Minute })
+		if got := r.notices(0, 1); !slices.Equal(got, []string{"old", "newer", "newest"}) {
+			t.Errorf("it took in %q", got)
 		}
-		return errNoSource
-	}))
-	r.startAll().sees(0, 1, 2)
-	r.cut(0, 1, links.Reset)
-	r.hears(0, 1, "not directly", func(p Progress) bool { return !p.Direct })
-	r.announce(1, "newest")
-	r.sees(0, 1, 3)
-	r.hears(0, 1, "through the honest relay", func(p Progress) bool { return p.Via == 3 && time.Since(p.AsOf) < time.Minute })
-	if got := r.notices(0, 1); !slices.Equal(got, []string{"old", "newer", "newest"}) {
-		t.Errorf("it took in %q", got)
-	}
+	})
 }
 
 func firstAnswer(ctx context.Context, line *grpc.ClientConn, cursor *wire.Cursor) codes.Code {
@@ -171,23 +176,25 @@ func (r *rig) dial(from *wire.Endpoint, to int) *grpc.ClientConn {
 }
 
 func TestCallersAreCheckedAndBounded(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, charter.Size{Nations: 3, Replicas: 1}, links.Conditions{})
-	r.start(0, 0)
-	station, err := wire.NewEndpoint(r.charter, wire.Identity{Role: wire.Station}, r.keys.Stations[0], "")
-	check(t, err)
-	if code := firstAnswer(t.Context(), r.dial(station, 0), &wire.Cursor{}); code != codes.PermissionDenied {
-		t.Errorf("a station gets %v", code)
-	}
-	greedy := r.dial(r.endpoint(1, 0), 0)
-	for streams := 0; firstAnswer(t.Context(), greedy, &wire.Cursor{}) != codes.ResourceExhausted; streams++ {
-		if streams > 100 {
-			t.Fatal("a partner can open any number of streams")
+	inVirtualTime(t, func(t *testing.T) {
+		r := newRig(t, charter.Size{Nations: 3, Replicas: 1}, links.Conditions{})
+		r.start(0, 0)
+		station, err := wire.NewEndpoint(r.charter, wire.Identity{Role: wire.Station}, r.keys.Stations[0], "")
+		check(t, err)
+		station.Use(&r.under)
+		if code := firstAnswer(t.Context(), r.dial(station, 0), &wire.Cursor{}); code != codes.PermissionDenied {
+			t.Errorf("a station gets %v", code)
 		}
-	}
-	if code := firstAnswer(t.Context(), r.dial(r.endpoint(2, 0), 0), &wire.Cursor{}); code != codes.OK {
-		t.Errorf("another partner then gets %v", code)
-	}
+		greedy := r.dial(r.endpoint(1, 0), 0)
+		for streams := 0; firstAnswer(t.Context(), greedy, &wire.Cursor{}) != codes.ResourceExhausted; streams++ {
+			if streams > 100 {
+				t.Fatal("a partner can open any number of streams")
+			}
+		}
+		if code := firstAnswer(t.Context(), r.dial(r.endpoint(2, 0), 0), &wire.Cursor{}); code != codes.OK {
+			t.Errorf("another partner then gets %v", code)
+		}
+	})
 }
 
 func FuzzCursor(f *testing.F) {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"testing"
@@ -25,45 +24,46 @@ func TestADamagedMirrorIsFetchedAgainWithoutARestart(t *testing.T) {
 	// A table holds the log first, then the claims, their indexes and the totals, and its own index last.
 	for _, percent := range []int{5, 30, 50, 70, 90, 100} {
 		t.Run(fmt.Sprintf("at %d%% of each table", percent), func(t *testing.T) {
-			t.Parallel()
-			r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, links.Conditions{}).startAll()
-			victim := r.leader(0)
-			r.write(1, func(s store.Store) {
-				for serial := range uint64(orders) {
-					claims(1).AppendClaims(s, []*msg.Claim{{Order: serial + 1, Start: 100 + int64(serial), DurationS: 1, State: msg.State_ACCEPTED}})
-				}
-			})
-			r.until("the claims are mirrored", func() bool { return victim.Partner(1).Claims.Position == orders })
-			check(t, victim.keeper.db.Flush())
-			victim.stop()
-			tables := damageTables(t, victim.dir, percent)
-
-			var err error
-			victim.listener, err = net.Listen("tcp", "127.0.0.1:0")
-			check(t, err)
-			r.start(0, 0)
-			r.until("a new mirror is whole", func() bool {
-				var listed int
-				var vouched bool
-				err := victim.WithMirror(func(m *mirror.Mirror) {
-					vouched = victim.Abreast(1) || !victim.Partner(1).Claims.AsOf.IsZero()
-					page, _ := m.Page(mirror.Query{Limit: orders})
-					listed = len(page)
-					victim.view(claims(1), readAll)
+			inVirtualTime(t, func(t *testing.T) {
+				r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, links.Conditions{}).startAll()
+				victim := r.leader(0)
+				r.write(1, func(s store.Store) {
+					for serial := range uint64(orders) {
+						claims(1).AppendClaims(s, []*msg.Claim{{Order: serial + 1, Start: 100 + int64(serial), DurationS: 1, State: msg.State_ACCEPTED}})
+					}
 				})
-				if err != nil && !errors.Is(err, ErrMirrorDamaged) || err == nil && vouched && listed != orders {
-					t.Fatalf("%d of %d claims were listed as fresh: %v", listed, orders, err)
+				r.until("the claims are mirrored", func() bool { return victim.Partner(1).Claims.Position == orders })
+				check(t, victim.keeper.db.Flush())
+				victim.stop()
+				tables := damageTables(t, victim.dir, percent)
+
+				var err error
+				victim.listener, err = r.under.Listen("127.0.0.1:0")
+				check(t, err)
+				r.start(0, 0)
+				r.until("a new mirror is whole", func() bool {
+					var listed int
+					var vouched bool
+					err := victim.WithMirror(func(m *mirror.Mirror) {
+						vouched = victim.Abreast(1) || !victim.Partner(1).Claims.AsOf.IsZero()
+						page, _ := m.Page(mirror.Query{Limit: orders})
+						listed = len(page)
+						victim.view(claims(1), readAll)
+					})
+					if err != nil && !errors.Is(err, ErrMirrorDamaged) || err == nil && vouched && listed != orders {
+						t.Fatalf("%d of %d claims were listed as fresh: %v", listed, orders, err)
+					}
+					return err == nil && vouched
+				})
+				for path, damaged := range tables {
+					if now, _ := os.ReadFile(path); bytes.Equal(now, damaged) {
+						t.Errorf("%s was kept", path)
+					}
 				}
-				return err == nil && vouched
+				if incidents := victim.Incidents(); len(incidents) > 0 {
+					t.Errorf("a partner was blamed: %+v", incidents)
+				}
 			})
-			for path, damaged := range tables {
-				if now, _ := os.ReadFile(path); bytes.Equal(now, damaged) {
-					t.Errorf("%s was kept", path)
-				}
-			}
-			if incidents := victim.Incidents(); len(incidents) > 0 {
-				t.Errorf("a partner was blamed: %+v", incidents)
-			}
 		})
 	}
 }

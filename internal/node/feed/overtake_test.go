@@ -19,11 +19,12 @@ func (r *replica) Certificates(_ context.Context, request *wire.CertificatesRequ
 }
 
 func TestVotesAreFetchedAgainOnceTheTimeHasBeenSet(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, usual)
-	var fetched atomic.Int32
-	r.overtake = func(context.Context, *wire.Carried) error { fetched.Add(1); return nil }
-	r.startAll().until("each nation has the other's vote", func() bool { return fetched.Load() == 2 })
-	r.era.Add(1)
-	r.until("each has it again", func() bool { return fetched.Load() == 4 })
+	inVirtualTime(t, func(t *testing.T) {
+		r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, usual)
+		var fetched atomic.Int32
+		r.overtake = func(context.Context, *wire.Carried) error { fetched.Add(1); return nil }
+		r.startAll().until("each nation has the other's vote", func() bool { return fetched.Load() == 2 })
+		r.era.Add(1)
+		r.until("each has it again", func() bool { return fetched.Load() == 4 })
+	})
 }

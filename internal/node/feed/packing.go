@@ -23,6 +23,7 @@ type packing struct {
 func init() {
 	// Neither fails with these options.
 	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(4), zstd.WithWindowSize(256<<10), zstd.WithEncoderCRC(false))
+	encoder.EncodeAll([]byte{0}, nil) // its first use makes a channel, which must not belong to one test's virtual time
 	decoder, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxChunkMessageBytes))
 	encoding.RegisterCompressor(packing{encoder, decoder, new(shortMemory[[sha256.Size]byte, []byte])})
 }

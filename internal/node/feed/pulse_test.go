@@ -30,51 +30,54 @@ func TestNoAnswerToAChallengeHidesAnOrder(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			r, relay := relayOf1(t)
-			r.announce(1, "hidden")
-			var answers atomic.Int32
-			r.leader(2).falsePulse.Store(new(func(_ context.Context, c *wire.Challenge) (*msg.Signed, error) {
-				answers.Add(1)
-				signer, pulse := answer(r, c)
-				return msg.Accord(r.charter.Fingerprint()).Sign(r.keys.Nations[signer], pulse), nil
-			}))
-			r.until("three challenges are answered", func() bool {
-				relay(time.Now())
-				if r.leader(0).Hears(1) {
-					t.Fatal("the nation is heard, though its order is hidden")
-				}
-				return answers.Load() >= 3
+			inVirtualTime(t, func(t *testing.T) {
+				r, relay := relayOf1(t)
+				r.announce(1, "hidden")
+				var answers atomic.Int32
+				r.leader(2).falsePulse.Store(new(func(_ context.Context, c *wire.Challenge) (*msg.Signed, error) {
+					answers.Add(1)
+					signer, pulse := answer(r, c)
+					return msg.Accord(r.charter.Fingerprint()).Sign(r.keys.Nations[signer], pulse), nil
+				}))
+				r.until("three challenges are answered", func() bool {
+					relay(time.Now())
+					if r.leader(0).Hears(1) {
+						t.Fatal("the nation is heard, though its order is hidden")
+					}
+					return answers.Load() >= 3
+				})
 			})
 		})
 	}
 }
 
 func TestAPartnerIsHeardThroughAChainOfRelays(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, charter.Size{Nations: 4, Replicas: 1}, usual)
-	for _, pair := range [][2]int{{0, 2}, {0, 3}, {1, 3}} {
-		r.cut(pair[0], pair[1], links.Reset)
-	}
-	r.startAll().until("the far end is heard", func() bool { return r.leader(0).Hears(3) })
+	inVirtualTime(t, func(t *testing.T) {
+		r := newRig(t, charter.Size{Nations: 4, Replicas: 1}, usual)
+		for _, pair := range [][2]int{{0, 2}, {0, 3}, {1, 3}} {
+			r.cut(pair[0], pair[1], links.Reset)
+		}
+		r.startAll().until("the far end is heard", func() bool { return r.leader(0).Hears(3) })
+	})
 }
 
 func TestARelayThatBringsNoAnswersIsLeftForAnother(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, charter.Size{Nations: 4, Replicas: 1}, usual)
-	r.cut(0, 1, links.Reset)
-	relayAgain := r.stopRelaying(3)
-	r.leader(2).lie.Store(new(func(cursor *wire.Cursor, stream chunkStream) error {
-		for cursor.Nation == 1 && cursor.Log == msg.Log_CLAIMS && await(stream.Context(), nil, heartbeatEvery) == nil {
-			_ = stream.Send(claims(1).Publish(store.NewMemory(), r.charter, r.keys.Nations[1], 0, time.Now().UnixMilli()))
-		}
-		return errNoSource
-	}))
-	r.leader(2).falsePulse.Store(new(func(context.Context, *wire.Challenge) (*msg.Signed, error) { return nil, errNoSource }))
-	r.announce(1, "hidden")
-	r.startAll().until("the liar has its turn", func() bool { return r.leader(0).Partner(1).Claims.Via == 2 })
-	relayAgain()
-	r.until("the order comes another way", func() bool { return r.leader(0).Hears(1) && r.leader(0).Partner(1).Orders == 1 })
+	inVirtualTime(t, func(t *testing.T) {
+		r := newRig(t, charter.Size{Nations: 4, Replicas: 1}, usual)
+		r.cut(0, 1, links.Reset)
+		relayAgain := r.stopRelaying(3)
+		r.leader(2).lie.Store(new(func(cursor *wire.Cursor, stream chunkStream) error {
+			for cursor.Nation == 1 && cursor.Log == msg.Log_CLAIMS && await(stream.Context(), nil, heartbeatEvery) == nil {
+				_ = stream.Send(claims(1).Publish(store.NewMemory(), r.charter, r.keys.Nations[1], 0, time.Now().UnixMilli()))
+			}
+			return errNoSource
+		}))
+		r.leader(2).falsePulse.Store(new(func(context.Context, *wire.Challenge) (*msg.Signed, error) { return nil, errNoSource }))
+		r.announce(1, "hidden")
+		r.startAll().until("the liar has its turn", func() bool { return r.leader(0).Partner(1).Claims.Via == 2 })
+		relayAgain()
+		r.until("the order comes another way", func() bool { return r.leader(0).Hears(1) && r.leader(0).Partner(1).Orders == 1 })
+	})
 }
 
 // stopRelaying has a nation withhold nation 1's logs. It resumes once it connects that nation with nation 0, which is when the 10 s begin.
@@ -107,50 +110,52 @@ func (r *rig) startLeadersAndAllOf(whole int) {
 
 // Each of the liar's replicas hangs up before it is found out, and the next takes its place.
 func TestARelayThatBringsNoAnswersCannotKeepItsTurnByHangingUp(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, charter.Size{Nations: 4, Replicas: 3}, usual)
-	r.cut(0, 1, links.Reset)
-	relayAgain := r.stopRelaying(3)
-	for _, liar := range r.nations[2].replicas {
-		liar.lie.Store(new(func(cursor *wire.Cursor, stream chunkStream) error {
-			for beats := 0; beats < 5 && cursor.Nation == 1 && cursor.Log == msg.Log_CLAIMS && await(stream.Context(), nil, heartbeatEvery) == nil; beats++ {
-				_ = stream.Send(claims(1).Publish(store.NewMemory(), r.charter, r.keys.Nations[1], 0, time.Now().UnixMilli()))
-			}
-			return errNoSource
-		}))
-		liar.falsePulse.Store(new(func(context.Context, *wire.Challenge) (*msg.Signed, error) { return nil, errNoSource }))
-	}
-	r.announce(1, "hidden")
-	r.startLeadersAndAllOf(2)
-	r.until("the liar has its turn", func() bool { return r.leader(0).Partner(1).Claims.Via == 2 })
-	relayAgain()
-	r.until("the order comes another way", func() bool { return r.leader(0).Partner(1).Orders == 1 })
+	inVirtualTime(t, func(t *testing.T) {
+		r := newRig(t, charter.Size{Nations: 4, Replicas: 3}, usual)
+		r.cut(0, 1, links.Reset)
+		relayAgain := r.stopRelaying(3)
+		for _, liar := range r.nations[2].replicas {
+			liar.lie.Store(new(func(cursor *wire.Cursor, stream chunkStream) error {
+				for beats := 0; beats < 5 && cursor.Nation == 1 && cursor.Log == msg.Log_CLAIMS && await(stream.Context(), nil, heartbeatEvery) == nil; beats++ {
+					_ = stream.Send(claims(1).Publish(store.NewMemory(), r.charter, r.keys.Nations[1], 0, time.Now().UnixMilli()))
+				}
+				return errNoSource
+			}))
+			liar.falsePulse.Store(new(func(context.Context, *wire.Challenge) (*msg.Signed, error) { return nil, errNoSource }))
+		}
+		r.announce(1, "hidden")
+		r.startLeadersAndAllOf(2)
+		r.until("the liar has its turn", func() bool { return r.leader(0).Partner(1).Claims.Via == 2 })
+		relayAgain()
+		r.until("the order comes another way", func() bool { return r.leader(0).Partner(1).Orders == 1 })
+	})
 }
 
 // The liar has kept heads from a fast clock, and doles out the orders one by one, so it is never level.
 func TestARelayThatBringsNoAnswersCannotKeepItsTurnByTrickling(t *testing.T) {
-	t.Parallel()
-	const orders = 100
-	r := newRig(t, charter.Size{Nations: 4, Replicas: 1}, usual)
-	r.cut(0, 1, links.Reset)
-	relayAgain := r.stopRelaying(3)
-	r.leader(2).lie.Store(new(func(cursor *wire.Cursor, stream chunkStream) error {
-		kept := store.NewMemory()
-		for at := uint64(0); at < orders && cursor.Nation == 1 && cursor.Log == msg.Log_CLAIMS; at++ {
-			claims(1).AppendClaims(kept, []*msg.Claim{{Order: at + 1, Start: 100, DurationS: 1, State: msg.State_ACCEPTED}})
-			if at >= cursor.After && await(stream.Context(), nil, heartbeatEvery) == nil {
-				_ = stream.Send(claims(1).Publish(kept, r.charter, r.keys.Nations[1], at, time.Now().UnixMilli()))
+	inVirtualTime(t, func(t *testing.T) {
+		const orders = 100
+		r := newRig(t, charter.Size{Nations: 4, Replicas: 1}, usual)
+		r.cut(0, 1, links.Reset)
+		relayAgain := r.stopRelaying(3)
+		r.leader(2).lie.Store(new(func(cursor *wire.Cursor, stream chunkStream) error {
+			kept := store.NewMemory()
+			for at := uint64(0); at < orders && cursor.Nation == 1 && cursor.Log == msg.Log_CLAIMS; at++ {
+				claims(1).AppendClaims(kept, []*msg.Claim{{Order: at + 1, Start: 100, DurationS: 1, State: msg.State_ACCEPTED}})
+				if at >= cursor.After && await(stream.Context(), nil, heartbeatEvery) == nil {
+					_ = stream.Send(claims(1).Publish(kept, r.charter, r.keys.Nations[1], at, time.Now().UnixMilli()))
+				}
 			}
+			return errNoSource
+		}))
+		r.leader(2).falsePulse.Store(new(func(context.Context, *wire.Challenge) (*msg.Signed, error) { return nil, errNoSource }))
+		for range orders {
+			r.announce(1, "held back")
 		}
-		return errNoSource
-	}))
-	r.leader(2).falsePulse.Store(new(func(context.Context, *wire.Challenge) (*msg.Signed, error) { return nil, errNoSource }))
-	for range orders {
-		r.announce(1, "held back")
-	}
-	r.startAll().until("the liar has its turn", func() bool { return r.leader(0).Partner(1).Orders > 0 })
-	relayAgain()
-	r.until("the orders come another way", func() bool { return r.leader(0).Partner(1).Orders == orders })
+		r.startAll().until("the liar has its turn", func() bool { return r.leader(0).Partner(1).Orders > 0 })
+		relayAgain()
+		r.until("the orders come another way", func() bool { return r.leader(0).Partner(1).Orders == orders })
+	})
 }
 
 // A slowOwner keeps challenges open, as a slow link does.
@@ -169,7 +174,7 @@ func TestOneNationsChallengesDoNotCrowdOutAnothers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const flood = 6 * challengesAtOnce
 		owner := slowOwner{asked: make(chan *wire.Challenge, flood+1), answer: make(chan struct{})}
-		from := &supplier{partner: owner, challenges: newChallenges(4)}
+		from := &supplier{line: &line{PartnerClient: owner, challenges: newChallenges(4)}}
 		for range flood {
 			go func() { _, _ = from.pulse(t.Context(), 3, new(wire.Challenge)) }()
 		}

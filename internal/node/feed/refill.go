@@ -104,8 +104,8 @@ func (fo *follower) drawLevel(ctx context.Context, sibling *line, position uint6
 	if fo.feed.end(fo.log) >= position {
 		return nil
 	}
-	fo.taking.Lock()
-	defer fo.taking.Unlock()
+	fo.taking <- struct{}{}
+	defer func() { <-fo.taking }()
 	if fo.track.isFilled() {
 		return nil // by the partner, just now, so readers may be looking
 	}

@@ -13,7 +13,7 @@ import (
 	"google.golang.org/grpc"
 
 	"accord.example/boreal/internal/lab/links"
-	"accord.example/boreal/internal/lab/ports/portstest"
+	"accord.example/boreal/internal/lab/memnet"
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/platform/socket"
 	"accord.example/boreal/internal/platform/store"
@@ -24,12 +24,13 @@ import (
 	"accord.example/boreal/internal/world/msg"
 )
 
-// A rig is an Accord of feeds on real sockets, TLS and slow links. A store that
+// A rig is an Accord of feeds with real TLS, on slow links in memory. A store that
 // a nation's replicas share stands in for Raft.
 type rig struct {
 	t       testing.TB
 	charter *charter.Charter
 	keys    *charter.Keyring
+	under   memnet.Network
 	network *links.Network
 	nations []*nation
 
@@ -68,8 +69,8 @@ type replica struct {
 
 	adrift atomic.Bool
 	paused atomic.Bool
-	// disk is locked to make the replica's reads of its ledger hang.
-	disk sync.RWMutex
+	// The replica's reads of its ledger hang, until the test ends.
+	diskHangs atomic.Bool
 	// lie, if set, serves in the feed's place.
 	lie        atomic.Pointer[func(*wire.Cursor, chunkStream) error]
 	falsePulse atomic.Pointer[func(context.Context, *wire.Challenge) (*msg.Signed, error)]
@@ -113,24 +114,21 @@ func (r *replica) Pulse(ctx context.Context, challenge *wire.Challenge) (*msg.Si
 }
 
 func newRig(t testing.TB, size charter.Size, conditions links.Conditions) *rig {
-	awaitProcessors(t, size)
 	size.Stations, size.Satellites = size.Nations, max(size.Satellites, 6)
 	c, keys, err := charter.Reference(size)
 	check(t, err)
 	r := &rig{t: t, charter: c, keys: keys}
-	replicas := len(c.Nations[0].Replicas)
-	free := portstest.Addresses(t, len(c.Nations)*replicas) // a replica may restart at its address
 	for n := range c.Nations {
 		r.nations = append(r.nations, &nation{state: store.NewMemory(), notices: map[int][]string{}})
 		for i := range c.Nations[n].Replicas {
-			listener, err := net.Listen("tcp", free[n*replicas+i])
+			listener, err := r.under.Listen(r.under.Address())
 			check(t, err)
 			t.Cleanup(func() { listener.Close() })
 			c.Nations[n].Replicas[i].Address = listener.Addr().String()
 			r.nations[n].replicas = append(r.nations[n].replicas, &replica{listener: listener, dir: t.TempDir()})
 		}
 	}
-	r.network, err = links.Start(c, conditions)
+	r.network, err = links.StartOver(&r.under, c, conditions)
 	check(t, err)
 	t.Cleanup(r.network.Close)
 	return r
@@ -148,6 +146,7 @@ func (r *rig) startAll() *rig {
 func (r *rig) endpoint(n, i int) *wire.Endpoint {
 	e, err := wire.NewEndpoint(r.charter, wire.Identity{Role: wire.Replica, Nation: n, Index: i}, r.keys.Replicas[n][i], r.network.Proxy(n))
 	check(r.t, err)
+	e.Use(&r.under)
 	return e
 }
 
@@ -162,8 +161,9 @@ func (r *rig) open(n, i int) *Feed {
 		Charter: r.charter, Endpoint: r.endpoint(n, i), Key: r.keys.Nations[n], Dir: nation.replicas[i].dir, RoomBytes: r.roomBytes,
 		FS: nation.replicas[i].files, Distrust: nation.replicas[i].distrust,
 		View: func(read func(store.Reader)) {
-			nation.replicas[i].disk.RLock()
-			defer nation.replicas[i].disk.RUnlock()
+			if nation.replicas[i].diskHangs.Load() {
+				<-r.t.Context().Done()
+			}
 			nation.mu.Lock()
 			state := nation.state.Clone()
 			nation.mu.Unlock()

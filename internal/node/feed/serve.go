@@ -140,12 +140,12 @@ func (f *Feed) publish(ctx context.Context, reader wire.Identity, log chain.Log,
 			return err
 		}
 		grown := f.track(log).next()
-		e := new(edition)
+		e := newEdition()
 		if len(doubts) == 0 {
 			e = f.presses[log.Kind].share(time.Now(), grown, out.at)
 		}
 		write := func() { f.write(e, log, doubts, out.at) }
-		if !out.read(func() { e.once.Do(write) }) {
+		if !out.read(func() { e.once(write) }) {
 			return errStuck
 		}
 		if e.chunk == nil {

@@ -120,8 +120,8 @@ func (fo *follower) hearOrHold(ctx context.Context, h *hold, chunk *msg.Chunk, v
 func (fo *follower) takeHeld(ctx context.Context, chunks []*msg.Chunk) error {
 	fo.track.saving.Add(1)
 	defer fo.track.saving.Add(-1)
-	fo.taking.Lock()
-	defer fo.taking.Unlock()
+	fo.taking <- struct{}{}
+	defer func() { <-fo.taking }()
 	for _, chunk := range chunks {
 		if _, err := fo.take(context.WithValue(ctx, vouchedFor{}, true), fo.log, chunk); err != nil {
 			return err
