@@ -197,7 +197,7 @@ func TestAStationInDoubtHoldsUpOnlyTheOrdersForPlacesThatItCouldHelp(t *testing.
 		want       msg.Reason // or to be told to try again
 	}{
 		"the lane is closed":          {doubted: 1, behindLane: true, want: msg.Reason_BEHIND_LANE},
-		"it has no contact in time":   {doubted: 1, lost: []int32{0}, want: msg.Reason_NO_PASS},
+		"it has no contact in time":   {doubted: 1, lost: []int32{0}, want: msg.Reason_STATION_UNREACHABLE},
 		"it has the only one in time": {doubted: 0},
 	} {
 		t.Run(name, func(t *testing.T) {

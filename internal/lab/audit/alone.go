@@ -40,7 +40,7 @@ const fitted = "%v fitted its nation's own quota on satellite %d at t=%d"
 // workingNationsGrant looks at all other orders, from 10 s after a nation's last fault on. So it catches a nation
 // that never recovers, or does so only once a stopped replica is back.
 // An overloaded nation may keep an order waiting for any time, but only if it answers others.
-// A busy host can make a leader take its own stations for lost, so no_pass is blamed only if no grant follows.
+// A busy host can make a leader take its own stations for lost, or slow its commits, so those reasons are blamed only if no grant follows.
 func workingNationsGrant(e *evidence, f *Finding) {
 	lastAnswer, lastGrant := make([]time.Duration, len(e.Charter.Nations)), make([]time.Duration, len(e.Charter.Nations))
 	for _, s := range e.stories {
@@ -64,7 +64,8 @@ func workingNationsGrant(e *evidence, f *Finding) {
 				f.violate("%v was sent to a nation that answered no order from then on", e.tell(s))
 			}
 		case !workedTo(answer.Answered):
-		case answer.Order != nil && answer.Order.Reason == "no_pass" && (lastGrant[s.nation] > s.sent || s.sent+promised > lastAnswer[s.nation]):
+		case answer.Order != nil && (answer.Order.Reason == "station_unreachable" || answer.Order.Reason == "cutoff_too_close") &&
+			(lastGrant[s.nation] > s.sent || s.sent+promised > lastAnswer[s.nation]):
 		default:
 			if start, fits := e.plainlyFits(s, answer, lanes); fits {
 				f.violate(fitted, e.tell(s), *answer.Request.Satellite, start-e.Run.Began)
