@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"net"
 	"sync"
 	"testing"
 	"time"
@@ -13,7 +12,6 @@ import (
 	"google.golang.org/grpc/connectivity"
 
 	"accord.example/boreal/internal/platform/clock"
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -55,7 +53,7 @@ func (q *deepQueue) carry(ctx context.Context, to io.WriteCloser, from io.Reader
 
 // behindADeepQueue moves the server's address to the near end of such a link. The way back is fast.
 func (a testAccord) behindADeepQueue() {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := a.network.Listen("127.0.0.1:0")
 	if err != nil {
 		a.Fatal(err)
 	}
@@ -68,7 +66,7 @@ func (a testAccord) behindADeepQueue() {
 			if err != nil {
 				return
 			}
-			far, err := net.Dial("tcp", address)
+			far, err := a.network.Dial(a.Context(), address)
 			if err != nil {
 				near.Close()
 				continue
@@ -84,22 +82,20 @@ func (a testAccord) behindADeepQueue() {
 
 // The burst takes 15 s of the link, as the claims and bookings of some thousands of orders do.
 func TestABurstOnALinkWithADeepQueueEndsNoOtherConnection(t *testing.T) {
-	a := newTestAccord(t)
-	if knownbug.Open(t, 271, `the burst ended another connection`) {
-		return
-	}
-	a.serve(a.endpoint(server, ""))
-	a.behindADeepQueue()
-	abroad := a.endpoint(partner, "")
-	busy, quiet := a.dial(abroad), a.dial(abroad)
-	if err := errors.Join(a.call(busy, grpc.WaitForReady(true)), a.call(quiet, grpc.WaitForReady(true))); err != nil {
-		t.Fatal(err)
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
-	defer cancel()
-	burst := &ToStation{About: &ToStation_Booking{Booking: &Booking{Segment: &msg.Signed{Body: make([]byte, 470_000)}}}}
-	go busy.Invoke(ctx, Sibling_Time_FullMethodName, burst, new(Reading))
-	if quiet.WaitForStateChange(ctx, connectivity.Ready) {
-		t.Error("the burst ended another connection")
-	}
+	inVirtualTime(t, func(t *testing.T, a testAccord) {
+		a.serve(a.endpoint(server, ""))
+		a.behindADeepQueue()
+		abroad := a.endpoint(partner, "")
+		busy, quiet := a.dial(abroad), a.dial(abroad)
+		if err := errors.Join(a.call(busy, grpc.WaitForReady(true)), a.call(quiet, grpc.WaitForReady(true))); err != nil {
+			t.Fatal(err)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+		defer cancel()
+		burst := &ToStation{About: &ToStation_Booking{Booking: &Booking{Segment: &msg.Signed{Body: make([]byte, 470_000)}}}}
+		go busy.Invoke(ctx, Sibling_Time_FullMethodName, burst, new(Reading))
+		if quiet.WaitForStateChange(ctx, connectivity.Ready) {
+			t.Error("the burst ended another connection")
+		}
+	})
 }

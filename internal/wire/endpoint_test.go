@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc"
@@ -18,6 +19,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"accord.example/boreal/internal/lab/links"
+	"accord.example/boreal/internal/lab/memnet"
+	"accord.example/boreal/internal/platform/socket"
 	"accord.example/boreal/internal/world/charter"
 )
 
@@ -26,6 +29,7 @@ type testAccord struct {
 	*testing.T
 	charter *charter.Charter
 	keys    *charter.Keyring
+	network socket.Network
 }
 
 var (
@@ -35,11 +39,19 @@ var (
 
 func newTestAccord(t *testing.T) testAccord {
 	t.Parallel()
+	return testAccordOver(t, socket.TCP)
+}
+
+func inVirtualTime(t *testing.T, test func(*testing.T, testAccord)) {
+	synctest.Test(t, func(t *testing.T) { test(t, testAccordOver(t, new(memnet.Network))) })
+}
+
+func testAccordOver(t *testing.T, network socket.Network) testAccord {
 	c, keys, err := charter.Reference(charter.Size{Nations: 2, Stations: 2, Satellites: 2})
 	if err != nil {
 		t.Fatal(err)
 	}
-	return testAccord{t, c, keys}
+	return testAccord{t, c, keys, network}
 }
 
 func (a testAccord) key(id Identity) ed25519.PrivateKey {
@@ -57,11 +69,21 @@ func (a testAccord) endpoint(id Identity, proxy string) *Endpoint {
 	if err != nil {
 		a.Fatal(err)
 	}
+	e.Use(a.network)
 	// These tests are of who is taken for whom, so all may call the doorman.
 	for r := range e.accesses {
 		e.accesses[r].trusted, e.accesses[r].calls = true, 8
 	}
 	return e
+}
+
+func (a testAccord) links(usual links.Conditions) *links.Network {
+	network, err := links.StartOver(a.network, a.charter, usual)
+	if err != nil {
+		a.Fatal(err)
+	}
+	a.Cleanup(network.Close)
+	return network
 }
 
 // A doorman tells who called.
@@ -228,49 +250,16 @@ func TestOneCallerCannotTakeEveryConnection(t *testing.T) {
 	}
 }
 
-func TestSilentCutIsNoticedAndOutlived(t *testing.T) {
-	a := newTestAccord(t)
-	a.serve(a.endpoint(server, ""))
-	network, err := links.Start(a.charter, links.Conditions{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer network.Close()
-	abroad := a.dial(a.endpoint(partner, network.Proxy(1)))
-	home := a.dial(a.endpoint(Identity{Replica, 0, 1}, network.Proxy(0)))
-	if err := errors.Join(a.call(abroad), a.call(home)); err != nil {
-		t.Fatal(err)
-	}
-	idle := home.GetState()
-
-	heal, err := network.Cut(links.Around([]int{1}, 2), links.Silent)
-	if err != nil {
-		t.Fatal(err)
-	}
-	began := time.Now()
-	if err := a.call(abroad); status.Code(err) != codes.Unavailable || time.Since(began) > 2*deadAfter {
-		t.Errorf("a call across the cut ended after %v with %v", time.Since(began), err)
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), probeAfter/2)
-	defer cancel()
-	if home.WaitForStateChange(ctx, idle) {
-		t.Error("a connection that was only idle was dropped too")
-	}
-	heal()
-	if err := a.call(abroad, grpc.WaitForReady(true)); err != nil {
-		t.Error(err)
-	}
-}
-
 // A server says nothing, not even a ping, to a client that keeps it busy.
 func TestQuietPeerIsProbed(t *testing.T) {
-	t.Parallel()
-	near, far := net.Pipe()
-	defer near.Close()
-	conn := &watched{Conn: near, probe: func() { far.Write([]byte{1}) }}
-	if _, err := conn.Read(make([]byte, 1)); err != nil {
-		t.Error(err)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		defer near.Close()
+		conn := &watched{Conn: near, probe: func() { far.Write([]byte{1}) }}
+		if _, err := conn.Read(make([]byte, 1)); err != nil {
+			t.Error(err)
+		}
+	})
 }
 
 func FuzzTunnelAnswer(f *testing.F) {
@@ -286,21 +275,23 @@ func FuzzTunnelAnswer(f *testing.F) {
 
 // The server's ping may be far behind in a backlog, and the server gives up on a caller that says nothing.
 func TestALineThatOnlyHearsAlsoSpeaks(t *testing.T) {
-	t.Parallel()
-	near, far := net.Pipe()
-	defer near.Close()
-	conn := &watched{Conn: near, probe: func() { far.Close() }}
-	go func() {
-		for began := time.Now(); time.Since(began) < 10*deadAfter; time.Sleep(10 * time.Millisecond) {
-			if _, err := far.Write([]byte{1}); err != nil {
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		defer near.Close()
+		defer time.Sleep(time.Second) // for the writer to end
+		conn := &watched{Conn: near, probe: func() { far.Close() }}
+		go func() {
+			for began := time.Now(); time.Since(began) < 10*deadAfter; time.Sleep(10 * time.Millisecond) {
+				if _, err := far.Write([]byte{1}); err != nil {
+					return
+				}
+			}
+		}()
+		for began := time.Now(); time.Since(began) < 4*deadAfter; {
+			if _, err := conn.Read(make([]byte, 1)); err != nil {
 				return
 			}
 		}
-	}()
-	for began := time.Now(); time.Since(began) < 4*deadAfter; {
-		if _, err := conn.Read(make([]byte, 1)); err != nil {
-			return
-		}
-	}
-	t.Error("it never probed")
+		t.Error("it never probed")
+	})
 }

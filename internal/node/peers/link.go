@@ -84,6 +84,7 @@ func (l *link) beat(ctx context.Context) {
 	if err != nil {
 		return
 	}
+	ctx = stream.Context() // which also keeps gRPC from moving the stream to a new connection unseen
 	both.Go(func() error {
 		for limiter := beatLimiter(); limiter.Wait(ctx) == nil; {
 			echo, err := stream.Recv()
