@@ -94,7 +94,7 @@ type Order struct {
 	Nation int    `json:"nation"`
 	Serial uint64 `json:"serial" doc:"The number by which partners and satellites know the order"`
 	State  State  `json:"state" enum:"queued,held,accepted,sealed,on_board,executed,expired,cancelled,refused,unknown"`
-	Reason string `json:"reason,omitempty" doc:"Why it was refused, is queued or expired, such as no_time or revoked. An expired order did not run, unless this is no_record or cut_short"`
+	Reason string `json:"reason,omitempty" doc:"Why it was refused, is queued or expired, such as no_time or revoked. An executed order has none, unless its start was off_time or is time_unsure"`
 	Advice string `json:"advice,omitempty" doc:"The reason as a sentence, with what would work"`
 
 	Retryable   bool     `json:"retryable,omitzero" doc:"It was refused for want of an answer, and a higher attempt may be granted"`
@@ -114,6 +114,8 @@ type Order struct {
 	Note        string      `json:"note,omitempty"`
 
 	Window     *Window   `json:"window,omitempty" doc:"Present if the order was ever granted"`
+	Ran        Ran       `json:"ran,omitempty" enum:"yes,no,partly,unknown" doc:"Whether it ran, once it has ended. Only after no is it sure that ordering again does nothing twice"`
+	Started    *Bounds   `json:"started,omitempty" doc:"When it really started, if the reason is off_time or time_unsure"`
 	LaneNumber uint64    `json:"lane_number,omitzero" doc:"Its place in the nation's lane on the satellite, once acknowledged"`
 	Mandate    uint32    `json:"mandate"`
 	Epochs     []Stretch `json:"epochs,omitempty" doc:"The epochs of the window's seconds. Left out: 0 throughout"`

@@ -81,6 +81,7 @@ type Claim struct {
 	Nation    int       `json:"nation"`
 	Serial    uint64    `json:"serial"`
 	State     State     `json:"state"`
+	Ran       Ran       `json:"ran,omitempty" enum:"yes,no,partly,unknown" doc:"Whether it ran, once it has ended"`
 	Reason    string    `json:"reason,omitempty" enum:"no_record,cut_short" doc:"Only for an expired order that may have run. Any other expired one did not"`
 	Satellite int       `json:"satellite"`
 	Start     time.Time `json:"start"`

@@ -72,7 +72,7 @@ func TestANodeServesEveryMetricThatIsNamed(t *testing.T) {
 
 	wanted := []string{
 		`boreal_quota_joules\{state="claimed"\} 777`,
-		`boreal_orders_ended_total\{reason="no_energy",state="refused"\} 1`,
+		`boreal_orders_ended_total\{ran="no",reason="no_energy",state="refused"\} 1`,
 		`boreal_plans_total\{segment="in"\} [1-9].*`,
 		`boreal_cutoff_slack_seconds_sum [1-9].*`,
 	}

@@ -46,6 +46,8 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [satellite-boots](satellite-boots.md): an owner believes only a boot that echoes its challenge.
 - [wrong-clocks-in-space](wrong-clocks-in-space.md): clocks ignore jumps, and follow witnesses.
 - [vouching-for-the-time](vouching-for-the-time.md): a satellite runs an order only near a time that its owner has signed.
+- [endings-that-say-what-is-known](endings-that-say-what-is-known.md): every ending says whether the order ran, and the owner dates each run by uptime.
+- [replaced-tests-endings](replaced-tests-endings.md): the tests that changed with that.
 
 ## The API and its clients
 - [silent-satellites](silent-satellites.md): stations say whether a satellite answered, and one that doesn't is the last choice.
@@ -141,10 +143,10 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 60](bugs/bug-60-checks-that-excuse.md): the auditor and the simulator excused real violations.
 - [Bug 61](bugs/bug-61-false-claims.md): the documents made false claims, and cited tests that don't show them.
 - [Bug 62](bugs/bug-62-failures-never-explained.md): four failures of `within_quota` were met by changing the checker, and never explained.
-- [Bug 70](bugs/bug-70-a-run-that-is-lost-with-the-disk.md): an order that ran on a satellite whose disk was then lost ends `expired no_record` (open).
+- [Bug 70](bugs/bug-70-a-run-that-is-lost-with-the-disk.md): an order that ran on a satellite whose disk was then lost ends `expired no_record`. It now says `ran: unknown`.
 - [Bug 71](bugs/bug-71-most-disks-lost.md): if most of a nation's disks are lost or rolled back, saved orders are gone (open).
 - [Bug 72](bugs/bug-72-a-revocation-not-yet-heard.md): a revoked nation's commands run until the satellite hears of it (open).
-- [Bug 73](bugs/bug-73-a-clock-within-the-leeway.md): an order can start early or late, by up to the leeway (open).
+- [Bug 73](bugs/bug-73-a-clock-within-the-leeway.md): an order can start early or late, by up to the leeway. That is now corrected or reported.
 - [Bug 74](bugs/bug-74-a-backlog-too-large-for-its-link.md): a slow link or machine shows a backlog after more than 10 s (open).
 - [Bug 101](bugs/bug-101-away-for-over-a-week.md): away for over a week, a nation hears nothing through a relay.
 - [Bug 102](bugs/bug-102-replicas-differ-over-the-queue.md): a replica that had restarted could differ from the others.
@@ -255,7 +257,7 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 207](bugs/bug-207-a-flood-of-challenges.md): one nation's challenges crowded out another's at a relay.
 - [Bug 206](bugs/bug-206-a-survey-that-began-too-late.md): an order in a batch used up a lender's answers on one hour, and was refused though the next was free.
 - [Bug 208](bugs/bug-208-waiting-for-a-deed-without-a-key.md): every borrower of an hour waited for a deed that its giver lacked the key to sign.
-- [Bug 210](bugs/bug-210-a-clock-that-gains-during-an-order.md): a clock that gained a second during an order cost the order that begins as it ends. That now waits up to 2 s; a larger gain is still open.
+- [Bug 210](bugs/bug-210-a-clock-that-gains-during-an-order.md): a clock that gained a second during an order cost the order that begins as it ends.
 - [Bug 212](bugs/bug-212-a-no-while-a-key-is-sought.md): just after a change of key, a lender said no, and its partners' orders were refused.
 - [Bug 221](bugs/bug-221-a-slow-lender-taken-for-deaf.md): on a slow link, an order was refused while its loan was on the way.
 - [Bug 213](bugs/bug-213-a-station-with-nothing-to-fly.md): partners counted on a station that had lost its contacts with its disk.

@@ -41,17 +41,17 @@ func deskOf(a *launch.Accord) []string {
 
 // docs/guarantees.md: "no_record means that nobody knows whether the order ran".
 func TestWaitDoesNotSayThatAnOrderWithNoRecordDidNotRun(t *testing.T) {
-	expectNoDenial(t, "no_record")
+	expectNoDenial(t, "no_record", client.RanUnknown)
 }
 
 func TestWaitDoesNotSayThatAnOrderThatWasCutShortDidNotRun(t *testing.T) {
-	expectNoDenial(t, "cut_short")
+	expectNoDenial(t, "cut_short", client.RanPartly)
 }
 
-func expectNoDenial(t *testing.T, reason string) {
+func expectNoDenial(t *testing.T, reason string, ran client.Ran) {
 	order := client.Order{ID: "a", State: client.Accepted, Satellite: new(0), DurationS: 4, LaneNumber: 1}
 	ended := order
-	ended.State, ended.Reason = client.Expired, reason
+	ended.State, ended.Reason, ended.Ran = client.Expired, reason, ran
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case "/v1/orders":

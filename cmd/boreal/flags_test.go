@@ -135,7 +135,7 @@ func TestARelativeTimeIsNotReckonedFromAClockThatNoSiblingHasConfirmed(t *testin
 
 func TestACommandPassesOnWhatTheAnswerAdmits(t *testing.T) {
 	url, _ := stub(t, func(*http.Request) string {
-		return `{"ready":true,"partial":true,"state":"expired","reason":"cut_short"}`
+		return `{"ready":true,"partial":true,"state":"expired","reason":"cut_short","ran":"partly"}`
 	})
 	env := []string{"BOREAL_ENDPOINT=" + url, "BOREAL_TOKEN=t"}
 	if output, _ := runBoreal(t, env, "status"); !strings.Contains(output, "at least 0 deeds") {

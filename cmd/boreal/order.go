@@ -39,7 +39,7 @@ func orderCancelCommand() *cobra.Command {
 		}
 		if order.State == client.Executed {
 			return fmt.Errorf("too late: order %s has run", order.ID)
-		} else if order.Reason == "cut_short" || order.Reason == "no_record" {
+		} else if order.Ran == client.RanPartly || order.Ran == client.RanUnknown {
 			return fmt.Errorf("too late: order %s has ended, and may have run", order.ID)
 		}
 		return nil
@@ -76,9 +76,9 @@ func orderListCommand() *cobra.Command {
 			return err
 		}
 		filter := client.OrderFilter{Satellite: satellite.value, States: states(), From: from, To: to, Newest: true, Paging: limit.paging()}
-		return showList(d, "ID|SERIAL|SATELLITE|START|SECONDS|JOULES|MB|LANE|STATE", func(o client.Order) []any {
+		return showList(d, "ID|SERIAL|SATELLITE|START|SECONDS|JOULES|MB|LANE|RAN|STATE", func(o client.Order) []any {
 			return []any{o.ID, o.Serial, &optionalNumber{o.Satellite}, showStart(o), o.DurationS, o.EnergyJ, o.StorageMB,
-				wordIf(o.LaneNumber > 0, fmt.Sprint(o.LaneNumber)), describeState(o)}
+				wordIf(o.LaneNumber > 0, fmt.Sprint(o.LaneNumber)), o.Ran, describeState(o)}
 		}, limit, d.AllOrders(ctx, filter))
 	})
 }
@@ -165,6 +165,9 @@ func (d *desk) showOrder(ctx context.Context, o client.Order) error {
 	s := d.sheet()
 	s.row("order", fmt.Sprintf("%s (serial %d of %s)", o.ID, o.Serial, status.Name))
 	s.row("state", describeState(o))
+	if o.Ran != "" {
+		s.row("ran", o.Ran)
+	}
 	if o.Advice != "" {
 		s.row("why", o.Advice)
 	}

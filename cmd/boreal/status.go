@@ -143,8 +143,8 @@ func partnerOrdersCommand() *cobra.Command {
 			}
 			return page.Page, err
 		})
-		err = showList(d, "PARTNER|SERIAL|SATELLITE|START|SECONDS|JOULES|MB|STATE", func(c client.Claim) []any {
-			return []any{names[c.Nation], c.Serial, c.Satellite, showTime(c.Start), c.DurationS, c.EnergyJ, c.StorageMB, describeState(client.Order{State: c.State, Reason: c.Reason})}
+		err = showList(d, "PARTNER|SERIAL|SATELLITE|START|SECONDS|JOULES|MB|RAN|STATE", func(c client.Claim) []any {
+			return []any{names[c.Nation], c.Serial, c.Satellite, showTime(c.Start), c.DurationS, c.EnergyJ, c.StorageMB, c.Ran, describeState(client.Order{State: c.State, Reason: c.Reason})}
 		}, limit, claims)
 		for _, doubt := range slices.Sorted(maps.Keys(doubts)) {
 			fmt.Fprintln(os.Stderr, doubt)

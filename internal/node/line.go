@@ -41,7 +41,7 @@ type line struct {
 	station int
 	awake   clock.Bell
 	replies chan *wire.Reply
-	reports chan *wire.Downlinked
+	reports chan arrival
 	room    *semaphore.Weighted // in bytes, for reports
 	inflow  wire.Inflow
 
@@ -73,7 +73,7 @@ type booked struct {
 func newLine(c *courier, station int) *line {
 	return &line{
 		courier: c, station: station, awake: clock.NewBell(),
-		replies: make(chan *wire.Reply, 64), reports: make(chan *wire.Downlinked, 64), room: semaphore.NewWeighted(waitingBytes),
+		replies: make(chan *wire.Reply, 64), reports: make(chan arrival, 64), room: semaphore.NewWeighted(waitingBytes),
 	}
 }
 

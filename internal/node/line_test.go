@@ -60,7 +60,7 @@ func TestATrueReportFromAnImpossibleContactIsRefused(t *testing.T) {
 	report := ln.courier.node.accord.Sign(keys.Satellites[0], &msg.Report{Heard: true})
 	year10000 := time.Date(10_000, 1, 1, 0, 0, 0, 0, time.UTC).Unix()
 	for _, start := range []int64{math.MinInt64, -1 << 40, year10000, math.MaxInt64} {
-		if err := ln.take(t.Context(), &wire.Downlinked{ContactStart: start, Report: report}); !errors.Is(err, errImpossibleContact) {
+		if err := ln.take(t.Context(), arrival{Downlinked: &wire.Downlinked{ContactStart: start, Report: report}}); !errors.Is(err, errImpossibleContact) {
 			t.Errorf("a contact at %d: %v", start, err)
 		}
 	}
@@ -91,7 +91,7 @@ func TestReceiptsThatTheLedgerPassedOverAreNotConfirmed(t *testing.T) {
 		go n.duties.run(t.Context())
 
 		receipts := slices.Repeat([]*msg.Receipt{{State: msg.State_EXPIRED}}, receiptsAtOnce+1)
-		if err := ln.commit(t.Context(), &msg.Report{Boot: 7, Receipts: receipts, ReceiptsThrough: receiptsAtOnce + 1}, nil).Err; err != nil {
+		if err := ln.commit(t.Context(), &msg.Report{Boot: 7, Receipts: receipts, ReceiptsThrough: receiptsAtOnce + 1}, nil, 0).Err; err != nil {
 			t.Fatal(err)
 		}
 		if s := l.Draft(0, ledger.Contact{End: 600}).Segment; s.Boot != 7 || s.ReceiptsThrough != c.confirmed {
@@ -109,7 +109,7 @@ func TestAStationsForgedReportCostsTheLeaderLittleMemory(t *testing.T) {
 
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	err := ln.take(t.Context(), &wire.Downlinked{Report: forged})
+	err := ln.take(t.Context(), arrival{Downlinked: &wire.Downlinked{Report: forged}})
 	runtime.ReadMemStats(&after)
 	if spent := after.TotalAlloc - before.TotalAlloc; err == nil || spent > 64<<20 {
 		t.Errorf("a forged report of %d MiB took %d MiB, and gave: %v", len(forged.Body)>>20, spent>>20, err)
@@ -118,6 +118,10 @@ func TestAStationsForgedReportCostsTheLeaderLittleMemory(t *testing.T) {
 
 func TestAStationsWaitingReportsAreBoundedByTheirBytes(t *testing.T) {
 	ln, _ := lineToAStation(t)
+	n := ln.courier.node
+	n.config, n.machine = Config{Clock: clock.Fixed(clock.Setting{Mission: n.charter.Start}), Dir: t.TempDir()}, new(machine)
+	n.machine.dated.Store(new(ledgerTime))
+	n.time = newTimekeeper(n)
 	large := &wire.Downlinked{Report: &msg.Signed{Body: make([]byte, 1<<20)}}
 	for range cap(ln.reports) {
 		ln.queue(large)

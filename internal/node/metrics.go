@@ -31,7 +31,7 @@ func newMetrics(n *Node) *metrics {
 		refused: waits.WithLabelValues("refused"), queued: waits.WithLabelValues("queued"),
 		endings: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "boreal_orders_ended_total", Help: "The nation's orders, by how they ended and why.",
-		}, []string{"state", "reason"}),
+		}, []string{"state", "reason", "ran"}),
 		plans: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "boreal_plans_total", Help: "Stations' sealed plans that this replica had booked for, by what became of its segment.",
 		}, []string{"segment"}),
@@ -45,8 +45,10 @@ func newMetrics(n *Node) *metrics {
 	m.plans.WithLabelValues(planWords[true])
 	m.plans.WithLabelValues(planWords[false])
 	for reason := range msg.Reason_name {
-		m.endings.WithLabelValues(msg.State_EXPIRED.Word(), msg.Reason(reason).Word())
+		m.ended(msg.State_EXPIRED, msg.Reason(reason))
 	}
+	m.ended(msg.State_EXECUTED, msg.Reason_OFF_TIME)
+	m.ended(msg.State_EXECUTED, msg.Reason_TIME_UNSURE)
 	m.registry.MustRegister(waits, m.endings, m.plans, m.slack, ledgerCollector{n}, collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		prometheus.NewCounterFunc(prometheus.CounterOpts{
@@ -79,7 +81,11 @@ func (m *metrics) planned(in bool, slackS int64) {
 func (m *metrics) observe(outcome *ledger.Outcome) {
 	for _, o := range outcome.Changed {
 		if o.State.Ended() {
-			m.endings.WithLabelValues(o.State.Word(), o.Reason.Word()).Inc()
+			m.ended(o.State, o.Reason).Inc()
 		}
 	}
+}
+
+func (m *metrics) ended(state msg.State, reason msg.Reason) prometheus.Counter {
+	return m.endings.WithLabelValues(state.Word(), reason.Word(), msg.Ran(state, reason.Doubt()))
 }

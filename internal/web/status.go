@@ -223,6 +223,6 @@ func (s *server) readMirror(read func(*mirror.Mirror), partners ...int) error {
 func viewClaim(c mirror.Claim) client.Claim {
 	return client.Claim{
 		Nation: c.Nation, Serial: c.Order, State: stateWords[c.State], Reason: c.Doubt.Word(), Satellite: int(c.Satellite),
-		Start: moment(c.Start), DurationS: c.DurationS, EnergyJ: c.EnergyJ, StorageMB: c.StorageMb,
+		Start: moment(c.Start), DurationS: c.DurationS, EnergyJ: c.EnergyJ, StorageMB: c.StorageMb, Ran: client.Ran(msg.Ran(c.State, c.Doubt)),
 	}
 }

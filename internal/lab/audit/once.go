@@ -42,7 +42,7 @@ func runsOnce(e *evidence, f *Finding) {
 				f.violate("order %d of nation %d (%s) ran at t=%d", c.Order, entry.Nation, e.window(commandOf(entry)), entry.At-e.Run.Began)
 			case e.logged(entry) < e.Run.Wall(c.Start-leewayS):
 				f.violate("order %d of nation %d (%s) ran early, at %s", c.Order, entry.Nation, e.window(commandOf(entry)), moment(e.logged(entry)))
-			case e.logged(entry) > e.Run.Wall(c.Start+leewayS*5/4) && !e.ownerWasWrong(entry): // replicas read each other's clocks with some lag
+			case e.logged(entry) > e.Run.Wall(c.Start+leewayS*5/4)+e.frozenFor(entry) && !e.ownerWasWrong(entry): // replicas read each other's clocks with some lag
 				f.violate("order %d of nation %d (%s) ran late, at %s", c.Order, entry.Nation, e.window(commandOf(entry)), moment(e.logged(entry)))
 			}
 			first[key] = entry

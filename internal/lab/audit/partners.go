@@ -95,6 +95,12 @@ func (e *evidence) judgeSight(s *story, observer, replica int, at time.Duration,
 		f.violate("%v may have run, but nation %d shows it as expired, with no doubt", e.tell(s), observer)
 		return
 	}
+	if shown != nil {
+		if lie := untrueRan(s, shown.State, shown.Reason, shown.Ran); lie != "" {
+			f.violate("%v, as nation %d shows it, %s", e.tell(s), observer, lie)
+			return
+		}
+	}
 	for l := range e.looks(s) {
 		lagging := l.Granted() && (shown == nil || l.State.Ended() && !shown.State.Ended())
 		if lagging && e.overdue(s.nation, observer, replica, l.answered, at) {

@@ -167,7 +167,7 @@ func (a *actor) fails(status int) *actor {
 }
 
 func (a *actor) becomes(state record.State, reason string) *actor {
-	a.State, a.Reason = state, reason
+	a.State, a.Reason, a.Ran = state, reason, ranWord(state, reason)
 	if a.final < 0 {
 		a.final = len(a.sc.Orders)
 		a.sc.Orders = append(a.sc.Orders, a.Order)
@@ -201,7 +201,7 @@ func (a *actor) run() *actor {
 func (sc *scene) sight(a *actor, observer int, at time.Duration, shown bool) {
 	sighting := record.Sighting{Observer: observer, Owner: a.Nation, Serial: a.Serial, Sent: at, Answered: at + time.Millisecond}
 	if shown {
-		sighting.Shown = &record.Claim{Serial: a.Serial, State: a.State, Grant: a.Grant}
+		sighting.Shown = &record.Claim{Serial: a.Serial, State: a.State, Ran: ranWord(a.State, ""), Grant: a.Grant}
 	}
 	sc.Sightings = append(sc.Sightings, sighting)
 }

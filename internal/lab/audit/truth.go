@@ -16,7 +16,11 @@ func endingsAreTrue(e *evidence, f *Finding) {
 		}
 		f.Judged++
 		for l := range e.looks(s) {
-			if lie := e.untruth(s, l); lie != "" {
+			lie := e.untruth(s, l)
+			if lie == "" {
+				lie = untrueRan(s, l.State, l.Reason, l.Ran) + e.mistimed(s, l)
+			}
+			if lie != "" {
 				f.violate("%v %s", e.tell(s), lie)
 				break
 			}

@@ -84,6 +84,9 @@ func recordedOrder(o *client.Order) record.Order {
 		Nation: o.Nation, ID: o.ID, Serial: o.Serial, State: record.State(o.State), Reason: o.Reason,
 		Mandate: o.Mandate, LaneNumber: o.LaneNumber,
 	}
+	if order.Ran = string(o.Ran); o.Started != nil {
+		order.Started = [2]int64{o.Started.Earliest.Unix(), o.Started.Latest.Unix()}
+	}
 	if o.Window != nil && o.Satellite != nil {
 		order.Grant = record.Grant{
 			Satellite: *o.Satellite, Start: o.Window.Start.Unix(), DurationS: o.Window.End.Unix() - o.Window.Start.Unix(),

@@ -103,7 +103,7 @@ func (d *drill) follow(ctx context.Context, observer *desk, owner int, serial ui
 }
 
 func recordedClaim(c client.Claim) record.Claim {
-	return record.Claim{Serial: c.Serial, State: record.State(c.State), Reason: c.Reason, Grant: record.Grant{
+	return record.Claim{Serial: c.Serial, State: record.State(c.State), Reason: c.Reason, Ran: string(c.Ran), Grant: record.Grant{
 		Satellite: c.Satellite, Start: c.Start.Unix(), DurationS: c.DurationS, EnergyJ: c.EnergyJ, StorageMB: c.StorageMB,
 	}}
 }

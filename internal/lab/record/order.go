@@ -65,10 +65,13 @@ type Order struct {
 	Serial uint64 `json:"serial"`
 	State  State  `json:"state"`
 	Reason string `json:"reason,omitempty"`
+	Ran    string `json:"ran,omitempty"`
 
 	Grant      `json:"grant,omitzero"`
 	Mandate    uint32 `json:"mandate,omitempty"`
 	LaneNumber uint64 `json:"lane_number,omitempty"`
+
+	Started [2]int64 `json:"started,omitzero"` // the earliest and the latest, if it is not known to have run on time
 
 	// Zero if the answer had no history, or the grant or its ending has yet to come.
 	GrantTurn Turn `json:"grant_turn,omitzero"`
@@ -166,6 +169,7 @@ type Claim struct {
 	Serial uint64 `json:"serial"`
 	State  State  `json:"state"`
 	Reason string `json:"reason,omitempty"`
+	Ran    string `json:"ran,omitempty"`
 	Grant
 }
 

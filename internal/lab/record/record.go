@@ -146,6 +146,7 @@ type Fault struct {
 	Satellites []int `json:"satellites,omitempty"`
 
 	DiskFrom   time.Duration `json:"disk_from_ns,omitempty"` // for a rollback, when the old disk was copied
+	Frozen     time.Duration `json:"frozen_ns,omitempty"`    // a skew began with all of a satellite's clocks standing still for so long
 	MirrorLost bool          `json:"mirror_lost,omitempty"`  // a killed replica kept its ledger, but not its copies of partners' claims
 	Told       bool          `json:"told,omitempty"`         // the drill did not inject it
 }

@@ -20,8 +20,20 @@ func (w *world) skew(length time.Duration) {
 		p := &pick(w, w.stations...).process
 		w.setWrong(p, record.Fault{Stations: []int{p.index}}, byS, length)
 	default:
-		p := &pick(w, w.satellites...).process
-		w.setWrong(p, record.Fault{Satellites: []int{p.index}}, byS, length)
+		if s := pick(w, w.satellites...); byS < 0 && byS%2 == 0 && !s.down {
+			w.freeze(s, min(-byS, int64(length.Seconds()*speed/2)), length)
+		} else {
+			w.setWrong(&s.process, record.Fault{Satellites: []int{s.index}}, byS, length)
+		}
+	}
+}
+
+// freeze stops a satellite and all of its clocks, as a hypervisor can. Its uptime never makes that up.
+func (w *world) freeze(s *satellite, forS int64, length time.Duration) {
+	s.advance()
+	if w.setWrong(&s.process, record.Fault{Satellites: []int{s.index}, Frozen: w.wall(forS)}, -forS, length) {
+		s.down, s.bootSkewS = true, s.bootSkewS-forS
+		w.after(w.wall(forS), func() { s.down = false })
 	}
 }
 

@@ -222,6 +222,7 @@ func (n *nation) orderOf(o *ledger.Order) *record.Order {
 	order := &record.Order{
 		Nation: n.index, ID: o.Request.Id, Serial: o.Serial, State: record.State(o.State.Word()), Reason: o.Reason.Word(),
 		Mandate: o.Mandate, LaneNumber: o.LaneNumber,
+		Ran: msg.Ran(o.State, o.Reason.Doubt()), Started: [2]int64{o.Started.GetEarliest(), o.Started.GetLatest()},
 	}
 	if r := o.Request; o.Start != 0 {
 		order.Grant = record.Grant{Satellite: int(o.Satellite), Start: o.Start, DurationS: r.DurationS, EnergyJ: r.EnergyJ, StorageMB: r.StorageMb}

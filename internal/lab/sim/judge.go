@@ -121,7 +121,7 @@ func (n *nation) readMirrors() {
 		saved, _, _ := owner.ledger.Counts()
 		for serial := range saved {
 			if c, ok := n.mirror.Claim(owner.index, serial+1); ok {
-				m.Claims = append(m.Claims, record.Claim{Serial: c.Order, State: record.State(c.State.Word()), Reason: c.Doubt.Word(), Grant: record.Grant{
+				m.Claims = append(m.Claims, record.Claim{Serial: c.Order, State: record.State(c.State.Word()), Reason: c.Doubt.Word(), Ran: msg.Ran(c.State, c.Doubt), Grant: record.Grant{
 					Satellite: int(c.Satellite), Start: c.Start, DurationS: c.DurationS, EnergyJ: c.EnergyJ, StorageMB: c.StorageMb,
 				}})
 			}

@@ -81,6 +81,10 @@ var bugs = []bug{{
 	old: "c.boot != Launch && o.Start <= max(c.bootedAt, sender.earlierBootsTo)", new: "false",
 	foundBy: []string{"endings_are_true", "runs_once"},
 }, {
+	name: "a frozen satellite's late run is plainly executed", file: "ledger/timing.go",
+	old: " || latest > r.Start+t.toleranceS:", new: ":",
+	foundBy: []string{"endings_are_true"},
+}, {
 	name: "a satellite trusts its clock", file: "onboard/execute.go",
 	old: " || !c.vouchedFor(o)", new: "",
 	foundBy: []string{"runs_once"},

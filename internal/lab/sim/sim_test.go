@@ -44,7 +44,7 @@ func TestNewSeeds(t *testing.T) {
 		"deeds stalled", "deeds pending at the end", "deeds countersigned under a later mandate", "deeds applied by a fetch",
 		"stale commands refused", "segments cut short", "chunks relayed",
 		"restored nations halted", "batches lost before commit", "answers lost after commit", "satellites back with an old disk", "stations back with an empty disk",
-		"satellites hoodwinked", "satellites with their disks swapped",
+		"orders executed time_unsure", "satellites hoodwinked", "satellites with their disks swapped",
 	} {
 		// The rarest comes only about ten times in 500 seeds, and several at once, so the first ones may well lack it.
 		for ; tally[what] == 0 && played < mostSeeds; played += moreSeeds {

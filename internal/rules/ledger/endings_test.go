@@ -11,23 +11,33 @@ import (
 	"accord.example/boreal/internal/world/msg"
 )
 
-// Partners, STAPI and every desk that goes by the state are told that the order expired.
-func TestAnOrderThatRanIsNotReportedExpired(t *testing.T) {
-	if knownbug.Open(t, 70, `the order ran, and is expired \(no_record\)`) {
-		return
-	}
-	w := newWorld(t)
-	ran := false
-	w.onEntry = func(e onboard.Entry) { ran = ran || e.Event == onboard.Executed }
-	order := w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 15, EnergyJ: 100})
-	w.pass(0)
-	if w.wait(order.Start + 60); !ran {
-		t.Fatal("the order did not run")
-	}
-	w.reboot(onboard.Disk{})
-	w.pass(0)
-	if o := w.orders(0)[0]; o.State == msg.State_EXPIRED {
-		t.Errorf("the order ran, and is %s (%s)", o.State.Word(), o.Reason.Word())
+// The satellite runs the order, and comes back with each disk that it ever had, or is never heard again.
+func TestNoOrderThatRanSaysThatItDidNot(t *testing.T) {
+	for disk, want := range map[string]string{"empty": "unknown", "loaded": "unknown", "running": "partly", "newest": "yes", "silent": "unknown"} {
+		w := newWorld(t)
+		logged, partner := w.logged(1), w.newReader(w.nations[0].store, store.NewMemory())
+		order := w.order(1, &ledger.Request{NotBefore: w.start + hourS, DurationS: 15, EnergyJ: 100})
+		w.pass(1)
+		disks := map[string]onboard.Disk{"empty": {}, "loaded": maps.Clone(w.disk)}
+		w.wait(order.Start + 5)
+		disks["running"] = maps.Clone(w.disk)
+		if w.wait(order.Start + 60); logged[onboard.Executed] != 1 {
+			t.Fatal("the order did not run")
+		}
+		if disks["newest"] = w.disk; disk == "silent" {
+			w.wait(w.start + 4*dayS)
+			w.catchUp(partner, 1)
+			w.wait(w.start + 8*dayS)
+		} else {
+			w.reboot(disks[disk])
+			w.pass(1)
+		}
+		w.catchUp(partner, 1)
+		o := w.orders(1)[0]
+		claim, _ := partner.mirror.Claim(1, o.Serial)
+		if own, theirs := msg.Ran(o.State, o.Reason.Doubt()), msg.Ran(claim.GetState(), claim.GetDoubt()); own != want || theirs != want {
+			t.Errorf("%s: its owner says ran: %s, and a partner %s, want %s", disk, own, theirs, want)
+		}
 	}
 }
 

@@ -887,6 +887,7 @@ type Downlink struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Report        *msg.Report            `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
 	Pass          *Pass                  `protobuf:"bytes,2,opt,name=pass,proto3" json:"pass,omitempty"`
+	Arrived       int64                  `protobuf:"varint,350,opt,name=arrived,proto3" json:"arrived,omitempty"` // when it reached the proposer; 0 for the batch's time
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -933,6 +934,13 @@ func (x *Downlink) GetPass() *Pass {
 		return x.Pass
 	}
 	return nil
+}
+
+func (x *Downlink) GetArrived() int64 {
+	if x != nil {
+		return x.Arrived
+	}
+	return 0
 }
 
 // Hear takes in a stretch of a partner's authority log.
@@ -1084,10 +1092,11 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\astation\x18\x01 \x01(\x05R\astation\x12\x1c\n" +
 	"\tsatellite\x18\x02 \x01(\x05R\tsatellite\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\x03R\x05start\x12\x18\n" +
-	"\anations\x18\x04 \x03(\x05R\anations\"[\n" +
+	"\anations\x18\x04 \x03(\x05R\anations\"v\n" +
 	"\bDownlink\x12&\n" +
 	"\x06report\x18\x01 \x01(\v2\x0e.boreal.ReportR\x06report\x12'\n" +
-	"\x04pass\x18\x02 \x01(\v2\x13.boreal.ledger.PassR\x04pass\"\xa0\x01\n" +
+	"\x04pass\x18\x02 \x01(\v2\x13.boreal.ledger.PassR\x04pass\x12\x19\n" +
+	"\aarrived\x18\xde\x02 \x01(\x03R\aarrived\"\xa0\x01\n" +
 	"\x04Hear\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12#\n" +
 	"\x05chunk\x18\x02 \x01(\v2\r.boreal.ChunkR\x05chunk\x12\x18\n" +

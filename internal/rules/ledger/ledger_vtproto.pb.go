@@ -1093,6 +1093,13 @@ func (m *Downlink) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Arrived != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Arrived))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Pass != nil {
 		size, err := m.Pass.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1724,6 +1731,9 @@ func (m *Downlink) SizeVT() (n int) {
 	if m.Pass != nil {
 		l = m.Pass.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Arrived != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Arrived))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4047,6 +4057,25 @@ func (m *Downlink) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 350:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Arrived", wireType)
+			}
+			m.Arrived = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Arrived |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -122,7 +122,7 @@ func (x Event_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Kind.Descriptor instead.
 func (Event_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_order_proto_rawDescGZIP(), []int{7, 0}
+	return file_internal_rules_ledger_order_proto_rawDescGZIP(), []int{8, 0}
 }
 
 // A Request is an order as its desk wrote it.
@@ -517,6 +517,7 @@ type Order struct {
 	BackingJ      int64    `protobuf:"varint,15,opt,name=backing_j,json=backingJ,proto3" json:"backing_j,omitempty"`
 	BackingMb     int64    `protobuf:"varint,16,opt,name=backing_mb,json=backingMb,proto3" json:"backing_mb,omitempty"`
 	BackingDeeds  int32    `protobuf:"varint,17,opt,name=backing_deeds,json=backingDeeds,proto3" json:"backing_deeds,omitempty"`
+	Started       *Bounds  `protobuf:"bytes,350,opt,name=started,proto3" json:"started,omitempty"`                         // if its reason is OFF_TIME or TIME_UNSURE
 	GivenUp       bool     `protobuf:"varint,24,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`          // it ended as NO_RECORD without its satellite's word, which may still come
 	QueuedOn      *int32   `protobuf:"varint,41,opt,name=queued_on,json=queuedOn,proto3,oneof" json:"queued_on,omitempty"` // the satellite that it showed while queued, if it was granted on another
 	SetBackTo     int64    `protobuf:"varint,40,opt,name=set_back_to,json=setBackTo,proto3" json:"set_back_to,omitempty"`  // if the ledger's time was set back after it was sealed
@@ -674,6 +675,13 @@ func (x *Order) GetBackingDeeds() int32 {
 	return 0
 }
 
+func (x *Order) GetStarted() *Bounds {
+	if x != nil {
+		return x.Started
+	}
+	return nil
+}
+
 func (x *Order) GetGivenUp() bool {
 	if x != nil {
 		return x.GivenUp
@@ -803,6 +811,59 @@ func (x *Missing) GetSlowCommits() bool {
 	return false
 }
 
+// Bounds are the earliest and the latest that something can have happened.
+type Bounds struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Earliest      int64                  `protobuf:"varint,1,opt,name=earliest,proto3" json:"earliest,omitempty"`
+	Latest        int64                  `protobuf:"varint,2,opt,name=latest,proto3" json:"latest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bounds) Reset() {
+	*x = Bounds{}
+	mi := &file_internal_rules_ledger_order_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bounds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bounds) ProtoMessage() {}
+
+func (x *Bounds) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rules_ledger_order_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bounds.ProtoReflect.Descriptor instead.
+func (*Bounds) Descriptor() ([]byte, []int) {
+	return file_internal_rules_ledger_order_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Bounds) GetEarliest() int64 {
+	if x != nil {
+		return x.Earliest
+	}
+	return 0
+}
+
+func (x *Bounds) GetLatest() int64 {
+	if x != nil {
+		return x.Latest
+	}
+	return 0
+}
+
 type Advice struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CouldStart    int64                  `protobuf:"varint,1,opt,name=could_start,json=couldStart,proto3" json:"could_start,omitempty"`   // the first window that it could have had without not_after; 0 if none
@@ -813,7 +874,7 @@ type Advice struct {
 
 func (x *Advice) Reset() {
 	*x = Advice{}
-	mi := &file_internal_rules_ledger_order_proto_msgTypes[6]
+	mi := &file_internal_rules_ledger_order_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -825,7 +886,7 @@ func (x *Advice) String() string {
 func (*Advice) ProtoMessage() {}
 
 func (x *Advice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_order_proto_msgTypes[6]
+	mi := &file_internal_rules_ledger_order_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -838,7 +899,7 @@ func (x *Advice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advice.ProtoReflect.Descriptor instead.
 func (*Advice) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_order_proto_rawDescGZIP(), []int{6}
+	return file_internal_rules_ledger_order_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Advice) GetCouldStart() int64 {
@@ -873,7 +934,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_internal_rules_ledger_order_proto_msgTypes[7]
+	mi := &file_internal_rules_ledger_order_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +946,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_order_proto_msgTypes[7]
+	mi := &file_internal_rules_ledger_order_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +959,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_order_proto_rawDescGZIP(), []int{7}
+	return file_internal_rules_ledger_order_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Event) GetKind() Event_Kind {
@@ -960,7 +1021,7 @@ type Pass struct {
 
 func (x *Pass) Reset() {
 	*x = Pass{}
-	mi := &file_internal_rules_ledger_order_proto_msgTypes[8]
+	mi := &file_internal_rules_ledger_order_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1033,7 @@ func (x *Pass) String() string {
 func (*Pass) ProtoMessage() {}
 
 func (x *Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_order_proto_msgTypes[8]
+	mi := &file_internal_rules_ledger_order_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1046,7 @@ func (x *Pass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pass.ProtoReflect.Descriptor instead.
 func (*Pass) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_order_proto_rawDescGZIP(), []int{8}
+	return file_internal_rules_ledger_order_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Pass) GetStation() int32 {
@@ -1045,7 +1106,7 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\bSighting\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\x03R\x03end\"\x86\x06\n" +
+	"\x03end\x18\x03 \x01(\x03R\x03end\"\xb8\x06\n" +
 	"\x05Order\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x120\n" +
 	"\arequest\x18\x02 \x01(\v2\x16.boreal.ledger.RequestR\arequest\x12#\n" +
@@ -1068,7 +1129,8 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\tbacking_j\x18\x0f \x01(\x03R\bbackingJ\x12\x1d\n" +
 	"\n" +
 	"backing_mb\x18\x10 \x01(\x03R\tbackingMb\x12#\n" +
-	"\rbacking_deeds\x18\x11 \x01(\x05R\fbackingDeeds\x12\x19\n" +
+	"\rbacking_deeds\x18\x11 \x01(\x05R\fbackingDeeds\x120\n" +
+	"\astarted\x18\xde\x02 \x01(\v2\x15.boreal.ledger.BoundsR\astarted\x12\x19\n" +
 	"\bgiven_up\x18\x18 \x01(\bR\agivenUp\x12 \n" +
 	"\tqueued_on\x18) \x01(\x05H\x00R\bqueuedOn\x88\x01\x01\x12\x1e\n" +
 	"\vset_back_to\x18( \x01(\x03R\tsetBackTo\x120\n" +
@@ -1085,7 +1147,10 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\x06search\x18\x05 \x01(\bR\x06search\x12\x1d\n" +
 	"\twitnesses\x18\xd4\x02 \x03(\x05R\twitnesses\x12\x11\n" +
 	"\x03key\x18\xd5\x02 \x01(\bR\x03key\x12\"\n" +
-	"\fslow_commits\x18\xd6\x02 \x01(\bR\vslowCommits\"L\n" +
+	"\fslow_commits\x18\xd6\x02 \x01(\bR\vslowCommits\"<\n" +
+	"\x06Bounds\x12\x1a\n" +
+	"\bearliest\x18\x01 \x01(\x03R\bearliest\x12\x16\n" +
+	"\x06latest\x18\x02 \x01(\x03R\x06latest\"L\n" +
 	"\x06Advice\x12\x1f\n" +
 	"\vcould_start\x18\x01 \x01(\x03R\n" +
 	"couldStart\x12!\n" +
@@ -1120,7 +1185,7 @@ func file_internal_rules_ledger_order_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_rules_ledger_order_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_rules_ledger_order_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_rules_ledger_order_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_rules_ledger_order_proto_goTypes = []any{
 	(Request_Acknowledge)(0), // 0: boreal.ledger.Request.Acknowledge
 	(Event_Kind)(0),          // 1: boreal.ledger.Event.Kind
@@ -1130,36 +1195,38 @@ var file_internal_rules_ledger_order_proto_goTypes = []any{
 	(*Sighting)(nil),         // 5: boreal.ledger.Sighting
 	(*Order)(nil),            // 6: boreal.ledger.Order
 	(*Missing)(nil),          // 7: boreal.ledger.Missing
-	(*Advice)(nil),           // 8: boreal.ledger.Advice
-	(*Event)(nil),            // 9: boreal.ledger.Event
-	(*Pass)(nil),             // 10: boreal.ledger.Pass
-	(*msg.Point)(nil),        // 11: boreal.Point
-	(msg.State)(0),           // 12: boreal.State
-	(msg.Reason)(0),          // 13: boreal.Reason
-	(*msg.Stretch)(nil),      // 14: boreal.Stretch
+	(*Bounds)(nil),           // 8: boreal.ledger.Bounds
+	(*Advice)(nil),           // 9: boreal.ledger.Advice
+	(*Event)(nil),            // 10: boreal.ledger.Event
+	(*Pass)(nil),             // 11: boreal.ledger.Pass
+	(*msg.Point)(nil),        // 12: boreal.Point
+	(msg.State)(0),           // 13: boreal.State
+	(msg.Reason)(0),          // 14: boreal.Reason
+	(*msg.Stretch)(nil),      // 15: boreal.Stretch
 }
 var file_internal_rules_ledger_order_proto_depIdxs = []int32{
-	11, // 0: boreal.ledger.Request.target:type_name -> boreal.Point
+	12, // 0: boreal.ledger.Request.target:type_name -> boreal.Point
 	0,  // 1: boreal.ledger.Request.acknowledge:type_name -> boreal.ledger.Request.Acknowledge
 	2,  // 2: boreal.ledger.Submit.request:type_name -> boreal.ledger.Request
 	5,  // 3: boreal.ledger.Submit.sightings:type_name -> boreal.ledger.Sighting
 	5,  // 4: boreal.ledger.Resight.sightings:type_name -> boreal.ledger.Sighting
 	2,  // 5: boreal.ledger.Order.request:type_name -> boreal.ledger.Request
-	12, // 6: boreal.ledger.Order.state:type_name -> boreal.State
-	13, // 7: boreal.ledger.Order.reason:type_name -> boreal.Reason
-	14, // 8: boreal.ledger.Order.epochs:type_name -> boreal.Stretch
-	9,  // 9: boreal.ledger.Order.history:type_name -> boreal.ledger.Event
-	8,  // 10: boreal.ledger.Order.advice:type_name -> boreal.ledger.Advice
+	13, // 6: boreal.ledger.Order.state:type_name -> boreal.State
+	14, // 7: boreal.ledger.Order.reason:type_name -> boreal.Reason
+	15, // 8: boreal.ledger.Order.epochs:type_name -> boreal.Stretch
+	10, // 9: boreal.ledger.Order.history:type_name -> boreal.ledger.Event
+	9,  // 10: boreal.ledger.Order.advice:type_name -> boreal.ledger.Advice
 	5,  // 11: boreal.ledger.Order.sightings:type_name -> boreal.ledger.Sighting
-	7,  // 12: boreal.ledger.Order.missing:type_name -> boreal.ledger.Missing
-	1,  // 13: boreal.ledger.Event.kind:type_name -> boreal.ledger.Event.Kind
-	12, // 14: boreal.ledger.Event.state:type_name -> boreal.State
-	10, // 15: boreal.ledger.Event.pass:type_name -> boreal.ledger.Pass
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	8,  // 12: boreal.ledger.Order.started:type_name -> boreal.ledger.Bounds
+	7,  // 13: boreal.ledger.Order.missing:type_name -> boreal.ledger.Missing
+	1,  // 14: boreal.ledger.Event.kind:type_name -> boreal.ledger.Event.Kind
+	13, // 15: boreal.ledger.Event.state:type_name -> boreal.State
+	11, // 16: boreal.ledger.Event.pass:type_name -> boreal.ledger.Pass
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_order_proto_init() }
@@ -1174,7 +1241,7 @@ func file_internal_rules_ledger_order_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rules_ledger_order_proto_rawDesc), len(file_internal_rules_ledger_order_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -53,9 +53,12 @@ func (l *Ledger) downlink(d *Downlink) Result {
 		l.touch(ln)
 	}
 	current := report.Boot == ln.Boot
+	timer, retry := l.runTimer(ln, d), false
 	for _, receipt := range report.Receipts {
-		if current || started(receipt) {
-			l.receive(ln, receipt, d.Pass)
+		if current && timer.wantsRetry(receipt) && !l.halted() && !l.LacksKey(ln.satellite) {
+			retry = true
+		} else if current || started(receipt) {
+			l.receive(ln, receipt, d.Pass, timer.judge(receipt))
 		}
 	}
 	if current {
@@ -66,13 +69,15 @@ func (l *Ledger) downlink(d *Downlink) Result {
 			}
 		}
 		l.noteLead(ln, report)
-		ln.ReceiptsThrough = max(ln.ReceiptsThrough, report.ReceiptsThrough)
+		if !retry {
+			ln.ReceiptsThrough = max(ln.ReceiptsThrough, report.ReceiptsThrough)
+		}
 		ln.CertificatesHeld = slices.Clone(report.CertificatesHeld)
 		l.noteAboard(ln, report.DeedsHeld)
 		l.saveLane(ln)
 		l.touch(ln)
 	}
-	return Result{Reply: !current || !report.Heard || report.WantsTime, Aside: !current}
+	return Result{Reply: !current || !report.Heard || report.WantsTime || retry, Aside: !current || retry}
 }
 
 // restart voids what a satellite confirmed under its last boot.
@@ -118,7 +123,7 @@ func started(r *msg.Receipt) bool {
 }
 
 // receive moves a sealed order to the state that its satellite reports.
-func (l *Ledger) receive(ln *lane, receipt *msg.Receipt, pass *Pass) {
+func (l *Ledger) receive(ln *lane, receipt *msg.Receipt, pass *Pass, run timing) {
 	o := l.archive().Order(receipt.Order)
 	if o == nil {
 		return
@@ -140,7 +145,7 @@ func (l *Ledger) receive(ln *lane, receipt *msg.Receipt, pass *Pass) {
 	switch receipt.State {
 	case msg.State_ON_BOARD:
 	case msg.State_EXECUTED, msg.State_CANCELLED:
-		o.Reason = msg.Reason_NO_REASON
+		o.Reason, o.Started = run.reason, run.started
 	case msg.State_EXPIRED:
 		o.Reason = receipt.Reason
 		// A receipt that was written two or more boots ago comes from an old disk, and a boot
@@ -173,7 +178,7 @@ func (l *Ledger) receiveAnothers(ln *lane, o *Order, receipt *msg.Receipt, pass 
 	if int(o.Satellite) == ln.satellite && o.Mandate == receipt.Mandate && (o.sealed() || l.enquiring(o)) && o.Window().End <= l.Now() {
 		l.receive(ln, &msg.Receipt{
 			Order: o.Serial, Mandate: o.Mandate, Start: o.Start, AheadS: o.aheadS(), State: msg.State_EXPIRED, Reason: msg.Reason_NO_RECORD,
-		}, pass)
+		}, pass, timing{})
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/world/msg"
@@ -85,11 +84,8 @@ func (w *world) passSlowly(n int, delayS int64) {
 	}
 }
 
-// The satellite's clock is ahead by no more than a report takes, so the owners' times fit it.
-func TestAnOrderStartsInItsWindowThoughSlowMessagesHideAWrongClock(t *testing.T) {
-	if knownbug.Open(t, 73, `it started \d+ s before its window`) {
-		return
-	}
+// The satellite's clock is ahead by no more than a report takes, so the owners' times fit it, and the order starts 10 s early.
+func TestARunIsReportedUnsureIfSlowMessagesMayHideAWrongClock(t *testing.T) {
 	w := newWorld(t)
 	w.skewS = 10
 	w.reboot(w.disk)
@@ -97,13 +93,27 @@ func TestAnOrderStartsInItsWindowThoughSlowMessagesHideAWrongClock(t *testing.T)
 	for n := range nations {
 		w.passSlowly(n, 10)
 	}
+	logged := w.logged(0)
+	if w.wait(order.Start - 11); logged[onboard.Executed] > 0 {
+		t.Fatal("it started earlier than a message takes")
+	}
+	w.wait(order.Start + 600)
+	w.passSlowly(0, 10)
+	w.expectTiming(msg.Reason_TIME_UNSURE, -20, 0)
+}
+
+func TestAClockThatWasPutForwardAndCatchesUpStartsNothingEarly(t *testing.T) {
+	w := newWorld(t)
+	w.skewS = -10
+	order := w.loadOne()
+	for w.skewS < 0 {
+		w.skewS++
+		w.record(w.satellite.Advance(w.moment(w.now + w.skewS)))
+	}
 	w.expectPunctual(order)
 }
 
 func TestAnOrderStartsInItsWindowThoughTheSatellitesClockIsALittleBehind(t *testing.T) {
-	if knownbug.Open(t, 73, `it ran from 10 to 14 s after its window opened`) {
-		return
-	}
 	w := newWorld(t)
 	w.skewS = -10
 	w.reboot(w.disk)

@@ -34,6 +34,7 @@ type order struct {
 	Boot      uint64 // in which it did
 	Confirmed bool   // its owner has saved the receipt for this state
 	Stranded  bool   `json:",omitempty"` // it ran by a time that its owner took back, and has no place in its lane
+	Run       *run   `json:",omitempty"` // from its start on
 
 	epochs []*msg.Stretch
 	credit charter.Budget // that it was granted on
@@ -69,6 +70,7 @@ type lane struct {
 	// lowCeiling says that it is only when a segment was written, and so too low by however long that took to come.
 	lowCeiling bool
 	undoubted  undoubted
+	heardS     int64 // the uptime at which its last segment came
 	answeredS  int64 // the uptime of the newest report that a segment has answered
 }
 

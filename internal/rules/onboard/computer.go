@@ -96,9 +96,9 @@ type Computer struct {
 	watch    watch
 	launch   vouch // for every owner; zero in any later boot
 	launchS  int64 // likewise, the time of the launch
-	// heldBackS is how far the owners have put the clock back, unless others have set it since the boot.
-	heldBackS   int64
-	ownSetS     int64 // the last moment's SetS, before any holding back
+	// correctionS is how far the owners' times have put the clock forward; see steer.go.
+	correctionS int64
+	ownSetS     int64 // the last moment's SetS, before that correction
 	clockWasSet bool
 	// busyToS is the uptime at which the last order to start will end. By the clock it can seem
 	// over sooner, if that is set forward.
@@ -160,7 +160,7 @@ func (c *Computer) Next() (at int64, ok bool) {
 	if end := c.watch.clockAt(c.busyToS); overdue || c.running != nil && (!ok || end < at) {
 		at, ok = end, true
 	}
-	return at + c.heldBackS, ok
+	return at - c.correctionS, ok
 }
 
 // Advance finishes the command that is running, if its time is up, and starts or expires each

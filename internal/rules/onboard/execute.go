@@ -10,7 +10,7 @@ import (
 
 // maxWaitS is how long after its window opens an order may wait for the one before it. That one lasts its
 // whole duration by the uptime, so it ends late by a clock that gains meanwhile. A step of a second or less can
-// count as two whole ones. The wait passes on to each adjacent order, until a gap or a missed order takes it up.
+// count as two whole ones.
 const maxWaitS = 2
 
 func (c *Computer) advance(m Moment) {
@@ -32,12 +32,17 @@ func (c *Computer) advance(m Moment) {
 	c.compact()
 }
 
-// due is when, by the clock, an order is to be started or expired.
+// due is when, by the clock, an order is to be started or expired. Orders that leave no gap follow each
+// other by the uptime, whatever the clock gains, unless their owner's time too shows that they are late.
 func (c *Computer) due(o *order) int64 {
-	if free := c.watch.clockAt(c.busyToS); o.Start < free && free <= o.Start+maxWaitS {
-		return free
+	free := c.watch.clockAt(c.busyToS)
+	if free <= o.Start || free > o.Start+msg.LeastLeewayS {
+		return o.Start
 	}
-	return o.Start
+	if byOwner := c.floor(c.laneOf(o)) + c.busyToS - c.watch.uptimeS; min(free, byOwner) > o.Start+maxWaitS {
+		return o.Start
+	}
+	return free
 }
 
 // start runs an order. It is saved as cut short, which is what a later boot will report unless
@@ -45,6 +50,7 @@ func (c *Computer) due(o *order) int64 {
 func (c *Computer) start(o *order, m Moment) {
 	c.waiting.Delete(o.Start)
 	c.running, c.busyToS = o, c.watch.uptimeAt(c.due(o)+o.DurationS, m)
+	o.Run = c.measure(o)
 	c.spend(o)
 	c.hardware.run(c.model(), o)
 	c.saveJSON(hardwareKey, &c.hardware)

@@ -43,11 +43,34 @@ func (o *owner) lane(mandate uint32) *lane {
 	return o.lanes[mandate]
 }
 
+// A run is when an order started, in the terms that its owner needs to date that by its own time.
+type run struct {
+	ClockS, UptimeS int64
+	EarliestS       int64 // as in msg.Run
+}
+
+// measure dates a start. It takes the oscillator to be true since the owner was last heard, or every run
+// after a long silence would be in doubt.
+func (c *Computer) measure(o *order) *run {
+	l := c.laneOf(o)
+	return &run{c.watch.clockS, c.watch.uptimeS, c.floor(l) + (c.watch.uptimeS-l.heardS)/driftDivisor - o.Start}
+}
+
+func (c *Computer) dated(o *order) *msg.Run {
+	dated := &msg.Run{WatchS: o.Run.UptimeS, EarliestS: o.Run.EarliestS, LastedS: o.DurationS}
+	if o.Boot != c.boot {
+		dated.WatchS = o.Run.ClockS - c.watch.bootS
+	}
+	return dated
+}
+
 func (c *Computer) issueReceipt(o *order) {
 	o.Confirmed = false
 	receipt := &msg.Receipt{Order: o.Serial, Mandate: o.Mandate, State: o.State, Reason: o.Reason, At: o.At, Start: o.Start, AheadS: o.AheadS}
 	if o.Reason == msg.Reason_CUT_SHORT {
 		receipt.State = msg.State_EXPIRED
+	} else if o.Run != nil {
+		receipt.Run = c.dated(o)
 	}
 	if o.Boot != c.boot {
 		receipt.EndedBy = new(o.Boot)
@@ -88,7 +111,7 @@ func (c *Computer) report(nation int) {
 		Satellite: int32(c.config.Satellite), Nation: int32(nation),
 		Boot: c.boot, Generation: owner.generation, Heard: c.heard(nation) && !wantsCommands,
 		UptimeS: atLeast(c.watch.uptimeS), WatchS: c.watch.uptimeS, WantsTime: c.wantsTime(nation), Gap: lead.gap, LeadS: lead.seconds,
-		Receipts: receipts, ReceiptsThrough: owner.confirmed + uint64(len(receipts)),
+		Receipts: receipts, ReceiptsThrough: owner.confirmed + uint64(len(receipts)), AnsweredWatchS: owner.lane(mandate).answeredS,
 		HighestOrder: owner.highest.Serial, HighestOrderMandate: owner.highest.Mandate,
 		DeedsHeld: c.book.DeedsHeld(c.config.Satellite, c.now/escrow.HourS),
 	}

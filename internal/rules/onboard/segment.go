@@ -139,7 +139,7 @@ func (c *Computer) listen(s *msg.Segment) {
 		lane.strandedEra = s.Era
 		c.strand(lane, s.Written+c.config.Charter.HorizonS)
 	}
-	earlierBootsTo := cmp.Or(s.EarlierBootsTo, s.Written) // if the owner doesn't say, any past window may have run
+	earlierBootsTo := cmp.Or(s.EarlierBootsTo, s.Written+msg.LeastLeewayS) // if the owner doesn't say, all that it has vouched for may have run
 	if lane.heard {
 		earlierBootsTo = min(lane.earlierBootsTo, earlierBootsTo)
 	}

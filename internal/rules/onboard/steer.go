@@ -2,38 +2,44 @@ package onboard
 
 import "accord.example/boreal/internal/world/msg"
 
-// A boot may start with a clock that is ahead by less than the leeway, and would then start orders that much early. Stations
-// set it right only once those of most nations have had contacts. But the owners' ceilings can come in one contact. So the
-// clock is held back to what a majority of those allow.
+// A clock that is off by less than the leeway would start orders that much early or late. Stations set it right only once
+// those of most nations have had contacts, but the owners' signed times can all come in one contact, and the uptime carries
+// them on. So windows are kept by the clock plus a correction, which holds it between a majority's floor and ceiling.
 //
-// It is never put forward: a clock that is too late runs nothing twice, and one that is too early may. And the holding back
-// ends for good once the clock is set. Stations follow a satellite that was frozen, and its ceilings don't.
+// The correction is at most the least leeway, so it can start nothing that an owner doesn't allow for after a restart.
+// It holds back no clock that has been set: stations follow a satellite that was frozen, and its ceilings don't.
 
-// roundingS is how far whole seconds can put a true clock above the ceilings.
+// roundingS is how far whole seconds can put a true clock outside the owners' bounds.
 const roundingS = 2
 
 // steered is a moment by the clock as the owners have corrected it. Leap seconds, however many, are no setting of the clock.
 func (c *Computer) steered(m Moment) Moment {
 	stepS := m.SetS - c.ownSetS
 	c.ownSetS = m.SetS
-	if c.clockWasSet = c.clockWasSet || !m.Slipped && max(stepS, -stepS) > roundingS; c.clockWasSet {
-		c.heldBackS = 0
+	if !m.Slipped && abs(stepS) > roundingS {
+		c.clockWasSet, c.correctionS = true, 0
+	} else if stepS > 0 && c.correctionS > 0 { // the clock is catching up by itself
+		c.correctionS = max(c.correctionS-stepS, 0)
 	}
-	m.Now, m.SetS = m.Now-c.heldBackS, m.SetS-c.heldBackS
+	m.Now, m.SetS = m.Now+c.correctionS, m.SetS+c.correctionS
 	return m
 }
 
-// steer corrects the clock. A launch's is trusted, and a larger error is left to the stations.
+// steer corrects the clock. A larger error is left to the stations.
 func (c *Computer) steer() {
-	own := Moment{Now: c.watch.clockS + c.heldBackS, SetS: c.watch.setS + c.heldBackS}
-	aheadS := max(own.Now-c.byMajority(c.surelyLatest), 0)
-	if c.boot == Launch || c.clockWasSet || aheadS > msg.LeastLeewayS || max(aheadS-c.heldBackS, c.heldBackS-aheadS) <= roundingS {
+	own := Moment{Now: c.watch.clockS - c.correctionS, SetS: c.watch.setS - c.correctionS}
+	right := own.Now
+	if !c.clockWasSet && c.boot != Launch {
+		right = min(right, c.byMajority(c.surelyLatest))
+	}
+	right = max(right, c.reachedByMajority(c.floor))
+	if abs(right-own.Now) > msg.LeastLeewayS || abs(right-c.watch.clockS) <= roundingS {
 		return
 	}
-	if at, ok := c.Next(); ok && at-c.heldBackS <= own.Now-aheadS || c.running != nil && aheadS < c.heldBackS {
-		return // letting the clock go on now would step over a start, or bring one forward into the order that is running
+	if at, ok := c.Next(); ok && at+c.correctionS <= right || c.running != nil && right > c.watch.clockS {
+		return // that would step over a start, or bring one forward into the order that is running
 	}
-	c.heldBackS = aheadS
+	c.correctionS = right - own.Now
 	c.advance(own)
 }
 
@@ -44,3 +50,5 @@ func (c *Computer) surelyLatest(l *lane) int64 {
 	}
 	return c.latest(l)
 }
+
+func abs(s int64) int64 { return max(s, -s) }

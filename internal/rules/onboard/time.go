@@ -61,6 +61,11 @@ func (c *Computer) reached(l *lane) int64 {
 	return max(l.vouch.at(c.watch.uptimeS), c.launch.at(c.watch.uptimeS))
 }
 
+// floor is reached, but not cut down to the clock on board, so that it can show that clock to be behind.
+func (c *Computer) floor(l *lane) int64 {
+	return min(max(c.reached(l), l.sinceGap.at(c.watch.uptimeS)), c.latest(l))
+}
+
 // A ceiling is a time that had not passed at some uptime. The zero value bounds nothing.
 type ceiling struct{ time, uptimeS int64 }
 
@@ -97,6 +102,7 @@ func (c *Computer) takeTime(s *msg.Segment) {
 	} else if s.Era < l.era {
 		return
 	}
+	l.heardS = c.watch.uptimeS
 	if written := min(s.Written, c.watch.clockS); written > c.reached(l) {
 		l.vouch = vouch{written, c.watch.uptimeS}
 	}
@@ -164,10 +170,12 @@ func (c *Computer) vouchedFor(o *order) bool {
 
 // wantsTime reports whether to ask an owner for a fresh segment. It does so once our clock is
 // off either of the owner's bounds by half of the leeway, or an old segment makes the lead seem that long.
+// It asks sooner if the floor is so far back that the owner would soon doubt the time of a run.
 func (c *Computer) wantsTime(nation int) bool {
 	l := c.currentLane(nation)
 	halfS := (msg.LeastLeewayS + l.leewayS) / 2
-	return c.watch.clockS > c.reached(l)+halfS || c.watch.clockS < c.latest(l)-halfS || c.lead(nation).seconds > halfS
+	return c.watch.clockS > c.reached(l)+halfS || c.watch.clockS < c.latest(l)-halfS || c.lead(nation).seconds > halfS ||
+		l.leewayS > 0 && c.watch.clockS >= c.floor(l)+l.leewayS
 }
 
 // notAfter is a time that has not passed, by the word of a majority of the owners. It is lastTime
@@ -185,13 +193,10 @@ func (c *Computer) byMajority(bound func(*lane) int64) int64 {
 
 // notBefore is a time that has passed, by the word of a majority of the owners. Their ceilings would
 // not do for that, since a station can raise those by holding back a report.
-func (c *Computer) notBefore() int64 {
-	reached := make([]int64, len(c.owners))
-	for nation := range c.owners {
-		reached[nation] = c.reached(c.currentLane(nation))
-	}
-	slices.Sort(reached)
-	return reached[len(reached)-c.config.Charter.Majority()]
+func (c *Computer) notBefore() int64 { return c.reachedByMajority(c.reached) }
+
+func (c *Computer) reachedByMajority(bound func(*lane) int64) int64 {
+	return -c.byMajority(func(l *lane) int64 { return -bound(l) })
 }
 
 // mayGoBack reports whether the clock has been set back, and too few owners have been heard to bear that out.

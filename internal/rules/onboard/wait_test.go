@@ -5,17 +5,17 @@ import (
 
 	"pgregory.net/rapid"
 
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/world/msg"
 )
 
 // A chain is a launch with orders that leave no gap, on a clock that takes steps. It fails the
-// test if two run at once, or one runs twice, out of turn, too briefly or over 2 s late.
+// test if two run at once, or one runs twice, out of turn, too briefly, or over 2 s late by both the clock and the uptime.
 type chain struct {
 	t        rapid.TB
 	computer *Computer
 	moment   Moment
+	signs    *ground // if set, the clock is right, the owners sign its time, and lateness goes by it alone
 
 	running          *LoggedCommand
 	sinceS           int64 // the uptime at which that started
@@ -42,6 +42,9 @@ func (c *chain) tick(stepS int64) {
 	c.moment.Now, c.moment.SetS = c.moment.Now+stepS, c.moment.SetS+stepS
 	if stepS != 0 {
 		c.advance()
+		for nation := int32(0); c.signs != nil && nation < 3; nation++ {
+			c.judge(c.computer.Receive(c.moment, c.signs.sign(&msg.Segment{Nation: nation, Written: c.moment.Now})))
+		}
 	}
 	c.moment.Now++
 	if at, ok := c.computer.Next(); ok && at <= c.moment.Now {
@@ -49,12 +52,15 @@ func (c *chain) tick(stepS int64) {
 	}
 }
 
-func (c *chain) advance() {
+func (c *chain) advance() { c.judge(c.computer.Advance(c.moment)) }
+
+func (c *chain) judge(out Output) {
 	uptimeS := c.moment.Now - c.moment.SetS
-	for _, e := range c.computer.Advance(c.moment).Log {
+	for _, e := range out.Log {
 		switch e.Event {
 		case Executed:
-			if lateS := c.moment.Now - e.Command.Start; c.running != nil || e.Command.Start <= c.last || lateS < 0 || lateS > 2 {
+			if lateS := c.moment.Now - e.Command.Start; c.running != nil || e.Command.Start <= c.last || lateS < 0 ||
+				lateS > 2 && (c.signs != nil || uptimeS-e.Command.Start > 2) {
 				c.t.Fatalf("%+v started %d s late, while %+v ran", e.Command, lateS, c.running)
 			}
 			c.running, c.sinceS, c.last = e.Command, uptimeS, e.Command.Start
@@ -92,18 +98,17 @@ func TestAClockThatGainsSlowlyCostsNoOrderOfAChain(t *testing.T) {
 	}
 }
 
-// It gains 9 s in all. Each order that is missed makes up for three.
+// It rightly gains 9 s in all, on an oscillator that is slow. Each order that is missed makes up for three.
 func TestLatenessDoesNotPileUpAlongAChain(t *testing.T) {
-	c := newChain(t, newGround(t), 31)
+	g := newGround(t)
+	c := newChain(t, g, 31)
+	c.signs = g
 	if c.gain(200); c.missed > 3 || c.finished+c.missed != 31*12 {
 		t.Errorf("%d orders ran, and %d were missed", c.finished, c.missed)
 	}
 }
 
 func TestAClockThatGainsThreeSecondsCostsNoOrderOfAChain(t *testing.T) {
-	if knownbug.Open(t, 210, `1 of the orders never started`) {
-		return
-	}
 	c := newChain(t, newGround(t), 11)
 	if c.gain(200); c.missed > 0 {
 		t.Errorf("%d of the orders never started", c.missed)

@@ -23,7 +23,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Reason is why an order was refused, or expired.
+// Reason is why an order was refused or expired, or what is wrong with the time of its run.
 type Reason int32
 
 const (
@@ -60,6 +60,9 @@ const (
 	Reason_NO_RECORD     Reason = 17 // its window passed before this boot, and no outcome is on disk
 	Reason_MALFORMED     Reason = 18
 	Reason_CUT_SHORT     Reason = 20 // it started, and the satellite has no record of having run it to its end
+	// From the ledger, for an order that was executed.
+	Reason_OFF_TIME    Reason = 350 // it started well before or after its window opened
+	Reason_TIME_UNSURE Reason = 351 // it may have
 )
 
 // Enum value maps for Reason.
@@ -94,6 +97,8 @@ var (
 		17:  "NO_RECORD",
 		18:  "MALFORMED",
 		20:  "CUT_SHORT",
+		350: "OFF_TIME",
+		351: "TIME_UNSURE",
 	}
 	Reason_value = map[string]int32{
 		"NO_REASON":             0,
@@ -125,6 +130,8 @@ var (
 		"NO_RECORD":             17,
 		"MALFORMED":             18,
 		"CUT_SHORT":             20,
+		"OFF_TIME":              350,
+		"TIME_UNSURE":           351,
 	}
 )
 
@@ -870,10 +877,11 @@ type Report struct {
 	// which tells a ledger if it has gone back in time.
 	HighestOrder        uint64       `protobuf:"varint,10,opt,name=highest_order,json=highestOrder,proto3" json:"highest_order,omitempty"`
 	HighestOrderMandate uint32       `protobuf:"varint,11,opt,name=highest_order_mandate,json=highestOrderMandate,proto3" json:"highest_order_mandate,omitempty"`
-	UptimeS             int64        `protobuf:"varint,12,opt,name=uptime_s,json=uptimeS,proto3" json:"uptime_s,omitempty"`       // this boot has lasted at least so long
-	WantsTime           bool         `protobuf:"varint,13,opt,name=wants_time,json=wantsTime,proto3" json:"wants_time,omitempty"` // its clock is well off what the owner has vouched for
-	WatchS              int64        `protobuf:"varint,14,opt,name=watch_s,json=watchS,proto3" json:"watch_s,omitempty"`          // how long this boot has lasted, as measured on board
-	DeedsHeld           []*DeedsHeld `protobuf:"bytes,20,rep,name=deeds_held,json=deedsHeld,proto3" json:"deeds_held,omitempty"`  // for each hour that has any, rising
+	UptimeS             int64        `protobuf:"varint,12,opt,name=uptime_s,json=uptimeS,proto3" json:"uptime_s,omitempty"`                         // this boot has lasted at least so long
+	WantsTime           bool         `protobuf:"varint,13,opt,name=wants_time,json=wantsTime,proto3" json:"wants_time,omitempty"`                   // its clock is well off what the owner has vouched for
+	WatchS              int64        `protobuf:"varint,14,opt,name=watch_s,json=watchS,proto3" json:"watch_s,omitempty"`                            // how long this boot has lasted, as measured on board
+	AnsweredWatchS      int64        `protobuf:"varint,350,opt,name=answered_watch_s,json=answeredWatchS,proto3" json:"answered_watch_s,omitempty"` // the highest of this boot's that a segment of the owner's has answered
+	DeedsHeld           []*DeedsHeld `protobuf:"bytes,20,rep,name=deeds_held,json=deedsHeld,proto3" json:"deeds_held,omitempty"`                    // for each hour that has any, rising
 	// The highest gap in the owner's segments, during this boot. The time that was vouched for
 	// before it is at most lead_s ahead of the owner's time since.
 	Gap   uint64 `protobuf:"varint,41,opt,name=gap,proto3" json:"gap,omitempty"`
@@ -1013,6 +1021,13 @@ func (x *Report) GetWatchS() int64 {
 	return 0
 }
 
+func (x *Report) GetAnsweredWatchS() int64 {
+	if x != nil {
+		return x.AnsweredWatchS
+	}
+	return 0
+}
+
 func (x *Report) GetDeedsHeld() []*DeedsHeld {
 	if x != nil {
 		return x.DeedsHeld
@@ -1113,6 +1128,7 @@ type Receipt struct {
 	EndedBy       *uint64 `protobuf:"fixed64,6,opt,name=ended_by,json=endedBy,proto3,oneof" json:"ended_by,omitempty"`
 	Start         int64   `protobuf:"varint,7,opt,name=start,proto3" json:"start,omitempty"`                 // as in the command
 	AheadS        int64   `protobuf:"varint,8,opt,name=ahead_s,json=aheadS,proto3" json:"ahead_s,omitempty"` // likewise
+	Run           *Run    `protobuf:"bytes,9,opt,name=run,proto3" json:"run,omitempty"`                      // if it was executed, by a release that measured that
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1203,6 +1219,74 @@ func (x *Receipt) GetAheadS() int64 {
 	return 0
 }
 
+func (x *Receipt) GetRun() *Run {
+	if x != nil {
+		return x.Run
+	}
+	return nil
+}
+
+// A Run says when an order started, without the satellite's clock.
+type Run struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	WatchS        int64                  `protobuf:"zigzag64,1,opt,name=watch_s,json=watchS,proto3" json:"watch_s,omitempty"`          // as in the report; below 0, and by the machine's clock, if it was in an earlier boot
+	EarliestS     int64                  `protobuf:"zigzag64,2,opt,name=earliest_s,json=earliestS,proto3" json:"earliest_s,omitempty"` // its owner's time had then come at least so far beyond the window's opening
+	LastedS       int64                  `protobuf:"varint,3,opt,name=lasted_s,json=lastedS,proto3" json:"lasted_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Run) Reset() {
+	*x = Run{}
+	mi := &file_internal_world_msg_uplink_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Run) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Run) ProtoMessage() {}
+
+func (x *Run) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_world_msg_uplink_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Run.ProtoReflect.Descriptor instead.
+func (*Run) Descriptor() ([]byte, []int) {
+	return file_internal_world_msg_uplink_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Run) GetWatchS() int64 {
+	if x != nil {
+		return x.WatchS
+	}
+	return 0
+}
+
+func (x *Run) GetEarliestS() int64 {
+	if x != nil {
+		return x.EarliestS
+	}
+	return 0
+}
+
+func (x *Run) GetLastedS() int64 {
+	if x != nil {
+		return x.LastedS
+	}
+	return 0
+}
+
 var File_internal_world_msg_uplink_proto protoreflect.FileDescriptor
 
 const file_internal_world_msg_uplink_proto_rawDesc = "" +
@@ -1273,7 +1357,7 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\x05point\x18\x02 \x01(\v2\r.boreal.PointR\x05point\"9\n" +
 	"\x05Point\x12\x17\n" +
 	"\alon_deg\x18\x01 \x01(\x01R\x06lonDeg\x12\x17\n" +
-	"\alat_deg\x18\x02 \x01(\x01R\x06latDeg\"\x80\x05\n" +
+	"\alat_deg\x18\x02 \x01(\x01R\x06latDeg\"\xab\x05\n" +
 	"\x06Report\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x16\n" +
 	"\x06nation\x18\x02 \x01(\x05R\x06nation\x12\x12\n" +
@@ -1292,7 +1376,8 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\buptime_s\x18\f \x01(\x03R\auptimeS\x12\x1d\n" +
 	"\n" +
 	"wants_time\x18\r \x01(\bR\twantsTime\x12\x17\n" +
-	"\awatch_s\x18\x0e \x01(\x03R\x06watchS\x120\n" +
+	"\awatch_s\x18\x0e \x01(\x03R\x06watchS\x12)\n" +
+	"\x10answered_watch_s\x18\xde\x02 \x01(\x03R\x0eansweredWatchS\x120\n" +
 	"\n" +
 	"deeds_held\x18\x14 \x03(\v2\x11.boreal.DeedsHeldR\tdeedsHeld\x12\x10\n" +
 	"\x03gap\x18) \x01(\x04R\x03gap\x12\x15\n" +
@@ -1302,7 +1387,7 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"eraMandate\"G\n" +
 	"\tDeedsHeld\x12\x12\n" +
 	"\x04hour\x18\x01 \x01(\x03R\x04hour\x12&\n" +
-	"\x06newest\x18\x02 \x03(\v2\x0e.boreal.DeedIDR\x06newest\"\xf2\x01\n" +
+	"\x06newest\x18\x02 \x03(\v2\x0e.boreal.DeedIDR\x06newest\"\x91\x02\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12#\n" +
@@ -1311,8 +1396,14 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\x02at\x18\x05 \x01(\x03R\x02at\x12\x1e\n" +
 	"\bended_by\x18\x06 \x01(\x06H\x00R\aendedBy\x88\x01\x01\x12\x14\n" +
 	"\x05start\x18\a \x01(\x03R\x05start\x12\x17\n" +
-	"\aahead_s\x18\b \x01(\x03R\x06aheadSB\v\n" +
-	"\t_ended_by*\xf9\x03\n" +
+	"\aahead_s\x18\b \x01(\x03R\x06aheadS\x12\x1d\n" +
+	"\x03run\x18\t \x01(\v2\v.boreal.RunR\x03runB\v\n" +
+	"\t_ended_by\"X\n" +
+	"\x03Run\x12\x17\n" +
+	"\awatch_s\x18\x01 \x01(\x12R\x06watchS\x12\x1d\n" +
+	"\n" +
+	"earliest_s\x18\x02 \x01(\x12R\tearliestS\x12\x19\n" +
+	"\blasted_s\x18\x03 \x01(\x03R\alastedS*\x9a\x04\n" +
 	"\x06Reason\x12\r\n" +
 	"\tNO_REASON\x10\x00\x12\v\n" +
 	"\aNO_TIME\x10\x01\x12\r\n" +
@@ -1348,7 +1439,9 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\rRECORDER_FULL\x10\x0f\x12\r\n" +
 	"\tNO_RECORD\x10\x11\x12\r\n" +
 	"\tMALFORMED\x10\x12\x12\r\n" +
-	"\tCUT_SHORT\x10\x14B*Z(accord.example/boreal/internal/world/msgb\x06proto3"
+	"\tCUT_SHORT\x10\x14\x12\r\n" +
+	"\bOFF_TIME\x10\xde\x02\x12\x10\n" +
+	"\vTIME_UNSURE\x10\xdf\x02B*Z(accord.example/boreal/internal/world/msgb\x06proto3"
 
 var (
 	file_internal_world_msg_uplink_proto_rawDescOnce sync.Once
@@ -1363,7 +1456,7 @@ func file_internal_world_msg_uplink_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_world_msg_uplink_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_world_msg_uplink_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_world_msg_uplink_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_world_msg_uplink_proto_goTypes = []any{
 	(Reason)(0),         // 0: boreal.Reason
 	(*Segment)(nil),     // 1: boreal.Segment
@@ -1377,14 +1470,15 @@ var file_internal_world_msg_uplink_proto_goTypes = []any{
 	(*Report)(nil),      // 9: boreal.Report
 	(*DeedsHeld)(nil),   // 10: boreal.DeedsHeld
 	(*Receipt)(nil),     // 11: boreal.Receipt
-	(*Certificate)(nil), // 12: boreal.Certificate
-	(*Signed)(nil),      // 13: boreal.Signed
-	(*DeedID)(nil),      // 14: boreal.DeedID
-	(State)(0),          // 15: boreal.State
+	(*Run)(nil),         // 12: boreal.Run
+	(*Certificate)(nil), // 13: boreal.Certificate
+	(*Signed)(nil),      // 14: boreal.Signed
+	(*DeedID)(nil),      // 15: boreal.DeedID
+	(State)(0),          // 16: boreal.State
 }
 var file_internal_world_msg_uplink_proto_depIdxs = []int32{
-	12, // 0: boreal.Segment.certificates:type_name -> boreal.Certificate
-	13, // 1: boreal.Segment.deeds:type_name -> boreal.Signed
+	13, // 0: boreal.Segment.certificates:type_name -> boreal.Certificate
+	14, // 1: boreal.Segment.deeds:type_name -> boreal.Signed
 	4,  // 2: boreal.Segment.commands:type_name -> boreal.Command
 	3,  // 3: boreal.Segment.open_votes:type_name -> boreal.OpenVote
 	2,  // 4: boreal.Segment.given:type_name -> boreal.Given
@@ -1392,16 +1486,17 @@ var file_internal_world_msg_uplink_proto_depIdxs = []int32{
 	7,  // 6: boreal.Targets.targets:type_name -> boreal.Target
 	8,  // 7: boreal.Target.point:type_name -> boreal.Point
 	11, // 8: boreal.Report.receipts:type_name -> boreal.Receipt
-	12, // 9: boreal.Report.certificates:type_name -> boreal.Certificate
+	13, // 9: boreal.Report.certificates:type_name -> boreal.Certificate
 	10, // 10: boreal.Report.deeds_held:type_name -> boreal.DeedsHeld
-	14, // 11: boreal.DeedsHeld.newest:type_name -> boreal.DeedID
-	15, // 12: boreal.Receipt.state:type_name -> boreal.State
+	15, // 11: boreal.DeedsHeld.newest:type_name -> boreal.DeedID
+	16, // 12: boreal.Receipt.state:type_name -> boreal.State
 	0,  // 13: boreal.Receipt.reason:type_name -> boreal.Reason
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	12, // 14: boreal.Receipt.run:type_name -> boreal.Run
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_world_msg_uplink_proto_init() }
@@ -1417,7 +1512,7 @@ func file_internal_world_msg_uplink_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_world_msg_uplink_proto_rawDesc), len(file_internal_world_msg_uplink_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
