@@ -94,10 +94,10 @@ groups:
           runbook: docs/runbook.md#a-missed-pass
 
       - alert: BorealOrdersMissTheirWindows
-        expr: max by (job, reason) (increase(boreal_orders_ended_total{state="expired", reason=~"missed|no_pass|no_key|no_record|cut_short"}[30m])) > 0
+        expr: max by (job, reason) (increase(boreal_orders_ended_total{state=~"expired|executed", reason=~"missed|no_pass|no_key|no_record|cut_short|off_time|time_unsure"}[30m])) > 0
         labels: {severity: warning}
         annotations:
-          summary: "Saved orders have expired as {{ $labels.reason }}."
+          summary: "Saved orders have ended as {{ $labels.reason }}."
           runbook: docs/runbook.md#a-missed-pass
 
       - alert: BorealQuotaShort
@@ -123,3 +123,10 @@ groups:
         annotations:
           summary: "Requests of the sort {{ $labels.sort }} are being turned away."
           runbook: docs/runbook.md#slow-answers
+
+      - alert: BorealLedgersDiffer
+        expr: sum by (job) (increase(boreal_checksum_mismatches_total[10m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The replicas' ledgers have differed. Keep any disk that was set aside, and report it."
+          runbook: docs/runbook.md#what-to-watch
