@@ -52,6 +52,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 
 ## The API and its clients
 - [silent-satellites](silent-satellites.md): stations say whether a satellite answered, and one that doesn't is the last choice.
+- [a-no-says-what-is-known](a-no-says-what-is-known.md): a refusal is final only if no answer would have helped, and a brute force checks the search ([its tests](replaced-tests-refusals.md)).
 - [replaced-tests-doors](replaced-tests-doors.md): the tests that changed with the doors' defaults and words.
 - [the-order-endpoint](the-order-endpoint.md): orders bypass huma, and tokens cost no round trip.
 - [client-failover](client-failover.md): the client hedges on silence, not on slowness.
@@ -304,8 +305,8 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 259](bugs/bug-259-a-deed-that-rests-on-a-thiefs.md): a partner's deed that rested on a thief's stayed in transit for good, and its receiver never listed it (partly open).
 - [Bug 260](bugs/bug-260-a-key-in-place-taken-for-missing.md): a key that had just been put in place could be taken for missing.
 - [Bug 248](bugs/bug-248-a-leader-that-lost-a-few-links.md): a leader that has lost only a few links refuses orders that a sibling would grant (partly open).
-- [Bug 256](bugs/bug-256-one-full-contact.md): one full contact made a nation refuse orders that partners would have lent for elsewhere in their range (partly open).
-- [Bug 257](bugs/bug-257-passes-still-being-planned.md): just after a founding, orders were refused `no_pass` while their passes were still being planned (open for a partner's passes).
+- [Bug 256](bugs/bug-256-one-full-contact.md): one full contact made a nation refuse orders that partners would have lent for elsewhere in their range.
+- [Bug 257](bugs/bug-257-passes-still-being-planned.md): just after a founding, orders were refused `no_pass` while their passes were still being planned.
 - [Bug 258](bugs/bug-258-a-search-just-after-a-restart.md): a replica that had just restarted or woken said that opportunities couldn't be had.
 - [Bug 262](bugs/bug-262-a-double-click-orders-twice.md): a double click in the console placed two orders.
 - [Bug 263](bugs/bug-263-copies-of-a-read-share-a-thin-link.md): on a far and thin link, the client's copies of a read kept each other from arriving.

@@ -12,7 +12,7 @@ import (
 
 func init() {
 	root.AddCommand(commandGroup("order", "Submit, follow and cancel the nation's orders",
-		orderSubmitCommand(), orderGetCommand(), orderListCommand(), orderWatchCommand(), orderCancelCommand(), orderHistoryCommand()))
+		orderSubmitCommand(), orderRetryCommand(), orderGetCommand(), orderListCommand(), orderWatchCommand(), orderCancelCommand(), orderHistoryCommand()))
 }
 
 func orderGetCommand() *cobra.Command {
@@ -192,7 +192,7 @@ func (d *desk) showOrder(ctx context.Context, o client.Order) error {
 
 // describeState is the state with whatever qualifies it, as in "expired (revoked)".
 func describeState(o client.Order) string {
-	remarks := strings.Fields(o.Reason + wordIf(o.Cancelling, " cancelling") + wordIf(o.Overdue, " overdue"))
+	remarks := strings.Fields(o.Reason + wordIf(o.Retryable, " retryable") + wordIf(o.Cancelling, " cancelling") + wordIf(o.Overdue, " overdue"))
 	return string(o.State) + wordIf(len(remarks) > 0, " ("+strings.Join(remarks, ", ")+")")
 }
 

@@ -46,6 +46,7 @@ func newMetrics(n *Node) *metrics {
 	m.plans.WithLabelValues(planWords[false])
 	for reason := range msg.Reason_name {
 		m.ended(msg.State_EXPIRED, msg.Reason(reason))
+		m.ended(msg.State_REFUSED, msg.Reason(reason))
 	}
 	m.ended(msg.State_EXECUTED, msg.Reason_OFF_TIME)
 	m.ended(msg.State_EXECUTED, msg.Reason_TIME_UNSURE)

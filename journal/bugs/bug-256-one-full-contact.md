@@ -34,3 +34,6 @@ Two things stay open. A mend was built for each, and left out:
   and a partner that published a tiny last contact could have sound orders refused.
 - **Nothing is borrowed between a contact and a gift that can't be proved** (`TestAGiftThatCannotBeProvedKeepsNoOrderFromBorrowingBeforeIt`). Before this fix that was done, if the range went on after the gift.
   The mend let a part run up to the gift. It then borrowed for a contact that was all but full, and refused `no_time` for `no_pass`: all five cases of this bug's test failed.
+
+## Since then
+What was left open here is fixed: see [a no says only what is known](../a-no-says-what-is-known.md).

@@ -29,3 +29,6 @@ in the first seconds was untrue. Nor did two runs with a paused partner show it,
 No mend was built: a partner that is about to publish can't be told from one that never will,
 so a wait needs a limit, and the wrong answer comes back beyond it.
 A second reader found nothing wrong in the review's mend, by the code.
+
+## Since then
+What was left open here is fixed: see [a no says only what is known](../a-no-says-what-is-known.md).

@@ -37,6 +37,7 @@ var checks = []check{
 	{"within_quota", "Nothing is granted beyond its owner's quota.", false, withinQuota},
 	{"cut_off_keeps_granting", "A nation that is cut off goes on granting its own quota.", false, cutOffKeepsGranting},
 	{"working_nations_grant", "A nation whose faults have ended answers, and grants its own quota.", false, workingNationsGrant},
+	{"refusals_name_the_missing", "A refusal for want of an answer is retryable, and names only those who were silent.", false, refusalsNameTheMissing},
 	{"transfers_are_whole", "A deed moves all or nothing, once, and quotas never sum above capacity.", false, transfersAreWhole},
 	{"stale_never_runs", "A satellite runs no stale epoch, and no mandate that it knows is revoked.", true, staleNeverRuns},
 	{"revocations_hold", "Only a majority revokes, and a nation that knows stops granting.", false, revocationsHold},

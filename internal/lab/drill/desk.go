@@ -87,6 +87,9 @@ func recordedOrder(o *client.Order) record.Order {
 	if order.Ran = string(o.Ran); o.Started != nil {
 		order.Started = [2]int64{o.Started.Earliest.Unix(), o.Started.Latest.Unix()}
 	}
+	if order.Retryable = o.Retryable; o.Missing != nil {
+		order.Missing = record.Missing(*o.Missing)
+	}
 	if o.Window != nil && o.Satellite != nil {
 		order.Grant = record.Grant{
 			Satellite: *o.Satellite, Start: o.Window.Start.Unix(), DurationS: o.Window.End.Unix() - o.Window.Start.Unix(),

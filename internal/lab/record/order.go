@@ -67,6 +67,9 @@ type Order struct {
 	Reason string `json:"reason,omitempty"`
 	Ran    string `json:"ran,omitempty"`
 
+	Retryable bool    `json:"retryable,omitempty"`
+	Missing   Missing `json:"missing,omitzero"`
+
 	Grant      `json:"grant,omitzero"`
 	Mandate    uint32 `json:"mandate,omitempty"`
 	LaneNumber uint64 `json:"lane_number,omitempty"`
@@ -98,6 +101,15 @@ func (d *Dates) Note(at int64, state State, acknowledged bool) {
 	if d.Ended == 0 && state.Ended() {
 		d.Ended = at
 	}
+}
+
+// Missing is whose answers an order was said to lack.
+type Missing struct {
+	Stations    []int `json:"stations,omitempty"`
+	Partners    []int `json:"partners,omitempty"`
+	Unwitnessed []int `json:"unwitnessed,omitempty"`
+	Timetables  []int `json:"timetables,omitempty"`
+	Witnesses   []int `json:"witnesses,omitempty"`
 }
 
 // A Turn is how many grants and deeds a nation had made at some event in its ledger, that event included.

@@ -21,6 +21,9 @@ func (r *Record) Validate() error {
 		v.require(e.Verb != Submit || e.Request != nil, "an exchange submits no request")
 		if e.Order != nil {
 			v.grant("an answer", e.Order.Grant)
+			m := e.Order.Missing
+			v.nations("an answer", slices.Concat(m.Partners, m.Unwitnessed, m.Timetables, m.Witnesses)...)
+			v.within("an answer", "station", len(r.Charter.Stations), m.Stations...)
 		}
 	}
 	for i := range r.Orders {

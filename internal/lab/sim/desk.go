@@ -224,6 +224,7 @@ func (n *nation) orderOf(o *ledger.Order) *record.Order {
 		Mandate: o.Mandate, LaneNumber: o.LaneNumber,
 		Ran: msg.Ran(o.State, o.Reason.Doubt()), Started: [2]int64{o.Started.GetEarliest(), o.Started.GetLatest()},
 	}
+	order.Retryable, order.Missing = o.Retryable(), missingOf(o.Missing)
 	if r := o.Request; o.Start != 0 {
 		order.Grant = record.Grant{Satellite: int(o.Satellite), Start: o.Start, DurationS: r.DurationS, EnergyJ: r.EnergyJ, StorageMB: r.StorageMb}
 	}
@@ -231,4 +232,17 @@ func (n *nation) orderOf(o *ledger.Order) *record.Order {
 		order.Note(record.State(event.State.Word()), record.Turn{Grants: event.Grants, Deeds: event.Deeds})
 	}
 	return order
+}
+
+func missingOf(m *ledger.Missing) record.Missing {
+	ints := func(narrow []int32) (wide []int) {
+		for _, n := range narrow {
+			wide = append(wide, int(n))
+		}
+		return wide
+	}
+	return record.Missing{
+		Stations: ints(m.GetStations()), Partners: ints(m.GetPartners()), Unwitnessed: ints(m.GetUnwitnessed()),
+		Timetables: ints(m.GetTimetables()), Witnesses: ints(m.GetWitnesses()),
+	}
 }

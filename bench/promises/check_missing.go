@@ -1,0 +1,92 @@
+package main
+
+import "slices"
+
+// The checks of refusals for want of an answer, and of the attempts that follow them.
+
+type Missing struct{ Stations, Partners, Unwitnessed, Timetables, Witnesses []int }
+
+// checkNamesMissing: a reason, whom it names and retryable agree, and some fault explains each silence.
+func checkNamesMissing(f *Facts, v *Finding) {
+	owners := map[int]int{}
+	for _, p := range slices.Concat(f.Passes...) {
+		owners[p.Station] = p.Nation
+	}
+	for _, l := range f.whole() {
+		t := l.answer()
+		if t == nil || t.Order.State != "refused" && t.Order.State != "queued" {
+			continue
+		}
+		o, m, from, to := t.Order, t.Order.Missing, l.sent()-10+grace, t.Call.Got
+		named, mustName := map[string][]int{"station_unreachable": m.Stations, "partner_unreachable": m.Partners,
+			"witnesses_unreachable": m.Unwitnessed, "timetable_pending": m.Timetables}[o.Reason]
+		waits := mustName || slices.Contains([]string{"search_incomplete", "cutoff_too_close", "no_key"}, o.Reason) || o.Reason == "uncleared" && m.Witnesses != nil
+		v.expect(mustName == (named != nil) && o.Retryable == (waits && o.State == "refused"), "%v has retryable %v, and names %+v", l, o.Retryable, m)
+		v.expect(o.Reason != "cutoff_too_close" || f.apart(l.Nation, l.Nation, from, to), "%v blames slow commits, with no fault or load", l)
+		for _, s := range m.Stations {
+			v.expect(f.fault(from, to, func(x *Fault) bool { return x.Proc == station(s) }) != nil || f.apart(l.Nation, owners[s], from, to),
+				"%v names station %d, which could answer", l, s)
+		}
+		for _, n := range m.Partners {
+			v.expect(f.apart(l.Nation, n, from, to), "%v names nation %d, which could answer", l, n)
+		}
+		for _, n := range m.Unwitnessed {
+			v.expect(!f.hasQuorum(n, func(w int) bool { return !f.apart(n, w, from, to) }), "%v names the witnesses of nation %d, which could answer", l, n)
+		}
+		for _, n := range m.Timetables { // they reach two days ahead, from 15 s after the founding
+			near := l.Request.NotAfter != 0 && l.Request.NotAfter < f.mission(from)+47*hour
+			v.expect(!near || from < 15 || f.apart(l.Nation, n, from-15, to), "%v names the timetable of nation %d, which had time to come", l, n)
+		}
+	}
+}
+
+// apart says whether anything in the span could have kept one nation from hearing and believing another.
+func (f *Facts) apart(a, b int, from, to float64) bool {
+	return f.overloaded(from, to) || f.shaken(a, from, to)+f.shaken(b, from, to) > 0 || f.oldLedger(b) ||
+		f.fault(0, to, about(a, "revoke")) != nil || f.fault(0, to, about(b, "revoke")) != nil ||
+		f.fault(from, to, func(x *Fault) bool { return x.severs(a, b) || x.severs(b, a) }) != nil
+}
+
+// checkAttempts: only a retryable refusal is replaced, a higher attempt does replace it, and an older one never comes back.
+func checkAttempts(f *Facts, v *Finding) {
+	for _, l := range f.whole() {
+		for _, s := range l.Seen {
+			if l.Replaced {
+				v.expect(s.Retryable, "%v was replaced by a higher attempt, though %v showed it as %s", l, s.Call, s.State)
+				v.expect(s.Sent <= f.ByID[idKey{l.Nation, s.ID}].Saved, "%v was shown by %v, after its next attempt", l, s.Call)
+			}
+		}
+		for _, t := range l.Tries {
+			if t.Order != nil && t.Call.Tag == "next attempt" {
+				v.expect(t.Order.Attempt > 0 || !t.Order.Retryable, "%v was not tried again for %v", l, t.Call)
+			}
+		}
+	}
+}
+
+// lastAttempts gives the highest attempt that any answer showed, of each order that had more than one.
+func lastAttempts(calls []*Call) map[idKey]int {
+	last := map[idKey]int{}
+	for _, c := range calls {
+		orders := slices.Clone(c.Orders)
+		for _, res := range c.Results {
+			orders = append(orders, res.Order)
+		}
+		for _, o := range orders {
+			if o != nil && o.Attempt > last[idKey{c.Nation, o.ID}] {
+				last[idKey{c.Nation, o.ID}] = o.Attempt
+			}
+		}
+	}
+	return last
+}
+
+var missingPlants = []Plant{
+	{"names_missing", "a refusal blames a partner that was there", func(f *Facts) {
+		l := first(f.Lives, func(l *Life) bool { return plain(l) && !f.apart(l.Nation, 1, l.sent()-10, l.Saved) })
+		f.refuse(l, "partner_unreachable")
+		rewrite(l, func(o *Order) { o.Retryable, o.Missing.Partners = true, []int{1} })
+	}},
+	{"names_missing", "a silence is final", func(f *Facts) { f.refuse(f.plain(), "station_unreachable") }},
+	{"attempts", "a higher attempt replaces a grant", func(f *Facts) { f.plain().Final.Attempt++ }},
+}

@@ -1,0 +1,97 @@
+package audit
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"accord.example/boreal/internal/lab/record"
+)
+
+// refusalsNameTheMissing looks at each first answer that refuses or queues. Its reason, whom it names and whether
+// it is retryable must agree, and something in the record must have kept each one that it names from answering.
+func refusalsNameTheMissing(e *evidence, f *Finding) {
+	stalls := e.hostStalls()
+	for _, s := range e.stories {
+		x := s.firstAnswer()
+		if x == nil || x.Order == nil || x.Order.State != record.Refused && x.Order.State != record.Queued || e.lostLedger[s.nation] {
+			continue
+		}
+		f.Judged++
+		if wrong := misnamed(x.Order); wrong != "" {
+			f.violate("%v %s", e.tell(s), wrong)
+		} else if from := s.sent - promised; from > 0 && !e.Run.Shared && !stalls.touch(from, x.Answered) {
+			if wrong := e.blamesTheBlameless(s, x, from); wrong != "" {
+				f.violate("%v %s", e.tell(s), wrong)
+			}
+		}
+	}
+}
+
+func misnamed(o *record.Order) string {
+	m := o.Missing
+	lists := map[string][]int{
+		"station_unreachable": m.Stations, "partner_unreachable": m.Partners, "witnesses_unreachable": m.Unwitnessed, "timetable_pending": m.Timetables,
+	}
+	named, mustName := lists[o.Reason]
+	waits := mustName || slices.Contains([]string{"search_incomplete", "cutoff_too_close", "no_key"}, o.Reason) || o.Reason == "uncleared" && len(m.Witnesses) > 0
+	switch {
+	case mustName && len(named) == 0:
+		return "names nobody for its reason, " + o.Reason
+	case !waits && len(slices.Concat(m.Stations, m.Partners, m.Unwitnessed, m.Timetables, m.Witnesses)) > 0:
+		return "names someone for a final reason, " + o.Reason
+	case o.Retryable != (waits && o.State == record.Refused):
+		return fmt.Sprintf("has retryable %v for its reason, %s", o.Retryable, o.Reason)
+	}
+	return ""
+}
+
+func (e *evidence) blamesTheBlameless(s *story, x *record.Exchange, from time.Duration) string {
+	m, to := x.Order.Missing, x.Answered
+	for _, station := range m.Stations {
+		if !e.stationUpset[station].touch(from, to) && e.inTouch(s.nation, e.Charter.Stations[station].Nation, from, to) {
+			return fmt.Sprintf("names station %d, which nothing kept from answering", station)
+		}
+	}
+	for _, partner := range m.Partners {
+		if e.inTouch(s.nation, partner, from, to) {
+			return fmt.Sprintf("names nation %d, which nothing kept from answering", partner)
+		}
+	}
+	for _, lender := range m.Unwitnessed {
+		heard := slices.DeleteFunc(slices.Clone(e.Charter.Witnesses(lender)), func(witness int) bool { return !e.inTouch(lender, witness, from, to) })
+		if len(heard) >= e.Charter.Quorum() {
+			return fmt.Sprintf("names the witnesses of nation %d, of which %v could answer", lender, heard)
+		}
+	}
+	// A nation publishes two days ahead, and takes some seconds to catch up on that after its founding or an outage.
+	const publishedS = 47 * 3600
+	if end := x.Request.NotAfter; end != 0 && end < e.Run.Mission(from)+publishedS && from > promised && !e.Run.InventedSky {
+		for _, nation := range m.Timetables {
+			if e.inTouch(s.nation, nation, from-promised, to) {
+				return fmt.Sprintf("names the timetable of nation %d, which nothing kept from coming", nation)
+			}
+		}
+	}
+	return ""
+}
+
+// inTouch reports whether the record shows nothing that could have kept one nation from hearing and believing another.
+func (e *evidence) inTouch(a, b int, from, to time.Duration) bool {
+	either := func(nation int) bool { return nation == a || nation == b }
+	return !e.unlinked[a][b].touch(from, to) && !e.nationShaken[a].touch(from, to) && !e.nationShaken[b].touch(from, to) &&
+		!slices.ContainsFunc(e.Votes, func(v record.Vote) bool { return either(v.Nation) && v.Sent < to }) &&
+		!slices.ContainsFunc(e.Faults, func(f record.Fault) bool {
+			return f.Do == record.Slow && f.From <= to && from <= f.To && slices.ContainsFunc(f.Nations, either)
+		})
+}
+
+// hostStalls is when a replica with no fault took over half a second to say how it was. The host was then starved, and anyone may have fallen silent.
+func (e *evidence) hostStalls() (stalls spans) {
+	for _, p := range e.Pulses {
+		if p.Answered-p.Sent > time.Second/2 && !e.nationUpset[p.Nation].touch(p.Sent, p.Answered) {
+			stalls = append(stalls, span{p.Sent - time.Second, p.Answered})
+		}
+	}
+	return union(stalls)
+}
