@@ -147,3 +147,34 @@ func TestAnOwnStationThatIsBrieflySilentCountsOnlyForContactsHoursOff(t *testing
 	}
 	w.compareTwins()
 }
+
+func TestAnUnclearedHourIsRetryableOnlyWhileItsWitnessesMayClearIt(t *testing.T) {
+	w := newWorld(t)
+	hour := w.start/hourS + 2
+	w.steal(hour, nil, 1)
+	w.reinstate()
+	try := func(id string, hour int64, attempt uint32) *ledger.Order {
+		return w.submit(0, &ledger.Request{Id: id, Attempt: attempt, NotBefore: hour * hourS, NotAfter: (hour + 1) * hourS, DurationS: 1})
+	}
+	if o := try("own", hour+1, 0); o.Reason != msg.Reason_UNCLEARED || !o.Retryable() || len(o.Missing.Witnesses) != 1 {
+		t.Errorf("with one witness to hear, the order is %v", o)
+	}
+	w.spreadNews()
+	if o := try("stolen", hour, 0); o.Reason != msg.Reason_UNCLEARED || o.Retryable() {
+		t.Errorf("in a thief's hour, it is %v", o)
+	}
+	if o := try("own", hour+1, 1); o.Start == 0 {
+		t.Errorf("with both heard, it is %v", o)
+	}
+}
+
+// A partner's gifts are too many to try, and too wordy to prove.
+func TestASearchThatGivesUpSaysSo(t *testing.T) {
+	s := newSiege(t, 2)
+	s.tinyContacts(4)
+	s.scraps(100)
+	s.must(s.hear())
+	if o := s.submit("", &ledger.Request{Id: "a", DurationS: 1, EnergyJ: s.Charter().Share(0, 0).EnergyJ + 1}).Order; o.Reason != msg.Reason_SEARCH_INCOMPLETE || !o.Retryable() {
+		t.Errorf("the order is %v", o)
+	}
+}
