@@ -40,6 +40,7 @@ type Raft struct {
 	Term      uint64 `json:"term"`
 	Committed uint64 `json:"committed"`
 	Applied   uint64 `json:"applied"`
+	Pair      []int  `json:"pair,omitempty" doc:"The replicas that have paired up while the rest are away, if this one is among them. Any of them may restart, but none may stay down"`
 }
 
 // Feeds says how far a nation's two logs reach. A mirror has caught up when its

@@ -20,6 +20,8 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [ledger-as-a-machine](ledger-as-a-machine.md): replicas share commands, and each works out their effects.
 - [raft-on-pebble](raft-on-pebble.md): the log and the state are two stores, and only the log waits for fsync.
 - [disks-that-forget](disks-that-forget.md): every start calls the roll, since an old disk looks like a good one.
+- [two-survivors-pair-up](two-survivors-pair-up.md): beside a dead replica, the rest promise to work only together, and so can answer for each other.
+- [replaced-tests-recovery](replaced-tests-recovery.md): the tests that changed with recovery, and why each is as strict.
 - [an-old-copy-keeps-quiet](an-old-copy-keeps-quiet.md): a restored nation publishes nothing that would halt its newer disks.
 - [a-stalled-replica](a-stalled-replica.md): its own pause is no sign that it is cut off; starvation still is.
 - [holes-in-a-store](holes-in-a-store.md): a store can open with writes missing, so each batch is tallied.

@@ -6,7 +6,7 @@
  * once, but the receiver acts on the tally whenever it likes, and that stands for any delay. A leader's entry can arrive
  * at any time, even after the leader has gone. A cut is a step that isn't taken.
  *
- * With CLEAN_STOP, replica 1 may once stop cleanly, and at any later start come back with a copy of that disk.
+ * With PAIR, a bare majority may pair up and part. pair.pml has those rules, and their mistakes.
  *
  * Not modelled: liveness, snapshots, reads, PreVote, and an operator's vouching.
  *
@@ -17,7 +17,6 @@
  *   NO_VOTED_TERM    it may vote in the highest term that it heard
  *   LOCAL_FENCE      only those who answer forget their tallies (enough for three, not for five)
  *   COUNT_STARTING   replicas that haven't caught up count towards a majority (the same)
- *   UNSPENT_TOKEN    with CLEAN_STOP: a token serves any number of starts
  * WITNESS must fail too: it denies that a replica which forgot a commit can ever lead and commit again.
  */
 
@@ -64,14 +63,6 @@ byte remembering[N];  /* which of them had caught up, */
 byte heard[N];        /* their highest term, */
 byte best[N];         /* and their best log */
 
-#ifdef CLEAN_STOP
-byte holder = N;      /* who has replica 1's token in memory, if anyone */
-bool has_token;       /* its disk has it */
-bool matched;         /* its roll call has been told so */
-bool copied, copy_voted;
-byte copy_term, copy_last;
-#endif
-
 /* Seen only by the checker. */
 byte value[TERMS + 1]; /* the first entry in the log of each term's leader; 0 while it has had none */
 byte committed;
@@ -115,12 +106,24 @@ inline change_session(i) {
   skip
 }
 
+#ifdef PAIR
+#include "pair.pml"
+#else
+#define WORKS_WITH(i, j) true
+#define COVERED(i) false
+#define ask_about_pairs(i, j) skip
+#define resume_pair(i) skip
+#define end_looks(i) skip
+#define any_old_pair(i) skip
+#define TORN(i) false
+#endif
+
 inline respond(i, to) {
   if
   :: HAS(news[to], i) -> new_tally(to, BIT(to))
   :: else
   fi;
-  tally[to] = tally[to] | BIT(i)
+  tally[to] = tally[to] | (WORKS_WITH(i, to) && WORKS_WITH(to, i) -> BIT(i) : 0)
 }
 
 inline acknowledge(i, t) {
@@ -162,16 +165,7 @@ inline ask(i, j) {
   :: role[i] == starting -> change_session(j); heard[i] = MAX(heard[i], term[j])
   :: else
   fi;
-#ifdef CLEAN_STOP
-  if
-  :: i == 1 && j == holder ->
-     matched = has_token;
-#ifndef UNSPENT_TOKEN
-     holder = N
-#endif
-  :: else
-  fi;
-#endif
+  ask_about_pairs(i, j);
   answered[i] = answered[i] | BIT(j);
 #if N > 3
   remembering[i] = remembering[i] | (settled & BIT(j));
@@ -185,15 +179,14 @@ inline ask(i, j) {
 #define ENOUGH(i) (COUNT(answered[i]) + 1 >= MAJORITY)
 #elif defined(COUNT_STARTING)
 #define ENOUGH(i) (COUNT(answered[i]) >= MAJORITY)
-#elif defined(CLEAN_STOP)
-#define ENOUGH(i) (COUNT(answered[i]) == N - 1 || i == 1 && matched && answered[i])
 #else
-#define ENOUGH(i) (COUNT(answered[i]) == N - 1 || COUNT(remembering[i]) >= MAJORITY)
+#define ENOUGH(i) (COUNT(answered[i]) == N - 1 || COUNT(remembering[i]) >= MAJORITY || COVERED(i))
 #endif
 
 /* The first roll call lets the replica in. It calls again while it is behind, and each may replace the floor.
  * The code heeds only those that lower it, which is like one that is never answered in full. */
 inline heed(i) {
+  resume_pair(i);
   if
   :: role[i] == starting ->
      follow(i, heard[i]);
@@ -212,9 +205,7 @@ inline heed(i) {
 
 inline restart(i) {
   restarts++;
-#ifdef CLEAN_STOP
-  matched = matched && i != 1; holder = (holder == i -> N : holder);
-#endif
+  end_looks(i);
   role[i] = starting; settled = settled & ~BIT(i);
   floor[i] = 0; answered[i] = 0; remembering[i] = 0; best[i] = 0; heard[i] = 0;
   new_tally(i, 0); change_session(i)
@@ -228,9 +219,7 @@ inline forget(i) {
   :: last[i] == 0 || value[last[i]] -> break
   od;
   term[i] = last[i];
-#ifdef CLEAN_STOP
-  has_token = has_token && i != 1;
-#endif
+  any_old_pair(i);
 #ifdef WITNESS
   forgot_commit = forgot_commit | (committed && last[i] == 0 -> BIT(i) : 0)
 #endif
@@ -268,24 +257,14 @@ end:
        HAS(RESTARTERS, _pid) && restarts < RESTARTS && term[_pid] > 0 && COUNT(forgetful | BIT(_pid)) < MAJORITY ->
        restart(_pid); forget(_pid)
      }
-#ifdef CLEAN_STOP
-  :: atomic {
-       _pid == 1 && !copied && HAS(settled, 1) && restarts < RESTARTS ->
-       restart(1);
-       if :: holder = 0 :: holder = 2 fi;
-       has_token = true; copied = true; copy_term = term[1]; copy_last = last[1]; copy_voted = HAS(voted, 1)
-     }
-  :: d_step {
-       _pid == 1 && copied && restarts < RESTARTS && COUNT(forgetful | BIT(1)) < MAJORITY ->
-       restart(1); forgetful = forgetful | BIT(1);
-       has_token = true; term[1] = copy_term; last[1] = copy_last; voted = voted & ~BIT(1) | copy_voted << 1
-     }
+#ifdef PAIR
+  PAIR_STEPS
 #endif
   :: d_step { MAY_ASK(_pid, 0) -> ask(_pid, 0) }
   :: d_step { MAY_ASK(_pid, 1) -> ask(_pid, 1) }
   :: d_step { MAY_ASK(_pid, 2) -> ask(_pid, 2) }
   :: d_step { MAY_ASK(_pid, 3) -> ask(_pid, 3) }
   :: d_step { MAY_ASK(_pid, 4) -> ask(_pid, 4) }
-  :: d_step { !HAS(settled, _pid) && ENOUGH(_pid) -> heed(_pid) }
+  :: d_step { !HAS(settled, _pid) && ENOUGH(_pid) && !TORN(_pid) -> heed(_pid) }
   od
 }

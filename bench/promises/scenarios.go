@@ -47,7 +47,7 @@ var scenarios = []Scenario{
 		Accord: three, Cores: 3, Drain: 20, Script: drain},
 	{Name: "revoke", About: "a nation is revoked with deeds in flight, and gives more that no voter sees",
 		Accord: five, Cores: 2, Drain: 32, Script: revokeWithDeeds},
-	{Name: "second-restart", About: "one replica is dead while a second restarts; then an operator vouches",
+	{Name: "second-restart", About: "one replica is dead while a second crashes, then both, and then one comes back with an old disk",
 		Accord: three, Cores: 2, Drain: 28, Script: secondRestart},
 	{Name: "clean-restart", About: "one replica is dead while each of the others is stopped cleanly and started again",
 		Accord: three, Cores: 2, Drain: 28, Script: cleanRestart},

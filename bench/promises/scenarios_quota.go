@@ -105,16 +105,23 @@ func away(r *Play) {
 }
 
 func secondRestart(r *Play) {
-	r.load(0, 36, spread(50))
-	r.until(5)
+	r.load(0, 54, spread(50))
 	first := replica(0, r.random.IntN(replicas))
+	second, third := sibling(first, 1), sibling(first, 2)
+	restart := r.strike(hit("kill", second))
+	r.copyDisk(second)
+	restart()
+	r.until(5)
 	revive := r.strike(hit("kill", first))
-	r.until(8)
-	r.strike(hit("kill", sibling(first, 1)))()
-	r.until(26)
-	r.strike(hit("kill", sibling(first, 1)))()
-	r.boreal("node", "vouch", "--data", r.disk(sibling(first, 1)))
+	r.until(25) // the documents give the other two 20 s to pair up
+	r.strike(hit("kill", second))()
 	r.until(33)
+	restart = r.strike(hit("kill", second))
+	r.strike(hit("kill", third))()
+	restart()
+	r.until(42)
+	r.strike(hit("rollback", second))()
+	r.until(51)
 	revive()
 }
 

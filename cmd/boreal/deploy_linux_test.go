@@ -190,15 +190,16 @@ func TestAnOperatorRunsANationByHand(t *testing.T) {
 	}
 	o.awaitReady(4)
 
-	t.Log("two replicas are down, and the operator vouches for one")
+	t.Log("two replicas are down, and one is gone for good")
 	stopWith(o.replicas[0], syscall.SIGKILL)
 	stopWith(o.replicas[1], syscall.SIGKILL)
 	if out, err := o.try("node found --data disk1/node"); err == nil || !strings.Contains(out, "has been founded") {
 		t.Fatalf("founding over a ledger gave %v: %s", err, out)
 	}
 	o.startReplica(1)
-	o.expect("node vouch --data disk1/node", "taken your word")
-	o.awaitReady(2, 4)
+	o.must(os.RemoveAll(filepath.Join(o.disk(0), "node")))
+	o.startReplica(0)
+	o.awaitReady(1, 2, 4)
 	saved := answers()
 	o.expectKept(o.desk(4), saved)
 

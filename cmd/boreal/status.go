@@ -51,6 +51,9 @@ func showStatus(ctx context.Context, d *desk, _ []string) error {
 	s.row("mission time", fmt.Sprintf("%s%s, at %g times real speed", showTime(status.MissionTime), wordIf(status.TimeUnknown, " by this machine's clock alone"), status.Speed))
 	s.row("replicas", fmt.Sprintf("%d; %s in term %d; replica %d answered, having applied %d of %d",
 		raft.Replicas, leader, raft.Term, raft.Replica, raft.Applied, raft.Committed))
+	if raft.Pair != nil {
+		s.row("paired", fmt.Sprintf("replicas %v go on alone. Any of them may restart, but none may stay down", raft.Pair))
+	}
 	s.row("orders granted", status.Feeds.Orders)
 	s.row("asks sent", status.AsksSent)
 	for _, row := range d.fleetRows(ctx, status, names) {

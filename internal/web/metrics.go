@@ -30,6 +30,7 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	raft := status.Raft
 	emit(gauge, "ready", "Whether this replica can answer.", one[status.Ready], nil)
 	emit(gauge, "halted", "Whether the nation has stopped granting.", one[status.Halted != ""], nil)
+	emit(gauge, "raft_paired", "Whether this replica has paired up with others, while the rest are away.", one[status.Raft.Pair != nil], nil)
 	emit(gauge, "revoked_satellites", "On how many satellites the nation's mandate is revoked.", float64(status.RevokedOn), nil)
 	emit(gauge, "raft_leader", "Whether this replica leads.", one[raft.Leader == raft.Replica], nil)
 	emit(gauge, "raft_term", "The term, which rises at each election.", float64(raft.Term), nil)

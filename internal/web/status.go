@@ -71,6 +71,9 @@ func (s *server) viewStatus() client.Status {
 		},
 		Feeds: client.Feeds{Authority: own.Authority.Position, Claims: own.Claims.Position},
 	}
+	if now.Paired {
+		status.Raft.Pair = now.Pair()
+	}
 	for nation := range s.charter.Nations {
 		if nation != s.nation {
 			status.Partners = append(status.Partners, s.viewPartner(nation))

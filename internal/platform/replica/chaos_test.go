@@ -92,6 +92,16 @@ type saboteur struct {
 	forgetful map[int]bool
 }
 
+// outlast keeps a minority away for so long that the rest pair up, or have just begun to.
+func (s *saboteur) outlast() {
+	s.mend()
+	pass(time.Second)
+	for _, member := range s.random.Perm(len(s.disks))[:len(s.disks)/2] {
+		[]func(int){s.crash, s.isolate}[s.random.IntN(2)](member)
+	}
+	pass(15*time.Second + time.Duration(s.random.IntN(2500))*time.Millisecond)
+}
+
 func (s *saboteur) strike() {
 	for member := range s.forgetful {
 		if l := s.at(member); l != nil && l.Status().Role != Starting {
@@ -158,13 +168,26 @@ func TestChaos(t *testing.T) {
 	for seed := range uint64(seeds) {
 		for _, members := range []int{3, 5} {
 			t.Run(fmt.Sprintf("%d replicas, seed %d", members, seed), func(t *testing.T) {
-				withGroup(t, members, func(g *group) { runChaos(g, seed) })
+				withGroup(t, members, func(g *group) { runChaos(g, seed, 0) })
 			})
 		}
 	}
 }
 
-func runChaos(g *group, seed uint64) {
+func TestChaosWithPairs(t *testing.T) {
+	if os.Getenv("BOREAL_LONG") != "1" {
+		t.Skip("set BOREAL_LONG=1 to run it")
+	}
+	for seed := range uint64(max(*chaosSeeds, 2)) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			withEachSize(t, func(g *group) { runChaos(g, seed, 12) })
+		})
+	}
+}
+
+// runChaos has a minority stay away before every so many faults, unless that is 0.
+func runChaos(g *group, seed uint64, outlastEvery int) {
 	var history record
 	var clients sync.WaitGroup
 	ctx, stopClients := context.WithCancel(g.Context())
@@ -182,7 +205,10 @@ func runChaos(g *group, seed uint64) {
 		})
 	}
 	s := saboteur{g, rand.New(rand.NewPCG(seed, 0)), make([]*vfs.MemFS, len(g.disks)), map[int]bool{}}
-	for range 60 {
+	for fault := range 60 {
+		if outlastEvery > 0 && fault%outlastEvery == 0 {
+			s.outlast()
+		}
 		s.strike()
 		pass(time.Duration(s.random.ExpFloat64()*200) * time.Millisecond)
 	}

@@ -41,8 +41,8 @@ func (l *loop) stamp(m *raftpb.Message) stamped {
 	return stamped{Message: m}
 }
 
-// witnessStart is called when another replica turns out to have started.
-func (l *loop) witnessStart() {
+// changeSession is called when another replica turns out to have started, and when this one's pair changes.
+func (l *loop) changeSession() {
 	l.session = rand.Uint64()
 	l.forgetTallies()
 }
@@ -78,9 +78,6 @@ func (l *loop) receive(from *peer, envelope *replicapb.Envelope, m *raftpb.Messa
 		from.session = envelope.Session
 		l.forgetTallies()
 	}
-	if m != nil && envelope.Session != from.parting.leftIn {
-		from.parting.token = "" // it is back at work. If an operator vouched for an older disk, its roll call may never have come here
-	}
 	if envelope.Challenge != from.challenge {
 		l.flush() // what Raft has made so far was meant for whoever drew the old challenge
 		from.challenge = envelope.Challenge
@@ -89,7 +86,7 @@ func (l *loop) receive(from *peer, envelope *replicapb.Envelope, m *raftpb.Messa
 		}
 	}
 	switch {
-	case envelope.Forward != nil && envelope.History != l.history:
+	case envelope.Forward != nil && (envelope.History != l.history || !l.worksWith(from.member)):
 		l.send(from, parcel{refusal: refusalOf(envelope.Forward)})
 	case envelope.Forward != nil:
 		if refusal := l.accept(envelope.Forward); refusal != nil {
@@ -100,7 +97,7 @@ func (l *loop) receive(from *peer, envelope *replicapb.Envelope, m *raftpb.Messa
 	case m == nil:
 	case envelope.Echo != l.challenge:
 		l.send(from, parcel{})
-	case l.node != nil && envelope.History == l.history && l.mayHear(m) && l.canTake(m):
+	case l.node != nil && envelope.History == l.history && l.worksWith(from.member) && l.mayHear(m) && l.canTake(m):
 		_ = l.node.Step(m) // only proposals can fail
 	}
 }

@@ -51,7 +51,9 @@ type raftLog struct {
 	db   *pebble.DB
 	fuse *storedisk.Fuse
 
-	writing sync.Mutex // held, before mu, by whoever changes the head or the slots
+	// writing is held, before mu, by whoever changes the head or the slots. It is a channel because it is held through an
+	// fsync, and tests' virtual time stands still for one who waits for a mutex.
+	writing chan struct{}
 
 	mu        sync.Mutex // guards the rest
 	head      *replicapb.Head
@@ -74,13 +76,18 @@ func readLog(db *pebble.DB, fuse *storedisk.Fuse) (*raftLog, error) {
 		return nil, fmt.Errorf("read the log's head: %w", err)
 	}
 	defer closer.Close()
-	l := &raftLog{db: db, fuse: fuse, head: new(replicapb.Head)}
+	l := &raftLog{db: db, fuse: fuse, writing: make(chan struct{}, 1), head: new(replicapb.Head)}
 	if err := proto.Unmarshal(value, l.head); err != nil {
 		return nil, err
 	}
 	l.slots = []slot{{term: l.head.BaseTerm}}
 	err = l.scan(l.head.BaseIndex+1, entriesEnd, func(term uint64, data []byte) { l.push(term, len(data), nil) })
 	return l, err
+}
+
+func (l *raftLog) lockWriting() (unlock func()) {
+	l.writing <- struct{}{}
+	return func() { <-l.writing }
 }
 
 // scan visits the entries from an index up to a key.
@@ -136,8 +143,7 @@ func endsSeed(head *replicapb.Head, m *raftpb.Message) bool {
 
 // save writes the votes, snapshots and entries in Raft's append messages, with one fsync.
 func (l *raftLog) save(messages ...*raftpb.Message) error {
-	l.writing.Lock()
-	defer l.writing.Unlock()
+	defer l.lockWriting()()
 	batch := l.db.NewBatch()
 	defer batch.Close()
 	head, last := proto.CloneOf(l.head), l.lastIndex()
@@ -215,13 +221,12 @@ func (l *raftLog) join(history uint64) error {
 	return l.changeHead(func(head *replicapb.Head) { head.History, head.Seed = history, false })
 }
 
-func (l *raftLog) setToken(token string, holder int) error {
-	return l.changeHead(func(head *replicapb.Head) { head.Token, head.TokenHolder = token, uint32(holder) })
+func (l *raftLog) setPair(pair *replicapb.Pair) error {
+	return l.changeHead(func(head *replicapb.Head) { head.Pair = pair })
 }
 
 func (l *raftLog) changeHead(change func(*replicapb.Head)) error {
-	l.writing.Lock()
-	defer l.writing.Unlock()
+	defer l.lockWriting()()
 	head := proto.CloneOf(l.head)
 	if change(head); proto.Equal(head, l.head) {
 		return nil
@@ -272,8 +277,7 @@ func (l *raftLog) surplus(applied uint64, keepBytes int64) uint64 {
 
 // compact drops the entries up to and with index.
 func (l *raftLog) compact(index uint64) error {
-	l.writing.Lock()
-	defer l.writing.Unlock()
+	defer l.lockWriting()()
 	base := l.head.BaseIndex
 	if index <= base {
 		return nil // a snapshot got there first

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"accord.example/boreal/internal/platform/replica/replicapb"
 	storedisk "accord.example/boreal/internal/platform/store/disk"
 )
 
@@ -33,7 +35,6 @@ type loop struct {
 	*Replica
 	peers   map[int]*peer
 	nonce   uint64 // names this start
-	token   string // what the disk had at this start; see leave.go
 	workers sync.WaitGroup
 
 	appends     *queue[appendJob]
@@ -59,6 +60,7 @@ type loop struct {
 
 	progress
 	rejoin
+	pairing
 	fence
 	proposals
 	reads
@@ -69,13 +71,13 @@ func newLoop(r *Replica, peers map[int]*peer) *loop {
 		Replica:     r,
 		peers:       peers,
 		nonce:       rand.Uint64(),
-		token:       r.disk.log.currentHead().Token,
 		appends:     newQueue[appendJob](),
 		applies:     newQueue[applyJob](),
 		compactions: make(chan uint64, 1),
 		finished:    newQueue[func()](),
 		applied:     r.disk.state.opened,
 		rejoin:      rejoin{unheard: "it is asking the other replicas whether its disk is current"},
+		pairing:     pairing{pair: r.disk.log.currentHead().Pair},
 		fence:       fence{session: rand.Uint64(), challenge: rand.Uint64()},
 		proposals:   proposals{sent: map[uint64]*proposal{}},
 	}
@@ -146,6 +148,9 @@ func (l *loop) startRaft() {
 		return
 	}
 	l.node, l.ledIn = node, node.BasicStatus().GetTerm()
+	for _, p := range l.peers {
+		p.heardAt = l.now
+	}
 	l.campaignSoon()
 }
 
@@ -270,6 +275,7 @@ func (l *loop) dispatch(m stamped) {
 		_ = l.node.Step(m.Message) // only proposals can fail
 	case m.GetFrom() != raftID(l.config.Self):
 		// Raft is passing on a read that reached a former leader. A replica speaks only for itself; the asker retries.
+	case !l.worksWith(memberOf(m.GetTo())):
 	case m.GetType() == raftpb.MsgSnap:
 		l.peers[memberOf(m.GetTo())].wantsSnapshot = true
 	case m.GetType() == raftpb.MsgPreVote && (!l.settled || l.leaving):
@@ -288,6 +294,8 @@ func (l *loop) publish() {
 		Commit:  max(l.view.GetCommit(), l.applied.index),
 		Applied: l.applied.index,
 		Ready:   l.ready,
+		pair:    set(l.pair.GetMembers()),
+		Paired:  l.node != nil && l.pair.GetStage() == replicapb.Pair_PAIRED,
 	}
 	if l.settled {
 		status.Role = [...]Role{
@@ -305,6 +313,9 @@ func (l *loop) publish() {
 		status.Waiting = "it is copying a snapshot from the leader"
 	case l.hung():
 		status.Waiting = hungWords
+	case l.view.Lead == raft.None && l.pair != nil:
+		status.Waiting = fmt.Sprintf("there is no leader: replicas %v paired up while the rest were away, and must all reach each other: "+
+			"start any that is down, with an empty disk if need be", status.Pair())
 	case l.view.Lead == raft.None && !l.settled:
 		status.Waiting = "its disk is behind, and it can't reach a leader that has what is missing"
 	case l.view.Lead == raft.None:

@@ -78,8 +78,8 @@ func checkNoneSetAside(files vfs.FS, dir string) error {
 }
 
 // Vouch gives the replica that runs in dir an operator's word that nothing saved is missing from its disk and those of
-// the replicas that answer it. It then doesn't wait for the others. The word ends when the replica serves or stops.
-// If it is wrong, saved data can be lost.
+// the other replicas, which must all answer. It then goes on though most are empty. The word ends when the replica
+// serves or stops. If it is wrong, saved data can be lost.
 func Vouch(ctx context.Context, dir string) error { return giveWord(ctx, vfs.Default, dir) }
 
 func giveWord(ctx context.Context, files vfs.FS, dir string) error {
@@ -141,8 +141,9 @@ func (l *loop) takeWord(ctx context.Context) error {
 	if l.disk.log.last().index == 0 {
 		return errors.New("this replica's disk is empty: vouch for the best one that is left")
 	}
-	if err := l.spendToken(ctx); err != nil {
-		return err
+	answers, _ := l.poll(ctx)
+	if silent := (only(l.config.Members) - 1) &^ only(l.config.Self) &^ answers.answered(); silent != 0 {
+		return fmt.Errorf("replicas %v don't answer, and may hold more: start them, with empty disks if need be", silent.members())
 	}
 	_, err := ask(ctx, l.Replica, func() bool { l.vouched = !l.ready; return l.vouched })
 	return err

@@ -111,16 +111,19 @@ func TestFoundingReplacesNoLedger(t *testing.T) {
 
 func TestAWordEndsWhenTheReplicaServes(t *testing.T) {
 	withGroup(t, 3, func(g *group) {
-		g.crash(0)
-		g.crash(1)
-		g.start(1)
+		loseTwo := func() {
+			g.crash(0)
+			g.crash(2)
+			g.wipe(0)
+			g.wipe(2)
+			g.start(0)
+			g.start(2)
+		}
+		loseTwo()
+		pass(time.Second)
 		g.vouch(1)
-		g.awaitReady(1, 2)
-		g.crash(2)
-		g.wipe(0)
-		g.wipe(2)
-		g.start(0)
-		g.start(2)
+		g.awaitReady(0, 1, 2)
+		loseTwo()
 		g.expectSilence(0, 1, 2)
 	})
 }

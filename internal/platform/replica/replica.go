@@ -3,7 +3,7 @@
 // It promises that a proposal which returned a result is on the disks of a majority and is applied once, in the same
 // order everywhere, and that a read after a Barrier sees every such proposal. This holds through crashes, power loss,
 // pauses and partitions, and through disks that come back old, empty or corrupt, as long as only a minority at a time
-// has lost data and not yet caught up (rollcall.go and fence.go say how). No promise rests on a clock.
+// has lost data and not yet caught up (rollcall.go, fence.go and pair.go say how). No promise rests on a clock.
 //
 // One goroutine, the loop, owns the protocol and never waits for an fsync or for the machine. Others append to the
 // log, apply, compact and talk to peers, and hand their results back to it.
@@ -108,7 +108,13 @@ type Status struct {
 	Term, Commit, Applied uint64
 	Ready                 bool
 	Waiting               string // why it isn't ready, in an operator's words
+	// Paired says that this replica's word lets the others of its Pair start.
+	Paired bool
+	pair   set
 }
+
+// Pair returns the replicas that alone work together while the rest are away, if this one is among them.
+func (s Status) Pair() []int { return s.pair.members() }
 
 // A Replica is one member of a group. Its methods are safe for concurrent use.
 type Replica struct {
@@ -181,16 +187,20 @@ func (r *Replica) Run(ctx context.Context) error {
 		l.workers.Go(func() { l.sendAll(work, p) })
 	}
 
-	l.run(work, ctx.Done())
+	stop, stopPolling := context.WithCancel(ctx)
+	leave := make(chan struct{})
+	l.workers.Go(func() { l.keepPaired(work, stop); close(leave) })
+
+	l.run(work, leave)
 
 	close(r.stopped)
 	stopWork()
+	stopPolling()
 	l.endLeadership()
 	r.mu.Lock()
 	r.status.Role, r.status.Leader, r.status.Ready, r.status.Waiting = Stopped, -1, false, "it has stopped"
 	r.mu.Unlock()
 	l.workers.Wait()
-	l.takeToken()
 	closePeers(l.peers)
 	r.disk.close()
 	return r.disk.fuse.Err()

@@ -10,8 +10,8 @@ package replica
 //   - The best log that it hears of is its floor. Until its own log is that good it doesn't campaign, and it votes only
 //     for logs that are.
 //
-// fence.go deals with what it said before it started, history.go with disks from before a restore, and leave.go with
-// a disk that is shown to have forgotten nothing. spec/rejoin.pml is the model.
+// fence.go deals with what it said before it started, history.go with disks from before a restore, and pair.go with
+// a start while others are dead. spec/rejoin.pml is the model.
 
 import (
 	"context"
@@ -38,12 +38,12 @@ type rejoin struct {
 // been acknowledged, and a floor that a crash could erase might never be reached.
 func (l *loop) answerRollCall(from *peer, call *replicapb.RollCall) *replicapb.Answer {
 	if from.nonce != call.Nonce {
-		from.nonce, from.parting = call.Nonce, parting{spent: from.parting.token}
-		l.witnessStart()
+		from.nonce = call.Nonce
+		l.changeSession()
 		l.suspect(from.member)
 	}
 	answer := l.ownAnswer()
-	answer.Nonce, answer.Current = call.Nonce, call.Token != "" && call.Token == from.parting.spent
+	answer.Nonce = call.Nonce
 	return answer
 }
 
@@ -59,6 +59,8 @@ func (l *loop) ownAnswer() *replicapb.Answer {
 		Applied: l.applied.index, Settled: l.settled, Vouched: l.vouched || head.Seed,
 		History: head.History, Bound: l.node != nil || l.vouched || holdsHistory(head, last),
 		Followed: !l.vouched && head.Seed && head.Term > head.BaseTerm, // a term rises only after a majority's pre-votes
+		Running:  l.node != nil, Session: l.session, SavedTerm: head.Term,
+		Pair: l.pair, Company: uint32(l.company), Stopping: l.stopping,
 	}
 }
 
@@ -69,11 +71,12 @@ type verdict struct {
 	term    uint64
 	floor   position
 	applied uint64
+	pair    *replicapb.Pair
 }
 
 // judge decides whether a roll call's answers are enough, and what they show. The answers are by member, and include
 // the asker's own. A member that did not answer has nil.
-func judge(answers []*replicapb.Answer, self int, vouch bool) verdict {
+func judge(answers round, self int, vouch bool) verdict {
 	v := verdict{history: chooseHistory(answers, self)}
 	majority := len(answers)/2 + 1
 	var joined []int
@@ -87,7 +90,6 @@ func judge(answers []*replicapb.Answer, self int, vouch bool) verdict {
 	})
 	var silent, foreign []int
 	var settled, empty int
-	var current bool
 	for member, answer := range answers {
 		switch {
 		case answer == nil:
@@ -97,7 +99,6 @@ func judge(answers []*replicapb.Answer, self int, vouch bool) verdict {
 			if last := lastOf(answer); v.floor.before(last) {
 				v.floor = last
 			}
-			current = current || answer.Current
 			if answer.Settled {
 				settled++
 			}
@@ -110,21 +111,27 @@ func judge(answers []*replicapb.Answer, self int, vouch bool) verdict {
 			empty++
 		}
 	}
-	heard := settled >= majority || current || vouch
+	ours := answers.of(v.history)
+	heard, owed := settled >= majority || ours.covers(self), ours.owed(self)
 	switch {
 	case v.history != 0 && v.floor.index == 0 && len(silent) == 0:
 		v.unheard = fmt.Sprintf("others wait to copy a founding or a restore whose disk is gone: restart replicas %v", joined)
-	case len(foreign) > 0 && !heard:
+	case len(foreign) > 0 && !heard && !vouch:
 		v.unheard = fmt.Sprintf("the disks are from before and after a restore or a founding, and those of replicas %v "+
 			"are of another history: move away the disks of the history that is to end", foreign)
 	case len(silent) > 0 && !heard:
 		v.unheard = fmt.Sprintf("it can't tell whether its disk is current until it hears from replicas %v: "+
-			"start them, with empty disks if need be, or vouch for this disk", silent)
+			"start them, with empty disks if need be", silent)
 	case v.floor.index == 0:
 		v.unheard = "no replica has any data: found the group, or restore a backup"
 	case empty >= majority && !vouched:
 		v.unheard = "most replicas have lost their disks, so saved data may be gone: " +
 			"put a disk back, or vouch for the best one that is left"
+	case len(owed) > 1 && !answers[self].Running:
+		v.unheard = fmt.Sprintf("it can't tell whether replicas %v or %v are paired, until those of the older pair have started",
+			owed[0].members(), owed[1].members())
+	case len(owed) == 1:
+		v.pair = ours.resumed(owed[0], self)
 	}
 	return v
 }
@@ -152,25 +159,21 @@ func (l *loop) callRoll(ctx context.Context) {
 	}
 }
 
-// gatherAnswers returns when everybody has answered, or a majority that has caught up, or a token's holder, or after a while.
-func (l *loop) gatherAnswers(ctx context.Context) []*replicapb.Answer {
+// gatherAnswers returns when everybody has answered, or a majority that has caught up, or the rest of a pair, or after a while.
+func (l *loop) gatherAnswers(ctx context.Context) round {
 	ctx, cancel := context.WithTimeout(ctx, 3*l.config.ElectionTimeout)
 	defer cancel()
-	answers := make([]*replicapb.Answer, l.config.Members)
+	answers := make(round, l.config.Members)
 	call := l.rollCall()
 	var asking sync.WaitGroup
-	var mu sync.Mutex // guards settled
-	settled := 0
+	var mu sync.Mutex // guards answers
 	for _, p := range l.peers {
 		asking.Go(func() {
 			answer := l.askPeer(ctx, p, call)
-			answers[p.member] = answer
 			mu.Lock()
 			defer mu.Unlock()
-			if answer.GetSettled() {
-				settled++
-			}
-			if settled > l.config.Members/2 || answer.GetCurrent() {
+			answers[p.member] = answer
+			if answers.settled().size() > l.config.Members/2 || answers.covers(l.config.Self) {
 				cancel()
 			}
 		})
@@ -180,7 +183,7 @@ func (l *loop) gatherAnswers(ctx context.Context) []*replicapb.Answer {
 }
 
 func (l *loop) rollCall() *replicapb.RollCall {
-	return &replicapb.RollCall{Nonce: l.nonce, Members: uint32(l.config.Members), Token: l.token}
+	return &replicapb.RollCall{Nonce: l.nonce, Members: uint32(l.config.Members)}
 }
 
 func (l *loop) askPeer(ctx context.Context, p *peer, call *replicapb.RollCall) *replicapb.Answer {
@@ -211,8 +214,8 @@ func (l *loop) actOn(v verdict) {
 		l.floor, l.appliedFloor = v.floor, v.applied
 	}
 	if l.node == nil {
-		// The token's holder has answered, or no answers would have been enough.
-		if err := errors.Join(l.disk.log.setToken("", 0), l.join(v.history)); err != nil {
+		l.pair = v.pair
+		if err := errors.Join(l.join(v.history), l.disk.log.setPair(v.pair)); err != nil {
 			l.disk.fuse.Blow(err)
 			return
 		}

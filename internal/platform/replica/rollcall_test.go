@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"accord.example/boreal/internal/platform/knownbug"
 )
 
 func (g *group) expectWaiting(member int, words string) {
@@ -140,17 +138,18 @@ func TestOfFiveOneRestartsWhileAnotherIsDead(t *testing.T) {
 	})
 }
 
-func TestOperatorVouchesWhileAReplicaIsDead(t *testing.T) {
+// Two go down before any pair can form.
+func TestWithNoPairAStartWaitsForTheDeadOrAnEmptyDiskInItsPlace(t *testing.T) {
 	withGroup(t, 3, func(g *group) {
 		g.add(0, "orders", 1)
 		g.crash(0)
 		g.crash(1)
 		g.start(1)
 		g.expectSilence(1, 2)
-		g.crash(1)
-		g.start(1)
-		g.vouch(1)
-		g.expect("orders", 1, 1, 2)
+		g.expectWaiting(1, "hears from replicas [0]: start them, with empty disks if need be")
+		g.wipe(0)
+		g.start(0)
+		g.expect("orders", 1, 0, 1, 2)
 	})
 }
 
@@ -268,9 +267,6 @@ func TestARestoreSurvivesARestartOfTheCopyingReplicas(t *testing.T) {
 func TestAReplicaRestartsWhileAnotherIsLongDead(t *testing.T) {
 	if os.Getenv("BOREAL_LONG") != "1" {
 		t.Skip("set BOREAL_LONG=1 to run it")
-	}
-	if knownbug.Open(t, 32, `two replicas of three are up with sound disks, and give no answer`) {
-		return
 	}
 	withGroup(t, 3, func(g *group) {
 		g.crash(0)

@@ -32,7 +32,7 @@ type peer struct {
 	// The rest is the loop's.
 	nonce, session, challenge      uint64 // as last heard
 	wantsSnapshot, gettingSnapshot bool
-	parting                        parting
+	heardAt                        int // the last tick at which it answered a poll, with its roll call over
 }
 
 // A parcel is an envelope that isn't encoded yet, so that the loop doesn't spend its time on that.

@@ -24,6 +24,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Each stage includes the promises of those before it.
+type Pair_Stage int32
+
+const (
+	Pair_APART   Pair_Stage = 0
+	Pair_PARTING Pair_Stage = 1
+	Pair_PLEDGED Pair_Stage = 2
+	Pair_PAIRED  Pair_Stage = 3
+)
+
+// Enum value maps for Pair_Stage.
+var (
+	Pair_Stage_name = map[int32]string{
+		0: "APART",
+		1: "PARTING",
+		2: "PLEDGED",
+		3: "PAIRED",
+	}
+	Pair_Stage_value = map[string]int32{
+		"APART":   0,
+		"PARTING": 1,
+		"PLEDGED": 2,
+		"PAIRED":  3,
+	}
+)
+
+func (x Pair_Stage) Enum() *Pair_Stage {
+	p := new(Pair_Stage)
+	*p = x
+	return p
+}
+
+func (x Pair_Stage) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Pair_Stage) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_platform_replica_replicapb_replica_proto_enumTypes[0].Descriptor()
+}
+
+func (Pair_Stage) Type() protoreflect.EnumType {
+	return &file_internal_platform_replica_replicapb_replica_proto_enumTypes[0]
+}
+
+func (x Pair_Stage) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Pair_Stage.Descriptor instead.
+func (Pair_Stage) EnumDescriptor() ([]byte, []int) {
+	return file_internal_platform_replica_replicapb_replica_proto_rawDescGZIP(), []int{4, 0}
+}
+
 type Done struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -63,7 +116,7 @@ func (*Done) Descriptor() ([]byte, []int) {
 // An Envelope holds a Raft message, a proposal, a refusal, or only the sender's stamps.
 type Envelope struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Changes when the sender starts, and when it hears that another replica has.
+	// Changes when the sender starts, when it hears that another replica has, and when its pair does.
 	Session uint64 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
 	// What the sender wants echoed.
 	Challenge uint64 `protobuf:"fixed64,2,opt,name=challenge,proto3" json:"challenge,omitempty"`
@@ -263,27 +316,30 @@ func (x *Refusal) GetBusy() bool {
 	return false
 }
 
-type Leaving struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Session       uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
+// A Pair is a bare majority that works only with each other, and how far one of its members has got. See pair.go.
+type Pair struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A bit for each member.
+	Members       uint32     `protobuf:"varint,1,opt,name=members,proto3" json:"members,omitempty"`
+	Stage         Pair_Stage `protobuf:"varint,2,opt,name=stage,proto3,enum=boreal.replica.v1.Pair_Stage" json:"stage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Leaving) Reset() {
-	*x = Leaving{}
+func (x *Pair) Reset() {
+	*x = Pair{}
 	mi := &file_internal_platform_replica_replicapb_replica_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Leaving) String() string {
+func (x *Pair) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Leaving) ProtoMessage() {}
+func (*Pair) ProtoMessage() {}
 
-func (x *Leaving) ProtoReflect() protoreflect.Message {
+func (x *Pair) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_platform_replica_replicapb_replica_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -295,60 +351,23 @@ func (x *Leaving) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Leaving.ProtoReflect.Descriptor instead.
-func (*Leaving) Descriptor() ([]byte, []int) {
+// Deprecated: Use Pair.ProtoReflect.Descriptor instead.
+func (*Pair) Descriptor() ([]byte, []int) {
 	return file_internal_platform_replica_replicapb_replica_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *Leaving) GetSession() uint64 {
+func (x *Pair) GetMembers() uint32 {
 	if x != nil {
-		return x.Session
+		return x.Members
 	}
 	return 0
 }
 
-type Token struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Token) Reset() {
-	*x = Token{}
-	mi := &file_internal_platform_replica_replicapb_replica_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Token) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Token) ProtoMessage() {}
-
-func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_platform_replica_replicapb_replica_proto_msgTypes[5]
+func (x *Pair) GetStage() Pair_Stage {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
+		return x.Stage
 	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Token.ProtoReflect.Descriptor instead.
-func (*Token) Descriptor() ([]byte, []int) {
-	return file_internal_platform_replica_replicapb_replica_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *Token) GetToken() string {
-	if x != nil {
-		return x.Token
-	}
-	return ""
+	return Pair_APART
 }
 
 type RollCall struct {
@@ -356,14 +375,13 @@ type RollCall struct {
 	// Drawn at each start.
 	Nonce         uint64 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Members       uint32 `protobuf:"varint,2,opt,name=members,proto3" json:"members,omitempty"`
-	Token         string `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RollCall) Reset() {
 	*x = RollCall{}
-	mi := &file_internal_platform_replica_replicapb_replica_proto_msgTypes[6]
+	mi := &file_internal_platform_replica_replicapb_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -375,7 +393,7 @@ func (x *RollCall) String() string {
 func (*RollCall) ProtoMessage() {}
 
 func (x *RollCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_platform_replica_replicapb_replica_proto_msgTypes[6]
+	mi := &file_internal_platform_replica_replicapb_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -388,7 +406,7 @@ func (x *RollCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollCall.ProtoReflect.Descriptor instead.
 func (*RollCall) Descriptor() ([]byte, []int) {
-	return file_internal_platform_replica_replicapb_replica_proto_rawDescGZIP(), []int{6}
+	return file_internal_platform_replica_replicapb_replica_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RollCall) GetNonce() uint64 {
@@ -403,13 +421,6 @@ func (x *RollCall) GetMembers() uint32 {
 		return x.Members
 	}
 	return 0
-}
-
-func (x *RollCall) GetToken() string {
-	if x != nil {
-		return x.Token
-	}
-	return ""
 }
 
 type Answer struct {
@@ -429,15 +440,24 @@ type Answer struct {
 	Bound bool `protobuf:"varint,9,opt,name=bound,proto3" json:"bound,omitempty"`
 	// It was founded or restored here, and a majority has since joined its history. Other disks may have gone on without it.
 	Followed bool `protobuf:"varint,10,opt,name=followed,proto3" json:"followed,omitempty"`
-	// The asker has shown the token that this replica gave it, and no other start has been heard of since.
-	Current       bool `protobuf:"varint,11,opt,name=current,proto3" json:"current,omitempty"`
+	// Its roll call is over.
+	Running bool  `protobuf:"varint,380,opt,name=running,proto3" json:"running,omitempty"`
+	Pair    *Pair `protobuf:"bytes,381,opt,name=pair,proto3" json:"pair,omitempty"`
+	// The replicas that it doesn't take for gone, as bits.
+	Company uint32 `protobuf:"varint,382,opt,name=company,proto3" json:"company,omitempty"`
+	// It is about to stop cleanly.
+	Stopping bool `protobuf:"varint,383,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	// As in an Envelope.
+	Session uint64 `protobuf:"fixed64,384,opt,name=session,proto3" json:"session,omitempty"`
+	// The term that is on disk.
+	SavedTerm     uint64 `protobuf:"varint,385,opt,name=saved_term,json=savedTerm,proto3" json:"saved_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_platform_replica_replicapb_replica_proto_msgTypes[7]
+	mi := &file_internal_platform_replica_replicapb_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -449,7 +469,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_platform_replica_replicapb_replica_proto_msgTypes[7]
+	mi := &file_internal_platform_replica_replicapb_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -462,7 +482,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_platform_replica_replicapb_replica_proto_rawDescGZIP(), []int{7}
+	return file_internal_platform_replica_replicapb_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Answer) GetNonce() uint64 {
@@ -535,11 +555,46 @@ func (x *Answer) GetFollowed() bool {
 	return false
 }
 
-func (x *Answer) GetCurrent() bool {
+func (x *Answer) GetRunning() bool {
 	if x != nil {
-		return x.Current
+		return x.Running
 	}
 	return false
+}
+
+func (x *Answer) GetPair() *Pair {
+	if x != nil {
+		return x.Pair
+	}
+	return nil
+}
+
+func (x *Answer) GetCompany() uint32 {
+	if x != nil {
+		return x.Company
+	}
+	return 0
+}
+
+func (x *Answer) GetStopping() bool {
+	if x != nil {
+		return x.Stopping
+	}
+	return false
+}
+
+func (x *Answer) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *Answer) GetSavedTerm() uint64 {
+	if x != nil {
+		return x.SavedTerm
+	}
+	return 0
 }
 
 type Chunk struct {
@@ -554,7 +609,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_platform_replica_replicapb_replica_proto_msgTypes[8]
+	mi := &file_internal_platform_replica_replicapb_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +621,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_platform_replica_replicapb_replica_proto_msgTypes[8]
+	mi := &file_internal_platform_replica_replicapb_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +634,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_platform_replica_replicapb_replica_proto_rawDescGZIP(), []int{8}
+	return file_internal_platform_replica_replicapb_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Chunk) GetTerm() uint64 {
@@ -618,17 +673,15 @@ type Head struct {
 	// The disk was founded or restored, and knows of no commit since.
 	Seed bool `protobuf:"varint,7,opt,name=seed,proto3" json:"seed,omitempty"`
 	// Drawn by each founding and restore, and copied by the disks that join it. Zero on a disk that has joined none.
-	History uint64 `protobuf:"fixed64,8,opt,name=history,proto3" json:"history,omitempty"`
-	// From a sibling, at the last clean stop, until the next start's roll call is answered.
-	Token         string `protobuf:"bytes,9,opt,name=token,proto3" json:"token,omitempty"`
-	TokenHolder   uint32 `protobuf:"varint,32,opt,name=token_holder,json=tokenHolder,proto3" json:"token_holder,omitempty"`
+	History       uint64 `protobuf:"fixed64,8,opt,name=history,proto3" json:"history,omitempty"`
+	Pair          *Pair  `protobuf:"bytes,380,opt,name=pair,proto3" json:"pair,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_internal_platform_replica_replicapb_replica_proto_msgTypes[9]
+	mi := &file_internal_platform_replica_replicapb_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +693,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_platform_replica_replicapb_replica_proto_msgTypes[9]
+	mi := &file_internal_platform_replica_replicapb_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +706,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_internal_platform_replica_replicapb_replica_proto_rawDescGZIP(), []int{9}
+	return file_internal_platform_replica_replicapb_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Head) GetTerm() uint64 {
@@ -712,18 +765,11 @@ func (x *Head) GetHistory() uint64 {
 	return 0
 }
 
-func (x *Head) GetToken() string {
+func (x *Head) GetPair() *Pair {
 	if x != nil {
-		return x.Token
+		return x.Pair
 	}
-	return ""
-}
-
-func (x *Head) GetTokenHolder() uint32 {
-	if x != nil {
-		return x.TokenHolder
-	}
-	return 0
+	return nil
 }
 
 var File_internal_platform_replica_replicapb_replica_proto protoreflect.FileDescriptor
@@ -745,15 +791,19 @@ const file_internal_platform_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05entry\x18\x02 \x01(\fR\x05entry\"8\n" +
 	"\aRefusal\x12\x19\n" +
 	"\bentry_id\x18\x01 \x01(\fR\aentryId\x12\x12\n" +
-	"\x04busy\x18\x02 \x01(\bR\x04busy\"#\n" +
-	"\aLeaving\x12\x18\n" +
-	"\asession\x18\x01 \x01(\x06R\asession\"\x1d\n" +
-	"\x05Token\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\tR\x05token\"P\n" +
+	"\x04busy\x18\x02 \x01(\bR\x04busy\"\x8f\x01\n" +
+	"\x04Pair\x12\x18\n" +
+	"\amembers\x18\x01 \x01(\rR\amembers\x123\n" +
+	"\x05stage\x18\x02 \x01(\x0e2\x1d.boreal.replica.v1.Pair.StageR\x05stage\"8\n" +
+	"\x05Stage\x12\t\n" +
+	"\x05APART\x10\x00\x12\v\n" +
+	"\aPARTING\x10\x01\x12\v\n" +
+	"\aPLEDGED\x10\x02\x12\n" +
+	"\n" +
+	"\x06PAIRED\x10\x03\"@\n" +
 	"\bRollCall\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
-	"\amembers\x18\x02 \x01(\rR\amembers\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\tR\x05token\"\xa2\x02\n" +
+	"\amembers\x18\x02 \x01(\rR\amembersJ\x04\b\x03\x10\x04\"\xca\x03\n" +
 	"\x06Answer\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -766,12 +816,18 @@ const file_internal_platform_replica_replicapb_replica_proto_rawDesc = "" +
 	"\ahistory\x18\b \x01(\x06R\ahistory\x12\x14\n" +
 	"\x05bound\x18\t \x01(\bR\x05bound\x12\x1a\n" +
 	"\bfollowed\x18\n" +
-	" \x01(\bR\bfollowed\x12\x18\n" +
-	"\acurrent\x18\v \x01(\bR\acurrent\"I\n" +
+	" \x01(\bR\bfollowed\x12\x19\n" +
+	"\arunning\x18\xfc\x02 \x01(\bR\arunning\x12,\n" +
+	"\x04pair\x18\xfd\x02 \x01(\v2\x17.boreal.replica.v1.PairR\x04pair\x12\x19\n" +
+	"\acompany\x18\xfe\x02 \x01(\rR\acompany\x12\x1b\n" +
+	"\bstopping\x18\xff\x02 \x01(\bR\bstopping\x12\x19\n" +
+	"\asession\x18\x80\x03 \x01(\x06R\asession\x12\x1e\n" +
+	"\n" +
+	"saved_term\x18\x81\x03 \x01(\x04R\tsavedTermJ\x04\b\v\x10\f\"I\n" +
 	"\x05Chunk\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\ahistory\x18\x03 \x01(\x06R\ahistory\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\x81\x02\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\x82\x02\n" +
 	"\x04Head\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x1b\n" +
@@ -781,14 +837,14 @@ const file_internal_platform_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05state\x18\x05 \x01(\tR\x05state\x12\x18\n" +
 	"\amembers\x18\x06 \x01(\rR\amembers\x12\x12\n" +
 	"\x04seed\x18\a \x01(\bR\x04seed\x12\x18\n" +
-	"\ahistory\x18\b \x01(\x06R\ahistory\x12\x14\n" +
-	"\x05token\x18\t \x01(\tR\x05token\x12!\n" +
-	"\ftoken_holder\x18  \x01(\rR\vtokenHolder2\x8c\x02\n" +
+	"\ahistory\x18\b \x01(\x06R\ahistory\x12,\n" +
+	"\x04pair\x18\xfc\x02 \x01(\v2\x17.boreal.replica.v1.PairR\x04pairJ\x04\b\t\x10\n" +
+	"J\x04\b \x10!2\x89\x02\n" +
 	"\aReplica\x12>\n" +
 	"\x04Send\x12\x1b.boreal.replica.v1.Envelope\x1a\x17.boreal.replica.v1.Done(\x01\x12B\n" +
 	"\bCallRoll\x12\x1b.boreal.replica.v1.RollCall\x1a\x19.boreal.replica.v1.Answer\x12>\n" +
-	"\aInstall\x12\x18.boreal.replica.v1.Chunk\x1a\x17.boreal.replica.v1.Done(\x01\x12=\n" +
-	"\x05Leave\x12\x1a.boreal.replica.v1.Leaving\x1a\x18.boreal.replica.v1.TokenB;Z9accord.example/boreal/internal/platform/replica/replicapbb\x06proto3"
+	"\aInstall\x12\x18.boreal.replica.v1.Chunk\x1a\x17.boreal.replica.v1.Done(\x01\x12:\n" +
+	"\x04Poll\x12\x17.boreal.replica.v1.Done\x1a\x19.boreal.replica.v1.AnswerB;Z9accord.example/boreal/internal/platform/replica/replicapbb\x06proto3"
 
 var (
 	file_internal_platform_replica_replicapb_replica_proto_rawDescOnce sync.Once
@@ -802,35 +858,39 @@ func file_internal_platform_replica_replicapb_replica_proto_rawDescGZIP() []byte
 	return file_internal_platform_replica_replicapb_replica_proto_rawDescData
 }
 
-var file_internal_platform_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_platform_replica_replicapb_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_platform_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_platform_replica_replicapb_replica_proto_goTypes = []any{
-	(*Done)(nil),     // 0: boreal.replica.v1.Done
-	(*Envelope)(nil), // 1: boreal.replica.v1.Envelope
-	(*Forward)(nil),  // 2: boreal.replica.v1.Forward
-	(*Refusal)(nil),  // 3: boreal.replica.v1.Refusal
-	(*Leaving)(nil),  // 4: boreal.replica.v1.Leaving
-	(*Token)(nil),    // 5: boreal.replica.v1.Token
+	(Pair_Stage)(0),  // 0: boreal.replica.v1.Pair.Stage
+	(*Done)(nil),     // 1: boreal.replica.v1.Done
+	(*Envelope)(nil), // 2: boreal.replica.v1.Envelope
+	(*Forward)(nil),  // 3: boreal.replica.v1.Forward
+	(*Refusal)(nil),  // 4: boreal.replica.v1.Refusal
+	(*Pair)(nil),     // 5: boreal.replica.v1.Pair
 	(*RollCall)(nil), // 6: boreal.replica.v1.RollCall
 	(*Answer)(nil),   // 7: boreal.replica.v1.Answer
 	(*Chunk)(nil),    // 8: boreal.replica.v1.Chunk
 	(*Head)(nil),     // 9: boreal.replica.v1.Head
 }
 var file_internal_platform_replica_replicapb_replica_proto_depIdxs = []int32{
-	2, // 0: boreal.replica.v1.Envelope.forward:type_name -> boreal.replica.v1.Forward
-	3, // 1: boreal.replica.v1.Envelope.refusal:type_name -> boreal.replica.v1.Refusal
-	1, // 2: boreal.replica.v1.Replica.Send:input_type -> boreal.replica.v1.Envelope
-	6, // 3: boreal.replica.v1.Replica.CallRoll:input_type -> boreal.replica.v1.RollCall
-	8, // 4: boreal.replica.v1.Replica.Install:input_type -> boreal.replica.v1.Chunk
-	4, // 5: boreal.replica.v1.Replica.Leave:input_type -> boreal.replica.v1.Leaving
-	0, // 6: boreal.replica.v1.Replica.Send:output_type -> boreal.replica.v1.Done
-	7, // 7: boreal.replica.v1.Replica.CallRoll:output_type -> boreal.replica.v1.Answer
-	0, // 8: boreal.replica.v1.Replica.Install:output_type -> boreal.replica.v1.Done
-	5, // 9: boreal.replica.v1.Replica.Leave:output_type -> boreal.replica.v1.Token
-	6, // [6:10] is the sub-list for method output_type
-	2, // [2:6] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 0: boreal.replica.v1.Envelope.forward:type_name -> boreal.replica.v1.Forward
+	4, // 1: boreal.replica.v1.Envelope.refusal:type_name -> boreal.replica.v1.Refusal
+	0, // 2: boreal.replica.v1.Pair.stage:type_name -> boreal.replica.v1.Pair.Stage
+	5, // 3: boreal.replica.v1.Answer.pair:type_name -> boreal.replica.v1.Pair
+	5, // 4: boreal.replica.v1.Head.pair:type_name -> boreal.replica.v1.Pair
+	2, // 5: boreal.replica.v1.Replica.Send:input_type -> boreal.replica.v1.Envelope
+	6, // 6: boreal.replica.v1.Replica.CallRoll:input_type -> boreal.replica.v1.RollCall
+	8, // 7: boreal.replica.v1.Replica.Install:input_type -> boreal.replica.v1.Chunk
+	1, // 8: boreal.replica.v1.Replica.Poll:input_type -> boreal.replica.v1.Done
+	1, // 9: boreal.replica.v1.Replica.Send:output_type -> boreal.replica.v1.Done
+	7, // 10: boreal.replica.v1.Replica.CallRoll:output_type -> boreal.replica.v1.Answer
+	1, // 11: boreal.replica.v1.Replica.Install:output_type -> boreal.replica.v1.Done
+	7, // 12: boreal.replica.v1.Replica.Poll:output_type -> boreal.replica.v1.Answer
+	9, // [9:13] is the sub-list for method output_type
+	5, // [5:9] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_platform_replica_replicapb_replica_proto_init() }
@@ -843,13 +903,14 @@ func file_internal_platform_replica_replicapb_replica_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_platform_replica_replicapb_replica_proto_rawDesc), len(file_internal_platform_replica_replicapb_replica_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   10,
+			NumEnums:      1,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_internal_platform_replica_replicapb_replica_proto_goTypes,
 		DependencyIndexes: file_internal_platform_replica_replicapb_replica_proto_depIdxs,
+		EnumInfos:         file_internal_platform_replica_replicapb_replica_proto_enumTypes,
 		MessageInfos:      file_internal_platform_replica_replicapb_replica_proto_msgTypes,
 	}.Build()
 	File_internal_platform_replica_replicapb_replica_proto = out.File

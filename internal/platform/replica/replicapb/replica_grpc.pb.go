@@ -25,7 +25,7 @@ const (
 	Replica_Send_FullMethodName     = "/boreal.replica.v1.Replica/Send"
 	Replica_CallRoll_FullMethodName = "/boreal.replica.v1.Replica/CallRoll"
 	Replica_Install_FullMethodName  = "/boreal.replica.v1.Replica/Install"
-	Replica_Leave_FullMethodName    = "/boreal.replica.v1.Replica/Leave"
+	Replica_Poll_FullMethodName     = "/boreal.replica.v1.Replica/Poll"
 )
 
 // ReplicaClient is the client API for Replica service.
@@ -38,8 +38,8 @@ type ReplicaClient interface {
 	CallRoll(ctx context.Context, in *RollCall, opts ...grpc.CallOption) (*Answer, error)
 	// Install streams a leader's state to a replica that its log no longer reaches.
 	Install(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[Chunk, Done], error)
-	// Leave asks for a token, with which a replica that has stopped cleanly can later show that its disk is current.
-	Leave(ctx context.Context, in *Leaving, opts ...grpc.CallOption) (*Token, error)
+	// Poll asks what the replica knows, and changes nothing.
+	Poll(ctx context.Context, in *Done, opts ...grpc.CallOption) (*Answer, error)
 }
 
 type replicaClient struct {
@@ -86,10 +86,10 @@ func (c *replicaClient) Install(ctx context.Context, opts ...grpc.CallOption) (g
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Replica_InstallClient = grpc.ClientStreamingClient[Chunk, Done]
 
-func (c *replicaClient) Leave(ctx context.Context, in *Leaving, opts ...grpc.CallOption) (*Token, error) {
+func (c *replicaClient) Poll(ctx context.Context, in *Done, opts ...grpc.CallOption) (*Answer, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Token)
-	err := c.cc.Invoke(ctx, Replica_Leave_FullMethodName, in, out, cOpts...)
+	out := new(Answer)
+	err := c.cc.Invoke(ctx, Replica_Poll_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -106,8 +106,8 @@ type ReplicaServer interface {
 	CallRoll(context.Context, *RollCall) (*Answer, error)
 	// Install streams a leader's state to a replica that its log no longer reaches.
 	Install(grpc.ClientStreamingServer[Chunk, Done]) error
-	// Leave asks for a token, with which a replica that has stopped cleanly can later show that its disk is current.
-	Leave(context.Context, *Leaving) (*Token, error)
+	// Poll asks what the replica knows, and changes nothing.
+	Poll(context.Context, *Done) (*Answer, error)
 	mustEmbedUnimplementedReplicaServer()
 }
 
@@ -127,8 +127,8 @@ func (UnimplementedReplicaServer) CallRoll(context.Context, *RollCall) (*Answer,
 func (UnimplementedReplicaServer) Install(grpc.ClientStreamingServer[Chunk, Done]) error {
 	return status.Error(codes.Unimplemented, "method Install not implemented")
 }
-func (UnimplementedReplicaServer) Leave(context.Context, *Leaving) (*Token, error) {
-	return nil, status.Error(codes.Unimplemented, "method Leave not implemented")
+func (UnimplementedReplicaServer) Poll(context.Context, *Done) (*Answer, error) {
+	return nil, status.Error(codes.Unimplemented, "method Poll not implemented")
 }
 func (UnimplementedReplicaServer) mustEmbedUnimplementedReplicaServer() {}
 func (UnimplementedReplicaServer) testEmbeddedByValue()                 {}
@@ -183,20 +183,20 @@ func _Replica_Install_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Replica_InstallServer = grpc.ClientStreamingServer[Chunk, Done]
 
-func _Replica_Leave_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(Leaving)
+func _Replica_Poll_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Done)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(ReplicaServer).Leave(ctx, in)
+		return srv.(ReplicaServer).Poll(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Replica_Leave_FullMethodName,
+		FullMethod: Replica_Poll_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ReplicaServer).Leave(ctx, req.(*Leaving))
+		return srv.(ReplicaServer).Poll(ctx, req.(*Done))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -213,8 +213,8 @@ var Replica_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Replica_CallRoll_Handler,
 		},
 		{
-			MethodName: "Leave",
-			Handler:    _Replica_Leave_Handler,
+			MethodName: "Poll",
+			Handler:    _Replica_Poll_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{
