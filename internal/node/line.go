@@ -41,7 +41,7 @@ type line struct {
 	station int
 	awake   clock.Bell
 	replies chan *wire.Reply
-	reports chan *wire.Downlinked
+	reports chan arrival
 	room    *semaphore.Weighted // in bytes, for reports
 	inflow  wire.Inflow
 
@@ -73,7 +73,7 @@ type booked struct {
 func newLine(c *courier, station int) *line {
 	return &line{
 		courier: c, station: station, awake: clock.NewBell(),
-		replies: make(chan *wire.Reply, 64), reports: make(chan *wire.Downlinked, 64), room: semaphore.NewWeighted(waitingBytes),
+		replies: make(chan *wire.Reply, 64), reports: make(chan arrival, 64), room: semaphore.NewWeighted(waitingBytes),
 	}
 }
 
@@ -174,7 +174,8 @@ func (ln *line) book(b *wire.Booking, c ledger.Contact, revision uint64) {
 
 func (ln *line) run(ctx context.Context) {
 	n := ln.courier.node
-	conn, err := n.endpoint.DialGauging(wire.Identity{Role: wire.Station, Index: ln.station}, &ln.inflow)
+	station := wire.Identity{Role: wire.Station, Index: ln.station}
+	conn, err := n.endpoint.DialOver(n.endpoint.Path(station), station, &ln.inflow)
 	if err != nil {
 		n.log.Error("a station cannot be called", "station", ln.station, "error", err)
 		return
