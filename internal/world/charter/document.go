@@ -117,7 +117,7 @@ func decode(text []byte) (*Charter, error) {
 	case d.Version != Version && (err == nil || d.Version != 0): // another version's fields are no news
 		return nil, versionError(d.Version)
 	case err != nil:
-		return nil, err
+		return nil, explainYAML(text, err)
 	case !errors.Is(decoder.Decode(new(yaml.Node)), io.EOF):
 		return nil, errors.New("the charter goes on after a line of ---")
 	}

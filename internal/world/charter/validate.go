@@ -169,7 +169,7 @@ func (p *problems) angle(where, field string, value, low, high float64) {
 func (p *problems) name(where, noun, name string) {
 	unprintable := func(r rune) bool { return !unicode.IsPrint(r) }
 	if name == "" || len(name) > 64 || !utf8.ValidString(name) || strings.ContainsFunc(name, unprintable) {
-		p.add(where, "the name must be 1 to 64 bytes of printable text")
+		p.add(where, "the name must be 1 to 64 bytes of printable text, with only plain spaces")
 	} else if _, err := strconv.Atoi(name); err == nil {
 		p.add(where, "the name would be taken for a number; put a letter in it")
 	} else {

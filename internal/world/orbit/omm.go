@@ -4,14 +4,17 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/csv"
-	"encoding/json"
 	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 )
 
 // versionKeyword opens each message in the keyword = value form.
@@ -20,36 +23,65 @@ const versionKeyword = "CCSDS_OMM_VERS"
 // A message is an OMM's values by keyword, whichever form it came in.
 type message map[string]string
 
-func parseMessages(messages []message, err error) ([]Entry, error) {
+// set refuses a second value, which would quietly take the place of the first.
+func (m message) set(keyword, value string) error {
+	keyword, value = strings.ToUpper(strings.TrimSpace(keyword)), strings.TrimSpace(value)
+	if value == "" || !slices.Contains(usedKeywords, keyword) {
+		return nil
+	}
+	if m[keyword] != "" {
+		return fmt.Errorf("one message has %s twice", keyword)
+	}
+	m[keyword] = value
+	return nil
+}
+
+var usedKeywords = strings.Fields(`OBJECT_NAME NORAD_CAT_ID MEAN_ELEMENT_THEORY EPHEMERIS_TYPE REF_FRAME TIME_SYSTEM CENTER_NAME
+	EPOCH INCLINATION RA_OF_ASC_NODE ECCENTRICITY ARG_OF_PERICENTER MEAN_ANOMALY MEAN_MOTION BSTAR`)
+
+func parseMessages(messages []message, err error) ([]elementSet, error) {
 	if err != nil {
 		return nil, fmt.Errorf("not an OMM: %w", err)
 	}
-	var entries []Entry
+	var sets []elementSet
 	for i, m := range messages {
-		entry, err := m.entry()
+		set, err := m.elementSet()
 		if err != nil {
-			return nil, fmt.Errorf("OMM %d (%s): %w", i+1, m["OBJECT_NAME"], err)
+			return nil, fmt.Errorf("OMM %d (%.64q): %w", i+1, cmp.Or(m["OBJECT_NAME"], m["NORAD_CAT_ID"]), err)
 		}
-		entries = append(entries, entry)
+		sets = append(sets, set)
 	}
-	return entries, nil
+	return sets, nil
 }
 
-func (m message) entry() (Entry, error) {
+// parseEpoch takes CCSDS's two forms, and the space and the offset that databases write.
+func parseEpoch(text string) (time.Time, error) {
+	plain := strings.TrimSuffix(strings.Replace(strings.ToUpper(text), " ", "T", 1), "Z")
+	for _, layout := range []string{"2006-01-02T15:04:05", "2006-002T15:04:05", time.RFC3339} {
+		if epoch, err := time.Parse(layout, plain); err == nil {
+			return epoch.UTC(), nil
+		}
+	}
+	return time.Time{}, fmt.Errorf("EPOCH must be a time such as 2027-01-31T12:00:00, and is %.40q", text)
+}
+
+func (m message) elementSet() (elementSet, error) {
 	// Elements of another theory or frame look the same, and would fly wrongly.
 	for _, rule := range [][]string{
 		{"MEAN_ELEMENT_THEORY", "SGP4", "SGP/SGP4"}, {"REF_FRAME", "TEME"}, {"TIME_SYSTEM", "UTC"}, {"CENTER_NAME", "EARTH"},
 	} {
 		if value := m[rule[0]]; value != "" && !slices.Contains(rule[1:], strings.ToUpper(value)) {
-			return Entry{}, fmt.Errorf("%s is %q, and only %s is supported", rule[0], value, rule[1])
+			return elementSet{}, fmt.Errorf("%s is %q, and only %s is supported", rule[0], value, rule[1])
 		}
 	}
-	text := strings.TrimSuffix(m["EPOCH"], "Z")
-	epoch, err := time.Parse("2006-01-02T15:04:05", text)
-	if err != nil {
-		if epoch, err = time.Parse("2006-002T15:04:05", text); err != nil {
-			return Entry{}, fmt.Errorf("EPOCH must be a time such as 2027-01-31T12:00:00, and is %.40q", text)
-		}
+	whole := func(keyword string) string { return strings.TrimSuffix(m[keyword], ".0") } // as data frames write one
+	epoch, err := parseEpoch(m["EPOCH"])
+	if err := cmp.Or(checkEphemerisType(whole("EPHEMERIS_TYPE")), err); err != nil {
+		return elementSet{}, err
+	}
+	name, number := m["OBJECT_NAME"], catalogueNumber(whole("NORAD_CAT_ID"))
+	if name == "" && number == "" {
+		return elementSet{}, errors.New("it needs an OBJECT_NAME or a NORAD_CAT_ID")
 	}
 	var numbers numberReader
 	read := func(keyword string) float64 {
@@ -61,34 +93,48 @@ func (m message) entry() (Entry, error) {
 		Eccentricity: read("ECCENTRICITY"), PerigeeDeg: read("ARG_OF_PERICENTER"), AnomalyDeg: read("MEAN_ANOMALY"),
 		MotionRevDay: read("MEAN_MOTION"), Drag: read("BSTAR"),
 	}
-	return Entry{cmp.Or(m["OBJECT_NAME"], catalogueName(m["NORAD_CAT_ID"])), elements}, numbers.err
+	return elementSet{name, number, elements}, numbers.err
 }
 
-// jsonMessages takes one object or a list. Numbers may be quoted.
-func jsonMessages(text []byte) ([]message, error) {
-	if bytes.HasPrefix(bytes.TrimSpace(text), []byte("{")) {
-		text = slices.Concat([]byte("["), text, []byte("]"))
-	}
-	var objects []map[string]any
-	if err := json.Unmarshal(text, &objects); err != nil {
-		return nil, err
-	}
-	messages := make([]message, len(objects))
-	for i, object := range objects {
-		messages[i] = message{}
-		for keyword, value := range object {
-			if value != nil {
-				messages[i][keyword] = fmt.Sprint(value)
+// jsonMessages takes objects, or lists of them. Numbers may be quoted.
+func jsonMessages(text []byte) (messages []message, _ error) {
+	for in := jsontext.NewDecoder(bytes.NewReader(text)); ; {
+		objects := make([]map[string]any, 1)
+		var into any = &objects
+		if in.PeekKind() == '{' {
+			into = &objects[0]
+		}
+		value, err := in.ReadValue()
+		if errors.Is(err, io.EOF) {
+			return messages, nil
+		} else if err != nil {
+			return nil, err
+		} else if json.Unmarshal(value, into) != nil {
+			return nil, errors.New("the JSON must be objects, or a list of them")
+		}
+		for _, object := range objects {
+			m := message{}
+			for keyword, value := range object {
+				if number, ok := value.(float64); ok {
+					value = strconv.FormatFloat(number, 'f', -1, 64)
+				}
+				if value != nil {
+					err = cmp.Or(err, m.set(keyword, fmt.Sprint(value)))
+				}
 			}
+			messages = append(messages, m)
+		}
+		if err != nil {
+			return nil, err
 		}
 	}
-	return messages, nil
 }
 
 func xmlMessages(text []byte) ([]message, error) {
 	var messages []message
 	var keyword string
 	decoder := xml.NewDecoder(bytes.NewReader(text))
+	decoder.CharsetReader = func(_ string, decoded io.Reader) (io.Reader, error) { return decoded, nil } // Parse has done that
 	for {
 		token, err := decoder.Token()
 		if errors.Is(err, io.EOF) {
@@ -102,39 +148,70 @@ func xmlMessages(text []byte) ([]message, error) {
 				messages = append(messages, message{})
 			}
 		case xml.CharData:
-			if value := bytes.TrimSpace(token); len(messages) > 0 && len(value) > 0 {
-				messages[len(messages)-1][keyword] = string(value)
+			if len(messages) == 0 {
+				continue
+			}
+			if err := messages[len(messages)-1].set(keyword, string(token)); err != nil {
+				return nil, err
 			}
 		}
 	}
 }
 
-func csvMessages(text []byte) ([]message, error) {
-	rows, err := csv.NewReader(bytes.NewReader(bytes.TrimSpace(text))).ReadAll()
+// findHeader returns the number of the line that heads a table of OMMs, or 0, and what separates its columns.
+func findHeader(text []byte) (number int, separator rune) {
+	for line := range strings.Lines(strings.ToUpper(string(text))) {
+		number++
+		if at := strings.IndexAny(line, ",;\t|"); at >= 0 && !strings.Contains(line, "{") && strings.Contains(line, "MEAN_MOTION") && strings.Contains(line, "EPOCH") {
+			return number, rune(line[at])
+		}
+	}
+	return 0, 0
+}
+
+// csvMessages passes over what stands above the header, and empty rows.
+func csvMessages(text []byte, headerLine int, separator rune) (messages []message, _ error) {
+	table := bytes.SplitAfterN(text, []byte("\n"), headerLine)[headerLine-1]
+	// Blank lines keep the numbers of the others.
+	in := csv.NewReader(io.MultiReader(strings.NewReader(strings.Repeat("\n", headerLine-1)), bytes.NewReader(table)))
+	in.Comma, in.FieldsPerRecord, in.TrimLeadingSpace = separator, -1, separator != '\t'
+	header, err := in.Read()
 	if err != nil {
 		return nil, err
 	}
-	var messages []message
-	for _, row := range rows[1:] {
+	for {
+		row, err := in.Read()
+		if errors.Is(err, io.EOF) {
+			return messages, nil
+		} else if err != nil {
+			return nil, err
+		}
+		if strings.TrimSpace(strings.Join(row, "")) == "" || slices.Equal(row, header) {
+			continue
+		}
+		if line, _ := in.FieldPos(0); len(row) != len(header) {
+			return nil, fmt.Errorf("line %d has %d columns, and the header has %d", line, len(row), len(header))
+		}
 		m := message{}
-		for i, keyword := range rows[0] {
-			m[keyword] = row[i]
+		for i, keyword := range header {
+			if err := m.set(keyword, row[i]); err != nil {
+				return nil, err
+			}
 		}
 		messages = append(messages, m)
 	}
-	return messages, nil
 }
 
-func keywordMessages(text []byte) []message {
-	var messages []message
+func keywordMessages(text []byte) (messages []message, _ error) {
+	m := message{}
 	for line := range strings.Lines(string(text)) {
 		keyword, value, _ := strings.Cut(line, "=")
-		if keyword = strings.TrimSpace(keyword); keyword == versionKeyword {
-			messages = append(messages, message{})
+		if strings.TrimSpace(keyword) == versionKeyword && len(m) > 0 {
+			messages, m = append(messages, m), message{}
 		}
-		if len(messages) > 0 {
-			messages[len(messages)-1][keyword] = strings.TrimSpace(value)
+		if err := m.set(keyword, value); err != nil {
+			return nil, fmt.Errorf("%w; each must begin with %s", err, versionKeyword)
 		}
 	}
-	return messages
+	return append(messages, m), nil
 }

@@ -4,6 +4,12 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"strings"
+	"unicode"
+
+	"golang.org/x/text/encoding"
+	textunicode "golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 // MaxFileBytes is the largest file of elements that Parse reads.
@@ -22,32 +28,87 @@ func Parse(text []byte) ([]Entry, error) {
 	if len(text) > MaxFileBytes {
 		return nil, fmt.Errorf("the file is too large: the limit is %d bytes", MaxFileBytes)
 	}
-	text = bytes.TrimPrefix(text, []byte("\uFEFF"))
-	first, _, _ := bytes.Cut(bytes.TrimSpace(text), []byte("\n"))
-	var entries []Entry
-	var err error
-	switch {
-	case bytes.HasPrefix(first, []byte("[")) || bytes.HasPrefix(first, []byte("{")):
-		entries, err = parseMessages(jsonMessages(text))
-	case bytes.HasPrefix(first, []byte("<")):
-		entries, err = parseMessages(xmlMessages(text))
-	case bytes.Contains(first, []byte(",")) && bytes.Contains(first, []byte("MEAN_MOTION")):
-		entries, err = parseMessages(csvMessages(text))
-	case bytes.HasPrefix(first, []byte(versionKeyword)):
-		entries, err = parseMessages(keywordMessages(text), nil)
-	default:
-		entries, err = parseTLEs(text)
+	text, _, err := transform.Bytes(textunicode.BOMOverride(encoding.UTF8Validator), text)
+	if err != nil {
+		return nil, errors.New("the file is not Unicode text; save it as UTF-8")
 	}
+	sets, err := parseSets(bytes.Map(plainSpace, bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n"))))
 	if err != nil {
 		return nil, err
 	}
-	if len(entries) == 0 {
+	if len(sets) == 0 {
 		return nil, errors.New("the file holds no TLE or OMM")
 	}
+	entries := nameSets(sets)
 	for _, entry := range entries {
 		if err := entry.Elements.Validate(); err != nil {
 			return nil, fmt.Errorf("%s: %w", entry.Name, err)
 		}
 	}
 	return entries, nil
+}
+
+// An elementSet is one TLE or OMM. It has a name, a catalogue number, or both.
+type elementSet struct {
+	name, number string
+	elements     Elements
+}
+
+// plainSpace undoes the no-break spaces with which web pages keep a TLE's columns, and the line ends of old spreadsheets.
+func plainSpace(r rune) rune {
+	switch {
+	case r == '\r':
+		return '\n'
+	case unicode.Is(unicode.Zs, r):
+		return ' '
+	}
+	return r
+}
+
+func parseSets(text []byte) ([]elementSet, error) {
+	switch start := bytes.TrimSpace(text); {
+	case bytes.HasPrefix(start, []byte("[")) || bytes.HasPrefix(start, []byte("{")):
+		return parseMessages(jsonMessages(text))
+	case bytes.HasPrefix(start, []byte("<")):
+		return parseMessages(xmlMessages(text))
+	}
+	if line, separator := findHeader(text); line > 0 {
+		return parseMessages(csvMessages(text, line, separator))
+	}
+	if bytes.Contains(text, []byte(versionKeyword)) {
+		return parseMessages(keywordMessages(text))
+	}
+	return parseTLEs(text)
+}
+
+// nameSets adds the catalogue number to a name that several objects share, as those of one launch often do.
+func nameSets(sets []elementSet) (entries []Entry) {
+	numbers, shared := map[string]string{}, map[string]bool{}
+	for _, set := range sets {
+		name := strings.ToLower(set.name)
+		if other, seen := numbers[name]; seen && other != set.number {
+			shared[name] = true
+		}
+		numbers[name] = set.number
+	}
+	for _, set := range sets {
+		if set.name == "" {
+			set.name = "norad-" + set.number
+		} else if shared[strings.ToLower(set.name)] && set.number != "" {
+			set.name += "-" + set.number
+		}
+		entries = append(entries, Entry{set.name, set.elements})
+	}
+	return entries
+}
+
+// checkEphemerisType refuses elements of another theory, which look the same and would fly wrongly.
+func checkEphemerisType(text string) error {
+	switch text = strings.TrimSpace(text); text {
+	case "", "0", "2":
+		return nil
+	case "4":
+		return errors.New("its ephemeris type is 4, SGP4-XP, and only SGP4 is supported; ask for elements of type 0")
+	}
+	return fmt.Errorf("its ephemeris type is %.40q, and only SGP4 is supported; ask for elements of type 0", text)
 }

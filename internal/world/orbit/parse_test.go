@@ -1,9 +1,13 @@
 package orbit
 
 import (
+	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/text/encoding/unicode"
 )
 
 // One invented orbit, in every form.
@@ -46,6 +50,18 @@ var forms = []struct {
 	{"[" + jsonObject + "," + jsonObject + "]", "TERN 1", 2},
 	{`<?xml version="1.0"?><ndm>` + xmlMessage + xmlMessage + "</ndm>", "TERN 1", 2},
 	{"\uFEFF" + csvHeader + csvRow + csvRow, "TERN 1", 2},
+	{"Our fleet, 2027\n\n" + strings.ToLower(csvHeader) + csvRow + ",,,,,,,,\n", "TERN 1", 1},
+	{strings.ReplaceAll(csvHeader+csvRow, ",", "\t"), "TERN 1", 1},
+	{jsonObject + "\n" + jsonObject, "TERN 1", 2},
+	{"TERN 1\r" + tleFirst + "\r" + tleSecond, "TERN 1", 1},
+	{"NORAD_CAT_ID,EPHEMERIS_TYPE,UNUSED_" + csvHeader + "90001.0,0.0," + csvRow, "norad-90001", 1},
+	{"COMMENT first\n" + keywords, "TERN 1", 1},
+	{inUTF16(`<?xml version="1.0" encoding="UTF-16"?>` + xmlMessage), "TERN 1", 1},
+}
+
+func inUTF16(text string) string {
+	encoded, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text)
+	return encoded
 }
 
 func TestEveryFormGivesTheSameElements(t *testing.T) {
@@ -76,12 +92,42 @@ func TestBadFilesSayWhatIsWrong(t *testing.T) {
 		{strings.Replace(keywords, "SGP/SGP4", "DSST", 1), "only SGP4"},
 		{strings.Replace(keywords, "BSTAR", "BTERM", 1), "BSTAR must be a number"},
 		{strings.Replace(keywords, "2027-032", "soon", 1), "EPOCH must be a time"},
+		{tleSecond + "\n" + tleFirst + "\n" + tleSecond, "whose first is missing"},
+		{strings.Replace(tleFirst, "-", "\u2212", 1) + "\n" + tleSecond, `the character '\u2212'`},
+		{"T\xc4RN\n" + tleFirst + "\n" + tleSecond, "save it as UTF-8"},
+		{keywords + strings.TrimPrefix(keywords, "CCSDS_OMM_VERS"), "OBJECT_NAME twice"},
+		{strings.Replace(keywords, "OBJECT_NAME", "NAME", 1), "needs an OBJECT_NAME"},
+		{strings.Repeat(" ", MaxFileBytes+1), "too large"},
 		{"[1]", "not an OMM"},
 		{"<omm>", "not an OMM"},
 		{csvHeader + "a,b\n", "not an OMM"},
 	} {
 		if _, err := Parse([]byte(bad.text)); err == nil || !strings.Contains(err.Error(), bad.want) {
 			t.Errorf("want %q, got %v from\n%s", bad.want, err, bad.text)
+		}
+	}
+}
+
+func TestFilesAsCataloguesAndSpreadsheetsSaveThem(t *testing.T) {
+	for file, want := range map[string][]string{
+		"xp.tle": nil, "xp.json": nil, "alpha5.tle": {"norad-100123"}, "nine-digits.json": {"norad-799500123"},
+		"same-name.tle": {"TERN-90001", "TERN-90002"}, "hard-spaces.tle": {"TERN-1"},
+		"epoch-with-space.json": {"TERN-1"}, "padded-name.csv": {"TERN-1"}, "semicolons.csv": {"TERN-1"},
+	} {
+		text, err := os.ReadFile("testdata/" + file)
+		if err != nil {
+			t.Fatal(err)
+		}
+		entries, err := Parse(text)
+		var names []string
+		for _, entry := range entries {
+			names = append(names, entry.Name)
+			if e := entry.Elements; !e.Epoch.Equal(time.Date(2027, 1, 8, 6, 0, 0, 0, time.UTC)) || e.Drag != 0.00012345 || e.MotionRevDay != 15.05 {
+				t.Errorf("%s has the elements %+v", file, e)
+			}
+		}
+		if !slices.Equal(names, want) || want == nil && !strings.Contains(err.Error(), "SGP4-XP") {
+			t.Errorf("%s gave %q and %v, want %q", file, names, err, want)
 		}
 	}
 }

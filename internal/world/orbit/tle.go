@@ -11,8 +11,8 @@ import (
 
 const tleColumns = 69
 
-func parseTLEs(text []byte) ([]Entry, error) {
-	var entries []Entry
+func parseTLEs(text []byte) ([]elementSet, error) {
+	var sets []elementSet
 	var name, first string
 	number := 0
 	for line := range strings.Lines(string(text)) {
@@ -25,26 +25,33 @@ func parseTLEs(text []byte) ([]Entry, error) {
 			if err != nil {
 				return nil, fmt.Errorf("the TLE that ends on line %d: %w", number, err)
 			}
-			if name == "" {
-				name = catalogueName(first[2:7])
-			}
-			entries = append(entries, Entry{name, elements})
+			sets = append(sets, elementSet{name, catalogueNumber(first[2:7]), elements})
 			name, first = "", ""
 		case strings.HasPrefix(line, "1 ") && len(line) > 24: // a name has at most 24 characters
 			first = line
+		case strings.HasPrefix(line, "2 ") && len(line) >= tleColumns:
+			return nil, fmt.Errorf("line %d is the second line of a TLE whose first is missing", number)
 		case name == "":
-			name = strings.TrimPrefix(line, "0 ")
+			name = strings.TrimSpace(strings.TrimPrefix(line, "0 "))
 		default:
-			return nil, fmt.Errorf("line %d: expected the first line of a TLE, which starts with 1", number)
+			return nil, fmt.Errorf("line %d: expected the first line of a TLE, which starts with 1 and follows at most one line with a name; a table of OMMs needs a header with EPOCH and MEAN_MOTION", number)
 		}
 	}
 	if name != "" || first != "" {
 		return nil, errors.New("the file ends in the middle of a TLE")
 	}
-	return entries, nil
+	return sets, nil
 }
 
-func catalogueName(number string) string { return "norad-" + strings.TrimLeft(number, " 0") }
+// catalogueNumber writes a number in plain digits. In the Alpha-5 form, a letter other than I and O stands for 10 to 33.
+func catalogueNumber(text string) string {
+	if len(text) == 5 {
+		if letter := strings.IndexByte("ABCDEFGHJKLMNPQRSTUVWXYZ", text[0]); letter >= 0 {
+			return strconv.Itoa(10+letter) + text[1:]
+		}
+	}
+	return strings.TrimLeft(text, " 0")
+}
 
 func parseTLE(first, second string) (Elements, error) {
 	if err := errors.Join(checkLine('1', first), checkLine('2', second)); err != nil {
@@ -52,6 +59,9 @@ func parseTLE(first, second string) (Elements, error) {
 	}
 	if first[2:7] != second[2:7] {
 		return Elements{}, fmt.Errorf("its lines are for different satellites, %q and %q", first[2:7], second[2:7])
+	}
+	if err := checkEphemerisType(first[62:63]); err != nil {
+		return Elements{}, err
 	}
 	var numbers numberReader
 	year, day := numbers.read("the epoch's year", first[18:20]), numbers.read("the epoch's day", first[20:32])
@@ -80,6 +90,11 @@ func parseTLE(first, second string) (Elements, error) {
 }
 
 func checkLine(number byte, line string) error {
+	for _, r := range line {
+		if r < ' ' || r > '~' {
+			return fmt.Errorf("its line %c has the character %+q, which no TLE has; copy it as plain text", number, r)
+		}
+	}
 	if len(line) < tleColumns || line[0] != number {
 		return fmt.Errorf("its line %c must start with %[1]c and have %d columns", number, tleColumns)
 	}
