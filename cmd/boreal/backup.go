@@ -19,30 +19,62 @@ func init() { root.AddCommand(backupCommand(), restoreCommand()) }
 
 func backupCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "backup FILE", Short: "Save a consistent copy of the nation's ledger, targets included", Args: cobra.ExactArgs(1)}
+	cmd.Long = cmd.Short + ".\n\nA file is replaced only by a whole backup. FILE may also be a pipe or a device, or - for standard output."
 	return atDesk(cmd, func(ctx context.Context, d *desk, args []string) error {
 		if _, err := d.Whoami(ctx); err != nil {
 			return err
 		}
-		d.patience.Reset(d.timeout)
-		// A download that breaks off must not replace the last good backup.
-		part, err := os.CreateTemp(filepath.Dir(args[0]), filepath.Base(args[0])+".part")
+		path, save := args[0], d.backUpToFile
+		if info, err := os.Stat(path); path == "-" || err == nil && !info.Mode().IsRegular() {
+			save, d.out = d.backUpToStream, cmd.ErrOrStderr() // the stream may be standard output
+		}
+		size, err := save(ctx, path)
 		if err != nil {
 			return err
 		}
-		defer os.Remove(part.Name())
-		size, err := d.Backup(ctx, progress{part, d})
-		if err := errors.Join(err, part.Sync(), part.Close()); err != nil {
-			return err
-		}
-		if err := durable.Rename(part.Name(), args[0]); err != nil {
-			return err
-		}
 		if d.asJSON {
-			return d.printJSON(map[string]any{"file": args[0], "bytes": size})
+			return d.printJSON(map[string]any{"file": path, "bytes": size})
 		}
-		_, err = fmt.Fprintf(d.out, "Saved %d bytes to %s.\n", size, args[0])
+		_, err = fmt.Fprintf(d.out, "Saved %d bytes to %s.\n", size, path)
 		return err
 	})
+}
+
+// backUpToFile doesn't let a download that breaks off replace the last good backup.
+func (d *desk) backUpToFile(ctx context.Context, path string) (size int64, err error) {
+	if path, err = durable.Resolve(path); err != nil {
+		return 0, err
+	}
+	part, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".part")
+	if err != nil {
+		return 0, err
+	}
+	defer os.Remove(part.Name())
+	if size, err = d.download(ctx, part); err != nil {
+		return 0, err
+	}
+	return size, durable.Rename(part.Name(), path)
+}
+
+func (d *desk) backUpToStream(ctx context.Context, path string) (size int64, err error) {
+	stream := os.Stdout
+	if path != "-" {
+		d.patience.Stop() // a pipe opens only once it has a reader
+		if stream, err = os.OpenFile(path, os.O_WRONLY, 0); err != nil {
+			return 0, err
+		}
+	}
+	return d.download(ctx, stream)
+}
+
+// download writes a backup to a file and closes it. It syncs all but pipes and the like, which can't be.
+func (d *desk) download(ctx context.Context, to *os.File) (size int64, err error) {
+	d.patience.Reset(d.timeout)
+	size, err = d.Backup(ctx, progress{to, d})
+	if info, unknown := to.Stat(); unknown != nil || info.Mode()&(os.ModeNamedPipe|os.ModeSocket|os.ModeCharDevice) == 0 {
+		err = errors.Join(err, to.Sync())
+	}
+	return size, errors.Join(err, to.Close())
 }
 
 // progress renews a desk's patience with each write, and doesn't count the time that our own disk takes.

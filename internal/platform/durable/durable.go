@@ -4,12 +4,32 @@ package durable
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 )
 
-// Replace writes a file, in place of any that is there.
+// Resolve returns the name to rename a new file to, so that it is found at path. That differs if path is a link, which a rename
+// would replace. It fails for a link to nothing, and for anything but a plain file.
+func Resolve(path string) (string, error) {
+	if _, err := os.Lstat(path); errors.Is(err, os.ErrNotExist) {
+		return path, nil
+	}
+	switch info, err := os.Stat(path); {
+	case errors.Is(err, os.ErrNotExist):
+		return "", fmt.Errorf("%s is a link to nothing", path)
+	case err == nil && !info.Mode().IsRegular():
+		return "", fmt.Errorf("%s is not a plain file", path)
+	}
+	return filepath.EvalSymlinks(path)
+}
+
+// Replace writes a file, in place of any that is there or that a link there leads to.
 func Replace(path string, data []byte, mode os.FileMode) error {
+	path, err := Resolve(path)
+	if err != nil {
+		return err
+	}
 	return write(path, data, mode, os.Rename)
 }
 
