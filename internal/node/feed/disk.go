@@ -67,7 +67,7 @@ func openMirror(files vfs.FS, dir string, c *charter.Charter, log *slog.Logger, 
 			Logger:                disk.LibraryLog{To: log},
 			EventListener: &pebble.EventListener{
 				DataCorruption:  func(info pebble.DataCorruptionInfo) { fuse.Blow(info.Details) },
-				BackgroundError: fuse.Blow,
+				BackgroundError: fuse.OnBackgroundError(log),
 			},
 		})
 	}

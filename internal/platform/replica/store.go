@@ -42,7 +42,7 @@ func (s stores) options() *pebble.Options {
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				s.fuse.Blow(fmt.Errorf("%w: %s: %v", ErrCorrupt, info.Path, info.Details))
 			},
-			BackgroundError: func(err error) { s.fuse.Blow(fmt.Errorf("the disk is failing: %w", err)) },
+			BackgroundError: s.fuse.OnBackgroundError(s.logger),
 			WriteStallBegin: func(info pebble.WriteStallBeginInfo) { s.logger.Warn("the disk can't keep up", "why", info.Reason) },
 		},
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"sync/atomic"
 
 	"go.etcd.io/raft/v3"
@@ -126,7 +127,9 @@ func (l *loop) stream(ctx context.Context, to *peer) error {
 			if envelope.RaftMessage, err = proto.Marshal(p.Message); err != nil {
 				return err
 			}
-			if err := stream.Send(envelope); err != nil {
+			if err := stream.Send(envelope); errors.Is(err, io.EOF) {
+				return <-ended // gRPC tells only the receiver why the peer hung up
+			} else if err != nil {
 				return err
 			}
 		case err := <-ended:

@@ -2,9 +2,13 @@ package disk
 
 import (
 	"fmt"
+	"log/slog"
 	"sync"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 )
 
 // A Fuse holds the first fatal error of a store. Once it has one, the fuse has blown, and the
@@ -28,6 +32,21 @@ func (f *Fuse) Blow(err error) {
 		f.OnBlow(err)
 		close(f.blown)
 	})
+}
+
+// OnBackgroundError returns a listener for Pebble's background errors. Failed writes never come that way, since they blow the fuse
+// themselves. What does is a failed read, which Pebble tries again, or a failed look at the free space, which it does without.
+// But it tries again at once and for ever, so the fuse blows if the errors keep coming.
+func (f *Fuse) OnBackgroundError(log *slog.Logger) func(error) {
+	const perSecond, inARow = 10, 1000
+	tolerated, warning := rate.NewLimiter(perSecond, inARow), &rate.Sometimes{Interval: time.Minute}
+	return func(err error) {
+		if pebble.IsCorruptionError(err) || !tolerated.Allow() {
+			f.Blow(fmt.Errorf("the disk is failing: %w", err))
+			return
+		}
+		warning.Do(func() { log.Warn("the store's background work met an error, and goes on", "error", err) })
+	}
 }
 
 // Blown is closed when the fuse blows.
