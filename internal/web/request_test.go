@@ -16,16 +16,17 @@ func TestAnOrderTakesItsDefaultsOnlyForWhatItLeavesOut(t *testing.T) {
 		t.Fatal(err)
 	}
 	for fields, want := range map[string][3]int64{
-		`"satellite":0`:                             {4, 800, 400},
-		`"satellite":0,"duration_s":1800`:           {1800, 360_000, 180_000},
-		`"satellite":5,"duration_s":10`:             {10, 500, 50}, // a relay
+		`"satellite":0`:                   {4, 800, 400},
+		`"satellite":0,"duration_s":1800`: {1800, 360_000, 180_000},
+		`"satellite":5,"duration_s":10`:   {10, 500, 50}, // a relay
+		`"satellite":0.0,"duration_s":2.0,"energy_j":1e3,"not_after":"2027-01-01t00:00:00z"`: {2, 1000, 200},
 		`"target":[0,70]`:                           {4, 800, 400},
 		`"satellite":0,"energy_j":0`:                {4, 0, 400},
 		`"satellite":0,"energy_j":7,"storage_mb":0`: {4, 7, 0},
 	} {
 		text := []byte(`{"id":"a",` + fields + `}`)
 		var read client.Request
-		if err := json.Unmarshal(text, &read); err != nil {
+		if err := decode(text, &read); err != nil {
 			t.Fatal(err)
 		}
 		written, err := json.Marshal(read)

@@ -2,17 +2,23 @@
 //
 // It promises that a field takes its default only by being left out. One that is misspelt, in
 // another case, repeated or null is an error. So is an empty choice, and the time that Go takes for none.
+// What the standards allow is taken: 4.0 for a whole number, and t and z in a time.
 package strict
 
 import (
 	"bytes"
 	"errors"
+	"math"
 	"reflect"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+
+	"accord.example/boreal/client"
 )
 
 // ErrNull is the cause of a json.SemanticError that points at a null. JavaScript writes one for
@@ -24,37 +30,89 @@ var ErrEmpty = errors.New("that is an empty value: give a real one, or leave the
 
 var (
 	knownNames = json.RejectUnknownMembers(true)
-	noBlanks   = json.WithUnmarshalers(json.UnmarshalFromFunc(refuseBlank))
+	eachValue  = json.WithUnmarshalers(json.UnmarshalFromFunc(readValue))
 	// Every blank has one of these in it.
 	signs = [][]byte{[]byte("null"), []byte(`""`), []byte(`"000`), []byte(`\u`)}
 )
 
 // Unmarshal decodes an object. It doesn't look inside a field that is a jsontext.Value.
 func Unmarshal(text []byte, into any) error {
-	if !slices.ContainsFunc(signs, func(sign []byte) bool { return bytes.Contains(text, sign) }) { // few do, and looking at every value is slow
-		return json.Unmarshal(text, into, knownNames)
+	// Looking at every value is slow, and few texts need it.
+	mayHaveBlank := slices.ContainsFunc(signs, func(sign []byte) bool { return bytes.Contains(text, sign) })
+	if !mayHaveBlank && json.Unmarshal(text, into, knownNames) == nil {
+		return nil
 	}
-	return json.Unmarshal(text, into, knownNames, noBlanks)
+	return json.Unmarshal(text, into, knownNames, eachValue)
 }
 
-func refuseBlank(in *jsontext.Decoder, into any) error {
+func readValue(in *jsontext.Decoder, into any) error {
 	if in.StackDepth() > 0 && in.PeekKind() == 'n' {
 		return ErrNull
 	}
 	value := reflect.ValueOf(into).Elem()
 	when, isTime := into.(*time.Time)
-	if isChoice := value.Kind() == reflect.String && value.Type() != reflect.TypeFor[string](); !isTime && !isChoice {
+	isChoice := value.Kind() == reflect.String && value.Type() != reflect.TypeFor[string]()
+	isWhole := value.CanInt() || value.CanUint()
+	if !isTime && !isChoice && !isWhole {
 		return json.SkipFunc // which leaves the value to its type
 	}
 	text, err := in.ReadValue()
-	if err != nil {
+	switch {
+	case err != nil:
 		return err
+	case isWhole:
+		text = withoutFraction(text)
+	case isTime:
+		text = []byte(upperTZ.Replace(string(text)))
 	}
 	if json.Unmarshal(text, into) != nil {
-		return errors.New("it has the wrong form")
+		return &json.SemanticError{GoType: value.Type()}
 	}
-	if value.IsZero() || isTime && when.IsZero() {
+	if isChoice && value.IsZero() || isTime && when.IsZero() {
 		return ErrEmpty
 	}
 	return nil
+}
+
+var upperTZ = strings.NewReplacer("t", "T", "z", "Z")
+
+// withoutFraction writes a number such as 4.0 or 1e3 in plain digits, if a float64 holds it exactly.
+func withoutFraction(text []byte) []byte {
+	if f, err := strconv.ParseFloat(string(text), 64); err == nil && f == math.Trunc(f) && math.Abs(f) < 1<<53 {
+		return strconv.AppendInt(nil, int64(f), 10)
+	}
+	return text
+}
+
+// Explain says which field an error of Unmarshal is about, and what to do. It returns false if the text is no JSON object.
+func Explain(err error) (field, advice string, ok bool) {
+	wrong, ok := errors.AsType[*json.SemanticError](err)
+	if !ok || wrong.JSONPointer == "" {
+		return "", "", false
+	}
+	field, _, _ = strings.Cut(string(wrong.JSONPointer[1:]), "/")
+	field = field[:min(len(field), 100)]
+	switch {
+	case errors.Is(err, json.ErrUnknownName):
+		return field, "there is no such field; /docs lists them", true
+	case errors.Is(err, ErrNull), errors.Is(err, ErrEmpty):
+		return field, wrong.Err.Error(), true
+	}
+	return field, "give " + formOf(wrong.GoType), true
+}
+
+// formOf says how JSON writes a Go type.
+func formOf(t reflect.Type) string {
+	switch {
+	case t == reflect.TypeFor[time.Time]():
+		return "an RFC 3339 time, such as 2027-01-01T12:00:00Z"
+	case t == reflect.TypeFor[client.Point]():
+		return "[longitude, latitude], two numbers in degrees"
+	case t.Kind() == reflect.Int || t.Kind() == reflect.Int64:
+		return "a whole number that fits 64 bits"
+	case t.Kind() == reflect.Slice:
+		return "an array"
+	default:
+		return "a " + t.Kind().String()
+	}
 }
