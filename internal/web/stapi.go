@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"iter"
 	"net/http"
 	"strconv"
 	"strings"
@@ -17,8 +18,9 @@ import (
 
 const (
 	stapiPath = "/stapi"
-	// A search weighs opportunities in rounds until its page is full.
-	searchRound, maxSearchRounds = 100, 30
+	// A search weighs opportunities in rounds until its page is full. After the most rounds it settles for a short
+	// page, but never for an empty one, which STAPI's clients take for the end.
+	searchRound, maxSearchRounds = 100, 8
 )
 
 // A stapiCall is a request at STAPI's door.
@@ -98,7 +100,8 @@ func (s *server) mountSTAPI(r *router) {
 func answerSTAPI(status int, mediaType string, handle stapiHandler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		scheme, in := "http://", "query"
-		if overTLS(r) {
+		// A proxy may have taken the TLS off. Anyone may say so, since it changes only the links in their own answer.
+		if overTLS(r) || strings.HasPrefix(strings.ToLower(r.Header.Get("X-Forwarded-Proto")), "https") {
 			scheme = "https://"
 		}
 		if r.Method == http.MethodPost {
@@ -156,8 +159,8 @@ func (s *server) searchSTAPI(c stapiCall) (stapi.Document, error) {
 	during := SpanQuery{From: cmp.Or(r.NotBefore, s.charter.Start), To: cmp.Or(r.NotAfter, moment(endOfTime-1))}
 	r.NotBefore, r.NotAfter = time.Time{}, time.Time{}
 	found := client.Page[client.Opportunity]{Next: search.Next}
-	for range maxSearchRounds {
-		round, cursors, err := s.findOpportunities(c.Context(), r, during, PageQuery{Limit: searchRound, Cursor: found.Next})
+	for rounds := 1; rounds <= maxSearchRounds || len(found.Items) == 0; rounds++ {
+		round, cursors, err := s.findOpportunities(c.Context(), r, during, PageQuery{Limit: rounds * searchRound, Cursor: found.Next})
 		if err != nil {
 			return nil, err
 		}
@@ -217,7 +220,7 @@ func checkKnown(orders ...client.Order) error {
 func (s *server) findSTAPI(c stapiCall) (client.Order, error) {
 	order, err := s.getOrder(c.Context(), &orderPath{ID: c.PathValue("id")})
 	if err == nil && order.Target == nil {
-		err = notFound.say("that order names a satellite, and STAPI knows only orders for a place; it is under /v1/orders")
+		err = notFound.say("that order has no target, and STAPI knows only orders for a place; it is under /v1/orders")
 	}
 	return order, cmp.Or(err, checkKnown(order))
 }
@@ -234,17 +237,26 @@ func (s *server) listSTAPI(c stapiCall) (stapi.Document, error) {
 	}
 	var page client.Page[client.Order]
 	err = s.browse(c.Context(), func(archive ledger.Archive) error {
-		looks := 0
-		for o := range archive.Orders(listing) {
-			if looks++; looks > maxLooks || o.Request.Target != nil && len(page.Items) == query.Limit {
-				page.Next = cursorAt(o.Serial)
-				break
-			}
-			if o.Request.Target != nil {
-				page.Items = append(page.Items, s.shown(viewOrderWithHistory(o, s.nation, s.node.Now())))
-			}
+		orders, next := withTargets(archive.Orders(listing), query.Limit)
+		for _, o := range orders {
+			page.Items = append(page.Items, s.shown(viewOrderWithHistory(o, s.nation, s.node.Now())))
 		}
+		page.Next = next
 		return checkKnown(page.Items...)
 	})
 	return c.site.Orders(page, query.Limit, s.horizon()), err
+}
+
+// withTargets picks one page of orders. It may be short, but is empty only at the end.
+func withTargets(all iter.Seq[*ledger.Order], limit int) (page []*ledger.Order, next string) {
+	looks := 0
+	for o := range all {
+		if looks++; looks > maxLooks && len(page) > 0 || o.Request.Target != nil && len(page) == limit {
+			return page, cursorAt(o.Serial)
+		}
+		if o.Request.Target != nil {
+			page = append(page, o)
+		}
+	}
+	return page, ""
 }

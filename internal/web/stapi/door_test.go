@@ -151,6 +151,7 @@ func TestDoor(t *testing.T) {
 	create := linkOf(found[0], "create-order")
 	check(t, parameters.Validate(at(create, "body", "order_parameters")))
 	order := v.follow(t, create, 201, "Order")
+	same(t, "its satellite", at(order, "properties", "opportunity_properties", "satellite"), at(found[0], "properties", "satellite"))
 	same(t, "Location", v.location, linkOf(order, "self")["href"])
 	same(t, "a retry", v.follow(t, create, 201, "Order")["id"], "sooner")
 	v.follow(t, linkOf(found[1], "create-order"), 422, "HTTPValidationError")

@@ -11,9 +11,23 @@ import (
 	"accord.example/boreal/client"
 )
 
+// statusCodes go by STAPI's meanings, and not by like names. There, held is for a manual review, and cancelled is the provider's doing.
 var statusCodes = map[client.State]string{
-	client.Queued: "received", client.Held: "held", client.Accepted: "accepted", client.Sealed: "scheduled", client.OnBoard: "tasked",
-	client.Executed: "completed", client.Expired: "expired", client.Cancelled: "cancelled", client.Refused: "rejected",
+	client.Queued: "received", client.Held: "accepted", client.Accepted: "accepted", client.Sealed: "scheduled", client.OnBoard: "tasked",
+	client.Executed: "completed", client.Cancelled: "user_cancelled", client.Refused: "rejected",
+}
+
+// statusCode is STAPI's word for a step of an order's history. Its expired says that the time has passed and that nothing was collected.
+func statusCode(o client.Order, step int) string {
+	switch state := o.History[step].State; {
+	case state != client.Expired:
+		return statusCodes[state]
+	case o.Reason == "no_record", o.Reason == "cut_short", step < len(o.History)-1: // only those two endings are ever corrected
+		return "failed"
+	case o.Reason == "missed", o.Window == nil && o.Reason != "revoked":
+		return "expired"
+	}
+	return "cancelled"
 }
 
 type status struct {
@@ -29,8 +43,8 @@ func statusesOf(o client.Order) (statuses []status) {
 	if first := o.History[0]; first.State != client.Queued {
 		statuses = append(statuses, status{Timestamp: first.At, Code: "received"})
 	}
-	for _, event := range o.History {
-		statuses = append(statuses, status{Timestamp: event.At, Code: statusCodes[event.State], ReasonText: event.Why})
+	for step, event := range o.History {
+		statuses = append(statuses, status{Timestamp: event.At, Code: statusCode(o, step), ReasonText: event.Why})
 	}
 	statuses[len(statuses)-1].ReasonCode = o.Reason
 	return statuses
@@ -50,7 +64,7 @@ func (s Site) Order(o client.Order, horizon time.Duration) Document {
 		opportunity = Document{"product_id": Product, "datetime": interval(o.Window.Start, o.Window.End), "satellite": o.Satellite, "borrowed": o.Borrowed}
 	}
 	return Document{
-		"type": "Feature", "stapi_type": "Order", "stapi_version": version, "id": o.ID, "geometry": pointAt(*o.Target),
+		"type": "Feature", "stapi_type": "Order", "stapi_version": version, "id": o.ID, "geometry": pointAt(*o.Target), "bbox": boxAt(*o.Target),
 		"properties": Document{
 			"product_id": Product, "created": created, "status": statuses[len(statuses)-1], "opportunity_properties": opportunity,
 			"search_parameters": Document{

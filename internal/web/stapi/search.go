@@ -3,6 +3,7 @@ package stapi
 import (
 	"fmt"
 	"math"
+	"reflect"
 	"slices"
 
 	"accord.example/boreal/client"
@@ -109,22 +110,44 @@ func compare(op string, left, right any) (test, error) {
 	return func(o client.Opportunity) bool { return slices.Contains(values, queryable.read(o)) != (op == "<>") }, nil
 }
 
-// Opportunities is one page of a search's answer. Each opportunity links to the
-// request that orders it.
+func satelliteIs(satellite int) map[string]any {
+	return map[string]any{"op": "=", "args": []any{map[string]any{"property": "satellite"}, float64(satellite)}}
+}
+
+// onlySatellite undoes satelliteIs. It returns nil for any other filter.
+func onlySatellite(filter map[string]any) *int {
+	if args, _ := filter["args"].([]any); len(args) == 2 {
+		if number, _ := args[1].(float64); reflect.DeepEqual(filter, satelliteIs(int(number))) {
+			return new(int(number))
+		}
+	}
+	return nil
+}
+
+// Opportunities is one page of a search's answer. Each opportunity links to the request that orders it. The page
+// links to one that orders any of them, unless an order could not keep to the search's filter.
 func (s Site) Opportunities(search Search, page client.Page[client.Opportunity]) Document {
 	r := search.Request
-	order := func(datetime any) Link {
-		return s.post("create-order", productPath+"/orders", Document{"datetime": datetime, "geometry": pointAt(*r.Target), "order_parameters": parametersOf(r)})
+	order := func(datetime any, filter map[string]any) Link {
+		body := Document{"datetime": datetime, "geometry": pointAt(*r.Target), "order_parameters": parametersOf(r)}
+		if len(filter) > 0 {
+			body["filter"] = filter
+		}
+		return s.post("create-order", productPath+"/orders", body)
 	}
 	var features []Document
 	for _, o := range page.Items {
 		features = append(features, Document{
-			"type": "Feature", "id": fmt.Sprintf("%d-%d", o.Satellite, o.End.Unix()), "geometry": pointAt(*r.Target),
+			"type": "Feature", "stapi_type": "Opportunity", "stapi_version": version,
+			"id": fmt.Sprintf("%d-%d", o.Satellite, o.End.Unix()), "geometry": pointAt(*r.Target), "bbox": boxAt(*r.Target),
 			"properties": Document{"product_id": Product, "datetime": interval(o.Start, o.End), "satellite": o.Satellite, "availability": o.Availability},
-			"links":      []Link{order(interval(o.Start, o.End))},
+			"links":      []Link{order(interval(o.Start, o.End), satelliteIs(o.Satellite))},
 		})
 	}
-	links := []Link{order(search.payload.Datetime)}
+	var links []Link
+	if filter := search.payload.Filter; len(filter) == 0 || onlySatellite(filter) != nil {
+		links = append(links, order(search.payload.Datetime, filter))
+	}
 	if next := search.payload; page.Next != "" {
 		next.Next = page.Next
 		links = append(links, s.post("next", productPath+"/opportunities", next))
