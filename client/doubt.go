@@ -61,7 +61,7 @@ func (call call) refusals(o outcome) (refused []int, why *Problem) {
 		return nil, nil
 	}
 	for i, result := range answer.Results {
-		if p := result.Problem; p != nil && p.Status < 500 && !slices.Contains(lastingCodes, p.Code) {
+		if p := result.Problem; p != nil && (p.Status < 500 || o.final) && !slices.Contains(lastingCodes, p.Code) {
 			refused, why = append(refused, i), p
 		}
 	}
@@ -74,7 +74,7 @@ var lastingCodes = []string{CodeMalformed, CodeTooLarge, CodeForbidden, CodeIDRe
 // leavesDoubt reports whether an attempt failed in a way that doesn't show that it changed nothing.
 func (o outcome) leavesDoubt() bool {
 	if problem, ok := errors.AsType[*Problem](o.err); ok {
-		return problem.Status >= 500
+		return problem.Status >= 500 && !o.final
 	}
 	if failure, ok := errors.AsType[*net.OpError](o.err); ok && failure.Op == "dial" {
 		return false

@@ -25,6 +25,10 @@ type Status struct {
 	ClockLeadS      int64     `json:"clock_lead_s,omitzero" doc:"How far this machine's clock is ahead of the nation's time, if they disagree; negative if it is behind"`
 	OverruledUntil  time.Time `json:"overruled_until,omitzero" doc:"An administrator has overruled a halt, and nothing halts the nation until then"`
 
+	StationsReached  int   `json:"stations_reached" doc:"How many stations, of any nation, can take its orders up"`
+	StationsDown     []int `json:"stations_down,omitempty" doc:"The nation's own stations that its leader can't reach"`
+	SilentSatellites []int `json:"silent_satellites,omitempty" doc:"Those that have stopped answering the stations"`
+
 	Raft      Raft       `json:"raft"`
 	Feeds     Feeds      `json:"feeds" doc:"What this nation has published"`
 	Partners  []Partner  `json:"partners"`
@@ -40,6 +44,7 @@ type Raft struct {
 	Term      uint64 `json:"term"`
 	Committed uint64 `json:"committed"`
 	Applied   uint64 `json:"applied"`
+	Down      []int  `json:"down,omitempty" doc:"The other replicas that for five seconds have not answered this one, or not been up to date"`
 }
 
 // Feeds says how far a nation's two logs reach. A mirror has caught up when its

@@ -11,6 +11,14 @@ groups:
           summary: "{{ $labels.instance }} is down or not ready. Restart no other replica until it is back."
           runbook: docs/runbook.md#a-lost-disk
 
+      - alert: BorealReplicaOutOfTouch
+        expr: max by (job) (boreal_replicas_down * boreal_raft_leader) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The leader can't count on {{ $value }} of the nation's replicas. Among three, one more failure stops the nation."
+          runbook: docs/runbook.md#a-lost-disk
+
       - alert: BorealNoLeader
         expr: max by (job) (boreal_raft_leader * boreal_ready) == 0
         for: 15s
@@ -77,6 +85,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} of the nation's own stations can't be reached."
+          runbook: docs/runbook.md#a-missed-pass
+
+      - alert: BorealSatelliteSilent
+        expr: min by (job) (boreal_silent_satellites) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} satellites have missed their last passes. Orders there run only if they come back."
           runbook: docs/runbook.md#a-missed-pass
 
       - alert: BorealLateAtTheCutoff

@@ -63,7 +63,9 @@ func atDesk(cmd *cobra.Command, run func(ctx context.Context, d *desk, args []st
 		if err != nil {
 			return err
 		}
-		c, err := client.New(access.Config())
+		config := access.Config()
+		config.StopAtHalt = true
+		c, err := client.New(config)
 		if err != nil {
 			return err
 		}

@@ -73,6 +73,16 @@ func statusWarnings(status *client.Status) (warnings []string) {
 	if status.Halted != "" {
 		warnings = append(warnings, "HALTED: "+status.Halted)
 	}
+	if down := status.Raft.Down; len(down) > 0 {
+		warnings = append(warnings, fmt.Sprintf("REPLICA DOWN: number %s.%s See A lost disk in the runbook.", showNumbers(down, ""),
+			wordIf(len(down) == status.Raft.Replicas/2, " One more failure stops the nation.")))
+	}
+	if len(status.StationsDown) > 0 {
+		warnings = append(warnings, fmt.Sprintf(`STATION DOWN: number %s. Orders go up only through the others. See "boreal stations".`, showNumbers(status.StationsDown, "")))
+	}
+	if len(status.SilentSatellites) > 0 {
+		warnings = append(warnings, fmt.Sprintf(`SATELLITE SILENT: number %s. Orders there run only if it comes back. See "boreal satellites".`, showNumbers(status.SilentSatellites, "")))
+	}
 	if !status.OverruledUntil.IsZero() {
 		warnings = append(warnings, "OVERRULED: nothing halts this nation until "+showTime(status.OverruledUntil))
 	}
@@ -93,7 +103,7 @@ func statusWarnings(status *client.Status) (warnings []string) {
 		alone = alone && partner.Link == "none"
 	}
 	if alone {
-		granting := status.Ready && status.Halted == "" && status.KeyMissingOn == 0 && status.RevokedOn == 0
+		granting := status.Ready && status.Halted == "" && status.KeyMissingOn == 0 && status.RevokedOn == 0 && status.StationsReached > 0
 		warnings = append(warnings, "CUT OFF: no partner is reachable."+
 			wordIf(granting, " Orders within our own quota are still granted, and go up through our own stations."))
 	}

@@ -31,6 +31,8 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	emit(gauge, "ready", "Whether this replica can answer.", one[status.Ready], nil)
 	emit(gauge, "halted", "Whether the nation has stopped granting.", one[status.Halted != ""], nil)
 	emit(gauge, "revoked_satellites", "On how many satellites the nation's mandate is revoked.", float64(status.RevokedOn), nil)
+	emit(gauge, "silent_satellites", "How many satellites have stopped answering the stations.", float64(len(status.SilentSatellites)), nil)
+	emit(gauge, "replicas_down", "How many of the nation's other replicas don't answer this one, or are not up to date.", float64(len(raft.Down)), nil)
 	emit(gauge, "raft_leader", "Whether this replica leads.", one[raft.Leader == raft.Replica], nil)
 	emit(gauge, "raft_term", "The term, which rises at each election.", float64(raft.Term), nil)
 	emit(gauge, "raft_unapplied_entries", "What is committed and not yet applied here.", float64(raft.Committed)-float64(raft.Applied), nil)

@@ -67,7 +67,7 @@ func (s *server) viewStatus() client.Status {
 		TooFewWitnesses: !s.node.WitnessesHeard(),
 		Raft: client.Raft{
 			Replica: s.node.Endpoint().Self().Index, Replicas: len(s.leaderHints), Leader: now.Leader,
-			Term: now.Term, Committed: now.Commit, Applied: now.Applied,
+			Term: now.Term, Committed: now.Commit, Applied: now.Applied, Down: s.node.SiblingsDown(),
 		},
 		Feeds: client.Feeds{Authority: own.Authority.Position, Claims: own.Claims.Position},
 	}
@@ -86,7 +86,17 @@ func (s *server) viewStatus() client.Status {
 		for i, partner := range status.Partners {
 			status.Partners[i].Feeds.Deeds = l.DeedsGiven(partner.Nation)
 		}
+		for i, station := range s.charter.Stations {
+			if l.Reachable(i) {
+				status.StationsReached++
+			} else if station.Nation == s.nation && l.Lost(i) {
+				status.StationsDown = append(status.StationsDown, i)
+			}
+		}
 		for satellite := range s.charter.Satellites {
+			if l.Silent(satellite) {
+				status.SilentSatellites = append(status.SilentSatellites, satellite)
+			}
 			if _, live := l.Mandates().Current(s.nation, satellite); !live {
 				status.RevokedOn++
 			} else if l.LacksKey(satellite) {
