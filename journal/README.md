@@ -49,6 +49,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 
 ## The API and its clients
 - [silent-satellites](silent-satellites.md): stations say whether a satellite answered, and one that doesn't is the last choice.
+- [inputs-and-alarms](inputs-and-alarms.md): defaults, STAPI's pages, halts and other things that a new user met.
 - [replaced-tests-doors](replaced-tests-doors.md): the tests that changed with the doors' defaults and words.
 - [the-order-endpoint](the-order-endpoint.md): orders bypass huma, and tokens cost no round trip.
 - [client-failover](client-failover.md): the client hedges on silence, not on slowness.

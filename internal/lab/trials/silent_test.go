@@ -28,6 +28,9 @@ func TestADeadSatelliteIsShownAsSilentAndIsTheLastChoice(t *testing.T) {
 	awaitFleet(false)
 	restart := tr.kill(launch.Satellite(dead))
 	awaitFleet(true)
+	if status, err := tr.desks[0].Status(tr.ctx()); !slices.Equal(status.SilentSatellites, []int{dead}) {
+		t.Errorf("the status has %v as silent, %v", status.SilentSatellites, err)
+	}
 
 	place := client.Point{15, 80}
 	found, err := tr.desks[0].Opportunities(tr.ctx(), client.Search{Target: place, From: tr.hour(12), To: tr.hour(36)})

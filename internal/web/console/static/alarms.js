@@ -2,12 +2,12 @@
 
 import { failures } from './api.js';
 import { isCutOff, live, silentForMs } from './live.js';
-import { nationName, plural, sentence, together } from './words.js';
+import { nationName, plural, satelliteName, sentence, stationName, together } from './words.js';
 
 const staleAfterMs = 6000;
 
 export function alarms() {
-  const { status, satellites, stations } = live;
+  const { status, satellites } = live;
   const us = nationName(status.nation);
   if (silentForMs() > staleAfterMs) {
     return [{
@@ -40,21 +40,47 @@ export function alarms() {
       works: `${rest ? `orders on the other ${plural(rest, 'satellite')}, ` : ''}receipts, voting, and carrying partners’ commands. The quota is frozen, not lost, until a majority grants the next mandate.`,
     });
   }
+  // If it isn't, another alarm says what little works.
+  const granting = status.ready && !status.halted && status.stations_reached > 0;
   const lost = status.partners.filter(p => p.link === 'none').map(p => nationName(p.nation));
   if (isCutOff()) {
-    const reachable = plural(stations.filter(s => s.reachable).length, 'station');
+    const reachable = plural(status.stations_reached, 'station');
     raised.push({
       level: 'grave', title: 'Cut off', what: `${us} can reach none of its partners. It can’t borrow, and its view of their orders and votes is frozen.`,
-      // A halt, or a replica that isn't ready, has already said what little works.
-      works: status.ready && !status.halted && (status.revoked_on === satellites.length ? `receipts, through ${reachable}.`
+      works: granting && (status.revoked_on === satellites.length ? `receipts, through ${reachable}.`
         : `orders within its own quota are granted, sent up through ${reachable}, and run. The rest catches up when a link returns.`),
     });
   } else if (lost.length) {
     raised.push({
       level: 'warning', title: 'Out of reach', what: `${together(lost)} can’t be reached, so nothing can be borrowed or sent up there.`,
-      works: status.ready && !status.halted && (status.too_few_witnesses
+      works: granting && (status.too_few_witnesses
         ? 'our own quota. Too few of our witnesses are heard, so we lend nothing, and our gifts wait.'
         : 'our own quota, and lending with those partners that still hear enough of their witnesses.'),
+    });
+  }
+  return [...raised, ...outages(status, granting && !status.revoked_on)];
+}
+
+const few = names => together(names.length > 5 ? [...names.slice(0, 4), `${names.length - 4} more`] : names);
+
+function outages({ ready, raft, stations_reached, stations_down, silent_satellites }, granting) {
+  const raised = [];
+  if (raft.down) {
+    const isLast = raft.down.length === Math.floor(raft.replicas / 2);
+    raised.push({
+      level: 'warning', title: 'Replica down', works: granting && 'ordering, through the others.',
+      what: `${sentence(`${together(raft.down.map(replica => `replica ${replica}`))} can’t be counted on`)}${isLast ? ' One more failure stops the nation.' : ''}`,
+    });
+  }
+  if (ready && !stations_reached) {
+    raised.push({ level: 'grave', title: 'No station', what: 'No station can be reached, so no order is granted or sent up, and no receipt comes down.', works: 'commands that are already on board.' });
+  } else if (stations_down) {
+    raised.push({ level: 'warning', title: 'Station down', what: `Our own ${few(stations_down.map(stationName))} can’t be reached.`, works: granting && `sending up through ${plural(stations_reached, 'other station')}.` });
+  }
+  if (silent_satellites) {
+    raised.push({
+      level: 'warning', title: 'Satellite silent', what: `${few(silent_satellites.map(satelliteName))} did not answer in the last passes. Orders there run only once it is heard again.`,
+      works: granting && 'orders on the other satellites.',
     });
   }
   return raised;

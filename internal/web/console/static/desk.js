@@ -1,12 +1,14 @@
 // The tasking desk: from a place to its opportunities, to an order and its receipt.
 
-import { first, pause, poll, post } from './api.js';
+import { first, list, poll } from './api.js';
 import { field, form, h, panel, select, show, table } from './dom.js';
-import { mayTask, now, remember, stamp } from './live.js';
+import { mayTask, now, remember, seconds, stamp, tick } from './live.js';
 import { followOrder } from './order.js';
-import { badge, place, satelliteLink, sentence, time } from './words.js';
+import * as outbox from './outbox.js';
+import { badge, place, satelliteLink, time } from './words.js';
 
-const searchS = 12 * 3600;
+const firstReach = { rows: 40, spanS: 12 * 3600, words: 'in the next 12 hours' };
+const wholeReach = { spanS: 366 * 86400, words: 'as far as orders reach' }; // the node stops at its horizon
 const soonestS = 300; // nothing sooner leaves time for a cutoff and a pass
 const availabilities = { own: 'our quota', borrow: 'would borrow', none: 'can’t be had' };
 const lacks = {
@@ -17,18 +19,21 @@ const lacks = {
 // openDesk returns the function that picks a place. It tells scene what to mark.
 export function openDesk(root, parameters, scene, signal) {
   const number = (name, label, value, min, max, step) => field(label, h('input', { name, type: 'number', required: true, value, min, max, step }));
+  const optional = (name, label, placeholder) => field(label, h('input', { name, type: 'number', min: 0, max: 2e9, placeholder }));
   const request = form('request', values => pick([+values.lon, +values.lat]),
     number('lat', 'Latitude', parameters.lat, -90, 90, 'any'), number('lon', 'Longitude', parameters.lon, -180, 180, 'any'),
     field('Acknowledge', select({ name: 'acknowledge' }, [['now', 'now'], ['in_turn', 'in turn']])),
-    number('duration_s', 'Seconds', 4, 1, 3600), number('energy_j', 'Energy, J', 800, 0, 2e9), number('storage_mb', 'Storage, MB', 400, 0, 2e9),
+    number('duration_s', 'Seconds', 4, 1, 3600), optional('energy_j', 'Energy, J', '200 a second'), optional('storage_mb', 'Storage, MB', '100 a second'),
     field('Note', h('input', { name: 'note', maxlength: 128, autocomplete: 'off' })),
     field('If short', select({ name: 'if_short' }, [['refuse', 'refuse'], ['queue', 'queue']])), h('button', 'Search'));
   const found = h('div.scroll', { id: 'opportunities' }), where = h('span.readout'), detail = h('section.panel.order', { hidden: true });
-  root.append(panel('desk', 'Task a place', request), detail, panel('found', 'Opportunities', found, where));
+  const unanswered = h('div.outbox', { role: 'status' });
+  tick(signal, 100, () => show(unanswered, outbox.describe()));
+  root.append(panel('desk', 'Task a place', [request, unanswered]), detail, panel('found', 'Opportunities', found, where));
 
-  let from, id = parameters.order, sending = false;
+  let from, id = parameters.order, reach = firstReach;
   const inputs = request.elements;
-  const amounts = () => Object.fromEntries(['duration_s', 'energy_j', 'storage_mb'].map(name => [name, +inputs[name].value]));
+  const amounts = () => Object.fromEntries(['duration_s', 'energy_j', 'storage_mb'].filter(name => inputs[name].value).map(name => [name, +inputs[name].value]));
   const keep = () => remember('map', { lon: scene.target?.[0], lat: scene.target?.[1], order: id });
   const watch = followOrder(detail, signal, order => {
     [id, scene.followed] = [order?.id, order?.satellite];
@@ -40,15 +45,27 @@ export function openDesk(root, parameters, scene, signal) {
     if (!target || !request.checkValidity()) return;
     // Rows must not slide from under a hand that is about to order.
     if (!from || !found.matches(':hover, :focus-within')) from = now() + soonestS;
-    const opportunities = await first('opportunities', { lon: target[0], lat: target[1], from: stamp(from), to: stamp(from + searchS), limit: 40, ...amounts() });
+    const wanted = { lon: target[0], lat: target[1], from: stamp(from), to: stamp(from + reach.spanS), ...amounts() }, asked = reach;
+    const opportunities = await first('opportunities', { ...wanted, limit: asked.rows + 1 });
+    const briefer = opportunities.length || wanted.duration_s === 1 ? [] : await list('opportunities', { ...wanted, duration_s: 1, limit: 1000 });
     if (target !== scene.target) return;
-    const isFirst = !found.querySelector('table');
-    show(found, table(['Starts', 'Satellite', 'Availability', ''], opportunities.map(o => row(o, target)), 'No imager sees this place in the next 12 hours.'));
+    const isFirst = !found.querySelector('table'), hasMore = opportunities.length > asked.rows;
+    const longestS = briefer.reduce((most, o) => Math.max(most, seconds(o.end) - seconds(o.start)), 0);
+    const none = longestS ? `Imagers see this place for at most ${longestS} s at a time ${asked.words}. Ask for fewer seconds.` : `No imager sees this place ${asked.words}.`;
+    show(found, table(['Starts', 'Satellite', 'Availability', ''], opportunities.slice(0, asked.rows).map(o => row(o, target)), none),
+      h('p.empty.more', hasMore ? `These are the first ${asked.rows}. ` : opportunities.length > 0 && `There are no more ${asked.words}. `,
+        (hasMore || asked === firstReach) && h('button', { onclick: lookFurther }, 'Look further')));
     // The soonest are often out of reach. Start just above the first that isn't.
     if (isFirst) found.querySelector('tr.own, tr.borrow')?.previousElementSibling?.scrollIntoView({ container: 'nearest' });
   });
 
+  function lookFurther() {
+    reach = { ...wholeReach, rows: reach.rows + firstReach.rows };
+    search();
+  }
+
   function row(o, target) {
+    if (o.silent) o = { ...o, availability: 'none', reason: 'silent' };
     const lack = lacks[o.reason] ?? o.reason;
     return h('tr', { 'data-key': `${o.satellite} ${o.end}`, class: o.availability },
       h('td.time', time(o.start)), h('td', satelliteLink(o.satellite)),
@@ -59,28 +76,20 @@ export function openDesk(root, parameters, scene, signal) {
   }
 
   async function order(o, target) {
-    if (sending || !request.reportValidity()) return;
-    sending = true;
-    const body = {
-      id: `console-${Array.from(crypto.getRandomValues(new Uint8Array(6)), byte => byte.toString(16).padStart(2, '0')).join('')}`,
-      target, not_before: o.start, not_after: o.end, ...amounts(),
+    if (!request.reportValidity()) return;
+    watch(null);
+    const answer = await outbox.send({
+      satellite: o.satellite, target, not_before: o.start, not_after: o.end, ...amounts(),
       acknowledge: inputs.acknowledge.value, if_short: inputs.if_short.value, note: inputs.note.value,
-    };
-    try {
-      await send(body);
-      watch(body.id);
-    } catch (problem) {
-      if (problem.final) watch(null, sentence(problem.message));
-      else watch(body.id, `${sentence(problem.message)} The order may have been saved all the same; it will show here if so.`);
-    }
-    sending = false;
+    });
+    if (answer) watch(answer.id);
     search();
   }
 
   function pick(point) {
     scene.target = point.map(degrees => +degrees.toFixed(2));
     [inputs.lon.value, inputs.lat.value] = scene.target;
-    from = null;
+    [from, reach] = [null, firstReach];
     show(where, place(scene.target));
     show(found, h('p.empty', 'Searching…'));
     keep();
@@ -97,19 +106,4 @@ export function openDesk(root, parameters, scene, signal) {
   if (request.checkValidity()) pick([+parameters.lon, +parameters.lat]);
   watch(id);
   return pick;
-}
-
-// send outlasts an election. The id makes a repeat harmless. A no to a repeat
-// doesn't show that an earlier attempt changed nothing, so that one's doubt stands.
-async function send(body) {
-  let doubt;
-  for (let attempt = 1; ; attempt++) {
-    try {
-      return await post('orders', body);
-    } catch (problem) {
-      if (problem.final || attempt === 4) throw doubt ?? problem;
-      if (problem.status !== 429) doubt = problem;
-      await pause(500);
-    }
-  }
 }

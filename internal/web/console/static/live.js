@@ -54,6 +54,9 @@ export const nations = () => Array.from({ length: live.status.partners.length + 
 export const partner = nation => live.status.partners.find(p => p.nation === nation);
 export const linkTo = nation => partner(nation)?.link ?? 'self';
 export const isCutOff = () => live.status.partners.length > 0 && live.status.partners.every(p => p.link === 'none');
+export const isSilent = satellite => live.status.silent_satellites?.includes(satellite) ?? false;
+// A pass is only a plan. A partner's station that we can't reach may still be flying it.
+export const isFlown = pass => !isSilent(pass.satellite) && !live.status.stations_down?.includes(pass.station);
 export const mayTask = () => live.me?.role === 'task' || mayAdminister();
 export const mayAdminister = () => live.me?.role === 'administer';
 

@@ -4,7 +4,7 @@ import { first, get, list, poll } from './api.js';
 import { openDesk } from './desk.js';
 import { h, panel, show, table } from './dom.js';
 import { Globe, flat, polar, position } from './globe.js';
-import { address, live, now, seconds, stamp, tick } from './live.js';
+import { address, isFlown, live, now, seconds, stamp, tick } from './live.js';
 import { orderLink, stateOf } from './order.js';
 import { count, place, satelliteLink, spaced, time, tint } from './words.js';
 
@@ -48,7 +48,7 @@ export function open(root, parameters, signal) {
   const draw = () => {
     const nowS = now();
     scene.positions = scene.tracks?.satellites.map((_, satellite) => position(scene.tracks, satellite, nowS)) ?? [];
-    scene.contacts = passes.filter(pass => pass.startS <= nowS && nowS < pass.endS);
+    scene.contacts = passes.filter(pass => pass.startS <= nowS && nowS < pass.endS && isFlown(pass));
     for (const globe of [world, ...poles]) globe.draw(scene);
     show(readout, scene.cursor ? place(scene.cursor) : 'Click a place to image it');
   };

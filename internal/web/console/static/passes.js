@@ -2,7 +2,7 @@
 
 import { list, poll } from './api.js';
 import { field, form, h, panel, select, show, table } from './dom.js';
-import { live, nations, now, remember, seconds, stamp, tick } from './live.js';
+import { isFlown, isSilent, live, nations, now, remember, seconds, stamp, tick } from './live.js';
 import { satelliteChoice } from './orders.js';
 import { badge, length, meter, nationName, nationTag, plural, satelliteLink, stationName, time, tint } from './words.js';
 
@@ -44,15 +44,15 @@ export function open(root, parameters, signal) {
       }), 'No pass is coming up.'));
     show(underWay, table(['Stage', '#Ends in', 'Satellite', 'Station', 'Segments in'], sealed.slice(0, maxRows).map(pass => {
       const [startS, endS] = [seconds(pass.start), seconds(pass.end)];
-      return row(pass, h('td', nowS < startS ? badge('sealed') : meter(nowS - startS, endS - startS, { style: tint(pass.nation) })), h('td.number.countdown', length(endS - nowS)));
+      return row(pass, h('td', nowS < startS ? badge('sealed') : !isFlown(pass) ? badge('lost', 'no contact') : meter(nowS - startS, endS - startS, { style: tint(pass.nation) })), h('td.number.countdown', length(endS - nowS)));
     }), 'No pass is under way.'));
-    show(tally, plural(sealed.filter(pass => seconds(pass.start) <= nowS).length, 'contact'));
+    show(tally, plural(sealed.filter(pass => seconds(pass.start) <= nowS && isFlown(pass)).length, 'contact'));
   }
   tick(signal, 500, draw);
 }
 
 const row = (pass, ...timing) => h('tr', { 'data-key': `${pass.station} ${pass.satellite} ${pass.start}` }, timing,
-  h('td', satelliteLink(pass.satellite)), h('td', nationTag(pass.nation, stationName(pass.station))),
+  h('td', satelliteLink(pass.satellite), isSilent(pass.satellite) && [' ', badge('lost', 'silent')]), h('td', nationTag(pass.nation, stationName(pass.station))),
   h('td', pass.segments ? segments(pass.segments) : pass.reachable ? seconds(pass.cutoff) <= now() && h('span.dim', 'none reported') : badge('lost', 'out of reach')));
 
 const segments = present => h('span.segments', { role: 'img', 'aria-label': present.map(nationName).join(', ') || 'none' },

@@ -1,0 +1,72 @@
+package console_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/chromedp/chromedp/kb"
+)
+
+func TestTheDeskSaysOnlyWhatIsTrue(t *testing.T) {
+	b := signedIn(t)
+	b.eval(t, "location.hash = 'map?lon=15&lat=82'")
+	b.see(t, "#opportunities .more", "There are no more in the next 12 hours.")
+	set := func(name, value string) {
+		b.eval(t, fmt.Sprintf(`(e => { e.value = %q; e.dispatchEvent(new Event('change', { bubbles: true })); })(document.querySelector('[name=%s]'))`, value, name))
+	}
+	// Orders wait for window.gate, and are lost while window.down. The status is laid over with window.seeming.
+	b.eval(t, `(real => window.fetch = async (path, options) => {
+		if (path.startsWith('/v1/status')) return Response.json({ ...await (await real(path, options)).json(), ...window.seeming });
+		if (path === '/v1/orders' && (await window.gate, window.down)) throw new Error('it is lost');
+		return real(path, options);
+	})(fetch)`)
+	const saved = "import('./api.js').then(api => api.list('orders'))"
+
+	t.Run("a search says where it ends, and can go on", func(t *testing.T) {
+		b.press(t, ".more button", kb.Enter)
+		b.see(t, ".more", "These are the first 80.")
+		set("duration_s", "900")
+		b.see(t, "#opportunities", "s at a time as far as orders reach. Ask for fewer seconds.")
+	})
+
+	t.Run("a row orders its own satellite, with the energy of its duration", func(t *testing.T) {
+		set("acknowledge", "in_turn")
+		set("duration_s", "2")
+		b.press(t, "tr.own button", kb.Enter)
+		b.see(t, ".facts", "400 J, 200 MB")
+		b.see(t, ".facts", b.eval(t, "document.activeElement.closest('tr').querySelector('a').textContent"))
+	})
+
+	t.Run("orders on their way hide the last answer, and none is dropped", func(t *testing.T) {
+		b.eval(t, "void (window.gate = new Promise(open => window.release = open))")
+		b.press(t, "tr.own button", kb.Enter)
+		b.press(t, "tr.own ~ tr.own button", kb.Enter)
+		b.see(t, ".outbox p + p", "Sending…")
+		b.expect(t, "document.querySelector('.verdict')", "null")
+		b.eval(t, "release()")
+		b.see(t, "aside:not(:has(.outbox p)) .verdict", "")
+		b.expect(t, saved+".then(orders => orders.length)", "3")
+	})
+
+	t.Run("a doubt ends when the nation answers again", func(t *testing.T) {
+		b.eval(t, "window.down = true")
+		b.press(t, "tr.own button", kb.Enter)
+		b.see(t, ".outbox", "may have been saved all the same. Trying again")
+		b.eval(t, "window.down = false")
+		b.see(t, "aside:not(:has(.outbox p)) .verdict", "")
+		b.expect(t, saved+".then(orders => orders.length)", "4")
+	})
+
+	t.Run("alarms name what is down, and promise no run without a station", func(t *testing.T) {
+		b.eval(t, "window.seeming = { raft: { replicas: 3, down: [2] }, stations_down: [0], silent_satellites: [1] }")
+		b.see(t, ".alarm", "Replica 2 can’t be counted on. One more failure stops the nation.")
+		b.see(t, ".alarm", "Our own Aldmark-1 can’t be reached.")
+		b.see(t, ".alarm", "did not answer in the last passes")
+		b.eval(t, "window.seeming = { stations_reached: 0 }")
+		b.press(t, "#lab-cut", kb.Enter)
+		b.see(t, ".alarm.grave", "Cut off")
+		b.see(t, ".alarm.grave", "No station can be reached")
+		b.expect(t, "document.getElementById('alarms').textContent.includes('and run')", "false")
+	})
+	b.expect(t, "trouble", "")
+}
