@@ -21,8 +21,9 @@ type Request struct {
 	EnergyJ     int64       `json:"energy_j" required:"false" doc:"Left out: 200 for each second on an imager, and 50 on a relay"`
 	StorageMB   int64       `json:"storage_mb" required:"false" doc:"Left out: 100 for each second on an imager, and 5 on a relay"`
 	Acknowledge Acknowledge `json:"acknowledge,omitempty" enum:"now,in_turn" doc:"Left out: now"`
-	IfShort     IfShort     `json:"if_short,omitempty" enum:"refuse,queue" doc:"What to do if quota can't be had. Left out: refuse"`
+	IfShort     IfShort     `json:"if_short,omitempty" enum:"refuse,queue" doc:"What to do if quota can't be had, or a refusal would be retryable. Left out: refuse"`
 	Note        string      `json:"note,omitempty" doc:"Free text of at most 512 bytes, which never leaves the nation"`
+	Attempt     uint32      `json:"attempt,omitzero" doc:"To try a retryable refusal again, send the same order with a higher attempt. Any other order with the id is returned as it stands. Left out: 0"`
 
 	// An EnergyJ or StorageMB of 0 is left out, and so takes its default, unless these say that it is meant.
 	ZeroEnergy, ZeroStorage bool `json:"-"`
@@ -53,7 +54,7 @@ const (
 	InTurn Acknowledge = "in_turn" // when its window's turn comes; it is held until then
 )
 
-// IfShort says what becomes of an order for which there is no quota.
+// IfShort says what becomes of an order for which there is no quota, or whose refusal would be retryable.
 //
 // Queue gains the order a window if quota comes later; how often it does was not measured. It is off
 // because the desk then has no final answer, perhaps until the order's range has passed. Turn it on for
@@ -95,6 +96,11 @@ type Order struct {
 	State  State  `json:"state" enum:"queued,held,accepted,sealed,on_board,executed,expired,cancelled,refused,unknown"`
 	Reason string `json:"reason,omitempty" doc:"Why it was refused, is queued or expired, such as no_time or revoked. An expired order did not run, unless this is no_record or cut_short"`
 	Advice string `json:"advice,omitempty" doc:"The reason as a sentence, with what would work"`
+
+	Retryable   bool     `json:"retryable,omitzero" doc:"It was refused for want of an answer, and a higher attempt may be granted"`
+	Missing     *Missing `json:"missing,omitempty" doc:"Whose answer it lacks or lacked"`
+	Attempt     uint32   `json:"attempt,omitzero" doc:"The attempt that this answers"`
+	OnSatellite bool     `json:"on_satellite,omitzero" doc:"The request named both the satellite and the target"`
 
 	Satellite   *int        `json:"satellite,omitempty" doc:"The one named, or the one chosen for the target"`
 	Target      *Point      `json:"target,omitempty"`

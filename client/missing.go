@@ -1,0 +1,22 @@
+package client
+
+// Missing names those whose silence may be all that keeps an order from a window.
+type Missing struct {
+	Stations    []int `json:"stations,omitempty" doc:"Stations that don't answer, and have a contact in time"`
+	Partners    []int `json:"partners,omitempty" doc:"Nations that don't answer, and may hold quota that would do"`
+	Unwitnessed []int `json:"unwitnessed,omitempty" doc:"Nations that can't lend, since too few of their witnesses answer"`
+	Timetables  []int `json:"timetables,omitempty" doc:"Nations whose contacts in the order's range have not reached this nation, or their own stations"`
+	Witnesses   []int `json:"witnesses,omitempty" doc:"This nation's witnesses that have yet to clear the order's hours, after a reinstatement"`
+}
+
+// NextAttempt returns the request that tries a Retryable order again, under the same id.
+func (o Order) NextAttempt() Request {
+	r := Request{
+		ID: o.ID, Attempt: o.Attempt + 1, Target: o.Target, NotBefore: o.NotBefore, NotAfter: o.NotAfter,
+		DurationS: o.DurationS, EnergyJ: o.EnergyJ, StorageMB: o.StorageMB, Acknowledge: o.Acknowledge, IfShort: o.IfShort, Note: o.Note,
+	}
+	if o.Target == nil || o.OnSatellite {
+		r.Satellite = o.Satellite
+	}
+	return r.Exact()
+}

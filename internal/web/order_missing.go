@@ -1,0 +1,70 @@
+package web
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"accord.example/boreal/client"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/world/charter"
+)
+
+// viewMissing is nil if no station or nation is named.
+func viewMissing(m *ledger.Missing) *client.Missing {
+	if m == nil || len(slices.Concat(m.Stations, m.Partners, m.Unwitnessed, m.Timetables, m.Witnesses)) == 0 {
+		return nil
+	}
+	return &client.Missing{
+		Stations: ints(m.Stations), Partners: ints(m.Partners), Unwitnessed: ints(m.Unwitnessed),
+		Timetables: ints(m.Timetables), Witnesses: ints(m.Witnesses),
+	}
+}
+
+// adviseRetry says what a desk can do about a retryable refusal.
+func adviseRetry(o *ledger.Order) string {
+	advice := fmt.Sprintf("This is not final: send the same order again with attempt set to %d", int64(o.Request.Attempt)+1)
+	if o.Request.Queue {
+		advice += ". The nation's queue is full."
+	} else {
+		advice += ", or send it under a new id with if_short set to queue."
+	}
+	if start := o.Advice.GetCouldStart(); start != 0 {
+		advice += " " + wouldFit(o, start)
+	}
+	return advice
+}
+
+// nameMissing adds the names of those who are missing to an order's advice, wherever that is shown.
+func nameMissing(view client.Order, c *charter.Charter) client.Order {
+	m := view.Missing
+	if m == nil {
+		return view
+	}
+	station, nation := func(i int) string { return c.Stations[i].Name }, func(i int) string { return c.Nations[i].Name }
+	parts := slices.Concat(
+		named("an answer from station ", m.Stations, station), named("an answer from ", m.Partners, nation), named("the witnesses of ", m.Unwitnessed, nation),
+		named("the timetable of ", m.Timetables, nation), named("the testimony of ", m.Witnesses, nation))
+	plain := view.Advice
+	view.Advice += " Missing: " + strings.Join(parts, "; ") + "."
+	if n := len(view.History); n > 0 && view.History[n-1].Why == plain {
+		view.History[n-1].Why = view.Advice
+	}
+	return view
+}
+
+// named returns one phrase that lists the first few of some stations or nations, or none if there are none.
+func named(lead string, numbers []int, nameOf func(int) string) []string {
+	const most = 4
+	if len(numbers) == 0 {
+		return nil
+	}
+	var names []string
+	for _, number := range numbers[:min(len(numbers), most)] {
+		names = append(names, nameOf(number))
+	}
+	if len(numbers) > most {
+		names = append(names, fmt.Sprintf("and %d more", len(numbers)-most))
+	}
+	return []string{lead + strings.Join(names, ", ")}
+}
