@@ -69,7 +69,7 @@ func TestAFieldTakesItsDefaultOnlyByBeingLeftOut(t *testing.T) {
 		{"POST", stapiOrders, place("[18.9,null]", "")},
 		{"POST", stapiOrders, place("[18.9,69.6]", `,"order_parameters":{"duration_s":null}`)},
 		{"POST", stapiOrders, place("[18.9,69.6]", `,"Datetime":"../2027-01-01T09:00:00Z"`)},
-		{"POST", stapiOrders, place("[18.9,69.6]", `,"Filter":{"op":"=","args":[{"property":"satellite"},3]}`)},
+		{"POST", stapiOrders, place("[18.9,69.6]", `,"Filter":{"op":"<>","args":[{"property":"satellite"},3]}`)},
 	} {
 		if _, status, text := answerTo[any](t, d, request[0], request[1], request[2]); status != 400 && status != 422 {
 			t.Errorf("%v got %d %.200s", request, status, text)

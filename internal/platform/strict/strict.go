@@ -17,8 +17,6 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
-
-	"accord.example/boreal/client"
 )
 
 // ErrNull is the cause of a json.SemanticError that points at a null. JavaScript writes one for
@@ -106,7 +104,7 @@ func formOf(t reflect.Type) string {
 	switch {
 	case t == reflect.TypeFor[time.Time]():
 		return "an RFC 3339 time, such as 2027-01-01T12:00:00Z"
-	case t == reflect.TypeFor[client.Point]():
+	case t.ConvertibleTo(reflect.TypeFor[[2]float64]()):
 		return "[longitude, latitude], two numbers in degrees"
 	case t.Kind() == reflect.Int || t.Kind() == reflect.Int64:
 		return "a whole number that fits 64 bits"
