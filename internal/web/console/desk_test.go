@@ -57,6 +57,18 @@ func TestTheDeskSaysOnlyWhatIsTrue(t *testing.T) {
 		b.expect(t, saved+".then(orders => orders.length)", "4")
 	})
 
+	t.Run("an order says whether it ran on time, and a no for now can be tried again", func(t *testing.T) {
+		b.eval(t, `(real => window.fetch = async (path, options) => path.startsWith('/v1/orders/')
+			? Response.json({ ...await (await real(path, options)).json(), ...window.ending })
+			: real(path, options).then(r => (path === '/v1/orders' && (document.body.dataset.sent = [JSON.parse(options.body).attempt, r.ok]), r)))(fetch)`)
+		b.eval(t, "window.ending = { state: 'executed', reason: 'off_time', ran: 'yes' }")
+		b.see(t, ".verdict .doubt", "off time")
+		b.see(t, ".facts", "Ranyes")
+		b.eval(t, "window.ending = { state: 'refused', retryable: true }")
+		b.press(t, ".again", kb.Enter)
+		b.see(t, "body[data-sent='1,true']", "") // the node took it for the same order
+	})
+
 	t.Run("alarms name what is down, and promise no run without a station", func(t *testing.T) {
 		b.eval(t, "window.seeming = { raft: { replicas: 3, down: [2] }, stations_down: [0], silent_satellites: [1] }")
 		b.see(t, ".alarm", "Replica 2 can’t be counted on. One more failure stops the nation.")

@@ -103,6 +103,7 @@ func OrderParameters() Document {
 		"storage_mb":  whole(0, "Left out: 100 for each second"),
 		"acknowledge": choice("When it takes its place in the nation's lane. Left out: now", "now", "in_turn"),
 		"if_short":    choice("What to do if quota can't be had. Left out: refuse", "refuse", "queue"),
+		"attempt":     whole(0, "To try a retryable rejection again, send the same order and Idempotency-Key with a higher one. Left out: 0"),
 		"note":        Document{"type": "string", "description": "Free text, which never leaves the nation"},
 	})
 }

@@ -20,9 +20,11 @@ var statusCodes = map[client.State]string{
 // statusCode is STAPI's word for a step of an order's history. Its expired says that the time has passed and that nothing was collected.
 func statusCode(o client.Order, step int) string {
 	switch state := o.History[step].State; {
+	case state == client.Executed && o.Reason == client.OffTime: // so it did not see its target
+		return "failed"
 	case state != client.Expired:
 		return statusCodes[state]
-	case o.Reason == "no_record", o.Reason == "cut_short", step < len(o.History)-1: // only those two endings are ever corrected
+	case o.Ran == client.RanUnknown, o.Ran == client.RanPartly, step < len(o.History)-1: // only those two endings are ever corrected
 		return "failed"
 	case o.Reason == "missed", o.Window == nil && o.Reason != "revoked":
 		return "expired"
@@ -63,18 +65,26 @@ func (s Site) Order(o client.Order, horizon time.Duration) Document {
 	if o.Window != nil {
 		opportunity = Document{"product_id": Product, "datetime": interval(o.Window.Start, o.Window.End), "satellite": o.Satellite, "borrowed": o.Borrowed}
 	}
-	return Document{
-		"type": "Feature", "stapi_type": "Order", "stapi_version": version, "id": o.ID, "geometry": pointAt(*o.Target), "bbox": boxAt(*o.Target),
-		"properties": Document{
-			"product_id": Product, "created": created, "status": statuses[len(statuses)-1], "opportunity_properties": opportunity,
-			"search_parameters": Document{
-				"datetime": interval(cmp.Or(o.NotBefore, created), cmp.Or(o.NotAfter, created.Add(horizon))), "geometry": pointAt(*o.Target),
-			},
-			"order_parameters": Document{
-				"duration_s": o.DurationS, "energy_j": o.EnergyJ, "storage_mb": o.StorageMB,
-				"acknowledge": cmp.Or(o.Acknowledge, client.Now), "if_short": o.IfShort, "note": o.Note,
-			},
+	search := Document{"datetime": interval(cmp.Or(o.NotBefore, created), cmp.Or(o.NotAfter, created.Add(horizon))), "geometry": pointAt(*o.Target)}
+	if o.OnSatellite {
+		search["filter"] = satelliteIs(*o.Satellite)
+	}
+	properties := Document{
+		"product_id": Product, "created": created, "status": statuses[len(statuses)-1], "opportunity_properties": opportunity, "search_parameters": search,
+		"order_parameters": Document{
+			"duration_s": o.DurationS, "energy_j": o.EnergyJ, "storage_mb": o.StorageMB,
+			"acknowledge": cmp.Or(o.Acknowledge, client.Now), "if_short": o.IfShort, "note": o.Note, "attempt": o.Attempt,
 		},
+		"retryable": o.Retryable,
+	}
+	if o.Ran != "" {
+		properties["ran"] = o.Ran
+	}
+	if o.Missing != nil {
+		properties["missing"] = o.Missing
+	}
+	return Document{
+		"type": "Feature", "stapi_type": "Order", "stapi_version": version, "id": o.ID, "geometry": pointAt(*o.Target), "bbox": boxAt(*o.Target), "properties": properties,
 		"links": []Link{s.get("self", orderPath(o.ID), GeoJSON), s.get("monitor", orderPath(o.ID)+"/statuses", JSON)},
 	}
 }

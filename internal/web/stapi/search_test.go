@@ -69,6 +69,8 @@ func TestStatusesHaveTheSpecificationsMeanings(t *testing.T) {
 		reason, want string
 	}{
 		{client.Held, new(client.Window), "", "accepted"},
+		{client.Executed, new(client.Window), client.OffTime, "failed"},
+		{client.Executed, new(client.Window), client.TimeUnsure, "completed"},
 		{client.Cancelled, new(client.Window), "", "user_cancelled"},
 		{client.Expired, nil, "no_time", "expired"},
 		{client.Expired, new(client.Window), "missed", "expired"},
@@ -77,9 +79,21 @@ func TestStatusesHaveTheSpecificationsMeanings(t *testing.T) {
 		{client.Expired, new(client.Window), "cut_short", "failed"},
 		{client.Expired, new(client.Window), "no_record", "failed"},
 	} {
-		statuses := statusesOf(client.Order{State: c.state, Reason: c.reason, Window: c.window, History: []client.Event{{State: c.state}}})
+		ran := map[string]client.Ran{"cut_short": client.RanPartly, "no_record": client.RanUnknown}[c.reason]
+		statuses := statusesOf(client.Order{Ran: ran, State: c.state, Reason: c.reason, Window: c.window, History: []client.Event{{State: c.state}}})
 		if got := statuses[len(statuses)-1].Code; got != c.want {
 			t.Errorf("%s %s is %s, want %s", c.state, c.reason, got, c.want)
 		}
+	}
+}
+
+func TestARejectionSaysThatItCanBeTriedAgainAndCanBe(t *testing.T) {
+	missing := &client.Missing{Partners: []int{1}}
+	refused := client.Order{Target: new(client.Point), Ran: client.RanNo, Retryable: true, Missing: missing, History: []client.Event{{State: client.Refused}}}
+	if p := Site("").Order(refused, time.Hour)["properties"].(Document); p["retryable"] != true || p["missing"] != missing || p["ran"] != client.RanNo {
+		t.Errorf("its properties are %v", p)
+	}
+	if r, err := ParseOrder(body(`"../.."`, `, "order_parameters": {"attempt": 1}`), "a"); err != nil || r.Attempt != 1 {
+		t.Errorf("got %+v, %v", r, err)
 	}
 }

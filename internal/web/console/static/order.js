@@ -3,7 +3,7 @@
 import { get, poll, post } from './api.js';
 import { h, show } from './dom.js';
 import { address, mayTask } from './live.js';
-import { badge, energy, failure, place, satelliteLink, sentence, spaced, stationName, storage, time, until } from './words.js';
+import { badge, energy, failure, place, plural, satelliteLink, sentence, spaced, stationName, storage, time, until } from './words.js';
 
 export const endings = ['executed', 'expired', 'cancelled', 'refused'];
 const stages = [['accepted', 'Granted'], ['sealed', 'Sealed'], ['on_board', 'On board'], ['executed', 'Executed']];
@@ -23,7 +23,8 @@ export const orderLink = order => h('a', { href: address('orders', { order: orde
 export const mayHaveRun = order => ['no_record', 'cut_short'].includes(order.reason);
 
 export const stateOf = order => [
-  badge(order.state), mayHaveRun(order) && badge('doubt', 'may have run'), order.borrowed && badge('borrow', 'borrowed'), order.cancelling && !endings.includes(order.state) && badge('cancelling'), order.overdue && badge('overdue'),
+  badge(order.state), mayHaveRun(order) && badge('doubt', 'may have run'), order.state === 'executed' && order.reason && badge('doubt', spaced(order.reason)),
+  order.retryable && badge('doubt', 'for now'), order.borrowed && badge('borrow', 'borrowed'), order.cancelling && !endings.includes(order.state) && badge('cancelling'), order.overdue && badge('overdue'),
 ];
 
 // followOrder keeps root showing an order. It returns the function that says
@@ -52,11 +53,20 @@ export function followOrder(root, signal, onChange) {
     hurry();
   }
 
+  async function tryAgain() {
+    const { target, not_before, not_after, duration_s, energy_j, storage_mb, acknowledge, if_short, note, attempt = 0 } = order;
+    const satellite = !target || order.on_satellite ? order.satellite : undefined;
+    const request = { id, satellite, target, not_before, not_after, duration_s, energy_j, storage_mb, acknowledge, if_short, note, attempt: attempt + 1 };
+    complaint = await post('orders', request).then(() => null, failure);
+    hurry();
+  }
+
   function draw() {
     root.hidden = !id && !complaint;
     show(root,
       h('header', h('h2', 'Order'), h('span.readout.id', id),
         order && mayTask() && !endings.includes(order.state) && !order.cancelling && h('button', { 'data-key': id, onclick: cancel }, 'Cancel order'),
+        order?.retryable && mayTask() && h('button.again', { 'data-key': `again ${id}`, onclick: tryAgain }, 'Try again'),
         h('button', { onclick: () => watch(null), 'aria-label': 'Close' }, '×')),
       h('div.scroll', complaint && h('p.wrong', { role: 'alert' }, complaint), order && describe(order)));
   }
@@ -80,6 +90,8 @@ function describe(order) {
     h('dl.facts',
       order.window ? fact('Window', `${time(order.window.start)} for ${order.duration_s} s, ${until(order.window.start)}`)
         : fact('Asked for', `${order.duration_s} s, from ${order.not_before ? time(order.not_before) : 'now'}`, order.not_after && ` to ${time(order.not_after)}`),
+      order.ran && order.window && fact('Ran', order.ran),
+      order.attempt && fact('Tried again', plural(order.attempt, 'time')),
       fact('Satellite', satelliteLink(order.satellite), order.lane_number > 0 && `, number ${order.lane_number} in the lane`),
       order.target && fact('Target', place(order.target)),
       fact('Needs', `${energy(order.energy_j)}, ${storage(order.storage_mb)}`),
