@@ -45,6 +45,7 @@ type Raft struct {
 	Committed uint64 `json:"committed"`
 	Applied   uint64 `json:"applied"`
 	Down      []int  `json:"down,omitempty" doc:"The other replicas that for five seconds have not answered this one, or not been up to date"`
+	Pair      []int  `json:"pair,omitempty" doc:"The replicas that have paired up while the rest are away, if this one is among them. Any of them may restart, but none may stay down"`
 }
 
 // Feeds says how far a nation's two logs reach. A mirror has caught up when its
