@@ -11,9 +11,25 @@ import (
 	"accord.example/boreal/client"
 )
 
+// statusCodes go by STAPI's meanings, and not by like names. There, held is for a manual review, and cancelled is the provider's doing.
 var statusCodes = map[client.State]string{
-	client.Queued: "received", client.Held: "held", client.Accepted: "accepted", client.Sealed: "scheduled", client.OnBoard: "tasked",
-	client.Executed: "completed", client.Expired: "expired", client.Cancelled: "cancelled", client.Refused: "rejected",
+	client.Queued: "received", client.Held: "accepted", client.Accepted: "accepted", client.Sealed: "scheduled", client.OnBoard: "tasked",
+	client.Executed: "completed", client.Cancelled: "user_cancelled", client.Refused: "rejected",
+}
+
+// statusCode is STAPI's word for a step of an order's history. Its expired says that the time has passed and that nothing was collected.
+func statusCode(o client.Order, step int) string {
+	switch state := o.History[step].State; {
+	case state == client.Executed && o.Reason == client.OffTime: // so it did not see its target
+		return "failed"
+	case state != client.Expired:
+		return statusCodes[state]
+	case o.Ran == client.RanUnknown, o.Ran == client.RanPartly, step < len(o.History)-1: // only those two endings are ever corrected
+		return "failed"
+	case o.Reason == "missed", o.Window == nil && o.Reason != "revoked":
+		return "expired"
+	}
+	return "cancelled"
 }
 
 type status struct {
@@ -29,8 +45,8 @@ func statusesOf(o client.Order) (statuses []status) {
 	if first := o.History[0]; first.State != client.Queued {
 		statuses = append(statuses, status{Timestamp: first.At, Code: "received"})
 	}
-	for _, event := range o.History {
-		statuses = append(statuses, status{Timestamp: event.At, Code: statusCodes[event.State], ReasonText: event.Why})
+	for step, event := range o.History {
+		statuses = append(statuses, status{Timestamp: event.At, Code: statusCode(o, step), ReasonText: event.Why})
 	}
 	statuses[len(statuses)-1].ReasonCode = o.Reason
 	return statuses
@@ -49,18 +65,26 @@ func (s Site) Order(o client.Order, horizon time.Duration) Document {
 	if o.Window != nil {
 		opportunity = Document{"product_id": Product, "datetime": interval(o.Window.Start, o.Window.End), "satellite": o.Satellite, "borrowed": o.Borrowed}
 	}
-	return Document{
-		"type": "Feature", "stapi_type": "Order", "stapi_version": version, "id": o.ID, "geometry": pointAt(*o.Target),
-		"properties": Document{
-			"product_id": Product, "created": created, "status": statuses[len(statuses)-1], "opportunity_properties": opportunity,
-			"search_parameters": Document{
-				"datetime": interval(cmp.Or(o.NotBefore, created), cmp.Or(o.NotAfter, created.Add(horizon))), "geometry": pointAt(*o.Target),
-			},
-			"order_parameters": Document{
-				"duration_s": o.DurationS, "energy_j": o.EnergyJ, "storage_mb": o.StorageMB,
-				"acknowledge": cmp.Or(o.Acknowledge, client.Now), "if_short": o.IfShort, "note": o.Note,
-			},
+	search := Document{"datetime": interval(cmp.Or(o.NotBefore, created), cmp.Or(o.NotAfter, created.Add(horizon))), "geometry": pointAt(*o.Target)}
+	if o.OnSatellite {
+		search["filter"] = satelliteIs(*o.Satellite)
+	}
+	properties := Document{
+		"product_id": Product, "created": created, "status": statuses[len(statuses)-1], "opportunity_properties": opportunity, "search_parameters": search,
+		"order_parameters": Document{
+			"duration_s": o.DurationS, "energy_j": o.EnergyJ, "storage_mb": o.StorageMB,
+			"acknowledge": cmp.Or(o.Acknowledge, client.Now), "if_short": o.IfShort, "note": o.Note, "attempt": o.Attempt,
 		},
+		"retryable": o.Retryable,
+	}
+	if o.Ran != "" {
+		properties["ran"] = o.Ran
+	}
+	if o.Missing != nil {
+		properties["missing"] = o.Missing
+	}
+	return Document{
+		"type": "Feature", "stapi_type": "Order", "stapi_version": version, "id": o.ID, "geometry": pointAt(*o.Target), "bbox": boxAt(*o.Target), "properties": properties,
 		"links": []Link{s.get("self", orderPath(o.ID), GeoJSON), s.get("monitor", orderPath(o.ID)+"/statuses", JSON)},
 	}
 }
