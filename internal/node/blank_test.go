@@ -28,7 +28,7 @@ import (
 func TestNoGrantCountsOnAStationThatHasNoContactsAndNobodyToTellIt(t *testing.T) {
 	t.Parallel()
 	partners, keys := lineToAStation(t)
-	c := partners.courier.node.charter
+	c := partners.node.charter
 	c.Stations[1].Address = portstest.Addresses(t, 1)[0]
 	s, err := station.Open(station.Config{Charter: c, Station: 1, Key: keys.Stations[1], Clock: clock.Fixed(clock.Setting{Mission: c.Start}), DataDir: t.TempDir()})
 	if err != nil {
@@ -60,7 +60,7 @@ func TestNoGrantCountsOnAStationThatHasNoContactsAndNobodyToTellIt(t *testing.T)
 	countsOnIt := func() bool {
 		ctx, hangUp := context.WithCancel(t.Context())
 		defer hangUp()
-		ln, stream := newLine(partners.courier, 1), attach(ctx, 0)
+		ln, stream := newLine(partners.stations, 1), attach(ctx, 0)
 		running.Go(func() { _ = ln.receive(ctx, stream) })
 		until(t, "the station is heard", func() bool { return ln.silence() < hangUpAfter })
 		return ln.reachable(false)
@@ -155,13 +155,13 @@ func TestANewLeaderKeepsAStationsLastContactUnlessThatIsOldNews(t *testing.T) {
 		n.vigil = newVigil(3, 0, func(int) bool { return true })
 		named := []int64{0, n.charter.Start.Unix() + 2*escrow.HourS}
 		apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: leastNoticeS, Surveyed: true, LastStarts: named}}})
-		c := newCourier(n)
+		c := newStations(n)
 		n.look(c.inherit)
-		if got := c.survey().LastStarts; slices.Equal(got, named) != kept {
+		if got := c.newTick().LastStarts; slices.Equal(got, named) != kept {
 			t.Errorf("%v after its predecessor, its first tick names %v", gap, got)
 		}
 		c.lines[1].hear(&wire.FromStation{About: &wire.FromStation_Heartbeat{}})
-		if got := c.survey().LastStarts; got != nil {
+		if got := c.newTick().LastStarts; got != nil {
 			t.Errorf("once the station has its nation back, a tick names %v", got)
 		}
 	}

@@ -102,7 +102,7 @@ func TestAFailedHandOverRefusesNothingThatTheSiblingCouldSendUp(t *testing.T) {
 		if n.endpoint, err = wire.NewEndpoint(view, follower.endpoint.Self(), follower.config.Key, ""); err != nil {
 			t.Fatal(err)
 		}
-		courier := newCourier(n)
+		courier := newStations(n)
 		courier.lines[0].lastHeard = lastHeard
 		running.Go(func() { n.makeWayIfCutOff(t.Context(), courier) })
 		until(t, "it tries to make way", func() bool { return tries.Load() > 0 })

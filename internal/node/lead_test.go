@@ -10,7 +10,7 @@ import (
 
 func TestTheNoticeFallsWithTheSpeedButNotWhileTheClockStandsStill(t *testing.T) {
 	ln, _ := lineToAStation(t)
-	n, saved := ln.courier.node, store.NewMemory()
+	n, saved := ln.node, store.NewMemory()
 	l, err := ledger.Load(n.charter, 0, saved)
 	if err != nil {
 		t.Fatal(err)

@@ -1,12 +1,11 @@
 package node
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -14,21 +13,19 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
+	"accord.example/boreal/internal/node/peers"
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/control/booking"
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/msg"
 )
 
 const (
-	heartbeatEvery = 500 * time.Millisecond
-	// No order is granted on the strength of a station that has been silent for
-	// unreachableAfter. After hangUpAfter we call it anew.
-	unreachableAfter = 1200 * time.Millisecond
-	hangUpAfter      = 2500 * time.Millisecond
-	redialAfter      = 100 * time.Millisecond
+	redialAfter = 100 * time.Millisecond
 	// messagesPerSecond is far above what a station has to say to one owner.
 	messagesPerSecond = 500
 	// waitingBytes bounds the reports of one station that have yet to be taken in.
@@ -37,25 +34,31 @@ const (
 
 // A line is the leader's stream to one station.
 type line struct {
-	courier *courier
-	station int
-	awake   clock.Bell
-	replies chan *wire.Reply
-	reports chan arrival
-	room    *semaphore.Weighted // in bytes, for reports
-	inflow  wire.Inflow
+	node     *Node
+	stations *stations
+	station  int
+	awake    clock.Bell
+	replies  chan *wire.Reply
+	reports  chan arrival
+	room     *semaphore.Weighted // in bytes, for reports
+	stream   atomic.Uint64       // counts the streams, and is 0 between two
+	streams  uint64
 
-	ticksLeft  int           // only reachable uses it
-	excused    time.Duration // how much of its silence does not count; only doubt uses it
-	lostBefore bool          // this term began
+	news stationNews // guarded by the mu of stations
 
-	mu        sync.Mutex
-	lastHeard time.Time
-	answered  bool                  // on the present stream; until then, bytes may be only a handshake
-	blankFrom *time.Time            // when it was last heard before it said that it flies nothing; nil if it does fly
-	lastStart int64                 // as in its last heartbeat
-	booked    map[bookingKey]booked // on the present stream; nil while there is none
-	unsent    map[bookingKey]*wire.Booking
+	mu     sync.Mutex
+	booked map[bookingKey]booked
+	unsent map[bookingKey]*wire.Booking
+}
+
+// stationNews is what a station last said.
+type stationNews struct {
+	at     time.Time
+	inflow *wire.Inflow // of the stream that said it, while that lasts
+	// These are as in its last heartbeat.
+	unheard   time.Duration
+	blank     bool
+	lastStart int64
 }
 
 type bookingKey struct {
@@ -64,166 +67,124 @@ type bookingKey struct {
 }
 
 type booked struct {
-	revision  uint64
-	refreshAt time.Time
-	end       int64
-	slackS    int64 // from sending it until the cutoff
+	end    int64
+	slackS int64 // from sending it until the cutoff
 }
 
-func newLine(c *courier, station int) *line {
+func newLine(s *stations, station int) *line {
 	return &line{
-		courier: c, station: station, awake: clock.NewBell(),
+		node: s.node, stations: s, station: station, awake: clock.NewBell(), booked: map[bookingKey]booked{}, unsent: map[bookingKey]*wire.Booking{},
 		replies: make(chan *wire.Reply, 64), reports: make(chan arrival, 64), room: semaphore.NewWeighted(waitingBytes),
 	}
 }
 
-func (ln *line) silence() time.Duration {
-	ln.mu.Lock()
-	defer ln.mu.Unlock()
-	return time.Since(ln.heardAt())
-}
-
-// heardAt counts a report that is still on its way. It needs mu.
-func (ln *line) heardAt() time.Time {
-	if !ln.answered {
-		return ln.lastHeard
-	}
-	return ln.inflow.HeardAt(ln.lastHeard)
-}
-
-// absence is how long the station has been of no use: silent, or without a contact to fly, as after the loss of its disk.
-func (ln *line) absence() time.Duration {
-	ln.mu.Lock()
-	defer ln.mu.Unlock()
-	return time.Since(*cmp.Or(ln.blankFrom, new(ln.heardAt())))
-}
-
-func (ln *line) hear(message *wire.FromStation) {
-	ln.mu.Lock()
-	defer ln.mu.Unlock()
-	if !message.Blank {
-		ln.blankFrom = nil
-	} else if ln.blankFrom == nil {
-		ln.blankFrom = new(ln.lastHeard)
-	}
+func (ln *line) hear(message *wire.FromStation, inflow *wire.Inflow) {
+	s := ln.stations
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	if _, beat := message.About.(*wire.FromStation_Heartbeat); beat {
-		ln.lastStart = message.LastStart
+		ln.news.blank, ln.news.lastStart = message.Blank, message.LastStart
+		ln.news.unheard = min(time.Duration(message.UnheardMs)*time.Millisecond, health.HangUpAfter)
 	}
-	ln.lastHeard, ln.answered = time.Now(), true
+	ln.news.at, ln.news.inflow = time.Now(), inflow
+	s.detector.Heard(s.now(), ln.station, ln.news.unheard)
 }
 
-// fliesTo is the start of the last contact that the station will fly, or 0 if it has named none.
-func (ln *line) fliesTo() int64 {
+func (ln *line) up() bool {
+	s := ln.stations
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.detector.State(s.now(), ln.station) == health.Up
+}
+
+func (ln *line) expect() {
+	s := ln.stations
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.detector.Expect(s.now(), ln.station)
+}
+
+func (ln *line) book(b booking.Book) {
+	n, key := ln.node, bookingKey{b.Satellite, b.Contact.Start}
 	ln.mu.Lock()
 	defer ln.mu.Unlock()
-	return ln.lastStart
-}
-
-// reachable reports whether orders may count on the station, and must be called once a tick. If the
-// leader itself has stalled, the silence may be its own fault. A station that was reachable before
-// the stall then gets some ticks in which to be heard again.
-func (ln *line) reachable(stalled bool) bool {
-	switch {
-	case ln.absence() < unreachableAfter:
-		ln.ticksLeft = int(hearAgainWithin / tickInterval)
-	case stalled:
-		ln.ticksLeft = max(ln.ticksLeft-1, 0)
-	default:
-		ln.ticksLeft = 0
-	}
-	return ln.ticksLeft > 0
-}
-
-// lacks reports whether the station has yet to be sent a revision of the segment for a contact, and
-// whether to send it now. A changed segment waits for its refresh time, unless the cutoff, which is
-// leftS away, is close. After the cutoff it is sent only on a new stream, in case the station has
-// lost its plan.
-func (ln *line) lacks(satellite int, c ledger.Contact, revision uint64, leftS, noticeS int64) (lacks, due bool) {
-	ln.mu.Lock()
-	defer ln.mu.Unlock()
-	was, ever := ln.booked[bookingKey{satellite, c.Start}]
-	if !ever {
-		return true, ln.booked != nil
-	}
-	lacks = was.revision != revision && leftS >= 0
-	return lacks, lacks && (leftS <= 2*noticeS || time.Now().After(was.refreshAt))
-}
-
-// behind reports whether the station has been sent a segment for a contact, but only one from before a revision.
-func (ln *line) behind(satellite int, c ledger.Contact, revision uint64) bool {
-	ln.mu.Lock()
-	defer ln.mu.Unlock()
-	was, ever := ln.booked[bookingKey{satellite, c.Start}]
-	return ever && was.revision < revision
-}
-
-func bookingBytes(b *wire.Booking) int { return len(b.Segment.Body) + len(b.Larger.GetBody()) }
-
-func (ln *line) book(b *wire.Booking, c ledger.Contact, revision uint64) {
-	ln.mu.Lock()
-	defer ln.mu.Unlock()
-	if ln.booked == nil {
-		return
-	}
-	n, key := ln.courier.node, bookingKey{int(b.Satellite), c.Start}
-	rest := time.Duration(bookingBytes(b)) * time.Second / refreshBytesPerSecond
-	ln.booked[key] = booked{revision: revision, refreshAt: time.Now().Add(rest), end: c.End, slackS: c.Start - n.charter.CutoffS - n.Now()}
-	ln.unsent[key] = b
+	ln.booked[key] = booked{end: b.Contact.End, slackS: b.Contact.Start - n.charter.CutoffS - n.Now()}
+	ln.unsent[key] = &wire.Booking{Satellite: int32(b.Satellite), ContactStart: b.Contact.Start, Version: b.Version, Segment: b.Segment, Larger: b.Larger}
 	ln.awake.Ring()
 }
 
+// run keeps the line open until ctx ends. A connection that has fallen silent is left only for one that
+// works, since what it holds may yet arrive, and a new stream must be sent everything again.
 func (ln *line) run(ctx context.Context) {
-	n := ln.courier.node
-	station := wire.Identity{Role: wire.Station, Index: ln.station}
-	conn, err := n.endpoint.DialOver(n.endpoint.Path(station), station, &ln.inflow)
+	n := ln.node
+	conn, err := n.peers.DialStation(ln.station)
 	if err != nil {
 		n.log.Error("a station cannot be called", "station", ln.station, "error", err)
 		return
 	}
-	defer conn.Close()
 	var downlinking sync.WaitGroup
 	defer downlinking.Wait()
 	downlinking.Go(func() { ln.downlink(ctx) })
-	clock.Every(ctx, redialAfter, func() {
-		err := ln.attach(ctx, wire.NewStationClient(conn))
-		n.log.Debug("the line to a station ended", "station", ln.station, "error", err)
-	})
+	for conn != nil {
+		attached, detach := context.WithCancel(ctx)
+		var attaching sync.WaitGroup
+		attaching.Go(func() {
+			clock.Every(attached, redialAfter, func() {
+				err := ln.attach(attached, conn)
+				n.log.Debug("the line to a station ended", "station", ln.station, "error", err)
+			})
+		})
+		better := ln.awaitBetter(ctx)
+		detach()
+		attaching.Wait()
+		conn.Close()
+		conn = better
+	}
 }
 
-var errSilent = errors.New("the station has gone silent")
+// awaitBetter looks for another connection whenever the station is not Up. It returns one, or nil once ctx has ended.
+func (ln *line) awaitBetter(ctx context.Context) (better *peers.StationConn) {
+	for wait := 2 * health.StationBeat; better == nil && clock.Pause(ctx, wait); wait = clock.UntilBeat(health.TickEvery, 0) {
+		if ln.up() {
+			continue
+		}
+		silent, stop := context.WithCancel(ctx)
+		var answered atomic.Bool
+		go clock.Every(silent, health.TickEvery, func() {
+			if ln.up() {
+				stop()
+			} else if answered.Load() {
+				ln.expect()
+			}
+		})
+		better = ln.node.peers.FindStation(silent, ln.station, func() { answered.Store(true); ln.expect() })
+		stop()
+	}
+	return better
+}
 
 // attach runs one stream until it breaks.
-func (ln *line) attach(ctx context.Context, station wire.StationClient) error {
+func (ln *line) attach(ctx context.Context, conn *peers.StationConn) error {
 	both, ctx := errgroup.WithContext(ctx)
-	stream, err := station.Attach(ctx, grpc.WaitForReady(true))
+	stream, err := wire.NewStationClient(conn).Attach(ctx, grpc.WaitForReady(true))
 	if err != nil {
 		return err
 	}
-	ln.reset(map[bookingKey]booked{})
-	defer ln.reset(nil)
+	ctx = stream.Context() // which also keeps gRPC from moving the stream to a new connection unseen
+	ln.streams++
+	ln.stream.Store(ln.streams)
+	defer ln.detached()
 	both.Go(func() error { return ln.send(ctx, stream) })
-	both.Go(func() error { return ln.receive(ctx, stream) })
-	both.Go(func() error {
-		for wait := hangUpAfter; wait > 0; wait = hangUpAfter - ln.silence() {
-			select {
-			case <-time.After(wait):
-			case <-ctx.Done():
-				return nil
-			}
-		}
-		return errSilent
-	})
+	both.Go(func() error { return ln.receive(ctx, stream, &conn.Inflow) })
 	return both.Wait()
 }
 
-func (ln *line) reset(to map[bookingKey]booked) {
-	ln.mu.Lock()
-	defer ln.mu.Unlock()
-	ln.lastHeard, ln.answered = ln.heardAt(), false
-	ln.booked, ln.unsent = to, map[bookingKey]*wire.Booking{}
-	if to != nil {
-		ln.courier.redialled.Store(true)
-	}
+func (ln *line) detached() {
+	ln.stream.Store(0)
+	ln.bookings() // the next stream is sent what is then of use
+	ln.stations.mu.Lock()
+	defer ln.stations.mu.Unlock()
+	ln.news.inflow = nil // the next bytes may be only a handshake
 }
 
 func (ln *line) send(ctx context.Context, stream wire.Station_AttachClient) error {
@@ -231,7 +192,7 @@ func (ln *line) send(ctx context.Context, stream wire.Station_AttachClient) erro
 	// processor time, and sending them all at once holds orders up.
 	const groups = 5
 	untilBeat := func() time.Duration {
-		return clock.UntilBeat(heartbeatEvery, time.Duration(ln.station%groups)*heartbeatEvery/groups)
+		return clock.UntilBeat(health.StationBeat, time.Duration(ln.station%groups)*health.StationBeat/groups)
 	}
 	heartbeat := time.NewTimer(untilBeat())
 	defer heartbeat.Stop()
@@ -274,7 +235,7 @@ type timetablesSent map[int64]bool
 // beat returns a heartbeat. For one of the nation's own stations it adds that station's part of the
 // timetables, those that have yet to be sent. It is told as much as partners are, since they count on it while we are down.
 func (ln *line) beat(sent timetablesSent) (outgoing []*wire.ToStation) {
-	n := ln.courier.node
+	n := ln.node
 	now, _ := n.GuessNow()
 	ln.mu.Lock()
 	maps.DeleteFunc(ln.booked, func(_ bookingKey, b booked) bool { return b.end+escrow.HourS < now })
@@ -301,19 +262,19 @@ func (ln *line) beat(sent timetablesSent) (outgoing []*wire.ToStation) {
 	return outgoing
 }
 
-func (ln *line) receive(ctx context.Context, stream wire.Station_AttachClient) error {
+func (ln *line) receive(ctx context.Context, stream wire.Station_AttachClient, inflow *wire.Inflow) error {
 	limiter := rate.NewLimiter(messagesPerSecond, messagesPerSecond)
 	for limiter.Wait(ctx) == nil {
 		message, err := stream.Recv()
 		if err != nil {
 			return err
 		}
-		ln.hear(message)
+		ln.hear(message, inflow)
 		switch about := message.About.(type) {
 		case *wire.FromStation_Plan:
 			ln.takePlan(about.Plan)
 		case *wire.FromStation_Passed:
-			ln.courier.passes.add(ln.station, about.Passed)
+			ln.stations.passes.add(ln.station, about.Passed)
 		case *wire.FromStation_Downlinked:
 			ln.queue(about.Downlinked)
 		}
@@ -324,7 +285,7 @@ func (ln *line) receive(ctx context.Context, stream wire.Station_AttachClient) e
 // takePlan notes how the nation's segment fared at a cutoff. The station may lie, and what
 // is noted gets saved. So the plan must be for a contact that we booked, and name real nations.
 func (ln *line) takePlan(plan *wire.Plan) {
-	n := ln.courier.node
+	n := ln.node
 	ln.mu.Lock()
 	b, ours := ln.booked[bookingKey{int(plan.Satellite), plan.ContactStart}]
 	ln.mu.Unlock()
@@ -332,6 +293,6 @@ func (ln *line) takePlan(plan *wire.Plan) {
 	if !ours || slices.ContainsFunc(plan.Nations, unknown) {
 		return
 	}
-	ln.courier.sealed(ln.station, plan)
+	ln.stations.sealed(ln.station, plan)
 	n.metrics.planned(slices.Contains(plan.Nations, int32(n.Nation())), b.slackS)
 }

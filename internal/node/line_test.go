@@ -49,15 +49,15 @@ func TestOnlyASensiblePlanForABookedContactIsKept(t *testing.T) {
 	} {
 		ln, _ := lineToAStation(t)
 		ln.booked = map[bookingKey]booked{{0, start}: {}}
-		if ln.takePlan(c.plan); len(ln.courier.sealings) != c.kept {
-			t.Errorf("%s: %d sealings would go to the ledger, want %d", name, len(ln.courier.sealings), c.kept)
+		if ln.takePlan(c.plan); len(ln.stations.sealings) != c.kept {
+			t.Errorf("%s: %d sealings would go to the ledger, want %d", name, len(ln.stations.sealings), c.kept)
 		}
 	}
 }
 
 func TestATrueReportFromAnImpossibleContactIsRefused(t *testing.T) {
 	ln, keys := lineToAStation(t)
-	report := ln.courier.node.accord.Sign(keys.Satellites[0], &msg.Report{Heard: true})
+	report := ln.node.accord.Sign(keys.Satellites[0], &msg.Report{Heard: true})
 	year10000 := time.Date(10_000, 1, 1, 0, 0, 0, 0, time.UTC).Unix()
 	for _, start := range []int64{math.MinInt64, -1 << 40, year10000, math.MaxInt64} {
 		if err := ln.take(t.Context(), arrival{Downlinked: &wire.Downlinked{ContactStart: start, Report: report}}); !errors.Is(err, errImpossibleContact) {
@@ -76,7 +76,7 @@ func TestReceiptsThatTheLedgerPassedOverAreNotConfirmed(t *testing.T) {
 		"the boot is taken up only with the last": {false, 0},
 	} {
 		ln, _ := lineToAStation(t)
-		n, saved := ln.courier.node, store.NewMemory()
+		n, saved := ln.node, store.NewMemory()
 		l, err := ledger.Load(n.charter, 0, saved)
 		if err != nil {
 			t.Fatal(err)
@@ -118,7 +118,7 @@ func TestAStationsForgedReportCostsTheLeaderLittleMemory(t *testing.T) {
 
 func TestAStationsWaitingReportsAreBoundedByTheirBytes(t *testing.T) {
 	ln, _ := lineToAStation(t)
-	n := ln.courier.node
+	n := ln.node
 	n.config, n.machine = Config{Clock: clock.Fixed(clock.Setting{Mission: n.charter.Start}), Dir: t.TempDir()}, new(machine)
 	n.machine.dated.Store(new(ledgerTime))
 	n.time = newTimekeeper(n)
@@ -134,8 +134,8 @@ func TestAStationsWaitingReportsAreBoundedByTheirBytes(t *testing.T) {
 // The stream to a station outlasts a setting of the time.
 func TestAStationIsToldItsContactsAgainOnceTheTimeIsSetBack(t *testing.T) {
 	partners, _ := lineToAStation(t)
-	n := partners.courier.node
-	ln, right := newLine(partners.courier, 0), n.charter.Start
+	n := partners.node
+	ln, right := newLine(partners.stations, 0), n.charter.Start
 	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
 	if err != nil {
 		t.Fatal(err)
@@ -184,7 +184,7 @@ func TestAStationIsToldItsContactsAgainOnceTheTimeIsSetBack(t *testing.T) {
 // Partners grant on those contacts though the station's own nation is down.
 func TestAStationTakesEveryTimetableThatIsPublished(t *testing.T) {
 	partners, _ := lineToAStation(t)
-	n := partners.courier.node
+	n := partners.node
 	n.charter.HorizonS = escrow.HourS // the least, which must not bound them
 	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
 	if err != nil {
@@ -206,7 +206,7 @@ func TestAStationTakesEveryTimetableThatIsPublished(t *testing.T) {
 		t.Fatal(err)
 	}
 	planner, taken := station.NewPlanner(n.charter, 0, plans.Now, nil), 0
-	for _, m := range newLine(partners.courier, 0).beat(timetablesSent{}) {
+	for _, m := range newLine(partners.stations, 0).beat(timetablesSent{}) {
 		if m.GetTimetable() != nil && planner.Timetable(plans.Now, m.GetTimetable()) == nil {
 			taken++
 		}

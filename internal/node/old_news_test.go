@@ -16,7 +16,7 @@ func TestALeaderThatHasStoodStillTrustsNoOldNewsOfStations(t *testing.T) {
 	n, _ := firstOfThreeNations(t)
 	synctest.Test(t, func(t *testing.T) {
 		n.vigil = newVigil(3, 0, func(int) bool { return true })
-		c := newCourier(n)
+		c := newStations(n)
 		tickFor := func(lasts time.Duration, heard ...int) (last *ledger.Tick) {
 			for range lasts / tickInterval {
 				time.Sleep(tickInterval)
@@ -24,7 +24,7 @@ func TestALeaderThatHasStoodStillTrustsNoOldNewsOfStations(t *testing.T) {
 					c.lines[station].hear(&wire.FromStation{About: &wire.FromStation_Heartbeat{}, LastStart: int64(station)})
 				}
 				n.vigil.beat()
-				last = c.survey()
+				last = c.newTick()
 			}
 			return last
 		}
@@ -51,13 +51,13 @@ func TestAStarvedLeaderTakesNoStationForLostThatItCouldNotCall(t *testing.T) {
 	n, _ := firstOfThreeNations(t)
 	synctest.Test(t, func(t *testing.T) {
 		n.vigil = newVigil(3, 0, func(int) bool { return true })
-		c := newCourier(n)
+		c := newStations(n)
 		tickFor := func(lasts, interval time.Duration) (last *ledger.Tick) {
 			for range lasts / interval {
 				time.Sleep(interval)
 				c.lines[0].lastHeard, c.lines[2].lastHeard = time.Now(), time.Now()
 				n.vigil.beat()
-				last = c.survey()
+				last = c.newTick()
 			}
 			return last
 		}
@@ -90,7 +90,7 @@ func TestAfterAnOutageALostStationGetsAsLongAsAnyOther(t *testing.T) {
 	apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: leastNoticeS, Surveyed: true, Unreachable: []int32{1}}}})
 	synctest.Test(t, func(t *testing.T) {
 		n.vigil = newVigil(3, 0, func(int) bool { return true })
-		c := newCourier(n)
+		c := newStations(n)
 		n.look(c.inherit)
 		for at := time.Duration(0); at <= unreachableAfter+hearAgainWithin; at += tickInterval {
 			n.vigil.beat()

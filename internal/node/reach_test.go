@@ -88,19 +88,19 @@ func TestALeaderThatLacksAFewKeysGivesUpNoMorePassesThanItGains(t *testing.T) {
 func TestALeaderThatLosesEveryStationGivesASiblingTimeBeforeItSaysSo(t *testing.T) {
 	n := referenceNode(t)
 	n.vigil = newVigil(len(n.charter.Nations), 0, func(int) bool { return false })
-	c := newCourier(n)
+	c := newStations(n)
 	c.began = c.began.Add(-time.Hour)
 	c.lines[0].lastHeard = time.Now().Add(time.Hour) // however slowly this test runs
-	if tick := c.survey(); !tick.Surveyed || len(tick.Unreachable) != len(c.lines)-1 {
+	if tick := c.newTick(); !tick.Surveyed || len(tick.Unreachable) != len(c.lines)-1 {
 		t.Errorf("with one station left, as after a cut, it reports %v", tick)
 	}
 	c.lines[0].lastHeard = time.Time{}
 	for range makeWayWithin / tickInterval {
-		if c.survey().Surveyed {
+		if c.newTick().Surveyed {
 			t.Fatal("orders would be refused while a sibling may be about to take over")
 		}
 	}
-	if !c.survey().Surveyed {
+	if !c.newTick().Surveyed {
 		t.Error("orders would go on being granted, with no station to take them up")
 	}
 }
@@ -109,19 +109,19 @@ func TestALeaderThatLosesEveryStationGivesASiblingTimeBeforeItSaysSo(t *testing.
 func TestALeaderThatLosesTheForeignStationsRefusesNothingThatASiblingCouldSendUp(t *testing.T) {
 	n := referenceNode(t)
 	n.vigil = newVigil(len(n.charter.Nations), 0, func(int) bool { return false })
-	c := newCourier(n)
+	c := newStations(n)
 	c.began = c.began.Add(-time.Hour)
 	for station, line := range c.lines {
 		if n.charter.Stations[station].Nation == 0 {
 			line.lastHeard = time.Now().Add(time.Hour)
 		}
 	}
-	if tick := c.survey(); !tick.Surveyed || len(tick.Unreachable) == 0 {
+	if tick := c.newTick(); !tick.Surveyed || len(tick.Unreachable) == 0 {
 		t.Error("orders would be granted that count on stations which nobody may reach")
 	} else if !slices.Equal(tick.Doubted, tick.Unreachable) {
 		t.Errorf("orders would be refused for want of %d stations that a sibling may reach", len(tick.Unreachable))
 	}
-	if c.unbeaten.Store(new(some)); len(c.survey().Doubted) > 0 {
+	if c.unbeaten.Store(new(some)); len(c.newTick().Doubted) > 0 {
 		t.Error("no order can be refused, though no sibling does better")
 	}
 }
@@ -131,14 +131,14 @@ func TestALeaderThatLosesTheForeignStationsRefusesNothingThatASiblingCouldSendUp
 func TestStationsThatAreSlowToSpeakDoNotHoldUpRefusalsForEver(t *testing.T) {
 	n := referenceNode(t)
 	n.vigil = newVigil(len(n.charter.Nations), 0, func(int) bool { return false })
-	c := newCourier(n)
+	c := newStations(n)
 	c.began = c.began.Add(-time.Hour)
 	c.lines[0].lastHeard = time.Now().Add(time.Hour)
 	for range time.Minute / tickInterval {
 		for _, line := range c.lines[2:] {
 			line.lastHeard = time.Now().Add(-unreachableAfter / 2)
 		}
-		if tick := c.survey(); tick.Surveyed && len(tick.Doubted) == 0 {
+		if tick := c.newTick(); tick.Surveyed && len(tick.Doubted) == 0 {
 			return
 		}
 	}

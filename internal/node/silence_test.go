@@ -20,7 +20,7 @@ import (
 // A refusal is final, so a station should get as long as a lender does. The only contact in the order's range is a partner's.
 func TestAnOrderIsNotRefusedForAStationThatIsSilentForAMoment(t *testing.T) {
 	ln, keys := lineToAStation(t)
-	n, saved := ln.courier.node, store.NewMemory()
+	n, saved := ln.node, store.NewMemory()
 	now := n.charter.Start.Unix()
 	l, err := ledger.Load(n.charter, 0, saved)
 	if err != nil {
@@ -36,12 +36,12 @@ func TestAnOrderIsNotRefusedForAStationThatIsSilentForAMoment(t *testing.T) {
 	apply(&ledger.Command{Does: &ledger.Command_Hear{Hear: &ledger.Hear{Nation: 1, Chunk: log.Publish(theirs, n.charter, keys.Nations[1], 0, 0)}}})
 
 	n.vigil = newVigil(len(n.charter.Nations), 0, func(int) bool { return true })
-	c := newCourier(n)
+	c := newStations(n)
 	c.began = c.began.Add(-time.Hour)
 	c.lines[0].lastHeard = time.Now().Add(time.Hour) // however slowly this test runs
 	order := func(id string, silence time.Duration) ledger.Result {
 		n.vigil.beatAt, c.lines[1].lastHeard = time.Now().Add(time.Hour), time.Now().Add(-silence) // the leader has not stalled
-		tick := c.survey()
+		tick := c.newTick()
 		tick.NoticeS = leastNoticeS
 		apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: tick}})
 		request := &ledger.Request{Id: id, DurationS: 1, NotAfter: now + escrow.HourS, Acknowledge: ledger.Request_NOW}
@@ -68,7 +68,7 @@ func surveyEvery(t *testing.T, interval, lasts time.Duration, silent func(statio
 	n := referenceNode(t)
 	synctest.Test(t, func(*testing.T) {
 		n.vigil, inDoubt = newVigil(len(n.charter.Nations), 0, func(int) bool { return true }), map[int32]time.Duration{}
-		c := newCourier(n)
+		c := newStations(n)
 		for at := time.Duration(0); at < lasts; at += interval {
 			for station, line := range c.lines {
 				if !silent(station, at) {
@@ -76,7 +76,7 @@ func surveyEvery(t *testing.T, interval, lasts time.Duration, silent func(statio
 				}
 			}
 			n.vigil.beat()
-			if tick := c.survey(); tick.Surveyed {
+			if tick := c.newTick(); tick.Surveyed {
 				for _, station := range tick.Doubted {
 					inDoubt[station] += interval
 				}
@@ -116,7 +116,7 @@ func TestAnElectionPutsNoLostStationInDoubtAgain(t *testing.T) {
 	apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: leastNoticeS, Surveyed: true, Unreachable: []int32{1, 2}, Doubted: []int32{2}}}})
 	synctest.Test(t, func(t *testing.T) {
 		n.vigil = newVigil(3, 0, func(int) bool { return true })
-		c := newCourier(n)
+		c := newStations(n)
 		n.look(c.inherit)
 		if doubted := c.doubt([]int32{1, 2}); !slices.Equal(doubted, []int32{2}) {
 			t.Errorf("in doubt: %v", doubted)

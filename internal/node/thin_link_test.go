@@ -41,7 +41,7 @@ func TestAReportThatIsSlowToCrossIsNoSilence(t *testing.T) {
 		}
 	}
 	ln, keys := lineToAStation(t)
-	n := ln.courier.node
+	n := ln.node
 	n.charter.Stations[1].Address = portstest.Addresses(t, 1)[0]
 	network, err := links.Start(n.charter, links.Conditions{MbitS: 0.25})
 	must(err)

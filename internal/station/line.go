@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/wire"
 )
 
@@ -37,6 +38,8 @@ type line struct {
 
 	// These are guarded by the station's mu.
 	heardAt    time.Time // its last whole message
+	away       bool      // it has been silent for so long that its owner counts as absent
+	echoedAt   time.Time // when its heartbeat was last answered
 	turnedDown bool      // a message, which may have been too far ahead only by the station's own clock
 }
 
@@ -116,11 +119,15 @@ func (s *Station) take(l *line, message *wire.ToStation) (err error) {
 		return errReplaced
 	}
 	defer func() { l.turnedDown = l.turnedDown || errors.Is(err, ErrMalformed) }()
-	l.heardAt = time.Now()
+	l.heardAt, l.away = time.Now(), false
 	now := s.clock.Now()
 	switch about := message.About.(type) {
 	case *wire.ToStation_Heartbeat:
 		s.steer(l.nation, about.Heartbeat)
+		if time.Since(l.echoedAt) > health.StationBeat/2 { // an answer at once shows the owner soonest that it is heard
+			l.echoedAt = time.Now()
+			s.tell(l.nation, s.heartbeat())
+		}
 	case *wire.ToStation_Timetable:
 		if l.nation != s.endpoint.Self().Nation {
 			return fmt.Errorf("%w timetable: only a station's own nation schedules it", ErrMalformed)
@@ -158,8 +165,14 @@ func (s *Station) reply(now int64, nation int, reply *wire.Reply) error {
 // can correct the station's clock. If only one is attached, it can do so only if it is the
 // station's own nation.
 func (s *Station) steer(nation int, mission int64) {
-	quorum := len(s.lines)/2 + 1
-	if s.lines[s.endpoint.Self().Nation] == nil {
+	present := 0
+	for nation := range s.lines {
+		if s.present(nation) {
+			present++
+		}
+	}
+	quorum := present/2 + 1
+	if !s.present(s.endpoint.Self().Nation) {
 		quorum = max(quorum, 2)
 	}
 	before := s.clock.Now()
@@ -180,10 +193,10 @@ func (s *Station) steer(nation int, mission int64) {
 	}
 }
 
-// beat sends every line its heartbeat, and ends the lines that have fallen silent. One timer
+// beat sends a heartbeat to each owner that has not just had one in answer, and ends lines that have long been silent. One timer
 // serves them all, which saves wake-ups.
 func (s *Station) beat(ctx context.Context) {
-	ticks := time.NewTicker(heartbeatEvery)
+	ticks := time.NewTicker(health.StationBeat)
 	defer ticks.Stop()
 	for last := time.Now(); ; last = time.Now() {
 		select {
@@ -192,26 +205,34 @@ func (s *Station) beat(ctx context.Context) {
 		case <-ticks.C:
 		}
 		s.mu.Lock()
-		if time.Since(last) > 2*heartbeatEvery { // the process was paused
+		if time.Since(last) > health.StationBeat+health.PauseAfter { // the process was paused
 			s.excuse()
 		}
 		for nation, l := range s.lines {
-			if time.Since(l.inflow.HeardAt(l.heardAt)) > silenceEnds {
+			silence := time.Since(l.inflow.HeardAt(l.heardAt))
+			if l.away = silence > health.DownAfter; silence > health.HangUpAfter {
 				l.hangUp(errSilent)
-			} else if time.Since(l.heardAt) > silenceEnds { // its heartbeats wait behind a booking, and will be old
+			} else if time.Since(l.heardAt) > health.DownAfter { // its heartbeats wait behind a booking, and will be old
 				s.clock.Dismiss(nation)
 			}
-			s.tell(nation, s.heartbeat())
+			if time.Since(l.echoedAt) > health.StationBeat {
+				beat := s.heartbeat()
+				beat.UnheardMs = silence.Milliseconds()
+				s.tell(nation, beat)
+			}
 		}
 		s.mu.Unlock()
 	}
 }
 
+// present reports whether an owner has a line, and has been heard on it lately. It needs mu.
+func (s *Station) present(nation int) bool { return s.lines[nation] != nil && !s.lines[nation].away }
+
 // heartbeat needs mu.
 func (s *Station) heartbeat() *wire.FromStation {
 	now := s.clock.Now()
 	beat := &wire.FromStation{About: &wire.FromStation_Heartbeat{Heartbeat: now}}
-	if s.lines[s.endpoint.Self().Nation] == nil {
+	if !s.present(s.endpoint.Self().Nation) {
 		last := s.planner.LastStart(now)
 		beat.Blank = last == 0
 		if time.Since(s.opened) > comeBackWithin { // a refusal is final, and its nation may be about to call

@@ -34,8 +34,6 @@ import (
 )
 
 const (
-	heartbeatEvery = 500 * time.Millisecond
-	silenceEnds    = 2 * time.Second
 	// comeBackWithin is how long owners are given to attach and book again.
 	comeBackWithin = 3 * time.Second
 	// saveEvery bounds what a crash loses, and what the disk is asked to do.

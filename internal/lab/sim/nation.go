@@ -40,8 +40,7 @@ type nation struct {
 	proposals  []proposal
 	suits      map[uint64]*suit     // by deed
 	lacked     map[ledger.Lack]bool // at the last look
-	lines      []line               // by station
-	letters    []letter
+	lines      *lines
 	fetched    map[feed]fetch
 	borrowing  borrowing
 	atNextWork func() // a crash that waits for a batch with more than a tick in it
@@ -83,7 +82,7 @@ func (n *nation) start() {
 	n.mirror = mirror.New(n.charter, n.mirrorDisk, func(write func(store.Store)) { write(n.mirrorDisk) })
 	n.down, n.proposals, n.atNextWork = false, nil, nil
 	n.suits, n.lacked = map[uint64]*suit{}, map[ledger.Lack]bool{}
-	n.lines, n.letters = make([]line, len(n.charter.Stations)), make([]letter, len(n.charter.Satellites))
+	n.lines = n.newLines()
 	n.fetched = map[feed]fetch{}
 	n.resetBorrowing()
 }
@@ -164,7 +163,7 @@ func (n *nation) compareWithTwin() {
 
 func (n *nation) tick() {
 	n.schedule()
-	tick := &ledger.Tick{NoticeS: noticeS, Surveyed: true, Unreachable: n.survey()}
+	tick := n.newTick()
 	for _, key := range slices.Sorted(maps.Keys(n.keys)) {
 		tick.Keys = append(tick.Keys, []byte(key))
 	}

@@ -64,7 +64,8 @@ type Config struct {
 	FS       vfs.FS // for the mirror's database. Default: the real one
 
 	// Leader, if set, reaches a partner's leader by any route. Its authority is followed that way too, while it is not heard directly.
-	Leader func(nation int) (grpc.ClientConnInterface, *wire.Inflow)
+	Leader    func(nation int) (grpc.ClientConnInterface, *wire.Inflow)
+	RoundTrip func(nation int) time.Duration // as measured; timeouts allow for it. Default: 0
 	// View lends the Raft state, as committed and unchanging, for one short read.
 	// It need not call read while there is no state to lend.
 	View func(read func(store.Reader))
@@ -124,6 +125,9 @@ func Open(config Config) (*Feed, error) {
 	}
 	if config.Confirmed == nil {
 		config.Confirmed = time.Now
+	}
+	if config.RoundTrip == nil {
+		config.RoundTrip = func(int) time.Duration { return 0 }
 	}
 	if config.AwaitDue == nil {
 		config.AwaitDue = func(context.Context, int, *msg.Chunk) error { return nil }

@@ -204,7 +204,11 @@ func (fo *follower) stream(ctx context.Context, r *route, held *hold) (*msg.Chun
 	defer hangUp(nil)
 	line := fo.feed.line(fo.log, from)
 	watchdog := &watchdog{inflow: line.inflow, hangUp: hangUp}
-	watchdog.start(r.patience, r.grace)
+	patience := r.patience
+	if from.nation == fo.log.Nation { // a relay could lengthen its turn by answering heartbeats late
+		patience = max(patience, 2*fo.feed.config.RoundTrip(from.nation))
+	}
+	watchdog.start(patience, r.grace)
 	defer watchdog.stop()
 
 	began := time.Now()

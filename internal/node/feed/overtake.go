@@ -25,25 +25,30 @@ const (
 // logs they may lie behind minutes of deeds, or in one that is no longer read. So this shares nothing
 // with the logs, not even a connection, and goes on whether or not one seems to be behind.
 func (f *Feed) overtake(ctx context.Context, nation int) {
-	replicas := len(f.config.Charter.Nations[nation].Replicas)
-	request, era := new(wire.CertificatesRequest), uint64(0)
-	for at := f.self.Nation; ctx.Err() == nil; at++ {
-		line, err := f.config.Endpoint.Dial(wire.Identity{Role: wire.Replica, Nation: nation, Index: at % replicas})
+	var lines []wire.PartnerClient
+	for replica := range f.config.Charter.Nations[nation].Replicas {
+		conn, err := f.config.Endpoint.Dial(wire.Identity{Role: wire.Replica, Nation: nation, Index: replica})
 		if err != nil {
 			f.config.Log.Error("a partner cannot be called", "nation", nation, "error", err)
 			return
 		}
-		for err == nil && clock.Pause(ctx, overtakeEvery) {
-			if now := f.config.Era(); now != era { // votes may have lapsed by the wrong time
-				request.Known, era = nil, now
-			}
-			call, hangUp := context.WithTimeout(ctx, overtakeTimeout)
-			var carried *wire.Carried
-			carried, err = wire.NewPartnerClient(line).Certificates(call, request, grpc.MaxCallRecvMsgSize(CertificatesBytes))
-			if hangUp(); len(carried.GetCertificates())+len(carried.GetVotes()) > 0 && f.config.Overtake(ctx, carried) == nil {
-				request.Known = carried.Digest
-			}
+		defer conn.Close()
+		lines = append(lines, wire.NewPartnerClient(conn))
+	}
+	if leader := f.leaders[nation]; leader != nil {
+		lines = append(lines, leader)
+	}
+	request, era := new(wire.CertificatesRequest), uint64(0)
+	for at := f.self.Nation; clock.Pause(ctx, overtakeEvery); {
+		if now := f.config.Era(); now != era { // votes may have lapsed by the wrong time
+			request.Known, era = nil, now
 		}
-		line.Close()
+		call, hangUp := context.WithTimeout(ctx, overtakeTimeout+f.config.RoundTrip(nation))
+		carried, err := lines[at%len(lines)].Certificates(call, request, grpc.MaxCallRecvMsgSize(CertificatesBytes))
+		if hangUp(); err != nil {
+			at++
+		} else if len(carried.Certificates)+len(carried.Votes) > 0 && f.config.Overtake(ctx, carried) == nil {
+			request.Known = carried.Digest
+		}
 	}
 }

@@ -19,6 +19,7 @@ type link struct {
 	partner *partner
 	to      wire.Identity
 	conn    *grpc.ClientConn
+	inflow  *wire.Inflow
 
 	// These are guarded by the mu of Peers.
 	detector *health.Detector // of this link alone
@@ -30,10 +31,10 @@ type link struct {
 	endCalls context.CancelFunc
 }
 
-func (r *partner) newLink(path wire.Path, to wire.Identity) (l *link, err error) {
-	l = &link{partner: r, to: to, wanted: true, detector: health.NewDetector(r.peers.now(), 1, health.PartnerBeat)}
+func (r *partner) newLink(path wire.Path, to wire.Identity, inflow *wire.Inflow) (l *link, err error) {
+	l = &link{partner: r, to: to, inflow: inflow, wanted: true, detector: health.NewDetector(r.peers.now(), 1, health.PartnerBeat)}
 	l.calls, l.endCalls = context.WithCancel(context.Background())
-	l.conn, err = r.peers.config.Endpoint.DialOver(path, to, &r.inflow)
+	l.conn, err = r.peers.config.Endpoint.DialOver(path, to, inflow)
 	return l, err
 }
 

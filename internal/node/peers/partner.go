@@ -19,7 +19,7 @@ type partner struct {
 	peers  *Peers
 	nation int
 	direct []*link
-	inflow wire.Inflow // of all its links
+	inflow wire.Inflow // of its detours
 
 	// These are guarded by the mu of Peers.
 	route   *link         // the one that calls take, or nil
@@ -72,7 +72,7 @@ func (r *partner) tick(ctx context.Context) {
 		l.detector.Tick(now)
 	}
 	if l := r.route; l != nil {
-		if at := r.inflow.HeardAt(l.echoedAt); at.After(l.echoedAt) { // its echoes wait behind a large answer
+		if at := l.inflow.HeardAt(l.echoedAt); at.After(l.echoedAt) { // its echoes wait behind a large answer
 			l.detector.Heard(now, 0, time.Since(at))
 			p.detector.Heard(now, r.nation, time.Since(at))
 		}
@@ -119,7 +119,7 @@ func (l *link) roundTripTo(nation int) time.Duration {
 func (r *partner) startDetour(ctx context.Context, through *link) {
 	const handshakeTrips = 4
 	leader := through.hears(r.nation)
-	l, err := r.newLink(through.tunnel(identityOf(leader)), identityOf(leader))
+	l, err := r.newLink(through.tunnel(identityOf(leader)), identityOf(leader), &r.inflow)
 	if err != nil {
 		return // the go-between has named a replica that the charter lacks
 	}

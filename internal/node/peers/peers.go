@@ -49,7 +49,7 @@ func New(config Config) (*Peers, error) {
 		p.nations = append(p.nations, partner)
 		for replica := range members.Replicas {
 			if to := (wire.Identity{Role: wire.Replica, Nation: nation, Index: replica}); to != p.self {
-				l, err := partner.newLink(config.Endpoint.Path(to), to)
+				l, err := partner.newLink(config.Endpoint.Path(to), to, new(wire.Inflow))
 				if err != nil {
 					return nil, err
 				}
@@ -107,7 +107,7 @@ func (p *Peers) cutOff() bool {
 // is sent once. It fails if its route falls silent and another is found. A stream fails at once if there is no route.
 func (p *Peers) Leader(nation int) grpc.ClientConnInterface { return p.nations[nation] }
 
-// Gauged is Leader, with the gauge of what arrives from there.
+// Gauged is Leader, with the gauge of what arrives by detours.
 func (p *Peers) Gauged(nation int) (grpc.ClientConnInterface, *wire.Inflow) {
 	return p.nations[nation], &p.nations[nation].inflow
 }

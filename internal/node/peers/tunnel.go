@@ -3,12 +3,9 @@ package peers
 import (
 	"context"
 	"net"
-	"sync"
-	"time"
 
 	"golang.org/x/time/rate"
 
-	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/wire"
 )
 
@@ -77,31 +74,4 @@ func splice(stream parcelStream, conn net.Conn, pace *rate.Limiter) {
 		}
 	}()
 	<-ctx.Done()
-}
-
-// FindStation returns the first path on which a station answers a knock: this replica's own, or one
-// through a sibling. It returns nil once ctx has ended.
-func (p *Peers) FindStation(ctx context.Context, station int) (found wire.Path) {
-	const knockEvery, headStart = time.Second, 50 * time.Millisecond
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	var first sync.Once
-	search := func(path wire.Path) {
-		clock.Every(ctx, knockEvery, func() {
-			if wire.Knock(ctx, path) == nil {
-				first.Do(func() { found = path; stop() })
-			}
-		})
-	}
-	var searches sync.WaitGroup
-	to := wire.Identity{Role: wire.Station, Index: station}
-	for _, sibling := range p.nations[p.self.Nation].direct {
-		searches.Go(func() {
-			clock.Pause(ctx, headStart)
-			search(sibling.tunnel(to))
-		})
-	}
-	search(p.config.Endpoint.Path(to))
-	searches.Wait()
-	return found
 }

@@ -77,7 +77,7 @@ func (d *Detector) read(now time.Duration) (running time.Duration) {
 	d.starvedTo = now
 	starved := now - d.starvedFrom
 	for i := range d.peers {
-		if p := &d.peers[i]; starved > RedialWithin || d.judge(p, before) != Down {
+		if p := &d.peers[i]; starved >= RedialWithin || d.judge(p, before) != Down {
 			p.expect(running + min(max(starved, DownAfter), RedialWithin))
 		}
 	}
@@ -94,6 +94,12 @@ func (d *Detector) judge(p *peer, running time.Duration) State {
 		return Unknown
 	}
 	return Down
+}
+
+// Resuming reports whether this process has just come out of a long pause, so that what it reads now may be old.
+func (d *Detector) Resuming(now time.Duration) bool {
+	d.read(now)
+	return d.starvedTo-d.starvedFrom >= RedialWithin && now-d.starvedTo < RedialWithin
 }
 
 // State judges a peer.

@@ -1,0 +1,165 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/rules/control/booking"
+	"accord.example/boreal/internal/rules/health"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/wire"
+)
+
+// stations is the leader's lines to all stations, for one term. It remembers nothing that the next leader can't work out.
+type stations struct {
+	node   *Node
+	lines  []*line // by station
+	began  time.Time
+	awake  clock.Bell // a tick has been applied
+	passes passOutcomes
+	// missingKeys are those that the leader lacked when it last found that no sibling would take over for them.
+	missingKeys atomic.Pointer[[][]byte]
+
+	mu       sync.Mutex // guards all below, and each line's news
+	detector *health.Detector
+	sealings []*ledger.Sealing
+}
+
+func newStations(n *Node) *stations {
+	s := &stations{node: n, began: time.Now(), awake: clock.NewBell(), detector: health.NewDetector(0, len(n.charter.Stations), health.StationBeat)}
+	for station := range n.charter.Stations {
+		s.lines = append(s.lines, newLine(s, station))
+	}
+	return s
+}
+
+func (s *stations) now() time.Duration { return time.Since(s.began) }
+
+// inherit keeps what the last leader knew: which stations are Down, and the last contacts that they had named.
+// An election is no reason to doubt that, but after an outage it may be days old.
+func (s *stations) inherit(l *ledger.Ledger) {
+	if gapS := s.node.config.Clock.Now() - l.Now(); max(gapS, -gapS) > s.node.freshS() {
+		return
+	}
+	for station, line := range s.lines {
+		if line.news.lastStart = l.LastStart(station); l.Lost(station) {
+			s.detector.GiveUp(station)
+		}
+	}
+}
+
+func (s *stations) run(ctx context.Context) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	for _, line := range s.lines {
+		running.Go(func() { line.run(ctx) })
+	}
+	running.Go(func() { clock.Every(ctx, health.TickEvery, s.watch) })
+	s.supply(ctx)
+}
+
+// watch ticks the detector, and tells it of reports that are still crossing. A station's link is taken to be as slow as its nation's.
+func (s *stations) watch() {
+	partners := s.node.peers.Partners()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.detector.Tick(s.now())
+	for station, line := range s.lines {
+		s.detector.Measured(station, partners[s.node.charter.Stations[station].Nation].RoundTrip)
+		if news := &line.news; news.inflow != nil {
+			if at := news.inflow.HeardAt(news.at); at.After(news.at) {
+				s.detector.Heard(s.now(), station, time.Since(at)+news.unheard)
+			}
+		}
+	}
+}
+
+// supply drives the booker until ctx ends. Orders get the ledger between its steps.
+func (s *stations) supply(ctx context.Context) {
+	n, booker, streams := s.node, new(booking.Booker), make([]uint64, len(s.lines))
+	warnings := rate.Sometimes{Interval: 10 * time.Second}
+	for ctx.Err() == nil {
+		for station, line := range s.lines {
+			streams[station] = line.stream.Load()
+		}
+		for event := booking.Event(booking.Tick{}); event != nil && ctx.Err() == nil; {
+			n.watchdog.cameRound(supplying)
+			var actions []booking.Action
+			n.look(func(l *ledger.Ledger) {
+				actions = booker.Step(s.now(), event, booking.View{Ledger: l, Streams: streams})
+			})
+			var err error
+			if event, err = s.carryOut(actions); err != nil {
+				warnings.Do(func() { n.log.Error("no segment can be sent", "error", err) })
+			}
+		}
+		select {
+		case <-s.awake:
+		case <-time.After(2 * tickInterval): // the tick is slow, and grants may have been sealed without it
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (s *stations) carryOut(actions []booking.Action) (next booking.Event, err error) {
+	for _, action := range actions {
+		switch a := action.(type) {
+		case booking.Book:
+			s.lines[a.Contact.Station].book(a)
+		case booking.Sign:
+			next, err = a.Do(s.node.sign)
+		case booking.Again:
+			next = booking.Tick{}
+		}
+	}
+	return next, err
+}
+
+// newTick starts a tick, with the stations that are not Up, and what stations have reported since the last one.
+func (s *stations) newTick() *ledger.Tick {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	tick, now := &ledger.Tick{Sealings: s.sealings, Passes: s.passes.take()}, s.now()
+	s.sealings = nil
+	for station, line := range s.lines {
+		state, last := s.detector.State(now, station), line.news.lastStart
+		if line.news.blank {
+			state = health.Down
+		}
+		// A heartbeat that is read just after a long pause has waited in the socket. The station may have been told its contacts since.
+		if (last != 0 || line.news.blank) && s.detector.Resuming(now) {
+			state, last = health.Unknown, 0
+		}
+		if state != health.Up {
+			tick.Unreachable = append(tick.Unreachable, int32(station))
+		}
+		if state == health.Unknown {
+			tick.Doubted = append(tick.Doubted, int32(station))
+		}
+		if last != 0 {
+			tick.LastStarts = append(tick.LastStarts, make([]int64, station+1-len(tick.LastStarts))...)
+			tick.LastStarts[station] = last
+		}
+	}
+	// A new leader has yet to call them all, and keeps its predecessor's view till then.
+	tick.Surveyed = len(tick.Doubted) == 0 || now > freshFor
+	return tick
+}
+
+// sealed keeps a station's plan for the next tick to save. It is only for the record, so one that
+// finds no room is dropped.
+func (s *stations) sealed(station int, plan *wire.Plan) {
+	const most = 4096
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.sealings) < most && len(plan.Nations) <= len(s.node.charter.Nations) {
+		s.sealings = append(s.sealings, &ledger.Sealing{
+			Station: int32(station), Satellite: plan.Satellite, Start: plan.ContactStart, Nations: plan.Nations,
+		})
+	}
+}
