@@ -1245,27 +1245,26 @@ func (x *Downlink) GetReport() *msg.Signed {
 	return nil
 }
 
-type ProbeRequest struct {
+type KeysRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keyless       int32                  `protobuf:"varint,1,opt,name=keyless,proto3" json:"keyless,omitempty"` // the leader's, as in Reached
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ProbeRequest) Reset() {
-	*x = ProbeRequest{}
+func (x *KeysRequest) Reset() {
+	*x = KeysRequest{}
 	mi := &file_internal_wire_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ProbeRequest) String() string {
+func (x *KeysRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ProbeRequest) ProtoMessage() {}
+func (*KeysRequest) ProtoMessage() {}
 
-func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
+func (x *KeysRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_wire_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1277,42 +1276,32 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
-func (*ProbeRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use KeysRequest.ProtoReflect.Descriptor instead.
+func (*KeysRequest) Descriptor() ([]byte, []int) {
 	return file_internal_wire_wire_proto_rawDescGZIP(), []int{17}
 }
 
-func (x *ProbeRequest) GetKeyless() int32 {
-	if x != nil {
-		return x.Keyless
-	}
-	return 0
-}
-
-// Reached says how many answered a replica. It is empty if that replica should not lead now.
-type Reached struct {
+type Keyless struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stations      int32                  `protobuf:"varint,1,opt,name=stations,proto3" json:"stations,omitempty"`
-	Partners      int32                  `protobuf:"varint,2,opt,name=partners,proto3" json:"partners,omitempty"`
-	Keyless       int32                  `protobuf:"varint,3,opt,name=keyless,proto3" json:"keyless,omitempty"` // on how many satellites it lacks the key of the nation's mandate
+	Satellites    int32                  `protobuf:"varint,1,opt,name=satellites,proto3" json:"satellites,omitempty"` // on how many the replica lacks the key of the nation's mandate
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Reached) Reset() {
-	*x = Reached{}
+func (x *Keyless) Reset() {
+	*x = Keyless{}
 	mi := &file_internal_wire_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Reached) String() string {
+func (x *Keyless) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Reached) ProtoMessage() {}
+func (*Keyless) ProtoMessage() {}
 
-func (x *Reached) ProtoReflect() protoreflect.Message {
+func (x *Keyless) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_wire_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1324,28 +1313,14 @@ func (x *Reached) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Reached.ProtoReflect.Descriptor instead.
-func (*Reached) Descriptor() ([]byte, []int) {
+// Deprecated: Use Keyless.ProtoReflect.Descriptor instead.
+func (*Keyless) Descriptor() ([]byte, []int) {
 	return file_internal_wire_wire_proto_rawDescGZIP(), []int{18}
 }
 
-func (x *Reached) GetStations() int32 {
+func (x *Keyless) GetSatellites() int32 {
 	if x != nil {
-		return x.Stations
-	}
-	return 0
-}
-
-func (x *Reached) GetPartners() int32 {
-	if x != nil {
-		return x.Partners
-	}
-	return 0
-}
-
-func (x *Reached) GetKeyless() int32 {
-	if x != nil {
-		return x.Keyless
+		return x.Satellites
 	}
 	return 0
 }
@@ -1798,13 +1773,12 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x05about\"J\n" +
 	"\bDownlink\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12&\n" +
-	"\x06report\x18\x02 \x01(\v2\x0e.boreal.SignedR\x06report\"(\n" +
-	"\fProbeRequest\x12\x18\n" +
-	"\akeyless\x18\x01 \x01(\x05R\akeyless\"[\n" +
-	"\aReached\x12\x1a\n" +
-	"\bstations\x18\x01 \x01(\x05R\bstations\x12\x1a\n" +
-	"\bpartners\x18\x02 \x01(\x05R\bpartners\x12\x18\n" +
-	"\akeyless\x18\x03 \x01(\x05R\akeyless\"\x10\n" +
+	"\x06report\x18\x02 \x01(\v2\x0e.boreal.SignedR\x06report\"\r\n" +
+	"\vKeysRequest\")\n" +
+	"\aKeyless\x12\x1e\n" +
+	"\n" +
+	"satellites\x18\x01 \x01(\x05R\n" +
+	"satellites\"\x10\n" +
 	"\x0eServingRequest\"<\n" +
 	"\x06Health\x12\x18\n" +
 	"\acurrent\x18\x01 \x01(\bR\acurrent\x12\x18\n" +
@@ -1836,11 +1810,11 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\aStation\x12>\n" +
 	"\x06Attach\x12\x16.boreal.wire.ToStation\x1a\x18.boreal.wire.FromStation(\x010\x012C\n" +
 	"\tSatellite\x126\n" +
-	"\x04Pass\x12\x13.boreal.wire.Uplink\x1a\x15.boreal.wire.Downlink(\x010\x012\xb8\x01\n" +
+	"\x04Pass\x12\x13.boreal.wire.Uplink\x1a\x15.boreal.wire.Downlink(\x010\x012\xb6\x01\n" +
 	"\aSibling\x126\n" +
 	"\x04Time\x12\x18.boreal.wire.TimeRequest\x1a\x14.boreal.wire.Reading\x12;\n" +
-	"\aServing\x12\x1b.boreal.wire.ServingRequest\x1a\x13.boreal.wire.Health\x128\n" +
-	"\x05Probe\x12\x19.boreal.wire.ProbeRequest\x1a\x14.boreal.wire.Reached2n\n" +
+	"\aServing\x12\x1b.boreal.wire.ServingRequest\x1a\x13.boreal.wire.Health\x126\n" +
+	"\x04Keys\x12\x18.boreal.wire.KeysRequest\x1a\x14.boreal.wire.Keyless2n\n" +
 	"\x06Mirror\x120\n" +
 	"\x06Extent\x12\x12.boreal.wire.Shelf\x1a\x12.boreal.wire.Reach\x122\n" +
 	"\x04Copy\x12\x12.boreal.wire.Shelf\x1a\x14.boreal.wire.Records0\x01B%Z#accord.example/boreal/internal/wireb\x06proto3"
@@ -1876,8 +1850,8 @@ var file_internal_wire_wire_proto_goTypes = []any{
 	(*Plan)(nil),                // 14: boreal.wire.Plan
 	(*Uplink)(nil),              // 15: boreal.wire.Uplink
 	(*Downlink)(nil),            // 16: boreal.wire.Downlink
-	(*ProbeRequest)(nil),        // 17: boreal.wire.ProbeRequest
-	(*Reached)(nil),             // 18: boreal.wire.Reached
+	(*KeysRequest)(nil),         // 17: boreal.wire.KeysRequest
+	(*Keyless)(nil),             // 18: boreal.wire.Keyless
 	(*ServingRequest)(nil),      // 19: boreal.wire.ServingRequest
 	(*Health)(nil),              // 20: boreal.wire.Health
 	(*Shelf)(nil),               // 21: boreal.wire.Shelf
@@ -1929,7 +1903,7 @@ var file_internal_wire_wire_proto_depIdxs = []int32{
 	15, // 30: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
 	24, // 31: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
 	19, // 32: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
-	17, // 33: boreal.wire.Sibling.Probe:input_type -> boreal.wire.ProbeRequest
+	17, // 33: boreal.wire.Sibling.Keys:input_type -> boreal.wire.KeysRequest
 	21, // 34: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
 	21, // 35: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
 	34, // 36: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
@@ -1943,7 +1917,7 @@ var file_internal_wire_wire_proto_depIdxs = []int32{
 	16, // 44: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
 	25, // 45: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
 	20, // 46: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
-	18, // 47: boreal.wire.Sibling.Probe:output_type -> boreal.wire.Reached
+	18, // 47: boreal.wire.Sibling.Keys:output_type -> boreal.wire.Keyless
 	22, // 48: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
 	23, // 49: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
 	36, // [36:50] is the sub-list for method output_type

@@ -1210,7 +1210,7 @@ func (m *Downlink) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *ProbeRequest) MarshalVT() (dAtA []byte, err error) {
+func (m *KeysRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1223,12 +1223,12 @@ func (m *ProbeRequest) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *ProbeRequest) MarshalToVT(dAtA []byte) (int, error) {
+func (m *KeysRequest) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *ProbeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *KeysRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1239,16 +1239,11 @@ func (m *ProbeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Keyless != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Keyless))
-		i--
-		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
 
-func (m *Reached) MarshalVT() (dAtA []byte, err error) {
+func (m *Keyless) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1261,12 +1256,12 @@ func (m *Reached) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Reached) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Keyless) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Reached) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Keyless) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1278,18 +1273,8 @@ func (m *Reached) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Keyless != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Keyless))
-		i--
-		dAtA[i] = 0x18
-	}
-	if m.Partners != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Partners))
-		i--
-		dAtA[i] = 0x10
-	}
-	if m.Stations != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Stations))
+	if m.Satellites != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Satellites))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -2121,33 +2106,24 @@ func (m *Downlink) SizeVT() (n int) {
 	return n
 }
 
-func (m *ProbeRequest) SizeVT() (n int) {
+func (m *KeysRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Keyless != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Keyless))
-	}
 	n += len(m.unknownFields)
 	return n
 }
 
-func (m *Reached) SizeVT() (n int) {
+func (m *Keyless) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Stations != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Stations))
-	}
-	if m.Partners != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Partners))
-	}
-	if m.Keyless != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Keyless))
+	if m.Satellites != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Satellites))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4859,7 +4835,7 @@ func (m *Downlink) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ProbeRequest) UnmarshalVT(dAtA []byte) error {
+func (m *KeysRequest) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -4882,31 +4858,12 @@ func (m *ProbeRequest) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ProbeRequest: wiretype end group for non-group")
+			return fmt.Errorf("proto: KeysRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ProbeRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: KeysRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Keyless", wireType)
-			}
-			m.Keyless = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Keyless |= int32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4929,7 +4886,7 @@ func (m *ProbeRequest) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Reached) UnmarshalVT(dAtA []byte) error {
+func (m *Keyless) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -4952,17 +4909,17 @@ func (m *Reached) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Reached: wiretype end group for non-group")
+			return fmt.Errorf("proto: Keyless: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Reached: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Keyless: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Stations", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Satellites", wireType)
 			}
-			m.Stations = 0
+			m.Satellites = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4972,45 +4929,7 @@ func (m *Reached) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Stations |= int32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Partners", wireType)
-			}
-			m.Partners = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Partners |= int32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Keyless", wireType)
-			}
-			m.Keyless = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Keyless |= int32(b&0x7F) << shift
+				m.Satellites |= int32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
