@@ -2,16 +2,14 @@ package node
 
 import (
 	"bytes"
-	"context"
 	"crypto/ed25519"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
+	"testing/synctest"
 
-	"accord.example/boreal/internal/lab/ports/portstest"
+	"accord.example/boreal/internal/lab/memnet"
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/platform/replica"
 	"accord.example/boreal/internal/rules/ledger"
@@ -32,91 +30,76 @@ func (c *handOverCounter) Write(line []byte) (int, error) {
 
 // A follower stands in for the leader, since Raft ignores its hand-overs. The real leader is the sibling that has the key.
 func TestAFailedHandOverRefusesNothingThatTheSiblingCouldSendUp(t *testing.T) {
-	t.Parallel()
-	c, keys, err := charter.Reference(charter.Size{Nations: 1, Replicas: 3, Stations: 1, Satellites: 1})
-	if err != nil {
-		t.Fatal(err)
-	}
-	addresses := portstest.Addresses(t, 4)
-	for i := range c.Nations[0].Replicas {
-		c.Nations[0].Replicas[i].Address = addresses[i]
-	}
-	c.Stations[0].Address = addresses[3]
-	var running sync.WaitGroup
-	t.Cleanup(running.Wait)
-
-	endpoint, err := wire.NewEndpoint(c, wire.Identity{Role: wire.Station}, keys.Stations[0], "")
-	if err != nil {
-		t.Fatal(err)
-	}
-	listener, err := endpoint.Listen("")
-	if err != nil {
-		t.Fatal(err)
-	}
-	station := endpoint.NewServer() // it answers probes, and nothing else
-	context.AfterFunc(t.Context(), station.Stop)
-	running.Go(func() { _ = station.Serve(listener) })
-
-	var group []*Node
-	for i, key := range keys.Replicas[0] {
-		dir := t.TempDir()
-		if err := replica.Found(dir); err != nil {
-			t.Fatal(err)
-		}
-		n, err := Open(Config{
-			Charter: c, Replica: i, Key: key, NationKey: keys.Nations[0], Dir: dir,
-			Clock: clock.Fixed(clock.Setting{Mission: c.Start}), Log: slog.New(slog.DiscardHandler),
-		})
+	synctest.Test(t, func(t *testing.T) {
+		under := new(memnet.Network)
+		c, keys, err := charter.Reference(charter.Size{Nations: 1, Replicas: 3, Stations: 1, Satellites: 1})
 		if err != nil {
 			t.Fatal(err)
 		}
-		running.Go(func() { _ = n.Run(t.Context()) })
+		for i := range c.Nations[0].Replicas {
+			c.Nations[0].Replicas[i].Address = under.Address()
+		}
+		c.Stations[0].Address = under.Address()
+		var running sync.WaitGroup
 		t.Cleanup(running.Wait)
-		group = append(group, n)
-	}
-	leader := leaderOf(t, group)
-	follower := group[(leader.config.Replica+1)%len(group)]
-	public, private := charter.NewKey()
-	setKey := func(to ed25519.PrivateKey) {
-		leader.keys.mu.Lock()
-		defer leader.keys.mu.Unlock()
-		leader.keys.keys[string(public)] = to
-	}
-	setKey(private)
-	grant := &msg.Motion{Kind: msg.Motion_GRANT, Mandate: 2, Key: public}
-	leader.look(func(l *ledger.Ledger) { grant = l.Propose(grant, true, false) })
-	until(t, "the new key is granted", func() bool {
-		_ = leader.Vote(t.Context(), grant, "")
-		satellites, _ := follower.keyless()
-		return satellites > 0
-	})
 
-	// failTwice plays a leader that finds the station at an address, and returns once it has gone on to a second hand-over.
-	failTwice := func(address string, lastHeard time.Time) *courier {
-		view, tries := &charter.Charter{Nations: c.Nations, Stations: slices.Clone(c.Stations)}, new(handOverCounter)
-		view.Stations[0].Address = address
+		var group []*Node
+		for i, key := range keys.Replicas[0] {
+			dir := t.TempDir()
+			if err := replica.Found(dir); err != nil {
+				t.Fatal(err)
+			}
+			n, err := Open(Config{
+				Charter: c, Replica: i, Key: key, NationKey: keys.Nations[0], Dir: dir, Network: under,
+				Clock: clock.Fixed(clock.Setting{Mission: c.Start}), Log: slog.New(slog.DiscardHandler),
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+			running.Go(func() { _ = n.Run(t.Context()) })
+			t.Cleanup(running.Wait)
+			group = append(group, n)
+		}
+		leader := leaderOf(t, group)
+		follower := group[(leader.config.Replica+1)%len(group)]
+		public, private := charter.NewKey()
+		setKey := func(to ed25519.PrivateKey) {
+			leader.keys.mu.Lock()
+			defer leader.keys.mu.Unlock()
+			leader.keys.keys[string(public)] = to
+		}
+		setKey(private)
+		grant := &msg.Motion{Kind: msg.Motion_GRANT, Mandate: 2, Key: public}
+		leader.look(func(l *ledger.Ledger) { grant = l.Propose(grant, true, false) })
+		until(t, "the new key is granted", func() bool {
+			_ = leader.Vote(t.Context(), grant, "")
+			satellites, _ := follower.keyless()
+			return satellites > 0
+		})
+
+		tries, missingKeys := new(handOverCounter), new(atomic.Pointer[[][]byte])
 		n := &Node{
-			charter: c, config: follower.config, machine: follower.machine, keys: follower.keys, feed: follower.feed, replica: follower.replica,
+			charter: c, config: follower.config, machine: follower.machine, keys: follower.keys, feed: follower.feed, endpoint: follower.endpoint, replica: follower.replica,
 			log: slog.New(slog.NewTextHandler(tries, nil)),
 		}
-		if n.endpoint, err = wire.NewEndpoint(view, follower.endpoint.Self(), follower.config.Key, ""); err != nil {
-			t.Fatal(err)
-		}
-		courier := newStations(n)
-		courier.lines[0].lastHeard = lastHeard
-		running.Go(func() { n.makeWayIfCutOff(t.Context(), courier) })
+		running.Go(func() { n.handOverIfUnfit(t.Context(), missingKeys) })
 		until(t, "it tries to make way", func() bool { return tries.Load() > 0 })
 		until(t, "it tries again", func() bool { return tries.Load() > 1 })
-		return courier
-	}
-	keyless := failTwice(c.Stations[0].Address, time.Now().Add(time.Hour))
-	if keyless.missingKeys.Load() != nil {
-		t.Error("orders would be refused for a key that a sibling has")
-	}
-	setKey(nil)
-	until(t, "a key that nobody has is missing", func() bool { return keyless.missingKeys.Load() != nil })
+		if missingKeys.Load() != nil {
+			t.Error("orders would be refused for a key that a sibling has")
+		}
+		setKey(nil)
+		until(t, "a key that nobody has is missing", func() bool { return missingKeys.Load() != nil })
+	})
+}
 
-	if cutOff := failTwice("127.0.0.1:1", time.Time{}); cutOff.unbeaten.Load() != nil {
-		t.Error("orders would be refused for a station that a sibling reaches")
+func TestTheLeadNeverGoesRoundInACircle(t *testing.T) {
+	bestFirst := []*wire.Fitness{{}, {Mirrorless: true}, {Keyless: 1}, {Keyless: 1, Mirrorless: true}, {Keyless: 240}}
+	for i, a := range bestFirst {
+		for j, b := range bestFirst {
+			if fitter(a, b) != (i < j) {
+				t.Errorf("{%v} is fitter than {%v}: %v", a, b, i >= j)
+			}
+		}
 	}
 }

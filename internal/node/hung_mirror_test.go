@@ -162,7 +162,7 @@ func TestANationWhoseMirrorsAllHangGrantsItsOwnQuotaAndLends(t *testing.T) {
 	believe(func(*Node, int) bool { return false })
 	for _, n := range group {
 		until(t, "it says that its mirror hangs", func() bool { return errors.Is(p.unanswered(n, p.shareJ*5/4), errMirrorLags) && n.feed.Hangs() })
-		if n.probe(t.Context()).Partners > 0 {
+		if own, _ := n.fitness(); !own.Mirrorless {
 			t.Errorf("replica %d offers to lead", n.config.Replica)
 		}
 	}

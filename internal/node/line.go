@@ -59,6 +59,7 @@ type stationNews struct {
 	unheard   time.Duration
 	blank     bool
 	lastStart int64
+	blankFrom time.Time
 }
 
 type bookingKey struct {
@@ -83,6 +84,9 @@ func (ln *line) hear(message *wire.FromStation, inflow *wire.Inflow) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if _, beat := message.About.(*wire.FromStation_Heartbeat); beat {
+		if !ln.news.blank {
+			ln.news.blankFrom = time.Now()
+		}
 		ln.news.blank, ln.news.lastStart = message.Blank, message.LastStart
 		ln.news.unheard = min(time.Duration(message.UnheardMs)*time.Millisecond, health.HangUpAfter)
 	}

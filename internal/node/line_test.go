@@ -31,7 +31,7 @@ func lineToAStation(t *testing.T) (*line, *charter.Keyring) {
 	}
 	n := &Node{charter: c, accord: c.Fingerprint()}
 	n.metrics = newMetrics(n)
-	return newLine(&courier{node: n}, 1), keys
+	return newStations(n).lines[1], keys
 }
 
 func TestOnlyASensiblePlanForABookedContactIsKept(t *testing.T) {

@@ -69,10 +69,9 @@ func TestAReplicaThatIsFillingItsMirrorIsWorsePlacedToLeadThanOneThatHasOne(t *t
 		t.Fatal(err)
 	}
 	t.Cleanup(running.Wait)
-	until(t, "it reaches its partner", func() bool { return n.probe(t.Context()).Partners == 1 })
-	running.Go(func() { _ = n.Run(t.Context()) })
-	until(t, "it draws on its sibling", n.blind)
-	if own := n.reachOf(n.probe(t.Context())); !n.reachOf(&wire.Reached{Partners: 1}).beats(own) {
-		t.Errorf("it would keep the lead, with a reach of %+v", own)
+	if own, _ := n.fitness(); own.Mirrorless {
+		t.Fatal("it is unfit before it knows that it is behind")
 	}
+	running.Go(func() { _ = n.Run(t.Context()) })
+	until(t, "a sibling with a mirror would be fitter", func() bool { own, _ := n.fitness(); return fitter(new(wire.Fitness), own) })
 }

@@ -2,22 +2,20 @@ package node
 
 import (
 	"errors"
-	"slices"
 	"testing"
 	"testing/synctest"
-	"time"
 
-	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/chain"
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/lending"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
 
-// A refusal is final, so a station should get as long as a lender does. The only contact in the order's range is a partner's.
+// The only contact in the order's range is a partner's.
 func TestAnOrderIsNotRefusedForAStationThatIsSilentForAMoment(t *testing.T) {
 	ln, keys := lineToAStation(t)
 	n, saved := ln.node, store.NewMemory()
@@ -35,116 +33,26 @@ func TestAnOrderIsNotRefusedForAStationThatIsSilentForAMoment(t *testing.T) {
 	log.Append(theirs, msg.Encode(&msg.Notice{About: &msg.Notice_Timetable{Timetable: timetable}}))
 	apply(&ledger.Command{Does: &ledger.Command_Hear{Hear: &ledger.Hear{Nation: 1, Chunk: log.Publish(theirs, n.charter, keys.Nations[1], 0, 0)}}})
 
-	n.vigil = newVigil(len(n.charter.Nations), 0, func(int) bool { return true })
-	c := newStations(n)
-	c.began = c.began.Add(-time.Hour)
-	c.lines[0].lastHeard = time.Now().Add(time.Hour) // however slowly this test runs
-	order := func(id string, silence time.Duration) ledger.Result {
-		n.vigil.beatAt, c.lines[1].lastHeard = time.Now().Add(time.Hour), time.Now().Add(-silence) // the leader has not stalled
-		tick := c.newTick()
-		tick.NoticeS = leastNoticeS
-		apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: tick}})
-		request := &ledger.Request{Id: id, DurationS: 1, NotAfter: now + escrow.HourS, Acknowledge: ledger.Request_NOW}
-		return apply(&ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: request}}})
-	}
-	if result := order("before", -time.Hour); result.Order.GetStart() == 0 {
-		t.Fatalf("while the station is heard, an order gets %+v", result)
-	}
-	during := order("during", 2*time.Second)
-	if result := order("after", -time.Hour); result.Order.GetStart() == 0 {
-		t.Fatalf("once the station is heard again, an order gets %+v", result)
-	}
-	if during.Order.GetState() == msg.State_REFUSED {
-		t.Errorf("the order was refused for good, %v, after 2 s of silence", during.Order.Reason)
-	}
-}
-
-// surveyWhile has a leader of the reference Accord tick for a while, and returns for how long of it each station was in doubt.
-func surveyWhile(t *testing.T, lasts time.Duration, silent func(station int, at time.Duration) bool) (inDoubt map[int32]time.Duration) {
-	return surveyEvery(t, tickInterval, lasts, silent)
-}
-
-func surveyEvery(t *testing.T, interval, lasts time.Duration, silent func(station int, at time.Duration) bool) (inDoubt map[int32]time.Duration) {
-	n := referenceNode(t)
-	synctest.Test(t, func(*testing.T) {
-		n.vigil, inDoubt = newVigil(len(n.charter.Nations), 0, func(int) bool { return true }), map[int32]time.Duration{}
-		c := newStations(n)
-		for at := time.Duration(0); at < lasts; at += interval {
-			for station, line := range c.lines {
-				if !silent(station, at) {
-					line.lastHeard = time.Now()
-				}
-			}
-			n.vigil.beat()
-			if tick := c.newTick(); tick.Surveyed {
-				for _, station := range tick.Doubted {
-					inDoubt[station] += interval
-				}
-			}
-			time.Sleep(interval)
-		}
-	})
-	return inDoubt
-}
-
-func TestAStationThatStaysSilentIsSoonNoLongerInDoubt(t *testing.T) {
-	inDoubt := surveyWhile(t, time.Minute, func(station int, at time.Duration) bool { return station == 1 && at > 10*time.Second })
-	if len(inDoubt) != 1 || inDoubt[1] != hearAgainWithin {
-		t.Errorf("in doubt: %v", inDoubt)
-	}
-}
-
-// The leader keeps missing beats. So only the patience ends the doubt about the station.
-func TestSilenceDoesNotCountAgainstAStationWhileTheLeaderIsStarved(t *testing.T) {
-	const lasts = 2 * time.Minute
-	inDoubt := surveyEvery(t, 3*vigilEvery, lasts, func(station int, at time.Duration) bool { return station == 1 && at > 10*time.Second })
-	if inDoubt[1] < mostPatience || inDoubt[1] > mostPatience+lasts/5 {
-		t.Errorf("in doubt: %v", inDoubt)
-	}
-}
-
-func TestANewLeaderWaitsAsLongForAStationThatItHasYetToHear(t *testing.T) {
-	inDoubt := surveyWhile(t, time.Minute, func(station int, _ time.Duration) bool { return station == 1 })
-	if inDoubt[1] == 0 || inDoubt[1] > hearAgainWithin {
-		t.Errorf("in doubt: %v", inDoubt)
-	}
-}
-
-func TestAnElectionPutsNoLostStationInDoubtAgain(t *testing.T) {
-	n, apply := firstOfThreeNations(t)
-	n.config.Clock = clock.Fixed(clock.Setting{Mission: n.charter.Start.Add(2 * time.Second)})
-	apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: leastNoticeS, Surveyed: true, Unreachable: []int32{1, 2}, Doubted: []int32{2}}}})
 	synctest.Test(t, func(t *testing.T) {
-		n.vigil = newVigil(3, 0, func(int) bool { return true })
-		c := newStations(n)
-		n.look(c.inherit)
-		if doubted := c.doubt([]int32{1, 2}); !slices.Equal(doubted, []int32{2}) {
-			t.Errorf("in doubt: %v", doubted)
+		w := termRig{stations: newStations(n)}
+		order := func(id string, heard ...int) ledger.Result {
+			tick, _ := w.tickFor(health.DownAfter-tickInterval, tickInterval, heard...)
+			tick.NoticeS = leastNoticeS
+			apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: tick}})
+			request := &ledger.Request{Id: id, DurationS: 1, NotAfter: now + escrow.HourS, Acknowledge: ledger.Request_NOW}
+			return apply(&ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: request}}})
+		}
+		if result := order("before", 0, 1); result.Order.GetStart() == 0 {
+			t.Fatalf("while the station is heard, an order gets %+v", result)
+		}
+		during := order("during", 0)
+		if result := order("after", 0, 1); result.Order.GetStart() == 0 {
+			t.Fatalf("once the station is heard again, an order gets %+v", result)
+		}
+		if during.Order.GetState() == msg.State_REFUSED {
+			t.Errorf("the order was refused, %v, after 1.5 s of silence", during.Order.Reason)
 		}
 	})
-}
-
-// The stations of one partner take turns to be silent for 4 s. At the end, one of another partner's is silent too.
-func TestStationsThatKeepFalteringHoldUpRefusalsOnlyPartOfTheTime(t *testing.T) {
-	const lasts, turn = 10 * time.Minute, 4 * time.Second
-	byNation := map[int][]int{}
-	for i, station := range referenceNode(t).charter.Stations {
-		byNation[station.Nation] = append(byNation[station.Nation], i)
-	}
-	faltering, honest := byNation[1], byNation[2][0]
-	inDoubt := surveyWhile(t, lasts, func(station int, at time.Duration) bool {
-		return station == faltering[int(at/turn)%len(faltering)] || station == honest && at > lasts-2*turn
-	})
-	var heldUp time.Duration
-	for _, station := range faltering {
-		heldUp += inDoubt[int32(station)]
-	}
-	if heldUp < mostPatience || heldUp > mostPatience+lasts/5+tickInterval {
-		t.Errorf("they held refusals up for %v of ten minutes", heldUp)
-	}
-	if got := inDoubt[int32(honest)]; got != hearAgainWithin {
-		t.Errorf("the other partner's station was in doubt for %v", got)
-	}
 }
 
 // An order for a place brings only some of its sightings to the ledger. Others may have room, now that the station is back.

@@ -128,8 +128,10 @@ func (s *stations) newTick() *ledger.Tick {
 	s.sealings = nil
 	for station, line := range s.lines {
 		state, last := s.detector.State(now, station), line.news.lastStart
-		if line.news.blank {
-			state = health.Down
+		if line.news.blank && state != health.Down { // it flies nothing, until its own nation calls
+			if state = health.Unknown; time.Since(line.news.blankFrom) >= health.DownAfter {
+				state = health.Down
+			}
 		}
 		// A heartbeat that is read just after a long pause has waited in the socket. The station may have been told its contacts since.
 		if (last != 0 || line.news.blank) && s.detector.Resuming(now) {

@@ -1245,26 +1245,26 @@ func (x *Downlink) GetReport() *msg.Signed {
 	return nil
 }
 
-type KeysRequest struct {
+type FitRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *KeysRequest) Reset() {
-	*x = KeysRequest{}
+func (x *FitRequest) Reset() {
+	*x = FitRequest{}
 	mi := &file_internal_wire_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *KeysRequest) String() string {
+func (x *FitRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*KeysRequest) ProtoMessage() {}
+func (*FitRequest) ProtoMessage() {}
 
-func (x *KeysRequest) ProtoReflect() protoreflect.Message {
+func (x *FitRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_wire_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1276,32 +1276,34 @@ func (x *KeysRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use KeysRequest.ProtoReflect.Descriptor instead.
-func (*KeysRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use FitRequest.ProtoReflect.Descriptor instead.
+func (*FitRequest) Descriptor() ([]byte, []int) {
 	return file_internal_wire_wire_proto_rawDescGZIP(), []int{17}
 }
 
-type Keyless struct {
+// Fitness says what a replica would lack as a leader.
+type Fitness struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Satellites    int32                  `protobuf:"varint,1,opt,name=satellites,proto3" json:"satellites,omitempty"` // on how many the replica lacks the key of the nation's mandate
+	Keyless       int32                  `protobuf:"varint,1,opt,name=keyless,proto3" json:"keyless,omitempty"`       // on how many satellites it lacks the key of the nation's mandate
+	Mirrorless    bool                   `protobuf:"varint,2,opt,name=mirrorless,proto3" json:"mirrorless,omitempty"` // its mirror hangs, or is being fetched again
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Keyless) Reset() {
-	*x = Keyless{}
+func (x *Fitness) Reset() {
+	*x = Fitness{}
 	mi := &file_internal_wire_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Keyless) String() string {
+func (x *Fitness) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Keyless) ProtoMessage() {}
+func (*Fitness) ProtoMessage() {}
 
-func (x *Keyless) ProtoReflect() protoreflect.Message {
+func (x *Fitness) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_wire_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1313,16 +1315,23 @@ func (x *Keyless) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Keyless.ProtoReflect.Descriptor instead.
-func (*Keyless) Descriptor() ([]byte, []int) {
+// Deprecated: Use Fitness.ProtoReflect.Descriptor instead.
+func (*Fitness) Descriptor() ([]byte, []int) {
 	return file_internal_wire_wire_proto_rawDescGZIP(), []int{18}
 }
 
-func (x *Keyless) GetSatellites() int32 {
+func (x *Fitness) GetKeyless() int32 {
 	if x != nil {
-		return x.Satellites
+		return x.Keyless
 	}
 	return 0
+}
+
+func (x *Fitness) GetMirrorless() bool {
+	if x != nil {
+		return x.Mirrorless
+	}
+	return false
 }
 
 type ServingRequest struct {
@@ -1773,12 +1782,14 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x05about\"J\n" +
 	"\bDownlink\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12&\n" +
-	"\x06report\x18\x02 \x01(\v2\x0e.boreal.SignedR\x06report\"\r\n" +
-	"\vKeysRequest\")\n" +
-	"\aKeyless\x12\x1e\n" +
+	"\x06report\x18\x02 \x01(\v2\x0e.boreal.SignedR\x06report\"\f\n" +
 	"\n" +
-	"satellites\x18\x01 \x01(\x05R\n" +
-	"satellites\"\x10\n" +
+	"FitRequest\"C\n" +
+	"\aFitness\x12\x18\n" +
+	"\akeyless\x18\x01 \x01(\x05R\akeyless\x12\x1e\n" +
+	"\n" +
+	"mirrorless\x18\x02 \x01(\bR\n" +
+	"mirrorless\"\x10\n" +
 	"\x0eServingRequest\"<\n" +
 	"\x06Health\x12\x18\n" +
 	"\acurrent\x18\x01 \x01(\bR\acurrent\x12\x18\n" +
@@ -1810,11 +1821,11 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\aStation\x12>\n" +
 	"\x06Attach\x12\x16.boreal.wire.ToStation\x1a\x18.boreal.wire.FromStation(\x010\x012C\n" +
 	"\tSatellite\x126\n" +
-	"\x04Pass\x12\x13.boreal.wire.Uplink\x1a\x15.boreal.wire.Downlink(\x010\x012\xb6\x01\n" +
+	"\x04Pass\x12\x13.boreal.wire.Uplink\x1a\x15.boreal.wire.Downlink(\x010\x012\xb4\x01\n" +
 	"\aSibling\x126\n" +
 	"\x04Time\x12\x18.boreal.wire.TimeRequest\x1a\x14.boreal.wire.Reading\x12;\n" +
-	"\aServing\x12\x1b.boreal.wire.ServingRequest\x1a\x13.boreal.wire.Health\x126\n" +
-	"\x04Keys\x12\x18.boreal.wire.KeysRequest\x1a\x14.boreal.wire.Keyless2n\n" +
+	"\aServing\x12\x1b.boreal.wire.ServingRequest\x1a\x13.boreal.wire.Health\x124\n" +
+	"\x03Fit\x12\x17.boreal.wire.FitRequest\x1a\x14.boreal.wire.Fitness2n\n" +
 	"\x06Mirror\x120\n" +
 	"\x06Extent\x12\x12.boreal.wire.Shelf\x1a\x12.boreal.wire.Reach\x122\n" +
 	"\x04Copy\x12\x12.boreal.wire.Shelf\x1a\x14.boreal.wire.Records0\x01B%Z#accord.example/boreal/internal/wireb\x06proto3"
@@ -1850,8 +1861,8 @@ var file_internal_wire_wire_proto_goTypes = []any{
 	(*Plan)(nil),                // 14: boreal.wire.Plan
 	(*Uplink)(nil),              // 15: boreal.wire.Uplink
 	(*Downlink)(nil),            // 16: boreal.wire.Downlink
-	(*KeysRequest)(nil),         // 17: boreal.wire.KeysRequest
-	(*Keyless)(nil),             // 18: boreal.wire.Keyless
+	(*FitRequest)(nil),          // 17: boreal.wire.FitRequest
+	(*Fitness)(nil),             // 18: boreal.wire.Fitness
 	(*ServingRequest)(nil),      // 19: boreal.wire.ServingRequest
 	(*Health)(nil),              // 20: boreal.wire.Health
 	(*Shelf)(nil),               // 21: boreal.wire.Shelf
@@ -1903,7 +1914,7 @@ var file_internal_wire_wire_proto_depIdxs = []int32{
 	15, // 30: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
 	24, // 31: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
 	19, // 32: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
-	17, // 33: boreal.wire.Sibling.Keys:input_type -> boreal.wire.KeysRequest
+	17, // 33: boreal.wire.Sibling.Fit:input_type -> boreal.wire.FitRequest
 	21, // 34: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
 	21, // 35: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
 	34, // 36: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
@@ -1917,7 +1928,7 @@ var file_internal_wire_wire_proto_depIdxs = []int32{
 	16, // 44: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
 	25, // 45: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
 	20, // 46: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
-	18, // 47: boreal.wire.Sibling.Keys:output_type -> boreal.wire.Keyless
+	18, // 47: boreal.wire.Sibling.Fit:output_type -> boreal.wire.Fitness
 	22, // 48: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
 	23, // 49: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
 	36, // [36:50] is the sub-list for method output_type

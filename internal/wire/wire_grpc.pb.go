@@ -591,7 +591,7 @@ var Satellite_ServiceDesc = grpc.ServiceDesc{
 const (
 	Sibling_Time_FullMethodName    = "/boreal.wire.Sibling/Time"
 	Sibling_Serving_FullMethodName = "/boreal.wire.Sibling/Serving"
-	Sibling_Keys_FullMethodName    = "/boreal.wire.Sibling/Keys"
+	Sibling_Fit_FullMethodName     = "/boreal.wire.Sibling/Fit"
 )
 
 // SiblingClient is the client API for Sibling service.
@@ -602,8 +602,8 @@ const (
 type SiblingClient interface {
 	Time(ctx context.Context, in *TimeRequest, opts ...grpc.CallOption) (*Reading, error)
 	Serving(ctx context.Context, in *ServingRequest, opts ...grpc.CallOption) (*Health, error)
-	// Keys is for a leader that lacks some. It fails if the replica should not lead now.
-	Keys(ctx context.Context, in *KeysRequest, opts ...grpc.CallOption) (*Keyless, error)
+	// Fit is for a leader that is not. It fails if the replica should not lead now.
+	Fit(ctx context.Context, in *FitRequest, opts ...grpc.CallOption) (*Fitness, error)
 }
 
 type siblingClient struct {
@@ -634,10 +634,10 @@ func (c *siblingClient) Serving(ctx context.Context, in *ServingRequest, opts ..
 	return out, nil
 }
 
-func (c *siblingClient) Keys(ctx context.Context, in *KeysRequest, opts ...grpc.CallOption) (*Keyless, error) {
+func (c *siblingClient) Fit(ctx context.Context, in *FitRequest, opts ...grpc.CallOption) (*Fitness, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Keyless)
-	err := c.cc.Invoke(ctx, Sibling_Keys_FullMethodName, in, out, cOpts...)
+	out := new(Fitness)
+	err := c.cc.Invoke(ctx, Sibling_Fit_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -652,8 +652,8 @@ func (c *siblingClient) Keys(ctx context.Context, in *KeysRequest, opts ...grpc.
 type SiblingServer interface {
 	Time(context.Context, *TimeRequest) (*Reading, error)
 	Serving(context.Context, *ServingRequest) (*Health, error)
-	// Keys is for a leader that lacks some. It fails if the replica should not lead now.
-	Keys(context.Context, *KeysRequest) (*Keyless, error)
+	// Fit is for a leader that is not. It fails if the replica should not lead now.
+	Fit(context.Context, *FitRequest) (*Fitness, error)
 	mustEmbedUnimplementedSiblingServer()
 }
 
@@ -670,8 +670,8 @@ func (UnimplementedSiblingServer) Time(context.Context, *TimeRequest) (*Reading,
 func (UnimplementedSiblingServer) Serving(context.Context, *ServingRequest) (*Health, error) {
 	return nil, status.Error(codes.Unimplemented, "method Serving not implemented")
 }
-func (UnimplementedSiblingServer) Keys(context.Context, *KeysRequest) (*Keyless, error) {
-	return nil, status.Error(codes.Unimplemented, "method Keys not implemented")
+func (UnimplementedSiblingServer) Fit(context.Context, *FitRequest) (*Fitness, error) {
+	return nil, status.Error(codes.Unimplemented, "method Fit not implemented")
 }
 func (UnimplementedSiblingServer) mustEmbedUnimplementedSiblingServer() {}
 func (UnimplementedSiblingServer) testEmbeddedByValue()                 {}
@@ -730,20 +730,20 @@ func _Sibling_Serving_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Sibling_Keys_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(KeysRequest)
+func _Sibling_Fit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FitRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(SiblingServer).Keys(ctx, in)
+		return srv.(SiblingServer).Fit(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Sibling_Keys_FullMethodName,
+		FullMethod: Sibling_Fit_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(SiblingServer).Keys(ctx, req.(*KeysRequest))
+		return srv.(SiblingServer).Fit(ctx, req.(*FitRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -764,8 +764,8 @@ var Sibling_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Sibling_Serving_Handler,
 		},
 		{
-			MethodName: "Keys",
-			Handler:    _Sibling_Keys_Handler,
+			MethodName: "Fit",
+			Handler:    _Sibling_Fit_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -1210,7 +1210,7 @@ func (m *Downlink) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *KeysRequest) MarshalVT() (dAtA []byte, err error) {
+func (m *FitRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1223,12 +1223,12 @@ func (m *KeysRequest) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *KeysRequest) MarshalToVT(dAtA []byte) (int, error) {
+func (m *FitRequest) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *KeysRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *FitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1243,7 +1243,7 @@ func (m *KeysRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Keyless) MarshalVT() (dAtA []byte, err error) {
+func (m *Fitness) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1256,12 +1256,12 @@ func (m *Keyless) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Keyless) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Fitness) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Keyless) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Fitness) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1273,8 +1273,18 @@ func (m *Keyless) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Satellites != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Satellites))
+	if m.Mirrorless {
+		i--
+		if m.Mirrorless {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Keyless != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Keyless))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -2106,7 +2116,7 @@ func (m *Downlink) SizeVT() (n int) {
 	return n
 }
 
-func (m *KeysRequest) SizeVT() (n int) {
+func (m *FitRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2116,14 +2126,17 @@ func (m *KeysRequest) SizeVT() (n int) {
 	return n
 }
 
-func (m *Keyless) SizeVT() (n int) {
+func (m *Fitness) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Satellites != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Satellites))
+	if m.Keyless != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Keyless))
+	}
+	if m.Mirrorless {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4835,7 +4848,7 @@ func (m *Downlink) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *KeysRequest) UnmarshalVT(dAtA []byte) error {
+func (m *FitRequest) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -4858,10 +4871,10 @@ func (m *KeysRequest) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: KeysRequest: wiretype end group for non-group")
+			return fmt.Errorf("proto: FitRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: KeysRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: FitRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		default:
@@ -4886,7 +4899,7 @@ func (m *KeysRequest) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Keyless) UnmarshalVT(dAtA []byte) error {
+func (m *Fitness) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -4909,17 +4922,17 @@ func (m *Keyless) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Keyless: wiretype end group for non-group")
+			return fmt.Errorf("proto: Fitness: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Keyless: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Fitness: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Satellites", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Keyless", wireType)
 			}
-			m.Satellites = 0
+			m.Keyless = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4929,11 +4942,31 @@ func (m *Keyless) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Satellites |= int32(b&0x7F) << shift
+				m.Keyless |= int32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Mirrorless", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Mirrorless = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

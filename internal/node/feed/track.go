@@ -98,6 +98,18 @@ func (f *Feed) Blind(nation int) bool {
 	return f.Damaged() || f.Hangs() || !f.Abreast(nation) && (filling || f.tracks[nation][msg.Log_CLAIMS].drewLately(time.Now()))
 }
 
+// Unusable reports whether the mirror is of no use for borrowing, by this replica's own fault: its writes
+// hang, or it was lost or is behind the siblings', and has yet to be filled for half of the partners or more.
+func (f *Feed) Unusable() bool {
+	refilling := 0
+	for _, nation := range f.partners() {
+		if claims := &f.tracks[nation][msg.Log_CLAIMS]; !claims.isFilled() && (f.keeper.renewed.Load() || claims.drewLately(time.Now())) {
+			refilling++
+		}
+	}
+	return f.Damaged() || f.keeper.stall.hangs() || refilling > 0 && 2*refilling >= len(f.tracks)-1
+}
+
 // Damaged reports whether the replica has no mirror for now.
 func (f *Feed) Damaged() bool { return f.keeper.damaged.Load() }
 

@@ -1,0 +1,113 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"accord.example/boreal/internal/lab/links"
+	"accord.example/boreal/internal/lab/memnet"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/platform/replica"
+	"accord.example/boreal/internal/station"
+	"accord.example/boreal/internal/world/charter"
+)
+
+// A virtualAccord is real replicas and stations on links of 80 ms, in virtual time. Nation i has station i.
+type virtualAccord struct {
+	*testing.T
+	*links.Network
+	charter *charter.Charter
+	nodes   [][]*Node
+	hosts   map[*Node]*host
+}
+
+// A host is one replica's side of the network, which can silently lose all that is for one address.
+type host struct {
+	*memnet.Network
+	lost atomic.Value // that address
+}
+
+func (h *host) Dial(ctx context.Context, address string) (net.Conn, error) {
+	if h.lost.Load() == address {
+		<-ctx.Done()
+	}
+	conn, err := h.Network.Dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	return lossy{conn, func() bool { return h.lost.Load() == address }}, nil
+}
+
+type lossy struct {
+	net.Conn
+	lost func() bool
+}
+
+func (c lossy) Write(p []byte) (int, error) {
+	if c.lost() {
+		return len(p), nil
+	}
+	return c.Conn.Write(p)
+}
+
+func inVirtualTime(t *testing.T, nations, replicas int, test func(*virtualAccord)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c, keys, err := charter.Reference(charter.Size{Nations: nations, Replicas: replicas, Stations: nations, Satellites: 2})
+		a, under := &virtualAccord{T: t, charter: c, nodes: make([][]*Node, nations), hosts: map[*Node]*host{}}, new(memnet.Network)
+		a.must(err)
+		for nation := range c.Nations {
+			c.Stations[nation].Address = under.Address()
+			for i := range replicas {
+				c.Nations[nation].Replicas[i].Address = under.Address()
+			}
+		}
+		a.must(keys.SignAll(c))
+		a.Network, err = links.StartOver(under, c, links.Conditions{RTT: 80 * time.Millisecond})
+		a.must(err)
+		t.Cleanup(a.Close)
+		still, dir := clock.Fixed(clock.Setting{Mission: c.Start}), t.TempDir()
+		var running sync.WaitGroup
+		t.Cleanup(running.Wait)
+		for nation := range c.Nations {
+			s, err := station.Open(station.Config{Charter: c, Station: nation, Key: keys.Stations[nation], Clock: still, DataDir: dir, Network: under})
+			a.must(err)
+			listener, err := s.Listen("")
+			a.must(err)
+			running.Go(func() { _ = s.Run(t.Context(), listener) })
+			for i, key := range keys.Replicas[nation] {
+				host, dir := &host{Network: under}, filepath.Join(dir, fmt.Sprint(nation, "-", i))
+				a.must(replica.Found(dir))
+				n, err := Open(Config{
+					Charter: c, Nation: nation, Replica: i, Key: key, NationKey: keys.Nations[nation], Dir: dir,
+					Proxy: a.Proxy(nation), Network: host, Clock: still, Log: slog.New(slog.DiscardHandler),
+				})
+				a.must(err)
+				running.Go(func() { _ = n.Run(t.Context()) })
+				a.nodes[nation], a.hosts[n] = append(a.nodes[nation], n), host
+			}
+		}
+		time.Sleep(8 * time.Second)
+		test(a)
+	})
+}
+
+func (a *virtualAccord) must(err error) {
+	a.Helper()
+	if err != nil {
+		a.Fatal(err)
+	}
+}
+
+func (a *virtualAccord) fault(undo func(), err error) func() {
+	a.must(err)
+	return undo
+}
