@@ -11,12 +11,15 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc"
 
+	"accord.example/boreal/internal/lab/memnet"
 	"accord.example/boreal/internal/lab/ports/portstest"
 	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/platform/socket"
 	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/satellite"
 	"accord.example/boreal/internal/station"
@@ -39,6 +42,7 @@ type rig struct {
 	clock   *clock.Clock
 	contact *msg.Contact
 	dir     string
+	network socket.Network
 }
 
 func must[T any](value T, err error) T {
@@ -50,15 +54,26 @@ func must[T any](value T, err error) T {
 
 func newRig(t *testing.T) *rig {
 	t.Parallel()
+	return newRigOver(t, socket.TCP, portstest.Addresses(t, 2)...)
+}
+
+// inVirtualTime is for tests of timeouts, without a satellite.
+func inVirtualTime(t *testing.T, test func(*testing.T, *rig)) {
+	synctest.Test(t, func(t *testing.T) {
+		network := new(memnet.Network)
+		test(t, newRigOver(t, network, network.Address(), network.Address()))
+	})
+}
+
+func newRigOver(t *testing.T, network socket.Network, free ...string) *rig {
 	c, keys, err := charter.Reference(charter.Size{Nations: 3, Replicas: 1, Stations: 3, Satellites: 6})
 	if err != nil {
 		t.Fatal(err)
 	}
 	contacts := antenna.NewPlanner(c, 0).Hour(c.Start.Unix()/3600+1, nil)
 	long := contacts[slices.IndexFunc(contacts, func(c antenna.Contact) bool { return c.End-c.Start >= 480 })]
-	r := &rig{t: t, charter: c, keys: keys, dir: t.TempDir()}
+	r := &rig{t: t, charter: c, keys: keys, dir: t.TempDir(), network: network}
 	r.contact = &msg.Contact{Satellite: int32(long.Satellite), Start: long.Start, End: long.End}
-	free := portstest.Addresses(t, 2)
 	c.Stations[0].Address, c.Satellites[long.Satellite].Address = free[0], free[1]
 	if err := keys.SignAll(c); err != nil {
 		t.Fatal(err)
@@ -100,7 +115,7 @@ func (r *rig) run(run func(context.Context, net.Listener) error, listener net.Li
 
 func (r *rig) startStation(own *clock.Clock) (stop func()) {
 	s := must(station.Open(station.Config{
-		Charter: r.charter, Key: r.keys.Stations[0], Clock: own, DataDir: filepath.Join(r.dir, "station"), LogDir: r.dir,
+		Charter: r.charter, Key: r.keys.Stations[0], Clock: own, DataDir: filepath.Join(r.dir, "station"), LogDir: r.dir, Network: r.network,
 	}))
 	return r.run(s.Run, must(s.Listen("")))
 }

@@ -96,7 +96,7 @@ func (tr trial) restartOddReplicaAsLeader() {
 }
 
 // The other two replicas reach everything, so the nation must go on granting orders and running them.
-func TestALeaderThatReachesNoStationMakesWay(t *testing.T) {
+func TestALeaderThatReachesNoStationSendsThroughItsSiblings(t *testing.T) {
 	long(t)
 	tr, leadAstray := startAstray(t, launch.Config{Speed: passSpeed, Size: charter.Size{Nations: 1, Stations: 3}})
 	tr.granted(0, during("before", tr.hour(8), 1))

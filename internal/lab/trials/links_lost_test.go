@@ -11,6 +11,7 @@ import (
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/platform/knownbug"
+	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/world/charter"
 )
 
@@ -130,9 +131,6 @@ func TestAnOrderThatNobodyLendsForIsRefusedThoughEachReplicaHasLostAnotherLender
 // The leader reaches half of the stations, and its siblings all. An election would hide the bug.
 func TestALeaderRefusesNoOrderThatASiblingCouldSendUp(t *testing.T) {
 	long(t)
-	if knownbug.Racy(t, 248, `refused station_unreachable, though`) {
-		return
-	}
 	tr, leadAstray := startAstray(t, launch.Config{Speed: 1, Size: charter.Size{Nations: 1, Stations: 2, Satellites: 12}})
 	const rangeOf = time.Minute
 	var only client.Pass // no other contact comes before the order's range ends
@@ -149,10 +147,7 @@ func TestALeaderRefusesNoOrderThatASiblingCouldSendUp(t *testing.T) {
 		return unless(false, err, "no satellite has a contact with just one station")
 	})
 	leadAstray(func(c *charter.Charter) { c.Stations[only.Station].Address = "127.0.0.1:1" })
-	tr.await(func(ctx context.Context) error {
-		stations, err := tr.replica(0, 0).Stations(ctx)
-		return unless(err == nil && !stations[only.Station].Reachable || tr.leader(0) != 0, err, "the station is not missed")
-	})
+	time.Sleep(health.UnknownAtMost + time.Second) // a new leader has by then given up any station that it can't reach
 	order := tr.submit(0, client.Request{ID: "order", Satellite: &only.Satellite, NotBefore: only.End, NotAfter: only.End.Add(rangeOf), DurationS: 5})
 	if order.Window == nil {
 		t.Errorf("the order is %s %s, though the leader's siblings reach the station", order.State, order.Reason)
