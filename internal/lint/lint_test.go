@@ -33,6 +33,7 @@ var layers = [][]string{
 	{"node/feed", "node/peers", "platform/replica", "platform/threads", "platform/garbage"},
 	{"wire", "platform/clock", "platform/logbook", "platform/store/disk"},
 	{"platform/socket"},
+	{"rules/control"},
 	{"rules/lending", "compat"},
 	{"rules/ledger", "rules/mirror", "rules/onboard"},
 	{"rules/escrow", "rules/chain", "world/antenna", "rules/timekeeping", "rules/health"},
@@ -138,7 +139,7 @@ func TestImportsPointDownwards(t *testing.T) {
 func TestPurePackagesArePure(t *testing.T) {
 	facts := []string{"world/charter", "world/orbit", "world/msg", "world/release", "platform/store"}
 	eachSource(t, func(name, pkg string, file *ast.File) {
-		if !slices.Contains(pure, pkg) {
+		if !slices.Contains(pure, pkg) && path.Dir(pkg) != "rules/control" {
 			return
 		}
 		allowed := map[string][]string{} // by the name that the file uses
