@@ -207,10 +207,10 @@ func (b *Booker) book(now time.Duration) Book {
 	if ln.sent == nil {
 		ln.sent = map[ledger.Contact]sent{}
 	}
-	byteSeconds := time.Duration(ln.signed.bytes()) * time.Second
-	ln.sent[to.Contact] = sent{b.streams[to.Station], ln.revision, now + byteSeconds/refreshBytesPerSecond}
+	size := time.Duration(ln.signed.bytes()) * time.Second
+	ln.sent[to.Contact] = sent{b.streams[to.Station], ln.revision, now + size/refreshBytesPerSecond}
 	if to.rush {
-		b.rushPaid, b.rushed = max(b.rushPaid, now)+byteSeconds/rushBytesPerSecond, b.satellite
+		b.rushPaid, b.rushed = max(b.rushPaid, now)+size/rushBytesPerSecond, b.satellite
 	}
 	return Book{b.satellite, to.Contact, ln.version, ln.signed}
 }
