@@ -1,8 +1,10 @@
 package ledger
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"iter"
 	"slices"
 
 	"accord.example/boreal/internal/platform/store"
@@ -12,9 +14,31 @@ import (
 // These bound what one checksum reads. Each goes on where the last stopped.
 const checksumRecords, checksumBytes = 256, 256 << 10
 
+// unswept are the prefixes of Raft's own keys, which differ between replicas, and of the logs and the orders' history. That history is
+// nearly all of the store. To read it would take months, and would keep blocks in the cache that nobody has asked for.
+var unswept = []byte{0, 'f', endedPrefix, idPrefix, submittedPrefix, dayPrefix}
+
+// sweep yields the other records, from a key on.
+func sweep(r store.Reader, from []byte) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		for _, skipped := range append(slices.Sorted(slices.Values(unswept)), 0xff) {
+			if bytes.Compare(from, key(skipped)) < 0 {
+				for k, value := range r.Scan(from, key(skipped)) {
+					if !yield(k, value) {
+						return
+					}
+				}
+			}
+			if after := key(skipped + 1); bytes.Compare(from, after) < 0 {
+				from = after
+			}
+		}
+	}
+}
+
 // TakeChecksum lets replicas tell whether their stores agree, so all must call it after the same batches. Each
 // checksum includes the one before, so a difference never goes away. The logs' hashes cover every grant, change of
-// state and deed at once. The rest of the store is covered a part at a time.
+// state and deed at once. The records that later decisions rest on are covered a part at a time.
 func TakeChecksum(s store.Store, nation int) []byte {
 	sum := sha256.New()
 	add := func(field []byte) {
@@ -29,12 +53,8 @@ func TakeChecksum(s store.Store, nation int) []byte {
 		_, hash := logOf(nation, kind).End(s)
 		add(hash)
 	}
-	from := decode(last, new(Checksum)).NextKey
-	if len(from) == 0 {
-		from = []byte{1} // the keys before are Raft's, and differ between replicas
-	}
 	next, records, bytes := new(Checksum), 0, 0
-	for k, value := range s.Scan(from, nil) {
+	for k, value := range sweep(s, decode(last, new(Checksum)).NextKey) {
 		if records == checksumRecords || bytes > checksumBytes {
 			next.NextKey = slices.Clone(k)
 			break
