@@ -40,6 +40,8 @@ So the `Drain` restarts the replicas itself, and the ledger opens under whicheve
 With four nations on four cores, beside two other Accords, an upgrade took 0.5 to 1.0 s, and the longest wait of 2,846 orders was 0.9 s. The ledgers
 were small. Loading and migrating take longer with more live orders, and that was not measured.
 
+We first let a release migrate only the one before it. A backup outlives that, so the migrations are kept by version, and chained.
+
 ## 164d889 on the wire
 It skips a notice that it doesn't know, for good, so no mix with it is safe. Wire 11 refuses it at the handshake. From 11 on a certificate states a range.
 
@@ -48,3 +50,6 @@ A test compares descriptors, and not `buf breaking`, so that it runs with `go te
 
 ## Checksums
 They are ff3034a's. The node takes them, and not `Ledger.Apply`, so the simulator doesn't pay for them.
+
+At first they swept the whole store. `TestAReplicaWhoseLedgerRotsHealsWithNobodyToRestartIt` then failed 2 runs in 10: the sweep had put the orders' history
+in Pebble's cache, which hid the damage to its tables. The sweep now leaves out that history, which at 256 records a minute it would have taken months to read.

@@ -56,13 +56,13 @@ func versionCommand() *cobra.Command {
 			if asJSON {
 				return json.NewEncoder(cmd.OutOrStdout()).Encode(map[string]any{
 					"commit": release.Commit(), "go": runtime.Version(), "platform": platform,
-					"ledger": release.Ledger, "previous_ledger": release.PreviousLedger, "wire": release.Wire, "oldest_wire": release.OldestWire,
+					"ledger": release.Ledger, "oldest_ledger": release.OldestLedger, "wire": release.Wire, "oldest_wire": release.OldestWire,
 					"replica_disk": release.ReplicaDisk, "backup": release.Backup, "satellite_disk": release.SatelliteDisk,
 					"station_disk": release.StationDisk, "mirror": release.Mirror, "charter": release.Charter, "lab_folder": release.LabFolder,
 				})
 			}
 			cmd.Printf("boreal, from commit %s, built with %s for %s\n", release.Commit(), runtime.Version(), platform)
-			cmd.Printf("ledger %d, which migrates %d\n", release.Ledger, release.PreviousLedger)
+			cmd.Printf("ledger %d, which opens all from %d on\n", release.Ledger, release.OldestLedger)
 			cmd.Printf("wire %d, which works with no program older than wire %d\n", release.Wire, release.OldestWire)
 			cmd.Printf("replica disk %d, backup %d, %s, %s, mirror %d, charter %d, lab folder %d\n",
 				release.ReplicaDisk, release.Backup, release.SatelliteDisk, release.StationDisk, release.Mirror, release.Charter, release.LabFolder)

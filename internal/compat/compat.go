@@ -8,7 +8,7 @@
 //
 // The old program applies all up to the Drain, and the new one all from there on. Version 40 has no Drain. Its
 // stretch ends at the Upgrade, and v40 is a copy of its rules, cut down to Load and Apply, which nobody may edit.
-// The release after this one deletes that copy.
+// It is the only such copy that any release needs.
 package compat
 
 import (
@@ -26,8 +26,8 @@ import (
 // frozenVersion is that of v40. Its batches don't say so.
 const frozenVersion = 40
 
-// ErrNotDrained means that the log may have entries that only the release before can apply.
-var ErrNotDrained = errors.New(`the ledger is the previous release's, and was not drained: ` +
+// ErrNotDrained means that the log may have entries that only an earlier release can apply.
+var ErrNotDrained = errors.New(`the ledger is an earlier release's, and was not drained: ` +
 	`run "boreal upgrade apply" if most of the nation's replicas still serve, and otherwise start them with that release first`)
 
 // An Entry is one of the log, of any version.
@@ -85,7 +85,7 @@ func (a *Applier) Apply(s store.Store, l *ledger.Ledger, e Entry) (_ *ledger.Led
 	switch {
 	case e.Upgrade != nil:
 		stopped := stage.Drained || stage.Version == frozenVersion
-		if !stopped || e.Upgrade.Drains != stage.Drains || e.Version != stage.Version && e.Version != stage.Version+1 {
+		if !stopped || e.Upgrade.Drains != stage.Drains || e.Version < stage.Version {
 			return l, nil, nil
 		}
 		l, err = a.upgrade(s, e.Version)

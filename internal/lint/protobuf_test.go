@@ -19,10 +19,10 @@ import (
 	"accord.example/boreal/internal/world/release"
 )
 
-// lastRelease reads the messages of the last release. "Making a release" in docs/upgrades.md has the command that saves them.
-func lastRelease(t *testing.T) *descriptorpb.FileDescriptorSet {
+// messagesOf reads those of the release with some version of the ledger. "Making a release" in docs/upgrades.md has the command that saves them.
+func messagesOf(t *testing.T, version int) *descriptorpb.FileDescriptorSet {
 	set := new(descriptorpb.FileDescriptorSet)
-	data, err := os.ReadFile("testdata/last-release.binpb")
+	data, err := os.ReadFile(fmt.Sprintf("testdata/ledger-%d.binpb", version))
 	if err == nil {
 		err = proto.Unmarshal(data, set)
 	}
@@ -113,9 +113,11 @@ func signature(m protoreflect.MethodDescriptor) string {
 	return fmt.Sprintln(m.IsStreamingClient(), m.Input().FullName(), m.IsStreamingServer(), m.Output().FullName())
 }
 
-func TestMessagesStillMeanWhatTheLastReleaseMeant(t *testing.T) {
-	for _, broken := range breaks(t, lastRelease(t), release.OldestWire < release.Wire) {
-		t.Error(broken)
+func TestMessagesStillMeanWhatEachReleaseMeant(t *testing.T) {
+	for version := release.OldestLedger; version < release.Ledger; version++ {
+		for _, broken := range breaks(t, messagesOf(t, version), version == release.Ledger-1 && release.OldestWire < release.Wire) {
+			t.Errorf("since ledger %d, %s", version, broken)
+		}
 	}
 }
 
@@ -129,7 +131,7 @@ func TestBreakingChangesOfMessagesAreFound(t *testing.T) {
 			m.Field[0].Name, m.Field[1].Name = m.Field[1].Name, m.Field[0].Name
 		},
 	} {
-		older := lastRelease(t)
+		older := messagesOf(t, release.OldestLedger)
 		for _, file := range older.File {
 			for _, message := range file.MessageType {
 				if message.GetName() == "Span" {

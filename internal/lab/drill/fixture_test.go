@@ -108,7 +108,7 @@ func makeFixture(t *testing.T) {
 	for _, output := range outputs {
 		err = errors.Join(err, os.Remove(output))
 	}
-	must(t, errors.Join(err, fixture.Save(release.PreviousLedger, dir)))
+	must(t, errors.Join(err, fixture.Save(release.Ledger-1, dir)))
 }
 
 // administer gives a ledger what no workload does: tokens, a policy, a gift, and a vote that stays open.

@@ -1,9 +1,12 @@
 package drill
 
 import (
+	"cmp"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -25,12 +28,27 @@ func long(t *testing.T) {
 	t.Parallel()
 }
 
-func unpackFixture(t *testing.T) (dir string, saved *Result) {
-	dir = t.TempDir()
-	must(t, fixture.Unpack(release.PreviousLedger, dir))
-	saved, err := Load(filepath.Join(dir, fixture.RecordDir))
-	must(t, err)
-	return dir, saved
+// accords has a place for each that may run at once. One takes nearly two cores with its drill, and is judged by the wall clock.
+var accords = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
+
+func awaitCores(t *testing.T) {
+	t.Parallel()
+	accords <- struct{}{}
+	t.Cleanup(func() { <-accords })
+}
+
+// eachFixture runs a test on a copy of each earlier release's fixture.
+func eachFixture(t *testing.T, binary string, test func(t *testing.T, binary, dir string, saved *Result)) {
+	for version := release.OldestLedger; version < release.Ledger; version++ {
+		t.Run(fmt.Sprint("ledger ", version), func(t *testing.T) {
+			awaitCores(t)
+			dir := t.TempDir()
+			must(t, fixture.Unpack(version, dir))
+			saved, err := Load(filepath.Join(dir, fixture.RecordDir))
+			must(t, err)
+			test(t, binary, dir, saved)
+		})
+	}
 }
 
 // The last release played a drill's first part (see makeFixture), and this one plays the rest. The audit judges both as one.
@@ -38,10 +56,14 @@ func TestAnAccordOfTheLastReleaseGoesOn(t *testing.T) {
 	if long(t); *lastRelease != "" {
 		makeFixture(t)
 	}
-	dir, saved := unpackFixture(t)
+	eachFixture(t, launchtest.Binary(t), finishDrill)
+}
+
+func finishDrill(t *testing.T, binary, dir string, saved *Result) {
 	w, run := saved.Workload, saved.Record.Run
+	addRan(saved.Record)
 	told := slices.Clone(saved.Record.Exchanges)
-	accord, err := launch.Start(t.Context(), launchConfig(w, dir, launchtest.Binary(t)))
+	accord, err := launch.Start(t.Context(), launchConfig(w, dir, binary))
 	must(t, err)
 	defer accord.Stop()
 	d, err := newLabDrill(without(w, func(e workload.Event) bool { return e.At <= stoppedAt && (e.Fault == nil || e.At != revokedAt) }),
@@ -105,6 +127,27 @@ func checkOldGrants(t *testing.T, told []record.Exchange, r *record.Record, resu
 	}
 }
 
+// addRan gives ledger 40's answers the field `ran`, which they lack, as their states and reasons implied it.
+func addRan(r *record.Record) {
+	add := func(ran *string, state record.State, reason string) {
+		if state == record.Executed {
+			*ran = cmp.Or(*ran, "yes")
+		} else if state.Ended() {
+			*ran = cmp.Or(*ran, map[string]string{"cut_short": "partly", "no_record": "unknown"}[reason], "no")
+		}
+	}
+	for _, x := range r.Exchanges {
+		if o := x.Order; o != nil {
+			add(&o.Ran, o.State, o.Reason)
+		}
+	}
+	for _, s := range r.Sightings {
+		if c := s.Shown; c != nil {
+			add(&c.Ran, c.State, c.Reason)
+		}
+	}
+}
+
 // joinParts tells a record of the stop between its two parts, and dates the first part's logs as the second's are.
 func joinParts(r *record.Record, first record.Run, resumed time.Duration) {
 	for i, f := range r.Faults {
@@ -142,18 +185,21 @@ func joinParts(r *record.Record, first record.Run, resumed time.Duration) {
 
 func TestABackupOfTheLastReleaseIsRestored(t *testing.T) {
 	long(t)
-	dir, saved := unpackFixture(t)
+	eachFixture(t, launchtest.Binary(t), restoreBackup)
+}
+
+func restoreBackup(t *testing.T, binary, dir string, saved *Result) {
 	data := filepath.Join(dir, fixture.AccordDir, "data")
 	disks, _ := filepath.Glob(filepath.Join(data, "nation-1-*"))
 	for _, disk := range disks {
 		must(t, os.RemoveAll(disk))
 	}
-	out, err := exec.Command(launchtest.Binary(t), "restore", filepath.Join(dir, fixture.BackupFile), "--data", disks[0],
+	out, err := exec.Command(binary, "restore", filepath.Join(dir, fixture.BackupFile), "--data", disks[0],
 		"--keep-token-file", filepath.Join(dir, fixture.AccordDir, "keys", "nation-1.token")).CombinedOutput()
 	if err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
-	desk := launchtest.Client(t, launchtest.Start(t, launchConfig(saved.Workload, dir, "")), 1)
+	desk := launchtest.Client(t, launchtest.Start(t, launchConfig(saved.Workload, dir, binary)), 1)
 	restored, checked := map[string]record.Order{}, 0
 	for order, err := range desk.AllOrders(t.Context(), client.OrderFilter{}) {
 		must(t, err)

@@ -46,7 +46,7 @@ func buildNextRelease(t *testing.T) (binary string) {
 	edit("rules/onboard/migrations.go", fmt.Sprintf("func init() { DiskMigrations[%q] = func(map[string][]byte) error { return nil } }", release.SatelliteDisk))
 	edit("rules/ledger/ledger.go", "", "batch.DelayS", "(batch.DelayS + 60)")
 	edit("rules/ledger/keys.go", `func init() {
-		migrations = []func(*Ledger){func(l *Ledger) {
+		migrations[`+fmt.Sprint(release.Ledger+1)+`] = []func(*Ledger){func(l *Ledger) {
 			moved := store.NewMemory()
 			for k, value := range scan(l.store, 'o') { moved.Set(append([]byte{livePrefix}, k[1:]...), value) }
 			for k, value := range moved.Scan(nil, nil) { l.store.Set(k, value) }
@@ -89,8 +89,10 @@ func TestTheNextRelease(t *testing.T) {
 	}
 	next := buildNextRelease(t) // before any test that goes by the wall clock has begun
 	t.Parallel()
-	t.Run("nations upgrade in turn", func(t *testing.T) { t.Parallel(); upgradeInTurn(t, next) })
-	t.Run("a careless operator", func(t *testing.T) { t.Parallel(); upgradeCarelessly(t, next) })
+	t.Run("nations upgrade in turn", func(t *testing.T) { awaitCores(t); upgradeInTurn(t, next) })
+	t.Run("a careless operator", func(t *testing.T) { awaitCores(t); upgradeCarelessly(t, next) })
+	t.Run("older Accords go on", func(t *testing.T) { t.Parallel(); eachFixture(t, next, finishDrill) })
+	t.Run("older backups are restored", func(t *testing.T) { t.Parallel(); eachFixture(t, next, restoreBackup) })
 }
 
 // Each nation upgrades in the middle of its hungry hour. Half of the stations and satellites go before the nations, and half after.

@@ -11,13 +11,15 @@ import (
 	"accord.example/boreal/internal/world/release"
 )
 
-// migrations bring a store of release.PreviousLedger up to this version. They run in this order, in one entry
-// of the log and before Load, so the ledger that they get has only its charter, self, totals and store.
-var migrations = []func(l *Ledger){}
+// migrations has, by version, what brings a store of the version before up to it. None is ever removed. They run in order,
+// in one entry of the log and before Load, so the ledger that they get has only its charter, self, totals and store.
+var migrations = map[uint32][]func(l *Ledger){
+	41: {},
+}
 
 const upgradePrefix = 'z' // "stage": Stage; "checksum": the last Checksum; nation: the wire version that it reads
 
-// ReadTotals returns the totals of a store of this version or the one before. They are nil if it is empty.
+// ReadTotals returns the totals of a store of this version or an earlier one. They are nil if it is empty.
 func ReadTotals(r store.Reader) *Totals {
 	if value, ok := r.Get(totalsKey); ok {
 		return decode(value, new(Totals))
@@ -38,8 +40,8 @@ func CheckVersion(version uint32) error {
 	switch {
 	case version > release.Ledger:
 		return fmt.Errorf("the ledger is of version %d, and this program knows only up to %d: install the later release", version, release.Ledger)
-	case version < release.PreviousLedger:
-		return fmt.Errorf("the ledger is of version %d, and this program migrates only %d: upgrade by one release at a time", version, release.PreviousLedger)
+	case version < release.OldestLedger:
+		return fmt.Errorf("the ledger is of version %d, and no release has opened one before %d: run the build that wrote it", version, release.OldestLedger)
 	}
 	return nil
 }
@@ -73,22 +75,22 @@ func (l *Ledger) Drain(s store.Store, by string) {
 // Migrate brings a store up to this version, unless it is there, and ends its drain.
 func Migrate(c *charter.Charter, nation int, s store.Store) {
 	l := &Ledger{charter: c, self: nation, totals: ReadTotals(s), store: s}
-	if l.totals.Version == release.PreviousLedger {
-		for _, migrate := range migrations {
+	for l.totals.Version < release.Ledger {
+		l.totals.Version++
+		for _, migrate := range migrations[l.totals.Version] {
 			migrate(l)
 		}
-		l.totals.Version = release.Ledger
-		sayWire(s, nation)
 	}
+	sayWire(s, nation)
 	l.note("", "upgrade", "went on at version %d", l.totals.Version)
 	s.Set(totalsKey, msg.Encode(l.totals))
 	saveStage(s, false, ReadStage(s).Drains)
 }
 
-// admitBackup readies a backup of the release before for its Upgrade. No log comes with it, so it is as good as drained.
+// admitBackup readies a backup of an earlier release for its Upgrade. No log comes with it, so it is as good as drained.
 func admitBackup(s store.Store) error {
 	stage := ReadStage(s)
-	if stage.Version == release.PreviousLedger {
+	if stage.Version < release.Ledger {
 		saveStage(s, true, stage.Drains)
 	}
 	return CheckVersion(stage.Version)

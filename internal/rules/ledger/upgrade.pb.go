@@ -138,7 +138,7 @@ func (x *Drain) GetBy() string {
 	return ""
 }
 
-// An Upgrade starts a drained ledger again at its batch's version, which is the same or the next.
+// An Upgrade starts a drained ledger again at its batch's version, which is the same or a later one.
 type Upgrade struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Drains        uint64                 `protobuf:"varint,1,opt,name=drains,proto3" json:"drains,omitempty"` // as in Drain

@@ -1,17 +1,20 @@
 // Package release has the number of every format that this program stores or sends.
 //
-// A release opens all that the one before it stored, and refuses what a later one did.
+// A release opens all that earlier ones stored, and refuses what a later one did.
 // docs/upgrades.md says what a change of each number takes.
 package release
 
-import "runtime/debug"
+import (
+	"runtime/debug"
+	"sync"
+)
 
 const (
 	// Ledger is the version of a ledger's records, and of the rules that write them. It rises with any
 	// change to what a command does.
 	Ledger = 41
-	// PreviousLedger is the version that this program migrates.
-	PreviousLedger = Ledger - 1
+	// OldestLedger is the first version that was released. This program migrates it, and all after it.
+	OldestLedger = 40
 
 	// Wire is the version of all that processes send each other: the services and the signed records.
 	// It rises with any new kind of call or record.
@@ -38,8 +41,8 @@ const (
 )
 
 // Commit names the source that this program was built from, with a + if that had been changed. It is
-// "unknown" unless `go build` ran in a git checkout.
-func Commit() string {
+// "unknown" unless `go build` ran in a git checkout, with -buildvcs left on.
+var Commit = sync.OnceValue(func() string {
 	commit, changed := "unknown", ""
 	if info, ok := debug.ReadBuildInfo(); ok {
 		for _, setting := range info.Settings {
@@ -52,4 +55,4 @@ func Commit() string {
 		}
 	}
 	return commit + changed
-}
+})
