@@ -9,6 +9,7 @@ import (
 const (
 	Revoke = "revoke"
 	Grant  = "grant"
+	Renew  = "renew" // nobody proposes one: the nations void lapsed votes to revoke by themselves
 )
 
 // A Proposal is a motion as one nation puts it. Nations that propose the same
@@ -27,25 +28,31 @@ type Proposal struct {
 	Nation     int     `json:"nation" doc:"Whose mandate"`
 	Mandate    *uint32 `json:"mandate,omitempty" doc:"Left out: revoke the present one, or grant the next"`
 	Satellites []int   `json:"satellites,omitzero" doc:"Left out: all. An empty list is refused"`
-	Key        []byte  `json:"key,omitzero" doc:"For grant: the new mandate's Ed25519 public key. Left out: the one that signs the nation's votes now"`
+	Key        []byte  `json:"key,omitzero" doc:"For grant: the new mandate's Ed25519 public key, which most of the nation's replicas must hold already. Left out: the one that signs the nation's votes now"`
 	Reinstates bool    `json:"reinstates,omitzero" doc:"For grant: lift every revocation on its satellites that this nation has seen carry or has voted for. Without it, a grant lifts those that have carried, and only if the nation commands none of its satellites"`
 	Reason     string  `json:"reason,omitempty"`
 }
 
-// A Motion revokes a mandate or grants one, once a majority has voted for it.
+// A Motion revokes a mandate or grants one, once a majority has voted for it. Among four nations or more, a grant
+// then carries as soon as the nodes of more than two thirds have signed it, which they do by themselves.
 type Motion struct {
-	ID         string   `json:"id" doc:"The same at every nation"`
-	Kind       string   `json:"kind" enum:"revoke,grant"`
-	Nation     int      `json:"nation"`
-	Mandate    uint32   `json:"mandate"`
-	Satellites []int    `json:"satellites,omitempty" doc:"Left out: all"`
-	Key        []byte   `json:"key,omitempty"`
-	Continues  []uint32 `json:"continues,omitempty" doc:"For a grant: the earliest mandate that its voters did not know to be revoked, on all its satellites or on each. To revoke that one ends this one too. Left out: none"`
-	Lifts      []int    `json:"lifts,omitempty" doc:"For a grant: the satellites on which it lifts a revocation. Left out: none"`
-	Reason     string   `json:"reason,omitempty"`
-	Voters     []int    `json:"voters"`
-	Needed     int      `json:"needed"`
-	Carried    bool     `json:"carried"`
+	ID            string   `json:"id" doc:"The same at every nation"`
+	Kind          string   `json:"kind" enum:"revoke,grant,renew"`
+	Nation        int      `json:"nation"`
+	Mandate       uint32   `json:"mandate"`
+	Satellites    []int    `json:"satellites,omitempty" doc:"Left out: all"`
+	Key           []byte   `json:"key,omitempty"`
+	Continues     []uint32 `json:"continues,omitempty" doc:"For a grant: the earliest mandate that its voters did not know to be revoked, on all its satellites or on each. To revoke that one ends this one too. Left out: none"`
+	Lifts         []int    `json:"lifts,omitempty" doc:"For a grant: the satellites on which it lifts a revocation. Left out: none"`
+	Reason        string   `json:"reason,omitempty"`
+	Voters        []int    `json:"voters"`
+	Needed        int      `json:"needed"`
+	Carried       bool     `json:"carried"`
+	Follows       uint32   `json:"follows,omitempty" doc:"For a grant: the nation's newest mandate when it was put"`
+	Failed        bool     `json:"failed,omitempty" doc:"It takes no more votes, since another ruling came first or its votes have lapsed. Propose it again if it is still wanted"`
+	SignersNeeded int      `json:"signers_needed,omitempty" doc:"How many nations must be in touch to sign it, once it has its votes. Left out: votes alone carry it"`
+	Signers       []int    `json:"signers,omitempty" doc:"The nations that signed it, once it has carried"`
+	Place         uint64   `json:"place,omitempty" doc:"Its place in the Accord's sequence of rulings, once it has carried"`
 }
 
 // A Mandate is a nation's right to command some satellites.

@@ -54,10 +54,13 @@ func (d *desk) fleetRows(ctx context.Context, status *client.Status, names []str
 		return append(rows, [2]string{"motions", "unknown: " + err.Error()})
 	}
 	for _, m := range motions {
-		if !m.Carried {
+		if !m.Carried && !m.Failed {
 			ours := "without ours"
 			if slices.Contains(m.Voters, status.Nation) {
 				ours = "with ours"
+			}
+			if awaitsSigners(m) {
+				ours += fmt.Sprintf("; it carries once %d nations are in touch", m.SignersNeeded)
 			}
 			rows = append(rows, [2]string{"open motion", fmt.Sprintf("%s: %s %s, %d of %d votes, %s", m.ID, m.Kind, names[m.Nation], len(m.Voters), m.Needed, ours)})
 		}

@@ -36,12 +36,13 @@ var layers = [][]string{
 	{"rules/lending"},
 	{"rules/ledger", "rules/mirror", "rules/onboard"},
 	{"rules/escrow", "rules/chain", "world/antenna", "rules/timekeeping"},
+	{"rules/sequence"},
 	{"world/charter"},
 	{"world/orbit", "world/msg", "platform/store", "platform/durable", "platform/strict", "platform/knownbug"},
 	{"client"},
 }
 
-var pure = []string{"rules/escrow", "rules/ledger", "rules/lending", "rules/onboard", "rules/chain", "rules/mirror", "world/antenna", "rules/timekeeping"}
+var pure = []string{"rules/sequence", "rules/escrow", "rules/ledger", "rules/lending", "rules/onboard", "rules/chain", "rules/mirror", "world/antenna", "rules/timekeeping"}
 
 // harmless are the packages from elsewhere that a pure one may import. Where
 // names are listed, it may use only those.

@@ -36,19 +36,35 @@ func (k *keyring) add(key ed25519.PrivateKey) { k.keys[string(key.Public().(ed25
 func (k *keyring) find(public ed25519.PublicKey) (ed25519.PrivateKey, error) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.keys[string(public)] == nil && k.dir != "" && (!k.sought[string(public)] || time.Since(k.lastRead) > time.Second) {
-		k.sought[string(public)], k.lastRead = true, time.Now()
-		names, _ := fs.Glob(os.DirFS(k.dir), "*.key") // the folder's own name is no pattern
-		for _, name := range names {
-			if key, err := charter.LoadKey(filepath.Join(k.dir, name)); err == nil {
-				k.add(key)
-			}
-		}
+	if k.keys[string(public)] == nil && (!k.sought[string(public)] || time.Since(k.lastRead) > time.Second) {
+		k.sought[string(public)] = true
+		k.read()
 	}
 	if key := k.keys[string(public)]; key != nil {
 		return key, nil
 	}
 	return nil, fmt.Errorf("the key of the nation's mandate (%x) is missing: put it in the --mandate-keys folder, readable only by its owner", public)
+}
+
+// read adds the keys that are in the folder. The caller holds mu.
+func (k *keyring) read() {
+	if k.lastRead = time.Now(); k.dir == "" {
+		return
+	}
+	names, _ := fs.Glob(os.DirFS(k.dir), "*.key") // the folder's own name is no pattern
+	for _, name := range names {
+		if key, err := charter.LoadKey(filepath.Join(k.dir, name)); err == nil {
+			k.add(key)
+		}
+	}
+}
+
+// findAfresh looks for a key that may have been put in the folder a moment ago. It returns nil if it is not there.
+func (k *keyring) findAfresh(public ed25519.PublicKey) ed25519.PrivateKey {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.read()
+	return k.keys[string(public)]
 }
 
 // findAny returns the first that it has of some keys. If there are none, it needs none.

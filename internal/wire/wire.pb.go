@@ -281,7 +281,8 @@ type Carried struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Certificates  []*msg.Certificate     `protobuf:"bytes,1,rep,name=certificates,proto3" json:"certificates,omitempty"` // those about the caller first
 	Votes         []*msg.Signed          `protobuf:"bytes,2,rep,name=votes,proto3" json:"votes,omitempty"`
-	Digest        []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"` // of the other fields, which are left out if the caller knows it
+	Digest        []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`     // of the other fields, which are left out if the caller knows it
+	Assents       []*msg.Assents         `protobuf:"bytes,360,rep,name=assents,proto3" json:"assents,omitempty"` // for the open place in the sequence of rulings
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -337,6 +338,66 @@ func (x *Carried) GetDigest() []byte {
 	return nil
 }
 
+func (x *Carried) GetAssents() []*msg.Assents {
+	if x != nil {
+		return x.Assents
+	}
+	return nil
+}
+
+// KeySignatures are on a KeyHeld. They are empty if the replica lacks the key.
+type KeySignatures struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ByKey         []byte                 `protobuf:"bytes,1,opt,name=by_key,json=byKey,proto3" json:"by_key,omitempty"`
+	ByReplica     []byte                 `protobuf:"bytes,2,opt,name=by_replica,json=byReplica,proto3" json:"by_replica,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeySignatures) Reset() {
+	*x = KeySignatures{}
+	mi := &file_internal_wire_wire_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeySignatures) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeySignatures) ProtoMessage() {}
+
+func (x *KeySignatures) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_wire_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeySignatures.ProtoReflect.Descriptor instead.
+func (*KeySignatures) Descriptor() ([]byte, []int) {
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *KeySignatures) GetByKey() []byte {
+	if x != nil {
+		return x.ByKey
+	}
+	return nil
+}
+
+func (x *KeySignatures) GetByReplica() []byte {
+	if x != nil {
+		return x.ByReplica
+	}
+	return nil
+}
+
 type Cursor struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Nation int32                  `protobuf:"varint,1,opt,name=nation,proto3" json:"nation,omitempty"`
@@ -354,7 +415,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_internal_wire_wire_proto_msgTypes[6]
+	mi := &file_internal_wire_wire_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -366,7 +427,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[6]
+	mi := &file_internal_wire_wire_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -379,7 +440,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Cursor) GetNation() int32 {
@@ -436,7 +497,7 @@ type Taken struct {
 
 func (x *Taken) Reset() {
 	*x = Taken{}
-	mi := &file_internal_wire_wire_proto_msgTypes[7]
+	mi := &file_internal_wire_wire_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -448,7 +509,7 @@ func (x *Taken) String() string {
 func (*Taken) ProtoMessage() {}
 
 func (x *Taken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[7]
+	mi := &file_internal_wire_wire_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -461,7 +522,7 @@ func (x *Taken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Taken.ProtoReflect.Descriptor instead.
 func (*Taken) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Taken) GetLastDeed() uint64 {
@@ -528,7 +589,7 @@ type ToStation struct {
 
 func (x *ToStation) Reset() {
 	*x = ToStation{}
-	mi := &file_internal_wire_wire_proto_msgTypes[8]
+	mi := &file_internal_wire_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +601,7 @@ func (x *ToStation) String() string {
 func (*ToStation) ProtoMessage() {}
 
 func (x *ToStation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[8]
+	mi := &file_internal_wire_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +614,7 @@ func (x *ToStation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ToStation.ProtoReflect.Descriptor instead.
 func (*ToStation) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ToStation) GetAbout() isToStation_About {
@@ -644,7 +705,7 @@ type Booking struct {
 
 func (x *Booking) Reset() {
 	*x = Booking{}
-	mi := &file_internal_wire_wire_proto_msgTypes[9]
+	mi := &file_internal_wire_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +717,7 @@ func (x *Booking) String() string {
 func (*Booking) ProtoMessage() {}
 
 func (x *Booking) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[9]
+	mi := &file_internal_wire_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +730,7 @@ func (x *Booking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Booking.ProtoReflect.Descriptor instead.
 func (*Booking) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Booking) GetSatellite() int32 {
@@ -721,7 +782,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_wire_wire_proto_msgTypes[10]
+	mi := &file_internal_wire_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -733,7 +794,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[10]
+	mi := &file_internal_wire_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -746,7 +807,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Reply) GetSatellite() int32 {
@@ -792,7 +853,7 @@ type FromStation struct {
 
 func (x *FromStation) Reset() {
 	*x = FromStation{}
-	mi := &file_internal_wire_wire_proto_msgTypes[11]
+	mi := &file_internal_wire_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +865,7 @@ func (x *FromStation) String() string {
 func (*FromStation) ProtoMessage() {}
 
 func (x *FromStation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[11]
+	mi := &file_internal_wire_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -817,7 +878,7 @@ func (x *FromStation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FromStation.ProtoReflect.Descriptor instead.
 func (*FromStation) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FromStation) GetAbout() isFromStation_About {
@@ -922,7 +983,7 @@ type Downlinked struct {
 
 func (x *Downlinked) Reset() {
 	*x = Downlinked{}
-	mi := &file_internal_wire_wire_proto_msgTypes[12]
+	mi := &file_internal_wire_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +995,7 @@ func (x *Downlinked) String() string {
 func (*Downlinked) ProtoMessage() {}
 
 func (x *Downlinked) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[12]
+	mi := &file_internal_wire_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1008,7 @@ func (x *Downlinked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Downlinked.ProtoReflect.Descriptor instead.
 func (*Downlinked) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Downlinked) GetContactStart() int64 {
@@ -976,7 +1037,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_internal_wire_wire_proto_msgTypes[13]
+	mi := &file_internal_wire_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1049,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[13]
+	mi := &file_internal_wire_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1062,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Plan) GetSatellite() int32 {
@@ -1039,7 +1100,7 @@ type Uplink struct {
 
 func (x *Uplink) Reset() {
 	*x = Uplink{}
-	mi := &file_internal_wire_wire_proto_msgTypes[14]
+	mi := &file_internal_wire_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1112,7 @@ func (x *Uplink) String() string {
 func (*Uplink) ProtoMessage() {}
 
 func (x *Uplink) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[14]
+	mi := &file_internal_wire_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1125,7 @@ func (x *Uplink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Uplink.ProtoReflect.Descriptor instead.
 func (*Uplink) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Uplink) GetAbout() isUplink_About {
@@ -1126,7 +1187,7 @@ type Downlink struct {
 
 func (x *Downlink) Reset() {
 	*x = Downlink{}
-	mi := &file_internal_wire_wire_proto_msgTypes[15]
+	mi := &file_internal_wire_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1199,7 @@ func (x *Downlink) String() string {
 func (*Downlink) ProtoMessage() {}
 
 func (x *Downlink) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[15]
+	mi := &file_internal_wire_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1212,7 @@ func (x *Downlink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Downlink.ProtoReflect.Descriptor instead.
 func (*Downlink) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Downlink) GetNation() int32 {
@@ -1177,7 +1238,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_internal_wire_wire_proto_msgTypes[16]
+	mi := &file_internal_wire_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1250,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[16]
+	mi := &file_internal_wire_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1263,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ProbeRequest) GetKeyless() int32 {
@@ -1224,7 +1285,7 @@ type Reached struct {
 
 func (x *Reached) Reset() {
 	*x = Reached{}
-	mi := &file_internal_wire_wire_proto_msgTypes[17]
+	mi := &file_internal_wire_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1297,7 @@ func (x *Reached) String() string {
 func (*Reached) ProtoMessage() {}
 
 func (x *Reached) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[17]
+	mi := &file_internal_wire_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1310,7 @@ func (x *Reached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reached.ProtoReflect.Descriptor instead.
 func (*Reached) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Reached) GetStations() int32 {
@@ -1281,7 +1342,7 @@ type ServingRequest struct {
 
 func (x *ServingRequest) Reset() {
 	*x = ServingRequest{}
-	mi := &file_internal_wire_wire_proto_msgTypes[18]
+	mi := &file_internal_wire_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1354,7 @@ func (x *ServingRequest) String() string {
 func (*ServingRequest) ProtoMessage() {}
 
 func (x *ServingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[18]
+	mi := &file_internal_wire_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1367,7 @@ func (x *ServingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServingRequest.ProtoReflect.Descriptor instead.
 func (*ServingRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{19}
 }
 
 type Health struct {
@@ -1319,7 +1380,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_wire_wire_proto_msgTypes[19]
+	mi := &file_internal_wire_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1392,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[19]
+	mi := &file_internal_wire_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1405,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Health) GetCurrent() bool {
@@ -1371,7 +1432,7 @@ type Shelf struct {
 
 func (x *Shelf) Reset() {
 	*x = Shelf{}
-	mi := &file_internal_wire_wire_proto_msgTypes[20]
+	mi := &file_internal_wire_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1383,7 +1444,7 @@ func (x *Shelf) String() string {
 func (*Shelf) ProtoMessage() {}
 
 func (x *Shelf) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[20]
+	mi := &file_internal_wire_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1396,7 +1457,7 @@ func (x *Shelf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shelf.ProtoReflect.Descriptor instead.
 func (*Shelf) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Shelf) GetNation() int32 {
@@ -1423,7 +1484,7 @@ type Reach struct {
 
 func (x *Reach) Reset() {
 	*x = Reach{}
-	mi := &file_internal_wire_wire_proto_msgTypes[21]
+	mi := &file_internal_wire_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1435,7 +1496,7 @@ func (x *Reach) String() string {
 func (*Reach) ProtoMessage() {}
 
 func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[21]
+	mi := &file_internal_wire_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1448,7 +1509,7 @@ func (x *Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reach.ProtoReflect.Descriptor instead.
 func (*Reach) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Reach) GetPosition() uint64 {
@@ -1475,7 +1536,7 @@ type Records struct {
 
 func (x *Records) Reset() {
 	*x = Records{}
-	mi := &file_internal_wire_wire_proto_msgTypes[22]
+	mi := &file_internal_wire_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1548,7 @@ func (x *Records) String() string {
 func (*Records) ProtoMessage() {}
 
 func (x *Records) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[22]
+	mi := &file_internal_wire_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1561,7 @@ func (x *Records) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Records.ProtoReflect.Descriptor instead.
 func (*Records) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Records) GetKeys() [][]byte {
@@ -1525,7 +1586,7 @@ type TimeRequest struct {
 
 func (x *TimeRequest) Reset() {
 	*x = TimeRequest{}
-	mi := &file_internal_wire_wire_proto_msgTypes[23]
+	mi := &file_internal_wire_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1537,7 +1598,7 @@ func (x *TimeRequest) String() string {
 func (*TimeRequest) ProtoMessage() {}
 
 func (x *TimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[23]
+	mi := &file_internal_wire_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1550,7 +1611,7 @@ func (x *TimeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeRequest.ProtoReflect.Descriptor instead.
 func (*TimeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{24}
 }
 
 // A Reading is what one replica's clocks showed; see package timekeeping.
@@ -1567,7 +1628,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_internal_wire_wire_proto_msgTypes[24]
+	mi := &file_internal_wire_wire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1640,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[24]
+	mi := &file_internal_wire_wire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1653,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Reading) GetClockMs() int64 {
@@ -1634,7 +1695,7 @@ var File_internal_wire_wire_proto protoreflect.FileDescriptor
 
 const file_internal_wire_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/wire.proto\x12\vboreal.wire\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/uplink.proto\"M\n" +
+	"\x18internal/wire/wire.proto\x12\vboreal.wire\x1a\"internal/world/msg/authority.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"M\n" +
 	"\tChallenge\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x12\n" +
@@ -1650,11 +1711,16 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\aFetched\x12$\n" +
 	"\x05deeds\x18\x01 \x03(\v2\x0e.boreal.SignedR\x05deeds\"+\n" +
 	"\x13CertificatesRequest\x12\x14\n" +
-	"\x05known\x18\x01 \x01(\fR\x05known\"\x80\x01\n" +
+	"\x05known\x18\x01 \x01(\fR\x05known\"\xac\x01\n" +
 	"\aCarried\x127\n" +
 	"\fcertificates\x18\x01 \x03(\v2\x13.boreal.CertificateR\fcertificates\x12$\n" +
 	"\x05votes\x18\x02 \x03(\v2\x0e.boreal.SignedR\x05votes\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\fR\x06digest\"\xa8\x01\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\x12*\n" +
+	"\aassents\x18\xe8\x02 \x03(\v2\x0f.boreal.AssentsR\aassents\"E\n" +
+	"\rKeySignatures\x12\x15\n" +
+	"\x06by_key\x18\x01 \x01(\fR\x05byKey\x12\x1d\n" +
+	"\n" +
+	"by_replica\x18\x02 \x01(\fR\tbyReplica\"\xa8\x01\n" +
 	"\x06Cursor\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x1d\n" +
 	"\x03log\x18\x02 \x01(\x0e2\v.boreal.LogR\x03log\x12\x14\n" +
@@ -1742,14 +1808,15 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x05speed\x18\x02 \x01(\x01R\x05speed\x12\x17\n" +
 	"\akept_ms\x18\x03 \x01(\x03R\x06keptMs\x12\x10\n" +
 	"\x03era\x18\x04 \x01(\x04R\x03era\x12&\n" +
-	"\x0fcounted_from_ms\x18\x05 \x01(\x03R\rcountedFromMs2\x8e\x03\n" +
+	"\x0fcounted_from_ms\x18\x05 \x01(\x03R\rcountedFromMs2\xc7\x03\n" +
 	"\aPartner\x12.\n" +
 	"\x06Follow\x12\x13.boreal.wire.Cursor\x1a\r.boreal.Chunk0\x01\x12/\n" +
 	"\x05Pulse\x12\x16.boreal.wire.Challenge\x1a\x0e.boreal.Signed\x12)\n" +
 	"\x06Borrow\x12\v.boreal.Ask\x1a\x12.boreal.wire.Taken\x12=\n" +
 	"\vCountersign\x12\x0e.boreal.Signed\x1a\x1e.boreal.wire.Countersignatures\x128\n" +
 	"\x05Deeds\x12\x19.boreal.wire.DeedsRequest\x1a\x14.boreal.wire.Fetched\x12F\n" +
-	"\fCertificates\x12 .boreal.wire.CertificatesRequest\x1a\x14.boreal.wire.Carried\x126\n" +
+	"\fCertificates\x12 .boreal.wire.CertificatesRequest\x1a\x14.boreal.wire.Carried\x127\n" +
+	"\bHoldsKey\x12\x0f.boreal.KeyHeld\x1a\x1a.boreal.wire.KeySignatures\x126\n" +
 	"\x04Time\x12\x18.boreal.wire.TimeRequest\x1a\x14.boreal.wire.Reading2I\n" +
 	"\aStation\x12>\n" +
 	"\x06Attach\x12\x16.boreal.wire.ToStation\x1a\x18.boreal.wire.FromStation(\x010\x012C\n" +
@@ -1775,7 +1842,7 @@ func file_internal_wire_wire_proto_rawDescGZIP() []byte {
 	return file_internal_wire_wire_proto_rawDescData
 }
 
-var file_internal_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_wire_wire_proto_goTypes = []any{
 	(*Challenge)(nil),           // 0: boreal.wire.Challenge
 	(*Countersignatures)(nil),   // 1: boreal.wire.Countersignatures
@@ -1783,90 +1850,96 @@ var file_internal_wire_wire_proto_goTypes = []any{
 	(*Fetched)(nil),             // 3: boreal.wire.Fetched
 	(*CertificatesRequest)(nil), // 4: boreal.wire.CertificatesRequest
 	(*Carried)(nil),             // 5: boreal.wire.Carried
-	(*Cursor)(nil),              // 6: boreal.wire.Cursor
-	(*Taken)(nil),               // 7: boreal.wire.Taken
-	(*ToStation)(nil),           // 8: boreal.wire.ToStation
-	(*Booking)(nil),             // 9: boreal.wire.Booking
-	(*Reply)(nil),               // 10: boreal.wire.Reply
-	(*FromStation)(nil),         // 11: boreal.wire.FromStation
-	(*Downlinked)(nil),          // 12: boreal.wire.Downlinked
-	(*Plan)(nil),                // 13: boreal.wire.Plan
-	(*Uplink)(nil),              // 14: boreal.wire.Uplink
-	(*Downlink)(nil),            // 15: boreal.wire.Downlink
-	(*ProbeRequest)(nil),        // 16: boreal.wire.ProbeRequest
-	(*Reached)(nil),             // 17: boreal.wire.Reached
-	(*ServingRequest)(nil),      // 18: boreal.wire.ServingRequest
-	(*Health)(nil),              // 19: boreal.wire.Health
-	(*Shelf)(nil),               // 20: boreal.wire.Shelf
-	(*Reach)(nil),               // 21: boreal.wire.Reach
-	(*Records)(nil),             // 22: boreal.wire.Records
-	(*TimeRequest)(nil),         // 23: boreal.wire.TimeRequest
-	(*Reading)(nil),             // 24: boreal.wire.Reading
-	(*msg.DeedsHeld)(nil),       // 25: boreal.DeedsHeld
-	(*msg.Signed)(nil),          // 26: boreal.Signed
-	(*msg.Certificate)(nil),     // 27: boreal.Certificate
-	(msg.Log)(0),                // 28: boreal.Log
-	(*msg.Want)(nil),            // 29: boreal.Want
-	(*msg.Timetable)(nil),       // 30: boreal.Timetable
-	(*msg.Contact)(nil),         // 31: boreal.Contact
-	(*msg.Ask)(nil),             // 32: boreal.Ask
-	(*msg.Chunk)(nil),           // 33: boreal.Chunk
+	(*KeySignatures)(nil),       // 6: boreal.wire.KeySignatures
+	(*Cursor)(nil),              // 7: boreal.wire.Cursor
+	(*Taken)(nil),               // 8: boreal.wire.Taken
+	(*ToStation)(nil),           // 9: boreal.wire.ToStation
+	(*Booking)(nil),             // 10: boreal.wire.Booking
+	(*Reply)(nil),               // 11: boreal.wire.Reply
+	(*FromStation)(nil),         // 12: boreal.wire.FromStation
+	(*Downlinked)(nil),          // 13: boreal.wire.Downlinked
+	(*Plan)(nil),                // 14: boreal.wire.Plan
+	(*Uplink)(nil),              // 15: boreal.wire.Uplink
+	(*Downlink)(nil),            // 16: boreal.wire.Downlink
+	(*ProbeRequest)(nil),        // 17: boreal.wire.ProbeRequest
+	(*Reached)(nil),             // 18: boreal.wire.Reached
+	(*ServingRequest)(nil),      // 19: boreal.wire.ServingRequest
+	(*Health)(nil),              // 20: boreal.wire.Health
+	(*Shelf)(nil),               // 21: boreal.wire.Shelf
+	(*Reach)(nil),               // 22: boreal.wire.Reach
+	(*Records)(nil),             // 23: boreal.wire.Records
+	(*TimeRequest)(nil),         // 24: boreal.wire.TimeRequest
+	(*Reading)(nil),             // 25: boreal.wire.Reading
+	(*msg.DeedsHeld)(nil),       // 26: boreal.DeedsHeld
+	(*msg.Signed)(nil),          // 27: boreal.Signed
+	(*msg.Certificate)(nil),     // 28: boreal.Certificate
+	(*msg.Assents)(nil),         // 29: boreal.Assents
+	(msg.Log)(0),                // 30: boreal.Log
+	(*msg.Want)(nil),            // 31: boreal.Want
+	(*msg.Timetable)(nil),       // 32: boreal.Timetable
+	(*msg.Contact)(nil),         // 33: boreal.Contact
+	(*msg.Ask)(nil),             // 34: boreal.Ask
+	(*msg.KeyHeld)(nil),         // 35: boreal.KeyHeld
+	(*msg.Chunk)(nil),           // 36: boreal.Chunk
 }
 var file_internal_wire_wire_proto_depIdxs = []int32{
-	25, // 0: boreal.wire.DeedsRequest.held:type_name -> boreal.DeedsHeld
-	26, // 1: boreal.wire.Fetched.deeds:type_name -> boreal.Signed
-	27, // 2: boreal.wire.Carried.certificates:type_name -> boreal.Certificate
-	26, // 3: boreal.wire.Carried.votes:type_name -> boreal.Signed
-	28, // 4: boreal.wire.Cursor.log:type_name -> boreal.Log
-	26, // 5: boreal.wire.Cursor.head:type_name -> boreal.Signed
-	26, // 6: boreal.wire.Cursor.other_head:type_name -> boreal.Signed
-	29, // 7: boreal.wire.Taken.limits:type_name -> boreal.Want
-	30, // 8: boreal.wire.ToStation.timetable:type_name -> boreal.Timetable
-	9,  // 9: boreal.wire.ToStation.booking:type_name -> boreal.wire.Booking
-	10, // 10: boreal.wire.ToStation.reply:type_name -> boreal.wire.Reply
-	26, // 11: boreal.wire.Booking.segment:type_name -> boreal.Signed
-	26, // 12: boreal.wire.Booking.larger:type_name -> boreal.Signed
-	26, // 13: boreal.wire.Reply.segment:type_name -> boreal.Signed
-	26, // 14: boreal.wire.Reply.shorter:type_name -> boreal.Signed
-	12, // 15: boreal.wire.FromStation.downlinked:type_name -> boreal.wire.Downlinked
-	13, // 16: boreal.wire.FromStation.plan:type_name -> boreal.wire.Plan
-	26, // 17: boreal.wire.Downlinked.report:type_name -> boreal.Signed
-	31, // 18: boreal.wire.Uplink.contact:type_name -> boreal.Contact
-	26, // 19: boreal.wire.Uplink.segment:type_name -> boreal.Signed
-	26, // 20: boreal.wire.Downlink.report:type_name -> boreal.Signed
-	6,  // 21: boreal.wire.Partner.Follow:input_type -> boreal.wire.Cursor
-	0,  // 22: boreal.wire.Partner.Pulse:input_type -> boreal.wire.Challenge
-	32, // 23: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
-	26, // 24: boreal.wire.Partner.Countersign:input_type -> boreal.Signed
-	2,  // 25: boreal.wire.Partner.Deeds:input_type -> boreal.wire.DeedsRequest
-	4,  // 26: boreal.wire.Partner.Certificates:input_type -> boreal.wire.CertificatesRequest
-	23, // 27: boreal.wire.Partner.Time:input_type -> boreal.wire.TimeRequest
-	8,  // 28: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
-	14, // 29: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
-	23, // 30: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
-	18, // 31: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
-	16, // 32: boreal.wire.Sibling.Probe:input_type -> boreal.wire.ProbeRequest
-	20, // 33: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
-	20, // 34: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
-	33, // 35: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
-	26, // 36: boreal.wire.Partner.Pulse:output_type -> boreal.Signed
-	7,  // 37: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
-	1,  // 38: boreal.wire.Partner.Countersign:output_type -> boreal.wire.Countersignatures
-	3,  // 39: boreal.wire.Partner.Deeds:output_type -> boreal.wire.Fetched
-	5,  // 40: boreal.wire.Partner.Certificates:output_type -> boreal.wire.Carried
-	24, // 41: boreal.wire.Partner.Time:output_type -> boreal.wire.Reading
-	11, // 42: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
-	15, // 43: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
-	24, // 44: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
-	19, // 45: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
-	17, // 46: boreal.wire.Sibling.Probe:output_type -> boreal.wire.Reached
-	21, // 47: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
-	22, // 48: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
-	35, // [35:49] is the sub-list for method output_type
-	21, // [21:35] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	26, // 0: boreal.wire.DeedsRequest.held:type_name -> boreal.DeedsHeld
+	27, // 1: boreal.wire.Fetched.deeds:type_name -> boreal.Signed
+	28, // 2: boreal.wire.Carried.certificates:type_name -> boreal.Certificate
+	27, // 3: boreal.wire.Carried.votes:type_name -> boreal.Signed
+	29, // 4: boreal.wire.Carried.assents:type_name -> boreal.Assents
+	30, // 5: boreal.wire.Cursor.log:type_name -> boreal.Log
+	27, // 6: boreal.wire.Cursor.head:type_name -> boreal.Signed
+	27, // 7: boreal.wire.Cursor.other_head:type_name -> boreal.Signed
+	31, // 8: boreal.wire.Taken.limits:type_name -> boreal.Want
+	32, // 9: boreal.wire.ToStation.timetable:type_name -> boreal.Timetable
+	10, // 10: boreal.wire.ToStation.booking:type_name -> boreal.wire.Booking
+	11, // 11: boreal.wire.ToStation.reply:type_name -> boreal.wire.Reply
+	27, // 12: boreal.wire.Booking.segment:type_name -> boreal.Signed
+	27, // 13: boreal.wire.Booking.larger:type_name -> boreal.Signed
+	27, // 14: boreal.wire.Reply.segment:type_name -> boreal.Signed
+	27, // 15: boreal.wire.Reply.shorter:type_name -> boreal.Signed
+	13, // 16: boreal.wire.FromStation.downlinked:type_name -> boreal.wire.Downlinked
+	14, // 17: boreal.wire.FromStation.plan:type_name -> boreal.wire.Plan
+	27, // 18: boreal.wire.Downlinked.report:type_name -> boreal.Signed
+	33, // 19: boreal.wire.Uplink.contact:type_name -> boreal.Contact
+	27, // 20: boreal.wire.Uplink.segment:type_name -> boreal.Signed
+	27, // 21: boreal.wire.Downlink.report:type_name -> boreal.Signed
+	7,  // 22: boreal.wire.Partner.Follow:input_type -> boreal.wire.Cursor
+	0,  // 23: boreal.wire.Partner.Pulse:input_type -> boreal.wire.Challenge
+	34, // 24: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
+	27, // 25: boreal.wire.Partner.Countersign:input_type -> boreal.Signed
+	2,  // 26: boreal.wire.Partner.Deeds:input_type -> boreal.wire.DeedsRequest
+	4,  // 27: boreal.wire.Partner.Certificates:input_type -> boreal.wire.CertificatesRequest
+	35, // 28: boreal.wire.Partner.HoldsKey:input_type -> boreal.KeyHeld
+	24, // 29: boreal.wire.Partner.Time:input_type -> boreal.wire.TimeRequest
+	9,  // 30: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
+	15, // 31: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
+	24, // 32: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
+	19, // 33: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
+	17, // 34: boreal.wire.Sibling.Probe:input_type -> boreal.wire.ProbeRequest
+	21, // 35: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
+	21, // 36: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
+	36, // 37: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
+	27, // 38: boreal.wire.Partner.Pulse:output_type -> boreal.Signed
+	8,  // 39: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
+	1,  // 40: boreal.wire.Partner.Countersign:output_type -> boreal.wire.Countersignatures
+	3,  // 41: boreal.wire.Partner.Deeds:output_type -> boreal.wire.Fetched
+	5,  // 42: boreal.wire.Partner.Certificates:output_type -> boreal.wire.Carried
+	6,  // 43: boreal.wire.Partner.HoldsKey:output_type -> boreal.wire.KeySignatures
+	25, // 44: boreal.wire.Partner.Time:output_type -> boreal.wire.Reading
+	12, // 45: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
+	16, // 46: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
+	25, // 47: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
+	20, // 48: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
+	18, // 49: boreal.wire.Sibling.Probe:output_type -> boreal.wire.Reached
+	22, // 50: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
+	23, // 51: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
+	37, // [37:52] is the sub-list for method output_type
+	22, // [22:37] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_wire_proto_init() }
@@ -1874,18 +1947,18 @@ func file_internal_wire_wire_proto_init() {
 	if File_internal_wire_wire_proto != nil {
 		return
 	}
-	file_internal_wire_wire_proto_msgTypes[8].OneofWrappers = []any{
+	file_internal_wire_wire_proto_msgTypes[9].OneofWrappers = []any{
 		(*ToStation_Timetable)(nil),
 		(*ToStation_Booking)(nil),
 		(*ToStation_Reply)(nil),
 		(*ToStation_Heartbeat)(nil),
 	}
-	file_internal_wire_wire_proto_msgTypes[11].OneofWrappers = []any{
+	file_internal_wire_wire_proto_msgTypes[12].OneofWrappers = []any{
 		(*FromStation_Downlinked)(nil),
 		(*FromStation_Plan)(nil),
 		(*FromStation_Heartbeat)(nil),
 	}
-	file_internal_wire_wire_proto_msgTypes[14].OneofWrappers = []any{
+	file_internal_wire_wire_proto_msgTypes[15].OneofWrappers = []any{
 		(*Uplink_Contact)(nil),
 		(*Uplink_Segment)(nil),
 	}
@@ -1895,7 +1968,7 @@ func file_internal_wire_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_wire_proto_rawDesc), len(file_internal_wire_wire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   5,
 		},

@@ -29,6 +29,7 @@ const (
 	Partner_Countersign_FullMethodName  = "/boreal.wire.Partner/Countersign"
 	Partner_Deeds_FullMethodName        = "/boreal.wire.Partner/Deeds"
 	Partner_Certificates_FullMethodName = "/boreal.wire.Partner/Certificates"
+	Partner_HoldsKey_FullMethodName     = "/boreal.wire.Partner/HoldsKey"
 	Partner_Time_FullMethodName         = "/boreal.wire.Partner/Time"
 )
 
@@ -54,6 +55,8 @@ type PartnerClient interface {
 	// Certificates gives the certificates and open votes that the nation knows of.
 	// The authority logs have them too, but may be far behind. They may be taken in in any order.
 	Certificates(ctx context.Context, in *CertificatesRequest, opts ...grpc.CallOption) (*Carried, error)
+	// HoldsKey says whether this replica has the private half of a key that is to be granted.
+	HoldsKey(ctx context.Context, in *msg.KeyHeld, opts ...grpc.CallOption) (*KeySignatures, error)
 	// Time gives the time that the nation goes by, as kept_ms.
 	Time(ctx context.Context, in *TimeRequest, opts ...grpc.CallOption) (*Reading, error)
 }
@@ -135,6 +138,16 @@ func (c *partnerClient) Certificates(ctx context.Context, in *CertificatesReques
 	return out, nil
 }
 
+func (c *partnerClient) HoldsKey(ctx context.Context, in *msg.KeyHeld, opts ...grpc.CallOption) (*KeySignatures, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(KeySignatures)
+	err := c.cc.Invoke(ctx, Partner_HoldsKey_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *partnerClient) Time(ctx context.Context, in *TimeRequest, opts ...grpc.CallOption) (*Reading, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Reading)
@@ -167,6 +180,8 @@ type PartnerServer interface {
 	// Certificates gives the certificates and open votes that the nation knows of.
 	// The authority logs have them too, but may be far behind. They may be taken in in any order.
 	Certificates(context.Context, *CertificatesRequest) (*Carried, error)
+	// HoldsKey says whether this replica has the private half of a key that is to be granted.
+	HoldsKey(context.Context, *msg.KeyHeld) (*KeySignatures, error)
 	// Time gives the time that the nation goes by, as kept_ms.
 	Time(context.Context, *TimeRequest) (*Reading, error)
 	mustEmbedUnimplementedPartnerServer()
@@ -196,6 +211,9 @@ func (UnimplementedPartnerServer) Deeds(context.Context, *DeedsRequest) (*Fetche
 }
 func (UnimplementedPartnerServer) Certificates(context.Context, *CertificatesRequest) (*Carried, error) {
 	return nil, status.Error(codes.Unimplemented, "method Certificates not implemented")
+}
+func (UnimplementedPartnerServer) HoldsKey(context.Context, *msg.KeyHeld) (*KeySignatures, error) {
+	return nil, status.Error(codes.Unimplemented, "method HoldsKey not implemented")
 }
 func (UnimplementedPartnerServer) Time(context.Context, *TimeRequest) (*Reading, error) {
 	return nil, status.Error(codes.Unimplemented, "method Time not implemented")
@@ -322,6 +340,24 @@ func _Partner_Certificates_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Partner_HoldsKey_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(msg.KeyHeld)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PartnerServer).HoldsKey(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Partner_HoldsKey_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PartnerServer).HoldsKey(ctx, req.(*msg.KeyHeld))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Partner_Time_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(TimeRequest)
 	if err := dec(in); err != nil {
@@ -366,6 +402,10 @@ var Partner_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Certificates",
 			Handler:    _Partner_Certificates_Handler,
+		},
+		{
+			MethodName: "HoldsKey",
+			Handler:    _Partner_HoldsKey_Handler,
 		},
 		{
 			MethodName: "Time",

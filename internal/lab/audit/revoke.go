@@ -5,7 +5,7 @@ import (
 	"accord.example/boreal/internal/rules/onboard"
 )
 
-// revocationsHold wants a majority behind every change of mandate, and no grant
+// revocationsHold wants a majority behind every change of mandate, over two thirds behind a new one, and no grant
 // under a mandate whose nation has shown that it is revoked, or has been in touch
 // for 10 s with one that has. Nor may a deed count that no quorum of witnesses should have signed.
 func revocationsHold(e *evidence, f *Finding) {
@@ -37,7 +37,10 @@ func revocationsHold(e *evidence, f *Finding) {
 func (e *evidence) requireMajorities(f *Finding) {
 	for _, c := range e.Certificates {
 		f.Judged++
-		if min(len(c.Voters), e.voters(c.Revokes, c.Nation, c.Mandate)) < e.Charter.Majority() {
+		if nations := len(e.Charter.Nations); !c.Revokes && nations >= 4 && 3*len(c.Signers) <= 2*nations {
+			f.violate("nation %d calls %+v carried, though only %v have signed it", c.Holder, c.Motion, c.Signers)
+		}
+		if min(max(len(c.Voters), len(c.Signers)), e.voters(c.Revokes, c.Nation, c.Mandate)) < e.Charter.Majority() {
 			f.violate("nation %d calls %+v carried by %v, but %d nations were told to vote for it",
 				c.Holder, c.Motion, c.Voters, e.voters(c.Revokes, c.Nation, c.Mandate))
 		}

@@ -114,13 +114,13 @@ func (d *drill) noteCertificates(ctx context.Context, k *desk, seen map[string]b
 	defer cancel()
 	motions, _ := k.client.Motions(ctx) // a nation that is down has none to show
 	for _, m := range motions {
-		if !m.Carried || seen[m.ID] {
+		if !m.Carried || seen[m.ID] || m.Kind == client.Renew {
 			continue
 		}
 		seen[m.ID] = true
 		c := record.Certificate{
 			Motion: record.Motion{Revokes: m.Kind == client.Revoke, Nation: m.Nation, Mandate: m.Mandate, Satellites: m.Satellites, Continues: m.Continues},
-			Holder: k.nation, Seen: d.now(), Voters: m.Voters,
+			Holder: k.nation, Seen: d.now(), Voters: m.Voters, Signers: m.Signers,
 		}
 		d.note(func(r *record.Record) { r.Certificates = append(r.Certificates, c) })
 	}

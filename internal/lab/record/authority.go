@@ -71,6 +71,8 @@ type Certificate struct {
 	Holder int           `json:"holder"`
 	Seen   time.Duration `json:"seen_ns"`
 	Voters []int         `json:"voters"`
+	// Signers gave it a place in the sequence of rulings. Its holder may then not have heard of every voter.
+	Signers []int `json:"signers,omitempty"`
 }
 
 // A DeedID names a deed.

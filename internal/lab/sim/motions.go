@@ -9,6 +9,7 @@ import (
 	"accord.example/boreal/internal/lab/record"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/sequence"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -51,7 +52,7 @@ func (w *world) revoke(victim *nation, mandate uint32, satellites []int32) {
 		}
 		w.canvass(&msg.Motion{
 			Kind: msg.Motion_GRANT, Nation: int32(victim.index), Mandate: mandate + 1, Satellites: satellites,
-			Key: public(key),
+			Key: public(key), Follows: mandate, Adopts: true,
 		}, w.charter.Majority()+w.random.IntN(2))
 		w.soonMaybe(0.3, func() { w.revoke(victim, mandate+1, satellites) })
 	})
@@ -123,6 +124,14 @@ func (n *nation) vote(motion *msg.Motion) {
 			n.vote(motion)
 		}
 	})
+}
+
+// signRulings takes the nation's part in the sequence of rulings.
+func (n *nation) signRulings() {
+	if next := n.ledger.NextAssent(&n.ballotTimer, n.now.Milliseconds()); next != nil && sequence.Sign(n.accord, next, n.index, n.key, n.ownVoices()...) {
+		n.Tally["assents to rulings"]++
+		n.propose(&ledger.Command{Does: &ledger.Command_Assent{Assent: next}}, nil)
+	}
 }
 
 func motionOf(m *msg.Motion) record.Motion {

@@ -12,6 +12,7 @@ import (
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/mirror"
+	"accord.example/boreal/internal/rules/sequence"
 	"accord.example/boreal/internal/world/antenna"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -46,6 +47,7 @@ type nation struct {
 	borrowing  borrowing
 	atNextWork func() // a crash that waits for a batch with more than a tick in it
 
+	ballotTimer  sequence.Timer
 	rulingsSeen  map[msg.Digest]bool
 	formerClaims [][]byte // its log of claims just before it was restored
 }
@@ -175,6 +177,7 @@ func (n *nation) tick() {
 		n.follow(feed{owner, msg.Log_CLAIMS})
 	}
 	n.showHeads()
+	n.signRulings()
 }
 
 // schedule publishes timetables only as far as this run's orders can need them.

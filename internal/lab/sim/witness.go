@@ -4,6 +4,7 @@ import (
 	"accord.example/boreal/internal/lab/record"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/sequence"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -55,7 +56,7 @@ func (n *nation) checkBootsWord(serial uint64) {
 }
 
 func (n *nation) noteRuling(ruling *escrow.Ruling) {
-	c := record.Certificate{Motion: motionOf(ruling.Motion), Holder: n.index, Seen: n.now}
+	c := record.Certificate{Motion: motionOf(ruling.Motion), Holder: n.index, Seen: n.now, Signers: sequence.Signers(ruling.Certificate.Ruling)}
 	for _, signed := range ruling.Certificate.Votes {
 		vote := new(msg.Vote)
 		must(vote.UnmarshalVT(signed.Body))

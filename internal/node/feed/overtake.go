@@ -40,7 +40,7 @@ func (f *Feed) overtake(ctx context.Context, nation int) {
 			call, hangUp := context.WithTimeout(ctx, overtakeTimeout)
 			var carried *wire.Carried
 			carried, err = wire.NewPartnerClient(line).Certificates(call, request, grpc.MaxCallRecvMsgSize(CertificatesBytes))
-			if hangUp(); len(carried.GetCertificates())+len(carried.GetVotes()) > 0 && f.config.Overtake(ctx, carried) == nil {
+			if hangUp(); len(carried.GetCertificates())+len(carried.GetVotes())+len(carried.GetAssents()) > 0 && f.config.Overtake(ctx, carried) == nil {
 				request.Known = carried.Digest
 			}
 		}

@@ -129,6 +129,9 @@ func (m *Mandates) KeepRevocations(motion *msg.Motion) *msg.Motion {
 	if revoked == 0 || revoked == len(earliest) {
 		return motion
 	}
+	if m.Sequenced(motion) {
+		clear(awaited) // no reinstatement can come between it and the mandate that it follows
+	}
 	return continuing(motion, earliest, awaited)
 }
 
@@ -166,45 +169,19 @@ func (m *Mandates) Outlives(grant, revocation *msg.Motion) bool {
 	return false
 }
 
-// Crosses reports whether a grant and the present mandate might leave the nation revoked on some satellite, though
-// the earlier of the two stands there. The later is then a change of key that was worded before a reinstatement carried.
-func (m *Mandates) Crosses(grant *msg.Motion) bool {
-	for satellite := range m.charter.Satellites {
-		if grant.Kind != msg.Motion_GRANT || !(&Ruling{Motion: grant}).Covers(satellite) {
-			continue
-		}
-		current, live := m.Current(int(grant.Nation), satellite)
-		revoked := slices.ContainsFunc(m.rulings[grant.Nation], func(r *Ruling) bool {
-			return r.Motion.Kind == msg.Motion_REVOKE && r.EndsMandate(satellite, grant.Mandate, continues(grant, satellite))
-		})
-		if grant.Mandate > current && live && revoked || grant.Mandate < current && !live && !revoked {
-			return true
-		}
-	}
-	return false
-}
-
-// LeavesOldKey reports whether a grant and the rulings would leave some satellite to a key that a grant replaces.
-// Either this grant names such a key, or a later mandate has carried there with a key that it would replace.
-func (m *Mandates) LeavesOldKey(grant *msg.Motion) bool {
-	nation := int(grant.Nation)
-	first, present := m.charter.Nations[nation].Key, m.voices.Of(nation)
-	if len(present) == 0 {
-		present = []ed25519.PublicKey{first}
-	}
-	if !hasKey(present, grant.Key) && (bytes.Equal(first, grant.Key) || hasKey(m.voices.Ever(nation), grant.Key)) {
-		return true
+// BringsKeyBack reports whether a well-formed grant names a key that has been replaced: as the nation's voice, or on one of its satellites.
+func (m *Mandates) BringsKeyBack(grant *msg.Motion) bool {
+	replacedIn := func(in scope) bool {
+		present, _ := m.presentKeys(int(grant.Nation), grant.Mandate, in)
+		return !hasKey(present, grant.Key) && (bytes.Equal(m.charter.Nations[grant.Nation].Key, grant.Key) ||
+			slices.ContainsFunc(m.rulings[grant.Nation], func(r *Ruling) bool { return bytes.Equal(r.Motion.Key, grant.Key) && in(r) }))
 	}
 	for satellite := range m.charter.Satellites {
-		if (&Ruling{Motion: grant}).Covers(satellite) && (m.replaced(grant, on(satellite)) || m.superseded(grant, on(satellite))) {
-			return true
-		}
-		current, _ := m.Current(nation, satellite)
-		if grant.Mandate < current && (m.TakesKey(grant, satellite, current) || m.givesVoice(grant) && !hasKey(m.Keys(nation, satellite, current), grant.Key)) {
+		if (&Ruling{Motion: grant}).Covers(satellite) && replacedIn(on(satellite)) {
 			return true
 		}
 	}
-	return false
+	return replacedIn(m.onAll)
 }
 
 // Keys returns the keys of a mandate, revoked or not, in the order in which they came. There are

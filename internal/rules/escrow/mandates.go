@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 
+	"accord.example/boreal/internal/rules/sequence"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -56,7 +57,7 @@ func (m *Mandates) Clone() *Mandates {
 	return &clone
 }
 
-// Add checks a certificate and takes it in. The first for a motion is its ruling; for any other, the ruling is nil.
+// Add checks a certificate and takes it in. The first for a motion is its ruling; for any other, or one that is Void, the ruling is nil.
 func (m *Mandates) Add(certificate *msg.Certificate) (*Ruling, error) {
 	if m.holds(certificate) {
 		return nil, nil
@@ -66,11 +67,12 @@ func (m *Mandates) Add(certificate *msg.Certificate) (*Ruling, error) {
 		return nil, err
 	}
 	known := m.rulings[ruling.Motion.Nation]
-	if slices.ContainsFunc(known, func(r *Ruling) bool { return r.ID == ruling.ID }) {
+	if slices.ContainsFunc(known, func(r *Ruling) bool { return r.ID == ruling.ID }) || m.Void(ruling.Motion) {
 		return nil, nil
 	}
-	m.rulings[ruling.Motion.Nation] = append(known, ruling)
-	if m.givesVoice(ruling.Motion) {
+	left := slices.DeleteFunc(slices.Clone(known), func(r *Ruling) bool { return ruling.voids(r.ID, r.Motion) })
+	m.rulings[ruling.Motion.Nation] = append(left, ruling)
+	if m.givesVoice(ruling.Motion) || len(left) < len(known) {
 		m.voices = m.findVoices()
 	}
 	return ruling, nil
@@ -82,9 +84,10 @@ func (m *Mandates) holds(certificate *msg.Certificate) bool {
 	same := func(a, b *msg.Signed) bool {
 		return bytes.Equal(a.Signature, b.GetSignature()) && bytes.Equal(a.Body, b.GetBody())
 	}
+	assents := msg.Encode(certificate.GetRuling())
 	for _, rulings := range m.rulings {
 		for _, r := range rulings {
-			if slices.EqualFunc(r.Certificate.Votes, certificate.GetVotes(), same) {
+			if slices.EqualFunc(r.Certificate.Votes, certificate.GetVotes(), same) && bytes.Equal(msg.Encode(r.Certificate.Ruling), assents) {
 				return true
 			}
 		}
@@ -94,6 +97,9 @@ func (m *Mandates) holds(certificate *msg.Certificate) bool {
 
 // rule checks a certificate's votes, and returns the ruling that they make.
 func (m *Mandates) rule(certificate *msg.Certificate) (*Ruling, error) {
+	if assents := certificate.GetRuling(); assents != nil {
+		return m.ruleInSequence(assents)
+	}
 	votes := certificate.GetVotes()
 	if len(votes) > len(m.charter.Nations) {
 		return nil, fmt.Errorf("%w certificate: too many votes", ErrMalformed)
@@ -112,6 +118,9 @@ func (m *Mandates) rule(certificate *msg.Certificate) (*Ruling, error) {
 	agreed := ruling.agreed()
 	if !slices.ContainsFunc(agreed.votes, func(first *msg.Vote) bool { return agreed.stoodWith(first) >= m.charter.Majority() }) {
 		return nil, ErrNoMajority
+	}
+	if m.Sequenced(ruling.Motion) {
+		return nil, sequence.ErrNoQuorum
 	}
 	ruling.ID = MotionID(ruling.Motion)
 	return ruling, nil
@@ -153,6 +162,8 @@ func (m *Mandates) CheckMotion(motion *msg.Motion) error {
 		return malformed("no such mandate")
 	case grant && len(motion.Key) != ed25519.PublicKeySize, !grant && len(motion.Key) != 0:
 		return malformed("a grant needs an Ed25519 public key, and a revocation takes none")
+	case motion.Follows >= motion.Mandate, !grant && (motion.Follows != 0 || motion.Adopts), len(motion.Voids) != 0:
+		return malformed("only a grant follows a mandate, which is an earlier one, and only a renewal voids a motion")
 	case len(motion.Reason) > MaxReasonBytes:
 		return malformed(fmt.Sprintf("its reason is longer than %d bytes", MaxReasonBytes))
 	}
@@ -212,7 +223,7 @@ func (m *Mandates) Beside(nation, satellite int, mandate uint32) map[uint32]bool
 	return beside
 }
 
-// Floor returns the mandate below which rulings have ended all of a nation's on a satellite. It never falls.
+// Floor returns the mandate below which rulings have ended all of a nation's on a satellite. It falls only if one proves Void.
 func (m *Mandates) Floor(nation, satellite int) uint32 {
 	floor := uint32(FirstMandate)
 	for _, r := range m.rulings[nation] {

@@ -6,7 +6,7 @@ import (
 	"accord.example/boreal/internal/world/msg"
 )
 
-// A Ruling is a motion that a majority has voted for.
+// A Ruling is a motion that has carried.
 type Ruling struct {
 	ID          msg.Digest // the motion's
 	Motion      *msg.Motion
@@ -41,8 +41,11 @@ func (r *Ruling) Covers(satellite int) bool {
 
 // floor is the lowest mandate that the ruling leaves standing.
 func (r *Ruling) floor() uint32 {
-	if r.Motion.Kind == msg.Motion_REVOKE {
+	switch r.Motion.Kind {
+	case msg.Motion_REVOKE:
 		return r.Motion.Mandate + 1
+	case msg.Motion_RENEW:
+		return FirstMandate
 	}
 	return r.Motion.Mandate
 }

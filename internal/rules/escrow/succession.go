@@ -1,6 +1,7 @@
 package escrow
 
-// A reinstatement and a change of key can both carry before any voter sees the other. The newest grant alone would then
+// Outside the sequence of rulings, that is among three nations or fewer and in certificates from before it, a reinstatement
+// and a change of key can both carry before any voter sees the other. The newest grant alone would then
 // undo the earlier one. So a change of key says what it means:
 //
 //   - It names the keys that it replaces. No later mandate gives one of them its satellites, or the voice, again.
@@ -69,17 +70,8 @@ func (m *Mandates) replaced(grant *msg.Motion, in scope) bool {
 }
 
 func (m *Mandates) replacedBy(mandate uint32, grant *msg.Motion, in scope) bool {
-	return slices.ContainsFunc(m.rulings[grant.Nation], func(r *Ruling) bool {
+	return !m.Sequenced(grant) && slices.ContainsFunc(m.rulings[grant.Nation], func(r *Ruling) bool {
 		return r.Motion.Mandate <= mandate && takesPlaceOf(r.Motion, grant.Key) && in(r)
-	})
-}
-
-// superseded reports whether a grant's key had an earlier mandate, and is not a present one. The grant that followed
-// need not name it: its voters may not have heard of that key, or its list was full.
-func (m *Mandates) superseded(grant *msg.Motion, in scope) bool {
-	keys, _ := m.presentKeys(int(grant.Nation), grant.Mandate, in)
-	return !hasKey(keys, grant.Key) && slices.ContainsFunc(m.rulings[grant.Nation], func(r *Ruling) bool {
-		return r.Motion.Kind == msg.Motion_GRANT && r.Motion.Mandate < grant.Mandate && bytes.Equal(r.Motion.Key, grant.Key) && in(r)
 	})
 }
 
@@ -113,7 +105,7 @@ func (m *Mandates) presentKeys(nation int, below uint32, in scope) (keys []ed255
 
 // Replaces returns the keys that a well-formed motion takes the place of, as far as the rulings tell, in rising order.
 func (m *Mandates) Replaces(motion *msg.Motion) (old [][]byte) {
-	if motion.Kind != msg.Motion_GRANT {
+	if motion.Kind != msg.Motion_GRANT || m.Sequenced(motion) {
 		return nil
 	}
 	note := func(in scope) {

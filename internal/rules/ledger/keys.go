@@ -10,7 +10,7 @@ import (
 )
 
 // The layout of the store. A key is a prefix and big-endian numbers, or a
-// prefix and a name. Package chain has the prefix 'f'.
+// prefix and a name. Package chain has the prefix 'f', and package sequence 'r' and 'B'.
 const (
 	askedPrefix          = 'Q' // hour, satellite, lender: nothing; the nation has asked it for some of that hour
 	keptPrefix           = 'D' // hour, satellite, giver, number: a partner's deed is saved; its key, if it is set aside
@@ -42,8 +42,7 @@ const (
 	livePrefix           = 'o' // serial: Order, while it is queued or uses quota
 	termsPrefix          = 'p' // nation: Terms
 	waitingPrefix        = 'q' // an order that waits for the leader's decision
-	sequencedPrefix      = 'r' // place: a ruling in the Accord's one sequence
-	ballotPrefix         = 'B' // place: what the nation has signed for it
+	nearMissPrefix       = 'A' // motion: a Certificate with too few votes, until a renewal has voided them
 	rosterPrefix         = 'Y' // nation: its newest roster
 	copyPrefix           = 'C' // position: a record on its way to the nation's copy elsewhere
 	sealingPrefix        = 's' // start, satellite, station: Sealing

@@ -58,9 +58,23 @@ func (l *Ledger) withLapsed() iter.Seq[*Motion] {
 			}
 		}
 		for id, m := range l.lapsed {
-			if known := l.motions[id]; (known == nil || known.Ruling == nil && known.Votes[l.self] == nil) && !yield(m) {
+			if known := l.motions[id]; (known == nil || known.Ruling == nil && known.Votes[l.self] == nil) && !l.mandates.Void(m.Motion) && !yield(m) {
 				return
 			}
 		}
 	}
+}
+
+// mayHaveCarried returns, in no order, the motions that the nation may have helped to carry without its knowing. Of those
+// that need a place in the sequence, that is only the one on which it is locked, whichever it has voted for.
+func (l *Ledger) mayHaveCarried() (motions []*Motion) {
+	for m := range l.withLapsed() {
+		if m.Ruling == nil && m.Votes[l.self] != nil && !l.mandates.Sequenced(m.Motion) {
+			motions = append(motions, m)
+		}
+	}
+	if locked := escrow.MotionIn(l.sequence.Locked()); l.mandates.CheckMotion(locked) == nil {
+		motions = append(motions, &Motion{ID: escrow.MotionID(locked), Motion: locked})
+	}
+	return motions
 }

@@ -157,6 +157,8 @@ type Command struct {
 	//	*Command_Overrule
 	//	*Command_Certificate
 	//	*Command_PartnerVote
+	//	*Command_PartnerAssents
+	//	*Command_Assent
 	//	*Command_SetTime
 	//	*Command_Say
 	//	*Command_Resight
@@ -365,6 +367,24 @@ func (x *Command) GetPartnerVote() *msg.Signed {
 	return nil
 }
 
+func (x *Command) GetPartnerAssents() *msg.Assents {
+	if x != nil {
+		if x, ok := x.Does.(*Command_PartnerAssents); ok {
+			return x.PartnerAssents
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetAssent() *msg.Assents {
+	if x != nil {
+		if x, ok := x.Does.(*Command_Assent); ok {
+			return x.Assent
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetSetTime() *SetTime {
 	if x != nil {
 		if x, ok := x.Does.(*Command_SetTime); ok {
@@ -493,6 +513,14 @@ type Command_PartnerVote struct {
 	PartnerVote *msg.Signed `protobuf:"bytes,54,opt,name=partner_vote,json=partnerVote,proto3,oneof"` // likewise
 }
 
+type Command_PartnerAssents struct {
+	PartnerAssents *msg.Assents `protobuf:"bytes,361,opt,name=partner_assents,json=partnerAssents,proto3,oneof"` // likewise
+}
+
+type Command_Assent struct {
+	Assent *msg.Assents `protobuf:"bytes,360,opt,name=assent,proto3,oneof"` // the nation's own
+}
+
 type Command_SetTime struct {
 	SetTime *SetTime `protobuf:"bytes,40,opt,name=set_time,json=setTime,proto3,oneof"`
 }
@@ -550,6 +578,10 @@ func (*Command_Overrule) isCommand_Does() {}
 func (*Command_Certificate) isCommand_Does() {}
 
 func (*Command_PartnerVote) isCommand_Does() {}
+
+func (*Command_PartnerAssents) isCommand_Does() {}
+
+func (*Command_Assent) isCommand_Does() {}
 
 func (*Command_SetTime) isCommand_Does() {}
 
@@ -997,7 +1029,7 @@ var File_internal_rules_ledger_ledger_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a!internal/rules/ledger/order.proto\x1a$internal/rules/ledger/transfer.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/uplink.proto\"\xfe\x01\n" +
+	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a!internal/rules/ledger/order.proto\x1a$internal/rules/ledger/transfer.proto\x1a\"internal/world/msg/authority.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"\xfe\x01\n" +
 	"\x05Batch\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x122\n" +
 	"\bcommands\x18\x02 \x03(\v2\x16.boreal.ledger.CommandR\bcommands\x12\x17\n" +
@@ -1007,7 +1039,7 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\x03era\x18( \x01(\x04R\x03era\x12!\n" +
 	"\fcounted_from\x18) \x01(\x03R\vcountedFrom\x12\x14\n" +
 	"\x05alone\x18* \x01(\bR\x05alone\x12\x18\n" +
-	"\afresh_s\x18\xf4\x01 \x01(\x03R\x06freshS\"\xd1\b\n" +
+	"\afresh_s\x18\xf4\x01 \x01(\x03R\x06freshS\"\xba\t\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12/\n" +
 	"\x06submit\x18\x02 \x01(\v2\x15.boreal.ledger.SubmitH\x00R\x06submit\x12\x18\n" +
@@ -1027,7 +1059,9 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\frevoke_token\x18\x0e \x01(\tH\x00R\vrevokeToken\x12\x1c\n" +
 	"\boverrule\x18\x0f \x01(\tH\x00R\boverrule\x127\n" +
 	"\vcertificate\x18\x10 \x01(\v2\x13.boreal.CertificateH\x00R\vcertificate\x123\n" +
-	"\fpartner_vote\x186 \x01(\v2\x0e.boreal.SignedH\x00R\vpartnerVote\x123\n" +
+	"\fpartner_vote\x186 \x01(\v2\x0e.boreal.SignedH\x00R\vpartnerVote\x12;\n" +
+	"\x0fpartner_assents\x18\xe9\x02 \x01(\v2\x0f.boreal.AssentsH\x00R\x0epartnerAssents\x12*\n" +
+	"\x06assent\x18\xe8\x02 \x01(\v2\x0f.boreal.AssentsH\x00R\x06assent\x123\n" +
 	"\bset_time\x18( \x01(\v2\x16.boreal.ledger.SetTimeH\x00R\asetTime\x12&\n" +
 	"\x03say\x18; \x01(\v2\x12.boreal.ledger.SayH\x00R\x03say\x122\n" +
 	"\aresight\x18\x14 \x01(\v2\x16.boreal.ledger.ResightH\x00R\aresight\x122\n" +
@@ -1100,13 +1134,14 @@ var file_internal_rules_ledger_ledger_proto_goTypes = []any{
 	(*Policy)(nil),          // 13: boreal.ledger.Policy
 	(*Token)(nil),           // 14: boreal.ledger.Token
 	(*msg.Certificate)(nil), // 15: boreal.Certificate
-	(*Resight)(nil),         // 16: boreal.ledger.Resight
-	(*Witness)(nil),         // 17: boreal.ledger.Witness
-	(*Fetched)(nil),         // 18: boreal.ledger.Fetched
-	(*Asked)(nil),           // 19: boreal.ledger.Asked
-	(*msg.Report)(nil),      // 20: boreal.Report
-	(*Pass)(nil),            // 21: boreal.ledger.Pass
-	(*msg.Chunk)(nil),       // 22: boreal.Chunk
+	(*msg.Assents)(nil),     // 16: boreal.Assents
+	(*Resight)(nil),         // 17: boreal.ledger.Resight
+	(*Witness)(nil),         // 18: boreal.ledger.Witness
+	(*Fetched)(nil),         // 19: boreal.ledger.Fetched
+	(*Asked)(nil),           // 20: boreal.ledger.Asked
+	(*msg.Report)(nil),      // 21: boreal.Report
+	(*Pass)(nil),            // 22: boreal.ledger.Pass
+	(*msg.Chunk)(nil),       // 23: boreal.Chunk
 }
 var file_internal_rules_ledger_ledger_proto_depIdxs = []int32{
 	1,  // 0: boreal.ledger.Batch.commands:type_name -> boreal.ledger.Command
@@ -1124,22 +1159,24 @@ var file_internal_rules_ledger_ledger_proto_depIdxs = []int32{
 	14, // 12: boreal.ledger.Command.add_token:type_name -> boreal.ledger.Token
 	15, // 13: boreal.ledger.Command.certificate:type_name -> boreal.Certificate
 	12, // 14: boreal.ledger.Command.partner_vote:type_name -> boreal.Signed
-	3,  // 15: boreal.ledger.Command.set_time:type_name -> boreal.ledger.SetTime
-	2,  // 16: boreal.ledger.Command.say:type_name -> boreal.ledger.Say
-	16, // 17: boreal.ledger.Command.resight:type_name -> boreal.ledger.Resight
-	17, // 18: boreal.ledger.Command.witness:type_name -> boreal.ledger.Witness
-	18, // 19: boreal.ledger.Command.fetched:type_name -> boreal.ledger.Fetched
-	19, // 20: boreal.ledger.Command.asked:type_name -> boreal.ledger.Asked
-	12, // 21: boreal.ledger.Say.heads:type_name -> boreal.Signed
-	5,  // 22: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
-	20, // 23: boreal.ledger.Downlink.report:type_name -> boreal.Report
-	21, // 24: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
-	22, // 25: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	16, // 15: boreal.ledger.Command.partner_assents:type_name -> boreal.Assents
+	16, // 16: boreal.ledger.Command.assent:type_name -> boreal.Assents
+	3,  // 17: boreal.ledger.Command.set_time:type_name -> boreal.ledger.SetTime
+	2,  // 18: boreal.ledger.Command.say:type_name -> boreal.ledger.Say
+	17, // 19: boreal.ledger.Command.resight:type_name -> boreal.ledger.Resight
+	18, // 20: boreal.ledger.Command.witness:type_name -> boreal.ledger.Witness
+	19, // 21: boreal.ledger.Command.fetched:type_name -> boreal.ledger.Fetched
+	20, // 22: boreal.ledger.Command.asked:type_name -> boreal.ledger.Asked
+	12, // 23: boreal.ledger.Say.heads:type_name -> boreal.Signed
+	5,  // 24: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
+	21, // 25: boreal.ledger.Downlink.report:type_name -> boreal.Report
+	22, // 26: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
+	23, // 27: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_ledger_proto_init() }
@@ -1168,6 +1205,8 @@ func file_internal_rules_ledger_ledger_proto_init() {
 		(*Command_Overrule)(nil),
 		(*Command_Certificate)(nil),
 		(*Command_PartnerVote)(nil),
+		(*Command_PartnerAssents)(nil),
+		(*Command_Assent)(nil),
 		(*Command_SetTime)(nil),
 		(*Command_Say)(nil),
 		(*Command_Resight)(nil),

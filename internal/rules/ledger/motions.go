@@ -1,15 +1,16 @@
 package ledger
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/sequence"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -39,127 +40,6 @@ func (l *Ledger) Motions() (motions []*Motion) {
 	return motions
 }
 
-// Ballot is the nation's yes to a motion, ready to be signed. A grant is first bound to the
-// revocations that the nation knows of, which may make it another motion.
-func (l *Ledger) Ballot(motion *msg.Motion) (*msg.Vote, error) {
-	if err := l.mandates.CheckMotion(motion); err != nil {
-		return nil, invalid("motion", "%v", err)
-	}
-	return &msg.Vote{
-		Motion: l.bind(motion), Voter: int32(l.self), LastHour: l.horizon() / escrow.HourS,
-		Voices: l.mandates.NameVoices(l.self),
-	}, nil
-}
-
-// bind counts the nation's own votes to revoke as known: a grant that follows one is its later word.
-func (l *Ledger) bind(motion *msg.Motion) *msg.Motion {
-	var votedFor []*msg.Motion
-	for _, m := range l.motions {
-		if m.Votes[l.self] != nil {
-			votedFor = append(votedFor, m.Motion)
-		}
-	}
-	return l.mandates.Bind(motion, votedFor...)
-}
-
-// Propose completes a motion that the nation is about to put. Unless its number is fixed, a revocation reaches any reinstatement, and a grant
-// passes over those that are revoked on any of its satellites, or that known motions give to other keys. Unless it is meant to reinstate, it lifts only
-// revocations that have been seen to carry, and none if the nation still commands one of those satellites.
-func (l *Ledger) Propose(motion *msg.Motion, fixed, reinstates bool) *msg.Motion {
-	known := l.Motions()
-	if !fixed && motion.Kind == msg.Motion_GRANT {
-		motion.Mandate = max(motion.Mandate, l.revokedThrough(motion, reinstates)+1)
-	}
-	if !fixed {
-		motion.Mandate = max(motion.Mandate, l.outliving(motion))
-	}
-	if !fixed && !reinstates && l.mandates.CheckMotion(motion) == nil && l.mandates.KeepRevocations(motion) != motion && len(l.mandates.Replaces(motion)) > 0 {
-		motion.Mandate++ // so that a reinstatement which is put beside it comes before it
-	}
-	for !fixed && slices.ContainsFunc(known, func(m *Motion) bool { return rivals(m.Motion, motion) }) {
-		motion.Mandate++
-	}
-	if l.mandates.CheckMotion(motion) != nil {
-		return motion // Ballot reports it
-	}
-	motion.Replaces = l.mandates.Replaces(motion)
-	switch {
-	case !reinstates:
-		return l.mandates.Bind(l.mandates.KeepRevocations(motion))
-	case !fixed && len(l.mandates.Lifts(l.bind(motion))) > 0:
-		return l.bind(motion)
-	}
-	return motion // every nation words this alike, and CheckVote refuses it at one that doesn't know of the revocation
-}
-
-// CheckVote says why the nation should not vote for a well-formed motion as it stands, if there is a reason.
-func (l *Ledger) CheckVote(motion *msg.Motion) error {
-	if l.bind(motion) != motion {
-		return invalid("motion", "it would lift a revocation that this nation has neither heard of nor voted for")
-	}
-	same := l.motions[escrow.MotionID(motion)]
-	repeats := same != nil && (same.Ruling != nil || same.Votes[l.self] != nil)
-	highest := uint32(escrow.FirstMandate)
-	for _, r := range l.mandates.Concerning(int(motion.Nation)) {
-		highest = max(highest, r.Motion.Mandate)
-	}
-	if motion.Mandate > highest+maxMandateStep && !repeats {
-		return invalid("motion", "mandate %d skips too many, since the highest so far is %d: propose a lower one", motion.Mandate, highest)
-	}
-	if revoked := l.revokedThrough(motion, false); motion.Kind == msg.Motion_GRANT && motion.Mandate <= revoked && !repeats {
-		return invalid("motion", "mandates up to %d are revoked on some of those satellites: propose a later one", revoked)
-	}
-	if later := l.outliving(motion); later > 0 && !repeats {
-		return invalid("motion", "it would not end mandate %d, by which that nation was or may have been reinstated: propose the revocation again here", later)
-	}
-	if l.mandates.Crosses(motion) && !repeats {
-		return invalid("motion", "another grant has carried since it was put, and the change of key would undo the reinstatement: propose it again here")
-	}
-	if l.mandates.LeavesOldKey(motion) && !repeats {
-		return invalid("motion", "another grant has carried, and this one would leave a satellite to a replaced key: propose it again here, with the newest key")
-	}
-	if !l.mandates.SaysWhatItReplaces(motion) && !repeats {
-		return invalid("motion", "the keys that it replaces are not the present ones, as this nation knows them: propose it again here")
-	}
-	for _, m := range l.Motions() {
-		if rivals(m.Motion, motion) && (m.Ruling != nil || m.Votes[l.self] != nil) {
-			return invalid("motion", "mandate %d is voted to another key, by motion %s: propose a later mandate", motion.Mandate, m.ID)
-		}
-	}
-	return nil
-}
-
-// revokedThrough returns the highest mandate that is revoked on any of a grant's satellites, or 0. That can be
-// above the newest one granted there. It may also count the open revocations that the nation has voted for.
-func (l *Ledger) revokedThrough(grant *msg.Motion, votedFor bool) (mandate uint32) {
-	for _, m := range l.motions {
-		if m.Motion.Kind != msg.Motion_REVOKE || m.Motion.Nation != grant.Nation || m.Ruling == nil && (!votedFor || m.Votes[l.self] == nil) {
-			continue
-		}
-		revocation := &escrow.Ruling{Motion: m.Motion}
-		if len(grant.Satellites) == 0 || slices.ContainsFunc(grant.Satellites, func(s int32) bool { return revocation.Covers(int(s)) }) {
-			mandate = max(mandate, m.Motion.Mandate)
-		}
-	}
-	return mandate
-}
-
-// outliving returns the highest mandate that a revocation would not end on one of its satellites, or 0. It counts the
-// grants that the nation has voted for, which may have carried unseen. So one voter of any majority knows of each.
-func (l *Ledger) outliving(revocation *msg.Motion) (mandate uint32) {
-	for m := range l.withLapsed() {
-		if (m.Ruling != nil || m.Votes[l.self] != nil) && l.mandates.Outlives(m.Motion, revocation) {
-			mandate = max(mandate, m.Motion.Mandate)
-		}
-	}
-	return mandate
-}
-
-// rivals reports whether two motions would give one mandate to different keys.
-func rivals(a, b *msg.Motion) bool {
-	return a.Kind == msg.Motion_GRANT && b.Kind == msg.Motion_GRANT && a.Nation == b.Nation && a.Mandate == b.Mandate && !bytes.Equal(a.Key, b.Key)
-}
-
 func (l *Ledger) loadMotions(r store.Reader) {
 	l.mandates, l.motions = escrow.NewMandates(l.charter), map[msg.Digest]*Motion{}
 	l.opposed = map[string]*msg.Vote{}
@@ -175,7 +55,24 @@ func (l *Ledger) loadMotions(r store.Reader) {
 			l.carry(ruling)
 		}
 	}
+	l.dropVoid()
+	l.sequence, l.nearMisses = sequence.Load(l.charter, l.self, r), loadNearMisses(l.charter, l.self, l.mandates, r)
 	l.findOpposition()
+}
+
+// dropVoid forgets the motions that a ruling in the sequence has voided, and returns the keys of their votes in the store.
+func (l *Ledger) dropVoid() (votes [][]byte) {
+	for _, m := range l.Motions() {
+		if !l.mandates.Void(m.Motion) {
+			continue
+		}
+		delete(l.motions, m.ID)
+		for voter := range m.Votes {
+			votes = append(votes, voteKey(m.ID, voter))
+			delete(l.opposed, string(voteKey(m.ID, voter)))
+		}
+	}
+	return votes
 }
 
 func (l *Ledger) motion(m *msg.Motion) *Motion {
@@ -211,7 +108,7 @@ func (l *Ledger) tally(voter int, signed *msg.Signed) (*Motion, error) {
 	switch {
 	case !l.voiced(vote) && voter == l.self:
 		return nil, ErrNoVoice
-	case !l.voiced(vote), !l.stands(vote, l.hour()):
+	case !l.voiced(vote), !l.stands(vote, l.hour()), l.mandates.Void(vote.Motion):
 		return nil, nil
 	case m != nil && m.Votes[voter] != nil:
 		// A second vote replaces the first only if that is about to lapse. By the voter's clock
@@ -258,6 +155,9 @@ func (l *Ledger) lapseVotes() {
 				continue
 			}
 			if vote := decode(signed.Body, new(msg.Vote)); !l.stands(vote, l.hour()) || !l.voiced(vote) {
+				if l.nearMisses.enough(m.Motion, m.voters()) {
+					_ = l.takeNearMiss(&msg.Certificate{Votes: slices.DeleteFunc(slices.Clone(m.Votes), func(v *msg.Signed) bool { return v == nil })}) // each was checked when it came
+				}
 				if voter == l.self {
 					l.store.Set(lapsedKey(m.ID), msg.Encode(signed))
 					l.keepLapsed(signed)
@@ -268,7 +168,7 @@ func (l *Ledger) lapseVotes() {
 				delete(l.opposed, string(voteKey(m.ID, voter)))
 			}
 		}
-		if m.voters() == 0 {
+		if m.voters() == 0 && m.Ruling == nil {
 			delete(l.motions, m.ID)
 		}
 	}
@@ -283,11 +183,21 @@ func (m *Motion) voters() (n int) {
 	return n
 }
 
-// count makes a motion's certificate if the votes allow. Every nation that sees a majority does
+// count makes a motion's certificate if votes alone can, and allow it. Every nation that sees a majority does
 // so by itself, and waits for no other.
 func (l *Ledger) count(m *Motion) {
-	if m.Ruling != nil || m.voters() < l.charter.Majority() {
+	if m.Ruling != nil || l.mandates.Sequenced(m.Motion) {
 		return
+	}
+	if votes := l.majorityFor(m); votes != nil {
+		_ = l.rule(&msg.Certificate{Votes: votes}) // each vote was checked when it came
+	}
+}
+
+// majorityFor returns those of a motion's votes that count together, if they are a majority.
+func (l *Ledger) majorityFor(m *Motion) (votes []*msg.Signed) {
+	if m.voters() < l.charter.Majority() {
+		return nil
 	}
 	var credible []*msg.Vote
 	for _, signed := range m.Votes {
@@ -295,13 +205,13 @@ func (l *Ledger) count(m *Motion) {
 			credible = append(credible, vote)
 		}
 	}
-	certificate := new(msg.Certificate)
 	for _, vote := range withoutDisowned(credible) {
-		certificate.Votes = append(certificate.Votes, m.Votes[vote.Voter])
+		votes = append(votes, m.Votes[vote.Voter])
 	}
-	if len(certificate.Votes) >= l.charter.Majority() {
-		_ = l.rule(certificate) // each vote was checked when it came
+	if len(votes) < l.charter.Majority() {
+		return nil
 	}
+	return votes
 }
 
 // countAgain counts every motion again, since there may be new votes.
@@ -323,7 +233,16 @@ func (l *Ledger) rule(certificate *msg.Certificate) error {
 	l.store.Set(key(rulingPrefix, l.totals.Records), msg.Encode(ruling.Certificate))
 	l.publish(&msg.Notice{About: &msg.Notice_Certificate{Certificate: ruling.Certificate}})
 	l.carry(ruling)
-	l.note("", "ruling", "a majority voted to %s", l.describe(ruling.Motion))
+	l.nearMisses.settle(l.store, ruling)
+	if assents := ruling.Certificate.Ruling; assents != nil {
+		l.sequence.Decide(l.store, assents)
+		for _, vote := range l.dropVoid() {
+			l.store.Delete(vote)
+		}
+		l.note("", "ruling", "the nations signed ruling %d, to %s", assents.Place, l.describe(ruling.Motion))
+	} else {
+		l.note("", "ruling", "a majority voted to %s", l.describe(ruling.Motion))
+	}
 	l.changeVoices(voices)
 	l.findOpposition()
 	l.testify(int(ruling.Motion.Nation))
@@ -367,13 +286,16 @@ func (l *Ledger) republishMotions() {
 			l.publish(&msg.Notice{About: &msg.Notice_Vote{Vote: own}})
 		}
 	}
+	for _, assents := range l.sequence.Known() {
+		l.publish(&msg.Notice{About: &msg.Notice_Assents{Assents: assents}})
+	}
+	for _, miss := range l.nearMisses.all() {
+		l.publish(&msg.Notice{About: &msg.Notice_NearMiss{NearMiss: miss.votes}})
+	}
 }
 
 func (l *Ledger) describe(m *msg.Motion) string {
-	verb, where := "revoke", "all satellites"
-	if m.Kind == msg.Motion_GRANT {
-		verb = "grant"
-	}
+	verb, where := strings.ToLower(m.Kind.String()), "all satellites"
 	if len(m.Satellites) > 0 {
 		where = fmt.Sprintf("%d satellites", len(m.Satellites))
 	}

@@ -261,10 +261,7 @@ func (l *Ledger) votesToEnd(ln *lane) (votes []*msg.OpenVote) {
 	if ln.Boot == 0 {
 		return nil // it has never restarted
 	}
-	for m := range l.withLapsed() {
-		if m.Ruling != nil || m.Votes[l.self] == nil {
-			continue
-		}
+	for _, m := range l.mayHaveCarried() {
 		would, nation := escrow.Ruling{Motion: m.Motion}, int(m.Motion.Nation)
 		current, _ := l.mandates.Current(nation, ln.satellite)
 		if !would.EndsMandate(ln.satellite, current, l.mandates.Continues(nation, ln.satellite, current)) && !l.mandates.TakesKey(m.Motion, ln.satellite, current) {

@@ -1,6 +1,9 @@
 package ledger
 
-import "accord.example/boreal/internal/world/msg"
+import (
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/world/msg"
+)
 
 // checkAndVote makes one step of the check and the vote. Its proposer has checked too, but another vote
 // may have been committed since, through any replica.
@@ -11,6 +14,12 @@ func (l *Ledger) checkAndVote(signed *msg.Signed, by string) error {
 	}
 	if err := l.CheckVote(vote.Motion); err != nil {
 		return err
+	}
+	known := l.motions[escrow.MotionID(vote.Motion)]
+	if (known == nil || known.Ruling == nil) && l.mandates.NeedsPossession(vote.Motion) && !escrow.Possessed(l.charter, vote.Motion, vote.Possession) {
+		grantee := l.charter.Nations[vote.Motion.Nation]
+		return invalid("key", "%d of the %d replicas of %s have said that they hold that key, and most must: put it in the --mandate-keys folder of each, readable only by its owner, and see that they can be reached",
+			escrow.Holders(l.charter, vote.Motion, vote.Possession), len(grantee.Replicas), grantee.Name)
 	}
 	return l.vote(signed, by)
 }

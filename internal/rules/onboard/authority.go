@@ -26,7 +26,10 @@ func (c *Computer) takeCertificates(certificates []*msg.Certificate) {
 
 		nation, event := int(ruling.Motion.Nation), MandateRevoked
 		c.owners[nation].knowsRulings = false
-		if ruling.Motion.Kind == msg.Motion_GRANT {
+		switch ruling.Motion.Kind {
+		case msg.Motion_RENEW:
+			event = MandateRenewed
+		case msg.Motion_GRANT:
 			event = MandateGranted
 			_, was := before.Current(nation, c.config.Satellite)
 			if _, is := c.mandates.Current(nation, c.config.Satellite); is && !was || c.live(nation, ruling.Motion.Mandate) {

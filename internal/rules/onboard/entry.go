@@ -8,6 +8,7 @@ const (
 	OwnerResumed   Event = "owner_resumed"   // safe mode ended for Nation
 	MandateRevoked Event = "mandate_revoked" // from here on it knows that Nation's Mandate is revoked
 	MandateGranted Event = "mandate_granted" // from here on it knows of Nation's new Mandate
+	MandateRenewed Event = "mandate_renewed" // from here on it ignores one motion to revoke Nation's Mandate, whose votes had lapsed
 	DeedApplied    Event = "deed_applied"    // from here on it goes by Deed
 	Loaded         Event = "loaded"          // Command passed every check, and waits
 	Refused        Event = "refused"         // Command failed a check on arrival, for Reason; it is reported expired

@@ -197,17 +197,20 @@ type Motion_Kind int32
 const (
 	Motion_REVOKE Motion_Kind = 0
 	Motion_GRANT  Motion_Kind = 1
+	Motion_RENEW  Motion_Kind = 360 // voids a motion to revoke whose votes have lapsed; nobody votes for it
 )
 
 // Enum value maps for Motion_Kind.
 var (
 	Motion_Kind_name = map[int32]string{
-		0: "REVOKE",
-		1: "GRANT",
+		0:   "REVOKE",
+		1:   "GRANT",
+		360: "RENEW",
 	}
 	Motion_Kind_value = map[string]int32{
 		"REVOKE": 0,
 		"GRANT":  1,
+		"RENEW":  360,
 	}
 )
 
@@ -728,7 +731,11 @@ type Motion struct {
 	// mandate that its voters did not know to be revoked. There is one for all the satellites or one for each. 0 is none.
 	Awaits []uint32 `protobuf:"varint,9,rep,packed,name=awaits,proto3" json:"awaits,omitempty"`
 	// GRANT: the keys that it takes the place of. None of them commands its satellites under this mandate or a later one.
-	Replaces      [][]byte `protobuf:"bytes,10,rep,name=replaces,proto3" json:"replaces,omitempty"`
+	Replaces [][]byte `protobuf:"bytes,10,rep,name=replaces,proto3" json:"replaces,omitempty"`
+	// GRANT: the nation's newest mandate, on any satellite, when it was put. It fails if another is granted first.
+	Follows       uint32 `protobuf:"varint,14,opt,name=follows,proto3" json:"follows,omitempty"`
+	Adopts        bool   `protobuf:"varint,15,opt,name=adopts,proto3" json:"adopts,omitempty"` // GRANT: it takes over the open orders of the mandates that it continues
+	Voids         []byte `protobuf:"bytes,18,opt,name=voids,proto3" json:"voids,omitempty"`    // RENEW: the id of that motion
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -826,6 +833,94 @@ func (x *Motion) GetReplaces() [][]byte {
 	return nil
 }
 
+func (x *Motion) GetFollows() uint32 {
+	if x != nil {
+		return x.Follows
+	}
+	return 0
+}
+
+func (x *Motion) GetAdopts() bool {
+	if x != nil {
+		return x.Adopts
+	}
+	return false
+}
+
+func (x *Motion) GetVoids() []byte {
+	if x != nil {
+		return x.Voids
+	}
+	return nil
+}
+
+// A Subject is what takes a place in the sequence of rulings.
+type Subject struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Is:
+	//
+	//	*Subject_Motion
+	Is            isSubject_Is `protobuf_oneof:"is"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Subject) Reset() {
+	*x = Subject{}
+	mi := &file_internal_world_msg_authority_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Subject) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Subject) ProtoMessage() {}
+
+func (x *Subject) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_world_msg_authority_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Subject.ProtoReflect.Descriptor instead.
+func (*Subject) Descriptor() ([]byte, []int) {
+	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Subject) GetIs() isSubject_Is {
+	if x != nil {
+		return x.Is
+	}
+	return nil
+}
+
+func (x *Subject) GetMotion() *Motion {
+	if x != nil {
+		if x, ok := x.Is.(*Subject_Motion); ok {
+			return x.Motion
+		}
+	}
+	return nil
+}
+
+type isSubject_Is interface {
+	isSubject_Is()
+}
+
+type Subject_Motion struct {
+	Motion *Motion `protobuf:"bytes,1,opt,name=motion,proto3,oneof"`
+}
+
+func (*Subject_Motion) isSubject_Is() {}
+
 // A Vote is one nation's yes, signed with that nation's charter key.
 type Vote struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -834,13 +929,14 @@ type Vote struct {
 	LastHour      int64                  `protobuf:"varint,4,opt,name=last_hour,json=lastHour,proto3" json:"last_hour,omitempty"` // its date: the hour of the horizon when it was cast
 	Voices        []*Voice               `protobuf:"bytes,14,rep,name=voices,proto3" json:"voices,omitempty"`                     // of other nations, as far as the voter knows
 	Endorsements  []*Endorsement         `protobuf:"bytes,15,rep,name=endorsements,proto3" json:"endorsements,omitempty"`
+	Possession    *Possession            `protobuf:"bytes,18,opt,name=possession,proto3" json:"possession,omitempty"` // for the grant of a new key
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_internal_world_msg_authority_proto_msgTypes[8]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +948,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_authority_proto_msgTypes[8]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +961,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{8}
+	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Vote) GetMotion() *Motion {
@@ -903,6 +999,13 @@ func (x *Vote) GetEndorsements() []*Endorsement {
 	return nil
 }
 
+func (x *Vote) GetPossession() *Possession {
+	if x != nil {
+		return x.Possession
+	}
+	return nil
+}
+
 // A Voice is a key that a grant on all satellites has given to a nation.
 type Voice struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -914,7 +1017,7 @@ type Voice struct {
 
 func (x *Voice) Reset() {
 	*x = Voice{}
-	mi := &file_internal_world_msg_authority_proto_msgTypes[9]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +1029,7 @@ func (x *Voice) String() string {
 func (*Voice) ProtoMessage() {}
 
 func (x *Voice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_authority_proto_msgTypes[9]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1042,7 @@ func (x *Voice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Voice.ProtoReflect.Descriptor instead.
 func (*Voice) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{9}
+	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Voice) GetNation() int32 {
@@ -967,7 +1070,7 @@ type Endorsement struct {
 
 func (x *Endorsement) Reset() {
 	*x = Endorsement{}
-	mi := &file_internal_world_msg_authority_proto_msgTypes[10]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1082,7 @@ func (x *Endorsement) String() string {
 func (*Endorsement) ProtoMessage() {}
 
 func (x *Endorsement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_authority_proto_msgTypes[10]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1095,7 @@ func (x *Endorsement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Endorsement.ProtoReflect.Descriptor instead.
 func (*Endorsement) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{10}
+	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Endorsement) GetKey() []byte {
@@ -1009,17 +1112,18 @@ func (x *Endorsement) GetSignature() []byte {
 	return nil
 }
 
-// A Certificate is a majority's signed Votes for one motion.
+// A Certificate is a majority's signed Votes for one motion, or else its ruling in the sequence.
 type Certificate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Votes         []*Signed              `protobuf:"bytes,1,rep,name=votes,proto3" json:"votes,omitempty"`
+	Ruling        *Assents               `protobuf:"bytes,14,opt,name=ruling,proto3" json:"ruling,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_internal_world_msg_authority_proto_msgTypes[11]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1135,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_authority_proto_msgTypes[11]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,12 +1148,19 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{11}
+	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Certificate) GetVotes() []*Signed {
 	if x != nil {
 		return x.Votes
+	}
+	return nil
+}
+
+func (x *Certificate) GetRuling() *Assents {
+	if x != nil {
+		return x.Ruling
 	}
 	return nil
 }
@@ -1068,7 +1179,7 @@ type Contact struct {
 
 func (x *Contact) Reset() {
 	*x = Contact{}
-	mi := &file_internal_world_msg_authority_proto_msgTypes[12]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +1191,7 @@ func (x *Contact) String() string {
 func (*Contact) ProtoMessage() {}
 
 func (x *Contact) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_authority_proto_msgTypes[12]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +1204,7 @@ func (x *Contact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contact.ProtoReflect.Descriptor instead.
 func (*Contact) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{12}
+	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Contact) GetStation() int32 {
@@ -1142,7 +1253,7 @@ type Timetable struct {
 
 func (x *Timetable) Reset() {
 	*x = Timetable{}
-	mi := &file_internal_world_msg_authority_proto_msgTypes[13]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1265,7 @@ func (x *Timetable) String() string {
 func (*Timetable) ProtoMessage() {}
 
 func (x *Timetable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_authority_proto_msgTypes[13]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1278,7 @@ func (x *Timetable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timetable.ProtoReflect.Descriptor instead.
 func (*Timetable) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{13}
+	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Timetable) GetHour() int64 {
@@ -1194,7 +1305,7 @@ type Heard struct {
 
 func (x *Heard) Reset() {
 	*x = Heard{}
-	mi := &file_internal_world_msg_authority_proto_msgTypes[14]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1317,7 @@ func (x *Heard) String() string {
 func (*Heard) ProtoMessage() {}
 
 func (x *Heard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_authority_proto_msgTypes[14]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1330,7 @@ func (x *Heard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heard.ProtoReflect.Descriptor instead.
 func (*Heard) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{14}
+	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Heard) GetArrivals() []*Arrival {
@@ -1243,7 +1354,7 @@ type Arrival struct {
 
 func (x *Arrival) Reset() {
 	*x = Arrival{}
-	mi := &file_internal_world_msg_authority_proto_msgTypes[15]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1366,7 @@ func (x *Arrival) String() string {
 func (*Arrival) ProtoMessage() {}
 
 func (x *Arrival) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_authority_proto_msgTypes[15]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1268,7 +1379,7 @@ func (x *Arrival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrival.ProtoReflect.Descriptor instead.
 func (*Arrival) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{15}
+	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Arrival) GetGiver() int32 {
@@ -1312,7 +1423,7 @@ type Testimony struct {
 
 func (x *Testimony) Reset() {
 	*x = Testimony{}
-	mi := &file_internal_world_msg_authority_proto_msgTypes[16]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1435,7 @@ func (x *Testimony) String() string {
 func (*Testimony) ProtoMessage() {}
 
 func (x *Testimony) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_authority_proto_msgTypes[16]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1448,7 @@ func (x *Testimony) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Testimony.ProtoReflect.Descriptor instead.
 func (*Testimony) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{16}
+	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Testimony) GetGiver() int32 {
@@ -1381,7 +1492,7 @@ type Recorded struct {
 
 func (x *Recorded) Reset() {
 	*x = Recorded{}
-	mi := &file_internal_world_msg_authority_proto_msgTypes[17]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1504,7 @@ func (x *Recorded) String() string {
 func (*Recorded) ProtoMessage() {}
 
 func (x *Recorded) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_authority_proto_msgTypes[17]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1517,7 @@ func (x *Recorded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recorded.ProtoReflect.Descriptor instead.
 func (*Recorded) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{17}
+	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Recorded) GetHour() int64 {
@@ -1439,7 +1550,7 @@ type Testimonies struct {
 
 func (x *Testimonies) Reset() {
 	*x = Testimonies{}
-	mi := &file_internal_world_msg_authority_proto_msgTypes[18]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1562,7 @@ func (x *Testimonies) String() string {
 func (*Testimonies) ProtoMessage() {}
 
 func (x *Testimonies) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_authority_proto_msgTypes[18]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1575,7 @@ func (x *Testimonies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Testimonies.ProtoReflect.Descriptor instead.
 func (*Testimonies) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{18}
+	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Testimonies) GetTestimonies() []*Testimony {
@@ -1486,7 +1597,7 @@ type Terms struct {
 
 func (x *Terms) Reset() {
 	*x = Terms{}
-	mi := &file_internal_world_msg_authority_proto_msgTypes[19]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1609,7 @@ func (x *Terms) String() string {
 func (*Terms) ProtoMessage() {}
 
 func (x *Terms) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_authority_proto_msgTypes[19]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1622,7 @@ func (x *Terms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms.ProtoReflect.Descriptor instead.
 func (*Terms) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{19}
+	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Terms) GetReservePercent() int64 {
@@ -1548,6 +1659,8 @@ type Notice struct {
 	//	*Notice_Terms
 	//	*Notice_Testimonies
 	//	*Notice_LastDeed
+	//	*Notice_Assents
+	//	*Notice_NearMiss
 	About         isNotice_About `protobuf_oneof:"about"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1555,7 +1668,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_internal_world_msg_authority_proto_msgTypes[20]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1567,7 +1680,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_authority_proto_msgTypes[20]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1580,7 +1693,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{20}
+	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Notice) GetAbout() isNotice_About {
@@ -1662,6 +1775,24 @@ func (x *Notice) GetLastDeed() uint64 {
 	return 0
 }
 
+func (x *Notice) GetAssents() *Assents {
+	if x != nil {
+		if x, ok := x.About.(*Notice_Assents); ok {
+			return x.Assents
+		}
+	}
+	return nil
+}
+
+func (x *Notice) GetNearMiss() *Certificate {
+	if x != nil {
+		if x, ok := x.About.(*Notice_NearMiss); ok {
+			return x.NearMiss
+		}
+	}
+	return nil
+}
+
 type isNotice_About interface {
 	isNotice_About()
 }
@@ -1698,6 +1829,14 @@ type Notice_LastDeed struct {
 	LastDeed uint64 `protobuf:"varint,8,opt,name=last_deed,json=lastDeed,proto3,oneof"` // the highest number that the log has had, for a reader that skipped it
 }
 
+type Notice_Assents struct {
+	Assents *Assents `protobuf:"bytes,360,opt,name=assents,proto3,oneof"`
+}
+
+type Notice_NearMiss struct {
+	NearMiss *Certificate `protobuf:"bytes,361,opt,name=near_miss,json=nearMiss,proto3,oneof"` // votes to revoke that are lapsing just short of a majority
+}
+
 func (*Notice_Deed) isNotice_About() {}
 
 func (*Notice_Vote) isNotice_About() {}
@@ -1713,6 +1852,10 @@ func (*Notice_Terms) isNotice_About() {}
 func (*Notice_Testimonies) isNotice_About() {}
 
 func (*Notice_LastDeed) isNotice_About() {}
+
+func (*Notice_Assents) isNotice_About() {}
+
+func (*Notice_NearMiss) isNotice_About() {}
 
 // A Claim is what partners may know of a granted order. It is published whole
 // when the order is granted and whenever its state or doubt changes.
@@ -1734,7 +1877,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_internal_world_msg_authority_proto_msgTypes[21]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1746,7 +1889,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_authority_proto_msgTypes[21]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1759,7 +1902,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{21}
+	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Claim) GetOrder() uint64 {
@@ -1842,7 +1985,7 @@ type Claims struct {
 
 func (x *Claims) Reset() {
 	*x = Claims{}
-	mi := &file_internal_world_msg_authority_proto_msgTypes[22]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1854,7 +1997,7 @@ func (x *Claims) String() string {
 func (*Claims) ProtoMessage() {}
 
 func (x *Claims) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_authority_proto_msgTypes[22]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1867,7 +2010,7 @@ func (x *Claims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claims.ProtoReflect.Descriptor instead.
 func (*Claims) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{22}
+	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Claims) GetClaims() []*Claim {
@@ -1898,7 +2041,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_internal_world_msg_authority_proto_msgTypes[23]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1910,7 +2053,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_authority_proto_msgTypes[23]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1923,7 +2066,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{23}
+	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Head) GetNation() int32 {
@@ -1997,7 +2140,7 @@ type Pulse struct {
 
 func (x *Pulse) Reset() {
 	*x = Pulse{}
-	mi := &file_internal_world_msg_authority_proto_msgTypes[24]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2009,7 +2152,7 @@ func (x *Pulse) String() string {
 func (*Pulse) ProtoMessage() {}
 
 func (x *Pulse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_authority_proto_msgTypes[24]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2022,7 +2165,7 @@ func (x *Pulse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pulse.ProtoReflect.Descriptor instead.
 func (*Pulse) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{24}
+	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Pulse) GetNation() int32 {
@@ -2079,7 +2222,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_world_msg_authority_proto_msgTypes[25]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2091,7 +2234,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_authority_proto_msgTypes[25]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2104,7 +2247,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{25}
+	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Chunk) GetAfter() uint64 {
@@ -2161,7 +2304,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_internal_world_msg_authority_proto_msgTypes[26]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2173,7 +2316,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_authority_proto_msgTypes[26]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2186,7 +2329,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{26}
+	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Ask) GetWants() []*Want {
@@ -2229,7 +2372,7 @@ type Want struct {
 
 func (x *Want) Reset() {
 	*x = Want{}
-	mi := &file_internal_world_msg_authority_proto_msgTypes[27]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2241,7 +2384,7 @@ func (x *Want) String() string {
 func (*Want) ProtoMessage() {}
 
 func (x *Want) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_authority_proto_msgTypes[27]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2254,7 +2397,7 @@ func (x *Want) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Want.ProtoReflect.Descriptor instead.
 func (*Want) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{27}
+	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Want) GetSatellite() int32 {
@@ -2331,7 +2474,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_internal_world_msg_authority_proto_msgTypes[28]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2343,7 +2486,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_authority_proto_msgTypes[28]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2356,7 +2499,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{28}
+	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Span) GetStart() int64 {
@@ -2377,7 +2520,7 @@ var File_internal_world_msg_authority_proto protoreflect.FileDescriptor
 
 const file_internal_world_msg_authority_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/world/msg/authority.proto\x12\x06boreal\"h\n" +
+	"\"internal/world/msg/authority.proto\x12\x06boreal\x1a!internal/world/msg/sequence.proto\"h\n" +
 	"\x06Signed\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12,\n" +
@@ -2413,7 +2556,7 @@ const file_internal_world_msg_authority_proto_rawDesc = "" +
 	"\aSeconds\x12\x19\n" +
 	"\boffset_s\x18\x01 \x01(\rR\aoffsetS\x12\x19\n" +
 	"\blength_s\x18\x02 \x01(\rR\alengthS\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\rR\x05epoch\"\x9e\x02\n" +
+	"\x05epoch\x18\x03 \x01(\rR\x05epoch\"\xf2\x02\n" +
 	"\x06Motion\x12'\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x13.boreal.Motion.KindR\x04kind\x12\x16\n" +
 	"\x06nation\x18\x02 \x01(\x05R\x06nation\x12\x18\n" +
@@ -2426,25 +2569,37 @@ const file_internal_world_msg_authority_proto_rawDesc = "" +
 	"\tcontinues\x18\b \x03(\rR\tcontinues\x12\x16\n" +
 	"\x06awaits\x18\t \x03(\rR\x06awaits\x12\x1a\n" +
 	"\breplaces\x18\n" +
-	" \x03(\fR\breplaces\"\x1d\n" +
+	" \x03(\fR\breplaces\x12\x18\n" +
+	"\afollows\x18\x0e \x01(\rR\afollows\x12\x16\n" +
+	"\x06adopts\x18\x0f \x01(\bR\x06adopts\x12\x14\n" +
+	"\x05voids\x18\x12 \x01(\fR\x05voids\")\n" +
 	"\x04Kind\x12\n" +
 	"\n" +
 	"\x06REVOKE\x10\x00\x12\t\n" +
-	"\x05GRANT\x10\x01\"\xc1\x01\n" +
+	"\x05GRANT\x10\x01\x12\n" +
+	"\n" +
+	"\x05RENEW\x10\xe8\x02\"9\n" +
+	"\aSubject\x12(\n" +
+	"\x06motion\x18\x01 \x01(\v2\x0e.boreal.MotionH\x00R\x06motionB\x04\n" +
+	"\x02is\"\xf5\x01\n" +
 	"\x04Vote\x12&\n" +
 	"\x06motion\x18\x01 \x01(\v2\x0e.boreal.MotionR\x06motion\x12\x14\n" +
 	"\x05voter\x18\x02 \x01(\x05R\x05voter\x12\x1b\n" +
 	"\tlast_hour\x18\x04 \x01(\x03R\blastHour\x12%\n" +
 	"\x06voices\x18\x0e \x03(\v2\r.boreal.VoiceR\x06voices\x127\n" +
-	"\fendorsements\x18\x0f \x03(\v2\x13.boreal.EndorsementR\fendorsements\"1\n" +
+	"\fendorsements\x18\x0f \x03(\v2\x13.boreal.EndorsementR\fendorsements\x122\n" +
+	"\n" +
+	"possession\x18\x12 \x01(\v2\x12.boreal.PossessionR\n" +
+	"possession\"1\n" +
 	"\x05Voice\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\"=\n" +
 	"\vEndorsement\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"3\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\\\n" +
 	"\vCertificate\x12$\n" +
-	"\x05votes\x18\x01 \x03(\v2\x0e.boreal.SignedR\x05votes\"\x83\x01\n" +
+	"\x05votes\x18\x01 \x03(\v2\x0e.boreal.SignedR\x05votes\x12'\n" +
+	"\x06ruling\x18\x0e \x01(\v2\x0f.boreal.AssentsR\x06ruling\"\x83\x01\n" +
 	"\aContact\x12\x18\n" +
 	"\astation\x18\x01 \x01(\x05R\astation\x12\x1c\n" +
 	"\tsatellite\x18\x02 \x01(\x05R\tsatellite\x12\x14\n" +
@@ -2475,7 +2630,7 @@ const file_internal_world_msg_authority_proto_rawDesc = "" +
 	"\x05Terms\x12'\n" +
 	"\x0freserve_percent\x18\x01 \x01(\x03R\x0ereservePercent\x12)\n" +
 	"\x10refused_partners\x18\x02 \x03(\x05R\x0frefusedPartners\x12-\n" +
-	"\x12refused_satellites\x18\x03 \x03(\x05R\x11refusedSatellites\"\xef\x02\n" +
+	"\x12refused_satellites\x18\x03 \x03(\x05R\x11refusedSatellites\"\xd2\x03\n" +
 	"\x06Notice\x12$\n" +
 	"\x04deed\x18\x01 \x01(\v2\x0e.boreal.SignedH\x00R\x04deed\x12$\n" +
 	"\x04vote\x18\x02 \x01(\v2\x0e.boreal.SignedH\x00R\x04vote\x127\n" +
@@ -2484,7 +2639,9 @@ const file_internal_world_msg_authority_proto_rawDesc = "" +
 	"\x05heard\x18\x05 \x01(\v2\r.boreal.HeardH\x00R\x05heard\x12%\n" +
 	"\x05terms\x18\x06 \x01(\v2\r.boreal.TermsH\x00R\x05terms\x127\n" +
 	"\vtestimonies\x18\a \x01(\v2\x13.boreal.TestimoniesH\x00R\vtestimonies\x12\x1d\n" +
-	"\tlast_deed\x18\b \x01(\x04H\x00R\blastDeedB\a\n" +
+	"\tlast_deed\x18\b \x01(\x04H\x00R\blastDeed\x12,\n" +
+	"\aassents\x18\xe8\x02 \x01(\v2\x0f.boreal.AssentsH\x00R\aassents\x123\n" +
+	"\tnear_miss\x18\xe9\x02 \x01(\v2\x13.boreal.CertificateH\x00R\bnearMissB\a\n" +
 	"\x05about\"\xb1\x02\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x1c\n" +
@@ -2583,7 +2740,7 @@ func file_internal_world_msg_authority_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_world_msg_authority_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_world_msg_authority_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_internal_world_msg_authority_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_internal_world_msg_authority_proto_goTypes = []any{
 	(State)(0),            // 0: boreal.State
 	(Doubt)(0),            // 1: boreal.Doubt
@@ -2597,27 +2754,30 @@ var file_internal_world_msg_authority_proto_goTypes = []any{
 	(*DeedID)(nil),        // 9: boreal.DeedID
 	(*Seconds)(nil),       // 10: boreal.Seconds
 	(*Motion)(nil),        // 11: boreal.Motion
-	(*Vote)(nil),          // 12: boreal.Vote
-	(*Voice)(nil),         // 13: boreal.Voice
-	(*Endorsement)(nil),   // 14: boreal.Endorsement
-	(*Certificate)(nil),   // 15: boreal.Certificate
-	(*Contact)(nil),       // 16: boreal.Contact
-	(*Timetable)(nil),     // 17: boreal.Timetable
-	(*Heard)(nil),         // 18: boreal.Heard
-	(*Arrival)(nil),       // 19: boreal.Arrival
-	(*Testimony)(nil),     // 20: boreal.Testimony
-	(*Recorded)(nil),      // 21: boreal.Recorded
-	(*Testimonies)(nil),   // 22: boreal.Testimonies
-	(*Terms)(nil),         // 23: boreal.Terms
-	(*Notice)(nil),        // 24: boreal.Notice
-	(*Claim)(nil),         // 25: boreal.Claim
-	(*Claims)(nil),        // 26: boreal.Claims
-	(*Head)(nil),          // 27: boreal.Head
-	(*Pulse)(nil),         // 28: boreal.Pulse
-	(*Chunk)(nil),         // 29: boreal.Chunk
-	(*Ask)(nil),           // 30: boreal.Ask
-	(*Want)(nil),          // 31: boreal.Want
-	(*Span)(nil),          // 32: boreal.Span
+	(*Subject)(nil),       // 12: boreal.Subject
+	(*Vote)(nil),          // 13: boreal.Vote
+	(*Voice)(nil),         // 14: boreal.Voice
+	(*Endorsement)(nil),   // 15: boreal.Endorsement
+	(*Certificate)(nil),   // 16: boreal.Certificate
+	(*Contact)(nil),       // 17: boreal.Contact
+	(*Timetable)(nil),     // 18: boreal.Timetable
+	(*Heard)(nil),         // 19: boreal.Heard
+	(*Arrival)(nil),       // 20: boreal.Arrival
+	(*Testimony)(nil),     // 21: boreal.Testimony
+	(*Recorded)(nil),      // 22: boreal.Recorded
+	(*Testimonies)(nil),   // 23: boreal.Testimonies
+	(*Terms)(nil),         // 24: boreal.Terms
+	(*Notice)(nil),        // 25: boreal.Notice
+	(*Claim)(nil),         // 26: boreal.Claim
+	(*Claims)(nil),        // 27: boreal.Claims
+	(*Head)(nil),          // 28: boreal.Head
+	(*Pulse)(nil),         // 29: boreal.Pulse
+	(*Chunk)(nil),         // 30: boreal.Chunk
+	(*Ask)(nil),           // 31: boreal.Ask
+	(*Want)(nil),          // 32: boreal.Want
+	(*Span)(nil),          // 33: boreal.Span
+	(*Possession)(nil),    // 34: boreal.Possession
+	(*Assents)(nil),       // 35: boreal.Assents
 }
 var file_internal_world_msg_authority_proto_depIdxs = []int32{
 	9,  // 0: boreal.Deed.id:type_name -> boreal.DeedID
@@ -2625,38 +2785,43 @@ var file_internal_world_msg_authority_proto_depIdxs = []int32{
 	9,  // 2: boreal.Deed.after:type_name -> boreal.DeedID
 	9,  // 3: boreal.Deed.funded_by:type_name -> boreal.DeedID
 	3,  // 4: boreal.Motion.kind:type_name -> boreal.Motion.Kind
-	11, // 5: boreal.Vote.motion:type_name -> boreal.Motion
-	13, // 6: boreal.Vote.voices:type_name -> boreal.Voice
-	14, // 7: boreal.Vote.endorsements:type_name -> boreal.Endorsement
-	4,  // 8: boreal.Certificate.votes:type_name -> boreal.Signed
-	16, // 9: boreal.Timetable.contacts:type_name -> boreal.Contact
-	19, // 10: boreal.Heard.arrivals:type_name -> boreal.Arrival
-	21, // 11: boreal.Testimony.newest:type_name -> boreal.Recorded
-	20, // 12: boreal.Testimonies.testimonies:type_name -> boreal.Testimony
-	4,  // 13: boreal.Notice.deed:type_name -> boreal.Signed
-	4,  // 14: boreal.Notice.vote:type_name -> boreal.Signed
-	15, // 15: boreal.Notice.certificate:type_name -> boreal.Certificate
-	17, // 16: boreal.Notice.timetable:type_name -> boreal.Timetable
-	18, // 17: boreal.Notice.heard:type_name -> boreal.Heard
-	23, // 18: boreal.Notice.terms:type_name -> boreal.Terms
-	22, // 19: boreal.Notice.testimonies:type_name -> boreal.Testimonies
-	0,  // 20: boreal.Claim.state:type_name -> boreal.State
-	0,  // 21: boreal.Claim.was:type_name -> boreal.State
-	1,  // 22: boreal.Claim.doubt:type_name -> boreal.Doubt
-	25, // 23: boreal.Claims.claims:type_name -> boreal.Claim
-	2,  // 24: boreal.Head.log:type_name -> boreal.Log
-	14, // 25: boreal.Head.endorsements:type_name -> boreal.Endorsement
-	14, // 26: boreal.Pulse.endorsements:type_name -> boreal.Endorsement
-	4,  // 27: boreal.Chunk.head:type_name -> boreal.Signed
-	4,  // 28: boreal.Chunk.checkpoint:type_name -> boreal.Signed
-	31, // 29: boreal.Ask.wants:type_name -> boreal.Want
-	32, // 30: boreal.Want.time:type_name -> boreal.Span
-	32, // 31: boreal.Want.margin:type_name -> boreal.Span
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	11, // 5: boreal.Subject.motion:type_name -> boreal.Motion
+	11, // 6: boreal.Vote.motion:type_name -> boreal.Motion
+	14, // 7: boreal.Vote.voices:type_name -> boreal.Voice
+	15, // 8: boreal.Vote.endorsements:type_name -> boreal.Endorsement
+	34, // 9: boreal.Vote.possession:type_name -> boreal.Possession
+	4,  // 10: boreal.Certificate.votes:type_name -> boreal.Signed
+	35, // 11: boreal.Certificate.ruling:type_name -> boreal.Assents
+	17, // 12: boreal.Timetable.contacts:type_name -> boreal.Contact
+	20, // 13: boreal.Heard.arrivals:type_name -> boreal.Arrival
+	22, // 14: boreal.Testimony.newest:type_name -> boreal.Recorded
+	21, // 15: boreal.Testimonies.testimonies:type_name -> boreal.Testimony
+	4,  // 16: boreal.Notice.deed:type_name -> boreal.Signed
+	4,  // 17: boreal.Notice.vote:type_name -> boreal.Signed
+	16, // 18: boreal.Notice.certificate:type_name -> boreal.Certificate
+	18, // 19: boreal.Notice.timetable:type_name -> boreal.Timetable
+	19, // 20: boreal.Notice.heard:type_name -> boreal.Heard
+	24, // 21: boreal.Notice.terms:type_name -> boreal.Terms
+	23, // 22: boreal.Notice.testimonies:type_name -> boreal.Testimonies
+	35, // 23: boreal.Notice.assents:type_name -> boreal.Assents
+	16, // 24: boreal.Notice.near_miss:type_name -> boreal.Certificate
+	0,  // 25: boreal.Claim.state:type_name -> boreal.State
+	0,  // 26: boreal.Claim.was:type_name -> boreal.State
+	1,  // 27: boreal.Claim.doubt:type_name -> boreal.Doubt
+	26, // 28: boreal.Claims.claims:type_name -> boreal.Claim
+	2,  // 29: boreal.Head.log:type_name -> boreal.Log
+	15, // 30: boreal.Head.endorsements:type_name -> boreal.Endorsement
+	15, // 31: boreal.Pulse.endorsements:type_name -> boreal.Endorsement
+	4,  // 32: boreal.Chunk.head:type_name -> boreal.Signed
+	4,  // 33: boreal.Chunk.checkpoint:type_name -> boreal.Signed
+	32, // 34: boreal.Ask.wants:type_name -> boreal.Want
+	33, // 35: boreal.Want.time:type_name -> boreal.Span
+	33, // 36: boreal.Want.margin:type_name -> boreal.Span
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_internal_world_msg_authority_proto_init() }
@@ -2664,7 +2829,11 @@ func file_internal_world_msg_authority_proto_init() {
 	if File_internal_world_msg_authority_proto != nil {
 		return
 	}
-	file_internal_world_msg_authority_proto_msgTypes[20].OneofWrappers = []any{
+	file_internal_world_msg_sequence_proto_init()
+	file_internal_world_msg_authority_proto_msgTypes[8].OneofWrappers = []any{
+		(*Subject_Motion)(nil),
+	}
+	file_internal_world_msg_authority_proto_msgTypes[21].OneofWrappers = []any{
 		(*Notice_Deed)(nil),
 		(*Notice_Vote)(nil),
 		(*Notice_Certificate)(nil),
@@ -2673,15 +2842,17 @@ func file_internal_world_msg_authority_proto_init() {
 		(*Notice_Terms)(nil),
 		(*Notice_Testimonies)(nil),
 		(*Notice_LastDeed)(nil),
+		(*Notice_Assents)(nil),
+		(*Notice_NearMiss)(nil),
 	}
-	file_internal_world_msg_authority_proto_msgTypes[25].OneofWrappers = []any{}
+	file_internal_world_msg_authority_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_world_msg_authority_proto_rawDesc), len(file_internal_world_msg_authority_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -71,7 +71,7 @@ func (s *Segment) WithinCounts() bool {
 		nested += min(len(vote.Motion), 1)
 	}
 	for _, certificate := range s.Certificates {
-		nested += len(certificate.Votes)
+		nested += max(len(certificate.Votes), 1)
 	}
 	for _, command := range s.Commands {
 		nested += len(command.Epochs)

@@ -86,12 +86,15 @@ const purpose = ({ kind, nation, mandate, satellites, lifts }) =>
 function motionList(motions, vote) {
   if (!motions.length) return h('p.empty', 'There is no motion. It takes a majority of nations to revoke a mandate, or to grant the next.');
   return motions.toSorted((a, b) => a.carried - b.carried).map(motion => h('article', { 'data-key': motion.id },
-    h('p', motion.carried ? badge('self', 'carried') : badge('borrow', 'open'), h('b', sentence(purpose(motion)))),
+    h('p', motion.carried ? badge('self', 'carried') : badge('borrow', motion.failed ? 'failed' : 'open'), h('b', sentence(purpose(motion)))),
     motion.reason && h('p', h('bdi', `“${motion.reason}”`)),
     motion.key && h('p.dim', 'With the key ', h('code', motion.key)),
     motion.satellites && h('p.dim', motion.satellites.map(satelliteName).join(', ')),
-    h('p.dim', `${plural(motion.voters.length, 'vote')}, ${motion.needed} needed: ${together(motion.voters.map(nationName))}.`),
-    !motion.carried && mayAdminister() && !motion.voters.includes(live.status.nation) && h('button', { onclick: () => vote(motion) }, 'Vote for it')));
+    motion.voters?.length > 0 && h('p.dim', `${plural(motion.voters.length, 'vote')}, ${motion.needed} needed: ${together(motion.voters.map(nationName))}.`),
+    motion.place && h('p.dim', `Ruling ${motion.place}, signed by ${together(motion.signers.map(nationName))}.`),
+    motion.failed && h('p.dim', 'It takes no more votes. Propose it again if it is still wanted.'),
+    !motion.carried && !motion.failed && motion.signers_needed && h('p.dim', `With its votes, it carries once ${motion.signers_needed} nations are in touch.`),
+    !motion.carried && !motion.failed && mayAdminister() && !motion.voters.includes(live.status.nation) && h('button', { onclick: () => vote(motion) }, 'Vote for it')));
 }
 
 function trailTable(acts) {

@@ -1,0 +1,49 @@
+package escrow
+
+// A nation that lacked the key of its mandate could neither command nor be heard. So a vote for a new key
+// bears that key's own signature, and the word of most of the nation's replicas that they hold it.
+
+import (
+	"crypto/ed25519"
+
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// KeyHeld returns what is signed to show possession of a grant's key.
+func KeyHeld(grant *msg.Motion) *msg.KeyHeld {
+	return &msg.KeyHeld{Nation: grant.Nation, Key: grant.Key, Follows: grant.Follows}
+}
+
+// NeedsPossession reports whether a well-formed motion grants a key other than the one that speaks for its nation.
+func (m *Mandates) NeedsPossession(motion *msg.Motion) bool {
+	present, _ := m.presentKeys(int(motion.Nation), motion.Mandate, m.onAll)
+	return motion.Kind == msg.Motion_GRANT && !hasKey(present, motion.Key)
+}
+
+// Holders counts the replicas that a Possession shows to hold a well-formed grant's key. One with any
+// bad signature shows none, so that it can't be padded.
+func Holders(c *charter.Charter, grant *msg.Motion, p *msg.Possession) (holders int) {
+	accord, held, replicas := msg.Accord(c.Fingerprint()), KeyHeld(grant), c.Nations[grant.Nation].Replicas
+	signed := func(key ed25519.PublicKey, signature []byte) bool {
+		return accord.Verifies(key, held, &msg.Signed{Body: msg.Encode(held), Signature: signature})
+	}
+	if len(p.GetByReplicas()) > len(replicas) || !signed(grant.Key, p.GetByKey()) {
+		return 0
+	}
+	for replica, signature := range p.ByReplicas {
+		if len(signature) == 0 {
+			continue
+		}
+		if !signed(replicas[replica].Key, signature) {
+			return 0
+		}
+		holders++
+	}
+	return holders
+}
+
+// Possessed reports whether the Holders are most of the nation's replicas.
+func Possessed(c *charter.Charter, grant *msg.Motion, p *msg.Possession) bool {
+	return 2*Holders(c, grant, p) > len(c.Nations[grant.Nation].Replicas)
+}

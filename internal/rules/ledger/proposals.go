@@ -1,0 +1,156 @@
+package ledger
+
+// How the nation words a motion, and whether it may vote for one.
+
+import (
+	"bytes"
+	"slices"
+
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// Ballot is the nation's yes to a motion, ready to be signed. A grant is first bound to the
+// revocations that the nation knows of, which may make it another motion. It has a Possession if an earlier vote has.
+func (l *Ledger) Ballot(motion *msg.Motion) (*msg.Vote, error) {
+	if err := l.mandates.CheckMotion(motion); err != nil {
+		return nil, invalid("motion", "%v", err)
+	}
+	vote := &msg.Vote{
+		Motion: l.bind(motion), Voter: int32(l.self), LastHour: l.horizon() / escrow.HourS,
+		Voices: l.mandates.NameVoices(l.self),
+	}
+	if m := l.motions[escrow.MotionID(vote.Motion)]; m != nil && l.mandates.NeedsPossession(motion) {
+		for _, signed := range m.Votes {
+			if shown := decode(signed.GetBody(), new(msg.Vote)).Possession; escrow.Possessed(l.charter, motion, shown) {
+				vote.Possession = shown
+				break
+			}
+		}
+	}
+	return vote, nil
+}
+
+// bind counts the nation's own votes to revoke as known: a grant that follows one is its later word.
+func (l *Ledger) bind(motion *msg.Motion) *msg.Motion {
+	var votedFor []*msg.Motion
+	for _, m := range l.motions {
+		if m.Votes[l.self] != nil {
+			votedFor = append(votedFor, m.Motion)
+		}
+	}
+	return l.mandates.Bind(motion, votedFor...)
+}
+
+// Propose completes a motion that the nation is about to put. Unless its number is fixed, a revocation reaches any reinstatement, and a grant
+// passes over those that are revoked on any of its satellites, or that known motions give to other keys. Unless it is meant to reinstate, it lifts only
+// revocations that have been seen to carry, and none if the nation still commands one of those satellites.
+func (l *Ledger) Propose(motion *msg.Motion, fixed, reinstates bool) *msg.Motion {
+	known := l.Motions()
+	if !fixed && motion.Kind == msg.Motion_GRANT {
+		motion.Mandate = max(motion.Mandate, l.revokedThrough(motion, reinstates)+1, l.mandates.Newest(int(motion.Nation))+1)
+	}
+	if !fixed {
+		motion.Mandate = max(motion.Mandate, l.outliving(motion))
+	}
+	if motion.Kind == msg.Motion_GRANT {
+		motion.Follows, motion.Adopts = l.mandates.NewestBelow(int(motion.Nation), motion.Mandate), true
+	}
+	if !fixed && !reinstates && l.mandates.CheckMotion(motion) == nil && l.mandates.KeepRevocations(motion) != motion && len(l.mandates.Replaces(motion)) > 0 {
+		motion.Mandate++ // so that a reinstatement which is put beside it comes before it
+	}
+	for !fixed && (slices.ContainsFunc(known, func(m *Motion) bool { return rivals(m.Motion, motion) }) || l.voidsNumber(motion)) {
+		motion.Mandate++
+	}
+	if l.mandates.CheckMotion(motion) != nil {
+		return motion // Ballot reports it
+	}
+	motion.Replaces = l.mandates.Replaces(motion)
+	switch {
+	case !reinstates:
+		return l.mandates.Bind(l.mandates.KeepRevocations(motion))
+	case !fixed && len(l.mandates.Lifts(l.bind(motion))) > 0:
+		return l.bind(motion)
+	}
+	return motion // every nation words this alike, and CheckVote refuses it at one that doesn't know of the revocation
+}
+
+// voidsNumber reports whether a motion revokes a mandate whose earlier revocation has failed. It then takes a higher
+// number, which ends the same mandates. That makes it another motion, for which witnesses testify afresh.
+func (l *Ledger) voidsNumber(motion *msg.Motion) bool {
+	renewed := func(r *escrow.Ruling) bool {
+		return r.Motion.Kind == msg.Motion_RENEW && r.Motion.Mandate == motion.Mandate
+	}
+	return motion.Kind == msg.Motion_REVOKE && (l.Failed(motion) || slices.ContainsFunc(l.mandates.Concerning(int(motion.Nation)), renewed))
+}
+
+// CheckVote says why the nation should not vote for a well-formed motion as it stands, if there is a reason.
+func (l *Ledger) CheckVote(motion *msg.Motion) error {
+	if l.bind(motion) != motion {
+		return invalid("motion", "it would lift a revocation that this nation has neither heard of nor voted for")
+	}
+	same := l.motions[escrow.MotionID(motion)]
+	repeats := same != nil && (same.Ruling != nil || same.Votes[l.self] != nil)
+	highest := uint32(escrow.FirstMandate)
+	for _, r := range l.mandates.Concerning(int(motion.Nation)) {
+		highest = max(highest, r.Motion.Mandate)
+	}
+	if motion.Mandate > highest+maxMandateStep && !repeats {
+		return invalid("motion", "mandate %d skips too many, since the highest so far is %d: propose a lower one", motion.Mandate, highest)
+	}
+	if revoked := l.revokedThrough(motion, false); motion.Kind == msg.Motion_GRANT && motion.Mandate <= revoked && !repeats {
+		return invalid("motion", "mandates up to %d are revoked on some of those satellites: propose a later one", revoked)
+	}
+	if later := l.outliving(motion); later > 0 && !repeats {
+		return invalid("motion", "it would not end mandate %d, by which that nation was or may have been reinstated: propose the revocation again here", later)
+	}
+	switch grant := motion.Kind == msg.Motion_GRANT; {
+	case repeats:
+	case grant && l.Failed(motion):
+		return invalid("motion", "it does not follow mandate %d, the newest that this nation knows of: propose it again here", l.mandates.Newest(int(motion.Nation)))
+	case l.Failed(motion):
+		return invalid("motion", "its votes have lapsed, and it takes no more: propose it again here, with no mandate's number")
+	case grant && l.mandates.BringsKeyBack(motion):
+		return invalid("motion", "it would leave a satellite to a replaced key: propose it again here, with the newest key or a new one")
+	}
+	if !l.mandates.SaysWhatItReplaces(motion) && !repeats {
+		return invalid("motion", "the keys that it replaces are not the present ones, as this nation knows them: propose it again here")
+	}
+	for _, m := range l.Motions() {
+		if rivals(m.Motion, motion) && (m.Ruling != nil || m.Votes[l.self] != nil) {
+			return invalid("motion", "mandate %d is voted to another key, by motion %s: propose a later mandate", motion.Mandate, m.ID)
+		}
+	}
+	return nil
+}
+
+// revokedThrough returns the highest mandate that is revoked on any of a grant's satellites, or 0. That can be
+// above the newest one granted there. It may also count the open revocations that the nation has voted for.
+func (l *Ledger) revokedThrough(grant *msg.Motion, votedFor bool) (mandate uint32) {
+	for _, m := range l.motions {
+		if m.Motion.Kind != msg.Motion_REVOKE || m.Motion.Nation != grant.Nation || m.Ruling == nil && (!votedFor || m.Votes[l.self] == nil) {
+			continue
+		}
+		revocation := &escrow.Ruling{Motion: m.Motion}
+		if len(grant.Satellites) == 0 || slices.ContainsFunc(grant.Satellites, func(s int32) bool { return revocation.Covers(int(s)) }) {
+			mandate = max(mandate, m.Motion.Mandate)
+		}
+	}
+	return mandate
+}
+
+// outliving returns the highest mandate that a revocation would not end on one of its satellites, or 0. It counts the
+// grants that the nation has voted for, which may have carried unseen. So one voter of any majority knows of each.
+func (l *Ledger) outliving(revocation *msg.Motion) (mandate uint32) {
+	for m := range l.withLapsed() {
+		if (m.Ruling != nil || m.Votes[l.self] != nil) && l.mandates.Outlives(m.Motion, revocation) {
+			mandate = max(mandate, m.Motion.Mandate)
+		}
+	}
+	return mandate
+}
+
+// rivals reports whether two motions would give one mandate to different keys.
+func rivals(a, b *msg.Motion) bool {
+	return a.Kind == msg.Motion_GRANT && b.Kind == msg.Motion_GRANT && a.Nation == b.Nation && a.Mandate == b.Mandate && !bytes.Equal(a.Key, b.Key)
+}
