@@ -250,6 +250,7 @@ func (l *Ledger) rule(certificate *msg.Certificate) error {
 	for i := range l.lanes {
 		if ruling.Covers(i) {
 			l.noteReinstatement(&l.lanes[i])
+			l.adopt(&l.lanes[i], ruling)
 			l.review(&l.lanes[i])
 		}
 	}
@@ -269,7 +270,7 @@ func (l *Ledger) review(ln *lane) {
 	mandate, live := l.mandates.Current(l.self, ln.satellite)
 	unsealed := ln.serials(escrow.Run{Start: ln.unsealedFrom, End: maxTime}, math.MaxInt, booking.unsealed)
 	for _, serial := range slices.Backward(unsealed) {
-		if o := l.order(serial); !live || o.Mandate != mandate {
+		if o := l.order(serial); !live || o.Mandate != mandate && !l.mandates.Adopted(l.self, ln.satellite, o.Mandate) {
 			l.expire(o, l.mandates.WhyEnded(l.self, ln.satellite, o.Mandate))
 		}
 	}

@@ -131,7 +131,7 @@ func (l *Ledger) receive(ln *lane, receipt *msg.Receipt, pass *Pass) {
 	advances := o.sealed() && o.State != receipt.State
 	// An old disk may know of an order's start and not of its end, so even cut_short can be corrected.
 	corrects := o.Reason.MayHaveRun() && started(receipt) && receipt.Reason != o.Reason || o.GivenUp && receipt.State.Ended()
-	if o.Mandate != receipt.Mandate || !advances && !corrects {
+	if o.Mandate != receipt.Mandate || l.unloadedSince(ln, receipt) || !advances && !corrects {
 		return
 	}
 	if o.GivenUp && !slices.ContainsFunc(o.History, func(e *Event) bool { return e.State == msg.State_SEALED }) {

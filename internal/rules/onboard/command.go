@@ -27,6 +27,7 @@ type order struct {
 	AheadS     int64
 	DurationS  int64
 	Budget     charter.Budget
+	AdoptedBy  uint32 `json:",omitempty"` // the later mandate whose segment brought it, if any
 
 	State     msg.State // EXECUTED from its start on, with the reason CUT_SHORT unless it has run to its end
 	Reason    msg.Reason
@@ -162,6 +163,7 @@ func (c *Computer) takeNew(s *msg.Segment, command *msg.Command, target *[2]floa
 		Start: command.Start, AheadS: command.AheadS, DurationS: command.DurationS,
 		Budget: charter.Budget{EnergyJ: command.EnergyJ, StorageMB: command.StorageMb},
 		epochs: command.Epochs, credit: charter.Budget{EnergyJ: command.CreditJ, StorageMB: command.CreditMb}, target: target,
+		AdoptedBy: c.adopter(s, command),
 	}
 	var reason msg.Reason
 	switch {
@@ -224,7 +226,7 @@ func (c *Computer) mayHaveRun(o *order, sender *lane) bool {
 }
 
 func (c *Computer) checkArrival(o *order) msg.Reason {
-	if l := c.laneOf(o); c.live(o.Nation, o.Mandate) && (o.Start <= max(c.now, l.ranTo) || o.Serial < l.strandedSerial) {
+	if l := c.laneOf(o); c.live(o.Nation, o.authority()) && (o.Start <= max(c.now, l.ranTo, c.authorityLane(o).ranTo) || o.Serial < l.strandedSerial) {
 		return msg.Reason_MISSED
 	}
 	if reason := c.checkAuthority(o); reason != msg.Reason_NO_REASON {
@@ -243,8 +245,8 @@ func (c *Computer) checkArrival(o *order) msg.Reason {
 
 // checkAuthority checks the command's mandate, and the holder and epoch of each of its seconds.
 func (c *Computer) checkAuthority(o *order) msg.Reason {
-	if !c.live(o.Nation, o.Mandate) {
-		return c.mandates.WhyEnded(o.Nation, c.config.Satellite, o.Mandate)
+	if !c.live(o.Nation, o.authority()) {
+		return c.mandates.WhyEnded(o.Nation, c.config.Satellite, o.authority())
 	}
 	switch err := c.book.Check(c.config.Satellite, o.Nation, o.Start, o.DurationS, o.epochs); {
 	case err == nil:
@@ -259,7 +261,7 @@ func (c *Computer) checkAuthority(o *order) msg.Reason {
 
 // affords reports whether what the owner has kept covers o on top of what is used.
 func (c *Computer) affords(o *order, used charter.Budget) bool {
-	kept := c.book.Kept(escrow.Slot{Satellite: c.config.Satellite, Hour: o.hour()}, o.Nation, c.given[giver{o.Nation, o.Mandate, o.hour()}])
+	kept := c.book.Kept(escrow.Slot{Satellite: c.config.Satellite, Hour: o.hour()}, o.Nation, c.given[giver{o.Nation, o.authority(), o.hour()}])
 	return escrow.Covers(escrow.Excess(kept, used), o.Budget)
 }
 
@@ -277,7 +279,7 @@ func (c *Computer) backed(o *order) bool {
 		return true
 	}
 	slot := escrow.Slot{Satellite: c.config.Satellite, Hour: o.hour()}
-	return escrow.Covers(c.book.Credit(slot, o.Nation, c.given[giver{o.Nation, o.Mandate, o.hour()}]), needed)
+	return escrow.Covers(c.book.Credit(slot, o.Nation, c.given[giver{o.Nation, o.authority(), o.hour()}]), needed)
 }
 
 func (c *Computer) overlaps(o *order) bool {
@@ -350,7 +352,7 @@ func (c *Computer) end(o *order, event Event, state msg.State, reason msg.Reason
 func (c *Computer) logOrder(event Event, o *order) {
 	logged := &LoggedCommand{
 		Order: o.Serial, LaneNumber: o.LaneNumber, Start: o.Start, DurationS: o.DurationS,
-		EnergyJ: o.Budget.EnergyJ, StorageMB: o.Budget.StorageMB,
+		EnergyJ: o.Budget.EnergyJ, StorageMB: o.Budget.StorageMB, AdoptedBy: o.AdoptedBy,
 	}
 	start := o.Start
 	for _, stretch := range o.epochs {

@@ -6,6 +6,7 @@ type Event string
 const (
 	Booted         Event = "booted"          // Disk says what it woke up with
 	OwnerResumed   Event = "owner_resumed"   // safe mode ended for Nation
+	Unloaded       Event = "unloaded"        // it dropped a waiting command, which its owner is to send again under a new key
 	MandateRevoked Event = "mandate_revoked" // from here on it knows that Nation's Mandate is revoked
 	MandateGranted Event = "mandate_granted" // from here on it knows of Nation's new Mandate
 	MandateRenewed Event = "mandate_renewed" // from here on it ignores one motion to revoke Nation's Mandate, whose votes had lapsed
@@ -50,6 +51,8 @@ type LoggedCommand struct {
 	StorageMB  int64           `json:"storage_mb"`
 	Epochs     []LoggedSeconds `json:"epochs,omitempty"` // none means epoch 0 throughout
 	Target     *[2]float64     `json:"target,omitempty"` // lon and lat; on execution only
+	// AdoptedBy is the later mandate whose key signed it, if any.
+	AdoptedBy uint32 `json:"adopted_by,omitempty"`
 }
 
 // A LoggedDeed is a deed as the satellite applied it.

@@ -46,6 +46,9 @@ func (o *owner) lane(mandate uint32) *lane {
 func (c *Computer) issueReceipt(o *order) {
 	o.Confirmed = false
 	receipt := &msg.Receipt{Order: o.Serial, Mandate: o.Mandate, State: o.State, Reason: o.Reason, At: o.At, Start: o.Start, AheadS: o.AheadS}
+	if o.State == msg.State_ON_BOARD {
+		receipt.AdoptedBy = o.AdoptedBy
+	}
 	if o.Reason == msg.Reason_CUT_SHORT {
 		receipt.State = msg.State_EXPIRED
 	}
@@ -67,7 +70,7 @@ func (c *Computer) confirm(owner *owner, mandate uint32, through uint64) {
 			break
 		}
 		dropped++
-		if o := owner.lane(receipt.Mandate).orders[receipt.Order]; o.State.Ended() == receipt.State.Ended() {
+		if o := owner.lane(receipt.Mandate).orders[receipt.Order]; o != nil && o.State.Ended() == receipt.State.Ended() {
 			if o.Confirmed = true; o.State.Ended() {
 				c.saveJSON(o.key(), o)
 			}

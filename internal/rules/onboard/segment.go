@@ -62,7 +62,10 @@ func (c *Computer) receive(signed *msg.Signed) error {
 	incomplete := c.live(nation, s.Mandate) && c.takeDeeds(s.Deeds)
 	// Nor are commands taken from an earlier era. An earlier boot may have run them by that era's time,
 	// which the owner's later word on such boots leaves out.
-	if s.Boot == c.boot && s.Era == c.owners[nation].lane(s.Mandate).era {
+	if c.adopted(nation, s.Mandate) {
+		// To refuse the old key's commands would end their orders. The owner is asked for them under its new key.
+		c.owners[nation].putOff = true
+	} else if s.Boot == c.boot && s.Era == c.owners[nation].lane(s.Mandate).era {
 		c.takeGiven(s)
 		// Every launch has the same boot id, so an older segment was perhaps meant for an earlier one.
 		beforeLaunch := c.beforeLaunch(s.Written)

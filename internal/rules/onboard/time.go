@@ -157,7 +157,7 @@ func (c *Computer) hasKeptPace(l *lane, next ceiling) bool {
 
 // vouchedFor reports whether, by its owner's word, an order's window opens within the leeway of now.
 func (c *Computer) vouchedFor(o *order) bool {
-	l := c.laneOf(o)
+	l := c.authorityLane(o)
 	leewayS := msg.LeastLeewayS + l.leewayS
 	return c.latest(l)-leewayS <= o.Start && o.Start <= c.reached(l)+leewayS
 }

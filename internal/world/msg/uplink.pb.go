@@ -1108,8 +1108,9 @@ type Receipt struct {
 	At      int64                  `protobuf:"varint,5,opt,name=at,proto3" json:"at,omitempty"`
 	// The boot that ended the order, if this one has only read that on its disk.
 	EndedBy       *uint64 `protobuf:"fixed64,6,opt,name=ended_by,json=endedBy,proto3,oneof" json:"ended_by,omitempty"`
-	Start         int64   `protobuf:"varint,7,opt,name=start,proto3" json:"start,omitempty"`                 // as in the command
-	AheadS        int64   `protobuf:"varint,8,opt,name=ahead_s,json=aheadS,proto3" json:"ahead_s,omitempty"` // likewise
+	AdoptedBy     uint32  `protobuf:"varint,14,opt,name=adopted_by,json=adoptedBy,proto3" json:"adopted_by,omitempty"` // ON_BOARD: the later mandate whose segment brought the command, if any
+	Start         int64   `protobuf:"varint,7,opt,name=start,proto3" json:"start,omitempty"`                           // as in the command
+	AheadS        int64   `protobuf:"varint,8,opt,name=ahead_s,json=aheadS,proto3" json:"ahead_s,omitempty"`           // likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1182,6 +1183,13 @@ func (x *Receipt) GetAt() int64 {
 func (x *Receipt) GetEndedBy() uint64 {
 	if x != nil && x.EndedBy != nil {
 		return *x.EndedBy
+	}
+	return 0
+}
+
+func (x *Receipt) GetAdoptedBy() uint32 {
+	if x != nil {
+		return x.AdoptedBy
 	}
 	return 0
 }
@@ -1299,14 +1307,16 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"eraMandate\"G\n" +
 	"\tDeedsHeld\x12\x12\n" +
 	"\x04hour\x18\x01 \x01(\x03R\x04hour\x12&\n" +
-	"\x06newest\x18\x02 \x03(\v2\x0e.boreal.DeedIDR\x06newest\"\xf2\x01\n" +
+	"\x06newest\x18\x02 \x03(\v2\x0e.boreal.DeedIDR\x06newest\"\x91\x02\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12#\n" +
 	"\x05state\x18\x03 \x01(\x0e2\r.boreal.StateR\x05state\x12&\n" +
 	"\x06reason\x18\x04 \x01(\x0e2\x0e.boreal.ReasonR\x06reason\x12\x0e\n" +
 	"\x02at\x18\x05 \x01(\x03R\x02at\x12\x1e\n" +
-	"\bended_by\x18\x06 \x01(\x06H\x00R\aendedBy\x88\x01\x01\x12\x14\n" +
+	"\bended_by\x18\x06 \x01(\x06H\x00R\aendedBy\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"adopted_by\x18\x0e \x01(\rR\tadoptedBy\x12\x14\n" +
 	"\x05start\x18\a \x01(\x03R\x05start\x12\x17\n" +
 	"\aahead_s\x18\b \x01(\x03R\x06aheadSB\v\n" +
 	"\t_ended_by*\xe2\x03\n" +

@@ -861,6 +861,11 @@ func (m *Receipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AdoptedBy != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AdoptedBy))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.AheadS != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AheadS))
 		i--
@@ -1280,6 +1285,9 @@ func (m *Receipt) SizeVT() (n int) {
 	}
 	if m.AheadS != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AheadS))
+	}
+	if m.AdoptedBy != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AdoptedBy))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3470,6 +3478,25 @@ func (m *Receipt) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AheadS |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdoptedBy", wireType)
+			}
+			m.AdoptedBy = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AdoptedBy |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
