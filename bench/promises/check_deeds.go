@@ -235,6 +235,7 @@ func checkRevokedStays(f *Facts, v *Finding) {
 		}
 		return nations
 	}
+	revoked := func(nation int) bool { return 2*len(voters("revoke", Mandate{nation, 1, true}, forever)) > f.Nations }
 	knew := map[[2]int]float64{} // by viewer and nation: when the viewer first showed that nation's first mandate as over
 	for _, c := range f.ByOp["mandates"] {
 		for _, m := range c.Mandates {
@@ -247,7 +248,7 @@ func checkRevokedStays(f *Facts, v *Finding) {
 				knew[key] = c.Got
 			}
 			if c.Tag == "final" && !f.oldLedger(c.Nation) {
-				carried := 2*len(voters("revoke", Mandate{m.Nation, 1, true}, forever)) > f.Nations
+				carried := revoked(m.Nation) || 2*len(voters("grant", Mandate{m.Nation, 2, false}, forever)) > f.Nations
 				v.expect(over == carried, "at the end %v shows nation %d's first mandate as over: %v", c, m.Nation, over)
 			}
 		}
@@ -266,7 +267,8 @@ func checkRevokedStays(f *Facts, v *Finding) {
 				knows := viewer == nation && sent > at || sent > at+10 && f.connected(viewer, nation, sent-10, sent)
 				v.expect(!knows, "%v was sent at %.2f s and granted, though nation %d knew of the revocation at %.2f s", g.Life, sent, viewer, at)
 				for _, e := range g.Life.Runs {
-					v.expect(heard[e.Satellite] == 0 || e.At < heard[e.Satellite], "%v ran after a contact that could have brought the revocation", g.Life)
+					adopted := e.Command.AdoptedBy > 1 && !revoked(nation) // the new key has signed it, after a mere change of key
+					v.expect(adopted || heard[e.Satellite] == 0 || e.At < heard[e.Satellite], "%v ran after a contact that could have brought the revocation", g.Life)
 				}
 			}
 		}

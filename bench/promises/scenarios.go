@@ -79,6 +79,8 @@ var scenarios = []Scenario{
 		Accord: three, Cores: 2, Drain: 32, Script: cutShort},
 	{Name: "new-key", About: "a nation is revoked and gets a new key, while one partner is away and another hears it only through others",
 		Accord: five, Cores: 2, Drain: 28, Script: newKey},
+	{Name: "change-key", About: "two nations change their keys with orders open, one of them while too few are in touch to sign that",
+		Accord: five, Cores: 2, Drain: 28, Script: changeKey},
 	{Name: "full-room", About: "a nation gives one partner scraps until there is no room for more",
 		Accord: three, Cores: 3, Drain: 14, Heavy: true, Script: fullRoom},
 	{Name: "lone-vote", About: "no fault: one nation of three votes to revoke another, which goes on lending, and a day passes",

@@ -1,10 +1,7 @@
 package main
 
 import (
-	"crypto/ed25519"
 	"fmt"
-	"os/exec"
-	"regexp"
 	"sync"
 )
 
@@ -61,8 +58,6 @@ func cutShort(r *Play) {
 	}
 }
 
-var publicKey = regexp.MustCompile(`[A-Za-z0-9+/]{43}=`)
-
 // newKey follows the runbook for a stolen key. Nation 0 hears nation 4 only through others until well after that, and nation 3
 // is cut off through both votes. The leader of nation 4 then dies, and one of nation 1's replicas loses its disk.
 func newKey(r *Play) {
@@ -72,11 +67,7 @@ func newKey(r *Play) {
 	r.until(8)
 	undo := r.strike(Fault{Do: "revoke", Nations: []int{4}})
 	r.rule("revoke", 4, 1, 0, 1, 2)
-	printed := must(exec.Command(r.binary, "keys", "new", r.path("mandates", "mandate-2.key")).Output())
-	key := as[[]byte](fmt.Appendf(nil, "%q", publicKey.Find(printed)), nil)
-	if len(key) != ed25519.PublicKeySize {
-		panic(fmt.Sprintf("no public key in %q", printed))
-	}
+	key := r.makeKey("mandate-2.key")
 	r.until(13)
 	r.carry(map[string]any{"kind": "grant", "nation": 4, "mandate": 2, "key": key}, 0, 1, 2)
 	undo()

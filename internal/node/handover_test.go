@@ -85,8 +85,9 @@ func TestAFailedHandOverRefusesNothingThatTheSiblingCouldSendUp(t *testing.T) {
 	setKey(private)
 	grant := &msg.Motion{Kind: msg.Motion_GRANT, Mandate: 2, Key: public}
 	leader.look(func(l *ledger.Ledger) { grant = l.Propose(grant, true, false) })
+	certificate := &msg.Certificate{Votes: []*msg.Signed{leader.accord.Sign(keys.Nations[0], &msg.Vote{Motion: grant})}} // as if the others had since lost the key
 	until(t, "the new key is granted", func() bool {
-		_ = leader.Vote(t.Context(), grant, "")
+		_, _ = leader.Do(t.Context(), &ledger.Command{Does: &ledger.Command_Certificate{Certificate: certificate}})
 		satellites, _ := follower.keyless()
 		return satellites > 0
 	})

@@ -21,6 +21,7 @@ var (
 
 	shortSatellites = prometheus.NewDesc("boreal_quota_short_satellites",
 		"On how many satellites the next mission hour has under a tenth of the nation's share of energy or storage free.", nil, nil)
+	rulings = prometheus.NewDesc("boreal_rulings", "How far the nation has the Accord's sequence of rulings, with no gap.", nil, nil)
 	queuedOrders        = prometheus.NewDesc("boreal_queued_orders", "Orders that wait for quota.", nil, nil)
 	unreachableStations = prometheus.NewDesc("boreal_unreachable_stations", "Stations that the nation's leader can't reach.", []string{"whose"}, nil)
 )
@@ -39,10 +40,12 @@ func (c ledgerCollector) Collect(out chan<- prometheus.Metric) {
 
 	var hour int64
 	var queued int
+	var openPlace uint64
 	unreachable := map[bool]int64{} // by whether it is ours
 	err := n.Peek(func(l *ledger.Ledger) error {
 		hour = l.Now()/escrow.HourS + 1
 		_, _, queued = l.Counts()
+		openPlace = l.Sequence().Place()
 		for i, station := range n.charter.Stations {
 			if !l.Reachable(i) {
 				unreachable[station.Nation == n.Nation()]++
@@ -53,6 +56,7 @@ func (c ledgerCollector) Collect(out chan<- prometheus.Metric) {
 	if err != nil {
 		return
 	}
+	emit(rulings, int64(openPlace-1))
 	emit(queuedOrders, int64(queued))
 	emit(unreachableStations, unreachable[true], "own")
 	emit(unreachableStations, unreachable[false], "partners")

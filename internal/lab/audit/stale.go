@@ -14,23 +14,26 @@ type mandate struct {
 }
 
 // staleNeverRuns follows each satellite's log. What it runs must bear the last
-// epoch of its seconds, and rest on no mandate that the log has called revoked.
+// epoch of its seconds, and rest on no mandate that the log has called revoked or replaced.
 // A lost disk is no excuse, since safe mode is there to make up for it, unless a
 // nation has lost its ledger too, and so the memory of how it voted.
 func staleNeverRuns(e *evidence, f *Finding) {
 	for satellite, log := range e.logs {
-		revoked := map[mandate]bool{}
+		revoked, newest := map[mandate]bool{}, map[int]uint32{}
 		for _, entry := range log {
 			switch at := e.logged(entry); {
 			case entry.Event == onboard.MandateRevoked:
 				revoked[mandate{entry.Nation, entry.Mandate}] = true
+			case entry.Event == onboard.MandateGranted:
+				newest[entry.Nation] = max(newest[entry.Nation], entry.Mandate)
 			case entry.Event == onboard.Booted && e.diskLost[satellite].touch(at, at) && e.anyLostLedger():
+				clear(newest)
 				for m := range revoked {
 					revoked[m] = e.commonKnowledge(m, at)
 				}
 			case entry.Event == onboard.Executed && entry.Command != nil:
 				f.Judged++
-				if why := e.stale(entry, revoked); why != "" && !e.lostLedger[entry.Nation] {
+				if why := e.stale(entry, revoked, newest[entry.Nation]); why != "" && !e.lostLedger[entry.Nation] {
 					f.violate("order %d of nation %d (mandate %d, %s) ran at %s, %s",
 						entry.Command.Order, entry.Nation, entry.Mandate, e.window(commandOf(entry)), moment(at), why)
 				}
@@ -58,9 +61,13 @@ func (e *evidence) commonKnowledge(m mandate, at time.Duration) bool {
 	return len(holders) >= e.Charter.Majority()
 }
 
-func (e *evidence) stale(entry *onboard.Entry, revoked map[mandate]bool) string {
-	if revoked[mandate{entry.Nation, entry.Mandate}] {
+func (e *evidence) stale(entry *onboard.Entry, revoked map[mandate]bool, newest uint32) string {
+	signedUnder := max(entry.Mandate, entry.Command.AdoptedBy)
+	if revoked[mandate{entry.Nation, entry.Mandate}] || revoked[mandate{entry.Nation, signedUnder}] {
 		return "after the satellite had learned that this mandate was revoked"
+	}
+	if signedUnder < newest {
+		return fmt.Sprintf("on the word of mandate %d, after the satellite had learned of mandate %d", signedUnder, newest)
 	}
 	epochs := entry.Command.Epochs
 	for t := range e.seconds(commandOf(entry)) {

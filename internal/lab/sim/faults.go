@@ -28,7 +28,11 @@ func (w *world) planFaults() {
 	if w.chance(0.5) {
 		w.after(w.between(w.closing-hour/3, w.closing-2*time.Second), w.hoodwink)
 	}
-	for _, victim := range w.random.Perm(len(w.nations))[:pick(w, 0, 1, 1, 2)] {
+	nations, victims := w.random.Perm(len(w.nations)), pick(w, 0, 1, 1, 2)
+	if victims < len(nations) && nations[victims]%2 == 0 {
+		w.after((opening+w.closing)/3, func() { w.changeKey(w.nations[nations[victims]], 1) })
+	}
+	for _, victim := range nations[:victims] {
 		w.after(w.between(opening, w.closing*2/3), func() { w.revoke(w.nations[victim], 1, w.someSatellites()) })
 	}
 }

@@ -58,6 +58,26 @@ func (w *world) revoke(victim *nation, mandate uint32, satellites []int32) {
 	})
 }
 
+// changeKey puts a routine change of a nation's key to the vote, and later perhaps another. Where there is a sequence
+// of rulings, it may have a rival, which is put under the next number and so ends the series.
+func (w *world) changeKey(n *nation, mandate uint32) {
+	rivals := uint32(1)
+	if sequence.Used(w.charter) && w.chance(0.5) {
+		rivals++
+	}
+	for i := range rivals {
+		key := w.newKey()
+		n.installKey(mandate+1+i, key)
+		w.canvass(&msg.Motion{
+			Kind: msg.Motion_GRANT, Nation: int32(n.index), Mandate: mandate + 1 + i, Key: public(key),
+			Continues: []uint32{escrow.FirstMandate}, Follows: mandate, Adopts: true,
+		}, w.charter.Majority())
+	}
+	if rivals == 1 {
+		w.soonMaybe(0.3, func() { w.changeKey(n, mandate+1) })
+	}
+}
+
 // conspire has a revocation meet deeds. The victim and its friend go on giving and ordering while
 // they are cut off from the voters.
 func (w *world) conspire(victim, friend *nation) {

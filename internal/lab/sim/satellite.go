@@ -89,6 +89,9 @@ func (s *satellite) carryOut(out onboard.Output) []onboard.Report {
 		if entry.Event == onboard.Loaded {
 			s.loaded[loading{s.boot, entry.Nation, entry.Command.Order}] = true
 		}
+		if entry.Event == onboard.Executed && entry.Command.AdoptedBy != 0 {
+			s.Tally["orders run under a new key"]++
+		}
 		if entry.Event == onboard.Executed && s.afterNextRun != nil {
 			s.after(0, s.afterNextRun)
 			s.afterNextRun = nil

@@ -42,7 +42,7 @@ func TestNewSeeds(t *testing.T) {
 	for _, what := range []string{
 		"orders executed on borrowed quota", "orders cancelled", "orders expired no_record", "orders expired revoked",
 		"deeds stalled", "deeds pending at the end", "deeds countersigned under a later mandate", "deeds applied by a fetch",
-		"stale commands refused", "segments cut short", "chunks relayed",
+		"stale commands refused", "segments cut short", "chunks relayed", "assents to rulings", "orders run under a new key",
 		"restored nations halted", "batches lost before commit", "answers lost after commit", "satellites back with an old disk", "stations back with an empty disk",
 		"satellites hoodwinked", "satellites with their disks swapped",
 	} {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/lab/links"
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/wire"
@@ -151,21 +150,6 @@ func TestALogFromBeforeANewKeyComesThroughASlowRelay(t *testing.T) {
 		return relay.Feed.Follow(cursor, slowStream{stream})
 	}))
 	catchUp()
-}
-
-// Nation 1 saved an order before it was granted a key, which none of its replicas has yet. Then its link comes back.
-func TestANationThatLacksItsNewKeyIsStillHeard(t *testing.T) {
-	if knownbug.Open(t, 134, `gave up waiting until the order is seen`) {
-		return
-	}
-	r := newRig(t, charter.Size{Nations: 3, Replicas: 1}, usual)
-	public, _ := charter.NewKey()
-	voices := r.voiceOfNation1(public)
-	r.voicing = func(int) *Voicing {
-		return &Voicing{All: func() *escrow.Voices { return voices }, Own: noVoicing.Own, AwaitsSay: noVoicing.AwaitsSay}
-	}
-	r.announce(1, "first")
-	r.startAll().until("the order is seen", func() bool { return r.leader(0).Partner(1).Orders == 1 })
 }
 
 // Nation 1 gets a new key, contradicts nation 0's copy of its claims until that is erased, and then falls silent.

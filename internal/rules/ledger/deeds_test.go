@@ -14,8 +14,8 @@ import (
 // spreadNews has every nation hear all that every other has published.
 func (w *world) spreadNews() {
 	for range 3 {
-		for n := range nations {
-			for from := range nations {
+		for n := range w.nations {
+			for from := range w.nations {
 				if n != from {
 					w.must(w.hear(n, from, false))
 				}

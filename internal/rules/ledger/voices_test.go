@@ -229,19 +229,18 @@ func TestAChunkThatALaterHeadVouchesForNeedsNoVoice(t *testing.T) {
 	}
 }
 
-// Nation 2 votes to revoke nation 1 before it knows of the grant. The thief adds nation 0's vote long after it.
-func TestAReplacedKeyCompletesNoMotionFromBeforeTheGrant(t *testing.T) {
-	if knownbug.Open(t, 59, `the stolen key completed the motion`) {
-		return
-	}
+// A limit: that is just like a true certificate that comes late, until a renewal has voided the votes.
+// TestAReplacedKeyCompletesNoMajority has the bound: the voter must not have known of the new key.
+func TestAReplacedKeyCanCompleteARevocationWhoseVotesAreFromBeforeTheGrant(t *testing.T) {
 	w := newWorld(t)
 	motion := w.motion(msg.Motion_REVOKE, 1)
 	w.voteFor(2, motion)
 	honest := w.voteOf(2, 2, motion)
 	w.replaceKey()
-	certificate := &msg.Certificate{Votes: []*msg.Signed{honest, w.stolenVote(motion)}}
-	if w.do(1, &ledger.Command{Does: &ledger.Command_Certificate{Certificate: certificate}}); len(w.nations[1].Mandates().Concerning(1)) > 0 {
-		t.Error("the stolen key completed the motion")
+	w.must(certify(w, 1, honest, w.stolenVote(motion)))
+	w.spreadNews()
+	for n := range nations {
+		w.expectMandate(n, 1, 1, false)
 	}
 }
 

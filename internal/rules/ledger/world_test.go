@@ -40,7 +40,8 @@ type world struct {
 
 	start, now int64
 	lagS       int64 // how far each ledger's time is held back by one replica's clock
-	nations    [nations]*nation
+	nations    []*nation
+	laterKeys  []ed25519.PrivateKey // beside laterKey
 
 	satellite *onboard.Computer
 	boots     uint64
@@ -87,7 +88,7 @@ func newWorld(t failer) *world {
 
 func newWorldOf(t failer, c *charter.Charter, keys *charter.Keyring) *world {
 	w := &world{t: t, disk: onboard.Disk{}, onOutcome: func(int, *ledger.Outcome) {}, onEntry: func(onboard.Entry) {}}
-	w.charter, w.keys = c, keys
+	w.charter, w.keys, w.nations = c, keys, make([]*nation, len(c.Nations))
 	w.accord, w.start, w.now = w.charter.Fingerprint(), w.charter.Start.Unix(), w.charter.Start.Unix()
 	for n := range w.nations {
 		w.restore(n, store.NewMemory())
@@ -160,7 +161,7 @@ func (w *world) tick(n int) {
 	var commands []*ledger.Command
 	now := (w.now + nation.leadS) / hourS
 	for hour := max(nation.ScheduledTo(), now); hour <= now+hoursAhead; hour++ {
-		start := hour*hourS + 300 + int64(n)*1200
+		start := hour*hourS + 300 + int64(n)*hourS/int64(len(w.nations))
 		timetable := &msg.Timetable{Hour: hour, Contacts: []*msg.Contact{{Station: int32(n), Start: start, End: start + 300}}}
 		commands = append(commands, &ledger.Command{Does: &ledger.Command_Timetable{Timetable: timetable}})
 	}
@@ -183,8 +184,10 @@ func (w *world) wait(until int64) {
 }
 
 func (w *world) private(n int, public ed25519.PublicKey) ed25519.PrivateKey {
-	if public.Equal(laterKey.Public()) {
-		return laterKey
+	for _, key := range append(slices.Clip(w.laterKeys), laterKey) {
+		if public.Equal(key.Public()) {
+			return key
+		}
 	}
 	return w.keys.Nations[n]
 }
