@@ -1661,6 +1661,7 @@ type Notice struct {
 	//	*Notice_LastDeed
 	//	*Notice_Assents
 	//	*Notice_NearMiss
+	//	*Notice_Wire
 	About         isNotice_About `protobuf_oneof:"about"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1793,6 +1794,15 @@ func (x *Notice) GetNearMiss() *Certificate {
 	return nil
 }
 
+func (x *Notice) GetWire() uint32 {
+	if x != nil {
+		if x, ok := x.About.(*Notice_Wire); ok {
+			return x.Wire
+		}
+	}
+	return 0
+}
+
 type isNotice_About interface {
 	isNotice_About()
 }
@@ -1837,6 +1847,10 @@ type Notice_NearMiss struct {
 	NearMiss *Certificate `protobuf:"bytes,361,opt,name=near_miss,json=nearMiss,proto3,oneof"` // votes to revoke that are lapsing just short of a majority
 }
 
+type Notice_Wire struct {
+	Wire uint32 `protobuf:"varint,300,opt,name=wire,proto3,oneof"` // the newest version of records that the nation reads
+}
+
 func (*Notice_Deed) isNotice_About() {}
 
 func (*Notice_Vote) isNotice_About() {}
@@ -1856,6 +1870,8 @@ func (*Notice_LastDeed) isNotice_About() {}
 func (*Notice_Assents) isNotice_About() {}
 
 func (*Notice_NearMiss) isNotice_About() {}
+
+func (*Notice_Wire) isNotice_About() {}
 
 // A Claim is what partners may know of a granted order. It is published whole
 // when the order is granted and whenever its state or doubt changes.
@@ -2630,7 +2646,7 @@ const file_internal_world_msg_authority_proto_rawDesc = "" +
 	"\x05Terms\x12'\n" +
 	"\x0freserve_percent\x18\x01 \x01(\x03R\x0ereservePercent\x12)\n" +
 	"\x10refused_partners\x18\x02 \x03(\x05R\x0frefusedPartners\x12-\n" +
-	"\x12refused_satellites\x18\x03 \x03(\x05R\x11refusedSatellites\"\xd2\x03\n" +
+	"\x12refused_satellites\x18\x03 \x03(\x05R\x11refusedSatellites\"\xe9\x03\n" +
 	"\x06Notice\x12$\n" +
 	"\x04deed\x18\x01 \x01(\v2\x0e.boreal.SignedH\x00R\x04deed\x12$\n" +
 	"\x04vote\x18\x02 \x01(\v2\x0e.boreal.SignedH\x00R\x04vote\x127\n" +
@@ -2641,7 +2657,8 @@ const file_internal_world_msg_authority_proto_rawDesc = "" +
 	"\vtestimonies\x18\a \x01(\v2\x13.boreal.TestimoniesH\x00R\vtestimonies\x12\x1d\n" +
 	"\tlast_deed\x18\b \x01(\x04H\x00R\blastDeed\x12,\n" +
 	"\aassents\x18\xe8\x02 \x01(\v2\x0f.boreal.AssentsH\x00R\aassents\x123\n" +
-	"\tnear_miss\x18\xe9\x02 \x01(\v2\x13.boreal.CertificateH\x00R\bnearMissB\a\n" +
+	"\tnear_miss\x18\xe9\x02 \x01(\v2\x13.boreal.CertificateH\x00R\bnearMiss\x12\x15\n" +
+	"\x04wire\x18\xac\x02 \x01(\rH\x00R\x04wireB\a\n" +
 	"\x05about\"\xb1\x02\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x1c\n" +
@@ -2844,6 +2861,7 @@ func file_internal_world_msg_authority_proto_init() {
 		(*Notice_LastDeed)(nil),
 		(*Notice_Assents)(nil),
 		(*Notice_NearMiss)(nil),
+		(*Notice_Wire)(nil),
 	}
 	file_internal_world_msg_authority_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
