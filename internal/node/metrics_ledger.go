@@ -21,7 +21,7 @@ var (
 
 	shortSatellites = prometheus.NewDesc("boreal_quota_short_satellites",
 		"On how many satellites the next mission hour has under a tenth of the nation's share of energy or storage free.", nil, nil)
-	rulings = prometheus.NewDesc("boreal_rulings", "How far the nation has the Accord's sequence of rulings, with no gap.", nil, nil)
+	rulings             = prometheus.NewDesc("boreal_rulings", "How far the nation has the Accord's sequence of rulings, with no gap.", nil, nil)
 	queuedOrders        = prometheus.NewDesc("boreal_queued_orders", "Orders that wait for quota.", nil, nil)
 	unreachableStations = prometheus.NewDesc("boreal_unreachable_stations", "Stations that the nation's leader can't reach.", []string{"whose"}, nil)
 )
