@@ -33,7 +33,7 @@ func TestAStationThatCameBackWhileTheNationWasAwayCausesNoRefusal(t *testing.T) 
 			tr.await(func(context.Context) error {
 				tries++
 				order := tr.submit(0, request("lost-", tries))
-				return unless(order.Reason == "no_pass", nil, "with no station, an order is %s", order.State)
+				return unless(order.Reason == "station_unreachable", nil, "with no station, an order is %s", order.State)
 			})
 			comeBack := leave(tr, launch.AllReplicas(0))
 			restart()

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"slices"
 	"testing"
 
 	"accord.example/boreal/internal/platform/knownbug"
@@ -50,7 +51,8 @@ func TestNoGrantCountsOnARevokedNationsContacts(t *testing.T) {
 	w.voteFor(1, revoke)
 	w.must(w.hear(0, 1, false))
 	hour := w.publishUnkeptContacts(2)
-	if o := w.order(0, &ledger.Request{NotAfter: (hour + 1) * hourS, DurationS: 10}); o.Reason != msg.Reason_NO_PASS {
+	// Nation 1 has not published that hour yet, and nothing is expected of nation 2.
+	if o := w.order(0, &ledger.Request{NotAfter: (hour + 1) * hourS, DurationS: 10}); o.Reason != msg.Reason_TIMETABLE_PENDING || !slices.Equal(o.Missing.Timetables, []int32{1}) {
 		t.Errorf("an order that only those contacts could carry is %s %s", o.State.Word(), o.Reason.Word())
 	}
 }
