@@ -140,7 +140,7 @@ type Request struct {
 	EnergyJ       int64                  `protobuf:"varint,7,opt,name=energy_j,json=energyJ,proto3" json:"energy_j,omitempty"`
 	StorageMb     int64                  `protobuf:"varint,8,opt,name=storage_mb,json=storageMb,proto3" json:"storage_mb,omitempty"`
 	Acknowledge   Request_Acknowledge    `protobuf:"varint,9,opt,name=acknowledge,proto3,enum=boreal.ledger.Request_Acknowledge" json:"acknowledge,omitempty"`
-	Queue         bool                   `protobuf:"varint,10,opt,name=queue,proto3" json:"queue,omitempty"` // if short of quota
+	Queue         bool                   `protobuf:"varint,10,opt,name=queue,proto3" json:"queue,omitempty"` // if short of quota, or of an answer
 	Note          string                 `protobuf:"bytes,11,opt,name=note,proto3" json:"note,omitempty"`
 	Attempt       uint32                 `protobuf:"varint,12,opt,name=attempt,proto3" json:"attempt,omitempty"`                            // a higher one takes the place of a refusal that is worth trying again
 	OnSatellite   bool                   `protobuf:"varint,13,opt,name=on_satellite,json=onSatellite,proto3" json:"on_satellite,omitempty"` // with a target: only the named satellite may take it
@@ -709,10 +709,13 @@ func (x *Order) GetMissing() *Missing {
 type Missing struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stations      []int32                `protobuf:"varint,1,rep,packed,name=stations,proto3" json:"stations,omitempty"`
-	Partners      []int32                `protobuf:"varint,2,rep,packed,name=partners,proto3" json:"partners,omitempty"`       // that may hold quota which would do
-	Unwitnessed   []int32                `protobuf:"varint,3,rep,packed,name=unwitnessed,proto3" json:"unwitnessed,omitempty"` // lenders that hear too few of their witnesses
-	Timetables    []int32                `protobuf:"varint,4,rep,packed,name=timetables,proto3" json:"timetables,omitempty"`   // nations that have yet to publish contacts for the order's range
-	Search        bool                   `protobuf:"varint,5,opt,name=search,proto3" json:"search,omitempty"`                  // the search met a limit before its end
+	Partners      []int32                `protobuf:"varint,2,rep,packed,name=partners,proto3" json:"partners,omitempty"`                     // that may hold quota which would do
+	Unwitnessed   []int32                `protobuf:"varint,3,rep,packed,name=unwitnessed,proto3" json:"unwitnessed,omitempty"`               // lenders that hear too few of their witnesses
+	Timetables    []int32                `protobuf:"varint,4,rep,packed,name=timetables,proto3" json:"timetables,omitempty"`                 // nations that have yet to publish contacts for the order's range
+	Search        bool                   `protobuf:"varint,5,opt,name=search,proto3" json:"search,omitempty"`                                // the search met a limit before its end
+	Witnesses     []int32                `protobuf:"varint,340,rep,packed,name=witnesses,proto3" json:"witnesses,omitempty"`                 // the nation's own, that have yet to clear the order's hours
+	Key           bool                   `protobuf:"varint,341,opt,name=key,proto3" json:"key,omitempty"`                                    // the leader lacks the key of its mandate
+	SlowCommits   bool                   `protobuf:"varint,342,opt,name=slow_commits,json=slowCommits,proto3" json:"slow_commits,omitempty"` // the log is so slow that the order's last cutoff is too close
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -778,6 +781,27 @@ func (x *Missing) GetTimetables() []int32 {
 func (x *Missing) GetSearch() bool {
 	if x != nil {
 		return x.Search
+	}
+	return false
+}
+
+func (x *Missing) GetWitnesses() []int32 {
+	if x != nil {
+		return x.Witnesses
+	}
+	return nil
+}
+
+func (x *Missing) GetKey() bool {
+	if x != nil {
+		return x.Key
+	}
+	return false
+}
+
+func (x *Missing) GetSlowCommits() bool {
+	if x != nil {
+		return x.SlowCommits
 	}
 	return false
 }
@@ -1053,7 +1077,7 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\vset_back_to\x18( \x01(\x03R\tsetBackTo\x120\n" +
 	"\amissing\x18\x19 \x01(\v2\x16.boreal.ledger.MissingR\amissingB\f\n" +
 	"\n" +
-	"_queued_on\"\x9b\x01\n" +
+	"_queued_on\"\xf1\x01\n" +
 	"\aMissing\x12\x1a\n" +
 	"\bstations\x18\x01 \x03(\x05R\bstations\x12\x1a\n" +
 	"\bpartners\x18\x02 \x03(\x05R\bpartners\x12 \n" +
@@ -1061,7 +1085,10 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\n" +
 	"timetables\x18\x04 \x03(\x05R\n" +
 	"timetables\x12\x16\n" +
-	"\x06search\x18\x05 \x01(\bR\x06search\"L\n" +
+	"\x06search\x18\x05 \x01(\bR\x06search\x12\x1d\n" +
+	"\twitnesses\x18\xd4\x02 \x03(\x05R\twitnesses\x12\x11\n" +
+	"\x03key\x18\xd5\x02 \x01(\bR\x03key\x12\"\n" +
+	"\fslow_commits\x18\xd6\x02 \x01(\bR\vslowCommits\"L\n" +
 	"\x06Advice\x12\x1f\n" +
 	"\vcould_start\x18\x01 \x01(\x03R\n" +
 	"couldStart\x12!\n" +

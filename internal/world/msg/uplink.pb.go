@@ -44,6 +44,7 @@ const (
 	Reason_WITNESSES_UNREACHABLE Reason = 26
 	Reason_TIMETABLE_PENDING     Reason = 27
 	Reason_SEARCH_INCOMPLETE     Reason = 28
+	Reason_CUTOFF_TOO_CLOSE      Reason = 340 // there is a pass, but commits are too slow just now to make it
 	// From either.
 	Reason_REVOKED    Reason = 8
 	Reason_SUPERSEDED Reason = 23 // a later mandate was granted, and the order's own is not known to be revoked
@@ -64,34 +65,35 @@ const (
 // Enum value maps for Reason.
 var (
 	Reason_name = map[int32]string{
-		0:  "NO_REASON",
-		1:  "NO_TIME",
-		2:  "NO_ENERGY",
-		3:  "NO_STORAGE",
-		4:  "NO_PASS",
-		5:  "BEHIND_LANE",
-		6:  "NOT_VISIBLE",
-		19: "NO_KEY",
-		21: "LANE_FULL",
-		22: "UNCLEARED",
-		24: "STATION_UNREACHABLE",
-		25: "PARTNER_UNREACHABLE",
-		26: "WITNESSES_UNREACHABLE",
-		27: "TIMETABLE_PENDING",
-		28: "SEARCH_INCOMPLETE",
-		8:  "REVOKED",
-		23: "SUPERSEDED",
-		16: "MISSED",
-		9:  "STALE_EPOCH",
-		10: "NOT_HOLDER",
-		11: "OVER_BUDGET",
-		12: "OUT_OF_ORDER",
-		13: "OVERLAP",
-		14: "BATTERY_LOW",
-		15: "RECORDER_FULL",
-		17: "NO_RECORD",
-		18: "MALFORMED",
-		20: "CUT_SHORT",
+		0:   "NO_REASON",
+		1:   "NO_TIME",
+		2:   "NO_ENERGY",
+		3:   "NO_STORAGE",
+		4:   "NO_PASS",
+		5:   "BEHIND_LANE",
+		6:   "NOT_VISIBLE",
+		19:  "NO_KEY",
+		21:  "LANE_FULL",
+		22:  "UNCLEARED",
+		24:  "STATION_UNREACHABLE",
+		25:  "PARTNER_UNREACHABLE",
+		26:  "WITNESSES_UNREACHABLE",
+		27:  "TIMETABLE_PENDING",
+		28:  "SEARCH_INCOMPLETE",
+		340: "CUTOFF_TOO_CLOSE",
+		8:   "REVOKED",
+		23:  "SUPERSEDED",
+		16:  "MISSED",
+		9:   "STALE_EPOCH",
+		10:  "NOT_HOLDER",
+		11:  "OVER_BUDGET",
+		12:  "OUT_OF_ORDER",
+		13:  "OVERLAP",
+		14:  "BATTERY_LOW",
+		15:  "RECORDER_FULL",
+		17:  "NO_RECORD",
+		18:  "MALFORMED",
+		20:  "CUT_SHORT",
 	}
 	Reason_value = map[string]int32{
 		"NO_REASON":             0,
@@ -109,6 +111,7 @@ var (
 		"WITNESSES_UNREACHABLE": 26,
 		"TIMETABLE_PENDING":     27,
 		"SEARCH_INCOMPLETE":     28,
+		"CUTOFF_TOO_CLOSE":      340,
 		"REVOKED":               8,
 		"SUPERSEDED":            23,
 		"MISSED":                16,
@@ -1319,7 +1322,7 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"adopted_by\x18\x0e \x01(\rR\tadoptedBy\x12\x14\n" +
 	"\x05start\x18\a \x01(\x03R\x05start\x12\x17\n" +
 	"\aahead_s\x18\b \x01(\x03R\x06aheadSB\v\n" +
-	"\t_ended_by*\xe2\x03\n" +
+	"\t_ended_by*\xf9\x03\n" +
 	"\x06Reason\x12\r\n" +
 	"\tNO_REASON\x10\x00\x12\v\n" +
 	"\aNO_TIME\x10\x01\x12\r\n" +
@@ -1337,7 +1340,8 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\x13PARTNER_UNREACHABLE\x10\x19\x12\x19\n" +
 	"\x15WITNESSES_UNREACHABLE\x10\x1a\x12\x15\n" +
 	"\x11TIMETABLE_PENDING\x10\x1b\x12\x15\n" +
-	"\x11SEARCH_INCOMPLETE\x10\x1c\x12\v\n" +
+	"\x11SEARCH_INCOMPLETE\x10\x1c\x12\x15\n" +
+	"\x10CUTOFF_TOO_CLOSE\x10\xd4\x02\x12\v\n" +
 	"\aREVOKED\x10\b\x12\x0e\n" +
 	"\n" +
 	"SUPERSEDED\x10\x17\x12\n" +
