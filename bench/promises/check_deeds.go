@@ -262,13 +262,17 @@ func checkRevokedStays(f *Facts, v *Finding) {
 				heard[e.Satellite] = e.At
 			}
 		}
+		for _, e := range f.Board { // a mere change of key keeps the orders, but the old key loads no more
+			if e.Event == "loaded" && e.Nation == nation && max(e.Mandate, e.Command.AdoptedBy) == 1 && !revoked(nation) {
+				v.expect(heard[e.Satellite] == 0 || e.At < heard[e.Satellite], "satellite %d loaded serial %d under nation %d's old key", e.Satellite, e.Command.Order, nation)
+			}
+		}
 		for _, g := range slices.Concat(f.Grants...) {
 			if sent := g.Life.sent(); g.Nation == nation && g.Mandate == 1 {
 				knows := viewer == nation && sent > at || sent > at+10 && f.connected(viewer, nation, sent-10, sent)
 				v.expect(!knows, "%v was sent at %.2f s and granted, though nation %d knew of the revocation at %.2f s", g.Life, sent, viewer, at)
 				for _, e := range g.Life.Runs {
-					adopted := e.Command.AdoptedBy > 1 && !revoked(nation) // the new key has signed it, after a mere change of key
-					v.expect(adopted || heard[e.Satellite] == 0 || e.At < heard[e.Satellite], "%v ran after a contact that could have brought the revocation", g.Life)
+					v.expect(!revoked(nation) || heard[e.Satellite] == 0 || e.At < heard[e.Satellite], "%v ran after a contact that could have brought the revocation", g.Life)
 				}
 			}
 		}

@@ -1,7 +1,7 @@
 package ledger
 
 // A grant that only changes the nation's key adopts its open orders. They keep their windows, lane numbers and mandate.
-// A satellite unloads those that it has as it hears of the grant, so they must go up again under the new key.
+// The new key's segments replace all that a satellite has under the old one, so those on board must go up again.
 
 import (
 	"cmp"

@@ -89,12 +89,11 @@ func TestASegmentUnderTheOldKeyEndsNoOrderAndGetsAReply(t *testing.T) {
 	w.expectStanding(o, msg.State_ON_BOARD, 0)
 }
 
-func TestNothingRunsOnTheOldKeysWordAlone(t *testing.T) {
+func TestTheOldKeyLoadsNothingOnceTheSatelliteHasTheGrant(t *testing.T) {
 	w := newWorld(t)
 	runs, o := w.runs(), w.orderIn(1)
 	w.tick(0)
 	stale := w.sign(0, w.nations[0].Draft(0, w.contact()))
-	w.passes(1, 2, 0)
 	w.changeKey()
 	w.pass(1)
 	w.uplink(0, stale)
@@ -102,6 +101,43 @@ func TestNothingRunsOnTheOldKeysWordAlone(t *testing.T) {
 	w.pass(0)
 	if w.expectStanding(o, msg.State_EXPIRED, msg.Reason_MISSED); len(runs) > 0 {
 		t.Error("it ran")
+	}
+}
+
+// A partner brings the grant. The owner's own segment doesn't come, or is an old one and gets no reply, or has no room.
+func TestAnOrderOnBoardRunsThoughItsOwnerIsCutOffAfterAChangeOfKey(t *testing.T) {
+	for _, contactS := range []int64{-1, 300, 0} {
+		w := newWorld(t)
+		runs, o := w.runs(), w.orderIn(1)
+		w.passes(1, 2, 0)
+		w.changeKey()
+		w.pass(1)
+		if contactS >= 0 {
+			segment := w.sign(0, w.nations[0].Draft(0, ledger.Contact{Start: w.now, End: w.now + contactS}))
+			w.wait(w.now + 600)
+			w.uplink(0, segment)
+		}
+		w.wait(w.start + 3*hourS)
+		w.pass(0)
+		if w.expectStanding(o, msg.State_EXECUTED, 0); runs[o.Serial] != 1 {
+			t.Errorf("it ran %d times", runs[o.Serial])
+		}
+	}
+}
+
+func TestTheNewKeysFirstSegmentUnloadsAThiefsCommands(t *testing.T) {
+	w := newWorld(t)
+	w.passes(1, 2, 0)
+	owner := w.nations[0]
+	w.restore(0, owner.store) // the thief's copy
+	logged := w.logged(0)
+	w.orderIn(1)
+	w.pass(0)
+	w.nations[0] = owner
+	w.changeKey()
+	w.pass(0)
+	if w.wait(w.start + 3*hourS); logged[onboard.Loaded] != 1 || logged[onboard.Executed] > 0 || owner.Halted() != "" {
+		t.Errorf("the satellite logged %v, and the nation is halted for %q", logged, owner.Halted())
 	}
 }
 

@@ -168,7 +168,7 @@ func (l *Ledger) blank(ln *lane, certificatesHeld [][]byte) Draft {
 		Boot: ln.Boot, Generation: ln.Generation, ReceiptsThrough: ln.ReceiptsThrough,
 		ReportedWatchS: ln.ReportedWatchS, ReportedBy: ln.ReportedBy, ReportedDoubtS: ln.ReportedDoubtS,
 		Written: l.Now(), Era: l.Era(), Gap: l.totals.Gap, LeewayS: l.leewayS(ln), EarlierBootsTo: l.earlierBootsTo(ln),
-		Certificates: l.certificates(ln, certificatesHeld), OpenVotes: l.votesToEnd(ln),
+		Certificates: l.certificates(ln, certificatesHeld), OpenVotes: l.votesToEnd(ln), Partial: mandate > escrow.FirstMandate,
 	}
 	// A time that no majority has borne out may have been ahead, and be right now only because of a freeze.
 	if ln.ReportedDoubtS > msg.LeastLeewayS && !l.totals.AloneSinceGap {
@@ -210,6 +210,9 @@ func (l *Ledger) draft(ln *lane, c Contact, roomBytes int, certificatesHeld [][]
 	try := func(load []booking) (d Draft, fits bool) {
 		d = l.blank(ln, certificatesHeld)
 		l.fill(&d, ln, load)
+		if len(load) == len(unsent) && len(unsent) < maxSegmentCommands && !l.halted() {
+			d.Segment.Partial = false
+		}
 		fits = d.bytes() <= roomBytes && d.Segment.WithinCounts()
 		d.Whole = fits && len(load) == len(unsent)
 		return d, fits

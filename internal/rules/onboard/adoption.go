@@ -1,20 +1,29 @@
 package onboard
 
-// A routine change of key keeps a nation's open orders, but nothing that only the old key has signed may run after it.
-// So the satellite unloads the waiting commands without an outcome, and their owner sends them again in a segment under
-// the new key. Each keeps its mandate and serial. So one that has already run finds its outcome, and doesn't run again.
+// A routine change of key keeps a nation's open orders. Once the satellite has heard of it, the old key loads and cancels
+// nothing. The commands that it had loaded wait on, until the owner sends them again under the new key: they are then
+// unloaded and loaded afresh, so whatever a thief of the old key had added is gone. Each keeps its mandate and serial.
+// So one that has already run finds its outcome, and doesn't run again.
 
 import (
 	"cmp"
 
+	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/world/msg"
 )
 
-// authority returns the mandate on whose word an order is to run.
+// authority returns the mandate whose key signed an order.
 func (o *order) authority() uint32 { return cmp.Or(o.AdoptedBy, o.Mandate) }
 
-// authorityLane returns what is known of that mandate: its time, and whether it is out of safe mode.
-func (c *Computer) authorityLane(o *order) *lane { return c.owners[o.Nation].lane(o.authority()) }
+// timeLane returns the lane whose word on the time and on safe mode an order goes by. That is its authority's. But a new
+// key's first segment may be too old to give the time, so until the next, what an earlier key vouched for still holds.
+func (c *Computer) timeLane(o *order) *lane {
+	own := c.owners[o.Nation].lane(o.authority())
+	if o.formerLane != nil && o.formerLane.era == own.era && !c.vouches(own, o) {
+		return o.formerLane
+	}
+	return own
+}
 
 // adopted reports whether a mandate's orders have passed to the live one.
 func (c *Computer) adopted(nation int, mandate uint32) bool {
@@ -29,9 +38,24 @@ func (c *Computer) adopter(s *msg.Segment, command *msg.Command) uint32 {
 	return 0
 }
 
-// unload forgets a waiting order, as a restart would.
-func (c *Computer) unload(o *order) {
-	c.release(o)
-	delete(c.laneOf(o).orders, o.Serial)
-	c.logOrder(Unloaded, o)
+// unloadOldKey forgets the waiting commands whose place a segment under a newer key takes, as a restart would. A partial
+// segment speaks only for the time that its commands span. It returns the timeLane of each, by start.
+func (c *Computer) unloadOldKey(s *msg.Segment) (former map[int64]*lane) {
+	if s.Mandate == escrow.FirstMandate || !c.live(int(s.Nation), s.Mandate) {
+		return nil
+	}
+	spans := func(o *order) bool {
+		last := len(s.Commands) - 1
+		return last >= 0 && s.Commands[0].Start < o.Start+o.DurationS && o.Start < s.Commands[last].Start+s.Commands[last].DurationS
+	}
+	former = map[int64]*lane{}
+	for _, o := range c.waiting.Values() {
+		if o.Nation == int(s.Nation) && o.authority() < s.Mandate && o.Start > max(c.now, s.Written) && (!s.Partial || spans(o)) {
+			former[o.Start] = c.timeLane(o)
+			c.release(o)
+			delete(c.laneOf(o).orders, o.Serial)
+			c.logOrder(Unloaded, o)
+		}
+	}
+	return former
 }

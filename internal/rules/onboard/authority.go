@@ -130,14 +130,12 @@ func (c *Computer) takeGiven(s *msg.Segment) {
 	}
 }
 
-// fence expires the waiting commands that have lost their authority, or unloads them if they are adopted. Waiting until their
+// fence expires the waiting commands that have lost their authority. Waiting until their
 // windows open would be too late, since their seconds would be closed to the new holder's
 // commands meanwhile.
 func (c *Computer) fence() {
 	for _, o := range c.waiting.Values() {
-		if c.adopted(o.Nation, o.authority()) {
-			c.unload(o)
-		} else if reason := c.checkAuthority(o); reason != msg.Reason_NO_REASON {
+		if reason := c.checkAuthority(o); reason != msg.Reason_NO_REASON {
 			c.expire(o, reason)
 		}
 	}

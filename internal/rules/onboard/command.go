@@ -39,6 +39,8 @@ type order struct {
 	epochs []*msg.Stretch
 	credit charter.Budget // that it was granted on
 	target *[2]float64
+
+	formerLane *lane // the one that it went by before a new key sent it again
 }
 
 // A lane is what is known of one mandate of one owner.
@@ -107,6 +109,7 @@ func (c *Computer) takeCommands(s *msg.Segment, targets map[uint64]*[2]float64, 
 	if len(owner.lane(s.Mandate).orders)+len(s.Commands) > maxOrders {
 		c.makeRoom(owner, owner.lane(s.Mandate), len(s.Commands))
 	}
+	former := c.unloadOldKey(s)
 	// Checking a command takes as long as its window is. An honest owner's windows don't overlap,
 	// so those that are still to come can't add up to more than this.
 	leftS := c.horizon() - c.now + escrow.HourS
@@ -126,7 +129,7 @@ func (c *Computer) takeCommands(s *msg.Segment, targets map[uint64]*[2]float64, 
 						return
 					}
 				}
-				c.takeNew(s, command, targets[command.Order], incomplete)
+				c.takeNew(s, command, targets[command.Order], former[command.Start], incomplete)
 			}
 		}
 	}
@@ -157,13 +160,13 @@ func (c *Computer) takeRepeat(o *order, command *msg.Command) {
 
 // takeNew loads or refuses a command that is not on board. Where it can't tell yet, it gives no
 // answer, and the owner sends the command again.
-func (c *Computer) takeNew(s *msg.Segment, command *msg.Command, target *[2]float64, incomplete bool) {
+func (c *Computer) takeNew(s *msg.Segment, command *msg.Command, target *[2]float64, former *lane, incomplete bool) {
 	o := &order{
 		Nation: int(s.Nation), Mandate: command.Mandate, Serial: command.Order, LaneNumber: command.LaneNumber,
 		Start: command.Start, AheadS: command.AheadS, DurationS: command.DurationS,
 		Budget: charter.Budget{EnergyJ: command.EnergyJ, StorageMB: command.StorageMb},
 		epochs: command.Epochs, credit: charter.Budget{EnergyJ: command.CreditJ, StorageMB: command.CreditMb}, target: target,
-		AdoptedBy: c.adopter(s, command),
+		AdoptedBy: c.adopter(s, command), formerLane: former,
 	}
 	var reason msg.Reason
 	switch {
@@ -226,7 +229,7 @@ func (c *Computer) mayHaveRun(o *order, sender *lane) bool {
 }
 
 func (c *Computer) checkArrival(o *order) msg.Reason {
-	if l := c.laneOf(o); c.live(o.Nation, o.authority()) && (o.Start <= max(c.now, l.ranTo, c.authorityLane(o).ranTo) || o.Serial < l.strandedSerial) {
+	if l := c.laneOf(o); c.live(o.Nation, o.authority()) && (o.Start <= max(c.now, l.ranTo, c.currentLane(o.Nation).ranTo) || o.Serial < l.strandedSerial) {
 		return msg.Reason_MISSED
 	}
 	if reason := c.checkAuthority(o); reason != msg.Reason_NO_REASON {
@@ -245,7 +248,7 @@ func (c *Computer) checkArrival(o *order) msg.Reason {
 
 // checkAuthority checks the command's mandate, and the holder and epoch of each of its seconds.
 func (c *Computer) checkAuthority(o *order) msg.Reason {
-	if !c.live(o.Nation, o.authority()) {
+	if !c.live(o.Nation, o.authority()) && !c.adopted(o.Nation, o.authority()) {
 		return c.mandates.WhyEnded(o.Nation, c.config.Satellite, o.authority())
 	}
 	switch err := c.book.Check(c.config.Satellite, o.Nation, o.Start, o.DurationS, o.epochs); {

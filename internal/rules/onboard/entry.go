@@ -6,7 +6,7 @@ type Event string
 const (
 	Booted         Event = "booted"          // Disk says what it woke up with
 	OwnerResumed   Event = "owner_resumed"   // safe mode ended for Nation
-	Unloaded       Event = "unloaded"        // it dropped a waiting command, which its owner is to send again under a new key
+	Unloaded       Event = "unloaded"        // Command was waiting under an old key, and runs only if the new key loads it again
 	MandateRevoked Event = "mandate_revoked" // from here on it knows that Nation's Mandate is revoked
 	MandateGranted Event = "mandate_granted" // from here on it knows of Nation's new Mandate
 	MandateRenewed Event = "mandate_renewed" // from here on it ignores one motion to revoke Nation's Mandate, whose votes had lapsed

@@ -156,8 +156,9 @@ func (c *Computer) hasKeptPace(l *lane, next ceiling) bool {
 }
 
 // vouchedFor reports whether, by its owner's word, an order's window opens within the leeway of now.
-func (c *Computer) vouchedFor(o *order) bool {
-	l := c.authorityLane(o)
+func (c *Computer) vouchedFor(o *order) bool { return c.vouches(c.timeLane(o), o) }
+
+func (c *Computer) vouches(l *lane, o *order) bool {
 	leewayS := msg.LeastLeewayS + l.leewayS
 	return c.latest(l)-leewayS <= o.Start && o.Start <= c.reached(l)+leewayS
 }

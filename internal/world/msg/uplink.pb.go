@@ -192,6 +192,7 @@ type Segment struct {
 	ReportedDoubtS   int64    `protobuf:"varint,42,opt,name=reported_doubt_s,json=reportedDoubtS,proto3" json:"reported_doubt_s,omitempty"`       // how much of reported_by is the owner's doubt of its own time
 	UndoubtedBootsTo int64    `protobuf:"varint,43,opt,name=undoubted_boots_to,json=undoubtedBootsTo,proto3" json:"undoubted_boots_to,omitempty"` // what earlier_boots_to would be without that doubt, if there is any
 	Given            []*Given `protobuf:"bytes,17,rep,name=given,proto3" json:"given,omitempty"`                                                  // for the hours in which its commands need more than the owner's share
+	Partial          bool     `protobuf:"varint,360,opt,name=partial,proto3" json:"partial,omitempty"`                                            // it may lack commands that an earlier mandate has loaded; never set under the first
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -371,6 +372,13 @@ func (x *Segment) GetGiven() []*Given {
 		return x.Given
 	}
 	return nil
+}
+
+func (x *Segment) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
 }
 
 // A Given says how much the owner's deeds for an hour had taken of what it had from one source,
@@ -1215,7 +1223,7 @@ var File_internal_world_msg_uplink_proto protoreflect.FileDescriptor
 
 const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/world/msg/uplink.proto\x12\x06boreal\x1a\"internal/world/msg/authority.proto\"\xda\x05\n" +
+	"\x1finternal/world/msg/uplink.proto\x12\x06boreal\x1a\"internal/world/msg/authority.proto\"\xf5\x05\n" +
 	"\aSegment\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12\x1c\n" +
@@ -1242,7 +1250,8 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"reportedBy\x12(\n" +
 	"\x10reported_doubt_s\x18* \x01(\x03R\x0ereportedDoubtS\x12,\n" +
 	"\x12undoubted_boots_to\x18+ \x01(\x03R\x10undoubtedBootsTo\x12#\n" +
-	"\x05given\x18\x11 \x03(\v2\r.boreal.GivenR\x05given\"m\n" +
+	"\x05given\x18\x11 \x03(\v2\r.boreal.GivenR\x05given\x12\x19\n" +
+	"\apartial\x18\xe8\x02 \x01(\bR\apartial\"m\n" +
 	"\x05Given\x12\x12\n" +
 	"\x04hour\x18\x01 \x01(\x03R\x04hour\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\x05R\x06source\x12\x19\n" +

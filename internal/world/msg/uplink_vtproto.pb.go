@@ -50,6 +50,18 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Partial {
+		i--
+		if m.Partial {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x16
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.UndoubtedBootsTo != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UndoubtedBootsTo))
 		i--
@@ -995,6 +1007,9 @@ func (m *Segment) SizeVT() (n int) {
 	if m.UndoubtedBootsTo != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UndoubtedBootsTo))
 	}
+	if m.Partial {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1802,6 +1817,26 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 360:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Partial", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Partial = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
