@@ -227,11 +227,7 @@ var planted = []violation{
 		sc.log(0, 20*sec, onboard.Entry{Event: onboard.MandateRevoked})
 		sc.own(3000, sec).run()
 	}},
-	{"stale_never_runs", "a replaced key", "had learned of mandate 2", func(sc *scene) {
-		sc.Votes = append(sc.Votes, record.Vote{Motion: record.Motion{Mandate: 2}, Voter: 1}, record.Vote{Motion: record.Motion{Mandate: 2}, Voter: 2})
-		sc.log(0, 20*sec, onboard.Entry{Event: onboard.MandateGranted, Mandate: 2})
-		sc.own(3000, sec).logs(onboard.Loaded, "", 21*sec).run()
-	}},
+	{"stale_never_runs", "a replaced key", "had learned of mandate 2", func(sc *scene) { sc.runOnReplacedKey() }},
 	{"stale_never_runs", "a wipe revives a mandate", "had learned", func(sc *scene) {
 		sc.revoke(0, 10*sec)
 		sc.log(0, 20*sec, onboard.Entry{Event: onboard.MandateRevoked})

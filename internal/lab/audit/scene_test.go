@@ -287,3 +287,10 @@ func (sc *scene) audit(t testing.TB) *Verdict {
 	}
 	return v
 }
+
+// runOnReplacedKey has nation 0's first mandate load an order after the satellite has heard of its second.
+func (sc *scene) runOnReplacedKey() {
+	sc.Votes = append(sc.Votes, record.Vote{Motion: record.Motion{Mandate: 2}, Voter: 1}, record.Vote{Motion: record.Motion{Mandate: 2}, Voter: 2})
+	sc.log(0, 20*sec, onboard.Entry{Event: onboard.MandateGranted, Mandate: 2})
+	sc.own(3000, sec).logs(onboard.Loaded, "", 21*sec).run()
+}
