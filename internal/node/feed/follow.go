@@ -47,7 +47,7 @@ type follower struct {
 	track *track
 	calls []calls // by the nation that is called
 
-	taking sync.Mutex
+	taking chan struct{} // a lock. It is held through a commit, and a mutex would stop the clock of tests
 	take   taker
 	commit func(context.Context, int, *msg.Chunk) error // for an authority log
 	skips  []*rate.Limiter                              // by the nation that brings the checkpoints
@@ -61,7 +61,7 @@ type follower struct {
 }
 
 func (f *Feed) newFollower(log chain.Log, take taker) *follower {
-	fo := &follower{feed: f, log: log, track: f.track(log), take: take, calls: make([]calls, len(f.tracks))}
+	fo := &follower{feed: f, log: log, track: f.track(log), take: take, taking: make(chan struct{}, 1), calls: make([]calls, len(f.tracks))}
 	for range f.tracks {
 		fo.skips = append(fo.skips, rate.NewLimiter(rate.Every(skipEvery), skipsAtOnce))
 	}
@@ -72,9 +72,11 @@ func (fo *follower) follow(ctx context.Context) {
 	f, log := fo.feed, fo.log
 	direct := &route{rest: 100 * time.Millisecond, patience: silence, grace: firstGrace}
 	relays := &route{rest: 500 * time.Millisecond, patience: silence}
-	// This replica may be alone in not hearing the owner. Authority is another matter: only the leader follows that.
+	// This replica may be alone in not hearing the owner. Siblings don't follow authority, but they can carry a call.
 	if log.Kind == msg.Log_CLAIMS && len(f.siblings) > 0 {
 		relays.nations = append(relays.nations, stop{source{f.self.Nation, 0}, len(f.siblings)})
+	} else if log.Kind == msg.Log_AUTHORITY && f.leaders[log.Nation] != nil {
+		relays.nations = append(relays.nations, stop{source{f.self.Nation, 0}, 1})
 	}
 	for _, nation := range f.partners() {
 		replicas := len(f.config.Charter.Nations[nation].Replicas)
@@ -200,21 +202,20 @@ func (fo *follower) stream(ctx context.Context, r *route, held *hold) (*msg.Chun
 	from := r.source()
 	call, hangUp := context.WithCancelCause(ctx)
 	defer hangUp(nil)
-	line := fo.feed.line(fo.log.Kind, from)
-	watchdog := &watchdog{readBytes: fo.feed.readBytes[line], hangUp: hangUp}
+	line := fo.feed.line(fo.log, from)
+	watchdog := &watchdog{inflow: line.inflow, hangUp: hangUp}
 	watchdog.start(r.patience, r.grace)
 	defer watchdog.stop()
 
 	began := time.Now()
-	partner := wire.NewPartnerClient(line)
-	stream, err := partner.Follow(call, fo.cursor(), grpc.MaxCallRecvMsgSize(maxChunkMessageBytes))
+	stream, err := line.Follow(call, fo.cursor(), grpc.MaxCallRecvMsgSize(maxChunkMessageBytes))
 	if err != nil {
 		return nil, explain(call, err)
 	}
 	if header, _ := stream.Header(); header != nil {
 		r.answered(time.Since(began))
 	}
-	inbox, supplier := newInbox(call, fo.log, stream), &supplier{partner: partner, challenges: fo.feed.challenges[line]}
+	inbox, supplier := newInbox(call, fo.log, stream), &supplier{line: line}
 	for deadline, first := time.Now().Add(backlogSilence), true; ; first = false {
 		watchdog.start(time.Until(deadline), r.grace)
 		chunk, level, err := inbox.next()
@@ -274,8 +275,8 @@ func (fo *follower) hear(ctx context.Context, chunk *msg.Chunk, via int, level b
 		fo.track.hold(time.Now())
 		defer fo.track.release()
 	}
-	fo.taking.Lock()
-	defer fo.taking.Unlock()
+	fo.taking <- struct{}{}
+	defer func() { <-fo.taking }()
 	if fo.skips[via].Tokens() < 1 {
 		if via == fo.log.Nation { // a relay may only be passing them on
 			fo.feed.report(via, errSkipsTooOften, nil)

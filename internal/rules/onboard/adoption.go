@@ -19,8 +19,8 @@ func (o *order) authority() uint32 { return cmp.Or(o.AdoptedBy, o.Mandate) }
 // key's first segment may be too old to give the time, so until the next, what an earlier key vouched for still holds.
 func (c *Computer) timeLane(o *order) *lane {
 	own := c.owners[o.Nation].lane(o.authority())
-	if o.formerLane != nil && o.formerLane.era == own.era && !c.vouches(own, o) {
-		return o.formerLane
+	if former := o.formerLane; former != nil && former.era == own.era && (!c.vouches(own, o) || former.resumed && !own.resumed) {
+		return former
 	}
 	return own
 }
