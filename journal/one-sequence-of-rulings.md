@@ -32,7 +32,7 @@ crossed grants went, since `follows` covers them.
 
 ## Holding the key
 The proof could not be in the motion: its id would depend on which replicas answered, and nations that propose the same must vote for the same. Publishing a proof for every key in the folder
-needs state, and races with the proposal. So the first voter asks the replicas, its vote bears their answers, and later voters copy those. A ruling in the sequence doesn't carry it up to satellites, which have no use for it.
+needs state, and races with the proposal. So the first voter asks the replicas, through other nations if need be, its vote bears their answers, and later voters copy those. A ruling in the sequence doesn't carry it up to satellites, which have no use for it.
 
 ## Renewals
 The plan was to renew a mandate under the next number. But a new number makes every satellite wait for the owner's time again, changes the rolls of deeds, and looks like a reinstatement, all to a nation that may be cut off.

@@ -11,6 +11,7 @@
 | `TestOfRivalVotesThatAreSentAtOnceOnlyOneIsCast` | the same | The rival keys are for the nation that is up, whose replicas hold them. The checks are unchanged. |
 | `TestAFailedHandOverRefusesNothingThatTheSiblingCouldSendUp` | the same | One replica of three has the key, so the grant comes as a certificate and not by a vote. The checks are unchanged. |
 | `TestARevokedNationDoesNotComeBackUnasked`, last step | the same | It first sees the grant refused. The nation then has the key for the first vote, and loses it before the second. The old checks follow. |
+| `TestANewKeyEndsWhatAThiefOfTheCharterKeyBegan` | the same | The grant gets its first vote before the thief takes the replicas' place, and carries when it did. The open order no longer expires, so it is cancelled, and the partner must see that ending instead. |
 | the check `revoked_stays` | the same | For a revoked nation it is unchanged. For one that only changed its key, which no scenario did before, orders may run on, and the old key must load nothing. |
 | the auditor's `revocations_hold` | the same | A ruling's signers may stand in for the voters that its holder has heard of. A majority must still have been told to vote, and now over two thirds must have signed. |
 

@@ -345,6 +345,58 @@ func (x *Carried) GetAssents() []*msg.Assents {
 	return nil
 }
 
+type KeyQuestion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Held          *msg.KeyHeld           `protobuf:"bytes,1,opt,name=held,proto3" json:"held,omitempty"`
+	Replica       int32                  `protobuf:"varint,2,opt,name=replica,proto3" json:"replica,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyQuestion) Reset() {
+	*x = KeyQuestion{}
+	mi := &file_internal_wire_wire_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyQuestion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyQuestion) ProtoMessage() {}
+
+func (x *KeyQuestion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_wire_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyQuestion.ProtoReflect.Descriptor instead.
+func (*KeyQuestion) Descriptor() ([]byte, []int) {
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *KeyQuestion) GetHeld() *msg.KeyHeld {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+func (x *KeyQuestion) GetReplica() int32 {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
 // KeySignatures are on a KeyHeld. They are empty if the replica lacks the key.
 type KeySignatures struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -356,7 +408,7 @@ type KeySignatures struct {
 
 func (x *KeySignatures) Reset() {
 	*x = KeySignatures{}
-	mi := &file_internal_wire_wire_proto_msgTypes[6]
+	mi := &file_internal_wire_wire_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +420,7 @@ func (x *KeySignatures) String() string {
 func (*KeySignatures) ProtoMessage() {}
 
 func (x *KeySignatures) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[6]
+	mi := &file_internal_wire_wire_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +433,7 @@ func (x *KeySignatures) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeySignatures.ProtoReflect.Descriptor instead.
 func (*KeySignatures) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *KeySignatures) GetByKey() []byte {
@@ -415,7 +467,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_internal_wire_wire_proto_msgTypes[7]
+	mi := &file_internal_wire_wire_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +479,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[7]
+	mi := &file_internal_wire_wire_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +492,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Cursor) GetNation() int32 {
@@ -497,7 +549,7 @@ type Taken struct {
 
 func (x *Taken) Reset() {
 	*x = Taken{}
-	mi := &file_internal_wire_wire_proto_msgTypes[8]
+	mi := &file_internal_wire_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -509,7 +561,7 @@ func (x *Taken) String() string {
 func (*Taken) ProtoMessage() {}
 
 func (x *Taken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[8]
+	mi := &file_internal_wire_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -522,7 +574,7 @@ func (x *Taken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Taken.ProtoReflect.Descriptor instead.
 func (*Taken) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Taken) GetLastDeed() uint64 {
@@ -589,7 +641,7 @@ type ToStation struct {
 
 func (x *ToStation) Reset() {
 	*x = ToStation{}
-	mi := &file_internal_wire_wire_proto_msgTypes[9]
+	mi := &file_internal_wire_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +653,7 @@ func (x *ToStation) String() string {
 func (*ToStation) ProtoMessage() {}
 
 func (x *ToStation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[9]
+	mi := &file_internal_wire_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +666,7 @@ func (x *ToStation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ToStation.ProtoReflect.Descriptor instead.
 func (*ToStation) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ToStation) GetAbout() isToStation_About {
@@ -705,7 +757,7 @@ type Booking struct {
 
 func (x *Booking) Reset() {
 	*x = Booking{}
-	mi := &file_internal_wire_wire_proto_msgTypes[10]
+	mi := &file_internal_wire_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +769,7 @@ func (x *Booking) String() string {
 func (*Booking) ProtoMessage() {}
 
 func (x *Booking) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[10]
+	mi := &file_internal_wire_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +782,7 @@ func (x *Booking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Booking.ProtoReflect.Descriptor instead.
 func (*Booking) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Booking) GetSatellite() int32 {
@@ -782,7 +834,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_wire_wire_proto_msgTypes[11]
+	mi := &file_internal_wire_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +846,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[11]
+	mi := &file_internal_wire_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +859,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Reply) GetSatellite() int32 {
@@ -854,7 +906,7 @@ type FromStation struct {
 
 func (x *FromStation) Reset() {
 	*x = FromStation{}
-	mi := &file_internal_wire_wire_proto_msgTypes[12]
+	mi := &file_internal_wire_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +918,7 @@ func (x *FromStation) String() string {
 func (*FromStation) ProtoMessage() {}
 
 func (x *FromStation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[12]
+	mi := &file_internal_wire_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +931,7 @@ func (x *FromStation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FromStation.ProtoReflect.Descriptor instead.
 func (*FromStation) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FromStation) GetAbout() isFromStation_About {
@@ -999,7 +1051,7 @@ type Downlinked struct {
 
 func (x *Downlinked) Reset() {
 	*x = Downlinked{}
-	mi := &file_internal_wire_wire_proto_msgTypes[13]
+	mi := &file_internal_wire_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1063,7 @@ func (x *Downlinked) String() string {
 func (*Downlinked) ProtoMessage() {}
 
 func (x *Downlinked) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[13]
+	mi := &file_internal_wire_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1076,7 @@ func (x *Downlinked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Downlinked.ProtoReflect.Descriptor instead.
 func (*Downlinked) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Downlinked) GetContactStart() int64 {
@@ -1053,7 +1105,7 @@ type Passed struct {
 
 func (x *Passed) Reset() {
 	*x = Passed{}
-	mi := &file_internal_wire_wire_proto_msgTypes[14]
+	mi := &file_internal_wire_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1065,7 +1117,7 @@ func (x *Passed) String() string {
 func (*Passed) ProtoMessage() {}
 
 func (x *Passed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[14]
+	mi := &file_internal_wire_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1078,7 +1130,7 @@ func (x *Passed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Passed.ProtoReflect.Descriptor instead.
 func (*Passed) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Passed) GetSatellite() int32 {
@@ -1114,7 +1166,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_internal_wire_wire_proto_msgTypes[15]
+	mi := &file_internal_wire_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1178,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[15]
+	mi := &file_internal_wire_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1191,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Plan) GetSatellite() int32 {
@@ -1177,7 +1229,7 @@ type Uplink struct {
 
 func (x *Uplink) Reset() {
 	*x = Uplink{}
-	mi := &file_internal_wire_wire_proto_msgTypes[16]
+	mi := &file_internal_wire_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1241,7 @@ func (x *Uplink) String() string {
 func (*Uplink) ProtoMessage() {}
 
 func (x *Uplink) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[16]
+	mi := &file_internal_wire_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1254,7 @@ func (x *Uplink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Uplink.ProtoReflect.Descriptor instead.
 func (*Uplink) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Uplink) GetAbout() isUplink_About {
@@ -1264,7 +1316,7 @@ type Downlink struct {
 
 func (x *Downlink) Reset() {
 	*x = Downlink{}
-	mi := &file_internal_wire_wire_proto_msgTypes[17]
+	mi := &file_internal_wire_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1328,7 @@ func (x *Downlink) String() string {
 func (*Downlink) ProtoMessage() {}
 
 func (x *Downlink) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[17]
+	mi := &file_internal_wire_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1341,7 @@ func (x *Downlink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Downlink.ProtoReflect.Descriptor instead.
 func (*Downlink) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Downlink) GetNation() int32 {
@@ -1315,7 +1367,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_internal_wire_wire_proto_msgTypes[18]
+	mi := &file_internal_wire_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1379,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[18]
+	mi := &file_internal_wire_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1392,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ProbeRequest) GetKeyless() int32 {
@@ -1362,7 +1414,7 @@ type Reached struct {
 
 func (x *Reached) Reset() {
 	*x = Reached{}
-	mi := &file_internal_wire_wire_proto_msgTypes[19]
+	mi := &file_internal_wire_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1426,7 @@ func (x *Reached) String() string {
 func (*Reached) ProtoMessage() {}
 
 func (x *Reached) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[19]
+	mi := &file_internal_wire_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1439,7 @@ func (x *Reached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reached.ProtoReflect.Descriptor instead.
 func (*Reached) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Reached) GetStations() int32 {
@@ -1419,7 +1471,7 @@ type ServingRequest struct {
 
 func (x *ServingRequest) Reset() {
 	*x = ServingRequest{}
-	mi := &file_internal_wire_wire_proto_msgTypes[20]
+	mi := &file_internal_wire_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1483,7 @@ func (x *ServingRequest) String() string {
 func (*ServingRequest) ProtoMessage() {}
 
 func (x *ServingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[20]
+	mi := &file_internal_wire_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1496,7 @@ func (x *ServingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServingRequest.ProtoReflect.Descriptor instead.
 func (*ServingRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{21}
 }
 
 type Health struct {
@@ -1457,7 +1509,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_wire_wire_proto_msgTypes[21]
+	mi := &file_internal_wire_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1521,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[21]
+	mi := &file_internal_wire_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1534,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Health) GetCurrent() bool {
@@ -1509,7 +1561,7 @@ type Shelf struct {
 
 func (x *Shelf) Reset() {
 	*x = Shelf{}
-	mi := &file_internal_wire_wire_proto_msgTypes[22]
+	mi := &file_internal_wire_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1573,7 @@ func (x *Shelf) String() string {
 func (*Shelf) ProtoMessage() {}
 
 func (x *Shelf) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[22]
+	mi := &file_internal_wire_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1586,7 @@ func (x *Shelf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shelf.ProtoReflect.Descriptor instead.
 func (*Shelf) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Shelf) GetNation() int32 {
@@ -1561,7 +1613,7 @@ type Reach struct {
 
 func (x *Reach) Reset() {
 	*x = Reach{}
-	mi := &file_internal_wire_wire_proto_msgTypes[23]
+	mi := &file_internal_wire_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1625,7 @@ func (x *Reach) String() string {
 func (*Reach) ProtoMessage() {}
 
 func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[23]
+	mi := &file_internal_wire_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1638,7 @@ func (x *Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reach.ProtoReflect.Descriptor instead.
 func (*Reach) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Reach) GetPosition() uint64 {
@@ -1613,7 +1665,7 @@ type Records struct {
 
 func (x *Records) Reset() {
 	*x = Records{}
-	mi := &file_internal_wire_wire_proto_msgTypes[24]
+	mi := &file_internal_wire_wire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1625,7 +1677,7 @@ func (x *Records) String() string {
 func (*Records) ProtoMessage() {}
 
 func (x *Records) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[24]
+	mi := &file_internal_wire_wire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1638,7 +1690,7 @@ func (x *Records) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Records.ProtoReflect.Descriptor instead.
 func (*Records) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Records) GetKeys() [][]byte {
@@ -1663,7 +1715,7 @@ type TimeRequest struct {
 
 func (x *TimeRequest) Reset() {
 	*x = TimeRequest{}
-	mi := &file_internal_wire_wire_proto_msgTypes[25]
+	mi := &file_internal_wire_wire_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1727,7 @@ func (x *TimeRequest) String() string {
 func (*TimeRequest) ProtoMessage() {}
 
 func (x *TimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[25]
+	mi := &file_internal_wire_wire_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1740,7 @@ func (x *TimeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeRequest.ProtoReflect.Descriptor instead.
 func (*TimeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{25}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{26}
 }
 
 // A Reading is what one replica's clocks showed; see package timekeeping.
@@ -1705,7 +1757,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_internal_wire_wire_proto_msgTypes[26]
+	mi := &file_internal_wire_wire_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1769,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[26]
+	mi := &file_internal_wire_wire_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1782,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{26}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Reading) GetClockMs() int64 {
@@ -1793,7 +1845,10 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\fcertificates\x18\x01 \x03(\v2\x13.boreal.CertificateR\fcertificates\x12$\n" +
 	"\x05votes\x18\x02 \x03(\v2\x0e.boreal.SignedR\x05votes\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12*\n" +
-	"\aassents\x18\xe8\x02 \x03(\v2\x0f.boreal.AssentsR\aassents\"E\n" +
+	"\aassents\x18\xe8\x02 \x03(\v2\x0f.boreal.AssentsR\aassents\"L\n" +
+	"\vKeyQuestion\x12#\n" +
+	"\x04held\x18\x01 \x01(\v2\x0f.boreal.KeyHeldR\x04held\x12\x18\n" +
+	"\areplica\x18\x02 \x01(\x05R\areplica\"E\n" +
 	"\rKeySignatures\x12\x15\n" +
 	"\x06by_key\x18\x01 \x01(\fR\x05byKey\x12\x1d\n" +
 	"\n" +
@@ -1890,15 +1945,15 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x05speed\x18\x02 \x01(\x01R\x05speed\x12\x17\n" +
 	"\akept_ms\x18\x03 \x01(\x03R\x06keptMs\x12\x10\n" +
 	"\x03era\x18\x04 \x01(\x04R\x03era\x12&\n" +
-	"\x0fcounted_from_ms\x18\x05 \x01(\x03R\rcountedFromMs2\xc7\x03\n" +
+	"\x0fcounted_from_ms\x18\x05 \x01(\x03R\rcountedFromMs2\xd0\x03\n" +
 	"\aPartner\x12.\n" +
 	"\x06Follow\x12\x13.boreal.wire.Cursor\x1a\r.boreal.Chunk0\x01\x12/\n" +
 	"\x05Pulse\x12\x16.boreal.wire.Challenge\x1a\x0e.boreal.Signed\x12)\n" +
 	"\x06Borrow\x12\v.boreal.Ask\x1a\x12.boreal.wire.Taken\x12=\n" +
 	"\vCountersign\x12\x0e.boreal.Signed\x1a\x1e.boreal.wire.Countersignatures\x128\n" +
 	"\x05Deeds\x12\x19.boreal.wire.DeedsRequest\x1a\x14.boreal.wire.Fetched\x12F\n" +
-	"\fCertificates\x12 .boreal.wire.CertificatesRequest\x1a\x14.boreal.wire.Carried\x127\n" +
-	"\bHoldsKey\x12\x0f.boreal.KeyHeld\x1a\x1a.boreal.wire.KeySignatures\x126\n" +
+	"\fCertificates\x12 .boreal.wire.CertificatesRequest\x1a\x14.boreal.wire.Carried\x12@\n" +
+	"\bHoldsKey\x12\x18.boreal.wire.KeyQuestion\x1a\x1a.boreal.wire.KeySignatures\x126\n" +
 	"\x04Time\x12\x18.boreal.wire.TimeRequest\x1a\x14.boreal.wire.Reading2I\n" +
 	"\aStation\x12>\n" +
 	"\x06Attach\x12\x16.boreal.wire.ToStation\x1a\x18.boreal.wire.FromStation(\x010\x012C\n" +
@@ -1924,7 +1979,7 @@ func file_internal_wire_wire_proto_rawDescGZIP() []byte {
 	return file_internal_wire_wire_proto_rawDescData
 }
 
-var file_internal_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_wire_wire_proto_goTypes = []any{
 	(*Challenge)(nil),           // 0: boreal.wire.Challenge
 	(*Countersignatures)(nil),   // 1: boreal.wire.Countersignatures
@@ -1932,98 +1987,100 @@ var file_internal_wire_wire_proto_goTypes = []any{
 	(*Fetched)(nil),             // 3: boreal.wire.Fetched
 	(*CertificatesRequest)(nil), // 4: boreal.wire.CertificatesRequest
 	(*Carried)(nil),             // 5: boreal.wire.Carried
-	(*KeySignatures)(nil),       // 6: boreal.wire.KeySignatures
-	(*Cursor)(nil),              // 7: boreal.wire.Cursor
-	(*Taken)(nil),               // 8: boreal.wire.Taken
-	(*ToStation)(nil),           // 9: boreal.wire.ToStation
-	(*Booking)(nil),             // 10: boreal.wire.Booking
-	(*Reply)(nil),               // 11: boreal.wire.Reply
-	(*FromStation)(nil),         // 12: boreal.wire.FromStation
-	(*Downlinked)(nil),          // 13: boreal.wire.Downlinked
-	(*Passed)(nil),              // 14: boreal.wire.Passed
-	(*Plan)(nil),                // 15: boreal.wire.Plan
-	(*Uplink)(nil),              // 16: boreal.wire.Uplink
-	(*Downlink)(nil),            // 17: boreal.wire.Downlink
-	(*ProbeRequest)(nil),        // 18: boreal.wire.ProbeRequest
-	(*Reached)(nil),             // 19: boreal.wire.Reached
-	(*ServingRequest)(nil),      // 20: boreal.wire.ServingRequest
-	(*Health)(nil),              // 21: boreal.wire.Health
-	(*Shelf)(nil),               // 22: boreal.wire.Shelf
-	(*Reach)(nil),               // 23: boreal.wire.Reach
-	(*Records)(nil),             // 24: boreal.wire.Records
-	(*TimeRequest)(nil),         // 25: boreal.wire.TimeRequest
-	(*Reading)(nil),             // 26: boreal.wire.Reading
-	(*msg.DeedsHeld)(nil),       // 27: boreal.DeedsHeld
-	(*msg.Signed)(nil),          // 28: boreal.Signed
-	(*msg.Certificate)(nil),     // 29: boreal.Certificate
-	(*msg.Assents)(nil),         // 30: boreal.Assents
-	(msg.Log)(0),                // 31: boreal.Log
-	(*msg.Want)(nil),            // 32: boreal.Want
-	(*msg.Timetable)(nil),       // 33: boreal.Timetable
-	(*msg.Contact)(nil),         // 34: boreal.Contact
-	(*msg.Ask)(nil),             // 35: boreal.Ask
-	(*msg.KeyHeld)(nil),         // 36: boreal.KeyHeld
-	(*msg.Chunk)(nil),           // 37: boreal.Chunk
+	(*KeyQuestion)(nil),         // 6: boreal.wire.KeyQuestion
+	(*KeySignatures)(nil),       // 7: boreal.wire.KeySignatures
+	(*Cursor)(nil),              // 8: boreal.wire.Cursor
+	(*Taken)(nil),               // 9: boreal.wire.Taken
+	(*ToStation)(nil),           // 10: boreal.wire.ToStation
+	(*Booking)(nil),             // 11: boreal.wire.Booking
+	(*Reply)(nil),               // 12: boreal.wire.Reply
+	(*FromStation)(nil),         // 13: boreal.wire.FromStation
+	(*Downlinked)(nil),          // 14: boreal.wire.Downlinked
+	(*Passed)(nil),              // 15: boreal.wire.Passed
+	(*Plan)(nil),                // 16: boreal.wire.Plan
+	(*Uplink)(nil),              // 17: boreal.wire.Uplink
+	(*Downlink)(nil),            // 18: boreal.wire.Downlink
+	(*ProbeRequest)(nil),        // 19: boreal.wire.ProbeRequest
+	(*Reached)(nil),             // 20: boreal.wire.Reached
+	(*ServingRequest)(nil),      // 21: boreal.wire.ServingRequest
+	(*Health)(nil),              // 22: boreal.wire.Health
+	(*Shelf)(nil),               // 23: boreal.wire.Shelf
+	(*Reach)(nil),               // 24: boreal.wire.Reach
+	(*Records)(nil),             // 25: boreal.wire.Records
+	(*TimeRequest)(nil),         // 26: boreal.wire.TimeRequest
+	(*Reading)(nil),             // 27: boreal.wire.Reading
+	(*msg.DeedsHeld)(nil),       // 28: boreal.DeedsHeld
+	(*msg.Signed)(nil),          // 29: boreal.Signed
+	(*msg.Certificate)(nil),     // 30: boreal.Certificate
+	(*msg.Assents)(nil),         // 31: boreal.Assents
+	(*msg.KeyHeld)(nil),         // 32: boreal.KeyHeld
+	(msg.Log)(0),                // 33: boreal.Log
+	(*msg.Want)(nil),            // 34: boreal.Want
+	(*msg.Timetable)(nil),       // 35: boreal.Timetable
+	(*msg.Contact)(nil),         // 36: boreal.Contact
+	(*msg.Ask)(nil),             // 37: boreal.Ask
+	(*msg.Chunk)(nil),           // 38: boreal.Chunk
 }
 var file_internal_wire_wire_proto_depIdxs = []int32{
-	27, // 0: boreal.wire.DeedsRequest.held:type_name -> boreal.DeedsHeld
-	28, // 1: boreal.wire.Fetched.deeds:type_name -> boreal.Signed
-	29, // 2: boreal.wire.Carried.certificates:type_name -> boreal.Certificate
-	28, // 3: boreal.wire.Carried.votes:type_name -> boreal.Signed
-	30, // 4: boreal.wire.Carried.assents:type_name -> boreal.Assents
-	31, // 5: boreal.wire.Cursor.log:type_name -> boreal.Log
-	28, // 6: boreal.wire.Cursor.head:type_name -> boreal.Signed
-	28, // 7: boreal.wire.Cursor.other_head:type_name -> boreal.Signed
-	32, // 8: boreal.wire.Taken.limits:type_name -> boreal.Want
-	33, // 9: boreal.wire.ToStation.timetable:type_name -> boreal.Timetable
-	10, // 10: boreal.wire.ToStation.booking:type_name -> boreal.wire.Booking
-	11, // 11: boreal.wire.ToStation.reply:type_name -> boreal.wire.Reply
-	28, // 12: boreal.wire.Booking.segment:type_name -> boreal.Signed
-	28, // 13: boreal.wire.Booking.larger:type_name -> boreal.Signed
-	28, // 14: boreal.wire.Reply.segment:type_name -> boreal.Signed
-	28, // 15: boreal.wire.Reply.shorter:type_name -> boreal.Signed
-	13, // 16: boreal.wire.FromStation.downlinked:type_name -> boreal.wire.Downlinked
-	15, // 17: boreal.wire.FromStation.plan:type_name -> boreal.wire.Plan
-	14, // 18: boreal.wire.FromStation.passed:type_name -> boreal.wire.Passed
-	28, // 19: boreal.wire.Downlinked.report:type_name -> boreal.Signed
-	34, // 20: boreal.wire.Uplink.contact:type_name -> boreal.Contact
-	28, // 21: boreal.wire.Uplink.segment:type_name -> boreal.Signed
-	28, // 22: boreal.wire.Downlink.report:type_name -> boreal.Signed
-	7,  // 23: boreal.wire.Partner.Follow:input_type -> boreal.wire.Cursor
-	0,  // 24: boreal.wire.Partner.Pulse:input_type -> boreal.wire.Challenge
-	35, // 25: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
-	28, // 26: boreal.wire.Partner.Countersign:input_type -> boreal.Signed
-	2,  // 27: boreal.wire.Partner.Deeds:input_type -> boreal.wire.DeedsRequest
-	4,  // 28: boreal.wire.Partner.Certificates:input_type -> boreal.wire.CertificatesRequest
-	36, // 29: boreal.wire.Partner.HoldsKey:input_type -> boreal.KeyHeld
-	25, // 30: boreal.wire.Partner.Time:input_type -> boreal.wire.TimeRequest
-	9,  // 31: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
-	16, // 32: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
-	25, // 33: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
-	20, // 34: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
-	18, // 35: boreal.wire.Sibling.Probe:input_type -> boreal.wire.ProbeRequest
-	22, // 36: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
-	22, // 37: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
-	37, // 38: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
-	28, // 39: boreal.wire.Partner.Pulse:output_type -> boreal.Signed
-	8,  // 40: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
-	1,  // 41: boreal.wire.Partner.Countersign:output_type -> boreal.wire.Countersignatures
-	3,  // 42: boreal.wire.Partner.Deeds:output_type -> boreal.wire.Fetched
-	5,  // 43: boreal.wire.Partner.Certificates:output_type -> boreal.wire.Carried
-	6,  // 44: boreal.wire.Partner.HoldsKey:output_type -> boreal.wire.KeySignatures
-	26, // 45: boreal.wire.Partner.Time:output_type -> boreal.wire.Reading
-	12, // 46: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
-	17, // 47: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
-	26, // 48: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
-	21, // 49: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
-	19, // 50: boreal.wire.Sibling.Probe:output_type -> boreal.wire.Reached
-	23, // 51: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
-	24, // 52: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
-	38, // [38:53] is the sub-list for method output_type
-	23, // [23:38] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	28, // 0: boreal.wire.DeedsRequest.held:type_name -> boreal.DeedsHeld
+	29, // 1: boreal.wire.Fetched.deeds:type_name -> boreal.Signed
+	30, // 2: boreal.wire.Carried.certificates:type_name -> boreal.Certificate
+	29, // 3: boreal.wire.Carried.votes:type_name -> boreal.Signed
+	31, // 4: boreal.wire.Carried.assents:type_name -> boreal.Assents
+	32, // 5: boreal.wire.KeyQuestion.held:type_name -> boreal.KeyHeld
+	33, // 6: boreal.wire.Cursor.log:type_name -> boreal.Log
+	29, // 7: boreal.wire.Cursor.head:type_name -> boreal.Signed
+	29, // 8: boreal.wire.Cursor.other_head:type_name -> boreal.Signed
+	34, // 9: boreal.wire.Taken.limits:type_name -> boreal.Want
+	35, // 10: boreal.wire.ToStation.timetable:type_name -> boreal.Timetable
+	11, // 11: boreal.wire.ToStation.booking:type_name -> boreal.wire.Booking
+	12, // 12: boreal.wire.ToStation.reply:type_name -> boreal.wire.Reply
+	29, // 13: boreal.wire.Booking.segment:type_name -> boreal.Signed
+	29, // 14: boreal.wire.Booking.larger:type_name -> boreal.Signed
+	29, // 15: boreal.wire.Reply.segment:type_name -> boreal.Signed
+	29, // 16: boreal.wire.Reply.shorter:type_name -> boreal.Signed
+	14, // 17: boreal.wire.FromStation.downlinked:type_name -> boreal.wire.Downlinked
+	16, // 18: boreal.wire.FromStation.plan:type_name -> boreal.wire.Plan
+	15, // 19: boreal.wire.FromStation.passed:type_name -> boreal.wire.Passed
+	29, // 20: boreal.wire.Downlinked.report:type_name -> boreal.Signed
+	36, // 21: boreal.wire.Uplink.contact:type_name -> boreal.Contact
+	29, // 22: boreal.wire.Uplink.segment:type_name -> boreal.Signed
+	29, // 23: boreal.wire.Downlink.report:type_name -> boreal.Signed
+	8,  // 24: boreal.wire.Partner.Follow:input_type -> boreal.wire.Cursor
+	0,  // 25: boreal.wire.Partner.Pulse:input_type -> boreal.wire.Challenge
+	37, // 26: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
+	29, // 27: boreal.wire.Partner.Countersign:input_type -> boreal.Signed
+	2,  // 28: boreal.wire.Partner.Deeds:input_type -> boreal.wire.DeedsRequest
+	4,  // 29: boreal.wire.Partner.Certificates:input_type -> boreal.wire.CertificatesRequest
+	6,  // 30: boreal.wire.Partner.HoldsKey:input_type -> boreal.wire.KeyQuestion
+	26, // 31: boreal.wire.Partner.Time:input_type -> boreal.wire.TimeRequest
+	10, // 32: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
+	17, // 33: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
+	26, // 34: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
+	21, // 35: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
+	19, // 36: boreal.wire.Sibling.Probe:input_type -> boreal.wire.ProbeRequest
+	23, // 37: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
+	23, // 38: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
+	38, // 39: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
+	29, // 40: boreal.wire.Partner.Pulse:output_type -> boreal.Signed
+	9,  // 41: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
+	1,  // 42: boreal.wire.Partner.Countersign:output_type -> boreal.wire.Countersignatures
+	3,  // 43: boreal.wire.Partner.Deeds:output_type -> boreal.wire.Fetched
+	5,  // 44: boreal.wire.Partner.Certificates:output_type -> boreal.wire.Carried
+	7,  // 45: boreal.wire.Partner.HoldsKey:output_type -> boreal.wire.KeySignatures
+	27, // 46: boreal.wire.Partner.Time:output_type -> boreal.wire.Reading
+	13, // 47: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
+	18, // 48: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
+	27, // 49: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
+	22, // 50: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
+	20, // 51: boreal.wire.Sibling.Probe:output_type -> boreal.wire.Reached
+	24, // 52: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
+	25, // 53: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
+	39, // [39:54] is the sub-list for method output_type
+	24, // [24:39] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_wire_proto_init() }
@@ -2031,19 +2088,19 @@ func file_internal_wire_wire_proto_init() {
 	if File_internal_wire_wire_proto != nil {
 		return
 	}
-	file_internal_wire_wire_proto_msgTypes[9].OneofWrappers = []any{
+	file_internal_wire_wire_proto_msgTypes[10].OneofWrappers = []any{
 		(*ToStation_Timetable)(nil),
 		(*ToStation_Booking)(nil),
 		(*ToStation_Reply)(nil),
 		(*ToStation_Heartbeat)(nil),
 	}
-	file_internal_wire_wire_proto_msgTypes[12].OneofWrappers = []any{
+	file_internal_wire_wire_proto_msgTypes[13].OneofWrappers = []any{
 		(*FromStation_Downlinked)(nil),
 		(*FromStation_Plan)(nil),
 		(*FromStation_Passed)(nil),
 		(*FromStation_Heartbeat)(nil),
 	}
-	file_internal_wire_wire_proto_msgTypes[16].OneofWrappers = []any{
+	file_internal_wire_wire_proto_msgTypes[17].OneofWrappers = []any{
 		(*Uplink_Contact)(nil),
 		(*Uplink_Segment)(nil),
 	}
@@ -2053,7 +2110,7 @@ func file_internal_wire_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_wire_proto_rawDesc), len(file_internal_wire_wire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   5,
 		},

@@ -55,8 +55,8 @@ type PartnerClient interface {
 	// Certificates gives the certificates and open votes that the nation knows of.
 	// The authority logs have them too, but may be far behind. They may be taken in in any order.
 	Certificates(ctx context.Context, in *CertificatesRequest, opts ...grpc.CallOption) (*Carried, error)
-	// HoldsKey says whether this replica has the private half of a key that is to be granted.
-	HoldsKey(ctx context.Context, in *msg.KeyHeld, opts ...grpc.CallOption) (*KeySignatures, error)
+	// HoldsKey says whether a replica has the private half of a key that is to be granted: the server, or one that it asks for the caller.
+	HoldsKey(ctx context.Context, in *KeyQuestion, opts ...grpc.CallOption) (*KeySignatures, error)
 	// Time gives the time that the nation goes by, as kept_ms.
 	Time(ctx context.Context, in *TimeRequest, opts ...grpc.CallOption) (*Reading, error)
 }
@@ -138,7 +138,7 @@ func (c *partnerClient) Certificates(ctx context.Context, in *CertificatesReques
 	return out, nil
 }
 
-func (c *partnerClient) HoldsKey(ctx context.Context, in *msg.KeyHeld, opts ...grpc.CallOption) (*KeySignatures, error) {
+func (c *partnerClient) HoldsKey(ctx context.Context, in *KeyQuestion, opts ...grpc.CallOption) (*KeySignatures, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(KeySignatures)
 	err := c.cc.Invoke(ctx, Partner_HoldsKey_FullMethodName, in, out, cOpts...)
@@ -180,8 +180,8 @@ type PartnerServer interface {
 	// Certificates gives the certificates and open votes that the nation knows of.
 	// The authority logs have them too, but may be far behind. They may be taken in in any order.
 	Certificates(context.Context, *CertificatesRequest) (*Carried, error)
-	// HoldsKey says whether this replica has the private half of a key that is to be granted.
-	HoldsKey(context.Context, *msg.KeyHeld) (*KeySignatures, error)
+	// HoldsKey says whether a replica has the private half of a key that is to be granted: the server, or one that it asks for the caller.
+	HoldsKey(context.Context, *KeyQuestion) (*KeySignatures, error)
 	// Time gives the time that the nation goes by, as kept_ms.
 	Time(context.Context, *TimeRequest) (*Reading, error)
 	mustEmbedUnimplementedPartnerServer()
@@ -212,7 +212,7 @@ func (UnimplementedPartnerServer) Deeds(context.Context, *DeedsRequest) (*Fetche
 func (UnimplementedPartnerServer) Certificates(context.Context, *CertificatesRequest) (*Carried, error) {
 	return nil, status.Error(codes.Unimplemented, "method Certificates not implemented")
 }
-func (UnimplementedPartnerServer) HoldsKey(context.Context, *msg.KeyHeld) (*KeySignatures, error) {
+func (UnimplementedPartnerServer) HoldsKey(context.Context, *KeyQuestion) (*KeySignatures, error) {
 	return nil, status.Error(codes.Unimplemented, "method HoldsKey not implemented")
 }
 func (UnimplementedPartnerServer) Time(context.Context, *TimeRequest) (*Reading, error) {
@@ -341,7 +341,7 @@ func _Partner_Certificates_Handler(srv interface{}, ctx context.Context, dec fun
 }
 
 func _Partner_HoldsKey_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(msg.KeyHeld)
+	in := new(KeyQuestion)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -353,7 +353,7 @@ func _Partner_HoldsKey_Handler(srv interface{}, ctx context.Context, dec func(in
 		FullMethod: Partner_HoldsKey_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(PartnerServer).HoldsKey(ctx, req.(*msg.KeyHeld))
+		return srv.(PartnerServer).HoldsKey(ctx, req.(*KeyQuestion))
 	}
 	return interceptor(ctx, in, info, handler)
 }

@@ -17,11 +17,17 @@ import (
 )
 
 // replaceKey has nations 0 and 1 give nation 2 a new key.
-func (tr trial) replaceKey() {
+func (tr trial) replaceKey() { tr.carryKey(tr.proposeKey()) }
+
+func (tr trial) proposeKey() client.Motion {
 	public, private := charter.NewKey()
 	tr.must(charter.SaveKey(filepath.Join(tr.accord.MandateKeysDir(2), "next.key"), private))
 	motion, err := tr.desks[0].Propose(tr.ctx(), client.Proposal{Kind: client.Grant, Nation: 2, Key: public})
 	tr.must(err)
+	return motion
+}
+
+func (tr trial) carryKey(motion client.Motion) {
 	tr.second(1, motion)
 	for nation := range 2 {
 		tr.awaitMandate(nation)
@@ -43,6 +49,7 @@ func TestANewKeyEndsWhatAThiefOfTheCharterKeyBegan(t *testing.T) {
 	far := tr.hour(60)
 	had := tr.held(0, 0, far)
 	before := tr.granted(victim, during("before", tr.hour(20), 1))
+	grant := tr.proposeKey() // while the true replicas can still say that they hold it
 
 	thief := tr.impersonate(victim, false)
 	for range 100 {
@@ -54,7 +61,7 @@ func TestANewKeyEndsWhatAThiefOfTheCharterKeyBegan(t *testing.T) {
 	})
 	tr.awaitClaim(0, victim, falseOrder, client.Accepted)
 	tr.awaitStatus(0, "the thief's notices", func(s client.Status) bool { return s.Partners[1].Feeds.Authority > 100 })
-	tr.replaceKey()
+	tr.carryKey(grant)
 	tr.awaitStatus(0, "that the thief isn't heard", func(s client.Status) bool { return s.Partners[1].Link == "none" })
 
 	thief.leave()
@@ -71,7 +78,9 @@ func TestANewKeyEndsWhatAThiefOfTheCharterKeyBegan(t *testing.T) {
 	hadOfOne, witnessed := tr.held(1, 1, far), client.Gift{ID: "witnessed", Receiver: 1, Hour: far, EnergyJ: 10}
 	tr.give(0, witnessed)
 	tr.awaitHeld(1, 1, far, plus(hadOfOne, 1, witnessed))
-	tr.awaitClaim(0, victim, before.Serial, client.Expired)
+	_, err := tr.desks[victim].Cancel(tr.ctx(), before.ID)
+	tr.must(err)
+	tr.awaitClaim(0, victim, before.Serial, client.Cancelled)
 	for replica := range 3 {
 		tr.await(func(ctx context.Context) error {
 			_, err := tr.replica(0, replica).Claim(ctx, victim, falseOrder)

@@ -88,9 +88,9 @@ func newWorld(t failer) *world {
 
 func newWorldOf(t failer, c *charter.Charter, keys *charter.Keyring) *world {
 	w := &world{t: t, disk: onboard.Disk{}, onOutcome: func(int, *ledger.Outcome) {}, onEntry: func(onboard.Entry) {}}
-	w.charter, w.keys, w.nations = c, keys, make([]*nation, len(c.Nations))
+	w.charter, w.keys = c, keys
 	w.accord, w.start, w.now = w.charter.Fingerprint(), w.charter.Start.Unix(), w.charter.Start.Unix()
-	for n := range w.nations {
+	for n := range c.Nations {
 		w.restore(n, store.NewMemory())
 		w.tick(n)
 	}
@@ -111,6 +111,9 @@ func (w *world) load(n int, from store.Reader) *ledger.Ledger {
 }
 
 func (w *world) restore(n int, from *store.Memory) {
+	if w.nations == nil {
+		w.nations = make([]*nation, len(w.charter.Nations))
+	}
 	w.nations[n] = &nation{Ledger: w.load(n, from), store: from.Clone(), twin: from.Clone()}
 }
 
