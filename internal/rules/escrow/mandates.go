@@ -138,7 +138,7 @@ func (m *Mandates) OpenVote(signed *msg.Signed) (*msg.Vote, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !msg.Canonical(signed.Body, vote) {
+	if !msg.Canonical(signed.Body, vote) || padsPossession(vote) {
 		return nil, fmt.Errorf("%w vote: it is padded", ErrMalformed)
 	}
 	if !m.namesAreWellFormed(vote) {

@@ -5,6 +5,7 @@ package escrow
 
 import (
 	"crypto/ed25519"
+	"slices"
 
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
@@ -22,7 +23,7 @@ func (m *Mandates) NeedsPossession(motion *msg.Motion) bool {
 }
 
 // Holders counts the replicas that a Possession shows to hold a well-formed grant's key. One with any
-// bad signature shows none, so that it can't be padded.
+// bad signature shows none.
 func Holders(c *charter.Charter, grant *msg.Motion, p *msg.Possession) (holders int) {
 	accord, held, replicas := msg.Accord(c.Fingerprint()), KeyHeld(grant), c.Nations[grant.Nation].Replicas
 	signed := func(key ed25519.PublicKey, signature []byte) bool {
@@ -46,4 +47,11 @@ func Holders(c *charter.Charter, grant *msg.Motion, p *msg.Possession) (holders 
 // Possessed reports whether the Holders are most of the nation's replicas.
 func Possessed(c *charter.Charter, grant *msg.Motion, p *msg.Possession) bool {
 	return 2*Holders(c, grant, p) > len(c.Nations[grant.Nation].Replicas)
+}
+
+// padsPossession reports whether a vote has more of a Possession than it can need. Its certificate might fit no uplink.
+func padsPossession(vote *msg.Vote) bool {
+	const mostReplicas = 5
+	p, tooLong := vote.Possession, func(signature []byte) bool { return len(signature) > ed25519.SignatureSize }
+	return p != nil && (vote.Motion.GetKind() != msg.Motion_GRANT || tooLong(p.ByKey) || len(p.ByReplicas) > mostReplicas || slices.ContainsFunc(p.ByReplicas, tooLong))
 }

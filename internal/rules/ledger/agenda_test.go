@@ -196,6 +196,10 @@ func TestNoNationVotesForAKeyThatMostReplicasLack(t *testing.T) {
 				t.Errorf("a vote with %s got %v", name, err)
 			}
 		}
+		padded := &msg.Vote{Motion: grant, Voter: 2, Possession: &msg.Possession{ByKey: make([]byte, 9000)}}
+		if _, err := w.nations[1].Mandates().OpenVote(w.accord.Sign(w.keys.Nations[2], padded)); !errors.Is(err, escrow.ErrMalformed) {
+			t.Errorf("a liar's padded vote got %v", err)
+		}
 		w.must(w.tryVote(1, grant, w.possession(grant, 0, 2)))
 		w.must(w.hear(2, 1, false))
 		w.must(w.tryVote(2, grant, nil)) // it has the word from the first vote
