@@ -9,6 +9,7 @@ import (
 	"accord.example/boreal/internal/lab/record"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/sequence"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -51,10 +52,30 @@ func (w *world) revoke(victim *nation, mandate uint32, satellites []int32) {
 		}
 		w.canvass(&msg.Motion{
 			Kind: msg.Motion_GRANT, Nation: int32(victim.index), Mandate: mandate + 1, Satellites: satellites,
-			Key: public(key),
+			Key: public(key), Follows: mandate, Adopts: true,
 		}, w.charter.Majority()+w.random.IntN(2))
 		w.soonMaybe(0.3, func() { w.revoke(victim, mandate+1, satellites) })
 	})
+}
+
+// changeKey puts a routine change of a nation's key to the vote, and later perhaps another. Where there is a sequence
+// of rulings, it may have a rival, which is put under the next number and so ends the series.
+func (w *world) changeKey(n *nation, mandate uint32) {
+	rivals := uint32(1)
+	if sequence.Used(w.charter) && w.chance(0.5) {
+		rivals++
+	}
+	for i := range rivals {
+		key := w.newKey()
+		n.installKey(mandate+1+i, key)
+		w.canvass(&msg.Motion{
+			Kind: msg.Motion_GRANT, Nation: int32(n.index), Mandate: mandate + 1 + i, Key: public(key),
+			Continues: []uint32{escrow.FirstMandate}, Follows: mandate, Adopts: true,
+		}, w.charter.Majority())
+	}
+	if rivals == 1 {
+		w.soonMaybe(0.3, func() { w.changeKey(n, mandate+1) })
+	}
 }
 
 // conspire has a revocation meet deeds. The victim and its friend go on giving and ordering while
@@ -123,6 +144,14 @@ func (n *nation) vote(motion *msg.Motion) {
 			n.vote(motion)
 		}
 	})
+}
+
+// signRulings takes the nation's part in the sequence of rulings.
+func (n *nation) signRulings() {
+	if next := n.ledger.NextAssent(&n.ballotTimer, n.now.Milliseconds()); next != nil && sequence.Sign(n.accord, next, n.index, n.key, n.ownVoices()...) {
+		n.Tally["assents to rulings"]++
+		n.propose(&ledger.Command{Does: &ledger.Command_Assent{Assent: next}}, nil)
+	}
 }
 
 func motionOf(m *msg.Motion) record.Motion {

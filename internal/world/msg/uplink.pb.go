@@ -199,6 +199,7 @@ type Segment struct {
 	ReportedDoubtS   int64    `protobuf:"varint,42,opt,name=reported_doubt_s,json=reportedDoubtS,proto3" json:"reported_doubt_s,omitempty"`       // how much of reported_by is the owner's doubt of its own time
 	UndoubtedBootsTo int64    `protobuf:"varint,43,opt,name=undoubted_boots_to,json=undoubtedBootsTo,proto3" json:"undoubted_boots_to,omitempty"` // what earlier_boots_to would be without that doubt, if there is any
 	Given            []*Given `protobuf:"bytes,17,rep,name=given,proto3" json:"given,omitempty"`                                                  // for the hours in which its commands need more than the owner's share
+	Partial          bool     `protobuf:"varint,360,opt,name=partial,proto3" json:"partial,omitempty"`                                            // it may lack commands that an earlier mandate has loaded; never set under the first
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -378,6 +379,13 @@ func (x *Segment) GetGiven() []*Given {
 		return x.Given
 	}
 	return nil
+}
+
+func (x *Segment) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
 }
 
 // A Given says how much the owner's deeds for an hour had taken of what it had from one source,
@@ -1126,9 +1134,10 @@ type Receipt struct {
 	At      int64                  `protobuf:"varint,5,opt,name=at,proto3" json:"at,omitempty"`
 	// The boot that ended the order, if this one has only read that on its disk.
 	EndedBy       *uint64 `protobuf:"fixed64,6,opt,name=ended_by,json=endedBy,proto3,oneof" json:"ended_by,omitempty"`
-	Start         int64   `protobuf:"varint,7,opt,name=start,proto3" json:"start,omitempty"`                 // as in the command
-	AheadS        int64   `protobuf:"varint,8,opt,name=ahead_s,json=aheadS,proto3" json:"ahead_s,omitempty"` // likewise
-	Run           *Run    `protobuf:"bytes,9,opt,name=run,proto3" json:"run,omitempty"`                      // if it was executed, by a release that measured that
+	AdoptedBy     uint32  `protobuf:"varint,14,opt,name=adopted_by,json=adoptedBy,proto3" json:"adopted_by,omitempty"` // ON_BOARD: the later mandate whose segment brought the command, if any
+	Start         int64   `protobuf:"varint,7,opt,name=start,proto3" json:"start,omitempty"`                           // as in the command
+	AheadS        int64   `protobuf:"varint,8,opt,name=ahead_s,json=aheadS,proto3" json:"ahead_s,omitempty"`           // likewise
+	Run           *Run    `protobuf:"bytes,9,opt,name=run,proto3" json:"run,omitempty"`                                // if it was executed, by a release that measured that
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1201,6 +1210,13 @@ func (x *Receipt) GetAt() int64 {
 func (x *Receipt) GetEndedBy() uint64 {
 	if x != nil && x.EndedBy != nil {
 		return *x.EndedBy
+	}
+	return 0
+}
+
+func (x *Receipt) GetAdoptedBy() uint32 {
+	if x != nil {
+		return x.AdoptedBy
 	}
 	return 0
 }
@@ -1291,7 +1307,7 @@ var File_internal_world_msg_uplink_proto protoreflect.FileDescriptor
 
 const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/world/msg/uplink.proto\x12\x06boreal\x1a\"internal/world/msg/authority.proto\"\xda\x05\n" +
+	"\x1finternal/world/msg/uplink.proto\x12\x06boreal\x1a\"internal/world/msg/authority.proto\"\xf5\x05\n" +
 	"\aSegment\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12\x1c\n" +
@@ -1318,7 +1334,8 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"reportedBy\x12(\n" +
 	"\x10reported_doubt_s\x18* \x01(\x03R\x0ereportedDoubtS\x12,\n" +
 	"\x12undoubted_boots_to\x18+ \x01(\x03R\x10undoubtedBootsTo\x12#\n" +
-	"\x05given\x18\x11 \x03(\v2\r.boreal.GivenR\x05given\"m\n" +
+	"\x05given\x18\x11 \x03(\v2\r.boreal.GivenR\x05given\x12\x19\n" +
+	"\apartial\x18\xe8\x02 \x01(\bR\apartial\"m\n" +
 	"\x05Given\x12\x12\n" +
 	"\x04hour\x18\x01 \x01(\x03R\x04hour\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\x05R\x06source\x12\x19\n" +
@@ -1387,14 +1404,16 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"eraMandate\"G\n" +
 	"\tDeedsHeld\x12\x12\n" +
 	"\x04hour\x18\x01 \x01(\x03R\x04hour\x12&\n" +
-	"\x06newest\x18\x02 \x03(\v2\x0e.boreal.DeedIDR\x06newest\"\x91\x02\n" +
+	"\x06newest\x18\x02 \x03(\v2\x0e.boreal.DeedIDR\x06newest\"\xb0\x02\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12#\n" +
 	"\x05state\x18\x03 \x01(\x0e2\r.boreal.StateR\x05state\x12&\n" +
 	"\x06reason\x18\x04 \x01(\x0e2\x0e.boreal.ReasonR\x06reason\x12\x0e\n" +
 	"\x02at\x18\x05 \x01(\x03R\x02at\x12\x1e\n" +
-	"\bended_by\x18\x06 \x01(\x06H\x00R\aendedBy\x88\x01\x01\x12\x14\n" +
+	"\bended_by\x18\x06 \x01(\x06H\x00R\aendedBy\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"adopted_by\x18\x0e \x01(\rR\tadoptedBy\x12\x14\n" +
 	"\x05start\x18\a \x01(\x03R\x05start\x12\x17\n" +
 	"\aahead_s\x18\b \x01(\x03R\x06aheadS\x12\x1d\n" +
 	"\x03run\x18\t \x01(\v2\v.boreal.RunR\x03runB\v\n" +

@@ -50,6 +50,18 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Partial {
+		i--
+		if m.Partial {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x16
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.UndoubtedBootsTo != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UndoubtedBootsTo))
 		i--
@@ -868,6 +880,11 @@ func (m *Receipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AdoptedBy != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AdoptedBy))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.Run != nil {
 		size, err := m.Run.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1054,6 +1071,9 @@ func (m *Segment) SizeVT() (n int) {
 	}
 	if m.UndoubtedBootsTo != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UndoubtedBootsTo))
+	}
+	if m.Partial {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1352,6 +1372,9 @@ func (m *Receipt) SizeVT() (n int) {
 	if m.Run != nil {
 		l = m.Run.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AdoptedBy != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AdoptedBy))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1885,6 +1908,26 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 360:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Partial", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Partial = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3620,6 +3663,25 @@ func (m *Receipt) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdoptedBy", wireType)
+			}
+			m.AdoptedBy = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AdoptedBy |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
