@@ -8,6 +8,8 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [the-deal](the-deal.md): each satellite's seconds are dealt in short blocks, spread evenly by share.
 - [deeds-by-the-hour](deeds-by-the-hour.md): a deed covers one hour of one satellite.
 - [modelling-deeds](modelling-deeds.md): what a model of deeds and revocations found, and what backdating is left.
+- [one-sequence-of-rulings](one-sequence-of-rulings.md): a majority decides on a grant, and over two thirds give it its place. [The tests that this changed](replaced-tests-rulings.md).
+- [orders-through-a-change-of-key](orders-through-a-change-of-key.md): the new key sends the open orders again, and the old one loads no more.
 - [charter-file](charter-file.md): the charter is YAML, and its meaning is signed, not its text.
 
 ## Lending
@@ -54,6 +56,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 
 ## The API and its clients
 - [silent-satellites](silent-satellites.md): stations say whether a satellite answered, and one that doesn't is the last choice.
+- [inputs-and-alarms](inputs-and-alarms.md): defaults, STAPI's pages, halts and other things that a new user met.
 - [replaced-tests-doors](replaced-tests-doors.md): the tests that changed with the doors' defaults and words.
 - [the-order-endpoint](the-order-endpoint.md): orders bypass huma, and tokens cost no round trip.
 - [client-failover](client-failover.md): the client hedges on silence, not on slowness.

@@ -47,7 +47,7 @@ func (f *Feed) overtake(ctx context.Context, nation int) {
 		carried, err := lines[at%len(lines)].Certificates(call, request, grpc.MaxCallRecvMsgSize(CertificatesBytes))
 		if hangUp(); err != nil {
 			at++
-		} else if len(carried.Certificates)+len(carried.Votes) > 0 && f.config.Overtake(ctx, carried) == nil {
+		} else if len(carried.Certificates)+len(carried.Votes)+len(carried.Assents) > 0 && f.config.Overtake(ctx, carried) == nil {
 			request.Known = carried.Digest
 		}
 	}

@@ -52,7 +52,7 @@ type run struct {
 // measure dates a start. It takes the oscillator to be true since the owner was last heard, or every run
 // after a long silence would be in doubt.
 func (c *Computer) measure(o *order) *run {
-	l := c.laneOf(o)
+	l := c.timeLane(o)
 	return &run{c.watch.clockS, c.watch.uptimeS, c.floor(l) + (c.watch.uptimeS-l.heardS)/driftDivisor - o.Start}
 }
 
@@ -67,6 +67,9 @@ func (c *Computer) dated(o *order) *msg.Run {
 func (c *Computer) issueReceipt(o *order) {
 	o.Confirmed = false
 	receipt := &msg.Receipt{Order: o.Serial, Mandate: o.Mandate, State: o.State, Reason: o.Reason, At: o.At, Start: o.Start, AheadS: o.AheadS}
+	if o.State == msg.State_ON_BOARD {
+		receipt.AdoptedBy = o.AdoptedBy
+	}
 	if o.Reason == msg.Reason_CUT_SHORT {
 		receipt.State = msg.State_EXPIRED
 	} else if o.Run != nil {
@@ -90,7 +93,7 @@ func (c *Computer) confirm(owner *owner, mandate uint32, through uint64) {
 			break
 		}
 		dropped++
-		if o := owner.lane(receipt.Mandate).orders[receipt.Order]; o.State.Ended() == receipt.State.Ended() {
+		if o := owner.lane(receipt.Mandate).orders[receipt.Order]; o != nil && o.State.Ended() == receipt.State.Ended() {
 			if o.Confirmed = true; o.State.Ended() {
 				c.saveJSON(o.key(), o)
 			}
