@@ -37,7 +37,7 @@ func revocationsHold(e *evidence, f *Finding) {
 func (e *evidence) requireMajorities(f *Finding) {
 	for _, c := range e.Certificates {
 		f.Judged++
-		if nations := len(e.Charter.Nations); !c.Revokes && nations >= 4 && 3*len(c.Signers) <= 2*nations {
+		if nations := len(e.Charter.Nations); c.Follows > 0 && nations >= 4 && 3*len(c.Signers) <= 2*nations {
 			f.violate("nation %d calls %+v carried, though only %v have signed it", c.Holder, c.Motion, c.Signers)
 		}
 		if min(max(len(c.Voters), len(c.Signers)), e.voters(c.Revokes, c.Nation, c.Mandate)) < e.Charter.Majority() {

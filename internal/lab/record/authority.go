@@ -85,6 +85,8 @@ type Certificate struct {
 	Holder int           `json:"holder"`
 	Seen   time.Duration `json:"seen_ns"`
 	Voters []int         `json:"voters"`
+	// Follows is the mandate that a grant follows. It is 0 in one that an earlier release made, before there was a sequence of rulings.
+	Follows uint32 `json:"follows,omitempty"`
 	// Signers gave it a place in the sequence of rulings. Its holder may then not have heard of every voter.
 	Signers []int `json:"signers,omitempty"`
 }

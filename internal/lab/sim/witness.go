@@ -56,7 +56,7 @@ func (n *nation) checkBootsWord(serial uint64) {
 }
 
 func (n *nation) noteRuling(ruling *escrow.Ruling) {
-	c := record.Certificate{Motion: motionOf(ruling.Motion), Holder: n.index, Seen: n.now, Signers: sequence.Signers(ruling.Certificate.Ruling)}
+	c := record.Certificate{Motion: motionOf(ruling.Motion), Holder: n.index, Seen: n.now, Follows: ruling.Motion.Follows, Signers: sequence.Signers(ruling.Certificate.Ruling)}
 	for _, signed := range ruling.Certificate.Votes {
 		vote := new(msg.Vote)
 		must(vote.UnmarshalVT(signed.Body))
