@@ -33,15 +33,17 @@ var layers = [][]string{
 	{"node/feed", "node/peers", "platform/replica", "platform/threads", "platform/garbage"},
 	{"wire", "platform/clock", "platform/logbook", "platform/store/disk"},
 	{"platform/socket"},
+	{"rules/control"},
 	{"rules/lending", "compat"},
 	{"rules/ledger", "rules/mirror", "rules/onboard"},
 	{"rules/escrow", "rules/chain", "world/antenna", "rules/timekeeping", "rules/health"},
+	{"rules/sequence"},
 	{"world/charter"},
 	{"world/orbit", "world/msg", "platform/store", "platform/durable", "platform/strict", "platform/knownbug", "world/release"},
 	{"client"},
 }
 
-var pure = []string{"rules/escrow", "rules/ledger", "rules/lending", "rules/onboard", "rules/chain", "rules/mirror", "world/antenna", "rules/timekeeping", "rules/health"}
+var pure = []string{"rules/sequence", "rules/escrow", "rules/ledger", "rules/lending", "rules/onboard", "rules/chain", "rules/mirror", "world/antenna", "rules/timekeeping", "rules/health"}
 
 // harmless are the packages from elsewhere that a pure one may import. Where
 // names are listed, it may use only those.
@@ -138,7 +140,7 @@ func TestImportsPointDownwards(t *testing.T) {
 func TestPurePackagesArePure(t *testing.T) {
 	facts := []string{"world/charter", "world/orbit", "world/msg", "world/release", "platform/store"}
 	eachSource(t, func(name, pkg string, file *ast.File) {
-		if !slices.Contains(pure, pkg) {
+		if !slices.Contains(pure, pkg) && path.Dir(pkg) != "rules/control" {
 			return
 		}
 		allowed := map[string][]string{} // by the name that the file uses

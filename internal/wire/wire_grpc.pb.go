@@ -29,6 +29,7 @@ const (
 	Partner_Countersign_FullMethodName  = "/boreal.wire.Partner/Countersign"
 	Partner_Deeds_FullMethodName        = "/boreal.wire.Partner/Deeds"
 	Partner_Certificates_FullMethodName = "/boreal.wire.Partner/Certificates"
+	Partner_HoldsKey_FullMethodName     = "/boreal.wire.Partner/HoldsKey"
 	Partner_Time_FullMethodName         = "/boreal.wire.Partner/Time"
 )
 
@@ -54,6 +55,8 @@ type PartnerClient interface {
 	// Certificates gives the certificates and open votes that the nation knows of.
 	// The authority logs have them too, but may be far behind. They may be taken in in any order.
 	Certificates(ctx context.Context, in *CertificatesRequest, opts ...grpc.CallOption) (*Carried, error)
+	// HoldsKey says whether a replica has the private half of a key that is to be granted: the server, or one that it asks for the caller.
+	HoldsKey(ctx context.Context, in *KeyQuestion, opts ...grpc.CallOption) (*KeySignatures, error)
 	// Time gives the time that the nation goes by, as kept_ms.
 	Time(ctx context.Context, in *TimeRequest, opts ...grpc.CallOption) (*Reading, error)
 }
@@ -135,6 +138,16 @@ func (c *partnerClient) Certificates(ctx context.Context, in *CertificatesReques
 	return out, nil
 }
 
+func (c *partnerClient) HoldsKey(ctx context.Context, in *KeyQuestion, opts ...grpc.CallOption) (*KeySignatures, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(KeySignatures)
+	err := c.cc.Invoke(ctx, Partner_HoldsKey_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *partnerClient) Time(ctx context.Context, in *TimeRequest, opts ...grpc.CallOption) (*Reading, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Reading)
@@ -167,6 +180,8 @@ type PartnerServer interface {
 	// Certificates gives the certificates and open votes that the nation knows of.
 	// The authority logs have them too, but may be far behind. They may be taken in in any order.
 	Certificates(context.Context, *CertificatesRequest) (*Carried, error)
+	// HoldsKey says whether a replica has the private half of a key that is to be granted: the server, or one that it asks for the caller.
+	HoldsKey(context.Context, *KeyQuestion) (*KeySignatures, error)
 	// Time gives the time that the nation goes by, as kept_ms.
 	Time(context.Context, *TimeRequest) (*Reading, error)
 	mustEmbedUnimplementedPartnerServer()
@@ -196,6 +211,9 @@ func (UnimplementedPartnerServer) Deeds(context.Context, *DeedsRequest) (*Fetche
 }
 func (UnimplementedPartnerServer) Certificates(context.Context, *CertificatesRequest) (*Carried, error) {
 	return nil, status.Error(codes.Unimplemented, "method Certificates not implemented")
+}
+func (UnimplementedPartnerServer) HoldsKey(context.Context, *KeyQuestion) (*KeySignatures, error) {
+	return nil, status.Error(codes.Unimplemented, "method HoldsKey not implemented")
 }
 func (UnimplementedPartnerServer) Time(context.Context, *TimeRequest) (*Reading, error) {
 	return nil, status.Error(codes.Unimplemented, "method Time not implemented")
@@ -322,6 +340,24 @@ func _Partner_Certificates_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Partner_HoldsKey_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(KeyQuestion)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PartnerServer).HoldsKey(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Partner_HoldsKey_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PartnerServer).HoldsKey(ctx, req.(*KeyQuestion))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Partner_Time_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(TimeRequest)
 	if err := dec(in); err != nil {
@@ -366,6 +402,10 @@ var Partner_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Certificates",
 			Handler:    _Partner_Certificates_Handler,
+		},
+		{
+			MethodName: "HoldsKey",
+			Handler:    _Partner_HoldsKey_Handler,
 		},
 		{
 			MethodName: "Time",
@@ -591,7 +631,7 @@ var Satellite_ServiceDesc = grpc.ServiceDesc{
 const (
 	Sibling_Time_FullMethodName    = "/boreal.wire.Sibling/Time"
 	Sibling_Serving_FullMethodName = "/boreal.wire.Sibling/Serving"
-	Sibling_Probe_FullMethodName   = "/boreal.wire.Sibling/Probe"
+	Sibling_Fit_FullMethodName     = "/boreal.wire.Sibling/Fit"
 )
 
 // SiblingClient is the client API for Sibling service.
@@ -602,8 +642,8 @@ const (
 type SiblingClient interface {
 	Time(ctx context.Context, in *TimeRequest, opts ...grpc.CallOption) (*Reading, error)
 	Serving(ctx context.Context, in *ServingRequest, opts ...grpc.CallOption) (*Health, error)
-	// Probe has the replica call every station and partner, for a leader that reaches few of them.
-	Probe(ctx context.Context, in *ProbeRequest, opts ...grpc.CallOption) (*Reached, error)
+	// Fit is for a leader that is not. It fails if the replica should not lead now.
+	Fit(ctx context.Context, in *FitRequest, opts ...grpc.CallOption) (*Fitness, error)
 }
 
 type siblingClient struct {
@@ -634,10 +674,10 @@ func (c *siblingClient) Serving(ctx context.Context, in *ServingRequest, opts ..
 	return out, nil
 }
 
-func (c *siblingClient) Probe(ctx context.Context, in *ProbeRequest, opts ...grpc.CallOption) (*Reached, error) {
+func (c *siblingClient) Fit(ctx context.Context, in *FitRequest, opts ...grpc.CallOption) (*Fitness, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Reached)
-	err := c.cc.Invoke(ctx, Sibling_Probe_FullMethodName, in, out, cOpts...)
+	out := new(Fitness)
+	err := c.cc.Invoke(ctx, Sibling_Fit_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -652,8 +692,8 @@ func (c *siblingClient) Probe(ctx context.Context, in *ProbeRequest, opts ...grp
 type SiblingServer interface {
 	Time(context.Context, *TimeRequest) (*Reading, error)
 	Serving(context.Context, *ServingRequest) (*Health, error)
-	// Probe has the replica call every station and partner, for a leader that reaches few of them.
-	Probe(context.Context, *ProbeRequest) (*Reached, error)
+	// Fit is for a leader that is not. It fails if the replica should not lead now.
+	Fit(context.Context, *FitRequest) (*Fitness, error)
 	mustEmbedUnimplementedSiblingServer()
 }
 
@@ -670,8 +710,8 @@ func (UnimplementedSiblingServer) Time(context.Context, *TimeRequest) (*Reading,
 func (UnimplementedSiblingServer) Serving(context.Context, *ServingRequest) (*Health, error) {
 	return nil, status.Error(codes.Unimplemented, "method Serving not implemented")
 }
-func (UnimplementedSiblingServer) Probe(context.Context, *ProbeRequest) (*Reached, error) {
-	return nil, status.Error(codes.Unimplemented, "method Probe not implemented")
+func (UnimplementedSiblingServer) Fit(context.Context, *FitRequest) (*Fitness, error) {
+	return nil, status.Error(codes.Unimplemented, "method Fit not implemented")
 }
 func (UnimplementedSiblingServer) mustEmbedUnimplementedSiblingServer() {}
 func (UnimplementedSiblingServer) testEmbeddedByValue()                 {}
@@ -730,20 +770,20 @@ func _Sibling_Serving_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Sibling_Probe_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(ProbeRequest)
+func _Sibling_Fit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FitRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(SiblingServer).Probe(ctx, in)
+		return srv.(SiblingServer).Fit(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Sibling_Probe_FullMethodName,
+		FullMethod: Sibling_Fit_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(SiblingServer).Probe(ctx, req.(*ProbeRequest))
+		return srv.(SiblingServer).Fit(ctx, req.(*FitRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -764,8 +804,8 @@ var Sibling_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Sibling_Serving_Handler,
 		},
 		{
-			MethodName: "Probe",
-			Handler:    _Sibling_Probe_Handler,
+			MethodName: "Fit",
+			Handler:    _Sibling_Fit_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

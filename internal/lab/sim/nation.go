@@ -12,6 +12,7 @@ import (
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/mirror"
+	"accord.example/boreal/internal/rules/sequence"
 	"accord.example/boreal/internal/world/antenna"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -40,12 +41,12 @@ type nation struct {
 	proposals  []proposal
 	suits      map[uint64]*suit     // by deed
 	lacked     map[ledger.Lack]bool // at the last look
-	lines      []line               // by station
-	letters    []letter
+	lines      *lines
 	fetched    map[feed]fetch
 	borrowing  borrowing
 	atNextWork func() // a crash that waits for a batch with more than a tick in it
 
+	ballotTimer  sequence.Timer
 	rulingsSeen  map[msg.Digest]bool
 	formerClaims [][]byte // its log of claims just before it was restored
 }
@@ -83,7 +84,7 @@ func (n *nation) start() {
 	n.mirror = mirror.New(n.charter, n.mirrorDisk, func(write func(store.Store)) { write(n.mirrorDisk) })
 	n.down, n.proposals, n.atNextWork = false, nil, nil
 	n.suits, n.lacked = map[uint64]*suit{}, map[ledger.Lack]bool{}
-	n.lines, n.letters = make([]line, len(n.charter.Stations)), make([]letter, len(n.charter.Satellites))
+	n.lines = n.newLines()
 	n.fetched = map[feed]fetch{}
 	n.resetBorrowing()
 }
@@ -164,7 +165,7 @@ func (n *nation) compareWithTwin() {
 
 func (n *nation) tick() {
 	n.schedule()
-	tick := &ledger.Tick{NoticeS: noticeS, Surveyed: true, Unreachable: n.survey()}
+	tick := n.newTick()
 	for _, key := range slices.Sorted(maps.Keys(n.keys)) {
 		tick.Keys = append(tick.Keys, []byte(key))
 	}
@@ -175,6 +176,7 @@ func (n *nation) tick() {
 		n.follow(feed{owner, msg.Log_CLAIMS})
 	}
 	n.showHeads()
+	n.signRulings()
 }
 
 // schedule publishes timetables only as far as this run's orders can need them.

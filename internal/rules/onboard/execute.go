@@ -39,7 +39,7 @@ func (c *Computer) due(o *order) int64 {
 	if free <= o.Start || free > o.Start+msg.LeastLeewayS {
 		return o.Start
 	}
-	if byOwner := c.floor(c.laneOf(o)) + c.busyToS - c.watch.uptimeS; min(free, byOwner) > o.Start+maxWaitS {
+	if byOwner := c.floor(c.timeLane(o)) + c.busyToS - c.watch.uptimeS; min(free, byOwner) > o.Start+maxWaitS {
 		return o.Start
 	}
 	return free
