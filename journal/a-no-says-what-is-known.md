@@ -29,7 +29,9 @@ Such an order is `search_incomplete` whatever is hoped, so the second search is 
 
 ## The brute-force twin
 `search_twin_test.go` clutters ledgers with orders, gifts and long chains of deeds, on uplinks of 24 to 400 bit/s, and tries every second of a range by itself.
-It checks seconds and energy in its own way, and shares the rule for one window's room on the uplink. On 400 ledgers and 24,000 requests the search missed no window and no place to borrow. 2,711 of them passed over free quota.
+It checks seconds and energy in its own way, and shares the rule for one window's room on the uplink. On 400 ledgers and 24,000 requests the search missed no window and no place to borrow. 5,550 of them passed over free quota.
+Its first ledgers were too sparse, and it missed both bugs that were planted in the search. With a run that is given in pieces, and ranges that end just after a contact, its 60 ledgers catch all four:
+no second pass (on 11 ledgers), a second too many after a full contact (2) or a stride (5), and borrowing for free windows (32).
 
 Its second half compares each refusal during a silence with the same ledger's word afterwards. That found a wrong guess at seed 7: only stations with a contact *before* the window were hoped for.
 But a contact just after it takes later orders off the window's last contact, and so makes room there.

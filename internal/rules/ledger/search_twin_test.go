@@ -13,13 +13,14 @@ import (
 	"accord.example/boreal/internal/world/msg"
 )
 
-var searchSeeds = flag.Uint64("search-seeds", 24, "how many random ledgers the search is compared on")
+var searchSeeds = flag.Uint64("search-seeds", 60, "how many random ledgers the search is compared on")
 
 // A cluttered ledger has a thin uplink, scattered orders, and gifts of which some are too hard to prove.
 type cluttered struct {
 	*world
-	random *rand.Rand
-	hour   int64 // the first of the two that it clutters
+	random   *rand.Rand
+	hour     int64 // the first of the two that it clutters
+	shredded escrow.Run
 }
 
 func newWorldWithUplink(t *testing.T, bitS int64) *world {
@@ -42,6 +43,7 @@ func newCluttered(t *testing.T, seed uint64) cluttered {
 	for range 4 + random.IntN(16) {
 		w.clutter()
 	}
+	w.shred()
 	return w
 }
 
@@ -69,9 +71,28 @@ func (w cluttered) clutter() {
 	}
 }
 
+// shred has a partner give one run in pieces, in any order. The later a piece is given, the longer is its proof.
+func (w *cluttered) shred() {
+	const pieces = 8
+	free := w.nations[1].Free(0, w.hour+1).Time
+	w.shredded = free[w.random.IntN(len(free))]
+	lengthS := w.shredded.Len() / pieces
+	for _, i := range w.random.Perm(pieces * int(min(lengthS, 1))) {
+		start := w.shredded.Start + int64(i)*lengthS
+		w.must(w.give(1, &ledger.Give{Hour: w.hour + 1, Time: []*msg.Span{{Start: start, End: start + lengthS}}}).Err)
+	}
+	w.must(w.hear(0, 1, false))
+}
+
 func (w cluttered) request() *ledger.Request {
 	r := &ledger.Request{NotBefore: w.hour*hourS + w.random.Int64N(2*hourS), DurationS: 1 + w.random.Int64N([]int64{5, 60, 200}[w.random.IntN(3)])}
 	r.NotAfter = r.NotBefore + r.DurationS + w.random.Int64N([]int64{100, 400, 1500}[w.random.IntN(3)])
+	switch w.random.IntN(4) {
+	case 0:
+		r.NotBefore, r.NotAfter, r.DurationS = w.shredded.Start, w.shredded.End, 1+w.random.Int64N(1+w.shredded.Len()/4)
+	case 1: // its last window is the first after a contact
+		r.NotAfter = (r.NotBefore+600)/1200*1200 + 600 + r.DurationS
+	}
 	if w.random.IntN(3) == 0 {
 		r.EnergyJ = w.charter.Share(0, 0).EnergyJ + w.random.Int64N(8)
 	}
