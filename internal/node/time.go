@@ -30,14 +30,15 @@ const (
 	timeWithin = 2 * time.Second
 )
 
-var errNoTime = fmt.Errorf("%w: it has yet to learn the time from its siblings", ErrUnavailable)
+var errNoTime = fmt.Errorf("%w: it has yet to learn the time from its siblings, stations or partners", ErrUnavailable)
 
-// A timekeeper reads the clocks of this machine, its siblings and its partners. Package timekeeping
+// A timekeeper reads the clocks of this machine, its siblings, stations and partners. Package timekeeping
 // decides from them what time it is.
 type timekeeper struct {
 	node    *Node
 	steady  *clock.Steered // hears no witness, and only tells a leap from the time that has passed
 	started time.Time
+	unsaved sync.Once // warns that a file could not be saved
 
 	mu     sync.Mutex
 	keeper *timekeeping.Keeper
@@ -51,10 +52,8 @@ type ledgerTime struct {
 }
 
 func newTimekeeper(n *Node) *timekeeper {
-	t := &timekeeper{
-		node: n, steady: clock.Steer(n.config.Clock), started: time.Now(),
-		keeper: timekeeping.New(len(n.charter.Nations[n.Nation()].Replicas), len(n.charter.Nations)),
-	}
+	t := &timekeeper{node: n, steady: clock.Steer(n.config.Clock), started: time.Now()}
+	t.keeper = timekeeping.New(len(n.charter.Nations[n.Nation()].Replicas), len(n.charter.Nations), len(t.ownStations()))
 	t.resume()
 	return t
 }
@@ -136,23 +135,22 @@ func (t *timekeeper) run(ctx context.Context) error {
 			tasks.Go(func() { t.followPartner(ctx, nation, partner.replicas) })
 		}
 	}
+	tasks.Go(func() { t.followStations(ctx) })
 	tasks.Go(func() { t.keepMark(ctx) })
+	tasks.Go(func() { t.keepAnchors(ctx) })
 	tasks.Go(func() { t.warn(ctx) })
 	return nil
 }
 
-type timeClient interface {
-	Time(context.Context, *wire.TimeRequest, ...grpc.CallOption) (*wire.Reading, error)
-}
-
-// fetch passes on a reading with the time that it took, and reports whether it had a kept time.
-func (t *timekeeper) fetch(ctx context.Context, from timeClient, hear func(timekeeping.Moment, *wire.Reading, int64)) bool {
+// fetchTime passes on an answer with the time that it took, and returns it, or nil.
+func fetchTime[Answer any](ctx context.Context, t *timekeeper, ask func(context.Context, *wire.TimeRequest, ...grpc.CallOption) (*Answer, error),
+	hear func(timekeeping.Moment, *Answer, int64)) *Answer {
 	ctx, cancel := context.WithTimeout(ctx, readingTimeout)
 	defer cancel()
 	askedMs := time.Since(t.started).Milliseconds()
-	r, err := from.Time(ctx, new(wire.TimeRequest))
+	r, err := ask(ctx, new(wire.TimeRequest))
 	if err != nil {
-		return false
+		return nil
 	}
 	t.with(func(k *timekeeping.Keeper, m timekeeping.Moment) {
 		// A reading may also have waited here, while this process was paused.
@@ -161,11 +159,11 @@ func (t *timekeeper) fetch(ctx context.Context, from timeClient, hear func(timek
 			k.Tell(m) // which sets the kept clock, if this reading was the one that it lacked
 		}
 	})
-	return r.KeptMs != 0
+	return r
 }
 
-func (t *timekeeper) readSibling(ctx context.Context, member int, sibling timeClient) {
-	t.fetch(ctx, sibling, func(m timekeeping.Moment, r *wire.Reading, tookMs int64) {
+func (t *timekeeper) readSibling(ctx context.Context, member int, sibling wire.SiblingClient) {
+	fetchTime(ctx, t, sibling.Time, func(m timekeeping.Moment, r *wire.Reading, tookMs int64) {
 		t.keeper.HearSibling(m, member, timekeeping.Reading{
 			ClockMs: r.ClockMs, KeptMs: r.KeptMs, Speed: r.Speed, Era: r.Era, CountedFromMs: r.CountedFromMs,
 		}, tookMs)
@@ -184,7 +182,7 @@ func (t *timekeeper) followPartner(ctx context.Context, nation int, replicas []*
 		hear := func(m timekeeping.Moment, r *wire.Reading, tookMs int64) {
 			t.keeper.HearPartner(m, nation, r.KeptMs, r.ClockMs, tookMs)
 		}
-		if t.fetch(ctx, wire.NewPartnerClient(replicas[next%len(replicas)]), hear) {
+		if fetchTime(ctx, t, wire.NewPartnerClient(replicas[next%len(replicas)]).Time, hear).GetKeptMs() != 0 {
 			misses = 0
 		} else {
 			next, misses = next+1, misses+1

@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"os"
 	"path/filepath"
+	"time"
 
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/platform/durable"
@@ -24,16 +25,52 @@ type timeMark struct {
 
 func (m timeMark) sum() uint32 {
 	m.Sum = 0
-	text, _ := json.Marshal(m)
+	return sumOf(m)
+}
+
+// savedAnchors let a replica read the time from its stations after its machine has restarted.
+type savedAnchors struct {
+	Era     uint64
+	Anchors []timekeeping.Anchor
+	Sum     uint32 // of the rest
+}
+
+func (a savedAnchors) sum() uint32 {
+	a.Sum = 0
+	return sumOf(a)
+}
+
+func sumOf(value any) uint32 {
+	text, _ := json.Marshal(value)
 	return crc32.ChecksumIEEE(text)
 }
 
-func (t *timekeeper) markPath() string { return filepath.Join(t.node.config.Dir, "time.json") }
+const markFile, anchorsFile = "time.json", "anchors.json"
+
+func (t *timekeeper) load(file string, value any) (ok bool) {
+	text, err := os.ReadFile(filepath.Join(t.node.config.Dir, file))
+	return err == nil && json.Unmarshal(text, value) == nil
+}
+
+func (t *timekeeper) save(file string, value any) (ok bool) {
+	text, err := json.Marshal(value)
+	if err == nil {
+		err = durable.Replace(filepath.Join(t.node.config.Dir, file), text, 0o600)
+	}
+	if err != nil {
+		t.unsaved.Do(func() { t.node.log.Warn("the kept time could not be saved", "error", err) })
+	}
+	return err == nil
+}
 
 // resume takes up the kept clock of the last process.
 func (t *timekeeper) resume() {
+	var anchors savedAnchors
+	if t.load(anchorsFile, &anchors) && anchors.Sum == anchors.sum() {
+		t.keeper.ResumeAnchors(anchors.Era, anchors.Anchors)
+	}
 	var mark timeMark
-	if text, err := os.ReadFile(t.markPath()); err != nil || json.Unmarshal(text, &mark) != nil || mark.Sum != mark.sum() {
+	if !t.load(markFile, &mark) || mark.Sum != mark.sum() {
 		return
 	}
 	t.with(func(k *timekeeping.Keeper, m timekeeping.Moment) {
@@ -47,7 +84,7 @@ func (t *timekeeper) resume() {
 func (t *timekeeper) keepMark(ctx context.Context) {
 	const closeWallMs = 100
 	var saved timeMark
-	own, warned := t.node.config.Clock, false
+	own := t.node.config.Clock
 	clock.Every(ctx, compareEvery, func() {
 		r := t.reading()
 		mark, ok := own.Mark(r.KeptMs)
@@ -57,16 +94,25 @@ func (t *timekeeper) keepMark(ctx context.Context) {
 			return
 		}
 		next := timeMark{Mark: mark, Era: r.Era, CountedFromMs: r.CountedFromMs}
-		next.Sum = next.sum()
-		text, err := json.Marshal(next)
-		if err == nil {
-			err = durable.Replace(t.markPath(), text, 0o600)
-		}
-		if err == nil {
+		if next.Sum = next.sum(); t.save(markFile, next) {
 			saved = next
-		} else if !warned {
-			warned = true
-			t.node.log.Warn("the kept time could not be saved", "error", err)
+		}
+	})
+}
+
+// keepAnchors saves the anchors whenever they have changed.
+func (t *timekeeper) keepAnchors(ctx context.Context) {
+	var saved savedAnchors
+	clock.Every(ctx, time.Second, func() {
+		next := saved
+		t.with(func(k *timekeeping.Keeper, m timekeeping.Moment) {
+			if k.Read(m).KeptMs != 0 {
+				next = savedAnchors{Era: m.Era, Anchors: k.Anchors()}
+				next.Sum = next.sum()
+			}
+		})
+		if next.Sum != saved.Sum && t.save(anchorsFile, next) {
+			saved = next
 		}
 	})
 }

@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"net"
 	"path/filepath"
 	"slices"
@@ -66,6 +67,7 @@ type Station struct {
 	endpoint *wire.Endpoint
 	clock    *clock.Steered
 	opened   time.Time
+	run      uint64          // random, and never 0
 	limits   []*rate.Limiter // by owner
 	wake     clock.Bell      // the next cutoff may have changed
 	unlogged chan func() Entry
@@ -97,7 +99,7 @@ func Open(config Config) (*Station, error) {
 		return nil, err
 	}
 	s.planner = NewPlanner(config.Charter, config.Station, s.clock.Now(), saved)
-	s.opened = time.Now()
+	s.opened, s.run = time.Now(), rand.Uint64()|1
 	s.excuse()
 	return s, nil
 }

@@ -1804,6 +1804,67 @@ func (x *Reading) GetCountedFromMs() int64 {
 	return 0
 }
 
+// A Count is mission time from any origin, by a station's monotonic clock.
+type Count struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Boot          uint64                 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"` // names the run of its process, and so that origin
+	SteadyMs      int64                  `protobuf:"varint,2,opt,name=steady_ms,json=steadyMs,proto3" json:"steady_ms,omitempty"`
+	Speed         float64                `protobuf:"fixed64,3,opt,name=speed,proto3" json:"speed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Count) Reset() {
+	*x = Count{}
+	mi := &file_internal_wire_wire_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Count) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Count) ProtoMessage() {}
+
+func (x *Count) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_wire_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Count.ProtoReflect.Descriptor instead.
+func (*Count) Descriptor() ([]byte, []int) {
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Count) GetBoot() uint64 {
+	if x != nil {
+		return x.Boot
+	}
+	return 0
+}
+
+func (x *Count) GetSteadyMs() int64 {
+	if x != nil {
+		return x.SteadyMs
+	}
+	return 0
+}
+
+func (x *Count) GetSpeed() float64 {
+	if x != nil {
+		return x.Speed
+	}
+	return 0
+}
+
 var File_internal_wire_wire_proto protoreflect.FileDescriptor
 
 const file_internal_wire_wire_proto_rawDesc = "" +
@@ -1930,7 +1991,11 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x05speed\x18\x02 \x01(\x01R\x05speed\x12\x17\n" +
 	"\akept_ms\x18\x03 \x01(\x03R\x06keptMs\x12\x10\n" +
 	"\x03era\x18\x04 \x01(\x04R\x03era\x12&\n" +
-	"\x0fcounted_from_ms\x18\x05 \x01(\x03R\rcountedFromMs2\xd0\x03\n" +
+	"\x0fcounted_from_ms\x18\x05 \x01(\x03R\rcountedFromMs\"N\n" +
+	"\x05Count\x12\x12\n" +
+	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x1b\n" +
+	"\tsteady_ms\x18\x02 \x01(\x03R\bsteadyMs\x12\x14\n" +
+	"\x05speed\x18\x03 \x01(\x01R\x05speed2\xd0\x03\n" +
 	"\aPartner\x12.\n" +
 	"\x06Follow\x12\x13.boreal.wire.Cursor\x1a\r.boreal.Chunk0\x01\x12/\n" +
 	"\x05Pulse\x12\x16.boreal.wire.Challenge\x1a\x0e.boreal.Signed\x12)\n" +
@@ -1939,9 +2004,10 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x05Deeds\x12\x19.boreal.wire.DeedsRequest\x1a\x14.boreal.wire.Fetched\x12F\n" +
 	"\fCertificates\x12 .boreal.wire.CertificatesRequest\x1a\x14.boreal.wire.Carried\x12@\n" +
 	"\bHoldsKey\x12\x18.boreal.wire.KeyQuestion\x1a\x1a.boreal.wire.KeySignatures\x126\n" +
-	"\x04Time\x12\x18.boreal.wire.TimeRequest\x1a\x14.boreal.wire.Reading2I\n" +
+	"\x04Time\x12\x18.boreal.wire.TimeRequest\x1a\x14.boreal.wire.Reading2\x81\x01\n" +
 	"\aStation\x12>\n" +
-	"\x06Attach\x12\x16.boreal.wire.ToStation\x1a\x18.boreal.wire.FromStation(\x010\x012C\n" +
+	"\x06Attach\x12\x16.boreal.wire.ToStation\x1a\x18.boreal.wire.FromStation(\x010\x01\x126\n" +
+	"\x06Uptime\x12\x18.boreal.wire.TimeRequest\x1a\x12.boreal.wire.Count2C\n" +
 	"\tSatellite\x126\n" +
 	"\x04Pass\x12\x13.boreal.wire.Uplink\x1a\x15.boreal.wire.Downlink(\x010\x012\xb4\x01\n" +
 	"\aSibling\x126\n" +
@@ -1964,7 +2030,7 @@ func file_internal_wire_wire_proto_rawDescGZIP() []byte {
 	return file_internal_wire_wire_proto_rawDescData
 }
 
-var file_internal_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_internal_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_wire_wire_proto_goTypes = []any{
 	(*Challenge)(nil),           // 0: boreal.wire.Challenge
 	(*Countersignatures)(nil),   // 1: boreal.wire.Countersignatures
@@ -1994,75 +2060,78 @@ var file_internal_wire_wire_proto_goTypes = []any{
 	(*Records)(nil),             // 25: boreal.wire.Records
 	(*TimeRequest)(nil),         // 26: boreal.wire.TimeRequest
 	(*Reading)(nil),             // 27: boreal.wire.Reading
-	(*msg.DeedsHeld)(nil),       // 28: boreal.DeedsHeld
-	(*msg.Signed)(nil),          // 29: boreal.Signed
-	(*msg.Certificate)(nil),     // 30: boreal.Certificate
-	(*msg.Assents)(nil),         // 31: boreal.Assents
-	(*msg.KeyHeld)(nil),         // 32: boreal.KeyHeld
-	(msg.Log)(0),                // 33: boreal.Log
-	(*msg.Want)(nil),            // 34: boreal.Want
-	(*msg.Timetable)(nil),       // 35: boreal.Timetable
-	(*msg.Contact)(nil),         // 36: boreal.Contact
-	(*msg.Ask)(nil),             // 37: boreal.Ask
-	(*msg.Chunk)(nil),           // 38: boreal.Chunk
+	(*Count)(nil),               // 28: boreal.wire.Count
+	(*msg.DeedsHeld)(nil),       // 29: boreal.DeedsHeld
+	(*msg.Signed)(nil),          // 30: boreal.Signed
+	(*msg.Certificate)(nil),     // 31: boreal.Certificate
+	(*msg.Assents)(nil),         // 32: boreal.Assents
+	(*msg.KeyHeld)(nil),         // 33: boreal.KeyHeld
+	(msg.Log)(0),                // 34: boreal.Log
+	(*msg.Want)(nil),            // 35: boreal.Want
+	(*msg.Timetable)(nil),       // 36: boreal.Timetable
+	(*msg.Contact)(nil),         // 37: boreal.Contact
+	(*msg.Ask)(nil),             // 38: boreal.Ask
+	(*msg.Chunk)(nil),           // 39: boreal.Chunk
 }
 var file_internal_wire_wire_proto_depIdxs = []int32{
-	28, // 0: boreal.wire.DeedsRequest.held:type_name -> boreal.DeedsHeld
-	29, // 1: boreal.wire.Fetched.deeds:type_name -> boreal.Signed
-	30, // 2: boreal.wire.Carried.certificates:type_name -> boreal.Certificate
-	29, // 3: boreal.wire.Carried.votes:type_name -> boreal.Signed
-	31, // 4: boreal.wire.Carried.assents:type_name -> boreal.Assents
-	32, // 5: boreal.wire.KeyQuestion.held:type_name -> boreal.KeyHeld
-	33, // 6: boreal.wire.Cursor.log:type_name -> boreal.Log
-	29, // 7: boreal.wire.Cursor.head:type_name -> boreal.Signed
-	29, // 8: boreal.wire.Cursor.other_head:type_name -> boreal.Signed
-	34, // 9: boreal.wire.Taken.limits:type_name -> boreal.Want
-	35, // 10: boreal.wire.ToStation.timetable:type_name -> boreal.Timetable
+	29, // 0: boreal.wire.DeedsRequest.held:type_name -> boreal.DeedsHeld
+	30, // 1: boreal.wire.Fetched.deeds:type_name -> boreal.Signed
+	31, // 2: boreal.wire.Carried.certificates:type_name -> boreal.Certificate
+	30, // 3: boreal.wire.Carried.votes:type_name -> boreal.Signed
+	32, // 4: boreal.wire.Carried.assents:type_name -> boreal.Assents
+	33, // 5: boreal.wire.KeyQuestion.held:type_name -> boreal.KeyHeld
+	34, // 6: boreal.wire.Cursor.log:type_name -> boreal.Log
+	30, // 7: boreal.wire.Cursor.head:type_name -> boreal.Signed
+	30, // 8: boreal.wire.Cursor.other_head:type_name -> boreal.Signed
+	35, // 9: boreal.wire.Taken.limits:type_name -> boreal.Want
+	36, // 10: boreal.wire.ToStation.timetable:type_name -> boreal.Timetable
 	11, // 11: boreal.wire.ToStation.booking:type_name -> boreal.wire.Booking
 	12, // 12: boreal.wire.ToStation.reply:type_name -> boreal.wire.Reply
-	29, // 13: boreal.wire.Booking.segment:type_name -> boreal.Signed
-	29, // 14: boreal.wire.Booking.larger:type_name -> boreal.Signed
-	29, // 15: boreal.wire.Reply.segment:type_name -> boreal.Signed
-	29, // 16: boreal.wire.Reply.shorter:type_name -> boreal.Signed
+	30, // 13: boreal.wire.Booking.segment:type_name -> boreal.Signed
+	30, // 14: boreal.wire.Booking.larger:type_name -> boreal.Signed
+	30, // 15: boreal.wire.Reply.segment:type_name -> boreal.Signed
+	30, // 16: boreal.wire.Reply.shorter:type_name -> boreal.Signed
 	14, // 17: boreal.wire.FromStation.downlinked:type_name -> boreal.wire.Downlinked
 	16, // 18: boreal.wire.FromStation.plan:type_name -> boreal.wire.Plan
 	15, // 19: boreal.wire.FromStation.passed:type_name -> boreal.wire.Passed
-	29, // 20: boreal.wire.Downlinked.report:type_name -> boreal.Signed
-	36, // 21: boreal.wire.Uplink.contact:type_name -> boreal.Contact
-	29, // 22: boreal.wire.Uplink.segment:type_name -> boreal.Signed
-	29, // 23: boreal.wire.Downlink.report:type_name -> boreal.Signed
+	30, // 20: boreal.wire.Downlinked.report:type_name -> boreal.Signed
+	37, // 21: boreal.wire.Uplink.contact:type_name -> boreal.Contact
+	30, // 22: boreal.wire.Uplink.segment:type_name -> boreal.Signed
+	30, // 23: boreal.wire.Downlink.report:type_name -> boreal.Signed
 	8,  // 24: boreal.wire.Partner.Follow:input_type -> boreal.wire.Cursor
 	0,  // 25: boreal.wire.Partner.Pulse:input_type -> boreal.wire.Challenge
-	37, // 26: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
-	29, // 27: boreal.wire.Partner.Countersign:input_type -> boreal.Signed
+	38, // 26: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
+	30, // 27: boreal.wire.Partner.Countersign:input_type -> boreal.Signed
 	2,  // 28: boreal.wire.Partner.Deeds:input_type -> boreal.wire.DeedsRequest
 	4,  // 29: boreal.wire.Partner.Certificates:input_type -> boreal.wire.CertificatesRequest
 	6,  // 30: boreal.wire.Partner.HoldsKey:input_type -> boreal.wire.KeyQuestion
 	26, // 31: boreal.wire.Partner.Time:input_type -> boreal.wire.TimeRequest
 	10, // 32: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
-	17, // 33: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
-	26, // 34: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
-	21, // 35: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
-	19, // 36: boreal.wire.Sibling.Fit:input_type -> boreal.wire.FitRequest
-	23, // 37: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
-	23, // 38: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
-	38, // 39: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
-	29, // 40: boreal.wire.Partner.Pulse:output_type -> boreal.Signed
-	9,  // 41: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
-	1,  // 42: boreal.wire.Partner.Countersign:output_type -> boreal.wire.Countersignatures
-	3,  // 43: boreal.wire.Partner.Deeds:output_type -> boreal.wire.Fetched
-	5,  // 44: boreal.wire.Partner.Certificates:output_type -> boreal.wire.Carried
-	7,  // 45: boreal.wire.Partner.HoldsKey:output_type -> boreal.wire.KeySignatures
-	27, // 46: boreal.wire.Partner.Time:output_type -> boreal.wire.Reading
-	13, // 47: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
-	18, // 48: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
-	27, // 49: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
-	22, // 50: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
-	20, // 51: boreal.wire.Sibling.Fit:output_type -> boreal.wire.Fitness
-	24, // 52: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
-	25, // 53: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
-	39, // [39:54] is the sub-list for method output_type
-	24, // [24:39] is the sub-list for method input_type
+	26, // 33: boreal.wire.Station.Uptime:input_type -> boreal.wire.TimeRequest
+	17, // 34: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
+	26, // 35: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
+	21, // 36: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
+	19, // 37: boreal.wire.Sibling.Fit:input_type -> boreal.wire.FitRequest
+	23, // 38: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
+	23, // 39: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
+	39, // 40: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
+	30, // 41: boreal.wire.Partner.Pulse:output_type -> boreal.Signed
+	9,  // 42: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
+	1,  // 43: boreal.wire.Partner.Countersign:output_type -> boreal.wire.Countersignatures
+	3,  // 44: boreal.wire.Partner.Deeds:output_type -> boreal.wire.Fetched
+	5,  // 45: boreal.wire.Partner.Certificates:output_type -> boreal.wire.Carried
+	7,  // 46: boreal.wire.Partner.HoldsKey:output_type -> boreal.wire.KeySignatures
+	27, // 47: boreal.wire.Partner.Time:output_type -> boreal.wire.Reading
+	13, // 48: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
+	28, // 49: boreal.wire.Station.Uptime:output_type -> boreal.wire.Count
+	18, // 50: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
+	27, // 51: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
+	22, // 52: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
+	20, // 53: boreal.wire.Sibling.Fit:output_type -> boreal.wire.Fitness
+	24, // 54: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
+	25, // 55: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
+	40, // [40:56] is the sub-list for method output_type
+	24, // [24:40] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name
 	24, // [24:24] is the sub-list for extension extendee
 	0,  // [0:24] is the sub-list for field type_name
@@ -2095,7 +2164,7 @@ func file_internal_wire_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_wire_proto_rawDesc), len(file_internal_wire_wire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   5,
 		},

@@ -424,6 +424,7 @@ var Partner_ServiceDesc = grpc.ServiceDesc{
 
 const (
 	Station_Attach_FullMethodName = "/boreal.wire.Station/Attach"
+	Station_Uptime_FullMethodName = "/boreal.wire.Station/Uptime"
 )
 
 // StationClient is the client API for Station service.
@@ -435,6 +436,8 @@ type StationClient interface {
 	// Attach is one owner's line to the station. A new line replaces the old,
 	// and the owner sends on it again all that is still of use.
 	Attach(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ToStation, FromStation], error)
+	// Uptime is for every replica of the station's nation; see package timekeeping.
+	Uptime(ctx context.Context, in *TimeRequest, opts ...grpc.CallOption) (*Count, error)
 }
 
 type stationClient struct {
@@ -458,6 +461,16 @@ func (c *stationClient) Attach(ctx context.Context, opts ...grpc.CallOption) (gr
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Station_AttachClient = grpc.BidiStreamingClient[ToStation, FromStation]
 
+func (c *stationClient) Uptime(ctx context.Context, in *TimeRequest, opts ...grpc.CallOption) (*Count, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Count)
+	err := c.cc.Invoke(ctx, Station_Uptime_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // StationServer is the server API for Station service.
 // All implementations must embed UnimplementedStationServer
 // for forward compatibility.
@@ -467,6 +480,8 @@ type StationServer interface {
 	// Attach is one owner's line to the station. A new line replaces the old,
 	// and the owner sends on it again all that is still of use.
 	Attach(grpc.BidiStreamingServer[ToStation, FromStation]) error
+	// Uptime is for every replica of the station's nation; see package timekeeping.
+	Uptime(context.Context, *TimeRequest) (*Count, error)
 	mustEmbedUnimplementedStationServer()
 }
 
@@ -479,6 +494,9 @@ type UnimplementedStationServer struct{}
 
 func (UnimplementedStationServer) Attach(grpc.BidiStreamingServer[ToStation, FromStation]) error {
 	return status.Error(codes.Unimplemented, "method Attach not implemented")
+}
+func (UnimplementedStationServer) Uptime(context.Context, *TimeRequest) (*Count, error) {
+	return nil, status.Error(codes.Unimplemented, "method Uptime not implemented")
 }
 func (UnimplementedStationServer) mustEmbedUnimplementedStationServer() {}
 func (UnimplementedStationServer) testEmbeddedByValue()                 {}
@@ -508,13 +526,36 @@ func _Station_Attach_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Station_AttachServer = grpc.BidiStreamingServer[ToStation, FromStation]
 
+func _Station_Uptime_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TimeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StationServer).Uptime(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Station_Uptime_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StationServer).Uptime(ctx, req.(*TimeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Station_ServiceDesc is the grpc.ServiceDesc for Station service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Station_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "boreal.wire.Station",
 	HandlerType: (*StationServer)(nil),
-	Methods:     []grpc.MethodDesc{},
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "Uptime",
+			Handler:    _Station_Uptime_Handler,
+		},
+	},
 	Streams: []grpc.StreamDesc{
 		{
 			StreamName:    "Attach",

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -185,6 +186,7 @@ func TestAnAdministratorUndoesALeap(t *testing.T) {
 	for _, mark := range marks { // as if the machines had restarted too
 		tr.must(os.Remove(mark))
 	}
+	tr.kill(launch.Station(0))() // it restarts too, or its uptime would give the time
 	mend := tr.fault(tr.accord.Skew(tr.ctx(), launch.AllReplicas(0), yearS))
 	restart()
 	tr.granted(0, during("astray", tr.hour(yearS/3600+40), 1))
@@ -288,4 +290,68 @@ func TestAMajorityThatIsBehindLosesNoTimetable(t *testing.T) {
 		})
 	}
 	awaitPasses(0)
+}
+
+// Nation 0's machines all restart under a bad time server. Its station has stayed up.
+func TestAColdStartTakesTheTimeFromAStation(t *testing.T) {
+	tr := start(t, launch.Config{Size: charter.Size{Nations: 1}, Speed: 1})
+	tr.awaitAnchors(1)
+	restart := tr.powerOff(0)
+	tr.fault(tr.accord.Skew(tr.ctx(), launch.AllReplicas(0), 365*24*3600))
+	restart()
+	tr.expectRightTime(0, "after")
+}
+
+// awaitAnchors waits until each of three replicas has saved an anchor for each of so many stations.
+func (tr trial) awaitAnchors(stations int) {
+	for replica := range 3 {
+		tr.await(func(context.Context) error {
+			var saved struct{ Anchors []struct{ Boot uint64 } }
+			text, err := os.ReadFile(filepath.Join(tr.dataDir(0, replica), "anchors.json"))
+			_ = json.Unmarshal(text, &saved)
+			return unless(len(saved.Anchors) == stations && !slices.Contains(saved.Anchors, struct{ Boot uint64 }{}), err, "it has %v", saved)
+		})
+	}
+}
+
+// The replicas' clock files stop, and go on from where they stood. So neither of their mission clocks counts that time.
+func TestAThawedNationTakesTheTimeFromItsStations(t *testing.T) {
+	long(t)
+	tr := start(t, launch.Config{Size: charter.Size{Nations: 1, Stations: 3}, Speed: 20})
+	tr.awaitAnchors(3)
+	set := func(setting clock.Setting) {
+		paths, err := filepath.Glob(filepath.Join(tr.accord.Dir(), "clocks", "nation-0-*"))
+		tr.must(unless(len(paths) == 3, err, "the replicas' clock files are %v", paths))
+		for _, path := range paths {
+			tr.must(setting.Save(path))
+		}
+		for replica := range paths {
+			process, err := os.FindProcess(tr.process(launch.Replica(0, replica).Identity()).PID)
+			tr.must(err)
+			tr.must(process.Signal(syscall.SIGHUP))
+		}
+	}
+	stopped := tr.now()
+	set(clock.Setting{Mission: stopped})
+	tr.must(tr.accord.Clock().SleepUntil(t.Context(), stopped.Unix()+120))
+	set(clock.Setting{Mission: stopped, Wall: time.Now(), Speed: 20})
+	for replica := range 3 {
+		tr.await(func(ctx context.Context) error {
+			status, err := tr.replica(0, replica).Status(ctx)
+			return unless(status.ClockLeadS < -100, err, "replica %d takes its clock to be %d s ahead", replica, status.ClockLeadS)
+		})
+	}
+	tr.expectRightTime(0, "thawed")
+}
+
+// The nation has no partner that could tell it that its machines' clocks have only leapt.
+func TestOrdersRunOnASatelliteThatRestartsWhileTheNationsClocksAreAhead(t *testing.T) {
+	long(t)
+	const yearS = 365 * 24 * 3600
+	tr := start(t, launch.Config{Size: charter.Size{Nations: 1, Stations: 3}, Speed: passSpeed})
+	tr.awaitAnchors(3)
+	tr.fault(tr.accord.Skew(tr.ctx(), launch.AllReplicas(0), yearS))
+	tr.kill(launch.Satellite(0))()
+	tr.granted(0, during("after", tr.hour(4), 1))
+	tr.awaitOrder(0, "after", client.Executed, "")
 }

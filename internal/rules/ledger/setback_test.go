@@ -3,7 +3,6 @@ package ledger_test
 import (
 	"testing"
 
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/onboard"
@@ -114,25 +113,6 @@ func TestANationInDoubtThatHasLostTimeHasNothingRunLate(t *testing.T) {
 	}
 	if w.wait(w.now + hourS); logged[onboard.Loaded] != 1 || logged[onboard.Executed] != 0 {
 		t.Errorf("the satellite logged %v", logged)
-	}
-}
-
-// The nation's time is right, but the satellite has no uptime from before the doubt that could show that.
-func TestOrdersRunOnASatelliteThatRestartsDuringADoubt(t *testing.T) {
-	if knownbug.Open(t, 104, `it is expired, no_record`) {
-		return
-	}
-	w := newWorld(t)
-	w.reboot(w.disk)
-	w.pass(1)
-	w.order(0, &ledger.Request{NotBefore: w.now + 1800, DurationS: 1})
-	for range 3 {
-		w.passInDoubt()
-		w.passInDoubt()
-		w.wait(w.now + hourS)
-	}
-	if o := w.orders(0)[0]; o.State != msg.State_EXECUTED {
-		t.Errorf("it is %s, %s", o.State.Word(), o.Reason.Word())
 	}
 }
 

@@ -218,7 +218,7 @@ func TestNoOrderRunsTwiceThoughACutOffNationsMachinesAllRestartBehind(t *testing
 	w.nations[0].leadS = stoppedAt - o.Start - 1 // it is down meanwhile
 	w.wait(o.Start + 1)
 
-	told := timekeeping.New(1, nations).Tell(timekeeping.Moment{ClockMs: (w.now - behindS) * 1000, Speed: 1, LedgerS: stoppedAt})
+	told := timekeeping.New(1, nations, 0).Tell(timekeeping.Moment{ClockMs: (w.now - behindS) * 1000, Speed: 1, LedgerS: stoppedAt})
 	w.nations[0].leadS, w.lagS = told.Now+told.DoubtS-w.now, told.DoubtS
 	w.commit(0, &ledger.Batch{Now: told.Now, DoubtS: told.DoubtS, CountedFrom: told.CountedFrom})
 	w.skewS = -behindS

@@ -24,7 +24,7 @@ func (k *Keeper) borneOut(m Moment, now span, sinceMs int64) bool {
 	return nations > len(k.partners)/2
 }
 
-// leapIsRefuted reports whether most of the nation's machines, or most nations, have kept to a time since this machine's clock left it.
+// leapIsRefuted reports whether most of the nation's machines or stations, or most nations, have kept to a time since this machine's clock left it.
 func (k *Keeper) leapIsRefuted(m Moment, now span) bool {
 	machines := 0
 	for _, s := range k.siblings {
@@ -32,5 +32,5 @@ func (k *Keeper) leapIsRefuted(m Moment, now span) bool {
 			machines++
 		}
 	}
-	return machines > len(k.siblings)/2 || k.borneOut(m, now, k.leaptMs)
+	return machines > len(k.siblings)/2 || k.borneOut(m, now, k.leaptMs) || k.stationsBearOut(m, now, k.leaptMs)
 }

@@ -2,12 +2,9 @@ package timekeeping
 
 import (
 	"testing"
-
-	"accord.example/boreal/internal/platform/knownbug"
 )
 
 func TestNothingIsDecidedJustAfterAThawUntilOthersHaveBeenAsked(t *testing.T) {
-	const frozenS = 6 * 3600
 	thaw := func(g *group) {
 		g.nowMs += frozenS * 1000
 		for _, r := range g.replicas {
@@ -35,20 +32,5 @@ func TestNothingIsDecidedJustAfterAThawUntilOthersHaveBeenAsked(t *testing.T) {
 		if told := g.tell(0); told.Premature || apart(told.Now, g.nowMs/1000-c.behindS) > 1 {
 			t.Errorf("%s: after %d s it is %d s ahead, and waits: %v", name, c.waitS, told.Now-g.nowMs/1000, told.Premature)
 		}
-	}
-}
-
-func TestANationWhoseEveryClockWasStoppedDecidesNothingByTheOldTime(t *testing.T) {
-	if knownbug.Open(t, 173, `it decides by a time that is 21600 s old`) {
-		return
-	}
-	const frozenS = 6 * 3600
-	g := running(t)
-	g.nowMs += frozenS * 1000
-	for _, r := range g.replicas {
-		r.startedMs, r.aheadS = r.startedMs+frozenS*1000, -frozenS
-	}
-	if told := g.tell(0); told.Now != 0 && !told.Premature && apart(told.Now, g.nowMs/1000) > 1 {
-		t.Errorf("it decides by a time that is %d s old", g.nowMs/1000-told.Now)
 	}
 }

@@ -19,6 +19,7 @@ type group struct {
 	replicas    []*replica
 	partners    []int64 // how far ahead each that is heard says that it is
 	theirDoubtS int64
+	stations    []groundStation
 	ledgerS     int64
 	era         uint64
 }
@@ -34,7 +35,7 @@ func newGroup(t *testing.T, aheadS ...int64) *group {
 	g := &group{T: t, nowMs: began * 1000, ledgerS: began, theirDoubtS: UnknownS}
 	for i, s := range aheadS {
 		g.replicas = append(g.replicas, &replica{aheadS: s})
-		g.replicas[i].Keeper, g.replicas[i].startedMs = New(len(aheadS), nations), g.nowMs
+		g.replicas[i].Keeper, g.replicas[i].startedMs = New(len(aheadS), nations, 0), g.nowMs
 	}
 	return g
 }
@@ -47,7 +48,7 @@ func running(t *testing.T) *group {
 
 func (g *group) start(replicas ...int) {
 	for _, i := range replicas {
-		g.replicas[i].Keeper, g.replicas[i].startedMs = New(len(g.replicas), nations), g.nowMs
+		g.replicas[i].Keeper, g.replicas[i].startedMs = New(len(g.replicas), nations, len(g.stations)), g.nowMs
 	}
 }
 
@@ -88,9 +89,16 @@ func (g *group) wait(seconds int64) {
 			for nation, aheadS := range g.partners {
 				r.HearPartner(g.moment(r), nation+1, g.nowMs+aheadS*1000, g.nowMs+(aheadS+g.theirDoubtS)*1000, 0)
 			}
+			for station := range g.stations {
+				g.hearStation(r, station)
+			}
 			g.ledgerS = max(g.ledgerS, g.tell(i).Now)
 		}
 	}
+}
+
+func (g *group) hearStation(r *replica, i int) {
+	r.HearStation(g.moment(r), i, Count{g.stations[i].boot, g.nowMs - g.stations[i].lostS*1000, 1}, 0)
 }
 
 // outage keeps all the replicas down for a time, and restarts their machines.

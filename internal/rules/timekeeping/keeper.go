@@ -7,10 +7,11 @@
 // if they leap together.
 //
 // A kept clock follows a leap of most machines' clocks only on a second opinion: a sibling's kept
-// clock, most of the partners, or an administrator, who begins a new era. If no replica has a kept
-// clock, as when all their machines have restarted, they believe the machines.
+// clock, most of the partners, or an administrator, who begins a new era. It makes up any time that
+// the uptimes of the nation's stations show it to have lost (stations.go). If no replica has a kept
+// clock, they believe the machines only once nobody else has told them the time (cold.go).
 //
-// Nothing waits for a partner, but for a moment after a leap, and partners can't move the time by themselves.
+// Nothing waits for a partner, but for a moment after a leap or such a start, and partners can't move a kept clock by themselves.
 package timekeeping
 
 import (
@@ -28,6 +29,8 @@ const (
 	aloneForMs = 10_000
 	// After its machine's clock has leapt ahead, a replica allows this long to learn whether it had been frozen.
 	askAroundMs = 3000
+	// lastMs is far from overflow.
+	lastMs = 1 << 50
 
 	// UnknownS is the doubt when nothing says how late it may be.
 	UnknownS = 100 * 365 * 24 * 3600
@@ -83,6 +86,7 @@ type Time struct {
 	// LeadS is how far this machine's clock is ahead of Now, or 0 if they agree.
 	LeadS int64
 	// Premature says that this machine's clock has only just leapt ahead, and nobody has yet said whether that is right.
+	// Or the stations have shown a later time, which the siblings have yet to hear.
 	// Nothing should be decided by Now meanwhile.
 	Premature bool
 }
@@ -91,6 +95,8 @@ type Time struct {
 type Keeper struct {
 	siblings []heard // by replica
 	partners []heard // by nation
+	stations []heard // the nation's own, with the time that their anchors give as KeptMs
+	anchors  []Anchor
 
 	state         state
 	era           uint64
@@ -103,8 +109,12 @@ type Keeper struct {
 	// How far this machine's clock has been set, and the uptime at which that last leapt ahead, or 0.
 	setByMs, leaptMs int64
 
-	trustedToMs int64 // the kept time until which it can do without its siblings
-	patientToMs int64 // the uptime until which it waits for the last siblings
+	trustedToMs  int64 // the kept time until which it can do without its siblings
+	patientToMs  int64 // the uptime until which it waits for the last siblings
+	followedToMs int64 // the uptime until which it keeps to a time that the stations gave
+
+	cold     bool  // it has had no time since it started
+	coldToMs int64 // the uptime until which it then waits for stations and partners
 }
 
 type state int
@@ -118,13 +128,19 @@ const (
 )
 
 // New returns the keeper of a replica that has just started.
-func New(replicas, nations int) *Keeper {
-	return &Keeper{siblings: make([]heard, replicas), partners: make([]heard, nations), patientToMs: siblingFreshMs}
+func New(replicas, nations, stations int) *Keeper {
+	return &Keeper{
+		siblings: make([]heard, replicas), partners: make([]heard, nations), stations: make([]heard, stations), anchors: make([]Anchor, stations),
+		patientToMs: siblingFreshMs, cold: true,
+	}
 }
 
 // Resume takes up the kept clock of an earlier process, which had counted from countedFromMs and would show
 // nowMs now.
 func (k *Keeper) Resume(m Moment, era uint64, countedFromMs, nowMs int64) {
+	if era != k.era {
+		k.dropAnchors()
+	}
 	k.state, k.era, k.offsetMs, k.countedFromMs = set, era, nowMs-m.SteadyMs, countedFromMs
 }
 
@@ -144,7 +160,6 @@ func (k *Keeper) HearSibling(m Moment, replica int, r Reading, tookMs int64) {
 
 // HearPartner takes the time that another nation says that it goes by, and the latest that its own clocks allow.
 func (k *Keeper) HearPartner(m Moment, nation int, nowMs, latestMs, tookMs int64) {
-	const lastMs = 1 << 50 // far from overflow
 	if 0 < nowMs && nowMs < lastMs {
 		if latestMs < nowMs || latestMs > lastMs {
 			latestMs = lastMs
@@ -155,7 +170,8 @@ func (k *Keeper) HearPartner(m Moment, nation int, nowMs, latestMs, tookMs int64
 
 // Tell returns the time.
 func (k *Keeper) Tell(m Moment) Time {
-	if k.era != m.Era {
+	if k.cold = k.cold && k.state == unset; k.era != m.Era {
+		k.dropAnchors()
 		k.state, k.era, k.countedFromMs, k.trustedToMs = unset, m.Era, 0, 0
 	}
 	if k.state == set && m.ClockMs-m.SteadyMs > k.setByMs+m.toleranceMs() {
@@ -190,7 +206,13 @@ func (k *Keeper) Tell(m Moment) Time {
 			return t // a sibling that is still unheard may have kept the time
 		}
 	}
-	k.steer(m, shown, agreed, kept)
+	followed := k.followStations(m, shown, kept)
+	if k.state == unset && len(kept) == 0 && k.startCold(m, shown) {
+		return t
+	}
+	if !followed {
+		k.steer(m, shown, agreed, kept)
+	}
 
 	told, own := shown, instant(m.SteadyMs+k.offsetMs)
 	switch {
@@ -214,11 +236,15 @@ func (k *Keeper) Tell(m Moment) Time {
 	if leadMs := shown.latest - told.earliest; !m.agree(instant(leadMs), instant(k.leadMs)) {
 		k.leadMs, k.leadSinceMs = leadMs, m.UptimeMs
 	}
+	if k.stationsBearOut(m, told, k.leadSinceMs) && !m.agree(told, shown) {
+		shown.latest = told.latest // the clocks have leapt, and no time was lost
+	}
 	t.DoubtS = max(told.latest, min(shown.latest, k.accordHasNotPassed(m)), k.accordHasReached(m, told))/1000 - t.Now
 	if !m.agree(instant(told.earliest), clocks[0]) {
 		t.LeadS = m.ClockMs/1000 - t.Now
 	}
-	t.Premature = t.LeadS > 0 && k.leaptMs != 0 && m.UptimeMs < k.leaptMs+askAroundMs && !k.leapIsRefuted(m, instant(told.earliest))
+	t.Premature = t.LeadS > 0 && k.leaptMs != 0 && m.UptimeMs < k.leaptMs+askAroundMs && !k.leapIsRefuted(m, instant(told.earliest)) ||
+		followed && !m.agree(own, instant(told.earliest))
 	if t.CountedFrom = t.Now; k.state != unset {
 		t.CountedFrom = min(k.countedFromMs/1000, t.Now)
 	}
@@ -255,8 +281,16 @@ func (k *Keeper) steer(m Moment, shown span, agreed bool, kept []span) {
 
 func (k *Keeper) guess(m Moment) { k.state, k.offsetMs = guessed, m.LedgerS*1000-m.SteadyMs }
 
-// setTo sets the kept clock, and returns what it then shows.
+// setTo is keep, on another word than the stations'. Their anchors would lead back to the old time.
 func (k *Keeper) setTo(m Moment, to span) (ms int64) {
+	if k.state == set {
+		k.dropAnchors()
+	}
+	return k.keep(m, to)
+}
+
+// keep sets the kept clock, and returns what it then shows.
+func (k *Keeper) keep(m Moment, to span) (ms int64) {
 	if ms = to.earliest; m.agree(to, instant(m.ClockMs)) {
 		ms = m.ClockMs // our own reading is fresher than one that has crossed the network
 	}

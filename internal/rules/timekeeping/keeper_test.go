@@ -19,7 +19,7 @@ func TestTheTrueTimeIsWithinTheDoubt(t *testing.T) {
 		"two behind, two unheard":  {5, []int64{-900, -600}, 900, 900},
 		"one each way, one silent": {5, []int64{-900, 0, 900}, 0, 0},
 	} {
-		k, m := New(c.replicas, nations), Moment{UptimeMs: siblingFreshMs, ClockMs: began * 1000, Speed: 1}
+		k, m := New(c.replicas, nations, 0), Moment{UptimeMs: siblingFreshMs, ClockMs: began * 1000, Speed: 1}
 		for i, aheadS := range c.aheadS {
 			k.HearSibling(m, i+1, Reading{ClockMs: m.ClockMs + aheadS*1000, Speed: 1}, 0)
 		}
@@ -97,7 +97,7 @@ func TestATrueLeapNeedsASecondOpinion(t *testing.T) {
 
 func TestOnlyAnAdministratorSetsTheTimeBack(t *testing.T) {
 	g := newGroup(t, yearS, yearS, yearS)
-	g.wait(3)
+	g.wait(4)
 	g.skew(0, 0, 1, 2)
 	g.partners = times(nations-1, 0)
 	g.wait(20)
@@ -125,8 +125,12 @@ func TestPartnersAloneMoveNothingAndStopNothing(t *testing.T) {
 			g.wait(3)
 			g.expect(0, doubtS)
 			g.outage(3 * dayS)
-			g.wait(1)
-			g.expect(0, doubtS)
+			g.wait(1 + askAroundMs/1000)
+			if liars > nations/2 && aheadS == -2*dayS { // which can't be told from a bad time server, and expires nothing
+				g.expect(aheadS, -aheadS)
+			} else {
+				g.expect(0, doubtS)
+			}
 		}
 	}
 }
@@ -179,7 +183,7 @@ func TestAMinorityOfLiarsHidesNoFreeze(t *testing.T) {
 
 func TestSlowReadingsCountWithMoreDoubt(t *testing.T) {
 	const tookMs = 8000
-	k, m := New(3, nations), Moment{ClockMs: began * 1000, Speed: 1, LedgerS: began - dayS}
+	k, m := New(3, 1, 0), Moment{ClockMs: began * 1000, Speed: 1, LedgerS: began - dayS}
 	for sibling := 1; sibling < 3; sibling++ {
 		k.HearSibling(m, sibling, Reading{ClockMs: m.ClockMs - tookMs/2, Speed: 1}, tookMs)
 	}

@@ -1,0 +1,13 @@
+package station
+
+import (
+	"context"
+
+	"accord.example/boreal/internal/wire"
+)
+
+// Uptime gives a count of mission time that no setting of the station's clock moves.
+func (s *Station) Uptime(context.Context, *wire.TimeRequest) (*wire.Count, error) {
+	now := s.clock.Read()
+	return &wire.Count{Boot: s.run, SteadyMs: now.MissionMs - now.SetMs, Speed: s.config.Clock.Speed()}, nil
+}

@@ -1,0 +1,23 @@
+# Stations' uptimes tell a freeze from a leap
+
+## The problem
+A nation whose machines a hypervisor had frozen went on by the old time, and acknowledged windows that had passed (bug 173). One whose clocks had only leapt could not rule out a freeze, and that doubt
+stopped its orders on any satellite that restarted (104). And if all its machines restarted under a bad time server, it believed them, and expired saved orders. Partners can settle all three, but not during a cut.
+
+## Options
+| option | verdict |
+|---|---|
+| The stations' clocks, which are in their heartbeats | The nation sets those, and a cut-off nation does so within a second of a thaw |
+| Uptimes in the heartbeats | Only the leader hears them, but every replica dates batches. Nor does a heartbeat show how long it was on its way |
+| Every replica asks every own station twice a second | 360 calls a second in the brief's Accord |
+| **Every replica asks one station each 250 ms, and all while there is a question** | Chosen: 84 calls a second, however many stations there are |
+| Every grant waits for a station's answer | It would close the last half second after a thaw, for a round trip on every order |
+
+A replica ties each station's uptime to its own time only while it has no doubt, and saves these anchors, so they outlive its machine. A station that restarted during a freeze thus refutes nothing.
+
+## Trust
+Most of the nation's stations can put its time forward, and never back. The ledger takes that for a leap, which an administrator can undo. An only station can confirm the machines' clocks, but can't go beyond them.
+We first meant to hold all decisions as soon as one station was ahead. But one stolen key of two could then have stalled the nation for ever.
+
+A cold start waits up to 3 s for the stations, or for a majority of the nations, and then believes its machines. To wait for ever would stop a nation whose whole ground segment lost power during a cut.
+At first a majority could give any time then. `TestPartnersAloneMoveNothingAndStopNothing` showed liars putting a nation a year ahead, so partners can now only say that it is earlier.
