@@ -52,7 +52,9 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [wrong-clocks-in-space](wrong-clocks-in-space.md): clocks ignore jumps, and follow witnesses.
 - [vouching-for-the-time](vouching-for-the-time.md): a satellite runs an order only near a time that its owner has signed.
 - [endings-that-say-what-is-known](endings-that-say-what-is-known.md): every ending says whether the order ran, and the owner dates each run by uptime.
-- [replaced-tests-endings](replaced-tests-endings.md): the tests that changed with that.
+- [time-from-stations](time-from-stations.md): stations' uptimes tell a freeze from a leap, and give the time at a cold start.
+- [no-launch](no-launch.md): every start of a satellite has safe mode, and a trial's nations end it before the clock runs.
+- [replaced-tests-endings](replaced-tests-endings.md): the tests that changed with endings, uptimes and the end of launches.
 
 ## The API and its clients
 - [silent-satellites](silent-satellites.md): stations say whether a satellite answered, and one that doesn't is the last choice.

@@ -11,3 +11,16 @@
 | `TestLatenessDoesNotPileUpAlongAChain` | the same | It keeps the old judge. The owners now sign the clock's time, so that it is the clock which is right |
 | `TestTwoOwnersOrdersNeverRunAtOnce`, `TestSettingTheClockFinishesNoOrderEarly` | the same | The owners' times now agree with the clock before its step of 15 s, or they would correct it first. The step and the checks are the same |
 | `expectNoDenial` in `cmd/boreal`, and the metric in `deploy/alerts_test.go` | the same | Their inputs have the new field and label `ran` |
+| `TestANationWhoseEveryClockWasStoppedDecidesNothingByTheOldTime` (173) | `TestANationWhoseEveryClockWasStoppedIsRightOnceItHearsItsStations`, `TestAThawedNationTakesTheTimeFromItsStations` | The same freeze and check, after two stations have answered. The old one allowed no input at all after the thaw; that moment is now a stated limit |
+| `TestOrdersRunOnASatelliteThatRestartsDuringADoubt` (104) | `TestOrdersRunOnASatelliteThatRestartsWhileTheNationsClocksAreAhead`, `TestStationsEndTheDoubtThatALeapBrings` | The old one fed the ledger the doubt, which is what the fix removes. The new one has the same leap of a year on real processes, with no partner at all |
+| `TestAnAdministratorUndoesALeap` | the same | The station now restarts with the replicas, or the nation would never leap |
+| `TestOnlyAnAdministratorSetsTheTimeBack` | the same | The nation is alone for 4 s and not 3, so that it has stopped asking and believes its wrong clocks |
+| `TestPartnersAloneMoveNothingAndStopNothing` | the same | **Weaker at a cold start, on purpose.** That now waits up to 3 s for others, and a majority can hold it back, though never behind the ledger. Partners still put nothing forward, and move no running nation |
+| `TestSlowReadingsCountWithMoreDoubt` | the same | Its nation has no partners, so that it waits for none |
+| `TestASecondLaunch...` (four, two of bug 4), `TestALateLaunch...`, `TestALaunchWhose...` | `TestAnEmptyBoot...`, `TestALateBoot...`, `TestABootWhose...` | The same steps and checks, with the only kind of start that is left. Where nothing may run, a majority is now heard first, so that safe mode alone doesn't pass them |
+| `TestASatelliteIsLaunchedOnlyOnce`, `TestFoundIsIgnoredOnADiskThatHasFlown` | `TestASatelliteThatLostItsDiskRunsNoCancelledOrder`, `TestASatelliteThatKeptItsDiskStartsInSafeMode` | Renamed. The cases that founded it again are now the emptied folder |
+| `TestASatelliteThatIsFoundedTwiceRunsNoCancelledOrder`, `TestAFolderThatIsPutBackJustAfterItsFoundingRunsNoCancelledOrder`, `TestASatelliteThatHasFlownCannotBeFounded`, `TestAnOldFoundingLaunchesNothing` | deleted | They went with the command |
+| `TestOnlyANationThatWasFoundedAloneDoubtsALaunch` | `TestNothingRunsTwiceForANationThatWasFoundedBehind` | The same history. No boot trusts its own clock now, so the order still runs once, and is now `executed` in both cases |
+| All that began with a launch, in `onboard`, `ledger`, `satellite`, `station` and `cmd/boreal` | the same | They begin with a boot that the nations have answered. The stories that grant a mandate now show `owner_resumed` |
+| The auditor's and simulator's exceptions for a launch | | A first boot can explain `no_record` like any other, unless its owner had answered it before the run began |
+| `TestStopAndResume` | the same | A new satellite is no longer founded |

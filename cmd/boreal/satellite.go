@@ -39,8 +39,7 @@ func satelliteCommand() *cobra.Command {
 		Long: `A satellite checks every command on board, runs it once, and reports to its owner.
 
 It starts in safe mode, and runs nothing until a majority of nations have spoken
-to it, or five of seven. Only its first start after 'boreal satellite found' is
-spared that.`,
+to it, or five of seven.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if keyPath != "" && len(names) > 1 {
@@ -73,34 +72,6 @@ spared that.`,
 	needFlags(cmd, "charter", "satellite", "data")
 	cmd.MarkFlagsOneRequired("key", "keys")
 	cmd.MarkFlagsMutuallyExclusive("key", "keys")
-	cmd.AddCommand(satelliteFoundCommand())
-	return cmd
-}
-
-func satelliteFoundCommand() *cobra.Command {
-	var numbers []uint
-	var dir string
-	cmd := &cobra.Command{
-		Use:   "found --satellite NUMBERS --data DIR",
-		Short: "Spare new satellites the safe mode at their first start",
-		Long: `Say that satellites have never run. If they start within ten minutes, with a
-clock that is right, that one start needs no safe mode. Do this by hand and once,
-never from a script that runs at a start: a satellite that has lost its disk
-could run a command twice. It is always safe to leave this out.`,
-		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			for _, number := range numbers {
-				if err := satellite.Found(dir, int(number)); err != nil {
-					return err
-				}
-			}
-			cmd.Printf("Founded in %s. Start them within %.0f minutes.\n", dir, satellite.LaunchWithin.Minutes())
-			return nil
-		},
-	}
-	cmd.Flags().UintSliceVar(&numbers, "satellite", nil, "the satellites' `numbers`, with commas between")
-	cmd.Flags().StringVar(&dir, "data", "", "the `folder` for their state")
-	needFlags(cmd, "satellite", "data")
 	return cmd
 }
 

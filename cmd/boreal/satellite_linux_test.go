@@ -36,21 +36,18 @@ func TestAPauseCutsAnOrderShortOnADeployedSatellite(t *testing.T) {
 	contact := o.putStationBeneathSatellite()
 	o.expect("keys new . --charter accord.yaml --nation Aldmark --satellites all", "")
 	o.expect("charter sign accord.yaml --key nation-0.key", "")
-	o.expect("satellite found --satellite 0 --data disk0/satellite-0", "Founded")
 	process := o.start("boreal-satellite@", 0).Process
-	// A launch takes no segment that was written before it, and no window within a leeway of it.
 	launchtest.Await(t, time.Minute, func(context.Context) error {
 		if log, _ := os.ReadFile(satellite.LogPath(o.dir, 0)); len(log) == 0 {
 			return errors.New("the satellite has not booted")
 		}
 		return nil
 	})
-	soonest := time.Now().Unix() + 1 + msg.LeastLeewayS
 
 	// A busy machine can miss a window, so orders go up until one has started.
 	var running onboard.Entry
 	for serial := uint64(1); running.Event != onboard.Executed; serial++ {
-		command := &msg.Command{Order: serial, Mandate: 1, Start: max(soonest, time.Now().Unix()+2), DurationS: 600}
+		command := &msg.Command{Order: serial, Mandate: 1, Start: time.Now().Unix() + 2, DurationS: 600}
 		running = o.uplinkUntilLogged(contact, command, onboard.Executed, onboard.Expired, onboard.Refused)
 	}
 	o.must(process.Signal(syscall.SIGSTOP))
@@ -118,7 +115,13 @@ func (o *operator) uplinkUntilLogged(contact *msg.Contact, command *msg.Command,
 			return nil
 		}
 		if !linked.Swap(true) {
-			segment := msg.Accord(c.Fingerprint()).Sign(nationKey, &msg.Segment{Mandate: 1, Written: time.Now().Unix(), Commands: []*msg.Command{command}})
+			var booted onboard.Entry
+			log, _ := os.ReadFile(satellite.LogPath(o.dir, 0))
+			first, _, _ := strings.Cut(string(log), "\n")
+			o.must(json.Unmarshal([]byte(first), &booted))
+			segment := msg.Accord(c.Fingerprint()).Sign(nationKey, &msg.Segment{
+				Mandate: 1, Boot: booted.Boot, Written: time.Now().Unix(), EarlierBootsTo: booted.At, Commands: []*msg.Command{command},
+			})
 			go func() { _ = uplink(ctx, conn, contact, segment); linked.Store(false) }() // a link that breaks is made again
 		}
 		return errors.New("the satellite has logged nothing of that")

@@ -77,6 +77,9 @@ func (n *Node) Status() Status {
 	if err == nil && n.time.tell().Now == 0 {
 		err = errNoTime
 	}
+	if err == nil && n.config.CheckOut && !n.checkedOut.Load() {
+		err = errCheckingOut
+	}
 	if err != nil && s.Ready {
 		s.Ready, s.Waiting = false, err.Error()
 	}

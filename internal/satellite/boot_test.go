@@ -98,7 +98,7 @@ func TestASatelliteRemembersNothingOfAnotherAccord(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer again.disk.Close()
-	if report := lastReport(t, again, (*onboard.Computer).Hail); report.HighestOrder != 0 || len(report.Receipts) > 0 || report.Boot == onboard.Launch {
+	if report := lastReport(t, again, (*onboard.Computer).Hail); report.HighestOrder != 0 || len(report.Receipts) > 0 || report.Boot == 0 {
 		t.Errorf("the new Accord is told %v", report)
 	}
 	if kept, _ := filepath.Glob(statePath(config.DataDir, 0) + ".accord-*"); len(kept) != 1 {

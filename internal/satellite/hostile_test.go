@@ -26,12 +26,13 @@ func standingStill(t *testing.T) (*Satellite, *charter.Keyring) {
 	}
 	s, err := Open(Config{
 		Charter: c, Key: keys.Satellites[0], Clock: clock.Fixed(clock.Setting{Mission: c.Start}),
-		DataDir: founded(t), LogDir: t.TempDir(),
+		DataDir: t.TempDir(), LogDir: t.TempDir(),
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { s.disk.Close() })
+	checkOut(t, s, keys, s.runDue)
 	return s, keys
 }
 
@@ -78,11 +79,8 @@ func TestAPartnersRefusalsDoNotStayInTheLogForEver(t *testing.T) {
 	}
 	signed := signedBy(s, keys, flood)
 	refuse := func(signed *msg.Signed) {
-		var err error
-		if s.computer, _, err = onboard.Boot(onboard.Config{Charter: s.config.Charter, Key: keys.Satellites[0]}, onboard.Launch, s.clock.Now(), nil); err == nil {
-			_, err = s.step(load(signed))
-		}
-		if err != nil {
+		checkOut(t, s, keys, nil)
+		if _, err := s.step(load(signed)); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -127,16 +125,12 @@ func TestWindowsOpenOnTimeWhileASegmentIsChecked(t *testing.T) {
 	hostile := &msg.Segment{Nation: 1, Deeds: slices.Repeat([]*msg.Signed{{Body: []byte{1}}}, 1000)}
 
 	steps := int64(0)
-	config := onboard.Config{Charter: c, Key: keys.Satellites[0], Meanwhile: func() {
+	checkOut(t, s, keys, func() {
 		if steps++; steps%100 == 0 {
 			s.config.Clock.Set(clock.Setting{Mission: time.Unix(honest.Commands[0].Start+steps/100-1, 0)})
 		}
 		s.runDue()
-	}}
-	var err error
-	if s.computer, _, err = onboard.Boot(config, onboard.Launch, start, nil); err != nil {
-		t.Fatal(err)
-	}
+	})
 	if _, err := s.step(load(signedBy(s, keys, honest)), load(signedBy(s, keys, hostile))); err != nil {
 		t.Fatal(err)
 	}

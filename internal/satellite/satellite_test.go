@@ -11,6 +11,7 @@ import (
 
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/rules/onboard"
+	"accord.example/boreal/internal/rules/onboard/onboardtest"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -24,12 +25,24 @@ func launch(t *testing.T) (*Satellite, *charter.Keyring) {
 	}
 	s, err := Open(Config{
 		Charter: c, Key: keys.Satellites[0], Clock: clock.Fixed(clock.Setting{Mission: c.Start}),
-		DataDir: founded(t), LogDir: t.TempDir(),
+		DataDir: t.TempDir(), LogDir: t.TempDir(),
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
+	checkOut(t, s, keys, s.runDue)
 	return s, keys
+}
+
+// checkOut gives the satellite a boot 0 that has heard every nation.
+func checkOut(t *testing.T, s *Satellite, keys *charter.Keyring, meanwhile func()) {
+	var err error
+	if s.computer, _, err = onboard.Boot(onboard.Config{Charter: s.config.Charter, Key: s.config.Key, Meanwhile: meanwhile}, 0, s.clock.Now(), nil); err != nil {
+		t.Fatal(err)
+	}
+	for _, segment := range onboardtest.Greetings(s.config.Charter, keys, 0, 0, s.clock.Now()) {
+		s.computer.Receive(onboard.Moment{Now: s.clock.Now()}, segment)
+	}
 }
 
 // expectSafeMode checks that all three nations are hailed, as only a new boot does.
@@ -40,7 +53,7 @@ func expectSafeMode(t *testing.T, reports []onboard.Report) {
 	}
 	for _, signed := range reports {
 		report := new(msg.Report)
-		if err := report.UnmarshalVT(signed.Signed.Body); err != nil || report.Boot == onboard.Launch || len(report.Receipts) > 0 {
+		if err := report.UnmarshalVT(signed.Signed.Body); err != nil || report.Boot == 0 || len(report.Receipts) > 0 {
 			t.Errorf("the satellite says %v (%v)", report, err)
 		}
 	}
@@ -78,7 +91,7 @@ func TestAFailingDiskConfirmsNothingAndThenReboots(t *testing.T) {
 	expectSafeMode(t, reports)
 }
 
-func TestFoundIsIgnoredOnADiskThatHasFlown(t *testing.T) {
+func TestASatelliteThatKeptItsDiskStartsInSafeMode(t *testing.T) {
 	first, _ := launch(t)
 	if err := first.disk.Close(); err != nil {
 		t.Fatal(err)

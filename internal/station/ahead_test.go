@@ -6,7 +6,6 @@ import (
 	"google.golang.org/grpc"
 
 	"accord.example/boreal/internal/platform/clock"
-	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/wire"
 )
 
@@ -16,7 +15,7 @@ func TestAStationThatStartedAheadStillFliesTheContactsOnItsDisk(t *testing.T) {
 	stop := r.startStation(r.clock)
 	host := r.attach(0, nil)
 	host.schedule()
-	host.book(r.segment(0, onboard.Launch, nil))
+	host.book(r.segment(0, r.boot, nil))
 	stop()
 
 	wrong := r.clock.Setting()

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/station"
 	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/msg"
@@ -48,7 +47,7 @@ func TestOwnersThatFloodAStationDelayNobodysSealing(t *testing.T) {
 		return &wire.Booking{Satellite: r.contact.Satellite, ContactStart: r.contact.Start, Version: uint64(i), Segment: large}
 	})
 	r.await("the floods to build up", false, func() bool { return many.Load() > 20_000 && huge.Load() > 50 })
-	honest.book(r.segment(0, onboard.Launch, honest.commands))
+	honest.book(r.segment(0, r.boot, honest.commands))
 
 	cutoff := time.Now()
 	r.setTime(r.contact.Start - r.charter.CutoffS)

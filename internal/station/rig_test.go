@@ -21,6 +21,7 @@ import (
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/platform/socket"
 	"accord.example/boreal/internal/rules/onboard"
+	"accord.example/boreal/internal/rules/onboard/onboardtest"
 	"accord.example/boreal/internal/satellite"
 	"accord.example/boreal/internal/station"
 	"accord.example/boreal/internal/wire"
@@ -42,6 +43,7 @@ type rig struct {
 	clock   *clock.Clock
 	contact *msg.Contact
 	dir     string
+	boot    uint64 // the satellite's first
 	network socket.Network
 }
 
@@ -122,17 +124,26 @@ func (r *rig) startStation(own *clock.Clock) (stop func()) {
 
 func (r *rig) satelliteDir() string { return filepath.Join(r.dir, "satellite") }
 
-func (r *rig) startSatellite(found bool) (stop func()) {
-	if found {
-		if err := satellite.Found(r.satelliteDir(), int(r.contact.Satellite)); err != nil {
-			r.t.Fatal(err)
-		}
+func (r *rig) startSatellite(checkOut bool) (stop func()) {
+	if checkOut { // on the pad
+		defer r.setTime(r.clock.Now())
+		r.setTime(r.charter.Start.Unix())
+		defer r.checkOut()
 	}
 	s := must(satellite.Open(satellite.Config{
 		Charter: r.charter, Satellite: int(r.contact.Satellite), Key: r.keys.Satellites[r.contact.Satellite],
 		Clock: r.clock, DataDir: r.satelliteDir(), LogDir: r.dir,
 	}))
 	return r.run(s.Run, must(s.Listen()))
+}
+
+// checkOut has every nation answer the satellite's first boot.
+func (r *rig) checkOut() {
+	r.boot = r.onBoard(onboard.Booted)[0].Boot
+	pad := wire.NewPadClient(r.dial(wire.Identity{Role: wire.Replica}, r.keys.Replicas[0][0], r.satelliteID()))
+	for _, segment := range onboardtest.Greetings(r.charter, r.keys, int(r.contact.Satellite), r.boot, r.clock.Now()) {
+		must(pad.CheckOut(r.t.Context(), segment, grpc.WaitForReady(true)))
+	}
 }
 
 func (r *rig) dial(from wire.Identity, key ed25519.PrivateKey, to wire.Identity) *grpc.ClientConn {

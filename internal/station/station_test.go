@@ -34,7 +34,7 @@ func TestABurstGoesUpAtTheBitRateWithItsTargetsHidden(t *testing.T) {
 	r.startStation(r.clock)
 	r.startSatellite(true)
 	o := r.attach(0, r.commands(0, 1000))
-	segment := r.segment(0, onboard.Launch, o.commands)
+	segment := r.segment(0, r.boot, o.commands)
 	point := &msg.Point{LonDeg: 25.123456, LatDeg: 71.654321}
 	segment.Targets = must(msg.SealTargets(r.charter.Satellites[r.contact.Satellite].SealKey, segment,
 		&msg.Targets{Targets: []*msg.Target{{Order: 1, Point: point}}}))
@@ -71,8 +71,8 @@ func TestAStationThatRestartsKeepsAnAbsentOwnersBooking(t *testing.T) {
 	r.startSatellite(true)
 	host, guest := r.attach(0, nil), r.attach(1, r.commands(1, 1))
 	host.schedule()
-	host.book(r.segment(0, onboard.Launch, nil))
-	guest.book(r.segment(1, onboard.Launch, guest.commands))
+	host.book(r.segment(0, r.boot, nil))
+	guest.book(r.segment(1, r.boot, guest.commands))
 	stop()
 
 	r.setTime(r.contact.Start + 30)
@@ -94,7 +94,7 @@ func TestSafeModeEndsWithinTheContactInWhichTheSatelliteRestarts(t *testing.T) {
 			o := r.attach(0, r.commands(0, 1))
 			r.attach(2, nil)
 			o.schedule()
-			o.book(r.segment(0, onboard.Launch, o.commands))
+			o.book(r.segment(0, r.boot, o.commands))
 			r.setTime(r.contact.Start)
 			r.await("the receipt", true, func() bool { return o.told(msg.State_ON_BOARD, 1) })
 
@@ -103,8 +103,8 @@ func TestSafeModeEndsWithinTheContactInWhichTheSatelliteRestarts(t *testing.T) {
 				t.Fatal(err)
 			}
 			r.startSatellite(false)
-			r.await("safe mode to end", true, func() bool { return len(r.onBoard(onboard.OwnerResumed)) == 2 })
-			if ran := r.expectToRun(o.commands[0]); ran.Boot == onboard.Launch {
+			r.await("safe mode to end", true, func() bool { return len(r.onBoard(onboard.OwnerResumed)) == 3+2 })
+			if ran := r.expectToRun(o.commands[0]); ran.Boot == r.boot {
 				t.Error("the satellite took no new boot id")
 			}
 		})
@@ -132,10 +132,10 @@ func TestAStationThatWasFarBehindAsksAgainForWhatItTurnedDown(t *testing.T) {
 	wrong.SkewS = -365 * 24 * 3600
 	r.startStation(clock.Fixed(wrong))
 	first := r.attach(1, nil)
-	booking := &wire.Booking{Satellite: r.contact.Satellite, ContactStart: r.contact.Start, Version: 1, Segment: first.sign(r.segment(1, onboard.Launch, nil))}
+	booking := &wire.Booking{Satellite: r.contact.Satellite, ContactStart: r.contact.Start, Version: 1, Segment: first.sign(r.segment(1, r.boot, nil))}
 	first.send(&wire.ToStation{About: &wire.ToStation_Booking{Booking: booking}})
 	// A line's messages are taken in turn, and this one is for a time that the station believes in.
-	near := &wire.Booking{Satellite: r.contact.Satellite, ContactStart: r.contact.Start + int64(wrong.SkewS), Version: 1, Segment: first.sign(r.segment(1, onboard.Launch, r.commands(1, 1)))}
+	near := &wire.Booking{Satellite: r.contact.Satellite, ContactStart: r.contact.Start + int64(wrong.SkewS), Version: 1, Segment: first.sign(r.segment(1, r.boot, r.commands(1, 1)))}
 	first.send(&wire.ToStation{About: &wire.ToStation_Booking{Booking: near}})
 	r.await("the station to save a booking", false, func() bool { return bytes.Contains(r.stationDisk(), near.Segment.Signature) })
 
@@ -150,7 +150,7 @@ func TestOnlyItsOwnNationSchedulesAStation(t *testing.T) {
 	r.startStation(r.clock)
 	guest := r.attach(1, nil)
 	guest.schedule()
-	guest.book(r.segment(1, onboard.Launch, nil))
+	guest.book(r.segment(1, r.boot, nil))
 	if bytes.Contains(r.stationDisk(), []byte("contact/")) {
 		t.Error("the station took a partner's timetable")
 	}
@@ -197,7 +197,7 @@ func TestAStationCanNeitherForgeNorHurry(t *testing.T) {
 	r := newRig(t)
 	r.startSatellite(true)
 	r.setTime(r.contact.Start)
-	segment := r.segment(0, onboard.Launch, r.commands(0, 1000))
+	segment := r.segment(0, r.boot, r.commands(0, 1000))
 	genuine := r.accord.Sign(r.keys.Nations[0], segment)
 	segment.Commands[0].Cancel = true
 	altered := &msg.Signed{Body: msg.Encode(segment), Signature: genuine.Signature}
@@ -234,7 +234,7 @@ func TestEveryShareOfAFullContactGoesUp(t *testing.T) {
 			o.schedule()
 		}
 		// The padding stands for a share's worth of deeds. Nation 2's segment is the longest.
-		segment := r.segment(nation, onboard.Launch, o.commands)
+		segment := r.segment(nation, r.boot, o.commands)
 		segment.Deeds = []*msg.Signed{{Body: make([]byte, share-300+50*nation)}}
 		if signed := o.sign(segment); signed.WireBytes() > share {
 			t.Fatalf("%d bytes are more than the share", signed.WireBytes())

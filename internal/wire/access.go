@@ -11,6 +11,7 @@ const (
 	partnerToReplica
 	replicaToStation
 	stationToSatellite
+	replicaToSatellite
 	relations
 )
 
@@ -25,6 +26,8 @@ func relationOf(caller, server Identity) relation {
 		return replicaToStation
 	case [2]Role{Station, Satellite}:
 		return stationToSatellite
+	case [2]Role{Replica, Satellite}:
+		return replicaToSatellite
 	}
 	return unrelated
 }
@@ -61,6 +64,7 @@ var accesses = [relations]access{
 		requestBytes: 512 << 10, answerBytes: MaxAnswerBytes},
 	replicaToStation: {services: []string{Station_ServiceDesc.ServiceName}, patient: true, connections: maxConnectionsPerCaller, calls: 8,
 		requestBytes: segmentBytes, answerBytes: MaxAnswerBytes},
+	replicaToSatellite: {services: []string{Pad_ServiceDesc.ServiceName}, connections: 4, calls: 2, requestBytes: 1 << 10, answerBytes: 64 << 10},
 	stationToSatellite: {services: []string{Satellite_ServiceDesc.ServiceName}, connections: maxConnectionsPerCaller, calls: 8,
 		requestBytes: segmentBytes, answerBytes: MaxAnswerBytes},
 }

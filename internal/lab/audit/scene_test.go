@@ -38,7 +38,10 @@ func newScene(t testing.TB) *scene {
 		BeganUnixMs: 1e12, Began: began, Speed: 60, RoundTrip: 80 * time.Millisecond, ScoreTo: 100 * sec, Ended: 100 * sec, Read: 101 * sec,
 	}}}
 	for satellite := range c.Satellites {
-		sc.log(satellite, 0, onboard.Entry{Event: onboard.Booted, Disk: "launch"})
+		sc.log(satellite, 0, onboard.Entry{Event: onboard.Booted, Disk: "empty", Boot: 99})
+		for nation := range c.Nations {
+			sc.log(satellite, 0, onboard.Entry{Event: onboard.OwnerResumed, Nation: nation, Boot: 99})
+		}
 		for i := range int64(18) {
 			start := began + 500 + 400*i
 			sc.Contacts = append(sc.Contacts, record.Contact{Station: int(i % 3), Satellite: satellite, Start: start, End: start + 300})

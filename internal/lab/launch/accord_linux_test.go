@@ -22,7 +22,7 @@ func TestStopAndResume(t *testing.T) {
 	config := Config{Dir: t.TempDir(), Size: small, Speed: 3600}
 	first := startTrial(t, config)
 	start := first.Charter.Start.Unix()
-	if s := first.look(Satellite(0), "a"); !s.Found || s.Now != start || first.Resumed {
+	if s := first.look(Satellite(0), "a"); s.Found || s.Now != start || first.Resumed {
 		t.Errorf("before Run, a new satellite shows %+v", s)
 	}
 	if _, err := first.Accord.Run(); err != nil {

@@ -83,6 +83,9 @@ func (a *Accord) nodeArgs(nation, replica int) []string {
 		"--key", f.replicaKey(nation, replica), "--nation-key", f.nationKey(nation), "--mandate-keys", f.mandateKeys(nation),
 		"--admin-token-file", f.token(nation), "--proxy", a.network.Proxy(nation),
 	}
+	if !a.Resumed {
+		args = append(args, "--check-out")
+	}
 	timeout := a.config.ElectionTimeout
 	if timeout == 0 && a.crowded() {
 		// A healthy leader can wait a second for its turn on a core, and an

@@ -136,14 +136,8 @@ func (p *process) spawn() error {
 	if err != nil {
 		return err
 	}
-	if p.unfounded && p.id().Role != wire.Station {
-		founding := []string{p.args[0], "found", "--data", p.dataDir}
-		if p.id().Role == wire.Satellite {
-			for _, id := range p.hosted {
-				founding = append(founding, "--satellite", strconv.Itoa(id.Index))
-			}
-		}
-		if out, err := exec.Command(p.accord.config.Binary, founding...).CombinedOutput(); err != nil {
+	if p.unfounded && p.id().Role == wire.Replica {
+		if out, err := exec.Command(p.accord.config.Binary, "node", "found", "--data", p.dataDir).CombinedOutput(); err != nil {
 			return fmt.Errorf("founding it: %w: %s", err, out)
 		}
 	}

@@ -36,7 +36,7 @@ func (n *nation) checkDelivered(o *ledger.Order) {
 			case f.Do == record.Skew && slices.Contains(f.Satellites, satellite):
 				// A leap ends what is on board, however far off its window.
 				return f.From <= max(ended, to)+margin && (f.To >= from || n.endedDuring(f, o))
-			case n.marked && len(n.nations) == 2 && f.Do == record.Rollback && len(f.Nations) > 0 && n.restarted(satellite, to):
+			case n.marked && len(n.nations) == 2 && f.Do == record.Rollback && len(f.Nations) > 0:
 				return f.From <= to // the restored nation is down for good, and the other alone is no majority to end safe mode
 			case f.To < from:
 				return false
@@ -64,13 +64,6 @@ func (n *nation) endedOnBoardForItsMandate(o *ledger.Order) bool {
 		return slices.ContainsFunc(n.record.Votes, func(v record.Vote) bool {
 			return v.Nation == n.index && (v.Revokes || v.Mandate > o.Mandate)
 		})
-	})
-}
-
-// restarted reports whether a satellite has booted since its launch, by some time.
-func (w *world) restarted(satellite int, by time.Duration) bool {
-	return slices.ContainsFunc(w.record.SatelliteLog, func(e onboard.Entry) bool {
-		return e.Satellite == satellite && e.Event == onboard.Booted && e.Boot != onboard.Launch && w.record.Run.Logged(e.WallMs, e.At) <= by
 	})
 }
 

@@ -78,7 +78,7 @@ var bugs = []bug{{
 	foundBy: []string{"one_chain"},
 }, {
 	name: "no safe mode", file: "onboard/command.go",
-	old: "c.boot != Launch && o.Start <= max(c.bootedAt, sender.earlierBootsTo)", new: "false",
+	old: "o.Start <= max(c.bootedAt, sender.earlierBootsTo)", new: "false",
 	foundBy: []string{"endings_are_true", "runs_once"},
 }, {
 	name: "a frozen satellite's late run is plainly executed", file: "ledger/timing.go",
@@ -138,7 +138,7 @@ func TestPlantedBugsAreFound(t *testing.T) {
 
 // plant writes the changed file, and returns the path of its overlay.
 func (b bug) plant(t *testing.T) string {
-	original, err := filepath.Abs(filepath.Join("..", "..", b.file))
+	original, err := filepath.Abs(filepath.Join("..", "..", "rules", b.file))
 	must(err)
 	source, err := os.ReadFile(original)
 	must(err)

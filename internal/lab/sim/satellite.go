@@ -45,7 +45,7 @@ type loading struct {
 func (w *world) launch(config onboard.Config) *satellite {
 	s := &satellite{process: process{world: w, index: config.Satellite}, config: config, disk: onboard.Disk{}, loaded: map[loading]bool{}}
 	s.votedAgainst = map[int]bool{}
-	s.start(onboard.Launch)
+	s.start(2) // later boots are odd
 	w.every(beat, s.whileUp(s.advance))
 	return s
 }
@@ -54,9 +54,9 @@ func (s *satellite) start(boot uint64) {
 	computer, out, err := onboard.Boot(s.config, boot, s.clock(), maps.Clone(s.disk))
 	must(err)
 	s.down, s.boot, s.bootSkewS, s.computer = false, boot, s.skewS, computer
-	s.knownAtBoot = nil
-	for _, n := range s.nations {
-		s.knownAtBoot = append(s.knownAtBoot, n.twin.Mandates().Rulings(s.index))
+	s.knownAtBoot = make([][]*escrow.Ruling, len(s.charter.Nations))
+	for i, n := range s.nations {
+		s.knownAtBoot[i] = n.twin.Mandates().Rulings(s.index)
 	}
 	s.carryOut(out)
 }
@@ -114,7 +114,7 @@ func (s *satellite) checkRulingsAreBack(signed *msg.Signed) {
 	for _, vote := range segment.OpenVotes {
 		s.votedAgainst[int(vote.Nation)] = true
 	}
-	if s.boot == onboard.Launch || segment.Boot != s.boot || len(s.knownAtBoot[nation]) == 0 {
+	if segment.Boot != s.boot || len(s.knownAtBoot[nation]) == 0 {
 		return
 	}
 	saved := bytes.Join(slices.Collect(maps.Values(s.disk)), nil)
@@ -145,7 +145,7 @@ func (s *satellite) tryStaleCommand(applied onboard.Entry) {
 			Epochs: []*msg.Stretch{{LengthS: seconds.LengthS, Epoch: seconds.Epoch - 1}},
 		}},
 	})
-	double, _, err := onboard.Boot(s.config, onboard.Launch, s.clock(), maps.Clone(s.disk))
+	double, _, err := onboard.Boot(s.config, 0, s.clock(), maps.Clone(s.disk))
 	must(err)
 	for _, entry := range double.Receive(onboard.Moment{Now: s.clock()}, segment).Log {
 		if entry.Event == onboard.Loaded {

@@ -84,7 +84,7 @@ func TestEveryOrderRunsOnceOrExpiresThroughKills(t *testing.T) {
 	stop()
 	tr.awaitOrder(0, "reloaded", client.Executed, "")
 	tr.awaitLogged(0, onboard.Executed, func(e onboard.Entry) bool {
-		return e.Boot != onboard.Launch && e.Nation == 0 && e.Command.Order == reloaded.Serial
+		return e.Boot != tr.logged(e.Satellite, onboard.Booted)[0].Boot && e.Nation == 0 && e.Command.Order == reloaded.Serial
 	})
 
 	granted, ran := tr.judge()

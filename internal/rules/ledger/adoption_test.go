@@ -91,6 +91,8 @@ func TestASegmentUnderTheOldKeyEndsNoOrderAndGetsAReply(t *testing.T) {
 
 func TestTheOldKeyLoadsNothingOnceTheSatelliteHasTheGrant(t *testing.T) {
 	w := newWorld(t)
+	w.reboot(w.disk)
+	w.passes(0, 1, 2) // so that the ledger knows when the satellite booted
 	runs, o := w.runs(), w.orderIn(1)
 	w.tick(0)
 	stale := w.sign(0, w.nations[0].Draft(0, w.contact()))

@@ -9,9 +9,6 @@ import "accord.example/boreal/internal/world/msg"
 // restart. More time may have passed than their clocks show, and then the satellites have a lead. No
 // clock on the ground can tell, so each boot reports its own. If it dies before it has, it may have run
 // any order that was sealed, and no later boot runs those.
-//
-// A launch counts on from its own clock, so it has a lead over a nation that is founded behind. The same
-// rule therefore holds until a majority of the nations has once borne out the nation's time.
 
 // foundingS allows for replicas that each begin to count as they start.
 const foundingS = 600
@@ -24,7 +21,6 @@ func (l *Ledger) noteGap(countedFrom int64) {
 	}
 	t.AloneSinceGap = true
 	if t.CountedFrom = countedFrom; t.Now == 0 || t.Gap == 0 && t.Orders == 0 && countedFrom < was+foundingS {
-		t.FoundedAlone = true
 		return
 	}
 	t.Gap = max(t.Gap+1, uint64(countedFrom)) // a mere count would be used again by a restored ledger
@@ -48,7 +44,7 @@ func (l *Ledger) noteLead(ln *lane, report *msg.Report) {
 
 // allowForGaps notes how far the lane's boot can have got, now that the next has been up for so long.
 func (l *Ledger) allowForGaps(ln *lane, uptimeS int64) {
-	if t := l.totals; ln.Gap != t.Gap || t.Gap == 0 && t.FoundedAlone {
+	if ln.Gap != l.totals.Gap {
 		ln.GapTo = max(ln.GapTo, l.sentTo(ln))
 	} else if ln.LeadS > 0 {
 		ln.GapTo = max(ln.GapTo, min(l.sentTo(ln), l.latest()-uptimeS+ln.LeadS+l.earlyByS(ln)))
@@ -64,4 +60,12 @@ func (l *Ledger) sentTo(ln *lane) int64 {
 		}
 	}
 	return l.Now() // orders that were given up have no booking
+}
+
+// doubtLaunches migrates a ledger of version 40. A satellite's first boot then counted on from its own
+// clock, so it may have a lead over a nation whose time no majority has borne out, as after a gap.
+func doubtLaunches(l *Ledger) {
+	if t := l.totals; t.FoundedAlone {
+		t.FoundedAlone, t.Gap = false, max(t.Gap, 1)
+	}
 }

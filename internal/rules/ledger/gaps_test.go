@@ -81,9 +81,9 @@ func TestAGapDoesNotDateABootEarlier(t *testing.T) {
 	}
 }
 
-// The launch runs the order by its own clock. A nation that partners have borne out need not fear that.
-func TestOnlyANationThatWasFoundedAloneDoubtsALaunch(t *testing.T) {
-	for behindS, want := range map[int64]msg.State{900: msg.State_EXPIRED, 0: msg.State_EXECUTED} {
+// The first boot has its clock right, but goes by what the nation has vouched for.
+func TestNothingRunsTwiceForANationThatWasFoundedBehind(t *testing.T) {
+	for _, behindS := range []int64{900, 0} {
 		w := newWorld(t)
 		logged := w.logged(0)
 		w.wait(w.now + hourS + behindS)
@@ -91,14 +91,15 @@ func TestOnlyANationThatWasFoundedAloneDoubtsALaunch(t *testing.T) {
 		w.nations[0].leadS, w.nations[0].alone = -behindS, behindS != 0
 		w.commit(0, &ledger.Batch{Now: w.now - behindS, CountedFrom: w.now - behindS - 1, Alone: true})
 		w.commit(0, &ledger.Batch{Now: w.now - behindS, CountedFrom: w.now - behindS, Alone: true}) // from a sibling
-		w.tick(0)
+		w.reboot(onboard.Disk{})
+		w.passes(0, 1, 2)
 		o := w.order(0, &ledger.Request{NotBefore: w.now + 1800, DurationS: 1})
 		w.tick(0)
 		w.uplink(0, w.sign(0, w.nations[0].Draft(0, w.contact())))
 		w.wait(o.Start - 600 + behindS) // ten minutes before the window, by the nation's time
 		w.wipe()
 		w.wait(w.now + 2*hourS)
-		if w.pass(0); logged[onboard.Executed] != 1 || w.orders(0)[0].State != want {
+		if w.pass(0); logged[onboard.Executed] != 1 || w.orders(0)[0].State != msg.State_EXECUTED {
 			t.Errorf("%d s behind, the satellite logged %v, and the order is %v", behindS, logged, w.orders(0)[0])
 		}
 	}

@@ -90,7 +90,7 @@ func TestARestoredNationDoesNotBelieveARefusalThatALaterBootMayHaveUndone(t *tes
 	o := w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 5})
 	w.pass(0)
 	w.restoreMarked(0, w.nations[0].store)
-	w.downlink(0, &msg.Report{Boot: onboard.Launch, Receipts: []*msg.Receipt{{
+	w.downlink(0, &msg.Report{Receipts: []*msg.Receipt{{
 		Order: o.Serial, Mandate: o.Mandate, Start: o.Start, AheadS: o.Start - w.start, State: msg.State_EXPIRED, Reason: msg.Reason_BATTERY_LOW,
 	}}})
 	if o := w.orders(0)[0]; o.Reason != msg.Reason_NO_RECORD {

@@ -37,11 +37,10 @@ func (l *Ledger) widenLeeways(noticeS int64) {
 // narrowLeeway gives the present notice to a boot that is about to be taken up, and notes how far the last
 // one can have got with more.
 //
-// A launch gets the widest that there has been, since it judges earlier boots by its own leeway. So does
-// any boot of a ledger that may be an old copy, which can't know what it has sent.
+// The widest that there has been goes to any boot of a ledger that may be an old copy, which can't know what it has sent.
 func (l *Ledger) narrowLeeway(ln *lane, report *msg.Report) {
 	switch t := l.totals; {
-	case report.Boot == 0 || l.halted() || t.VouchedAt != 0 || t.OverruledUntil != 0:
+	case l.halted() || t.VouchedAt != 0 || t.OverruledUntil != 0:
 		ln.LeewayS = 0
 	case t.NoticeS < l.leewayS(ln):
 		ln.GapTo = max(ln.GapTo, l.ranTo(ln, l.latest()-report.UptimeS))

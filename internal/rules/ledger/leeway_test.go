@@ -90,7 +90,7 @@ func TestNothingRunsTwiceAfterTheNoticeFalls(t *testing.T) {
 	for name, then := range map[string]func(*world){
 		"one restart":     func(*world) {},
 		"two restarts":    func(w *world) { w.passes(0, 1); w.wipe() },
-		"a second launch": func(w *world) { w.passes(0); w.launchAgain() },
+		"an unheard boot": func(w *world) { w.passes(0); w.reboot(onboard.Disk{}) },
 		"an outage":       func(w *world) { w.passes(0); w.outage(100, 1); w.wipe() },
 		"a time set back": func(w *world) { w.passes(0); w.leap(0, 60); w.must(w.setTime(0)); w.wipe() },
 	} {

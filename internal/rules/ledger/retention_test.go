@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"accord.example/boreal/internal/rules/ledger"
-	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -132,7 +131,7 @@ func TestForgettingAnOrderFreesNoOtherOrdersID(t *testing.T) {
 	w.wait(w.now + 11*hourS)
 	first := submit()
 	receive := func(state msg.State, reason msg.Reason) {
-		w.downlink(0, &msg.Report{Boot: onboard.Launch, Receipts: []*msg.Receipt{{
+		w.downlink(0, &msg.Report{Receipts: []*msg.Receipt{{
 			Order: first.Serial, Mandate: first.Mandate, Start: first.Start, AheadS: first.Start - w.start, State: state, Reason: reason,
 		}}})
 		if o := w.archive(0).Order(first.Serial); o.GetState() != state {

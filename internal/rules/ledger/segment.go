@@ -262,7 +262,7 @@ func (l *Ledger) certificates(ln *lane, held [][]byte) (lacking []*msg.Certifica
 // carried without its knowing, and a satellite that has restarted may have lost the certificate.
 func (l *Ledger) votesToEnd(ln *lane) (votes []*msg.OpenVote) {
 	if ln.Boot == 0 {
-		return nil // it has never restarted
+		return nil // no boot has been heard of, so none will take this segment
 	}
 	for _, m := range l.mayHaveCarried() {
 		would, nation := escrow.Ruling{Motion: m.Motion}, int(m.Motion.Nation)

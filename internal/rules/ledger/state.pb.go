@@ -61,8 +61,8 @@ type Totals struct {
 	KeptFromHour   int64                  `protobuf:"varint,53,opt,name=kept_from_hour,json=keptFromHour,proto3" json:"kept_from_hour,omitempty"`     // deeds for earlier hours are forgotten
 	CountedFrom    int64                  `protobuf:"varint,54,opt,name=counted_from,json=countedFrom,proto3" json:"counted_from,omitempty"`          // the latest that any batch of this era has said
 	Gap            uint64                 `protobuf:"varint,55,opt,name=gap,proto3" json:"gap,omitempty"`                                             // names the last gap in the time, if any; see gaps.go
-	FoundedAlone   bool                   `protobuf:"varint,56,opt,name=founded_alone,json=foundedAlone,proto3" json:"founded_alone,omitempty"`       // no majority of the nations has yet borne out the time of its founding
-	AloneSinceGap  bool                   `protobuf:"varint,104,opt,name=alone_since_gap,json=aloneSinceGap,proto3" json:"alone_since_gap,omitempty"` // nor its time since the last gap, or since its founding
+	FoundedAlone   bool                   `protobuf:"varint,56,opt,name=founded_alone,json=foundedAlone,proto3" json:"founded_alone,omitempty"`       // only in version 40; see doubtLaunches
+	AloneSinceGap  bool                   `protobuf:"varint,104,opt,name=alone_since_gap,json=aloneSinceGap,proto3" json:"alone_since_gap,omitempty"` // no majority of the nations has borne out its time since the last gap, or since its founding
 	SaysHad        []uint32               `protobuf:"varint,77,rep,packed,name=says_had,json=saysHad,proto3" json:"says_had,omitempty"`               // see Says
 	SaysOverruled  bool                   `protobuf:"varint,78,opt,name=says_overruled,json=saysOverruled,proto3" json:"says_overruled,omitempty"`
 	VoiceShown     []byte                 `protobuf:"bytes,109,opt,name=voice_shown,json=voiceShown,proto3" json:"voice_shown,omitempty"`         // the last voice for which both logs were given an entry

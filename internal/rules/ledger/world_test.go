@@ -15,6 +15,7 @@ import (
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/onboard"
+	"accord.example/boreal/internal/rules/onboard/onboardtest"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -94,7 +95,10 @@ func newWorldOf(t failer, c *charter.Charter, keys *charter.Keyring) *world {
 		w.restore(n, store.NewMemory())
 		w.tick(n)
 	}
-	w.boot(onboard.Launch)
+	w.boot(0) // which a new ledger's segments name
+	for _, segment := range onboardtest.Greetings(c, keys, 0, 0, w.now) {
+		w.record(w.satellite.Receive(w.moment(w.now), segment))
+	}
 	return w
 }
 

@@ -10,7 +10,7 @@ import (
 func TestEndlessRefusalsUseUpOnlyTheirOwnersPartOfTheLog(t *testing.T) {
 	g := newGround(t)
 	now := g.charter.Start.Unix()
-	c, _ := g.boot(t, Launch, now, nil)
+	c, _ := g.checkedOut(t, now)
 	refused := func(nation int32, at int64, count int, from uint64) (lines int) {
 		owner := &c.owners[nation]
 		s := &msg.Segment{Nation: nation, Mandate: 1, ReceiptsThrough: owner.confirmed + uint64(len(owner.receipts))}
@@ -39,7 +39,7 @@ func TestEndlessRefusalsUseUpOnlyTheirOwnersPartOfTheLog(t *testing.T) {
 func TestASegmentIsCheckedForNoMoreSecondsThanThereAre(t *testing.T) {
 	g := newGround(t)
 	now := g.charter.Start.Unix()
-	c, _ := g.boot(t, Launch, now, nil)
+	c, _ := g.checkedOut(t, now)
 	s := &msg.Segment{Nation: 1, Mandate: 1}
 	for serial := range uint64(100) {
 		s.Commands = append(s.Commands, &msg.Command{Order: serial, Mandate: 1, Start: now + 100, DurationS: g.charter.HorizonS})

@@ -10,7 +10,7 @@ import (
 // The change of key comes up before the reinstatement that it awaits. Meanwhile the old key raises the generation.
 func TestAReinstatementAfterAChangeOfKeyFreesTheGeneration(t *testing.T) {
 	g := newGround(t)
-	c, _ := g.boot(t, Launch, g.start, nil)
+	c, _ := g.checkedOut(t, g.start)
 	old := g.charter.Nations[0].Key
 	change := &msg.Motion{
 		Kind: msg.Motion_GRANT, Mandate: 3, Key: g.key(0, 3).Public().(ed25519.PublicKey),

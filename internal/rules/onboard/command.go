@@ -224,10 +224,9 @@ func (c *Computer) wellFormed(o *order) bool {
 // mayHaveRun reports whether this command could have run, with its outcome since lost or
 // forgotten. The owner says how far earlier boots can have reached, because any boot's clock
 // may have been wrong. This boot's own start counts too, in case the owner's clock is the wrong
-// one. A launch has no such word, and allows for an earlier one that started a leeway early.
+// one.
 func (c *Computer) mayHaveRun(o *order, sender *lane) bool {
-	return o.Start <= c.laneOf(o).forgottenTo || c.beforeLaunch(o.Start-1-msg.LeastLeewayS-sender.leewayS) ||
-		c.boot != Launch && o.Start <= max(c.bootedAt, sender.earlierBootsTo)
+	return o.Start <= c.laneOf(o).forgottenTo || o.Start <= max(c.bootedAt, sender.earlierBootsTo)
 }
 
 func (c *Computer) checkArrival(o *order) msg.Reason {

@@ -39,10 +39,6 @@ import (
 	"accord.example/boreal/internal/world/msg"
 )
 
-// Launch is the boot id of a satellite's first ever start, the only one that
-// is not in safe mode. Every later start needs a fresh random id.
-const Launch = 0
-
 // Config says which satellite this is.
 type Config struct {
 	Charter   *charter.Charter
@@ -94,8 +90,6 @@ type Computer struct {
 	bootedAt int64
 	now      int64 // goes back only as keepTime allows
 	watch    watch
-	launch   vouch // for every owner; zero in any later boot
-	launchS  int64 // likewise, the time of the launch
 	// correctionS is how far the owners' times have put the clock forward; see steer.go.
 	correctionS int64
 	ownSetS     int64 // the last moment's SetS, before that correction
@@ -123,8 +117,8 @@ type Computer struct {
 	out Output // of the event under way
 }
 
-// Boot starts a satellite from what its earlier boots saved. It fails only if
-// the disk makes no sense, and the caller should then boot from an empty one.
+// Boot starts a satellite from what its earlier boots saved, in safe mode. No two boots may have
+// the same id. It fails only if the disk makes no sense, and the caller should then boot from an empty one.
 func Boot(config Config, boot uint64, now int64, disk Disk) (*Computer, Output, error) {
 	mandates := escrow.NewMandates(config.Charter)
 	c := &Computer{
@@ -138,18 +132,13 @@ func Boot(config Config, boot uint64, now int64, disk Disk) (*Computer, Output, 
 		return nil, Output{}, err
 	}
 	c.bootedAt = c.now
-	if boot == Launch {
-		c.vouchForLaunch()
-	}
 
 	found := "kept"
-	if boot == Launch {
-		found = "launch"
-	} else if len(disk) == 0 {
+	if len(disk) == 0 {
 		found = "empty"
 	}
 	c.log(Entry{Event: Booted, Disk: found})
-	c.saveJSON(hardwareKey, &c.hardware) // so that a disk is never empty after launch
+	c.saveJSON(hardwareKey, &c.hardware) // so that a disk is never empty after a boot
 	return c, c.flush(), nil
 }
 
@@ -179,6 +168,13 @@ func (c *Computer) Hail(m Moment) Output {
 			c.report(nation)
 		}
 	}
+	return c.flush()
+}
+
+// Report reports to one owner, whether or not there is news.
+func (c *Computer) Report(m Moment, nation int) Output {
+	c.advance(m)
+	c.report(nation)
 	return c.flush()
 }
 

@@ -25,7 +25,7 @@ const (
 // last boot whose disk was lost or rolled back.
 type Entry struct {
 	Satellite int    `json:"satellite"`
-	Boot      uint64 `json:"boot,string"` // 0 from launch until the first restart
+	Boot      uint64 `json:"boot,string"` // random
 	Event     Event  `json:"event"`
 	At        int64  `json:"at"`                // on-board mission time, in Unix seconds
 	WallMs    int64  `json:"wall_ms,omitempty"` // set by the process, not by the rules
@@ -37,7 +37,7 @@ type Entry struct {
 	Command *LoggedCommand `json:"command,omitempty"`
 	Deed    *LoggedDeed    `json:"deed,omitempty"`
 	Reason  string         `json:"reason,omitempty"` // a msg.Reason's word
-	Disk    string         `json:"disk,omitempty"`   // "launch", "kept" (though it may be old) or "empty"
+	Disk    string         `json:"disk,omitempty"`   // "kept" (though it may be old) or "empty"
 	Detail  string         `json:"detail,omitempty"`
 }
 

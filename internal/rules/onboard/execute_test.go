@@ -30,7 +30,7 @@ func TestHardwareLimits(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			g := newGround(t)
 			test.weaken(&g.charter.Satellites[0])
-			c, _ := g.boot(t, Launch, g.start, nil)
+			c, _ := g.checkedOut(t, g.start)
 			c.Receive(Moment{Now: g.start}, g.sign(&msg.Segment{Commands: []*msg.Command{g.command(1), g.command(2), g.command(3), g.command(600)}}))
 			var got []string
 			note := func(out Output) {
@@ -54,7 +54,7 @@ func TestHardwareLimits(t *testing.T) {
 
 func TestStateStopsGrowing(t *testing.T) {
 	g := newGround(t)
-	c, _ := g.boot(t, Launch, g.start, nil)
+	c, _ := g.checkedOut(t, g.start)
 	disk, sizes := Disk{}, []int{}
 	var through uint64
 	take := func(out Output) {
@@ -89,7 +89,7 @@ func BenchmarkAThousandCommands(b *testing.B) {
 	}
 	signed := g.sign(segment)
 	for b.Loop() {
-		c, _ := g.boot(b, Launch, g.start, nil)
+		c, _ := g.checkedOut(b, g.start)
 		if out := c.Receive(Moment{Now: g.start}, signed); c.waiting.Len() != 1000 {
 			b.Fatalf("%d were loaded: %v", c.waiting.Len(), out.Log[0])
 		}
@@ -100,7 +100,7 @@ func BenchmarkAThousandCommands(b *testing.B) {
 // A desk can book and cancel the same seconds again and again, and no ledger counts that.
 func TestConfirmedCancellationsMakeRoomAndStayCancelled(t *testing.T) {
 	g := newGround(t)
-	c, _ := g.boot(t, Launch, g.start, nil)
+	c, _ := g.checkedOut(t, g.start)
 	send := func(s *msg.Segment) Output { return c.Receive(Moment{Now: g.start}, g.sign(s)) }
 	const batch = maxOrders / 5
 	for first := uint64(0); first < maxOrders; first += batch {

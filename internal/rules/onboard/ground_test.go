@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/onboard/onboardtest"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -35,6 +36,15 @@ func (g *ground) boot(t testing.TB, id uint64, now int64, disk Disk) (*Computer,
 	c, out, err := Boot(g.config(), id, now, disk)
 	if err != nil {
 		t.Fatal(err)
+	}
+	return c, out
+}
+
+// checkedOut starts boot 0 on an empty disk, and has every owner give it the time.
+func (g *ground) checkedOut(t testing.TB, now int64) (*Computer, Output) {
+	c, out := g.boot(t, 0, now, nil)
+	for _, segment := range onboardtest.Greetings(g.charter, g.keys, 0, 0, now) {
+		c.Receive(Moment{Now: now}, segment)
 	}
 	return c, out
 }

@@ -30,7 +30,7 @@ func withstand(t *testing.T, g *ground, hostile *msg.Signed) {
 			}
 		}
 	}
-	c, out := g.boot(t, Launch, g.start, nil)
+	c, out := g.checkedOut(t, g.start)
 	take(out)
 	honest := g.sign(&msg.Segment{Commands: []*msg.Command{g.command(1), g.command(2), g.command(30)}})
 	for _, segment := range []*msg.Signed{hostile, honest, hostile} {
@@ -76,7 +76,7 @@ func FuzzSegment(f *testing.F) {
 
 func FuzzDisk(f *testing.F) {
 	g := newGround(f)
-	c, _ := g.boot(f, Launch, g.start, nil)
+	c, _ := g.checkedOut(f, g.start)
 	disk := c.Receive(Moment{Now: g.start}, g.sign(&msg.Segment{Commands: []*msg.Command{g.command(1)}})).Save
 	runUntil(c, g.start+700, func(out Output) { disk.Apply(out.Save) })
 	for key, value := range disk {
@@ -98,7 +98,7 @@ func FuzzDisk(f *testing.F) {
 
 func TestEmptyRecordsDoNotBlowUpInMemory(t *testing.T) {
 	g := newGround(t)
-	c, _ := g.boot(t, Launch, g.start, nil)
+	c, _ := g.checkedOut(t, g.start)
 	repeated := func(field protowire.Number, record []byte, times int) []byte {
 		return bytes.Repeat(protowire.AppendBytes(protowire.AppendTag(nil, field, protowire.BytesType), record), times)
 	}
@@ -120,7 +120,7 @@ func TestEmptyRecordsDoNotBlowUpInMemory(t *testing.T) {
 
 func TestAFloodOfTombstonesFillsOnlyItsOwnLane(t *testing.T) {
 	g := newGround(t)
-	c, _ := g.boot(t, Launch, g.start, nil)
+	c, _ := g.checkedOut(t, g.start)
 	for serial := uint64(0); serial < maxOrders+1000; {
 		flood := &msg.Segment{Nation: 1}
 		for range 20_200 {
@@ -143,7 +143,7 @@ func TestAFloodOfTombstonesFillsOnlyItsOwnLane(t *testing.T) {
 func TestOnceAndTruthfully(t *testing.T) {
 	g := newGround(t)
 	rapid.Check(t, func(r *rapid.T) {
-		now, boot, disk := g.start, uint64(Launch), Disk{}
+		now, boot, disk := g.start, uint64(0), Disk{}
 		disks, segments := []Disk{{}}, []*msg.Signed{g.sign(&msg.Segment{})}
 		ran, cancelling, ended := map[uint64]int{}, map[uint64]bool{}, map[uint64]*msg.Receipt{}
 		through, healed := uint64(0), false
@@ -178,7 +178,7 @@ func TestOnceAndTruthfully(t *testing.T) {
 			}
 			return g.sign(s)
 		}
-		c, _ := g.boot(t, boot, now, disk)
+		c, _ := g.checkedOut(t, now)
 		r.Repeat(map[string]func(*rapid.T){
 			"write":  func(*rapid.T) { segments = append(segments, write()) },
 			"send":   func(*rapid.T) { take(c.Receive(Moment{Now: now}, write())) },

@@ -16,7 +16,7 @@ type owner struct {
 	highest      highestOrder
 	generation   uint64
 	knowsRulings bool // its last segment was under its live mandate, and came after the last ruling on it
-	// putOff says that commands came while the time might go back, or from before the launch, and may have had no answer.
+	// putOff says that commands came while the time might go back, and may have had no answer.
 	putOff bool
 
 	// Unconfirmed receipts, oldest first; the first has number confirmed+1. An

@@ -8,7 +8,7 @@ import (
 	"accord.example/boreal/internal/world/msg"
 )
 
-// A satellite that restarts may have lost certificates with its disk, and can't tell. So it starts
+// A satellite may have lost certificates with its disk, and can't tell that from being new. So it always starts
 // in safe mode, and runs nothing under a mandate until it knows that none of those ended it.
 //
 // Each segment that names this boot was written after the disk was lost. It brings the certificates
@@ -34,7 +34,7 @@ func (c *Computer) hiddenVotes(unheard int) int {
 }
 
 // heard reports whether an owner has shown that it knows of this boot.
-func (c *Computer) heard(nation int) bool { return c.boot == Launch || c.currentLane(nation).heard }
+func (c *Computer) heard(nation int) bool { return c.currentLane(nation).heard }
 
 func (c *Computer) currentLane(nation int) *lane {
 	current, _ := c.mandates.Current(nation, c.config.Satellite)
@@ -43,9 +43,6 @@ func (c *Computer) currentLane(nation int) *lane {
 
 // resume ends safe mode for each mandate that is now known to stand.
 func (c *Computer) resume() {
-	if c.boot == Launch {
-		return
-	}
 	unheard, votes := 0, make([][]*msg.OpenVote, len(c.owners))
 	for voter := range c.owners {
 		if !c.currentLane(voter).heard {
@@ -98,6 +95,4 @@ func mostVotesToEnd(mandate uint32, votes []*msg.OpenVote) (most int) {
 }
 
 // outOfSafeMode reports whether an order's mandate is known to stand. Its lenders' need not be, since no ruling bears on a deed.
-func (c *Computer) outOfSafeMode(o *order) bool {
-	return c.boot == Launch || c.timeLane(o).resumed
-}
+func (c *Computer) outOfSafeMode(o *order) bool { return c.timeLane(o).resumed }

@@ -74,7 +74,7 @@ func TestSafeModeEndsThoughTheRevokedNationsAreSilent(t *testing.T) {
 	}
 	const boot = 1
 	g := newGround(t)
-	c, _ := g.boot(t, Launch, g.start, nil)
+	c, _ := g.checkedOut(t, g.start)
 	certificates := []*msg.Certificate{g.certify(msg.Motion_REVOKE, 1, 1, 0, 2), g.certify(msg.Motion_REVOKE, 2, 1, 0, 1)}
 	c, _ = g.boot(t, boot, g.start, c.Receive(Moment{Now: g.start}, g.sign(&msg.Segment{Certificates: certificates})).Save)
 	c.Receive(Moment{Now: g.start}, g.sign(&msg.Segment{Boot: boot, Written: g.start, Commands: []*msg.Command{g.command(1)}}))

@@ -67,12 +67,8 @@ func (c *Computer) receive(signed *msg.Signed) error {
 		c.owners[nation].putOff = true
 	} else if s.Boot == c.boot && s.Era == c.owners[nation].lane(s.Mandate).era {
 		c.takeGiven(s)
-		// Every launch has the same boot id, so an older segment was perhaps meant for an earlier one.
-		beforeLaunch := c.beforeLaunch(s.Written)
-		if !beforeLaunch {
-			c.takeCommands(s, targets, incomplete)
-		}
-		if len(s.Commands) > 0 && (beforeLaunch || c.mayGoBack()) {
+		c.takeCommands(s, targets, incomplete)
+		if len(s.Commands) > 0 && c.mayGoBack() {
 			c.owners[nation].putOff = true
 		}
 	}

@@ -29,7 +29,7 @@ func (c *Computer) steered(m Moment) Moment {
 func (c *Computer) steer() {
 	own := Moment{Now: c.watch.clockS - c.correctionS, SetS: c.watch.setS - c.correctionS}
 	right := own.Now
-	if !c.clockWasSet && c.boot != Launch {
+	if !c.clockWasSet {
 		right = min(right, c.byMajority(c.surelyLatest))
 	}
 	right = max(right, c.reachedByMajority(c.floor))

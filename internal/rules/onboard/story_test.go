@@ -34,7 +34,7 @@ func TestStories(t *testing.T) {
 		s := &story{ground: newGround(t), disk: Disk{}, named: map[string]any{}, seen: map[int]uint64{}}
 		s.now = s.start
 		s.book = escrow.NewBook(s.charter, escrow.NewMandates(s.charter))
-		s.computer, _ = s.ground.boot(t, Launch, s.now, nil)
+		s.computer, _ = s.ground.checkedOut(t, s.now)
 		datadriven.RunTest(t, path, s.step)
 	})
 }

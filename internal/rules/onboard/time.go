@@ -1,7 +1,6 @@
 package onboard
 
 import (
-	"cmp"
 	"slices"
 
 	"accord.example/boreal/internal/rules/escrow"
@@ -57,9 +56,7 @@ type vouch struct{ reached, uptimeS int64 }
 func (v vouch) at(uptimeS int64) int64 { return v.reached + atLeast(uptimeS-v.uptimeS) }
 
 // reached is a time that the lane's owner's clock has surely reached by now.
-func (c *Computer) reached(l *lane) int64 {
-	return max(l.vouch.at(c.watch.uptimeS), c.launch.at(c.watch.uptimeS))
-}
+func (c *Computer) reached(l *lane) int64 { return l.vouch.at(c.watch.uptimeS) }
 
 // floor is reached, but not cut down to the clock on board, so that it can show that clock to be behind.
 func (c *Computer) floor(l *lane) int64 {
@@ -78,17 +75,7 @@ func (c ceiling) at(uptimeS int64) int64 {
 }
 
 // latest is the latest that it can be now, by the word of the lane's owner.
-func (c *Computer) latest(l *lane) int64 {
-	return cmp.Or(l.ceiling, ceiling{time: c.launchS}).at(c.watch.uptimeS)
-}
-
-// vouchForLaunch trusts the satellite's own clock, this once. Whoever launches a satellite
-// promises that its clock is right, and that it has never flown.
-func (c *Computer) vouchForLaunch() { c.launch.reached, c.launchS = c.watch.bootS, c.watch.bootS }
-
-// beforeLaunch reports whether this boot is a launch that started after some time. It goes by bootedAt, which is
-// set back with the time. Otherwise a launch whose clock was ahead would take no command until that time had come.
-func (c *Computer) beforeLaunch(time int64) bool { return c.boot == Launch && time < c.bootedAt }
+func (c *Computer) latest(l *lane) int64 { return l.ceiling.at(c.watch.uptimeS) }
 
 // takeTime notes the time and the leeway that a segment vouches for.
 //
@@ -157,16 +144,17 @@ func (c *Computer) takeCeiling(l *lane, s *msg.Segment) {
 // hasKeptPace reports whether an owner's time has gone on from its last ceiling as fast as this boot's
 // uptime, give or take drift. It may doubt that time, but the uptime shows that it has lost none.
 func (c *Computer) hasKeptPace(l *lane, next ceiling) bool {
-	last := cmp.Or(l.ceiling, ceiling{time: c.launchS})
+	last := l.ceiling
 	return last.time != 0 && next.uptimeS >= last.uptimeS && next.time >= last.time+atLeast(next.uptimeS-last.uptimeS)
 }
 
 // vouchedFor reports whether, by its owner's word, an order's window opens within the leeway of now.
+// The clock too can show that it is later, since a freeze leaves the ceiling too low.
 func (c *Computer) vouchedFor(o *order) bool { return c.vouches(c.timeLane(o), o) }
 
 func (c *Computer) vouches(l *lane, o *order) bool {
 	leewayS := msg.LeastLeewayS + l.leewayS
-	return c.latest(l)-leewayS <= o.Start && o.Start <= c.reached(l)+leewayS
+	return max(c.latest(l), c.watch.clockS)-leewayS <= o.Start && o.Start <= c.reached(l)+leewayS
 }
 
 // wantsTime reports whether to ask an owner for a fresh segment. It does so once our clock is
@@ -225,15 +213,11 @@ func (c *Computer) keepTime() {
 	c.now, c.bootedAt = now, min(c.bootedAt, now-c.watch.uptimeS)
 	c.lastWritten, c.compactedHour = min(c.lastWritten, now), min(c.compactedHour, now/escrow.HourS)
 	c.hardware.setBack(c.model(), now)
-	holdDown := func(v *vouch) {
-		if v.at(c.watch.uptimeS) > now {
-			*v = vouch{now, c.watch.uptimeS}
-		}
-	}
-	holdDown(&c.launch)
 	for i := range c.owners {
 		for _, l := range c.owners[i].lanes {
-			holdDown(&l.vouch)
+			if c.reached(l) > now {
+				l.vouch = vouch{now, c.watch.uptimeS}
+			}
 		}
 	}
 }

@@ -33,7 +33,7 @@ func TestAStolenKeyVouchesForNothingUnderTheNextMandate(t *testing.T) {
 		"a late time":   {Written: g.start + aheadS},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c, _ := g.boot(t, Launch, g.start, nil)
+			c, _ := g.checkedOut(t, g.start)
 			ahead := Moment{Now: g.start + aheadS, SetS: aheadS}
 			c.Receive(ahead, g.sign(stolen))
 
@@ -55,7 +55,7 @@ func TestAStolenKeyVouchesForNothingUnderTheNextMandate(t *testing.T) {
 func TestAnOrderRunsThoughItsOwnerIsDownForHalfADay(t *testing.T) {
 	const silentS = 12 * escrow.HourS
 	g := newGround(t)
-	c, _ := g.boot(t, Launch, g.start, nil)
+	c, _ := g.checkedOut(t, g.start)
 	lastContact := Moment{Now: g.start + 600, SetS: msg.LeastLeewayS / 2}
 	command := &msg.Command{Order: 1, Mandate: escrow.FirstMandate, Start: lastContact.Now + silentS, DurationS: 1}
 	out := c.Receive(lastContact, g.sign(&msg.Segment{Written: g.start, Commands: []*msg.Command{command}}))
@@ -122,6 +122,14 @@ func TestNoGraceReachesBeyondTheLeeway(t *testing.T) {
 	}
 }
 
+// The satellite was frozen for a minute, which its uptime lacks. Stations then set its clock right.
+func TestNoGraceReachesBeyondTheLeewayAfterAFreeze(t *testing.T) {
+	c, start := clockBehind(t, newGround(t), 0)
+	if started(c.Advance(Moment{Now: start + 60, SetS: 60, GraceS: 118})) {
+		t.Error("it started a minute late by its own clock")
+	}
+}
+
 // The satellite and nation 0 are both a year ahead, and an order of that year drains the battery.
 // Both are then set right.
 func TestAnOrderThatRanAheadOfTimeStopsNobodyElse(t *testing.T) {
@@ -153,7 +161,7 @@ func TestAnOrderThatRanAheadOfTimeStopsNobodyElse(t *testing.T) {
 func TestTimeThatGoesBackRunsNoLaneOutOfOrder(t *testing.T) {
 	const aheadS = 15
 	g := newGround(t)
-	c, _ := g.boot(t, Launch, g.start, nil)
+	c, _ := g.checkedOut(t, g.start)
 	c.Receive(Moment{Now: g.start}, g.sign(&msg.Segment{Commands: []*msg.Command{g.command(2)}}))
 	expectOutcome(t, c, aheadS, Executed)
 	out := c.Receive(Moment{Now: g.command(2).Start - aheadS}, g.sign(&msg.Segment{Commands: []*msg.Command{g.command(1)}}))
@@ -166,7 +174,7 @@ func TestTimeThatGoesBackRunsNoLaneOutOfOrder(t *testing.T) {
 func TestALeapAndALiarMakeTheSatelliteForgetNoDeed(t *testing.T) {
 	const yearS = 365 * 24 * escrow.HourS
 	g := newGround(t)
-	c, _ := g.boot(t, Launch, g.start, nil)
+	c, _ := g.checkedOut(t, g.start)
 	gift := &msg.Deed{Id: &msg.DeedID{Giver: 1, Mandate: 1, Number: 1}, Hour: g.start / escrow.HourS, EnergyJ: 1}
 	c.Receive(Moment{Now: g.start}, g.sign(&msg.Segment{Deeds: []*msg.Signed{g.deed(gift)}}))
 	leapt := Moment{Now: g.start + yearS, SetS: yearS}
@@ -180,7 +188,7 @@ func TestALeapAndALiarMakeTheSatelliteForgetNoDeed(t *testing.T) {
 func TestALeapThatIsUndoneRunsNoLaneOutOfOrder(t *testing.T) {
 	const yearS = 365 * 24 * escrow.HourS
 	g := newGround(t)
-	c, _ := g.boot(t, Launch, g.start, nil)
+	c, _ := g.checkedOut(t, g.start)
 	ahead := g.command(2)
 	ahead.Start += yearS
 	c.Receive(Moment{Now: g.start + yearS, SetS: yearS}, g.sign(&msg.Segment{Written: g.start + yearS, Commands: []*msg.Command{ahead}}))
@@ -214,7 +222,7 @@ func TestALateHostStartsNoTwoOrdersTogether(t *testing.T) {
 func TestADelayedReportAndALiarMakeTheSatelliteForgetNoDeed(t *testing.T) {
 	const boot, yearS, heldS = 1, 365 * 24 * escrow.HourS, 3 * escrow.HourS
 	g := newGround(t)
-	c, _ := g.boot(t, Launch, g.start, nil)
+	c, _ := g.checkedOut(t, g.start)
 	gift := &msg.Deed{Id: &msg.DeedID{Giver: 1, Mandate: 1, Number: 1}, Hour: (g.start+heldS)/escrow.HourS + 1, EnergyJ: 1}
 	disk := c.Receive(Moment{Now: g.start}, g.sign(&msg.Segment{Deeds: []*msg.Signed{g.deed(gift)}})).Save
 	c, _ = g.boot(t, boot, g.start+yearS, disk)

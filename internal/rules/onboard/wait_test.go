@@ -25,7 +25,7 @@ type chain struct {
 
 // newChain fills some minutes with orders of 5 s, of each nation in turn.
 func newChain(t *testing.T, g *ground, minutes int64) *chain {
-	c, _ := g.boot(t, Launch, g.start, nil)
+	c, _ := g.checkedOut(t, g.start)
 	segments := []*msg.Segment{{}, {Nation: 1}, {Nation: 2}}
 	for i := range minutes * 12 {
 		s := segments[i/4%3]
@@ -133,7 +133,7 @@ func TestNoStepsOfTheClockMakeOrdersOverlapOrRunLate(t *testing.T) {
 func TestAnOrderMayWaitIntoTheNextHour(t *testing.T) {
 	g := newGround(t)
 	end := g.start + escrow.HourS
-	c, _ := g.boot(t, Launch, g.start, nil)
+	c, _ := g.checkedOut(t, g.start)
 	c.Receive(Moment{Now: g.start}, g.sign(&msg.Segment{Nation: 2, Commands: []*msg.Command{
 		{Order: 1, Mandate: 1, Start: end - 10, DurationS: 9},
 		{Order: 2, Mandate: 1, Start: end - 1, DurationS: 1, EnergyJ: 50},
@@ -159,7 +159,7 @@ func TestAnOrderThatIsCancelledOrRevokedWhileItWaitsNeverRuns(t *testing.T) {
 		msg.State_CANCELLED: {Nation: 1, Commands: second(true)},
 		msg.State_EXPIRED:   {Certificates: []*msg.Certificate{g.certify(msg.Motion_REVOKE, 1, 1, 0, 2)}},
 	} {
-		c, _ := g.boot(t, Launch, g.start, nil)
+		c, _ := g.checkedOut(t, g.start)
 		c.Receive(Moment{Now: g.start}, g.sign(&msg.Segment{Commands: []*msg.Command{{Order: 1, Mandate: 1, Start: start, DurationS: 20}}}))
 		c.Receive(Moment{Now: g.start}, g.sign(&msg.Segment{Nation: 1, Commands: second(false)}))
 		c.Advance(Moment{Now: start})

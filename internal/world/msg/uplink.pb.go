@@ -872,7 +872,7 @@ type Report struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Satellite  int32                  `protobuf:"varint,1,opt,name=satellite,proto3" json:"satellite,omitempty"`
 	Nation     int32                  `protobuf:"varint,2,opt,name=nation,proto3" json:"nation,omitempty"`
-	Boot       uint64                 `protobuf:"fixed64,3,opt,name=boot,proto3" json:"boot,omitempty"`            // 0 from launch until the first restart
+	Boot       uint64                 `protobuf:"fixed64,3,opt,name=boot,proto3" json:"boot,omitempty"`            // random, and never 0
 	Generation uint64                 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"` // the highest in this owner's segments, during this boot
 	Heard      bool                   `protobuf:"varint,5,opt,name=heard,proto3" json:"heard,omitempty"`           // whether it has had a segment of this owner's for this boot
 	// The oldest receipts that the owner has not confirmed, without gaps. They

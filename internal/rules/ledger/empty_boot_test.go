@@ -3,24 +3,17 @@ package ledger_test
 import (
 	"testing"
 
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/world/msg"
 )
 
-// launchAgain founds the satellite a second time, with nothing left of the first.
-func (w *world) launchAgain() {
-	w.disk = onboard.Disk{}
-	w.boot(onboard.Launch)
-}
-
-func TestASecondLaunchDeniesNoRunOfTheFirst(t *testing.T) {
+func TestAnEmptyBootDeniesNoRunOfTheFirst(t *testing.T) {
 	w := newWorld(t)
 	o := w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 1})
 	w.pass(0)
 	w.wait(o.Start + 2*hourS)
-	w.launchAgain()
+	w.reboot(onboard.Disk{})
 	w.passes(0, 0, 0)
 	w.wait(w.now + 8*dayS)
 	if o := w.orders(0)[0]; o.Reason != msg.Reason_NO_RECORD {
@@ -28,13 +21,13 @@ func TestASecondLaunchDeniesNoRunOfTheFirst(t *testing.T) {
 	}
 }
 
-func TestALateLaunchAsksAgainForWhatWasBookedBeforeIt(t *testing.T) {
+func TestALateBootAsksAgainForWhatWasBookedBeforeIt(t *testing.T) {
 	w := newWorld(t)
 	w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 1})
 	w.tick(0)
 	booked := w.sign(0, w.nations[0].Draft(0, w.contact()))
 	w.wait(w.now + 5)
-	w.launchAgain()
+	w.reboot(onboard.Disk{})
 	report := w.uplink(0, booked)
 	if w.downlink(0, report) {
 		report = w.uplink(0, w.sign(0, w.nations[0].Answer(report, w.contact())))
@@ -45,10 +38,10 @@ func TestALateLaunchAsksAgainForWhatWasBookedBeforeIt(t *testing.T) {
 }
 
 // The stations then set the clock right.
-func TestALaunchWhoseClockWasAheadTakesCommandsOnceItIsSetRight(t *testing.T) {
+func TestABootWhoseClockWasAheadTakesCommandsOnceItIsSetRight(t *testing.T) {
 	w := newWorld(t)
 	w.skewS = dayS
-	w.launchAgain()
+	w.reboot(onboard.Disk{})
 	w.skewS = 0
 	w.passes(0, 1, 2)
 	o := w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 1})
@@ -60,11 +53,8 @@ func TestALaunchWhoseClockWasAheadTakesCommandsOnceItIsSetRight(t *testing.T) {
 	}
 }
 
-// The first launch had the certificate. Nation 0 has not heard of it.
-func TestASecondLaunchRunsNothingUnderARevokedMandate(t *testing.T) {
-	if knownbug.Open(t, 4, `a revoked mandate's command ran`) {
-		return
-	}
+// The first boot had the certificate. Nation 0 has not heard of it.
+func TestAnEmptyBootRunsNothingUnderARevokedMandate(t *testing.T) {
 	w := newWorld(t)
 	logged := w.logged(0)
 	motion := w.motion(msg.Motion_REVOKE, 0)
@@ -73,16 +63,16 @@ func TestASecondLaunchRunsNothingUnderARevokedMandate(t *testing.T) {
 	w.must(w.hear(2, 1, false))
 	w.pass(2)
 	w.wait(w.now + 5)
-	w.launchAgain()
+	w.reboot(onboard.Disk{})
 	o := w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 1})
-	w.pass(0)
+	w.passes(0, 1)
 	if w.wait(o.Start + 60); logged[onboard.Executed] > 0 {
 		t.Error("a revoked mandate's command ran")
 	}
 }
 
-// Stations have put the first launch's clock ahead, within the leeway. Its reports are lost.
-func TestASecondLaunchRunsNothingThatTheFirstStartedEarly(t *testing.T) {
+// Stations have put the first boot's clock ahead, within the leeway. Its reports are lost.
+func TestAnEmptyBootRunsNothingThatTheFirstStartedEarly(t *testing.T) {
 	w := newWorld(t)
 	logged := w.logged(0)
 	o := w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 1})
@@ -91,18 +81,15 @@ func TestASecondLaunchRunsNothingThatTheFirstStartedEarly(t *testing.T) {
 	w.skewS = 24
 	w.wait(o.Start - 23)
 	w.skewS = 0
-	w.launchAgain()
-	w.pass(0)
+	w.reboot(onboard.Disk{})
+	w.passes(0, 1)
 	if w.wait(o.Start + 60); logged[onboard.Executed] != 1 {
 		t.Errorf("it ran %d times", logged[onboard.Executed])
 	}
 }
 
-// The first launch's clock has leapt past the window, and a station keeps its refusal back.
-func TestASecondLaunchRunsNothingThatTheFirstIsBelievedToHaveRefused(t *testing.T) {
-	if knownbug.Open(t, 4, `it ran, and is reported expired \(missed\)`) {
-		return
-	}
+// The first boot's clock has leapt past the window, and a station keeps its refusal back.
+func TestAnEmptyBootRunsNothingThatTheFirstIsBelievedToHaveRefused(t *testing.T) {
 	w := newWorld(t)
 	logged := w.logged(0)
 	o := w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 1})
@@ -111,7 +98,7 @@ func TestASecondLaunchRunsNothingThatTheFirstIsBelievedToHaveRefused(t *testing.
 	refusal := w.uplink(0, w.sign(0, w.nations[0].Draft(0, w.contact())))
 	w.wait(w.now + 5)
 	w.skewS = 0
-	w.launchAgain()
+	w.reboot(onboard.Disk{})
 	w.uplink(0, w.sign(0, w.nations[0].Draft(0, w.contact())))
 	w.downlink(0, refusal)
 	w.wait(o.Start + 60)
