@@ -88,6 +88,10 @@ func finishDrill(t *testing.T, binary, dir string, saved *Result) {
 
 	checkNoDiskIsSetAside(t, accord)
 	checkOldGrants(t, told, r, setting.Mission.Unix())
+	if !slices.ContainsFunc(r.Certificates, func(c record.Certificate) bool { return c.Mandate == 3 && len(c.Signers) >= 3 }) ||
+		!slices.ContainsFunc(r.Orders, func(o record.Order) bool { return o.Nation == 3 && o.Mandate == 3 && o.Granted() }) {
+		t.Error("the nation that the last release revoked was not reinstated by a ruling, or granted nothing afterwards")
+	}
 }
 
 // checkOldGrants wants each grant of the last release's to have kept its window, and to have run unless it was withdrawn.
