@@ -1358,27 +1358,26 @@ func (x *Downlink) GetReport() *msg.Signed {
 	return nil
 }
 
-type ProbeRequest struct {
+type FitRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keyless       int32                  `protobuf:"varint,1,opt,name=keyless,proto3" json:"keyless,omitempty"` // the leader's, as in Reached
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ProbeRequest) Reset() {
-	*x = ProbeRequest{}
+func (x *FitRequest) Reset() {
+	*x = FitRequest{}
 	mi := &file_internal_wire_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ProbeRequest) String() string {
+func (x *FitRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ProbeRequest) ProtoMessage() {}
+func (*FitRequest) ProtoMessage() {}
 
-func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
+func (x *FitRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_wire_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1390,42 +1389,34 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
-func (*ProbeRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use FitRequest.ProtoReflect.Descriptor instead.
+func (*FitRequest) Descriptor() ([]byte, []int) {
 	return file_internal_wire_wire_proto_rawDescGZIP(), []int{19}
 }
 
-func (x *ProbeRequest) GetKeyless() int32 {
-	if x != nil {
-		return x.Keyless
-	}
-	return 0
-}
-
-// Reached says how many answered a replica. It is empty if that replica should not lead now.
-type Reached struct {
+// Fitness says what a replica would lack as a leader.
+type Fitness struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stations      int32                  `protobuf:"varint,1,opt,name=stations,proto3" json:"stations,omitempty"`
-	Partners      int32                  `protobuf:"varint,2,opt,name=partners,proto3" json:"partners,omitempty"`
-	Keyless       int32                  `protobuf:"varint,3,opt,name=keyless,proto3" json:"keyless,omitempty"` // on how many satellites it lacks the key of the nation's mandate
+	Keyless       int32                  `protobuf:"varint,1,opt,name=keyless,proto3" json:"keyless,omitempty"`       // on how many satellites it lacks the key of the nation's mandate
+	Mirrorless    bool                   `protobuf:"varint,2,opt,name=mirrorless,proto3" json:"mirrorless,omitempty"` // its mirror hangs, or is being fetched again
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Reached) Reset() {
-	*x = Reached{}
+func (x *Fitness) Reset() {
+	*x = Fitness{}
 	mi := &file_internal_wire_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Reached) String() string {
+func (x *Fitness) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Reached) ProtoMessage() {}
+func (*Fitness) ProtoMessage() {}
 
-func (x *Reached) ProtoReflect() protoreflect.Message {
+func (x *Fitness) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_wire_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1437,30 +1428,23 @@ func (x *Reached) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Reached.ProtoReflect.Descriptor instead.
-func (*Reached) Descriptor() ([]byte, []int) {
+// Deprecated: Use Fitness.ProtoReflect.Descriptor instead.
+func (*Fitness) Descriptor() ([]byte, []int) {
 	return file_internal_wire_wire_proto_rawDescGZIP(), []int{20}
 }
 
-func (x *Reached) GetStations() int32 {
-	if x != nil {
-		return x.Stations
-	}
-	return 0
-}
-
-func (x *Reached) GetPartners() int32 {
-	if x != nil {
-		return x.Partners
-	}
-	return 0
-}
-
-func (x *Reached) GetKeyless() int32 {
+func (x *Fitness) GetKeyless() int32 {
 	if x != nil {
 		return x.Keyless
 	}
 	return 0
+}
+
+func (x *Fitness) GetMirrorless() bool {
+	if x != nil {
+		return x.Mirrorless
+	}
+	return false
 }
 
 type ServingRequest struct {
@@ -1919,13 +1903,14 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x05about\"J\n" +
 	"\bDownlink\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12&\n" +
-	"\x06report\x18\x02 \x01(\v2\x0e.boreal.SignedR\x06report\"(\n" +
-	"\fProbeRequest\x12\x18\n" +
-	"\akeyless\x18\x01 \x01(\x05R\akeyless\"[\n" +
-	"\aReached\x12\x1a\n" +
-	"\bstations\x18\x01 \x01(\x05R\bstations\x12\x1a\n" +
-	"\bpartners\x18\x02 \x01(\x05R\bpartners\x12\x18\n" +
-	"\akeyless\x18\x03 \x01(\x05R\akeyless\"\x10\n" +
+	"\x06report\x18\x02 \x01(\v2\x0e.boreal.SignedR\x06report\"\f\n" +
+	"\n" +
+	"FitRequest\"C\n" +
+	"\aFitness\x12\x18\n" +
+	"\akeyless\x18\x01 \x01(\x05R\akeyless\x12\x1e\n" +
+	"\n" +
+	"mirrorless\x18\x02 \x01(\bR\n" +
+	"mirrorless\"\x10\n" +
 	"\x0eServingRequest\"<\n" +
 	"\x06Health\x12\x18\n" +
 	"\acurrent\x18\x01 \x01(\bR\acurrent\x12\x18\n" +
@@ -1958,11 +1943,11 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\aStation\x12>\n" +
 	"\x06Attach\x12\x16.boreal.wire.ToStation\x1a\x18.boreal.wire.FromStation(\x010\x012C\n" +
 	"\tSatellite\x126\n" +
-	"\x04Pass\x12\x13.boreal.wire.Uplink\x1a\x15.boreal.wire.Downlink(\x010\x012\xb8\x01\n" +
+	"\x04Pass\x12\x13.boreal.wire.Uplink\x1a\x15.boreal.wire.Downlink(\x010\x012\xb4\x01\n" +
 	"\aSibling\x126\n" +
 	"\x04Time\x12\x18.boreal.wire.TimeRequest\x1a\x14.boreal.wire.Reading\x12;\n" +
-	"\aServing\x12\x1b.boreal.wire.ServingRequest\x1a\x13.boreal.wire.Health\x128\n" +
-	"\x05Probe\x12\x19.boreal.wire.ProbeRequest\x1a\x14.boreal.wire.Reached2n\n" +
+	"\aServing\x12\x1b.boreal.wire.ServingRequest\x1a\x13.boreal.wire.Health\x124\n" +
+	"\x03Fit\x12\x17.boreal.wire.FitRequest\x1a\x14.boreal.wire.Fitness2n\n" +
 	"\x06Mirror\x120\n" +
 	"\x06Extent\x12\x12.boreal.wire.Shelf\x1a\x12.boreal.wire.Reach\x122\n" +
 	"\x04Copy\x12\x12.boreal.wire.Shelf\x1a\x14.boreal.wire.Records0\x01B%Z#accord.example/boreal/internal/wireb\x06proto3"
@@ -2000,8 +1985,8 @@ var file_internal_wire_wire_proto_goTypes = []any{
 	(*Plan)(nil),                // 16: boreal.wire.Plan
 	(*Uplink)(nil),              // 17: boreal.wire.Uplink
 	(*Downlink)(nil),            // 18: boreal.wire.Downlink
-	(*ProbeRequest)(nil),        // 19: boreal.wire.ProbeRequest
-	(*Reached)(nil),             // 20: boreal.wire.Reached
+	(*FitRequest)(nil),          // 19: boreal.wire.FitRequest
+	(*Fitness)(nil),             // 20: boreal.wire.Fitness
 	(*ServingRequest)(nil),      // 21: boreal.wire.ServingRequest
 	(*Health)(nil),              // 22: boreal.wire.Health
 	(*Shelf)(nil),               // 23: boreal.wire.Shelf
@@ -2058,7 +2043,7 @@ var file_internal_wire_wire_proto_depIdxs = []int32{
 	17, // 33: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
 	26, // 34: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
 	21, // 35: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
-	19, // 36: boreal.wire.Sibling.Probe:input_type -> boreal.wire.ProbeRequest
+	19, // 36: boreal.wire.Sibling.Fit:input_type -> boreal.wire.FitRequest
 	23, // 37: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
 	23, // 38: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
 	38, // 39: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
@@ -2073,7 +2058,7 @@ var file_internal_wire_wire_proto_depIdxs = []int32{
 	18, // 48: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
 	27, // 49: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
 	22, // 50: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
-	20, // 51: boreal.wire.Sibling.Probe:output_type -> boreal.wire.Reached
+	20, // 51: boreal.wire.Sibling.Fit:output_type -> boreal.wire.Fitness
 	24, // 52: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
 	25, // 53: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
 	39, // [39:54] is the sub-list for method output_type

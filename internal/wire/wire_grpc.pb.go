@@ -631,7 +631,7 @@ var Satellite_ServiceDesc = grpc.ServiceDesc{
 const (
 	Sibling_Time_FullMethodName    = "/boreal.wire.Sibling/Time"
 	Sibling_Serving_FullMethodName = "/boreal.wire.Sibling/Serving"
-	Sibling_Probe_FullMethodName   = "/boreal.wire.Sibling/Probe"
+	Sibling_Fit_FullMethodName     = "/boreal.wire.Sibling/Fit"
 )
 
 // SiblingClient is the client API for Sibling service.
@@ -642,8 +642,8 @@ const (
 type SiblingClient interface {
 	Time(ctx context.Context, in *TimeRequest, opts ...grpc.CallOption) (*Reading, error)
 	Serving(ctx context.Context, in *ServingRequest, opts ...grpc.CallOption) (*Health, error)
-	// Probe has the replica call every station and partner, for a leader that reaches few of them.
-	Probe(ctx context.Context, in *ProbeRequest, opts ...grpc.CallOption) (*Reached, error)
+	// Fit is for a leader that is not. It fails if the replica should not lead now.
+	Fit(ctx context.Context, in *FitRequest, opts ...grpc.CallOption) (*Fitness, error)
 }
 
 type siblingClient struct {
@@ -674,10 +674,10 @@ func (c *siblingClient) Serving(ctx context.Context, in *ServingRequest, opts ..
 	return out, nil
 }
 
-func (c *siblingClient) Probe(ctx context.Context, in *ProbeRequest, opts ...grpc.CallOption) (*Reached, error) {
+func (c *siblingClient) Fit(ctx context.Context, in *FitRequest, opts ...grpc.CallOption) (*Fitness, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Reached)
-	err := c.cc.Invoke(ctx, Sibling_Probe_FullMethodName, in, out, cOpts...)
+	out := new(Fitness)
+	err := c.cc.Invoke(ctx, Sibling_Fit_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -692,8 +692,8 @@ func (c *siblingClient) Probe(ctx context.Context, in *ProbeRequest, opts ...grp
 type SiblingServer interface {
 	Time(context.Context, *TimeRequest) (*Reading, error)
 	Serving(context.Context, *ServingRequest) (*Health, error)
-	// Probe has the replica call every station and partner, for a leader that reaches few of them.
-	Probe(context.Context, *ProbeRequest) (*Reached, error)
+	// Fit is for a leader that is not. It fails if the replica should not lead now.
+	Fit(context.Context, *FitRequest) (*Fitness, error)
 	mustEmbedUnimplementedSiblingServer()
 }
 
@@ -710,8 +710,8 @@ func (UnimplementedSiblingServer) Time(context.Context, *TimeRequest) (*Reading,
 func (UnimplementedSiblingServer) Serving(context.Context, *ServingRequest) (*Health, error) {
 	return nil, status.Error(codes.Unimplemented, "method Serving not implemented")
 }
-func (UnimplementedSiblingServer) Probe(context.Context, *ProbeRequest) (*Reached, error) {
-	return nil, status.Error(codes.Unimplemented, "method Probe not implemented")
+func (UnimplementedSiblingServer) Fit(context.Context, *FitRequest) (*Fitness, error) {
+	return nil, status.Error(codes.Unimplemented, "method Fit not implemented")
 }
 func (UnimplementedSiblingServer) mustEmbedUnimplementedSiblingServer() {}
 func (UnimplementedSiblingServer) testEmbeddedByValue()                 {}
@@ -770,20 +770,20 @@ func _Sibling_Serving_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Sibling_Probe_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(ProbeRequest)
+func _Sibling_Fit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FitRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(SiblingServer).Probe(ctx, in)
+		return srv.(SiblingServer).Fit(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Sibling_Probe_FullMethodName,
+		FullMethod: Sibling_Fit_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(SiblingServer).Probe(ctx, req.(*ProbeRequest))
+		return srv.(SiblingServer).Fit(ctx, req.(*FitRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -804,8 +804,8 @@ var Sibling_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Sibling_Serving_Handler,
 		},
 		{
-			MethodName: "Probe",
-			Handler:    _Sibling_Probe_Handler,
+			MethodName: "Fit",
+			Handler:    _Sibling_Fit_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

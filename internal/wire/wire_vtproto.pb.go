@@ -1319,7 +1319,7 @@ func (m *Downlink) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *ProbeRequest) MarshalVT() (dAtA []byte, err error) {
+func (m *FitRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1332,12 +1332,12 @@ func (m *ProbeRequest) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *ProbeRequest) MarshalToVT(dAtA []byte) (int, error) {
+func (m *FitRequest) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *ProbeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *FitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1348,16 +1348,11 @@ func (m *ProbeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Keyless != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Keyless))
-		i--
-		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
 
-func (m *Reached) MarshalVT() (dAtA []byte, err error) {
+func (m *Fitness) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1370,12 +1365,12 @@ func (m *Reached) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Reached) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Fitness) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Reached) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Fitness) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1387,18 +1382,18 @@ func (m *Reached) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Keyless != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Keyless))
+	if m.Mirrorless {
 		i--
-		dAtA[i] = 0x18
-	}
-	if m.Partners != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Partners))
+		if m.Mirrorless {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
 		i--
 		dAtA[i] = 0x10
 	}
-	if m.Stations != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Stations))
+	if m.Keyless != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Keyless))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -2271,33 +2266,27 @@ func (m *Downlink) SizeVT() (n int) {
 	return n
 }
 
-func (m *ProbeRequest) SizeVT() (n int) {
+func (m *FitRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Keyless != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Keyless))
-	}
 	n += len(m.unknownFields)
 	return n
 }
 
-func (m *Reached) SizeVT() (n int) {
+func (m *Fitness) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Stations != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Stations))
-	}
-	if m.Partners != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Partners))
-	}
 	if m.Keyless != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Keyless))
+	}
+	if m.Mirrorless {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5268,7 +5257,7 @@ func (m *Downlink) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ProbeRequest) UnmarshalVT(dAtA []byte) error {
+func (m *FitRequest) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -5291,31 +5280,12 @@ func (m *ProbeRequest) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ProbeRequest: wiretype end group for non-group")
+			return fmt.Errorf("proto: FitRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ProbeRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: FitRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Keyless", wireType)
-			}
-			m.Keyless = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Keyless |= int32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5338,7 +5308,7 @@ func (m *ProbeRequest) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Reached) UnmarshalVT(dAtA []byte) error {
+func (m *Fitness) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -5361,51 +5331,13 @@ func (m *Reached) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Reached: wiretype end group for non-group")
+			return fmt.Errorf("proto: Fitness: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Reached: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Fitness: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Stations", wireType)
-			}
-			m.Stations = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Stations |= int32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Partners", wireType)
-			}
-			m.Partners = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Partners |= int32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 3:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Keyless", wireType)
 			}
@@ -5424,6 +5356,26 @@ func (m *Reached) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Mirrorless", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Mirrorless = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
