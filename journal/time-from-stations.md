@@ -21,3 +21,7 @@ We first meant to hold all decisions as soon as one station was ahead. But one s
 
 A cold start waits up to 3 s for the stations, or for a majority of the nations, and then believes its machines. To wait for ever would stop a nation whose whole ground segment lost power during a cut.
 At first a majority could give any time then. `TestPartnersAloneMoveNothingAndStopNothing` showed liars putting a nation a year ahead, so partners can now only say that it is earlier.
+
+## What failed
+The check of promises found a nation eight minutes ahead with no fault. Its clock had a speed but had yet to start, and the stations' counts were carried forward at that speed, so it seemed to have lost time.
+A count now has no speed until the clock runs, and counts are dropped when the speed changes.

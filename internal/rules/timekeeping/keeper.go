@@ -97,6 +97,7 @@ type Keeper struct {
 	partners []heard // by nation
 	stations []heard // the nation's own, with the time that their anchors give as KeptMs
 	anchors  []Anchor
+	speed    float64 // at which the stations were heard
 
 	state         state
 	era           uint64
@@ -178,6 +179,10 @@ func (k *Keeper) Tell(m Moment) Time {
 		k.leaptMs = m.UptimeMs
 	}
 	k.setByMs = m.ClockMs - m.SteadyMs
+	if k.speed != m.Speed {
+		k.speed = m.Speed
+		clear(k.stations) // they would be carried forward at the old one
+	}
 	clocks, kept := append(make([]span, 0, 5), instant(m.ClockMs)), make([]span, 0, 5)
 	// A replica whose two clocks agree lets no slow reading hold it back, if that allows for its time.
 	var sureMs int64

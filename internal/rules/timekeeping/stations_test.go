@@ -143,3 +143,13 @@ func TestStationsUndoNoSettingOfTheTime(t *testing.T) {
 	g.wait(10)
 	g.expect(-dayS, 0)
 }
+
+func TestWhatStationsSaidMovesNoClockThatATrialHasStopped(t *testing.T) {
+	g := withStations(t, 3)
+	r := g.replicas[0]
+	m := g.moment(r)
+	m.UptimeMs, m.Speed = m.UptimeMs+10_000, 0
+	if r.Tell(m); r.Read(m).KeptMs != g.nowMs {
+		t.Errorf("it has gone on by %d ms", r.Read(m).KeptMs-g.nowMs)
+	}
+}
