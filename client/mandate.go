@@ -31,6 +31,7 @@ type Proposal struct {
 	Key        []byte  `json:"key,omitzero" doc:"For grant: the new mandate's Ed25519 public key, which most of the nation's replicas must hold already. Left out: the one that signs the nation's votes now"`
 	Reinstates bool    `json:"reinstates,omitzero" doc:"For grant: lift every revocation on its satellites that this nation has seen carry or has voted for. Without it, a grant lifts those that have carried, and only if the nation commands none of its satellites"`
 	Reason     string  `json:"reason,omitempty"`
+	NewLife    string  `json:"new_life,omitempty" doc:"For grant, with a new key: the number that the halted nation asked for. That ledger goes on, every other of the nation halts, and its open orders expire"`
 }
 
 // A Motion revokes a mandate or grants one, once a majority has voted for it. Among four nations or more, a grant
@@ -45,6 +46,7 @@ type Motion struct {
 	Continues     []uint32 `json:"continues,omitempty" doc:"For a grant: the earliest mandate that its voters did not know to be revoked, on all its satellites or on each. To revoke that one ends this one too. Left out: none"`
 	Lifts         []int    `json:"lifts,omitempty" doc:"For a grant: the satellites on which it lifts a revocation. Left out: none"`
 	Reason        string   `json:"reason,omitempty"`
+	NewLife       string   `json:"new_life,omitempty" doc:"For a grant that begins a new life"`
 	Voters        []int    `json:"voters"`
 	Needed        int      `json:"needed"`
 	Carried       bool     `json:"carried"`

@@ -21,6 +21,7 @@ const (
 	CodeForbidden    = "forbidden"    // 403: the token's role is too low
 	CodeNotFound     = "not_found"    // 404
 	CodeConflict     = "conflict"     // 409: well-formed, but the ledger's state does not allow it
+	CodeUnknown      = "unknown"      // 409: the order is not in the ledger, which may have lost it
 	CodeTooLarge     = "too_large"    // 413
 	CodeInvalid      = "invalid"      // 422: a value is out of range
 	CodeIDReused     = "id_reused"    // 422: the id belongs to an order with other contents

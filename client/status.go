@@ -30,6 +30,8 @@ type Status struct {
 	SilentSatellites []int `json:"silent_satellites,omitempty" doc:"Those that have stopped answering the stations"`
 
 	Raft      Raft       `json:"raft"`
+	Copy      Copy       `json:"copy"`
+	Life      Life       `json:"life,omitzero"`
 	Feeds     Feeds      `json:"feeds" doc:"What this nation has published"`
 	Partners  []Partner  `json:"partners"`
 	AsksSent  uint64     `json:"asks_sent" doc:"By this replica since it started, one for each partner asked"`

@@ -54,6 +54,9 @@ func showStatus(ctx context.Context, d *desk, _ []string) error {
 	if raft.Pair != nil {
 		s.row("paired", fmt.Sprintf("replicas %v go on alone. Any of them may restart, but none may stay down", raft.Pair))
 	}
+	for _, row := range recoveryRows(status) {
+		s.row(row[0], row[1])
+	}
 	s.row("orders granted", status.Feeds.Orders)
 	s.row("asks sent", status.AsksSent)
 	for _, row := range d.fleetRows(ctx, status, names) {

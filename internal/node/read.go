@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -14,7 +13,10 @@ import (
 
 // Barrier returns once this replica has all that was committed before the call.
 func (n *Node) Barrier(ctx context.Context) error {
-	return cmp.Or(translate(n.replica.Barrier(ctx)), n.machine.checkOpen())
+	if err := n.awaitChecked(ctx); err != nil {
+		return err
+	}
+	return n.raftBarrier(ctx)
 }
 
 // Read calls read with the ledger, once that has all that was committed before the call. Orders
@@ -76,6 +78,9 @@ func (n *Node) Status() Status {
 	})
 	if err == nil && n.time.tell().Now == 0 {
 		err = errNoTime
+	}
+	if err == nil && !n.checked() {
+		err = errUnchecked
 	}
 	if err != nil && s.Ready {
 		s.Ready, s.Waiting = false, err.Error()

@@ -4,7 +4,8 @@
 // It promises to seal each contact's plan at the cutoff with whatever it has,
 // so that an owner who is late, absent or hostile delays nobody, and that a
 // segment within its owner's share of the contact goes up. Nothing that it
-// keeps is precious: its disk only spares absent owners a missed pass.
+// keeps is precious: its disk only spares absent owners a missed pass, and is one of
+// several that hold a copy of its nation's records.
 //
 // Planner holds the rules, and is pure. Station gives it a clock, a disk and sockets.
 package station
@@ -64,6 +65,7 @@ type Station struct {
 	wire.UnimplementedStationServer
 	config   Config
 	endpoint *wire.Endpoint
+	keeper   *wire.Keeper
 	clock    *clock.Steered
 	opened   time.Time
 	limits   []*rate.Limiter // by owner
@@ -89,6 +91,7 @@ func Open(config Config) (*Station, error) {
 		wake: clock.NewBell(), unlogged: make(chan func() Entry, maxUnlogged),
 		lines: map[int]*line{}, passes: map[slotKey]*pass{},
 	}
+	s.keeper = wire.NewKeeper(endpoint, config.DataDir)
 	for range config.Charter.Nations {
 		s.limits = append(s.limits, rate.NewLimiter(ownerBytesS, ownerBytesS))
 	}
@@ -135,7 +138,7 @@ func (s *Station) Run(ctx context.Context, listener net.Listener) error {
 	stop()
 	work.Wait()
 	close(s.unlogged)
-	return errors.Join(err, <-recorded)
+	return errors.Join(err, <-recorded, s.keeper.Close())
 }
 
 // seal makes each plan at its cutoff and starts its pass. It sleeps in between, and waits for

@@ -17,6 +17,7 @@ import (
 )
 
 func (s *server) mountAdministration(r *router) {
+	s.mountRecovery(r)
 	serve(r, route{pattern: "GET /v1/whoami", id: "whoami", role: client.Read, tag: "administration",
 		summary: "Describe the caller's token"},
 		func(ctx context.Context, _ *struct{}) (client.Token, error) {

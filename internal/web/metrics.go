@@ -30,6 +30,7 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	raft := status.Raft
 	emit(gauge, "ready", "Whether this replica can answer.", one[status.Ready], nil)
 	emit(gauge, "halted", "Whether the nation has stopped granting.", one[status.Halted != ""], nil)
+	emit(gauge, "copy_lag_seconds", "Mission time since the first commit that most stations' copies lack.", float64(status.Copy.LagS), nil)
 	emit(gauge, "raft_paired", "Whether this replica has paired up with others, while the rest are away.", one[status.Raft.Pair != nil], nil)
 	emit(gauge, "revoked_satellites", "On how many satellites the nation's mandate is revoked.", float64(status.RevokedOn), nil)
 	emit(gauge, "silent_satellites", "How many satellites have stopped answering the stations.", float64(len(status.SilentSatellites)), nil)

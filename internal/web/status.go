@@ -71,6 +71,7 @@ func (s *server) viewStatus() client.Status {
 		},
 		Feeds: client.Feeds{Authority: own.Authority.Position, Claims: own.Claims.Position},
 	}
+	status.Copy = s.viewCopy()
 	if now.Paired {
 		status.Raft.Pair = now.Pair()
 	}
@@ -85,7 +86,7 @@ func (s *server) viewStatus() client.Status {
 	// Without a ledger the replica is not ready, and has said so above.
 	_ = s.peek(func(l *ledger.Ledger) {
 		_, status.Feeds.Orders, _ = l.Counts()
-		status.Feeds.Deeds = l.LastDeed(s.nation)
+		status.Feeds.Deeds, status.Life = l.LastDeed(s.nation), viewLife(l)
 		for i, partner := range status.Partners {
 			status.Partners[i].Feeds.Deeds = l.DeedsGiven(partner.Nation)
 		}

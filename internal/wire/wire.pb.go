@@ -1808,7 +1808,7 @@ var File_internal_wire_wire_proto protoreflect.FileDescriptor
 
 const file_internal_wire_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/wire.proto\x12\vboreal.wire\x1a\"internal/world/msg/authority.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"M\n" +
+	"\x18internal/wire/wire.proto\x12\vboreal.wire\x1a\x1ainternal/wire/keeper.proto\x1a\"internal/world/msg/authority.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"M\n" +
 	"\tChallenge\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x12\n" +
@@ -1930,8 +1930,10 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x05speed\x18\x02 \x01(\x01R\x05speed\x12\x17\n" +
 	"\akept_ms\x18\x03 \x01(\x03R\x06keptMs\x12\x10\n" +
 	"\x03era\x18\x04 \x01(\x04R\x03era\x12&\n" +
-	"\x0fcounted_from_ms\x18\x05 \x01(\x03R\rcountedFromMs2\xd0\x03\n" +
-	"\aPartner\x12.\n" +
+	"\x0fcounted_from_ms\x18\x05 \x01(\x03R\rcountedFromMs2\xc2\x04\n" +
+	"\aPartner\x125\n" +
+	"\x04Keep\x12\x18.boreal.wire.KeepRequest\x1a\x13.boreal.wire.Newest\x129\n" +
+	"\x04Kept\x12\x18.boreal.wire.KeptRequest\x1a\x17.boreal.wire.KeptPieces\x12.\n" +
 	"\x06Follow\x12\x13.boreal.wire.Cursor\x1a\r.boreal.Chunk0\x01\x12/\n" +
 	"\x05Pulse\x12\x16.boreal.wire.Challenge\x1a\x0e.boreal.Signed\x12)\n" +
 	"\x06Borrow\x12\v.boreal.Ask\x1a\x12.boreal.wire.Taken\x12=\n" +
@@ -1939,8 +1941,10 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x05Deeds\x12\x19.boreal.wire.DeedsRequest\x1a\x14.boreal.wire.Fetched\x12F\n" +
 	"\fCertificates\x12 .boreal.wire.CertificatesRequest\x1a\x14.boreal.wire.Carried\x12@\n" +
 	"\bHoldsKey\x12\x18.boreal.wire.KeyQuestion\x1a\x1a.boreal.wire.KeySignatures\x126\n" +
-	"\x04Time\x12\x18.boreal.wire.TimeRequest\x1a\x14.boreal.wire.Reading2I\n" +
-	"\aStation\x12>\n" +
+	"\x04Time\x12\x18.boreal.wire.TimeRequest\x1a\x14.boreal.wire.Reading2\xbb\x01\n" +
+	"\aStation\x125\n" +
+	"\x04Keep\x12\x18.boreal.wire.KeepRequest\x1a\x13.boreal.wire.Newest\x129\n" +
+	"\x04Kept\x12\x18.boreal.wire.KeptRequest\x1a\x17.boreal.wire.KeptPieces\x12>\n" +
 	"\x06Attach\x12\x16.boreal.wire.ToStation\x1a\x18.boreal.wire.FromStation(\x010\x012C\n" +
 	"\tSatellite\x126\n" +
 	"\x04Pass\x12\x13.boreal.wire.Uplink\x1a\x15.boreal.wire.Downlink(\x010\x012\xb4\x01\n" +
@@ -2003,8 +2007,12 @@ var file_internal_wire_wire_proto_goTypes = []any{
 	(*msg.Want)(nil),            // 34: boreal.Want
 	(*msg.Timetable)(nil),       // 35: boreal.Timetable
 	(*msg.Contact)(nil),         // 36: boreal.Contact
-	(*msg.Ask)(nil),             // 37: boreal.Ask
-	(*msg.Chunk)(nil),           // 38: boreal.Chunk
+	(*KeepRequest)(nil),         // 37: boreal.wire.KeepRequest
+	(*KeptRequest)(nil),         // 38: boreal.wire.KeptRequest
+	(*msg.Ask)(nil),             // 39: boreal.Ask
+	(*Newest)(nil),              // 40: boreal.wire.Newest
+	(*KeptPieces)(nil),          // 41: boreal.wire.KeptPieces
+	(*msg.Chunk)(nil),           // 42: boreal.Chunk
 }
 var file_internal_wire_wire_proto_depIdxs = []int32{
 	28, // 0: boreal.wire.DeedsRequest.held:type_name -> boreal.DeedsHeld
@@ -2031,38 +2039,46 @@ var file_internal_wire_wire_proto_depIdxs = []int32{
 	36, // 21: boreal.wire.Uplink.contact:type_name -> boreal.Contact
 	29, // 22: boreal.wire.Uplink.segment:type_name -> boreal.Signed
 	29, // 23: boreal.wire.Downlink.report:type_name -> boreal.Signed
-	8,  // 24: boreal.wire.Partner.Follow:input_type -> boreal.wire.Cursor
-	0,  // 25: boreal.wire.Partner.Pulse:input_type -> boreal.wire.Challenge
-	37, // 26: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
-	29, // 27: boreal.wire.Partner.Countersign:input_type -> boreal.Signed
-	2,  // 28: boreal.wire.Partner.Deeds:input_type -> boreal.wire.DeedsRequest
-	4,  // 29: boreal.wire.Partner.Certificates:input_type -> boreal.wire.CertificatesRequest
-	6,  // 30: boreal.wire.Partner.HoldsKey:input_type -> boreal.wire.KeyQuestion
-	26, // 31: boreal.wire.Partner.Time:input_type -> boreal.wire.TimeRequest
-	10, // 32: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
-	17, // 33: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
-	26, // 34: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
-	21, // 35: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
-	19, // 36: boreal.wire.Sibling.Fit:input_type -> boreal.wire.FitRequest
-	23, // 37: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
-	23, // 38: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
-	38, // 39: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
-	29, // 40: boreal.wire.Partner.Pulse:output_type -> boreal.Signed
-	9,  // 41: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
-	1,  // 42: boreal.wire.Partner.Countersign:output_type -> boreal.wire.Countersignatures
-	3,  // 43: boreal.wire.Partner.Deeds:output_type -> boreal.wire.Fetched
-	5,  // 44: boreal.wire.Partner.Certificates:output_type -> boreal.wire.Carried
-	7,  // 45: boreal.wire.Partner.HoldsKey:output_type -> boreal.wire.KeySignatures
-	27, // 46: boreal.wire.Partner.Time:output_type -> boreal.wire.Reading
-	13, // 47: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
-	18, // 48: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
-	27, // 49: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
-	22, // 50: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
-	20, // 51: boreal.wire.Sibling.Fit:output_type -> boreal.wire.Fitness
-	24, // 52: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
-	25, // 53: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
-	39, // [39:54] is the sub-list for method output_type
-	24, // [24:39] is the sub-list for method input_type
+	37, // 24: boreal.wire.Partner.Keep:input_type -> boreal.wire.KeepRequest
+	38, // 25: boreal.wire.Partner.Kept:input_type -> boreal.wire.KeptRequest
+	8,  // 26: boreal.wire.Partner.Follow:input_type -> boreal.wire.Cursor
+	0,  // 27: boreal.wire.Partner.Pulse:input_type -> boreal.wire.Challenge
+	39, // 28: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
+	29, // 29: boreal.wire.Partner.Countersign:input_type -> boreal.Signed
+	2,  // 30: boreal.wire.Partner.Deeds:input_type -> boreal.wire.DeedsRequest
+	4,  // 31: boreal.wire.Partner.Certificates:input_type -> boreal.wire.CertificatesRequest
+	6,  // 32: boreal.wire.Partner.HoldsKey:input_type -> boreal.wire.KeyQuestion
+	26, // 33: boreal.wire.Partner.Time:input_type -> boreal.wire.TimeRequest
+	37, // 34: boreal.wire.Station.Keep:input_type -> boreal.wire.KeepRequest
+	38, // 35: boreal.wire.Station.Kept:input_type -> boreal.wire.KeptRequest
+	10, // 36: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
+	17, // 37: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
+	26, // 38: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
+	21, // 39: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
+	19, // 40: boreal.wire.Sibling.Fit:input_type -> boreal.wire.FitRequest
+	23, // 41: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
+	23, // 42: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
+	40, // 43: boreal.wire.Partner.Keep:output_type -> boreal.wire.Newest
+	41, // 44: boreal.wire.Partner.Kept:output_type -> boreal.wire.KeptPieces
+	42, // 45: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
+	29, // 46: boreal.wire.Partner.Pulse:output_type -> boreal.Signed
+	9,  // 47: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
+	1,  // 48: boreal.wire.Partner.Countersign:output_type -> boreal.wire.Countersignatures
+	3,  // 49: boreal.wire.Partner.Deeds:output_type -> boreal.wire.Fetched
+	5,  // 50: boreal.wire.Partner.Certificates:output_type -> boreal.wire.Carried
+	7,  // 51: boreal.wire.Partner.HoldsKey:output_type -> boreal.wire.KeySignatures
+	27, // 52: boreal.wire.Partner.Time:output_type -> boreal.wire.Reading
+	40, // 53: boreal.wire.Station.Keep:output_type -> boreal.wire.Newest
+	41, // 54: boreal.wire.Station.Kept:output_type -> boreal.wire.KeptPieces
+	13, // 55: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
+	18, // 56: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
+	27, // 57: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
+	22, // 58: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
+	20, // 59: boreal.wire.Sibling.Fit:output_type -> boreal.wire.Fitness
+	24, // 60: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
+	25, // 61: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
+	43, // [43:62] is the sub-list for method output_type
+	24, // [24:43] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name
 	24, // [24:24] is the sub-list for extension extendee
 	0,  // [0:24] is the sub-list for field type_name
@@ -2073,6 +2089,7 @@ func file_internal_wire_wire_proto_init() {
 	if File_internal_wire_wire_proto != nil {
 		return
 	}
+	file_internal_wire_keeper_proto_init()
 	file_internal_wire_wire_proto_msgTypes[10].OneofWrappers = []any{
 		(*ToStation_Timetable)(nil),
 		(*ToStation_Booking)(nil),

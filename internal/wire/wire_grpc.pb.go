@@ -23,6 +23,8 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
+	Partner_Keep_FullMethodName         = "/boreal.wire.Partner/Keep"
+	Partner_Kept_FullMethodName         = "/boreal.wire.Partner/Kept"
 	Partner_Follow_FullMethodName       = "/boreal.wire.Partner/Follow"
 	Partner_Pulse_FullMethodName        = "/boreal.wire.Partner/Pulse"
 	Partner_Borrow_FullMethodName       = "/boreal.wire.Partner/Borrow"
@@ -39,6 +41,9 @@ const (
 //
 // Partner is served by every replica of a control node, to other nations.
 type PartnerClient interface {
+	// Keep adds a piece to the copy of the caller's nation, and Kept reads that back. See Keepers for who has one.
+	Keep(ctx context.Context, in *KeepRequest, opts ...grpc.CallOption) (*Newest, error)
+	Kept(ctx context.Context, in *KeptRequest, opts ...grpc.CallOption) (*KeptPieces, error)
 	// Follow streams a log from a position on: the server's own, or one that it
 	// relays. A log with nothing new gets a chunk without entries now and then.
 	Follow(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (grpc.ServerStreamingClient[msg.Chunk], error)
@@ -67,6 +72,26 @@ type partnerClient struct {
 
 func NewPartnerClient(cc grpc.ClientConnInterface) PartnerClient {
 	return &partnerClient{cc}
+}
+
+func (c *partnerClient) Keep(ctx context.Context, in *KeepRequest, opts ...grpc.CallOption) (*Newest, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Newest)
+	err := c.cc.Invoke(ctx, Partner_Keep_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *partnerClient) Kept(ctx context.Context, in *KeptRequest, opts ...grpc.CallOption) (*KeptPieces, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(KeptPieces)
+	err := c.cc.Invoke(ctx, Partner_Kept_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
 }
 
 func (c *partnerClient) Follow(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (grpc.ServerStreamingClient[msg.Chunk], error) {
@@ -164,6 +189,9 @@ func (c *partnerClient) Time(ctx context.Context, in *TimeRequest, opts ...grpc.
 //
 // Partner is served by every replica of a control node, to other nations.
 type PartnerServer interface {
+	// Keep adds a piece to the copy of the caller's nation, and Kept reads that back. See Keepers for who has one.
+	Keep(context.Context, *KeepRequest) (*Newest, error)
+	Kept(context.Context, *KeptRequest) (*KeptPieces, error)
 	// Follow streams a log from a position on: the server's own, or one that it
 	// relays. A log with nothing new gets a chunk without entries now and then.
 	Follow(*Cursor, grpc.ServerStreamingServer[msg.Chunk]) error
@@ -194,6 +222,12 @@ type PartnerServer interface {
 // pointer dereference when methods are called.
 type UnimplementedPartnerServer struct{}
 
+func (UnimplementedPartnerServer) Keep(context.Context, *KeepRequest) (*Newest, error) {
+	return nil, status.Error(codes.Unimplemented, "method Keep not implemented")
+}
+func (UnimplementedPartnerServer) Kept(context.Context, *KeptRequest) (*KeptPieces, error) {
+	return nil, status.Error(codes.Unimplemented, "method Kept not implemented")
+}
 func (UnimplementedPartnerServer) Follow(*Cursor, grpc.ServerStreamingServer[msg.Chunk]) error {
 	return status.Error(codes.Unimplemented, "method Follow not implemented")
 }
@@ -237,6 +271,42 @@ func RegisterPartnerServer(s grpc.ServiceRegistrar, srv PartnerServer) {
 		t.testEmbeddedByValue()
 	}
 	s.RegisterService(&Partner_ServiceDesc, srv)
+}
+
+func _Partner_Keep_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(KeepRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PartnerServer).Keep(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Partner_Keep_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PartnerServer).Keep(ctx, req.(*KeepRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Partner_Kept_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(KeptRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PartnerServer).Kept(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Partner_Kept_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PartnerServer).Kept(ctx, req.(*KeptRequest))
+	}
+	return interceptor(ctx, in, info, handler)
 }
 
 func _Partner_Follow_Handler(srv interface{}, stream grpc.ServerStream) error {
@@ -384,6 +454,14 @@ var Partner_ServiceDesc = grpc.ServiceDesc{
 	HandlerType: (*PartnerServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{
+			MethodName: "Keep",
+			Handler:    _Partner_Keep_Handler,
+		},
+		{
+			MethodName: "Kept",
+			Handler:    _Partner_Kept_Handler,
+		},
+		{
 			MethodName: "Pulse",
 			Handler:    _Partner_Pulse_Handler,
 		},
@@ -423,6 +501,8 @@ var Partner_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
+	Station_Keep_FullMethodName   = "/boreal.wire.Station/Keep"
+	Station_Kept_FullMethodName   = "/boreal.wire.Station/Kept"
 	Station_Attach_FullMethodName = "/boreal.wire.Station/Attach"
 )
 
@@ -432,6 +512,9 @@ const (
 //
 // Station is served by a ground station, to the leader of every nation.
 type StationClient interface {
+	// As in Partner.
+	Keep(ctx context.Context, in *KeepRequest, opts ...grpc.CallOption) (*Newest, error)
+	Kept(ctx context.Context, in *KeptRequest, opts ...grpc.CallOption) (*KeptPieces, error)
 	// Attach is one owner's line to the station. A new line replaces the old,
 	// and the owner sends on it again all that is still of use.
 	Attach(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ToStation, FromStation], error)
@@ -443,6 +526,26 @@ type stationClient struct {
 
 func NewStationClient(cc grpc.ClientConnInterface) StationClient {
 	return &stationClient{cc}
+}
+
+func (c *stationClient) Keep(ctx context.Context, in *KeepRequest, opts ...grpc.CallOption) (*Newest, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Newest)
+	err := c.cc.Invoke(ctx, Station_Keep_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *stationClient) Kept(ctx context.Context, in *KeptRequest, opts ...grpc.CallOption) (*KeptPieces, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(KeptPieces)
+	err := c.cc.Invoke(ctx, Station_Kept_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
 }
 
 func (c *stationClient) Attach(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ToStation, FromStation], error) {
@@ -464,6 +567,9 @@ type Station_AttachClient = grpc.BidiStreamingClient[ToStation, FromStation]
 //
 // Station is served by a ground station, to the leader of every nation.
 type StationServer interface {
+	// As in Partner.
+	Keep(context.Context, *KeepRequest) (*Newest, error)
+	Kept(context.Context, *KeptRequest) (*KeptPieces, error)
 	// Attach is one owner's line to the station. A new line replaces the old,
 	// and the owner sends on it again all that is still of use.
 	Attach(grpc.BidiStreamingServer[ToStation, FromStation]) error
@@ -477,6 +583,12 @@ type StationServer interface {
 // pointer dereference when methods are called.
 type UnimplementedStationServer struct{}
 
+func (UnimplementedStationServer) Keep(context.Context, *KeepRequest) (*Newest, error) {
+	return nil, status.Error(codes.Unimplemented, "method Keep not implemented")
+}
+func (UnimplementedStationServer) Kept(context.Context, *KeptRequest) (*KeptPieces, error) {
+	return nil, status.Error(codes.Unimplemented, "method Kept not implemented")
+}
 func (UnimplementedStationServer) Attach(grpc.BidiStreamingServer[ToStation, FromStation]) error {
 	return status.Error(codes.Unimplemented, "method Attach not implemented")
 }
@@ -501,6 +613,42 @@ func RegisterStationServer(s grpc.ServiceRegistrar, srv StationServer) {
 	s.RegisterService(&Station_ServiceDesc, srv)
 }
 
+func _Station_Keep_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(KeepRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StationServer).Keep(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Station_Keep_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StationServer).Keep(ctx, req.(*KeepRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Station_Kept_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(KeptRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StationServer).Kept(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Station_Kept_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StationServer).Kept(ctx, req.(*KeptRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Station_Attach_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(StationServer).Attach(&grpc.GenericServerStream[ToStation, FromStation]{ServerStream: stream})
 }
@@ -514,7 +662,16 @@ type Station_AttachServer = grpc.BidiStreamingServer[ToStation, FromStation]
 var Station_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "boreal.wire.Station",
 	HandlerType: (*StationServer)(nil),
-	Methods:     []grpc.MethodDesc{},
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "Keep",
+			Handler:    _Station_Keep_Handler,
+		},
+		{
+			MethodName: "Kept",
+			Handler:    _Station_Kept_Handler,
+		},
+	},
 	Streams: []grpc.StreamDesc{
 		{
 			StreamName:    "Attach",

@@ -96,10 +96,7 @@ func (l Log) PublishLagging(r store.Reader, c *charter.Charter, key ed25519.Priv
 		head.WallMs, head.LagMs = wallMs, lagMs
 	}
 	accord := msg.Accord(c.Fingerprint())
-	sign := func(head *msg.Head) *msg.Signed {
-		head.Endorsements = accord.Endorse(head, voices)
-		return accord.Sign(key, head)
-	}
+	sign := func(head *msg.Head) *msg.Signed { return SignHead(accord, head, key, voices...) }
 	if chunk.Head = sign(head); head.TrimmedAt == 0 {
 		chunk.Checkpoint = l.signCheckpoint(r, sign)
 	}

@@ -164,6 +164,8 @@ func (m *Mandates) CheckMotion(motion *msg.Motion) error {
 		return malformed("a grant needs an Ed25519 public key, and a revocation takes none")
 	case motion.Follows >= motion.Mandate, !grant && (motion.Follows != 0 || motion.Adopts), len(motion.Voids) != 0:
 		return malformed("only a grant follows a mandate, which is an earlier one, and only a renewal voids a motion")
+	case motion.Life != 0 && (!grant || motion.Adopts || len(motion.Satellites) > 0):
+		return malformed("a new life is a grant on all satellites, and adopts no order")
 	case len(motion.Reason) > MaxReasonBytes:
 		return malformed(fmt.Sprintf("its reason is longer than %d bytes", MaxReasonBytes))
 	}

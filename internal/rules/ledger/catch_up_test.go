@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"testing"
 
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/antenna"
@@ -127,12 +126,10 @@ func TestALeapThatLastsForDaysChangesNoPlanOfARestoredLedger(t *testing.T) {
 }
 
 func TestAnOutageOfOverAMonthChangesNoPlanOfARestoredLedger(t *testing.T) {
-	if knownbug.Open(t, 215, `it plans other contacts`) {
-		return
-	}
 	lost := newPlanning(t)
 	restored := lost.restored()
 	lost.leapTo(40 * 24)
-	restored.leapTo(40 * 24)
+	now := restored.at(40 * 24)
+	restored.commit(&ledger.Batch{Now: now, CountedFrom: now, Commands: new(kept).catchUp(0, lost.disk).pieces})
 	restored.plansLike(lost)
 }

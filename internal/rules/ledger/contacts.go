@@ -128,6 +128,8 @@ func (l *Ledger) addTimetable(nation int, t *msg.Timetable) error {
 	l.store.Set(k, msg.Encode(t))
 	if nation != l.self {
 		l.chargeRecord(nation, t.SizeVT())
+	} else {
+		l.copier.noteTimetable(t.Hour)
 	}
 	if t.Hour >= l.hour()-1 {
 		l.indexTimetable(nation, t)

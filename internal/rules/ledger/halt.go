@@ -17,8 +17,6 @@ import (
 )
 
 var (
-	// ErrNotHalted means that there is no halt to overrule.
-	ErrNotHalted = errors.New("this nation has not halted")
 	// ErrOldCopy means that a halt can't be overruled.
 	ErrOldCopy = errors.New("this ledger was restored from a backup, and has been shown that it lacks later entries")
 )
@@ -51,6 +49,9 @@ func MarkRestored(s store.Store) error {
 		l.totals.HaltedInBackup = l.totals.Halted != ""
 	}
 	l.totals.Restored, l.totals.OverruledUntil = true, 0
+	life := loadLife(s)
+	life.Asked, life.CopyRead = 0, false // or one vote would wake every ledger that is made from this backup
+	life.save(s)
 	l.revokeTokens()
 	l.note("", "restore", "from a backup of this time; every token is revoked")
 	s.Set(totalsKey, msg.Encode(l.totals))
@@ -100,6 +101,9 @@ func (l *Ledger) checkOwnHead(head *msg.Signed) {
 		if logOf(l.self, kind).Lost(l.store, l.charter, head, l.mandates.Voices().Of(l.self)...) {
 			l.halt("a partner holds entries of this nation's log that its ledger lacks: it is an old copy, or its key is stolen")
 		}
+	}
+	if ChangeLog(l.self).Lost(l.store, l.charter, head, l.mandates.Voices().Of(l.self)...) {
+		l.halt("a station or a partner holds records of this nation that its ledger lacks: it is an old copy, or its key is stolen")
 	}
 }
 

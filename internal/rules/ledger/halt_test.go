@@ -240,17 +240,15 @@ func TestAWrongOverrulingGrantsNoQuotaTwice(t *testing.T) {
 	}
 }
 
-// Nation 1 has been shown a loss, so it can never be overruled. With nation 2 silent, as in an Accord of two, there is no majority without it.
+// Nation 1 has been shown a loss, and comes back as a new life. With nation 2 silent, as in an Accord of two, there is no majority without it.
 func TestASatelliteLeavesSafeModeThoughItNeedsARestoredNation(t *testing.T) {
-	if knownbug.Open(t, 5, `the satellite is still in safe mode`) {
-		return
-	}
 	w := newWorld(t)
 	backup := w.nations[1].store.Clone()
 	w.must(w.give(1, &ledger.Give{Id: "lost", Hour: w.now / hourS, EnergyJ: 1}).Err)
 	w.must(w.hear(0, 1, false))
 	w.restoreMarked(1, backup)
 	w.showHead(1, 0)
+	w.newLife(1)
 	w.reboot(w.disk)
 	logged := w.logged(0)
 	w.passes(0)

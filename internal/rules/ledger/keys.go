@@ -45,7 +45,8 @@ const (
 	waitingPrefix        = 'q' // an order that waits for the leader's decision
 	nearMissPrefix       = 'A' // motion: a Certificate with too few votes, until a renewal has voided them
 	rosterPrefix         = 'Y' // nation: its newest roster
-	copyPrefix           = 'C' // position: a record on its way to the nation's copy elsewhere
+	copyPrefix           = 'C' // nothing: CopyProgress
+	lifePrefix           = 'X' // nothing: LifeState
 	sealingPrefix        = 's' // start, satellite, station: Sealing
 	timetablePrefix      = 't' // hour, nation: Timetable
 	unsignedPrefix       = 'u' // number: the key of an own deed that is not published yet

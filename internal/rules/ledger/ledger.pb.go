@@ -177,6 +177,7 @@ type Command struct {
 	//	*Command_Assent
 	//	*Command_SetTime
 	//	*Command_Say
+	//	*Command_Recover
 	//	*Command_Resight
 	//	*Command_Witness
 	//	*Command_Fetched
@@ -419,6 +420,15 @@ func (x *Command) GetSay() *Say {
 	return nil
 }
 
+func (x *Command) GetRecover() *Recover {
+	if x != nil {
+		if x, ok := x.Does.(*Command_Recover); ok {
+			return x.Recover
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetResight() *Resight {
 	if x != nil {
 		if x, ok := x.Does.(*Command_Resight); ok {
@@ -545,6 +555,10 @@ type Command_Say struct {
 	Say *Say `protobuf:"bytes,59,opt,name=say,proto3,oneof"`
 }
 
+type Command_Recover struct {
+	Recover *Recover `protobuf:"bytes,380,opt,name=recover,proto3,oneof"`
+}
+
 type Command_Resight struct {
 	Resight *Resight `protobuf:"bytes,20,opt,name=resight,proto3,oneof"`
 }
@@ -602,6 +616,8 @@ func (*Command_Assent) isCommand_Does() {}
 func (*Command_SetTime) isCommand_Does() {}
 
 func (*Command_Say) isCommand_Does() {}
+
+func (*Command_Recover) isCommand_Does() {}
 
 func (*Command_Resight) isCommand_Does() {}
 
@@ -747,7 +763,8 @@ type Tick struct {
 	// Keys of present mandates that the leader lacks, and for which it has found no sibling to take over.
 	MissingKeys [][]byte `protobuf:"bytes,17,rep,name=missing_keys,json=missingKeys,proto3" json:"missing_keys,omitempty"`
 	// By station, as far as any has one: the start of the last contact that it will fly, or 0 if its nation is there to name more.
-	LastStarts    []int64 `protobuf:"varint,19,rep,packed,name=last_starts,json=lastStarts,proto3" json:"last_starts,omitempty"`
+	LastStarts    []int64       `protobuf:"varint,19,rep,packed,name=last_starts,json=lastStarts,proto3" json:"last_starts,omitempty"`
+	Copy          *CopyProgress `protobuf:"bytes,380,opt,name=copy,proto3" json:"copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -841,6 +858,13 @@ func (x *Tick) GetMissingKeys() [][]byte {
 func (x *Tick) GetLastStarts() []int64 {
 	if x != nil {
 		return x.LastStarts
+	}
+	return nil
+}
+
+func (x *Tick) GetCopy() *CopyProgress {
+	if x != nil {
+		return x.Copy
 	}
 	return nil
 }
@@ -1061,7 +1085,7 @@ var File_internal_rules_ledger_ledger_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a#internal/rules/ledger/hearing.proto\x1a!internal/rules/ledger/order.proto\x1a$internal/rules/ledger/transfer.proto\x1a#internal/rules/ledger/upgrade.proto\x1a\"internal/world/msg/authority.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"\xde\x02\n" +
+	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a#internal/rules/ledger/hearing.proto\x1a internal/rules/ledger/life.proto\x1a!internal/rules/ledger/order.proto\x1a$internal/rules/ledger/transfer.proto\x1a#internal/rules/ledger/upgrade.proto\x1a\"internal/world/msg/authority.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"\xde\x02\n" +
 	"\x05Batch\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x122\n" +
 	"\bcommands\x18\x02 \x03(\v2\x16.boreal.ledger.CommandR\bcommands\x12\x17\n" +
@@ -1073,7 +1097,7 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\x03era\x18( \x01(\x04R\x03era\x12!\n" +
 	"\fcounted_from\x18) \x01(\x03R\vcountedFrom\x12\x14\n" +
 	"\x05alone\x18* \x01(\bR\x05alone\x12\x18\n" +
-	"\afresh_s\x18\xf4\x01 \x01(\x03R\x06freshS\"\xba\t\n" +
+	"\afresh_s\x18\xf4\x01 \x01(\x03R\x06freshS\"\xef\t\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12/\n" +
 	"\x06submit\x18\x02 \x01(\v2\x15.boreal.ledger.SubmitH\x00R\x06submit\x12\x18\n" +
@@ -1097,7 +1121,8 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\x0fpartner_assents\x18\xe9\x02 \x01(\v2\x0f.boreal.AssentsH\x00R\x0epartnerAssents\x12*\n" +
 	"\x06assent\x18\xe8\x02 \x01(\v2\x0f.boreal.AssentsH\x00R\x06assent\x123\n" +
 	"\bset_time\x18( \x01(\v2\x16.boreal.ledger.SetTimeH\x00R\asetTime\x12&\n" +
-	"\x03say\x18; \x01(\v2\x12.boreal.ledger.SayH\x00R\x03say\x122\n" +
+	"\x03say\x18; \x01(\v2\x12.boreal.ledger.SayH\x00R\x03say\x123\n" +
+	"\arecover\x18\xfc\x02 \x01(\v2\x16.boreal.ledger.RecoverH\x00R\arecover\x122\n" +
 	"\aresight\x18\x14 \x01(\v2\x16.boreal.ledger.ResightH\x00R\aresight\x122\n" +
 	"\awitness\x18, \x01(\v2\x16.boreal.ledger.WitnessH\x00R\awitness\x122\n" +
 	"\afetched\x18- \x01(\v2\x16.boreal.ledger.FetchedH\x00R\afetched\x12,\n" +
@@ -1110,7 +1135,7 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\aSetTime\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x10\n" +
-	"\x03why\x18\x03 \x01(\tR\x03why\"\xba\x02\n" +
+	"\x03why\x18\x03 \x01(\tR\x03why\"\xec\x02\n" +
 	"\x04Tick\x12\x19\n" +
 	"\bnotice_s\x18\x01 \x01(\x03R\anoticeS\x12\x1a\n" +
 	"\bsurveyed\x18\x02 \x01(\bR\bsurveyed\x12 \n" +
@@ -1121,7 +1146,8 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\adoubted\x18\x12 \x03(\x05R\adoubted\x12!\n" +
 	"\fmissing_keys\x18\x11 \x03(\fR\vmissingKeys\x12\x1f\n" +
 	"\vlast_starts\x18\x13 \x03(\x03R\n" +
-	"lastStarts\"q\n" +
+	"lastStarts\x120\n" +
+	"\x04copy\x18\xfc\x02 \x01(\v2\x1b.boreal.ledger.CopyProgressR\x04copy\"q\n" +
 	"\aSealing\x12\x18\n" +
 	"\astation\x18\x01 \x01(\x05R\astation\x12\x1c\n" +
 	"\tsatellite\x18\x02 \x01(\x05R\tsatellite\x12\x14\n" +
@@ -1173,14 +1199,16 @@ var file_internal_rules_ledger_ledger_proto_goTypes = []any{
 	(*Token)(nil),           // 16: boreal.ledger.Token
 	(*msg.Certificate)(nil), // 17: boreal.Certificate
 	(*msg.Assents)(nil),     // 18: boreal.Assents
-	(*Resight)(nil),         // 19: boreal.ledger.Resight
-	(*Witness)(nil),         // 20: boreal.ledger.Witness
-	(*Fetched)(nil),         // 21: boreal.ledger.Fetched
-	(*Asked)(nil),           // 22: boreal.ledger.Asked
-	(*PassOutcome)(nil),     // 23: boreal.ledger.PassOutcome
-	(*msg.Report)(nil),      // 24: boreal.Report
-	(*Pass)(nil),            // 25: boreal.ledger.Pass
-	(*msg.Chunk)(nil),       // 26: boreal.Chunk
+	(*Recover)(nil),         // 19: boreal.ledger.Recover
+	(*Resight)(nil),         // 20: boreal.ledger.Resight
+	(*Witness)(nil),         // 21: boreal.ledger.Witness
+	(*Fetched)(nil),         // 22: boreal.ledger.Fetched
+	(*Asked)(nil),           // 23: boreal.ledger.Asked
+	(*PassOutcome)(nil),     // 24: boreal.ledger.PassOutcome
+	(*CopyProgress)(nil),    // 25: boreal.ledger.CopyProgress
+	(*msg.Report)(nil),      // 26: boreal.Report
+	(*Pass)(nil),            // 27: boreal.ledger.Pass
+	(*msg.Chunk)(nil),       // 28: boreal.Chunk
 }
 var file_internal_rules_ledger_ledger_proto_depIdxs = []int32{
 	1,  // 0: boreal.ledger.Batch.commands:type_name -> boreal.ledger.Command
@@ -1204,21 +1232,23 @@ var file_internal_rules_ledger_ledger_proto_depIdxs = []int32{
 	18, // 18: boreal.ledger.Command.assent:type_name -> boreal.Assents
 	3,  // 19: boreal.ledger.Command.set_time:type_name -> boreal.ledger.SetTime
 	2,  // 20: boreal.ledger.Command.say:type_name -> boreal.ledger.Say
-	19, // 21: boreal.ledger.Command.resight:type_name -> boreal.ledger.Resight
-	20, // 22: boreal.ledger.Command.witness:type_name -> boreal.ledger.Witness
-	21, // 23: boreal.ledger.Command.fetched:type_name -> boreal.ledger.Fetched
-	22, // 24: boreal.ledger.Command.asked:type_name -> boreal.ledger.Asked
-	14, // 25: boreal.ledger.Say.heads:type_name -> boreal.Signed
-	5,  // 26: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
-	23, // 27: boreal.ledger.Tick.passes:type_name -> boreal.ledger.PassOutcome
-	24, // 28: boreal.ledger.Downlink.report:type_name -> boreal.Report
-	25, // 29: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
-	26, // 30: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	19, // 21: boreal.ledger.Command.recover:type_name -> boreal.ledger.Recover
+	20, // 22: boreal.ledger.Command.resight:type_name -> boreal.ledger.Resight
+	21, // 23: boreal.ledger.Command.witness:type_name -> boreal.ledger.Witness
+	22, // 24: boreal.ledger.Command.fetched:type_name -> boreal.ledger.Fetched
+	23, // 25: boreal.ledger.Command.asked:type_name -> boreal.ledger.Asked
+	14, // 26: boreal.ledger.Say.heads:type_name -> boreal.Signed
+	5,  // 27: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
+	24, // 28: boreal.ledger.Tick.passes:type_name -> boreal.ledger.PassOutcome
+	25, // 29: boreal.ledger.Tick.copy:type_name -> boreal.ledger.CopyProgress
+	26, // 30: boreal.ledger.Downlink.report:type_name -> boreal.Report
+	27, // 31: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
+	28, // 32: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_ledger_proto_init() }
@@ -1228,6 +1258,7 @@ func file_internal_rules_ledger_ledger_proto_init() {
 	}
 	file_internal_rules_ledger_admin_proto_init()
 	file_internal_rules_ledger_hearing_proto_init()
+	file_internal_rules_ledger_life_proto_init()
 	file_internal_rules_ledger_order_proto_init()
 	file_internal_rules_ledger_transfer_proto_init()
 	file_internal_rules_ledger_upgrade_proto_init()
@@ -1253,6 +1284,7 @@ func file_internal_rules_ledger_ledger_proto_init() {
 		(*Command_Assent)(nil),
 		(*Command_SetTime)(nil),
 		(*Command_Say)(nil),
+		(*Command_Recover)(nil),
 		(*Command_Resight)(nil),
 		(*Command_Witness)(nil),
 		(*Command_Fetched)(nil),

@@ -243,6 +243,7 @@ func (l *Ledger) rule(certificate *msg.Certificate) error {
 	} else {
 		l.note("", "ruling", "a majority voted to %s", l.describe(ruling.Motion))
 	}
+	l.yieldToLife(ruling)
 	l.changeVoices(voices)
 	l.findOpposition()
 	l.testify(int(ruling.Motion.Nation))

@@ -79,6 +79,7 @@ const (
 	Event_CHANGED      Event_Kind = 0 // it entered state
 	Event_ACKNOWLEDGED Event_Kind = 1 // it got its lane number after it was sealed
 	Event_CANCEL_ASKED Event_Kind = 2
+	Event_INHERITED    Event_Kind = 380 // a new life asks its satellite what became of it
 	Event_RESTARTED    Event_Kind = 3   // its satellite restarted, so it must be sent again
 	Event_ADOPTED      Event_Kind = 360 // likewise, since the nation has changed its key
 )
@@ -89,6 +90,7 @@ var (
 		0:   "CHANGED",
 		1:   "ACKNOWLEDGED",
 		2:   "CANCEL_ASKED",
+		380: "INHERITED",
 		3:   "RESTARTED",
 		360: "ADOPTED",
 	}
@@ -96,6 +98,7 @@ var (
 		"CHANGED":      0,
 		"ACKNOWLEDGED": 1,
 		"CANCEL_ASKED": 2,
+		"INHERITED":    380,
 		"RESTARTED":    3,
 		"ADOPTED":      360,
 	}
@@ -1157,7 +1160,7 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\x06Advice\x12\x1f\n" +
 	"\vcould_start\x18\x01 \x01(\x03R\n" +
 	"couldStart\x12!\n" +
-	"\fbehind_order\x18\x02 \x01(\tR\vbehindOrder\"\xa8\x02\n" +
+	"\fbehind_order\x18\x02 \x01(\tR\vbehindOrder\"\xb8\x02\n" +
 	"\x05Event\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.boreal.ledger.Event.KindR\x04kind\x12#\n" +
 	"\x05state\x18\x02 \x01(\x0e2\r.boreal.StateR\x05state\x12\x0e\n" +
@@ -1165,11 +1168,12 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\x02by\x18\x04 \x01(\tR\x02by\x12'\n" +
 	"\x04pass\x18\x05 \x01(\v2\x13.boreal.ledger.PassR\x04pass\x12\x16\n" +
 	"\x06grants\x18\x14 \x01(\x04R\x06grants\x12\x14\n" +
-	"\x05deeds\x18\x15 \x01(\x04R\x05deeds\"T\n" +
+	"\x05deeds\x18\x15 \x01(\x04R\x05deeds\"d\n" +
 	"\x04Kind\x12\v\n" +
 	"\aCHANGED\x10\x00\x12\x10\n" +
 	"\fACKNOWLEDGED\x10\x01\x12\x10\n" +
-	"\fCANCEL_ASKED\x10\x02\x12\r\n" +
+	"\fCANCEL_ASKED\x10\x02\x12\x0e\n" +
+	"\tINHERITED\x10\xfc\x02\x12\r\n" +
 	"\tRESTARTED\x10\x03\x12\f\n" +
 	"\aADOPTED\x10\xe8\x02\"6\n" +
 	"\x04Pass\x12\x18\n" +

@@ -54,7 +54,7 @@ func (l *Ledger) Propose(motion *msg.Motion, fixed, reinstates bool) *msg.Motion
 		motion.Mandate = max(motion.Mandate, l.outliving(motion))
 	}
 	if motion.Kind == msg.Motion_GRANT {
-		motion.Follows, motion.Adopts = l.mandates.NewestBelow(int(motion.Nation), motion.Mandate), true
+		motion.Follows, motion.Adopts = l.mandates.NewestBelow(int(motion.Nation), motion.Mandate), motion.Life == 0
 	}
 	if !fixed && !reinstates && l.mandates.CheckMotion(motion) == nil && l.mandates.KeepRevocations(motion) != motion && len(l.mandates.Replaces(motion)) > 0 {
 		motion.Mandate++ // so that a reinstatement which is put beside it comes before it

@@ -33,7 +33,7 @@ const (
 
 // testify publishes the nation's record of a giver's deeds, on the satellites where a ruling has ended a mandate of that giver's.
 func (l *Ledger) testify(giver int) {
-	if len(l.mandates.Concerning(giver)) == 0 || !l.witnesses(giver) {
+	if len(l.mandates.Concerning(giver)) == 0 || !l.witnesses(giver) || l.hour() < l.life.WitnessFromHour(l.charter.HorizonS) {
 		return
 	}
 	newest := make([][]*msg.Recorded, len(l.lanes))
@@ -204,8 +204,11 @@ func (l *Ledger) boundSuspicion(ln *lane) {
 }
 
 // Uncleared reports whether a thief may have given away the nation's quota in some hour of a satellite.
-// The nation then neither grants on it, gives it nor borrows there. That happens only after a reinstatement.
+// The nation then neither grants on it, gives it nor borrows there. That happens only after a reinstatement, or in a new life.
 func (l *Ledger) Uncleared(satellite int, hour int64) bool {
+	if l.life.shares(satellite, hour) {
+		return true
+	}
 	ln := &l.lanes[satellite]
 	if ln.ReinstatedAs == 0 || hour > ln.SuspectToHour || len(l.charter.Nations) == 1 { // with no witness, no deed counts
 		return false

@@ -34,6 +34,8 @@ func (l *Ledger) tick(t *Tick) (more bool) {
 		l.widenLeeways(t.NoticeS)
 	}
 	l.totals.NoticeS, l.totals.Keys, l.totals.MissingKeys = t.NoticeS, t.Keys, t.MissingKeys
+	l.copier.noteProgress(l.store, t.Copy)
+	l.tendLife()
 	l.showVoice()
 	if t.Surveyed {
 		if l.totals.Doubted = t.Doubted; !slices.Equal(t.Unreachable, l.totals.Unreachable) {
@@ -219,6 +221,7 @@ func (l *Ledger) turnHour(was int64) {
 	l.store.DeleteRange(key(sealingPrefix), key(sealingPrefix, kept*escrow.HourS))
 	feedRetentionS := chain.KeepS(l.charter) + l.totals.LeaptS
 	logOf(l.self, msg.Log_CLAIMS).Retain(l.store, l.Now(), feedRetentionS)
+	ChangeLog(l.self).Retain(l.store, l.Now(), feedRetentionS)
 	for nation := range l.charter.Nations {
 		logOf(nation, msg.Log_AUTHORITY).Retain(l.store, l.Now(), feedRetentionS)
 	}

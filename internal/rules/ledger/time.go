@@ -102,6 +102,7 @@ func (l *Ledger) setBack(to int64, by string) {
 		damaged(err)
 	}
 	fresh.store, fresh.outcome, fresh.claims = l.store, l.outcome, l.claims
+	fresh.copier = l.copier
 	*l = *fresh
 	l.lapseVotes() // those that are now dated ahead, so that they can be cast again
 	l.acquitAgain()

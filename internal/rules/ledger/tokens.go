@@ -166,6 +166,7 @@ func (l *Ledger) revokeTokens() {
 }
 
 func (l *Ledger) saveToken(t *Token) {
+	l.copier.noteToken(t)
 	l.store.Set(nameKey(tokenPrefix, t.Name), msg.Encode(t))
 	l.tokens = maps.Clone(l.tokens)
 	l.tokens[[sha256.Size]byte(t.Hash)], l.revoked[t.Name] = t, t.Revoked

@@ -14,7 +14,7 @@ import (
 // migrations has, by version, what brings a store of the version before up to it. None is ever removed. They run in order,
 // in one entry of the log and before Load, so the ledger that they get has only its charter, self, totals and store.
 var migrations = map[uint32][]func(l *Ledger){
-	41: {},
+	41: {beginCopy},
 }
 
 const upgradePrefix = 'z' // "stage": Stage; "checksum": the last Checksum; nation: the wire version that it reads

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"cmp"
+
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -12,7 +14,7 @@ func (l *Ledger) checkAndVote(signed *msg.Signed, by string) error {
 	if err != nil {
 		return err
 	}
-	if err := l.CheckVote(vote.Motion); err != nil {
+	if err := cmp.Or(l.CheckVote(vote.Motion), l.checkLifeMotion(vote.Motion)); err != nil {
 		return err
 	}
 	known := l.motions[escrow.MotionID(vote.Motion)]
@@ -27,11 +29,12 @@ func (l *Ledger) checkAndVote(signed *msg.Signed, by string) error {
 // vote records and publishes the nation's own vote. A halted ledger casts none: a vote can't be
 // taken back, and the ledger that goes on may be another, which would never learn of it.
 func (l *Ledger) vote(signed *msg.Signed, by string) error {
-	if l.halted() {
+	if l.halted() && !l.votesForOwnLife(signed) {
 		return l.Ready()
 	}
 	m, err := l.tally(l.self, signed)
 	if m != nil {
+		l.copier.noteVote(signed)
 		l.publish(&msg.Notice{About: &msg.Notice_Vote{Vote: signed}})
 		l.note(by, "vote", "to %s", l.describe(m.Motion))
 		l.count(m)

@@ -108,6 +108,7 @@ func (l *Ledger) witness(w *Witness) (recorded []bool) {
 		l.store.Set(d.key(witnessedPrefix, w, d.Number), d.record())
 		l.store.Set(d.key(witnessedCountPrefix, w, uint64(d.Mandate)), binary.AppendUvarint(nil, recordedKin(l.store, w, d)+1))
 		l.charge(witnessedFor.of(int(w.Giver)), recordBytes, forToday)
+		l.copier.changes()
 		recorded[i] = true
 	}
 	return recorded
@@ -151,6 +152,6 @@ func (l *Ledger) mayRecord(r store.Reader, w *Witness, d *Pleaded) bool {
 	signedPlea := func(key ed25519.PublicKey) bool { return bytes.Equal(key, w.Key) }
 	return live && w.Mandate == mandate && d.Mandate <= mandate && slices.ContainsFunc(l.mandates.Keys(giver, satellite, mandate), signedPlea) &&
 		!l.Opposes(giver, satellite) &&
-		d.Hour >= l.totals.KeptFromHour && d.Hour <= l.horizon()/escrow.HourS+witnessSlackHours &&
+		d.Hour >= max(l.totals.KeptFromHour, l.life.WitnessFromHour(l.charter.HorizonS)) && d.Hour <= l.horizon()/escrow.HourS+witnessSlackHours &&
 		recordedKin(r, w, d) < escrow.MaxDeeds && l.usage.bytes[witnessedFor.of(giver)] < loanBytesADay
 }

@@ -151,17 +151,20 @@ type Log int32
 const (
 	Log_AUTHORITY Log = 0
 	Log_CLAIMS    Log = 1
+	Log_CHANGES   Log = 100 // of the copy that a nation keeps elsewhere. A key has one byte for this number
 )
 
 // Enum value maps for Log.
 var (
 	Log_name = map[int32]string{
-		0: "AUTHORITY",
-		1: "CLAIMS",
+		0:   "AUTHORITY",
+		1:   "CLAIMS",
+		100: "CHANGES",
 	}
 	Log_value = map[string]int32{
 		"AUTHORITY": 0,
 		"CLAIMS":    1,
+		"CHANGES":   100,
 	}
 )
 
@@ -724,6 +727,7 @@ type Motion struct {
 	Satellites []int32                `protobuf:"varint,4,rep,packed,name=satellites,proto3" json:"satellites,omitempty"` // rising; none means all
 	Key        []byte                 `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`                       // GRANT: the key of the new mandate
 	Reason     string                 `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
+	Life       uint64                 `protobuf:"fixed64,380,opt,name=life,proto3" json:"life,omitempty"` // GRANT: only the ledger that drew this number goes on, as a new life
 	// GRANT: the earliest mandate that the new one carries on, so that to revoke it, or any since, ends
 	// the new one too. There is one for all the satellites or one for each. None means its own number.
 	Continues []uint32 `protobuf:"varint,8,rep,packed,name=continues,proto3" json:"continues,omitempty"`
@@ -810,6 +814,13 @@ func (x *Motion) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *Motion) GetLife() uint64 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
 }
 
 func (x *Motion) GetContinues() []uint32 {
@@ -2572,7 +2583,7 @@ const file_internal_world_msg_authority_proto_rawDesc = "" +
 	"\aSeconds\x12\x19\n" +
 	"\boffset_s\x18\x01 \x01(\rR\aoffsetS\x12\x19\n" +
 	"\blength_s\x18\x02 \x01(\rR\alengthS\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\rR\x05epoch\"\xf2\x02\n" +
+	"\x05epoch\x18\x03 \x01(\rR\x05epoch\"\x87\x03\n" +
 	"\x06Motion\x12'\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x13.boreal.Motion.KindR\x04kind\x12\x16\n" +
 	"\x06nation\x18\x02 \x01(\x05R\x06nation\x12\x18\n" +
@@ -2581,7 +2592,8 @@ const file_internal_world_msg_authority_proto_rawDesc = "" +
 	"satellites\x18\x04 \x03(\x05R\n" +
 	"satellites\x12\x10\n" +
 	"\x03key\x18\x05 \x01(\fR\x03key\x12\x16\n" +
-	"\x06reason\x18\a \x01(\tR\x06reason\x12\x1c\n" +
+	"\x06reason\x18\a \x01(\tR\x06reason\x12\x13\n" +
+	"\x04life\x18\xfc\x02 \x01(\x06R\x04life\x12\x1c\n" +
 	"\tcontinues\x18\b \x03(\rR\tcontinues\x12\x16\n" +
 	"\x06awaits\x18\t \x03(\rR\x06awaits\x12\x1a\n" +
 	"\breplaces\x18\n" +
@@ -2738,11 +2750,12 @@ const file_internal_world_msg_authority_proto_rawDesc = "" +
 	"\x05Doubt\x12\f\n" +
 	"\bNO_DOUBT\x10\x00\x12\x13\n" +
 	"\x0fDOUBT_NO_RECORD\x10\x01\x12\x13\n" +
-	"\x0fDOUBT_CUT_SHORT\x10\x02* \n" +
+	"\x0fDOUBT_CUT_SHORT\x10\x02*-\n" +
 	"\x03Log\x12\r\n" +
 	"\tAUTHORITY\x10\x00\x12\n" +
 	"\n" +
-	"\x06CLAIMS\x10\x01B*Z(accord.example/boreal/internal/world/msgb\x06proto3"
+	"\x06CLAIMS\x10\x01\x12\v\n" +
+	"\aCHANGES\x10dB*Z(accord.example/boreal/internal/world/msgb\x06proto3"
 
 var (
 	file_internal_world_msg_authority_proto_rawDescOnce sync.Once

@@ -5,6 +5,7 @@
 package msg
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -455,6 +456,14 @@ func (m *Motion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Life != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Life))
+		i--
+		dAtA[i] = 0x17
+		i--
+		dAtA[i] = 0xe1
 	}
 	if len(m.Voids) > 0 {
 		i -= len(m.Voids)
@@ -2398,6 +2407,9 @@ func (m *Motion) SizeVT() (n int) {
 	l = len(m.Voids)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Life != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4576,6 +4588,16 @@ func (m *Motion) UnmarshalVT(dAtA []byte) error {
 				m.Voids = []byte{}
 			}
 			iNdEx = postIndex
+		case 380:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Life", wireType)
+			}
+			m.Life = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Life = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

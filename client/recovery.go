@@ -1,0 +1,33 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"time"
+)
+
+// Copy says how far the copy of the nation's records at its stations and partners lags.
+type Copy struct {
+	Keepers int    `json:"keepers" doc:"How many stations and partners keep it"`
+	Reached int    `json:"reached" doc:"How many of them are taking it"`
+	Unsent  uint64 `json:"unsent" doc:"How many commits most of the stations lack, and the loss of every replica's disk could cost"`
+	LagS    int64  `json:"lag_s" doc:"Mission time since the first of those"`
+}
+
+// Life says how a nation stands that has halted, or has come back from a halt.
+type Life struct {
+	ReadingCopy bool   `json:"reading_copy,omitzero" doc:"The nation has halted, and is reading its copy back"`
+	ReadFrom    int    `json:"read_from,omitzero" doc:"From how many keepers it has read the copy"`
+	Asked       string `json:"asked,omitempty" doc:"The number of the new life that it has asked for"`
+
+	Mandate           uint32    `json:"mandate,omitzero" doc:"Under which its present life began. Left out for its first"`
+	Began             time.Time `json:"began,omitzero"`
+	UnawareSatellites int       `json:"unaware_satellites,omitzero" doc:"How many have yet to report the new life. Orders there are refused as uncleared"`
+	WitnessFrom       time.Time `json:"witness_from,omitzero" doc:"It countersigns no partner's deed for an earlier hour"`
+}
+
+// Recover has a halted nation ask for a new life. A partner then proposes a grant with a new key, and with
+// the answer's Life.Asked as NewLife. Asking again gives the same number.
+func (c *Client) Recover(ctx context.Context) (Status, error) {
+	return fetch[Status](ctx, c, call{method: http.MethodPost, path: "/v1/recover"})
+}

@@ -1,0 +1,78 @@
+package main
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/spf13/cobra"
+
+	"accord.example/boreal/client"
+	"accord.example/boreal/internal/world/charter"
+)
+
+func init() {
+	root.AddCommand(atDesk(&cobra.Command{
+		Use: "recover KEY_FILE", Short: "Ask for a new life for a halted nation", Args: cobra.ExactArgs(1),
+		Long: `A nation halts when its ledger may be an old copy: after a restore, or when it is
+shown its own signature on something that it lacks. It goes on only as a new
+life, with a new key, once its partners have voted for that.
+
+This makes the key, unless the file is there, and prints the motion for a partner
+to put. It is safe to run again, and while the old site still runs.
+See "A halt" in docs/runbook.md.`,
+	}, func(ctx context.Context, d *desk, args []string) error {
+		status, err := d.Recover(ctx)
+		if err != nil {
+			return err
+		}
+		key, err := charter.LoadKey(args[0])
+		if errors.Is(err, fs.ErrNotExist) {
+			_, key = charter.NewKey()
+			err = charter.SaveKey(args[0], key)
+		}
+		if err != nil {
+			return err
+		}
+		proposal := client.Proposal{Kind: client.Grant, Nation: status.Nation, Key: key.Public().(ed25519.PublicKey), NewLife: status.Life.Asked}
+		if d.asJSON {
+			return d.printJSON(proposal)
+		}
+		_, err = fmt.Fprintf(d.out, "Put %s in the --mandate-keys folder of every replica. Then read this out to the partners.\n"+
+			"One of them runs it, and the others vote for its motion:\n\n    boreal motion grant %d --key %s --new-life %s\n",
+			args[0], status.Nation, base64.StdEncoding.EncodeToString(proposal.Key), proposal.NewLife)
+		return err
+	}))
+}
+
+// recoveryRows are the status's lines about the copy and a new life.
+func recoveryRows(status *client.Status) (rows [][2]string) {
+	kept, life := status.Copy, status.Life
+	add := func(name, format string, args ...any) {
+		rows = append(rows, [2]string{name, fmt.Sprintf(format, args...)})
+	}
+	switch {
+	case life.ReadingCopy:
+		add("copy", "is being read back")
+	case status.Halted != "":
+		add("copy", "read back from %d of %d keepers", life.ReadFrom, kept.Keepers)
+	case kept.Unsent > 0:
+		add("copy", "at %d of %d keepers; lags by %d commits, or %d s", kept.Reached, kept.Keepers, kept.Unsent, kept.LagS)
+	default:
+		add("copy", "at %d of %d keepers; up to date", kept.Reached, kept.Keepers)
+	}
+	switch {
+	case life.Asked != "":
+		add("new life", "%s waits for the partners' vote", life.Asked)
+	case status.Halted != "":
+		add("new life", `ask for one with "boreal recover", unless the newer disks can be put back`)
+	case life.UnawareSatellites > 0:
+		add("new life", "since %s; %d satellites have yet to report it, and take no orders", showTime(life.Began), life.UnawareSatellites)
+	case !life.WitnessFrom.IsZero():
+		add("new life", "since %s; a witness only for hours from %s", showTime(life.Began), showTime(life.WitnessFrom))
+	}
+	return rows
+}

@@ -1,0 +1,94 @@
+package trials
+
+import (
+	"bytes"
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"accord.example/boreal/client"
+	"accord.example/boreal/internal/lab/launch"
+	"accord.example/boreal/internal/lab/launch/launchtest"
+	"accord.example/boreal/internal/world/charter"
+)
+
+// awaitCopy waits until most of a nation's stations have all that it has committed.
+func (tr trial) awaitCopy(nation int) {
+	tr.Helper()
+	desk := tr.awaitApplied(nation, 0)
+	tr.await(func(ctx context.Context) error {
+		status, err := desk.Status(ctx)
+		return unless(status.Copy.Unsent == 0, err, "the copy of nation %d is %+v", nation, status.Copy)
+	})
+}
+
+// newLife takes a halted nation through the runbook. The first voter proposes.
+func (tr trial) newLife(nation int, voters ...int) {
+	tr.Helper()
+	status, err := tr.desks[nation].Recover(tr.ctx())
+	tr.must(err)
+	public, private := charter.NewKey()
+	tr.must(charter.SaveKey(filepath.Join(tr.accord.MandateKeysDir(nation), status.Life.Asked+".key"), private))
+	motion, err := tr.desks[voters[0]].Propose(tr.ctx(), client.Proposal{Kind: client.Grant, Nation: nation, Key: public, NewLife: status.Life.Asked})
+	tr.must(err)
+	for _, voter := range voters[1:] {
+		tr.await(func(ctx context.Context) error { _, err := tr.desks[voter].Vote(ctx, motion.ID); return err })
+	}
+	tr.awaitStatus(nation, "its new life", func(s client.Status) bool {
+		return s.Ready && s.Halted == "" && s.Life.Mandate == motion.Mandate && s.KeyMissingOn == 0
+	})
+}
+
+// awaitAware waits until every satellite has reported a nation's new life.
+func (tr trial) awaitAware(nation int) {
+	tr.Helper()
+	launchtest.Await(tr, passPatience, func(ctx context.Context) error {
+		status, err := tr.desks[nation].Status(ctx)
+		return unless(status.Life.UnawareSatellites == 0, err, "the life of nation %d is %+v", nation, status.Life)
+	})
+}
+
+func TestANationComesBackFromItsCopyAlone(t *testing.T) {
+	long(t)
+	const secret = "a note that no partner may read"
+	tr := start(t, launch.Config{Speed: passSpeed, Size: charter.Size{Nations: 4, Stations: 8}})
+	tr.awaitPartners()
+	given, request := tr.hour(60), during("far", tr.hour(50), 1)
+	request.Note = secret
+	far := tr.granted(0, request)
+	held, gift := tr.held(1, 1, given), client.Gift{ID: "gift", Receiver: 1, Hour: given, EnergyJ: tr.shareJ()}
+	tr.give(0, gift)
+	tr.awaitHeld(1, 1, given, plus(held, 1, gift))
+	tr.awaitCopy(0)
+	tr.awaitStatus(0, "that every keeper takes the copy", func(s client.Status) bool { return s.Copy.Reached == s.Copy.Keepers })
+
+	restart := tr.fault(tr.accord.Wipe(tr.ctx(), launch.AllReplicas(0)))
+	if said, err := exec.Command(launchtest.Binary(t), "node", "found", "--data", tr.dataDir(0, 0)).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, said)
+	}
+	restart()
+	tr.awaitStatus(0, "that it has read its copy", func(s client.Status) bool { return s.Ready && s.Halted != "" && !s.Life.ReadingCopy })
+	tr.checkSaved()
+	files, _ := filepath.Glob(filepath.Join(tr.dataDir(1, 1), "copies", "nation-0-*", "*"))
+	if len(files) == 0 {
+		t.Fatal("the next partner keeps no copy")
+	}
+	if kept, err := os.ReadFile(files[0]); err != nil || bytes.Contains(kept, []byte(secret)) {
+		t.Errorf("a partner can read the copy, or %v", err)
+	}
+
+	tr.newLife(0, 1, 2, 3)
+	if order, err := tr.desks[0].Order(tr.ctx(), "perhaps-lost"); client.CodeOf(err) != client.CodeUnknown {
+		t.Errorf("asked for an order that it may have lost, it says %+v, %v", order, err)
+	}
+	tr.awaitAware(0)
+	tr.denied(0, during("twice", given, 1), client.Refused, "uncleared")
+	tr.granted(0, during("next", tr.hour(3), 1))
+	if order := tr.awaitOrder(0, "far", client.Expired, "superseded"); order.Note != secret {
+		t.Errorf("the order came back as %+v", order)
+	}
+	tr.awaitClaim(1, 0, far.Serial, client.Expired)
+	tr.awaitOrder(0, "next", client.Executed, "")
+}

@@ -1,0 +1,115 @@
+// Package offsite keeps a copy of a nation's own records at its stations and at two partners, and reads it back after a loss.
+//
+// No grant waits for it. Keepers can neither read nor forge it: they can only withhold it. send.go streams it, check.go
+// compares a ledger that has just started with it, and read.go gives a halted ledger what it lacks.
+package offsite
+
+import (
+	"context"
+	"crypto/ed25519"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/chain"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
+)
+
+const (
+	// answerWithin is how long a keeper has to show its newest head, before it counts as silent.
+	answerWithin = 2 * time.Second
+	// pieceWithin is how long a piece may take to cross a link.
+	pieceWithin = 30 * time.Second
+	retryEvery  = 250 * time.Millisecond
+)
+
+// Config is what a Copy needs of its replica.
+type Config struct {
+	Charter  *charter.Charter
+	Endpoint *wire.Endpoint
+	Key      ed25519.PrivateKey // the nation's charter key
+	// Voices returns the later keys of the nation's that the replica holds, newest first, and Voice those of which one must endorse a head.
+	Voices func() []ed25519.PrivateKey
+	Voice  func() []ed25519.PublicKey
+	// FindKey returns any key that the replica holds.
+	FindKey func(ed25519.PublicKey) (ed25519.PrivateKey, error)
+	// View lends the ledger's store, if there is one just now.
+	View   func(func(store.Reader))
+	Halted func() bool
+	// Barrier and Commit go through Raft, and don't wait for Check.
+	Barrier func(context.Context) error
+	Commit  func(context.Context, *ledger.Command) error
+	Log     *slog.Logger
+}
+
+// A Copy is one replica's dealings with its nation's keepers.
+type Copy struct {
+	Config
+	changes chain.Log
+	keepers []*keeper
+	// counted are the keepers whose majority stands for all: the stations, which a cut leaves in reach, or else the partners.
+	counted []*keeper
+	checked chan struct{}
+}
+
+type keeper struct {
+	wire.Identity
+	// As the leader last found it:
+	answers  atomic.Bool
+	position atomic.Uint64
+}
+
+// New does nothing until Check and Lead are called.
+func New(config Config) *Copy {
+	nation := config.Endpoint.Self().Nation
+	c := &Copy{Config: config, changes: ledger.ChangeLog(nation), checked: make(chan struct{})}
+	stations, partners := wire.Keepers(config.Charter, nation)
+	for _, id := range append(stations, partners...) {
+		c.keepers = append(c.keepers, &keeper{Identity: id})
+	}
+	if c.counted = c.keepers; len(stations) > 0 {
+		c.counted = c.keepers[:len(stations)]
+	}
+	return c
+}
+
+// Keepers is how many there are.
+func (c *Copy) Keepers() int { return len(c.keepers) }
+
+// visit lends a connection to a keeper.
+func (c *Copy) visit(k *keeper, use func(wire.KeeperClient)) {
+	conn, err := c.Endpoint.Dial(k.Identity)
+	if err != nil {
+		c.Log.Warn("a keeper of the nation's copy can't be called", "error", err)
+		return
+	}
+	defer conn.Close()
+	use(wire.NewKeeperClient(k.Identity, conn))
+}
+
+func askNewest(ctx context.Context, client wire.KeeperClient) (*msg.Signed, error) {
+	ctx, cancel := context.WithTimeout(ctx, pieceWithin)
+	defer cancel()
+	newest, err := client.Keep(ctx, new(wire.KeepRequest), grpc.WaitForReady(true))
+	return newest.GetHead(), err
+}
+
+// judge says how far a keeper with some head has the nation's changes, and whether this replica's ledger lacks some of them.
+// If ok is false, there is no ledger to judge by just now.
+func (c *Copy) judge(head *msg.Signed) (position uint64, lost, ok bool) {
+	c.View(func(r store.Reader) {
+		position, lost, ok = c.changes.Reached(r, c.Charter, head), c.changes.Lost(r, c.Charter, head, c.Voice()...), true
+	})
+	return position, lost, ok
+}
+
+// show has the ledger itself judge a head, since this replica may only be behind.
+func (c *Copy) show(ctx context.Context, head *msg.Signed) error {
+	return c.Commit(ctx, &ledger.Command{Does: &ledger.Command_OwnHead{OwnHead: head.Bare()}})
+}

@@ -1,0 +1,53 @@
+package offsite
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/ed25519"
+	"crypto/hkdf"
+	"crypto/sha256"
+	"fmt"
+
+	"github.com/klauspost/compress/s2"
+
+	"accord.example/boreal/internal/rules/chain"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// cipherOf derives the copy's cipher from one of the nation's signing keys, so that there is no further key to keep.
+func (c *Copy) cipherOf(key ed25519.PrivateKey) cipher.AEAD {
+	accord := c.Charter.Fingerprint()
+	// None of these fails with these sizes.
+	secret, _ := hkdf.Key(sha256.New, key.Seed(), accord[:], fmt.Sprintf("boreal copy 1 of nation %d", c.changes.Nation), 32)
+	block, _ := aes.NewCipher(secret)
+	aead, _ := cipher.NewGCMWithRandomNonce(block)
+	return aead
+}
+
+// seal encrypts under the nation's newest key, so that the thief of a replaced one reads no more.
+func (c *Copy) seal(records *ledger.Records, head *msg.Head) *wire.Piece {
+	key, voices := c.Key, c.Voices()
+	if len(voices) > 0 {
+		key = voices[0]
+	}
+	return &wire.Piece{
+		Head:   chain.SignHead(c.Charter.Fingerprint(), head, c.Key, voices...),
+		Key:    key.Public().(ed25519.PublicKey),
+		Sealed: c.cipherOf(key).Seal(nil, nil, s2.Encode(nil, msg.Encode(records)), nil),
+	}
+}
+
+// open returns a piece's encoded records. It fails unless this nation sealed them.
+func (c *Copy) open(piece *wire.Piece) ([]byte, error) {
+	key, err := c.FindKey(piece.Key)
+	if err != nil {
+		return nil, err
+	}
+	packed, err := c.cipherOf(key).Open(nil, nil, piece.Sealed, nil)
+	if err != nil {
+		return nil, err
+	}
+	return s2.Decode(nil, packed)
+}

@@ -1,0 +1,98 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"accord.example/boreal/internal/node/feed"
+	"accord.example/boreal/internal/node/offsite"
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/wire"
+)
+
+// checkedWithin is how long a request waits for the check of a start, which is a little longer than that takes with dead stations.
+const checkedWithin = 3 * time.Second
+
+var errUnchecked = fmt.Errorf("%w: it has just started, and is asking its stations whether its ledger is current", ErrUnavailable)
+
+func (n *Node) newCopy() *offsite.Copy {
+	return offsite.New(offsite.Config{
+		Charter: n.charter, Endpoint: n.endpoint, Key: n.config.NationKey, Voices: n.ownVoices, FindKey: n.keys.find,
+		View: n.machine.view, Barrier: n.raftBarrier, Log: n.log,
+		Voice:  func() []ed25519.PublicKey { return n.machine.voices.Load().Of(n.Nation()) },
+		Halted: func() bool { return n.machine.standing() == feed.Halted },
+		Commit: func(ctx context.Context, command *ledger.Command) error {
+			results, err := n.proposeUnchecked(ctx, command)
+			if err != nil {
+				return err
+			}
+			return results[0].Err
+		},
+	})
+}
+
+func (n *Node) raftBarrier(ctx context.Context) error {
+	return cmp.Or(translate(n.replica.Barrier(ctx)), n.machine.checkOpen())
+}
+
+// checked reports whether this start has compared the ledger with the nation's copy.
+func (n *Node) checked() bool {
+	select {
+	case <-n.copy.Checked():
+		return true
+	default:
+		return false
+	}
+}
+
+// awaitChecked holds back a read or a proposal until then.
+func (n *Node) awaitChecked(ctx context.Context) error {
+	if n.checked() {
+		return nil
+	}
+	if err := n.raftBarrier(ctx); err != nil { // without a majority there is nothing to wait for
+		return err
+	}
+	select {
+	case <-n.copy.Checked():
+		return nil
+	case <-time.After(checkedWithin):
+		return errUnchecked
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// A CopyStatus says how the nation's copy stands, by its leader's last word.
+type CopyStatus struct {
+	Keepers, Reached int
+	Unsent           uint64 // commits
+	Since            int64  // when the first of those was made
+}
+
+// CopyStatus never waits for other replicas.
+func (n *Node) CopyStatus() CopyStatus {
+	s := CopyStatus{Keepers: n.copy.Keepers()}
+	n.machine.view(func(r store.Reader) { s.Reached, s.Unsent, s.Since = ledger.Archive{Reader: r}.CopyLag(n.Nation()) })
+	return s
+}
+
+// AskForLife has a halted ledger draw the number of its next life, unless it has one.
+func (n *Node) AskForLife(ctx context.Context, by string) error {
+	ask := &ledger.Recover{Step: &ledger.Recover_Ask{Ask: max(rand.Uint64(), 1)}}
+	_, err := n.Do(ctx, &ledger.Command{By: by, Does: &ledger.Command_Recover{Recover: ask}})
+	return err
+}
+
+func (s *partnerService) Keep(ctx context.Context, request *wire.KeepRequest) (*wire.Newest, error) {
+	return s.node.keeper.Keep(ctx, request)
+}
+
+func (s *partnerService) Kept(ctx context.Context, request *wire.KeptRequest) (*wire.KeptPieces, error) {
+	return s.node.keeper.Kept(ctx, request)
+}

@@ -1,0 +1,232 @@
+package ledger
+
+// The nation keeps a copy of its own records elsewhere: its orders, timetables, votes and revoked tokens. Partners' logs and
+// witnesses hold the rest. The ledger only keeps a hash-chained log of what has changed. The leader sends the records
+// after the commit, each piece under a signed head of that log. So a keeper's newest head also shows a ledger that it is old.
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/chain"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// ordersPerChange keeps the records of one entry small enough for a thin link.
+const ordersPerChange = 32
+
+// ChangeLog is a nation's log of changes.
+func ChangeLog(nation int) chain.Log { return logOf(nation, msg.Log_CHANGES) }
+
+// A copier gathers a batch's changes, and remembers how far the keepers are.
+type copier struct {
+	pending  *Changes // nil if there are none
+	progress *CopyProgress
+}
+
+func loadCopier(r store.Reader) copier {
+	value, _ := r.Get(key(copyPrefix))
+	return copier{progress: decode(value, new(CopyProgress))}
+}
+
+// changes returns the batch's entry. Even an empty one moves the head on, which shows an old disk to be old.
+func (c *copier) changes() *Changes {
+	if c.pending == nil {
+		c.pending = new(Changes)
+	}
+	return c.pending
+}
+
+func (c *copier) noteTimetable(hour int64) {
+	c.changes().Timetables = append(c.changes().Timetables, hour)
+}
+func (c *copier) noteVote(v *msg.Signed) { c.changes().Votes = append(c.changes().Votes, v) }
+
+func (c *copier) noteToken(t *Token) {
+	if changes := c.changes(); t.Revoked {
+		changes.Revoked = append(changes.Revoked, t)
+	}
+}
+
+// flush ends a batch. It leaves out an order's way to its satellite, since a new life takes every open order for sealed.
+func (c *copier) flush(s store.Store, totals *Totals, changed []*Order) {
+	var serials []uint64
+	for _, o := range changed {
+		if !o.sealed() || o.Cancelling || o.History[len(o.History)-1].Acknowledges() {
+			serials = append(serials, o.Serial)
+		}
+	}
+	for len(serials) > 0 || c.pending != nil {
+		entry, n := c.changes(), min(len(serials), ordersPerChange)
+		entry.Revision, entry.At, entry.Orders = totals.Revision, totals.Now, serials[:n]
+		ChangeLog(int(totals.Nation)).Append(s, msg.Encode(entry))
+		c.pending, serials = nil, serials[n:]
+	}
+}
+
+func (c *copier) noteProgress(s store.Store, said *CopyProgress) {
+	next := &CopyProgress{Position: said.GetPosition(), Reached: said.GetReached()}
+	if next.Position == 0 {
+		next.Position = c.progress.Position
+	}
+	if next.Position != c.progress.Position || next.Reached != c.progress.Reached {
+		c.progress = next
+		s.Set(key(copyPrefix), msg.Encode(next))
+	}
+}
+
+// beginCopy is the migration that gives the copy what is still of use from before there was one.
+func beginCopy(l *Ledger) {
+	var c copier
+	for k := range scan(l.store, timetablePrefix, uint64(l.hour())) {
+		if int(keyNumber(k, 1)) == l.self {
+			c.noteTimetable(int64(keyNumber(k, 0)))
+			c.flush(l.store, l.totals, nil)
+		}
+	}
+	for signed := range records[msg.Signed](scan(l.store, votePrefix)) {
+		if int(decode(signed.Body, new(msg.Vote)).Voter) == l.self {
+			c.noteVote(signed)
+			c.flush(l.store, l.totals, nil)
+		}
+	}
+	var open []*Order
+	for k := range scan(l.store, livePrefix) {
+		open = append(open, &Order{Serial: keyNumber(k, 0)})
+	}
+	c.flush(l.store, l.totals, open)
+}
+
+// CopyLag says how many keepers answer, how many entries of the log of changes most stations lack, and when the first of those was made.
+func (a Archive) CopyLag(nation int) (reached int, unsent uint64, since int64) {
+	progress := loadCopier(a.Reader).progress
+	end, _ := ChangeLog(nation).End(a.Reader)
+	ChangeLog(nation).Excerpt(a.Reader, progress.Position, func(entry []byte) bool {
+		since = decode(entry, new(Changes)).At
+		return false
+	})
+	return int(progress.Reached), end - min(end, progress.Position), since
+}
+
+// Piece returns the records of some entries after a position, or of as many as come to enoughBytes, and the head that they
+// reach. That is nil if nothing has changed.
+func (a Archive) Piece(nation int, after, entries uint64, enoughBytes int) (*Records, *msg.Head) {
+	piece, has := new(Records), map[uint64]bool{}
+	return piece, ChangeLog(nation).Excerpt(a.Reader, after, func(entry []byte) bool {
+		if enoughBytes <= 0 || entries == 0 {
+			return false
+		}
+		entries--
+		changes := decode(entry, new(Changes))
+		piece.Votes, piece.Revoked = append(piece.Votes, changes.Votes...), append(piece.Revoked, changes.Revoked...)
+		enoughBytes -= len(entry)
+		for _, serial := range changes.Orders {
+			if has[serial] {
+				continue
+			}
+			has[serial] = true
+			if o := a.Order(serial); o != nil {
+				o.Sightings = nil
+				piece.Orders, enoughBytes = append(piece.Orders, o), enoughBytes-o.SizeVT()
+			}
+		}
+		for _, hour := range changes.Timetables {
+			if t := a.Timetable(nation, hour); t != nil {
+				piece.Timetables, enoughBytes = append(piece.Timetables, t), enoughBytes-t.SizeVT()
+			}
+		}
+		return true
+	})
+}
+
+// takeRecords adds to a halted ledger what it lacks of a piece. Pieces may come in any order, and any number of times.
+func (l *Ledger) takeRecords(piece *Records) {
+	for _, o := range piece.Orders {
+		l.takeOrder(o)
+	}
+	for _, t := range piece.Timetables {
+		if l.archive().Timetable(l.self, t.Hour) != nil || l.addTimetable(l.self, t) != nil {
+			continue
+		}
+		if t.Hour >= l.hour()-1 {
+			l.publish(&msg.Notice{About: &msg.Notice_Timetable{Timetable: t}})
+		}
+		if t.Hour <= l.hour() { // the hours before it need no plan, since later ones follow from this
+			l.totals.ScheduledTo = max(l.totals.ScheduledTo, t.Hour)
+		}
+		l.totals.ScheduledTo = l.firstUnscheduled(l.totals.ScheduledTo)
+	}
+	for _, vote := range piece.Votes {
+		if m, _ := l.tally(l.self, vote); m != nil { // it fails only for one that no longer counts
+			l.copier.noteVote(vote)
+		}
+	}
+	for _, t := range piece.Revoked {
+		if !l.tokens[[sha256.Size]byte(t.Hash)].GetRevoked() {
+			l.saveToken(t)
+		}
+	}
+}
+
+// takeOrder saves the copy's version of an order, if that is the later one.
+func (l *Ledger) takeOrder(o *Order) {
+	mine, namesake := l.archive().Order(o.Serial), l.archive().Find(o.Request.Id)
+	switch {
+	case mine == nil && o.Serial <= l.totals.SweptThrough:
+		return
+	case mine != nil && (mine.Request.Id != o.Request.Id || mine.Start != 0 && (mine.Start != o.Start || mine.Satellite != o.Satellite)):
+		return // the ledger went on before it knew that it was old, and used the serial again
+	case mine != nil && slices.Compare(o.progress(), mine.progress()) <= 0:
+		return
+	case mine == nil && namesake != nil && (namesake.State != msg.State_REFUSED || namesake.Serial > o.Serial):
+		return
+	case o.Start != 0 && l.live(o) && l.lanes[o.Satellite].clashes(o):
+		return // the end of the other is still to be read, and this one is named again after it
+	}
+	if namesake != nil && namesake.State.Ended() {
+		l.forget(namesake)
+		l.store.Delete(key(stragglerPrefix, namesake.Serial))
+		l.store.Delete(key(submittedPrefix, o.Serial))
+	}
+	l.store.Set(nameKey(idPrefix, o.Request.Id), binary.AppendUvarint(nil, o.Serial))
+	l.totals.Orders = max(l.totals.Orders, o.Serial)
+	if o.Start != 0 {
+		ln := &l.lanes[o.Satellite]
+		ln.LastNumber = max(ln.LastNumber, o.LaneNumber)
+		l.saveLane(ln)
+		if mine.GetStart() == 0 {
+			l.totals.Granted++
+		}
+		if o.GivenUp {
+			l.enquire(o)
+		}
+	}
+	l.save(o, mine.GetState())
+}
+
+// progress orders the versions of one order. An ending that was only given for want of news yields to any other.
+func (o *Order) progress() []int {
+	stage := 0
+	if o.Start != 0 {
+		stage = 2
+	}
+	if o.GivenUp {
+		stage++
+	} else if o.State.Ended() {
+		stage = 4
+	}
+	if stage == 4 && !o.Reason.MayHaveRun() {
+		stage++
+	}
+	return []int{stage, len(o.History)}
+}
+
+// clashes reports whether another order has some of an order's window.
+func (ln *lane) clashes(o *Order) bool {
+	for b := range ln.before(o.Window().End) {
+		return b.serial != o.Serial && b.End > o.Start
+	}
+	return false
+}

@@ -1,0 +1,187 @@
+package ledger
+
+// A halted ledger goes on only as a new life, which assumes that it has lost entries and that another ledger may still run.
+// It draws a number, and the partners grant the nation a mandate with a fresh key and that number. That ruling wakes this
+// ledger, halts any other that hears of it, and fences the former lives' commands on board. What the lost entries can have done
+// is then ruled out piece by piece:
+//
+//   - They may have sealed any open order. So each waits for its satellite's word.
+//   - They may have granted any quota. So a satellite's hours are used only well after it has reported the ruling.
+//   - They may have given any quota away. So an hour is used only once the witnesses have cleared it (testimony.go).
+//   - They may have countersigned any partner's deed. So the nation is no witness for the hours that they could reach.
+//   - They may have saved an order under any id or serial. So no id is denied, and serials start afresh.
+//
+// spec/life.pml is the model.
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"slices"
+
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/world/msg"
+)
+
+const (
+	serialsPerMandate = 1_000_000_000
+	// unfenced stands for a satellite's first safe hour until it has heard of the life.
+	unfenced = maxTime / escrow.HourS
+)
+
+// ErrNotHalted means that the nation needs no new life.
+var ErrNotHalted = errors.New("this nation has not halted")
+
+func loadLife(r store.Reader) *LifeState {
+	value, _ := r.Get(key(lifePrefix))
+	return decode(value, new(LifeState))
+}
+
+func (life *LifeState) save(s store.Store) { s.Set(key(lifePrefix), msg.Encode(life)) }
+
+// Life says which life the ledger is. The caller must neither change nor keep it.
+func (l *Ledger) Life() *LifeState { return l.life }
+
+// AwaitsCopy reports whether the ledger has halted, and has yet to read what its keepers hold.
+func (l *Ledger) AwaitsCopy() bool { return l.halted() && !l.life.CopyRead }
+
+// Unfenced counts the satellites that have not yet reported this life.
+func (life *LifeState) Unfenced() (satellites int) {
+	for _, hour := range life.FencedFromHour {
+		if hour == unfenced {
+			satellites++
+		}
+	}
+	return satellites
+}
+
+// shares reports whether a former life's order may run in some hour of a satellite.
+func (life *LifeState) shares(satellite int, hour int64) bool {
+	return satellite < len(life.FencedFromHour) && hour < life.FencedFromHour[satellite]
+}
+
+// inherited reports whether a former life granted an order.
+func (life *LifeState) inherited(o *Order) bool { return o.Mandate < life.Mandate }
+
+// WitnessFromHour is the first hour for which no former life can have countersigned a deed.
+func (life *LifeState) WitnessFromHour(horizonS int64) int64 {
+	if life.Mandate == 0 {
+		return 0
+	}
+	return (life.Began+horizonS)/escrow.HourS + witnessSlackHours + 1
+}
+
+// MayLackOrders reports whether the ledger may have lost an order that it would still be keeping.
+func (l *Ledger) MayLackOrders() bool {
+	return l.life.Mandate != 0 && l.Settled() < l.life.Began+l.charter.HorizonS+l.totals.Policy.RetentionS
+}
+
+func (l *Ledger) recover(r *Recover, by string) error {
+	switch {
+	case !l.halted():
+		return ErrNotHalted
+	case !l.timed:
+		return errUntimed
+	}
+	switch step := r.GetStep().(type) {
+	case *Recover_Records:
+		l.takeRecords(step.Records)
+	case *Recover_ReadFrom:
+		l.life.CopyRead, l.life.ReadFrom = true, step.ReadFrom
+	case *Recover_Ask:
+		if l.life.Asked == 0 {
+			l.life.Asked = step.Ask
+			l.note(by, "life", "asked for the new life %016x", step.Ask)
+		}
+	}
+	l.life.save(l.store)
+	return nil
+}
+
+// checkLifeMotion refuses a new life under an old key, which could not disown the former life's logs.
+func (l *Ledger) checkLifeMotion(motion *msg.Motion) error {
+	used := func(r *escrow.Ruling) bool {
+		return bytes.Equal(r.Motion.Key, motion.Key) && r.ID != escrow.MotionID(motion)
+	}
+	if motion.Life != 0 && (bytes.Equal(motion.Key, l.charter.Nations[motion.Nation].Key) || slices.ContainsFunc(l.mandates.Concerning(int(motion.Nation)), used)) {
+		return invalid("key", "a new life needs a key that the nation has never had")
+	}
+	return nil
+}
+
+// votesForOwnLife reports whether a vote is for the life that this ledger asked for. Among two nations, that needs its vote.
+func (l *Ledger) votesForOwnLife(signed *msg.Signed) bool {
+	vote, err := l.mandates.OpenVote(signed)
+	return err == nil && int(vote.Motion.Nation) == l.self && vote.Motion.Life != 0 && vote.Motion.Life == l.life.Asked
+}
+
+// newestLife returns the ruling that began the nation's latest life, or nil.
+func (l *Ledger) newestLife() (newest *escrow.Ruling) {
+	for _, r := range l.mandates.Concerning(l.self) {
+		if r.Motion.Life != 0 && (newest == nil || r.Motion.Mandate > newest.Motion.Mandate) {
+			newest = r
+		}
+	}
+	return newest
+}
+
+// yieldToLife follows a ruling. A ledger that a later life has replaced is as silent as a restored one.
+func (l *Ledger) yieldToLife(ruling *escrow.Ruling) {
+	if m := ruling.Motion; ruling == l.newestLife() && m.Mandate > l.life.Mandate && m.Life != l.life.Asked {
+		l.halt("the partners have voted the nation a new life, and this ledger is not that one")
+		l.totals.Restored = true
+		if slices.ContainsFunc(l.mandates.Concerning(l.self), func(r *escrow.Ruling) bool { return r.Motion.Life == l.life.Asked }) {
+			l.life.Asked = 0 // its own was overtaken
+			l.life.save(l.store)
+		}
+	}
+}
+
+// tendLife begins the life that the partners have voted, and notes the satellites that have heard of it.
+func (l *Ledger) tendLife() {
+	life := l.life
+	if life.Asked == 0 && life.Unfenced() == 0 || !l.timed {
+		return
+	}
+	ruling := l.newestLife()
+	if ruling != nil && ruling.Motion.Life == life.Asked && life.CopyRead {
+		l.beginLife(ruling.Motion.Mandate)
+	}
+	if l.halted() {
+		return
+	}
+	before := life.Unfenced()
+	for satellite, hour := range life.FencedFromHour {
+		if hour == unfenced && hasRuling(l.lanes[satellite].CertificatesHeld, ruling.ID[:]) {
+			life.FencedFromHour[satellite] = l.latest()/escrow.HourS + 2 // an order that had just started may last an hour
+			l.stir(satellite)
+		}
+	}
+	if life.Unfenced() < before {
+		life.save(l.store)
+	}
+}
+
+func (l *Ledger) beginLife(mandate uint32) {
+	life, t := l.life, l.totals
+	life.Reset()
+	life.Mandate, life.Began, life.FencedFromHour = mandate, l.latest(), slices.Repeat([]int64{unfenced}, len(l.lanes))
+	life.save(l.store)
+	for _, serial := range l.queue.Keys() {
+		l.giveUp(l.order(serial)) // it may have been granted, on any satellite
+	}
+	t.Halted, t.Restored, t.SaysOverruled = "", false, true
+	t.Orders = max(t.Orders, uint64(mandate-1)*serialsPerMandate)
+	for i := range l.lanes {
+		ln := &l.lanes[i]
+		ln.ReinstatedAs, ln.SuspectToHour = max(ln.ReinstatedAs, mandate), maxTime/escrow.HourS
+		l.saveLane(ln)
+		unsent := func(b booking) bool { return b.unsealed() || b.state == msg.State_ON_BOARD }
+		for _, serial := range ln.serials(escrow.Run{End: maxTime}, math.MaxInt, unsent) {
+			l.move(l.order(serial), msg.State_SEALED, &Event{Kind: Event_INHERITED})
+		}
+		l.review(ln)
+	}
+	l.note("", "life", "a new life began, under mandate %d", mandate)
+}

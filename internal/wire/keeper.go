@@ -1,0 +1,144 @@
+package wire
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"accord.example/boreal/internal/platform/spool"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
+)
+
+const (
+	// CopyRoomBytes is how much of one nation's copy a keeper holds.
+	CopyRoomBytes = 256 << 20
+	// copyBytesS is how much one nation may have a keeper write and read in a second.
+	copyBytesS = 8 << 20
+	// keptBytes is when an answer to Kept is full.
+	keptBytes = 256 << 10
+
+	keepingStations, keepingPartners = 9, 2
+)
+
+// Keepers returns who keeps a nation's copy: its first stations, and one replica each of the nations after it in the charter.
+func Keepers(c *charter.Charter, nation int) (stations, partners []Identity) {
+	for i, station := range c.Stations {
+		if station.Nation == nation && len(stations) < keepingStations {
+			stations = append(stations, Identity{Role: Station, Nation: nation, Index: i})
+		}
+	}
+	for step := 1; step <= min(keepingPartners, len(c.Nations)-1); step++ {
+		partner := (nation + step) % len(c.Nations)
+		partners = append(partners, Identity{Role: Replica, Nation: partner, Index: step % len(c.Nations[partner].Replicas)})
+	}
+	return stations, partners
+}
+
+// A KeeperClient is the part that a station and a partner have in common.
+type KeeperClient interface {
+	Keep(context.Context, *KeepRequest, ...grpc.CallOption) (*Newest, error)
+	Kept(context.Context, *KeptRequest, ...grpc.CallOption) (*KeptPieces, error)
+}
+
+// NewKeeperClient returns the client for a connection to a keeper.
+func NewKeeperClient(keeper Identity, conn grpc.ClientConnInterface) KeeperClient {
+	if keeper.Role == Station {
+		return NewStationClient(conn)
+	}
+	return NewPartnerClient(conn)
+}
+
+// A Keeper holds nations' copies for a station or a replica. It can neither read nor forge them.
+type Keeper struct {
+	endpoint *Endpoint
+	dir      string
+
+	mu      sync.Mutex
+	shelves map[int]*shelf // by nation
+}
+
+type shelf struct {
+	limit *rate.Limiter
+	mu    sync.Mutex
+	spool *spool.Spool // nil until it has been opened
+}
+
+// NewKeeper keeps copies under a process's data folder.
+func NewKeeper(endpoint *Endpoint, dataDir string) *Keeper {
+	return &Keeper{endpoint: endpoint, dir: filepath.Join(dataDir, "copies"), shelves: map[int]*shelf{}}
+}
+
+// with lends the caller's spool, once the caller may move some more bytes.
+func (k *Keeper) with(ctx context.Context, costBytes int, use func(*spool.Spool) error) (err error) {
+	const callBytes = 8 << 10
+	caller, ok := Caller(ctx)
+	c, self := k.endpoint.charter, k.endpoint.Self()
+	if !ok || caller.Role != Replica || !slices.Contains(slices.Concat(Keepers(c, caller.Nation)), self) {
+		return status.Errorf(codes.PermissionDenied, "%v keeps no copy for %v", self, caller)
+	}
+	k.mu.Lock()
+	if k.shelves[caller.Nation] == nil {
+		k.shelves[caller.Nation] = &shelf{limit: rate.NewLimiter(copyBytesS, copyBytesS)}
+	}
+	s := k.shelves[caller.Nation]
+	k.mu.Unlock()
+	if err := s.limit.WaitN(ctx, callBytes+costBytes); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.spool == nil { // stations may share a data folder
+		s.spool, err = spool.Open(filepath.Join(k.dir, fmt.Sprintf("nation-%d-at-%d", caller.Nation, self.Index)), CopyRoomBytes)
+	}
+	if err != nil {
+		return err
+	}
+	return use(s.spool)
+}
+
+// Keep serves the method of that name.
+func (k *Keeper) Keep(ctx context.Context, request *KeepRequest) (*Newest, error) {
+	last := new(Piece)
+	err := k.with(ctx, request.SizeVT(), func(s *spool.Spool) error {
+		if err := last.UnmarshalVT(s.Last()); err != nil || request.Piece == nil || !bytes.Equal(request.Follows, last.Head.GetSignature()) {
+			return err
+		}
+		last = request.Piece
+		return s.Append(msg.Encode(last))
+	})
+	return &Newest{Head: last.Head}, err
+}
+
+// Kept serves the method of that name.
+func (k *Keeper) Kept(ctx context.Context, request *KeptRequest) (*KeptPieces, error) {
+	kept := new(KeptPieces)
+	return kept, k.with(ctx, keptBytes, func(s *spool.Spool) error {
+		records, cursor, err := s.Read(request.Cursor, keptBytes)
+		kept.Cursor = cursor
+		for _, record := range records {
+			piece := new(Piece)
+			kept.Pieces, err = append(kept.Pieces, piece), errors.Join(err, piece.UnmarshalVT(record))
+		}
+		return err
+	})
+}
+
+// Close must come after the last call has returned.
+func (k *Keeper) Close() (err error) {
+	for _, s := range k.shelves {
+		if s.spool != nil {
+			err = errors.Join(err, s.spool.Close())
+		}
+	}
+	return err
+}
