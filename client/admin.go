@@ -74,11 +74,6 @@ func (c *Client) Backup(ctx context.Context, w io.Writer) (written int64, err er
 	return io.Copy(w, body)
 }
 
-// An Overruling ends a halt.
-type Overruling struct {
-	Reason string `json:"reason" doc:"For the audit trail: 1 to 128 bytes"`
-}
-
 // A TimeSetting says what the time really is.
 type TimeSetting struct {
 	Now    time.Time `json:"now" doc:"By a clock that you trust. The replicas' clocks must be within five minutes of it"`
@@ -89,14 +84,4 @@ type TimeSetting struct {
 // does nothing if the nation goes by them already.
 func (c *Client) SetTime(ctx context.Context, now time.Time, reason string) (Status, error) {
 	return fetch[Status](ctx, c, call{method: http.MethodPost, path: "/v1/time", body: TimeSetting{now, reason}})
-}
-
-// Overrule lets a halted nation grant again, and keeps it from halting for a
-// mission day. It is only for a halt that a thief of the nation's key has caused:
-// a ledger that really is old would grant the same quota twice.
-//
-// After a restore it is the caller's word that the backup lacks nothing. That
-// keeps off no later halt, and is refused once there is proof to the contrary.
-func (c *Client) Overrule(ctx context.Context, reason string) (Status, error) {
-	return fetch[Status](ctx, c, call{method: http.MethodPost, path: "/v1/overrule", body: Overruling{reason}, once: true})
 }

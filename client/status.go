@@ -19,11 +19,10 @@ type Status struct {
 	Halted      string    `json:"halted,omitempty" doc:"Why the nation has stopped granting"`
 	RevokedOn   int       `json:"revoked_on,omitzero" doc:"On how many satellites the nation's mandate is revoked"`
 
-	KeyMissingOn    int       `json:"key_missing_on,omitzero" doc:"On how many satellites the nation grants nothing, because its leader lacks the mandate's private key"`
-	PendingDeeds    int       `json:"pending_deeds,omitzero" doc:"How many of the nation's deeds are debited, and wait for their witnesses"`
-	TooFewWitnesses bool      `json:"too_few_witnesses,omitzero" doc:"Too few of the nation's witnesses are heard, so it lends nothing and its gifts wait"`
-	ClockLeadS      int64     `json:"clock_lead_s,omitzero" doc:"How far this machine's clock is ahead of the nation's time, if they disagree; negative if it is behind"`
-	OverruledUntil  time.Time `json:"overruled_until,omitzero" doc:"An administrator has overruled a halt, and nothing halts the nation until then"`
+	KeyMissingOn    int   `json:"key_missing_on,omitzero" doc:"On how many satellites the nation grants nothing, because its leader lacks the mandate's private key"`
+	PendingDeeds    int   `json:"pending_deeds,omitzero" doc:"How many of the nation's deeds are debited, and wait for their witnesses"`
+	TooFewWitnesses bool  `json:"too_few_witnesses,omitzero" doc:"Too few of the nation's witnesses are heard, so it lends nothing and its gifts wait"`
+	ClockLeadS      int64 `json:"clock_lead_s,omitzero" doc:"How far this machine's clock is ahead of the nation's time, if they disagree; negative if it is behind"`
 
 	StationsReached  int   `json:"stations_reached" doc:"How many stations, of any nation, can take its orders up"`
 	StationsDown     []int `json:"stations_down,omitempty" doc:"The nation's own stations that its leader can't reach"`

@@ -53,6 +53,8 @@ var scenarios = []Scenario{
 		Accord: three, Cores: 2, Drain: 28, Script: cleanRestart},
 	{Name: "old-backup", About: "one nation is restored from an old backup, and another's disks all roll back during a cut",
 		Accord: five, Cores: 2, Drain: 28, Script: oldBackup},
+	{Name: "new-life", About: "a nation loses every disk and comes back from its copy, beside a pair's crash and a change of key",
+		Accord: five, Cores: 3, Drain: 28, Script: newLife},
 	{Name: "kill-all", About: "every process gets SIGKILL at once, three times",
 		Accord: three, Cores: 2, Drain: 32, Script: killAll},
 	{Name: "leaders", About: "leaders are killed, paused and isolated from their siblings, under every kind of request",

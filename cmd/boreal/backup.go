@@ -13,6 +13,7 @@ import (
 
 	"accord.example/boreal/internal/node"
 	"accord.example/boreal/internal/platform/durable"
+	"accord.example/boreal/internal/platform/replica"
 )
 
 func init() { root.AddCommand(backupCommand(), restoreCommand()) }
@@ -89,24 +90,36 @@ func (p progress) Write(data []byte) (int, error) {
 	return p.Writer.Write(data)
 }
 
+// openBackup also takes the data folder of a stopped replica.
+func openBackup(ctx context.Context, path string) (io.ReadCloser, error) {
+	if info, err := os.Stat(path); err != nil || !info.IsDir() {
+		return os.Open(path)
+	}
+	reader, writer := io.Pipe()
+	go func() { writer.CloseWithError(replica.Salvage(ctx, path, writer)) }()
+	return reader, nil
+}
+
 func restoreCommand() *cobra.Command {
 	var dir, keptFile string
 	cmd := &cobra.Command{
 		Use:   "restore BACKUP --data DIR",
 		Short: "Make a replica's disk from a backup",
-		Long: `Make a replica's disk from a file that "boreal backup" wrote. It never replaces one.
+		Long: `Make a replica's disk from a file that "boreal backup" wrote, or from the data
+folder of a stopped replica. It never replaces one.
 
-This is for a nation that has lost every replica. While any two are left, start
+This is for a nation that has lost most replicas. While any two are left, start
 the third with an empty folder instead: it catches up by itself.
 
-The nation can't know what it did after the backup. So it starts halted: it can
-be read, but grants and sends nothing. Its tokens are revoked, and so is the
+The nation can't know what it did after the backup. So it starts halted, reads
+its copy back, and grants and sends nothing until "boreal recover".
+Its tokens are revoked, and so is the
 secret in --admin-token-file: put the one that is printed in its place.
 "A halt" in docs/runbook.md has the ways on.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			var kept []byte
-			backup, err := os.Open(args[0])
+			backup, err := openBackup(cmd.Context(), args[0])
 			if err != nil {
 				return err
 			}

@@ -89,9 +89,6 @@ func statusWarnings(status *client.Status) (warnings []string) {
 	if len(status.SilentSatellites) > 0 {
 		warnings = append(warnings, fmt.Sprintf(`SATELLITE SILENT: number %s. Orders there run only if it comes back. See "boreal satellites".`, showNumbers(status.SilentSatellites, "")))
 	}
-	if !status.OverruledUntil.IsZero() {
-		warnings = append(warnings, "OVERRULED: nothing halts this nation until "+showTime(status.OverruledUntil))
-	}
 	if status.ClockLeadS != 0 {
 		warnings = append(warnings, fmt.Sprintf("CLOCK: this machine's is off the nation's time by %+d s. See Wrong clocks in the runbook.", status.ClockLeadS))
 	}

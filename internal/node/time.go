@@ -223,13 +223,6 @@ func (n *Node) SetTime(ctx context.Context, stated int64, why, by string) error 
 	if err := n.Barrier(ctx); err != nil {
 		return err
 	}
-	var lacksOne bool
-	if err := n.Peek(func(l *ledger.Ledger) error {
-		lacksOne = l.LacksASetting() && !l.Restored()
-		return nil
-	}); err != nil {
-		return err
-	}
 	told, err := n.time.await(ctx)
 	switch offS := told.Clocks - stated; {
 	case err != nil:
@@ -239,8 +232,8 @@ func (n *Node) SetTime(ctx context.Context, stated int64, why, by string) error 
 	case max(offS, -offS) > max(300, int64(typingTakes.Seconds()*n.Speed())):
 		return fmt.Errorf("%w: the replicas' clocks show %s; mend them first, if that is wrong",
 			ledger.ErrCannotSetTime, time.Unix(told.Clocks, 0).UTC().Format(time.RFC3339))
-	case !told.Disputed && !lacksOne:
-		return nil // it goes by them already, and no satellite knows of a setting that it has lost
+	case !told.Disputed:
+		return nil // it goes by them already
 	}
 	set := &ledger.SetTime{To: told.Clocks, Era: told.Era, Why: why}
 	_, err = n.Do(ctx, &ledger.Command{By: by, Does: &ledger.Command_SetTime{SetTime: set}})

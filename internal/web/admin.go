@@ -31,23 +31,12 @@ func (s *server) mountAdministration(r *router) {
 		summary: "Revoke a token"}, s.revokeToken)
 	serve(r, route{pattern: "GET /v1/audit", id: "audit", role: client.Read, gate: s.listGate, tag: "administration",
 		summary: "List who ordered, cancelled, lent and voted", details: "Newest first."}, s.audit)
-	serve(r, route{pattern: "POST /v1/overrule", id: "overrule", role: client.Administer, tag: "administration",
-		summary: "Overrule a halt",
-		details: "Only for a halt that a thief of the nation's key has caused. A ledger that really is old would grant the same quota twice. " +
-			"After a restore it says that the backup lacks nothing, and is refused once a partner or a satellite has shown otherwise."}, s.overrule)
 	serve(r, route{pattern: "POST /v1/time", id: "set-time", role: client.Administer, tag: "administration",
 		summary: "Make the nation go by its replicas' clocks again",
 		details: "Mend the clocks first. Going back cancels the acknowledged orders that were granted at a later time."}, s.setTime)
 	r.serveRaw(route{pattern: "GET /v1/backup", id: "backup", role: client.Administer, gate: s.backupGate, tag: "administration",
 		summary: "Download a backup", details: "It holds every write that was answered before the request, with the orders' targets."},
 		shape{answers: map[int]answer{http.StatusOK: {meaning: "The backup", contentType: "application/octet-stream"}}}, s.backup)
-}
-
-func (s *server) overrule(ctx context.Context, in *struct{ Body client.Overruling }) (client.Status, error) {
-	if _, err := s.do(ctx, &ledger.Command{Does: &ledger.Command_Overrule{Overrule: in.Body.Reason}}); err != nil {
-		return client.Status{}, err
-	}
-	return s.viewStatus(), nil
 }
 
 func (s *server) setTime(ctx context.Context, in *struct{ Body client.TimeSetting }) (client.Status, error) {

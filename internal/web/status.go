@@ -107,7 +107,7 @@ func (s *server) viewStatus() client.Status {
 				status.KeyMissingOn++
 			}
 		}
-		status.PendingDeeds, status.OverruledUntil = len(l.Pending()), moment(l.OverruledUntil())
+		status.PendingDeeds = len(l.Pending())
 	})
 	return status
 }

@@ -56,7 +56,7 @@ func TestARestoredNationDoesNotGrantWhatItGaveAway(t *testing.T) {
 	if order, err := desk.Submit(tr.ctx(), during("twice", hour, tr.shareJ())); client.CodeOf(err) != client.CodeHalted {
 		t.Errorf("an order for the quota that it gave away got %+v, %v", order, err)
 	}
-	if order, err := desk.Order(tr.ctx(), "lost"); client.CodeOf(err) != client.CodeHalted {
+	if order, err := desk.Order(tr.ctx(), "lost"); client.CodeOf(err) != client.CodeHalted && order.State != client.Unknown { // the copy may have it
 		t.Errorf("asked for an order that it has lost, it says %+v, %v", order, err)
 	}
 	if quota, err := desk.Quota(tr.ctx(), 0, hour, 1); client.CodeOf(err) != client.CodeHalted {
@@ -68,9 +68,6 @@ func TestARestoredNationDoesNotGrantWhatItGaveAway(t *testing.T) {
 
 	heal()
 	tr.awaitStatus(0, "a partner's proof", func(s client.Status) bool { return strings.Contains(s.Halted, "a partner holds") })
-	if status, err := desk.Overrule(tr.ctx(), "a mistake"); client.CodeOf(err) != client.CodeConflict {
-		t.Errorf("an overruling against the proof got %+v, %v", status, err)
-	}
 }
 
 func TestARestoredNationDoesNotShowACancelledOrderAsStanding(t *testing.T) {
@@ -147,10 +144,10 @@ func TestARestoreBringsNoRevokedTokenBack(t *testing.T) {
 		t.Errorf("a token whose revocation was answered got %+v, %v", order, err)
 	}
 
-	status, err := tr.desks[0].Overrule(tr.ctx(), "nothing was lost")
-	tr.must(unless(status.Halted == "" && status.OverruledUntil.IsZero(), err, "after the overruling: %+v", status))
-	tr.awaitStatus(0, "that it is ready", func(s client.Status) bool { return s.Ready })
-	tr.granted(0, during("later", tr.hour(12), 1))
+	tr.newLife(0, 0)
+	if order, err := thief.Order(tr.ctx(), "secret"); client.CodeOf(err) != client.CodeUnauthorized {
+		t.Errorf("in the new life that token got %+v, %v", order, err)
+	}
 }
 
 // The order is held when the backup is taken. It is then sealed, and runs.

@@ -44,7 +44,7 @@ func (tr trial) awaitMandate(believer int) {
 func TestANewKeyEndsWhatAThiefOfTheCharterKeyBegan(t *testing.T) {
 	long(t)
 	const victim, falseOrder = 2, 1000
-	tr := start(t, launch.Config{})
+	tr := start(t, launch.Config{Speed: passSpeed})
 	tr.awaitPartners()
 	far := tr.hour(60)
 	had := tr.held(0, 0, far)
@@ -67,20 +67,12 @@ func TestANewKeyEndsWhatAThiefOfTheCharterKeyBegan(t *testing.T) {
 	thief.leave()
 	tr.awaitMandate(victim)
 	tr.awaitStatus(victim, "the partners' proof of a fork", func(s client.Status) bool { return s.Ready && s.Halted != "" })
-	tr.await(func(ctx context.Context) error {
-		_, err := tr.desks[victim].Overrule(ctx, "the key was stolen")
-		return err
-	})
-	tr.awaitStatus(victim, "that it has the key", func(s client.Status) bool { return s.Ready && s.KeyMissingOn == 0 })
+	tr.newLife(victim, 0, 1)
+	tr.awaitAware(victim)
 	gift := client.Gift{ID: "afresh", Receiver: 0, Hour: far, EnergyJ: 100}
 	tr.give(victim, gift)
 	tr.awaitHeld(0, 0, far, plus(had, 1, gift))
-	hadOfOne, witnessed := tr.held(1, 1, far), client.Gift{ID: "witnessed", Receiver: 1, Hour: far, EnergyJ: 10}
-	tr.give(0, witnessed)
-	tr.awaitHeld(1, 1, far, plus(hadOfOne, 1, witnessed))
-	_, err := tr.desks[victim].Cancel(tr.ctx(), before.ID)
-	tr.must(err)
-	tr.awaitClaim(0, victim, before.Serial, client.Cancelled)
+	tr.awaitClaim(0, victim, before.Serial, client.Expired)
 	for replica := range 3 {
 		tr.await(func(ctx context.Context) error {
 			_, err := tr.replica(0, replica).Claim(ctx, victim, falseOrder)
@@ -91,6 +83,18 @@ func TestANewKeyEndsWhatAThiefOfTheCharterKeyBegan(t *testing.T) {
 	motion, err := tr.desks[0].Propose(tr.ctx(), client.Proposal{Kind: client.Revoke, Nation: 1})
 	tr.must(err)
 	tr.second(victim, motion)
+}
+
+func TestANationIsAWitnessUnderItsNewKey(t *testing.T) {
+	long(t)
+	tr := start(t, launch.Config{})
+	tr.awaitPartners()
+	tr.carryKey(tr.proposeKey())
+	tr.awaitMandate(2)
+	far := tr.hour(60)
+	had, gift := tr.held(1, 1, far), client.Gift{ID: "witnessed", Receiver: 1, Hour: far, EnergyJ: 10}
+	tr.give(0, gift)
+	tr.awaitHeld(1, 1, far, plus(had, 1, gift))
 }
 
 // Whoever has copied a replica's machine has that replica's key too.

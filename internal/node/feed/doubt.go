@@ -26,9 +26,6 @@ const (
 	Sound Standing = iota
 	// Halted means that it publishes nothing.
 	Halted
-	// Overruled means that it publishes whatever partners show, since an administrator has called
-	// their evidence forged.
-	Overruled
 )
 
 var errMayBeOld = status.Error(codes.Unavailable, "this replica lacks entries that its nation has signed")
@@ -54,8 +51,7 @@ func (f *Feed) maySend(d doubts) bool {
 			f.config.Suspect(log, head)
 		}
 	}
-	standing := f.config.Standing()
-	return standing == Sound && len(d) == 0 || standing == Overruled
+	return f.config.Standing() == Sound && len(d) == 0
 }
 
 // other returns the same nation's other log.

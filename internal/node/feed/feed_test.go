@@ -203,8 +203,6 @@ func TestANationThatLostEntriesOfOneLogAddsNothingToTheOther(t *testing.T) {
 				if copied() != 1 {
 					t.Fatal("the partner took an entry from the old copy")
 				}
-				r.nations[1].standing.Store(int32(Overruled))
-				r.until("an overruling lets it go on", func() bool { return copied() == 2 })
 			})
 		})
 	}
@@ -220,7 +218,7 @@ func TestAHaltedNationSignsNothingEvenForAPartnerThatKnowsNoBetter(t *testing.T)
 		if p := r.leader(0).Partner(1); p.Authority.Position+p.Claims.Position > 0 {
 			t.Fatalf("the partner took entries: %+v", p)
 		}
-		r.nations[1].standing.Store(int32(Overruled))
+		r.nations[1].standing.Store(int32(Sound))
 		r.sees(0, 1, 1)
 	})
 }

@@ -3,6 +3,7 @@ package feed
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"io"
 	"os"
 	"runtime"
@@ -19,6 +20,7 @@ import (
 	"accord.example/boreal/internal/lab/links"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/chain"
+	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
@@ -106,13 +108,21 @@ func TestAForkIsBlamedOnItsOwnerEvenThroughARelay(t *testing.T) {
 func TestAForkIsBlamedOnItsOwnerAfterARelayBroughtTheFirstHistory(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 3, Replicas: 1}, links.Conditions{})
+		// Nation 1 alone believes in a new key, or the relay's head would keep it from signing the other.
+		public, _ := charter.NewKey()
+		voices := map[int]*escrow.Voices{1: r.voiceOfNation1(public)}
+		r.voicing = func(n int) *Voicing {
+			return &Voicing{
+				All: func() *escrow.Voices { return voices[n] }, AwaitsSay: func(wire.Identity) bool { return false },
+				Own: func() []ed25519.PrivateKey { return nil },
+			}
+		}
 		r.announce(1, "one history")
 		heal := r.cut(1, 2, links.Reset)
 		r.startAll()
 		r.sees(2, 1, 1)
 		r.cut(0, 1, links.Reset)
 		r.hears(0, 1, "no more", notAtAll)
-		r.nations[1].standing.Store(int32(Overruled)) // or it would not sign the other
 		r.write(1, func(store.Store) { r.nations[1].state = store.NewMemory() })
 		r.announce(1, "another")
 		r.announce(1, "and more of it")

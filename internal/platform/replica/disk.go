@@ -3,7 +3,6 @@ package replica
 // A replica's folder holds:
 //
 //	raft.lock
-//	raft.word, .reply  an operator's word on its way to the running replica, and the answer
 //	raft/FORMAT        the version of all that follows, twice, so that damage doesn't pass for another version
 //	raft/log/          the log, the vote, and the name of the state that goes with them
 //	raft/state-NAME/   the machine's state; a snapshot arrives as another, and one write to the log switches to it
@@ -74,10 +73,6 @@ func openDisk(config Config) (*disk, error) {
 	lock, err := lockDir(config.FS, config.Dir)
 	if err != nil {
 		return nil, err
-	}
-	// A word that lies here was meant for an earlier start, and perhaps for another disk.
-	if err := config.FS.RemoveAll(config.FS.PathJoin(config.Dir, wordFile)); err != nil {
-		return nil, errors.Join(err, lock.Close())
 	}
 	d, err := loadDisk(config)
 	// The only replica's disk stays where it is, since nothing can replace it.

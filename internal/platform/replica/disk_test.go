@@ -106,7 +106,7 @@ func TestDamageFoundWhileRunningIsSetAsideAtTheNextStart(t *testing.T) {
 	})
 }
 
-func TestNobodyHasVouchedForTheDiskThatReplacesADamagedOne(t *testing.T) {
+func TestTheDiskThatReplacesADamagedOneIsNotTrusted(t *testing.T) {
 	withGroup(t, 3, func(g *group) {
 		leader, others := g.cast()
 		g.network.cut(others[0], leader, others[1])
@@ -116,9 +116,6 @@ func TestNobodyHasVouchedForTheDiskThatReplacesADamagedOne(t *testing.T) {
 		g.damage(others[1], "MANIFEST")
 		g.network.heal()
 		g.start(others[1])
-		if g.tryVouch(others[1]) == nil {
-			g.Error("the word was taken")
-		}
 		pass(5 * time.Second)
 		if got, err := g.at(others[1]).add("others"); err == nil {
 			g.Fatalf("two replicas that both lack the order went on without it, and answered %d", got)
@@ -128,9 +125,9 @@ func TestNobodyHasVouchedForTheDiskThatReplacesADamagedOne(t *testing.T) {
 	})
 }
 
-func TestFoundingAndVouchingDoNotCountForAReplacedDiskAtALaterStart(t *testing.T) {
+func TestFoundingDoesNotCountForAReplacedDiskAtALaterStart(t *testing.T) {
 	for name, start := range map[string]func(*group, int){
-		"vouch": func(g *group, member int) { g.start(member); _ = g.tryVouch(member) },
+		"start": func(g *group, member int) { g.start(member) },
 		"found": func(g *group, member int) { g.start(member, found) },
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -150,19 +150,6 @@ func withGroup(t *testing.T, members int, test func(*group)) {
 // found is an operator who founds before a start, and starts the replica even if that is refused.
 func found(c *Config) { _ = foundDisk(c.FS, c.Dir) }
 
-func (g *group) tryVouch(member int) error {
-	ctx, cancel := context.WithTimeout(g.Context(), 5*time.Second)
-	defer cancel()
-	return giveWord(ctx, g.disks[member], "/data")
-}
-
-func (g *group) vouch(member int) {
-	g.Helper()
-	if err := g.tryVouch(member); err != nil {
-		g.Fatal(err)
-	}
-}
-
 func (g *group) all() (members []int) {
 	for member := range g.disks {
 		members = append(members, member)

@@ -62,7 +62,7 @@ func chooseHistory(answers []*replicapb.Answer, self int) uint64 {
 				}
 			}
 			return weight
-		case a.GetVouched():
+		case a.GetSeed():
 			return seed
 		}
 		return free

@@ -244,7 +244,7 @@ func (l *loop) observe() {
 	l.ready = l.settled && !l.leaving && !l.hung() && !farBehind && l.view.Lead != raft.None &&
 		l.applied.term == l.view.GetTerm() && l.applied.index >= l.appliedFloor
 	if l.ready {
-		l.readyAt, l.vouched = l.now, false
+		l.readyAt = l.now
 	}
 }
 

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -68,9 +67,9 @@ func TestACleanRestartAmongFiveNeedsNoAnswerFromTheDead(t *testing.T) {
 	})
 }
 
-// B stops where only the near siblings hear it. A copy of its disk from just before is vouched for, to save an order
-// with the far ones, which must be refused. Then the stopped disk comes back among the near ones, which have heard nothing since.
-func stoppedDiskReturnsAfterAWord(g *group) {
+// B stops where only the near siblings hear it. A copy of its disk from just before is started among
+// the far ones, and must save nothing. Then the stopped disk comes back among the near ones, which have heard nothing since.
+func stoppedDiskReturnsAfterACopy(g *group) {
 	leader, others := g.cast()
 	b, siblings := others[0], append([]int{leader}, others[1:]...)
 	near, far := siblings[:len(siblings)/2], siblings[len(siblings)/2:]
@@ -92,34 +91,22 @@ func stoppedDiskReturnsAfterAWord(g *group) {
 	side(far, near)
 	g.disks[b] = running
 	g.start(b)
-	orders := 0
-	if err := g.tryVouch(b); err == nil {
-		g.awaitReady(append([]int{b}, far...)...)
-		g.add(b, "orders", 1)
-		orders++
-	} else if !strings.Contains(err.Error(), "start them") {
-		g.Errorf("the refusal shows no way on: %v", err)
-	} else {
-		g.expectSilence(b)
-	}
+	g.expectSilence(b)
 	g.crash(b)
 
 	side(near, far)
 	g.disks[b] = stopped
 	g.start(b)
-	if count, answered := g.tryRead(b, "orders"); answered && count != orders {
-		g.Errorf("the stopped disk shows %d orders of %d", count, orders)
-	}
 	g.network.heal()
 	g.expect("orders", 0, g.all()...)
 }
 
-func TestAStoppedDiskIsOldAfterAWordForACopyAmongFive(t *testing.T) {
-	withGroup(t, 5, stoppedDiskReturnsAfterAWord)
+func TestACopyOfAStoppedDiskSavesNothingBehindItsBackAmongFive(t *testing.T) {
+	withGroup(t, 5, stoppedDiskReturnsAfterACopy)
 }
 
-func TestAStoppedDiskIsOldAfterAWordForACopyAmongThree(t *testing.T) {
-	withGroup(t, 3, stoppedDiskReturnsAfterAWord)
+func TestACopyOfAStoppedDiskSavesNothingBehindItsBackAmongThree(t *testing.T) {
+	withGroup(t, 3, stoppedDiskReturnsAfterACopy)
 }
 
 // pairUp sends a minority away, and waits until the rest have paired up and saved one order. The leader comes first.

@@ -182,7 +182,6 @@ func (r *Replica) Run(ctx context.Context) error {
 	l.workers.Go(func() { l.compactAll(work) })
 	l.workers.Go(func() { l.callRoll(work) })
 	l.workers.Go(func() { r.watchLoop(work) })
-	l.workers.Go(func() { l.hearWords(work) })
 	for _, p := range l.peers {
 		l.workers.Go(func() { l.sendAll(work, p) })
 	}

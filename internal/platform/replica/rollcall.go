@@ -28,7 +28,6 @@ import (
 
 type rejoin struct {
 	unheard      string // why the roll call isn't over
-	vouched      bool   // by an operator, until the group has served
 	floor        position
 	appliedFloor uint64 // the replica isn't ready while it has applied less than another had
 	settled      bool   // the log has reached the floor
@@ -56,9 +55,9 @@ func (l *loop) ownAnswer() *replicapb.Answer {
 	last := l.disk.log.last()
 	return &replicapb.Answer{
 		Term: term, LastTerm: last.term, LastIndex: last.index,
-		Applied: l.applied.index, Settled: l.settled, Vouched: l.vouched || head.Seed,
-		History: head.History, Bound: l.node != nil || l.vouched || holdsHistory(head, last),
-		Followed: !l.vouched && head.Seed && head.Term > head.BaseTerm, // a term rises only after a majority's pre-votes
+		Applied: l.applied.index, Settled: l.settled, Seed: head.Seed,
+		History: head.History, Bound: l.node != nil || holdsHistory(head, last),
+		Followed: head.Seed && head.Term > head.BaseTerm, // a term rises only after a majority's pre-votes
 		Running:  l.node != nil, Session: l.session, SavedTerm: head.Term,
 		Pair: l.pair, Company: uint32(l.company), Stopping: l.stopping,
 	}
@@ -76,7 +75,7 @@ type verdict struct {
 
 // judge decides whether a roll call's answers are enough, and what they show. The answers are by member, and include
 // the asker's own. A member that did not answer has nil.
-func judge(answers round, self int, vouch bool) verdict {
+func judge(answers round, self int) verdict {
 	v := verdict{history: chooseHistory(answers, self)}
 	majority := len(answers)/2 + 1
 	var joined []int
@@ -85,8 +84,8 @@ func judge(answers round, self int, vouch bool) verdict {
 			joined = append(joined, member)
 		}
 	}
-	vouched := slices.ContainsFunc(joined, func(member int) bool {
-		return answers[member].Vouched && (!answers[member].Followed || len(joined) >= majority)
+	seeded := slices.ContainsFunc(joined, func(member int) bool {
+		return answers[member].Seed && (!answers[member].Followed || len(joined) >= majority)
 	})
 	var silent, foreign []int
 	var settled, empty int
@@ -105,7 +104,7 @@ func judge(answers round, self int, vouch bool) verdict {
 			if answer.LastIndex <= founding.index {
 				empty++
 			}
-		case answer.Bound, answer.LastIndex > founding.index && !vouched:
+		case answer.Bound, answer.LastIndex > founding.index && !seeded:
 			foreign = append(foreign, member)
 		default:
 			empty++
@@ -116,7 +115,7 @@ func judge(answers round, self int, vouch bool) verdict {
 	switch {
 	case v.history != 0 && v.floor.index == 0 && len(silent) == 0:
 		v.unheard = fmt.Sprintf("others wait to copy a founding or a restore whose disk is gone: restart replicas %v", joined)
-	case len(foreign) > 0 && !heard && !vouch:
+	case len(foreign) > 0 && !heard:
 		v.unheard = fmt.Sprintf("the disks are from before and after a restore or a founding, and those of replicas %v "+
 			"are of another history: move away the disks of the history that is to end", foreign)
 	case len(silent) > 0 && !heard:
@@ -124,9 +123,9 @@ func judge(answers round, self int, vouch bool) verdict {
 			"start them, with empty disks if need be", silent)
 	case v.floor.index == 0:
 		v.unheard = "no replica has any data: found the group, or restore a backup"
-	case empty >= majority && !vouched:
+	case empty >= majority && !seeded:
 		v.unheard = "most replicas have lost their disks, so saved data may be gone: " +
-			"put a disk back, or vouch for the best one that is left"
+			"put a disk back, or restore from the best one that is left"
 	case len(owed) > 1 && !answers[self].Running:
 		v.unheard = fmt.Sprintf("it can't tell whether replicas %v or %v are paired, until those of the older pair have started",
 			owed[0].members(), owed[1].members())
@@ -149,7 +148,7 @@ func (l *loop) callRoll(ctx context.Context) {
 		settled, err := ask(ctx, l.Replica, func() bool {
 			if !l.settled {
 				answers[l.config.Self] = l.ownAnswer()
-				l.actOn(judge(answers, l.config.Self, l.vouched))
+				l.actOn(judge(answers, l.config.Self))
 			}
 			return l.settled
 		})

@@ -164,9 +164,12 @@ func TestLosingMostDisksNeedsAnOperator(t *testing.T) {
 		g.start(1)
 		g.expectSilence(0, 1, 2)
 		g.expectWaiting(0, "most replicas have lost their disks")
-		g.crash(2)
-		g.start(2)
-		g.vouch(2)
+		g.stop(2)
+		var backup bytes.Buffer
+		if err := salvage(g.Context(), g.disks[2], "/data", &backup); err != nil {
+			g.Fatal(err)
+		}
+		g.restoreAtFirst(backup.Bytes())
 		g.expect("orders", 1, 0, 1, 2)
 	})
 }

@@ -235,7 +235,7 @@ type Act struct {
 	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	At            int64                  `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
 	By            string                 `protobuf:"bytes,3,opt,name=by,proto3" json:"by,omitempty"`
-	Kind          string                 `protobuf:"bytes,4,opt,name=kind,proto3" json:"kind,omitempty"` // cancel, give, vote, ruling, policy, token, time, incident, halt, upgrade, restore or overrule
+	Kind          string                 `protobuf:"bytes,4,opt,name=kind,proto3" json:"kind,omitempty"` // cancel, give, vote, ruling, policy, token, time, incident, halt, upgrade, restore or life
 	What          string                 `protobuf:"bytes,5,opt,name=what,proto3" json:"what,omitempty"`
 	AfterOrder    uint64                 `protobuf:"varint,6,opt,name=after_order,json=afterOrder,proto3" json:"after_order,omitempty"` // the newest serial at the time, which places it among the orders
 	unknownFields protoimpl.UnknownFields

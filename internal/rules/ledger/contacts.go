@@ -256,10 +256,10 @@ func (l *Ledger) NextToSchedule() int64 {
 	return l.hour()
 }
 
-// replans reports whether a lost ledger may have planned the next hour. An overrule doesn't end that, since it may be wrong.
+// replans reports whether a lost ledger may have planned the next hour.
 func (l *Ledger) replans() bool {
 	t := l.totals
-	return t.ScheduledTo != 0 && (t.Restored || t.VouchedAt != 0 && t.ScheduledTo <= t.VouchedAt/escrow.HourS+ScheduleHours)
+	return t.ScheduledTo != 0 && (t.Restored || l.life.Began != 0 && t.ScheduledTo <= l.life.Began/escrow.HourS+ScheduleHours)
 }
 
 // Contacts returns every nation's contacts with a satellite, by start, from the

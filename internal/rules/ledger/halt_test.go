@@ -5,7 +5,6 @@ import (
 	"errors"
 	"testing"
 
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/onboard"
@@ -22,10 +21,6 @@ func (w *world) restoreMarked(n int, backup *store.Memory) {
 // showHead has a partner show a nation its own signature on the end of its log.
 func (w *world) showHead(n, from int) {
 	w.do(n, &ledger.Command{Does: &ledger.Command_OwnHead{OwnHead: authority(n).Head(w.nations[from].store)}})
-}
-
-func (w *world) overrule(n int) error {
-	return w.do(n, &ledger.Command{By: "desk", Does: &ledger.Command_Overrule{Overrule: "a test"}}).Err
 }
 
 // An order is held or queued in a backup. It then goes on board, and the nation goes back to the backup.
@@ -98,7 +93,7 @@ func TestARestoredNationDoesNotBelieveARefusalThatALaterBootMayHaveUndone(t *tes
 	}
 }
 
-func TestARestoredLedgerDoesNothingUntilAnAdministratorSaysThatItIsWhole(t *testing.T) {
+func TestARestoredLedgerDoesNothingUntilItsNewLife(t *testing.T) {
 	w := newWorld(t)
 	hash := sha256.Sum256([]byte("secret"))
 	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_AddToken{AddToken: &ledger.Token{Name: "old", Hash: hash[:]}}}).Err)
@@ -125,15 +120,14 @@ func TestARestoredLedgerDoesNothingUntilAnAdministratorSaysThatItIsWhole(t *test
 		t.Errorf("it would book %v, and answer %v", open, answer.Segment)
 	}
 
-	w.must(w.overrule(0))
+	w.newLife(0)
+	w.passes(0)
 	w.must(w.do(0, submit).Err)
 	w.pass(0)
 	w.wait(w.start + 10*hourS)
 	w.pass(0)
-	for _, o := range w.orders(0) {
-		if o.State != msg.State_EXECUTED {
-			t.Errorf("after the overruling, %v", o)
-		}
+	if orders := w.orders(0); orders[0].Reason != msg.Reason_SUPERSEDED || orders[1].State != msg.State_EXECUTED {
+		t.Errorf("in the new life, %v", orders)
 	}
 	if !l.Tokens()[hash].Revoked {
 		t.Error("a token of the backup is live")
@@ -141,36 +135,7 @@ func TestARestoredLedgerDoesNothingUntilAnAdministratorSaysThatItIsWhole(t *test
 	w.compareTwins()
 }
 
-func TestProofOfALossOutranksAnAdministratorsWord(t *testing.T) {
-	w := newWorld(t)
-	backup := w.nations[0].store.Clone()
-	w.must(w.give(0, &ledger.Give{Id: "lost", Receiver: 1, Hour: w.now / hourS, EnergyJ: 1}).Err)
-	w.must(w.hear(1, 0, false))
-
-	w.restoreMarked(0, backup)
-	w.showHead(0, 1)
-	if err := w.overrule(0); !errors.Is(err, ledger.ErrOldCopy) || w.nations[0].Halted() == "" {
-		t.Errorf("with the proof first, the overruling got %v", err)
-	}
-
-	w.restoreMarked(0, backup)
-	w.must(w.overrule(0))
-	if w.showHead(0, 1); w.nations[0].Halted() == "" {
-		t.Error("with the word first, the proof halts nothing")
-	}
-
-	// The same command again must not pass for the overruling of a thief, while the lost entries can hold quota.
-	w.wait(w.now + w.charter.HorizonS)
-	if err := w.overrule(0); !errors.Is(err, ledger.ErrOldCopy) || w.nations[0].Halted() == "" {
-		t.Errorf("after the proof, a second overruling got %v", err)
-	}
-	w.wait(w.now + hourS)
-	w.must(w.overrule(0))
-	w.compareTwins()
-}
-
-// The halt is older than the backup, so it doesn't show that the backup lacks anything. But it may hide later proof that does.
-func TestABackupFromDuringAThiefsHaltCanBeVouchedFor(t *testing.T) {
+func TestABackupFromDuringAThiefsHaltGetsANewLife(t *testing.T) {
 	w := newWorld(t)
 	w.must(w.hear(1, 0, false))
 	w.must(w.hearThief(1, new(msg.Notice)))
@@ -180,20 +145,16 @@ func TestABackupFromDuringAThiefsHaltCanBeVouchedFor(t *testing.T) {
 	w.restoreMarked(0, w.nations[0].store)
 	w.restoreMarked(0, w.nations[0].store)
 	w.showHead(0, 1)
-	w.must(w.overrule(0))
-	w.wait(w.now + w.charter.HorizonS)
-	if err := w.overrule(0); !errors.Is(err, ledger.ErrOldCopy) || w.nations[0].Halted() == "" {
-		t.Errorf("while lost entries could hold quota, the overruling got %v", err)
-	}
-	w.wait(w.now + hourS)
-	if w.must(w.overrule(0)); w.nations[0].Halted() != "" {
-		t.Error("it is still halted")
+	forged := authority(0).Head(w.nations[1].store)
+	w.newLife(0)
+	if w.do(0, &ledger.Command{Does: &ledger.Command_OwnHead{OwnHead: forged}}); w.nations[0].Halted() != "" {
+		t.Error("the thief has halted it again")
 	}
 	w.compareTwins()
 }
 
 // The order is held in the backup, and runs. The restored nation gives it up before any receipt comes.
-func TestAReceiptForAnOrderThatTheBackupNeverSealedIsProofOfALoss(t *testing.T) {
+func TestAReceiptEndsAnOrderThatTheBackupNeverSealed(t *testing.T) {
 	w := newWorld(t)
 	w.order(0, &ledger.Request{NotBefore: w.start + 8*hourS, DurationS: 5})
 	backup := w.nations[0].store.Clone()
@@ -201,42 +162,22 @@ func TestAReceiptForAnOrderThatTheBackupNeverSealedIsProofOfALoss(t *testing.T) 
 	w.pass(0)
 	w.restoreMarked(0, backup)
 	w.wait(w.start + 10*hourS)
-	w.must(w.overrule(0))
+	w.newLife(0)
 	w.pass(0)
-	if o := w.orders(0)[0]; o.State != msg.State_EXECUTED || w.nations[0].Halted() == "" {
+	if o := w.orders(0)[0]; o.State != msg.State_EXECUTED || w.nations[0].Halted() != "" {
 		t.Errorf("the order is %s, and the halt %q", o.State.Word(), w.nations[0].Halted())
 	}
 }
 
-func TestAnOverrulingAppliesTheRulingsThatCameDuringTheHalt(t *testing.T) {
+func TestANewLifeAppliesTheRulingsThatCameDuringTheHalt(t *testing.T) {
 	w := newWorld(t)
 	w.order(0, &ledger.Request{NotBefore: w.start + 8*hourS, DurationS: 5})
 	w.restoreMarked(0, w.nations[0].store)
 	w.carry(w.motion(msg.Motion_REVOKE, 0))
-	w.must(w.overrule(0))
+	w.newLife(0)
+	w.passes(0)
 	if o := w.orders(0)[0]; o.Reason != msg.Reason_REVOKED {
 		t.Errorf("it is %s %s", o.State.Word(), o.Reason.Word())
-	}
-}
-
-// The nation is cut off, so no proof of the loss can come.
-func TestAWrongOverrulingGrantsNoQuotaTwice(t *testing.T) {
-	if knownbug.Open(t, 71, `both nations have granted the same energy`) {
-		return
-	}
-	w := newWorld(t)
-	hour, share := w.start/hourS+2, w.charter.Share(0, 0).EnergyJ
-	backup := w.nations[0].store.Clone()
-	w.must(w.give(0, &ledger.Give{Id: "lost", Receiver: 1, Hour: hour, EnergyJ: share}).Err)
-	w.must(w.hear(1, 0, false))
-	theirs := w.order(1, &ledger.Request{NotBefore: hour * hourS, NotAfter: (hour + 1) * hourS, DurationS: 1, EnergyJ: w.charter.Share(0, 1).EnergyJ + share})
-
-	w.restoreMarked(0, backup)
-	if w.overrule(0) != nil {
-		return
-	}
-	if ours := w.order(0, &ledger.Request{NotBefore: hour * hourS, NotAfter: (hour + 1) * hourS, DurationS: 1, EnergyJ: share}); ours.Start != 0 && theirs.Start != 0 {
-		t.Error("both nations have granted the same energy")
 	}
 }
 
@@ -278,13 +219,12 @@ func TestVersionsDoNotGoBackWithTheDisks(t *testing.T) {
 			lost := w.nations[0].Version()
 			if w.now += 60; back == "restored" {
 				w.restoreMarked(0, backup)
-				w.must(w.overrule(0))
 			} else {
 				w.restore(0, backup)
 			}
-			w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 5})
+			w.tick(0)
 			if got := w.nations[0].Version(); got <= lost {
-				t.Errorf("%s, it books an order at version %d, and stations have an empty segment at %d", back, got, lost)
+				t.Errorf("%s, it would book at version %d, and stations have an empty segment at %d", back, got, lost)
 			}
 		}
 		w.compareTwins()
@@ -318,17 +258,20 @@ func TestAHaltedNationCastsNoVote(t *testing.T) {
 	if err := w.vote(0, ballot); !errors.Is(err, ledger.ErrHalted) || len(w.nations[0].OpenVotes()) > 0 {
 		t.Errorf("the vote got %v, and the ledger has %d", err, len(w.nations[0].OpenVotes()))
 	}
-	w.must(w.overrule(0))
+	w.newLife(0)
 	w.must(w.vote(0, ballot))
 }
 
-// The word may be wrong, and partners have then granted on the contacts that the lost ledger published.
-func TestAnOverruleDoesNotCutTheReplanningShort(t *testing.T) {
+// Partners have granted on the contacts that the lost ledger published.
+func TestANewLifeDoesNotCutTheReplanningShort(t *testing.T) {
 	w := newWorld(t)
 	next := w.nations[0].ScheduledTo()
 	w.restoreMarked(0, w.nations[0].store)
 	w.now += 5 * dayS
-	w.must(w.overrule(0))
+	w.carry(w.askForLife(0, lifeNumber))
+	if w.do(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: new(ledger.Tick)}}); w.nations[0].Halted() != "" {
+		t.Fatal("it has no new life")
+	}
 	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Timetable{Timetable: &msg.Timetable{Hour: next}}}).Err)
 	if got := w.nations[0].NextToSchedule(); got != next+1 || w.archive(0).Timetable(0, next) == nil {
 		t.Errorf("it skips %d hours, or keeps no plan for them", got-next-1)

@@ -170,7 +170,6 @@ type Command struct {
 	//	*Command_Policy
 	//	*Command_AddToken
 	//	*Command_RevokeToken
-	//	*Command_Overrule
 	//	*Command_Certificate
 	//	*Command_PartnerVote
 	//	*Command_PartnerAssents
@@ -357,15 +356,6 @@ func (x *Command) GetRevokeToken() string {
 	return ""
 }
 
-func (x *Command) GetOverrule() string {
-	if x != nil {
-		if x, ok := x.Does.(*Command_Overrule); ok {
-			return x.Overrule
-		}
-	}
-	return ""
-}
-
 func (x *Command) GetCertificate() *msg.Certificate {
 	if x != nil {
 		if x, ok := x.Does.(*Command_Certificate); ok {
@@ -526,10 +516,6 @@ type Command_RevokeToken struct {
 	RevokeToken string `protobuf:"bytes,14,opt,name=revoke_token,json=revokeToken,proto3,oneof"` // its name
 }
 
-type Command_Overrule struct {
-	Overrule string `protobuf:"bytes,15,opt,name=overrule,proto3,oneof"` // why an administrator ends the halt
-}
-
 type Command_Certificate struct {
 	// A certificate that has overtaken its place in a partner's log.
 	Certificate *msg.Certificate `protobuf:"bytes,16,opt,name=certificate,proto3,oneof"`
@@ -602,8 +588,6 @@ func (*Command_Policy) isCommand_Does() {}
 func (*Command_AddToken) isCommand_Does() {}
 
 func (*Command_RevokeToken) isCommand_Does() {}
-
-func (*Command_Overrule) isCommand_Does() {}
 
 func (*Command_Certificate) isCommand_Does() {}
 
@@ -1097,7 +1081,7 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\x03era\x18( \x01(\x04R\x03era\x12!\n" +
 	"\fcounted_from\x18) \x01(\x03R\vcountedFrom\x12\x14\n" +
 	"\x05alone\x18* \x01(\bR\x05alone\x12\x18\n" +
-	"\afresh_s\x18\xf4\x01 \x01(\x03R\x06freshS\"\xef\t\n" +
+	"\afresh_s\x18\xf4\x01 \x01(\x03R\x06freshS\"\xd7\t\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12/\n" +
 	"\x06submit\x18\x02 \x01(\v2\x15.boreal.ledger.SubmitH\x00R\x06submit\x12\x18\n" +
@@ -1114,8 +1098,7 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\bown_head\x18\v \x01(\v2\x0e.boreal.SignedH\x00R\aownHead\x12/\n" +
 	"\x06policy\x18\f \x01(\v2\x15.boreal.ledger.PolicyH\x00R\x06policy\x123\n" +
 	"\tadd_token\x18\r \x01(\v2\x14.boreal.ledger.TokenH\x00R\baddToken\x12#\n" +
-	"\frevoke_token\x18\x0e \x01(\tH\x00R\vrevokeToken\x12\x1c\n" +
-	"\boverrule\x18\x0f \x01(\tH\x00R\boverrule\x127\n" +
+	"\frevoke_token\x18\x0e \x01(\tH\x00R\vrevokeToken\x127\n" +
 	"\vcertificate\x18\x10 \x01(\v2\x13.boreal.CertificateH\x00R\vcertificate\x123\n" +
 	"\fpartner_vote\x186 \x01(\v2\x0e.boreal.SignedH\x00R\vpartnerVote\x12;\n" +
 	"\x0fpartner_assents\x18\xe9\x02 \x01(\v2\x0f.boreal.AssentsH\x00R\x0epartnerAssents\x12*\n" +
@@ -1127,7 +1110,7 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\awitness\x18, \x01(\v2\x16.boreal.ledger.WitnessH\x00R\awitness\x122\n" +
 	"\afetched\x18- \x01(\v2\x16.boreal.ledger.FetchedH\x00R\afetched\x12,\n" +
 	"\x05asked\x18\x15 \x01(\v2\x14.boreal.ledger.AskedH\x00R\x05askedB\x06\n" +
-	"\x04does\"]\n" +
+	"\x04doesJ\x04\b\x0f\x10\x10\"]\n" +
 	"\x03Say\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x05R\areplica\x12$\n" +
@@ -1277,7 +1260,6 @@ func file_internal_rules_ledger_ledger_proto_init() {
 		(*Command_Policy)(nil),
 		(*Command_AddToken)(nil),
 		(*Command_RevokeToken)(nil),
-		(*Command_Overrule)(nil),
 		(*Command_Certificate)(nil),
 		(*Command_PartnerVote)(nil),
 		(*Command_PartnerAssents)(nil),

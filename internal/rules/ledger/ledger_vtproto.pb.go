@@ -471,20 +471,6 @@ func (m *Command_RevokeToken) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0x72
 	return len(dAtA) - i, nil
 }
-func (m *Command_Overrule) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Command_Overrule) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	i -= len(m.Overrule)
-	copy(dAtA[i:], m.Overrule)
-	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Overrule)))
-	i--
-	dAtA[i] = 0x7a
-	return len(dAtA) - i, nil
-}
 func (m *Command_Certificate) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -1543,16 +1529,6 @@ func (m *Command_RevokeToken) SizeVT() (n int) {
 	var l int
 	_ = l
 	l = len(m.RevokeToken)
-	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	return n
-}
-func (m *Command_Overrule) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	l = len(m.Overrule)
 	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
@@ -2793,38 +2769,6 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Does = &Command_RevokeToken{RevokeToken: string(dAtA[iNdEx:postIndex])}
-			iNdEx = postIndex
-		case 15:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Overrule", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Does = &Command_Overrule{Overrule: string(dAtA[iNdEx:postIndex])}
 			iNdEx = postIndex
 		case 16:
 			if wireType != 2 {

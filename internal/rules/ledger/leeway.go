@@ -41,7 +41,7 @@ func (l *Ledger) widenLeeways(noticeS int64) {
 // any boot of a ledger that may be an old copy, which can't know what it has sent.
 func (l *Ledger) narrowLeeway(ln *lane, report *msg.Report) {
 	switch t := l.totals; {
-	case report.Boot == 0 || l.halted() || l.life.Mandate != 0 || t.VouchedAt != 0 || t.OverruledUntil != 0:
+	case report.Boot == 0 || l.halted() || l.life.Mandate != 0:
 		ln.LeewayS = 0
 	case t.NoticeS < l.leewayS(ln):
 		ln.GapTo = max(ln.GapTo, l.ranTo(ln, l.latest()-report.UptimeS))

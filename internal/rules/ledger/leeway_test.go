@@ -121,7 +121,7 @@ func TestANarrowedLeewayRisesWithTheNotice(t *testing.T) {
 func TestARestoredLedgerNarrowsNoLeeway(t *testing.T) {
 	w := slowedDown(t)
 	w.restoreMarked(0, w.nations[0].store)
-	w.must(w.overrule(0))
+	w.newLife(0)
 	w.wipe()
 	if s := w.nations[0].Draft(0, w.contact()).Segment; s.Boot != w.boots || s.LeewayS != wideS {
 		t.Errorf("the segment is %v", s)

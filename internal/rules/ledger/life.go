@@ -40,6 +40,20 @@ func loadLife(r store.Reader) *LifeState {
 
 func (life *LifeState) save(s store.Store) { s.Set(key(lifePrefix), msg.Encode(life)) }
 
+// setBack follows a setting back of the time, which would otherwise keep the life waiting for the wrong dates.
+func (life *LifeState) setBack(s store.Store, to int64) {
+	life.Began = min(life.Began, to)
+	for satellite, hour := range life.FencedFromHour {
+		if hour != unfenced {
+			life.FencedFromHour[satellite] = min(hour, firstFencedHour(to))
+		}
+	}
+	life.save(s)
+}
+
+// firstFencedHour is the first that no order can reach which had started by some time. One may last an hour.
+func firstFencedHour(by int64) int64 { return by/escrow.HourS + 2 }
+
 // Life says which life the ledger is. The caller must neither change nor keep it.
 func (l *Ledger) Life() *LifeState { return l.life }
 
@@ -154,7 +168,7 @@ func (l *Ledger) tendLife() {
 	before := life.Unfenced()
 	for satellite, hour := range life.FencedFromHour {
 		if hour == unfenced && hasRuling(l.lanes[satellite].CertificatesHeld, ruling.ID[:]) {
-			life.FencedFromHour[satellite] = l.latest()/escrow.HourS + 2 // an order that had just started may last an hour
+			life.FencedFromHour[satellite] = firstFencedHour(l.latest())
 			l.stir(satellite)
 		}
 	}
@@ -171,7 +185,7 @@ func (l *Ledger) beginLife(mandate uint32) {
 	for _, serial := range l.queue.Keys() {
 		l.giveUp(l.order(serial)) // it may have been granted, on any satellite
 	}
-	t.Halted, t.Restored, t.SaysOverruled = "", false, true
+	t.Halted, t.Restored, t.SaysClosed = "", false, true
 	t.Orders = max(t.Orders, uint64(mandate-1)*serialsPerMandate)
 	for i := range l.lanes {
 		ln := &l.lanes[i]
@@ -183,5 +197,6 @@ func (l *Ledger) beginLife(mandate uint32) {
 		}
 		l.review(ln)
 	}
+	l.clearTheWay("")
 	l.note("", "life", "a new life began, under mandate %d", mandate)
 }

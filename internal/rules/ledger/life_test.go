@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
 	"math"
@@ -17,6 +18,8 @@ import (
 )
 
 const lifeNumber = 0x11fe
+
+var lifeKey = ed25519.NewKeyFromSeed(slices.Repeat([]byte{0x1f}, ed25519.SeedSize))
 
 // A kept is a nation's copy, as a keeper has it.
 type kept struct {
@@ -55,6 +58,7 @@ func (w *world) askForLife(n int, number uint64) *msg.Motion {
 	w.must(w.do(n, recovery(&ledger.Recover{Step: new(ledger.Recover_ReadFrom)})).Err)
 	w.must(w.do(n, recovery(&ledger.Recover{Step: &ledger.Recover_Ask{Ask: number}})).Err)
 	motion := w.motion(msg.Motion_GRANT, n)
+	motion.Key = lifeKey.Public().(ed25519.PublicKey)
 	motion.Life, w.nations[n].keys = number, [][]byte{motion.Key}
 	return w.nations[(n+1)%nations].Propose(motion, false, false)
 }

@@ -119,7 +119,7 @@ func (l *Ledger) retry(serial uint64, spent *effort) {
 	}
 	r := l.Awaiting(queued)
 	switch p := l.placeCounting(r, queued.Sightings, spent); {
-	case p.Reason == msg.Reason_NO_REASON && !l.halted() && l.checkEra(p.Satellite) == nil:
+	case p.Reason == msg.Reason_NO_REASON && !l.halted():
 		l.grant(l.order(serial), p, "")
 	case p.Reason == msg.Reason_REVOKED && !l.halted() && (r.Target == nil || r.OnSatellite || !l.hasAnImager()):
 		l.expire(l.order(serial), p.Reason)

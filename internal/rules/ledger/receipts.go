@@ -39,11 +39,6 @@ func (l *Ledger) downlink(d *Downlink) Result {
 		l.narrowLeeway(ln, report)
 		l.restart(ln, report.Boot)
 	}
-	// Another boot's era counts only if that boot may be the later one.
-	if report.EraMandate == mandate && (ln.EraMandate != mandate || report.Era > ln.Era) && (report.Boot == ln.Boot || report.Generation >= ln.Generation) {
-		ln.Era, ln.EraMandate = report.Era, mandate
-		l.saveLane(ln)
-	}
 	// A ledger that was restored from an old copy can have a lower generation than its own
 	// earlier segments. Unless it skips past them, it never hears its generation echoed, and
 	// never helps the satellite out of safe mode.
@@ -85,7 +80,7 @@ func (l *Ledger) restart(ln *lane, boot uint64) {
 	ln.FormerBoot, ln.Boot = ln.Boot, boot
 	ln.BootedBy, ln.ReceiptsThrough = l.latest(), 0
 	ln.ReportedWatchS, ln.ReportedBy, ln.ReportedDoubtS = 0, 0, 0
-	ln.Gap, ln.LeadS, ln.Era = 0, 0, 0
+	ln.Gap, ln.LeadS = 0, 0
 	if l.Era() > 0 {
 		ln.EarlyTo = max(ln.EarlyTo, ln.lastSetBack())
 	}

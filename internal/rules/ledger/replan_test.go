@@ -21,13 +21,13 @@ func TestABackupFromALeapPlansTheHoursThatItsLedgerWentBackTo(t *testing.T) {
 	}
 }
 
-// As above, but the administrator overrules the halt first.
-func TestAnOverruledBackupFromALeapPlansTheHoursThatItsLedgerWentBackTo(t *testing.T) {
+// As above, but it begins a new life first.
+func TestANewLifeFromALeapPlansTheHoursThatItsLedgerWentBackTo(t *testing.T) {
 	w := newWorld(t)
 	next := w.nations[0].ScheduledTo()
 	w.leap(0, 100*hourS)
 	w.restoreMarked(0, w.nations[0].store)
-	w.must(w.overrule(0))
+	w.newLife(0)
 	w.now += 60 * hourS
 	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_SetTime{SetTime: &ledger.SetTime{To: w.now, Why: "the clocks were wrong"}}}).Err)
 	if got := w.nations[0].NextToSchedule(); got != next {

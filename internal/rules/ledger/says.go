@@ -20,7 +20,7 @@ type Says struct {
 
 // Says returns them as they are now.
 func (l *Ledger) Says() Says {
-	return Says{len(l.mandates.Voices().Of(l.self)) > 0 && !l.totals.SaysOverruled, l.totals.SaysHad}
+	return Says{len(l.mandates.Voices().Of(l.self)) > 0 && !l.totals.SaysClosed, l.totals.SaysHad}
 }
 
 // Awaits reports whether a partner's replica must have its say before it is sent the nation's logs.

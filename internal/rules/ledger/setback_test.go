@@ -218,7 +218,7 @@ func TestAnOrderFromALeapClosesNoLaneThoughTheTimeWasSetBackInAHalt(t *testing.T
 	leapt := w.do(0, &ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: &ledger.Request{Id: "a", DurationS: 1, Acknowledge: ledger.Request_NOW}}}}).Order
 	w.restoreMarked(0, w.nations[0].store)
 	w.must(w.setTime(0))
-	w.must(w.overrule(0))
+	w.newLife(0)
 	for serial, want := range map[uint64]bool{before.Serial: false, leapt.Serial: true} {
 		if o := w.archive(0).Order(serial); (o.Cancelling || o.State == msg.State_CANCELLED) != want {
 			t.Errorf("order %d is %s, and being cancelled: %t", serial, o.State.Word(), o.Cancelling)

@@ -25,51 +25,48 @@ const (
 
 // Totals is the ledger's state apart from its lanes, orders and deeds.
 type Totals struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Version        uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Charter        []byte                 `protobuf:"bytes,2,opt,name=charter,proto3" json:"charter,omitempty"` // its fingerprint
-	Nation         int32                  `protobuf:"varint,3,opt,name=nation,proto3" json:"nation,omitempty"`
-	Now            int64                  `protobuf:"varint,4,opt,name=now,proto3" json:"now,omitempty"`
-	Revision       uint64                 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"` // see Ledger.Version
-	Orders         uint64                 `protobuf:"varint,6,opt,name=orders,proto3" json:"orders,omitempty"`
-	Granted        uint64                 `protobuf:"varint,7,opt,name=granted,proto3" json:"granted,omitempty"`
-	Acts           uint64                 `protobuf:"varint,8,opt,name=acts,proto3" json:"acts,omitempty"`
-	Records        uint64                 `protobuf:"varint,9,opt,name=records,proto3" json:"records,omitempty"` // deeds and certificates, which are saved in the order that they came
-	NoticeS        int64                  `protobuf:"varint,10,opt,name=notice_s,json=noticeS,proto3" json:"notice_s,omitempty"`
-	Unreachable    []int32                `protobuf:"varint,11,rep,packed,name=unreachable,proto3" json:"unreachable,omitempty"`
-	Doubted        []int32                `protobuf:"varint,145,rep,packed,name=doubted,proto3" json:"doubted,omitempty"`                         // as in the last Tick that was surveyed, but see doubtOldNews
-	LastStarts     []int64                `protobuf:"varint,213,rep,packed,name=last_starts,json=lastStarts,proto3" json:"last_starts,omitempty"` // as in the last Tick
-	ScheduledTo    int64                  `protobuf:"varint,12,opt,name=scheduled_to,json=scheduledTo,proto3" json:"scheduled_to,omitempty"`      // the first hour without a timetable of the nation's own
-	SweptThrough   uint64                 `protobuf:"varint,13,opt,name=swept_through,json=sweptThrough,proto3" json:"swept_through,omitempty"`   // orders up to this serial are past retention
-	SweepAfter     int64                  `protobuf:"varint,14,opt,name=sweep_after,json=sweepAfter,proto3" json:"sweep_after,omitempty"`
-	Halted         string                 `protobuf:"bytes,15,opt,name=halted,proto3" json:"halted,omitempty"`                                          // why it has stopped granting, if it has
-	Restored       bool                   `protobuf:"varint,40,opt,name=restored,proto3" json:"restored,omitempty"`                                     // it was made from a backup, and no administrator has said that nothing was lost
-	VouchedAt      int64                  `protobuf:"varint,41,opt,name=vouched_at,json=vouchedAt,proto3" json:"vouched_at,omitempty"`                  // when one last said so
-	HaltedInBackup bool                   `protobuf:"varint,42,opt,name=halted_in_backup,json=haltedInBackup,proto3" json:"halted_in_backup,omitempty"` // while it is restored: the halt is older than the restore
-	Policy         *Policy                `protobuf:"bytes,16,opt,name=policy,proto3" json:"policy,omitempty"`
-	LastDeed       []uint64               `protobuf:"varint,17,rep,packed,name=last_deed,json=lastDeed,proto3" json:"last_deed,omitempty"` // by giver: see Ledger.LastDeed
-	SaidDeed       []uint64               `protobuf:"varint,79,rep,packed,name=said_deed,json=saidDeed,proto3" json:"said_deed,omitempty"` // by giver: the last deed that it says it has published
-	NextLane       int32                  `protobuf:"varint,18,opt,name=next_lane,json=nextLane,proto3" json:"next_lane,omitempty"`        // where a tick that ran out of time goes on
-	NextQueued     uint64                 `protobuf:"varint,19,opt,name=next_queued,json=nextQueued,proto3" json:"next_queued,omitempty"`
-	OverruledUntil int64                  `protobuf:"varint,30,opt,name=overruled_until,json=overruledUntil,proto3" json:"overruled_until,omitempty"` // nothing halts the nation before then
-	Keys           [][]byte               `protobuf:"bytes,31,rep,name=keys,proto3" json:"keys,omitempty"`                                            // as in the last Tick
-	MissingKeys    [][]byte               `protobuf:"bytes,122,rep,name=missing_keys,json=missingKeys,proto3" json:"missing_keys,omitempty"`          // likewise
-	LeewayS        int64                  `protobuf:"varint,32,opt,name=leeway_s,json=leewayS,proto3" json:"leeway_s,omitempty"`                      // the most that any segment has allowed
-	Era            uint64                 `protobuf:"varint,50,opt,name=era,proto3" json:"era,omitempty"`                                             // how often an administrator has set the time
-	LeaptS         int64                  `protobuf:"varint,51,opt,name=leapt_s,json=leaptS,proto3" json:"leapt_s,omitempty"`                         // how much of now is leaps that may yet be undone
-	LeaptAt        int64                  `protobuf:"varint,52,opt,name=leapt_at,json=leaptAt,proto3" json:"leapt_at,omitempty"`                      // the last of them
-	KeptFromHour   int64                  `protobuf:"varint,53,opt,name=kept_from_hour,json=keptFromHour,proto3" json:"kept_from_hour,omitempty"`     // deeds for earlier hours are forgotten
-	CountedFrom    int64                  `protobuf:"varint,54,opt,name=counted_from,json=countedFrom,proto3" json:"counted_from,omitempty"`          // the latest that any batch of this era has said
-	Gap            uint64                 `protobuf:"varint,55,opt,name=gap,proto3" json:"gap,omitempty"`                                             // names the last gap in the time, if any; see gaps.go
-	FoundedAlone   bool                   `protobuf:"varint,56,opt,name=founded_alone,json=foundedAlone,proto3" json:"founded_alone,omitempty"`       // no majority of the nations has yet borne out the time of its founding
-	AloneSinceGap  bool                   `protobuf:"varint,104,opt,name=alone_since_gap,json=aloneSinceGap,proto3" json:"alone_since_gap,omitempty"` // nor its time since the last gap, or since its founding
-	SaysHad        []uint32               `protobuf:"varint,77,rep,packed,name=says_had,json=saysHad,proto3" json:"says_had,omitempty"`               // see Says
-	SaysOverruled  bool                   `protobuf:"varint,78,opt,name=says_overruled,json=saysOverruled,proto3" json:"says_overruled,omitempty"`
-	VoiceShown     []byte                 `protobuf:"bytes,109,opt,name=voice_shown,json=voiceShown,proto3" json:"voice_shown,omitempty"`         // the last voice for which both logs were given an entry
-	BootstrapMark  string                 `protobuf:"bytes,75,opt,name=bootstrap_mark,json=bootstrapMark,proto3" json:"bootstrap_mark,omitempty"` // see Bootstraps
-	BootstrapKept  string                 `protobuf:"bytes,76,opt,name=bootstrap_kept,json=bootstrapKept,proto3" json:"bootstrap_kept,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Charter       []byte                 `protobuf:"bytes,2,opt,name=charter,proto3" json:"charter,omitempty"` // its fingerprint
+	Nation        int32                  `protobuf:"varint,3,opt,name=nation,proto3" json:"nation,omitempty"`
+	Now           int64                  `protobuf:"varint,4,opt,name=now,proto3" json:"now,omitempty"`
+	Revision      uint64                 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"` // see Ledger.Version
+	Orders        uint64                 `protobuf:"varint,6,opt,name=orders,proto3" json:"orders,omitempty"`
+	Granted       uint64                 `protobuf:"varint,7,opt,name=granted,proto3" json:"granted,omitempty"`
+	Acts          uint64                 `protobuf:"varint,8,opt,name=acts,proto3" json:"acts,omitempty"`
+	Records       uint64                 `protobuf:"varint,9,opt,name=records,proto3" json:"records,omitempty"` // deeds and certificates, which are saved in the order that they came
+	NoticeS       int64                  `protobuf:"varint,10,opt,name=notice_s,json=noticeS,proto3" json:"notice_s,omitempty"`
+	Unreachable   []int32                `protobuf:"varint,11,rep,packed,name=unreachable,proto3" json:"unreachable,omitempty"`
+	Doubted       []int32                `protobuf:"varint,145,rep,packed,name=doubted,proto3" json:"doubted,omitempty"`                         // as in the last Tick that was surveyed, but see doubtOldNews
+	LastStarts    []int64                `protobuf:"varint,213,rep,packed,name=last_starts,json=lastStarts,proto3" json:"last_starts,omitempty"` // as in the last Tick
+	ScheduledTo   int64                  `protobuf:"varint,12,opt,name=scheduled_to,json=scheduledTo,proto3" json:"scheduled_to,omitempty"`      // the first hour without a timetable of the nation's own
+	SweptThrough  uint64                 `protobuf:"varint,13,opt,name=swept_through,json=sweptThrough,proto3" json:"swept_through,omitempty"`   // orders up to this serial are past retention
+	SweepAfter    int64                  `protobuf:"varint,14,opt,name=sweep_after,json=sweepAfter,proto3" json:"sweep_after,omitempty"`
+	Halted        string                 `protobuf:"bytes,15,opt,name=halted,proto3" json:"halted,omitempty"`      // why it has stopped granting, if it has
+	Restored      bool                   `protobuf:"varint,40,opt,name=restored,proto3" json:"restored,omitempty"` // it was made from a backup, and no administrator has said that nothing was lost
+	Policy        *Policy                `protobuf:"bytes,16,opt,name=policy,proto3" json:"policy,omitempty"`
+	LastDeed      []uint64               `protobuf:"varint,17,rep,packed,name=last_deed,json=lastDeed,proto3" json:"last_deed,omitempty"` // by giver: see Ledger.LastDeed
+	SaidDeed      []uint64               `protobuf:"varint,79,rep,packed,name=said_deed,json=saidDeed,proto3" json:"said_deed,omitempty"` // by giver: the last deed that it says it has published
+	NextLane      int32                  `protobuf:"varint,18,opt,name=next_lane,json=nextLane,proto3" json:"next_lane,omitempty"`        // where a tick that ran out of time goes on
+	NextQueued    uint64                 `protobuf:"varint,19,opt,name=next_queued,json=nextQueued,proto3" json:"next_queued,omitempty"`
+	Keys          [][]byte               `protobuf:"bytes,31,rep,name=keys,proto3" json:"keys,omitempty"`                                            // as in the last Tick
+	MissingKeys   [][]byte               `protobuf:"bytes,122,rep,name=missing_keys,json=missingKeys,proto3" json:"missing_keys,omitempty"`          // likewise
+	LeewayS       int64                  `protobuf:"varint,32,opt,name=leeway_s,json=leewayS,proto3" json:"leeway_s,omitempty"`                      // the most that any segment has allowed
+	Era           uint64                 `protobuf:"varint,50,opt,name=era,proto3" json:"era,omitempty"`                                             // how often an administrator has set the time
+	LeaptS        int64                  `protobuf:"varint,51,opt,name=leapt_s,json=leaptS,proto3" json:"leapt_s,omitempty"`                         // how much of now is leaps that may yet be undone
+	LeaptAt       int64                  `protobuf:"varint,52,opt,name=leapt_at,json=leaptAt,proto3" json:"leapt_at,omitempty"`                      // the last of them
+	KeptFromHour  int64                  `protobuf:"varint,53,opt,name=kept_from_hour,json=keptFromHour,proto3" json:"kept_from_hour,omitempty"`     // deeds for earlier hours are forgotten
+	CountedFrom   int64                  `protobuf:"varint,54,opt,name=counted_from,json=countedFrom,proto3" json:"counted_from,omitempty"`          // the latest that any batch of this era has said
+	Gap           uint64                 `protobuf:"varint,55,opt,name=gap,proto3" json:"gap,omitempty"`                                             // names the last gap in the time, if any; see gaps.go
+	FoundedAlone  bool                   `protobuf:"varint,56,opt,name=founded_alone,json=foundedAlone,proto3" json:"founded_alone,omitempty"`       // no majority of the nations has yet borne out the time of its founding
+	AloneSinceGap bool                   `protobuf:"varint,104,opt,name=alone_since_gap,json=aloneSinceGap,proto3" json:"alone_since_gap,omitempty"` // nor its time since the last gap, or since its founding
+	SaysHad       []uint32               `protobuf:"varint,77,rep,packed,name=says_had,json=saysHad,proto3" json:"says_had,omitempty"`               // see Says
+	SaysClosed    bool                   `protobuf:"varint,78,opt,name=says_closed,json=saysClosed,proto3" json:"says_closed,omitempty"`             // a new life has begun under this voice, and assumes the worst already
+	VoiceShown    []byte                 `protobuf:"bytes,109,opt,name=voice_shown,json=voiceShown,proto3" json:"voice_shown,omitempty"`             // the last voice for which both logs were given an entry
+	BootstrapMark string                 `protobuf:"bytes,75,opt,name=bootstrap_mark,json=bootstrapMark,proto3" json:"bootstrap_mark,omitempty"`     // see Bootstraps
+	BootstrapKept string                 `protobuf:"bytes,76,opt,name=bootstrap_kept,json=bootstrapKept,proto3" json:"bootstrap_kept,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Totals) Reset() {
@@ -228,20 +225,6 @@ func (x *Totals) GetRestored() bool {
 	return false
 }
 
-func (x *Totals) GetVouchedAt() int64 {
-	if x != nil {
-		return x.VouchedAt
-	}
-	return 0
-}
-
-func (x *Totals) GetHaltedInBackup() bool {
-	if x != nil {
-		return x.HaltedInBackup
-	}
-	return false
-}
-
 func (x *Totals) GetPolicy() *Policy {
 	if x != nil {
 		return x.Policy
@@ -273,13 +256,6 @@ func (x *Totals) GetNextLane() int32 {
 func (x *Totals) GetNextQueued() uint64 {
 	if x != nil {
 		return x.NextQueued
-	}
-	return 0
-}
-
-func (x *Totals) GetOverruledUntil() int64 {
-	if x != nil {
-		return x.OverruledUntil
 	}
 	return 0
 }
@@ -368,9 +344,9 @@ func (x *Totals) GetSaysHad() []uint32 {
 	return nil
 }
 
-func (x *Totals) GetSaysOverruled() bool {
+func (x *Totals) GetSaysClosed() bool {
 	if x != nil {
-		return x.SaysOverruled
+		return x.SaysClosed
 	}
 	return false
 }
@@ -413,10 +389,8 @@ type LaneState struct {
 	EarlyTo        int64  `protobuf:"varint,40,opt,name=early_to,json=earlyTo,proto3" json:"early_to,omitempty"`                        // see lane.untraceable
 	Gap            uint64 `protobuf:"varint,41,opt,name=gap,proto3" json:"gap,omitempty"`                                               // since this gap in the ledger's time, boot is known to be at most lead_s ahead of that
 	LeadS          int64  `protobuf:"varint,42,opt,name=lead_s,json=leadS,proto3" json:"lead_s,omitempty"`
-	GapTo          int64  `protobuf:"varint,43,opt,name=gap_to,json=gapTo,proto3" json:"gap_to,omitempty"`                // an earlier boot may have got so far in a gap or with a wider leeway, whenever boot began
-	LeewayS        int64  `protobuf:"varint,61,opt,name=leeway_s,json=leewayS,proto3" json:"leeway_s,omitempty"`          // the most that any segment has allowed boot; 0 if it is as in Totals
-	Era            uint64 `protobuf:"varint,51,opt,name=era,proto3" json:"era,omitempty"`                                 // the latest that the satellite has reported since boot was taken up,
-	EraMandate     uint32 `protobuf:"varint,52,opt,name=era_mandate,json=eraMandate,proto3" json:"era_mandate,omitempty"` // and under which mandate
+	GapTo          int64  `protobuf:"varint,43,opt,name=gap_to,json=gapTo,proto3" json:"gap_to,omitempty"`       // an earlier boot may have got so far in a gap or with a wider leeway, whenever boot began
+	LeewayS        int64  `protobuf:"varint,61,opt,name=leeway_s,json=leewayS,proto3" json:"leeway_s,omitempty"` // the most that any segment has allowed boot; 0 if it is as in Totals
 	// The last reinstatement there: the earliest mandate that it continues, the one that it granted, and the last hour that a thief can have reached before it. See Ledger.Uncleared.
 	ReinstatedFrom uint32 `protobuf:"varint,48,opt,name=reinstated_from,json=reinstatedFrom,proto3" json:"reinstated_from,omitempty"`
 	ReinstatedAs   uint32 `protobuf:"varint,49,opt,name=reinstated_as,json=reinstatedAs,proto3" json:"reinstated_as,omitempty"`
@@ -560,20 +534,6 @@ func (x *LaneState) GetLeewayS() int64 {
 	return 0
 }
 
-func (x *LaneState) GetEra() uint64 {
-	if x != nil {
-		return x.Era
-	}
-	return 0
-}
-
-func (x *LaneState) GetEraMandate() uint32 {
-	if x != nil {
-		return x.EraMandate
-	}
-	return 0
-}
-
 func (x *LaneState) GetReinstatedFrom() uint32 {
 	if x != nil {
 		return x.ReinstatedFrom
@@ -599,8 +559,7 @@ var File_internal_rules_ledger_state_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"\n" +
-	"!internal/rules/ledger/state.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\"\x83\n" +
-	"\n" +
+	"!internal/rules/ledger/state.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\"\x9d\t\n" +
 	"\x06Totals\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acharter\x18\x02 \x01(\fR\acharter\x12\x16\n" +
@@ -622,17 +581,13 @@ const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"\vsweep_after\x18\x0e \x01(\x03R\n" +
 	"sweepAfter\x12\x16\n" +
 	"\x06halted\x18\x0f \x01(\tR\x06halted\x12\x1a\n" +
-	"\brestored\x18( \x01(\bR\brestored\x12\x1d\n" +
-	"\n" +
-	"vouched_at\x18) \x01(\x03R\tvouchedAt\x12(\n" +
-	"\x10halted_in_backup\x18* \x01(\bR\x0ehaltedInBackup\x12-\n" +
+	"\brestored\x18( \x01(\bR\brestored\x12-\n" +
 	"\x06policy\x18\x10 \x01(\v2\x15.boreal.ledger.PolicyR\x06policy\x12\x1b\n" +
 	"\tlast_deed\x18\x11 \x03(\x04R\blastDeed\x12\x1b\n" +
 	"\tsaid_deed\x18O \x03(\x04R\bsaidDeed\x12\x1b\n" +
 	"\tnext_lane\x18\x12 \x01(\x05R\bnextLane\x12\x1f\n" +
 	"\vnext_queued\x18\x13 \x01(\x04R\n" +
-	"nextQueued\x12'\n" +
-	"\x0foverruled_until\x18\x1e \x01(\x03R\x0eoverruledUntil\x12\x12\n" +
+	"nextQueued\x12\x12\n" +
 	"\x04keys\x18\x1f \x03(\fR\x04keys\x12!\n" +
 	"\fmissing_keys\x18z \x03(\fR\vmissingKeys\x12\x19\n" +
 	"\bleeway_s\x18  \x01(\x03R\aleewayS\x12\x10\n" +
@@ -644,12 +599,13 @@ const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"\x03gap\x187 \x01(\x04R\x03gap\x12#\n" +
 	"\rfounded_alone\x188 \x01(\bR\ffoundedAlone\x12&\n" +
 	"\x0falone_since_gap\x18h \x01(\bR\raloneSinceGap\x12\x19\n" +
-	"\bsays_had\x18M \x03(\rR\asaysHad\x12%\n" +
-	"\x0esays_overruled\x18N \x01(\bR\rsaysOverruled\x12\x1f\n" +
+	"\bsays_had\x18M \x03(\rR\asaysHad\x12\x1f\n" +
+	"\vsays_closed\x18N \x01(\bR\n" +
+	"saysClosed\x12\x1f\n" +
 	"\vvoice_shown\x18m \x01(\fR\n" +
 	"voiceShown\x12%\n" +
 	"\x0ebootstrap_mark\x18K \x01(\tR\rbootstrapMark\x12%\n" +
-	"\x0ebootstrap_kept\x18L \x01(\tR\rbootstrapKept\"\x8a\x05\n" +
+	"\x0ebootstrap_kept\x18L \x01(\tR\rbootstrapKeptJ\x04\b\x1e\x10\x1fJ\x04\b)\x10*J\x04\b*\x10+\"\xe3\x04\n" +
 	"\tLaneState\x12\x1f\n" +
 	"\vlast_number\x18\x01 \x01(\x04R\n" +
 	"lastNumber\x12\x12\n" +
@@ -670,13 +626,10 @@ const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"\x03gap\x18) \x01(\x04R\x03gap\x12\x15\n" +
 	"\x06lead_s\x18* \x01(\x03R\x05leadS\x12\x15\n" +
 	"\x06gap_to\x18+ \x01(\x03R\x05gapTo\x12\x19\n" +
-	"\bleeway_s\x18= \x01(\x03R\aleewayS\x12\x10\n" +
-	"\x03era\x183 \x01(\x04R\x03era\x12\x1f\n" +
-	"\vera_mandate\x184 \x01(\rR\n" +
-	"eraMandate\x12'\n" +
+	"\bleeway_s\x18= \x01(\x03R\aleewayS\x12'\n" +
 	"\x0freinstated_from\x180 \x01(\rR\x0ereinstatedFrom\x12#\n" +
 	"\rreinstated_as\x181 \x01(\rR\freinstatedAs\x12&\n" +
-	"\x0fsuspect_to_hour\x182 \x01(\x03R\rsuspectToHourB-Z+accord.example/boreal/internal/rules/ledgerb\x06proto3"
+	"\x0fsuspect_to_hour\x182 \x01(\x03R\rsuspectToHourJ\x04\b3\x104J\x04\b4\x105B-Z+accord.example/boreal/internal/rules/ledgerb\x06proto3"
 
 var (
 	file_internal_rules_ledger_state_proto_rawDescOnce sync.Once

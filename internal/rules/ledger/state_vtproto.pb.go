@@ -149,9 +149,9 @@ func (m *Totals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xfa
 	}
-	if m.SaysOverruled {
+	if m.SaysClosed {
 		i--
-		if m.SaysOverruled {
+		if m.SaysClosed {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -255,25 +255,6 @@ func (m *Totals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
-	if m.HaltedInBackup {
-		i--
-		if m.HaltedInBackup {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xd0
-	}
-	if m.VouchedAt != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VouchedAt))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xc8
-	}
 	if m.Restored {
 		i--
 		if m.Restored {
@@ -303,13 +284,6 @@ func (m *Totals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xfa
 		}
-	}
-	if m.OverruledUntil != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OverruledUntil))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xf0
 	}
 	if m.NextQueued != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextQueued))
@@ -493,20 +467,6 @@ func (m *LaneState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe8
-	}
-	if m.EraMandate != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EraMandate))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xa0
-	}
-	if m.Era != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Era))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0x98
 	}
 	if m.SuspectToHour != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SuspectToHour))
@@ -696,9 +656,6 @@ func (m *Totals) SizeVT() (n int) {
 	if m.NextQueued != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextQueued))
 	}
-	if m.OverruledUntil != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.OverruledUntil))
-	}
 	if len(m.Keys) > 0 {
 		for _, b := range m.Keys {
 			l = len(b)
@@ -709,12 +666,6 @@ func (m *Totals) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeewayS))
 	}
 	if m.Restored {
-		n += 3
-	}
-	if m.VouchedAt != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.VouchedAt))
-	}
-	if m.HaltedInBackup {
 		n += 3
 	}
 	if m.Era != 0 {
@@ -753,7 +704,7 @@ func (m *Totals) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
-	if m.SaysOverruled {
+	if m.SaysClosed {
 		n += 3
 	}
 	if len(m.SaidDeed) > 0 {
@@ -853,12 +804,6 @@ func (m *LaneState) SizeVT() (n int) {
 	}
 	if m.SuspectToHour != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SuspectToHour))
-	}
-	if m.Era != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Era))
-	}
-	if m.EraMandate != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.EraMandate))
 	}
 	if m.LeewayS != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeewayS))
@@ -1416,25 +1361,6 @@ func (m *Totals) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 30:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OverruledUntil", wireType)
-			}
-			m.OverruledUntil = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.OverruledUntil |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 31:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Keys", wireType)
@@ -1506,45 +1432,6 @@ func (m *Totals) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Restored = bool(v != 0)
-		case 41:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field VouchedAt", wireType)
-			}
-			m.VouchedAt = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.VouchedAt |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 42:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HaltedInBackup", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HaltedInBackup = bool(v != 0)
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Era", wireType)
@@ -1821,7 +1708,7 @@ func (m *Totals) UnmarshalVT(dAtA []byte) error {
 			}
 		case 78:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SaysOverruled", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SaysClosed", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -1838,7 +1725,7 @@ func (m *Totals) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.SaysOverruled = bool(v != 0)
+			m.SaysClosed = bool(v != 0)
 		case 79:
 			if wireType == 0 {
 				var v uint64
@@ -2518,44 +2405,6 @@ func (m *LaneState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SuspectToHour |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 51:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Era", wireType)
-			}
-			m.Era = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Era |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 52:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EraMandate", wireType)
-			}
-			m.EraMandate = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.EraMandate |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

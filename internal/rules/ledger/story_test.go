@@ -27,7 +27,7 @@ import (
 //	forge to=N hour=H number=N [colluding]
 //	pass | uplink keep=NAME | downlink NAME | unreachable [stations=(N,...)]
 //	snapshot | reboot [empty|old] | skew by=S | lag by=S
-//	backup | restore | show-head from=N | overrule
+//	backup | restore | show-head from=N
 //	leap hours=H | stand-still until=T | set-time
 //
 // A pass is a whole contact, at any time. An uplink is half of one: the report
@@ -100,8 +100,6 @@ func (s *story) step(a args) error {
 		return s.hear(n, int(a.number("from", 0)), a.HasArg("again"))
 	case "revoke", "grant":
 		return s.tellVote(n, a)
-	case "overrule":
-		return s.do(n, &ledger.Command{By: "desk", Does: &ledger.Command_Overrule{Overrule: "the key is stolen"}}).Err
 	case "leap":
 		s.leap(n, a.number("hours", 0)*hourS)
 	case "stand-still":

@@ -212,7 +212,7 @@ func TestANationThatSkipsToACheckpointStillGetsItsWitnessesTestimony(t *testing.
 }
 
 // Its ledger may lack the thief's deed.
-func TestARestoredWitnessTestifiesOnlyOnceItIsVouchedFor(t *testing.T) {
+func TestARestoredWitnessDoesNotTestifyEvenInItsNewLife(t *testing.T) {
 	w := newWorld(t)
 	backup := w.nations[2].store.Clone()
 	w.must(ledger.MarkRestored(backup))
@@ -224,9 +224,9 @@ func TestARestoredWitnessTestifiesOnlyOnceItIsVouchedFor(t *testing.T) {
 	}
 	w.fetchKey()
 	w.expectOrder("halted", w.start/hourS+2, msg.Reason_UNCLEARED)
-	w.must(w.do(2, &ledger.Command{Does: &ledger.Command_Overrule{Overrule: "it lacks nothing"}}).Err)
+	w.newLife(2)
 	w.spreadNews()
-	w.expectOrder("vouched for", w.start/hourS+2, msg.Reason_NO_REASON)
+	w.expectOrder("new life", w.start/hourS+2, msg.Reason_UNCLEARED)
 }
 
 // No deed can be countersigned there, so no thief can have had one.

@@ -81,8 +81,8 @@ func (l *Ledger) setTime(s *SetTime, by string) error {
 func (l *Ledger) setBack(to int64, by string) {
 	t := l.totals
 	t.Now, t.LeaptS, t.LeaptAt = to, max(to-l.Settled(), 0), to
-	t.SweepAfter, t.OverruledUntil = 0, min(t.OverruledUntil, to+dayS)
-	t.VouchedAt = min(t.VouchedAt, to)
+	t.SweepAfter = 0
+	l.life.setBack(l.store, to)
 	l.shelveTimetables()
 	l.store.DeleteRange(key(timetablePrefix, uint64(l.hour()+2*ScheduleHours+1)), key(timetablePrefix+1))
 	l.store.DeleteRange(key(doubtedPrefix, uint64(l.hour()+2*ScheduleHours+1)), key(doubtedPrefix+1))
@@ -120,7 +120,7 @@ func (l *Ledger) setBack(to int64, by string) {
 }
 
 // clearTheWay cancels the orders that were acknowledged at a time which is now in the future, and would close their
-// lanes until then, and those that such a time put beyond the horizon. A halt puts that off until it is overruled.
+// lanes until then, and those that such a time put beyond the horizon. A halt puts that off until a new life.
 func (l *Ledger) clearTheWay(by string) {
 	for _, o := range slices.Collect(records[Order](scan(l.store, livePrefix))) {
 		if o.State == msg.State_QUEUED || o.State.Ended() {

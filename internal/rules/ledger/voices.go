@@ -49,7 +49,7 @@ func (l *Ledger) changeVoices(before *escrow.Voices) {
 		switch {
 		case slices.EqualFunc(now.Of(nation), before.Of(nation), func(a, b ed25519.PublicKey) bool { return a.Equal(b) }):
 		case nation == l.self:
-			l.totals.SaysHad, l.totals.SaysOverruled = nil, false
+			l.totals.SaysHad, l.totals.SaysClosed = nil, false
 		default:
 			l.store.Set(key(newVoicePrefix, uint64(nation)), []byte{})
 			l.followNewVoice(nation)

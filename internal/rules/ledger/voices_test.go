@@ -157,10 +157,10 @@ func TestEachPartnerHasOneSayOnWhatCameBeforeANewKey(t *testing.T) {
 	if !halts(2, 0, lost) {
 		t.Fatal("a partner's first say did not halt the nation")
 	}
-	w.must(w.do(0, &ledger.Command{By: "desk", Does: &ledger.Command_Overrule{Overrule: "the key was stolen"}}).Err)
+	w.newLife(0)
 	w.wait(w.now + 2*dayS)
 	if halts(2, 1, lost) {
-		t.Error("the old key halted the nation again after an overruling")
+		t.Error("the old key halted the nation again in its new life")
 	}
 }
 

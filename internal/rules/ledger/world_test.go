@@ -187,7 +187,7 @@ func (w *world) wait(until int64) {
 }
 
 func (w *world) private(n int, public ed25519.PublicKey) ed25519.PrivateKey {
-	for _, key := range append(slices.Clip(w.laterKeys), laterKey) {
+	for _, key := range append(slices.Clip(w.laterKeys), laterKey, lifeKey) {
 		if public.Equal(key.Public()) {
 			return key
 		}

@@ -433,8 +433,8 @@ type Answer struct {
 	Applied   uint64 `protobuf:"varint,5,opt,name=applied,proto3" json:"applied,omitempty"`
 	// The replica has called the roll and caught up since it started.
 	Settled bool `protobuf:"varint,6,opt,name=settled,proto3" json:"settled,omitempty"`
-	// An operator founded, restored or vouched for this disk.
-	Vouched bool   `protobuf:"varint,7,opt,name=vouched,proto3" json:"vouched,omitempty"`
+	// As in its Head.
+	Seed    bool   `protobuf:"varint,7,opt,name=seed,proto3" json:"seed,omitempty"`
 	History uint64 `protobuf:"fixed64,8,opt,name=history,proto3" json:"history,omitempty"`
 	// The replica takes part in that history, or its disk has done so. Otherwise it is free to join another.
 	Bound bool `protobuf:"varint,9,opt,name=bound,proto3" json:"bound,omitempty"`
@@ -527,9 +527,9 @@ func (x *Answer) GetSettled() bool {
 	return false
 }
 
-func (x *Answer) GetVouched() bool {
+func (x *Answer) GetSeed() bool {
 	if x != nil {
-		return x.Vouched
+		return x.Seed
 	}
 	return false
 }
@@ -803,7 +803,7 @@ const file_internal_platform_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x06PAIRED\x10\x03\"@\n" +
 	"\bRollCall\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
-	"\amembers\x18\x02 \x01(\rR\amembersJ\x04\b\x03\x10\x04\"\xca\x03\n" +
+	"\amembers\x18\x02 \x01(\rR\amembersJ\x04\b\x03\x10\x04\"\xc4\x03\n" +
 	"\x06Answer\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -811,8 +811,8 @@ const file_internal_platform_replica_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12\x18\n" +
 	"\aapplied\x18\x05 \x01(\x04R\aapplied\x12\x18\n" +
-	"\asettled\x18\x06 \x01(\bR\asettled\x12\x18\n" +
-	"\avouched\x18\a \x01(\bR\avouched\x12\x18\n" +
+	"\asettled\x18\x06 \x01(\bR\asettled\x12\x12\n" +
+	"\x04seed\x18\a \x01(\bR\x04seed\x12\x18\n" +
 	"\ahistory\x18\b \x01(\x06R\ahistory\x12\x14\n" +
 	"\x05bound\x18\t \x01(\bR\x05bound\x12\x1a\n" +
 	"\bfollowed\x18\n" +

@@ -432,9 +432,9 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x41
 	}
-	if m.Vouched {
+	if m.Seed {
 		i--
-		if m.Vouched {
+		if m.Seed {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -759,7 +759,7 @@ func (m *Answer) SizeVT() (n int) {
 	if m.Settled {
 		n += 2
 	}
-	if m.Vouched {
+	if m.Seed {
 		n += 2
 	}
 	if m.History != 0 {
@@ -1616,7 +1616,7 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 			m.Settled = bool(v != 0)
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Vouched", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Seed", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -1633,7 +1633,7 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Vouched = bool(v != 0)
+			m.Seed = bool(v != 0)
 		case 8:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)

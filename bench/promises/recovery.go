@@ -1,0 +1,69 @@
+package main
+
+import (
+	"fmt"
+	"os"
+)
+
+// newLife has nation 0 lose every replica's disk, with no backup, and follows the runbook. Meanwhile nation 1 loses
+// a replica and then crashes a second, and nation 4 changes its key.
+func newLife(r *Play) {
+	r.load(0, 60, spread(70))
+	r.fault(2, 50, hit("kill", replica(1, 0)))
+	r.fault(30, 0, hit("kill", replica(1, 1)))
+	r.until(14)
+	r.note(Fault{Do: "old_ledger", Nations: []int{0}, From: r.now(), To: r.now()})
+	var restarts []func(...string)
+	for i := range replicas {
+		restarts = append(restarts, r.strike(hit("kill", replica(0, i))))
+	}
+	for i := range replicas {
+		check(os.RemoveAll(r.disk(replica(0, i))))
+	}
+	r.boreal("node", "found", "--data", r.disk(replica(0, 0)))
+	for _, restart := range restarts {
+		restart()
+	}
+	asked := as[Status](r.insist(post("recover", 0, "/v1/recover", nil), 0).Answer, nil).Life.Asked
+	r.note(Fault{Do: "new_life", Nations: []int{0}, From: r.now(), To: r.now()})
+	r.carry(map[string]any{"kind": "grant", "nation": 0, "mandate": 2, "key": r.makeKey("life.key"), "new_life": asked}, 2, 3, 4)
+	r.until(40)
+	r.carry(map[string]any{"kind": "grant", "nation": 4, "mandate": 2, "key": r.makeKey("fourth.key")}, 4, 0, 2)
+}
+
+// checkNewLife: a nation that has come back has every order but the last second's, denies none that it had, and tasks again.
+func checkNewLife(f *Facts, v *Finding) {
+	x := f.fault(0, forever, does("new_life"))
+	if x == nil {
+		return
+	}
+	n, lost, saved, granted := x.Nations[0], 0, 0, float64(forever)
+	loss := f.fault(0, forever, about(n, "old_ledger")).From
+	for _, l := range f.Lives {
+		switch {
+		case l.Nation != n || len(l.Seen) == 0:
+		case l.Seen[0].Mandate > 1 && len(l.Runs) > 0:
+			granted = min(granted, l.Saved)
+		case l.Final == nil || l.Final.Serial != l.Seen[0].Serial:
+			lost++
+			v.expect(loss-1 < l.Saved && l.Saved < x.From || f.overloaded(l.Saved, loss), "%v was saved %.2f s before the loss, and is gone", l, loss-l.Saved)
+		case l.Saved < loss:
+			saved++
+			v.expect(l.Final.ended(), "%v is from before the loss, and still open", l)
+		}
+	}
+	for _, c := range f.ByOp["read"] {
+		if l := f.ByID[idKey{c.Nation, c.pathPart(3)}]; c.Nation == n && l != nil && l.Saved < c.Sent {
+			v.expect(c.Status != 404, "%v was denied in %v", l, c)
+		}
+	}
+	v.expect(granted < forever, "no order of nation %d has run in its new life", n)
+	v.Figure = fmt.Sprintf("%d orders came back and %d were lost; the first grant that ran came %.1f s after the loss", saved, lost, granted-loss)
+}
+
+var recoveryPlants = []Plant{
+	{"new_life", "a nation never tasks again", func(f *Facts) {
+		f.blame(Fault{Do: "old_ledger", Nations: []int{0}, From: 10, To: 10})
+		f.blame(Fault{Do: "new_life", Nations: []int{0}, From: 11, To: 11})
+	}},
+}

@@ -1,0 +1,22 @@
+# A new life
+
+**The problem.** A halted nation had two ways on: a new Accord for all, or an administrator's word that nothing was lost. A wrong word granted quota twice, and nothing could check it.
+`boreal node vouch` had the same fault one level down. Both are gone.
+
+**The design** assumes the loss, and rules out each thing that the lost entries can have done (`internal/rules/ledger/life.go`). Most of it was there for thieves:
+a former life is a thief who means no harm. A new key fences its commands and disowns its logs, and witnesses' testimony names the hours that it gave away.
+
+| question | options | chosen |
+|---|---|---|
+| How many votes? | A revocation and a reinstatement, or one grant | One. A grant that adopts no orders already fences, and makes witnesses testify. |
+| Which ledger wakes? | The one that has the key, or the one that drew a number | The number. Replicas of two sites can share a folder of keys. A restore clears it. |
+| Open orders | Adopt them; give them up; ask the satellite | Ask. Adopting would keep lost orders alive on board too, on seconds that look free. Giving up says that an order won't start, which is false until its satellite has heard. |
+| Loans to the former life | Have deeds name their receiver's life, or use them | Use them. The old site can neither run nor pass on anything in an hour that the new life uses. |
+| A halt that a thief forged | Keep the record as a witness, or not | Not. Only the stations could say that the ledger is whole, and they can lag. |
+| Timetables | Plan them all again, or read them back | Read them back, before planning. Planning again went wrong after a month's outage. |
+
+`spec/life.pml` holds, and fails with each of six rules taken out. It has one unit of quota and no liars, and takes the ruling as given.
+
+**What it costs.** Among three nations a deed needs both witnesses, so the partners can't transfer the next four days' hours. That now follows a thief's false proof too, which an overruling used to end for nothing.
+A nation that comes back with no backup loses the use of every hour of a satellite in which it had lent anything. Copying its deeds would mend that.
+A vote of the last second is lost like an order, and is then the one hidden vote that safe mode allows for among seven.
