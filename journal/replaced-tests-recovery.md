@@ -22,6 +22,7 @@
 | `TestASatelliteLeavesSafeModeThoughItNeedsARestoredNation` (bug 5) | the same, passing | The nation first gets its new life. The wait until then is a stated limit, which `TestARestoredLedgerDoesNothingUntilItsNewLife` holds. |
 | `TestAnOutageOfOverAMonthChangesNoPlanOfARestoredLedger` (bug 215) | the same, passing | The ledger is given its copy, as a leader does before it plans. |
 | `TestARestoredNationDoesNotGrantWhatItGaveAway` | the same | The lost order may now come back from the copy, as `unknown`. The refused overruling is gone. |
+| `TestARestoredNationDoesNotShowACancelledOrderAsStanding` | the same | It may now be shown as cancelled, which is the truth, and comes from the copy. |
 
 ## The end of `vouch` and `overrule`
 

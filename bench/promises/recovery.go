@@ -52,7 +52,7 @@ func checkNewLife(f *Facts, v *Finding) {
 			v.expect(l.Final.ended(), "%v is from before the loss, and still open", l)
 		}
 	}
-	for _, c := range f.ByOp["read"] {
+	for _, c := range f.ByOp["get"] {
 		if l := f.ByID[idKey{c.Nation, c.pathPart(3)}]; c.Nation == n && l != nil && l.Saved < c.Sent {
 			v.expect(c.Status != 404, "%v was denied in %v", l, c)
 		}

@@ -86,7 +86,7 @@ func TestARestoredNationDoesNotShowACancelledOrderAsStanding(t *testing.T) {
 	page, err := tr.desks[0].Orders(tr.ctx(), client.OrderFilter{})
 	tr.must(err)
 	for how, order := range map[string]client.Order{"read": got, "sent again": again, "listed": page.Items[0]} {
-		if order.State != client.Unknown {
+		if order.State != client.Unknown && order.State != client.Cancelled { // the copy may have its ending
 			t.Errorf("%s, it is %s", how, order.State)
 		}
 	}
