@@ -1,0 +1,274 @@
+package offsite
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"accord.example/boreal/internal/lab/memnet"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// A rig is a lone nation's real ledger and three stations' real keepers, in virtual time.
+type rig struct {
+	*testing.T
+	charter *charter.Charter
+	keys    *charter.Keyring
+	network memnet.Network
+	dirs    [3]string
+	stops   [3]func()
+
+	mu     sync.Mutex
+	disk   *store.Memory
+	ledger *ledger.Ledger
+}
+
+func withRig(t *testing.T, test func(*rig)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		r := &rig{T: t}
+		var err error
+		r.charter, r.keys, err = charter.Reference(charter.Size{Nations: 1, Replicas: 1, Stations: 3, Satellites: 1})
+		r.must(err)
+		for i := range r.dirs {
+			r.charter.Stations[i].Address, r.dirs[i] = r.network.Address(), t.TempDir()
+		}
+		for i := range r.dirs {
+			r.serve(i, func(*wire.KeptPieces) {})
+			defer func() { r.stops[i]() }()
+		}
+		test(r)
+	})
+}
+
+func (r *rig) must(err error) {
+	if r.Helper(); err != nil {
+		r.Fatal(err)
+	}
+}
+
+func (r *rig) pass(d time.Duration) { clock.Pause(r.Context(), d) }
+
+func (r *rig) endpoint(id wire.Identity, key ed25519.PrivateKey) *wire.Endpoint {
+	e, err := wire.NewEndpoint(r.charter, id, key, "")
+	r.must(err)
+	e.Use(&r.network)
+	return e
+}
+
+type station struct {
+	wire.UnimplementedStationServer
+	keeper *wire.Keeper
+	alter  func(*wire.KeptPieces)
+}
+
+func (s station) Keep(ctx context.Context, request *wire.KeepRequest) (*wire.Newest, error) {
+	return s.keeper.Keep(ctx, request)
+}
+
+func (s station) Kept(ctx context.Context, request *wire.KeptRequest) (*wire.KeptPieces, error) {
+	kept, err := s.keeper.Kept(ctx, request)
+	s.alter(kept)
+	return kept, err
+}
+
+func (r *rig) serve(i int, alter func(*wire.KeptPieces)) {
+	e := r.endpoint(wire.Identity{Role: wire.Station, Index: i}, r.keys.Stations[i])
+	listener, err := e.Listen("")
+	r.must(err)
+	server, keeper := e.NewServer(grpc.WaitForHandlers(true)), wire.NewKeeper(e, r.dirs[i])
+	wire.RegisterStationServer(server, station{keeper: keeper, alter: alter})
+	go server.Serve(listener)
+	synctest.Wait()
+	r.stops[i] = sync.OnceFunc(func() { server.Stop(); r.must(keeper.Close()) })
+}
+
+// start runs a replica on a disk, as far as its lead.
+func (r *rig) start(disk *store.Memory) (c *Copy, stop func()) {
+	var err error
+	r.disk = disk
+	r.ledger, err = ledger.Load(r.charter, 0, disk)
+	r.must(err)
+	c = New(Config{
+		Charter: r.charter, Endpoint: r.endpoint(wire.Identity{Role: wire.Replica}, r.keys.Replicas[0][0]), Key: r.keys.Nations[0],
+		Voices: func() []ed25519.PrivateKey { return nil }, Voice: func() []ed25519.PublicKey { return nil },
+		FindKey: func(public ed25519.PublicKey) (ed25519.PrivateKey, error) {
+			if !public.Equal(r.keys.Nations[0].Public()) {
+				return nil, errors.New("no such key")
+			}
+			return r.keys.Nations[0], nil
+		},
+		View:    func(read func(store.Reader)) { r.locked(func() { read(disk) }) },
+		Halted:  func() (halted bool) { r.locked(func() { halted = r.ledger.Halted() != "" }); return halted },
+		Barrier: func(context.Context) error { return nil },
+		Commit:  func(_ context.Context, command *ledger.Command) error { return r.commit(command) },
+		Log:     slog.New(slog.NewTextHandler(r.Output(), nil)),
+	})
+	ctx, cancel := context.WithCancel(r.Context())
+	c.Check(ctx)
+	var leading sync.WaitGroup
+	leading.Go(func() { c.Lead(ctx) })
+	return c, func() { cancel(); leading.Wait() }
+}
+
+func (r *rig) locked(do func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	do()
+}
+
+func (r *rig) commit(command *ledger.Command) (err error) {
+	r.locked(func() {
+		err = r.ledger.Apply(r.disk, &ledger.Batch{Now: r.charter.Start.Unix(), Commands: []*ledger.Command{command}}).Results[0].Err
+	})
+	return err
+}
+
+// save has the nation save some more orders.
+func (r *rig) save(orders int) {
+	for hour := range int64(3) {
+		r.must(r.commit(&ledger.Command{Does: &ledger.Command_Timetable{Timetable: &msg.Timetable{Hour: r.charter.Start.Unix()/3600 + hour}}}))
+	}
+	first := r.saved()
+	for i := range orders {
+		request := &ledger.Request{Id: fmt.Sprint("order-", first+i), DurationS: 1, NotAfter: r.charter.Start.Unix() + 3600}
+		r.must(r.commit(&ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: request}}}))
+	}
+}
+
+func (r *rig) saved() (orders int) {
+	r.locked(func() { orders = len(slices.Collect(ledger.Archive{Reader: r.disk}.Orders(ledger.Listing{}))) })
+	return orders
+}
+
+func (r *rig) expectReadBack(orders int) {
+	r.Helper()
+	r.pass(10 * time.Second)
+	var read bool
+	r.locked(func() { read = r.ledger.Life().CopyRead })
+	if got := r.saved(); got != orders || !read {
+		r.Errorf("it has %d orders of %d, and has read its copy: %v", got, orders, read)
+	}
+}
+
+func TestTheCopyLagsByUnderASecond(t *testing.T) {
+	withRig(t, func(r *rig) {
+		_, stop := r.start(store.NewMemory())
+		for range 30 {
+			r.save(100)
+			r.pass(100 * time.Millisecond)
+		}
+		r.pass(900 * time.Millisecond)
+		stop()
+		c, stop := r.start(store.NewMemory())
+		defer stop()
+		if !c.Halted() {
+			r.Error("the check has ended, and an empty ledger goes on")
+		}
+		r.expectReadBack(3000)
+	})
+}
+
+func TestDeadStationsStopNoStartAndAreJudgedWhenTheyReturn(t *testing.T) {
+	withRig(t, func(r *rig) {
+		_, stop := r.start(store.NewMemory())
+		r.save(1)
+		var old *store.Memory
+		r.locked(func() { old = r.disk.Clone() })
+		r.save(1)
+		r.pass(time.Second)
+		stop()
+		for _, stop := range r.stops {
+			stop()
+		}
+		began := time.Now()
+		c, stop := r.start(old)
+		defer stop()
+		if took := time.Since(began); took > answerWithin || c.Halted() {
+			r.Errorf("the check took %v, and halted: %v", took, c.Halted())
+		}
+		r.serve(2, func(*wire.KeptPieces) {})
+		if r.pass(time.Second); !c.Halted() {
+			r.Error("it goes on")
+		}
+		r.expectReadBack(2)
+	})
+}
+
+// The only honest station had lost its disk, and was sent the copy again.
+func TestOneHonestKeeperIsEnough(t *testing.T) {
+	withRig(t, func(r *rig) {
+		_, stop := r.start(store.NewMemory())
+		r.save(1000)
+		r.pass(2 * time.Second)
+		for i, alter := range []func(*wire.KeptPieces){
+			func(kept *wire.KeptPieces) { kept.Pieces = kept.Pieces[:len(kept.Pieces)/2] },
+			func(kept *wire.KeptPieces) {
+				for i, piece := range kept.Pieces {
+					[][]byte{piece.Sealed, piece.Key}[i%2][20]++
+				}
+			},
+			func(*wire.KeptPieces) {},
+		} {
+			r.stops[i]()
+			r.dirs[2] = r.TempDir()
+			r.serve(i, alter)
+		}
+		r.pass(2 * callEvery)
+		stop()
+		_, stop = r.start(store.NewMemory())
+		defer stop()
+		r.expectReadBack(1000)
+	})
+}
+
+func TestAHeadThatTheNationNeverSignedHaltsNothing(t *testing.T) {
+	withRig(t, func(r *rig) {
+		conn, err := r.endpoint(wire.Identity{Role: wire.Replica}, r.keys.Replicas[0][0]).Dial(wire.Identity{Role: wire.Station})
+		r.must(err)
+		defer conn.Close()
+		forged := msg.Accord(r.charter.Fingerprint()).Sign(r.keys.Stations[0], &msg.Head{Log: msg.Log_CHANGES, Position: 1 << 40})
+		_, err = wire.NewStationClient(conn).Keep(r.Context(), &wire.KeepRequest{Piece: &wire.Piece{Head: forged}})
+		r.must(err)
+		c, stop := r.start(store.NewMemory())
+		defer stop()
+		r.save(1)
+		if r.pass(time.Second); c.Halted() || c.keepers[0].position.Load() != c.keepers[1].position.Load() {
+			r.Error("the nation has halted, or sends that station nothing")
+		}
+	})
+}
+
+func TestAStationKeepsOnlyItsOwnNationsCopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := &rig{T: t, dirs: [3]string{t.TempDir()}}
+		var err error
+		r.charter, r.keys, err = charter.Reference(charter.Size{Nations: 2, Replicas: 1, Stations: 2, Satellites: 1})
+		r.must(err)
+		r.charter.Stations[0].Address = r.network.Address()
+		r.serve(0, func(*wire.KeptPieces) {})
+		defer r.stops[0]()
+		conn, err := r.endpoint(wire.Identity{Role: wire.Replica, Nation: 1}, r.keys.Replicas[1][0]).Dial(wire.Identity{Role: wire.Station})
+		r.must(err)
+		defer conn.Close()
+		if _, err := wire.NewStationClient(conn).Keep(r.Context(), new(wire.KeepRequest)); status.Code(err) != codes.PermissionDenied {
+			r.Errorf("a partner's call got %v", err)
+		}
+	})
+}
