@@ -79,6 +79,9 @@ func (n *Node) Status() Status {
 	if err == nil && n.time.tell().Now == 0 {
 		err = errNoTime
 	}
+	if err == nil && n.config.CheckOut && !n.checkedOut.Load() {
+		err = errCheckingOut
+	}
 	if err == nil && !n.checked() {
 		err = errUnchecked
 	}

@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"net"
 	"path/filepath"
 	"slices"
@@ -68,6 +69,7 @@ type Station struct {
 	keeper   *wire.Keeper
 	clock    *clock.Steered
 	opened   time.Time
+	run      uint64          // random, and never 0
 	limits   []*rate.Limiter // by owner
 	wake     clock.Bell      // the next cutoff may have changed
 	unlogged chan func() Entry
@@ -100,7 +102,7 @@ func Open(config Config) (*Station, error) {
 		return nil, err
 	}
 	s.planner = NewPlanner(config.Charter, config.Station, s.clock.Now(), saved)
-	s.opened = time.Now()
+	s.opened, s.run = time.Now(), rand.Uint64()|1
 	s.excuse()
 	return s, nil
 }
