@@ -45,12 +45,13 @@ type QuotaHour struct {
 
 // A Holding is one nation's quota in one hour of one satellite.
 type Holding struct {
-	Nation  int     `json:"nation"`
-	Frozen  bool    `json:"frozen,omitzero" doc:"Its mandate is revoked, so nobody can spend this"`
-	Runs    []Run   `json:"runs"`
-	Held    Amounts `json:"held"`
-	Claimed Amounts `json:"claimed"`
-	Free    Amounts `json:"free"`
+	Nation    int     `json:"nation"`
+	Frozen    bool    `json:"frozen,omitzero" doc:"Its mandate is revoked, so nobody can spend this"`
+	Uncleared bool    `json:"uncleared,omitzero" doc:"A thief or a former life may have used this hour or given it away, so the nation counts none of it as held"`
+	Runs      []Run   `json:"runs"`
+	Held      Amounts `json:"held"`
+	Claimed   Amounts `json:"claimed"`
+	Free      Amounts `json:"free"`
 }
 
 // A Run is some seconds in a row with one holder and one epoch.

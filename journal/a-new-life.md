@@ -17,6 +17,10 @@ a former life is a thief who means no harm. A new key fences its commands and di
 
 `spec/life.pml` holds, and fails with each of six rules taken out. It has one unit of quota and no liars, and takes the ruling as given.
 
+**Under load.** In the scenario `new-life` (five nations, 70 orders a second, 240 times real speed) 244 orders came back and 3 were lost, all from the last second.
+With the vote scripted, the first grant came 3.9 s after the loss. That run also found a wrong answer: the new life granted nothing in an hour that it had lent,
+but still listed that quota as held. An uncleared hour now shows as none held, after a theft too.
+
 **What it costs.** Among three nations a deed needs both witnesses, so the partners can't transfer the next four days' hours. That now follows a thief's false proof too, which an overruling used to end for nothing.
 A nation that comes back with no backup loses the use of every hour of a satellite in which it had lent anything. Copying its deeds would mend that.
 A vote of the last second is lost like an order, and is then the one hidden vote that safe mode allows for among seven.

@@ -23,6 +23,7 @@
 | `TestAnOutageOfOverAMonthChangesNoPlanOfARestoredLedger` (bug 215) | the same, passing | The ledger is given its copy, as a leader does before it plans. |
 | `TestARestoredNationDoesNotGrantWhatItGaveAway` | the same | The lost order may now come back from the copy, as `unknown`. The refused overruling is gone. |
 | `TestARestoredNationDoesNotShowACancelledOrderAsStanding` | the same | It may now be shown as cancelled, which is the truth, and comes from the copy. |
+| the checks `no_record`, `true_endings` and `old_ledger_halts` | the same | Only for a nation that has asked for a new life, they allow what `docs/recovery.md` says: a queued order ends `no_record`, an open one `superseded`, and the new mandate grants. |
 
 ## The end of `vouch` and `overrule`
 

@@ -133,6 +133,9 @@ func viewHoldings(l *ledger.Ledger, satellite int, hour int64) []client.Holding 
 			h.Held.Seconds += tenure.Len()
 		}
 	}
+	if own := &holdings[l.Nation()]; l.Uncleared(satellite, hour) {
+		own.Uncleared, own.Held, own.Runs = true, client.Amounts{}, nil
+	}
 	claimed := l.Claimed(satellite, hour)
 	holdings[l.Nation()].Claimed = amounts(claimed.Time.Len(), claimed.Budget)
 	return holdings
