@@ -42,7 +42,7 @@ func quotaCommand() *cobra.Command {
 		s.head("HOUR|NATION|SECONDS FREE/HELD|JOULES FREE/HELD|MB FREE/HELD")
 		for _, hour := range quota.Hours {
 			for _, h := range hour.Nations {
-				s.row(showTime(hour.Hour), names[h.Nation]+wordIf(h.Frozen, " (frozen)"),
+				s.row(showTime(hour.Hour), names[h.Nation]+wordIf(h.Frozen, " (frozen)")+wordIf(h.Uncleared, " (uncleared)"),
 					fmt.Sprintf("%d/%d", h.Free.Seconds, h.Held.Seconds),
 					fmt.Sprintf("%d/%d", h.Free.EnergyJ, h.Held.EnergyJ),
 					fmt.Sprintf("%d/%d", h.Free.StorageMB, h.Held.StorageMB))

@@ -32,6 +32,12 @@ export function alarms() {
       ? { level: 'warning', title: 'Catching up', what: sentence(failure.message), works: 'ordering, and all but partners’ orders and who holds what.' }
       : { level: 'warning', title: 'Partly stale', what: sentence(failure.message) });
   }
+  if (status.life?.unaware_satellites && !status.halted) {
+    raised.push({
+      level: 'warning', title: 'New life', what: `${us} has come back from a halt. Orders are refused on ${plural(status.life.unaware_satellites, 'satellite')}, until the next contact.`,
+      works: 'orders on the others, from their second hour after that contact.',
+    });
+  }
   if (status.revoked_on) {
     const rest = satellites.length - status.revoked_on;
     raised.push({
