@@ -23,4 +23,6 @@ The log is a hash chain like the two public ones. So the head on a keeper's newe
 - *Keepers sync within 2 s,* and not before they answer. Their loss of power is independent of the loss of three replicas' disks, and an fsync for each piece would be some 150 a second on a machine that runs a whole Accord.
 
 **What failed.** The log of changes was first never trimmed, which `TestUnderASteadyLoadEveryKindOfRecordLevelsOff` caught.
+An old ledger that lacked only the last half second passed the check, and sent its own changes to the stations before a partner halted it. The newer disks then halted too (`TestAnOldCopyLeavesNoTraceThatHaltsTheNewerDisks`).
+Partners now show a start the heads of its public logs as well, and nothing is sent until all keepers are heard or the 2 s are over.
 Since a piece has each order as it stands when it is sent, a grant can be read before the cancellation that freed its seconds. It is passed over then, and taken when it is named again.

@@ -90,7 +90,11 @@ func (n *Node) AskForLife(ctx context.Context, by string) error {
 }
 
 func (s *partnerService) Keep(ctx context.Context, request *wire.KeepRequest) (*wire.Newest, error) {
-	return s.node.keeper.Keep(ctx, request)
+	newest, err := s.node.keeper.Keep(ctx, request)
+	if caller, _ := wire.Caller(ctx); err == nil && request.Starting {
+		newest.Published = s.node.feed.Heads(caller.Nation)
+	}
+	return newest, err
 }
 
 func (s *partnerService) Kept(ctx context.Context, request *wire.KeptRequest) (*wire.KeptPieces, error) {

@@ -87,8 +87,9 @@ func (x *Piece) GetSealed() []byte {
 
 type KeepRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Piece         *Piece                 `protobuf:"bytes,1,opt,name=piece,proto3" json:"piece,omitempty"`     // none only asks for the newest head
-	Follows       []byte                 `protobuf:"bytes,2,opt,name=follows,proto3" json:"follows,omitempty"` // the signature of the keeper's newest head; if that is another, the piece is not kept
+	Piece         *Piece                 `protobuf:"bytes,1,opt,name=piece,proto3" json:"piece,omitempty"`        // none only asks for the newest head
+	Follows       []byte                 `protobuf:"bytes,2,opt,name=follows,proto3" json:"follows,omitempty"`    // the signature of the keeper's newest head; if that is another, the piece is not kept
+	Starting      bool                   `protobuf:"varint,3,opt,name=starting,proto3" json:"starting,omitempty"` // the caller has just started, and wants Newest.published
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -137,9 +138,17 @@ func (x *KeepRequest) GetFollows() []byte {
 	return nil
 }
 
+func (x *KeepRequest) GetStarting() bool {
+	if x != nil {
+		return x.Starting
+	}
+	return false
+}
+
 type Newest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Head          *msg.Signed            `protobuf:"bytes,1,opt,name=head,proto3" json:"head,omitempty"`
+	Published     []*msg.Signed          `protobuf:"bytes,2,rep,name=published,proto3" json:"published,omitempty"` // from a partner: the heads that it has of the nation's two public logs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -177,6 +186,13 @@ func (*Newest) Descriptor() ([]byte, []int) {
 func (x *Newest) GetHead() *msg.Signed {
 	if x != nil {
 		return x.Head
+	}
+	return nil
+}
+
+func (x *Newest) GetPublished() []*msg.Signed {
+	if x != nil {
+		return x.Published
 	}
 	return nil
 }
@@ -286,12 +302,14 @@ const file_internal_wire_keeper_proto_rawDesc = "" +
 	"\x05Piece\x12\"\n" +
 	"\x04head\x18\x01 \x01(\v2\x0e.boreal.SignedR\x04head\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x16\n" +
-	"\x06sealed\x18\x03 \x01(\fR\x06sealed\"Q\n" +
+	"\x06sealed\x18\x03 \x01(\fR\x06sealed\"m\n" +
 	"\vKeepRequest\x12(\n" +
 	"\x05piece\x18\x01 \x01(\v2\x12.boreal.wire.PieceR\x05piece\x12\x18\n" +
-	"\afollows\x18\x02 \x01(\fR\afollows\",\n" +
+	"\afollows\x18\x02 \x01(\fR\afollows\x12\x1a\n" +
+	"\bstarting\x18\x03 \x01(\bR\bstarting\"Z\n" +
 	"\x06Newest\x12\"\n" +
-	"\x04head\x18\x01 \x01(\v2\x0e.boreal.SignedR\x04head\"%\n" +
+	"\x04head\x18\x01 \x01(\v2\x0e.boreal.SignedR\x04head\x12,\n" +
+	"\tpublished\x18\x02 \x03(\v2\x0e.boreal.SignedR\tpublished\"%\n" +
 	"\vKeptRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\"P\n" +
 	"\n" +
@@ -324,12 +342,13 @@ var file_internal_wire_keeper_proto_depIdxs = []int32{
 	5, // 0: boreal.wire.Piece.head:type_name -> boreal.Signed
 	0, // 1: boreal.wire.KeepRequest.piece:type_name -> boreal.wire.Piece
 	5, // 2: boreal.wire.Newest.head:type_name -> boreal.Signed
-	0, // 3: boreal.wire.KeptPieces.pieces:type_name -> boreal.wire.Piece
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 3: boreal.wire.Newest.published:type_name -> boreal.Signed
+	0, // 4: boreal.wire.KeptPieces.pieces:type_name -> boreal.wire.Piece
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_keeper_proto_init() }

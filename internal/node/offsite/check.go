@@ -11,7 +11,7 @@ import (
 	"accord.example/boreal/internal/world/msg"
 )
 
-// Checked is closed once Check has ended. Until then the replica must decide and deny nothing.
+// Checked is closed once Check has heard enough. Until then the replica must decide and deny nothing.
 func (c *Copy) Checked() <-chan struct{} { return c.checked }
 
 // Check is for a replica that has just started. All the nation's disks may have gone back in time, which no roll call
@@ -24,38 +24,58 @@ func (c *Copy) Check(ctx context.Context) {
 	defer asking.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	heads, counted := make(chan *msg.Signed, len(c.keepers)), make(chan struct{}, len(c.keepers))
+	type answer struct {
+		heads   []*msg.Signed
+		counted bool
+	}
+	answers := make(chan answer, len(c.keepers))
 	for _, k := range c.keepers {
 		asking.Go(func() {
-			c.visit(k, func(client wire.KeeperClient) {
-				head, err := askNewest(ctx, client)
-				for ; unheard(err) && clock.Pause(ctx, retryEvery); head, err = askNewest(ctx, client) {
-				}
-				heads <- head
-			})
-			if slices.Contains(c.counted, k) {
-				counted <- struct{}{}
-			}
+			a := answer{counted: slices.Contains(c.counted, k)}
+			c.visit(k, func(client wire.KeeperClient) { a.heads = askHeads(ctx, client) })
+			answers <- a
 		})
 	}
 	patience, stop := context.WithTimeout(ctx, answerWithin)
 	defer stop()
-	for heard := 0; heard < min(len(c.counted)/2+1, len(c.counted)) && patience.Err() == nil; heard++ {
-		select {
-		case <-counted:
-		case <-patience.Done():
+	heard, counted := 0, 0
+	hearUntil := func(enough func() bool, done chan struct{}) {
+		for len(answers) > 0 || !enough() && patience.Err() == nil {
+			select {
+			case a := <-answers:
+				if heard++; a.counted {
+					counted++
+				}
+				c.compare(ctx, a.heads)
+			case <-patience.Done():
+			}
+		}
+		if ctx.Err() == nil {
+			close(done)
 		}
 	}
 	persist(ctx, func() bool { return c.Barrier(ctx) == nil })
-	for len(heads) > 0 {
-		head := <-heads
+	hearUntil(func() bool { return 2*counted > len(c.counted) || heard == len(c.keepers) }, c.checked)
+	hearUntil(func() bool { return heard == len(c.keepers) }, c.heardAll)
+}
+
+func askHeads(ctx context.Context, client wire.KeeperClient) []*msg.Signed {
+	const publicLogs = 2
+	for {
+		newest, err := askNewest(ctx, client, true)
+		if published := newest.GetPublished(); !unheard(err) || !clock.Pause(ctx, retryEvery) {
+			return append(published[:min(len(published), publicLogs)], newest.GetHead())
+		}
+	}
+}
+
+// compare has the ledger halt if it lacks what one of the heads covers.
+func (c *Copy) compare(ctx context.Context, heads []*msg.Signed) {
+	for _, head := range heads {
 		persist(ctx, func() bool {
 			_, lost, ok := c.judge(head)
 			return ok && (!lost || c.Halted() || c.show(ctx, head) == nil)
 		})
-	}
-	if ctx.Err() == nil {
-		close(c.checked)
 	}
 }
 

@@ -56,6 +56,8 @@ type Copy struct {
 	// counted are the keepers whose majority stands for all: the stations, which a cut leaves in reach, or else the partners.
 	counted []*keeper
 	checked chan struct{}
+	// heardAll is closed once Check has ended. An old ledger that sent its own changes sooner could make the newer disks halt.
+	heardAll chan struct{}
 }
 
 type keeper struct {
@@ -68,7 +70,7 @@ type keeper struct {
 // New does nothing until Check and Lead are called.
 func New(config Config) *Copy {
 	nation := config.Endpoint.Self().Nation
-	c := &Copy{Config: config, changes: ledger.ChangeLog(nation), checked: make(chan struct{})}
+	c := &Copy{Config: config, changes: ledger.ChangeLog(nation), checked: make(chan struct{}), heardAll: make(chan struct{})}
 	stations, partners := wire.Keepers(config.Charter, nation)
 	for _, id := range append(stations, partners...) {
 		c.keepers = append(c.keepers, &keeper{Identity: id})
@@ -93,18 +95,20 @@ func (c *Copy) visit(k *keeper, use func(wire.KeeperClient)) {
 	use(wire.NewKeeperClient(k.Identity, conn))
 }
 
-func askNewest(ctx context.Context, client wire.KeeperClient) (*msg.Signed, error) {
+func askNewest(ctx context.Context, client wire.KeeperClient, starting bool) (*wire.Newest, error) {
 	ctx, cancel := context.WithTimeout(ctx, pieceWithin)
 	defer cancel()
-	newest, err := client.Keep(ctx, new(wire.KeepRequest), grpc.WaitForReady(true))
-	return newest.GetHead(), err
+	return client.Keep(ctx, &wire.KeepRequest{Starting: starting}, grpc.WaitForReady(true))
 }
 
-// judge says how far a keeper with some head has the nation's changes, and whether this replica's ledger lacks some of them.
+// judge says how far a keeper with some head has the nation's changes, and whether this replica's ledger lacks what that head covers.
 // If ok is false, there is no ledger to judge by just now.
 func (c *Copy) judge(head *msg.Signed) (position uint64, lost, ok bool) {
 	c.View(func(r store.Reader) {
-		position, lost, ok = c.changes.Reached(r, c.Charter, head), c.changes.Lost(r, c.Charter, head, c.Voice()...), true
+		position, ok = c.changes.Reached(r, c.Charter, head), true
+		for _, kind := range []msg.Log{msg.Log_CHANGES, msg.Log_AUTHORITY, msg.Log_CLAIMS} {
+			lost = lost || chain.Log{Nation: c.changes.Nation, Kind: kind}.Lost(r, c.Charter, head, c.Voice()...)
+		}
 	})
 	return position, lost, ok
 }

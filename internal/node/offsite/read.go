@@ -59,7 +59,7 @@ func (c *Copy) recover(ctx context.Context, step *ledger.Recover) error {
 }
 
 func (r *reading) read(ctx context.Context, k *keeper, client wire.KeeperClient) error {
-	if _, err := askNewest(ctx, client); err != nil {
+	if _, err := askNewest(ctx, client, false); err != nil {
 		return err
 	}
 	r.busy.Add(1)

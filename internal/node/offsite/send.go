@@ -67,6 +67,11 @@ func (c *Copy) Progress() *ledger.CopyProgress {
 }
 
 func (c *Copy) sendAll(ctx context.Context) {
+	select {
+	case <-c.heardAll:
+	case <-ctx.Done():
+		return
+	}
 	pieces := &pieceCache{copy: c}
 	var sending sync.WaitGroup
 	for _, k := range c.keepers {
@@ -87,10 +92,11 @@ func (c *Copy) sendAll(ctx context.Context) {
 // send keeps one keeper up to date, until a call fails.
 func (c *Copy) send(ctx context.Context, k *keeper, client wire.KeeperClient, pieces *pieceCache) error {
 	calledAt := time.Now()
-	head, err := askNewest(ctx, client)
+	newest, err := askNewest(ctx, client, false)
 	if err != nil {
 		return err
 	}
+	head := newest.Head
 	position, lost, ok := c.judge(head)
 	if lost {
 		return c.show(ctx, head)
