@@ -1869,7 +1869,7 @@ var File_internal_wire_wire_proto protoreflect.FileDescriptor
 
 const file_internal_wire_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/wire.proto\x12\vboreal.wire\x1a\"internal/world/msg/authority.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"M\n" +
+	"\x18internal/wire/wire.proto\x12\vboreal.wire\x1a\x1ainternal/wire/keeper.proto\x1a\"internal/world/msg/authority.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"M\n" +
 	"\tChallenge\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x12\n" +
@@ -1995,8 +1995,10 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x05Count\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x1b\n" +
 	"\tsteady_ms\x18\x02 \x01(\x03R\bsteadyMs\x12\x14\n" +
-	"\x05speed\x18\x03 \x01(\x01R\x05speed2\xd0\x03\n" +
-	"\aPartner\x12.\n" +
+	"\x05speed\x18\x03 \x01(\x01R\x05speed2\xc2\x04\n" +
+	"\aPartner\x125\n" +
+	"\x04Keep\x12\x18.boreal.wire.KeepRequest\x1a\x13.boreal.wire.Newest\x129\n" +
+	"\x04Kept\x12\x18.boreal.wire.KeptRequest\x1a\x17.boreal.wire.KeptPieces\x12.\n" +
 	"\x06Follow\x12\x13.boreal.wire.Cursor\x1a\r.boreal.Chunk0\x01\x12/\n" +
 	"\x05Pulse\x12\x16.boreal.wire.Challenge\x1a\x0e.boreal.Signed\x12)\n" +
 	"\x06Borrow\x12\v.boreal.Ask\x1a\x12.boreal.wire.Taken\x12=\n" +
@@ -2004,8 +2006,10 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x05Deeds\x12\x19.boreal.wire.DeedsRequest\x1a\x14.boreal.wire.Fetched\x12F\n" +
 	"\fCertificates\x12 .boreal.wire.CertificatesRequest\x1a\x14.boreal.wire.Carried\x12@\n" +
 	"\bHoldsKey\x12\x18.boreal.wire.KeyQuestion\x1a\x1a.boreal.wire.KeySignatures\x126\n" +
-	"\x04Time\x12\x18.boreal.wire.TimeRequest\x1a\x14.boreal.wire.Reading2\x81\x01\n" +
-	"\aStation\x12>\n" +
+	"\x04Time\x12\x18.boreal.wire.TimeRequest\x1a\x14.boreal.wire.Reading2\xf3\x01\n" +
+	"\aStation\x125\n" +
+	"\x04Keep\x12\x18.boreal.wire.KeepRequest\x1a\x13.boreal.wire.Newest\x129\n" +
+	"\x04Kept\x12\x18.boreal.wire.KeptRequest\x1a\x17.boreal.wire.KeptPieces\x12>\n" +
 	"\x06Attach\x12\x16.boreal.wire.ToStation\x1a\x18.boreal.wire.FromStation(\x010\x01\x126\n" +
 	"\x06Uptime\x12\x18.boreal.wire.TimeRequest\x1a\x12.boreal.wire.Count2C\n" +
 	"\tSatellite\x126\n" +
@@ -2070,8 +2074,12 @@ var file_internal_wire_wire_proto_goTypes = []any{
 	(*msg.Want)(nil),            // 35: boreal.Want
 	(*msg.Timetable)(nil),       // 36: boreal.Timetable
 	(*msg.Contact)(nil),         // 37: boreal.Contact
-	(*msg.Ask)(nil),             // 38: boreal.Ask
-	(*msg.Chunk)(nil),           // 39: boreal.Chunk
+	(*KeepRequest)(nil),         // 38: boreal.wire.KeepRequest
+	(*KeptRequest)(nil),         // 39: boreal.wire.KeptRequest
+	(*msg.Ask)(nil),             // 40: boreal.Ask
+	(*Newest)(nil),              // 41: boreal.wire.Newest
+	(*KeptPieces)(nil),          // 42: boreal.wire.KeptPieces
+	(*msg.Chunk)(nil),           // 43: boreal.Chunk
 }
 var file_internal_wire_wire_proto_depIdxs = []int32{
 	29, // 0: boreal.wire.DeedsRequest.held:type_name -> boreal.DeedsHeld
@@ -2098,40 +2106,48 @@ var file_internal_wire_wire_proto_depIdxs = []int32{
 	37, // 21: boreal.wire.Uplink.contact:type_name -> boreal.Contact
 	30, // 22: boreal.wire.Uplink.segment:type_name -> boreal.Signed
 	30, // 23: boreal.wire.Downlink.report:type_name -> boreal.Signed
-	8,  // 24: boreal.wire.Partner.Follow:input_type -> boreal.wire.Cursor
-	0,  // 25: boreal.wire.Partner.Pulse:input_type -> boreal.wire.Challenge
-	38, // 26: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
-	30, // 27: boreal.wire.Partner.Countersign:input_type -> boreal.Signed
-	2,  // 28: boreal.wire.Partner.Deeds:input_type -> boreal.wire.DeedsRequest
-	4,  // 29: boreal.wire.Partner.Certificates:input_type -> boreal.wire.CertificatesRequest
-	6,  // 30: boreal.wire.Partner.HoldsKey:input_type -> boreal.wire.KeyQuestion
-	26, // 31: boreal.wire.Partner.Time:input_type -> boreal.wire.TimeRequest
-	10, // 32: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
-	26, // 33: boreal.wire.Station.Uptime:input_type -> boreal.wire.TimeRequest
-	17, // 34: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
-	26, // 35: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
-	21, // 36: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
-	19, // 37: boreal.wire.Sibling.Fit:input_type -> boreal.wire.FitRequest
-	23, // 38: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
-	23, // 39: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
-	39, // 40: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
-	30, // 41: boreal.wire.Partner.Pulse:output_type -> boreal.Signed
-	9,  // 42: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
-	1,  // 43: boreal.wire.Partner.Countersign:output_type -> boreal.wire.Countersignatures
-	3,  // 44: boreal.wire.Partner.Deeds:output_type -> boreal.wire.Fetched
-	5,  // 45: boreal.wire.Partner.Certificates:output_type -> boreal.wire.Carried
-	7,  // 46: boreal.wire.Partner.HoldsKey:output_type -> boreal.wire.KeySignatures
-	27, // 47: boreal.wire.Partner.Time:output_type -> boreal.wire.Reading
-	13, // 48: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
-	28, // 49: boreal.wire.Station.Uptime:output_type -> boreal.wire.Count
-	18, // 50: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
-	27, // 51: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
-	22, // 52: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
-	20, // 53: boreal.wire.Sibling.Fit:output_type -> boreal.wire.Fitness
-	24, // 54: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
-	25, // 55: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
-	40, // [40:56] is the sub-list for method output_type
-	24, // [24:40] is the sub-list for method input_type
+	38, // 24: boreal.wire.Partner.Keep:input_type -> boreal.wire.KeepRequest
+	39, // 25: boreal.wire.Partner.Kept:input_type -> boreal.wire.KeptRequest
+	8,  // 26: boreal.wire.Partner.Follow:input_type -> boreal.wire.Cursor
+	0,  // 27: boreal.wire.Partner.Pulse:input_type -> boreal.wire.Challenge
+	40, // 28: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
+	30, // 29: boreal.wire.Partner.Countersign:input_type -> boreal.Signed
+	2,  // 30: boreal.wire.Partner.Deeds:input_type -> boreal.wire.DeedsRequest
+	4,  // 31: boreal.wire.Partner.Certificates:input_type -> boreal.wire.CertificatesRequest
+	6,  // 32: boreal.wire.Partner.HoldsKey:input_type -> boreal.wire.KeyQuestion
+	26, // 33: boreal.wire.Partner.Time:input_type -> boreal.wire.TimeRequest
+	38, // 34: boreal.wire.Station.Keep:input_type -> boreal.wire.KeepRequest
+	39, // 35: boreal.wire.Station.Kept:input_type -> boreal.wire.KeptRequest
+	10, // 36: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
+	26, // 37: boreal.wire.Station.Uptime:input_type -> boreal.wire.TimeRequest
+	17, // 38: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
+	26, // 39: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
+	21, // 40: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
+	19, // 41: boreal.wire.Sibling.Fit:input_type -> boreal.wire.FitRequest
+	23, // 42: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
+	23, // 43: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
+	41, // 44: boreal.wire.Partner.Keep:output_type -> boreal.wire.Newest
+	42, // 45: boreal.wire.Partner.Kept:output_type -> boreal.wire.KeptPieces
+	43, // 46: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
+	30, // 47: boreal.wire.Partner.Pulse:output_type -> boreal.Signed
+	9,  // 48: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
+	1,  // 49: boreal.wire.Partner.Countersign:output_type -> boreal.wire.Countersignatures
+	3,  // 50: boreal.wire.Partner.Deeds:output_type -> boreal.wire.Fetched
+	5,  // 51: boreal.wire.Partner.Certificates:output_type -> boreal.wire.Carried
+	7,  // 52: boreal.wire.Partner.HoldsKey:output_type -> boreal.wire.KeySignatures
+	27, // 53: boreal.wire.Partner.Time:output_type -> boreal.wire.Reading
+	41, // 54: boreal.wire.Station.Keep:output_type -> boreal.wire.Newest
+	42, // 55: boreal.wire.Station.Kept:output_type -> boreal.wire.KeptPieces
+	13, // 56: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
+	28, // 57: boreal.wire.Station.Uptime:output_type -> boreal.wire.Count
+	18, // 58: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
+	27, // 59: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
+	22, // 60: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
+	20, // 61: boreal.wire.Sibling.Fit:output_type -> boreal.wire.Fitness
+	24, // 62: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
+	25, // 63: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
+	44, // [44:64] is the sub-list for method output_type
+	24, // [24:44] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name
 	24, // [24:24] is the sub-list for extension extendee
 	0,  // [0:24] is the sub-list for field type_name
@@ -2142,6 +2158,7 @@ func file_internal_wire_wire_proto_init() {
 	if File_internal_wire_wire_proto != nil {
 		return
 	}
+	file_internal_wire_keeper_proto_init()
 	file_internal_wire_wire_proto_msgTypes[10].OneofWrappers = []any{
 		(*ToStation_Timetable)(nil),
 		(*ToStation_Booking)(nil),

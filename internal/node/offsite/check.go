@@ -1,0 +1,85 @@
+package offsite
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// Checked is closed once Check has heard enough. Until then the replica must decide and deny nothing.
+func (c *Copy) Checked() <-chan struct{} { return c.checked }
+
+// Check is for a replica that has just started. All the nation's disks may have gone back in time, which no roll call
+// shows. So it asks the keepers for their newest heads, and has the ledger halt if it lacks one.
+//
+// It waits for most of the counted keepers, but only for answerWithin, so that dead stations stop no sound nation.
+// The leader judges each of the others as soon as that answers.
+func (c *Copy) Check(ctx context.Context) {
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		heads   []*msg.Signed
+		counted bool
+	}
+	answers := make(chan answer, len(c.keepers))
+	for _, k := range c.keepers {
+		asking.Go(func() {
+			a := answer{counted: slices.Contains(c.counted, k)}
+			c.visit(k, func(client wire.KeeperClient) { a.heads = askHeads(ctx, client) })
+			answers <- a
+		})
+	}
+	patience, stop := context.WithTimeout(ctx, answerWithin)
+	defer stop()
+	heard, counted := 0, 0
+	hearUntil := func(enough func() bool, done chan struct{}) {
+		for len(answers) > 0 || !enough() && patience.Err() == nil {
+			select {
+			case a := <-answers:
+				if heard++; a.counted {
+					counted++
+				}
+				c.compare(ctx, a.heads)
+			case <-patience.Done():
+			}
+		}
+		if ctx.Err() == nil {
+			close(done)
+		}
+	}
+	persist(ctx, func() bool { return c.Barrier(ctx) == nil })
+	hearUntil(func() bool { return 2*counted > len(c.counted) || heard == len(c.keepers) }, c.checked)
+	hearUntil(func() bool { return heard == len(c.keepers) }, c.heardAll)
+}
+
+func askHeads(ctx context.Context, client wire.KeeperClient) []*msg.Signed {
+	const publicLogs = 2
+	for {
+		newest, err := askNewest(ctx, client, true)
+		if published := newest.GetPublished(); !unheard(err) || !clock.Pause(ctx, retryEvery) {
+			return append(published[:min(len(published), publicLogs)], newest.GetHead())
+		}
+	}
+}
+
+// compare has the ledger halt if it lacks what one of the heads covers.
+func (c *Copy) compare(ctx context.Context, heads []*msg.Signed) {
+	for _, head := range heads {
+		persist(ctx, func() bool {
+			_, lost, ok := c.judge(head)
+			return ok && (!lost || c.Halted() || c.show(ctx, head) == nil)
+		})
+	}
+}
+
+func persist(ctx context.Context, try func() bool) {
+	for !try() && clock.Pause(ctx, 10*time.Millisecond) {
+	}
+}
