@@ -19,9 +19,11 @@ A replica ties each station's uptime to its own time only while it has no doubt,
 Most of the nation's stations can put its time forward, and never back. The ledger takes that for a leap, which an administrator can undo. An only station can confirm the machines' clocks, but can't go beyond them.
 We first meant to hold all decisions as soon as one station was ahead. But one stolen key of two could then have stalled the nation for ever.
 
-A cold start waits up to 3 s for the stations, or for a majority of the nations, and then believes its machines. To wait for ever would stop a nation whose whole ground segment lost power during a cut.
+A cold start waits up to 30 s for the stations, or 3 s for a majority of the nations, and then believes its machines. To wait for ever would stop a nation whose whole ground segment lost power during a cut.
 At first a majority could give any time then. `TestPartnersAloneMoveNothingAndStopNothing` showed liars putting a nation a year ahead, so partners can now only say that it is earlier.
 
 ## What failed
 The check of promises found a nation eight minutes ahead with no fault. Its clock had a speed but had yet to start, and the stations' counts were carried forward at that speed, so it seemed to have lost time.
 A count now has no speed until the clock runs, and counts are dropped when the speed changes.
+
+On overloaded cores a cold start once believed a bad clock though its station was up. It then gave stations only 3 s, and took a ledger whose log was not yet replayed for a new nation's. We could not tell which it was, and mended both.

@@ -61,6 +61,6 @@ func checkTrueTimes(f *Facts, v *Finding) {
 
 var timingPlants = []Plant{
 	{"ran", "an order that ran says that it did not", func(f *Facts) { f.plain().Final.Ran = "no" }},
-	{"true_times", "a late run is plainly executed", func(f *Facts) { f.plain().Final.Window.Start -= 300 }},
+	{"true_times", "a late run is plainly executed", func(f *Facts) { f.plain().Runs[0].At += 5 }},
 	{"true_times", "a punctual run is called off time", func(f *Facts) { end(f.plain(), "executed", "off_time") }},
 }

@@ -1,32 +1,52 @@
 package timekeeping
 
-import "slices"
+import "cmp"
 
 // After all of a nation's machines have restarted, no replica has a kept clock, and one bad time server could
 // expire every order. So the nation asks its stations and its partners before it believes its machines.
+
+// stationsForMs is how long a cold start waits for stations that may know the time. It could grant little without them.
+const stationsForMs = 30_000
+
+// A coldStart is the state of a replica that has had no time since it started.
+type coldStart struct {
+	sinceMs  int64  // the uptime at which it began to wait, or 0
+	hadTime  bool   // in an earlier process. Its ledger may not show that until its log has been replayed
+	restarts []bool // by station: it has answered, but has restarted too
+}
 
 // startCold sets the kept clock by the partners, if a majority of all the nations agree that the machines' clocks are ahead.
 // They can't put it forward, since that would let them expire orders. It reports whether to go on waiting for them or for
 // the stations. A new nation has nothing to lose, and a trial's clock that stands still comes from no time server.
 func (k *Keeper) startCold(m Moment, shown span) (waits bool) {
-	if !k.cold || m.LedgerS == 0 || m.Speed == 0 {
+	if k.cold == nil || m.LedgerS == 0 && !k.cold.hadTime || m.Speed == 0 {
 		return false
 	}
-	if k.coldToMs == 0 {
-		k.coldToMs = m.UptimeMs + askAroundMs
-	}
-	patient := m.UptimeMs < k.coldToMs
+	k.cold.sinceMs = cmp.Or(k.cold.sinceMs, m.UptimeMs)
 	for _, p := range k.partners {
-		if at := p.now(m, p.KeptMs); p.fresh(m) && at.latest < shown.earliest-m.toleranceMs() &&
-			!m.behindLedger(at) && k.partnersAt(m, at) > len(k.partners)/2 {
+		at := p.now(m, p.KeptMs)
+		if p.fresh(m) && at.latest < shown.earliest-m.toleranceMs() && !m.behindLedger(at) && k.partnersAt(m, at) > len(k.partners)/2 {
 			k.countedFromMs = k.setTo(m, at)
 			return false
 		}
 	}
-	anchored := slices.ContainsFunc(k.anchors, func(a Anchor) bool { return a.Boot != 0 })
-	if len(k.partners) == 1 {
-		return patient && anchored
+	if len(k.partners) > 1 && k.borneOut(m, shown, -1) {
+		return false
+	}
+	if k.stationsMayTell(m) {
+		return m.UptimeMs < k.cold.sinceMs+stationsForMs
 	}
 	mayBeAhead := shown.earliest > m.LedgerS*1000+m.toleranceMs() && k.accordHasReached(m, shown) == 0
-	return patient && (anchored || mayBeAhead) && !k.borneOut(m, shown, -1)
+	return len(k.partners) > 1 && mayBeAhead && m.UptimeMs < k.cold.sinceMs+askAroundMs
+}
+
+// stationsMayTell reports whether most stations may have stayed up, and some of those have yet to answer.
+func (k *Keeper) stationsMayTell(m Moment) bool {
+	anchored, unheard := 0, false
+	for i, a := range k.anchors {
+		if a.Boot != 0 && !k.cold.restarts[i] {
+			anchored, unheard = anchored+1, unheard || !k.stations[i].fresh(m)
+		}
+	}
+	return unheard && anchored > len(k.anchors)/2
 }

@@ -114,8 +114,7 @@ type Keeper struct {
 	patientToMs  int64 // the uptime until which it waits for the last siblings
 	followedToMs int64 // the uptime until which it keeps to a time that the stations gave
 
-	cold     bool  // it has had no time since it started
-	coldToMs int64 // the uptime until which it then waits for stations and partners
+	cold *coldStart // nil once it has had a time
 }
 
 type state int
@@ -132,7 +131,7 @@ const (
 func New(replicas, nations, stations int) *Keeper {
 	return &Keeper{
 		siblings: make([]heard, replicas), partners: make([]heard, nations), stations: make([]heard, stations), anchors: make([]Anchor, stations),
-		patientToMs: siblingFreshMs, cold: true,
+		patientToMs: siblingFreshMs, cold: &coldStart{restarts: make([]bool, stations)},
 	}
 }
 
@@ -171,7 +170,10 @@ func (k *Keeper) HearPartner(m Moment, nation int, nowMs, latestMs, tookMs int64
 
 // Tell returns the time.
 func (k *Keeper) Tell(m Moment) Time {
-	if k.cold = k.cold && k.state == unset; k.era != m.Era {
+	if k.state != unset {
+		k.cold = nil
+	}
+	if k.era != m.Era {
 		k.dropAnchors()
 		k.state, k.era, k.countedFromMs, k.trustedToMs = unset, m.Era, 0, 0
 	}

@@ -23,9 +23,9 @@ type Anchor struct {
 // Anchors returns the anchor of each of the nation's stations. They stay good if the replica's machine restarts.
 func (k *Keeper) Anchors() []Anchor { return slices.Clone(k.anchors) }
 
-// ResumeAnchors takes up those of an earlier process.
+// ResumeAnchors takes up those of an earlier process. It must come before any other call.
 func (k *Keeper) ResumeAnchors(era uint64, anchors []Anchor) {
-	k.era = era
+	k.era, k.cold.hadTime = era, true
 	copy(k.anchors, anchors)
 }
 
@@ -36,6 +36,9 @@ func (k *Keeper) dropAnchors() {
 
 // HearStation takes a count of the nation's i-th station, which took so much wall time to fetch.
 func (k *Keeper) HearStation(m Moment, i int, c Count, tookMs int64) {
+	if k.cold != nil && c.Boot != 0 {
+		k.cold.restarts[i] = c.Boot != k.anchors[i].Boot
+	}
 	// A trial's processes don't all learn of a new speed, or of a step of a clock that stands still, at once.
 	if c.Boot == 0 || c.SteadyMs < 0 || c.SteadyMs > lastMs || c.Speed != m.Speed || m.Speed == 0 {
 		return

@@ -131,7 +131,7 @@ func TestAColdStartThatHearsOnlyAMinorityBelievesItsMachines(t *testing.T) {
 	g := withStations(t, 3)
 	g.powerCut(3600)
 	g.stations, g.partners = []groundStation{{boot: 1, lostS: -yearS}}, times(3, yearS)
-	g.wait(4)
+	g.wait(1 + stationsForMs/1000)
 	g.expect(0, 0)
 }
 
@@ -152,4 +152,24 @@ func TestWhatStationsSaidMovesNoClockThatATrialHasStopped(t *testing.T) {
 	if r.Tell(m); r.Read(m).KeptMs != g.nowMs {
 		t.Errorf("it has gone on by %d ms", r.Read(m).KeptMs-g.nowMs)
 	}
+}
+
+func TestAColdStartWaitsForSlowStationsThoughItsLogIsNotYetReplayed(t *testing.T) {
+	g := withStations(t, 3)
+	g.powerCut(3600)
+	g.skew(yearS, 0, 1, 2)
+	stations := g.stations
+	g.stations, g.ledgerS = nil, 0
+	g.wait(20)
+	g.stations = stations
+	g.wait(5)
+	g.expect(0, 0)
+}
+
+func TestAColdStartWaitsForNoStationThatHasRestarted(t *testing.T) {
+	g := withStations(t, 3)
+	g.powerCut(3600)
+	g.stations = []groundStation{{boot: 2}, {boot: 2}}
+	g.wait(4)
+	g.expect(0, 0)
 }
