@@ -2,12 +2,15 @@ package main
 
 import (
 	"log"
+	"time"
 
 	"github.com/tidwall/btree"
 
 	"accord.example/boreal/internal/lab/reference"
 	"accord.example/boreal/internal/lab/workload"
 	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/control"
+	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/mirror"
 	"accord.example/boreal/internal/world/charter"
@@ -31,7 +34,8 @@ type accord struct {
 
 	outcomes         map[workload.Key]reference.Outcome
 	answered, waited map[string]int // by class
-	asks, deeds      int
+	asks             []ask
+	deeds            int
 }
 
 func newAccord(h workload.Header) *accord {
@@ -73,6 +77,10 @@ func (a *accord) every(ms int64, do func()) { a.after(ms, func() { do(); a.every
 func (a *accord) survey() {
 	for _, n := range a.nations {
 		for _, partner := range a.nations {
+			n.partners[partner.index] = health.Partner{State: health.Down, Mirror: health.Down}
+			if a.linked(n.index, partner.index) {
+				n.partners[partner.index] = health.Partner{State: health.Up, Mirror: health.Up, RoundTrip: time.Duration(2*a.oneWayMs()) * time.Millisecond}
+			}
 			n.hear(partner)
 		}
 		tick := &ledger.Tick{NoticeS: int64(a.header.Speed), Surveyed: true}
@@ -115,9 +123,8 @@ func (a *accord) play(w *workload.Workload) {
 }
 
 func (a *accord) order(o *workload.Order) {
-	const sightings = 128
 	began := a.charter.Start.Unix()
-	submit := &ledger.Submit{Request: &ledger.Request{
+	submit := &ledger.Admit{Request: &ledger.Request{
 		Id: o.ID, NotBefore: began + o.NotBefore, NotAfter: began + o.NotAfter,
 		DurationS: o.DurationS, EnergyJ: o.EnergyJ, StorageMb: o.StorageMB, Acknowledge: ledger.Request_NOW,
 	}}
@@ -129,9 +136,7 @@ func (a *accord) order(o *workload.Order) {
 		r.Satellite = int32(*o.Satellite)
 	} else {
 		r.Target = &msg.Point{LonDeg: o.Target[0], LatDeg: o.Target[1]}
-		for _, s := range a.sky.Opportunities(o.Target[0], o.Target[1], max(r.NotBefore, a.now()), r.NotAfter, sightings) {
-			submit.Sightings = append(submit.Sightings, &ledger.Sighting{Satellite: int32(s.Satellite), Start: s.Start, End: s.End})
-		}
+		submit.Sightings = control.Sight{Request: r, Within: r.Range(a.now()+a.charter.CutoffS, a.charter.HorizonS), Limit: ledger.FewSightings}.Find(a.sky).Sightings
 	}
 	sentMs := a.nowMs
 	a.nations[o.Nation].submit(submit, func(answer *ledger.Order) {

@@ -1,4 +1,4 @@
-// Lending plays a workload against the real ledgers and lending rules, with no
+// Lending plays a workload against the real ledgers and controllers, with no
 // processes, disks or satellites, in a few seconds of one core. It is for comparing
 // policies: its fill and its share of orders that wait are close to a drill's.
 //
@@ -26,7 +26,7 @@ func main() {
 
 	fill := must(reference.Schedule(a.charter, w, reference.Pooled)).Score(a.outcomes).Fill
 	fmt.Printf("%s %s: fill %.1f, hot %.1f, worst nation %.1f; %d asks, %d deeds; waited:",
-		os.Args[1], os.Args[2], 100*fill.Overall, 100*fill.Hot, 100*fill.WorstNation, a.asks, a.deeds)
+		os.Args[1], os.Args[2], 100*fill.Overall, 100*fill.Hot, 100*fill.WorstNation, len(a.asks), a.deeds)
 	for _, class := range []string{"own", "borrowed", "refused"} {
 		fmt.Printf(" %.2f%% of %s", 100*float64(a.waited[class])/float64(max(a.answered[class], 1)), class)
 	}

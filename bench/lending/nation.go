@@ -1,50 +1,45 @@
 package main
 
 import (
+	"crypto/ed25519"
 	"math"
+	"slices"
+	"time"
 
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/chain"
+	"accord.example/boreal/internal/rules/control"
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/rules/ledger"
-	"accord.example/boreal/internal/rules/lending"
 	"accord.example/boreal/internal/world/antenna"
 	"accord.example/boreal/internal/world/msg"
 )
 
-// A nation does what a control node's leader does about lending, at the same intervals.
+const commitMs = 2
+
+// A nation drives a control node's controller, as its leader does.
 type nation struct {
 	*accord
-	index     int
-	ledger    *ledger.Ledger
-	store     *store.Memory
-	view      lending.View
-	allowance *lending.Allowance
+	index      int
+	ledger     *ledger.Ledger
+	store      *store.Memory
+	controller *control.Controller
+	partners   []health.Partner
+	wakeAtMs   int64
 
 	claimsSent uint64
-	shortfalls [][]ledger.Demand
-	waiting    []func()
+	waiting    map[uint64]func(*ledger.Order) // by turn
 }
 
 func newNation(a *accord, index int) *nation {
-	n := &nation{accord: a, index: index, store: store.NewMemory(), allowance: lending.NewAllowance(a.charter)}
-	n.ledger = must(ledger.Load(a.charter, index, n.store))
-	n.view = lending.View{
-		Ledger: n.ledger, Mirror: a.mirror, Memory: lending.NewMemory(a.charter),
-		Reachable: func(partner int) bool { return a.linked(index, partner) },
+	n := &nation{
+		accord: a, index: index, store: store.NewMemory(), controller: control.New(), wakeAtMs: math.MaxInt64,
+		partners: make([]health.Partner, len(a.charter.Nations)), waiting: map[uint64]func(*ledger.Order){},
 	}
+	n.ledger = must(ledger.Load(a.charter, index, n.store))
 	n.schedule()
-	a.after(int64(13*index), func() {
-		a.every(50, n.publishClaims)
-		a.every(100, n.lookAhead)
-		a.every(5000, func() {
-			var gifts []*ledger.Give
-			for _, slot := range n.ledger.Book().Loans() {
-				gifts = append(gifts, n.view.Returns(slot)...)
-			}
-			n.give(gifts)
-		})
-	})
+	a.after(int64(13*index), func() { a.every(50, n.publishClaims) })
 	return n
 }
 
@@ -61,100 +56,88 @@ func (n *nation) schedule() {
 	}
 }
 
-func (n *nation) apply(commands ...*ledger.Command) ledger.Result {
+func (n *nation) apply(commands ...*ledger.Command) []ledger.Result {
 	outcome := n.ledger.Apply(n.store, &ledger.Batch{Now: n.now(), Commands: commands})
-	n.view.Memory.Observe(outcome.Now, outcome.Demand)
-	return outcome.Results[0]
+	for _, released := range outcome.Released {
+		n.waiting[released.Turn](released.Order)
+		delete(n.waiting, released.Turn)
+	}
+	if control.Concerns(outcome) {
+		n.step(control.Applied{Outcome: outcome})
+	}
+	return outcome.Results
 }
 
-func (n *nation) submit(s *ledger.Submit, answer func(*ledger.Order)) {
-	s.Patient = !s.Again
-	switch result := n.apply(&ledger.Command{Does: &ledger.Command_Submit{Submit: s}}); {
-	case result.Order != nil:
+func (n *nation) submit(admit *ledger.Admit, answer func(*ledger.Order)) {
+	if result := n.apply(&ledger.Command{Does: &ledger.Command_Admit{Admit: admit}})[0]; result.Waits != 0 {
+		n.waiting[result.Waits] = answer
+	} else if result.Order != nil {
 		answer(result.Order)
-	case result.Short:
-		s.Again = true
-		shortfalls := n.ledger.Shortfalls(s.Request, s.Sightings)
-		if !n.view.WorthWaiting(shortfalls) {
-			n.submit(s, answer)
-			return
-		}
-		if len(n.waiting) == 0 {
-			n.after(1, n.round)
-		}
-		n.shortfalls, n.waiting = append(n.shortfalls, shortfalls), append(n.waiting, func() { n.submit(s, answer) })
 	}
 }
 
-func (n *nation) round() {
-	round := lending.NewRound(n.view)
-	for i, shortfalls := range n.shortfalls {
-		round.Add(shortfalls)
-		n.after(2*n.oneWayMs()+5, n.waiting[i])
-	}
-	n.shortfalls, n.waiting = nil, nil
-	n.ask(round.Asks())
-}
-
-func (n *nation) lookAhead() {
-	view, plenty := n.allowance.Ahead(n.nowMs, n.view)
-	due := false
-	for satellite := range n.view.Memory.Stirred() {
-		n.give(n.view.TopUps(satellite))
-		due = due || view.Need(satellite).Worth(plenty)
-	}
-	if due {
-		asks := map[int]*msg.Ask{}
-		for _, satellite := range n.view.Memory.Busy(n.ledger.Now()) {
-			view.AskAhead(satellite, asks)
-		}
-		n.ask(asks)
-	}
-}
-
-func (n *nation) ask(asks map[int]*msg.Ask) {
-	for _, lender := range n.nations {
-		ask := asks[lender.index]
-		if ask == nil {
-			continue
-		}
-		if asking := n.ledger.Asking(lender.index, ask); asking != nil {
-			n.apply(asking)
-		}
-		n.asks++
-		if ask.Ahead {
-			n.allowance.Sent(n.nowMs, lender.index)
-		}
-		n.after(n.oneWayMs(), func() {
-			left := math.MaxInt32
-			if ask.Ahead {
-				left = int(math.Floor(lender.allowance.Heard(n.nowMs, n.index)))
+// step carries out the controller's actions. It checks no signature, and witnesses only take their time.
+func (n *nation) step(event control.Event) {
+	view := control.View{Ledger: n.ledger, Mirror: n.mirror, Partners: n.partners, Term: 1}
+	for _, action := range n.controller.Step(time.Duration(n.nowMs)*time.Millisecond, event, view) {
+		switch a := action.(type) {
+		case control.Wake:
+			n.wake(a.At.Milliseconds())
+		case control.Propose:
+			n.after(commitMs, func() { n.step(control.Committed{ID: a.ID, Results: n.apply(a.Commands...)}) })
+		case control.Sight:
+			n.after(0, func() { n.step(a.Find(n.sky)) })
+		case control.Ask:
+			n.asks = append(n.asks, ask{n, a.ID})
+			asked := control.Asked{Call: uint64(len(n.asks) - 1), Borrower: n.index, Ask: a.Ask}
+			n.call(a.Lender, a.ID, a.Timeout, n.oneWayMs(), func() { n.nations[a.Lender].step(asked) })
+		case control.Answer:
+			from := n.asks[a.Call]
+			answered := control.Answered{ID: from.id, Answer: a.Answer}
+			for _, deed := range a.Answer.Deeds {
+				answered.Deeds = append(answered.Deeds, must(n.ledger.Book().Parse(deed)))
 			}
-			gifts, spent := lender.view.Answer(n.index, ask)
-			lender.give(gifts)
-			n.after(n.oneWayMs(), func() {
-				n.view.Memory.NoteSpent(n.now(), lender.index, ask, spent)
-				n.allowance.Told(n.nowMs, lender.index, int32(left))
-			})
+			n.after(n.oneWayMs(), func() { from.step(answered) })
+		case control.Plead:
+			pleaded := control.Pleaded{ID: a.ID, Signatures: slices.Repeat([][]byte{make([]byte, ed25519.SignatureSize)}, len(a.Plea.Deeds))}
+			n.call(a.Witness, a.ID, a.Timeout, 2*n.oneWayMs()+commitMs, func() { n.step(pleaded) })
+		case control.Publish:
+			n.after(commitMs, func() { n.publish(a) })
+		}
+	}
+}
+
+// An ask is the way back to a borrower.
+type ask struct {
+	*nation
+	id control.ID
+}
+
+func (n *nation) wake(atMs int64) {
+	if atMs < n.wakeAtMs {
+		n.wakeAtMs = atMs
+		n.after(atMs-n.nowMs, func() {
+			if n.wakeAtMs == atMs {
+				n.wakeAtMs = math.MaxInt64
+				n.step(control.Tick{})
+			}
 		})
 	}
 }
 
-// give signs nothing, since partners take the deeds as checked.
-func (n *nation) give(gifts []*ledger.Give) {
-	if len(gifts) == 0 {
-		return
+func (n *nation) call(partner int, id control.ID, timeout time.Duration, takesMs int64, arrive func()) {
+	if n.linked(n.index, partner) {
+		n.after(takesMs, arrive)
+	} else {
+		n.after(timeout.Milliseconds(), func() { n.step(control.Failed{ID: id}) })
 	}
-	for _, gift := range gifts {
-		n.apply(&ledger.Command{Does: &ledger.Command_Give{Give: gift}})
-	}
-	publish := new(ledger.Publish)
-	for _, deed := range n.ledger.Unsigned() {
-		n.deeds++
-		publish.Signatures = append(publish.Signatures, &ledger.Signature{Deed: deed.Number, Signature: make([]byte, 64), Countersignatures: make([]byte, 65*n.ledger.Charter().Quorum())})
-	}
-	n.apply(&ledger.Command{Does: &ledger.Command_Publish{Publish: publish}})
-	n.after(n.oneWayMs()+3, func() {
+}
+
+func (n *nation) publish(a control.Publish) {
+	key := func(ed25519.PublicKey) (ed25519.PrivateKey, error) { return n.keys.Nations[n.index], nil }
+	n.deeds += len(a.Deeds)
+	n.step(control.Committed{ID: a.ID, Results: n.apply(must(a.Sign(n.charter.Fingerprint(), key)))})
+	n.after(n.oneWayMs()+commitMs, func() {
 		for _, partner := range n.nations {
 			partner.hear(n)
 		}
@@ -169,7 +152,7 @@ func (n *nation) hear(from *nation) {
 			return
 		}
 		hear := &ledger.Hear{Nation: int32(from.index), Chunk: log.Publish(from.store, n.charter, n.keys.Nations[from.index], heard, 0), Checked: true}
-		must(0, n.apply(&ledger.Command{Does: &ledger.Command_Hear{Hear: hear}}).Err)
+		must(0, n.apply(&ledger.Command{Does: &ledger.Command_Hear{Hear: hear}})[0].Err)
 	}
 }
 

@@ -43,7 +43,7 @@ var layers = [][]string{
 	{"client"},
 }
 
-var pure = []string{"rules/sequence", "rules/escrow", "rules/ledger", "rules/lending", "rules/onboard", "rules/chain", "rules/mirror", "world/antenna", "rules/timekeeping", "rules/health"}
+var pure = []string{"rules/sequence", "rules/escrow", "rules/ledger", "rules/lending", "rules/control", "rules/onboard", "rules/chain", "rules/mirror", "world/antenna", "rules/timekeeping", "rules/health"}
 
 // harmless are the packages from elsewhere that a pure one may import. Where
 // names are listed, it may use only those.

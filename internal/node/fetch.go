@@ -15,8 +15,9 @@ import (
 
 const (
 	// fetchEvery is also how long a deed must have waited. What it rests on is usually on its way, in its own giver's log.
-	fetchEvery = time.Second
-	fetchSlots = 16
+	fetchEvery   = time.Second
+	fetchSlots   = 16
+	fetchTimeout = 8 * time.Second
 	// fruitlessRest is how long a giver is left alone after a round that brought nothing.
 	fruitlessRest = 5 * time.Second
 )
@@ -95,13 +96,10 @@ func (n *Node) fetch(ctx context.Context, giver int, slot escrow.Slot) (good []*
 	if err != nil {
 		return nil, err
 	}
-	call, cancel := context.WithTimeout(ctx, longestCall)
+	call, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	partner := n.borrower.partners[giver]
-	replica := partner.await(call)
-	answer, err := wire.NewPartnerClient(partner.replicas[replica]).Deeds(call, request)
+	answer, err := wire.NewPartnerClient(n.peers.Leader(giver)).Deeds(call, request)
 	if err != nil {
-		partner.next.Store(uint32(replica + 1))
 		return nil, err
 	}
 	sent := answer.Deeds[:min(len(answer.Deeds), ledger.MaxFetchedDeeds)]

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -19,6 +18,7 @@ import (
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/platform/replica"
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/station"
 	"accord.example/boreal/internal/world/charter"
@@ -82,7 +82,7 @@ func startPair(t *testing.T) *pair {
 	for _, n := range slices.Concat(p.groups[:]...) {
 		until(t, "it has its partner's news, and a pass in time", func() (placed bool) {
 			n.look(func(l *ledger.Ledger) { placed = l.Place(p.request("", 1), nil).Reason == msg.Reason_NO_REASON })
-			return placed && n.Status().Ready && !n.missesLenders()
+			return placed && n.Status().Ready && n.Partners()[1-n.Nation()].Mirror == health.Up
 		})
 	}
 	return p
@@ -91,16 +91,6 @@ func startPair(t *testing.T) *pair {
 func (p *pair) request(id string, energyJ int64) *ledger.Request {
 	from := p.hour * escrow.HourS
 	return &ledger.Request{Id: id, NotBefore: from, NotAfter: from + escrow.HourS, DurationS: 5, EnergyJ: energyJ, Acknowledge: ledger.Request_IN_TURN}
-}
-
-// unanswered demands an error, and returns it.
-func (p *pair) unanswered(n *Node, energyJ int64) error {
-	p.Helper()
-	order, err := n.Submit(p.Context(), p.request("unanswered", energyJ), "")
-	if err == nil {
-		p.Fatalf("the order is %v: %v", order.State, order.Reason)
-	}
-	return err
 }
 
 // grant returns the order's id. It orders anew after a refusal, which a starved machine may cause.
@@ -134,66 +124,53 @@ func (p *pair) hide(from ...*Node) {
 		return err == nil
 	})
 	for _, n := range from {
-		until(p.T, "that is more than a moment ago", func() bool { return n.feed.Lags() })
+		until(p.T, "that is more than a moment ago", func() bool { return n.Partners()[1].Mirror != health.Up })
 	}
+}
+
+// grantsAtOnce demands that an order is granted, with no refusal first.
+func (p *pair) grantsAtOnce(n *Node, energyJ int64) {
+	p.Helper()
+	p.answered++
+	until(p.T, "the order is answered", func() bool {
+		order, err := n.Submit(p.Context(), p.request(fmt.Sprint("at-once-", p.answered), energyJ), "")
+		if err == nil && order.Start == 0 {
+			p.Fatalf("the order is %v: %v", order.State, order.Reason)
+		}
+		return err == nil
+	})
 }
 
 func TestALeaderWhoseMirrorHangsRefusesNothingAndMakesWay(t *testing.T) {
 	p := startPair(t)
 	hung := leaderOf(t, p.groups[0])
 	p.hide(hung)
-	_ = p.unanswered(hung, p.shareJ*5/4)
+	p.grantsAtOnce(hung, p.shareJ*5/4)
 	until(t, "it makes way", func() bool { return leaderOf(t, p.groups[0]) != hung })
-	p.grant(leaderOf(t, p.groups[0]), p.shareJ*5/4)
+	p.hour++
+	p.grantsAtOnce(leaderOf(t, p.groups[0]), p.shareJ*5/4)
 }
 
 func TestANationWhoseMirrorsAllHangGrantsItsOwnQuotaAndLends(t *testing.T) {
 	p := startPair(t)
 	group := p.groups[0]
 	p.hide(group...)
-	// Leases do run out if the write that hangs is not of a chunk from the partner itself.
-	believe := func(abreast func(n *Node, nation int) bool) {
-		for _, n := range group {
-			n.vigil.mu.Lock()
-			n.vigil.abreast = func(nation int) bool { return abreast(n, nation) }
-			n.vigil.mu.Unlock()
-		}
-	}
-	believe(func(*Node, int) bool { return false })
 	for _, n := range group {
-		until(t, "it says that its mirror hangs", func() bool { return errors.Is(p.unanswered(n, p.shareJ*5/4), errMirrorLags) && n.feed.Hangs() })
+		until(t, "its mirror has hung for long", n.feed.Hangs)
 		if own, _ := n.fitness(); !own.Mirrorless {
 			t.Errorf("replica %d offers to lead", n.config.Replica)
 		}
 	}
+	p.grantsAtOnce(group[0], p.shareJ*5/4)
 	p.hour++
 	for _, n := range group {
 		p.grant(n, 1)
 	}
 	p.grant(p.groups[1][0], p.shareJ*5/4)
 
-	believe(func(n *Node, nation int) bool { return n.feed.Abreast(nation) })
 	for i := range p.hangs {
 		p.hangs[i].Store(false)
 	}
-	p.hour--
-	p.grant(group[0], p.shareJ*5/4)
-}
-
-// The lender's lease ran out while the mirror hung, and it is slow to be heard again.
-func TestALenderIsExpectedAgainWhenAMirrorThatHungGoesOn(t *testing.T) {
-	p := startPair(t)
-	n := p.groups[0][0]
-	p.hide(n)
-	n.vigil.mu.Lock()
-	n.vigil.abreast = func(int) bool { return false }
-	n.vigil.mu.Unlock()
-	excused := func() bool {
-		n.vigil.mu.Lock()
-		defer n.vigil.mu.Unlock()
-		return n.vigil.lenders[1].beatsLeft > 0
-	}
-	until(t, "the lender is given up on", func() bool { return !excused() })
-	p.hangs[0].Store(false)
-	until(t, "the lender is expected again", excused)
+	p.hour++
+	p.grantsAtOnce(group[0], p.shareJ*5/4)
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"testing"
 	"time"
@@ -15,16 +16,19 @@ import (
 	"accord.example/boreal/internal/world/msg"
 )
 
+// saysNo reports whether an answer is a firm no to the last want of an ask.
+func saysNo(taken *wire.Taken) bool {
+	spare := taken.GetAnswer().GetSpare()
+	return len(spare) > 0 && !spare[len(spare)-1].Later && spare[len(spare)-1].LastDeed == 0
+}
+
 // The borrower refuses an order for good on a no, so a follower must not say one that its nation has taken back.
 func TestALenderCatchesUpBeforeItSaysNo(t *testing.T) {
 	t.Parallel()
 	group, keys := startGroup(t)
 	leader := leaderOf(t, group)
 	behind := group[(leader.config.Replica+1)%len(group)]
-	// The borrower is the only witness too, and has no node here. A replica expects it only for its first six seconds.
-	behind.vigil.mu.Lock()
-	behind.vigil.abreast = func(int) bool { return true }
-	behind.vigil.mu.Unlock()
+	startWitness(t, leader.charter, keys)
 	refuse := func(partners ...int32) {
 		until(t, "the policy is set", func() bool {
 			policy := &ledger.Policy{RefusedPartners: partners, RetentionS: 48 * escrow.HourS}
@@ -59,10 +63,10 @@ func TestALenderCatchesUpBeforeItSaysNo(t *testing.T) {
 		defer cancel()
 		ask := &msg.Ask{Wants: []*msg.Want{{Hour: leader.Now()/escrow.HourS + 10, EnergyJ: 1}}}
 		taken, err := wire.NewPartnerClient(conn).Borrow(ctx, ask, grpc.WaitForReady(true))
-		if err == nil && taken.LastDeed == 0 {
+		if saysNo(taken) {
 			t.Fatal("it said no by a policy that no longer holds")
 		}
-		return err == nil
+		return err == nil && len(taken.Answer.Deeds) > 0
 	}
 	lends()
 	release()
@@ -74,9 +78,7 @@ func TestALenderDoesNotSayNoWhileItLooksForItsKey(t *testing.T) {
 	t.Parallel()
 	group, keys := startGroup(t)
 	lender := leaderOf(t, group)
-	lender.vigil.mu.Lock()
-	lender.vigil.abreast = func(int) bool { return true } // its only witness has no node here
-	lender.vigil.mu.Unlock()
+	startWitness(t, lender.charter, keys)
 	endpoint, err := wire.NewEndpoint(lender.charter, wire.Identity{Role: wire.Replica, Nation: 1}, keys.Replicas[1][0], "")
 	if err != nil {
 		t.Fatal(err)
@@ -89,10 +91,10 @@ func TestALenderDoesNotSayNoWhileItLooksForItsKey(t *testing.T) {
 	hour := lender.charter.Start.Unix()/escrow.HourS + 10
 	lends := func(want *msg.Want) bool {
 		taken, err := wire.NewPartnerClient(conn).Borrow(t.Context(), &msg.Ask{Wants: []*msg.Want{{Satellite: -1}, want}}, grpc.WaitForReady(true))
-		if err == nil && taken.LastDeed == 0 {
+		if saysNo(taken) {
 			t.Fatal("it said no, though it has both the energy and the key")
 		}
-		return err == nil
+		return err == nil && len(taken.Answer.Deeds) > 0
 	}
 	until(t, "it is ready", func() bool { return lender.Status().Ready })
 
@@ -115,7 +117,7 @@ func TestALenderDoesNotSayNoWhileItLooksForItsKey(t *testing.T) {
 		_, err := lender.Do(t.Context(), &ledger.Command{Does: &ledger.Command_Certificate{Certificate: certificate}})
 		return err == nil
 	})
-	if _, _, err := lender.lend(t.Context(), []*ledger.Give{{Receiver: 1, Hour: hour, EnergyJ: 1}}); err == nil {
+	if results, err := debit(t.Context(), lender, &ledger.Give{Receiver: 1, Hour: hour, EnergyJ: 1}); err == nil && !errors.Is(results[0].Err, ledger.ErrNotReady) {
 		t.Error("a loan that was planned before the grant comes to a plain no")
 	}
 	want := &msg.Want{Hour: hour, EnergyJ: 1}

@@ -54,7 +54,7 @@ func newMetrics(n *Node) *metrics {
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		prometheus.NewCounterFunc(prometheus.CounterOpts{
 			Name: "boreal_asks_total", Help: "Messages in which this replica asked a partner for quota.",
-		}, func() float64 { return float64(n.borrower.asksSent.Load()) }))
+		}, func() float64 { return float64(n.driver.asksSent.Load()) }))
 	m.registry.MustRegister(buildInfo())
 	return m
 }

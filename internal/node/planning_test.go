@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -11,19 +10,18 @@ import (
 	"accord.example/boreal/internal/rules/chain"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
-	"accord.example/boreal/internal/rules/lending"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
 
-// withAnImager is firstOfThreeNations, ready for orders and searches. It hears no partner, and knows the time.
+// withAnImager is firstOfThreeNations, ready for orders and searches. It knows the time.
 // Station 2 is its own too, and has no contact yet.
 func withAnImager(t *testing.T) (n *Node, apply func(*ledger.Command) ledger.Result) {
 	n, applyQuietly := firstOfThreeNations(t)
 	n.charter.Satellites[0].Kind, n.charter.Nations[0].Replicas = charter.Imaging, n.charter.Nations[0].Replicas[:1]
 	n.charter.Stations[2].Nation = 0
-	n.sky, n.ration, n.vigil = n.charter.NewSky(), newRation(), newVigil(3, 0, func(int) bool { return false })
-	n.borrower, n.config.Clock = &borrower{node: n, memory: lending.NewMemory(n.charter)}, clock.Fixed(clock.Setting{Mission: n.charter.Start, Wall: time.Now()})
+	n.sky, n.ration = n.charter.NewSky(), newRation()
+	n.config.Clock = clock.Fixed(clock.Setting{Mission: n.charter.Start, Wall: time.Now()})
 	n.time = newTimekeeper(n)
 	n.machine.announce()
 	return n, func(command *ledger.Command) ledger.Result {
@@ -57,35 +55,12 @@ func TestNoOrderIsRefusedForWantOfAPassThatIsStillBeingPlanned(t *testing.T) {
 				apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: leastNoticeS, Surveyed: true, Unreachable: append(c.lost, 0)}}})
 				planUpTo(t, n, apply, c.plannedHours)
 				request := &ledger.Request{Id: "a", Target: target, DurationS: 1, NotAfter: n.charter.Start.Unix() + c.endsInHours*escrow.HourS}
-				s, err := n.prepare(t.Context(), request, "", nil)
-				if err == nil && target != nil {
-					err = s.plan(t.Context())
-				}
-				if err != nil {
-					t.Fatal(err)
-				}
-				if got := apply(s.command()); errors.Is(got.Err, ledger.ErrNotReady) != c.waits || !c.waits && got.Order.GetReason() != msg.Reason_STATION_UNREACHABLE {
+				if got := decide(t, n, apply, request); (got.Waits != 0) != c.waits || !c.waits && got.Order.GetReason() != msg.Reason_STATION_UNREACHABLE {
 					t.Errorf("the order is %v (%v)", got.Order, got.Err)
 				}
 			})
 		}
 	}
-}
-
-// lastTry returns what an order for a satellite is told if nobody lends.
-func lastTry(t *testing.T, n *Node, apply func(*ledger.Command) ledger.Result, r *ledger.Request) ledger.Result {
-	s, err := n.prepare(t.Context(), r, "", nil)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if got := apply(s.command()); !got.Short {
-		return got
-	}
-	s.last = true
-	if err := s.plan(t.Context()); err != nil {
-		t.Fatal(err)
-	}
-	return apply(s.command())
 }
 
 // hearOfAContact has nation 1 publish one that begins an hour, counted from the start.
@@ -123,7 +98,7 @@ func TestNoOrderIsRefusedForWantOfQuotaWhileAnEarlierPassIsBeingPlanned(t *testi
 			hearOfAContact(t, n, apply, 30)
 			start := n.charter.Start.Unix()
 			request := &ledger.Request{Id: "a", DurationS: 1, EnergyJ: n.charter.Share(0, 0).EnergyJ + 1, NotBefore: start + c.fromHour*escrow.HourS}
-			if got := lastTry(t, n, apply, request); errors.Is(got.Err, ledger.ErrNotReady) != c.waits || !c.waits && got.Order.GetReason() != c.want {
+			if got := decide(t, n, apply, request); (got.Waits != 0) != c.waits || !c.waits && got.Order.GetReason() != c.want {
 				t.Errorf("the order is %v (%v)", got.Order, got.Err)
 			}
 		})
@@ -135,9 +110,9 @@ func TestNoOrderIsRefusedForWantOfAPassThatAPartnerIsStillPlanning(t *testing.T)
 	n, apply := withAnImager(t)
 	apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: leastNoticeS, Surveyed: true, Unreachable: []int32{0}}}})
 	planUpTo(t, n, apply, ledger.ScheduleHours+1)
-	first := lastTry(t, n, apply, &ledger.Request{Id: "a", DurationS: 1})
+	first := decide(t, n, apply, &ledger.Request{Id: "a", DurationS: 1})
 	hearOfAContact(t, n, apply, 3)
-	if second := lastTry(t, n, apply, &ledger.Request{Id: "b", DurationS: 1}); second.Order.GetStart() == 0 {
+	if second := decide(t, n, apply, &ledger.Request{Id: "b", DurationS: 1}); second.Order.GetStart() == 0 {
 		t.Fatalf("with the contact, the order is %v (%v)", second.Order, second.Err)
 	}
 	if !first.Order.Retryable() {

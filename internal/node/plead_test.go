@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"accord.example/boreal/internal/node/peers"
+	"accord.example/boreal/internal/rules/control"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/wire"
@@ -34,6 +36,11 @@ func startWitness(t *testing.T, c *charter.Charter, keys *charter.Keyring) *stub
 	}
 	w, server := &stubWitness{accord: c.Fingerprint(), key: keys.Nations[1]}, endpoint.NewServer()
 	wire.RegisterPartnerServer(server, w)
+	routes, err := peers.New(peers.Config{Charter: c, Endpoint: endpoint, Leader: func() int { return 0 }})
+	if err != nil {
+		t.Fatal(err)
+	}
+	routes.Register(server)
 	go server.Serve(listener)
 	t.Cleanup(server.Stop)
 	return w
@@ -45,7 +52,7 @@ func startWitnessedGroup(t *testing.T) ([]*Node, *stubWitness) {
 }
 
 func (w *stubWitness) Countersign(_ context.Context, signed *msg.Signed) (*wire.Countersignatures, error) {
-	plea, answer := new(msg.Plea), &wire.Countersignatures{Leader: -1}
+	plea, answer := new(msg.Plea), new(wire.Countersignatures)
 	err := plea.UnmarshalVT(signed.Body)
 	for _, body := range plea.Deeds {
 		d, signature := new(msg.Deed), escrow.Countersign(w.accord, w.key, body)
@@ -87,7 +94,7 @@ func TestALaterDeedWaitsForOneWhosePleaFailedAndNoBadCountersignatureIsUsed(t *t
 		return count
 	}
 	until(t, "the later one is published", func() bool { return pending() < 2 })
-	if waited := time.Since(began); waited < stalledAfter || pending() != 1 {
+	if waited := time.Since(began); waited < control.StalledAfter || pending() != 1 {
 		t.Errorf("after %v, %d deeds are pending", waited, pending())
 	}
 	witness.spoils.Store(0)

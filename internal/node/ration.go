@@ -17,8 +17,7 @@ const (
 	batchTakes = 10 * time.Millisecond
 	// leastBatch is the smallest limit on a batch, and the smallest batch that is timed.
 	leastBatch = 16
-	// searchersAtOnce bounds the orders that look for a lender or a sighting at one time. They read
-	// the ledger, and every reader that is waiting goes before the next batch is applied.
+	// searchersAtOnce bounds the orders whose first sightings are being worked out at one time.
 	searchersAtOnce = 2
 
 	// The usual notice has room for commits that take quickCommit. After a slower one, and for
@@ -31,7 +30,6 @@ const (
 // A ration shares out the replica's time among desks' orders.
 type ration struct {
 	searchers turns
-	surveys   turns        // for lone orders' first search of all their sightings, before they queue for the searchers
 	bulk      turns        // for the parts of desks' own batches that are in the log
 	orderNs   atomic.Int64 // what an order has lately cost the ledger
 
@@ -41,12 +39,12 @@ type ration struct {
 }
 
 func newRation() *ration {
-	return &ration{searchers: make(turns, searchersAtOnce), surveys: make(turns, searchersAtOnce), bulk: make(turns, batchesInFlight)}
+	return &ration{searchers: make(turns, searchersAtOnce), bulk: make(turns, batchesInFlight)}
 }
 
 // observe is told how long each batch took to apply. Only one goroutine calls it.
 func (r *ration) observe(batch *ledger.Batch, took time.Duration) {
-	if len(batch.Commands) >= leastBatch && batch.Commands[0].GetSubmit() != nil {
+	if len(batch.Commands) >= leastBatch && batch.Commands[0].GetAdmit() != nil {
 		const memory = 4 // batches
 		eachNs := took.Nanoseconds() / int64(len(batch.Commands))
 		r.orderNs.Add((eachNs - r.orderNs.Load()) / memory)

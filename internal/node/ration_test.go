@@ -1,12 +1,8 @@
 package node
 
 import (
-	"context"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"accord.example/boreal/internal/rules/ledger"
@@ -14,7 +10,7 @@ import (
 
 func TestCostlyOrdersGoInSmallerBatches(t *testing.T) {
 	r := newRation()
-	order := &ledger.Command{Does: &ledger.Command_Submit{Submit: new(ledger.Submit)}}
+	order := &ledger.Command{Does: &ledger.Command_Admit{Admit: new(ledger.Admit)}}
 	limitAfter := func(each time.Duration) int {
 		for range 30 {
 			n := r.batchOrders()
@@ -49,34 +45,4 @@ func TestASlowCommitLengthensTheNoticeForAWhile(t *testing.T) {
 	if delay := r.delay(now); delay != 0 {
 		t.Errorf("after ten seconds of quick commits the delay is %v", delay)
 	}
-}
-
-func TestALoneOrderSearchesAheadOfBatchesThatCameFirst(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		n := &Node{ration: newRation()}
-		ctx, cancel := context.WithCancel(t.Context())
-		var searching atomic.Int32
-		search := func() {
-			if searching.Add(1) > searchersAtOnce {
-				t.Error("too many search at once")
-			}
-			<-time.After(time.Millisecond)
-			searching.Add(-1)
-		}
-		var orders sync.WaitGroup
-		for range 8 {
-			batch := &submission{node: n, together: make(turns, 1)}
-			for range 1000 {
-				orders.Go(func() { _ = batch.search(ctx, search) })
-			}
-		}
-		synctest.Wait()
-
-		began := time.Now()
-		if err := (&submission{node: n}).search(ctx, search); err != nil || time.Since(began) > 10*time.Millisecond {
-			t.Errorf("it took %v (%v)", time.Since(began), err)
-		}
-		cancel()
-		orders.Wait()
-	})
 }

@@ -30,8 +30,7 @@ func (n *Node) Read(ctx context.Context, read func(*ledger.Ledger) error) error 
 
 // Peek is Read without asking the others, so the ledger may be behind.
 func (n *Node) Peek(read func(*ledger.Ledger) error) error {
-	_, err := n.machine.peek(read)
-	return err
+	return n.machine.peek(read)
 }
 
 // look is Peek for the node's own routine work. While a snapshot is replacing the ledger it does
@@ -71,7 +70,7 @@ type Status struct {
 
 // Status never waits for other replicas.
 func (n *Node) Status() Status {
-	s := Status{Status: n.replica.Status(), AsksSent: n.borrower.asksSent.Load()}
+	s := Status{Status: n.replica.Status(), AsksSent: n.driver.asksSent.Load()}
 	err := n.Peek(func(l *ledger.Ledger) error {
 		s.Halted = l.Halted()
 		return ignore(l.Ready(), ledger.ErrHalted)

@@ -59,11 +59,12 @@ func TestAnOrderThatHasNoRoomDoesNotTakeTheRestOfItsBatchWithIt(t *testing.T) {
 	}
 }
 
-// A borrower takes an error for a stall, and answers its desks with 503 in the meantime.
+// A borrower takes an error for a stall, and keeps its orders waiting.
 func TestABorrowerThatHasUsedUpItsRoomGetsAPlainNo(t *testing.T) {
 	group, keys := startGroup(t)
 	fillRoom(t, group, "g1")
 	c := group[0].charter
+	startWitness(t, c, keys)
 	endpoint, err := wire.NewEndpoint(c, wire.Identity{Role: wire.Replica, Nation: 1}, keys.Replicas[1][0], "")
 	if err != nil {
 		t.Fatal(err)
@@ -76,9 +77,9 @@ func TestABorrowerThatHasUsedUpItsRoomGetsAPlainNo(t *testing.T) {
 	var taken *wire.Taken
 	until(t, "the lender answers", func() bool {
 		taken, err = wire.NewPartnerClient(line).Borrow(t.Context(), &msg.Ask{Wants: []*msg.Want{{Hour: c.Start.Unix()/escrow.HourS + 2, EnergyJ: 1}}})
-		return err == nil
+		return err == nil && !taken.Answer.Unwitnessed && !taken.Answer.Spare[0].Later
 	})
-	if taken.LastDeed != 0 {
-		t.Errorf("it has given deed %d", taken.LastDeed)
+	if !saysNo(taken) || taken.Answer.Spare[0].EnergyJ > 0 {
+		t.Errorf("it says %v", taken)
 	}
 }

@@ -25,11 +25,7 @@ func (s siblingService) Serving(ctx context.Context, _ *wire.ServingRequest) (*w
 	if _, err := s.node.sibling(ctx); err != nil {
 		return nil, status.Error(codes.PermissionDenied, err.Error())
 	}
-	health := &wire.Health{Current: s.node.current()}
-	if !s.node.feed.Hangs() { // it would go on seeming to hear those that it last heard
-		health.Lenders = s.node.lendersHeard()
-	}
-	return health, nil
+	return &wire.Health{Current: s.node.current()}, nil
 }
 
 func (s siblingService) Time(ctx context.Context, _ *wire.TimeRequest) (*wire.Reading, error) {

@@ -12,12 +12,11 @@ import (
 
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/platform/replica"
-	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/control"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
-	"accord.example/boreal/internal/world/orbit"
 )
 
 func TestSightingsThatAreFoundInStepsAreThoseOfOneSearch(t *testing.T) {
@@ -25,14 +24,17 @@ func TestSightingsThatAreFoundInStepsAreThoseOfOneSearch(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	n, day := &Node{sky: c.NewSky()}, escrow.Run{Start: c.Start.Unix(), End: c.Start.Unix() + 24*escrow.HourS}
+	sky, day := c.NewSky(), escrow.Run{Start: c.Start.Unix(), End: c.Start.Unix() + 24*escrow.HourS}
 	for _, latDeg := range []float64{0, 65, 80, 90} {
-		s := &sighter{node: n, request: &ledger.Request{Target: &msg.Point{LonDeg: 15, LatDeg: latDeg}}, allowed: day}
-		for !s.whole {
-			s.findMore()
-		}
-		if want := n.sky.Opportunities(15, latDeg, day.Start, day.End, 1<<30); !slices.Equal(s.found, want) {
-			t.Errorf("at %v° it found %d, and there are %d", latDeg, len(s.found), len(want))
+		sight := control.Sight{Request: &ledger.Request{Target: &msg.Point{LonDeg: 15, LatDeg: latDeg}}, Within: day, Limit: 1 << 30}
+		all := sight.Find(sky).Sightings
+		for sight.Limit = 64; sight.Limit < 3*len(all); sight.Limit *= 3 {
+			same := func(a, b *ledger.Sighting) bool {
+				return a.Satellite == b.Satellite && a.Start == b.Start && a.End == b.End
+			}
+			if found := sight.Find(sky).Sightings; !slices.EqualFunc(found, all[:min(len(all), sight.Limit)], same) {
+				t.Errorf("at %v° it found %d, which are not the first of all %d", latDeg, len(found), len(all))
+			}
 		}
 	}
 }
@@ -109,48 +111,10 @@ func TestNoPlaceIsSearchedForByAClockThatNoSiblingHasConfirmed(t *testing.T) {
 	t.Cleanup(running.Wait)
 	running.Go(func() { _ = n.Run(t.Context()) })
 	request := &ledger.Request{Id: "a", Target: &msg.Point{LonDeg: 15, LatDeg: 70}, DurationS: 4}
-	if _, err := n.prepare(t.Context(), request, "", nil); !errors.Is(err, ErrUnavailable) {
+	if _, err := n.prepare(t.Context(), request); !errors.Is(err, ErrUnavailable) {
 		t.Errorf("an order's search went by this machine's clock: %v", err)
 	}
 	if now := n.Now(); now > c.Start.Unix() {
 		t.Errorf("orders would be called overdue as of %d s after the start", now-c.Start.Unix())
-	}
-}
-
-// The nation is revoked on the first satellite, and lacks its new key on the second, which sees the place last.
-func TestSightingsOnARevokedSatelliteDoNotCrowdOutOneThatAwaitsAKey(t *testing.T) {
-	c, keys, err := charter.Reference(charter.Size{Nations: 3, Stations: 3, Satellites: 2})
-	if err = errors.Join(err, keys.SignAll(c)); err != nil {
-		t.Fatal(err)
-	}
-	disk, now := store.NewMemory(), c.Start.Unix()
-	l, err := ledger.Load(c, 0, disk)
-	if err != nil {
-		t.Fatal(err)
-	}
-	batch := &ledger.Batch{Now: now}
-	for _, motion := range []*msg.Motion{
-		{Kind: msg.Motion_REVOKE, Mandate: escrow.FirstMandate, Satellites: []int32{0}},
-		{Kind: msg.Motion_GRANT, Mandate: escrow.FirstMandate + 1, Satellites: []int32{1}, Key: c.Nations[0].Replicas[0].Key},
-	} {
-		certificate := new(msg.Certificate)
-		for voter := int32(1); voter <= 2; voter++ {
-			vote := &msg.Vote{Motion: motion, Voter: voter, LastHour: now / escrow.HourS}
-			certificate.Votes = append(certificate.Votes, msg.Accord(c.Fingerprint()).Sign(keys.Nations[voter], vote))
-		}
-		batch.Commands = append(batch.Commands, &ledger.Command{Does: &ledger.Command_Certificate{Certificate: certificate}})
-	}
-	for _, result := range l.Apply(disk, batch).Results {
-		if result.Err != nil {
-			t.Fatal(result.Err)
-		}
-	}
-	s := &sighter{node: &Node{machine: &machine{ledger: l}}, request: &ledger.Request{Target: &msg.Point{}, DurationS: 1}, whole: true}
-	for i := range int64(fewSightings + 1) {
-		s.found = append(s.found, orbit.Opportunity{Satellite: int(i / fewSightings), Start: now + (i+1)*escrow.HourS, End: now + (i+1)*escrow.HourS + 60})
-	}
-	sightings, _, err := s.best(t.Context())
-	if reason := l.Place(s.request, sightings).Reason; err != nil || reason != msg.Reason_NO_KEY {
-		t.Errorf("the order would be told %s (%v)", reason.Word(), err)
 	}
 }

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"testing"
 	"testing/synctest"
 
@@ -10,7 +9,6 @@ import (
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/rules/ledger"
-	"accord.example/boreal/internal/rules/lending"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -68,25 +66,20 @@ func TestAnOrderForAPlaceThatLacksQuotaIsNotRefusedByASearchThatLackedAStationTh
 		t.Run(name, func(t *testing.T) {
 			n, apply := firstOfThreeNations(t)
 			n.charter.Satellites[0].Kind, n.charter.Stations[1].Nation = charter.Imaging, 0
-			n.sky, n.ration, n.vigil = n.charter.NewSky(), newRation(), newVigil(3, 0, func(int) bool { return false })
-			n.borrower = &borrower{memory: lending.NewMemory(n.charter)}
+			n.sky, n.ration = n.charter.NewSky(), newRation()
 			now := n.charter.Start.Unix()
 			seen := n.sky.Opportunities(15, 80, now+4*escrow.HourS, now+n.charter.HorizonS, 2)[1]
 			contact := &msg.Contact{Station: 1, Start: seen.Start - 600, End: seen.Start + c.endsS}
 			if err := apply(&ledger.Command{Does: &ledger.Command_Timetable{Timetable: &msg.Timetable{Hour: contact.Start / escrow.HourS, Contacts: []*msg.Contact{contact}}}}).Err; err != nil {
 				t.Fatal(err)
 			}
+			planUpTo(t, n, apply, ledger.ScheduleHours+1)
 			try := func(id string, doubted ...int32) ledger.Result {
 				request := &ledger.Request{Id: id, Target: &msg.Point{LonDeg: 15, LatDeg: 80}, NotBefore: contact.Start, DurationS: 1, EnergyJ: n.charter.Share(0, 0).EnergyJ + 1}
-				apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: leastNoticeS, Surveyed: true, Unreachable: []int32{0}, Doubted: doubted}}})
-				s := &submission{node: n, request: request, last: true, sighter: &sighter{node: n, request: request, allowed: request.Range(now, n.charter.HorizonS)}}
-				if err := s.plan(t.Context()); err != nil {
-					t.Fatal(err)
-				}
-				apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: leastNoticeS, Surveyed: true}}})
-				return apply(s.command())
+				apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: leastNoticeS, Surveyed: true, Unreachable: doubted, Doubted: doubted}}})
+				return decide(t, n, apply, request)
 			}
-			if got := try("a", 0); errors.Is(got.Err, ledger.ErrNotReady) != c.waits || !c.waits && got.Order.GetReason() != msg.Reason_NO_ENERGY {
+			if got := try("a", 0); (got.Waits != 0) != c.waits || !c.waits && got.Order.GetReason() != msg.Reason_NO_ENERGY {
 				t.Fatalf("after a search with a station in doubt, the order is %v (%v)", got.Order, got.Err)
 			}
 			if got := try("b"); got.Order.GetState() != msg.State_REFUSED || got.Order.GetReason() != msg.Reason_NO_ENERGY {
@@ -102,7 +95,7 @@ func TestAStationInDoubtHoldsUpOnlyTheOrdersForPlacesThatItCouldHelp(t *testing.
 		doubted    int32
 		lost       []int32
 		behindLane bool
-		want       msg.Reason // or to be told to try again
+		want       msg.Reason // or to wait
 	}{
 		"the lane is closed":          {doubted: 1, behindLane: true, want: msg.Reason_BEHIND_LANE},
 		"it has no contact in time":   {doubted: 1, lost: []int32{0}, want: msg.Reason_STATION_UNREACHABLE},
@@ -111,7 +104,7 @@ func TestAStationInDoubtHoldsUpOnlyTheOrdersForPlacesThatItCouldHelp(t *testing.
 		t.Run(name, func(t *testing.T) {
 			n, apply := firstOfThreeNations(t)
 			n.charter.Satellites[0].Kind = charter.Imaging
-			n.sky, n.ration, n.vigil = n.charter.NewSky(), newRation(), newVigil(3, 0, func(int) bool { return false })
+			n.sky, n.ration = n.charter.NewSky(), newRation()
 			now := n.charter.Start.Unix()
 			request := &ledger.Request{Id: "a", Target: &msg.Point{LonDeg: 15, LatDeg: 80}, DurationS: 1, NotBefore: now + 1200, NotAfter: now + 24*escrow.HourS}
 			if c.behindLane {
@@ -125,13 +118,8 @@ func TestAStationInDoubtHoldsUpOnlyTheOrdersForPlacesThatItCouldHelp(t *testing.
 				apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: tick}})
 			}
 			survey(c.doubted)
-			s := &submission{node: n, request: request, last: true, sighter: &sighter{node: n, request: request, allowed: request.Range(now, n.charter.HorizonS)}}
-			if err := s.plan(t.Context()); err != nil {
-				t.Fatal(err)
-			}
-			survey() // so that only the search can hold the order up
-			got := apply(s.command())
-			if got.Order.GetReason() != c.want || errors.Is(got.Err, ledger.ErrNotReady) != (c.want == msg.Reason_NO_REASON) {
+			got := decide(t, n, apply, request)
+			if got.Order.GetReason() != c.want || (got.Waits != 0) != (c.want == msg.Reason_NO_REASON) {
 				t.Errorf("the order is %v (%v)", got.Order, got.Err)
 			}
 		})
@@ -142,15 +130,10 @@ func TestAStationInDoubtHoldsUpOnlyTheOrdersForPlacesThatItCouldHelp(t *testing.
 func TestAnOrderForAPlaceThatLacksQuotaWaitsForNoStationThatCannotHelp(t *testing.T) {
 	n, apply := firstOfThreeNations(t)
 	n.charter.Satellites[0].Kind = charter.Imaging
-	n.sky, n.ration, n.vigil = n.charter.NewSky(), newRation(), newVigil(3, 0, func(int) bool { return false })
-	n.borrower = &borrower{memory: lending.NewMemory(n.charter)}
+	n.sky, n.ration = n.charter.NewSky(), newRation()
 	request := &ledger.Request{Id: "a", Target: &msg.Point{LonDeg: 15, LatDeg: 80}, DurationS: 1, EnergyJ: n.charter.Share(0, 0).EnergyJ + 1}
 	apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: leastNoticeS, Surveyed: true, Unreachable: []int32{1}, Doubted: []int32{1}}}})
-	s := &submission{node: n, request: request, last: true, sighter: &sighter{node: n, request: request, allowed: request.Range(n.charter.Start.Unix(), n.charter.HorizonS)}}
-	if err := s.plan(t.Context()); err != nil {
-		t.Fatal(err)
-	}
-	if got := apply(s.command()); got.Order.GetState() != msg.State_REFUSED {
+	if got := decide(t, n, apply, request); got.Order.GetState() != msg.State_REFUSED {
 		t.Errorf("the order is %v (%v)", got.Order, got.Err)
 	}
 }

@@ -130,9 +130,9 @@ func (t *timekeeper) run(ctx context.Context) error {
 			clock.Every(ctx, compareEvery, func() { t.readSibling(ctx, member, wire.NewSiblingClient(conn)) })
 		})
 	}
-	for nation, partner := range n.borrower.partners {
-		if partner != nil {
-			tasks.Go(func() { t.followPartner(ctx, nation, partner.replicas) })
+	for nation := range n.charter.Nations {
+		if nation != n.Nation() {
+			tasks.Go(func() { t.followPartner(ctx, nation, n.peers.Replicas(nation)) })
 		}
 	}
 	tasks.Go(func() { t.followStations(ctx) })

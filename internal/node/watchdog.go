@@ -24,11 +24,12 @@ const (
 	ticking duty = iota
 	supplying
 	signing
+	deciding
 	watchedDuties
 )
 
 func (d duty) String() string {
-	return [...]string{ticking: "sealing and ending orders", supplying: "supplying the stations", signing: "signing deeds"}[d]
+	return [...]string{ticking: "sealing and ending orders", supplying: "supplying the stations", signing: "signing deeds", deciding: "deciding orders"}[d]
 }
 
 // A watchdog notices a leader whose duties are not running: one hangs, or those of an earlier term

@@ -52,7 +52,7 @@ func TestSigningEndsWithItsTermThoughDeedsAreUnsigned(t *testing.T) {
 	term, end := context.WithCancel(t.Context())
 	end()
 	returned := make(chan struct{}, 1)
-	go func() { leader.signDeeds(term); returned <- struct{}{} }()
+	go func() { leader.driver.lead(term); returned <- struct{}{} }()
 	until(t, "it returns", func() bool { return len(returned) > 0 })
 }
 

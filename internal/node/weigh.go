@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/rules/control"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/msg"
 	"accord.example/boreal/internal/world/orbit"
@@ -19,23 +20,18 @@ type Offer struct {
 
 var errOfferInDoubt = fmt.Errorf("%w: it can't tell yet whether an opportunity can be had", ErrUnavailable)
 
-// Weigh judges some sightings as an order's search does. It says that one can't be had only if an order would be
-// refused for good. Where an order would be told to try again, it waits as long as an order may, and then says that too.
+// Weigh judges some sightings as an order's search does. Where an order would wait for news, it
+// waits as long as a desk may, and then says to try again.
 func (n *Node) Weigh(ctx context.Context, r *ledger.Request, seen []orbit.Opportunity) ([]Offer, error) {
 	ctx, cancel := context.WithTimeout(ctx, submitWithin)
 	defer cancel()
-	n.leaderHearsMore(ctx) // after an election, this waits to learn which partners to expect
-	return n.weigh(ctx, r, seen)
-}
-
-func (n *Node) weigh(ctx context.Context, r *ledger.Request, seen []orbit.Opportunity) ([]Offer, error) {
-	s, offers := &sighter{node: n, request: r, now: n.Now()}, make([]Offer, len(seen))
+	offers := make([]Offer, len(seen))
 	for i, o := range seen {
 		for sure := false; !sure; {
-			if err := n.Peek(func(l *ledger.Ledger) error { offers[i], sure = s.offer(l, o); return nil }); err != nil {
+			if err := n.Peek(func(l *ledger.Ledger) error { offers[i], sure = weigh(n.driver.view(l), r, o); return nil }); err != nil {
 				return nil, err
 			}
-			if !sure && !clock.Pause(ctx, vigilEvery/2) {
+			if !sure && !clock.Pause(ctx, tickInterval) {
 				return nil, errOfferInDoubt
 			}
 		}
@@ -43,16 +39,9 @@ func (n *Node) weigh(ctx context.Context, r *ledger.Request, seen []orbit.Opport
 	return offers, nil
 }
 
-func (s *sighter) offer(l *ledger.Ledger, o orbit.Opportunity) (offer Offer, sure bool) {
-	p := s.judge(l, sightingOf(o), true)
-	offer = Offer{Reason: l.Place(s.request, []*ledger.Sighting{sightingOf(o)}).Reason, Lendable: p == lendable || p == lendableLately, Silent: l.Silent(o.Satellite)}
-	switch {
-	case p > short:
-		return offer, true
-	case p == barred:
-		return offer, !l.SeeksKey(o.Satellite)
-	case p == short && s.node.feed.Lags():
-		return offer, false
-	}
-	return offer, !s.inDoubt(l, o, p)
+func weigh(v control.View, r *ledger.Request, o orbit.Opportunity) (offer Offer, sure bool) {
+	one := []*ledger.Sighting{control.SightingOf(o)}
+	placed := v.Ledger.Place(r, one)
+	offer = Offer{Reason: placed.Reason, Lendable: v.Lendable(r, placed), Silent: v.Ledger.Silent(o.Satellite)}
+	return offer, placed.Reason == msg.Reason_NO_REASON || offer.Lendable || !v.Ledger.AwaitsNews(r, one)
 }

@@ -1,12 +1,12 @@
 package node
 
 import (
-	"context"
-	"errors"
+	"slices"
 	"testing"
-	"time"
 
+	"accord.example/boreal/internal/rules/control"
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/msg"
 	"accord.example/boreal/internal/world/orbit"
@@ -38,15 +38,13 @@ func TestASearchSaysThatASightingCannotBeHadOnlyIfAnOrderWouldBeRefused(t *testi
 			if c.borrows {
 				request.EnergyJ = n.charter.Share(0, 0).EnergyJ + 1
 			}
+			view := control.View{Ledger: n.machine.ledger, Mirror: n.feed, Partners: make([]health.Partner, 3)}
 			if c.cutOff {
-				clear(n.vigil.lenders)
+				view.Partners = slices.Repeat([]health.Partner{{State: health.Down}}, 3)
 			}
-			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond) // only a doubt heeds it
-			defer cancel()
 			start := n.charter.Start.Unix() + 5*escrow.HourS
-			offers, err := n.weigh(ctx, request, []orbit.Opportunity{{Start: start, End: start + 600}})
-			if errors.Is(err, ErrUnavailable) != c.waits || !c.waits && (err != nil || offers[0] != c.want) {
-				t.Errorf("it says %+v (%v)", offers, err)
+			if offer, sure := weigh(view, request, orbit.Opportunity{Start: start, End: start + 600}); sure == c.waits || sure && offer != c.want {
+				t.Errorf("it says %+v, and is sure: %t", offer, sure)
 			}
 		})
 	}

@@ -26,7 +26,7 @@ func (s *partnerService) spend(ctx context.Context, deeds int) error {
 	if !ok || caller.Role != wire.Replica || caller.Nation == s.node.Nation() {
 		return status.Error(codes.PermissionDenied, "only a partner's replica may call that")
 	}
-	turn, cancel := context.WithTimeout(ctx, askTimeout/2)
+	turn, cancel := context.WithTimeout(ctx, longestTurn)
 	defer cancel()
 	if s.deeds[caller.Nation].WaitN(turn, deeds) != nil {
 		return status.Error(codes.ResourceExhausted, "too many deeds")
@@ -66,7 +66,7 @@ func (s *partnerService) Countersign(ctx context.Context, plea *msg.Signed) (*wi
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
-	answer := &wire.Countersignatures{Signatures: make([][]byte, len(bodies)), Leader: int32(n.replica.Status().Leader)}
+	answer := &wire.Countersignatures{Signatures: make([][]byte, len(bodies))}
 	for i, body := range bodies {
 		if recorded[i] {
 			answer.Signatures[i] = panel.Countersign(key, body)

@@ -85,9 +85,9 @@ func explain(err error) *problem {
 		return halted.say("%v", err)
 	case is(node.ErrLagging):
 		return overloaded.say("%v; try again in a second", err)
-	case is(node.ErrOverloaded):
+	case is(node.ErrOverloaded, ledger.ErrTooManyWaiting):
 		return errOverloaded
-	case is(node.ErrUnavailable, ledger.ErrNotReady):
+	case is(node.ErrUnavailable, ledger.ErrUndecided, ledger.ErrNotReady):
 		return unavailable.say("%v; send the same request again, to any replica", err)
 	case is(context.DeadlineExceeded, context.Canceled):
 		return unavailable.say("this replica had no answer in time; send the same request again, to any replica")

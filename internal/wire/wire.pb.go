@@ -88,7 +88,6 @@ func (x *Challenge) GetHops() uint32 {
 type Countersignatures struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Signatures    [][]byte               `protobuf:"bytes,1,rep,name=signatures,proto3" json:"signatures,omitempty"` // one for each deed of the plea; empty if it is refused for now
-	Leader        int32                  `protobuf:"zigzag32,2,opt,name=leader,proto3" json:"leader,omitempty"`      // as in Taken
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -128,13 +127,6 @@ func (x *Countersignatures) GetSignatures() [][]byte {
 		return x.Signatures
 	}
 	return nil
-}
-
-func (x *Countersignatures) GetLeader() int32 {
-	if x != nil {
-		return x.Leader
-	}
-	return 0
 }
 
 type DeedsRequest struct {
@@ -531,18 +523,8 @@ func (x *Cursor) GetOtherHead() *msg.Signed {
 }
 
 type Taken struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The last deed that the ask led to, or else the last to this borrower in its
-	// hours, if any. Nothing more is coming for it.
-	LastDeed uint64  `protobuf:"varint,1,opt,name=last_deed,json=lastDeed,proto3" json:"last_deed,omitempty"`
-	Spent    []int32 `protobuf:"varint,2,rep,packed,name=spent,proto3" json:"spent,omitempty"`                    // the wants, by index, for whose hours it has no more to spare
-	AsksLeft int32   `protobuf:"zigzag32,3,opt,name=asks_left,json=asksLeft,proto3" json:"asks_left,omitempty"`   // how many more asks ahead of need the caller may send at once
-	Leader   int32   `protobuf:"zigzag32,4,opt,name=leader,proto3" json:"leader,omitempty"`                       // the replica to ask next time, or -1
-	AtFloor  []int32 `protobuf:"varint,5,rep,packed,name=at_floor,json=atFloor,proto3" json:"at_floor,omitempty"` // the wants, by index, that would take it below its floor
-	// For a survey: the seconds that its floor withholds, or else the most budget that it allows, where that is less than was asked.
-	// The margin of such seconds is what it allows of them, and of the rest of their hour.
-	Limits        []*msg.Want `protobuf:"bytes,6,rep,name=limits,proto3" json:"limits,omitempty"`
-	Unwitnessed   bool        `protobuf:"varint,7,opt,name=unwitnessed,proto3" json:"unwitnessed,omitempty"` // it hears too few witnesses to lend anything
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Answer        *msg.Answer            `protobuf:"bytes,310,opt,name=answer,proto3" json:"answer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -577,53 +559,11 @@ func (*Taken) Descriptor() ([]byte, []int) {
 	return file_internal_wire_wire_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *Taken) GetLastDeed() uint64 {
+func (x *Taken) GetAnswer() *msg.Answer {
 	if x != nil {
-		return x.LastDeed
-	}
-	return 0
-}
-
-func (x *Taken) GetSpent() []int32 {
-	if x != nil {
-		return x.Spent
+		return x.Answer
 	}
 	return nil
-}
-
-func (x *Taken) GetAsksLeft() int32 {
-	if x != nil {
-		return x.AsksLeft
-	}
-	return 0
-}
-
-func (x *Taken) GetLeader() int32 {
-	if x != nil {
-		return x.Leader
-	}
-	return 0
-}
-
-func (x *Taken) GetAtFloor() []int32 {
-	if x != nil {
-		return x.AtFloor
-	}
-	return nil
-}
-
-func (x *Taken) GetLimits() []*msg.Want {
-	if x != nil {
-		return x.Limits
-	}
-	return nil
-}
-
-func (x *Taken) GetUnwitnessed() bool {
-	if x != nil {
-		return x.Unwitnessed
-	}
-	return false
 }
 
 type ToStation struct {
@@ -1485,8 +1425,7 @@ func (*ServingRequest) Descriptor() ([]byte, []int) {
 
 type Health struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Current       bool                   `protobuf:"varint,1,opt,name=current,proto3" json:"current,omitempty"`        // it has all that its group had committed a moment ago
-	Lenders       []int32                `protobuf:"varint,2,rep,packed,name=lenders,proto3" json:"lenders,omitempty"` // the partners that it could ask for quota now
+	Current       bool                   `protobuf:"varint,1,opt,name=current,proto3" json:"current,omitempty"` // it has all that its group had committed a moment ago
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1526,13 +1465,6 @@ func (x *Health) GetCurrent() bool {
 		return x.Current
 	}
 	return false
-}
-
-func (x *Health) GetLenders() []int32 {
-	if x != nil {
-		return x.Lenders
-	}
-	return nil
 }
 
 type Shelf struct {
@@ -1869,16 +1801,15 @@ var File_internal_wire_wire_proto protoreflect.FileDescriptor
 
 const file_internal_wire_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/wire.proto\x12\vboreal.wire\x1a\x1ainternal/wire/keeper.proto\x1a\"internal/world/msg/authority.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"M\n" +
+	"\x18internal/wire/wire.proto\x12\vboreal.wire\x1a\x1ainternal/wire/keeper.proto\x1a\"internal/world/msg/authority.proto\x1a internal/world/msg/lending.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"M\n" +
 	"\tChallenge\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x12\n" +
-	"\x04hops\x18\x03 \x01(\rR\x04hops\"K\n" +
+	"\x04hops\x18\x03 \x01(\rR\x04hops\"9\n" +
 	"\x11Countersignatures\x12\x1e\n" +
 	"\n" +
 	"signatures\x18\x01 \x03(\fR\n" +
-	"signatures\x12\x16\n" +
-	"\x06leader\x18\x02 \x01(\x11R\x06leader\"S\n" +
+	"signaturesJ\x04\b\x02\x10\x03\"S\n" +
 	"\fDeedsRequest\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12%\n" +
 	"\x04held\x18\x02 \x01(\v2\x11.boreal.DeedsHeldR\x04held\"/\n" +
@@ -1904,15 +1835,9 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12\"\n" +
 	"\x04head\x18\x04 \x01(\v2\x0e.boreal.SignedR\x04head\x12-\n" +
 	"\n" +
-	"other_head\x18\x05 \x01(\v2\x0e.boreal.SignedR\totherHead\"\xd2\x01\n" +
-	"\x05Taken\x12\x1b\n" +
-	"\tlast_deed\x18\x01 \x01(\x04R\blastDeed\x12\x14\n" +
-	"\x05spent\x18\x02 \x03(\x05R\x05spent\x12\x1b\n" +
-	"\tasks_left\x18\x03 \x01(\x11R\basksLeft\x12\x16\n" +
-	"\x06leader\x18\x04 \x01(\x11R\x06leader\x12\x19\n" +
-	"\bat_floor\x18\x05 \x03(\x05R\aatFloor\x12$\n" +
-	"\x06limits\x18\x06 \x03(\v2\f.boreal.WantR\x06limits\x12 \n" +
-	"\vunwitnessed\x18\a \x01(\bR\vunwitnessed\"\xc5\x01\n" +
+	"other_head\x18\x05 \x01(\v2\x0e.boreal.SignedR\totherHead\"6\n" +
+	"\x05Taken\x12'\n" +
+	"\x06answer\x18\xb6\x02 \x01(\v2\x0e.boreal.AnswerR\x06answerJ\x04\b\x01\x10\b\"\xc5\x01\n" +
 	"\tToStation\x121\n" +
 	"\ttimetable\x18\x01 \x01(\v2\x11.boreal.TimetableH\x00R\ttimetable\x120\n" +
 	"\abooking\x18\x02 \x01(\v2\x14.boreal.wire.BookingH\x00R\abooking\x12*\n" +
@@ -1972,10 +1897,9 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\n" +
 	"mirrorless\x18\x02 \x01(\bR\n" +
 	"mirrorless\"\x10\n" +
-	"\x0eServingRequest\"<\n" +
+	"\x0eServingRequest\"(\n" +
 	"\x06Health\x12\x18\n" +
-	"\acurrent\x18\x01 \x01(\bR\acurrent\x12\x18\n" +
-	"\alenders\x18\x02 \x03(\x05R\alenders\"7\n" +
+	"\acurrent\x18\x01 \x01(\bR\acurrentJ\x04\b\x02\x10\x03\"7\n" +
 	"\x05Shelf\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\rR\x06layout\";\n" +
@@ -2071,7 +1995,7 @@ var file_internal_wire_wire_proto_goTypes = []any{
 	(*msg.Assents)(nil),         // 32: boreal.Assents
 	(*msg.KeyHeld)(nil),         // 33: boreal.KeyHeld
 	(msg.Log)(0),                // 34: boreal.Log
-	(*msg.Want)(nil),            // 35: boreal.Want
+	(*msg.Answer)(nil),          // 35: boreal.Answer
 	(*msg.Timetable)(nil),       // 36: boreal.Timetable
 	(*msg.Contact)(nil),         // 37: boreal.Contact
 	(*KeepRequest)(nil),         // 38: boreal.wire.KeepRequest
@@ -2091,7 +2015,7 @@ var file_internal_wire_wire_proto_depIdxs = []int32{
 	34, // 6: boreal.wire.Cursor.log:type_name -> boreal.Log
 	30, // 7: boreal.wire.Cursor.head:type_name -> boreal.Signed
 	30, // 8: boreal.wire.Cursor.other_head:type_name -> boreal.Signed
-	35, // 9: boreal.wire.Taken.limits:type_name -> boreal.Want
+	35, // 9: boreal.wire.Taken.answer:type_name -> boreal.Answer
 	36, // 10: boreal.wire.ToStation.timetable:type_name -> boreal.Timetable
 	11, // 11: boreal.wire.ToStation.booking:type_name -> boreal.wire.Booking
 	12, // 12: boreal.wire.ToStation.reply:type_name -> boreal.wire.Reply

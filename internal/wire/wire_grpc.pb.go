@@ -49,8 +49,7 @@ type PartnerClient interface {
 	Follow(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (grpc.ServerStreamingClient[msg.Chunk], error)
 	// Pulse gives a nation's signed Pulse: the server's own, or one that it fetches for the caller.
 	Pulse(ctx context.Context, in *Challenge, opts ...grpc.CallOption) (*msg.Signed, error)
-	// Borrow tells the nation what the caller wants. Quota comes by the
-	// authority log, if at all.
+	// Borrow asks the nation for quota. It answers once the deeds are countersigned, or says that they are late.
 	Borrow(ctx context.Context, in *msg.Ask, opts ...grpc.CallOption) (*Taken, error)
 	// Countersign answers a signed Plea of the caller's nation, as one of its witnesses.
 	Countersign(ctx context.Context, in *msg.Signed, opts ...grpc.CallOption) (*Countersignatures, error)
@@ -197,8 +196,7 @@ type PartnerServer interface {
 	Follow(*Cursor, grpc.ServerStreamingServer[msg.Chunk]) error
 	// Pulse gives a nation's signed Pulse: the server's own, or one that it fetches for the caller.
 	Pulse(context.Context, *Challenge) (*msg.Signed, error)
-	// Borrow tells the nation what the caller wants. Quota comes by the
-	// authority log, if at all.
+	// Borrow asks the nation for quota. It answers once the deeds are countersigned, or says that they are late.
 	Borrow(context.Context, *msg.Ask) (*Taken, error)
 	// Countersign answers a signed Plea of the caller's nation, as one of its witnesses.
 	Countersign(context.Context, *msg.Signed) (*Countersignatures, error)

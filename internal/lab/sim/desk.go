@@ -19,6 +19,7 @@ import (
 type habit struct {
 	greedy                       *nation
 	inTurn, queue, cancel, aimed float64
+	elections                    float64 // the chance that a commit at which orders wait is followed by one
 	longestS                     int64
 	budgetPercent                int64 // the most of an hour's budget that an order takes
 }
@@ -27,6 +28,7 @@ func (w *world) planDesks() {
 	w.habit = habit{
 		greedy: pick(w, w.nations...), inTurn: pick(w, 0.2, 0.7, 0.95), queue: pick(w, 0, 0.2, 0.5),
 		cancel: pick(w, 0.05, 0.2, 0.5), aimed: pick(w, 0, 0.3), longestS: pick[int64](w, 20, 120, 600), budgetPercent: pick[int64](w, 3, 12, 30),
+		elections: pick(w, 0, 0.02, 0.2),
 	}
 	for range w.number(60, 200) {
 		n := pick(w, w.habit.greedy, pick(w, w.nations...))
@@ -56,8 +58,9 @@ func (n *nation) order() { n.pursue(n.drawRequest(n.newID(), n.habit)) }
 func (n *nation) pursue(r *ledger.Request, sightings []*ledger.Sighting) {
 	id := r.Id
 	submit := record.Exchange{Verb: record.Submit, ID: id, Request: requestOf(r)}
+	n.sightings[id] = sightings
 	serve := func(answer func(ledger.Result)) {
-		n.submit(&ledger.Submit{Request: r, Sightings: sightings, Patient: true}, answer)
+		n.submit(&ledger.Admit{Request: r, Sightings: sightings[:min(len(sightings), ledger.FewSightings)]}, answer)
 	}
 	n.call(submit, serve)
 
@@ -111,19 +114,13 @@ func (n *nation) drawRequest(id string, h habit) (*ledger.Request, []*ledger.Sig
 	return r, sightings
 }
 
-// submit tries an order, and again after borrowing if it is short. Unlike a real node it
-// borrows up to twice, before a last try that saves the answer whatever it is.
-func (n *nation) submit(s *ledger.Submit, answer func(ledger.Result)) {
-	n.propose(&ledger.Command{Does: &ledger.Command_Submit{Submit: s}}, func(r ledger.Result) {
-		if !r.Short {
+// submit answers an order at once, or when the leader has decided it.
+func (n *nation) submit(admit *ledger.Admit, answer func(ledger.Result)) {
+	n.propose(&ledger.Command{Does: &ledger.Command_Admit{Admit: admit}}, func(r ledger.Result) {
+		if r.Waits != 0 {
+			n.released[r.Waits] = append(n.released[r.Waits], answer)
+		} else {
 			answer(r)
-			return
-		}
-		again := func(patient bool) {
-			n.submit(&ledger.Submit{Request: s.Request, Sightings: s.Sightings, Patient: patient, Again: true}, answer)
-		}
-		if !n.borrow(n.ledger.Shortfalls(s.Request, s.Sightings), func() { again(!s.Again) }) {
-			again(false)
 		}
 	})
 }
@@ -180,7 +177,7 @@ func (n *nation) answerOf(r ledger.Result) (status int, order *record.Order) {
 		return http.StatusUnprocessableEntity, nil
 	case errors.Is(r.Err, ledger.ErrHalted):
 		return http.StatusServiceUnavailable, nil
-	case !errors.Is(r.Err, ledger.ErrNotReady):
+	case !errors.Is(r.Err, ledger.ErrNotReady) && !errors.Is(r.Err, ledger.ErrUndecided):
 		n.fail("honest_is_believed", "nation %d told its desk: %v", n.index, r.Err)
 	}
 	return 0, nil
@@ -196,7 +193,11 @@ func (n *nation) giveByHand(receiver int) {
 	part := func(whole int64) int64 { return pick(n.world, 0, n.number(0, whole), whole) }
 	gift.Seconds, gift.EnergyJ, gift.StorageMb = part(free.Time.Len()), part(free.Budget.EnergyJ), part(free.Budget.StorageMB)
 	for range 2 {
-		n.after(n.between(0, 2*time.Second), n.whileUp(func() { n.give(gift) }))
+		n.after(n.between(0, 2*time.Second), n.whileUp(func() {
+			if n.now < n.closing { // so that holdings can be read at rest
+				n.propose(&ledger.Command{Does: &ledger.Command_Give{Give: gift}}, nil)
+			}
+		}))
 	}
 }
 

@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/control"
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/mirror"
 	"accord.example/boreal/internal/rules/sequence"
@@ -39,11 +41,12 @@ type nation struct {
 
 	// A crash loses these.
 	proposals  []proposal
-	suits      map[uint64]*suit     // by deed
-	lacked     map[ledger.Lack]bool // at the last look
+	replicas   []*replica // the leader first
+	detector   *health.Detector
+	released   map[uint64][]func(ledger.Result) // by turn: the desks that wait
+	lacked     map[ledger.Lack]bool             // at the last look
 	lines      *lines
 	fetched    map[feed]fetch
-	borrowing  borrowing
 	atNextWork func() // a crash that waits for a batch with more than a tick in it
 
 	ballotTimer  sequence.Timer
@@ -66,9 +69,7 @@ func (w *world) newNation(index int, key ed25519.PrivateKey) *nation {
 	n.start()
 	w.every(beat, n.whileUp(n.tick))
 	w.every(time.Second, n.whileUp(n.pulse))
-	w.every(time.Second, n.whileUp(n.borrowForQueue))
-	w.every(time.Second, n.whileUp(n.lookAhead))
-	w.every(time.Second, n.whileUp(n.publish))
+	w.every(health.PartnerBeat, n.whileUp(n.hearPartners))
 	w.every(time.Second, n.whileUp(n.fetchDeeds))
 	return n
 }
@@ -83,10 +84,10 @@ func (n *nation) start() {
 	n.ledger = n.load(n.disk)
 	n.mirror = mirror.New(n.charter, n.mirrorDisk, func(write func(store.Store)) { write(n.mirrorDisk) })
 	n.down, n.proposals, n.atNextWork = false, nil, nil
-	n.suits, n.lacked = map[uint64]*suit{}, map[ledger.Lack]bool{}
+	n.lacked = map[ledger.Lack]bool{}
 	n.lines = n.newLines()
 	n.fetched = map[feed]fetch{}
-	n.resetBorrowing()
+	n.startReplicas()
 }
 
 func (n *nation) archive() ledger.Archive { return ledger.Archive{Reader: n.disk} }
@@ -125,7 +126,20 @@ func (n *nation) commit() {
 			p.then(outcome.Results[i])
 		}
 	}
-	n.plead()
+	for _, released := range outcome.Released {
+		for _, answer := range n.released[released.Turn] {
+			answer(released.Result)
+		}
+		delete(n.released, released.Turn)
+	}
+	for _, r := range n.replicas {
+		if control.Concerns(outcome) {
+			r.step(control.Applied{Outcome: outcome})
+		}
+	}
+	if n.ledger.Waitlist().Len() > 0 && n.chance(n.habit.elections) {
+		n.changeLeader()
+	}
 	for _, partner := range n.nations {
 		partner.follow(feed{n.index, msg.Log_AUTHORITY})
 	}
@@ -143,7 +157,6 @@ func (n *nation) apply(entry []byte) *ledger.Outcome {
 	}
 	outcome := n.ledger.Apply(n.disk, decode())
 	n.twin.Apply(n.twinDisk, decode())
-	n.borrowing.memory.Observe(outcome.Now, outcome.Demand)
 	n.witness(outcome)
 	return outcome
 }

@@ -5,68 +5,12 @@ import (
 	"crypto/ed25519"
 	"maps"
 	"slices"
-	"time"
 
 	"accord.example/boreal/internal/lab/record"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/msg"
 )
-
-const (
-	pleadAgainAfter = 2 * time.Second
-	stallsAfter     = 5 * time.Second
-)
-
-// A suit is what a leader remembers of one pending deed.
-type suit struct {
-	began, asked time.Duration
-	byWitness    map[int][]byte
-	panel        *escrow.Panel     // on which those are good
-	signature    *ledger.Signature // once it has a quorum
-}
-
-// plead brings the witnesses the pending deeds that are new, or due for another try.
-func (n *nation) plead() {
-	type signer struct {
-		mandate uint32
-		key     string
-	}
-	var signers []signer
-	due := map[signer][]ledger.Unsigned{}
-	for _, deed := range n.ledger.Unsigned() {
-		s := n.suits[deed.Number]
-		if s == nil {
-			s = &suit{began: n.now, byWitness: map[int][]byte{}, panel: n.ledger.Mandates().Panel(n.index)}
-			n.suits[deed.Number] = s
-		} else if s.signature != nil || n.now < s.asked+pleadAgainAfter {
-			continue
-		}
-		s.asked = n.now
-		by := signer{deed.Mandate, string(deed.PleaKey)}
-		if due[by] = append(due[by], deed); len(due[by]) == 1 {
-			signers = append(signers, by)
-		}
-	}
-	for _, by := range signers {
-		plea := &msg.Plea{Giver: int32(n.index), Mandate: by.mandate}
-		for _, deed := range due[by] {
-			plea.Deeds = append(plea.Deeds, deed.Body)
-		}
-		signed, life := n.accord.Sign(n.keys[by.key], plea), n.life
-		for _, index := range n.charter.Witnesses(n.index) {
-			witness := n.nations[index]
-			answer := func(signatures [][]byte) {
-				n.send(index, n.index, func() {
-					if !n.down && n.life == life {
-						n.takeCountersignatures(index, due[by], signatures)
-					}
-				}, nil)
-			}
-			n.send(n.index, index, witness.whileUp(func() { witness.countersign(signed, answer) }), nil)
-		}
-	}
-}
 
 // countersign answers a plea, once its record is committed.
 func (n *nation) countersign(plea *msg.Signed, answer func(signatures [][]byte)) {
@@ -93,47 +37,6 @@ func (n *nation) countersign(plea *msg.Signed, answer func(signatures [][]byte))
 		n.propose(&ledger.Command{Does: &ledger.Command_Witness{Witness: witness}}, func(r ledger.Result) { sign(r.Witnessed) })
 	} else {
 		sign(recorded)
-	}
-}
-
-func (n *nation) takeCountersignatures(witness int, deeds []ledger.Unsigned, signatures [][]byte) {
-	complete, panel := false, n.ledger.Mandates().Panel(n.index)
-	for i, deed := range deeds {
-		s := n.suits[deed.Number]
-		if s.signature != nil || !panel.Verifies(witness, deed.Body, signatures[i]) {
-			continue
-		}
-		if !panel.Agrees(s.panel) {
-			s.panel, s.byWitness = panel, map[int][]byte{}
-		}
-		s.byWitness[witness] = signatures[i]
-		if packed, enough := panel.Pack(s.byWitness); enough {
-			signed := n.accord.SignBody(n.keys[string(deed.Key)], new(msg.Deed), deed.Body)
-			s.signature, complete = &ledger.Signature{Deed: deed.Number, Signature: signed.Signature, Countersignatures: packed}, true
-			n.quorumAt[string(deed.Body)] = n.now
-			n.checkOneChain(signed, deed.Mandate)
-		}
-	}
-	if complete {
-		n.publish()
-	}
-}
-
-// publish offers the ledger the deeds that have a quorum, and tells it of those that have waited too long.
-func (n *nation) publish() {
-	publish := new(ledger.Publish)
-	for _, deed := range n.ledger.Unsigned() {
-		switch s := n.suits[deed.Number]; {
-		case s == nil:
-		case s.signature != nil:
-			publish.Signatures = append(publish.Signatures, s.signature)
-		case !deed.Stalled && n.now >= s.began+stallsAfter:
-			n.Tally["deeds stalled"]++
-			publish.Stalled = append(publish.Stalled, deed.Number)
-		}
-	}
-	if len(publish.Signatures)+len(publish.Stalled) > 0 {
-		n.propose(&ledger.Command{Does: &ledger.Command_Publish{Publish: publish}}, nil)
 	}
 }
 

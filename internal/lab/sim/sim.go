@@ -1,9 +1,10 @@
 // Package sim runs a small Accord in one goroutine, from one seed.
 //
-// The ledger, lending, logs, mirror, antenna planning, sealing and on-board
+// The ledger, controller, failure detector, logs, mirror, antenna planning, sealing and on-board
 // rules are the real ones, with real signatures. The clock, the network, the
 // disks and the thin layer of each process that joins them are simulated. Raft
-// is not in it: a nation is one machine whose batches commit whole or not at all.
+// is not in it: a nation is one machine whose batches commit whole or not at all. Two controllers
+// take turns to lead it, and for a while both may believe that they do.
 //
 // A run has three parts. Desks send orders while things break. Then all is
 // mended, and the Accord must come to rest: every order ended, no quota in transit
@@ -24,6 +25,7 @@ import (
 
 	"accord.example/boreal/internal/lab/record"
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -83,7 +85,8 @@ type world struct {
 	satellites []*satellite
 	habit      habit
 	ids        int
-	restored   *nation // from a backup, if any has been
+	sightings  map[string][]*ledger.Sighting // by order
+	restored   *nation                       // from a backup, if any has been
 	skewedTo   time.Duration
 	// marked has some nation restored as "boreal restore" does it, and not by a rollback that it can't notice.
 	marked      bool
@@ -107,6 +110,7 @@ func newWorld(seed uint64, story io.Writer) *world {
 	return &world{
 		Result: &Result{Seed: seed, Excused: map[int]Failure{}, Tally: map[string]int{}}, random: rand.New(rand.NewPCG(seed, 0)), story: story,
 		countersigned: map[escrow.Slot][]*escrow.Deed{}, quorumAt: map[string]time.Duration{}, creditsRead: map[string]bool{},
+		sightings: map[string][]*ledger.Sighting{},
 		agenda: btree.NewBTreeGOptions(
 			func(a, b event) bool { return a.at < b.at || a.at == b.at && a.number < b.number }, btree.Options{NoLocks: true}),
 	}

@@ -9,8 +9,8 @@ import (
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/links"
-	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // Asks have connections of their own, which may come back later than the feeds' do.
@@ -40,6 +40,31 @@ func TestALenderThatIsHeardAgainAfterACutCanBeAsked(t *testing.T) {
 	}
 }
 
+// undoAfter returns a channel that closes once the fault is over.
+func (tr trial) undoAfter(length time.Duration, fault *launch.Fault) <-chan struct{} {
+	over := make(chan struct{})
+	timer := time.AfterFunc(length, func() { _ = fault.Undo(); close(over) })
+	tr.Cleanup(func() { timer.Stop() })
+	return over
+}
+
+// grantedDespiteStall demands a grant of nation 0's. A stall of its lender's may outlast the 2 s in which a desk
+// is answered. The refusal must then name that lender, and the next attempt be granted once it is back.
+func (tr trial) grantedDespiteStall(request client.Request, resumed <-chan struct{}) {
+	tr.Helper()
+	order := tr.submit(0, request)
+	if order.Window != nil {
+		return
+	}
+	if !order.Retryable || order.Reason != "partner_unreachable" {
+		tr.Fatalf("order %s is %s %s", order.ID, order.State, order.Reason)
+	}
+	<-resumed
+	tr.awaitStatus(0, "its only witness as back", func(s client.Status) bool { return !s.TooFewWitnesses })
+	request.Attempt++
+	tr.granted(0, request)
+}
+
 // This is what a busy host does to the lending trials now and then.
 func TestALenderThatStandsStillForAMomentStillLends(t *testing.T) {
 	t.Parallel()
@@ -51,11 +76,9 @@ func TestALenderThatStandsStillForAMomentStillLends(t *testing.T) {
 			<-time.After(4 * time.Second) // so that no stall of the borrower's own, at its start, makes it patient
 			pause, err := tr.accord.Pause(tr.ctx(), launch.AllReplicas(1))
 			tr.must(err)
-			defer time.AfterFunc(1800*time.Millisecond, func() { _ = pause.Undo() }).Stop()
+			resumed := tr.undoAfter(1800*time.Millisecond, pause)
 			<-time.After(orderAfter)
-			if order := tr.submit(0, during("meanwhile", tr.hour(12), tr.shareJ()*3/2)); order.State != client.Held {
-				t.Errorf("the order is %s %s", order.State, order.Reason)
-			}
+			tr.grantedDespiteStall(during("meanwhile", tr.hour(12), tr.shareJ()*3/2), resumed)
 		})
 	}
 }
@@ -72,8 +95,7 @@ func TestALenderThatOftenStandsStillForAMomentStillLends(t *testing.T) {
 		<-time.After(worksFor)
 		pause, err := tr.accord.Pause(tr.ctx(), launch.AllReplicas(1))
 		tr.must(err)
-		defer time.AfterFunc(standsFor, func() { _ = pause.Undo() }).Stop()
-		tr.granted(0, during(fmt.Sprint("in-stall-", stall), first.Add(time.Duration(2*stall)*time.Hour), tr.shareJ()*11/10))
+		tr.grantedDespiteStall(during(fmt.Sprint("in-stall-", stall), first.Add(time.Duration(2*stall)*time.Hour), tr.shareJ()*11/10), tr.undoAfter(standsFor, pause))
 	}
 }
 
@@ -82,7 +104,7 @@ func TestAnOrderIsNotRefusedWhileItsLoanIsOnItsWay(t *testing.T) {
 	tr := start(t, launch.Config{Size: charter.Size{Nations: 2, Replicas: 1}})
 	tr.awaitPartners()
 	im, hour := tr.impersonate(1, false), tr.hour(10)
-	im.change(func() { im.taken = &wire.Taken{LastDeed: 1, AsksLeft: 50} })
+	im.change(func() { im.answer = &msg.Answer{Spare: []*msg.Spare{{LastDeed: 1}}} })
 	tr.awaitStatus(0, "the impostor is heard", func(s client.Status) bool { return s.Partners[0].Link == "direct" })
 	const deedTakes = 6 * time.Second // and so outlasts one call of the desk's too
 	defer time.AfterFunc(deedTakes, func() { im.publish(deedNotice(im.sign(deed(1, 1, 0, hour, tr.shareJ())))) }).Stop()
@@ -102,7 +124,7 @@ func TestALenderThatOnlyPromisesCannotPutOffARefusalForEver(t *testing.T) {
 	tr := start(t, launch.Config{Size: charter.Size{Nations: 2, Replicas: 1}})
 	tr.awaitPartners()
 	im := tr.impersonate(1, false)
-	im.change(func() { im.taken = &wire.Taken{LastDeed: 1 << 60, AsksLeft: 50} })
+	im.change(func() { im.answer = &msg.Answer{Spare: []*msg.Spare{{LastDeed: 1 << 60}}} })
 	tr.awaitStatus(0, "the impostor is heard", func(s client.Status) bool { return s.Partners[0].Link == "direct" })
 	order, err := tr.desks[0].Submit(tr.within(2*patience), during("in-vain", tr.hour(10), tr.shareJ()*3/2))
 	tr.must(unless(order.State == client.Refused, err, "the order is %s", order.State))

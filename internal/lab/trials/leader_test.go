@@ -110,7 +110,7 @@ func TestALeaderThatReachesNoStationSendsThroughItsSiblings(t *testing.T) {
 }
 
 // Only the leader takes in partners' deeds and votes.
-func TestALeaderThatReachesNoPartnerMakesWay(t *testing.T) {
+func TestALeaderThatReachesNoPartnerHearsAndBorrowsThroughItsSiblings(t *testing.T) {
 	tr, leadAstray := startAstray(t, launch.Config{Size: charter.Size{Nations: 2}})
 	leadAstray(func(c *charter.Charter) {
 		for replica := range c.Nations[1].Replicas {
@@ -122,7 +122,7 @@ func TestALeaderThatReachesNoPartnerMakesWay(t *testing.T) {
 	tr.give(1, gift)
 	tr.awaitHeld(0, 0, gift.Hour, plus(had, 1, gift))
 
-	// It follows now, and must not take its own lost link for its nation's.
+	// It must not take its own lost link for its nation's.
 	request := during("borrowed", tr.hour(10), tr.shareJ()*3/2)
 	for _, replica := range []int{1, 2} {
 		tr.await(func(ctx context.Context) error {
@@ -130,10 +130,7 @@ func TestALeaderThatReachesNoPartnerMakesWay(t *testing.T) {
 			return unless(err == nil && status.Partners[0].Link == "direct" && status.Partners[0].AgeMs >= 0, err, "replica %d does not hear the lender", replica)
 		})
 	}
-	if order, err := tr.replica(0, 0).Submit(tr.ctx(), request); !noAnswer(err) {
-		t.Fatalf("the replica that is astray says that the order is %s %s, %v", order.State, order.Reason, err)
-	}
-	tr.granted(0, request)
+	tr.grantedAt(0, request)
 }
 
 // Its siblings hear the partner, so the nation is connected.

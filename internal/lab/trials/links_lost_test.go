@@ -10,7 +10,6 @@ import (
 
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/lab/launch"
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/world/charter"
 )
@@ -35,27 +34,29 @@ func startLeaderWithItsLenderLost(t *testing.T) trial {
 	return tr
 }
 
+// grantedAt demands a grant from one replica of nation 0's, which may not leave that to a sibling.
+func (tr trial) grantedAt(replica int, request client.Request) {
+	tr.Helper()
+	tr.await(func(ctx context.Context) error {
+		order, err := tr.replica(0, replica).Submit(ctx, request)
+		if err == nil && order.Window == nil {
+			tr.Fatalf("the order is %s %s", order.State, order.Reason)
+		}
+		return err
+	})
+}
+
 func TestALeaderRefusesNoOrderThatASiblingCouldBorrowFor(t *testing.T) {
 	long(t)
 	tr := startLeaderWithItsLenderLost(t)
 	request := during("borrowed", tr.hour(10), tr.shareJ()*5/4)
-	tr.await(func(ctx context.Context) error { // for its first seconds, the lender is in doubt
-		order, err := tr.replica(0, 0).Submit(ctx, request)
-		if err == nil {
-			tr.Fatalf("the replica that is astray says that the order is %s %s", order.State, order.Reason)
-		}
-		return unless(strings.Contains(err.Error(), "does reach"), nil, "%v", err)
-	})
-	tr.granted(0, request)
+	tr.grantedAt(0, request)
 	tr.denied(0, during("too-much", tr.hour(12), tr.shareJ()*3), client.Refused, "no_energy")
 }
 
-// Only the leader borrows for the queue. An election would hide the bug.
+// Only the leader borrows for the queue.
 func TestAQueuedOrderGetsALoanThatASiblingCouldAskFor(t *testing.T) {
 	long(t)
-	if knownbug.Racy(t, 248, `still queued, though`) {
-		return
-	}
 	tr := startLeaderWithItsLenderLost(t)
 	request := during("queued", tr.hour(10), tr.shareJ()*5/4)
 	request.IfShort = client.Queue
@@ -100,17 +101,10 @@ func TestAnOrderIsNotRefusedThoughEachReplicaHasLostAnotherLender(t *testing.T) 
 	long(t)
 	tr, leader := startEachWithALenderLost(t, 1)
 	request := during("borrowed", tr.hour(10), tr.shareJ()*5/4)
-	tr.await(func(ctx context.Context) error { // for its first seconds, the lender is in doubt
-		order, err := tr.replica(0, leader).Submit(ctx, request)
-		if err == nil && order.Window == nil {
-			tr.Fatalf("the order is %s %s, though two replicas reach its lender", order.State, order.Reason)
-		}
-		return unless(err == nil || strings.Contains(err.Error(), "does reach"), nil, "%v", err)
-	})
-	tr.granted(0, request)
+	tr.grantedAt(leader, request)
 }
 
-// The lender is at its floor, which no mirror shows. So each replica takes it that another could borrow.
+// The lender is at its floor, which no mirror shows.
 func TestAnOrderThatNobodyLendsForIsRefusedThoughEachReplicaHasLostAnotherLender(t *testing.T) {
 	long(t)
 	const satellites = 4

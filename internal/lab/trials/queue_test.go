@@ -37,7 +37,7 @@ func TestAQueuedOrderIsBorrowedForBehindOthersThatNobodyCanHelp(t *testing.T) {
 	}
 	r := during("a", hour, tr.shareJ()+1000)
 	r.IfShort = client.Queue
-	tr.denied(0, r, client.Queued, "no_energy")
+	tr.denied(0, r, client.Queued, "partner_unreachable")
 	// By then the forecast has forgotten it, so nothing is borrowed ahead of need.
 	tr.must(tr.accord.Clock().SleepUntil(tr.within(time.Minute), tr.now().Add(time.Hour).Unix()))
 	heal()

@@ -47,6 +47,7 @@ func TestAPartnerThatWithholdsItsLogStopsNoTransferBetweenOthers(t *testing.T) {
 	server := endpoint.NewServer()
 	stale := &impostor{charter: im.charter, nation: liar, key: im.key, logs: im.logs.Clone()}
 	wire.RegisterPartnerServer(server, withholder{im, 1, stale})
+	tr.echo(im, endpoint, server)
 	go server.Serve(listener)
 	defer server.Stop()
 	heal()

@@ -84,7 +84,7 @@ func TestAmongThreeNationsOneThatIsAwayStopsTransfersButCostsNoQuota(t *testing.
 	heal := tr.fault(tr.accord.Cut([]int{bystander}, links.Reset))
 	tr.awaitStatus(giver, "too few witnesses", func(s client.Status) bool { return s.TooFewWitnesses })
 
-	tr.denied(receiver, during("short", hour, tr.shareJ()*3/2), client.Refused, "no_energy")
+	tr.denied(receiver, during("short", hour, tr.shareJ()*3/2), client.Refused, "partner_unreachable")
 	if deeds := tr.deeds(giver, hour); len(deeds) > 0 {
 		t.Errorf("the lender has debited %+v", deeds)
 	}

@@ -111,3 +111,11 @@ func (p *Peers) Leader(nation int) grpc.ClientConnInterface { return p.nations[n
 func (p *Peers) Gauged(nation int) (grpc.ClientConnInterface, *wire.Inflow) {
 	return p.nations[nation], &p.nations[nation].inflow
 }
+
+// Replicas returns the direct connections to a partner's replicas, for calls that need no leader.
+func (p *Peers) Replicas(nation int) (conns []*grpc.ClientConn) {
+	for _, l := range p.nations[nation].direct {
+		conns = append(conns, l.conn)
+	}
+	return conns
+}

@@ -39,14 +39,3 @@ func Excess(a, b charter.Budget) charter.Budget { return NotNegative(Minus(a, b)
 func Scale(b charter.Budget, times, over int64) charter.Budget {
 	return charter.Budget{EnergyJ: b.EnergyJ * times / over, StorageMB: b.StorageMB * times / over}
 }
-
-// Smallest is Least, but passes over an amount that isn't positive.
-func Smallest(a, b charter.Budget) charter.Budget {
-	smallest := func(x, y int64) int64 {
-		if x <= 0 || y <= 0 {
-			return max(x, y, 0)
-		}
-		return min(x, y)
-	}
-	return charter.Budget{EnergyJ: smallest(a.EnergyJ, b.EnergyJ), StorageMB: smallest(a.StorageMB, b.StorageMB)}
-}

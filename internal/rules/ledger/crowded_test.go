@@ -37,7 +37,7 @@ func TestAFullContactKeepsNoOrderFromBorrowingElsewhereInItsRange(t *testing.T) 
 			}
 			r := &ledger.Request{NotBefore: w.start + c.from, NotAfter: w.start + c.to, DurationS: 1, EnergyJ: w.charter.Share(0, 0).EnergyJ + 10}
 			asked := false
-			for _, d := range l.Shortfalls(r, nil) {
+			for _, d := range l.Place(r, nil).Shortfalls(r) {
 				if d.Range.Clip(stretch).Len() > 0 {
 					t.Errorf("it would borrow for %s to %s", w.clock(d.Range.Start), w.clock(d.Range.End))
 				}
@@ -91,7 +91,7 @@ func TestAGiftThatCannotBeProvedKeepsNoOrderFromBorrowingBeforeIt(t *testing.T) 
 	w.must(w.give(heavy.Nation, &ledger.Give{Hour: hour, Time: []*msg.Span{{Start: heavy.Start, End: heavy.Start + 1}}}).Err)
 	w.must(w.hear(0, heavy.Nation, false))
 	r := &ledger.Request{NotBefore: light.End - 1, NotAfter: heavy.Start + 1, DurationS: 1}
-	shortfalls := w.nations[0].Shortfalls(r, nil)
+	shortfalls := w.nations[0].Place(r, nil).Shortfalls(r)
 	w.must(w.give(light.Nation, &ledger.Give{Hour: hour, Time: []*msg.Span{{Start: light.End - 1, End: light.End}}}).Err)
 	w.must(w.hear(0, light.Nation, false))
 	if o := w.order(0, r); o.Start != r.NotBefore {

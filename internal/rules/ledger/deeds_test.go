@@ -1,9 +1,11 @@
 package ledger_test
 
 import (
+	"slices"
 	"testing"
 
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/lending"
 	"accord.example/boreal/internal/rules/mirror"
@@ -121,10 +123,14 @@ type noClaims struct{}
 func (noClaims) Used(int, int, int64) mirror.Use     { return mirror.Use{} }
 func (noClaims) Claimed(int, int, int64) escrow.Runs { return nil }
 
+func (w *world) allUp() []health.Partner {
+	return slices.Repeat([]health.Partner{{State: health.Up, Mirror: health.Up}}, len(w.nations))
+}
+
 // returnLoans does what a leader does by itself every five seconds.
 func (w *world) returnLoans(n int) {
 	view := lending.View{
-		Ledger: w.nations[n].Ledger, Mirror: noClaims{}, Memory: lending.NewMemory(w.charter), Reachable: func(int) bool { return true },
+		Ledger: w.nations[n].Ledger, Mirror: noClaims{}, Memory: lending.NewMemory(w.charter), Partners: w.allUp(),
 	}
 	for _, slot := range w.nations[n].Book().Loans() {
 		for _, gift := range view.Returns(slot) {
@@ -245,7 +251,7 @@ func TestALoanThatWasLentOnIsNotToppedUpFromTheCharterShare(t *testing.T) {
 	}
 	w.must(w.give(2, &ledger.Give{Receiver: 0, Hour: hour, StorageMb: 1}).Err)
 	w.spreadNews()
-	view := lending.View{Ledger: w.nations[0].Ledger, Mirror: noClaims{}, Memory: lending.NewMemory(w.charter), Reachable: func(int) bool { return true }}
+	view := lending.View{Ledger: w.nations[0].Ledger, Mirror: noClaims{}, Memory: lending.NewMemory(w.charter), Partners: w.allUp()}
 	for _, gift := range view.TopUps(0) {
 		w.must(w.give(0, gift).Err)
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"accord.example/boreal/internal/platform/store"
@@ -165,11 +166,23 @@ func TestNoRunOfPartLoansLeavesANationLessThanItsFloor(t *testing.T) {
 		for kind, perS := range map[charter.Kind]charter.Budget{charter.Imaging: {EnergyJ: 200, StorageMB: 100}, charter.Relay: {EnergyJ: 50, StorageMB: 5}} {
 			random, f := rand.New(rand.NewPCG(seed, 0)), newLender(t, 8)
 			for range 150 {
-				g := &ledger.Give{InPart: true, SmallestJ: 1, SmallestMb: 1, EnergyJ: random.Int64N(20000), StorageMb: random.Int64N(5000)}
+				g := &ledger.Give{EnergyJ: random.Int64N(20000), StorageMb: random.Int64N(5000)}
 				for start := f.hour.Start + random.Int64N(hourS); start < f.hour.End; start += 1 + random.Int64N(200) {
 					g.Time = append(g.Time, &msg.Span{Start: start, End: min(f.hour.End, start+1+random.Int64N(30))})
 				}
-				_ = f.lend(random.IntN(len(f.Charter().Satellites)), g)
+				satellite := random.IntN(len(f.Charter().Satellites))
+				if room, binds := errors.AsType[*ledger.Headroom](f.lend(satellite, g)); binds {
+					part, time := &ledger.Give{EnergyJ: min(g.EnergyJ, room.Budget.EnergyJ), StorageMb: min(g.StorageMb, room.Budget.StorageMB)}, escrow.Runs{}
+					for _, span := range g.Time {
+						more := slices.Clone(time)
+						if more.Add(escrow.Run{Start: span.Start, End: span.End}); room.Allows(more) {
+							part.Time, time = append(part.Time, span), more
+						}
+					}
+					if err := f.lend(satellite, part); errors.Is(err, ledger.ErrFloor) {
+						t.Fatalf("seed %d: a loan within the headroom was refused", seed)
+					}
+				}
 			}
 			durationS := map[charter.Kind]int64{charter.Imaging: 2, charter.Relay: 10}[kind] + int64(seed)
 			if left, all := f.room(kind, durationS, perS), newLender(t, 8).room(kind, durationS, perS); all == 0 || left < all/2 {

@@ -42,7 +42,8 @@ const (
 	sequencePrefix       = 'n' // giver, mandate: the number of its last deed
 	livePrefix           = 'o' // serial: Order, while it is queued or uses quota
 	termsPrefix          = 'p' // nation: Terms
-	waitingPrefix        = 'q' // an order that waits for the leader's decision
+	waitingPrefix        = 'q' // turn: Waiting
+	lastTurnPrefix       = 'O' // the last turn that an order has had
 	nearMissPrefix       = 'A' // motion: a Certificate with too few votes, until a renewal has voided them
 	rosterPrefix         = 'Y' // nation: its newest roster
 	copyPrefix           = 'C' // nothing: CopyProgress
@@ -94,7 +95,7 @@ func damaged(why error) { panic(fmt.Errorf("%w: in the ledger: %w", store.ErrDam
 // can fetch them ahead. That changes no decision.
 func (b *Batch) AppendReads(keys [][]byte) [][]byte {
 	for _, c := range b.Commands {
-		if r := c.GetSubmit().GetRequest(); r != nil {
+		if r := c.GetAdmit().GetRequest(); r != nil {
 			keys = append(keys, nameKey(idPrefix, r.Id))
 		}
 		for _, receipt := range c.GetDownlink().GetReport().GetReceipts() {

@@ -181,6 +181,9 @@ type Command struct {
 	//	*Command_Witness
 	//	*Command_Fetched
 	//	*Command_Asked
+	//	*Command_Admit
+	//	*Command_Decide
+	//	*Command_Restate
 	Does          isCommand_Does `protobuf_oneof:"does"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -455,6 +458,33 @@ func (x *Command) GetAsked() *Asked {
 	return nil
 }
 
+func (x *Command) GetAdmit() *Admit {
+	if x != nil {
+		if x, ok := x.Does.(*Command_Admit); ok {
+			return x.Admit
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetDecide() *Decide {
+	if x != nil {
+		if x, ok := x.Does.(*Command_Decide); ok {
+			return x.Decide
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRestate() *Restate {
+	if x != nil {
+		if x, ok := x.Does.(*Command_Restate); ok {
+			return x.Restate
+		}
+	}
+	return nil
+}
+
 type isCommand_Does interface {
 	isCommand_Does()
 }
@@ -561,6 +591,18 @@ type Command_Asked struct {
 	Asked *Asked `protobuf:"bytes,21,opt,name=asked,proto3,oneof"`
 }
 
+type Command_Admit struct {
+	Admit *Admit `protobuf:"bytes,310,opt,name=admit,proto3,oneof"`
+}
+
+type Command_Decide struct {
+	Decide *Decide `protobuf:"bytes,311,opt,name=decide,proto3,oneof"`
+}
+
+type Command_Restate struct {
+	Restate *Restate `protobuf:"bytes,312,opt,name=restate,proto3,oneof"`
+}
+
 func (*Command_Submit) isCommand_Does() {}
 
 func (*Command_Cancel) isCommand_Does() {}
@@ -610,6 +652,12 @@ func (*Command_Witness) isCommand_Does() {}
 func (*Command_Fetched) isCommand_Does() {}
 
 func (*Command_Asked) isCommand_Does() {}
+
+func (*Command_Admit) isCommand_Does() {}
+
+func (*Command_Decide) isCommand_Does() {}
+
+func (*Command_Restate) isCommand_Does() {}
 
 // A Say is the heads of the nation's logs that a partner's replica held when it first called after a change of voice.
 type Say struct {
@@ -1069,7 +1117,7 @@ var File_internal_rules_ledger_ledger_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a#internal/rules/ledger/hearing.proto\x1a internal/rules/ledger/life.proto\x1a!internal/rules/ledger/order.proto\x1a$internal/rules/ledger/transfer.proto\x1a#internal/rules/ledger/upgrade.proto\x1a\"internal/world/msg/authority.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"\xde\x02\n" +
+	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a#internal/rules/ledger/hearing.proto\x1a internal/rules/ledger/life.proto\x1a!internal/rules/ledger/order.proto\x1a$internal/rules/ledger/transfer.proto\x1a#internal/rules/ledger/waiting.proto\x1a#internal/rules/ledger/upgrade.proto\x1a\"internal/world/msg/authority.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"\xde\x02\n" +
 	"\x05Batch\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x122\n" +
 	"\bcommands\x18\x02 \x03(\v2\x16.boreal.ledger.CommandR\bcommands\x12\x17\n" +
@@ -1081,7 +1129,8 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\x03era\x18( \x01(\x04R\x03era\x12!\n" +
 	"\fcounted_from\x18) \x01(\x03R\vcountedFrom\x12\x14\n" +
 	"\x05alone\x18* \x01(\bR\x05alone\x12\x18\n" +
-	"\afresh_s\x18\xf4\x01 \x01(\x03R\x06freshS\"\xd7\t\n" +
+	"\afresh_s\x18\xf4\x01 \x01(\x03R\x06freshS\"\xed\n" +
+	"\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12/\n" +
 	"\x06submit\x18\x02 \x01(\v2\x15.boreal.ledger.SubmitH\x00R\x06submit\x12\x18\n" +
@@ -1109,7 +1158,10 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\aresight\x18\x14 \x01(\v2\x16.boreal.ledger.ResightH\x00R\aresight\x122\n" +
 	"\awitness\x18, \x01(\v2\x16.boreal.ledger.WitnessH\x00R\awitness\x122\n" +
 	"\afetched\x18- \x01(\v2\x16.boreal.ledger.FetchedH\x00R\afetched\x12,\n" +
-	"\x05asked\x18\x15 \x01(\v2\x14.boreal.ledger.AskedH\x00R\x05askedB\x06\n" +
+	"\x05asked\x18\x15 \x01(\v2\x14.boreal.ledger.AskedH\x00R\x05asked\x12-\n" +
+	"\x05admit\x18\xb6\x02 \x01(\v2\x14.boreal.ledger.AdmitH\x00R\x05admit\x120\n" +
+	"\x06decide\x18\xb7\x02 \x01(\v2\x15.boreal.ledger.DecideH\x00R\x06decide\x123\n" +
+	"\arestate\x18\xb8\x02 \x01(\v2\x16.boreal.ledger.RestateH\x00R\arestateB\x06\n" +
 	"\x04doesJ\x04\b\x0f\x10\x10\"]\n" +
 	"\x03Say\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x18\n" +
@@ -1187,11 +1239,14 @@ var file_internal_rules_ledger_ledger_proto_goTypes = []any{
 	(*Witness)(nil),         // 21: boreal.ledger.Witness
 	(*Fetched)(nil),         // 22: boreal.ledger.Fetched
 	(*Asked)(nil),           // 23: boreal.ledger.Asked
-	(*PassOutcome)(nil),     // 24: boreal.ledger.PassOutcome
-	(*CopyProgress)(nil),    // 25: boreal.ledger.CopyProgress
-	(*msg.Report)(nil),      // 26: boreal.Report
-	(*Pass)(nil),            // 27: boreal.ledger.Pass
-	(*msg.Chunk)(nil),       // 28: boreal.Chunk
+	(*Admit)(nil),           // 24: boreal.ledger.Admit
+	(*Decide)(nil),          // 25: boreal.ledger.Decide
+	(*Restate)(nil),         // 26: boreal.ledger.Restate
+	(*PassOutcome)(nil),     // 27: boreal.ledger.PassOutcome
+	(*CopyProgress)(nil),    // 28: boreal.ledger.CopyProgress
+	(*msg.Report)(nil),      // 29: boreal.Report
+	(*Pass)(nil),            // 30: boreal.ledger.Pass
+	(*msg.Chunk)(nil),       // 31: boreal.Chunk
 }
 var file_internal_rules_ledger_ledger_proto_depIdxs = []int32{
 	1,  // 0: boreal.ledger.Batch.commands:type_name -> boreal.ledger.Command
@@ -1220,18 +1275,21 @@ var file_internal_rules_ledger_ledger_proto_depIdxs = []int32{
 	21, // 23: boreal.ledger.Command.witness:type_name -> boreal.ledger.Witness
 	22, // 24: boreal.ledger.Command.fetched:type_name -> boreal.ledger.Fetched
 	23, // 25: boreal.ledger.Command.asked:type_name -> boreal.ledger.Asked
-	14, // 26: boreal.ledger.Say.heads:type_name -> boreal.Signed
-	5,  // 27: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
-	24, // 28: boreal.ledger.Tick.passes:type_name -> boreal.ledger.PassOutcome
-	25, // 29: boreal.ledger.Tick.copy:type_name -> boreal.ledger.CopyProgress
-	26, // 30: boreal.ledger.Downlink.report:type_name -> boreal.Report
-	27, // 31: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
-	28, // 32: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	24, // 26: boreal.ledger.Command.admit:type_name -> boreal.ledger.Admit
+	25, // 27: boreal.ledger.Command.decide:type_name -> boreal.ledger.Decide
+	26, // 28: boreal.ledger.Command.restate:type_name -> boreal.ledger.Restate
+	14, // 29: boreal.ledger.Say.heads:type_name -> boreal.Signed
+	5,  // 30: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
+	27, // 31: boreal.ledger.Tick.passes:type_name -> boreal.ledger.PassOutcome
+	28, // 32: boreal.ledger.Tick.copy:type_name -> boreal.ledger.CopyProgress
+	29, // 33: boreal.ledger.Downlink.report:type_name -> boreal.Report
+	30, // 34: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
+	31, // 35: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_ledger_proto_init() }
@@ -1244,6 +1302,7 @@ func file_internal_rules_ledger_ledger_proto_init() {
 	file_internal_rules_ledger_life_proto_init()
 	file_internal_rules_ledger_order_proto_init()
 	file_internal_rules_ledger_transfer_proto_init()
+	file_internal_rules_ledger_waiting_proto_init()
 	file_internal_rules_ledger_upgrade_proto_init()
 	file_internal_rules_ledger_ledger_proto_msgTypes[1].OneofWrappers = []any{
 		(*Command_Submit)(nil),
@@ -1271,6 +1330,9 @@ func file_internal_rules_ledger_ledger_proto_init() {
 		(*Command_Witness)(nil),
 		(*Command_Fetched)(nil),
 		(*Command_Asked)(nil),
+		(*Command_Admit)(nil),
+		(*Command_Decide)(nil),
+		(*Command_Restate)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

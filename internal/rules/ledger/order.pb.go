@@ -272,26 +272,12 @@ func (x *Request) GetOnSatellite() bool {
 	return false
 }
 
+// Submit answers an order at once, on what the nation holds. It is for driving a ledger that has no leader. Desks send an Admit.
 type Submit struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Request *Request               `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
 	// When imagers see the target. The proposer works these out, since floating point may differ between replicas.
-	Sightings []*Sighting `protobuf:"bytes,2,rep,name=sightings,proto3" json:"sightings,omitempty"`
-	// If quota is short, save nothing: the proposer will try again.
-	Patient bool `protobuf:"varint,3,opt,name=patient,proto3" json:"patient,omitempty"`
-	Again   bool `protobuf:"varint,4,opt,name=again,proto3" json:"again,omitempty"` // this is such a second try, and no new demand
-	// The target may have better sightings than these. Unless it is granted, save
-	// nothing and count no demand: the proposer will look further.
-	Partial bool `protobuf:"varint,5,opt,name=partial,proto3" json:"partial,omitempty"`
-	// It comes after the batch's earlier orders. If one of those was short, and so
-	// is still to be decided, save nothing.
-	InTurn bool `protobuf:"varint,6,opt,name=in_turn,json=inTurn,proto3" json:"in_turn,omitempty"`
-	// Other sightings may have room on the nation's own quota, so it is short if these need a partner's.
-	OwnQuota bool `protobuf:"varint,19,opt,name=own_quota,json=ownQuota,proto3" json:"own_quota,omitempty"`
-	// Other sightings may come after more contacts, so it is short if one partner's stations could spoil these.
-	Assured bool `protobuf:"varint,53,opt,name=assured,proto3" json:"assured,omitempty"`
-	// The proposer looked while stations were in doubt or timetables being planned, so there may be room. Unless it is granted, save nothing.
-	Unsure        bool `protobuf:"varint,54,opt,name=unsure,proto3" json:"unsure,omitempty"`
+	Sightings     []*Sighting `protobuf:"bytes,2,rep,name=sightings,proto3" json:"sightings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -338,55 +324,6 @@ func (x *Submit) GetSightings() []*Sighting {
 		return x.Sightings
 	}
 	return nil
-}
-
-func (x *Submit) GetPatient() bool {
-	if x != nil {
-		return x.Patient
-	}
-	return false
-}
-
-func (x *Submit) GetAgain() bool {
-	if x != nil {
-		return x.Again
-	}
-	return false
-}
-
-func (x *Submit) GetPartial() bool {
-	if x != nil {
-		return x.Partial
-	}
-	return false
-}
-
-func (x *Submit) GetInTurn() bool {
-	if x != nil {
-		return x.InTurn
-	}
-	return false
-}
-
-func (x *Submit) GetOwnQuota() bool {
-	if x != nil {
-		return x.OwnQuota
-	}
-	return false
-}
-
-func (x *Submit) GetAssured() bool {
-	if x != nil {
-		return x.Assured
-	}
-	return false
-}
-
-func (x *Submit) GetUnsure() bool {
-	if x != nil {
-		return x.Unsure
-	}
-	return false
 }
 
 // Resight replaces the sightings of an order for a place, if it is still queued.
@@ -1095,17 +1032,10 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\vAcknowledge\x12\f\n" +
 	"\bUNSTATED\x10\x00\x12\a\n" +
 	"\x03NOW\x10\x01\x12\v\n" +
-	"\aIN_TURN\x10\x02\"\xa3\x02\n" +
+	"\aIN_TURN\x10\x02\"\x89\x01\n" +
 	"\x06Submit\x120\n" +
 	"\arequest\x18\x01 \x01(\v2\x16.boreal.ledger.RequestR\arequest\x125\n" +
-	"\tsightings\x18\x02 \x03(\v2\x17.boreal.ledger.SightingR\tsightings\x12\x18\n" +
-	"\apatient\x18\x03 \x01(\bR\apatient\x12\x14\n" +
-	"\x05again\x18\x04 \x01(\bR\x05again\x12\x18\n" +
-	"\apartial\x18\x05 \x01(\bR\apartial\x12\x17\n" +
-	"\ain_turn\x18\x06 \x01(\bR\x06inTurn\x12\x1b\n" +
-	"\town_quota\x18\x13 \x01(\bR\bownQuota\x12\x18\n" +
-	"\aassured\x185 \x01(\bR\aassured\x12\x16\n" +
-	"\x06unsure\x186 \x01(\bR\x06unsure\"X\n" +
+	"\tsightings\x18\x02 \x03(\v2\x17.boreal.ledger.SightingR\tsightingsJ\x04\b\x03\x10\aJ\x04\b\x13\x10\x14J\x04\b5\x106J\x04\b6\x107\"X\n" +
 	"\aResight\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x125\n" +
 	"\tsightings\x18\x02 \x03(\v2\x17.boreal.ledger.SightingR\tsightings\"P\n" +

@@ -64,15 +64,18 @@ func TestAnOrderForAPlaceTakesAGiftOnlyWhenNoOtherSightingIsLeft(t *testing.T) {
 	hour := w.start/hourS + 1
 	gift, own := w.nations[2].Free(0, hour).Time[1], w.nations[0].Free(0, hour+1).Time[1]
 	w.falseLoan(&ledger.Give{Hour: hour, Time: []*msg.Span{{Start: gift.Start, End: gift.End}}}, 0)
-	submit := func(id string, ownQuota bool, seen ...escrow.Run) ledger.Result {
+	submit := func(id string, mayHaveMore bool, seen ...escrow.Run) ledger.Result {
 		request := &ledger.Request{Id: id, Target: new(msg.Point), DurationS: 1, Acknowledge: ledger.Request_IN_TURN}
-		s := &ledger.Submit{Request: request, Partial: true, OwnQuota: ownQuota}
+		a := &ledger.Admit{Request: request}
 		for _, run := range seen {
-			s.Sightings = append(s.Sightings, &ledger.Sighting{Start: run.Start, End: run.End})
+			a.Sightings = append(a.Sightings, &ledger.Sighting{Start: run.Start, End: run.End})
 		}
-		return w.do(0, &ledger.Command{Does: &ledger.Command_Submit{Submit: s}})
+		for mayHaveMore && len(a.Sightings) < ledger.FewSightings {
+			a.Sightings = append(a.Sightings, a.Sightings[0])
+		}
+		return w.do(0, &ledger.Command{Does: &ledger.Command_Admit{Admit: a}})
 	}
-	if result := submit("more to come", true, gift); !result.Short {
+	if result := submit("more to come", true, gift); result.Waits == 0 {
 		t.Errorf("with sightings still to be looked at, it got %v", result)
 	}
 	if o := submit("both", false, gift, own).Order; o.GetStart() != own.Start {

@@ -193,12 +193,10 @@ func (o *Order) lacksQuota() bool {
 	return Placement{Reason: o.Reason}.Short() || o.Reason == msg.Reason_PARTNER_UNREACHABLE || o.Reason == msg.Reason_WITNESSES_UNREACHABLE
 }
 
-// Queued yields the serials and Shortfalls of the queued orders from a serial on, oldest first.
-func (l *Ledger) Queued(from uint64) iter.Seq2[uint64, []Demand] {
-	return func(yield func(uint64, []Demand) bool) {
-		l.queue.Ascend(from, func(serial uint64, o *Order) bool {
-			return yield(serial, l.Shortfalls(l.Awaiting(o), o.Sightings))
-		})
+// Queued yields the queued orders from a serial on, oldest first. Each is replaced and never changed, so the caller may keep it.
+func (l *Ledger) Queued(from uint64) iter.Seq[*Order] {
+	return func(yield func(*Order) bool) {
+		l.queue.Ascend(from, func(_ uint64, o *Order) bool { return yield(o) })
 	}
 }
 
@@ -206,16 +204,4 @@ func (l *Ledger) Queued(from uint64) iter.Seq2[uint64, []Demand] {
 func (l *Ledger) IsQueued(serial uint64) bool {
 	_, queued := l.queue.Get(serial)
 	return queued
-}
-
-// NextQueuedForAPlace returns the first queued order with a target after a serial, or nil. It is
-// replaced and never changed, so the caller may keep it.
-func (l *Ledger) NextQueuedForAPlace(after uint64) (next *Order) {
-	l.queue.Ascend(after+1, func(_ uint64, o *Order) bool {
-		if o.Request.Target != nil {
-			next = o
-		}
-		return next == nil
-	})
-	return next
 }

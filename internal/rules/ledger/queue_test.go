@@ -16,11 +16,14 @@ func TestAnOrderForAPlaceGoesByItsNewestSightings(t *testing.T) {
 	in := func(hours int64) []*ledger.Sighting {
 		return []*ledger.Sighting{{Start: w.start + hours*hourS, End: w.start + (hours+1)*hourS}}
 	}
-	submit := func(id string, hours int64, partial bool) ledger.Result {
+	submit := func(id string, hours int64, mayWait bool) ledger.Result {
 		r := &ledger.Request{
 			Id: id, Target: &msg.Point{LatDeg: 70}, DurationS: 1, EnergyJ: w.charter.Share(0, 0).EnergyJ, Queue: true, Acknowledge: ledger.Request_IN_TURN,
 		}
-		return w.do(0, &ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: r, Sightings: in(hours), Partial: partial}}})
+		if mayWait {
+			return w.do(0, &ledger.Command{Does: &ledger.Command_Admit{Admit: &ledger.Admit{Request: r, Sightings: in(hours)}}})
+		}
+		return w.do(0, &ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: r, Sightings: in(hours)}}})
 	}
 	resight := func(o *ledger.Order, hours int64) {
 		w.do(0, &ledger.Command{Does: &ledger.Command_Resight{Resight: &ledger.Resight{Serial: o.Serial, Sightings: in(hours)}}})
@@ -38,11 +41,13 @@ func TestAnOrderForAPlaceGoesByItsNewestSightings(t *testing.T) {
 	submit("three", 3, true)
 	submit("four", 4, true)
 	expect("four", msg.State_HELD, 4)
-	if !submit("a", 3, true).Short {
-		t.Error("a partial try was saved without a window")
+	turn := submit("a", 3, true).Waits
+	if turn == 0 {
+		t.Error("it was saved without a window, and without a search")
 	}
 	expect("a", msg.State_STATE_UNKNOWN, 0)
 
+	w.do(0, &ledger.Command{Does: &ledger.Command_Decide{Decide: &ledger.Decide{Turn: turn, Sightings: in(3)}}})
 	a, b := submit("a", 3, false).Order, submit("b", 4, false).Order
 	resight(a, 4)
 	cancel("three")
@@ -99,13 +104,20 @@ func TestReplicasAgreeOnOrdersForPlaces(t *testing.T) {
 					sightings = append(sightings, &ledger.Sighting{Satellite: int32(upTo(satellites-1, "satellite")), Start: start, End: start + hourS})
 				}
 				command := new(ledger.Command)
-				switch upTo(3, "kind") {
+				switch upTo(5, "kind") {
+				case 4, 5:
+					decide := &ledger.Decide{Sightings: sightings}
+					for waiting := range w.nations[0].Waitlist().From(uint64(upTo(1, "any") * upTo(ids, "turn"))) {
+						decide.Turn = waiting.Turn
+						break
+					}
+					command.Does = &ledger.Command_Decide{Decide: decide}
 				case 0, 1:
 					ids++
 					r := &ledger.Request{
 						Id: fmt.Sprint(ids), Target: &msg.Point{}, DurationS: 1, EnergyJ: c.Share(0, 0).EnergyJ, Queue: true, Acknowledge: ledger.Request_IN_TURN,
 					}
-					command.Does = &ledger.Command_Submit{Submit: &ledger.Submit{Request: r, Sightings: sightings, Partial: upTo(3, "partial") == 3, InTurn: true}}
+					command.Does = &ledger.Command_Admit{Admit: &ledger.Admit{Request: r, Sightings: sightings, Follows: true}}
 				case 2:
 					command.Does = &ledger.Command_Resight{Resight: &ledger.Resight{Serial: uint64(upTo(ids, "serial")), Sightings: sightings}}
 				case 3:
@@ -118,10 +130,10 @@ func TestReplicasAgreeOnOrdersForPlaces(t *testing.T) {
 			}
 			short := false
 			for i, result := range w.commit(0, batch) {
-				if short && batch.Commands[i].GetSubmit() != nil && result.Order != nil {
+				if short && batch.Commands[i].GetAdmit() != nil && result.Order != nil {
 					t.Fatalf("%v was saved while one before it was undecided", result.Order)
 				}
-				short = short || result.Short
+				short = short || result.Waits != 0
 			}
 			if upTo(4, "wait") == 4 {
 				w.wait(w.now + 900)

@@ -116,10 +116,10 @@ func TestAnOrderIsNotRefusedForQuotaThatNobodyIsAskedFor(t *testing.T) {
 		t.Fatalf("it was not granted: %v", o)
 	}
 	request := &ledger.Request{Id: "late", NotAfter: w.start + 3*hourS, DurationS: 1, EnergyJ: 1, Acknowledge: ledger.Request_IN_TURN}
-	submit := &ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: request, Patient: true}}}
+	submit := &ledger.Command{Does: &ledger.Command_Admit{Admit: &ledger.Admit{Request: request}}}
 	result := l.Apply(saved, &ledger.Batch{Now: w.now, DelayS: 3, Commands: []*ledger.Command{submit}}).Results[0]
 	w.must(result.Err)
-	if result.Short && len(l.Shortfalls(request, nil)) == 0 {
+	if result.Waits != 0 && len(l.Place(request, nil).Shortfalls(request)) == 0 {
 		t.Error("the ledger calls the order short of quota, and the search for loans finds nothing lacking")
 	}
 }

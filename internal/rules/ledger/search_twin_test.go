@@ -177,7 +177,7 @@ func TestARefusalIsFinalOnlyIfNoAnswerWouldHaveHelped(t *testing.T) {
 			r := w.request()
 			silent := slices.DeleteFunc([]int32{0, 1, 2}, func(int32) bool { return w.random.IntN(3) == 0 })
 			w.silence(0, silent...)
-			told, borrowed := l.Explain(r, nil, nil), l.Shortfalls(r, nil)
+			told, borrowed := l.Explain(r, nil, nil), l.Place(r, nil).Shortfalls(r)
 			w.silence(0)
 			back := l.Place(r, nil)
 			switch {

@@ -10,18 +10,6 @@ import (
 	"accord.example/boreal/internal/world/msg"
 )
 
-// Shortfalls returns each place where a request could run if the nation had
-// more quota, in the order of the sightings.
-func (l *Ledger) Shortfalls(r *Request, sightings []*Sighting) (shortfalls []Demand) {
-	if r.Target == nil {
-		sightings = []*Sighting{nil}
-	}
-	for i := range sightings {
-		shortfalls = append(shortfalls, l.Place(r, sightings[i:i+1]).Shortfalls(r)...)
-	}
-	return shortfalls
-}
-
 // Shortfalls returns the parts of its range in which a loan would help its request. There are none unless it is Short.
 func (p Placement) Shortfalls(r *Request) (shortfalls []Demand) {
 	if !p.Short() {

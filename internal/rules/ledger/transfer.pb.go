@@ -93,10 +93,7 @@ type Give struct {
 	Back          bool                   `protobuf:"varint,9,opt,name=back,proto3" json:"back,omitempty"`                             // it returns a loan, which may take the nation below its reserve
 	KeepFloor     bool                   `protobuf:"varint,10,opt,name=keep_floor,json=keepFloor,proto3" json:"keep_floor,omitempty"` // no person decided on it, so it must leave the nation its floor
 	Least         *Give                  `protobuf:"bytes,11,opt,name=least,proto3" json:"least,omitempty"`                           // what to give instead, if this would not
-	InPart        bool                   `protobuf:"varint,32,opt,name=in_part,json=inPart,proto3" json:"in_part,omitempty"`          // orders wait for it, so failing that, give what the floor allows
-	Trial         bool                   `protobuf:"varint,33,opt,name=trial,proto3" json:"trial,omitempty"`                          // give nothing, and answer with a deed that has only the seconds and budget that would have been given
-	SmallestJ     int64                  `protobuf:"varint,34,opt,name=smallest_j,json=smallestJ,proto3" json:"smallest_j,omitempty"` // as in a Want
-	SmallestMb    int64                  `protobuf:"varint,35,opt,name=smallest_mb,json=smallestMb,proto3" json:"smallest_mb,omitempty"`
+	Trial         bool                   `protobuf:"varint,33,opt,name=trial,proto3" json:"trial,omitempty"`                          // give nothing, and only say what the floor allows of that hour
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -208,32 +205,11 @@ func (x *Give) GetLeast() *Give {
 	return nil
 }
 
-func (x *Give) GetInPart() bool {
-	if x != nil {
-		return x.InPart
-	}
-	return false
-}
-
 func (x *Give) GetTrial() bool {
 	if x != nil {
 		return x.Trial
 	}
 	return false
-}
-
-func (x *Give) GetSmallestJ() int64 {
-	if x != nil {
-		return x.SmallestJ
-	}
-	return 0
-}
-
-func (x *Give) GetSmallestMb() int64 {
-	if x != nil {
-		return x.SmallestMb
-	}
-	return 0
 }
 
 // A FloorCount says how many orders of each typical length the nation has room for in one hour, on all satellites of one kind.
@@ -677,7 +653,7 @@ const file_internal_rules_ledger_transfer_proto_rawDesc = "" +
 	"$internal/rules/ledger/transfer.proto\x12\rboreal.ledger\x1a\"internal/world/msg/authority.proto\"C\n" +
 	"\x05Asked\x12\x16\n" +
 	"\x06lender\x18\x01 \x01(\x05R\x06lender\x12\"\n" +
-	"\x05wants\x18\x02 \x03(\v2\f.boreal.WantR\x05wants\"\xa7\x03\n" +
+	"\x05wants\x18\x02 \x03(\v2\f.boreal.WantR\x05wants\"\xe0\x02\n" +
 	"\x04Give\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\breceiver\x18\x02 \x01(\x05R\breceiver\x12\x1c\n" +
@@ -692,13 +668,8 @@ const file_internal_rules_ledger_transfer_proto_rawDesc = "" +
 	"\n" +
 	"keep_floor\x18\n" +
 	" \x01(\bR\tkeepFloor\x12)\n" +
-	"\x05least\x18\v \x01(\v2\x13.boreal.ledger.GiveR\x05least\x12\x17\n" +
-	"\ain_part\x18  \x01(\bR\x06inPart\x12\x14\n" +
-	"\x05trial\x18! \x01(\bR\x05trial\x12\x1d\n" +
-	"\n" +
-	"smallest_j\x18\" \x01(\x03R\tsmallestJ\x12\x1f\n" +
-	"\vsmallest_mb\x18# \x01(\x03R\n" +
-	"smallestMb\"U\n" +
+	"\x05least\x18\v \x01(\v2\x13.boreal.ledger.GiveR\x05least\x12\x14\n" +
+	"\x05trial\x18! \x01(\bR\x05trialJ\x04\b \x10!J\x04\b\"\x10#J\x04\b#\x10$\"U\n" +
 	"\n" +
 	"FloorCount\x12\x1d\n" +
 	"\n" +

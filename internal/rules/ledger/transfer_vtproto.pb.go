@@ -99,20 +99,6 @@ func (m *Give) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.SmallestMb != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SmallestMb))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0x98
-	}
-	if m.SmallestJ != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SmallestJ))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0x90
-	}
 	if m.Trial {
 		i--
 		if m.Trial {
@@ -124,18 +110,6 @@ func (m *Give) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0x88
-	}
-	if m.InPart {
-		i--
-		if m.InPart {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0x80
 	}
 	if m.Least != nil {
 		size, err := m.Least.MarshalToSizedBufferVT(dAtA[:i])
@@ -714,17 +688,8 @@ func (m *Give) SizeVT() (n int) {
 		l = m.Least.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.InPart {
-		n += 3
-	}
 	if m.Trial {
 		n += 3
-	}
-	if m.SmallestJ != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.SmallestJ))
-	}
-	if m.SmallestMb != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.SmallestMb))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1282,26 +1247,6 @@ func (m *Give) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 32:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field InPart", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.InPart = bool(v != 0)
 		case 33:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Trial", wireType)
@@ -1322,44 +1267,6 @@ func (m *Give) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Trial = bool(v != 0)
-		case 34:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SmallestJ", wireType)
-			}
-			m.SmallestJ = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SmallestJ |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 35:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SmallestMb", wireType)
-			}
-			m.SmallestMb = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SmallestMb |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,8 +2,8 @@ package lending
 
 import (
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/charter"
-	"accord.example/boreal/internal/world/msg"
 )
 
 const (
@@ -14,80 +14,87 @@ const (
 	aheadS = 900
 	// The next two orders, and any within imminentS, make a last call for the cushions.
 	imminentOrders = 2
-	imminentS      = 60
-	// Among many nations, a minute's orders would take many cushions before they were needed.
-	imminentAmongManyS = 30
+	imminentS      = 30
 	// A few narrow orders say nothing about where the next will fall, so seconds alone
 	// are asked for only if this many would lack them.
 	leastLackingTime = 4
+	// A lack of less than this many thousandths of a satellite's hour is left to the orders that meet it.
+	leastLackPerMille = 12
 )
 
-// A Need is how badly a nation's expected orders will lack what partners could lend.
-type Need int
+// A rehearsal is what some expected orders would need of partners.
+type rehearsal struct {
+	wants    Wants
+	helped   int // orders
+	budget   charter.Budget
+	seconds  int64
+	lastCall bool
+}
 
-// The needs, by how many thousandths of a satellite's hour are lacking.
-const (
-	NoNeed    Need = 0 // it is left to the orders that meet it
-	SomeNeed  Need = 12
-	GreatNeed Need = 100
-)
-
-// Need looks a few minutes ahead on one satellite.
-func (v View) Need(satellite int) Need {
-	lacking := v.rehearse(satellite, soonS)
-	whole := v.capacity(satellite)
+// RunsShort reports whether the next few minutes' orders on a satellite will lack so much that it is worth asking some lenders.
+func (v View) RunsShort(satellite int, lenders Nations) bool {
+	lacking, whole := v.rehearse(satellite, soonS, lenders), v.capacity(satellite)
 	// Seconds count double: an order that lacks them needs just those, and waits.
-	lack := Need(max(
+	perMille := max(
 		2*lacking.seconds*1000/escrow.HourS,
 		lacking.budget.EnergyJ*1000/max(whole.EnergyJ, 1),
 		lacking.budget.StorageMB*1000/max(whole.StorageMB, 1),
-	))
-	switch {
-	case lacking.helped >= 2 && lack >= GreatNeed:
-		return GreatNeed
-	case lacking.helped >= 2 && lack >= SomeNeed, lacking.lastCall:
-		return SomeNeed
-	}
-	return NoNeed
+	)
+	return lacking.helped >= 2 && perMille >= leastLackPerMille || lacking.lastCall
 }
 
-// Worth reports whether a need justifies a round of asks. A small one does only while the lenders
-// have plenty of allowance left.
-func (n Need) Worth(plenty bool) bool { return n == GreatNeed || n == SomeNeed && plenty }
-
-// AskAhead adds to asks, by lender, what the orders to expect on a satellite
-// will lack.
-func (v View) AskAhead(satellite int, asks map[int]*msg.Ask) {
-	lacking := v.rehearse(satellite, aheadS)
+// Ahead returns what to ask of some lenders for the orders to expect on a satellite.
+func (v View) Ahead(satellite int, lenders Nations) Wants {
+	lacking := v.rehearse(satellite, aheadS, lenders)
 	if lacking.budget == (charter.Budget{}) && lacking.helped < leastLackingTime {
-		return
+		return nil
 	}
-	for lender, more := range lacking.Asks() {
-		if asks[lender] == nil {
-			asks[lender] = &msg.Ask{Ahead: true}
-		}
-		wants := append(asks[lender].Wants, more.Wants...)
-		asks[lender].Wants = wants[:min(len(wants), MaxWants)]
-	}
+	return lacking.wants
 }
 
 // rehearse books the orders that are expected within some seconds as if they had come, and so finds
 // what they would lack. That covers time, energy and storage, narrow ranges, the lane, and orders
 // that need several lenders, with no separate model for any of them.
-func (v View) rehearse(satellite int, withinS int64) *Round {
-	round := NewRound(v)
-	round.ahead = true
-	if v.Ledger.Stalled(satellite) { // what a wrong guess left over could be neither lent nor given back
-		return round
+func (v View) rehearse(satellite int, withinS int64, lenders Nations) (r rehearsal) {
+	expected := v.Memory.expect(v.Ledger, satellite, withinS)
+	// On a stalled satellite, what a wrong guess left over could be neither lent nor given back.
+	if len(expected) < leastExpected || v.Ledger.Stalled(satellite) {
+		return r
 	}
-	if expected := v.Memory.expect(v.Ledger, satellite, withinS); len(expected) >= leastExpected {
-		imminent := v.Ledger.Now() + imminentS
-		if v.amongMany() {
-			imminent = v.Ledger.Now() + imminentAmongManyS
+	supply := v.Supply(nil)
+	supply.ahead, r.wants = true, Wants{}
+	m := supply.Market(nil)
+	for i, order := range expected {
+		b, ok := m.find(order.Demand, lenders, i < imminentOrders || order.at < v.Ledger.Now()+imminentS)
+		if !ok {
+			continue
 		}
-		for i, order := range expected {
-			round.book(order.Demand, i < imminentOrders || order.at < imminent)
+		slot := b.Slots()[0]
+		budget := escrow.Excess(b.Budget, m.pool(slot).holders[m.self].budget)
+		seconds := b.Window.Clip(escrow.Hour(slot.Hour)).Len() - m.seconds(slot, Nations{}).Within(b.Window).Len()
+		if budget != (charter.Budget{}) || seconds > 0 {
+			r.helped, r.budget, r.seconds = r.helped+1, escrow.Plus(r.budget, budget), r.seconds+seconds
 		}
+		m.Take(b, lenders, r.wants)
 	}
-	return round
+	for _, want := range r.wants {
+		r.lastCall = r.lastCall || want.LastCall
+	}
+	return r
+}
+
+// betterNextHour reports whether an order lacks seconds only because it would start
+// in the last minutes of an hour, on which the nation has not had to borrow.
+func (v View) betterNextHour(slot escrow.Slot, d ledger.Demand) bool {
+	self := v.Ledger.Nation()
+	fitsDeal := func(hour int64) bool {
+		within := d.Range.Clip(escrow.Hour(hour))
+		for block := range v.Ledger.Charter().Dealt(d.Satellite, self, within.Start, within.End) {
+			if block.End-block.Start >= d.DurationS {
+				return true
+			}
+		}
+		return false
+	}
+	return !fitsDeal(slot.Hour) && fitsDeal(slot.Hour+1) && !v.hasBorrowed(self, slot)
 }

@@ -34,7 +34,7 @@ func (v View) TopUps(satellite int) (gifts []*ledger.Give) {
 		for lender := range l.Charter().Nations {
 			cushion := v.cushion(lender, satellite)
 			lacking := escrow.Excess(cushion, v.freeBudget(lender, slot))
-			if escrow.Covers(escrow.Scale(cushion, lackingPercent, 100), lacking) || !v.lends(self, lender, satellite) || !v.Reachable(lender) {
+			if escrow.Covers(escrow.Scale(cushion, lackingPercent, 100), lacking) || !v.lends(self, lender, satellite) || !v.inTouch(lender) {
 				continue
 			}
 			if owed == nil {
@@ -92,7 +92,7 @@ func (v View) Returns(slot escrow.Slot) (gifts []*ledger.Give) {
 		gift := l.LeavingReserve(slot, escrow.Bundle{Time: debt.Time.Intersect(free.Time), Budget: escrow.Least(escrow.NotNegative(debt.Budget), free.Budget)})
 		// Seconds alone are not worth a deed to a lender that has no budget to use them.
 		useful := gift.Budget != (charter.Budget{}) || len(gift.Time) > 0 && v.spareBudget(lender, slot) != (charter.Budget{})
-		if useful && v.lends(self, lender, slot.Satellite) && v.Reachable(lender) {
+		if useful && v.lends(self, lender, slot.Satellite) && v.inTouch(lender) {
 			free.Budget = escrow.Minus(free.Budget, gift.Budget)
 			back := give(lender, slot, gift)
 			back.Back = true

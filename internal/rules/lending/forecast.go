@@ -33,8 +33,6 @@ const (
 // expect returns the orders to expect on a satellite in the next withinS, and when. The forecast is
 // simply that the latest orders will come again, at the rate at which they have been coming.
 func (m *Memory) expect(l *ledger.Ledger, satellite int, withinS int64) (expected []seen) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
 	recent, perS := m.recent[satellite], m.rate(satellite, l.Now())
 	count := int(min(float64(withinS)*perS, mostExpected))
 	if count == 0 {
@@ -71,8 +69,6 @@ func (m *Memory) expect(l *ledger.Ledger, satellite int, withinS int64) (expecte
 // Busy returns the satellites for which AskAhead could ask anything. An ask has room for
 // only so many, so they take turns to be first.
 func (m *Memory) Busy(now int64) (satellites []int) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
 	for i := range m.recent {
 		satellite := int((now*turnSatellites + int64(i)) % int64(len(m.recent)))
 		if len(m.recent[satellite]) >= leastExpected && aheadS*m.rate(satellite, now) >= leastExpected {
@@ -83,7 +79,7 @@ func (m *Memory) Busy(now int64) (satellites []int) {
 }
 
 // rate returns the orders a second on a satellite. It looks back only as far as it must to find
-// enough orders, or a few large ones, so that it notices a crisis early. The caller holds mu.
+// enough orders, or a few large ones, so that it notices a crisis early.
 func (m *Memory) rate(satellite int, now int64) float64 {
 	recent, much := m.recent[satellite], escrow.Scale(m.charter.Satellites[satellite].Budget, ratePercent, 100)
 	n, total := 0, charter.Budget{}

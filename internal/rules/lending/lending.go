@@ -1,13 +1,12 @@
 // Package lending decides whom to ask for quota, and what to give when asked.
 //
-// Quota should be there before the order is, so a nation asks ahead for what its
-// forecast lacks (forecast.go, ahead.go). An order that is short all the same waits
-// for a round of asks, unless nobody could lend (round.go), and turns to other lenders
-// if one declines (declined.go, survey.go). It may have all that a lender has free, down to the
-// ledger's floor. Against a guess, lenders keep what they expect to need, and a cushion
-// until the borrower's last call (give.go). Borrowers fill the cushions again, and return
-// what goes unused (back.go). However many are hungry, a lender hears only so many
-// guesses (allowance.go).
+// Package control decides when. An order that is short is booked against all that the nation and its partners
+// have free (supply.go, market.go), and the partners' part is asked for (take.go). It may have all that a lender
+// has free, down to the ledger's floor. Each answer says exactly what is left (quote.go).
+//
+// Quota should be there before the order is, so a nation also asks ahead for what its forecast lacks (forecast.go,
+// ahead.go). Against such a guess, lenders keep what they expect to need, and a cushion until the borrower's
+// last call (give.go). Borrowers fill the cushions again, and return what goes unused (back.go).
 //
 // Nothing here can break a promise: the ledger gives only what is free, whatever
 // this package says. A wrong guess costs a refusal or a wait. The package has no
@@ -18,6 +17,7 @@ import (
 	"slices"
 
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/mirror"
 	"accord.example/boreal/internal/world/charter"
@@ -25,11 +25,6 @@ import (
 
 // cushionPerMille is the size of a cushion, in thousandths of a satellite's whole hourly budget.
 const cushionPerMille = 25
-
-// With more than manyNations, a third of an equal share is less than such a cushion. A share is
-// then worth only a few orders, and a hungry nation needs deeds from dozens of lenders, so some
-// rules change.
-const manyNations = 1000 / cushionPerMille / 3
 
 // A Mirror says what partners have claimed, as last heard.
 type Mirror interface {
@@ -42,11 +37,17 @@ type Mirror interface {
 type View struct {
 	Ledger *ledger.Ledger
 	Mirror Mirror
-	Memory *Memory
-	// Reachable reports whether an ask would get to a partner.
-	Reachable func(nation int) bool
-	// Declined, if set, is left out of what partners seem to have.
-	Declined *Declined
+	Memory *Memory // may be nil, if nothing is asked ahead or lent
+	// Partners says how the replica stands with each nation.
+	Partners []health.Partner
+}
+
+// mirrors reports whether the mirror of a partner's claims is current.
+func (v View) mirrors(partner int) bool { return v.Partners[partner].Mirror == health.Up }
+
+// inTouch reports whether a partner can be asked, and the mirror shows what it has.
+func (v View) inTouch(partner int) bool {
+	return v.Partners[partner].State == health.Up && v.mirrors(partner)
 }
 
 // lends reports whether one nation would lend to another on a satellite.
@@ -69,13 +70,17 @@ func (v View) hasBorrowed(nation int, slot escrow.Slot) bool {
 }
 
 // freeBudget is the energy and storage that a nation holds and has not claimed:
-// exactly for our own, and as last heard for a partner.
+// exactly for our own, and by the mirror for a partner. A mirror that is not current proves no claim,
+// since the order may have been cancelled. All that the partner holds may then be free.
 func (v View) freeBudget(nation int, slot escrow.Slot) charter.Budget {
 	if nation == v.Ledger.Nation() {
 		return v.Ledger.FreeBudget(slot.Satellite, slot.Hour)
 	}
-	used := v.Mirror.Used(nation, slot.Satellite, slot.Hour)
 	balance := v.Ledger.Book().Balance(slot.Satellite, slot.Hour, nation)
+	var used mirror.Use
+	if v.mirrors(nation) {
+		used = v.Mirror.Used(nation, slot.Satellite, slot.Hour)
+	}
 	return escrow.Excess(balance, charter.Budget{EnergyJ: used.EnergyJ, StorageMB: used.StorageMB})
 }
 
@@ -85,15 +90,15 @@ func (v View) freeTime(nation int, slot escrow.Slot) escrow.Runs {
 		return v.Ledger.Free(slot.Satellite, slot.Hour).Time
 	}
 	held := v.Ledger.Book().Held(slot.Satellite, slot.Hour, nation)
-	ahead := escrow.Run{Start: v.Ledger.Now(), End: escrow.Hour(slot.Hour).End}
-	return held.Minus(v.Mirror.Claimed(nation, slot.Satellite, slot.Hour)).Within(ahead)
+	if v.mirrors(nation) {
+		held = held.Minus(v.Mirror.Claimed(nation, slot.Satellite, slot.Hour))
+	}
+	return held.Within(escrow.Run{Start: v.Ledger.Now(), End: escrow.Hour(slot.Hour).End})
 }
 
 func (v View) capacity(satellite int) charter.Budget {
 	return v.Ledger.Charter().Satellites[satellite].Budget
 }
-
-func (v View) amongMany() bool { return len(v.Ledger.Charter().Nations) > manyNations }
 
 // cushion is what a nation keeps of each hour for its own next few orders, which would
 // otherwise wait to have their quota back. Unlike its reserve, it is given up once

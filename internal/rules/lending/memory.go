@@ -2,12 +2,11 @@ package lending
 
 import (
 	"maps"
-	"sync"
+	"slices"
 
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/charter"
-	"accord.example/boreal/internal/world/msg"
 )
 
 const (
@@ -20,26 +19,19 @@ const (
 )
 
 // Memory is what a replica has noticed lately: its nation's orders, and which
-// lenders have run out. Losing it costs a few slow answers. It is safe for
-// concurrent use.
+// lenders have run out. Losing it costs a few slow answers.
 type Memory struct {
 	charter *charter.Charter
 
-	mu      sync.Mutex
 	now     int64
 	recent  [][]seen // by satellite, oldest first
 	stirred map[int]struct{}
-	spent   map[source]remark
+	spent   map[Source]remark
 }
 
 type seen struct {
 	at int64
 	ledger.Demand
-}
-
-type source struct {
-	lender int
-	slot   escrow.Slot
 }
 
 // A remark is what a lender has said that it has run out of.
@@ -58,13 +50,11 @@ const (
 
 // NewMemory returns an empty memory.
 func NewMemory(c *charter.Charter) *Memory {
-	return &Memory{charter: c, recent: make([][]seen, len(c.Satellites)), stirred: map[int]struct{}{}, spent: map[source]remark{}}
+	return &Memory{charter: c, recent: make([][]seen, len(c.Satellites)), stirred: map[int]struct{}{}, spent: map[Source]remark{}}
 }
 
 // Observe notes the nation's orders, granted or not.
 func (m *Memory) Observe(now int64, demand []ledger.Demand) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
 	if now < m.now { // the time has been set back
 		clear(m.recent)
 		clear(m.spent)
@@ -83,46 +73,36 @@ func (m *Memory) Observe(now int64, demand []ledger.Demand) {
 }
 
 // Stirred returns the satellites that have had orders since it was last called.
-func (m *Memory) Stirred() map[int]struct{} {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	stirred := m.stirred
-	m.stirred = map[int]struct{}{}
-	return stirred
+func (m *Memory) Stirred() []int {
+	defer clear(m.stirred)
+	return slices.Sorted(maps.Keys(m.stirred))
 }
 
-// NoteSpent notes for which wants of an ask its lender has no more to spare. The
+// NoteSpent notes that a lender has no more to spare for guesses, perhaps not even on a last call. The
 // mirror can't show that, since a lender keeps back what it expects to need.
-func (m *Memory) NoteSpent(now int64, lender int, ask *msg.Ask, spent []int32) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	maps.DeleteFunc(m.spent, func(_ source, r remark) bool { return r.until <= now })
-	for _, i := range spent {
-		if i < 0 || int(i) >= len(ask.Wants) {
-			continue
-		}
-		lacks, from := noSurplus, source{lender, slotOf(ask.Wants[i])}
-		if ask.Wants[i].LastCall {
-			lacks = noCushion
-		}
-		m.spent[from] = remark{max(lacks, m.spent[from].lacks), now + spentS}
+func (m *Memory) NoteSpent(now int64, from Source, lastCall bool) {
+	lacks := noSurplus
+	if lastCall {
+		lacks = noCushion
 	}
+	m.spent[from] = remark{max(lacks, m.said(now, from)), now + spentS}
+}
+
+// Forget drops the remarks that have run out.
+func (m *Memory) Forget(now int64) {
+	maps.DeleteFunc(m.spent, func(_ Source, r remark) bool { return r.until <= now })
 }
 
 // said returns what a lender has lately said that it lacks of a slot.
-func (m *Memory) said(now int64, lender int, slot escrow.Slot) lack {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if r := m.spent[source{lender, slot}]; r.until > now {
-		return r.lacks
+func (m *Memory) said(now int64, from Source) lack {
+	if m == nil || m.spent[from].until <= now {
+		return noLack
 	}
-	return noLack
+	return m.spent[from].lacks
 }
 
 // wanted reports whether any order since a time could have used a slot.
 func (m *Memory) wanted(slot escrow.Slot, since int64) bool {
-	m.mu.Lock()
-	defer m.mu.Unlock()
 	for _, s := range m.recent[slot.Satellite] {
 		if s.at >= since && s.Range.Clip(escrow.Hour(slot.Hour)).Len() > 0 {
 			return true

@@ -10,15 +10,15 @@ import (
 
 func TestGivingALoanBackLeavesTheReserveWhole(t *testing.T) {
 	a := newAccord(t)
-	a.do(0, &ledger.Command{Does: &ledger.Command_Policy{Policy: &ledger.Policy{ReservePercent: 30, RetentionS: ledger.DefaultPolicy().RetentionS}}})
-	hour := escrow.Hour(a.slot.Hour)
-	freeS := func() int64 { return a.nations[0].Ledger.Free(a.slot.Satellite, a.slot.Hour).Time.Len() }
+	a.Do(0, &ledger.Command{Does: &ledger.Command_Policy{Policy: &ledger.Policy{ReservePercent: 30, RetentionS: ledger.DefaultPolicy().RetentionS}}})
+	hour := escrow.Hour(a.Slot.Hour)
+	freeS := func() int64 { return a.Nations[0].Ledger.Free(a.Slot.Satellite, a.Slot.Hour).Time.Len() }
 	reserveS := freeS() * 30 / 100
-	a.deliver(0, a.asksFor(0, a.request(70, 0)))
-	greedy := &msg.Want{Hour: a.slot.Hour, Time: []*msg.Span{{Start: hour.Start, End: hour.End}}}
+	a.deliver(0, a.asksFor(0, a.Request(70, 0)))
+	greedy := &msg.Want{Hour: a.Slot.Hour, Time: []*msg.Span{{Start: hour.Start, End: hour.End}}}
 	a.deliver(1, map[int]*msg.Ask{0: {Wants: []*msg.Want{greedy}}})
-	a.wait(escrow.HourS)
-	if a.give(0, a.nations[0].Returns(a.slot)); freeS() < reserveS {
+	a.Wait(escrow.HourS)
+	if a.Give(0, a.Nations[0].Returns(a.Slot)); freeS() < reserveS {
 		t.Errorf("it has %d s left of a reserve of %d", freeS(), reserveS)
 	}
 }

@@ -2323,8 +2323,6 @@ func (x *Chunk) GetCheckpoint() *Signed {
 type Ask struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Wants         []*Want                `protobuf:"bytes,1,rep,name=wants,proto3" json:"wants,omitempty"`
-	Ahead         bool                   `protobuf:"varint,2,opt,name=ahead,proto3" json:"ahead,omitempty"`   // it is for orders that are expected, and not for any that wait
-	Survey        bool                   `protobuf:"varint,3,opt,name=survey,proto3" json:"survey,omitempty"` // nothing is to be given: it asks what the floor would allow of each want alone
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2366,33 +2364,19 @@ func (x *Ask) GetWants() []*Want {
 	return nil
 }
 
-func (x *Ask) GetAhead() bool {
-	if x != nil {
-		return x.Ahead
-	}
-	return false
-}
-
-func (x *Ask) GetSurvey() bool {
-	if x != nil {
-		return x.Survey
-	}
-	return false
-}
-
 // A Want is quota that is lacking in one hour of one satellite.
 type Want struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Satellite int32                  `protobuf:"varint,1,opt,name=satellite,proto3" json:"satellite,omitempty"`
-	Hour      int64                  `protobuf:"varint,2,opt,name=hour,proto3" json:"hour,omitempty"`
-	Time      []*Span                `protobuf:"bytes,3,rep,name=time,proto3" json:"time,omitempty"`
-	EnergyJ   int64                  `protobuf:"varint,4,opt,name=energy_j,json=energyJ,proto3" json:"energy_j,omitempty"`
-	StorageMb int64                  `protobuf:"varint,5,opt,name=storage_mb,json=storageMb,proto3" json:"storage_mb,omitempty"`
-	LastCall  bool                   `protobuf:"varint,6,opt,name=last_call,json=lastCall,proto3" json:"last_call,omitempty"` // nobody has more than a cushion left, and the nation is about to run out
-	Margin    []*Span                `protobuf:"bytes,7,rep,name=margin,proto3" json:"margin,omitempty"`                      // seconds that would be welcome too, though no order waits for them
-	// The least that any of the waiting orders needs in all, or 0. So small a part is worth giving.
-	SmallestJ     int64 `protobuf:"varint,8,opt,name=smallest_j,json=smallestJ,proto3" json:"smallest_j,omitempty"`
-	SmallestMb    int64 `protobuf:"varint,9,opt,name=smallest_mb,json=smallestMb,proto3" json:"smallest_mb,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Satellite     int32                  `protobuf:"varint,1,opt,name=satellite,proto3" json:"satellite,omitempty"`
+	Hour          int64                  `protobuf:"varint,2,opt,name=hour,proto3" json:"hour,omitempty"`
+	Time          []*Span                `protobuf:"bytes,3,rep,name=time,proto3" json:"time,omitempty"`
+	EnergyJ       int64                  `protobuf:"varint,4,opt,name=energy_j,json=energyJ,proto3" json:"energy_j,omitempty"`
+	StorageMb     int64                  `protobuf:"varint,5,opt,name=storage_mb,json=storageMb,proto3" json:"storage_mb,omitempty"`
+	LastCall      bool                   `protobuf:"varint,6,opt,name=last_call,json=lastCall,proto3" json:"last_call,omitempty"` // nobody has more than a cushion left, and the nation is about to run out
+	Margin        []*Span                `protobuf:"bytes,7,rep,name=margin,proto3" json:"margin,omitempty"`                      // seconds that would be welcome too, though no order waits for them
+	Ahead         bool                   `protobuf:"varint,310,opt,name=ahead,proto3" json:"ahead,omitempty"`                     // it is for orders that are expected, and not for any that wait
+	Survey        bool                   `protobuf:"varint,311,opt,name=survey,proto3" json:"survey,omitempty"`                   // nothing is to be given: it only asks what is spare
+	Held          []*DeedID              `protobuf:"bytes,312,rep,name=held,proto3" json:"held,omitempty"`                        // the newest deed of each giver that the borrower has for this hour
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2476,18 +2460,25 @@ func (x *Want) GetMargin() []*Span {
 	return nil
 }
 
-func (x *Want) GetSmallestJ() int64 {
+func (x *Want) GetAhead() bool {
 	if x != nil {
-		return x.SmallestJ
+		return x.Ahead
 	}
-	return 0
+	return false
 }
 
-func (x *Want) GetSmallestMb() int64 {
+func (x *Want) GetSurvey() bool {
 	if x != nil {
-		return x.SmallestMb
+		return x.Survey
 	}
-	return 0
+	return false
+}
+
+func (x *Want) GetHeld() []*DeedID {
+	if x != nil {
+		return x.Held
+	}
+	return nil
 }
 
 // A Span is the seconds from start up to, but without, end.
@@ -2713,11 +2704,9 @@ const file_internal_world_msg_authority_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\x06 \x01(\v2\x0e.boreal.SignedR\n" +
 	"checkpointB\v\n" +
-	"\t_confirms\"W\n" +
+	"\t_confirms\"5\n" +
 	"\x03Ask\x12\"\n" +
-	"\x05wants\x18\x01 \x03(\v2\f.boreal.WantR\x05wants\x12\x14\n" +
-	"\x05ahead\x18\x02 \x01(\bR\x05ahead\x12\x16\n" +
-	"\x06survey\x18\x03 \x01(\bR\x06survey\"\x97\x02\n" +
+	"\x05wants\x18\x01 \x03(\v2\f.boreal.WantR\x05wantsJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xb8\x02\n" +
 	"\x04Want\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x12\n" +
 	"\x04hour\x18\x02 \x01(\x03R\x04hour\x12 \n" +
@@ -2726,11 +2715,11 @@ const file_internal_world_msg_authority_proto_rawDesc = "" +
 	"\n" +
 	"storage_mb\x18\x05 \x01(\x03R\tstorageMb\x12\x1b\n" +
 	"\tlast_call\x18\x06 \x01(\bR\blastCall\x12$\n" +
-	"\x06margin\x18\a \x03(\v2\f.boreal.SpanR\x06margin\x12\x1d\n" +
-	"\n" +
-	"smallest_j\x18\b \x01(\x03R\tsmallestJ\x12\x1f\n" +
-	"\vsmallest_mb\x18\t \x01(\x03R\n" +
-	"smallestMb\".\n" +
+	"\x06margin\x18\a \x03(\v2\f.boreal.SpanR\x06margin\x12\x15\n" +
+	"\x05ahead\x18\xb6\x02 \x01(\bR\x05ahead\x12\x17\n" +
+	"\x06survey\x18\xb7\x02 \x01(\bR\x06survey\x12#\n" +
+	"\x04held\x18\xb8\x02 \x03(\v2\x0e.boreal.DeedIDR\x04heldJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"\".\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end*\x8f\x01\n" +
@@ -2847,11 +2836,12 @@ var file_internal_world_msg_authority_proto_depIdxs = []int32{
 	32, // 34: boreal.Ask.wants:type_name -> boreal.Want
 	33, // 35: boreal.Want.time:type_name -> boreal.Span
 	33, // 36: boreal.Want.margin:type_name -> boreal.Span
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	9,  // 37: boreal.Want.held:type_name -> boreal.DeedID
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_world_msg_authority_proto_init() }

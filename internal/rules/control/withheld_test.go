@@ -1,69 +1,37 @@
-package lending_test
+package control_test
 
 import (
 	"slices"
 	"testing"
 
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
-	"accord.example/boreal/internal/rules/lending"
 	"accord.example/boreal/internal/world/msg"
 )
 
-// settle plays rounds for nation 0 until each order is granted or hopeless, as a node does. It returns those that were granted.
-func (a *accord) settle(requests ...*ledger.Request) (granted map[*ledger.Request]bool) {
-	granted = map[*ledger.Request]bool{}
-	for rounds := 0; len(requests) > 0; rounds++ {
-		if rounds > 100 {
-			a.t.Fatalf("%d orders are never settled", len(requests))
-		}
-		var shortfalls [][]ledger.Demand
-		for _, r := range requests {
-			shortfalls = append(shortfalls, a.nations[0].Ledger.Shortfalls(r, nil))
-		}
-		view := a.nations[0].View
-		view.Declined = lending.NewDeclined()
-		a.playRound(view, requests)
-		var hopeless []bool
-		for i := range requests {
-			hopeless = append(hopeless, view.Hopeless(shortfalls[i], i == 0))
-		}
-		var waiting []*ledger.Request
-		for i, r := range requests {
-			try := &ledger.Submit{Request: r, Patient: !hopeless[i]}
-			if granted[r] = a.do(0, &ledger.Command{Does: &ledger.Command_Submit{Submit: try}}).Order.GetStart() != 0; !granted[r] && !hopeless[i] {
-				waiting = append(waiting, r)
-			}
-		}
-		requests = waiting
-	}
-	return granted
-}
-
 // requestFor is an order for just some seconds.
 func (a *accord) requestFor(start, durationS int64) *ledger.Request {
-	r := a.request(durationS, 0)
+	r := a.Request(durationS, 0)
 	r.NotBefore, r.NotAfter = start, start+durationS
 	return r
 }
 
-func (a *accord) freeTime(i int) escrow.Runs { return a.nations[i].Ledger.Free(0, a.slot.Hour).Time }
+func (a *accord) freeTime(i int) escrow.Runs { return a.Nations[i].Ledger.Free(0, a.Slot.Hour).Time }
 
 // lendSeconds has nation 1 lend nation 0 some runs by hand.
 func (a *accord) lendSeconds(runs ...escrow.Run) {
-	gift := &ledger.Give{Hour: a.slot.Hour}
+	gift := &ledger.Give{Hour: a.Slot.Hour}
 	for _, run := range runs {
 		gift.Time = append(gift.Time, &msg.Span{Start: run.Start, End: run.End})
 	}
-	a.give(1, []*ledger.Give{gift})
+	a.Give(1, []*ledger.Give{gift})
 }
 
 // belowItsFloor leaves nation 1 only the first imager, and there only runs of the given lengths, each at the end of a block.
 // So it lends no second that a window of a typical length needs.
 func belowItsFloor(t *testing.T, lengthsS ...int64) (*accord, escrow.Runs) {
 	a := newAccordOf(t, 2)
-	a.drain(1, a.slot.Hour)
+	a.drain(1, a.Slot.Hour)
 	blocks := slices.Clone(a.freeTime(1))
 	for i, lengthS := range lengthsS {
 		blocks[1+i].End -= lengthS
@@ -75,18 +43,16 @@ func belowItsFloor(t *testing.T, lengthsS ...int64) (*accord, escrow.Runs) {
 func TestALenderThatWithholdsEnergyIsStillAskedForStorageAndSeconds(t *testing.T) {
 	for _, lacks := range []string{"storage", "seconds"} {
 		a := newAccordOf(t, 2)
-		a.drain(1, a.slot.Hour)
-		a.give(1, []*ledger.Give{{Hour: a.slot.Hour, EnergyJ: a.freeJ(1) - 1600}})
-		a.submit(0, a.request(1, a.freeJ(0)))
-		large, other := a.request(5, 1600), a.requestFor(a.freeTime(1)[1].Start, 5)
+		a.drain(1, a.Slot.Hour)
+		a.Give(1, []*ledger.Give{{Hour: a.Slot.Hour, EnergyJ: a.FreeJ(1) - 1600}})
+		a.Submit(0, a.Request(1, a.FreeJ(0)))
+		large, other := a.Request(5, 1600), a.requestFor(a.freeTime(1)[1].Start, 5)
 		if lacks == "storage" {
-			other = a.request(5, 0)
-			other.StorageMb = a.nations[0].Ledger.FreeBudget(0, a.slot.Hour).StorageMB + 1
+			other = a.Request(5, 0)
+			other.StorageMb = a.Nations[0].Ledger.FreeBudget(0, a.Slot.Hour).StorageMB + 1
 		}
-		view := a.nations[0].View
-		view.Declined = lending.NewDeclined()
-		if a.playRound(view, []*ledger.Request{large}); a.submit(0, large) || view.Hopeless(view.Ledger.Shortfalls(other, nil), true) {
-			t.Errorf("an order that lacks only %s would be refused with one that the floor keeps energy from", lacks)
+		if granted := a.settle(large, other); granted[large] || !granted[other] {
+			t.Errorf("an order that lacks only %s is refused with one that the floor keeps energy from", lacks)
 		}
 	}
 }
@@ -115,11 +81,11 @@ func TestTheFloorWithholdsNoWindowForAnothersSake(t *testing.T) {
 
 func TestALenderAtItsFloorGivesAnyNumberOfRuns(t *testing.T) {
 	a, runs := belowItsFloor(t, append(slices.Repeat([]int64{1}, 40), 8)...)
-	want := &msg.Want{Hour: a.slot.Hour}
+	var orders []*ledger.Request
 	for _, run := range runs {
-		want.Time = append(want.Time, &msg.Span{Start: run.Start, End: run.End})
+		orders = append(orders, a.requestFor(run.Start, run.Len()))
 	}
-	if a.deliver(0, map[int]*msg.Ask{1: {Wants: []*msg.Want{want}}}); !slices.Equal(a.freeTime(1), runs[40:]) {
+	if a.settle(orders...); !slices.Equal(a.freeTime(1), runs[40:]) {
 		t.Errorf("the lender kept %v", a.freeTime(1))
 	}
 }
@@ -129,11 +95,11 @@ func afterRuns(t *testing.T, durationS int64, lengthsS ...int64) (*accord, *ledg
 	a, runs := belowItsFloor(t, lengthsS...)
 	last := runs[len(runs)-1]
 	for _, run := range slices.Clone(a.freeTime(0)) {
-		if run.Start < last.Start && !a.submit(0, a.requestFor(run.Start, run.Len())) {
+		if run.Start < last.Start && !a.Submit(0, a.requestFor(run.Start, run.Len())) {
 			t.Fatalf("nation 0 could not use %v", run)
 		}
 	}
-	r := a.request(durationS, 0)
+	r := a.Request(durationS, 0)
 	r.NotAfter = last.End
 	return a, r
 }
@@ -149,7 +115,7 @@ func TestAnOrderFindsTheOneSecondThatAFloorCanSpare(t *testing.T) {
 func ownSecondsLast(t *testing.T, firstS ...int64) (*accord, *ledger.Request) {
 	a, r := afterRuns(t, 5, append(firstS, slices.Repeat([]int64{8}, 10)...)...)
 	loan := &msg.Span{Start: r.NotAfter + 2, End: r.NotAfter + 7}
-	a.give(0, []*ledger.Give{{Receiver: 1, Hour: a.slot.Hour, Time: []*msg.Span{loan}}})
+	a.Give(0, []*ledger.Give{{Receiver: 1, Hour: a.Slot.Hour, Time: []*msg.Span{loan}}})
 	r.NotAfter = loan.End
 	return a, r
 }
@@ -162,11 +128,11 @@ func TestALenderAtItsFloorGivesBackTheBorrowersOwnSeconds(t *testing.T) {
 	}
 }
 
-// The survey tries the short order's second, which the floor can spare. That order needs energy that the other has booked.
+// The floor can spare the short order's second. That order needs energy that the other has booked.
 func TestAnOrderFindsItsWindowThoughASurveyTriedAShorterOnes(t *testing.T) {
 	a, r := ownSecondsLast(t, 1)
 	short := a.requestFor(a.freeTime(1)[0].Start, 1)
-	r.EnergyJ, short.EnergyJ = 1, a.freeJ(0)+a.freeJ(1)
+	r.EnergyJ, short.EnergyJ = 1, a.FreeJ(0)+a.FreeJ(1)
 	if !a.settle(r, short)[r] {
 		t.Error("the order was refused")
 	}
@@ -175,19 +141,10 @@ func TestAnOrderFindsItsWindowThoughASurveyTriedAShorterOnes(t *testing.T) {
 // The lender is at its floor, and answers before our deed has come.
 func TestALenderAtItsFloorIsAskedAgainIfOurLoanCrossedItsAnswer(t *testing.T) {
 	a := newAccordOf(t, 2)
-	a.drain(1, a.slot.Hour)
-	r := a.request(5, a.freeJ(0))
-	a.apply(0, &ledger.Command{Does: &ledger.Command_Give{Give: &ledger.Give{Receiver: 1, Hour: a.slot.Hour, EnergyJ: 1000}}})
-	view := a.nations[0].View
-	view.Declined = lending.NewDeclined()
-	ask := a.asksFor(0, r)[1]
-	before := view.Before(1, ask)
-	a.deliver(0, map[int]*msg.Ask{1: ask})
-	a.do(0, &ledger.Command{Does: &ledger.Command_Publish{Publish: new(ledger.Publish)}})
-	if !view.Weigh(1, ask, before) {
-		t.Fatal("it gave what its floor needs")
-	}
-	if a.playRound(view, []*ledger.Request{r}); !a.submit(0, r) {
+	a.drain(1, a.Slot.Hour)
+	r := a.Request(5, a.FreeJ(0))
+	a.Apply(0, &ledger.Command{Does: &ledger.Command_Give{Give: &ledger.Give{Receiver: 1, Hour: a.Slot.Hour, EnergyJ: 1000}}})
+	if !a.settle(r)[r] {
 		t.Error("the order was refused")
 	}
 }
@@ -196,55 +153,54 @@ func TestALenderAtItsFloorIsAskedAgainIfOurLoanCrossedItsAnswer(t *testing.T) {
 func TestAnOrderReachesALateHourThoughLaterOrdersAreSurveyedWithIt(t *testing.T) {
 	const hours = 4
 	a := newAccordOf(t, 2)
-	r := a.request(5, 0)
+	r := a.Request(5, 0)
 	r.NotAfter += (hours - 1) * escrow.HourS
 	var orders []*ledger.Request
 	for i := range hours {
 		free := slices.Clone(a.freeTime(1))
 		for _, run := range slices.Clone(a.freeTime(0)) {
-			a.submit(0, a.requestFor(run.Start, run.Len()))
+			a.Submit(0, a.requestFor(run.Start, run.Len()))
 		}
 		if i < hours-1 {
-			a.drain(1, a.slot.Hour)
+			a.drain(1, a.Slot.Hour)
 			for j := range free {
 				free[j].End -= min(free[j].Len(), 8)
 			}
 			a.lendSeconds(slices.DeleteFunc(free, func(run escrow.Run) bool { return run.Len() == 0 })...)
 			for _, run := range slices.Clone(a.freeTime(0)) {
-				a.submit(0, a.requestFor(run.Start, run.Len()))
+				a.Submit(0, a.requestFor(run.Start, run.Len()))
 			}
 			orders = append(orders, a.requestFor(a.freeTime(1)[20].Start, 4))
 		}
-		a.slot.Hour++
+		a.Slot.Hour++
 	}
 	if !a.settle(append(orders, r)...)[r] {
 		t.Error("the order was refused")
 	}
 }
 
-// The floor needs every run of 6 s, and can spare one run of 4 s or one of 5 s. A survey's answer names the shorter.
+// The floor needs every run of 6 s, and can spare one run of 4 s or one of 5 s. It must not spend that on the shorter.
 func TestAnOrderFindsItsWindowThoughAFloorCouldSpareAShorterOneInstead(t *testing.T) {
-	if knownbug.Open(t, 195, `the order was refused`) {
-		return
-	}
 	a, r := afterRuns(t, 5, slices.Concat(slices.Repeat([]int64{6}, 26), slices.Repeat([]int64{4}, 8), slices.Repeat([]int64{5}, 6))...)
-	a.give(0, []*ledger.Give{{Receiver: 1, Satellite: 1, Hour: a.slot.Hour, EnergyJ: a.charter.Share(1, 1).EnergyJ}})
-	if a.settle(r)[r] {
-		return
-	}
-	if last := a.requestFor(r.NotAfter-5, 5); a.settle(last)[last] {
-		t.Error("the order was refused, and one for just its last window was granted")
+	a.Give(0, []*ledger.Give{{Receiver: 1, Satellite: 1, Hour: a.Slot.Hour, EnergyJ: a.Charter.Share(1, 1).EnergyJ}})
+	if !a.settle(r)[r] {
+		t.Error("the order was refused")
 	}
 }
 
-func TestASecondSurveyKeepsWhatTheFirstSaidOfEarlierSeconds(t *testing.T) {
-	a, runs := belowItsFloor(t, 8, 8)
-	view := a.nations[0].View
-	view.Declined = lending.NewDeclined()
-	for _, run := range runs {
-		view.Declined.Limit(1, []*msg.Want{{Hour: a.slot.Hour, Time: []*msg.Span{{Start: run.Start, End: run.End}}}})
+func TestALenderIsNotAskedAgainForSecondsThatItsFloorKeeps(t *testing.T) {
+	a, r := afterRuns(t, 5, 8, 8, 8)
+	if a.settle(r)[r] || a.asks != 1 {
+		t.Errorf("it took %d asks, or was granted", a.asks)
 	}
-	if view.WorthWaiting(view.Ledger.Shortfalls(a.requestFor(runs[0].Start, 5), nil)) {
-		t.Error("the lender would be asked for seconds that its floor keeps")
+}
+
+// All of a lender's runs are asked for together, and the floor allows only some.
+func TestTheFloorWithholdsALongWindowAndNotAShortOneWithIt(t *testing.T) {
+	a, _ := nearTheirFloors(t, 2)
+	free := a.freeTime(1)
+	long, short := a.requestFor(free[1].Start, free[len(free)-1].End-free[1].Start), a.requestFor(free[0].Start, 5)
+	if granted := a.settle(long, short); granted[long] || !granted[short] {
+		t.Errorf("the long order is granted: %t, and the short one: %t", granted[long], granted[short])
 	}
 }

@@ -1,0 +1,189 @@
+package control
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/health"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/lending"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// answerWithin, and two of the borrower's round trips, is the longest that an ask is held for witnesses. That is
+// less than the borrower waits. The answer then says that the deeds are late, and they follow in the nation's log.
+const answerWithin = 700 * time.Millisecond
+
+// A lender answers partners' asks. Any replica does, since a borrower may not reach the leader.
+type lender struct {
+	calls []*call
+	// overdue is the newest deed that an answer could not wait for. While it is pending, its slot lends no more, or
+	// a borrower that asks again would be lent the same again.
+	overdue uint64
+}
+
+// A call is an ask that has yet to be answered.
+type call struct {
+	Asked
+	deadline time.Duration
+	wants    []served // nil until it is served
+	proposal ID       // of its gifts, while that is under way
+	lastDeed uint64   // that the answer waits for
+}
+
+// served is what became of a want.
+type served struct {
+	*msg.Want
+	slot     escrow.Slot
+	lendable bool
+	command  int // its place in the proposal, or -1
+	spent    bool
+	err      error
+}
+
+// errLate stands for a want that can't be judged yet.
+var errLate = errors.New("an earlier loan has yet to be countersigned, or a commit has failed")
+
+func (ld *lender) note(s *step, event Event) {
+	switch e := event.(type) {
+	case Asked:
+		ld.calls = append(ld.calls, &call{Asked: e, deadline: s.now + answerWithin + 2*s.Partners[e.Borrower].RoundTrip})
+	case Committed:
+		ld.committed(s, e.ID, e.Results)
+	case Failed:
+		ld.committed(s, e.ID, nil)
+	}
+}
+
+func (ld *lender) committed(s *step, id ID, results []ledger.Result) {
+	for _, c := range ld.calls {
+		if c.proposal != id {
+			continue
+		}
+		for i := range c.wants {
+			if want := &c.wants[i]; want.command >= len(results) {
+				want.err = errLate
+			} else if want.command >= 0 {
+				want.err = results[want.command].Err
+			}
+		}
+		c.awaitDeeds(s)
+	}
+}
+
+// awaitDeeds has the answer wait for the nation's deeds in its slots, to whomever. If an earlier
+// one has taken what the borrower wants, the borrower must learn whom to ask now.
+func (c *call) awaitDeeds(s *step) {
+	c.proposal = 0
+	for _, want := range c.wants {
+		if want.lendable {
+			c.lastDeed = max(c.lastDeed, s.rules.LastGiven(want.slot))
+		}
+	}
+}
+
+// tick debits all that has been asked for in one commit, and answers the asks whose deeds are published.
+// It debits only while a quorum of witnesses is Up, since a deed that they never sign is lost to everyone.
+func (ld *lender) tick(s *step, b *broker) {
+	if len(ld.calls) == 0 {
+		return
+	}
+	var gifts []*ledger.Give
+	var waiting []*call
+	witnesses := s.Witnesses()
+	ld.calls = slices.DeleteFunc(ld.calls, func(c *call) bool {
+		if c.wants == nil && witnesses == health.Up {
+			before := len(gifts)
+			if gifts = ld.serve(s, b, c, gifts); len(gifts) > before {
+				waiting = append(waiting, c)
+				return false
+			}
+			c.awaitDeeds(s)
+		}
+		pending := c.wants == nil || slices.ContainsFunc(s.Ledger.Pending(), func(d *escrow.Deed) bool { return d.ID.Number == c.lastDeed })
+		// A call from a partner that counts as Down shows that a cut is ending, so witnesses may be back in a moment.
+		hopeless := witnesses == health.Down && (s.Partners[c.Borrower].State != health.Down || s.due(c.deadline))
+		switch {
+		case c.proposal != 0 || pending && !hopeless && !s.due(c.deadline):
+			return false
+		case pending && hopeless:
+			s.do(Answer{c.Call, &msg.Answer{Unwitnessed: true}})
+		case c.wants == nil:
+			s.do(Answer{c.Call, &msg.Answer{Spare: slices.Repeat([]*msg.Spare{{Later: true}}, min(len(c.Ask.GetWants()), lending.MaxWants))}})
+		default:
+			if s.do(Answer{c.Call, c.answer(s, b)}); pending {
+				ld.overdue = max(ld.overdue, c.lastDeed)
+			}
+		}
+		return true
+	})
+	if len(gifts) > 0 {
+		id := s.propose(giving(gifts...)...)
+		for _, c := range waiting {
+			c.proposal = id
+		}
+	}
+}
+
+// serve adds to gifts what the nation will give for an ask.
+func (ld *lender) serve(s *step, b *broker, c *call, gifts []*ledger.Give) []*ledger.Give {
+	wants, overdue := c.Ask.GetWants(), map[escrow.Slot]bool{}
+	for _, d := range s.Ledger.Pending() {
+		overdue[d.Slot()] = overdue[d.Slot()] || d.ID.Number <= ld.overdue && d.Receiver == c.Borrower
+	}
+	c.wants = make([]served, min(len(wants), lending.MaxWants))
+	for i := range c.wants {
+		want := &c.wants[i]
+		want.Want, want.command = wants[i], -1
+		switch want.slot, want.lendable = s.rules.Lendable(c.Borrower, want.Want); {
+		case !want.lendable:
+		case s.Ledger.Stalled(want.slot.Satellite):
+			want.err = ledger.ErrStalled
+		case overdue[want.slot]:
+			want.err = errLate
+		default:
+			var gift *ledger.Give
+			if gift, want.spent = s.rules.Lend(c.Borrower, want.Want, b.reserved(s.Ledger, want.slot, c.Borrower, want.Ahead)); gift != nil {
+				want.command, gifts = len(gifts), append(gifts, gift)
+			}
+		}
+	}
+	return gifts
+}
+
+// answer reads only committed state, so no deed leaves before its debit and its publication are safe.
+func (c *call) answer(s *step, b *broker) *msg.Answer {
+	answer, sent, bytes := new(msg.Answer), map[escrow.Slot]bool{}, 0
+	for _, want := range c.wants {
+		if answer.Spare = append(answer.Spare, want.spare(s, b, c.Borrower)); !want.lendable || sent[want.slot] {
+			continue
+		}
+		sent[want.slot] = true
+		for _, deed := range s.Ledger.DeedsFor(want.slot.Satellite, &msg.DeedsHeld{Hour: want.Hour, Newest: want.Held}) {
+			if bytes += deed.WireBytes(); len(answer.Deeds) < ledger.MaxFetchedDeeds && bytes <= ledger.MaxFetchedBytes {
+				answer.Deeds = append(answer.Deeds, deed)
+			}
+		}
+	}
+	return answer
+}
+
+func (want served) spare(s *step, b *broker, borrower int) (spare *msg.Spare) {
+	headroom, atFloor := errors.AsType[*ledger.Headroom](want.err)
+	switch {
+	case !want.lendable:
+		return &msg.Spare{Spent: true}
+	case want.err == nil || atFloor || errors.Is(want.err, ledger.ErrNotFree):
+		spare = s.rules.Spare(want.slot, b.reserved(s.Ledger, want.slot, borrower, false), headroom)
+		spare.Spent = want.spent || atFloor
+	default:
+		spare = s.rules.NothingSpare(want.slot)
+		spare.Later, spare.Unwitnessed = errors.Is(want.err, errLate) || errors.Is(want.err, ledger.ErrNotReady), errors.Is(want.err, ledger.ErrStalled)
+		spare.Spent = !spare.Later
+	}
+	// While a new key is being looked for, pending deeds only seem to be lost.
+	spare.Later = spare.Later || s.Ledger.SeeksKey(want.slot.Satellite)
+	return spare
+}

@@ -1,0 +1,214 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/lending"
+	"accord.example/boreal/internal/world/msg"
+)
+
+const (
+	// A place may be seen thousands of times within the horizon. A search picks up to pickedSightings of those,
+	// since other orders may get to the first ones first.
+	pickedSightings = 64
+	// sightingsAtATick bounds those that one tick judges.
+	sightingsAtATick = 64
+	searchesAtOnce   = 4
+)
+
+// A prospect is what a sighting offers an order. A higher one is nearer to a grant.
+type prospect int
+
+const (
+	unsearched prospect = iota
+	hopeless
+	silentLender      // only a partner that can't be asked could cover it
+	lendableButSilent // a partner could cover it, but its satellite has stopped answering
+	silentSatellite   // it has room, but its satellite has stopped answering
+	lendable
+	given   // it has room, but only on quota that a partner gave
+	onTrust // it has room, but only one partner's stations can take the order up
+	free
+)
+
+// room is the prospect of a placement that has a window, and otherwise hopeless.
+func room(p ledger.Placement) prospect {
+	switch {
+	case p.Reason != msg.Reason_NO_REASON:
+		return hopeless
+	case p.Silent:
+		return silentSatellite
+	case p.OnDeeds:
+		return given
+	case p.OnTrust:
+		return onTrust
+	}
+	return free
+}
+
+// mustSearch reports whether an order for a place may do better in other sightings than its own, in which it is placed so.
+// A queued order first tries to borrow for those that it has.
+func (w *waiter) mustSearch(placed ledger.Placement) bool {
+	return w.prospect == unsearched && w.turn != 0 && room(placed) < free || w.prospect >= given && room(placed) < w.prospect
+}
+
+// searches picks the best sightings for orders that name a place. The ledger can't find those itself, since floating
+// point may differ between replicas.
+type searches struct {
+	waiting, queued []*waiter
+	active          []*search
+	restUntil       time.Duration // for queued orders, whose searches take at most half of the time
+}
+
+// A search goes through an order's sightings, earliest first, until it has enough that are free or there are no more.
+type search struct {
+	*waiter
+	began  time.Duration
+	within escrow.Run
+	sight  ID // under way, if any
+	limit  int
+	found  []*ledger.Sighting
+	judged int // of those
+
+	best     prospect
+	nearest  ledger.Placement // to a grant, while the best is hopeless
+	picked   []*ledger.Sighting
+	doubtful []*ledger.Sighting // they hang on a station, a timetable or a key
+}
+
+func (ss *searches) add(now time.Duration, w *waiter) {
+	if w.searchedFrom = now; w.turn == 0 {
+		ss.queued = append(ss.queued, w)
+	} else {
+		ss.waiting = append(ss.waiting, w)
+	}
+}
+
+func (ss *searches) sighted(e Sighted) {
+	for _, s := range ss.active {
+		if s.sight == e.ID {
+			s.sight, s.found, s.limit = 0, e.Sightings, s.nextLimit()
+		}
+	}
+}
+
+func (ss *searches) failed(id ID) {
+	for _, s := range ss.active {
+		if s.sight == id {
+			s.sight = 0
+		}
+	}
+}
+
+// nextLimit grows fast, since each look at the sky begins again from the start.
+func (s *search) nextLimit() int { return max(3*s.limit, pickedSightings) }
+
+// tick advances one search by a little. It returns its order if that has its sightings now.
+func (ss *searches) tick(p *pass) *waiter {
+	start := func(list *[]*waiter) {
+		w := (*list)[0]
+		*list, ss.active = (*list)[1:], append(ss.active, &search{waiter: w, began: p.now, within: w.request.Range(p.Ledger.Now(), p.Ledger.Charter().HorizonS)})
+	}
+	ss.active = slices.DeleteFunc(ss.active, func(s *search) bool { return !s.waits(p.Ledger) })
+	for len(ss.waiting) > 0 && len(ss.active) < searchesAtOnce {
+		start(&ss.waiting)
+	}
+	if len(ss.queued) > 0 && len(ss.active) == 0 && p.due(ss.restUntil) {
+		start(&ss.queued)
+	}
+	i := slices.IndexFunc(ss.active, func(s *search) bool { return s.sight == 0 })
+	if i < 0 {
+		return nil
+	}
+	s := ss.active[i]
+	p.again()
+	if ss.active = slices.Delete(ss.active, i, i+1); !s.advance(p) {
+		ss.active = append(ss.active, s)
+		return nil
+	}
+	w := s.waiter
+	w.sightings, w.prospect, w.surveyed = s.picked, max(s.best, hopeless), false
+	if s.best < lendable {
+		w.sightings = append(w.sightings, s.doubtful...)
+	}
+	if w.turn == 0 {
+		if ss.restUntil = p.now + (p.now - s.began); s.best >= lendable {
+			p.propose(&ledger.Command{Does: &ledger.Command_Resight{Resight: &ledger.Resight{Serial: w.serial, Sightings: w.sightings}}})
+		}
+	}
+	if w.asked == nil { // its wait for a search uses up no patience with lenders
+		w.came += p.now - w.searchedFrom
+	}
+	return w
+}
+
+// advance judges some more sightings, or has more found. It reports whether the search is over.
+func (s *search) advance(p *pass) bool {
+	some, hoped := s.found[min(s.judged, len(s.found)):min(s.judged+sightingsAtATick, len(s.found))], p.hoped(s.waiter)
+	for _, sighting := range some {
+		s.consider(p, hoped, sighting)
+	}
+	s.judged += len(some)
+	switch {
+	case s.best == free && len(s.picked) == pickedSightings:
+		return true
+	case s.judged < len(s.found):
+		return false
+	case s.best == free || len(s.found) < s.limit:
+		return true
+	}
+	s.sight = p.newID()
+	p.do(Sight{s.sight, s.request, s.within, s.nextLimit()})
+	return false
+}
+
+func (s *search) consider(p *pass, hoped *lending.Market, sighting *ledger.Sighting) {
+	one := []*ledger.Sighting{sighting}
+	placed := p.Ledger.Place(s.request, one)
+	if placed.Satellite < 0 { // it is too brief
+		return
+	}
+	prospect := room(placed)
+	// It takes a while to tell whether anyone could lend, so that is done only where it matters.
+	if placed.Short() && (s.best < lendable || s.best == lendable && len(s.picked) < pickedSightings) {
+		prospect = p.loanProspect(s.waiter, hoped, placed, s.best < silentLender)
+	}
+	if max(prospect, s.best) == hopeless && len(s.doubtful) < ledger.FewSightings && p.Ledger.MissingFor(s.request, one) != nil {
+		s.doubtful = append(s.doubtful, sighting)
+	}
+	switch same := prospect == s.best; {
+	case prospect > s.best || same && prospect == hopeless && placed.Beats(s.nearest):
+		s.best, s.nearest, s.picked = prospect, placed, one
+	case same && prospect >= lendable && len(s.picked) < pickedSightings, same && len(s.picked) < ledger.FewSightings && !s.nearest.Beats(placed):
+		s.picked = append(s.picked, sighting)
+	}
+}
+
+// loanProspect judges a placement that lacks only quota. It looks for silent lenders only if asked to.
+func (p *pass) loanProspect(w *waiter, hoped *lending.Market, placed ledger.Placement, withSilent bool) prospect {
+	chances, lenders := placed.Shortfalls(w.request), expected
+	if w.request.Queue {
+		lenders = askable
+	}
+	if _, ok := p.find(hoped, w, chances, lenders); ok && !w.request.OnSatellite && p.Ledger.Silent(placed.Satellite) {
+		return lendableButSilent
+	} else if ok {
+		return lendable
+	}
+	if withSilent {
+		if _, ok := p.find(hoped, w, chances, anybody); ok {
+			return silentLender
+		}
+	}
+	return hopeless
+}
+
+// Lendable forecasts whether partners that are not Down could make up what a placement lacks. They have the last word.
+func (v View) Lendable(r *ledger.Request, placed ledger.Placement) bool {
+	p := newBroker(len(v.Partners)).newPass(&step{View: v, rules: v.lending(nil)})
+	_, could := p.find(p.quoted, &waiter{request: r}, placed.Shortfalls(r), expected)
+	return could
+}

@@ -1,0 +1,184 @@
+package control
+
+import (
+	"iter"
+	"time"
+
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/health"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/lending"
+)
+
+const (
+	// patience, and a few round trips, is how long an order waits for a lender that is Up but neither lends nor
+	// says no. A lender that is silent is given up much sooner, by the failure detector.
+	patience = 10 * time.Second
+	// Once a lender has used that up, it gets only briefPatience for a while, so that a liar can't keep orders waiting for long.
+	briefPatience, briefFor = 2 * time.Second, 5 * patience
+	// After fewAsks in vain, an order turns to other lenders first. After so many in all, it asks every lender what is spare.
+	fewAsks = 2
+)
+
+// borrowing is what has come of an order's asks.
+type borrowing struct {
+	rounds  int         // how often it has needed new wants
+	asked   map[int]int // how many of its wants have ended, by lender
+	surveys int         // how many of its surveys are under way
+	// surveyed says that every lender has been asked about all of its chances.
+	surveyed bool
+	// unwitnessed has, by satellite or for all, the lenders that said that they lack witnesses.
+	unwitnessed map[int]lending.Nations
+}
+
+const allSatellites = -1
+
+// A tier is a set of lenders, as one order sees them. Each includes those before it.
+type tier int
+
+const (
+	nobody   tier = iota
+	likely        // to answer soon, and to have what the mirror shows
+	askable       // now
+	expected      // to be askable or Down in a moment
+	anybody
+)
+
+// lenders returns a tier of lenders for an order on a satellite.
+func (p *pass) lenders(w *waiter, satellite int, t tier) (lenders lending.Nations) {
+	if t == anybody {
+		return lending.Everyone
+	}
+	for nation, partner := range p.Partners {
+		var least tier
+		switch calls := &p.broker.asks.lenders[nation]; {
+		case nation == p.Ledger.Nation() || partner.State == health.Down || p.now > w.came+calls.patience(p.now)+4*partner.RoundTrip:
+			continue
+		case partner.State == health.Unknown:
+			least = expected
+		case calls.failures > 0 || calls.unwitnessed || partner.Mirror != health.Up || w.asked[nation] >= fewAsks:
+			least = askable
+		default:
+			least = likely
+		}
+		if least <= t {
+			lenders.Add(nation)
+		}
+	}
+	return lenders.Minus(w.unwitnessed[satellite]).Minus(w.unwitnessed[allSatellites])
+}
+
+func (calls *lenderCalls) patience(now time.Duration) time.Duration {
+	if now < calls.briefUntil {
+		return briefPatience
+	}
+	return patience
+}
+
+// judgeShortage decides what becomes of an order that can't be booked now. It is refused for good only if it
+// would fail even with no other order in its way, and with every lender giving all that it has not firmly denied.
+func (p *pass) judgeShortage(w *waiter, chances []ledger.Demand) {
+	hoped := p.hoped(w)
+	booking, possible := p.find(hoped, w, chances, anybody)
+	patient := p.now <= w.came+patience
+	if possible {
+		if _, blocked := p.find(p.quoted, w, chances, askable); blocked { // by bookings, which may yet fall through
+			p.park(w, chances)
+			return
+		}
+		if _, unsure := p.find(hoped, w, chances, askable); unsure {
+			p.survey(w, chances, false)
+			p.park(w, chances)
+			return
+		}
+		// An order that can be queued loses nothing by not waiting.
+		if _, soon := p.find(hoped, w, chances, expected); soon && !w.request.Queue {
+			p.park(w, nil)
+			return
+		}
+	}
+	switch {
+	case w.request.Target != nil && (w.prospect == unsearched || w.prospect > silentLender):
+		p.broker.searches.add(p.now, w)
+	case w.turn != 0 && patient && p.Ledger.AwaitsNews(w.request, w.sightings):
+		w.prospect = unsearched
+		p.park(w, nil)
+	case possible:
+		p.refuse(w, p.silent(w, hoped, booking))
+	default:
+		p.refuse(w, nil)
+	}
+}
+
+// hoped returns the market by the mirror, less only what lenders have firmly denied since an order came.
+func (p *pass) hoped(w *waiter) *lending.Market {
+	firm := lending.Quotes{}
+	for from, quote := range p.broker.asks.quotedSince(w.came) {
+		if p.rules.Standing(from, quote) == lending.Firm {
+			firm[from] = quote
+		}
+	}
+	return p.supply.Market(firm)
+}
+
+// silent names the lenders that a hoped-for booking needs, and that the order can't count on.
+func (p *pass) silent(w *waiter, hoped *lending.Market, b lending.Booking) *ledger.Missing {
+	missing, others := new(ledger.Missing), hoped.Others(b, p.lenders(w, b.Satellite, askable))
+	for nation := range p.Partners {
+		switch {
+		case !others.Has(nation):
+		case w.unwitnessed[b.Satellite].Plus(w.unwitnessed[allSatellites]).Has(nation):
+			missing.Unwitnessed = append(missing.Unwitnessed, int32(nation))
+		default:
+			missing.Partners = append(missing.Partners, int32(nation))
+			if calls := &p.broker.asks.lenders[nation]; p.Partners[nation].State == health.Up && w.asked != nil && p.now >= calls.briefUntil {
+				calls.briefUntil = p.now + briefFor
+			}
+		}
+	}
+	return missing
+}
+
+// surveyFirst reports whether an order should wait for a survey before it asks again. The mirror shows no
+// floors, and to find them by asking for loans would take a round trip for each hour and lender.
+func (p *pass) surveyFirst(w *waiter) bool {
+	if w.rounds >= fewAsks && !w.surveyed && w.surveys == 0 {
+		w.surveyed = true
+		p.survey(w, chancesOf(p.Ledger, w.request, w.sightings, p.Ledger.Place(w.request, w.sightings)), true)
+	}
+	return w.surveyed && w.surveys > 0
+}
+
+// survey asks lenders what they have spare for an order's chances, wherever their quote is older than the order or
+// provisional. With all, it also asks where there is none.
+func (p *pass) survey(w *waiter, chances []ledger.Demand, all bool) {
+	if w.surveys > 0 {
+		return
+	}
+	a, wanted := &p.broker.asks, lending.Wants{}
+	for from := range p.sources(w, chances) {
+		quote, when := a.quotes[from], a.quotedAt[from]
+		if quote == nil && all || quote != nil && when.asked < w.came ||
+			quote != nil && p.now >= when.answered+retryEvery && p.rules.Standing(from, quote) == lending.Provisional {
+			wanted[from] = lending.Want{}
+		}
+	}
+	a.add(w, wanted, survey)
+}
+
+// sources yields the askable lenders' slots that an order's chances touch.
+func (p *pass) sources(w *waiter, chances []ledger.Demand) iter.Seq[lending.Source] {
+	return func(yield func(lending.Source) bool) {
+		for _, d := range chances {
+			lenders := p.lenders(w, d.Satellite, askable)
+			for hour := d.Range.Start / escrow.HourS; hour*escrow.HourS < d.Range.End; hour++ {
+				for lender := range p.Partners {
+					from := lending.Source{Lender: lender, Slot: escrow.Slot{Satellite: d.Satellite, Hour: hour}}
+					if lenders.Has(lender) && p.supply.Willing(from) && !yield(from) {
+						return
+					}
+				}
+			}
+		}
+	}
+}

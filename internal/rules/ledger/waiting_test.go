@@ -1,0 +1,69 @@
+package ledger_test
+
+import (
+	"errors"
+	"testing"
+
+	"accord.example/boreal/internal/rules/ledger"
+)
+
+func admitting(r *ledger.Request, follows bool) *ledger.Command {
+	return &ledger.Command{Does: &ledger.Command_Admit{Admit: &ledger.Admit{Request: r, Follows: follows}}}
+}
+
+func deciding(d *ledger.Decide) *ledger.Command {
+	return &ledger.Command{Does: &ledger.Command_Decide{Decide: d}}
+}
+
+// twoWaiting has a desk's batch wait: an order that is short, and one for the sixth hour that fits.
+func twoWaiting(t *testing.T) (w *world, short, fits uint64) {
+	w = newWorld(t)
+	results := w.commit(0, &ledger.Batch{Now: w.now, Commands: []*ledger.Command{
+		admitting(&ledger.Request{Id: "short", DurationS: 1, EnergyJ: w.charter.Share(0, 0).EnergyJ + 1}, false),
+		admitting(&ledger.Request{Id: "fits", DurationS: 5, NotBefore: w.start + 5*hourS, NotAfter: w.start + 6*hourS}, true),
+	}})
+	if results[0].Waits == 0 || results[1].Waits == 0 {
+		t.Fatalf("they got %v", results)
+	}
+	return w, results[0].Waits, results[1].Waits
+}
+
+func TestTheLedgerChecksTheLeadersOutcomes(t *testing.T) {
+	w, short, fits := twoWaiting(t)
+	hour := w.start/hourS + 5
+	own := w.nations[0].Free(0, hour).Time[1]
+	grants := func(start int64) bool {
+		w.do(0, deciding(&ledger.Decide{Turn: fits, Start: start}))
+		return w.archive(0).Find("fits") != nil
+	}
+	if grants(own.Start) {
+		t.Fatal("it was decided before the order ahead of it in its batch")
+	}
+	w.do(0, deciding(&ledger.Decide{Turn: short}))
+	for why, start := range map[string]int64{
+		"runs into a partner's seconds": own.End - 4,
+		"lies outside the range":        w.nations[0].Free(0, hour+1).Time[1].Start,
+	} {
+		if grants(start) {
+			t.Fatalf("a window was granted that %s", why)
+		}
+	}
+	if !grants(own.Start+1) || !grants(own.Start+9) || w.archive(0).Find("fits").Start != own.Start+1 || w.nations[0].Waitlist().Len() > 0 {
+		t.Errorf("after a good outcome and a former leader's, the order is %v", w.archive(0).Find("fits"))
+	}
+	w.compareTwins()
+}
+
+func TestAnOrderThatWaitsKeepsItsID(t *testing.T) {
+	w, short, _ := twoWaiting(t)
+	same := &ledger.Request{Id: "short", DurationS: 1, EnergyJ: w.charter.Share(0, 0).EnergyJ + 1}
+	if got := w.do(0, admitting(same, false)); got.Waits != short {
+		t.Errorf("a copy got %v", got)
+	}
+	if got := w.do(0, admitting(&ledger.Request{Id: "short", DurationS: 1}, false)); !errors.Is(got.Err, ledger.ErrConflict) {
+		t.Errorf("another order with that id got %v", got)
+	}
+	if got := w.do(0, &ledger.Command{Does: &ledger.Command_Cancel{Cancel: "short"}}); !errors.Is(got.Err, ledger.ErrUndecided) {
+		t.Errorf("its cancellation got %v", got)
+	}
+}

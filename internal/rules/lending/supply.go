@@ -1,0 +1,95 @@
+package lending
+
+import (
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/world/charter"
+)
+
+// A Supply is what the nation has free, and what its partners would lend by their terms and the mirror.
+// Reading that is costly, so it reads each slot once and only when needed. Its view must not change meanwhile.
+type Supply struct {
+	view  View
+	ahead bool // it is for orders that are only expected
+	slots map[escrow.Slot]*stock
+	// arrived has deeds to the nation that are on their way into its ledger.
+	arrived map[escrow.Slot][]*escrow.Deed
+}
+
+// A stock is the supply of one slot, by nation.
+type stock struct {
+	budgets  []charter.Budget
+	cushions []charter.Budget // besides, for a last call or an order that waits
+	willing  Nations
+	times    map[int]escrow.Runs // those that have been needed
+}
+
+// Supply returns the supply for orders that wait. It counts some deeds that the ledger is about to take in.
+func (v View) Supply(arrived []*escrow.Deed) *Supply {
+	s := &Supply{view: v, slots: map[escrow.Slot]*stock{}, arrived: map[escrow.Slot][]*escrow.Deed{}}
+	for _, d := range arrived {
+		if d.Receiver == v.Ledger.Nation() && v.Ledger.Book().Find(d.Slot(), d.ID) == nil {
+			s.arrived[d.Slot()] = append(s.arrived[d.Slot()], d)
+		}
+	}
+	return s
+}
+
+// Willing reports whether a partner's terms and mandate would let it lend from a slot.
+func (s *Supply) Willing(from Source) bool { return s.stock(from.Slot).willing.Has(from.Lender) }
+
+func (s *Supply) stock(slot escrow.Slot) *stock {
+	if st := s.slots[slot]; st != nil {
+		return st
+	}
+	v, l := s.view, s.view.Ledger
+	self, nations := l.Nation(), len(l.Charter().Nations)
+	st := &stock{budgets: make([]charter.Budget, nations), cushions: make([]charter.Budget, nations)}
+	s.slots[slot], st.budgets[self] = st, v.freeBudget(self, slot)
+	if l.Uncleared(slot.Satellite, slot.Hour) {
+		return st
+	}
+	for _, d := range s.arrived[slot] {
+		st.budgets[self] = escrow.Plus(st.budgets[self], d.Budget)
+	}
+	for partner := range nations {
+		// One that is borrowing itself is troubled only for an order that waits.
+		if !v.lends(partner, self, slot.Satellite) || l.Opposes(partner, slot.Satellite) || s.ahead && v.hasBorrowed(partner, slot) {
+			continue
+		}
+		st.willing.Add(partner)
+		// A partner that says it needs its quota is not asked ahead, and is the last that a waiting order
+		// turns to, unless to have back what we lent.
+		free, said := v.freeBudget(partner, slot), v.Memory.said(l.Now(), Source{partner, slot})
+		if said == noLack || !s.ahead && v.hasLent(self, slot) {
+			st.budgets[partner] = escrow.Excess(free, v.cushion(partner, slot.Satellite))
+		}
+		if !s.ahead || said != noCushion {
+			st.cushions[partner] = escrow.Excess(escrow.Excess(free, l.Reserve(slot.Satellite, partner)), st.budgets[partner])
+		}
+	}
+	return st
+}
+
+// time returns a nation's seconds of a slot. The caller must not change them.
+func (s *Supply) time(slot escrow.Slot, nation int) escrow.Runs {
+	st := s.stock(slot)
+	time, read := st.times[nation]
+	switch {
+	case read:
+		return time
+	case nation == s.view.Ledger.Nation():
+		time = s.view.freeTime(nation, slot)
+		for _, d := range s.arrived[slot] {
+			for _, tenure := range d.Time {
+				time.Add(tenure.Run)
+			}
+		}
+	case st.willing.Has(nation):
+		time = s.view.spareTime(nation, slot)
+	}
+	if st.times == nil {
+		st.times = map[int]escrow.Runs{}
+	}
+	st.times[nation] = time
+	return time
+}

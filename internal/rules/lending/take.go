@@ -1,0 +1,189 @@
+package lending
+
+import (
+	"maps"
+	"slices"
+
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
+)
+
+const (
+	// MaxWants bounds an ask.
+	MaxWants = 256
+	// marginS is asked for on either side of a window. The exact shortfall would
+	// bring the borrower back for its next order.
+	marginS = 60
+	// A window that spans this many nations' seconds can't be pieced together from
+	// margins, so the nation asks for the whole hour.
+	manyHolders = 3
+	// When seconds are asked for along with a budget, one block in so many is left for the lender's cushion.
+	keptEvery = 4
+)
+
+// A Want is what to ask of one source.
+type Want struct {
+	escrow.Bundle
+	Margin   escrow.Runs // seconds that would be welcome too
+	LastCall bool
+}
+
+// Plus returns two wants as one.
+func (w Want) Plus(more Want) Want {
+	return Want{
+		escrow.Bundle{Time: union(w.Time, more.Time), Budget: escrow.Plus(w.Budget, more.Budget)},
+		union(w.Margin, more.Margin), w.LastCall || more.LastCall,
+	}
+}
+
+// Message is the form in which a want for a slot is sent.
+func (w Want) Message(slot escrow.Slot) *msg.Want {
+	return &msg.Want{
+		Satellite: int32(slot.Satellite), Hour: slot.Hour, Time: spans(w.Time), Margin: spans(w.Margin.Minus(w.Time)),
+		EnergyJ: w.Budget.EnergyJ, StorageMb: w.Budget.StorageMB, LastCall: w.LastCall,
+	}
+}
+
+// Wants is all that some bookings need to have asked for.
+type Wants map[Source]Want
+
+// Sources lists the keys in order.
+func (w Wants) Sources() []Source { return slices.SortedFunc(maps.Keys(w), Source.Compare) }
+
+// Asked tells the market of a want that is on its way already. Bookings use that before they make new ones.
+func (m *Market) Asked(from Source, want Want) {
+	h := &m.pool(from.Slot).holders[from.Lender]
+	h.asked = escrow.Bundle{Time: union(h.asked.Time, want.Time, want.Margin), Budget: escrow.Plus(h.asked.Budget, want.Budget)}
+}
+
+// Take removes a booking's quota from the market, and adds to wants what lenders have yet to be asked for.
+// The nation and those lenders must cover the booking.
+func (m *Market) Take(b Booking, lenders Nations, wants Wants) {
+	slots := b.Slots()
+	for _, slot := range slots {
+		m.takeTime(slot, b.Window.Clip(escrow.Hour(slot.Hour)), lenders, wants)
+	}
+	m.takeBudget(slots[0], b.Budget, lenders, wants)
+}
+
+func (m *Market) takeTime(slot escrow.Slot, window escrow.Run, lenders Nations, wants Wants) {
+	if m.seconds(slot, Nations{}).Covers(window) {
+		lenders = Nations{}
+	}
+	p, holders := m.timedPool(slot, lenders), 0
+	for nation := range p.holders {
+		holders += min(len(p.holders[nation].time.Within(window)), 1)
+	}
+	around := escrow.Run{Start: window.Start - marginS, End: window.End + marginS}
+	if holders >= manyHolders {
+		around = escrow.Hour(slot.Hour)
+	}
+	around.Start = min(window.Start, max(around.Start, m.supply.view.Ledger.LaneEnd(slot.Satellite)))
+	for nation := range p.holders {
+		h := &p.holders[nation]
+		taken := h.time.Within(window)
+		if nation != m.self && lenders.Has(nation) && (len(taken.Minus(h.asked.Time)) > 0 || holders >= manyHolders) {
+			want := Want{Bundle: escrow.Bundle{Time: taken.Minus(h.asked.Time)}}
+			if h.floor == nil { // or the margin might use up what the floor allows
+				want.Margin = h.time.Within(around).Minus(h.asked.Time)
+			}
+			if from := (Source{nation, slot}); len(want.Time)+len(want.Margin) > 0 {
+				wants[from], h.asked.Time = wants[from].Plus(want), union(h.asked.Time, want.Time, want.Margin)
+			}
+		}
+		if len(taken) > 0 {
+			if h.time = h.time.Minus(taken); h.floor != nil {
+				h.floor = &floor{Headroom: h.floor.Without(taken)}
+			}
+		}
+	}
+	for lenders, all := range p.anyones {
+		all.Remove(window)
+		p.anyones[lenders] = all
+	}
+}
+
+// takeBudget spends the nation's own first, then what has been asked for, then what lenders have spare, and last their cushions.
+func (m *Market) takeBudget(slot escrow.Slot, need charter.Budget, lenders Nations, wants Wants) {
+	p := m.pool(slot)
+	draw := func(from *charter.Budget, most charter.Budget) charter.Budget {
+		taken := escrow.Least(escrow.Least(need, most), *from)
+		need, *from = escrow.Minus(need, taken), escrow.Minus(*from, taken)
+		return taken
+	}
+	draw(&p.holders[m.self].budget, need)
+	for nation := 0; nation < len(p.holders) && need != (charter.Budget{}); nation++ {
+		if h := &p.holders[nation]; lenders.Has(nation) {
+			h.asked.Budget = escrow.Minus(h.asked.Budget, draw(&h.budget, h.asked.Budget))
+			h.asked.Budget = escrow.Minus(h.asked.Budget, draw(&h.cushion, h.asked.Budget))
+		}
+	}
+	for need != (charter.Budget{}) {
+		lender, spare := m.nextLender(slot, need, lenders, wants, false)
+		if !spare {
+			var found bool
+			if lender, found = m.nextLender(slot, need, lenders, nil, true); !found {
+				panic("a booking was taken that the market does not cover")
+			}
+		}
+		h, from := &p.holders[lender], Source{lender, slot}
+		want := wants[from]
+		if !spare {
+			// An order that waits takes only what it needs, or lenders would take whole cushions from each other.
+			h.budget, h.cushion, want.LastCall = escrow.Plus(h.budget, h.cushion), charter.Budget{}, m.supply.ahead
+		}
+		if m.supply.ahead && want.Budget == (charter.Budget{}) {
+			want.Time = union(want.Time, m.takeBlocks(from))
+		}
+		want.Budget = escrow.Plus(want.Budget, draw(&h.budget, need))
+		wants[from] = want
+	}
+}
+
+// nextLender returns a lender that is being asked for the slot anyway, since one deed can then carry all, or else the
+// one that has most of what is needed, energy first. Each borrower breaks ties its own way for each slot, or
+// the same few lenders would be asked by all.
+func (m *Market) nextLender(slot escrow.Slot, need charter.Budget, lenders Nations, wants Wants, cushions bool) (best int, found bool) {
+	p, most := m.pools[slot], int64(0)
+	for i := range p.holders {
+		nation := (m.self + slot.Satellite + int(slot.Hour) + i) % len(p.holders)
+		has := p.holders[nation].budget
+		if cushions {
+			has = p.holders[nation].cushion
+		}
+		if nation == m.self || !lenders.Has(nation) || escrow.Least(has, need) == (charter.Budget{}) {
+			continue
+		}
+		if want := wants[Source{nation, slot}]; !want.Empty() {
+			return nation, true
+		}
+		wealth := has.EnergyJ
+		if need.EnergyJ == 0 {
+			wealth = has.StorageMB
+		}
+		if !found || wealth > most {
+			best, most, found = nation, wealth, true
+		}
+	}
+	return best, found
+}
+
+// takeBlocks returns most of a lender's seconds, to be asked for along with its budget, and counts them as the
+// nation's. They would otherwise follow one block at a time, each in a deed of its own.
+func (m *Market) takeBlocks(from Source) escrow.Runs {
+	var one Nations
+	one.Add(from.Lender)
+	p, l, hour := m.timedPool(from.Slot, one), m.supply.view.Ledger, escrow.Hour(from.Hour)
+	var blocks escrow.Runs
+	turn := from.Lender
+	for block := range l.Charter().Dealt(from.Satellite, from.Lender, hour.Start, hour.End) {
+		if turn++; turn%keptEvery != 0 && block.End > l.LaneEnd(from.Satellite) {
+			blocks.Add(escrow.Run{Start: block.Start, End: block.End})
+		}
+	}
+	lender, own := &p.holders[from.Lender], &p.holders[m.self]
+	blocks = blocks.Intersect(lender.time)
+	lender.time, own.time = lender.time.Minus(blocks), union(own.time, blocks)
+	return blocks
+}
