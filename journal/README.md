@@ -16,7 +16,8 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [lending-ahead](lending-ahead.md): ask ahead from a forecast, and let an order wait only when that can help.
 - [the-reserve](the-reserve.md): what a reserve costs and buys; its 4% was later replaced by the cushion.
 - [the-last-call](the-last-call.md): lenders keep a cushion until the borrower's last call.
-- [pacing-asks](pacing-asks.md): each lender has one allowance of asks for all its borrowers.
+- [pacing-asks](pacing-asks.md): each lender had one allowance of asks for all its borrowers, until the controller.
+- [one-controller](one-controller.md): short orders wait in the ledger, and the leader's pure controller decides them. [The tests that changed](replaced-tests-controller.md).
 
 ## A nation's ledger and its disks
 - [ledger-as-a-machine](ledger-as-a-machine.md): replicas share commands, and each works out their effects.

@@ -37,3 +37,6 @@ were given it saved no order, so it is gone. It would not help the longer order.
 - **Read, and nothing found:** `leavingWindows` takes only runs that lie inside a kept one, and the count has the last word. Each trial of seconds is followed by exactly one for the rest of the hour, as `Limits` expects.
 - `leavingWindows` kept its windows for 3,000 random sets of runs. The slowest took 3 ms, and a trial of a whole hour at a drained relay took 56 µs.
 - Tests fail without each of: energy and storage apart, either end of a run, the survey's margin, and the floor on a part loan. None now fails without the skipping of scraps, since a second survey makes up for that.
+
+## Fixed later
+A lender now gives nothing of a want that its floor cuts, and sends the rule of the floor itself, so the borrower finds any window that it allows. See [one controller](../one-controller.md).

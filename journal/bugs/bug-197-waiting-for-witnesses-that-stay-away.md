@@ -17,3 +17,6 @@ Nothing is answered wrongly, and an order on the nation's own quota waits only b
 
 ## Cost
 None.
+
+## Fixed later
+The refusal is no longer final, so a lender says that it lacks witnesses as soon as the failure detector does. See [one controller](../one-controller.md).

@@ -1,0 +1,50 @@
+# One controller decides every order that is short
+
+## The problem
+An order that lacked quota lived in a goroutine of whichever replica its desk had called. That goroutine steered the ledger with seven flags, and chose from timers whether to wait, ask or refuse.
+47 of 169 bugs came of that. A hedged copy borrowed for itself, later orders took its loan, and replicas sent desks to each other with 503s.
+A lender's answer carried no deed, so the borrower guessed what it meant. The simulator ran a simpler copy of all this, and so found almost none of those bugs.
+
+## What we built
+- **The order waits in the ledger** (`Admit`), and the leader proposes its outcome (`Decide`), which every replica checks.
+- **The controller is pure:** events in, actions out. The node, the simulator and `bench/lending` drive it. The simulator deposes leaders while orders wait, and lets the old one go on for up to 5 s.
+- **A booking is only a window.** Whose quota pays for it is worked out afresh whenever its satellite changes. ff3034a kept an account of each loan through five states, and we need none.
+- **An answer says exactly what is left,** with its last deed and its count of credits. A refusal is final only on quotes that are newer than the order, and only once both sides have seen the same deeds.
+  That one rule replaces the guesses about crossing loans, passed-on seconds and unsettled deeds.
+- **No wait can be circular.** An order in the line waits only for one ahead of it. If its booking falls, it goes to the back, and takes the rest of its desk's batch along.
+
+## The floor: three ways to find what it allows
+| | |
+|---|---|
+| Give what fits, and let the borrower guess (before) | It spent the floor's room on scraps (bug 195), and needed a rule against crumbs, which refused orders (bug 153) |
+| Ask for "any N seconds in these runs" | Not built. It is incomplete for a window that spans two lenders, since each would choose alone |
+| **Give all of a want or none, and send the floor's rule** | The rule is small: the kept runs, and how many windows of each length may go. The borrower's search is then exact. It costs a round trip, only where a floor binds |
+
+A twin tries every window on copies of the lenders' ledgers. Its first two disagreements were its own: it didn't know that a reserve is the *last* seconds of an hour.
+
+## The policy
+We meant to take ff3034a's lending policy whole. We took its market, quotes and reservations, but **kept this line's forecast, cushions and margins.** That policy lends exactly what is asked, in many small deeds.
+Here a deed still costs every nation a commit, and 335 bytes of uplink. We did not measure it on this line; that is worth doing once only a deed's parties commit it.
+
+The allowance is gone, and so is the second policy above 13 nations: its rules for fewer, larger deeds now serve every size. With `go -C bench run ./lending NAME 1`, once each:
+
+| | fill: overall, hot | asks | deeds | borrowed grants that wait |
+|---|---|---|---|---|
+| `crisis`, before | 98.2, 97.2 | 2,218 | 7,364 | 1.75% |
+| `crisis` | 98.1, 96.6 | 2,169 | 4,306 | 1.85% |
+| `crisis-many`, before | 97.4, 95.8 | 3,739 | 8,488 | 9.9% |
+| `crisis-many` | 97.1, 94.7 | 4,505 | 7,454 | 9.7% |
+
+The old rows flatter a little, since that copy of the loop gave a loan one round trip and no witnesses. Among 32 nations (`wide`) the old figures were 94.7 and 86.1. We stopped the new run after five minutes, so that is not measured.
+
+## The gap between asks
+The check of promises allows a lender 50 asks a second. A fixed gap would have to be 150 ms to hold that when all 42 pairs are busy, which is slow for a lone desk with one lender.
+So the gap is 25 ms for each lender that is being asked, from 50 to 150 ms, after a burst of eight. Unlike the old pace, an ask that waits takes in every later want, so nothing waits longer than one gap.
+
+## Wrong guesses
+- We first sent the survey only when an order was planned anew. But a booking that merely changes lenders is never planned anew, so one order asked 31 lenders in turn. The test of 32 nations caught it.
+- The market first read every partner's seconds along with the nation's own. A cut-off nation's search of 1,700 sightings then took 80 ms, and a batch of 1,000 missed its minute.
+- We hoped to keep the trials in which a lender stalls for 1.8 or 2 s and the first attempt is granted. No detector can do that and also answer within 2 s. See [the changed tests](replaced-tests-controller.md).
+
+## Left as it is
+One settlement is in the log at a time, which costs a borrowed grant up to one more commit. An order for a place holds up no later order, so one of those can move a lane past its booking, and it then books again.
