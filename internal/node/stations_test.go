@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -189,6 +190,31 @@ func TestAStarvedLeaderTakesNoStationForLostThatItCouldNotCall(t *testing.T) {
 		}
 		if tick, _ := w.tickFor(tickInterval, tickInterval, 0, 2); len(tick.Doubted) > 0 {
 			t.Errorf("once it has had its time, a tick is %v", tick)
+		}
+	})
+}
+
+// The burst's claims and bookings take some 20 s of the link. Nothing that their queue causes may keep it long.
+func TestABurstOnALinkWithADeepQueueIsSoonOver(t *testing.T) {
+	inVirtualTime(t, 2, 3, func(a *virtualAccord) {
+		a.fault(a.Slow(links.Around([]int{0}, 2), links.Conditions{MbitS: 0.25, OneQueue: true}))
+		time.Sleep(10 * time.Second)
+		n := leaderOf(a.T, a.nodes[0])
+		for batch := range 50 {
+			var orders []*ledger.Command
+			for i := range 100 {
+				request := &ledger.Request{Id: fmt.Sprint(batch, "-", i), DurationS: 1, Acknowledge: ledger.Request_NOW}
+				orders = append(orders, &ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: request}}})
+			}
+			results, err := n.propose(a.Context(), orders...)
+			if a.must(err); batch == 0 && results[0].Order.GetStart() == 0 {
+				a.Fatalf("the first order got %+v", results[0])
+			}
+			time.Sleep(40 * time.Millisecond)
+		}
+		a.wantStation(health.Up, 35*time.Second)
+		if p, seen := n.Partners()[1], a.nodes[1][0].feed.Partner(0).Orders; p.State != health.Up || p.RoundTrip > time.Second || seen != 5000 {
+			a.Errorf("the partner is %+v, and has seen %d orders", p, seen)
 		}
 	})
 }

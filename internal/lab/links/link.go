@@ -10,11 +10,13 @@ import (
 type Conditions struct {
 	RTT   time.Duration
 	MbitS float64 // each way, for all connections together; 0 is no cap
+	// OneQueue has all connections wait in one queue without a limit, where they would take turns.
+	OneQueue bool
 }
 
 // worse combines two sets of conditions that hold at once.
 func (c Conditions) worse(other Conditions) Conditions {
-	c.RTT = max(c.RTT, other.RTT)
+	c.RTT, c.OneQueue = max(c.RTT, other.RTT), c.OneQueue || other.OneQueue
 	if c.MbitS == 0 || other.MbitS != 0 && other.MbitS < c.MbitS {
 		c.MbitS = other.MbitS
 	}

@@ -50,6 +50,9 @@ func (p *pipe) send(ctx context.Context, src io.Reader) {
 		}
 		if n > 0 {
 			leaves, arrives := p.link.book(n)
+			if p.link.now().OneQueue {
+				leaves = time.Now()
+			}
 			// Booking only a turn ahead lets small, urgent writes on other
 			// connections in between those of a bulk transfer.
 			if !p.push(ctx, parcel{append([]byte(nil), buffer[:n]...), arrives}) || !clock.Pause(ctx, time.Until(leaves.Add(-turn))) {
