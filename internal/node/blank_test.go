@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc"
@@ -31,7 +30,7 @@ func (ln *line) countedOn() bool {
 
 // The station has lost its disk while its nation is down, so it would fly none of the contacts that were published.
 func TestNoGrantCountsOnAStationThatHasNoContactsAndNobodyToTellIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		under := new(memnet.Network)
 		partners, keys := lineToAStation(t)
 		c := partners.node.charter
@@ -90,7 +89,7 @@ func TestNoGrantCountsOnAStationThatHasNoContactsAndNobodyToTellIt(t *testing.T)
 
 // Its nation is down, and its disk is so old that only one contact is left on it. The nation has since published a later one.
 func TestNoGrantCountsOnAContactThatAStationsOldDiskLacks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		under := new(memnet.Network)
 		must := func(err error) {
 			t.Helper()

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 
 	"accord.example/boreal/internal/lab/memnet"
 	"accord.example/boreal/internal/platform/clock"
@@ -30,7 +29,7 @@ func (c *handOverCounter) Write(line []byte) (int, error) {
 
 // A follower stands in for the leader, since Raft ignores its hand-overs. The real leader is the sibling that has the key.
 func TestAFailedHandOverRefusesNothingThatTheSiblingCouldSendUp(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		under := new(memnet.Network)
 		c, keys, err := charter.Reference(charter.Size{Nations: 1, Replicas: 3, Stations: 1, Satellites: 1})
 		if err != nil {

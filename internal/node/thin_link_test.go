@@ -4,7 +4,6 @@ import (
 	"log/slog"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"accord.example/boreal/internal/lab/links"
@@ -37,7 +36,7 @@ func (wordyStation) Attach(stream wire.Station_AttachServer) (err error) {
 }
 
 func TestAReportThatIsSlowToCrossIsNoSilence(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		under := new(memnet.Network)
 		must := func(err error) {
 			t.Helper()

@@ -9,7 +9,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"accord.example/boreal/internal/lab/links"
@@ -29,7 +28,7 @@ type virtualAccord struct {
 	hosts   map[*Node]*host
 }
 
-// A host is one replica's side of the network, which can silently lose all that is for one address.
+// A host is one replica's side of the network, which can silently lose all to and from one address.
 type host struct {
 	*memnet.Network
 	lost atomic.Value // that address
@@ -51,6 +50,14 @@ type lossy struct {
 	lost func() bool
 }
 
+func (c lossy) Read(p []byte) (int, error) {
+	for {
+		if n, err := c.Conn.Read(p); err != nil || !c.lost() {
+			return n, err
+		}
+	}
+}
+
 func (c lossy) Write(p []byte) (int, error) {
 	if c.lost() {
 		return len(p), nil
@@ -59,8 +66,7 @@ func (c lossy) Write(p []byte) (int, error) {
 }
 
 func inVirtualTime(t *testing.T, nations, replicas int, test func(*virtualAccord)) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		c, keys, err := charter.Reference(charter.Size{Nations: nations, Replicas: replicas, Stations: nations, Satellites: 2})
 		a, under := &virtualAccord{T: t, charter: c, nodes: make([][]*Node, nations), hosts: map[*Node]*host{}}, new(memnet.Network)
 		a.must(err)

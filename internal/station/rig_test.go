@@ -11,7 +11,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc"
@@ -61,7 +60,7 @@ func newRig(t *testing.T) *rig {
 
 // inVirtualTime is for tests of timeouts, without a satellite.
 func inVirtualTime(t *testing.T, test func(*testing.T, *rig)) {
-	synctest.Test(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		network := new(memnet.Network)
 		test(t, newRigOver(t, network, network.Address(), network.Address()))
 	})

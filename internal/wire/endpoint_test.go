@@ -43,7 +43,9 @@ func newTestAccord(t *testing.T) testAccord {
 }
 
 func inVirtualTime(t *testing.T, test func(*testing.T, testAccord)) {
-	synctest.Test(t, func(t *testing.T) { test(t, testAccordOver(t, new(memnet.Network))) })
+	t.Run("", func(t *testing.T) {
+		memnet.Test(t, func(t *testing.T) { test(t, testAccordOver(t, new(memnet.Network))) })
+	})
 }
 
 func testAccordOver(t *testing.T, network socket.Network) testAccord {
@@ -202,9 +204,11 @@ func TestNoServerCanPoseAsAnother(t *testing.T) {
 		liar := a.endpoint(Identity{Replica, 0, 1}, "")
 		forge(&liar.certificate)
 		callers := a.serve(liar)
-		if err := a.call(a.dial(a.endpoint(partner, ""))); status.Code(err) != codes.Unavailable || len(callers) != 0 {
+		conn := a.dial(a.endpoint(partner, ""))
+		if err := a.call(conn); status.Code(err) != codes.Unavailable || len(callers) != 0 {
 			t.Errorf("a sibling with %s was trusted: %v", name, err)
 		}
+		conn.Close() // or it would dial on while the address changes
 	}
 }
 

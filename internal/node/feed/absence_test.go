@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/lab/links"
+	"accord.example/boreal/internal/lab/memnet"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/chain"
 	"accord.example/boreal/internal/rules/mirror"
@@ -14,21 +15,21 @@ import (
 )
 
 func TestANationAwayForDaysGetsOrdersThroughAThirdNation(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		returnThroughAThirdNation(t, 7*24-1, 20*time.Second)
 	})
 }
 
 // The relay has no checkpoint here, so it must keep the entries.
 func TestANationAwayForOverAWeekGetsOrdersThroughAThirdNation(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		returnThroughAThirdNation(t, 8*24, 3*time.Second)
 	})
 }
 
 // Nation 1's logs are quiet while it trims them, so only its heartbeats bring the checkpoints to nation 2.
 func TestANationAwayForAMonthStartsAtCheckpointsFromARelay(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		const nowS = 30 * 24 * 3600
 		r := newRig(t, charter.Size{Nations: 3, Replicas: 1}, usual)
 		r.cut(0, 1, links.Reset)

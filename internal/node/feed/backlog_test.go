@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"accord.example/boreal/internal/lab/links"
+	"accord.example/boreal/internal/lab/memnet"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/charter"
@@ -32,7 +33,7 @@ func TestABacklogOfAnySizeIsDueWithinThreeSeconds(t *testing.T) {
 }
 
 func TestARelayGivesTheOwnerAHeadStartAndThenSendsTheBacklog(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 3, Replicas: 1}, links.Conditions{})
 		var waited atomic.Int64 // from the call until its first claims
 		relay := r.leader(2)
@@ -61,7 +62,7 @@ func TestARelayGivesTheOwnerAHeadStartAndThenSendsTheBacklog(t *testing.T) {
 }
 
 func TestManyPartnersBacklogsGoThroughRaftAFewChunksAtATime(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		const nations, notices = 7, 256
 		r := newRig(t, charter.Size{Nations: nations, Replicas: 1}, links.Conditions{})
 		r.commitTakes = 500 * time.Millisecond
@@ -83,7 +84,7 @@ func TestManyPartnersBacklogsGoThroughRaftAFewChunksAtATime(t *testing.T) {
 }
 
 func TestPartnersWhoseNoticesAreNotDueHoldUpNoOther(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		const nations, last = 6, 5
 		r := newRig(t, charter.Size{Nations: nations, Replicas: 1}, links.Conditions{})
 		var waiting atomic.Int32
@@ -142,7 +143,7 @@ func TestEndlessClaimsHaveTheWayForTenSecondsAndThenSeldom(t *testing.T) {
 }
 
 func TestAReplicaThatIsSlowToTakeTheOwnersEntriesCallsNoRelay(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 3, Replicas: 1}, links.Conditions{})
 		r.commitTakes = 2 * (silence + detourAfter)
 		r.startAll().hears(0, 1, "directly", directly)
@@ -164,7 +165,7 @@ func TestAReplicaThatIsSlowToTakeTheOwnersEntriesCallsNoRelay(t *testing.T) {
 
 // A borrower gives up on a lender that is not abreast, and refuses the orders that waited.
 func TestALenderStaysAbreastWhileItsDeedIsSlowToCommit(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, links.Conditions{})
 		r.commitTakes = 2 * (silence + detourAfter)
 		r.startAll().hears(0, 1, "directly", directly)
@@ -184,7 +185,7 @@ func TestALenderStaysAbreastWhileItsDeedIsSlowToCommit(t *testing.T) {
 
 // Only leaders follow authority, so a new one begins each log with whatever came during the election.
 func TestANewLeaderMayBorrowWhileItTakesInALendersFirstChunk(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, links.Conditions{})
 		r.commitTakes = 2 * (silence + detourAfter)
 		r.announce(1, "during the election")

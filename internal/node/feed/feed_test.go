@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/lab/links"
+	"accord.example/boreal/internal/lab/memnet"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/chain"
 	"accord.example/boreal/internal/rules/mirror"
@@ -19,7 +20,7 @@ import (
 var usual = links.Conditions{RTT: 80 * time.Millisecond, MbitS: 100}
 
 func TestABacklogComesInOrderAndHeartbeatsStayOutOfRaft(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 2, Replicas: 3}, usual)
 		var want []string
 		for i := range 800 {
@@ -38,7 +39,7 @@ func TestABacklogComesInOrderAndHeartbeatsStayOutOfRaft(t *testing.T) {
 }
 
 func TestANationThatCommitsSlowlyKeepsUpWithABusyPartner(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, usual)
 		r.commitTakes = 200 * time.Millisecond
 		r.startAll().hears(0, 1, "directly", directly)
@@ -59,7 +60,7 @@ func TestAnotherReplicaTakesOver(t *testing.T) {
 		"adrift": func(rep *replica) { rep.adrift.Store(true) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			inVirtualTime(t, func(t *testing.T) {
+			memnet.Test(t, func(t *testing.T) {
 				r := newRig(t, charter.Size{Nations: 2, Replicas: 3}, usual).startAll()
 				r.announce(1, "before")
 				r.sees(0, 1, 1)
@@ -75,7 +76,7 @@ func TestAnotherReplicaTakesOver(t *testing.T) {
 }
 
 func TestReplicasOutOfTouchWithTheirGroupDoNotPassAsFresh(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 3, Replicas: 1}, usual)
 		r.leader(1).adrift.Store(true)
 		r.announce(1, "committed earlier")
@@ -91,7 +92,7 @@ func TestNewsGoesRoundABrokenLinkAndBack(t *testing.T) {
 	t.Parallel()
 	for name, how := range map[string]links.Break{"silent": links.Silent, "reset": links.Reset} {
 		t.Run(name, func(t *testing.T) {
-			inVirtualTime(t, func(t *testing.T) {
+			memnet.Test(t, func(t *testing.T) {
 				r := newRig(t, charter.Size{Nations: 4, Replicas: 3}, usual).startAll()
 				r.withoutSiblings(0)
 				r.hears(0, 1, "directly", directly)
@@ -119,7 +120,7 @@ func TestSiblingsThatRelayToEachOtherStillFindAThirdNation(t *testing.T) {
 	t.Parallel()
 	for name, how := range map[string]links.Break{"silent": links.Silent, "reset": links.Reset} {
 		t.Run(name, func(t *testing.T) {
-			inVirtualTime(t, func(t *testing.T) {
+			memnet.Test(t, func(t *testing.T) {
 				r := newRig(t, charter.Size{Nations: 4, Replicas: 3}, usual).startAll()
 				r.hears(0, 1, "directly", directly)
 				heal := r.cut(0, 1, how)
@@ -140,7 +141,7 @@ func TestSiblingsThatRelayToEachOtherStillFindAThirdNation(t *testing.T) {
 }
 
 func TestARelayHandsOnTheLastWordsOfANationThatIsGone(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 3, Replicas: 1}, usual)
 		r.announce(1, "last words")
 		r.start(1, 0)
@@ -157,7 +158,7 @@ func TestARelayHandsOnTheLastWordsOfANationThatIsGone(t *testing.T) {
 }
 
 func TestAVerySlowLinkIsStillFollowed(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, links.Conditions{RTT: 900 * time.Millisecond}).startAll()
 		r.announce(1, "slowly")
 		r.sees(0, 1, 1)
@@ -165,7 +166,7 @@ func TestAVerySlowLinkIsStillFollowed(t *testing.T) {
 }
 
 func TestANationRestoredFromABackupIsTold(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, usual).startAll()
 		r.announce(1, "forgotten")
 		r.sees(0, 1, 1)
@@ -185,7 +186,7 @@ func TestANationThatLostEntriesOfOneLogAddsNothingToTheOther(t *testing.T) {
 	t.Parallel()
 	for lost, name := range map[msg.Log]string{msg.Log_AUTHORITY: "authority", msg.Log_CLAIMS: "claims"} {
 		t.Run(name, func(t *testing.T) {
-			inVirtualTime(t, func(t *testing.T) {
+			memnet.Test(t, func(t *testing.T) {
 				r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, usual).startAll()
 				old := store.NewMemory()
 				add := func(s store.Store, kind msg.Log) { // no claims are an entry that is sound in either log
@@ -211,7 +212,7 @@ func TestANationThatLostEntriesOfOneLogAddsNothingToTheOther(t *testing.T) {
 }
 
 func TestAHaltedNationSignsNothingEvenForAPartnerThatKnowsNoBetter(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, usual).startAll()
 		r.hears(0, 1, "directly", directly)
 		r.nations[1].standing.Store(int32(Halted))
@@ -226,7 +227,7 @@ func TestAHaltedNationSignsNothingEvenForAPartnerThatKnowsNoBetter(t *testing.T)
 }
 
 func TestAPartnerFurtherBehindThanTheLogsCatchesUp(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		const nowS, keepS = 400 * 3600, 100 * 3600
 		r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, usual)
 		r.announce(1, "long ago")
@@ -247,7 +248,7 @@ func TestAPartnerFurtherBehindThanTheLogsCatchesUp(t *testing.T) {
 }
 
 func TestAKillTakesNothingFromTheMirror(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, usual).startAll()
 		r.announce(1, "kept")
 		r.sees(0, 1, 1)
@@ -266,7 +267,7 @@ func TestAKillTakesNothingFromTheMirror(t *testing.T) {
 }
 
 func TestTheMirrorOutlivesARestartAndADamagedOneStartsEmpty(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, usual).startAll()
 		r.announce(1, "kept")
 		r.sees(0, 1, 1)

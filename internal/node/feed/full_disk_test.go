@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"accord.example/boreal/internal/lab/links"
+	"accord.example/boreal/internal/lab/memnet"
 	"accord.example/boreal/internal/rules/mirror"
 	"accord.example/boreal/internal/world/charter"
 )
@@ -43,7 +44,7 @@ func TestAFailedWriteCostsOnlyTheMirror(t *testing.T) {
 	t.Parallel()
 	for _, part := range []string{".log", ".sst", "MANIFEST", "marker"} {
 		t.Run(part, func(t *testing.T) {
-			inVirtualTime(t, func(t *testing.T) {
+			memnet.Test(t, func(t *testing.T) {
 				r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, links.Conditions{})
 				var full atomic.Bool
 				r.leader(0).files = failing(part, func() bool { return full.Swap(false) })
@@ -67,7 +68,7 @@ func TestAFailedWriteCostsOnlyTheMirror(t *testing.T) {
 }
 
 func TestAMirrorComesBackWholeAfterAStartOnAFullDisk(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, links.Conditions{}).startAll()
 		r.announce(1, "before")
 		r.sees(0, 1, 1)
@@ -82,7 +83,7 @@ func TestAMirrorComesBackWholeAfterAStartOnAFullDisk(t *testing.T) {
 }
 
 func TestAMirrorComesBackSoonAfterItsDiskFailedForAMoment(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, links.Conditions{}).startAll()
 		r.announce(1, "before")
 		r.sees(0, 1, 1)
@@ -93,7 +94,7 @@ func TestAMirrorComesBackSoonAfterItsDiskFailedForAMoment(t *testing.T) {
 }
 
 func TestAReplicaWhoseMirrorCannotBeWrittenNeitherWaitsNorSpins(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, links.Conditions{}).startAll()
 		r.announce(1, "before")
 		r.sees(0, 1, 1)

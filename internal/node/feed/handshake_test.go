@@ -8,13 +8,14 @@ import (
 	"google.golang.org/grpc"
 
 	"accord.example/boreal/internal/lab/links"
+	"accord.example/boreal/internal/lab/memnet"
 	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/charter"
 )
 
 // After a cut, all lines shake hands at once. On a thin link each round trip then takes seconds, and starting again only adds to that.
 func TestASlowHandshakeIsNotGivenUpWhileItMoves(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, links.Conditions{RTT: 1800 * time.Millisecond})
 		r.start(1, 0)
 		line, err := r.endpoint(0, 0).Dial(wire.Identity{Role: wire.Replica, Nation: 1})

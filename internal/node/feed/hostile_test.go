@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"accord.example/boreal/internal/lab/links"
+	"accord.example/boreal/internal/lab/memnet"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/chain"
 	"accord.example/boreal/internal/wire"
@@ -53,7 +54,7 @@ func TestALyingRelayIsBlamedAndPassedOver(t *testing.T) {
 		"garbage":     {func(_ *Feed, _ *wire.Cursor, stream chunkStream) error { return stream.SendMsg(garbage{}) }, "malformed"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			inVirtualTime(t, func(t *testing.T) {
+			memnet.Test(t, func(t *testing.T) {
 				r := newRig(t, charter.Size{Nations: 4, Replicas: 1}, links.Conditions{})
 				liar := r.leader(2)
 				liar.lie.Store(new(func(cursor *wire.Cursor, stream chunkStream) error {
@@ -77,7 +78,7 @@ func TestALyingRelayIsBlamedAndPassedOver(t *testing.T) {
 }
 
 func TestAForkIsBlamedOnItsOwnerEvenThroughARelay(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 3, Replicas: 1}, links.Conditions{})
 		r.announce(1, "one history")
 		r.start(0, 0)
@@ -104,7 +105,7 @@ func TestAForkIsBlamedOnItsOwnerEvenThroughARelay(t *testing.T) {
 
 // Here the relay hears of the first history before its owner tells it the other.
 func TestAForkIsBlamedOnItsOwnerAfterARelayBroughtTheFirstHistory(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 3, Replicas: 1}, links.Conditions{})
 		r.announce(1, "one history")
 		heal := r.cut(1, 2, links.Reset)
@@ -125,7 +126,7 @@ func TestAForkIsBlamedOnItsOwnerAfterARelayBroughtTheFirstHistory(t *testing.T) 
 }
 
 func TestASignedEntryOfRubbishIsReportedAndSkipped(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, links.Conditions{}).startAll()
 		r.write(1, func(s store.Store) { claims(1).Append(s, []byte{0x0a, 0xff}) })
 		r.announce(1, "what follows")
@@ -135,7 +136,7 @@ func TestASignedEntryOfRubbishIsReportedAndSkipped(t *testing.T) {
 }
 
 func TestAReplayedFeedChangesNothingAndDoesNotHoldTheFollower(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 4, Replicas: 1}, links.Conditions{})
 		r.announce(1, "old")
 		old := r.nations[1].state.Clone()
@@ -176,7 +177,7 @@ func (r *rig) dial(from *wire.Endpoint, to int) *grpc.ClientConn {
 }
 
 func TestCallersAreCheckedAndBounded(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 3, Replicas: 1}, links.Conditions{})
 		r.start(0, 0)
 		station, err := wire.NewEndpoint(r.charter, wire.Identity{Role: wire.Station}, r.keys.Stations[0], "")

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"accord.example/boreal/internal/lab/links"
+	"accord.example/boreal/internal/lab/memnet"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/platform/store/disk"
 	"accord.example/boreal/internal/rules/mirror"
@@ -24,7 +25,7 @@ func TestADamagedMirrorIsFetchedAgainWithoutARestart(t *testing.T) {
 	// A table holds the log first, then the claims, their indexes and the totals, and its own index last.
 	for _, percent := range []int{5, 30, 50, 70, 90, 100} {
 		t.Run(fmt.Sprintf("at %d%% of each table", percent), func(t *testing.T) {
-			inVirtualTime(t, func(t *testing.T) {
+			memnet.Test(t, func(t *testing.T) {
 				r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, links.Conditions{}).startAll()
 				victim := r.leader(0)
 				r.write(1, func(s store.Store) {

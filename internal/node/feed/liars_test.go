@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 
 	"accord.example/boreal/internal/lab/links"
+	"accord.example/boreal/internal/lab/memnet"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/charter"
@@ -19,7 +20,7 @@ import (
 
 // Each of the liar's replicas answers, says nothing, and hangs up just before it would count as silent.
 func TestARelayThatSaysNothingCannotKeepItsTurnByHangingUp(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 4, Replicas: 5}, usual)
 		r.cut(0, 1, links.Reset)
 		relayAgain, stalling := r.stopRelaying(3), new(atomic.Bool)
@@ -43,7 +44,7 @@ func TestARelayThatSaysNothingCannotKeepItsTurnByHangingUp(t *testing.T) {
 
 // Both liars have kept heartbeats from a fast clock, and come before the honest relay on the route.
 func TestTwoLyingRelaysHideNoOrderForTenSeconds(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 5, Replicas: 1}, usual)
 		r.cut(0, 1, links.Reset)
 		relayAgain, stalling := r.stopRelaying(4), new(atomic.Bool)
@@ -70,7 +71,7 @@ func TestTwoLyingRelaysHideNoOrderForTenSeconds(t *testing.T) {
 
 // An honest relay passes on as many checkpoints as it may take itself, so its reader can't tell whose flood it is.
 func TestARelayIsNotBlamedForItsOwnersCheckpoints(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 3, Replicas: 1}, links.Conditions{})
 		r.cut(0, 1, links.Reset)
 		var callsSince atomic.Int32
@@ -96,7 +97,7 @@ func TestARelayIsNotBlamedForItsOwnersCheckpoints(t *testing.T) {
 
 // No challenge dates the authority log, so nothing tells these kept heartbeats from fresh ones.
 func TestALyingRelayHidesNoDeed(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := hideDeed(t, usual, "hidden")
 		r.until("the deed comes another way", func() bool { return len(r.notices(0, 1)) == 1 })
 	})
@@ -104,7 +105,7 @@ func TestALyingRelayHidesNoDeed(t *testing.T) {
 
 // The deed needs over 3 s of the honest relay's link, which is longer than a relay's turn.
 func TestALyingRelayHidesNoDeedThatIsSlowToCross(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := hideDeed(t, links.Conditions{MbitS: 0.5}, strings.Repeat("x", 250_000))
 		for began := time.Now(); len(r.notices(0, 1)) == 0; time.Sleep(10 * time.Millisecond) {
 			if time.Since(began) > time.Minute { // a thin link is promised no time, but the liar could go on for ever
@@ -166,7 +167,7 @@ func TestALiarsTurnEnds(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			inVirtualTime(t, func(t *testing.T) {
+			memnet.Test(t, func(t *testing.T) {
 				r := newRig(t, charter.Size{Nations: 4, Replicas: c.replicas}, usual)
 				var lies, passedOn atomic.Bool
 				for n, nation := range r.nations {

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"accord.example/boreal/internal/lab/memnet"
 	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
@@ -19,7 +20,7 @@ func (r *replica) Certificates(_ context.Context, request *wire.CertificatesRequ
 }
 
 func TestVotesAreFetchedAgainOnceTheTimeHasBeenSet(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, usual)
 		var fetched atomic.Int32
 		r.overtake = func(context.Context, *wire.Carried) error { fetched.Add(1); return nil }

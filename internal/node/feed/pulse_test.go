@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 
 	"accord.example/boreal/internal/lab/links"
+	"accord.example/boreal/internal/lab/memnet"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/charter"
@@ -30,7 +31,7 @@ func TestNoAnswerToAChallengeHidesAnOrder(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			inVirtualTime(t, func(t *testing.T) {
+			memnet.Test(t, func(t *testing.T) {
 				r, relay := relayOf1(t)
 				r.announce(1, "hidden")
 				var answers atomic.Int32
@@ -52,7 +53,7 @@ func TestNoAnswerToAChallengeHidesAnOrder(t *testing.T) {
 }
 
 func TestAPartnerIsHeardThroughAChainOfRelays(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 4, Replicas: 1}, usual)
 		for _, pair := range [][2]int{{0, 2}, {0, 3}, {1, 3}} {
 			r.cut(pair[0], pair[1], links.Reset)
@@ -62,7 +63,7 @@ func TestAPartnerIsHeardThroughAChainOfRelays(t *testing.T) {
 }
 
 func TestARelayThatBringsNoAnswersIsLeftForAnother(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 4, Replicas: 1}, usual)
 		r.cut(0, 1, links.Reset)
 		relayAgain := r.stopRelaying(3)
@@ -110,7 +111,7 @@ func (r *rig) startLeadersAndAllOf(whole int) {
 
 // Each of the liar's replicas hangs up before it is found out, and the next takes its place.
 func TestARelayThatBringsNoAnswersCannotKeepItsTurnByHangingUp(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 4, Replicas: 3}, usual)
 		r.cut(0, 1, links.Reset)
 		relayAgain := r.stopRelaying(3)
@@ -133,7 +134,7 @@ func TestARelayThatBringsNoAnswersCannotKeepItsTurnByHangingUp(t *testing.T) {
 
 // The liar has kept heads from a fast clock, and doles out the orders one by one, so it is never level.
 func TestARelayThatBringsNoAnswersCannotKeepItsTurnByTrickling(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		const orders = 100
 		r := newRig(t, charter.Size{Nations: 4, Replicas: 1}, usual)
 		r.cut(0, 1, links.Reset)

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"accord.example/boreal/internal/lab/links"
+	"accord.example/boreal/internal/lab/memnet"
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/chain"
@@ -50,7 +51,7 @@ func TestAMirrorIsFilledOnlyOnceItHasAllThatItsNationSaw(t *testing.T) {
 		"cut off, with siblings that restart": {cut: true, allRestart: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			inVirtualTime(t, func(t *testing.T) {
+			memnet.Test(t, func(t *testing.T) {
 				r := newRig(t, charter.Size{Nations: 2, Replicas: 3}, usual).startAll()
 				replicas, old := r.nations[0].replicas, filepath.Join(t.TempDir(), "mirror")
 				r.announce(1, "first")
@@ -104,7 +105,7 @@ func TestAMirrorIsFilledOnlyOnceItHasAllThatItsNationSaw(t *testing.T) {
 }
 
 func TestARelayNoticesItsOwnDamageAndIsNotBlamed(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 3, Replicas: 1}, links.Conditions{})
 		r.cut(0, 1, links.Reset)
 		r.start(1, 0)
@@ -129,7 +130,7 @@ func TestSiblingsThatCannotCopyDoNotKeepAMirrorFromFilling(t *testing.T) {
 	const orders, dayS = 20_000, 24 * 3600
 	for name, records := range map[string]int{"of another layout": 0, "that break off": 1} {
 		t.Run(name, func(t *testing.T) {
-			inVirtualTime(t, func(t *testing.T) {
+			memnet.Test(t, func(t *testing.T) {
 				r := newRig(t, charter.Size{Nations: 2, Replicas: 3}, usual)
 				replicas := r.nations[0].replicas
 				for _, rep := range replicas {
@@ -167,7 +168,7 @@ func TestSiblingsThatCannotCopyDoNotKeepAMirrorFromFilling(t *testing.T) {
 }
 
 func TestAMirrorThatIsSlowToSaveDoesNotTakeItsPartnerForSilent(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, links.Conditions{})
 		r.announce(1, "first")
 		began := time.Now()
@@ -191,7 +192,7 @@ func TestAMirrorThatIsSlowToSaveDoesNotTakeItsPartnerForSilent(t *testing.T) {
 }
 
 func TestAMirrorThatIsSlowToSaveDoesNotTakeARelayForSilent(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 3, Replicas: 1}, links.Conditions{})
 		r.announce(1, "first")
 		r.cut(0, 1, links.Reset)
@@ -221,7 +222,7 @@ func TestAMirrorThatIsSlowToSaveDoesNotTakeARelayForSilent(t *testing.T) {
 
 // Orders would otherwise be refused for good, as if the partner were out of reach.
 func TestAMirrorIsBlindToAPartnerWhileItsSiblingsFillIt(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 2, Replicas: 3}, usual).startAll()
 		r.announce(1, "first")
 		replicas := r.nations[0].replicas

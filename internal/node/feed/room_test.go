@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/lab/links"
+	"accord.example/boreal/internal/lab/memnet"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/charter"
@@ -15,7 +16,7 @@ import (
 )
 
 func TestEndlessClaimsFillOnlyTheirNationsRoom(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		const perEntry, entriesAtOnce = 5000, 16
 		r := newRig(t, charter.Size{Nations: 3, Replicas: 1}, links.Conditions{})
 		r.roomBytes = 1 << 20
@@ -49,7 +50,7 @@ func TestEndlessClaimsFillOnlyTheirNationsRoom(t *testing.T) {
 }
 
 func TestAFloodOfNoticesIsReadSlowlyAndHoldsUpNobodyElses(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		const flood = 20
 		r := newRig(t, charter.Size{Nations: 3, Replicas: 1}, links.Conditions{}).startAll()
 		r.leader(0).paces[1].SetBurst(2 << 20)
@@ -67,7 +68,7 @@ func TestAFloodOfNoticesIsReadSlowlyAndHoldsUpNobodyElses(t *testing.T) {
 
 // Lists name a partner as unheard by Hears. Otherwise they would be silently short.
 func TestAPartnerWhoseRoomIsFullIsUnheard(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, links.Conditions{})
 		r.roomBytes = 1
 		victim := r.startAll().leader(0)
@@ -94,7 +95,7 @@ func TestAPartnerWhoseRoomIsFullIsUnheard(t *testing.T) {
 
 // Each empties our copy, and so costs far more than its bytes.
 func TestAFloodOfCheckpointsIsReadSlowly(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		const flood = 100
 		r := newRig(t, charter.Size{Nations: 3, Replicas: 1}, links.Conditions{})
 		r.leader(1).lie.Store(new(func(cursor *wire.Cursor, stream chunkStream) error {

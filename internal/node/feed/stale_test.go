@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/lab/links"
+	"accord.example/boreal/internal/lab/memnet"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/chain"
 	"accord.example/boreal/internal/wire"
@@ -16,7 +17,7 @@ import (
 // A page of /v1/claims names as unheard the partners that may have orders that it can't list, and
 // asks Hears for them. One whose backlog is still coming in is such a partner.
 func TestAPartnerWhoseBacklogIsStillComingIsUnheard(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 2, Replicas: 1, Satellites: 240}, links.Conditions{RTT: 80 * time.Millisecond, MbitS: 2}).startAll()
 		r.hears(0, 1, "directly", directly)
 		heal := r.cut(0, 1, links.Reset)
@@ -43,7 +44,7 @@ func TestAPartnerWhoseBacklogIsStillComingIsUnheard(t *testing.T) {
 
 // A replica counts as current for a while after it last made sure, and may be falling behind meanwhile.
 func TestAViewIsAsOldAsItsSourcesLastConfirmation(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 3, Replicas: 1}, links.Conditions{})
 		const lag = 2 * time.Second
 		r.leader(1).lag = lag
@@ -61,7 +62,7 @@ func TestAViewIsAsOldAsItsSourcesLastConfirmation(t *testing.T) {
 
 // Nation 1's clock is a day ahead. It tells nation 2 of an order, and is cut off. Later nation 0 hears of that order from nation 2.
 func TestWhatARelayHasKeptIsNotFreshThoughItsOwnersClockIsAhead(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 3, Replicas: 1}, usual)
 		r.cut(0, 1, links.Reset)
 		heal := r.cut(0, 2, links.Reset)
@@ -100,7 +101,7 @@ func relayOf1(t *testing.T) (r *rig, relay func(dated time.Time)) {
 }
 
 func TestAPartnerIsHeardThroughARelayThoughItsClockWasOnceAhead(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r, relay := relayOf1(t)
 		relay(time.Now().Add(24 * time.Hour))
 		r.until("that heartbeat is taken", func() bool { return !r.leader(0).Partner(1).Claims.AsOf.IsZero() })
@@ -114,7 +115,7 @@ func TestAPartnerIsHeardThroughARelayThoughItsClockWasOnceAhead(t *testing.T) {
 
 // Nation 1, whose clock is a day ahead, has since been cut off from everybody.
 func TestALyingRelayPassesOffNoOldHeartbeatAsFresh(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r, relay := relayOf1(t)
 		r.cut(1, 2, links.Reset)
 		relay(time.Now().Add(24*time.Hour - time.Minute)) // it was written a minute ago

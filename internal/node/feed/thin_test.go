@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/lab/links"
+	"accord.example/boreal/internal/lab/memnet"
+	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/chain"
 	"accord.example/boreal/internal/wire"
@@ -26,7 +28,7 @@ func TestABacklogCrossesAThinLink(t *testing.T) {
 		"through a third nation": {0.25, 3},
 	} {
 		t.Run(name, func(t *testing.T) {
-			inVirtualTime(t, func(t *testing.T) {
+			memnet.Test(t, func(t *testing.T) {
 				r := newRig(t, charter.Size{Nations: c.nations, Replicas: 3, Satellites: 240}, links.Conditions{RTT: 80 * time.Millisecond, MbitS: c.mbitS}).startAll()
 				r.hears(0, 1, "directly", directly)
 				var heal func()
@@ -74,7 +76,7 @@ func TestABacklogCrossesAThinLink(t *testing.T) {
 
 // Patience with a thin link must not let one relay hold back what another would bring at once.
 func TestARelayThatTricklesDoesNotKeepUsFromAnother(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 4, Replicas: 1}, links.Conditions{})
 		_, err := r.network.Slow([]links.Way{{From: 2, To: 0}}, links.Conditions{MbitS: 0.1})
 		check(t, err)
@@ -100,7 +102,7 @@ func TestARelayThatTricklesDoesNotKeepUsFromAnother(t *testing.T) {
 // Nation 0 reaches only nation 1, whose lines thus also carry nation 2's claims. A replica that can't
 // read its ledger still relays those from its mirror, so its line stays as busy as a thin link's.
 func TestAReplicaWhoseLedgerHangsIsLeftThoughItStillRelays(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 3, Replicas: 3}, usual).startAll()
 		r.withoutSiblings(0) // or the line to nation 1 might not be busy
 		allHear := func(n, from int, how func(Progress) bool) {
@@ -113,6 +115,15 @@ func TestAReplicaWhoseLedgerHangsIsLeftThoughItStillRelays(t *testing.T) {
 		r.cut(0, 2, links.Reset)
 		allHear(0, 2, func(p Progress) bool { return p.Reachable && p.Via == 1 })
 
+		var serial uint64
+		go clock.Every(t.Context(), heartbeatEvery, func() { // heartbeats alone don't make a line busy
+			var news []*msg.Claim
+			for range 40 {
+				serial++
+				news = append(news, &msg.Claim{Order: serial, Start: int64(serial), DurationS: 1, EnergyJ: int64(serial * serial * 7919 % 997), State: msg.State_ACCEPTED})
+			}
+			r.write(2, func(s store.Store) { claims(2).AppendClaims(s, news) })
+		})
 		hung := r.nations[1].replicas[0]
 		hung.diskHangs.Store(true)
 		r.announce(1, "while one replica hangs")

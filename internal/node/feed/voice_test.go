@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/lab/links"
+	"accord.example/boreal/internal/lab/memnet"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/wire"
@@ -28,7 +29,7 @@ func (r *rig) voiceOfNation1(public ed25519.PublicKey) *escrow.Voices {
 
 // Nation 1's claims and notices, which fill several chunks each, reach nation 2 under its charter key. Then it gets a new key, and nation 0 can reach only nation 2.
 func TestLogsFromBeforeANewKeyComeThroughARelay(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		const orders, notices = 50_000, 1000
 		r := newRig(t, charter.Size{Nations: 3, Replicas: 1}, usual)
 		public, private := charter.NewKey()
@@ -61,7 +62,7 @@ func TestLogsFromBeforeANewKeyComeThroughARelay(t *testing.T) {
 
 // Nation 0 has taken a claim from a replica that lacked the new key. Then it hears one that has the key, and is a moment behind.
 func TestAReplicaThatIsAMomentBehindDisownsNothing(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 3, Replicas: 1}, usual)
 		public, private := charter.NewKey()
 		var voices atomic.Pointer[escrow.Voices]
@@ -127,7 +128,7 @@ func behindARelay(t *testing.T, notices int) (r *rig, catchUp func()) {
 }
 
 func TestMoreFromBeforeANewKeyThanMemoryHoldsComesThroughARelay(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		_, catchUp := behindARelay(t, mostHeldBytes>>18+8)
 		catchUp()
 	})
@@ -143,7 +144,7 @@ func (s slowStream) Send(chunk *msg.Chunk) error {
 }
 
 func TestALogFromBeforeANewKeyComesThroughASlowRelay(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r, catchUp := behindARelay(t, 20)
 		relay := r.leader(2)
 		relay.lie.Store(new(func(cursor *wire.Cursor, stream chunkStream) error {
@@ -156,7 +157,7 @@ func TestALogFromBeforeANewKeyComesThroughASlowRelay(t *testing.T) {
 // Nation 1 gets a new key, contradicts nation 0's copy of its claims until that is erased, and then falls silent.
 // A mirror that isn't filled for one partner lists no partner's orders.
 func TestAPartnerThatDisownsItsLogAndFallsSilentStopsNoList(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 3, Replicas: 1}, usual)
 		public, private := charter.NewKey()
 		var voices atomic.Pointer[escrow.Voices]
@@ -193,7 +194,7 @@ func TestAPartnerThatDisownsItsLogAndFallsSilentStopsNoList(t *testing.T) {
 
 // One replica was down while nation 1 disowned a thief's claims. It comes back when nation 1 can't be reached.
 func TestAReplicaThatHoldsADisownedLogIsFilledByItsSiblings(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 3, Replicas: 3}, usual)
 		public, private := charter.NewKey()
 		var voices atomic.Pointer[escrow.Voices]

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"accord.example/boreal/internal/lab/links"
@@ -68,7 +67,7 @@ func (c replaying) Write(p []byte) (int, error) {
 
 // simulate calls prepare before any replica runs, and test once all have had time to connect.
 func simulate(t *testing.T, nations int, prepare, test func(*rig)) {
-	synctest.Test(t, func(t *testing.T) {
+	run := func(t *testing.T) {
 		c, keys, err := charter.Reference(charter.Size{Nations: nations, Stations: nations, Satellites: 1})
 		r, under := &rig{T: t, charter: c, replicas: make([][]*replica, nations), leaders: make([]atomic.Int32, nations)}, new(memnet.Network)
 		r.must(err)
@@ -95,7 +94,8 @@ func simulate(t *testing.T, nations int, prepare, test func(*rig)) {
 		}
 		time.Sleep(3 * time.Second)
 		test(r)
-	})
+	}
+	t.Run("", func(t *testing.T) { memnet.Test(t, run) })
 }
 
 func (r *rig) start(rep *replica, endpoint *wire.Endpoint) {
