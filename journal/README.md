@@ -34,6 +34,8 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [a-month-of-history](a-month-of-history.md): lists over a month needed indexes by day, and a checkpoint is shown to be a snapshot.
 
 ## Partners' logs
+- [one-failure-detector](one-failure-detector.md): up, unknown or down; routes through a sibling or a third nation; and silence on thin links.
+- [virtual-time](virtual-time.md): fault tests on a network in memory, with their planted mistakes, and [the tests that changed](replaced-tests-links.md).
 - [following-feeds](following-feeds.md): how a follower leaves a bad source, goes round a cut and lays the blame.
 - [vouching-for-a-feed](vouching-for-a-feed.md): a replica signs the time only within 3 s of a read barrier.
 - [mirroring-claims](mirroring-claims.md): partners' orders go into a mirror outside Raft, packed on the wire.
@@ -313,7 +315,7 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 255](bugs/bug-255-a-negative-election-timeout.md): a negative election timeout made a replica panic.
 - [Bug 259](bugs/bug-259-a-deed-that-rests-on-a-thiefs.md): a partner's deed that rested on a thief's stayed in transit for good, and its receiver never listed it (partly open).
 - [Bug 260](bugs/bug-260-a-key-in-place-taken-for-missing.md): a key that had just been put in place could be taken for missing.
-- [Bug 248](bugs/bug-248-a-leader-that-lost-a-few-links.md): a leader that has lost only a few links refuses orders that a sibling would grant (partly open).
+- [Bug 248](bugs/bug-248-a-leader-that-lost-a-few-links.md): a leader that has lost only a few links refuses orders that a sibling would grant.
 - [Bug 256](bugs/bug-256-one-full-contact.md): one full contact made a nation refuse orders that partners would have lent for elsewhere in their range.
 - [Bug 257](bugs/bug-257-passes-still-being-planned.md): just after a founding, orders were refused `no_pass` while their passes were still being planned.
 - [Bug 258](bugs/bug-258-a-search-just-after-a-restart.md): a replica that had just restarted or woken said that opportunities couldn't be had.
@@ -327,4 +329,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 268](bugs/bug-268-a-large-booking-looked-like-silence.md): on a thin link, a large booking or report looked like silence, and was sent again for ever.
 - [Bug 269](bugs/bug-269-seen-only-within-the-cutoff.md): a place that was seen only within the cutoff was refused as not visible.
 - [Bug 270](bugs/bug-270-a-station-that-started-ahead.md): a station that started with its clock ahead, while its nation was down, forgot its next contacts.
-- [Bug 271](bugs/bug-271-a-burst-on-a-deep-queue.md): on a thin link with one deep queue, a burst of orders looks like a cut (open).
+- [Bug 271](bugs/bug-271-a-burst-on-a-deep-queue.md): on a thin link with one deep queue, a burst of orders looked like a cut, and redials kept it so.

@@ -1,5 +1,7 @@
 # Bug 242: a very slow link never came back after a cut
 
+What this entry leaves open was later closed, or bounded, by [one failure detector](../one-failure-detector.md).
+
 ## How it showed
 The review of [bug 234](bug-234-patience-used-up-by-a-slow-link.md) saw it, and another reviewer confirmed it on real processes. At a round trip of 3.5 s, a link that was cut had not come back 45 s after the cut ended.
 

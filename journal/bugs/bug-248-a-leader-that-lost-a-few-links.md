@@ -1,4 +1,6 @@
-# Bug 248: a leader that has lost only a few links refuses orders that a sibling would grant (partly open)
+# Bug 248: a leader that has lost only a few links refuses orders that a sibling would grant
+
+What this entry leaves open was later closed, or bounded, by [one failure detector](../one-failure-detector.md).
 
 ## How it showed
 A reviewer read it in the code, and real processes showed both halves. Among four nations, a leader that could not call the only willing lender refused an order `no_energy`.

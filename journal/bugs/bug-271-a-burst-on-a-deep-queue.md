@@ -1,4 +1,6 @@
-# Bug 271: a burst on a link with a deep queue looks like a cut (open)
+# Bug 271: a burst on a link with a deep queue looks like a cut
+
+What this entry leaves open was later closed, or bounded, by [one failure detector](../one-failure-detector.md).
 
 ## How it showed
 A tester's case for [bug 268](bug-268-a-large-booking-looked-like-silence.md) still failed after that fix. Its links carry 250 kbit/s, and each has one queue with no limit.

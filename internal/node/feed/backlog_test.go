@@ -11,6 +11,7 @@ import (
 	"accord.example/boreal/internal/lab/links"
 	"accord.example/boreal/internal/lab/memnet"
 	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
@@ -175,7 +176,7 @@ func TestALenderStaysAbreastWhileItsDeedIsSlowToCommit(t *testing.T) {
 			return begun
 		})
 		r.until("it has ended", func() bool {
-			if !r.leader(0).Abreast(1) {
+			if r.leader(0).Freshness(1) != health.Up {
 				t.Fatal("our own slowness was taken for the lender's silence")
 			}
 			return len(r.notices(0, 1)) > 0
@@ -194,7 +195,7 @@ func TestANewLeaderMayBorrowWhileItTakesInALendersFirstChunk(t *testing.T) {
 			return begun && r.leader(0).Hears(1)
 		})
 		r.until("it has ended", func() bool {
-			if !r.leader(0).Abreast(1) {
+			if r.leader(0).Freshness(1) != health.Up {
 				t.Fatal("one chunk was taken for a backlog")
 			}
 			return len(r.notices(0, 1)) > 0

@@ -14,6 +14,7 @@ import (
 	"accord.example/boreal/internal/lab/memnet"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/platform/store/disk"
+	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/rules/mirror"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
@@ -46,7 +47,7 @@ func TestADamagedMirrorIsFetchedAgainWithoutARestart(t *testing.T) {
 					var listed int
 					var vouched bool
 					err := victim.WithMirror(func(m *mirror.Mirror) {
-						vouched = victim.Abreast(1) || !victim.Partner(1).Claims.AsOf.IsZero()
+						vouched = victim.Freshness(1) == health.Up || !victim.Partner(1).Claims.AsOf.IsZero()
 						page, _ := m.Page(mirror.Query{Limit: orders})
 						listed = len(page)
 						victim.view(claims(1), readAll)

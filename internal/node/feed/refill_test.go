@@ -16,6 +16,7 @@ import (
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/chain"
+	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/rules/mirror"
 	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/charter"
@@ -238,12 +239,12 @@ func TestAMirrorIsBlindToAPartnerWhileItsSiblingsFillIt(t *testing.T) {
 			rep.lie.Store(&hang)
 		}
 		r.restart(0, 0, func(rep *replica) { check(t, os.RemoveAll(rep.dir)) })
-		r.until("it is blind", func() bool { return replicas[0].Blind(1) })
+		r.until("it is blind", func() bool { return replicas[0].Freshness(1) == health.Unknown && replicas[0].Unusable() })
 		for _, rep := range replicas {
 			rep.lie.Store(nil)
 		}
 		r.fills(replicas[0], 1, 1)
-		r.until("it takes the cut for a cut", func() bool { return !replicas[0].Blind(1) })
+		r.until("it takes the cut for a cut", func() bool { return replicas[0].Freshness(1) == health.Down })
 	})
 }
 
