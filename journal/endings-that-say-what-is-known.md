@@ -34,3 +34,4 @@ Errors over 20 s are still left to the stations, so a majority of owners alone c
 ## What failed
 The first version never filled in which report had been answered, so suspect receipts were put off for ever. The simulator's new fault, a freeze of all a satellite's clocks, showed that in 5 of 200 seeds.
 Seed 3287987544 then showed a fast trial's grace reaching beyond the leeway, on a clock that had been set right after a freeze. The clock now bounds that too.
+Seed 3090093451 had a freeze, a clock set right, and a restart before any report, and the late run passed for punctual. Unreported runs now move forward with the clock. If the disk lacks that too, nothing tells the run from a sound one, and the auditor doesn't judge it.

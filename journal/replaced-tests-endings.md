@@ -22,5 +22,5 @@
 | `TestASatelliteThatIsFoundedTwiceRunsNoCancelledOrder`, `TestAFolderThatIsPutBackJustAfterItsFoundingRunsNoCancelledOrder`, `TestASatelliteThatHasFlownCannotBeFounded`, `TestAnOldFoundingLaunchesNothing` | deleted | They went with the command |
 | `TestOnlyANationThatWasFoundedAloneDoubtsALaunch` | `TestNothingRunsTwiceForANationThatWasFoundedBehind` | The same history. No boot trusts its own clock now, so the order still runs once, and is now `executed` in both cases |
 | All that began with a launch, in `onboard`, `ledger`, `satellite`, `station` and `cmd/boreal` | the same | They begin with a boot that the nations have answered. The stories that grant a mandate now show `owner_resumed` |
-| The auditor's and simulator's exceptions for a launch | | A first boot can explain `no_record` like any other, unless its owner had answered it before the run began |
+| The auditor's and simulator's exceptions for a launch | | A first boot can explain `no_record` like any other, unless its owner had answered it before the run began. `grants_run` likewise wants a contact with every nation first, if the boot was still in safe mode (seed 3090093137) |
 | `TestStopAndResume` | the same | A new satellite is no longer founded |

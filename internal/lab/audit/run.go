@@ -73,7 +73,11 @@ func (e *evidence) withdrawn(s *story) bool {
 func (e *evidence) deliverable(s *story) bool {
 	const toBegin = 500 * time.Millisecond
 	start, satellite := e.Run.Wall(s.last.Start), s.last.Satellite
-	for _, out := range e.satelliteOut[satellite] {
+	outs := e.satelliteOut[satellite]
+	if log := e.logs[satellite]; len(log) > 0 && log[0].Event == onboard.Booted && !e.Run.Shared && !e.resumedBy(log[0], s.nation, s.sent) {
+		outs = union(outs, spans{{0, 0}}) // its first start is in safe mode too
+	}
+	for _, out := range outs {
 		if out.from > start+toBegin {
 			break
 		}

@@ -41,6 +41,12 @@ func (e *evidence) mistimed(s *story, l look) string {
 	if l.State != record.Executed || e.ownTimeWasWrong(s.nation, l.answered) {
 		return ""
 	}
+	// No uptime spans a restart, and the guarantee stops short of a freeze that one hides.
+	if e.frozenFor(s.ran) > 0 && slices.ContainsFunc(e.logs[s.ran.Satellite], func(entry *onboard.Entry) bool {
+		return entry.Event == onboard.Booted && e.logged(s.ran) <= e.logged(entry) && e.logged(entry) <= l.answered
+	}) {
+		return ""
+	}
 	opened, started := e.Run.Wall(l.Start), e.logged(s.ran)
 	seconds := func(n float64) time.Duration { return time.Duration(n / e.Run.Speed * float64(time.Second)) }
 	tolerance := seconds(1.5 * max(5, math.Ceil(e.Run.Speed)))

@@ -123,15 +123,15 @@ func (e *evidence) mayHaveForgotten(s *story, by time.Duration) bool {
 	})
 	return slices.ContainsFunc(e.logs[satellite], func(entry *onboard.Entry) bool {
 		at := e.logged(entry)
-		return entry.Event == onboard.Booted && !e.answeredBeforeTheRun(entry, s.nation) && at-e.Run.ClockSlack <= by &&
+		return entry.Event == onboard.Booted && (e.Run.Shared || !e.resumedBy(entry, s.nation, 0)) && at-e.Run.ClockSlack <= by &&
 			(skewed || e.heardFrom(s.nation, satellite, at) >= s.grantedAfter)
 	}) || e.ownTimeWasWrong(s.nation, by)
 }
 
-// answeredBeforeTheRun reports whether a nation had taken a boot out of safe mode by the time that the run began.
-func (e *evidence) answeredBeforeTheRun(booted *onboard.Entry, nation int) bool {
-	return !e.Run.Shared && slices.ContainsFunc(e.logs[booted.Satellite], func(entry *onboard.Entry) bool {
-		return entry.Event == onboard.OwnerResumed && entry.Boot == booted.Boot && entry.Nation == nation && e.logged(entry) <= 0
+// resumedBy reports whether a boot had left safe mode for a nation by some time.
+func (e *evidence) resumedBy(booted *onboard.Entry, nation int, by time.Duration) bool {
+	return slices.ContainsFunc(e.logs[booted.Satellite], func(entry *onboard.Entry) bool {
+		return entry.Event == onboard.OwnerResumed && entry.Boot == booted.Boot && entry.Nation == nation && e.logged(entry) <= by
 	})
 }
 

@@ -54,6 +54,19 @@ func TestAFrozenSatellitesLateRunIsReportedAndIsItsLast(t *testing.T) {
 	}
 }
 
+func TestSettingAFrozenClockRightBeforeARestartHidesNoLateRun(t *testing.T) {
+	w := newWorld(t)
+	order := w.loadOne()
+	w.freeze(300)
+	w.wait(order.Start + 1800)
+	w.skewS = 0
+	w.pass(1)
+	w.reboot(w.disk)
+	w.wait(w.now + 1)
+	w.passes(0)
+	w.expectTiming(msg.Reason_TIME_UNSURE, 0, 300)
+}
+
 // Stations set the clock wrong after the last contact, by less than the leeway.
 func TestARunOnAWrongClockIsReportedOffTime(t *testing.T) {
 	for offS, want := range map[int64]msg.Reason{-20: msg.Reason_OFF_TIME, -8: msg.Reason_OFF_TIME, -7: 0, 7: 0, 8: msg.Reason_OFF_TIME} {

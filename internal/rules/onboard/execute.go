@@ -15,6 +15,9 @@ const maxWaitS = 2
 
 func (c *Computer) advance(m Moment) {
 	m = c.steered(m)
+	if forwardS := m.SetS - c.watch.setS; forwardS > roundingS {
+		c.redateRuns(forwardS)
+	}
 	c.watch.read(m)
 	c.keepTime()
 	if c.running != nil && m.Paused {

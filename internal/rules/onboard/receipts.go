@@ -56,6 +56,17 @@ func (c *Computer) measure(o *order) *run {
 	return &run{c.watch.clockS, c.watch.uptimeS, c.floor(l) + (c.watch.uptimeS-l.heardS)/driftDivisor - o.Start}
 }
 
+// redateRuns moves the unreported runs forward with the clock, which may have stood still before them.
+// Otherwise a later boot, which has only the clock to go by, would report them on time.
+func (c *Computer) redateRuns(forwardS int64) {
+	for _, o := range c.timeline.Values() {
+		if o.Run != nil && !o.Confirmed {
+			o.Run.ClockS += forwardS
+			c.saveJSON(o.key(), o)
+		}
+	}
+}
+
 func (c *Computer) dated(o *order) *msg.Run {
 	dated := &msg.Run{WatchS: o.Run.UptimeS, EarliestS: o.Run.EarliestS, LastedS: o.DurationS}
 	if o.Boot != c.boot {
