@@ -24,3 +24,4 @@
 | All that began with a launch, in `onboard`, `ledger`, `satellite`, `station` and `cmd/boreal` | the same | They begin with a boot that the nations have answered. The stories that grant a mandate now show `owner_resumed` |
 | The auditor's and simulator's exceptions for a launch | | A first boot can explain `no_record` like any other, unless its owner had answered it before the run began. `grants_run` likewise wants a contact with every nation first, if the boot was still in safe mode (seed 3090093137) |
 | `TestStopAndResume` | the same | A new satellite is no longer founded |
+| `orders_run`, in the check of promises | the same, with `ran` | It was bug 70's check too. It now accepts `ran: unknown` for a run whose disk was lost before any quiet contact |

@@ -36,6 +36,24 @@ func checkRan(f *Facts, v *Finding) {
 	}
 }
 
+// lostUnreported says whether a satellite lost its disk after a run, with no whole and undisturbed contact in between.
+func (f *Facts) lostUnreported(run *BoardEvent) bool {
+	lost := f.fault(run.At, forever, func(x *Fault) bool {
+		return x.Proc == satellite(run.Satellite) && does("wipe", "rollback", "corrupt")(x)
+	})
+	if lost == nil {
+		return false
+	}
+	for _, e := range f.Stations {
+		from := f.wall(Stamp(e.Start))
+		if e.complete() && e.Satellite == run.Satellite && from > run.At+float64(run.Command.Duration)/f.Speed && e.At < lost.From &&
+			f.fault(from, e.At, func(*Fault) bool { return true }) == nil {
+			return false
+		}
+	}
+	return true
+}
+
 // checkTrueTimes: an executed order with no reason started on time, and one with a reason started within its bounds.
 func checkTrueTimes(f *Facts, v *Finding) {
 	tolerance := 1.5 * max(5, f.Speed) / f.Speed
