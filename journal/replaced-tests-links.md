@@ -3,7 +3,7 @@
 ## Moved to virtual time, with the same assertions
 [virtual-time](virtual-time.md) has the planted mistakes.
 
-- `node/feed`: every test that calls `memnet.Test`. `TestAReplicaWhoseLedgerHangsIsLeftThoughItStillRelays` also has more traffic, and hangs by a channel. Those that asked `Abreast` or `Blind` ask `Freshness`.
+- `node/feed`: every test that calls `memnet.Test`. `TestAReplicaWhoseLedgerHangsIsLeftThoughItStillRelays` also has more traffic, and hangs by a channel. Those that asked `Abreast` or `Blind` ask `Freshness`, and `TestALenderStaysAbreastWhile...` is now `TestALendersMirrorStaysFreshWhile...`.
 - `wire`: `TestQuietPeerIsProbed`, `TestALineThatOnlyHearsAlsoSpeaks`, and `TestABurstOnALinkWithADeepQueueEndsNoOtherConnection`, which is no longer expected to fail.
 - `node`: `TestAReportThatIsSlowToCrossIsNoSilence` and both `TestNoGrantCountsOn...`. `station`: `TestABookingThatIsSlowToCrossIsNoSilence`.
 - The four tests of `node/courier_test.go` are in `rules/control/booking`, on a clock that stands still. So the budget for rushing gets no allowance for time passed.
@@ -24,5 +24,5 @@
 | `TestALeaderThatLosesEveryStationGivesASiblingTimeBeforeItSaysSo`, `TestALeaderThatLosesTheForeignStationsRefusesNothingThatASiblingCouldSendUp`, and the station's half of `TestAFailedHandOverRefusesNothingThatTheSiblingCouldSendUp` | `TestALeaderThatLosesItsLinksAbroadGivesUpNobodyThatASiblingReaches` | On whole replicas, the station is never down, and is up again with no hand-over |
 | `TestWhenALeaderMakesWay`, `TestALeaderThatLacksAFewKeysGivesUpNoMorePassesThanItGains`, `TestALiarMovesTheLeadOnlyAFewTimesAnHour`, `TestTheLeadNeverGoesRoundInACircle` | `TestTheLeadNeverGoesRoundInACircle`, and the one above | Links have no part in the order any more, so a liar moves the lead never |
 | `TestStationsThatAreSlowToSpeakDoNotHoldUpRefusalsForEver` | none | It bounded the wait for siblings' probes, which are gone |
-| `TestStationsThatKeepFalteringHoldUpRefusalsOnlyPartOfTheTime` | none yet | Nations have no budget of patience any more. The controller bounds the wait of each order instead |
+| `TestStationsThatKeepFalteringHoldUpRefusalsOnlyPartOfTheTime` | `TestStationsThatKeepFalteringHoldUpAnOrderOnlySoLong` | Each order waits 10 s at most, where a nation's stations had 20 s. It is looser in one way: they had only a fifth of the time after that |
 | `TestAReplicaThatIsFillingItsMirrorIsWorsePlacedToLeadThanOneThatHasOne`, `TestANationWhoseMirrorsAllHangGrantsItsOwnQuotaAndLends` | the same | They ask for the replica's fitness, where they asked for its probe |

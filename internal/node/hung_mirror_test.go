@@ -156,7 +156,7 @@ func TestANationWhoseMirrorsAllHangGrantsItsOwnQuotaAndLends(t *testing.T) {
 	group := p.groups[0]
 	p.hide(group...)
 	for _, n := range group {
-		until(t, "its mirror has hung for long", n.feed.Hangs)
+		until(t, "its mirror has hung for long", n.feed.Unusable)
 		if own, _ := n.fitness(); !own.Mirrorless {
 			t.Errorf("replica %d offers to lead", n.config.Replica)
 		}

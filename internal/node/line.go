@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
 
 	"accord.example/boreal/internal/node/peers"
 	"accord.example/boreal/internal/platform/clock"
@@ -138,7 +139,7 @@ func (ln *line) run(ctx context.Context) {
 				n.log.Debug("the line to a station ended", "station", ln.station, "error", err)
 			})
 		})
-		better := ln.awaitBetter(ctx)
+		better := ln.awaitBetter(ctx, conn.Detour)
 		detach()
 		attaching.Wait()
 		conn.Close()
@@ -147,8 +148,26 @@ func (ln *line) run(ctx context.Context) {
 }
 
 // awaitBetter looks for another connection whenever the station is not Up. It returns one, or nil once ctx has ended.
-func (ln *line) awaitBetter(ctx context.Context) (better *peers.StationConn) {
+// From a detour it also goes back to this replica's own link, though not so soon that a bad link could make it flap.
+func (ln *line) awaitBetter(ctx context.Context, onDetour bool) (better *peers.StationConn) {
+	var own *peers.StationConn
+	if onDetour {
+		own, _ = ln.node.peers.DialStation(ln.station)
+		ln.node.metrics.stationDetours.Inc()
+		defer ln.node.metrics.stationDetours.Dec()
+	}
+	defer func() {
+		if own != nil && own != better {
+			own.Close()
+		}
+	}()
+	began := time.Now()
 	for wait := 2 * health.StationBeat; better == nil && clock.Pause(ctx, wait); wait = clock.UntilBeat(health.TickEvery, 0) {
+		if own != nil && time.Since(began) > health.HangUpAfter {
+			if own.Connect(); own.GetState() == connectivity.Ready {
+				return own
+			}
+		}
 		if ln.up() {
 			continue
 		}

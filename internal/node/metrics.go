@@ -15,6 +15,7 @@ type metrics struct {
 	own, borrowed, refused, queued prometheus.Observer
 	endings, plans                 *prometheus.CounterVec
 	slack                          prometheus.Histogram
+	stationDetours                 prometheus.Gauge
 }
 
 // Metrics returns the replica's measures, for a Prometheus endpoint.
@@ -56,6 +57,10 @@ func newMetrics(n *Node) *metrics {
 			Name: "boreal_asks_total", Help: "Messages in which this replica asked a partner for quota.",
 		}, func() float64 { return float64(n.driver.asksSent.Load()) }))
 	m.registry.MustRegister(buildInfo())
+	m.stationDetours = prometheus.NewGauge(prometheus.GaugeOpts{Name: "boreal_station_detours", Help: "Stations that this leader reaches through a sibling."})
+	m.registry.MustRegister(m.stationDetours, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "boreal_partner_detours", Help: "Partners that this replica reaches only through another.",
+	}, func() float64 { return float64(n.peers.Detours()) }))
 	return m
 }
 

@@ -63,6 +63,21 @@ func TestALeaderThatLosesItsLinksAbroadGivesUpNobodyThatASiblingReaches(t *testi
 				a.Fatalf("the partner is %+v, and its authority %v old", p, age)
 			}
 		}
+		detours := func() (counts [2]int) {
+			families, err := leader.Metrics().Gather()
+			a.must(err)
+			for _, family := range families {
+				if i := slices.Index([]string{"boreal_station_detours", "boreal_partner_detours"}, family.GetName()); i >= 0 {
+					counts[i] = int(family.Metric[0].Gauge.GetValue())
+				}
+			}
+			return counts
+		}
+		during := detours()
+		a.hosts[leader].lost.Store("")
+		if a.wantStation(health.Up, health.HangUpAfter); during != [2]int{1, 1} || detours() != [2]int{} {
+			a.Errorf("it counted %v detours, and %v once its link was back", during, detours())
+		}
 		if leaderOf(a.T, a.nodes[0]) != leader {
 			a.Error("the lead has moved")
 		}

@@ -164,7 +164,7 @@ func TestANationGoesOnGrantingWhateverAPartnerClaims(t *testing.T) {
 	})
 
 	for i := range 60 {
-		if i < 20 { // one at a time, so that each chunk ends its log, and it counts as abreast
+		if i < 20 { // one at a time, so that each chunk ends its log, and it counts as caught up
 			publish(0, hours, 1, int64(2+2*i))
 		}
 		began := time.Now()

@@ -164,8 +164,8 @@ func TestAReplicaThatIsSlowToTakeTheOwnersEntriesCallsNoRelay(t *testing.T) {
 	})
 }
 
-// A borrower gives up on a lender that is not abreast, and refuses the orders that waited.
-func TestALenderStaysAbreastWhileItsDeedIsSlowToCommit(t *testing.T) {
+// A borrower turns last to a lender whose mirror is not fresh.
+func TestALendersMirrorStaysFreshWhileItsDeedIsSlowToCommit(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, links.Conditions{})
 		r.commitTakes = 2 * (silence + detourAfter)

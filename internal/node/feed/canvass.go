@@ -50,7 +50,7 @@ func (fo *follower) canvass(ctx context.Context, stops []stop) {
 		for i := range relays {
 			relay, calls := &relays[i], &fo.calls[relays[i].nation]
 			// When a cut ends, owners get the first chance to send their backlogs.
-			cutOff := relay.nation != f.self.Nation && !f.Direct(relay.nation)
+			cutOff := relay.nation != f.self.Nation && !f.direct(relay.nation)
 			if relay.waited += canvassEvery; calls.ended.Swap(false) || calls.open.Load() > 0 || cutOff {
 				relay.waited = 0
 			}

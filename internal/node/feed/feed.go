@@ -89,8 +89,6 @@ type Config struct {
 	// Room says why no more of a partner's authority should be committed for now, if so.
 	Room    func(nation int, diskBytes uint64) error
 	Voicing *Voicing // Default: every nation has its charter key
-	// Resumed is called a few times once the mirror's writes go on after standing still, while Lags is still true.
-	Resumed func()
 
 	Log *slog.Logger
 }
@@ -187,7 +185,7 @@ func (f *Feed) WithMirror(use func(*mirror.Mirror)) error {
 }
 
 // Used returns the mirror's Used, for guessing who could lend. A damaged mirror gives zero. That
-// misleads no borrower, since no partner is Abreast until the mirror has been filled again.
+// misleads no borrower, since no partner's Freshness is Up until the mirror has been filled again.
 func (f *Feed) Used(nation, satellite int, hour int64) (used mirror.Use) {
 	_ = f.WithMirror(func(m *mirror.Mirror) { used = m.Used(nation, satellite, hour) })
 	return used

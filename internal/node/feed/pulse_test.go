@@ -91,7 +91,7 @@ func (r *rig) stopRelaying(n int) (resume func()) {
 		return relay.Feed.Follow(cursor, stream)
 	}))
 	return func() {
-		r.until("the honest relay is in touch with both ends", func() bool { return relay.Direct(1) && r.leader(0).Direct(n) })
+		r.until("the honest relay is in touch with both ends", func() bool { return relay.direct(1) && r.leader(0).direct(n) })
 		relay.lie.Store(nil)
 	}
 }

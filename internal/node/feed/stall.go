@@ -68,29 +68,14 @@ func (d *stallDetector) lags() bool {
 	return d.lagLeft > 0
 }
 
-func (d *stallDetector) catchesUp() bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.lagLeft > 0 && d.stood < lagsAfter
-}
-
 func (d *stallDetector) hangs() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.stood >= hangsAfter
 }
 
-// Lags reports whether the mirror's writes stand still, or just did. It may then show quota as taken that is free again.
-func (f *Feed) Lags() bool { return f.keeper.stall.lags() }
-
-// Hangs reports whether they have stood still for so long that the replica is Blind. The mirror is kept, since it is sound.
-func (f *Feed) Hangs() bool { return f.keeper.stall.hangs() }
-
 func (f *Feed) checkWrites() {
 	if f.keeper.stall.beat() {
 		f.config.Log.Error("the mirror's writes hang, so this replica sees no new orders of partners; check its disk")
-	}
-	if f.keeper.stall.catchesUp() && f.config.Resumed != nil {
-		f.config.Resumed()
 	}
 }

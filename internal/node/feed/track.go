@@ -58,16 +58,8 @@ func (f *Feed) Hears(nation int) bool {
 	return claims.Reachable && time.Since(claims.AsOf) < staleAfter
 }
 
-// Direct reports whether a partner's claims are coming in from the partner itself. It reads no store.
-func (f *Feed) Direct(nation int) bool { return f.tracks[nation][msg.Log_CLAIMS].direct(time.Now()) }
-
-// Abreast reports whether a partner is heard directly and we have caught up with
-// it. Until then our picture of its quota is old, and a deed from it would queue
-// behind the backlog. It reads no store.
-func (f *Feed) Abreast(nation int) bool {
-	now, tracks := time.Now(), &f.tracks[nation]
-	return !f.keeper.damaged.Load() && tracks[msg.Log_CLAIMS].abreast(now) && !tracks[msg.Log_AUTHORITY].inBacklog(now)
-}
+// direct reports whether a partner's claims are coming in from the partner itself. It reads no store.
+func (f *Feed) direct(nation int) bool { return f.tracks[nation][msg.Log_CLAIMS].direct(time.Now()) }
 
 // Freshness says whether the mirror shows what a nation has free. It is Up while news comes in, by any route, and we have caught
 // up with it. It is Unknown while a backlog is crossing, or this replica's own disk holds the mirror back. It reads no store.
@@ -76,9 +68,9 @@ func (f *Feed) Freshness(nation int) health.State {
 	switch news := claims.assured(now); {
 	case nation == f.self.Nation:
 		return health.Up
-	case f.Damaged() || f.keeper.stall.lags() || f.tracks[nation][msg.Log_AUTHORITY].inBacklog(now):
+	case f.keeper.damaged.Load() || f.keeper.stall.lags() || f.tracks[nation][msg.Log_AUTHORITY].inBacklog(now):
 		return health.Unknown
-	case claims.abreast(now) || !news.Direct && f.Hears(nation):
+	case claims.caughtUp(now) || !news.Direct && f.Hears(nation):
 		return health.Up
 	case news.Reachable || !f.Filled(nation) || claims.drewLately(now):
 		return health.Unknown
@@ -92,12 +84,6 @@ func (f *Feed) Freshness(nation int) health.State {
 // it once showed. Ask within WithMirror, before reading. It reads no store.
 func (f *Feed) Filled(nation int) bool { return f.tracks[nation][msg.Log_CLAIMS].isFilled() }
 
-// Blind reports whether it may be only for want of a mirror that a partner is not Abreast, or seems to have nothing to lend. It reads no store.
-func (f *Feed) Blind(nation int) bool {
-	filling := !f.Filled(nation) && (f.Direct(nation) || f.keeper.renewed.Load())
-	return f.Damaged() || f.Hangs() || !f.Abreast(nation) && (filling || f.tracks[nation][msg.Log_CLAIMS].drewLately(time.Now()))
-}
-
 // Unusable reports whether the mirror is of no use for borrowing, by this replica's own fault: its writes
 // hang, or it was lost or is behind the siblings', and has yet to be filled for half of the partners or more.
 func (f *Feed) Unusable() bool {
@@ -107,11 +93,8 @@ func (f *Feed) Unusable() bool {
 			refilling++
 		}
 	}
-	return f.Damaged() || f.keeper.stall.hangs() || refilling > 0 && 2*refilling >= len(f.tracks)-1
+	return f.keeper.damaged.Load() || f.keeper.stall.hangs() || refilling > 0 && 2*refilling >= len(f.tracks)-1
 }
-
-// Damaged reports whether the replica has no mirror for now.
-func (f *Feed) Damaged() bool { return f.keeper.damaged.Load() }
 
 // staleAfter outlasts an election at a partner, and is well within the 10 s in which its orders are promised.
 const staleAfter = 5 * time.Second
@@ -134,11 +117,11 @@ type track struct {
 	via             int
 	// The next chunk is due from the owner itself by directUntil, and from any source by until.
 	directUntil, until time.Time
-	// abreastUntil is when the owner's next heartbeat is due, which says that we lack nothing.
-	abreastUntil time.Time
+	// caughtUpUntil is when the owner's next heartbeat is due, which says that we lack nothing.
+	caughtUpUntil time.Time
 	// holding says that we are still taking in entries from the owner. If that time counted as the
 	// owner's silence, a busy replica would turn to relays, and be sent everything again. Nor
-	// does an owner cease to be abreast meanwhile, or orders that wait for its deed would be refused.
+	// do we cease to count as caught up meanwhile.
 	holding bool
 	heldAt  time.Time
 	// saving counts the chunks with entries that are being taken in, from relays too.
@@ -213,7 +196,7 @@ func (t *track) heard(now time.Time, e *chain.Extension, via int, direct, level 
 	switch written := time.UnixMilli(min(e.Head.WallMs, now.UnixMilli())); {
 	case direct && stamped:
 		lease, t.directUntil, t.until = silence, now.Add(silence), now.Add(silence)
-		t.abreastUntil, t.sureOf = t.directUntil, t.asOf
+		t.caughtUpUntil, t.sureOf = t.directUntil, t.asOf
 	case direct && (e.Grows() || e.Repeats):
 		lease, t.directUntil, t.until = backlogSilence, now.Add(backlogSilence), now.Add(backlogSilence)
 		t.stamp = nil // it may be from before a cut, and would be passed on as news
@@ -286,7 +269,7 @@ func (t *track) unhear() {
 	defer t.mu.Unlock()
 	t.position.Store(0)
 	t.stamp, t.wallMs, t.aheadMs, t.asOf, t.sureOf = nil, 0, 0, time.Time{}, time.Time{}
-	t.directUntil, t.until, t.abreastUntil = time.Time{}, time.Time{}, time.Time{}
+	t.directUntil, t.until, t.caughtUpUntil = time.Time{}, time.Time{}, time.Time{}
 }
 
 func (t *track) begin(now time.Time) {
@@ -329,10 +312,10 @@ func (t *track) punctual(now time.Time) bool {
 	return t.holding && !t.full || now.Before(t.directUntil)
 }
 
-func (t *track) abreast(now time.Time) bool {
+func (t *track) caughtUp(now time.Time) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.lasts(t.abreastUntil, now)
+	return t.lasts(t.caughtUpUntil, now)
 }
 
 // inBacklog reports whether the owner's chunks have been stopping short of its log's end. A first
@@ -340,7 +323,7 @@ func (t *track) abreast(now time.Time) bool {
 func (t *track) inBacklog(now time.Time) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.lasts(t.directUntil, now) && !t.lasts(t.abreastUntil, now)
+	return t.lasts(t.directUntil, now) && !t.lasts(t.caughtUpUntil, now)
 }
 
 // lasts reports whether a lease is still good. None runs out while entries are held. It needs mu.

@@ -92,6 +92,18 @@ func (p *Peers) Partners() []health.Partner {
 	return all
 }
 
+// Detours counts the partners that are reached only through a go-between.
+func (p *Peers) Detours() (count int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, r := range p.nations {
+		if r.route != nil && r.route == r.detour.link {
+			count++
+		}
+	}
+	return count
+}
+
 // cutOff reports whether most partners are Down. It needs mu.
 func (p *Peers) cutOff() bool {
 	down := 0

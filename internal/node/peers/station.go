@@ -17,6 +17,7 @@ import (
 type StationConn struct {
 	*grpc.ClientConn
 	Inflow wire.Inflow
+	Detour bool // it goes through a sibling
 }
 
 // DialStation returns a connection without a go-between. It connects at first use.
@@ -60,7 +61,7 @@ func (p *Peers) FindStation(ctx context.Context, station int, answered func()) (
 				return
 			}
 			if awaitReady(ctx, conn.ClientConn) && !won.Swap(true) {
-				found = conn
+				found, conn.Detour = conn, i > 0
 				stop()
 			} else {
 				conn.Close()

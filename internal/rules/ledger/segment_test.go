@@ -202,7 +202,7 @@ func TestAnEmptySatelliteLearnsMoreRulingsThanASegmentHoldsBeforeItRunsAnything(
 	}
 }
 
-// A courier looks at a satellite only when one of these says that it must.
+// A booker looks at a satellite only when one of these says that it must.
 func TestNoContactOpensUnannounced(t *testing.T) {
 	w := newWorld(t)
 	l, opened := w.nations[0], 0
@@ -224,7 +224,7 @@ func TestNoContactOpensUnannounced(t *testing.T) {
 		}
 	}
 	if opened < 20 || opened > 100 {
-		t.Errorf("a courier would have looked %d times in 600 ticks", opened)
+		t.Errorf("a booker would have looked %d times in 600 ticks", opened)
 	}
 }
 
@@ -251,7 +251,7 @@ func TestTheHourRewritesOnlySegmentsThatHaveAnOrderToAskAfter(t *testing.T) {
 	}
 }
 
-// A courier books the segment that it last signed on every new contact, until the revision changes.
+// A booker books the segment that it last signed on every new contact, until the revision changes.
 func TestAHaltWithdrawsTheSegmentsThatWereWritten(t *testing.T) {
 	w := newWorld(t)
 	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: &ledger.Request{
