@@ -37,13 +37,18 @@ So the `Drain` restarts the replicas itself, and the ledger opens under whicheve
 - The log is not compacted at the `Drain`, as first planned. A replica that missed it sets its disk aside once a majority has passed it, and
   copies their state as any empty disk does. So Raft needed no change, and the roll call compares no versions.
 
-With four nations on four cores, beside two other Accords, an upgrade took 0.5 to 1.0 s, and the longest wait of 2,846 orders was 0.9 s. The ledgers
+With four nations on four cores, beside two other Accords, an upgrade took 0.5 to 1.0 s, and the longest wait of 2,846 orders was 0.9 s. In nine later runs on a busier machine it was 0.9 to 3.1 s. The ledgers
 were small. Loading and migrating take longer with more live orders, and that was not measured.
 
 We first let a release migrate only the one before it. A backup outlives that, so the migrations are kept by version, and chained.
 
 ## 164d889 on the wire
 It skips a notice that it doesn't know, for good, so no mix with it is safe. Wire 11 refuses it at the handshake. From 11 on a certificate states a range.
+
+## What the restart costs
+In the fixture's drill about 135 of 2,460 grants end `missed` or `no_record`, since everything stops at once and the satellites then wait for a contact.
+With every replica's `time.json` deleted too, as if all machines had rebooted, 1,139 end `no_record`. We took that for a fault of the upgrade, but 164d889's own
+program loses 1,140 when it resumes the same folder. It is the rule of `ledger/gaps.go`.
 
 ## Protobuf
 A test compares descriptors, and not `buf breaking`, so that it runs with `go test` and can tell what is stored from what is only sent.
