@@ -11,8 +11,10 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"accord.example/boreal/internal/lab/links"
+	"accord.example/boreal/internal/lab/memnet"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/platform/store/disk"
+	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/rules/mirror"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
@@ -24,7 +26,7 @@ func TestADamagedMirrorIsFetchedAgainWithoutARestart(t *testing.T) {
 	// A table holds the log first, then the claims, their indexes and the totals, and its own index last.
 	for _, percent := range []int{5, 30, 50, 70, 90, 100} {
 		t.Run(fmt.Sprintf("at %d%% of each table", percent), func(t *testing.T) {
-			inVirtualTime(t, func(t *testing.T) {
+			memnet.Test(t, func(t *testing.T) {
 				r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, links.Conditions{}).startAll()
 				victim := r.leader(0)
 				r.write(1, func(s store.Store) {
@@ -45,7 +47,7 @@ func TestADamagedMirrorIsFetchedAgainWithoutARestart(t *testing.T) {
 					var listed int
 					var vouched bool
 					err := victim.WithMirror(func(m *mirror.Mirror) {
-						vouched = victim.Abreast(1) || !victim.Partner(1).Claims.AsOf.IsZero()
+						vouched = victim.Freshness(1) == health.Up || !victim.Partner(1).Claims.AsOf.IsZero()
 						page, _ := m.Page(mirror.Query{Limit: orders})
 						listed = len(page)
 						victim.view(claims(1), readAll)
