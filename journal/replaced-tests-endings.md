@@ -25,3 +25,4 @@
 | The auditor's and simulator's exceptions for a launch | | A first boot can explain `no_record` like any other, unless its owner had answered it before the run began. `grants_run` likewise wants a contact with every nation first, if the boot was still in safe mode (seed 3090093137) |
 | `TestStopAndResume` | the same | A new satellite is no longer founded |
 | `orders_run`, in the check of promises | the same, with `ran` | It was bug 70's check too. It now accepts `ran: unknown` for a run whose disk was lost before any quiet contact |
+| Every drill | the same | It stops its satellites no sooner than 2 s after its end. One was stopped in a slow commit 0.4 s after the end, and three orders that it could still have started counted as lost. The workload and the checks are the same |

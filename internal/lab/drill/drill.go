@@ -129,6 +129,9 @@ func (d *drill) play(ctx context.Context) (*record.Record, error) {
 	d.read(ctx)
 	stopWatching()
 	watchers.Wait()
+	// A satellite on a busy host may start the last orders this late, and its log must have them.
+	const lateStart = 2 * time.Second
+	d.sleepUntil(ctx, ended+lateStart)
 
 	d.mu.Lock()
 	defer d.mu.Unlock()
