@@ -21,6 +21,14 @@ Only the controller knows of lenders, so it brings their names.
 A first version searched hopefully even after the real search had used up its effort. That doubled a costly order's work, and `TestATickTriesOnlyAFewCostlyOrdersAndStillGoesRoundTheQueue` failed.
 Such an order is `search_incomplete` whatever is hoped, so the second search is skipped.
 
+On real processes, at real speed and 80 ms (`trials/silences_test.go`):
+
+| fault | was | is |
+|---|---|---|
+| A partner is paused for 4 s | Final `no_time`, after 4.0 s | `partner_unreachable` after 1.5 to 1.6 s. The next attempt and a queued twin are granted |
+| The round trip steps to 3 s | Final `no_time` | `partner_unreachable` after 1.6 s, and a later attempt is granted 9 s after the step. In 3 runs of 20 the first attempt waited, and was granted after 6 to 8 s |
+| The only station is down for 6 s | Final `no_pass`, even with `queue` | An order for 30 hours off is granted. One for the next pass is `station_unreachable` or queued, in milliseconds |
+
 ## Bug 256: the search
 - **Beyond the timetables, a grant was held to no contact's room.** Planning to the horizon would not end that, since a charter's may be 30 days. Counting on the last known contact
   would put a whole day's orders on one pass, and let a partner's tiny last contact refuse them all. So the longest known contact stands in, once an hour. That is a forecast, where before there was no bound at all.

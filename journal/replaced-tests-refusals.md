@@ -17,3 +17,5 @@
 | `trials`: `TestAStationThatCameBackWhileTheNationWasAwayCausesNoRefusal` | A range of 30 hours; waits for `no_pass` | 24 satellites, and a range just after a near pass of the partner's; waits for `station_unreachable` | The same faults and times. A long range would now be granted on the nation's own station, and show nothing |
 | `TestALeaderRefusesNoOrderThatASiblingCouldSendUp` | Expected to fail with `no_pass` | With `station_unreachable` | Only the pattern |
 | the auditor's `working_nations_grant` | Excused `no_pass` on a busy host if a grant followed | Excuses `station_unreachable` and `cutoff_too_close` so | Those were the two causes. `no_pass` has no excuse now |
+| `trials`: `TestAPartnerThatIsPausedOrSlowCausesNoFinalRefusal`, as first drafted | Wanted any answer within 2 s once the round trip was 3 s. It failed 3 of 20 runs, in which the order was granted after 6 to 8 s | Wants a no within 2 s there, or else a grant | The draft forbade the better answer, which takes two round trips. The bound is promised for a no, and on ordinary links, where it is unchanged |
+| `web`: `TestARefusalForQuotaDoesNotSayThatNobodyHasIt` | The advice must say that a partner may be cut off | It must say that none would lend, and not that one is cut off | A silent partner now has its own reason. The advice still must not say that nobody has the quota |

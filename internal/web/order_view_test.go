@@ -11,11 +11,11 @@ import (
 	"accord.example/boreal/internal/world/msg"
 )
 
-// The ledger knows only what its own nation holds. The rest may be idle, at a partner that is cut off.
+// The ledger knows only what its own nation holds. The rest may be idle, at a partner that keeps it.
 func TestARefusalForQuotaDoesNotSayThatNobodyHasIt(t *testing.T) {
 	for _, reason := range []msg.Reason{msg.Reason_NO_TIME, msg.Reason_NO_ENERGY, msg.Reason_NO_STORAGE} {
 		advice := advise(&ledger.Order{State: msg.State_REFUSED, Reason: reason})
-		if !strings.HasPrefix(advice, "The nation ") || !strings.Contains(advice, "cut off") {
+		if !strings.HasPrefix(advice, "The nation ") || !strings.Contains(advice, "no partner would lend") || strings.Contains(advice, "cut off") {
 			t.Errorf("%s is explained as %q", reason.Word(), advice)
 		}
 	}

@@ -103,11 +103,7 @@ func (e *evidence) plainlyFits(s *story, answer *record.Exchange, lanes laneUses
 	case o != nil && o.Reason == "uncleared" && e.awaitsTestimony(s.nation, *r.Satellite, s.sent, answer.Answered):
 		return 0, false
 	}
-	key := [2]int{s.nation, *r.Satellite}
-	if lanes[key] == nil {
-		lanes[key] = e.newLaneUse(key[0], key[1])
-	}
-	return e.plainRoom(lanes[key], s.sent, answer)
+	return e.plainRoom(lanes.of(e, s.nation, *r.Satellite), s.sent, answer)
 }
 
 // keyAway reports whether the record shows a nation without a new key, at some time between two others.
@@ -133,6 +129,14 @@ func (e *evidence) barred(nation, satellite int, from, to time.Duration) bool {
 // laneUses is by nation and satellite.
 type laneUses map[[2]int]*laneUse
 
+func (lanes laneUses) of(e *evidence, nation, satellite int) *laneUse {
+	key := [2]int{nation, satellite}
+	if lanes[key] == nil {
+		lanes[key] = e.newLaneUse(nation, satellite)
+	}
+	return lanes[key]
+}
+
 // laneUse is the most that a nation ever used of one satellite.
 type laneUse struct {
 	nation, satellite int
@@ -154,12 +158,17 @@ func (e *evidence) newLaneUse(nation, satellite int) *laneUse {
 	return lane
 }
 
-func (e *evidence) plainRoom(lane *laneUse, sent time.Duration, answer *record.Exchange) (start int64, ok bool) {
-	r := answer.Request
-	from := max(r.NotBefore, e.ownContactEnds(lane, sent, answer.Answered))
+// plainlyOpenFrom is the first second of an order's range that comes after a contact of its nation's own, and after all that its lane held.
+func (e *evidence) plainlyOpenFrom(lane *laneUse, sent time.Duration, answer *record.Exchange) int64 {
+	from := max(answer.Request.NotBefore, e.ownContactEnds(lane, sent, answer.Answered))
 	if n := sort.Search(len(lane.grants), func(i int) bool { return lane.grants[i].grantedAfter > answer.Answered }); n > 0 {
 		from = max(from, lane.ends[n-1])
 	}
+	return from
+}
+
+func (e *evidence) plainRoom(lane *laneUse, sent time.Duration, answer *record.Exchange) (start int64, ok bool) {
+	r, from := answer.Request, e.plainlyOpenFrom(lane, sent, answer)
 	for block := range e.Charter.Dealt(lane.satellite, lane.nation, from, min(r.NotAfter, e.Run.Mission(sent)+e.Charter.HorizonS)) {
 		g := record.Grant{Satellite: lane.satellite, Start: block.Start, DurationS: r.DurationS}
 		if !g.Granted() || g.End() > block.End || g.Start/3600 != (g.End()-1)/3600 {

@@ -10,8 +10,9 @@ import (
 
 // refusalsNameTheMissing looks at each first answer that refuses or queues. Its reason, whom it names and whether
 // it is retryable must agree, and something in the record must have kept each one that it names from answering.
+// Nor may a refusal be final while a partner that could not be asked plainly held what it lacked.
 func refusalsNameTheMissing(e *evidence, f *Finding) {
-	stalls := e.hostStalls()
+	stalls, lanes := e.hostStalls(), laneUses{}
 	for _, s := range e.stories {
 		x := s.firstAnswer()
 		if x == nil || x.Order == nil || x.Order.State != record.Refused && x.Order.State != record.Queued || e.lostLedger[s.nation] {
@@ -20,6 +21,8 @@ func refusalsNameTheMissing(e *evidence, f *Finding) {
 		f.Judged++
 		if wrong := misnamed(x.Order); wrong != "" {
 			f.violate("%v %s", e.tell(s), wrong)
+		} else if partner, held := e.heldByTheSilent(s, x, lanes); held {
+			f.violate("%v is final, though nation %d held its seconds and could not be asked", e.tell(s), partner)
 		} else if from := s.sent - promised; from > 0 && !e.Run.Shared && !stalls.touch(from, x.Answered) {
 			if wrong := e.blamesTheBlameless(s, x, from); wrong != "" {
 				f.violate("%v %s", e.tell(s), wrong)
@@ -74,6 +77,34 @@ func (e *evidence) blamesTheBlameless(s *story, x *record.Exchange, from time.Du
 		}
 	}
 	return ""
+}
+
+// heldByTheSilent finds a partner that was out of reach throughout, and had a window for an order that was refused no_time.
+// That is in an hour in which the partner never granted or lent anything, and the order's nation had the energy and storage.
+func (e *evidence) heldByTheSilent(s *story, x *record.Exchange, lanes laneUses) (partner int, held bool) {
+	r := x.Request
+	if x.Order.State != record.Refused || x.Order.Reason != "no_time" || r.Satellite == nil || r.Target != nil || e.Run.Shared || e.Run.InventedSky || len(e.Votes) > 0 ||
+		*r.Satellite < 0 || *r.Satellite >= len(e.grants) {
+		return 0, false // a simulated or shared Accord may have terms that rule a loan out, as may a ruling
+	}
+	lane := lanes.of(e, s.nation, *r.Satellite)
+	for partner, apart := range e.apart[s.nation] {
+		if rest := apart.after(x.Answered + restart); len(rest) == 0 || rest[0].from > s.sent || e.nationOut[partner].touch(s.sent, x.Answered) || e.nationOut[s.nation].touch(s.sent, x.Answered) {
+			continue
+		}
+		for block := range e.Charter.Dealt(lane.satellite, partner, e.plainlyOpenFrom(lane, s.sent, x), min(r.NotAfter, e.Run.Mission(s.sent)+e.Charter.HorizonS)) {
+			hour := block.Start / 3600
+			need := lane.spent[hour]
+			need.EnergyJ, need.StorageMB = need.EnergyJ+r.EnergyJ, need.StorageMB+r.StorageMB
+			_, used := lanes.of(e, partner, lane.satellite).spent[hour]
+			_, usedBefore := lanes.of(e, partner, lane.satellite).spent[hour-1]
+			if block.Start+r.DurationS <= min(block.End, (hour+1)*3600) && !used && !usedBefore && e.hours[satelliteHour{lane.satellite, hour}] == nil &&
+				!exceeds(need, e.Charter.Share(lane.satellite, s.nation)) && e.uplinkHasRoom(lane, block.Start, s.sent, x.Answered) {
+				return partner, true
+			}
+		}
+	}
+	return 0, false
 }
 
 // inTouch reports whether the record shows nothing that could have kept one nation from hearing and believing another.

@@ -30,6 +30,10 @@ var plantedMissing = []violation{
 		sc.cut(2, 30*sec, 50*sec)
 		refusedFor("partner_unreachable", true, record.Missing{Partners: []int{1, 2}})(sc)
 	}},
+	{namesTheMissing, "a final no to what a silent partner holds", "could not be asked", func(sc *scene) {
+		sc.cut(1, 30*sec, 50*sec)
+		refusedFor("no_time", false, record.Missing{})(sc)
+	}},
 	{namesTheMissing, "a partner that has long been back", "names nation 1", func(sc *scene) {
 		sc.cut(1, 20*sec, 29*sec)
 		refusedFor("partner_unreachable", true, record.Missing{Partners: []int{1}})(sc)
