@@ -16,7 +16,8 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [lending-ahead](lending-ahead.md): ask ahead from a forecast, and let an order wait only when that can help.
 - [the-reserve](the-reserve.md): what a reserve costs and buys; its 4% was later replaced by the cushion.
 - [the-last-call](the-last-call.md): lenders keep a cushion until the borrower's last call.
-- [pacing-asks](pacing-asks.md): each lender has one allowance of asks for all its borrowers.
+- [pacing-asks](pacing-asks.md): each lender had one allowance of asks for all its borrowers, until the controller.
+- [one-controller](one-controller.md): short orders wait in the ledger, and the leader's pure controller decides them. [The tests that changed](replaced-tests-controller.md).
 
 ## A nation's ledger and its disks
 - [ledger-as-a-machine](ledger-as-a-machine.md): replicas share commands, and each works out their effects.
@@ -24,6 +25,8 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [raft-on-pebble](raft-on-pebble.md): the log and the state are two stores, and only the log waits for fsync.
 - [disks-that-forget](disks-that-forget.md): every start calls the roll, since an old disk looks like a good one.
 - [two-survivors-pair-up](two-survivors-pair-up.md): beside a dead replica, the rest promise to work only together, and so can answer for each other.
+- [a-copy-elsewhere](a-copy-elsewhere.md): a nation's records go to its stations and two partners, whose heads also catch a rollback.
+- [a-new-life](a-new-life.md): a halted nation comes back by its partners' vote, and assumes the worst of what it lost.
 - [replaced-tests-recovery](replaced-tests-recovery.md): the tests that changed with recovery, and why each is as strict.
 - [an-old-copy-keeps-quiet](an-old-copy-keeps-quiet.md): a restored nation publishes nothing that would halt its newer disks.
 - [a-stalled-replica](a-stalled-replica.md): its own pause is no sign that it is cut off; starvation still is.
@@ -32,6 +35,8 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [a-month-of-history](a-month-of-history.md): lists over a month needed indexes by day, and a checkpoint is shown to be a snapshot.
 
 ## Partners' logs
+- [one-failure-detector](one-failure-detector.md): up, unknown or down; routes through a sibling or a third nation; and silence on thin links.
+- [virtual-time](virtual-time.md): fault tests on a network in memory, with their planted mistakes, and [the tests that changed](replaced-tests-links.md).
 - [following-feeds](following-feeds.md): how a follower leaves a bad source, goes round a cut and lays the blame.
 - [vouching-for-a-feed](vouching-for-a-feed.md): a replica signs the time only within 3 s of a read barrier.
 - [mirroring-claims](mirroring-claims.md): partners' orders go into a mirror outside Raft, packed on the wire.
@@ -311,7 +316,7 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 255](bugs/bug-255-a-negative-election-timeout.md): a negative election timeout made a replica panic.
 - [Bug 259](bugs/bug-259-a-deed-that-rests-on-a-thiefs.md): a partner's deed that rested on a thief's stayed in transit for good, and its receiver never listed it (partly open).
 - [Bug 260](bugs/bug-260-a-key-in-place-taken-for-missing.md): a key that had just been put in place could be taken for missing.
-- [Bug 248](bugs/bug-248-a-leader-that-lost-a-few-links.md): a leader that has lost only a few links refuses orders that a sibling would grant (partly open).
+- [Bug 248](bugs/bug-248-a-leader-that-lost-a-few-links.md): a leader that has lost only a few links refuses orders that a sibling would grant.
 - [Bug 256](bugs/bug-256-one-full-contact.md): one full contact made a nation refuse orders that partners would have lent for elsewhere in their range.
 - [Bug 257](bugs/bug-257-passes-still-being-planned.md): just after a founding, orders were refused `no_pass` while their passes were still being planned.
 - [Bug 258](bugs/bug-258-a-search-just-after-a-restart.md): a replica that had just restarted or woken said that opportunities couldn't be had.
@@ -325,4 +330,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 268](bugs/bug-268-a-large-booking-looked-like-silence.md): on a thin link, a large booking or report looked like silence, and was sent again for ever.
 - [Bug 269](bugs/bug-269-seen-only-within-the-cutoff.md): a place that was seen only within the cutoff was refused as not visible.
 - [Bug 270](bugs/bug-270-a-station-that-started-ahead.md): a station that started with its clock ahead, while its nation was down, forgot its next contacts.
-- [Bug 271](bugs/bug-271-a-burst-on-a-deep-queue.md): on a thin link with one deep queue, a burst of orders looks like a cut (open).
+- [Bug 271](bugs/bug-271-a-burst-on-a-deep-queue.md): on a thin link with one deep queue, a burst of orders looked like a cut, and redials kept it so.

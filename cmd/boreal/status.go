@@ -54,6 +54,9 @@ func showStatus(ctx context.Context, d *desk, _ []string) error {
 	if raft.Pair != nil {
 		s.row("paired", fmt.Sprintf("replicas %v go on alone. Any of them may restart, but none may stay down", raft.Pair))
 	}
+	for _, row := range recoveryRows(status) {
+		s.row(row[0], row[1])
+	}
 	s.row("orders granted", status.Feeds.Orders)
 	s.row("asks sent", status.AsksSent)
 	for _, row := range d.fleetRows(ctx, status, names) {
@@ -85,9 +88,6 @@ func statusWarnings(status *client.Status) (warnings []string) {
 	}
 	if len(status.SilentSatellites) > 0 {
 		warnings = append(warnings, fmt.Sprintf(`SATELLITE SILENT: number %s. Orders there run only if it comes back. See "boreal satellites".`, showNumbers(status.SilentSatellites, "")))
-	}
-	if !status.OverruledUntil.IsZero() {
-		warnings = append(warnings, "OVERRULED: nothing halts this nation until "+showTime(status.OverruledUntil))
 	}
 	if status.ClockLeadS != 0 {
 		warnings = append(warnings, fmt.Sprintf("CLOCK: this machine's is off the nation's time by %+d s. See Wrong clocks in the runbook.", status.ClockLeadS))

@@ -30,9 +30,9 @@ var layers = [][]string{
 	{"lab"},
 	{"web"},
 	{"node", "station", "satellite"},
-	{"node/feed", "node/peers", "platform/replica", "platform/threads", "platform/garbage"},
+	{"node/feed", "node/peers", "node/offsite", "platform/replica", "platform/threads", "platform/garbage"},
 	{"wire", "platform/clock", "platform/logbook", "platform/store/disk"},
-	{"platform/socket"},
+	{"platform/spool", "platform/socket"},
 	{"rules/control"},
 	{"rules/lending", "compat"},
 	{"rules/ledger", "rules/mirror", "rules/onboard"},
@@ -43,7 +43,7 @@ var layers = [][]string{
 	{"client"},
 }
 
-var pure = []string{"rules/sequence", "rules/escrow", "rules/ledger", "rules/lending", "rules/onboard", "rules/chain", "rules/mirror", "world/antenna", "rules/timekeeping", "rules/health"}
+var pure = []string{"rules/sequence", "rules/escrow", "rules/ledger", "rules/lending", "rules/control", "rules/onboard", "rules/chain", "rules/mirror", "world/antenna", "rules/timekeeping", "rules/health"}
 
 // harmless are the packages from elsewhere that a pure one may import. Where
 // names are listed, it may use only those.

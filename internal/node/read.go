@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -14,7 +13,10 @@ import (
 
 // Barrier returns once this replica has all that was committed before the call.
 func (n *Node) Barrier(ctx context.Context) error {
-	return cmp.Or(translate(n.replica.Barrier(ctx)), n.machine.checkOpen())
+	if err := n.awaitChecked(ctx); err != nil {
+		return err
+	}
+	return n.raftBarrier(ctx)
 }
 
 // Read calls read with the ledger, once that has all that was committed before the call. Orders
@@ -28,8 +30,7 @@ func (n *Node) Read(ctx context.Context, read func(*ledger.Ledger) error) error 
 
 // Peek is Read without asking the others, so the ledger may be behind.
 func (n *Node) Peek(read func(*ledger.Ledger) error) error {
-	_, err := n.machine.peek(read)
-	return err
+	return n.machine.peek(read)
 }
 
 // look is Peek for the node's own routine work. While a snapshot is replacing the ledger it does
@@ -69,7 +70,7 @@ type Status struct {
 
 // Status never waits for other replicas.
 func (n *Node) Status() Status {
-	s := Status{Status: n.replica.Status(), AsksSent: n.borrower.asksSent.Load()}
+	s := Status{Status: n.replica.Status(), AsksSent: n.driver.asksSent.Load()}
 	err := n.Peek(func(l *ledger.Ledger) error {
 		s.Halted = l.Halted()
 		return ignore(l.Ready(), ledger.ErrHalted)
@@ -79,6 +80,9 @@ func (n *Node) Status() Status {
 	}
 	if err == nil && n.config.CheckOut && !n.checkedOut.Load() {
 		err = errCheckingOut
+	}
+	if err == nil && !n.checked() {
+		err = errUnchecked
 	}
 	if err != nil && s.Ready {
 		s.Ready, s.Waiting = false, err.Error()

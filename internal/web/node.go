@@ -79,15 +79,15 @@ func explain(err error) *problem {
 		return notFound.say("%v", err)
 	case is(ledger.ErrNoRoomForToken):
 		return overloaded.say("%v; send it with another token, or have the retention shortened", err)
-	case is(ledger.ErrConflict, ledger.ErrNotFree, ledger.ErrStalled, ledger.ErrNoRoom, ledger.ErrRevoked, ledger.ErrNoKey, ledger.ErrNotHalted, ledger.ErrOldCopy, ledger.ErrCannotSetTime, ledger.ErrPolicyChanged, escrow.ErrTooManyDeeds):
+	case is(ledger.ErrConflict, ledger.ErrNotFree, ledger.ErrStalled, ledger.ErrNoRoom, ledger.ErrRevoked, ledger.ErrNoKey, ledger.ErrNotHalted, ledger.ErrCannotSetTime, ledger.ErrPolicyChanged, escrow.ErrTooManyDeeds):
 		return conflict.say("%v", err)
 	case is(ledger.ErrHalted):
 		return halted.say("%v", err)
 	case is(node.ErrLagging):
 		return overloaded.say("%v; try again in a second", err)
-	case is(node.ErrOverloaded):
+	case is(node.ErrOverloaded, ledger.ErrTooManyWaiting):
 		return errOverloaded
-	case is(node.ErrUnavailable, ledger.ErrNotReady):
+	case is(node.ErrUnavailable, ledger.ErrUndecided, ledger.ErrNotReady):
 		return unavailable.say("%v; send the same request again, to any replica", err)
 	case is(context.DeadlineExceeded, context.Canceled):
 		return unavailable.say("this replica had no answer in time; send the same request again, to any replica")

@@ -88,7 +88,6 @@ func (x *Challenge) GetHops() uint32 {
 type Countersignatures struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Signatures    [][]byte               `protobuf:"bytes,1,rep,name=signatures,proto3" json:"signatures,omitempty"` // one for each deed of the plea; empty if it is refused for now
-	Leader        int32                  `protobuf:"zigzag32,2,opt,name=leader,proto3" json:"leader,omitempty"`      // as in Taken
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -128,13 +127,6 @@ func (x *Countersignatures) GetSignatures() [][]byte {
 		return x.Signatures
 	}
 	return nil
-}
-
-func (x *Countersignatures) GetLeader() int32 {
-	if x != nil {
-		return x.Leader
-	}
-	return 0
 }
 
 type DeedsRequest struct {
@@ -531,18 +523,8 @@ func (x *Cursor) GetOtherHead() *msg.Signed {
 }
 
 type Taken struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The last deed that the ask led to, or else the last to this borrower in its
-	// hours, if any. Nothing more is coming for it.
-	LastDeed uint64  `protobuf:"varint,1,opt,name=last_deed,json=lastDeed,proto3" json:"last_deed,omitempty"`
-	Spent    []int32 `protobuf:"varint,2,rep,packed,name=spent,proto3" json:"spent,omitempty"`                    // the wants, by index, for whose hours it has no more to spare
-	AsksLeft int32   `protobuf:"zigzag32,3,opt,name=asks_left,json=asksLeft,proto3" json:"asks_left,omitempty"`   // how many more asks ahead of need the caller may send at once
-	Leader   int32   `protobuf:"zigzag32,4,opt,name=leader,proto3" json:"leader,omitempty"`                       // the replica to ask next time, or -1
-	AtFloor  []int32 `protobuf:"varint,5,rep,packed,name=at_floor,json=atFloor,proto3" json:"at_floor,omitempty"` // the wants, by index, that would take it below its floor
-	// For a survey: the seconds that its floor withholds, or else the most budget that it allows, where that is less than was asked.
-	// The margin of such seconds is what it allows of them, and of the rest of their hour.
-	Limits        []*msg.Want `protobuf:"bytes,6,rep,name=limits,proto3" json:"limits,omitempty"`
-	Unwitnessed   bool        `protobuf:"varint,7,opt,name=unwitnessed,proto3" json:"unwitnessed,omitempty"` // it hears too few witnesses to lend anything
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Answer        *msg.Answer            `protobuf:"bytes,310,opt,name=answer,proto3" json:"answer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -577,53 +559,11 @@ func (*Taken) Descriptor() ([]byte, []int) {
 	return file_internal_wire_wire_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *Taken) GetLastDeed() uint64 {
+func (x *Taken) GetAnswer() *msg.Answer {
 	if x != nil {
-		return x.LastDeed
-	}
-	return 0
-}
-
-func (x *Taken) GetSpent() []int32 {
-	if x != nil {
-		return x.Spent
+		return x.Answer
 	}
 	return nil
-}
-
-func (x *Taken) GetAsksLeft() int32 {
-	if x != nil {
-		return x.AsksLeft
-	}
-	return 0
-}
-
-func (x *Taken) GetLeader() int32 {
-	if x != nil {
-		return x.Leader
-	}
-	return 0
-}
-
-func (x *Taken) GetAtFloor() []int32 {
-	if x != nil {
-		return x.AtFloor
-	}
-	return nil
-}
-
-func (x *Taken) GetLimits() []*msg.Want {
-	if x != nil {
-		return x.Limits
-	}
-	return nil
-}
-
-func (x *Taken) GetUnwitnessed() bool {
-	if x != nil {
-		return x.Unwitnessed
-	}
-	return false
 }
 
 type ToStation struct {
@@ -1485,8 +1425,7 @@ func (*ServingRequest) Descriptor() ([]byte, []int) {
 
 type Health struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Current       bool                   `protobuf:"varint,1,opt,name=current,proto3" json:"current,omitempty"`        // it has all that its group had committed a moment ago
-	Lenders       []int32                `protobuf:"varint,2,rep,packed,name=lenders,proto3" json:"lenders,omitempty"` // the partners that it could ask for quota now
+	Current       bool                   `protobuf:"varint,1,opt,name=current,proto3" json:"current,omitempty"` // it has all that its group had committed a moment ago
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1526,13 +1465,6 @@ func (x *Health) GetCurrent() bool {
 		return x.Current
 	}
 	return false
-}
-
-func (x *Health) GetLenders() []int32 {
-	if x != nil {
-		return x.Lenders
-	}
-	return nil
 }
 
 type Shelf struct {
@@ -1869,16 +1801,15 @@ var File_internal_wire_wire_proto protoreflect.FileDescriptor
 
 const file_internal_wire_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/wire.proto\x12\vboreal.wire\x1a\"internal/world/msg/authority.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"M\n" +
+	"\x18internal/wire/wire.proto\x12\vboreal.wire\x1a\x1ainternal/wire/keeper.proto\x1a\"internal/world/msg/authority.proto\x1a internal/world/msg/lending.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"M\n" +
 	"\tChallenge\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x12\n" +
-	"\x04hops\x18\x03 \x01(\rR\x04hops\"K\n" +
+	"\x04hops\x18\x03 \x01(\rR\x04hops\"9\n" +
 	"\x11Countersignatures\x12\x1e\n" +
 	"\n" +
 	"signatures\x18\x01 \x03(\fR\n" +
-	"signatures\x12\x16\n" +
-	"\x06leader\x18\x02 \x01(\x11R\x06leader\"S\n" +
+	"signaturesJ\x04\b\x02\x10\x03\"S\n" +
 	"\fDeedsRequest\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12%\n" +
 	"\x04held\x18\x02 \x01(\v2\x11.boreal.DeedsHeldR\x04held\"/\n" +
@@ -1904,15 +1835,9 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12\"\n" +
 	"\x04head\x18\x04 \x01(\v2\x0e.boreal.SignedR\x04head\x12-\n" +
 	"\n" +
-	"other_head\x18\x05 \x01(\v2\x0e.boreal.SignedR\totherHead\"\xd2\x01\n" +
-	"\x05Taken\x12\x1b\n" +
-	"\tlast_deed\x18\x01 \x01(\x04R\blastDeed\x12\x14\n" +
-	"\x05spent\x18\x02 \x03(\x05R\x05spent\x12\x1b\n" +
-	"\tasks_left\x18\x03 \x01(\x11R\basksLeft\x12\x16\n" +
-	"\x06leader\x18\x04 \x01(\x11R\x06leader\x12\x19\n" +
-	"\bat_floor\x18\x05 \x03(\x05R\aatFloor\x12$\n" +
-	"\x06limits\x18\x06 \x03(\v2\f.boreal.WantR\x06limits\x12 \n" +
-	"\vunwitnessed\x18\a \x01(\bR\vunwitnessed\"\xc5\x01\n" +
+	"other_head\x18\x05 \x01(\v2\x0e.boreal.SignedR\totherHead\"6\n" +
+	"\x05Taken\x12'\n" +
+	"\x06answer\x18\xb6\x02 \x01(\v2\x0e.boreal.AnswerR\x06answerJ\x04\b\x01\x10\b\"\xc5\x01\n" +
 	"\tToStation\x121\n" +
 	"\ttimetable\x18\x01 \x01(\v2\x11.boreal.TimetableH\x00R\ttimetable\x120\n" +
 	"\abooking\x18\x02 \x01(\v2\x14.boreal.wire.BookingH\x00R\abooking\x12*\n" +
@@ -1972,10 +1897,9 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\n" +
 	"mirrorless\x18\x02 \x01(\bR\n" +
 	"mirrorless\"\x10\n" +
-	"\x0eServingRequest\"<\n" +
+	"\x0eServingRequest\"(\n" +
 	"\x06Health\x12\x18\n" +
-	"\acurrent\x18\x01 \x01(\bR\acurrent\x12\x18\n" +
-	"\alenders\x18\x02 \x03(\x05R\alenders\"7\n" +
+	"\acurrent\x18\x01 \x01(\bR\acurrentJ\x04\b\x02\x10\x03\"7\n" +
 	"\x05Shelf\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\rR\x06layout\";\n" +
@@ -1995,8 +1919,10 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x05Count\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x1b\n" +
 	"\tsteady_ms\x18\x02 \x01(\x03R\bsteadyMs\x12\x14\n" +
-	"\x05speed\x18\x03 \x01(\x01R\x05speed2\xd0\x03\n" +
-	"\aPartner\x12.\n" +
+	"\x05speed\x18\x03 \x01(\x01R\x05speed2\xc2\x04\n" +
+	"\aPartner\x125\n" +
+	"\x04Keep\x12\x18.boreal.wire.KeepRequest\x1a\x13.boreal.wire.Newest\x129\n" +
+	"\x04Kept\x12\x18.boreal.wire.KeptRequest\x1a\x17.boreal.wire.KeptPieces\x12.\n" +
 	"\x06Follow\x12\x13.boreal.wire.Cursor\x1a\r.boreal.Chunk0\x01\x12/\n" +
 	"\x05Pulse\x12\x16.boreal.wire.Challenge\x1a\x0e.boreal.Signed\x12)\n" +
 	"\x06Borrow\x12\v.boreal.Ask\x1a\x12.boreal.wire.Taken\x12=\n" +
@@ -2004,8 +1930,10 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x05Deeds\x12\x19.boreal.wire.DeedsRequest\x1a\x14.boreal.wire.Fetched\x12F\n" +
 	"\fCertificates\x12 .boreal.wire.CertificatesRequest\x1a\x14.boreal.wire.Carried\x12@\n" +
 	"\bHoldsKey\x12\x18.boreal.wire.KeyQuestion\x1a\x1a.boreal.wire.KeySignatures\x126\n" +
-	"\x04Time\x12\x18.boreal.wire.TimeRequest\x1a\x14.boreal.wire.Reading2\x81\x01\n" +
-	"\aStation\x12>\n" +
+	"\x04Time\x12\x18.boreal.wire.TimeRequest\x1a\x14.boreal.wire.Reading2\xf3\x01\n" +
+	"\aStation\x125\n" +
+	"\x04Keep\x12\x18.boreal.wire.KeepRequest\x1a\x13.boreal.wire.Newest\x129\n" +
+	"\x04Kept\x12\x18.boreal.wire.KeptRequest\x1a\x17.boreal.wire.KeptPieces\x12>\n" +
 	"\x06Attach\x12\x16.boreal.wire.ToStation\x1a\x18.boreal.wire.FromStation(\x010\x01\x126\n" +
 	"\x06Uptime\x12\x18.boreal.wire.TimeRequest\x1a\x12.boreal.wire.Count2C\n" +
 	"\tSatellite\x126\n" +
@@ -2067,11 +1995,15 @@ var file_internal_wire_wire_proto_goTypes = []any{
 	(*msg.Assents)(nil),         // 32: boreal.Assents
 	(*msg.KeyHeld)(nil),         // 33: boreal.KeyHeld
 	(msg.Log)(0),                // 34: boreal.Log
-	(*msg.Want)(nil),            // 35: boreal.Want
+	(*msg.Answer)(nil),          // 35: boreal.Answer
 	(*msg.Timetable)(nil),       // 36: boreal.Timetable
 	(*msg.Contact)(nil),         // 37: boreal.Contact
-	(*msg.Ask)(nil),             // 38: boreal.Ask
-	(*msg.Chunk)(nil),           // 39: boreal.Chunk
+	(*KeepRequest)(nil),         // 38: boreal.wire.KeepRequest
+	(*KeptRequest)(nil),         // 39: boreal.wire.KeptRequest
+	(*msg.Ask)(nil),             // 40: boreal.Ask
+	(*Newest)(nil),              // 41: boreal.wire.Newest
+	(*KeptPieces)(nil),          // 42: boreal.wire.KeptPieces
+	(*msg.Chunk)(nil),           // 43: boreal.Chunk
 }
 var file_internal_wire_wire_proto_depIdxs = []int32{
 	29, // 0: boreal.wire.DeedsRequest.held:type_name -> boreal.DeedsHeld
@@ -2083,7 +2015,7 @@ var file_internal_wire_wire_proto_depIdxs = []int32{
 	34, // 6: boreal.wire.Cursor.log:type_name -> boreal.Log
 	30, // 7: boreal.wire.Cursor.head:type_name -> boreal.Signed
 	30, // 8: boreal.wire.Cursor.other_head:type_name -> boreal.Signed
-	35, // 9: boreal.wire.Taken.limits:type_name -> boreal.Want
+	35, // 9: boreal.wire.Taken.answer:type_name -> boreal.Answer
 	36, // 10: boreal.wire.ToStation.timetable:type_name -> boreal.Timetable
 	11, // 11: boreal.wire.ToStation.booking:type_name -> boreal.wire.Booking
 	12, // 12: boreal.wire.ToStation.reply:type_name -> boreal.wire.Reply
@@ -2098,40 +2030,48 @@ var file_internal_wire_wire_proto_depIdxs = []int32{
 	37, // 21: boreal.wire.Uplink.contact:type_name -> boreal.Contact
 	30, // 22: boreal.wire.Uplink.segment:type_name -> boreal.Signed
 	30, // 23: boreal.wire.Downlink.report:type_name -> boreal.Signed
-	8,  // 24: boreal.wire.Partner.Follow:input_type -> boreal.wire.Cursor
-	0,  // 25: boreal.wire.Partner.Pulse:input_type -> boreal.wire.Challenge
-	38, // 26: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
-	30, // 27: boreal.wire.Partner.Countersign:input_type -> boreal.Signed
-	2,  // 28: boreal.wire.Partner.Deeds:input_type -> boreal.wire.DeedsRequest
-	4,  // 29: boreal.wire.Partner.Certificates:input_type -> boreal.wire.CertificatesRequest
-	6,  // 30: boreal.wire.Partner.HoldsKey:input_type -> boreal.wire.KeyQuestion
-	26, // 31: boreal.wire.Partner.Time:input_type -> boreal.wire.TimeRequest
-	10, // 32: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
-	26, // 33: boreal.wire.Station.Uptime:input_type -> boreal.wire.TimeRequest
-	17, // 34: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
-	26, // 35: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
-	21, // 36: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
-	19, // 37: boreal.wire.Sibling.Fit:input_type -> boreal.wire.FitRequest
-	23, // 38: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
-	23, // 39: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
-	39, // 40: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
-	30, // 41: boreal.wire.Partner.Pulse:output_type -> boreal.Signed
-	9,  // 42: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
-	1,  // 43: boreal.wire.Partner.Countersign:output_type -> boreal.wire.Countersignatures
-	3,  // 44: boreal.wire.Partner.Deeds:output_type -> boreal.wire.Fetched
-	5,  // 45: boreal.wire.Partner.Certificates:output_type -> boreal.wire.Carried
-	7,  // 46: boreal.wire.Partner.HoldsKey:output_type -> boreal.wire.KeySignatures
-	27, // 47: boreal.wire.Partner.Time:output_type -> boreal.wire.Reading
-	13, // 48: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
-	28, // 49: boreal.wire.Station.Uptime:output_type -> boreal.wire.Count
-	18, // 50: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
-	27, // 51: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
-	22, // 52: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
-	20, // 53: boreal.wire.Sibling.Fit:output_type -> boreal.wire.Fitness
-	24, // 54: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
-	25, // 55: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
-	40, // [40:56] is the sub-list for method output_type
-	24, // [24:40] is the sub-list for method input_type
+	38, // 24: boreal.wire.Partner.Keep:input_type -> boreal.wire.KeepRequest
+	39, // 25: boreal.wire.Partner.Kept:input_type -> boreal.wire.KeptRequest
+	8,  // 26: boreal.wire.Partner.Follow:input_type -> boreal.wire.Cursor
+	0,  // 27: boreal.wire.Partner.Pulse:input_type -> boreal.wire.Challenge
+	40, // 28: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
+	30, // 29: boreal.wire.Partner.Countersign:input_type -> boreal.Signed
+	2,  // 30: boreal.wire.Partner.Deeds:input_type -> boreal.wire.DeedsRequest
+	4,  // 31: boreal.wire.Partner.Certificates:input_type -> boreal.wire.CertificatesRequest
+	6,  // 32: boreal.wire.Partner.HoldsKey:input_type -> boreal.wire.KeyQuestion
+	26, // 33: boreal.wire.Partner.Time:input_type -> boreal.wire.TimeRequest
+	38, // 34: boreal.wire.Station.Keep:input_type -> boreal.wire.KeepRequest
+	39, // 35: boreal.wire.Station.Kept:input_type -> boreal.wire.KeptRequest
+	10, // 36: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
+	26, // 37: boreal.wire.Station.Uptime:input_type -> boreal.wire.TimeRequest
+	17, // 38: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
+	26, // 39: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
+	21, // 40: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
+	19, // 41: boreal.wire.Sibling.Fit:input_type -> boreal.wire.FitRequest
+	23, // 42: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
+	23, // 43: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
+	41, // 44: boreal.wire.Partner.Keep:output_type -> boreal.wire.Newest
+	42, // 45: boreal.wire.Partner.Kept:output_type -> boreal.wire.KeptPieces
+	43, // 46: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
+	30, // 47: boreal.wire.Partner.Pulse:output_type -> boreal.Signed
+	9,  // 48: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
+	1,  // 49: boreal.wire.Partner.Countersign:output_type -> boreal.wire.Countersignatures
+	3,  // 50: boreal.wire.Partner.Deeds:output_type -> boreal.wire.Fetched
+	5,  // 51: boreal.wire.Partner.Certificates:output_type -> boreal.wire.Carried
+	7,  // 52: boreal.wire.Partner.HoldsKey:output_type -> boreal.wire.KeySignatures
+	27, // 53: boreal.wire.Partner.Time:output_type -> boreal.wire.Reading
+	41, // 54: boreal.wire.Station.Keep:output_type -> boreal.wire.Newest
+	42, // 55: boreal.wire.Station.Kept:output_type -> boreal.wire.KeptPieces
+	13, // 56: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
+	28, // 57: boreal.wire.Station.Uptime:output_type -> boreal.wire.Count
+	18, // 58: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
+	27, // 59: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
+	22, // 60: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
+	20, // 61: boreal.wire.Sibling.Fit:output_type -> boreal.wire.Fitness
+	24, // 62: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
+	25, // 63: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
+	44, // [44:64] is the sub-list for method output_type
+	24, // [24:44] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name
 	24, // [24:24] is the sub-list for extension extendee
 	0,  // [0:24] is the sub-list for field type_name
@@ -2142,6 +2082,7 @@ func file_internal_wire_wire_proto_init() {
 	if File_internal_wire_wire_proto != nil {
 		return
 	}
+	file_internal_wire_keeper_proto_init()
 	file_internal_wire_wire_proto_msgTypes[10].OneofWrappers = []any{
 		(*ToStation_Timetable)(nil),
 		(*ToStation_Booking)(nil),

@@ -9,7 +9,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"accord.example/boreal/internal/lab/links"
+	"accord.example/boreal/internal/lab/memnet"
 	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
@@ -32,7 +34,7 @@ func TestABacklogOfAnySizeIsDueWithinThreeSeconds(t *testing.T) {
 }
 
 func TestARelayGivesTheOwnerAHeadStartAndThenSendsTheBacklog(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 3, Replicas: 1}, links.Conditions{})
 		var waited atomic.Int64 // from the call until its first claims
 		relay := r.leader(2)
@@ -61,7 +63,7 @@ func TestARelayGivesTheOwnerAHeadStartAndThenSendsTheBacklog(t *testing.T) {
 }
 
 func TestManyPartnersBacklogsGoThroughRaftAFewChunksAtATime(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		const nations, notices = 7, 256
 		r := newRig(t, charter.Size{Nations: nations, Replicas: 1}, links.Conditions{})
 		r.commitTakes = 500 * time.Millisecond
@@ -83,7 +85,7 @@ func TestManyPartnersBacklogsGoThroughRaftAFewChunksAtATime(t *testing.T) {
 }
 
 func TestPartnersWhoseNoticesAreNotDueHoldUpNoOther(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		const nations, last = 6, 5
 		r := newRig(t, charter.Size{Nations: nations, Replicas: 1}, links.Conditions{})
 		var waiting atomic.Int32
@@ -142,7 +144,7 @@ func TestEndlessClaimsHaveTheWayForTenSecondsAndThenSeldom(t *testing.T) {
 }
 
 func TestAReplicaThatIsSlowToTakeTheOwnersEntriesCallsNoRelay(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 3, Replicas: 1}, links.Conditions{})
 		r.commitTakes = 2 * (silence + detourAfter)
 		r.startAll().hears(0, 1, "directly", directly)
@@ -164,7 +166,7 @@ func TestAReplicaThatIsSlowToTakeTheOwnersEntriesCallsNoRelay(t *testing.T) {
 
 // A borrower gives up on a lender that is not abreast, and refuses the orders that waited.
 func TestALenderStaysAbreastWhileItsDeedIsSlowToCommit(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, links.Conditions{})
 		r.commitTakes = 2 * (silence + detourAfter)
 		r.startAll().hears(0, 1, "directly", directly)
@@ -174,7 +176,7 @@ func TestALenderStaysAbreastWhileItsDeedIsSlowToCommit(t *testing.T) {
 			return begun
 		})
 		r.until("it has ended", func() bool {
-			if !r.leader(0).Abreast(1) {
+			if r.leader(0).Freshness(1) != health.Up {
 				t.Fatal("our own slowness was taken for the lender's silence")
 			}
 			return len(r.notices(0, 1)) > 0
@@ -184,7 +186,7 @@ func TestALenderStaysAbreastWhileItsDeedIsSlowToCommit(t *testing.T) {
 
 // Only leaders follow authority, so a new one begins each log with whatever came during the election.
 func TestANewLeaderMayBorrowWhileItTakesInALendersFirstChunk(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, links.Conditions{})
 		r.commitTakes = 2 * (silence + detourAfter)
 		r.announce(1, "during the election")
@@ -193,7 +195,7 @@ func TestANewLeaderMayBorrowWhileItTakesInALendersFirstChunk(t *testing.T) {
 			return begun && r.leader(0).Hears(1)
 		})
 		r.until("it has ended", func() bool {
-			if !r.leader(0).Abreast(1) {
+			if r.leader(0).Freshness(1) != health.Up {
 				t.Fatal("one chunk was taken for a backlog")
 			}
 			return len(r.notices(0, 1)) > 0

@@ -3,6 +3,7 @@ package feed
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"io"
 	"os"
 	"runtime"
@@ -17,8 +18,10 @@ import (
 	"google.golang.org/grpc/status"
 
 	"accord.example/boreal/internal/lab/links"
+	"accord.example/boreal/internal/lab/memnet"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/chain"
+	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
@@ -53,7 +56,7 @@ func TestALyingRelayIsBlamedAndPassedOver(t *testing.T) {
 		"garbage":     {func(_ *Feed, _ *wire.Cursor, stream chunkStream) error { return stream.SendMsg(garbage{}) }, "malformed"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			inVirtualTime(t, func(t *testing.T) {
+			memnet.Test(t, func(t *testing.T) {
 				r := newRig(t, charter.Size{Nations: 4, Replicas: 1}, links.Conditions{})
 				liar := r.leader(2)
 				liar.lie.Store(new(func(cursor *wire.Cursor, stream chunkStream) error {
@@ -77,7 +80,7 @@ func TestALyingRelayIsBlamedAndPassedOver(t *testing.T) {
 }
 
 func TestAForkIsBlamedOnItsOwnerEvenThroughARelay(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 3, Replicas: 1}, links.Conditions{})
 		r.announce(1, "one history")
 		r.start(0, 0)
@@ -104,15 +107,23 @@ func TestAForkIsBlamedOnItsOwnerEvenThroughARelay(t *testing.T) {
 
 // Here the relay hears of the first history before its owner tells it the other.
 func TestAForkIsBlamedOnItsOwnerAfterARelayBroughtTheFirstHistory(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 3, Replicas: 1}, links.Conditions{})
+		// Nation 1 alone believes in a new key, or the relay's head would keep it from signing the other.
+		public, _ := charter.NewKey()
+		voices := map[int]*escrow.Voices{1: r.voiceOfNation1(public)}
+		r.voicing = func(n int) *Voicing {
+			return &Voicing{
+				All: func() *escrow.Voices { return voices[n] }, AwaitsSay: func(wire.Identity) bool { return false },
+				Own: func() []ed25519.PrivateKey { return nil },
+			}
+		}
 		r.announce(1, "one history")
 		heal := r.cut(1, 2, links.Reset)
 		r.startAll()
 		r.sees(2, 1, 1)
 		r.cut(0, 1, links.Reset)
 		r.hears(0, 1, "no more", notAtAll)
-		r.nations[1].standing.Store(int32(Overruled)) // or it would not sign the other
 		r.write(1, func(store.Store) { r.nations[1].state = store.NewMemory() })
 		r.announce(1, "another")
 		r.announce(1, "and more of it")
@@ -125,7 +136,7 @@ func TestAForkIsBlamedOnItsOwnerAfterARelayBroughtTheFirstHistory(t *testing.T) 
 }
 
 func TestASignedEntryOfRubbishIsReportedAndSkipped(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, links.Conditions{}).startAll()
 		r.write(1, func(s store.Store) { claims(1).Append(s, []byte{0x0a, 0xff}) })
 		r.announce(1, "what follows")
@@ -135,7 +146,7 @@ func TestASignedEntryOfRubbishIsReportedAndSkipped(t *testing.T) {
 }
 
 func TestAReplayedFeedChangesNothingAndDoesNotHoldTheFollower(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 4, Replicas: 1}, links.Conditions{})
 		r.announce(1, "old")
 		old := r.nations[1].state.Clone()
@@ -176,7 +187,7 @@ func (r *rig) dial(from *wire.Endpoint, to int) *grpc.ClientConn {
 }
 
 func TestCallersAreCheckedAndBounded(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 3, Replicas: 1}, links.Conditions{})
 		r.start(0, 0)
 		station, err := wire.NewEndpoint(r.charter, wire.Identity{Role: wire.Station}, r.keys.Stations[0], "")
