@@ -25,8 +25,8 @@ On real processes, at real speed and 80 ms (`trials/silences_test.go`):
 
 | fault | was | is |
 |---|---|---|
-| A partner is paused for 4 s | Final `no_time`, after 4.0 s | `partner_unreachable` after 1.5 to 1.6 s. The next attempt and a queued twin are granted |
-| The round trip steps to 3 s | Final `no_time` | `partner_unreachable` after 1.6 s, and a later attempt is granted 9 s after the step. In 3 runs of 20 the first attempt waited, and was granted after 6 to 8 s |
+| A partner is paused for 4 s | Final `no_time`, after 4.0 s | `partner_unreachable` after 1.4 to 1.8 s. The next attempt and a queued twin are granted |
+| The round trip steps to 3 s | Final `no_time` | `partner_unreachable` as soon, and a later attempt is granted 9 s after the step. In 3 runs of 20 the first attempt waited, and was granted after 6 to 8 s |
 | The only station is down for 6 s | Final `no_pass`, even with `queue` | An order for 30 hours off is granted. One for the next pass is `station_unreachable` or queued, in milliseconds |
 
 ## Bug 256: the search

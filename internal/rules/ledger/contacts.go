@@ -62,11 +62,6 @@ func (l *Ledger) LastStart(station int) int64 {
 // DoubtsStations reports whether any unreachable station may not be lost after all.
 func (l *Ledger) DoubtsStations() bool { return len(l.totals.Doubted) > 0 }
 
-// MayReach reports whether a new command could make a contact that ends by a time, over a station that is not lost.
-func (l *Ledger) MayReach(satellite int, by int64) bool {
-	return slices.ContainsFunc(l.Contacts(satellite), func(c Contact) bool { return c.Start >= l.soonest() && c.End <= by && !l.Lost(c.Station) })
-}
-
 // ScheduledTo is the first hour for which the nation has no timetable of its own.
 func (l *Ledger) ScheduledTo() int64 { return l.totals.ScheduledTo }
 
