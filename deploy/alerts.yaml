@@ -49,6 +49,14 @@ groups:
           summary: The nation has stopped granting. Its ledger is an old copy, or its key is stolen.
           runbook: docs/runbook.md#a-halt
 
+      - alert: BorealCopyLags
+        expr: min by (job) (boreal_copy_lag_seconds) > 60
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Most of the nation's stations lack its newest records, so a loss of its disks would cost orders.
+          runbook: docs/runbook.md#being-cut-off
+
       - alert: BorealRevoked
         expr: max by (job) (boreal_revoked_satellites) > 0
         labels: {severity: critical}

@@ -25,4 +25,5 @@ The log is a hash chain like the two public ones. So the head on a keeper's newe
 **What failed.** The log of changes was first never trimmed, which `TestUnderASteadyLoadEveryKindOfRecordLevelsOff` caught.
 An old ledger that lacked only the last half second passed the check, and sent its own changes to the stations before a partner halted it. The newer disks then halted too (`TestAnOldCopyLeavesNoTraceThatHaltsTheNewerDisks`).
 Partners now show a start the heads of its public logs as well, and nothing is sent until all keepers are heard or the 2 s are over.
-Since a piece has each order as it stands when it is sent, a grant can be read before the cancellation that freed its seconds. It is passed over then, and taken when it is named again.
+Since a piece has each order as it stands when it is sent, a grant can be read before the cancellation that freed its seconds. It is passed over then, and taken when it is named again. That lost the order if one piece had both, since a piece names each once, so endings now go first.
+A halted ledger also gave out lane numbers before it had read those of its copy.

@@ -24,6 +24,7 @@
 | `TestARestoredNationDoesNotGrantWhatItGaveAway` | the same | The lost order may now come back from the copy, as `unknown`. The refused overruling is gone. |
 | `TestARestoredNationDoesNotShowACancelledOrderAsStanding` | the same | It may now be shown as cancelled, which is the truth, and comes from the copy. |
 | the checks `no_record`, `true_endings` and `old_ledger_halts` | the same | Only for a nation that has asked for a new life, they allow what `docs/recovery.md` says: a queued order ends `no_record`, an open one `superseded`, and the new mandate grants. |
+| `TestTheFormerHoldersCommandIsStale` | the same | The nation's stations lose their disks too, or it would halt before it sent the stale command. |
 
 ## The end of `vouch` and `overrule`
 

@@ -4,7 +4,7 @@ import "slices"
 
 // The checks of refusals for want of an answer, and of the attempts that follow them.
 
-type Missing struct{ Stations, Partners, Unwitnessed, Timetables, Witnesses []int }
+type Missing struct{ Stations, Partners, Unwitnessed, Timetables, Witnesses, Satellites []int }
 
 // checkNamesMissing: a reason, whom it names and retryable agree, and some fault explains each silence.
 func checkNamesMissing(f *Facts, v *Finding) {
@@ -20,7 +20,7 @@ func checkNamesMissing(f *Facts, v *Finding) {
 		o, m, from, to := t.Order, t.Order.Missing, l.sent()-10+grace, t.Call.Got
 		named, mustName := map[string][]int{"station_unreachable": m.Stations, "partner_unreachable": m.Partners,
 			"witnesses_unreachable": m.Unwitnessed, "timetable_pending": m.Timetables}[o.Reason]
-		waits := mustName || slices.Contains([]string{"search_incomplete", "cutoff_too_close", "no_key"}, o.Reason) || o.Reason == "uncleared" && m.Witnesses != nil
+		waits := mustName || slices.Contains([]string{"search_incomplete", "cutoff_too_close", "no_key"}, o.Reason) || o.Reason == "uncleared" && (m.Witnesses != nil || m.Satellites != nil)
 		v.expect(mustName == (named != nil) && o.Retryable == (waits && o.State == "refused"), "%v has retryable %v, and names %+v", l, o.Retryable, m)
 		v.expect(o.Reason != "cutoff_too_close" || f.apart(l.Nation, l.Nation, from, to), "%v blames slow commits, with no fault or load", l)
 		for _, s := range m.Stations {

@@ -60,7 +60,7 @@ func recoveryRows(status *client.Status) (rows [][2]string) {
 	case status.Halted != "":
 		add("copy", "read back from %d of %d keepers", life.ReadFrom, kept.Keepers)
 	case kept.Unsent > 0:
-		add("copy", "at %d of %d keepers; lags by %d commits, or %d s", kept.Reached, kept.Keepers, kept.Unsent, kept.LagS)
+		add("copy", "at %d of %d keepers; lags by %d s; commits unsent: %d", kept.Reached, kept.Keepers, kept.LagS, kept.Unsent)
 	default:
 		add("copy", "at %d of %d keepers; up to date", kept.Reached, kept.Keepers)
 	}

@@ -34,7 +34,7 @@ func misnamed(o *record.Order) string {
 		"station_unreachable": m.Stations, "partner_unreachable": m.Partners, "witnesses_unreachable": m.Unwitnessed, "timetable_pending": m.Timetables,
 	}
 	named, mustName := lists[o.Reason]
-	waits := mustName || slices.Contains([]string{"search_incomplete", "cutoff_too_close", "no_key"}, o.Reason) || o.Reason == "uncleared" && len(m.Witnesses) > 0
+	waits := mustName || slices.Contains([]string{"search_incomplete", "cutoff_too_close", "no_key"}, o.Reason) || o.Reason == "uncleared" && len(m.Witnesses)+len(m.Satellites) > 0
 	switch {
 	case mustName && len(named) == 0:
 		return "names nobody for its reason, " + o.Reason

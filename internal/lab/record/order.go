@@ -110,6 +110,7 @@ type Missing struct {
 	Unwitnessed []int `json:"unwitnessed,omitempty"`
 	Timetables  []int `json:"timetables,omitempty"`
 	Witnesses   []int `json:"witnesses,omitempty"`
+	Satellites  []int `json:"satellites,omitempty"`
 }
 
 // A Turn is how many grants and deeds a nation had made at some event in its ledger, that event included.

@@ -151,7 +151,13 @@ func TestTheFormerHoldersCommandIsStale(t *testing.T) {
 	tr.awaitOrder(1, "lent", client.OnBoard, "")
 
 	tr.fault(tr.accord.Cut([]int{0}, links.Silent))
-	tr.fault(tr.accord.Rollback(tr.ctx(), launch.AllReplicas(0), before))()
+	restart := tr.fault(tr.accord.Rollback(tr.ctx(), launch.AllReplicas(0), before))
+	for i, station := range tr.accord.Charter.Stations {
+		if station.Nation == 0 { // or its copy would halt the nation
+			tr.fault(tr.accord.Wipe(tr.ctx(), launch.Station(i)))()
+		}
+	}
+	restart()
 	tr.granted(0, exactly)
 	exactly.ID, exactly.NotBefore, exactly.NotAfter = "next", lent.End, lent.End.Add(5*time.Second)
 	tr.granted(0, exactly)

@@ -40,8 +40,7 @@ type rig struct {
 }
 
 func withRig(t *testing.T, test func(*rig)) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := &rig{T: t}
 		var err error
 		r.charter, r.keys, err = charter.Reference(charter.Size{Nations: 1, Replicas: 1, Stations: 3, Satellites: 1})
@@ -235,6 +234,11 @@ func TestOneHonestKeeperIsEnough(t *testing.T) {
 		_, stop = r.start(store.NewMemory())
 		defer stop()
 		r.expectReadBack(1000)
+		r.locked(func() {
+			if read := r.ledger.Life().ReadFrom; read != 2 {
+				r.Errorf("it says that it has read %d keepers, though one's pieces don't open", read)
+			}
+		})
 	})
 }
 
@@ -256,7 +260,7 @@ func TestAHeadThatTheNationNeverSignedHaltsNothing(t *testing.T) {
 }
 
 func TestAStationKeepsOnlyItsOwnNationsCopy(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
 		r := &rig{T: t, dirs: [3]string{t.TempDir()}}
 		var err error
 		r.charter, r.keys, err = charter.Reference(charter.Size{Nations: 2, Replicas: 1, Stations: 2, Satellites: 1})

@@ -3,6 +3,7 @@ package offsite
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,7 +32,7 @@ type reading struct {
 	taken map[[sha256.Size]byte]bool // the hashes of records that are committed
 }
 
-// readBack tells the ledger once each keeper has been read or is silent, and goes on trying the silent ones.
+// readBack tells the ledger once each keeper has been read or has failed, and goes on trying those that failed.
 func (c *Copy) readBack(ctx context.Context) {
 	r := &reading{Copy: c, taken: map[[sha256.Size]byte]bool{}}
 	var readers sync.WaitGroup
@@ -39,7 +40,8 @@ func (c *Copy) readBack(ctx context.Context) {
 	for _, k := range c.keepers {
 		readers.Go(func() {
 			c.visit(k, func(client wire.KeeperClient) {
-				for r.read(ctx, k, client) != nil && clock.Pause(ctx, callEvery) {
+				for pause := callEvery; r.read(ctx, k, client) != nil && clock.Pause(ctx, pause); {
+					pause = min(2*pause, time.Minute)
 				}
 			})
 		})
@@ -86,6 +88,9 @@ func (r *reading) read(ctx context.Context, k *keeper, client wire.KeeperClient)
 			}
 		}
 		cursor, leftBytes = kept.Cursor, leftBytes-kept.SizeVT()
+	}
+	if len(unopened) > 0 {
+		return errors.New("some pieces are damaged, or need a key that may yet be given")
 	}
 	r.done.Add(1)
 	return nil

@@ -143,8 +143,12 @@ func (a Archive) Piece(nation int, after, entries uint64, enoughBytes int) (*Rec
 
 // takeRecords adds to a halted ledger what it lacks of a piece. Pieces may come in any order, and any number of times.
 func (l *Ledger) takeRecords(piece *Records) {
-	for _, o := range piece.Orders {
-		l.takeOrder(o)
+	for _, live := range []bool{false, true} { // an ending may have freed the seconds of a grant
+		for _, o := range piece.Orders {
+			if l.live(o) == live {
+				l.takeOrder(o)
+			}
+		}
 	}
 	for _, t := range piece.Timetables {
 		if l.archive().Timetable(l.self, t.Hour) != nil || l.addTimetable(l.self, t) != nil {
@@ -179,7 +183,10 @@ func (l *Ledger) takeOrder(o *Order) {
 	case mine != nil && (mine.Request.Id != o.Request.Id || mine.Start != 0 && (mine.Start != o.Start || mine.Satellite != o.Satellite)):
 		return // the ledger went on before it knew that it was old, and used the serial again
 	case mine != nil && slices.Compare(o.progress(), mine.progress()) <= 0:
-		return
+		if mine.LaneNumber != 0 || o.LaneNumber == 0 {
+			return
+		}
+		mine.LaneNumber, o = o.LaneNumber, mine
 	case mine == nil && namesake != nil && (namesake.State != msg.State_REFUSED || namesake.Serial > o.Serial):
 		return
 	case o.Start != 0 && l.live(o) && l.lanes[o.Satellite].clashes(o):

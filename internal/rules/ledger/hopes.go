@@ -15,7 +15,7 @@ const (
 	hopeCommits                      // the log is as fast as usual
 	hopeDoubted                      // the stations that are not known to be lost answer
 	hopeStations                     // every station answers
-	hopeWitnesses                    // witnesses that have yet to clear an hour do so
+	hopeWitnesses                    // witnesses and satellites that have yet to clear an hour do so
 	hopeKey                          // the leader gets the key of its mandate
 	hopeRestart                      // a station of the nation's own that is briefly silent is back for contacts that are hours off
 )
@@ -58,7 +58,7 @@ func (l *Ledger) hoping(h hopes) *Ledger {
 // hopesFor returns the hopes that could change a search for a window that starts within a run.
 func (l *Ledger) hopesFor(ln *lane, starts escrow.Run) (h hopes) {
 	m := l.missingFor(ln, l.toNextContact(ln, starts), ^hopes(0))
-	for i, missing := range [...]bool{m.Timetables != nil, m.SlowCommits, false, m.Stations != nil, m.Witnesses != nil, m.Key} {
+	for i, missing := range [...]bool{m.Timetables != nil, m.SlowCommits, false, m.Stations != nil, m.Witnesses != nil || m.Satellites != nil, m.Key} {
 		if missing {
 			h |= 1 << i
 		}
@@ -96,6 +96,9 @@ func (l *Ledger) missingFor(ln *lane, starts escrow.Run, h hopes) *Missing {
 			m.Timetables = including(m.Timetables, nation)
 		}
 	}
+	if h.has(hopeWitnesses) && l.life.unaware(ln.satellite) {
+		m.Satellites = []int32{int32(ln.satellite)}
+	}
 	for hour := starts.Start / escrow.HourS; h.has(hopeWitnesses) && hour*escrow.HourS < starts.End; hour++ {
 		for _, witness := range l.awaitedWitnesses(ln, hour) {
 			m.Witnesses = including(m.Witnesses, witness)
@@ -128,15 +131,19 @@ func (l *Ledger) hopedEnd(ln *lane) int64 {
 	return end
 }
 
-// barred reports whether a search must pass over an hour, because the nation's witnesses have not cleared it.
+// barred reports whether a search must pass over an hour, because it is uncleared.
 func (l *Ledger) barred(ln *lane, hour int64) bool {
-	return l.Uncleared(ln.satellite, hour) && !(l.hopes.has(hopeWitnesses) && l.awaitedWitnesses(ln, hour) != nil)
+	if !l.hopes.has(hopeWitnesses) {
+		return l.Uncleared(ln.satellite, hour)
+	}
+	mayBeFenced := l.life.unaware(ln.satellite) && hour >= firstFencedHour(l.Now())
+	return l.life.shares(ln.satellite, hour) && !mayBeFenced || l.mayBeGivenAway(ln, hour) && l.awaitedWitnesses(ln, hour) == nil
 }
 
 // awaitedWitnesses returns those that may yet clear an uncleared hour. They have not testified, or may have named a deed
 // of the nation's own that is still pending. It returns nil if they are too few, so that the hour is lost for good.
 func (l *Ledger) awaitedWitnesses(ln *lane, hour int64) (awaited []int) {
-	if !l.Uncleared(ln.satellite, hour) {
+	if !l.mayBeGivenAway(ln, hour) {
 		return nil
 	}
 	pending := slices.ContainsFunc(l.book.Deeds(ln.satellite, hour), func(d *escrow.Deed) bool { return d.ID.Giver == l.self && d.Pending() })

@@ -75,6 +75,9 @@ func (life *LifeState) shares(satellite int, hour int64) bool {
 	return satellite < len(life.FencedFromHour) && hour < life.FencedFromHour[satellite]
 }
 
+// unaware reports whether a satellite has yet to report this life.
+func (life *LifeState) unaware(satellite int) bool { return life.shares(satellite, unfenced-1) }
+
 // inherited reports whether a former life granted an order.
 func (life *LifeState) inherited(o *Order) bool { return o.Mandate < life.Mandate }
 

@@ -196,12 +196,12 @@ func TestANewLifeUsesASatelliteOnlyWellAfterThatHasReportedIt(t *testing.T) {
 	w := newWorld(t)
 	w.restoreMarked(0, w.nations[0].store)
 	w.newLife(0)
-	if o := w.order(0, w.inHour(8, 1)); o.Reason != msg.Reason_UNCLEARED {
+	if o := w.order(0, w.inHour(8, 1)); o.Reason != msg.Reason_UNCLEARED || !o.Retryable() {
 		t.Errorf("before the report it says %v", o)
 	}
 	w.wait(w.start + 3*hourS)
 	w.passes(0)
-	if near, far := w.order(0, w.inHour(4, 1)), w.order(0, w.inHour(5, 1)); near.Reason != msg.Reason_UNCLEARED || far.Start == 0 {
+	if near, far := w.order(0, w.inHour(4, 1)), w.order(0, w.inHour(5, 1)); near.Reason != msg.Reason_UNCLEARED || near.Retryable() || far.Start == 0 {
 		t.Errorf("after the report it says %v, and %v", near, far)
 	}
 	w.compareTwins()
@@ -283,4 +283,43 @@ func TestANewLifeKnowsItsVotesAndRevokedTokensFromTheCopy(t *testing.T) {
 	if !w.nations[0].Tokens()[hash].Revoked {
 		t.Error("the token is live again")
 	}
+}
+
+// The piece names the queued order before the cancellation that frees its seconds, and only once.
+func TestAPieceMayNameAGrantBeforeTheEndingThatMadeRoomForIt(t *testing.T) {
+	w := newWorld(t)
+	share := w.charter.Share(0, 0).EnergyJ
+	first, waiting := w.order(0, w.inHour(9, share)), w.inHour(9, share)
+	elsewhere := w.copyOf(0)
+	waiting.Queue = true
+	w.order(0, waiting)
+	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Cancel{Cancel: first.Request.Id}}).Err)
+	records, _ := w.archive(0).Piece(0, elsewhere.head.Position, math.MaxUint64, math.MaxInt)
+	elsewhere.pieces = append(elsewhere.pieces, recovery(&ledger.Recover{Step: &ledger.Recover_Records{Records: records}}))
+
+	w.restore(0, store.NewMemory())
+	if w.readBack(0, elsewhere); w.findOrder(0, waiting.Id).GetStart() != first.Start {
+		t.Errorf("it has only %v", w.orders(0))
+	}
+}
+
+// The old disks give up a held order before they have read the copy, which has an earlier one too.
+func TestAnOldLedgerKeepsTheLaneNumbersOfItsCopy(t *testing.T) {
+	w := newWorld(t)
+	w.order(0, w.inHour(10, 1))
+	old := w.nations[0].store.Clone()
+	w.order(0, w.inHour(9, 1))
+	w.wait(w.start + 7*hourS)
+	w.wait(w.start + 11*hourS)
+	want, elsewhere := w.orders(0), w.copyOf(0)
+
+	w.restoreMarked(0, old)
+	w.tick(0)
+	w.readBack(0, elsewhere)
+	for i, got := range w.orders(0) {
+		if got.LaneNumber == 0 || got.LaneNumber != want[i].LaneNumber {
+			t.Errorf("order %d had the lane number %d, and has %d", got.Serial, want[i].LaneNumber, got.LaneNumber)
+		}
+	}
+	w.compareTwins()
 }

@@ -663,6 +663,7 @@ type Missing struct {
 	Search        bool                   `protobuf:"varint,5,opt,name=search,proto3" json:"search,omitempty"`                                // the search met a limit before its end
 	Witnesses     []int32                `protobuf:"varint,340,rep,packed,name=witnesses,proto3" json:"witnesses,omitempty"`                 // the nation's own, that have yet to clear the order's hours
 	Key           bool                   `protobuf:"varint,341,opt,name=key,proto3" json:"key,omitempty"`                                    // the leader lacks the key of its mandate
+	Satellites    []int32                `protobuf:"varint,380,rep,packed,name=satellites,proto3" json:"satellites,omitempty"`               // that have yet to report the nation's new life
 	SlowCommits   bool                   `protobuf:"varint,342,opt,name=slow_commits,json=slowCommits,proto3" json:"slow_commits,omitempty"` // the log is so slow that the order's last cutoff is too close
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -745,6 +746,13 @@ func (x *Missing) GetKey() bool {
 		return x.Key
 	}
 	return false
+}
+
+func (x *Missing) GetSatellites() []int32 {
+	if x != nil {
+		return x.Satellites
+	}
+	return nil
 }
 
 func (x *Missing) GetSlowCommits() bool {
@@ -1072,7 +1080,7 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\vset_back_to\x18( \x01(\x03R\tsetBackTo\x120\n" +
 	"\amissing\x18\x19 \x01(\v2\x16.boreal.ledger.MissingR\amissingB\f\n" +
 	"\n" +
-	"_queued_on\"\xf1\x01\n" +
+	"_queued_on\"\x92\x02\n" +
 	"\aMissing\x12\x1a\n" +
 	"\bstations\x18\x01 \x03(\x05R\bstations\x12\x1a\n" +
 	"\bpartners\x18\x02 \x03(\x05R\bpartners\x12 \n" +
@@ -1082,7 +1090,10 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"timetables\x12\x16\n" +
 	"\x06search\x18\x05 \x01(\bR\x06search\x12\x1d\n" +
 	"\twitnesses\x18\xd4\x02 \x03(\x05R\twitnesses\x12\x11\n" +
-	"\x03key\x18\xd5\x02 \x01(\bR\x03key\x12\"\n" +
+	"\x03key\x18\xd5\x02 \x01(\bR\x03key\x12\x1f\n" +
+	"\n" +
+	"satellites\x18\xfc\x02 \x03(\x05R\n" +
+	"satellites\x12\"\n" +
 	"\fslow_commits\x18\xd6\x02 \x01(\bR\vslowCommits\"<\n" +
 	"\x06Bounds\x12\x1a\n" +
 	"\bearliest\x18\x01 \x01(\x03R\bearliest\x12\x16\n" +

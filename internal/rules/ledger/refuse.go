@@ -25,7 +25,7 @@ func (m *Missing) Reason() msg.Reason {
 	case m == nil:
 	case m.Key:
 		return msg.Reason_NO_KEY
-	case len(m.Witnesses) > 0:
+	case len(m.Witnesses) > 0, len(m.Satellites) > 0:
 		return msg.Reason_UNCLEARED
 	case len(m.Stations) > 0:
 		return msg.Reason_STATION_UNREACHABLE
@@ -50,6 +50,7 @@ func (m *Missing) Join(other *Missing) *Missing {
 		Stations: union(m.GetStations(), other.GetStations()), Timetables: union(m.GetTimetables(), other.GetTimetables()),
 		Partners: union(m.GetPartners(), other.GetPartners()), Unwitnessed: union(m.GetUnwitnessed(), other.GetUnwitnessed()),
 		Witnesses: union(m.GetWitnesses(), other.GetWitnesses()), Key: m.GetKey() || other.GetKey(),
+		Satellites:  union(m.GetSatellites(), other.GetSatellites()),
 		SlowCommits: m.GetSlowCommits() || other.GetSlowCommits(), Search: m.GetSearch() || other.GetSearch(),
 	}
 	if both.Reason() == msg.Reason_NO_REASON {
@@ -165,7 +166,7 @@ func (t trial) try(h hopes) (hoped Placement, g gain) {
 		return hoped, noGain
 	}
 	if p := t.place(0); !p.Short() || p.Range != hoped.Range || !slices.Equal(p.barren, hoped.barren) ||
-		h.has(hopeWitnesses) && l.missingFor(t.lane, t.request.starts(hoped.Range), hopeWitnesses).Witnesses != nil {
+		h.has(hopeWitnesses) && l.missingFor(t.lane, t.request.starts(hoped.Range), hopeWitnesses).Reason() == msg.Reason_UNCLEARED {
 		return hoped, gainsLoan
 	}
 	return hoped, noGain

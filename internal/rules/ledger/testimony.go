@@ -206,10 +206,11 @@ func (l *Ledger) boundSuspicion(ln *lane) {
 // Uncleared reports whether a thief may have given away the nation's quota in some hour of a satellite.
 // The nation then neither grants on it, gives it nor borrows there. That happens only after a reinstatement, or in a new life.
 func (l *Ledger) Uncleared(satellite int, hour int64) bool {
-	if l.life.shares(satellite, hour) {
-		return true
-	}
-	ln := &l.lanes[satellite]
+	return l.life.shares(satellite, hour) || l.mayBeGivenAway(&l.lanes[satellite], hour)
+}
+
+// mayBeGivenAway reports whether too few witnesses have cleared an hour.
+func (l *Ledger) mayBeGivenAway(ln *lane, hour int64) bool {
 	if ln.ReinstatedAs == 0 || hour > ln.SuspectToHour || len(l.charter.Nations) == 1 { // with no witness, no deed counts
 		return false
 	}
