@@ -309,8 +309,9 @@ func TestAnOldLedgerKeepsTheLaneNumbersOfItsCopy(t *testing.T) {
 	w.order(0, w.inHour(10, 1))
 	old := w.nations[0].store.Clone()
 	w.order(0, w.inHour(9, 1))
-	w.wait(w.start + 7*hourS)
-	w.wait(w.start + 11*hourS)
+	for w.now < w.start+11*hourS {
+		w.wait(w.now + hourS/6)
+	}
 	want, elsewhere := w.orders(0), w.copyOf(0)
 
 	w.restoreMarked(0, old)
