@@ -25,6 +25,7 @@
 | `TestARestoredNationDoesNotShowACancelledOrderAsStanding` | the same | It may now be shown as cancelled, which is the truth, and comes from the copy. |
 | the checks `no_record`, `true_endings` and `old_ledger_halts` | the same | Only for a nation that has asked for a new life, they allow what `docs/recovery.md` says: a queued order ends `no_record`, an open one `superseded`, and the new mandate grants. |
 | `TestTheFormerHoldersCommandIsStale` | the same | The nation's stations lose their disks too, or it would halt before it sent the stale command. |
+| `TestAnOrderEndsThoughItsSatelliteIsNeverHeardAgain` | the same | The halted ledger is told that its copy has been read, as its leader does within seconds. Until then it gives no lane number. |
 
 ## The end of `vouch` and `overrule`
 

@@ -15,6 +15,7 @@ func TestAnOrderEndsThoughItsSatelliteIsNeverHeardAgain(t *testing.T) {
 		"on board": func(w *world) { w.pass(0) },
 		"its nation is halted": func(w *world) {
 			w.restoreMarked(0, w.nations[0].store)
+			w.must(w.do(0, recovery(&ledger.Recover{Step: new(ledger.Recover_ReadFrom)})).Err)
 		},
 		"its nation lacks its key": func(w *world) {
 			w.carry(w.motion(msg.Motion_REVOKE, 0))
