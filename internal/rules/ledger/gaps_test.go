@@ -6,6 +6,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/onboard"
@@ -60,6 +61,24 @@ func TestAGapCostsNothingOnceTheSatelliteHasBeenHeard(t *testing.T) {
 	w.wait(w.now + hourS)
 	if w.pass(0); w.orders(0)[0].State != msg.State_EXECUTED {
 		t.Errorf("the order is %v", w.orders(0)[0])
+	}
+}
+
+// Every clock and disk comes back right, but the satellite restarts before it has heard of the gap.
+func TestAnOrderForLaterOutlivesARestartOfBothItsNationAndItsSatellite(t *testing.T) {
+	if knownbug.Open(t, 300, `the order is expired \(no_record\)`) {
+		return
+	}
+	w := newWorld(t)
+	o := w.order(0, &ledger.Request{NotBefore: w.now + 3*hourS, DurationS: 1})
+	w.pass(0)
+	w.outage(1800, 1800)
+	w.reboot(w.disk)
+	w.passes(0, 1, 2)
+	w.wait(o.Start + hourS)
+	w.pass(0)
+	if o = w.orders(0)[0]; o.State != msg.State_EXECUTED {
+		t.Errorf("the order is %s (%s)", o.State.Word(), o.Reason.Word())
 	}
 }
 
