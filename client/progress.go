@@ -13,6 +13,10 @@ import (
 // whole body. A sender can't see that by itself, since the buffers on the way take a body at once.
 const ProgressHeader = "Boreal-Progress"
 
+// TimeHeader has the sender's clock, in Unix seconds. A replica that is behind it may have been frozen, and
+// asks its nation's stations for the time before it answers. The header itself sets no clock.
+const TimeHeader = "Boreal-Time"
+
 const (
 	// longBodyBytes is the size from which a request asks for progress.
 	longBodyBytes = 4 << 10

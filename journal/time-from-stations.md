@@ -12,6 +12,7 @@ stopped its orders on any satellite that restarted (104). And if all its machine
 | Every replica asks every own station twice a second | 360 calls a second in the brief's Accord |
 | **Every replica asks one station each 250 ms, and all while there is a question** | Chosen: 84 calls a second, however many stations there are |
 | Every grant waits for a station's answer | It would close the last half second after a thaw, for a round trip on every order |
+| **Clients send their clock, and a replica that is over 3 s behind it asks its stations first** | Chosen too: it closes that half second for our clients, and costs a round trip only to a client whose clock is ahead |
 
 A replica ties each station's uptime to its own time only while it has no doubt, and saves these anchors, so they outlive its machine. A station that restarted during a freeze thus refutes nothing.
 

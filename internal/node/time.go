@@ -38,7 +38,8 @@ type timekeeper struct {
 	node    *Node
 	steady  *clock.Steered // hears no witness, and only tells a leap from the time that has passed
 	started time.Time
-	unsaved sync.Once // warns that a file could not be saved
+	askAll  clock.Bell // has every station asked at once
+	unsaved sync.Once  // warns that a file could not be saved
 
 	mu     sync.Mutex
 	keeper *timekeeping.Keeper
@@ -52,7 +53,7 @@ type ledgerTime struct {
 }
 
 func newTimekeeper(n *Node) *timekeeper {
-	t := &timekeeper{node: n, steady: clock.Steer(n.config.Clock), started: time.Now()}
+	t := &timekeeper{node: n, steady: clock.Steer(n.config.Clock), started: time.Now(), askAll: clock.NewBell()}
 	t.keeper = timekeeping.New(len(n.charter.Nations[n.Nation()].Replicas), len(n.charter.Nations), len(t.ownStations()))
 	t.resume()
 	return t

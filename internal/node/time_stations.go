@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"sync"
+	"time"
 
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/rules/timekeeping"
@@ -43,21 +44,44 @@ func (t *timekeeper) followStations(ctx context.Context) {
 			}
 		})
 	}
-	beat := 0
-	clock.Every(ctx, compareEvery, func() {
-		var all bool
-		t.with(func(k *timekeeping.Keeper, m timekeeping.Moment) { all = k.WantsStations(m) })
-		beat++
+	beats := time.NewTicker(compareEvery)
+	defer beats.Stop()
+	for beat, all := 0, true; ; beat++ {
 		for i, bell := range bells {
 			if all || i == beat%len(bells) {
 				bell.Ring()
 			}
 		}
-	})
+		select {
+		case <-beats.C:
+			t.with(func(k *timekeeping.Keeper, m timekeeping.Moment) { all = k.WantsStations(m) })
+		case <-t.askAll:
+			all = true
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 func (t *timekeeper) readStation(ctx context.Context, i int, station wire.StationClient) {
 	fetchTime(ctx, t, station.Uptime, func(m timekeeping.Moment, c *wire.Count, tookMs int64) {
 		t.keeper.HearStation(m, i, timekeeping.Count{Boot: c.Boot, SteadyMs: c.SteadyMs, Speed: c.Speed}, tookMs)
 	})
+}
+
+// CheckTime is given a client's clock. If that is ahead of this machine's, the replica may just have thawed, so this
+// waits until most stations have answered afresh. A client whose clock is wrong delays only its own requests.
+func (n *Node) CheckTime(ctx context.Context, sent time.Time) {
+	const tolerance, patience = 3 * time.Second, time.Second
+	if time.Until(sent) <= tolerance || n.Speed() == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	t := n.time
+	beforeMs := time.Since(t.started).Milliseconds() - 1
+	t.askAll.Ring()
+	for heard := false; !heard && clock.Pause(ctx, 2*time.Millisecond); {
+		t.with(func(k *timekeeping.Keeper, m timekeeping.Moment) { heard = k.HeardStations(m, beforeMs) })
+	}
 }

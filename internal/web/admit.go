@@ -7,6 +7,7 @@ import (
 	"crypto/subtle"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -94,6 +95,14 @@ func (s *server) admit(to route, handle http.HandlerFunc) http.HandlerFunc {
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithTimeout(ctx, answerWithin)
 			defer cancel()
+		}
+		if sent := r.Header[client.TimeHeader]; sent != nil {
+			unix, err := strconv.ParseInt(sent[0], 10, 40)
+			if err != nil {
+				writeProblem(w, invalid.about(client.TimeHeader, "give whole Unix seconds, or leave the header out"))
+				return
+			}
+			s.node.CheckTime(ctx, time.Unix(unix, 0))
 		}
 		if to.role == client.Read && !to.skipsTouchCheck {
 			if err := s.checkInTouch(ctx); err != nil {

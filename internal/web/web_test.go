@@ -258,3 +258,17 @@ func BenchmarkReadingAnOrder(b *testing.B) {
 		})
 	}
 }
+
+func TestAClientsClockIsReadStrictlyAndRefusesNothing(t *testing.T) {
+	_, handler := startHandler(t)
+	const refused = http.StatusUnprocessableEntity
+	for sent, want := range map[string]int{"0": http.StatusOK, "99999999999": http.StatusOK, "1.5": refused, "1799999999000000": refused, "noon": refused} {
+		stamped := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			r.Header.Set(client.TimeHeader, sent)
+			handler.ServeHTTP(w, r)
+		})
+		if w := ask(t.Context(), stamped, http.MethodGet, "/v1/orders", ""); w.Code != want {
+			t.Errorf("the time %s got %d %s", sent, w.Code, w.Body)
+		}
+	}
+}

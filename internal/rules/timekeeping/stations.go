@@ -68,6 +68,11 @@ func (k *Keeper) WantsStations(m Moment) bool {
 	return m.Speed > 0 && (slices.ContainsFunc(k.stations, ahead) || !k.stationsBearOut(m, own, max(k.leaptMs, k.leadSinceMs)))
 }
 
+// HeardStations reports whether most of the nation's stations have shown any time, when asked since some uptime.
+func (k *Keeper) HeardStations(m Moment, sinceMs int64) bool {
+	return k.stationsBearOut(m, span{0, lastMs}, sinceMs)
+}
+
 // stationsBearOut reports whether most of the nation's stations have shown a time, when asked since some uptime.
 func (k *Keeper) stationsBearOut(m Moment, now span, sinceMs int64) bool {
 	agreeing := 0

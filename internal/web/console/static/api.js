@@ -25,7 +25,7 @@ async function call(path, options) {
   try {
     response = await fetch(`/v1/${path}`, {
       ...options, cache: 'no-store', credentials: 'omit', signal: AbortSignal.timeout(8000),
-      headers: { 'Authorization': `Bearer ${secret}`, 'Content-Type': 'application/json' },
+      headers: { 'Authorization': `Bearer ${secret}`, 'Content-Type': 'application/json', 'Boreal-Time': Math.floor(Date.now() / 1000) },
     });
     body = await response.json();
   } catch {
