@@ -16,15 +16,24 @@ import (
 // stragglerTimeout fails a run whose server has stopped answering.
 const stragglerTimeout = time.Minute
 
-// httpSender posts orders on one kept-alive connection. It writes its requests
-// by hand, so that the load costs less than the server that it measures.
+// httpSender posts orders on one connection, and dials again if the server won't keep it.
+// It writes its requests by hand, so that the load costs less than the server that it measures.
 func httpSender(ctx context.Context, address, token string) (sender, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-	if err != nil {
+	var conn net.Conn
+	var forget func() bool
+	reader := bufio.NewReader(nil)
+	dial := func() error {
+		fresh, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		if err != nil {
+			return err
+		}
+		conn, forget = fresh, context.AfterFunc(ctx, func() { fresh.Close() })
+		reader.Reset(conn)
+		return nil
+	}
+	if err := dial(); err != nil {
 		return nil, err
 	}
-	context.AfterFunc(ctx, func() { conn.Close() })
-	reader := bufio.NewReader(conn)
 	head := "POST /v1/orders HTTP/1.1\r\nHost: " + address + "\r\nAuthorization: Bearer " + token + "\r\nContent-Type: application/json\r\n"
 	rest := `"not_after":"` + notAfter.Format(time.RFC3339) + `","duration_s":1,"energy_j":1,"storage_mb":1,"acknowledge":"now"}`
 	var body, request []byte
@@ -43,6 +52,13 @@ func httpSender(ctx context.Context, address, token string) (sender, error) {
 		reply.Reset()
 		if _, err := reply.ReadFrom(response.Body); err != nil {
 			return grant{}, err
+		}
+		if response.Close {
+			forget()
+			conn.Close()
+			if err := dial(); err != nil {
+				return grant{}, err
+			}
 		}
 		return parseAnswer(response.StatusCode, reply.Bytes())
 	}, nil
