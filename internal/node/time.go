@@ -111,7 +111,7 @@ func (t *timekeeper) awaitHour(ctx context.Context, hour int64, partner int) err
 func (t *timekeeper) reading() *wire.Reading {
 	var r timekeeping.Reading
 	t.with(func(k *timekeeping.Keeper, m timekeeping.Moment) { r = k.Read(m) })
-	return &wire.Reading{ClockMs: r.ClockMs, KeptMs: r.KeptMs, Speed: r.Speed, Era: r.Era, CountedFromMs: r.CountedFromMs}
+	return &wire.Reading{ClockMs: r.ClockMs, KeptMs: r.KeptMs, Speed: r.Speed, Era: r.Era, CountedFromMs: r.CountedFromMs, BridgedMs: r.BridgedMs}
 }
 
 func (t *timekeeper) run(ctx context.Context) error {
@@ -166,7 +166,7 @@ func fetchTime[Answer any](ctx context.Context, t *timekeeper, ask func(context.
 func (t *timekeeper) readSibling(ctx context.Context, member int, sibling wire.SiblingClient) {
 	fetchTime(ctx, t, sibling.Time, func(m timekeeping.Moment, r *wire.Reading, tookMs int64) {
 		t.keeper.HearSibling(m, member, timekeeping.Reading{
-			ClockMs: r.ClockMs, KeptMs: r.KeptMs, Speed: r.Speed, Era: r.Era, CountedFromMs: r.CountedFromMs,
+			ClockMs: r.ClockMs, KeptMs: r.KeptMs, Speed: r.Speed, Era: r.Era, CountedFromMs: r.CountedFromMs, BridgedMs: r.BridgedMs,
 		}, tookMs)
 	})
 }

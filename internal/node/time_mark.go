@@ -20,6 +20,7 @@ type timeMark struct {
 	clock.Mark
 	Era           uint64
 	CountedFromMs int64
+	BridgedMs     int64  `json:",omitempty"`
 	Sum           uint32 // of the rest
 }
 
@@ -75,7 +76,7 @@ func (t *timekeeper) resume() {
 	}
 	t.with(func(k *timekeeping.Keeper, m timekeeping.Moment) {
 		if nowMs, ok := t.node.config.Clock.Carry(mark.Mark); ok {
-			k.Resume(m, mark.Era, mark.CountedFromMs, nowMs)
+			k.Resume(m, timekeeping.Reading{KeptMs: nowMs, Era: mark.Era, CountedFromMs: mark.CountedFromMs, BridgedMs: mark.BridgedMs})
 		}
 	})
 }
@@ -90,10 +91,11 @@ func (t *timekeeper) keepMark(ctx context.Context) {
 		mark, ok := own.Mark(r.KeptMs)
 		carriedMs, carried := own.Carry(saved.Mark)
 		offMs := max(carriedMs-r.KeptMs, r.KeptMs-carriedMs)
-		if !ok || r.KeptMs == 0 || carried && saved.Era == r.Era && saved.CountedFromMs == r.CountedFromMs && float64(offMs) <= closeWallMs*max(r.Speed, 1) {
+		sameCount := saved.Era == r.Era && saved.CountedFromMs == r.CountedFromMs && saved.BridgedMs == r.BridgedMs
+		if !ok || r.KeptMs == 0 || carried && sameCount && float64(offMs) <= closeWallMs*max(r.Speed, 1) {
 			return
 		}
-		next := timeMark{Mark: mark, Era: r.Era, CountedFromMs: r.CountedFromMs}
+		next := timeMark{Mark: mark, Era: r.Era, CountedFromMs: r.CountedFromMs, BridgedMs: r.BridgedMs}
 		if next.Sum = next.sum(); t.save(markFile, next) {
 			saved = next
 		}

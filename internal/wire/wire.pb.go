@@ -1667,6 +1667,7 @@ type Reading struct {
 	KeptMs        int64                  `protobuf:"varint,3,opt,name=kept_ms,json=keptMs,proto3" json:"kept_ms,omitempty"` // 0 if it has none
 	Era           uint64                 `protobuf:"varint,4,opt,name=era,proto3" json:"era,omitempty"`
 	CountedFromMs int64                  `protobuf:"varint,5,opt,name=counted_from_ms,json=countedFromMs,proto3" json:"counted_from_ms,omitempty"`
+	BridgedMs     int64                  `protobuf:"varint,6,opt,name=bridged_ms,json=bridgedMs,proto3" json:"bridged_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1732,6 +1733,13 @@ func (x *Reading) GetEra() uint64 {
 func (x *Reading) GetCountedFromMs() int64 {
 	if x != nil {
 		return x.CountedFromMs
+	}
+	return 0
+}
+
+func (x *Reading) GetBridgedMs() int64 {
+	if x != nil {
+		return x.BridgedMs
 	}
 	return 0
 }
@@ -1909,13 +1917,15 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\aRecords\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\"\r\n" +
-	"\vTimeRequest\"\x8d\x01\n" +
+	"\vTimeRequest\"\xac\x01\n" +
 	"\aReading\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12\x14\n" +
 	"\x05speed\x18\x02 \x01(\x01R\x05speed\x12\x17\n" +
 	"\akept_ms\x18\x03 \x01(\x03R\x06keptMs\x12\x10\n" +
 	"\x03era\x18\x04 \x01(\x04R\x03era\x12&\n" +
-	"\x0fcounted_from_ms\x18\x05 \x01(\x03R\rcountedFromMs\"N\n" +
+	"\x0fcounted_from_ms\x18\x05 \x01(\x03R\rcountedFromMs\x12\x1d\n" +
+	"\n" +
+	"bridged_ms\x18\x06 \x01(\x03R\tbridgedMs\"N\n" +
 	"\x05Count\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x1b\n" +
 	"\tsteady_ms\x18\x02 \x01(\x03R\bsteadyMs\x12\x14\n" +

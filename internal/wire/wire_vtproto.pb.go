@@ -1609,6 +1609,11 @@ func (m *Reading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BridgedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BridgedMs))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.CountedFromMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CountedFromMs))
 		i--
@@ -2325,6 +2330,9 @@ func (m *Reading) SizeVT() (n int) {
 	}
 	if m.CountedFromMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CountedFromMs))
+	}
+	if m.BridgedMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BridgedMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5663,6 +5671,25 @@ func (m *Reading) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CountedFromMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BridgedMs", wireType)
+			}
+			m.BridgedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BridgedMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -6,7 +6,7 @@ import "accord.example/boreal/internal/world/msg"
 // knows how far a boot can have got, and lets no later boot run an order from before there.
 //
 // A gap is a step of the ledger's time that no monotonic clock has measured, as when all its machines
-// restart. More time may have passed than their clocks show, and then the satellites have a lead. No
+// and most of its stations restart. More time may have passed than their clocks show, and then the satellites have a lead. No
 // clock on the ground can tell, so each boot reports its own. If it dies before it has, it may have run
 // any order that was sealed, and no later boot runs those.
 

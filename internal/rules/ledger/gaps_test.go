@@ -6,7 +6,6 @@ import (
 
 	"pgregory.net/rapid"
 
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/onboard"
@@ -64,21 +63,27 @@ func TestAGapCostsNothingOnceTheSatelliteHasBeenHeard(t *testing.T) {
 	}
 }
 
-// Every clock and disk comes back right, but the satellite restarts before it has heard of the gap.
+// Every clock and disk comes back right, but the satellite restarts before it has heard of the outage.
+// If not even stations have measured that, the order might have run, and is given up.
 func TestAnOrderForLaterOutlivesARestartOfBothItsNationAndItsSatellite(t *testing.T) {
-	if knownbug.Open(t, 300, `the order is expired \(no_record\)`) {
-		return
-	}
-	w := newWorld(t)
-	o := w.order(0, &ledger.Request{NotBefore: w.now + 3*hourS, DurationS: 1})
-	w.pass(0)
-	w.outage(1800, 1800)
-	w.reboot(w.disk)
-	w.passes(0, 1, 2)
-	w.wait(o.Start + hourS)
-	w.pass(0)
-	if o = w.orders(0)[0]; o.State != msg.State_EXECUTED {
-		t.Errorf("the order is %s (%s)", o.State.Word(), o.Reason.Word())
+	for _, measured := range []bool{true, false} {
+		w := newWorld(t)
+		logged := w.logged(0)
+		o := w.order(0, &ledger.Request{NotBefore: w.now + 3*hourS, DurationS: 1})
+		w.pass(0)
+		w.wait(w.now + 1800)
+		back, want, runs := &ledger.Batch{Now: w.now, CountedFrom: w.now}, msg.Reason_NO_RECORD, 0
+		if measured {
+			back.BridgedS, want, runs = w.now, msg.Reason_NO_REASON, 1
+		}
+		w.commit(0, back)
+		w.reboot(w.disk)
+		w.passes(0, 1, 2)
+		w.wait(o.Start + hourS)
+		w.pass(0)
+		if o = w.orders(0)[0]; !o.State.Ended() || o.Reason != want || logged[onboard.Executed] != runs {
+			t.Errorf("measured %v: the order is %s (%s), and the satellite logged %v", measured, o.State.Word(), o.Reason.Word(), logged)
+		}
 	}
 }
 

@@ -37,6 +37,7 @@ type Batch struct {
 	Upgrade       *Upgrade               `protobuf:"bytes,301,opt,name=upgrade,proto3" json:"upgrade,omitempty"`                            // likewise
 	Era           uint64                 `protobuf:"varint,40,opt,name=era,proto3" json:"era,omitempty"`                                    // that of now; see SetTime
 	CountedFrom   int64                  `protobuf:"varint,41,opt,name=counted_from,json=countedFrom,proto3" json:"counted_from,omitempty"` // a monotonic clock has measured the way from here to now
+	BridgedS      int64                  `protobuf:"varint,43,opt,name=bridged_s,json=bridgedS,proto3" json:"bridged_s,omitempty"`          // and the stations' uptimes for so long before that
 	Alone         bool                   `protobuf:"varint,42,opt,name=alone,proto3" json:"alone,omitempty"`                                // no majority of the nations, with this one, is heard to go by now
 	FreshS        int64                  `protobuf:"varint,244,opt,name=fresh_s,json=freshS,proto3" json:"fresh_s,omitempty"`               // news of the stations is old if the last batch came longer ago than this; 0 for never
 	unknownFields protoimpl.UnknownFields
@@ -132,6 +133,13 @@ func (x *Batch) GetEra() uint64 {
 func (x *Batch) GetCountedFrom() int64 {
 	if x != nil {
 		return x.CountedFrom
+	}
+	return 0
+}
+
+func (x *Batch) GetBridgedS() int64 {
+	if x != nil {
+		return x.BridgedS
 	}
 	return 0
 }
@@ -1117,7 +1125,7 @@ var File_internal_rules_ledger_ledger_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a#internal/rules/ledger/hearing.proto\x1a internal/rules/ledger/life.proto\x1a!internal/rules/ledger/order.proto\x1a$internal/rules/ledger/transfer.proto\x1a#internal/rules/ledger/waiting.proto\x1a#internal/rules/ledger/upgrade.proto\x1a\"internal/world/msg/authority.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"\xde\x02\n" +
+	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a#internal/rules/ledger/hearing.proto\x1a internal/rules/ledger/life.proto\x1a!internal/rules/ledger/order.proto\x1a$internal/rules/ledger/transfer.proto\x1a#internal/rules/ledger/waiting.proto\x1a#internal/rules/ledger/upgrade.proto\x1a\"internal/world/msg/authority.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"\xfb\x02\n" +
 	"\x05Batch\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x122\n" +
 	"\bcommands\x18\x02 \x03(\v2\x16.boreal.ledger.CommandR\bcommands\x12\x17\n" +
@@ -1127,7 +1135,8 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\x05drain\x18\xac\x02 \x01(\v2\x14.boreal.ledger.DrainR\x05drain\x121\n" +
 	"\aupgrade\x18\xad\x02 \x01(\v2\x16.boreal.ledger.UpgradeR\aupgrade\x12\x10\n" +
 	"\x03era\x18( \x01(\x04R\x03era\x12!\n" +
-	"\fcounted_from\x18) \x01(\x03R\vcountedFrom\x12\x14\n" +
+	"\fcounted_from\x18) \x01(\x03R\vcountedFrom\x12\x1b\n" +
+	"\tbridged_s\x18+ \x01(\x03R\bbridgedS\x12\x14\n" +
 	"\x05alone\x18* \x01(\bR\x05alone\x12\x18\n" +
 	"\afresh_s\x18\xf4\x01 \x01(\x03R\x06freshS\"\xed\n" +
 	"\n" +

@@ -80,6 +80,13 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.BridgedS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BridgedS))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.Alone {
 		i--
 		if m.Alone {
@@ -1407,6 +1414,9 @@ func (m *Batch) SizeVT() (n int) {
 	if m.Alone {
 		n += 3
 	}
+	if m.BridgedS != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BridgedS))
+	}
 	if m.FreshS != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FreshS))
 	}
@@ -2204,6 +2214,25 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Alone = bool(v != 0)
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BridgedS", wireType)
+			}
+			m.BridgedS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BridgedS |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 244:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FreshS", wireType)

@@ -42,14 +42,14 @@ func (l *Ledger) noLaterThan(dated int64) int64 {
 }
 
 // advance moves the ledger's time forward, if now is later.
-func (l *Ledger) advance(now, countedFrom int64) {
+func (l *Ledger) advance(now, countedFrom, bridgedS int64) {
 	t, was := l.totals, l.hour()
 	if leapS := countedFrom - max(t.Now, l.charter.Start.Unix()); leapS > 0 {
-		t.LeaptS, t.LeaptAt = t.LeaptS+leapS, now
+		t.LeaptS, t.LeaptAt, t.AloneSinceGap = t.LeaptS+leapS, now, true
 	} else if now > t.LeaptAt+leapUndoneWithinS {
 		t.LeaptS = 0
 	}
-	l.noteGap(countedFrom)
+	l.noteGap(countedFrom - bridgedS)
 	t.Now = max(t.Now, now)
 	if l.hour() > was {
 		l.turnHour(was)
@@ -70,7 +70,7 @@ func (l *Ledger) setTime(s *SetTime, by string) error {
 	if s.To < was {
 		l.setBack(s.To, by)
 	}
-	l.advance(s.To, s.To)
+	l.advance(s.To, s.To, 0)
 	l.touchAll()
 	l.timed, l.outcome.Now = false, l.Now() // the rest of the batch was dated in the old era
 	l.note(by, "time", "set from %s to %s: %s", stamp(was), stamp(s.To), s.Why)

@@ -26,12 +26,12 @@ func (k *Keeper) startCold(m Moment, shown span) (waits bool) {
 	for _, p := range k.partners {
 		at := p.now(m, p.KeptMs)
 		if p.fresh(m) && at.latest < shown.earliest-m.toleranceMs() && !m.behindLedger(at) && k.partnersAt(m, at) > len(k.partners)/2 {
-			k.countedFromMs = k.setTo(m, at)
+			k.countAfresh(k.setTo(m, at))
 			return false
 		}
 	}
-	if len(k.partners) > 1 && k.borneOut(m, shown, -1) {
-		return false
+	if len(k.partners) > 1 && k.borneOut(m, shown, -1) { // but only the stations can show that no time was lost
+		return k.stationsMayTell(m) && m.UptimeMs < k.cold.sinceMs+askAroundMs
 	}
 	if k.stationsMayTell(m) {
 		return m.UptimeMs < k.cold.sinceMs+stationsForMs

@@ -65,6 +65,8 @@ type Reading struct {
 	Era     uint64
 	// CountedFromMs is the time since which monotonic clocks have measured the way to KeptMs.
 	CountedFromMs int64
+	// BridgedMs is how far before that the uptimes of the nation's stations have measured the way.
+	BridgedMs int64
 }
 
 // A Time is what a replica dates its proposals with.
@@ -77,6 +79,8 @@ type Time struct {
 	LatestS int64
 	// CountedFrom is the time since which the monotonic clock has measured the way to Now.
 	CountedFrom int64
+	// BridgedS is how far before that the uptimes of the nation's stations have measured the way.
+	BridgedS int64
 	// Alone says that no majority of the nations, with this one, is heard to go by Now.
 	Alone bool
 	// Clocks is what a majority of the machines' clocks agree on, or 0 if none does.
@@ -103,6 +107,7 @@ type Keeper struct {
 	era           uint64
 	offsetMs      int64 // from the monotonic clock to the kept one
 	countedFromMs int64 // as in a Reading
+	gapMs         int64 // the end of the last step that not even stations have measured
 
 	// How far the machines' clocks are ahead of the time that it tells, and since which uptime.
 	leadMs, leadSinceMs int64
@@ -135,20 +140,20 @@ func New(replicas, nations, stations int) *Keeper {
 	}
 }
 
-// Resume takes up the kept clock of an earlier process, which had counted from countedFromMs and would show
-// nowMs now.
-func (k *Keeper) Resume(m Moment, era uint64, countedFromMs, nowMs int64) {
-	if era != k.era {
+// Resume takes up the kept clock of an earlier process, by the reading that it would give now.
+func (k *Keeper) Resume(m Moment, r Reading) {
+	if r.Era != k.era {
 		k.dropAnchors()
 	}
-	k.state, k.era, k.offsetMs, k.countedFromMs = set, era, nowMs-m.SteadyMs, countedFromMs
+	k.state, k.era, k.offsetMs = set, r.Era, r.KeptMs-m.SteadyMs
+	k.countedFromMs, k.gapMs = r.CountedFromMs, r.CountedFromMs-r.BridgedMs
 }
 
 // Read returns the replica's own reading.
 func (k *Keeper) Read(m Moment) Reading {
 	r := Reading{ClockMs: m.ClockMs, Speed: m.Speed, Era: m.Era}
 	if k.state == set && k.era == m.Era {
-		r.KeptMs, r.CountedFromMs = m.SteadyMs+k.offsetMs, k.countedFromMs
+		r.KeptMs, r.CountedFromMs, r.BridgedMs = m.SteadyMs+k.offsetMs, k.countedFromMs, k.countedFromMs-k.gapMs
 	}
 	return r
 }
@@ -175,7 +180,7 @@ func (k *Keeper) Tell(m Moment) Time {
 	}
 	if k.era != m.Era {
 		k.dropAnchors()
-		k.state, k.era, k.countedFromMs, k.trustedToMs = unset, m.Era, 0, 0
+		k.state, k.era, k.countedFromMs, k.gapMs, k.trustedToMs = unset, m.Era, 0, 0, 0
 	}
 	if k.state == set && m.ClockMs-m.SteadyMs > k.setByMs+m.toleranceMs() {
 		k.leaptMs = m.UptimeMs
@@ -195,7 +200,8 @@ func (k *Keeper) Tell(m Moment) Time {
 		if s.fresh(m) && s.Era == m.Era {
 			clocks = append(clocks, s.now(m, s.ClockMs).from(sureMs))
 			if theirs := s.now(m, s.KeptMs); s.KeptMs != 0 && !m.behindLedger(theirs) {
-				kept, k.countedFromMs = append(kept, theirs.from(sureMs)), max(k.countedFromMs, s.CountedFromMs)
+				kept = append(kept, theirs.from(sureMs))
+				k.countedFromMs, k.gapMs = max(k.countedFromMs, s.CountedFromMs), max(k.gapMs, s.CountedFromMs-s.BridgedMs)
 			}
 		}
 	}
@@ -254,6 +260,7 @@ func (k *Keeper) Tell(m Moment) Time {
 		followed && !m.agree(own, instant(told.earliest))
 	if t.CountedFrom = t.Now; k.state != unset {
 		t.CountedFrom = min(k.countedFromMs/1000, t.Now)
+		t.BridgedS = max(t.CountedFrom-k.gapMs/1000, 0)
 	}
 	return t
 }
@@ -276,15 +283,18 @@ func (k *Keeper) steer(m Moment, shown span, agreed bool, kept []span) {
 	case k.state != set && m.behindLedger(shown):
 		if k.state == unset && agreed {
 			k.guess(m)
-			k.countedFromMs = m.LedgerS * 1000
+			k.countAfresh(m.LedgerS * 1000)
 		}
 	case k.state != set && agreed:
-		k.countedFromMs = k.setTo(m, shown)
+		k.countAfresh(k.setTo(m, shown))
 	case agreed && shown.earliest > own.latest && k.partnersConfirm(m, shown):
 		// Only forward: satellites count on from each time that the ledger has signed.
-		k.countedFromMs = k.setTo(m, shown)
+		k.countAfresh(k.setTo(m, shown))
 	}
 }
+
+// countAfresh notes a step to some time that nothing has measured.
+func (k *Keeper) countAfresh(fromMs int64) { k.countedFromMs, k.gapMs = fromMs, fromMs }
 
 func (k *Keeper) guess(m Moment) { k.state, k.offsetMs = guessed, m.LedgerS*1000-m.SteadyMs }
 
@@ -292,6 +302,9 @@ func (k *Keeper) guess(m Moment) { k.state, k.offsetMs = guessed, m.LedgerS*1000
 func (k *Keeper) setTo(m Moment, to span) (ms int64) {
 	if k.state == set {
 		k.dropAnchors()
+	}
+	for i := range k.anchors {
+		k.anchors[i].Stale = k.anchors[i].Boot != 0
 	}
 	return k.keep(m, to)
 }

@@ -18,6 +18,8 @@ type Count struct {
 type Anchor struct {
 	Boot     uint64
 	OffsetMs int64
+	// Stale says that the kept clock has since been set on another word, so the nation may have signed later times than this gives.
+	Stale bool `json:",omitempty"`
 }
 
 // Anchors returns the anchor of each of the nation's stations. They stay good if the replica's machine restarts.
@@ -49,10 +51,10 @@ func (k *Keeper) HearStation(m Moment, i int, c Count, tookMs int64) {
 	}
 	k.Tell(m) // so that a leap is known before any anchor is made
 	anchor, own := &k.anchors[i], instant(m.SteadyMs+k.offsetMs)
-	fit := Anchor{c.Boot, own.earliest - c.SteadyMs - wayMs/2}
+	fit := Anchor{Boot: c.Boot, OffsetMs: own.earliest - c.SteadyMs - wayMs/2}
 	// A station that is well ahead keeps its anchor, since it is this replica that may have lost time.
 	leadMs := anchor.OffsetMs - fit.OffsetMs
-	strayed := anchor.Boot != c.Boot || leadMs <= m.toleranceMs() && max(leadMs, -leadMs) > m.toleranceMs()/3
+	strayed := anchor.Boot != c.Boot || leadMs <= m.toleranceMs() && (anchor.Stale || max(leadMs, -leadMs) > m.toleranceMs()/3)
 	if strayed && k.state == set && (m.agree(own, instant(m.ClockMs)) || k.stationsBearOut(m, own, max(k.leaptMs, k.leadSinceMs))) {
 		*anchor = fit
 	}
@@ -106,10 +108,26 @@ func (k *Keeper) followStations(m Moment, shown span, kept []span) bool {
 	}
 	if at, ok := k.stationsTime(m, afterMs, shown); ok {
 		k.followedToMs = m.UptimeMs + askAroundMs
-		// To the ledger this is a leap like any other, so that an administrator can undo it.
-		if ms := k.keep(m, at); !slices.ContainsFunc(kept, func(s span) bool { return m.agree(s, at) }) {
-			k.countedFromMs = ms
+		measured, ms := k.stationsHaveMeasured(m, at, shown), k.keep(m, at)
+		k.offsetMs = max(ms, at.earliest) - m.SteadyMs // a machine's clock that is a little behind must lose no time
+		switch {
+		case slices.ContainsFunc(kept, func(s span) bool { return m.agree(s, at) }):
+		case measured: // to the ledger it is still a leap, so that an administrator can undo it
+			k.countedFromMs = max(k.countedFromMs, ms)
+		default:
+			k.countAfresh(ms)
 		}
 	}
 	return k.state == set && m.UptimeMs < k.followedToMs
+}
+
+// stationsHaveMeasured reports whether the stations' time is sure to be no earlier than any that satellites have counted on from.
+// It is not if the machines' clocks are later, since the stations may then have lost time too.
+func (k *Keeper) stationsHaveMeasured(m Moment, at, shown span) bool {
+	for i, s := range k.stations {
+		if k.state != set && s.fresh(m) && k.anchors[i].Stale {
+			return false
+		}
+	}
+	return shown.earliest <= at.latest+m.toleranceMs()
 }

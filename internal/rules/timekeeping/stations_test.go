@@ -173,3 +173,67 @@ func TestAColdStartWaitsForNoStationThatHasRestarted(t *testing.T) {
 	g.wait(4)
 	g.expect(0, 0)
 }
+
+// hasGap reports whether any replica tells its ledger of a step since some time that nothing has measured.
+func (g *group) hasGap(sinceS int64) (found bool) {
+	for i := range g.replicas {
+		told := g.tell(i)
+		found = found || told.CountedFrom-told.BridgedS > sinceS
+	}
+	return found
+}
+
+func TestAnOutageThatStationsHaveMeasuredLeavesNoGap(t *testing.T) {
+	for name, c := range map[string]struct {
+		fault func(*group)
+		gap   bool
+	}{
+		"a power cut":            {fault: func(g *group) { g.powerCut(3600) }},
+		"and clocks behind":      {fault: func(g *group) { g.powerCut(3600); g.skew(-1800, 0, 1, 2) }},
+		"a freeze":               {fault: func(g *group) { g.freeze(frozenS) }},
+		"one station restarts":   {fault: func(g *group) { g.powerCut(3600); g.stations[0].boot++ }},
+		"most stations restart":  {fault: func(g *group) { g.powerCut(3600); g.stations[0].boot, g.stations[1].boot = 2, 2 }, gap: true},
+		"clocks beyond stations": {fault: func(g *group) { g.powerCut(3600); g.skew(1800, 0, 1, 2) }, gap: true},
+		"partners answer first": {fault: func(g *group) {
+			g.powerCut(3600)
+			stations := g.stations
+			g.stations, g.partners = nil, times(6, 0)
+			g.wait(2)
+			g.stations = stations
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := withStations(t, 3)
+			beforeS := g.ledgerS
+			c.fault(g)
+			g.wait(10)
+			if g.expect(0, 0); g.hasGap(beforeS) != c.gap || g.tell(0).CountedFrom < beforeS+3600 {
+				t.Errorf("it tells %+v, after a fault at %d", g.tell(0), beforeS)
+			}
+		})
+	}
+}
+
+// The nation believes clocks that are ahead while its stations are out of reach, and satellites count on from that time.
+func TestStationsMeasureNoOutageOfATimeThatTheyNeverSaw(t *testing.T) {
+	g := withStations(t, 3)
+	stations := g.stations
+	g.powerCut(60)
+	g.skew(600, 0, 1, 2)
+	g.stations = nil
+	g.wait(5 + stationsForMs/1000)
+	g.expect(600, 0)
+	beforeS := g.ledgerS
+	g.stations = stations
+	g.powerCut(3600)
+	g.skew(0, 0, 1, 2)
+	g.wait(10)
+	if g.expect(0, 0); !g.hasGap(beforeS) {
+		t.Error("it has lost ten minutes, and tells of no gap")
+	}
+	beforeS = g.ledgerS
+	g.powerCut(3600)
+	if g.wait(10); g.hasGap(beforeS) {
+		t.Error("the stations have seen its time now, and still measure nothing")
+	}
+}
