@@ -25,9 +25,10 @@ type stations struct {
 	// missingKeys are those that the leader lacked when it last found that no sibling would take over for them.
 	missingKeys atomic.Pointer[[][]byte]
 
-	mu       sync.Mutex // guards all below, and each line's news
-	detector *health.Detector
-	sealings []*ledger.Sealing
+	mu         sync.Mutex // guards all below, and each line's news
+	detector   *health.Detector
+	sealings   []*ledger.Sealing
+	backlogged []int32 // by the booker's last round
 }
 
 func newStations(n *Node) *stations {
@@ -98,6 +99,9 @@ func (s *stations) supply(ctx context.Context) {
 				warnings.Do(func() { n.log.Error("no segment can be sent", "error", err) })
 			}
 		}
+		s.mu.Lock()
+		s.backlogged = booker.Backlogged(s.now())
+		s.mu.Unlock()
 		select {
 		case <-s.awake:
 		case <-time.After(2 * tickInterval): // the tick is slow, and grants may have been sealed without it
@@ -124,7 +128,7 @@ func (s *stations) carryOut(actions []booking.Action) (next booking.Event, err e
 func (s *stations) newTick() *ledger.Tick {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	tick, now := &ledger.Tick{Sealings: s.sealings, Passes: s.passes.take()}, s.now()
+	tick, now := &ledger.Tick{Sealings: s.sealings, Passes: s.passes.take(), Backlogged: s.backlogged}, s.now()
 	s.sealings = nil
 	for station, line := range s.lines {
 		state, last := s.detector.State(now, station), line.news.lastStart

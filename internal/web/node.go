@@ -83,7 +83,7 @@ func explain(err error) *problem {
 		return conflict.say("%v", err)
 	case is(ledger.ErrHalted):
 		return halted.say("%v", err)
-	case is(node.ErrLagging):
+	case is(node.ErrLagging, ledger.ErrBacklogged):
 		return overloaded.say("%v; try again in a second", err)
 	case is(node.ErrOverloaded, ledger.ErrTooManyWaiting):
 		return errOverloaded

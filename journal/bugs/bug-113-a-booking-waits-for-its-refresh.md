@@ -1,4 +1,4 @@
-# Bug 113: an order waits to be sent to the only station that can take it up (open in a flood)
+# Bug 113: an order waits to be sent to the only station that can take it up
 
 ## How it showed
 The reviewer of the documents found it, by a lead from [the work that did not land](../work-that-did-not-land.md). A nation books 4,000 orders at a partner's station, and grants one more. That is sent 8 s later.
@@ -39,7 +39,7 @@ That changes the booking, the station's plan and log, and how deeds are shared b
 
 ## Tests
 `TestAnOrderIsSentAtOnceToTheOnlyStationThatCanTakeItUp` has a real ledger and courier, and plays no cut. `TestAnOrderThatItsNationsOwnStationCanTakeUpIsNotRushed` and
-`TestAFloodOfOrdersRushesOnlySoManyBytes` hold the load down. `TestEveryOrderOfAFloodIsSentAtOnceToItsOnlyStation` is expected to fail.
+`TestAFloodOfOrdersRushesOnlySoManyBytes` hold the load down.
 
 ## Cost
 Up to 250 kB a second more from a leader to partners' stations, and the signing of it. The usual pace allows 360 kB a second for twelve busy satellites with three contacts each.
@@ -47,3 +47,12 @@ Up to 250 kB a second more from a leader to partners' stations, and the signing 
 ## Review
 Read, and nothing found. A new leader sends every segment anyway, so the ledger needn't save which were rushed, and one that the budget turns away is tried at the next round. No cut was played with real processes.
 The three passing tests each fail without their part of the fix. The changed one is as strict: it has the same 4,000 orders, wants three more sent in place of one, and the usual pace can no longer pass it.
+
+## Holding the flood back
+What can't be sent needn't be acknowledged. While the budget is spent, each tick names the satellites whose usual pace is over 2 s off, and the ledger gives 429 to a new order there that only a partner's station can take up.
+- Feeding the throttle instead would have been a few lines. But it holds back every order, to 300 a second, for the sake of the few that are exposed.
+- Holding back every exposed order while the budget is spent would hit small segments too, which the usual pace sends in a moment.
+- Only the ledger knows an order's window, and any replica proposes orders. So the list goes through the log, and is a tick old.
+
+`TestEveryOrderOfAFloodIsSentAtOnceToItsOnlyStation` now passes: each of 200 orders is sent in the round after its grant, and none is held for over a second.
+What a tick lets in at once can still exceed the budget, and then waits its turn as before. Nor is an order held back once it is queued or borrowing. Signed pieces remain the full cure.

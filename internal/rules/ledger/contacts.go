@@ -143,17 +143,30 @@ func (l *Ledger) firstEnd(ln *lane, from int64) int64 {
 	return end
 }
 
-// noteSealed must follow touch. It notes an order that no contact of the nation's own can take up, since a cut leaves only those.
-func (l *Ledger) noteSealed(ln *lane, start int64) {
+// exposed reports whether no contact of the nation's own can take up an order. A cut leaves only those.
+func (l *Ledger) exposed(ln *lane, start int64) bool {
 	for c := range l.usable(ln) {
 		if c.Start >= start {
 			break
 		}
 		if c.End <= start && l.owns(c) {
-			return
+			return false
 		}
 	}
-	ln.exposedIn, ln.exposedTo = ln.revision, max(ln.exposedTo, start)
+	return true
+}
+
+// noteSealed must follow touch.
+func (l *Ledger) noteSealed(ln *lane, start int64) {
+	if l.exposed(ln, start) {
+		ln.exposedIn, ln.exposedTo = ln.revision, max(ln.exposedTo, start)
+	}
+}
+
+// backlogged reports whether a window needs a partner's station, to which the leader could not send it for now.
+func (l *Ledger) backlogged(p Placement) bool {
+	_, listed := slices.BinarySearch(l.totals.Backlogged, int32(p.Satellite))
+	return listed && l.exposed(&l.lanes[p.Satellite], p.Start)
 }
 
 // assuredFrom is the soonest time by which a new command has had a contact over the nation's own stations, or over those of two partners.

@@ -803,8 +803,10 @@ type Tick struct {
 	// Keys of present mandates that the leader lacks, and for which it has found no sibling to take over.
 	MissingKeys [][]byte `protobuf:"bytes,17,rep,name=missing_keys,json=missingKeys,proto3" json:"missing_keys,omitempty"`
 	// By station, as far as any has one: the start of the last contact that it will fly, or 0 if its nation is there to name more.
-	LastStarts    []int64       `protobuf:"varint,19,rep,packed,name=last_starts,json=lastStarts,proto3" json:"last_starts,omitempty"`
-	Copy          *CopyProgress `protobuf:"bytes,380,opt,name=copy,proto3" json:"copy,omitempty"`
+	LastStarts []int64       `protobuf:"varint,19,rep,packed,name=last_starts,json=lastStarts,proto3" json:"last_starts,omitempty"`
+	Copy       *CopyProgress `protobuf:"bytes,380,opt,name=copy,proto3" json:"copy,omitempty"`
+	// The satellites, in order, whose segments could not be sent again for some seconds, however urgently.
+	Backlogged    []int32 `protobuf:"varint,113,rep,packed,name=backlogged,proto3" json:"backlogged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -905,6 +907,13 @@ func (x *Tick) GetLastStarts() []int64 {
 func (x *Tick) GetCopy() *CopyProgress {
 	if x != nil {
 		return x.Copy
+	}
+	return nil
+}
+
+func (x *Tick) GetBacklogged() []int32 {
+	if x != nil {
+		return x.Backlogged
 	}
 	return nil
 }
@@ -1179,7 +1188,7 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\aSetTime\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x10\n" +
-	"\x03why\x18\x03 \x01(\tR\x03why\"\xec\x02\n" +
+	"\x03why\x18\x03 \x01(\tR\x03why\"\x8c\x03\n" +
 	"\x04Tick\x12\x19\n" +
 	"\bnotice_s\x18\x01 \x01(\x03R\anoticeS\x12\x1a\n" +
 	"\bsurveyed\x18\x02 \x01(\bR\bsurveyed\x12 \n" +
@@ -1191,7 +1200,10 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\fmissing_keys\x18\x11 \x03(\fR\vmissingKeys\x12\x1f\n" +
 	"\vlast_starts\x18\x13 \x03(\x03R\n" +
 	"lastStarts\x120\n" +
-	"\x04copy\x18\xfc\x02 \x01(\v2\x1b.boreal.ledger.CopyProgressR\x04copy\"q\n" +
+	"\x04copy\x18\xfc\x02 \x01(\v2\x1b.boreal.ledger.CopyProgressR\x04copy\x12\x1e\n" +
+	"\n" +
+	"backlogged\x18q \x03(\x05R\n" +
+	"backlogged\"q\n" +
 	"\aSealing\x12\x18\n" +
 	"\astation\x18\x01 \x01(\x05R\astation\x12\x1c\n" +
 	"\tsatellite\x18\x02 \x01(\x05R\tsatellite\x12\x14\n" +

@@ -40,6 +40,7 @@ type Totals struct {
 	Doubted         []int32                `protobuf:"varint,145,rep,packed,name=doubted,proto3" json:"doubted,omitempty"`                                          // as in the last Tick that was surveyed, but see doubtOldNews
 	StationsHeardAt []int64                `protobuf:"varint,340,rep,packed,name=stations_heard_at,json=stationsHeardAt,proto3" json:"stations_heard_at,omitempty"` // by station, for the nation's own: the last survey that found it reachable
 	LastStarts      []int64                `protobuf:"varint,213,rep,packed,name=last_starts,json=lastStarts,proto3" json:"last_starts,omitempty"`                  // as in the last Tick
+	Backlogged      []int32                `protobuf:"varint,113,rep,packed,name=backlogged,proto3" json:"backlogged,omitempty"`                                    // likewise
 	ScheduledTo     int64                  `protobuf:"varint,12,opt,name=scheduled_to,json=scheduledTo,proto3" json:"scheduled_to,omitempty"`                       // the first hour without a timetable of the nation's own
 	SweptThrough    uint64                 `protobuf:"varint,13,opt,name=swept_through,json=sweptThrough,proto3" json:"swept_through,omitempty"`                    // orders up to this serial are past retention
 	SweepAfter      int64                  `protobuf:"varint,14,opt,name=sweep_after,json=sweepAfter,proto3" json:"sweep_after,omitempty"`
@@ -194,6 +195,13 @@ func (x *Totals) GetStationsHeardAt() []int64 {
 func (x *Totals) GetLastStarts() []int64 {
 	if x != nil {
 		return x.LastStarts
+	}
+	return nil
+}
+
+func (x *Totals) GetBacklogged() []int32 {
+	if x != nil {
+		return x.Backlogged
 	}
 	return nil
 }
@@ -567,7 +575,7 @@ var File_internal_rules_ledger_state_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"\n" +
-	"!internal/rules/ledger/state.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\"\xca\t\n" +
+	"!internal/rules/ledger/state.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\"\xea\t\n" +
 	"\x06Totals\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acharter\x18\x02 \x01(\fR\acharter\x12\x16\n" +
@@ -584,7 +592,10 @@ const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"\adoubted\x18\x91\x01 \x03(\x05R\adoubted\x12+\n" +
 	"\x11stations_heard_at\x18\xd4\x02 \x03(\x03R\x0fstationsHeardAt\x12 \n" +
 	"\vlast_starts\x18\xd5\x01 \x03(\x03R\n" +
-	"lastStarts\x12!\n" +
+	"lastStarts\x12\x1e\n" +
+	"\n" +
+	"backlogged\x18q \x03(\x05R\n" +
+	"backlogged\x12!\n" +
 	"\fscheduled_to\x18\f \x01(\x03R\vscheduledTo\x12#\n" +
 	"\rswept_through\x18\r \x01(\x04R\fsweptThrough\x12\x1f\n" +
 	"\vsweep_after\x18\x0e \x01(\x03R\n" +

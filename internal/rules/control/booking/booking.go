@@ -20,6 +20,8 @@ const (
 	// A segment is rushed, whatever that pace, if a cut would leave a new order in it with no way up. All
 	// that are rushed share one budget, or a flood would resend whole segments at every tick.
 	rushBytesPerSecond, rushBytesAtOnce = 250_000, 1_000_000
+	// mostWait is how long a new order may have to wait for the usual pace, while that budget is spent. See Backlogged.
+	mostWait = 2 * time.Second
 	// sweepEvery is half of a notice. That is often enough, because contacts open three notices before their cutoffs.
 	sweepEvery = 500 * time.Millisecond
 )
@@ -103,6 +105,8 @@ type lane struct {
 	supplied uint64 // 1 + the revision that all its open contacts had, or 0
 	opensAt  int64  // the mission time at which it may have another open
 	sent     map[ledger.Contact]sent
+	// refreshAt is the latest of those in sent.
+	refreshAt time.Duration
 
 	// The last segment is kept, so that further contacts can have it without another signature.
 	revision, version uint64
@@ -134,7 +138,7 @@ func (b *Booker) Step(now time.Duration, event Event, view View) (actions []Acti
 	}
 	for ln := &b.lanes[b.satellite]; len(b.due) > 0; actions = append(actions, b.book(now)) {
 		contact, revision := b.due[0].Contact, l.Revision(b.satellite)
-		if b.due[0].rush && b.rushPaid-now >= rushBytesAtOnce*time.Second/rushBytesPerSecond {
+		if b.due[0].rush && b.spent(now) {
 			break
 		}
 		if ln.revision != revision || ln.signed.Segment == nil || !l.Fits(ln.draft, contact) {
@@ -150,6 +154,24 @@ func (b *Booker) Step(now time.Duration, event Event, view View) (actions []Acti
 		actions = append(actions, Again{})
 	}
 	return actions
+}
+
+func (b *Booker) spent(now time.Duration) bool {
+	return b.rushPaid-now >= rushBytesAtOnce*time.Second/rushBytesPerSecond
+}
+
+// Backlogged returns the satellites whose segments can't be rushed now, and are too large to go soon at the usual pace.
+// The ledger turns away new orders that would have to be, so the nation doesn't acknowledge faster than it can send.
+func (b *Booker) Backlogged(now time.Duration) (satellites []int32) {
+	if !b.spent(now) {
+		return nil
+	}
+	for satellite := range b.lanes {
+		if b.lanes[satellite].refreshAt > now+mostWait {
+			satellites = append(satellites, int32(satellite))
+		}
+	}
+	return satellites
 }
 
 // startRound lists the satellites to look at. In a large fleet most can be skipped, since their segments are unchanged
@@ -209,6 +231,7 @@ func (b *Booker) book(now time.Duration) Book {
 	}
 	size := time.Duration(ln.signed.bytes()) * time.Second
 	ln.sent[to.Contact] = sent{b.streams[to.Station], ln.revision, now + size/refreshBytesPerSecond}
+	ln.refreshAt = max(ln.refreshAt, now+size/refreshBytesPerSecond)
 	if to.rush {
 		b.rushPaid, b.rushed = max(b.rushPaid, now)+size/rushBytesPerSecond, b.satellite
 	}
